@@ -1,0 +1,83 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const pollInterval = 25 * time.Millisecond
+
+// Run runs an operator command against the cluster and returns its standard
+// output. The error of a failed command quotes its standard error, and wraps an
+// *exec.ExitError. When ctx ends the command is killed.
+func (c *Cluster) Run(ctx context.Context, args ...string) (string, error) {
+	var stdout, stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, c.config.Binary, args...)
+	cmd.Env = append(c.environment(), "TSO_STORE="+c.StoreFlag())
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	err := launch(cmd, nil)
+	if err == nil {
+		err = cmd.Wait()
+	}
+	if err != nil {
+		err = fmt.Errorf("tso %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return stdout.String(), err
+}
+
+// Init creates groups 1..groups, and deals tenants 1..tenants into them.
+func (c *Cluster) Init(ctx context.Context, groups, tenants int) error {
+	_, err := c.Run(ctx, "init", "--groups", strconv.Itoa(groups), "--tenants", strconv.Itoa(tenants))
+	return err
+}
+
+// WaitReady waits until every process is ready, the store has a leader, and the
+// catalog shows every server alive.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	for _, p := range c.Processes() {
+		if err := p.WaitReady(ctx); err != nil {
+			return err
+		}
+	}
+	_, err := c.WaitStatus(ctx, func(s Status) error {
+		if s.Store.Leader == "" {
+			return errors.New("the store has no leader")
+		}
+		for _, p := range c.Servers() {
+			if !s.Server(p.Address).Alive {
+				return fmt.Errorf("%v is not alive in the catalog", p)
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// final marks an error that waiting cannot cure.
+type final struct{ error }
+
+// poll repeats try until it succeeds. If ctx ends first, it reports the last
+// failure that was not caused by ctx itself.
+func poll(ctx context.Context, try func() error) error {
+	var last error
+	for {
+		err := try()
+		if err == nil || errors.As(err, &final{}) {
+			return err
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", context.Cause(ctx), last)
+		case <-time.After(pollInterval):
+		}
+	}
+}

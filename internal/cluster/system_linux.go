@@ -1,0 +1,50 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// childAttributes keeps the terminal's Ctrl-C from a child, so that we stop
+// things in order, and has the kernel kill it if we die first.
+func childAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// onCPUs pins the calling thread while start runs. A child inherits the mask
+// before it has made any thread of its own.
+func onCPUs(cpus []int, start func() error) error {
+	var before, pinned unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &before); err != nil {
+		return err
+	}
+	for _, cpu := range cpus {
+		pinned.Set(cpu)
+	}
+	if err := unix.SchedSetaffinity(0, &pinned); err != nil {
+		return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
+	}
+	return errors.Join(start(), unix.SchedSetaffinity(0, &before))
+}
+
+// usage returns a live process's CPU time and resident bytes.
+func usage(pid int) (cpu time.Duration, resident int64, err error) {
+	// The ID that clock_getcpuclockid(3) makes. /proc counts only in 10 ms ticks.
+	const schedulerClock = 2
+	var reading unix.Timespec
+	if err := unix.ClockGettime(int32(^pid<<3|schedulerClock), &reading); err != nil {
+		return 0, 0, err
+	}
+	statm, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	if err != nil {
+		return 0, 0, err
+	}
+	var mappedPages, residentPages int64
+	_, err = fmt.Sscan(string(statm), &mappedPages, &residentPages)
+	return time.Duration(reading.Nano()), residentPages * int64(os.Getpagesize()), err
+}
