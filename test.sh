@@ -1,0 +1,26 @@
+#!/bin/sh
+# Checks everything: formatting, vet, staticcheck, and all tests under the race
+# detector. It needs only Go. Arguments go to `go test`: ./test.sh -run Merge -v
+set -eu
+cd "$(dirname "$0")"
+
+echo "== gofmt"
+unformatted=$("$(go env GOROOT)/bin/gofmt" -l .)
+if [ -n "$unformatted" ]; then
+	echo "run gofmt -w on:" $unformatted >&2
+	exit 1
+fi
+
+echo "== vet"
+go vet ./...
+
+echo "== staticcheck"
+go tool -modfile=tools/staticcheck/go.mod staticcheck ./...
+
+echo "== test"
+race=-race
+if [ "$(go env CGO_ENABLED)" != 1 ] && [ "$(go env GOOS)" != darwin ]; then
+	echo "The race detector needs a C compiler here; testing without it."
+	race=
+fi
+go test $race ./... "$@"
