@@ -1,0 +1,91 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+)
+
+const (
+	minDialPause = 20 * time.Millisecond // From the start of one dial to the next; it doubles while they fail.
+	maxDialPause = 160 * time.Millisecond
+
+	quickDialTimeout   = 200 * time.Millisecond
+	patientDialTimeout = 3 * time.Second
+)
+
+// dialerFrom dials from the listening IP, if there is just one, so that a firewall sees one address a process.
+func dialerFrom(local *net.TCPAddr) net.Dialer {
+	dialer := net.Dialer{
+		KeepAlive: -1, // Idle links are closed, not probed.
+		Control: func(_, _ string, socket syscall.RawConn) error {
+			return socket.Control(func(fd uintptr) { tuneLink(int(fd)) })
+		},
+	}
+	if !local.IP.IsUnspecified() {
+		dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
+	}
+	return dialer
+}
+
+// dial returns the first outcome of one patient attempt and a series of quick ones.
+//
+// The kernel waits a second or more to repeat a lost SYN, so the patient attempt alone would be slow to notice
+// that a partition has healed. The quick ones alone would never cross a network with a long round trip.
+func (e *Endpoint) dial(address netip.AddrPort) (*net.TCPConn, error) {
+	ctx, cancel := context.WithTimeout(e.life, patientDialTimeout)
+	defer cancel()
+	connect := func(ctx context.Context) (*net.TCPConn, error) {
+		conn, err := e.dialer.DialContext(ctx, "tcp", address.String())
+		tcp, _ := conn.(*net.TCPConn)
+		return tcp, err
+	}
+
+	quick := make(chan *net.TCPConn, 1)
+	go func() {
+		defer close(quick)
+		for pace := time.Tick(quickDialTimeout); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-pace:
+			}
+			attempt, stop := context.WithTimeout(ctx, quickDialTimeout)
+			conn, err := connect(attempt)
+			stop()
+			if err == nil {
+				quick <- conn
+				cancel()
+				return
+			}
+		}
+	}()
+
+	conn, err := connect(ctx)
+	cancel()
+	if winner := <-quick; winner != nil {
+		if conn != nil {
+			conn.Close()
+		}
+		return winner, nil
+	}
+	return conn, err
+}
+
+// broken reports whether a link's connection has ended, which a write would find out only by losing its message.
+// Peers never write on a link, so anything to read is bad news.
+func broken(conn *net.TCPConn) bool {
+	socket, err := conn.SyscallConn()
+	if err != nil {
+		return true
+	}
+	quiet := false
+	err = socket.Control(func(fd uintptr) {
+		var one [1]byte
+		_, err := syscall.Read(int(fd), one[:])
+		quiet = err == syscall.EAGAIN || err == syscall.EINTR
+	})
+	return err != nil || !quiet
+}

@@ -1,0 +1,164 @@
+// Package transport gives a process one port for everything it speaks: messages between peers, over TCP
+// and UDP, and HTTP and gRPC. It moves opaque bytes and knows no messages.
+//
+// The protocols above tolerate loss but not stalls, so nothing here waits for a peer or insists on
+// delivery. What cannot leave soon is dropped, and a link that stops moving is replaced.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	closeGrace        = 200 * time.Millisecond // For queued messages to leave.
+	maxBindTries      = 16                     // To find a port that is free for both TCP and UDP.
+	maxPeers          = 8192
+	socketBufferBytes = 4 << 20 // For a round of datagrams from every peer at once. The kernel may grant less.
+)
+
+// Config describes an Endpoint.
+type Config struct {
+	Listen    string // host:port to bind. Port 0 picks a free one.
+	Advertise string // host:port at which peers reach this process. By default, the bound address.
+
+	// Receive is given each message from a peer, with the address that the peer advertises.
+	// It is called concurrently, and payload is only valid during the call.
+	Receive func(from string, payload []byte)
+
+	Log *slog.Logger
+}
+
+// Endpoint is a process's port. It is safe for concurrent use.
+type Endpoint struct {
+	advertise  string
+	receive    func(from string, payload []byte)
+	log        *throttledLog
+	tcp        *net.TCPListener
+	udp        *net.UDPConn
+	http, grpc *door
+	names      *resolver
+	dialer     net.Dialer
+	datagrams  chan datagram
+
+	senders sync.WaitGroup  // Goroutines with something to flush on Close.
+	closing chan struct{}   // Closed when Close begins.
+	life    context.Context // Ends once the grace is over.
+	end     context.CancelFunc
+
+	mu    sync.Mutex       // Guards links and their queues.
+	links map[string]*link // Nil once closing.
+}
+
+// Listen binds the port for TCP and UDP. Nothing is delivered until Start.
+func Listen(config Config) (*Endpoint, error) {
+	if config.Advertise != "" {
+		if _, _, err := net.SplitHostPort(config.Advertise); err != nil || len(config.Advertise) > maxSenderBytes {
+			return nil, fmt.Errorf("cannot advertise %q: give a host:port of at most %d bytes", config.Advertise, maxSenderBytes)
+		}
+	}
+	tcp, udp, err := bind(config.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen on %s: %w", config.Listen, err)
+	}
+	_ = udp.SetReadBuffer(socketBufferBytes) // A smaller buffer only loses more of a burst.
+	_ = udp.SetWriteBuffer(socketBufferBytes)
+	local := tcp.Addr().(*net.TCPAddr)
+	e := &Endpoint{
+		advertise: cmp.Or(config.Advertise, local.String()),
+		receive:   config.Receive,
+		log:       &throttledLog{log: cmp.Or(config.Log, slog.Default()), recent: map[string]repeats{}},
+		tcp:       tcp,
+		udp:       udp,
+		dialer:    dialerFrom(local),
+		datagrams: make(chan datagram, maxQueuedDatagrams),
+		closing:   make(chan struct{}),
+		links:     map[string]*link{},
+	}
+	e.life, e.end = context.WithCancel(context.Background())
+	e.http, e.grpc = newDoor(e.life, local), newDoor(e.life, local)
+	e.names = newResolver(e.life, local.IP, e.log)
+	e.senders.Go(e.writeDatagrams)
+	return e, nil
+}
+
+func bind(address string) (*net.TCPListener, *net.UDPConn, error) {
+	wanted, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	for try := 1; ; try++ {
+		tcp, err := net.ListenTCP("tcp", wanted)
+		if err != nil {
+			return nil, nil, err
+		}
+		udp, err := net.ListenUDP("udp", &net.UDPAddr{IP: wanted.IP, Zone: wanted.Zone, Port: tcp.Addr().(*net.TCPAddr).Port})
+		if err == nil {
+			return tcp, udp, nil
+		}
+		tcp.Close()
+		if wanted.Port != 0 || try == maxBindTries {
+			return nil, nil, err
+		}
+	}
+}
+
+// Start begins to deliver messages and connections. Call it once.
+func (e *Endpoint) Start() {
+	go e.acceptStreams()
+	go e.readDatagrams()
+}
+
+// Address returns the address that this endpoint advertises.
+func (e *Endpoint) Address() string { return e.advertise }
+
+// GRPC yields the connections that opened with the HTTP/2 preface.
+func (e *Endpoint) GRPC() net.Listener { return e.grpc }
+
+// HTTP yields the connections that are neither gRPC nor a peer's.
+func (e *Endpoint) HTTP() net.Listener { return e.http }
+
+// Close gives queued messages a brief chance to leave, then frees the port. It does not wait for calls of
+// Receive that are under way. Connections taken from HTTP and GRPC are for their servers to close.
+func (e *Endpoint) Close() error {
+	e.mu.Lock()
+	closed := e.links == nil
+	e.links = nil
+	e.mu.Unlock()
+	if closed {
+		return nil
+	}
+	close(e.closing)
+	go func() {
+		e.senders.Wait()
+		e.end()
+	}()
+	sleep(e.life, closeGrace)
+	e.end()
+	return errors.Join(e.tcp.Close(), e.udp.Close())
+}
+
+// deliver passes a frame on, unless it is malformed.
+func (e *Endpoint) deliver(frame []byte) error {
+	sender, payload, err := decodeFrame(frame)
+	if err == nil && e.life.Err() == nil {
+		e.receive(sender, payload)
+	}
+	return err
+}
+
+// sleep reports whether it slept for all of d before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,110 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+)
+
+// A frame is one message, on a stream or alone in a datagram. Numbers are big-endian.
+//
+//	kind (1) | version (1) | sender size (1) | payload size (4) | checksum (4) | sender | payload
+//
+// The checksum is a CRC32C of everything else.
+const (
+	kindPeer = 0xF5 // Begins no HTTP request, TLS record or UTF-8 text.
+	version  = 1
+
+	versionAt     = 1
+	senderSizeAt  = 2
+	payloadSizeAt = 3
+	checksumAt    = 7
+	headerBytes   = 11
+
+	maxSenderBytes   = 255
+	maxPayloadBytes  = 64 << 20 // Room for a snapshot.
+	maxDatagramBytes = 1200     // Crosses any ordinary network without being fragmented.
+	readStepBytes    = 4 << 10  // The most that a size field makes us allocate before its bytes arrive.
+)
+
+var (
+	errMalformed = errors.New("malformed frame")
+
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// appendHead appends all of a frame but its payload, which a stream sends without copying.
+func appendHead(to []byte, sender string, payload []byte) []byte {
+	start := len(to)
+	to = append(to, kindPeer, version, byte(len(sender)))
+	to = binary.BigEndian.AppendUint32(to, uint32(len(payload)))
+	to = append(to, 0, 0, 0, 0)
+	to = append(to, sender...)
+	head := to[start:]
+	binary.BigEndian.PutUint32(head[checksumAt:], crc32.Update(checksum(head), castagnoli, payload))
+	return to
+}
+
+func checksum(frame []byte) uint32 {
+	return crc32.Update(crc32.Checksum(frame[:checksumAt], castagnoli), castagnoli, frame[headerBytes:])
+}
+
+// frameSize returns the size that the frame at the start of data claims to have.
+func frameSize(data []byte) (int, error) {
+	switch {
+	case len(data) < headerBytes:
+		return 0, fmt.Errorf("%w: %d bytes are too few for a header", errMalformed, len(data))
+	case data[0] != kindPeer:
+		return 0, fmt.Errorf("%w: unknown kind %#02x", errMalformed, data[0])
+	case data[versionAt] != version:
+		return 0, fmt.Errorf("%w: version %d, but this release speaks version %d", errMalformed, data[versionAt], version)
+	case data[senderSizeAt] == 0:
+		return 0, fmt.Errorf("%w: it names no sender", errMalformed)
+	}
+	payloadBytes := binary.BigEndian.Uint32(data[payloadSizeAt:])
+	if payloadBytes > maxPayloadBytes {
+		return 0, fmt.Errorf("%w: a payload of %d bytes is over the limit of %d", errMalformed, payloadBytes, maxPayloadBytes)
+	}
+	return headerBytes + int(data[senderSizeAt]) + int(payloadBytes), nil
+}
+
+// decodeFrame checks exactly one frame. The payload points into it.
+func decodeFrame(frame []byte) (sender string, payload []byte, err error) {
+	size, err := frameSize(frame)
+	if err != nil {
+		return "", nil, err
+	}
+	if size != len(frame) {
+		return "", nil, fmt.Errorf("%w: it claims %d bytes but has %d", errMalformed, size, len(frame))
+	}
+	if checksum(frame) != binary.BigEndian.Uint32(frame[checksumAt:]) {
+		return "", nil, fmt.Errorf("%w: wrong checksum", errMalformed)
+	}
+	payloadAt := headerBytes + int(frame[senderSizeAt])
+	return string(frame[headerBytes:payloadAt]), frame[payloadAt:], nil
+}
+
+// readFrame takes the next frame from a stream, into buffer if it fits, for decodeFrame to check.
+// Memory grows with the bytes that have arrived, not with those that are claimed.
+func readFrame(stream io.Reader, buffer []byte) ([]byte, error) {
+	frame := buffer[:0]
+	for size := headerBytes; len(frame) < size; {
+		step := min(size-len(frame), max(len(frame), readStepBytes))
+		frame = slices.Grow(frame, step)
+		n, err := io.ReadFull(stream, frame[len(frame):len(frame)+step])
+		frame = frame[:len(frame)+n]
+		if err != nil && len(frame) > 0 {
+			return nil, fmt.Errorf("%w: cut short after %d bytes: %w", errMalformed, len(frame), err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if size, err = frameSize(frame); err != nil {
+			return nil, err
+		}
+	}
+	return frame, nil
+}

@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"context"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	nameLifetime  = time.Second // A name in use is looked up this often: a restarted peer may have moved.
+	lookupTimeout = 10 * time.Second
+)
+
+// resolver turns peers' host names into addresses without ever making its caller wait.
+// An old answer serves until there is a new one, so an outage of DNS cuts no link.
+type resolver struct {
+	life    context.Context
+	network string // The IP versions that our own address can reach.
+	log     *throttledLog
+
+	mu    sync.Mutex
+	names map[string]*answer
+}
+
+type answer struct {
+	address netip.AddrPort // Invalid until a lookup succeeds.
+	at      time.Time
+	pending bool
+}
+
+func newResolver(life context.Context, local net.IP, log *throttledLog) *resolver {
+	r := &resolver{life: life, network: "ip6", log: log, names: map[string]*answer{}}
+	if local.To4() != nil {
+		r.network = "ip4"
+	} else if local.IsUnspecified() {
+		r.network = "ip"
+	}
+	return r
+}
+
+// address returns what is known of peer now, and starts a lookup if one is due.
+func (r *resolver) address(peer string) (address netip.AddrPort, known bool) {
+	if literal, err := netip.ParseAddrPort(peer); err == nil {
+		return literal, true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last := r.names[peer]
+	if last == nil {
+		if len(r.names) >= maxPeers {
+			maps.DeleteFunc(r.names, func(_ string, a *answer) bool { return !a.pending && time.Since(a.at) > idleTimeout })
+		}
+		if len(r.names) >= maxPeers {
+			return netip.AddrPort{}, false
+		}
+		last = &answer{}
+		r.names[peer] = last
+	}
+	if !last.pending && time.Since(last.at) > nameLifetime {
+		last.pending = true
+		go r.refresh(peer, last)
+	}
+	return last.address, last.address.IsValid()
+}
+
+func (r *resolver) refresh(peer string, last *answer) {
+	address, err := r.lookup(peer)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last.at, last.pending = time.Now(), false
+	if err == nil {
+		last.address = address
+	} else if r.life.Err() == nil {
+		r.log.warn("cannot resolve a peer's address", "peer", peer, "reason", err)
+	}
+}
+
+func (r *resolver) lookup(peer string) (netip.AddrPort, error) {
+	ctx, cancel := context.WithTimeout(r.life, lookupTimeout)
+	defer cancel()
+	host, service, err := net.SplitHostPort(peer)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	port, err := net.DefaultResolver.LookupPort(ctx, "tcp", service)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	ips, err := net.DefaultResolver.LookupNetIP(ctx, r.network, host)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	// IPv4 first, because that is what a peer binds when it listens on a name that has both.
+	first := max(0, slices.IndexFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() }))
+	return netip.AddrPortFrom(ips[first].Unmap(), uint16(port)), nil
+}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package transport
+
+// tuneLink leaves TCP as it is. Other systems are for development, where a slow recovery from a partition will do.
+func tuneLink(int) {}
