@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +16,9 @@ const (
 	maxStreams   = 2 * maxPeers // Peers' connections, and those that have yet to say what they are.
 	sniffTimeout = 5 * time.Second
 	acceptPause  = 20 * time.Millisecond // After a failed accept, which mostly means no file descriptor is free.
+
+	maxArrivingBytes = 4 * maxPayloadBytes // In unfinished frames, over all streams.
+	smallFrameBytes  = 16 << 10
 
 	http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 )
@@ -81,7 +86,8 @@ func sniff(conn net.Conn) ([]byte, error) {
 // readPeer delivers frames until the stream ends. A malformed one ends it too: its size cannot be trusted,
 // so there is no telling where the next begins.
 func (e *Endpoint) readPeer(conn net.Conn) error {
-	stream := bufio.NewReaderSize(conn, readStepBytes)
+	stream := &meter{stream: bufio.NewReaderSize(conn, readStepBytes), total: &e.arrivingBytes}
+	defer stream.release()
 	buffer := make([]byte, readStepBytes) // Larger frames get their own, so that an idle peer stays cheap.
 	for {
 		// Longer than the sender's idle timeout, so that it hangs up first and loses nothing.
@@ -95,7 +101,33 @@ func (e *Endpoint) readPeer(conn net.Conn) error {
 		if err := e.deliver(frame); err != nil {
 			return err
 		}
+		stream.release()
 	}
+}
+
+var errFlooded = errors.New("too many large frames are arriving at once")
+
+// meter counts a stream's current frame toward maxArrivingBytes. Small frames always pass,
+// so that those who hoard the allowance cannot silence a renewal or a heartbeat.
+type meter struct {
+	stream io.Reader
+	total  *atomic.Int64
+	held   int64
+}
+
+func (m *meter) Read(p []byte) (int, error) {
+	if m.held > smallFrameBytes && m.total.Load() > maxArrivingBytes {
+		return 0, errFlooded
+	}
+	n, err := m.stream.Read(p)
+	m.held += int64(n)
+	m.total.Add(int64(n))
+	return n, err
+}
+
+func (m *meter) release() {
+	m.total.Add(-m.held)
+	m.held = 0
 }
 
 // sniffedConn gives back the bytes that sniff took.

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -46,6 +47,8 @@ type Endpoint struct {
 	names      *resolver
 	dialer     net.Dialer
 	datagrams  chan datagram
+
+	arrivingBytes atomic.Int64 // See meter.
 
 	senders sync.WaitGroup  // Goroutines with something to flush on Close.
 	closing chan struct{}   // Closed when Close begins.

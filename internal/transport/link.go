@@ -3,14 +3,13 @@ package transport
 import (
 	"context"
 	"net"
-	"slices"
 	"time"
 )
 
 const (
 	maxQueuedBytes = 8 << 20     // A peer's queue takes no more once it holds this much.
 	overheadBytes  = 64          // Charged for each message, so that empty ones fill a queue too.
-	maxQueuedAge   = time.Second // While a peer is unreachable. The sender has newer things to say by then.
+	maxQueuedAge   = time.Second // While a peer is unreachable or its queue full. The sender has newer things to say by then.
 	idleTimeout    = 30 * time.Second
 
 	// A stream is given up if it is slower than this: stallTimeout, plus timePerMiB for each MiB.
@@ -52,6 +51,9 @@ func (e *Endpoint) Send(to string, payload []byte) {
 	l := e.linkTo(to)
 	if l == nil {
 		return
+	}
+	if l.queuedBytes >= maxQueuedBytes {
+		l.dropStale()
 	}
 	if l.queuedBytes >= maxQueuedBytes {
 		e.log.warn("dropped a message: the peer's queue is full", "peer", to)
@@ -118,7 +120,7 @@ func (l *link) flush() {
 		l.hangUp()
 	}
 	for l.conn == nil {
-		if waiting := l.dropStale(); waiting == 0 || !sleep(l.life, time.Until(l.nextDial)) {
+		if l.prune() == 0 || !sleep(l.life, time.Until(l.nextDial)) {
 			return
 		}
 		l.connect()
@@ -145,7 +147,7 @@ func (l *link) connect() {
 	}
 	l.conn, l.unwatch = conn, context.AfterFunc(l.life, func() { conn.Close() })
 	l.pause, l.nextDial = 0, started.Add(minDialPause)
-	l.dropStale()
+	l.prune()
 }
 
 func (l *link) hangUp() {
@@ -156,16 +158,22 @@ func (l *link) hangUp() {
 	}
 }
 
-// dropStale returns how many messages remain.
-func (l *link) dropStale() int {
+// prune drops what is stale, and returns how many messages remain.
+func (l *link) prune() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.dropStale()
+	return len(l.queue)
+}
+
+// dropStale is for callers that hold l.mu.
+func (l *link) dropStale() {
 	stale, cutoff := 0, time.Now().Add(-maxQueuedAge)
 	for ; stale < len(l.queue) && l.queue[stale].queued.Before(cutoff); stale++ {
 		l.queuedBytes -= l.queue[stale].cost()
 	}
-	l.queue = slices.Delete(l.queue, 0, stale)
-	return len(l.queue)
+	clear(l.queue[:stale])
+	l.queue = l.queue[stale:]
 }
 
 func (l *link) take() (batch []message, bytes int) {

@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"runtime"
+	"sync/atomic"
+	"testing"
+)
+
+func frameOf(sender string, payload []byte) []byte {
+	return append(appendHead(nil, sender, payload), payload...)
+}
+
+func TestEveryFlippedBitAndEveryTruncationIsRefused(t *testing.T) {
+	sound := frameOf("store-1:7000", []byte("promise"))
+	for bit := range 8 * len(sound) {
+		flipped := bytes.Clone(sound)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		for _, frame := range [][]byte{flipped, sound[:bit/8]} {
+			if _, _, err := decodeFrame(frame); !errors.Is(err, errMalformed) {
+				t.Fatalf("decodeFrame(%q) = %v; want %v", frame, err, errMalformed)
+			}
+		}
+	}
+}
+
+func TestAClaimedSizeAllocatesAlmostNothing(t *testing.T) {
+	lie := frameOf("liar:1", nil)
+	binary.BigEndian.PutUint32(lie[payloadSizeAt:], maxPayloadBytes)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := readFrame(bytes.NewReader(lie), nil)
+	runtime.ReadMemStats(&after)
+	if spent := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, errMalformed) || spent > maxPayloadBytes/16 {
+		t.Fatalf("a header alone cost %d bytes, with error %v", spent, err)
+	}
+}
+
+func TestAFloodOfLargeFramesLetsOnlySmallOnesPass(t *testing.T) {
+	var total atomic.Int64
+	total.Store(maxArrivingBytes)
+	for size, want := range map[int]error{1000: nil, 1 << 20: errFlooded} {
+		stream := &meter{stream: bytes.NewReader(frameOf("a:1", make([]byte, size))), total: &total}
+		if _, err := readFrame(stream, nil); !errors.Is(err, want) {
+			t.Errorf("reading %d bytes during a flood = %v; want %v", size, err, want)
+		}
+		if stream.release(); total.Load() != maxArrivingBytes {
+			t.Errorf("the frame left %d bytes on the meter", total.Load()-maxArrivingBytes)
+		}
+	}
+}
+
+// FuzzFrames reads its input as a datagram and as a stream. Whatever is accepted must be just what a sender writes.
+func FuzzFrames(f *testing.F) {
+	f.Add(frameOf("a:1", nil))
+	f.Add(append(frameOf("a:1", []byte("one")), frameOf("[::1]:2", []byte("two"))...))
+	f.Add([]byte(http2Preface))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		frame, stream := data, bytes.NewReader(data)
+		for {
+			sender, payload, err := decodeFrame(frame)
+			if err == nil && !bytes.Equal(frameOf(sender, payload), frame) {
+				t.Fatalf("%q was accepted as %q from %q", frame, payload, sender)
+			}
+			if frame, err = readFrame(stream, nil); err == io.EOF || errors.Is(err, errMalformed) {
+				return
+			} else if err != nil {
+				t.Fatalf("untyped error: %v", err)
+			}
+		}
+	})
+}
