@@ -34,7 +34,7 @@ type Config struct {
 	ServerFlags []string
 	Env         []string // Added to the environment of every process and command.
 
-	ServerCPUs  []int // Server i runs only on ServerCPUs[i%len]. Linux only.
+	ServerCPUs  []int // Dealt out to the servers, ServerProcs (or one) each. Linux only.
 	ServerProcs int   // The servers' GOMAXPROCS; 0 leaves the default.
 }
 
@@ -139,7 +139,10 @@ func (c *Cluster) layOutServer() (*Process, error) {
 	}
 	p.Args = append(p.Args, c.config.ServerFlags...)
 	if cpus := c.config.ServerCPUs; len(cpus) > 0 {
-		p.cpus = []int{cpus[i%len(cpus)]}
+		each := max(c.config.ServerProcs, 1)
+		for j := range each {
+			p.cpus = append(p.cpus, cpus[(i*each+j)%len(cpus)])
+		}
 	}
 	if c.config.ServerProcs > 0 {
 		p.env = append(p.env, fmt.Sprintf("GOMAXPROCS=%d", c.config.ServerProcs))

@@ -203,6 +203,12 @@ func (p *Process) RSS() int64 {
 	return resident
 }
 
+// OwnUsage is CPUTime and RSS for the calling process.
+func OwnUsage() (cpu time.Duration, resident int64) {
+	cpu, resident, _ = usage(os.Getpid()) // Fails only for a process that is gone.
+	return cpu, resident
+}
+
 // Log returns all that the process has printed, over all runs.
 func (p *Process) Log() string {
 	log, _ := os.ReadFile(p.LogPath) // No file, no log.
