@@ -1,0 +1,125 @@
+// Package bench puts a database's load on the oracle, records every call, and
+// measures what the callers felt. Load is the generator alone, for any test
+// that wants traffic; Run is the whole of `tso bench`.
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	requestsPerTransaction = 2 // A start and a commit.
+	maxRate                = 1e8
+)
+
+// Workload describes the traffic. Equal workloads offer the same transactions
+// at the same moments, whatever the oracle does with them.
+type Workload struct {
+	Seed       uint64
+	Rate       float64 // Requests a second, from all clients together.
+	Clients    int
+	Tenants    []uint64
+	Skew       float64       // Zipf's exponent: tenant shares fall as 1/rank^Skew.
+	WorkingSet int           // Tenants drawn for each client; a popular one is drawn repeatedly.
+	Hold       time.Duration // From a transaction's start being due to its commit being due.
+	Patience   time.Duration // From a request being due to its caller giving up.
+}
+
+// NewWorkload returns the usual traffic for tenants 1..tenants, with a fresh seed.
+func NewWorkload(clients, tenants int, rate float64) Workload {
+	w := Workload{
+		Seed:       uint64(rand.Uint32()), // Short to retype, and exact in JSON.
+		Rate:       rate,
+		Clients:    clients,
+		Skew:       1,
+		WorkingSet: 100,
+		Hold:       5 * time.Millisecond,
+		Patience:   15 * time.Second, // Long enough to see the 10 s promise broken.
+	}
+	for i := range tenants {
+		w.Tenants = append(w.Tenants, uint64(i+1))
+	}
+	return w
+}
+
+func (w Workload) validate() error {
+	return errors.Join(
+		require(w.Rate >= 1 && w.Rate <= maxRate, "rate", w.Rate, fmt.Sprintf("from 1 to %.0f", maxRate)),
+		require(w.Clients > 0, "clients", w.Clients, "at least 1"),
+		require(len(w.Tenants) > 0, "tenants", len(w.Tenants), "at least 1"),
+		require(w.Skew >= 0, "skew", w.Skew, "0 or more"),
+		require(w.WorkingSet > 0, "working-set", w.WorkingSet, "at least 1"),
+		require(w.Hold >= 0, "hold", w.Hold, "0 or more"),
+		require(w.Patience > 0, "patience", w.Patience, "more than 0"),
+	)
+}
+
+func require(ok bool, setting string, value any, want string) error {
+	if ok {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, and must be %s", setting, value, want)
+}
+
+// arrival is the beginning of a transaction.
+type arrival struct {
+	at     time.Duration // Since the load began.
+	client int
+	tenant uint64
+}
+
+// schedule is a Workload's endless sequence of arrivals.
+type schedule struct {
+	workingSets [][]uint64 // By client.
+	random      *rand.Rand
+	meanGap     float64 // Nanoseconds.
+	clock       float64 // Nanoseconds; a Duration would round every gap down.
+}
+
+func newSchedule(w Workload) *schedule {
+	random := rand.New(rand.NewPCG(w.Seed, 0))
+	ranked := slices.Clone(w.Tenants)
+	shuffle(random, ranked)
+	draws := drawByPopularity(ranked, w.Skew, w.Clients*w.WorkingSet, random.Float64())
+	shuffle(random, draws)
+	return &schedule{
+		workingSets: slices.Collect(slices.Chunk(draws, w.WorkingSet)),
+		random:      random,
+		meanGap:     float64(time.Second) * requestsPerTransaction / w.Rate,
+	}
+}
+
+// next deals one Poisson stream out at random, which gives every client an
+// independent Poisson stream of its own, without a timer each.
+func (s *schedule) next() arrival {
+	s.clock += s.random.ExpFloat64() * s.meanGap
+	client := s.random.IntN(len(s.workingSets))
+	tenants := s.workingSets[client]
+	return arrival{time.Duration(s.clock), client, tenants[s.random.IntN(len(tenants))]}
+}
+
+// drawByPopularity takes n evenly spaced samples of the Zipf distribution, so
+// each tenant is drawn as often as its share says, to within one.
+func drawByPopularity(ranked []uint64, skew float64, n int, offset float64) []uint64 {
+	cumulative := make([]float64, len(ranked))
+	total := 0.0
+	for rank := range ranked {
+		total += math.Pow(float64(rank+1), -skew)
+		cumulative[rank] = total
+	}
+	draws := make([]uint64, n)
+	for i := range draws {
+		rank, _ := slices.BinarySearch(cumulative, (float64(i)+offset)/float64(n)*total)
+		draws[i] = ranked[rank]
+	}
+	return draws
+}
+
+func shuffle(random *rand.Rand, tenants []uint64) {
+	random.Shuffle(len(tenants), func(i, j int) { tenants[i], tenants[j] = tenants[j], tenants[i] })
+}
