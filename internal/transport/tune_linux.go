@@ -9,8 +9,6 @@ const unacknowledgedMillis = 1000
 // tuneLink ignores errors: a kernel without these options recovers more slowly, but still works.
 func tuneLink(fd int) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, unacknowledgedMillis)
-	// Until then, a link with little in flight retransmits at a steady pace.
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 	// Binding the source IP must not use up a port for every link.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 }
