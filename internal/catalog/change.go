@@ -1,0 +1,83 @@
+package catalog
+
+import "slices"
+
+// change collects what one entry does, to become its Result.
+type change struct {
+	notable  bool // Servers must hear of this entry, even if no record changed.
+	servers  []Address
+	groups   []GroupID
+	owners   []Owned
+	raised   []Raise
+	outcomes []Outcome
+}
+
+func (c *Catalog) changedServer(s *Server) {
+	s.Revision = c.Applied.Revision
+	c.change.servers = append(c.change.servers, s.Address)
+}
+
+func (c *Catalog) changedGroup(g *Group) {
+	g.Revision = c.Applied.Revision
+	c.change.groups = append(c.change.groups, g.ID)
+}
+
+// reassign moves sorted tenants between groups. Group zero is nowhere.
+func (c *Catalog) reassign(tenants []TenantID, from, to GroupID) {
+	if from != 0 {
+		c.tenants[from] = slices.DeleteFunc(slices.Clone(c.tenants[from]), func(t TenantID) bool {
+			return contains(tenants, t)
+		})
+	}
+	if to != 0 {
+		c.tenants[to] = sortedSet(slices.Concat(c.tenants[to], tenants))
+	}
+	owned := Owned{Group: to, Tenants: tenants}
+	c.own(owned)
+	c.change.owners = append(c.change.owners, owned)
+}
+
+func (c *Catalog) finishChange() Result {
+	done := c.change
+	c.change = change{}
+	result := Result{Raised: done.raised, Outcomes: done.outcomes}
+	if !done.notable && len(done.servers)+len(done.groups) == 0 {
+		return result
+	}
+	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Previous: c.Changed, Position: c.Applied, Time: c.Time, Owners: done.owners}
+	for _, address := range sortedSet(done.servers) {
+		if s := c.Servers[address]; s != nil {
+			d.Servers = append(d.Servers, *s)
+		} else {
+			d.RemovedServers = append(d.RemovedServers, address)
+		}
+	}
+	for _, id := range sortedSet(done.groups) {
+		if g := c.Groups[id]; g != nil {
+			d.Groups = append(d.Groups, *g)
+		} else {
+			d.RemovedGroups = append(d.RemovedGroups, id)
+		}
+	}
+	c.Changed, result.Delta = c.Applied, d
+	return result
+}
+
+// Whole returns the entire view as one delta. It shares nothing that Apply changes.
+func (c *Catalog) Whole() *Delta {
+	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Position: c.Changed, Whole: true, Time: c.Time}
+	for _, s := range c.ServersWhere(nil) {
+		d.Servers = append(d.Servers, *s)
+	}
+	for _, g := range c.GroupsWhere(nil) {
+		d.Groups = append(d.Groups, *g)
+		d.Owners = append(d.Owners, Owned{Group: g.ID, Tenants: c.tenants[g.ID]})
+	}
+	return d
+}
+
+// sortedSet sorts s in place and drops repeats.
+func sortedSet[T ~uint64 | ~string](s []T) []T {
+	slices.Sort(s)
+	return slices.Compact(s)
+}

@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/assert"
+)
+
+// candidates says who may inherit a group. Servers have no disks, so any of them
+// can; but clients know to look among the members.
+type candidates bool
+
+const (
+	membersOnly candidates = false
+	anyServer   candidates = true
+)
+
+// elect gives each vacant group a primary, if it can, and spreads them over the survivors.
+func (c *Catalog) elect(vacant []*Group, among candidates) {
+	primaries := c.Primaries()
+	for _, g := range vacant {
+		if heir := c.heir(g, among, primaries); heir != nil {
+			c.promote(g, heir.Address)
+			primaries[heir.Address]++
+		}
+	}
+}
+
+// heir returns the live server, other than its primary, that is fittest to lead g; or nil.
+func (c *Catalog) heir(g *Group, among candidates, primaries map[Address]int) *Server {
+	eligible := func(s *Server) bool { return s != nil && s.State == Live && s.Address != g.Primary }
+	var found []*Server
+	for _, member := range g.Members {
+		if s := c.Servers[member]; eligible(s) {
+			found = append(found, s)
+		}
+	}
+	if among == anyServer && !slices.ContainsFunc(found, (*Server).Available) {
+		found = append(found, c.ServersWhere(eligible)...)
+	}
+	if len(found) == 0 {
+		return nil
+	}
+	flapping := func(s *Server) bool { return s.Flaps > 0 && !s.Steady(c.Time) }
+	return slices.MinFunc(found, func(a, b *Server) int {
+		return cmp.Or(
+			falseFirst(a.Draining, b.Draining),
+			falseFirst(flapping(a), flapping(b)),
+			cmp.Compare(primaries[a.Address], primaries[b.Address]))
+	})
+}
+
+// promote begins a new epoch. The old primary must have been fenced or revoked.
+func (c *Catalog) promote(g *Group, heir Address) {
+	assert.That(c.Servers[heir].State == Live, "promoted a server that is not live")
+	others := slices.DeleteFunc(slices.Clone(g.Members), func(a Address) bool { return a == heir })
+	if len(others) == GroupSize {
+		leaver := c.leastNeeded(others, c.Servers[heir].Zone)
+		others = slices.Delete(others, leaver, leaver+1)
+	}
+	g.Members = append([]Address{heir}, others...)
+	g.Primary, g.Promoted = heir, c.Applied.Revision
+	g.Epoch++
+	c.lift(g, g.Ceiling)
+}
+
+// leastNeeded picks the member that makes room for a newcomer from a zone: one
+// that cannot serve, else one from the same zone, else the last.
+func (c *Catalog) leastNeeded(members []Address, zone string) int {
+	if i := slices.IndexFunc(members, func(a Address) bool { return !c.Servers[a].Available() }); i >= 0 {
+		return i
+	}
+	for i, member := range slices.Backward(members) {
+		if c.Servers[member].Zone == zone {
+			return i
+		}
+	}
+	return len(members) - 1
+}
+
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}

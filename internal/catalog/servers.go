@@ -1,0 +1,134 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/stamp"
+)
+
+const (
+	// MaxServers bounds the records kept, revoked ones included.
+	MaxServers = 8192
+	// MaxNameBytes bounds an address and a zone, so that a route fits a datagram.
+	MaxNameBytes = 128
+
+	// forgetAfter is how long a revoked server stays in the catalog, for operators to see.
+	forgetAfter = 3600 * stamp.Second
+)
+
+func (c *Catalog) petition(p *Petition) {
+	if p.Register != nil {
+		c.register(p.Server, p.Incarnation, p.Register)
+		return
+	}
+	s := c.Incarnation(p.Server, p.Incarnation)
+	if s == nil || s.State == Revoked {
+		return
+	}
+	switch {
+	case p.Leave:
+		c.revoke(s)
+		c.failOver(anyServer)
+	case p.Fenced != 0:
+		c.fence(s, p.Fenced)
+	}
+	c.raise(s, p.Raise)
+	c.claim(s, p.Claim)
+}
+
+// CanRegister reports whether Apply would accept a registration.
+func (c *Catalog) CanRegister(address Address, incarnation Incarnation, r *Register) bool {
+	if incarnation == 0 || address == "" || max(len(address), len(r.Zone)) > MaxNameBytes || EraOf(r.Seen.Term) != c.Era {
+		return false
+	}
+	if old := c.Servers[address]; old != nil {
+		return old.State == Revoked && old.Incarnation != incarnation && r.Seen.Revision >= old.Revision
+	}
+	return r.Seen.Revision >= c.Forgotten && len(c.Servers) < MaxServers
+}
+
+func (c *Catalog) register(address Address, incarnation Incarnation, r *Register) {
+	if !c.CanRegister(address, incarnation, r) {
+		return
+	}
+	s := &Server{Address: address, Zone: r.Zone, Incarnation: incarnation, Lease: r.Lease, State: Live, Since: c.Time}
+	if old := c.Servers[address]; old != nil {
+		s.Flaps = old.Flaps
+	}
+	c.Servers[address] = s
+	c.changedServer(s)
+	// It takes back only its own groups. After a blackout, the first server up would otherwise take three shares.
+	for _, g := range c.GroupsWhere(func(g *Group) bool { return g.Primary == "" && g.Members[0] == address }) {
+		c.promote(g, address)
+	}
+}
+
+func (c *Catalog) raise(s *Server, wanted []Raise) {
+	for _, want := range wanted {
+		g := c.Groups[want.Group]
+		if g == nil || g.Primary != s.Address || g.Epoch != want.Epoch {
+			continue
+		}
+		g.Ceiling = max(g.Ceiling, min(want.Ceiling, g.Ceiling+Lead), c.Time+Lead)
+		c.change.raised = append(c.change.raised, Raise{Group: g.ID, Epoch: g.Epoch, Ceiling: g.Ceiling})
+	}
+}
+
+func (c *Catalog) claim(s *Server, claims []Claim) {
+	for _, claim := range claims {
+		g := c.Groups[claim.Group]
+		if g == nil || g.Epoch != claim.Epoch || !slices.Contains(g.Members, s.Address) || c.Transferring(g.ID) {
+			continue
+		}
+		// The claimant will ask again if this is refused.
+		_ = c.start(0, Operation{Kind: Handover, Groups: []GroupID{g.ID}, Server: s.Address, Force: true, Automatic: true})
+	}
+}
+
+func (c *Catalog) named(incarnations []Incarnation, state ServerState) []*Server {
+	return c.ServersWhere(func(s *Server) bool { return s.State == state && slices.Contains(incarnations, s.Incarnation) })
+}
+
+func (c *Catalog) beginRevoking(incarnations []Incarnation) {
+	for _, s := range c.named(incarnations, Live) {
+		s.State = Revoking
+		c.changedServer(s)
+	}
+}
+
+// finishRevoking trusts the leader, which has heard from a majority that their promises have run out.
+func (c *Catalog) finishRevoking(incarnations []Incarnation) {
+	for _, s := range c.named(incarnations, Revoking) {
+		if c.Time.Past(s.Since) > flapsExpire {
+			s.Flaps = 0
+		}
+		s.Flaps = min(s.Flaps+1, maxFlaps)
+		c.revoke(s)
+	}
+	c.failOver(membersOnly)
+}
+
+func (c *Catalog) revoke(s *Server) {
+	s.State, s.Since, s.Draining = Revoked, c.Time, false
+	c.changedServer(s)
+}
+
+// failOver replaces every revoked primary, and drops the records of servers long gone.
+func (c *Catalog) failOver(among candidates) {
+	orphans := c.GroupsWhere(func(g *Group) bool { return g.Primary != "" && c.Servers[g.Primary].State == Revoked })
+	for _, g := range orphans {
+		g.Primary = ""
+		c.changedGroup(g)
+	}
+	c.elect(orphans, among)
+	for _, s := range c.ServersWhere(func(s *Server) bool { return s.State == Revoked && c.Time.Past(s.Since) > forgetAfter }) {
+		c.changedServer(s)
+		delete(c.Servers, s.Address)
+		c.Forgotten = c.Applied.Revision
+	}
+}
+
+// Vacant returns the groups that have no primary.
+func (c *Catalog) Vacant() []*Group {
+	return c.GroupsWhere(func(g *Group) bool { return g.Primary == "" })
+}

@@ -1,0 +1,88 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/codec"
+)
+
+type snapshot struct {
+	View   Delta   `cbor:"1,keyasint"`
+	Ledger *Ledger `cbor:"2,keyasint"`
+}
+
+// Snapshot encodes the whole catalog. Equal catalogs give equal bytes.
+func (c *Catalog) Snapshot() []byte {
+	s := snapshot{View: *c.Whole(), Ledger: &c.Ledger}
+	for i, owned := range s.View.Owners {
+		if len(owned.Tenants) == 0 {
+			s.View.Owners[i].Tenants = nil
+		}
+	}
+	return codec.Encode(s)
+}
+
+// Load is the inverse of Snapshot.
+func Load(data []byte) (*Catalog, error) {
+	c := New()
+	s := snapshot{Ledger: &c.Ledger}
+	if err := codec.Decode(data, &s); err != nil {
+		return nil, fmt.Errorf("catalog snapshot: %w", err)
+	}
+	c.Follow(&s.View)
+	for _, owned := range s.View.Owners {
+		c.tenants[owned.Group] = owned.Tenants
+	}
+	if err := c.Verify(); err != nil {
+		return nil, fmt.Errorf("catalog snapshot: %w", err)
+	}
+	return c, nil
+}
+
+// Verify checks the invariants that Apply keeps and relies on.
+func (c *Catalog) Verify() error {
+	if c.Boots == nil || c.Graves == nil {
+		return errors.New("a table is missing")
+	}
+	seals := map[GroupID]Revision{}
+	for _, t := range c.Transfers {
+		if t == nil || t.Sealed != 0 && (c.Groups[t.Source] == nil || seals[t.Source] != 0) {
+			return errors.New("a transfer has no source of its own")
+		}
+		if t.Sealed != 0 {
+			seals[t.Source] = t.Sealed
+		}
+	}
+	listed := 0
+	for _, g := range c.GroupsWhere(nil) {
+		if err := c.verifyGroup(g, seals[g.ID]); err != nil {
+			return fmt.Errorf("group %d: %w", g.ID, err)
+		}
+		listed += len(c.tenants[g.ID])
+	}
+	if listed != len(c.Owners) {
+		return errors.New("a tenant is in no group, or in two")
+	}
+	return nil
+}
+
+func (c *Catalog) verifyGroup(g *Group, sealed Revision) error {
+	tenants, primary := c.tenants[g.ID], c.Servers[g.Primary]
+	switch {
+	case g.ID == 0 || g.ID > c.LastGroup:
+		return errors.New("its ID was never given out")
+	case g.Floor >= g.Ceiling:
+		return errors.New("its floor has reached its ceiling")
+	case len(g.Members) == 0 || len(g.Members) > GroupSize:
+		return fmt.Errorf("it has %d members", len(g.Members))
+	case g.Primary != "" && (primary == nil || primary.State == Revoked || g.Members[0] != g.Primary):
+		return errors.New("its primary is revoked, or is not its first member")
+	case g.Seal.Revision != sealed:
+		return errors.New("its seal is not its transfer's")
+	case !slices.IsSorted(tenants) || slices.ContainsFunc(tenants, func(t TenantID) bool { return c.Owners[t] != g.ID }):
+		return errors.New("its tenants are out of order, or are another's")
+	}
+	return nil
+}

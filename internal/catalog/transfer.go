@@ -1,0 +1,248 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/assert"
+	"github.com/ledgerline/tso/internal/stamp"
+)
+
+const (
+	maxTransfers = 8192
+	maxMerges    = 4096
+
+	// transferPatience is how long a transfer waits for its destination before it is dropped.
+	transferPatience = 30 * stamp.Second
+)
+
+// Transfer gives tenants a new issuer, in three steps:
+//
+//	seal   the source must stop serving them, and so must any successor
+//	fence  its primary confirms that it has, or is revoked
+//	carry  one entry reassigns them, above the source's ceiling
+//
+// The catalog takes each step itself as soon as it can, so a transfer needs no
+// one's attention and outlives any leader.
+type Transfer struct {
+	Operation `cbor:"1,keyasint"` // Narrowed to this source.
+	Source    GroupID             `cbor:"2,keyasint"`
+
+	Request   RequestID       `cbor:"3,keyasint,omitempty"`
+	Submitted Revision        `cbor:"4,keyasint"`
+	Queued    stamp.Timestamp `cbor:"5,keyasint"`
+	Sealed    Revision        `cbor:"6,keyasint,omitempty"` // Zero while it is queued.
+	// Unheld keeps an advance queued until every store member has saved it. It is
+	// the one jump that a restart from an old disk could not bound by the clock.
+	Unheld bool `cbor:"7,keyasint,omitempty"`
+
+	// These last only for the entry being applied.
+	confirmed, ended bool
+}
+
+// Merged remembers where a merged group went.
+type Merged struct {
+	_              struct{} `cbor:",toarray"`
+	Source, Target GroupID
+}
+
+// Transferring reports whether a group is the source or the target of any transfer.
+func (c *Catalog) Transferring(group GroupID) bool {
+	return slices.ContainsFunc(c.Transfers, func(t *Transfer) bool { return t.Source == group || t.Target == group })
+}
+
+func (c *Catalog) fence(s *Server, upTo Revision) {
+	for _, t := range c.Transfers {
+		if t.Sealed != 0 && t.Sealed <= upTo && c.Groups[t.Source].Primary == s.Address {
+			t.confirmed = true
+		}
+	}
+}
+
+func (c *Catalog) hold(upTo Revision) {
+	for _, t := range c.Transfers {
+		t.Unheld = t.Unheld && t.Submitted > upTo
+	}
+}
+
+// advanceTransfers takes every step that can be taken now.
+func (c *Catalog) advanceTransfers() {
+	for moved := len(c.Transfers) > 0; moved; {
+		c.carryFenced()
+		moved = c.sealQueued()
+	}
+}
+
+// fenced reports whether the source can no longer issue to the sealed tenants.
+// A primary named since the seal has never known the group without it.
+func (c *Catalog) fenced(t *Transfer) bool {
+	source := c.Groups[t.Source]
+	return t.confirmed || source.Primary == "" || source.Promoted >= t.Sealed
+}
+
+// welcome reports whether the transfer's tenants would be served where they are going.
+func (c *Catalog) welcome(t *Transfer) bool {
+	live := func(a Address) bool { return c.Servers[a] != nil && c.Servers[a].State == Live }
+	switch t.Kind {
+	case Move, Merge:
+		return c.Groups[t.Target] != nil && live(c.Groups[t.Target].Primary)
+	case Handover:
+		return live(t.Server)
+	case Drain:
+		return c.anotherAvailable(t.Server)
+	}
+	return !t.Unheld
+}
+
+func (c *Catalog) carryFenced() {
+	for _, t := range c.Transfers {
+		switch {
+		case t.Sealed == 0:
+		case !c.welcome(t):
+			c.unseal(t) // The source serves again while the transfer waits.
+		case c.fenced(t):
+			c.carry(t)
+		}
+	}
+	c.dropEnded()
+}
+
+// sealQueued seals the transfers whose turn has come, and reports whether any
+// changed. A source has one transfer at a time; a target may have many.
+func (c *Catalog) sealQueued() (moved bool) {
+	sources, targets := map[GroupID]bool{}, map[GroupID]bool{}
+	claim := func(t *Transfer) { sources[t.Source], targets[t.Target] = true, true }
+	for _, t := range c.Transfers {
+		if t.Sealed != 0 {
+			claim(t)
+		}
+	}
+	for _, t := range c.Transfers {
+		switch {
+		case t.Sealed != 0:
+		case sources[t.Source] || targets[t.Source] || sources[t.Target]:
+			claim(t) // It keeps its place in the queue.
+		case c.replan(t):
+			moved = true
+		case c.welcome(t):
+			c.seal(t)
+			claim(t)
+			moved = true
+		case c.Time.Past(t.Queued) > transferPatience:
+			c.end(t, Outcome{Err: t.timeout()})
+		}
+	}
+	c.dropEnded()
+	return moved
+}
+
+func (t *Transfer) timeout() *Error {
+	if t.Unheld {
+		return refuse("bring it back, or add --force", "a store member has not saved the advance")
+	}
+	return refuse("check `tso status`, then retry", "the %s of group %d found no live server to go to", t.Kind, t.Source)
+}
+
+// replan replaces a queued transfer that earlier ones have overtaken, and reports whether it did.
+func (c *Catalog) replan(t *Transfer) bool {
+	if t.Kind == Drain && c.Groups[t.Source] == nil {
+		c.end(t, Outcome{}) // Merged away, which serves as well.
+		return true
+	}
+	needed, err := c.Plan(t.Operation)
+	if len(needed) == 1 && needed[0].Source == t.Source && len(needed[0].Tenants) == len(t.Tenants) {
+		return false
+	}
+	for _, next := range needed {
+		next.Request, next.Submitted, next.Queued, next.Unheld = t.Request, t.Submitted, t.Queued, t.Unheld
+	}
+	c.Transfers = append(c.Transfers, needed...)
+	c.end(t, Outcome{Err: err})
+	return true
+}
+
+func (c *Catalog) seal(t *Transfer) {
+	source := c.Groups[t.Source]
+	assert.That(source.Seal.Revision == 0, "sealed a group twice")
+	t.Sealed = c.Applied.Revision
+	source.Seal = Seal{Revision: t.Sealed, Tenants: t.Tenants}
+	c.changedGroup(source)
+}
+
+func (c *Catalog) unseal(t *Transfer) {
+	source := c.Groups[t.Source]
+	t.Sealed, t.confirmed, source.Seal = 0, false, Seal{}
+	c.changedGroup(source)
+}
+
+func (c *Catalog) carry(t *Transfer) {
+	assert.That(c.fenced(t), "carried from a source that can still issue")
+	c.unseal(t)
+	source := c.Groups[t.Source]
+	target := source
+	switch t.Kind {
+	case Move:
+		target = c.Groups[t.Target]
+		c.absorb(target, source, t.Tenants)
+	case Merge:
+		target = c.Groups[t.Target]
+		c.absorb(target, source, c.tenants[source.ID])
+		c.remove(source, target)
+	case Split:
+		target = c.newGroup(source.Members, source.Primary)
+		target.SplitFrom = source.ID
+		c.absorb(target, source, t.Tenants)
+	case Handover:
+		c.promote(source, t.Server)
+	case Drain:
+		if source.Primary == t.Server {
+			c.promote(source, c.heir(source, anyServer, c.Primaries()).Address)
+		}
+	case Advance:
+		c.lift(source, t.To)
+	case Delete:
+		c.bury(t.Tenants, source)
+	}
+	if !t.Automatic {
+		source.Touched, target.Touched = c.Time, c.Time
+	}
+	c.end(t, Outcome{})
+}
+
+func (c *Catalog) absorb(target, source *Group, tenants []TenantID) {
+	c.lift(target, source.Ceiling)
+	c.reassign(tenants, source.ID, target.ID)
+}
+
+func (c *Catalog) remove(source, into *Group) {
+	delete(c.Groups, source.ID)
+	delete(c.tenants, source.ID)
+	c.Merges = append(c.Merges[max(0, len(c.Merges)+1-maxMerges):], Merged{Source: source.ID, Target: into.ID})
+}
+
+func (c *Catalog) bury(tenants []TenantID, source *Group) {
+	for tenant, grave := range c.Graves {
+		if grave < c.Time {
+			c.Buried = max(c.Buried, grave)
+			delete(c.Graves, tenant)
+		}
+	}
+	for _, tenant := range tenants {
+		c.Graves[tenant] = source.Ceiling
+	}
+	c.reassign(tenants, source.ID, 0)
+}
+
+func (c *Catalog) end(t *Transfer, outcome Outcome) {
+	t.ended, outcome.Request = true, t.Request
+	if t.Kind == Split && outcome.Err == nil {
+		outcome.Group = c.splitResult(t.Operation)
+	}
+	c.conclude(outcome)
+}
+
+func (c *Catalog) dropEnded() {
+	c.Transfers = slices.DeleteFunc(c.Transfers, func(t *Transfer) bool { return t.ended })
+	if len(c.Transfers) == 0 {
+		c.Transfers = nil // So that equal catalogs encode equally.
+	}
+}

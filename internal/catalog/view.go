@@ -1,0 +1,132 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/stamp"
+)
+
+// View is the part of the catalog that says who owns what. Every server keeps
+// one, from deltas. Its ceilings may be stale, which is safe: they are too low.
+type View struct {
+	Cluster ClusterID
+	Peers   []Address // The store's members, sorted. Fixed when the cluster forms.
+	Changed Position  // The last entry that changed the view.
+	Servers map[Address]*Server
+	Groups  map[GroupID]*Group
+	Owners  map[TenantID]GroupID
+}
+
+// NewView returns a view of nothing.
+func NewView() View {
+	return View{
+		Servers: map[Address]*Server{},
+		Groups:  map[GroupID]*Group{},
+		Owners:  map[TenantID]GroupID{},
+	}
+}
+
+// GroupOf returns the group that owns a tenant, or nil.
+func (v *View) GroupOf(tenant TenantID) *Group { return v.Groups[v.Owners[tenant]] }
+
+// Incarnation returns the record of one incarnation, or nil if another has its address.
+func (v *View) Incarnation(address Address, incarnation Incarnation) *Server {
+	if s := v.Servers[address]; s != nil && s.Incarnation == incarnation {
+		return s
+	}
+	return nil
+}
+
+// GroupsWhere returns the groups that match, by ID. A nil match takes all.
+func (v *View) GroupsWhere(match func(*Group) bool) []*Group {
+	return sortedWhere(v.Groups, match, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// ServersWhere returns the servers that match, by address. A nil match takes all.
+func (v *View) ServersWhere(match func(*Server) bool) []*Server {
+	return sortedWhere(v.Servers, match, func(a, b *Server) int { return cmp.Compare(a.Address, b.Address) })
+}
+
+// sortedWhere keeps map order from deciding anything.
+func sortedWhere[K comparable, V any](all map[K]V, match func(V) bool, order func(a, b V) int) []V {
+	var found []V
+	for _, v := range all {
+		if match == nil || match(v) {
+			found = append(found, v)
+		}
+	}
+	slices.SortFunc(found, order)
+	return found
+}
+
+// Primaries counts the groups that each server is primary of.
+func (v *View) Primaries() map[Address]int {
+	counts := map[Address]int{}
+	for _, g := range v.Groups {
+		counts[g.Primary]++
+	}
+	return counts
+}
+
+// Delta is all that one entry changed in the view, as whole records. It is
+// state and not events, so a delta and a whole view cannot disagree.
+type Delta struct {
+	Cluster  ClusterID       `cbor:"1,keyasint"`
+	Previous Position        `cbor:"2,keyasint"`
+	Position Position        `cbor:"3,keyasint"`
+	Whole    bool            `cbor:"4,keyasint,omitempty"` // It replaces the view instead of following Previous.
+	Time     stamp.Timestamp `cbor:"5,keyasint"`
+
+	Servers        []Server  `cbor:"6,keyasint,omitempty"`
+	Groups         []Group   `cbor:"7,keyasint,omitempty"`
+	Owners         []Owned   `cbor:"8,keyasint,omitempty"` // In order: a later one wins.
+	RemovedServers []Address `cbor:"9,keyasint,omitempty"`
+	RemovedGroups  []GroupID `cbor:"10,keyasint,omitempty"`
+	Peers          []Address `cbor:"11,keyasint"`
+}
+
+// Owned gives tenants to a group. Group zero deletes them.
+type Owned struct {
+	_       struct{} `cbor:",toarray"`
+	Group   GroupID
+	Tenants []TenantID
+}
+
+// Follow applies d in one step, if it is the view's next change or a later
+// whole view, and reports whether it did.
+func (v *View) Follow(d *Delta) bool {
+	switch {
+	case d.Whole && v.Changed.Before(d.Position):
+		*v = NewView()
+	case d.Whole || d.Previous != v.Changed:
+		return false
+	}
+	v.Cluster, v.Peers, v.Changed = d.Cluster, d.Peers, d.Position
+	for _, s := range d.Servers {
+		v.Servers[s.Address] = &s
+	}
+	for _, g := range d.Groups {
+		v.Groups[g.ID] = &g
+	}
+	for _, owned := range d.Owners {
+		v.own(owned)
+	}
+	for _, address := range d.RemovedServers {
+		delete(v.Servers, address)
+	}
+	for _, id := range d.RemovedGroups {
+		delete(v.Groups, id)
+	}
+	return true
+}
+
+func (v *View) own(owned Owned) {
+	for _, tenant := range owned.Tenants {
+		if owned.Group == 0 {
+			delete(v.Owners, tenant)
+		} else {
+			v.Owners[tenant] = owned.Group
+		}
+	}
+}
