@@ -1,0 +1,97 @@
+package wire
+
+import (
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/lease"
+	"github.com/ledgerline/tso/internal/stamp"
+)
+
+// Message passes between two processes of a cluster. Besides Cluster, one field is
+// set. Nobody changes a message once it is sent.
+type Message struct {
+	Cluster catalog.ClusterID `cbor:"1,keyasint"` // Zero until the sender knows it.
+
+	// Between store members.
+	Raft    []byte           `cbor:"2,keyasint,omitempty"` // A raftpb.Message.
+	Hello   *Hello           `cbor:"3,keyasint,omitempty"`
+	Join    *Join            `cbor:"4,keyasint,omitempty"`
+	Admit   []byte           `cbor:"5,keyasint,omitempty"` // All of the sender's log, as a disk would hold it.
+	Forward *catalog.Command `cbor:"6,keyasint,omitempty"` // For the leader to propose.
+
+	// From a server to a store member.
+	Renew    *Renew            `cbor:"7,keyasint,omitempty"`
+	Petition *catalog.Petition `cbor:"8,keyasint,omitempty"`
+
+	// From a store member to a server.
+	Promise *Promise `cbor:"9,keyasint,omitempty"`
+	Deltas  [][]byte `cbor:"10,keyasint,omitempty"` // Encoded once, however many servers follow them.
+	Raised  *Raised  `cbor:"11,keyasint,omitempty"`
+
+	// A server asks on a client's behalf: the primary, or the store about a tenant it does not know.
+	Relay   *Request `cbor:"12,keyasint,omitempty"`
+	Relayed *Reply   `cbor:"13,keyasint,omitempty"`
+}
+
+// Urgent reports whether m is better lost than late. It then goes as a datagram,
+// where one lost packet cannot hold up those behind it.
+func (m *Message) Urgent() bool {
+	return m.Hello != nil || m.Renew != nil || m.Promise != nil || m.Relay != nil || m.Relayed != nil
+}
+
+// Hello is what each store member keeps telling the others, outside Raft.
+type Hello struct {
+	Nonce catalog.Nonce     `cbor:"1,keyasint"`
+	Peers []catalog.Address `cbor:"2,keyasint"`
+	// Hears lists the members that the sender has heard lately. Finding its own nonce
+	// here, the receiver knows that the link works both ways and the news is fresh.
+	Hears []catalog.Nonce `cbor:"3,keyasint,omitempty"`
+	Wall  stamp.Timestamp `cbor:"4,keyasint"`
+
+	Proven    bool             `cbor:"5,keyasint,omitempty"`
+	Led       bool             `cbor:"6,keyasint,omitempty"` // It has a leader, and entries are being committed.
+	Term      uint64           `cbor:"7,keyasint"`
+	Last      catalog.Position `cbor:"8,keyasint"`
+	Committed catalog.Position `cbor:"9,keyasint"`
+
+	// Suspects are the live incarnations that it would revoke.
+	Suspects []catalog.Incarnation `cbor:"10,keyasint,omitempty"`
+	// Released are those that it knows to be Revoking, and whose promises have run out.
+	Released []catalog.Incarnation `cbor:"11,keyasint,omitempty"`
+}
+
+// Join asks a store member for an Admit.
+type Join struct {
+	// Nonce must be committed first. It is zero if the sender only needs the log of a new era.
+	Nonce catalog.Nonce `cbor:"1,keyasint,omitempty"`
+}
+
+// Renew goes from each server to every store member, several times a lease.
+type Renew struct {
+	Incarnation catalog.Incarnation `cbor:"1,keyasint"`
+	Round       lease.Round         `cbor:"2,keyasint"` // Zero until the sender has seen itself registered.
+
+	// View is how far the sender has followed the catalog. It confirms every seal up to there.
+	View catalog.Position `cbor:"3,keyasint"`
+	// Committed is the latest entry that it has heard of. No leader may lack it.
+	Committed catalog.Position `cbor:"4,keyasint"`
+
+	Well   bool `cbor:"5,keyasint,omitempty"` // Nothing that it knows of keeps it from serving.
+	Follow bool `cbor:"6,keyasint,omitempty"` // It wants its deltas from this member.
+}
+
+// Promise answers a Renew.
+type Promise struct {
+	Incarnation catalog.Incarnation `cbor:"1,keyasint"`
+	Round       lease.Round         `cbor:"2,keyasint"` // Zero if the member promises nothing.
+
+	Changed catalog.Position `cbor:"3,keyasint"`           // How far the member's view goes.
+	Led     bool             `cbor:"4,keyasint,omitempty"` // As in Hello.
+	Time    stamp.Timestamp  `cbor:"5,keyasint,omitempty"` // By a majority of the store's clocks.
+}
+
+// Raised tells a server which of its ceilings have been saved.
+type Raised struct {
+	Incarnation catalog.Incarnation `cbor:"1,keyasint"`
+	Position    catalog.Position    `cbor:"2,keyasint"`
+	Ceilings    []catalog.Raise     `cbor:"3,keyasint"`
+}
