@@ -1,0 +1,123 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/convert"
+	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/store"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+// maxLoggedBytes cuts short the log line of a command that names thousands of tenants.
+const maxLoggedBytes = 512
+
+type adminService struct {
+	tsov1.UnimplementedAdminServer
+	store Store
+	log   *slog.Logger
+}
+
+func (s *adminService) Status(_ context.Context, p *tsov1.StatusRequest) (*tsov1.StatusResponse, error) {
+	seen := s.store.Status()
+	if p.LeaderOnly && seen.Leader != seen.Self {
+		return nil, adminError(&store.NotLeaderError{Leader: seen.Leader})
+	}
+	return statusToProto(seen), nil
+}
+
+func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
+	op := operation(p)
+	if op.Kind == "" {
+		return nil, status.Error(codes.InvalidArgument, "the request holds no operation that this store knows")
+	}
+	if p.DryRun {
+		plan, err := s.store.Plan(op)
+		if err != nil {
+			return nil, adminError(err)
+		}
+		return &tsov1.ChangeResponse{Plan: convert.Each(plan, func(t *catalog.Transfer) *tsov1.Transfer { return transferToProto(*t) })}, nil
+	}
+	began := time.Now()
+	outcome, err := s.store.Submit(ctx, op)
+	s.record(ctx, p, time.Since(began), err)
+	if err != nil {
+		return nil, adminError(err)
+	}
+	return &tsov1.ChangeResponse{Group: uint64(outcome.Group)}, nil
+}
+
+// record logs who asked for what. An operator's client keeps asking every member, so
+// being turned away is not news.
+func (s *adminService) record(ctx context.Context, p *tsov1.ChangeRequest, took time.Duration, err error) {
+	level, result := slog.LevelInfo, "done"
+	if err != nil {
+		result = err.Error()
+	}
+	if _, elsewhere := errors.AsType[*store.NotLeaderError](err); elsewhere {
+		level = slog.LevelDebug
+	}
+	if from, ok := peer.FromContext(ctx); ok && s.log.Enabled(ctx, level) {
+		command := fmt.Sprintf("%.*s", maxLoggedBytes, p)
+		s.log.Log(ctx, level, "operator command", "command", command, "from", from.Addr, "took", took, "result", result)
+	}
+}
+
+func adminError(err error) error {
+	if elsewhere, ok := errors.AsType[*store.NotLeaderError](err); ok {
+		return detailed(codes.Unavailable, err.Error(), &tsov1.NotLeader{Leader: string(elsewhere.Leader)})
+	}
+	if _, impossible := errors.AsType[*catalog.Error](err); impossible {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return status.FromContextError(err).Err()
+}
+
+// operation returns the zero Operation if p holds none.
+func operation(p *tsov1.ChangeRequest) catalog.Operation {
+	type op = catalog.Operation
+	tenants := func(ids ...uint64) []catalog.TenantID { return convert.IDs[catalog.TenantID](ids) }
+	groups := func(ids ...uint64) []catalog.GroupID { return convert.IDs[catalog.GroupID](ids) }
+
+	switch o := p.Operation.(type) {
+	case *tsov1.ChangeRequest_Init:
+		return op{Kind: catalog.Init, Initial: catalog.Initial{Groups: o.Init.Groups, Tenants: o.Init.Tenants}}
+	case *tsov1.ChangeRequest_CreateTenants:
+		return op{Kind: catalog.Create, Tenants: tenants(o.CreateTenants.Tenants...), Target: catalog.GroupID(o.CreateTenants.Group)}
+	case *tsov1.ChangeRequest_DeleteTenants:
+		return op{Kind: catalog.Delete, Tenants: tenants(o.DeleteTenants.Tenants...)}
+	case *tsov1.ChangeRequest_MoveTenants:
+		return op{Kind: catalog.Move, Tenants: tenants(o.MoveTenants.Tenants...), Target: catalog.GroupID(o.MoveTenants.To)}
+	case *tsov1.ChangeRequest_AdvanceTenant:
+		advance := o.AdvanceTenant
+		return op{Kind: catalog.Advance, Tenants: tenants(advance.Tenant), To: stamp.Timestamp(advance.To), Force: advance.Force}
+	case *tsov1.ChangeRequest_MergeGroups:
+		return op{Kind: catalog.Merge, Groups: groups(o.MergeGroups.Sources...), Target: catalog.GroupID(o.MergeGroups.Into)}
+	case *tsov1.ChangeRequest_SplitGroup:
+		return op{Kind: catalog.Split, Groups: groups(o.SplitGroup.Group), Tenants: tenants(o.SplitGroup.Tenants...)}
+	case *tsov1.ChangeRequest_HandOverGroups:
+		return op{Kind: catalog.Handover, Groups: groups(o.HandOverGroups.Groups...), Server: catalog.Address(o.HandOverGroups.To)}
+	case *tsov1.ChangeRequest_PinGroups:
+		return op{Kind: catalog.Pin, Groups: groups(o.PinGroups.Groups...)}
+	case *tsov1.ChangeRequest_UnpinGroups:
+		return op{Kind: catalog.Unpin, Groups: groups(o.UnpinGroups.Groups...)}
+	case *tsov1.ChangeRequest_DrainServer:
+		return op{Kind: catalog.Drain, Server: catalog.Address(o.DrainServer.Address)}
+	case *tsov1.ChangeRequest_UndrainServer:
+		return op{Kind: catalog.Undrain, Server: catalog.Address(o.UndrainServer.Address)}
+	case *tsov1.ChangeRequest_PauseBalancer:
+		return op{Kind: catalog.Pause}
+	case *tsov1.ChangeRequest_ResumeBalancer:
+		return op{Kind: catalog.Resume}
+	}
+	return op{}
+}

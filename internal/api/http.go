@@ -1,0 +1,113 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const (
+	maxScrapes = 8
+
+	// routeFormat is the query parameter that a redirect carries its route in: the group,
+	// and the term and revision that it was seen at.
+	routeFormat = "%d.%d.%d"
+)
+
+func routes(c Config) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/v1/tenants/{id}/timestamps", func(w http.ResponseWriter, r *http.Request) { serveTimestamps(w, r, c.Oracle) })
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := c.Oracle.Ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	if c.Store != nil {
+		mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { servePage(w, c.Store.Status()) })
+	}
+	return mux
+}
+
+func serveTimestamps(w http.ResponseWriter, r *http.Request, oracle Oracle) {
+	// Only POST will do: a cache that repeated an answer would repeat a timestamp.
+	if r.Method != http.MethodPost {
+		w.Header().Set("Allow", http.MethodPost)
+		writeError(w, http.StatusMethodNotAllowed, "timestamps are taken with POST")
+		return
+	}
+	req, err := parseRequest(r)
+	if err != nil {
+		writeError(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	reply, err := ask(r.Context(), oracle, req)
+	if err != nil {
+		reply.Verdict = wire.Refused // A client that only closed its own half is still listening.
+	}
+	switch reply.Verdict {
+	case wire.Issued:
+		writeJSON(w, http.StatusOK, struct {
+			First uint64 `json:"first,string"`
+			Count uint32 `json:"count"`
+		}{uint64(reply.First), req.Count})
+	case wire.Redirected:
+		w.Header().Set("Location", location(req, reply.Route))
+		writeError(w, http.StatusTemporaryRedirect, explain(req, reply))
+	case wire.UnknownTenant:
+		writeError(w, http.StatusNotFound, explain(req, reply))
+	case wire.Malformed:
+		writeError(w, http.StatusBadRequest, explain(req, reply))
+	default:
+		w.Header().Set("Retry-After", "1")
+		writeError(w, http.StatusServiceUnavailable, explain(req, reply))
+	}
+}
+
+func parseRequest(r *http.Request) (wire.Request, error) {
+	query, queryErr := url.ParseQuery(r.URL.RawQuery)
+	if !query.Has("count") {
+		query.Set("count", "1")
+	}
+	tenant, tenantErr := strconv.ParseUint(r.PathValue("id"), 10, 64)
+	count, countErr := strconv.ParseUint(query.Get("count"), 10, 32)
+	if cmp.Or(queryErr, tenantErr, countErr) != nil {
+		return wire.Request{}, errors.New(malformed)
+	}
+	req := wire.Request{Tenant: catalog.TenantID(tenant), Count: uint32(count)}
+	if query.Has("route") {
+		if _, err := fmt.Sscanf(query.Get("route"), routeFormat, &req.Group, &req.Seen.Term, &req.Seen.Revision); err != nil {
+			return wire.Request{}, errors.New("the route is not one that a redirect gave; leave it out")
+		}
+	}
+	return req, nil
+}
+
+// location is undone by parseRequest, in the next process.
+func location(req wire.Request, route wire.Route) string {
+	return fmt.Sprintf("http://%s/v1/tenants/%d/timestamps?count=%d&route="+routeFormat,
+		route.Members[0], req.Tenant, req.Count, route.Group, route.Seen.Term, route.Seen.Revision)
+}
+
+func writeError(w http.ResponseWriter, code int, message string) {
+	writeJSON(w, code, map[string]string{"error": message})
+}
+
+func writeJSON(w http.ResponseWriter, code int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(code)
+	json.NewEncoder(w).Encode(body) // It fails only if the client has gone.
+}

@@ -1,0 +1,71 @@
+package stream
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+const (
+	// dialInterval starts another attempt beside a slow one: TCP waits a whole second
+	// before it repeats a lost first packet.
+	dialInterval   = 250 * time.Millisecond
+	connectTimeout = 3 * time.Second
+
+	bufferBytes = 4 << 10
+	// A fixed window spares the pings with which gRPC would measure the link after every quiet spell.
+	windowBytes = 256 << 10
+)
+
+// Connect returns a gRPC connection to one process. It dials at its first call.
+func Connect(address string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(dial),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: redialPause, Multiplier: 1, MaxDelay: redialPause},
+			MinConnectTimeout: connectTimeout,
+		}),
+		grpc.WithDisableRetry(),
+		grpc.WithReadBufferSize(bufferBytes),
+		grpc.WithWriteBufferSize(bufferBytes),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+	)
+}
+
+// dial returns the result of whichever attempt ends first.
+func dial(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	results := make(chan result)
+	attempt := func() {
+		dialer := net.Dialer{KeepAlive: -1} // An idle connection causes no traffic.
+		conn, err := dialer.DialContext(ctx, "tcp", address)
+		select {
+		case results <- result{conn, err}:
+		case <-ctx.Done():
+			if err == nil {
+				conn.Close()
+			}
+		}
+	}
+	for {
+		go attempt()
+		select {
+		case r := <-results:
+			return r.conn, r.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(dialInterval):
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/convert"
+	"github.com/ledgerline/tso/internal/wire"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+var (
+	errIdle   = errors.New("the connection is not needed")
+	errSilent = errors.New("the process does not answer")
+)
+
+// link is the way to one address. It outlives its connections.
+type link struct {
+	to   catalog.Address
+	wake chan struct{} // Holds a token when queue may have something in it.
+
+	mu         sync.Mutex
+	queue      []wire.Request
+	unanswered int       // Requests queued or sent.
+	quietSince time.Time // The last reply, or the request that ended an idle spell.
+}
+
+func (l *link) enqueue(req wire.Request) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queue) >= maxQueued {
+		return
+	}
+	if l.unanswered == 0 {
+		l.quietSince = time.Now()
+	}
+	l.unanswered++
+	l.queue = append(l.queue, req)
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// take returns the queue, and makes the memory of spare the next one.
+func (l *link) take(spare []wire.Request) []wire.Request {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	spare, l.queue = l.queue, spare[:0]
+	return spare
+}
+
+func (l *link) answered() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unanswered, l.quietSince = max(l.unanswered-1, 0), time.Now()
+}
+
+// abandon gives up on all requests so far, and reports whether there were any.
+func (l *link) abandon() (lost bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	lost = l.unanswered > 0
+	l.queue, l.unanswered = nil, 0
+	return lost
+}
+
+func (l *link) activity() (waiting bool, quiet time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.unanswered > 0, time.Since(l.quietSince)
+}
+
+// converse is the life of one connection. It returns why that ended.
+func (l *link) converse(life context.Context, receive func(wire.Reply)) error {
+	conn, err := Connect(string(l.to))
+	if err != nil {
+		return err
+	}
+	ctx, end := context.WithCancelCause(life)
+	var helpers sync.WaitGroup
+	helpers.Go(func() { end(l.watch(ctx)) })
+
+	stream, err := tsov1.NewOracleClient(conn).ReserveStream(ctx)
+	if err == nil {
+		helpers.Go(func() { l.write(ctx, stream) })
+		err = l.read(stream, receive)
+	}
+	end(err)
+	conn.Close()
+	helpers.Wait()
+	return context.Cause(ctx)
+}
+
+// write leaves it to read to notice a broken stream, after the replies that came before the break.
+func (l *link) write(ctx context.Context, stream tsov1.Oracle_ReserveStreamClient) {
+	var batch []wire.Request
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.wake:
+		}
+		batch = l.take(batch)
+		for _, req := range batch {
+			if stream.Send(convert.RequestToProto(req)) != nil {
+				return
+			}
+		}
+	}
+}
+
+func (l *link) read(stream tsov1.Oracle_ReserveStreamClient, receive func(wire.Reply)) error {
+	for {
+		p, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		l.answered()
+		receive(convert.ReplyFromProto(p))
+	}
+}
+
+// watch returns when the connection should be dropped. After a partition, a new
+// connection works at once; TCP would wait ever longer to try the old one again.
+func (l *link) watch(ctx context.Context) error {
+	for {
+		wait := silenceLimit
+		switch waiting, quiet := l.activity(); {
+		case waiting && quiet >= silenceLimit:
+			return errSilent
+		case waiting:
+			wait -= quiet
+		case quiet >= idleLimit:
+			return errIdle
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(wait):
+		}
+	}
+}

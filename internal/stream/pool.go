@@ -1,0 +1,99 @@
+// Package stream is the client library's side of the Oracle stream: one connection
+// a process, made when it is needed and dropped when it fails or falls idle.
+package stream
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const (
+	maxQueued = 8192 // Requests that wait for one connection.
+
+	// silenceLimit is well beyond the second that a process may hold a request for.
+	silenceLimit = 2 * time.Second
+	// idleLimit is shorter than the time after which a process pings a quiet client.
+	idleLimit = time.Minute
+	// redialPause does not grow: nobody dials unless a caller is waiting.
+	redialPause = 50 * time.Millisecond
+)
+
+// Pool holds one client's connections. It shares nothing with other pools.
+type Pool struct {
+	receive func(wire.Reply)
+	broken  func(catalog.Address)
+
+	life    context.Context
+	end     context.CancelFunc
+	running sync.WaitGroup
+
+	mu    sync.Mutex // Taken before a link's, and never held during a callback.
+	links map[catalog.Address]*link
+}
+
+// NewPool returns a pool that passes every reply to receive. It calls broken when a dial
+// fails or a stream ends, unless it was closed for being idle: requests sent there will
+// not be answered. Both are called from any goroutine, and may call Send but not Close.
+func NewPool(receive func(wire.Reply), broken func(catalog.Address)) *Pool {
+	life, end := context.WithCancel(context.Background())
+	return &Pool{receive: receive, broken: broken, life: life, end: end, links: map[catalog.Address]*link{}}
+}
+
+// Send never blocks. It may drop the request, so the caller needs a timer of its own.
+func (p *Pool) Send(to catalog.Address, req wire.Request) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life.Err() != nil {
+		return
+	}
+	l, known := p.links[to]
+	if !known {
+		l = &link{to: to, wake: make(chan struct{}, 1)}
+		p.links[to] = l
+	}
+	l.enqueue(req)
+	if !known {
+		p.running.Go(func() { p.maintain(l) })
+	}
+}
+
+// Close ends all connections. No callback runs after it returns.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	p.end()
+	p.mu.Unlock()
+	p.running.Wait()
+}
+
+// maintain makes one connection after another, for as long as there is something to send.
+func (p *Pool) maintain(l *link) {
+	for {
+		idle := l.converse(p.life, p.receive) == errIdle
+		if lost := l.abandon(); (lost || !idle) && p.life.Err() == nil {
+			p.broken(l.to)
+		}
+		select {
+		case <-p.life.Done():
+			return
+		case <-time.After(redialPause):
+		}
+		if p.retire(l) {
+			return
+		}
+	}
+}
+
+// retire forgets a link that nobody waits for, and reports whether it did.
+func (p *Pool) retire(l *link) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if waiting, _ := l.activity(); waiting {
+		return false
+	}
+	delete(p.links, l.to)
+	return true
+}
