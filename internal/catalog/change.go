@@ -25,9 +25,13 @@ func (c *Catalog) changedGroup(g *Group) {
 // reassign moves sorted tenants between groups. Group zero is nowhere.
 func (c *Catalog) reassign(tenants []TenantID, from, to GroupID) {
 	if from != 0 {
-		c.tenants[from] = slices.DeleteFunc(slices.Clone(c.tenants[from]), func(t TenantID) bool {
-			return contains(tenants, t)
-		})
+		var staying []TenantID // Nil if there are none, so that equal catalogs encode equally.
+		for _, tenant := range c.tenants[from] {
+			if !contains(tenants, tenant) {
+				staying = append(staying, tenant)
+			}
+		}
+		c.tenants[from] = staying
 	}
 	if to != 0 {
 		c.tenants[to] = sortedSet(slices.Concat(c.tenants[to], tenants))

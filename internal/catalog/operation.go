@@ -93,11 +93,17 @@ func (c *Catalog) submit(s *Submit) {
 	c.conclude(outcome)
 }
 
-// conclude reports a failure at once, and success when the request's last transfer has ended.
+// conclude gives a request its one outcome: a failure at once, or success when its last transfer has ended.
 func (c *Catalog) conclude(outcome Outcome) {
 	pending := func(t *Transfer) bool { return t.Request == outcome.Request && !t.ended }
-	if outcome.Request != 0 && (outcome.Err != nil || !slices.ContainsFunc(c.Transfers, pending)) {
-		c.change.outcomes = append(c.change.outcomes, outcome)
+	if outcome.Request == 0 || outcome.Err == nil && slices.ContainsFunc(c.Transfers, pending) {
+		return
+	}
+	c.change.outcomes = append(c.change.outcomes, outcome)
+	for _, t := range c.Transfers {
+		if pending(t) {
+			t.Request = 0 // It goes on, but its success must not hide this failure.
+		}
 	}
 }
 
@@ -129,9 +135,10 @@ func (c *Catalog) start(request RequestID, op Operation) *Error {
 			}
 		}
 	case Assign:
-		g := c.Groups[op.Groups[0]]
-		g.Members = op.Members
-		c.changedGroup(g)
+		if g := c.Groups[op.Groups[0]]; !slices.Equal(g.Members, op.Members) {
+			g.Members = op.Members
+			c.changedGroup(g)
+		}
 	case Drain, Undrain:
 		if s := c.Servers[op.Server]; s.State == Live && s.Draining != (op.Kind == Drain) {
 			s.Draining = !s.Draining
@@ -162,13 +169,15 @@ func (c *Catalog) initialize(initial Initial) {
 	}
 }
 
-// newGroup makes an empty group. One with no primary gets one like any other vacant group.
+// newGroup makes an empty group. If primary is on its way out, another member leads it.
 func (c *Catalog) newGroup(members []Address, primary Address) *Group {
 	c.LastGroup++
 	g := &Group{ID: c.LastGroup, Members: members}
 	c.Groups[g.ID] = g
-	if c.Servers[primary] != nil && c.Servers[primary].State == Live {
+	if c.Servers[primary].Available() {
 		c.promote(g, primary)
+	} else {
+		c.elect([]*Group{g}, membersOnly)
 	}
 	return g
 }

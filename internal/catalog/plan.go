@@ -213,11 +213,14 @@ func (c *Catalog) planHandover(op Operation) (transfers []*Transfer, _ *Error) {
 	switch s := c.Servers[op.Server]; {
 	case s.State != Live:
 		return nil, refuse("start it, or choose another", "server %s is not alive", s.Address)
-	case s.Draining && !op.Force && op.Automatic:
+	case op.shuns(s):
 		return nil, refuse("choose another", "server %s is drained", s.Address)
 	}
 	return transfers, nil
 }
+
+// shuns reports whether a handover to s would be the balancer undoing an operator's drain.
+func (op Operation) shuns(s *Server) bool { return s.Draining && op.Automatic && !op.Force }
 
 func (c *Catalog) planDrain(op Operation) (transfers []*Transfer, _ *Error) {
 	groups := op.Groups

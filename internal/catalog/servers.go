@@ -77,7 +77,11 @@ func (c *Catalog) raise(s *Server, wanted []Raise) {
 func (c *Catalog) claim(s *Server, claims []Claim) {
 	for _, claim := range claims {
 		g := c.Groups[claim.Group]
-		if g == nil || g.Epoch != claim.Epoch || !slices.Contains(g.Members, s.Address) || c.Transferring(g.ID) {
+		if g == nil || g.Epoch != claim.Epoch || !slices.Contains(g.Members, s.Address) {
+			continue
+		}
+		// Only another handover makes it needless. Other transfers can wait for longer than its tenants may.
+		if slices.ContainsFunc(c.Transfers, func(t *Transfer) bool { return t.Kind == Handover && t.Source == g.ID }) {
 			continue
 		}
 		// The claimant will ask again if this is refused.

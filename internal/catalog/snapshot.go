@@ -15,13 +15,7 @@ type snapshot struct {
 
 // Snapshot encodes the whole catalog. Equal catalogs give equal bytes.
 func (c *Catalog) Snapshot() []byte {
-	s := snapshot{View: *c.Whole(), Ledger: &c.Ledger}
-	for i, owned := range s.View.Owners {
-		if len(owned.Tenants) == 0 {
-			s.View.Owners[i].Tenants = nil
-		}
-	}
-	return codec.Encode(s)
+	return codec.Encode(snapshot{View: *c.Whole(), Ledger: &c.Ledger})
 }
 
 // Load is the inverse of Snapshot.

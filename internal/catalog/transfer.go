@@ -86,7 +86,7 @@ func (c *Catalog) welcome(t *Transfer) bool {
 	case Move, Merge:
 		return c.Groups[t.Target] != nil && live(c.Groups[t.Target].Primary)
 	case Handover:
-		return live(t.Server)
+		return live(t.Server) && !t.shuns(c.Servers[t.Server])
 	case Drain:
 		return c.anotherAvailable(t.Server)
 	}

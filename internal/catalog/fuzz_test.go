@@ -1,0 +1,54 @@
+package catalog
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/codec"
+)
+
+// busy returns a catalog with a grave, a merge, a dead server, and transfers sealed and queued.
+func busy(t testing.TB) *story {
+	s := small(t)
+	s.do(Operation{Kind: Delete, Tenants: []TenantID{9}})
+	s.do(merge(3, 4))
+	s.kill("s4")
+	s.ask(move(2, 1), split(1, 5), advance(3, dawn+hour))
+	return s
+}
+
+func FuzzLoad(f *testing.F) {
+	f.Add(New().Snapshot())
+	f.Add(busy(f).Snapshot())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		c, err := Load(data)
+		if err != nil {
+			return
+		}
+		if _, err := Load(c.Snapshot()); err != nil {
+			t.Fatalf("loaded a catalog whose own snapshot does not load: %v", err)
+		}
+	})
+}
+
+func FuzzApply(f *testing.F) {
+	a := &adversary{story: busy(f), Rand: rand.New(rand.NewPCG(1, 0))}
+	for range 60 {
+		f.Add(codec.Encode(a.command()), false)
+	}
+	f.Add(codec.Encode(Command{Restart: &Restart{}}), true)
+	snapshot := a.Snapshot()
+	f.Fuzz(func(t *testing.T, data []byte, newEra bool) {
+		var cmd Command
+		if codec.Decode(data, &cmd) != nil {
+			return
+		}
+		s := &story{t: t, now: max(cmd.Time, dawn), term: 1, outcomes: map[RequestID][]Outcome{}}
+		if newEra {
+			s.term = Era(1).FirstTerm()
+		}
+		s.Catalog, _ = Load(snapshot)
+		s.commit(cmd)
+		s.settle()
+	})
+}

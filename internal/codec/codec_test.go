@@ -1,0 +1,52 @@
+package codec
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+)
+
+type record struct {
+	Name  string         `cbor:"1,keyasint,omitempty"`
+	Table map[uint64]int `cbor:"2,keyasint,omitempty"`
+	Bytes []byte         `cbor:"3,keyasint,omitempty"`
+	Mark  *struct{}      `cbor:"4,keyasint,omitempty"`
+	Inner *record        `cbor:"5,keyasint,omitempty"`
+}
+
+// Commands and messages say what they are by which pointer is set, even to an empty value.
+func TestWhatIsEncodedComesBackEmptyValuesIncluded(t *testing.T) {
+	for _, want := range []record{{}, {Mark: &struct{}{}}, {Inner: &record{}}, {Name: "\xff", Bytes: []byte{1}}} {
+		var got record
+		data := Encode(want)
+		err := Decode(data, &got)
+		clear(data)
+		if err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%+v came back as %+v, %v", want, got, err)
+		}
+	}
+}
+
+func TestMapOrderDoesNotShow(t *testing.T) {
+	r := record{Table: map[uint64]int{}}
+	for key := range uint64(100) {
+		r.Table[key] = 1
+	}
+	if first, second := Encode(r), Encode(r); !bytes.Equal(first, second) {
+		t.Fatal("equal values gave different bytes")
+	}
+}
+
+func TestDamagedRecordIsRefused(t *testing.T) {
+	good := Encode(record{Name: "group"})
+	for name, data := range map[string][]byte{
+		"empty":           nil,
+		"another version": append([]byte{version + 1}, good[1:]...),
+		"cut short":       good[:len(good)-1],
+		"with a tail":     append(bytes.Clone(good), 0),
+	} {
+		if Decode(data, &record{}) == nil {
+			t.Errorf("accepted a record that is %s", name)
+		}
+	}
+}
