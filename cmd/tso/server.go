@@ -1,0 +1,31 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+func init() {
+	drain := change(&cobra.Command{
+		Use:   "drain SERVER",
+		Short: "Hand over all of a server's primaries, and keep new ones away",
+		Long: `Drain hands over all of a server's primaries, and keeps new ones away from it.
+A plain restart does not need it: SIGTERM hands over too.`,
+		Example: `  tso server drain 127.0.0.1:7101`,
+		Args:    cobra.ExactArgs(1),
+	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		req.Operation = &tsov1.ChangeRequest_DrainServer{DrainServer: &tsov1.DrainServer{Address: args[0]}}
+		return "drained " + args[0], nil
+	})
+	undrain := change(&cobra.Command{
+		Use:     "undrain SERVER",
+		Short:   "Let a drained server be given primaries again",
+		Example: `  tso server undrain 127.0.0.1:7101`,
+		Args:    cobra.ExactArgs(1),
+	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		req.Operation = &tsov1.ChangeRequest_UndrainServer{UndrainServer: &tsov1.UndrainServer{Address: args[0]}}
+		return "undrained " + args[0], nil
+	})
+	root.AddCommand(family("server", "Drain and undrain timestamp servers", drain, undrain))
+}
