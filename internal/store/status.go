@@ -1,10 +1,11 @@
-// Package store is the core of a metadata store member.
 package store
 
 import (
+	"errors"
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
 )
 
 // Status is the cluster as one member sees it. It shares nothing that changes.
@@ -53,4 +54,46 @@ func (e *NotLeaderError) Error() string {
 		return "the store has no leader"
 	}
 	return "the store's leader is " + string(e.Leader)
+}
+
+// Ready returns nil if this member does its share, or else why it does not.
+func (m *Member) Ready() error {
+	switch {
+	case !m.start.proven:
+		return errors.New("this member is not proven yet: it waits for the others to admit it")
+	case !m.serving():
+		return errors.New("the store is restarting")
+	case m.role.leader == nil:
+		return errors.New("the store has no leader")
+	}
+	return nil
+}
+
+// Status describes the cluster.
+func (m *Member) Status(now clock.Instant) Status {
+	m.now = now
+	c := m.catalog
+	status := Status{Cluster: c.Cluster, Self: m.self.address, Revision: c.Applied.Revision, Lease: m.config.Lease, BalancerPaused: c.BalancerPaused}
+	if m.role.leader != nil && m.serving() {
+		status.Leader = m.role.leader.address
+	}
+	for _, p := range m.peers {
+		status.Members = append(status.Members, MemberStatus{Address: p.address, Reachable: m.reachable(p), Voter: m.voter(p)})
+	}
+	primaries := c.Primaries()
+	for _, s := range c.ServersWhere(nil) {
+		status.Servers = append(status.Servers, ServerStatus{Server: *s, Alive: m.alive(s), Primaries: primaries[s.Address]})
+	}
+	for _, g := range c.GroupsWhere(nil) {
+		status.Groups = append(status.Groups, GroupStatus{Group: *g, Tenants: c.Tenants(g.ID)})
+	}
+	for _, t := range c.Transfers {
+		status.Transfers = append(status.Transfers, *t)
+	}
+	return status
+}
+
+func (m *Member) alive(s *catalog.Server) bool {
+	c := m.contacts.byIncarnation[s.Incarnation]
+	return s.State == catalog.Live && c != nil && c.heard.Within(s.Lease, m.now)
 }

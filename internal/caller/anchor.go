@@ -1,0 +1,49 @@
+package caller
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+// driftDivisor says how fast ordinary clocks drift apart: one part in 5,000, or 200 ppm.
+const driftDivisor = 5000
+
+// anchor pairs a reading of our clock with one of a server's, from a confirmed reply.
+//
+// A hypervisor can freeze a primary's clock, so that it wakes still believing in its
+// lease. Our clock did not freeze, so since the anchor it has run further than the
+// primary's. We read ours at sending and the primary reads its own after arrival,
+// so if the two have kept pace, the request was sent while the lease truly held.
+type anchor struct {
+	incarnation  catalog.Incarnation
+	ours, theirs clock.Instant
+	tolerance    time.Duration
+}
+
+// life is how long it takes drift alone to use up the tolerance.
+func (a *anchor) life() time.Duration { return a.tolerance * driftDivisor }
+
+func (a *anchor) usable(now clock.Instant) bool { return a.ours.Within(a.life(), now) }
+
+func (a *anchor) ageing(now clock.Instant) bool { return !a.ours.Within(a.life()/2, now) }
+
+// trust reports whether the values in a reply may be used. It keeps the peer's anchor up to date.
+func (p *peer) trust(f flight, reply *wire.Reply) bool {
+	a := &p.anchor
+	switch {
+	case reply.Relayed:
+		return true
+	case !f.leased:
+		if f.sent > a.ours {
+			*a = anchor{incarnation: reply.Incarnation, ours: f.sent, theirs: reply.Clock, tolerance: reply.Tolerance}
+		}
+		return true
+	case reply.Incarnation == a.incarnation && a.usable(f.sent) && f.sent.Sub(a.ours)-reply.Clock.Sub(a.theirs) <= a.tolerance:
+		return true
+	}
+	*a = anchor{}
+	return false
+}

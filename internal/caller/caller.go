@@ -1,0 +1,208 @@
+// Package caller is the core of the client library: routes, batches, retries and
+// the check of a server's clock.
+//
+// Its part in the proof is the rule "ask after the call": a call gets its values
+// only from a request sent after the call began, and a request takes one reply.
+//
+// Like every core it does no I/O. Its shell hands it one event at a time, with a
+// clock reading taken after all earlier events, and then empties Sends and Done.
+package caller
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+// The errors that no retry can mend.
+var (
+	ErrUnknownTenant = errors.New("tso: unknown tenant")
+	ErrWrongCluster  = errors.New("tso: the store belongs to another cluster than the one this client has been using")
+)
+
+// Config describes one client.
+type Config struct {
+	Store []catalog.Address
+	// Confirmed makes every request a confirmed one, so that no clock is trusted.
+	Confirmed bool
+	Rand      *rand.Rand
+}
+
+// Call is one caller's wait for values. The shell checks Tenant and Count first.
+type Call struct {
+	Tenant catalog.TenantID
+	Count  uint32
+	Owner  any // The shell's; the core only hands it back.
+
+	// One of these is set when the call appears in Done.
+	First stamp.Timestamp
+	Err   error
+
+	number uint64 // Rises with each call. Zero once it has ended.
+}
+
+// Send is a request and its destination.
+type Send struct {
+	To      catalog.Address
+	Request wire.Request
+}
+
+// Caller is one client.
+type Caller struct {
+	Sends []Send
+	Done  []*Call
+
+	config  Config
+	now     clock.Instant // Of the event in hand.
+	cluster catalog.ClusterID
+
+	lastCall uint64
+	lastID   wire.RequestID // Starts at random, so that no reply to an earlier process can match.
+
+	lanes    map[catalog.TenantID]*lane
+	waiting  []*lane       // Those with calls.
+	deadline clock.Instant // No lane's retry is due before it.
+	flights  map[wire.RequestID]flight
+
+	routes map[catalog.GroupID]*route
+	peers  map[catalog.Address]*peer
+	guides guides
+	timing timing
+}
+
+// New returns a client that knows only the store's addresses.
+func New(config Config) *Caller {
+	c := &Caller{
+		config:   config,
+		lastID:   wire.RequestID(config.Rand.Uint64() >> 1),
+		lanes:    map[catalog.TenantID]*lane{},
+		deadline: clock.Never,
+		flights:  map[wire.RequestID]flight{},
+		routes:   map[catalog.GroupID]*route{},
+		peers:    map[catalog.Address]*peer{},
+	}
+	c.guides.turn = config.Rand.IntN(len(config.Store))
+	return c
+}
+
+// Begin starts a call. It ends in Done, or with Cancel.
+func (c *Caller) Begin(now clock.Instant, call *Call) {
+	c.now = now
+	c.lastCall++
+	call.number, call.First, call.Err = c.lastCall, 0, nil
+	l := c.lane(call.Tenant)
+	if len(l.calls) == 0 {
+		l.place, l.since = len(c.waiting), now
+		c.waiting = append(c.waiting, l)
+	}
+	l.calls = append(l.calls, call)
+	c.pump(l)
+}
+
+// Cancel ends a call, and reports whether it was still waiting. If so, it also
+// returns the reason for the last refusal that its tenant got, if there was one.
+func (c *Caller) Cancel(now clock.Instant, call *Call) (waiting bool, refused wire.Reason) {
+	if call.number == 0 {
+		return false, 0
+	}
+	c.now = now
+	l := c.lanes[call.Tenant]
+	refused = l.refused
+	at := l.find(call.number)
+	l.calls, call.number = slices.Delete(l.calls, at, at+1), 0
+	c.tidy(l)
+	return true, refused
+}
+
+// Fail ends every call with an error.
+func (c *Caller) Fail(err error) {
+	for len(c.waiting) > 0 {
+		l := c.waiting[0]
+		c.finish(l, 0, len(l.calls), 0, err)
+	}
+}
+
+// Receive handles a reply.
+func (c *Caller) Receive(now clock.Instant, reply *wire.Reply) {
+	c.now = now
+	f, ok := c.flights[reply.ID]
+	if !ok {
+		return
+	}
+	c.land(f)
+	if reply.Verdict == wire.WrongCluster || wire.Foreign(reply.Cluster, c.cluster) {
+		// Another cluster's server may have taken over an address. Only the store's word is final.
+		if f.lane != nil && slices.Contains(c.config.Store, f.peer.address) {
+			c.finish(f.lane, 0, len(f.lane.calls), 0, ErrWrongCluster)
+		}
+		return
+	}
+	if reply.Verdict != wire.Refused {
+		c.cluster, f.peer.owedSince = max(c.cluster, reply.Cluster), 0
+	}
+	trusted := reply.Verdict == wire.Issued && f.peer.trust(f, reply)
+	if f.lane != nil {
+		c.receive(f, reply, trusted)
+	}
+}
+
+func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
+	l := f.lane
+	if f.first {
+		c.timing.sample(c.now.Sub(f.sent))
+	}
+	rerouted := c.learn(l, reply.Route)
+	from, to := l.find(f.firstCall), l.find(f.lastCall+1)
+	switch {
+	case trusted:
+		c.guides.server = f.peer
+		l.attempts, l.since = 0, c.now
+		c.finish(l, from, to, reply.First, nil)
+	case reply.Verdict == wire.UnknownTenant:
+		l.route = nil
+		c.finish(l, from, to, 0, ErrUnknownTenant)
+	case reply.Verdict == wire.Issued:
+		c.askAgain(l) // Confirmed this time, since the anchor is gone.
+	case reply.Verdict == wire.Refused:
+		l.refused = reply.Reason
+	}
+	if rerouted {
+		c.reroute(l)
+	}
+}
+
+// Unreachable is a hint that a process is gone, such as a refused connection. It only brings a retry forward.
+func (c *Caller) Unreachable(now clock.Instant, address catalog.Address) {
+	c.now = now
+	p := c.peers[address]
+	if p == nil || p.owes(quietAfter, now) {
+		return
+	}
+	p.owedSince = max(now.Add(-quietAfter), 1)
+	for _, l := range c.waiting {
+		if slices.ContainsFunc(l.flights, func(id wire.RequestID) bool { return c.flights[id].peer == p }) {
+			l.attempts++
+			c.askAgain(l)
+		}
+	}
+}
+
+// Deadline is when Tick should next be called. An idle client has no timer and sends nothing.
+func (c *Caller) Deadline() clock.Instant { return c.deadline }
+
+// Tick retries what has gone unanswered for too long.
+func (c *Caller) Tick(now clock.Instant) {
+	c.now, c.deadline = now, clock.Never
+	for _, l := range c.waiting {
+		if now >= l.retryAt {
+			l.attempts++
+			c.askAgain(l)
+		}
+		c.deadline = min(c.deadline, l.retryAt)
+	}
+}

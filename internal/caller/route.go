@@ -1,0 +1,146 @@
+package caller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const (
+	// quietAfter is the silence after which a standby is asked to hold and relay, not just to redirect.
+	quietAfter = 50 * time.Millisecond
+	// lostAfter is how long a tenant waits on its group's members before it asks others the way too.
+	lostAfter = time.Second
+	// storeInterval keeps a fleet of lost clients from flooding the store.
+	storeInterval = 250 * time.Millisecond
+)
+
+// route is where a group was last known to be served. Its tenants share it.
+type route struct {
+	group   catalog.GroupID
+	seen    catalog.Position
+	members []*peer // The primary first.
+	standby int     // Counts the standbys tried; it rests on one that helps.
+}
+
+// peer is a process that we have asked, or been told of.
+type peer struct {
+	address   catalog.Address
+	owedSince clock.Instant // Since when we have asked it and got nothing of use.
+	anchor    anchor
+	refresh   wire.RequestID
+	refreshed clock.Instant
+}
+
+func (p *peer) owes(d time.Duration, now clock.Instant) bool {
+	return p.owedSince != 0 && now.Sub(p.owedSince) >= d
+}
+
+// guides are those we ask the way. Every server knows every route, so the store is the last resort.
+type guides struct {
+	server     *peer // The last that issued to us.
+	turn       int   // Among the store's members.
+	askedStore clock.Instant
+}
+
+func (c *Caller) peer(address catalog.Address) *peer {
+	p := c.peers[address]
+	if p == nil {
+		p = &peer{address: address}
+		c.peers[address] = p
+	}
+	return p
+}
+
+// dispatch sends a request to the primary, and to whoever else might help if that has gone silent.
+func (c *Caller) dispatch(f flight, request wire.Request) {
+	l, r := f.lane, f.lane.route
+	if r == nil {
+		f.first = false
+		c.send(f, c.guide(l.attempts), request)
+		return
+	}
+	request.Group, request.Seen = r.group, catalog.Later(r.seen, l.seen)
+	primary, standbys := r.members[0], r.members[1:]
+	late, quiet := primary.owes(c.timing.timeout(), c.now), primary.owes(quietAfter, c.now)
+	c.send(f, primary, request)
+	f.first = false
+	if (late || quiet) && len(standbys) > 0 {
+		r.standby += min(l.attempts, 1)
+		hedge := request
+		hedge.Quiet = quiet
+		c.send(f, standbys[r.standby%len(standbys)], hedge)
+	}
+	if c.now.Sub(l.since) < lostAfter {
+		return
+	}
+	if g := c.guides.server; g != nil && !slices.Contains(r.members, g) {
+		c.send(f, g, request)
+	}
+	if c.guides.askedStore.Due(storeInterval, c.now) {
+		c.send(f, c.guide(1), request)
+	}
+}
+
+// guide returns whom to ask the way: first a server that has been answering, then the store's members in turn.
+func (c *Caller) guide(attempts int) *peer {
+	g := &c.guides
+	if attempts == 0 && g.server != nil && !g.server.owes(c.timing.timeout(), c.now) {
+		return g.server
+	}
+	g.turn += min(attempts, 1)
+	return c.peer(c.config.Store[g.turn%len(c.config.Store)])
+}
+
+func (c *Caller) send(f flight, to *peer, request wire.Request) {
+	request.Leased = !c.config.Confirmed && to.anchor.usable(c.now)
+	c.launch(f, to, request)
+	if request.Leased && to.anchor.ageing(c.now) && to.refreshed.Due(time.Second, c.now) {
+		delete(c.flights, to.refresh)
+		request.Count, request.Leased, request.Quiet, request.Patient = 1, false, false, true
+		to.refresh = c.launch(flight{}, to, request)
+	}
+}
+
+// learn takes in a route unless ours is from a later view, and reports whether the tenant has a new primary.
+func (c *Caller) learn(l *lane, news wire.Route) bool {
+	if len(news.Members) == 0 {
+		return false
+	}
+	before := l.primary()
+	r := c.routes[news.Group]
+	if r == nil {
+		r = &route{group: news.Group, standby: c.config.Rand.IntN(catalog.GroupSize - 1)}
+		c.routes[news.Group] = r
+	}
+	if r.members == nil || r.seen.Before(news.Seen) {
+		r.seen, r.members = news.Seen, r.members[:0]
+		for _, address := range news.Members {
+			r.members = append(r.members, c.peer(address))
+		}
+	}
+	if l.route == nil || l.seen.Before(news.Seen) {
+		l.route, l.seen = r, news.Seen
+	}
+	return l.primary() != before
+}
+
+func (l *lane) primary() *peer {
+	if l.route == nil {
+		return nil
+	}
+	return l.route.members[0]
+}
+
+// reroute sends the waiting calls of a lane, and of all that share its route, to their new primary.
+func (c *Caller) reroute(changed *lane) {
+	for _, l := range c.waiting {
+		if l.route == changed.route {
+			l.attempts = 0
+			c.askAgain(l)
+		}
+	}
+}

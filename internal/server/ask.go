@@ -1,0 +1,194 @@
+package server
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/lease"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const (
+	// A request that cannot be answered yet is held, since most causes pass within
+	// milliseconds. The limit is longer than a client's longest pause between retries.
+	blockedLimit = 300 * time.Millisecond
+	// unconfirmedLimit allows for a store that is far away.
+	unconfirmedLimit = time.Second
+	maxHeld          = 1 << 16
+)
+
+// pending is a request in hand.
+type pending struct {
+	wire.Request
+	asker   wire.Asker
+	arrived clock.Instant
+	round   lease.Round // The first that began after it arrived.
+
+	reason   wire.Reason    // Why it waits.
+	relay    wire.RequestID // Under which we asked another process, if we did.
+	answered bool
+}
+
+type heldRequests struct {
+	unconfirmed []*pending // Waiting only for a renewal round.
+	blocked     []*pending // Waiting for a lease, a ceiling or a change of the view.
+}
+
+// forgetRounds starts the count again for a new incarnation, all of whose rounds are still to come.
+func (h *heldRequests) forgetRounds() {
+	for _, list := range [][]*pending{h.unconfirmed, h.blocked} {
+		for _, p := range list {
+			p.round = 1
+		}
+	}
+}
+
+// next is what to do about a request that cannot be answered now.
+type next uint8
+
+const (
+	answered next = iota
+	awaitRound
+	awaitChange
+	askPrimary // And await a change meanwhile.
+	askStore   // Likewise.
+)
+
+// Ask handles a client's request.
+func (s *Server) Ask(now clock.Instant, request wire.Request, asker wire.Asker) {
+	s.now = now
+	p := pending{Request: request, asker: asker, arrived: now, round: 1}
+	if s.life.holder != nil {
+		p.round = s.life.holder.Next()
+	}
+	if verdict := request.Vet(s.view.Cluster); verdict != 0 {
+		s.answer(&p, wire.Reply{Verdict: verdict})
+		return
+	}
+	switch next := s.consider(&p); {
+	case next == answered:
+	case len(s.held.unconfirmed)+len(s.held.blocked) >= maxHeld:
+		s.answer(&p, wire.Reply{Verdict: wire.Refused, Reason: wire.Overloaded})
+	default:
+		s.hold(new(p), next) // Only a request that waits is worth a place on the heap.
+		s.renewIfHurried()
+	}
+}
+
+// consider answers a request if it can.
+func (s *Server) consider(p *pending) next {
+	g := s.view.GroupOf(p.Tenant)
+	if g != nil {
+		if primary := s.life.primaries[g.ID]; primary != nil {
+			return s.issue(p, g, primary)
+		}
+	}
+	switch {
+	case s.view.Changed.Before(p.Seen):
+		return p.wait(wire.Behind, awaitChange)
+	case g == nil:
+		return p.wait(wire.NoStore, askStore)
+	case g.Primary == "" || g.Primary == s.config.Self:
+		return p.wait(wire.NoPrimary, awaitChange)
+	case p.Quiet && p.Group == g.ID && p.Seen.Revision >= g.Promoted:
+		return p.wait(wire.NoPrimary, askPrimary)
+	case s.view.Servers[g.Primary].State != catalog.Live:
+		return p.wait(wire.NoPrimary, awaitChange)
+	}
+	return s.answer(p, wire.Reply{Verdict: wire.Redirected, Route: wire.RouteTo(&s.view, g)})
+}
+
+// issue is the one place where timestamps are handed out. Ownership, seal, lease
+// and ceiling are all checked in this step, after any wait.
+func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) next {
+	holder := s.life.holder
+	switch {
+	case g.Seal.Covers(p.Tenant):
+		return p.wait(wire.Sealed, awaitChange)
+	case !holder.Holds(s.now):
+		return p.wait(wire.NoLease, awaitChange)
+	case !p.Leased && !holder.Confirmed(p.round):
+		return p.wait(wire.NoLease, awaitRound)
+	}
+	first, ok := primary.Issue(s.realTime(), p.Count)
+	if primary.Low() && primary.urged.Due(petitionInterval, s.now) {
+		s.raise(g.ID)
+	}
+	if !ok {
+		return p.wait(wire.CeilingReached, awaitChange)
+	}
+	reply := wire.Reply{
+		Verdict: wire.Issued, First: first,
+		Incarnation: s.life.incarnation, Clock: s.now, Tolerance: lease.Tolerance(holder.Length()),
+	}
+	if !p.Leased {
+		reply.Clock = p.arrived
+	}
+	if p.Group != g.ID || p.Seen.Revision < g.Revision || catalog.EraOf(p.Seen.Term) < catalog.EraOf(s.view.Changed.Term) {
+		reply.Route = wire.RouteTo(&s.view, g)
+	}
+	return s.answer(p, reply)
+}
+
+func (p *pending) wait(reason wire.Reason, next next) next {
+	p.reason = reason
+	return next
+}
+
+func (s *Server) answer(p *pending, reply wire.Reply) next {
+	reply.ID, reply.Cluster = p.ID, s.view.Cluster
+	s.Outbox.Answer(p.asker, reply)
+	p.answered = true
+	if p.relay != 0 {
+		delete(s.relays.waiting, p.relay)
+	}
+	return answered
+}
+
+func (s *Server) hold(p *pending, next next) {
+	if next == awaitRound {
+		s.held.unconfirmed = append(s.held.unconfirmed, p)
+		s.store.hurry = s.store.hurry || !p.Patient && p.round == s.life.holder.Next()
+		return
+	}
+	s.held.blocked = append(s.held.blocked, p)
+	if next != awaitChange {
+		s.relay(p, next)
+	}
+}
+
+// reconsider goes through one list of held requests, after something that they may have waited for.
+func (s *Server) reconsider(list *[]*pending) {
+	waiting := *list
+	*list = waiting[:0] // Refilled no faster than it is read.
+	for _, p := range waiting {
+		if p.answered {
+			continue
+		}
+		if next := s.consider(p); next != answered {
+			s.hold(p, next)
+		}
+	}
+	clear(waiting[len(*list):])
+	s.renewIfHurried()
+}
+
+func (s *Server) expireHeld() {
+	s.expire(&s.held.unconfirmed, unconfirmedLimit)
+	s.expire(&s.held.blocked, blockedLimit)
+}
+
+func (s *Server) expire(list *[]*pending, limit time.Duration) {
+	var kept []*pending
+	for _, p := range *list {
+		switch {
+		case p.answered:
+		case p.arrived.Within(limit, s.now):
+			kept = append(kept, p)
+		default:
+			s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: p.reason})
+		}
+	}
+	*list = kept
+}

@@ -1,0 +1,128 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/allocator"
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/codec"
+	"github.com/ledgerline/tso/internal/lease"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const (
+	// raiseInterval is a third of catalog.Lead, so a lost raise goes unnoticed.
+	raiseInterval = time.Second
+	// raiseTimeout is how long a server may fail to get its ceilings raised and still call itself well.
+	raiseTimeout = 5 * time.Second
+)
+
+// primary is one epoch of a group that this server leads.
+type primary struct {
+	*allocator.Allocator
+	epoch catalog.Epoch
+	urged clock.Instant // When it last asked for a raise out of turn.
+}
+
+// follow applies deltas. Each is one step with its effect on the allocators, so
+// no request ever sees a tenant without the floor that came with it.
+func (s *Server) follow(deltas [][]byte) {
+	before, news := s.view.Changed, false
+	for _, data := range deltas {
+		d := new(catalog.Delta)
+		if err := codec.Decode(data, d); err != nil {
+			s.config.Log.Error("cannot read a change of the catalog", "error", err)
+			break
+		}
+		if s.view.Follow(d) {
+			news = s.followed(d) || news
+		}
+	}
+	if s.view.Changed == before {
+		return
+	}
+	s.store.behindSince, s.store.committed = 0, catalog.Later(s.store.committed, s.view.Changed)
+	if news {
+		s.renew() // A transfer or a first lease waits for it.
+	}
+	s.register()
+	s.depart()
+	s.reconsider(&s.held.unconfirmed)
+	s.reconsider(&s.held.blocked)
+}
+
+// followed brings our own state in line with the view, and reports whether the store should hear at once.
+func (s *Server) followed(d *catalog.Delta) (news bool) {
+	if d.Whole {
+		s.store.setMembers(s.view.Peers)
+	}
+	switch self := s.view.Incarnation(s.config.Self, s.life.incarnation); {
+	case self == nil && s.life.holder == nil:
+		return false
+	case self == nil || self.State == catalog.Revoked:
+		if s.leave == staying {
+			s.config.Log.Warn("this server was revoked; registering anew", "groups_lost", len(s.life.primaries))
+		}
+		s.reincarnate()
+		return true
+	case s.life.holder == nil:
+		s.config.Log.Info("registered", "lease", self.Lease, "revision", self.Revision)
+		s.life.holder, news = lease.NewHolder(self.Lease, len(s.view.Peers)), true
+		// Servers that start together should not raise together.
+		s.life.raised = max(s.now.Add(-time.Duration(s.config.Rand.Int64N(int64(raiseInterval)))), 1)
+	}
+	maps.DeleteFunc(s.life.primaries, func(id catalog.GroupID, p *primary) bool {
+		g := s.view.Groups[id]
+		return g == nil || g.Primary != s.config.Self || g.Epoch != p.epoch
+	})
+	for _, g := range d.Groups {
+		if g.Primary != s.config.Self || s.leave >= stopped {
+			continue
+		}
+		if p := s.life.primaries[g.ID]; p != nil {
+			p.Lift(g.Floor, g.Ceiling)
+		} else {
+			s.life.primaries[g.ID] = &primary{Allocator: allocator.New(g.Floor, g.Ceiling), epoch: g.Epoch}
+		}
+		news = news || g.Seal.Revision != 0
+	}
+	return news
+}
+
+// raiseAll asks for all our ceilings in one log entry.
+func (s *Server) raiseAll() {
+	if len(s.life.primaries) == 0 {
+		s.life.owedSince = 0
+	} else if s.life.raised.Due(raiseInterval, s.now) {
+		s.raise(slices.Sorted(maps.Keys(s.life.primaries))...)
+	}
+}
+
+func (s *Server) raise(groups ...catalog.GroupID) {
+	wanted := make([]catalog.Raise, len(groups))
+	for i, id := range groups {
+		p := s.life.primaries[id]
+		wanted[i] = catalog.Raise{Group: id, Epoch: p.epoch, Ceiling: p.Want()}
+	}
+	if s.life.owedSince == 0 {
+		s.life.owedSince = s.now
+	}
+	s.petition(catalog.Petition{Raise: wanted})
+}
+
+func (s *Server) raised(raised *wire.Raised) {
+	if raised.Incarnation != s.life.incarnation {
+		return
+	}
+	s.life.owedSince, s.store.committed = 0, catalog.Later(s.store.committed, raised.Position)
+	for _, saved := range raised.Ceilings {
+		if p := s.life.primaries[saved.Group]; p != nil && p.epoch == saved.Epoch {
+			p.Lift(0, saved.Ceiling)
+			p.urged = 0
+		}
+	}
+	s.reconsider(&s.held.blocked)
+}

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/lease"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const (
+	// claimSlack lets an ordinary failover go first: a primary that is dead needs no claim.
+	claimSlack = 200 * time.Millisecond
+	// silenceTimeout ends a spell of unanswered relays once clients have stopped asking for them.
+	silenceTimeout = time.Second
+)
+
+// relays are the requests that this server has passed on for its clients.
+type relays struct {
+	last    wire.RequestID // Starts at random, so that no reply to an earlier process can match.
+	waiting map[wire.RequestID]*pending
+	silent  map[catalog.Address]silence
+	claims  map[catalog.GroupID]catalog.Epoch // To go with the next tick.
+}
+
+// silence is a spell in which a primary has answered no relay.
+type silence struct{ since, latest clock.Instant }
+
+func newRelays(random *rand.Rand) relays {
+	return relays{
+		last:    wire.RequestID(random.Uint64() >> 1),
+		waiting: map[wire.RequestID]*pending{},
+		silent:  map[catalog.Address]silence{},
+		claims:  map[catalog.GroupID]catalog.Epoch{},
+	}
+}
+
+// relay passes a held request on, once. It stays held: we may yet be able to answer it ourselves.
+func (s *Server) relay(p *pending, whom next) {
+	if _, relayed := p.asker.(wire.Relayer); relayed || p.relay != 0 || s.store.source == nil {
+		return
+	}
+	to := s.store.source.address
+	if whom == askPrimary {
+		g := s.view.GroupOf(p.Tenant)
+		if to = g.Primary; s.view.Servers[to].State != catalog.Live {
+			return
+		}
+		s.noteRelay(g)
+	}
+	s.relays.last++
+	p.relay, s.relays.waiting[s.relays.last] = s.relays.last, p
+	request := p.Request
+	request.ID = p.relay
+	s.send(to, &wire.Message{Relay: &request})
+}
+
+// noteRelay claims a group whose primary keeps its lease, but is out of reach of both its clients and us.
+func (s *Server) noteRelay(g *catalog.Group) {
+	spell := s.relays.silent[g.Primary]
+	if !spell.latest.Within(silenceTimeout, s.now) {
+		spell.since = s.now
+	}
+	spell.latest = s.now
+	s.relays.silent[g.Primary] = spell
+	if s.now.Sub(spell.since) >= lease.Outlast(s.view.Servers[g.Primary].Lease)+claimSlack {
+		s.relays.claims[g.ID] = g.Epoch
+	}
+}
+
+func (s *Server) claim() {
+	maps.DeleteFunc(s.relays.silent, func(_ catalog.Address, spell silence) bool { return !spell.latest.Within(silenceTimeout, s.now) })
+	if len(s.relays.claims) == 0 {
+		return
+	}
+	var claims []catalog.Claim
+	for _, id := range slices.Sorted(maps.Keys(s.relays.claims)) {
+		claims = append(claims, catalog.Claim{Group: id, Epoch: s.relays.claims[id]})
+	}
+	clear(s.relays.claims)
+	if s.life.holder != nil && s.well() {
+		s.petition(catalog.Petition{Claim: claims})
+	}
+}
+
+func (s *Server) relayed(from catalog.Address, reply *wire.Reply) {
+	delete(s.relays.silent, from)
+	p := s.relays.waiting[reply.ID]
+	switch {
+	case p == nil:
+	case s.store.member(from) != nil:
+		s.answer(p, wire.Reply{Verdict: reply.Verdict, Reason: reply.Reason, Route: reply.Route})
+	case reply.Verdict == wire.Issued:
+		s.answer(p, wire.Reply{Verdict: wire.Issued, First: reply.First, Relayed: true})
+	}
+}

@@ -1,0 +1,209 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/lease"
+	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const (
+	// Confirmed requests start rounds of their own, this far apart at least. The gap
+	// grows with the fleet, so that no store member gets over 20,000 renewals a second.
+	minRoundGap       = time.Millisecond
+	roundGapPerServer = 50 * time.Microsecond
+
+	// firstViewTimeout allows for a whole view being large.
+	firstViewTimeout = time.Second
+	maxSeeds         = 16
+)
+
+// storeLink is a server's dealings with the store. It renews with every member,
+// and takes its deltas from one, the source, which also carries its petitions.
+type storeLink struct {
+	members []*member // Once there is a view, its Peers in order.
+	source  *member
+	chosen  clock.Instant
+
+	renewed     clock.Instant
+	hurry       bool          // A confirmed request waits for a round that has not begun.
+	behindSince clock.Instant // Since when a member has known of a change that we lack.
+	committed   catalog.Position
+
+	// The store's time, and when we heard it. A server never reads its own wall clock.
+	time   stamp.Timestamp
+	timeAt clock.Instant
+
+	foreign, warned clock.Instant
+}
+
+type member struct {
+	address catalog.Address
+	heard   clock.Instant
+	led     bool
+}
+
+func (l *storeLink) member(address catalog.Address) *member {
+	for _, m := range l.members {
+		if m.address == address {
+			return m
+		}
+	}
+	return nil
+}
+
+func (l *storeLink) setMembers(addresses []catalog.Address) {
+	var members []*member
+	for _, address := range addresses {
+		m := l.member(address)
+		if m == nil {
+			m = &member{address: address}
+		}
+		members = append(members, m)
+	}
+	if l.members = members; !slices.Contains(members, l.source) {
+		l.source = nil
+	}
+}
+
+func (s *Server) realTime() stamp.Timestamp {
+	if s.store.time == 0 {
+		return 0
+	}
+	return s.store.time + stamp.Span(s.now.Sub(s.store.timeAt))
+}
+
+func (s *Server) interval() time.Duration {
+	if s.life.holder == nil {
+		return lease.Interval(lease.Min) * 2 // Often enough to count as steady under any lease.
+	}
+	return lease.Interval(s.life.holder.Length())
+}
+
+func (s *Server) roundGap() time.Duration {
+	return max(minRoundGap, time.Duration(len(s.view.Servers))*roundGapPerServer)
+}
+
+func (s *Server) renewIfHurried() {
+	if s.store.hurry && !s.store.renewed.Within(s.roundGap(), s.now) {
+		s.renew()
+	}
+}
+
+func (s *Server) renew() {
+	s.store.renewed, s.store.hurry = s.now, false
+	renew := wire.Renew{Incarnation: s.life.incarnation, View: s.view.Changed, Committed: s.store.committed, Well: s.well()}
+	if s.life.holder != nil {
+		renew.Round = s.life.holder.Begin(s.now)
+	}
+	for _, m := range s.store.members {
+		renew.Follow = m == s.store.source
+		s.send(m.address, &wire.Message{Renew: new(renew)})
+	}
+}
+
+// well reports whether we could serve. A lease must not outlive the ability to use it.
+func (s *Server) well() bool {
+	switch {
+	case s.leave != staying:
+		return false
+	case s.life.holder == nil:
+		return slices.ContainsFunc(s.store.members, s.audible)
+	}
+	return s.life.holder.Holds(s.now) && (s.life.owedSince == 0 || s.life.owedSince.Within(raiseTimeout, s.now))
+}
+
+func (s *Server) promised(from catalog.Address, promise *wire.Promise) {
+	m := s.store.member(from)
+	if m == nil && s.view.Cluster == 0 && len(s.store.members) < maxSeeds {
+		m = &member{address: from} // We were given another of its names.
+		s.store.members = append(s.store.members, m)
+	}
+	if m == nil || promise.Incarnation != s.life.incarnation {
+		return
+	}
+	m.heard, m.led = s.now, promise.Led
+	if promise.Time != 0 {
+		s.store.time, s.store.timeAt = min(promise.Time, stamp.Max), s.now
+	}
+	s.store.committed = catalog.Later(s.store.committed, promise.Changed)
+	if s.store.behindSince == 0 && s.view.Changed.Before(promise.Changed) {
+		s.store.behindSince = s.now
+	}
+	if s.store.source == nil {
+		s.nextSource()
+		s.renew()
+	}
+	if h := s.life.holder; h != nil {
+		lapsed := !h.Holds(s.now)
+		if h.Promised(slices.Index(s.store.members, m), promise.Round) {
+			s.reconsider(&s.held.unconfirmed)
+			if lapsed {
+				s.reconsider(&s.held.blocked)
+			}
+		}
+	}
+}
+
+// audible allows for two lost rounds.
+func (s *Server) audible(m *member) bool { return m.heard.Within(3*s.interval(), s.now) }
+
+// checkSource leaves a source that is silent, cut off from its leader, or not passing things on.
+func (s *Server) checkSource() {
+	l := &s.store
+	if l.source == nil {
+		return
+	}
+	if !l.source.led {
+		s.life.owedSince = 0 // Not our fault.
+	}
+	patience := s.interval()
+	if s.view.Cluster == 0 {
+		patience = firstViewTimeout
+	}
+	overdue := func(since clock.Instant, limit time.Duration) bool {
+		return since != 0 && !max(since, l.chosen).Within(limit, s.now)
+	}
+	if !s.audible(l.source) || !l.source.led || overdue(l.behindSince, patience) || overdue(s.life.owedSince, raiseInterval) {
+		s.nextSource()
+	}
+}
+
+// nextSource takes the next member in turn that is any use. The first turn is random, to spread the fleet.
+func (s *Server) nextSource() {
+	l := &s.store
+	at := slices.Index(l.members, l.source)
+	if at < 0 {
+		at = s.config.Rand.IntN(len(l.members))
+	}
+	for _, wantLed := range []bool{true, false} {
+		for i := range l.members {
+			if m := l.members[(at+1+i)%len(l.members)]; s.audible(m) && (m.led || !wantLed) {
+				l.source, l.chosen = m, s.now
+				return
+			}
+		}
+	}
+}
+
+func (s *Server) petition(p catalog.Petition) {
+	if source := s.store.source; source != nil {
+		p.Server, p.Incarnation = s.config.Self, s.life.incarnation
+		s.send(source.address, &wire.Message{Petition: &p})
+	}
+}
+
+func (s *Server) foreign(from catalog.Address, message *wire.Message) {
+	if s.store.member(from) == nil {
+		return
+	}
+	s.store.foreign = s.now
+	if s.store.warned.Due(10*time.Second, s.now) {
+		s.config.Log.Error("the store belongs to another cluster; restart this server if it should join that one",
+			"member", from, "its_cluster", message.Cluster, "our_cluster", s.view.Cluster)
+	}
+}

@@ -1,0 +1,177 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const (
+	// behindLimit is how long a server may lag the catalog, and so hold up a transfer, and still be well.
+	behindLimit = 2 * time.Second
+	// maxUnwell is the longest that a server may renew without being able to serve.
+	maxUnwell = 2 * time.Second
+
+	// fenceInterval spaces repeats of one confirmation.
+	fenceInterval = 100 * time.Millisecond
+
+	contactTimeout = 10 * time.Second
+	maxContacts    = 2 * catalog.MaxServers
+)
+
+// contacts are the incarnations that this member hears from, or ought to.
+type contacts struct {
+	byIncarnation map[catalog.Incarnation]*contact
+	all           []*contact // In a fixed order.
+	swept         clock.Instant
+}
+
+type contact struct {
+	address     catalog.Address
+	incarnation catalog.Incarnation
+
+	heard clock.Instant
+	well  bool
+	since clock.Instant // Since when it has been steadily well, or steadily not.
+
+	view     catalog.Position // What it says it has seen.
+	owed     catalog.Position // What it must reach to count as keeping up.
+	keptUp   clock.Instant
+	fenced   catalog.Revision // The last confirmation that we passed on.
+	fencedAt clock.Instant
+
+	follows  bool             // It takes its deltas from us.
+	sent     catalog.Position // How far we have sent them.
+	resendAt clock.Instant
+}
+
+// silenceLimit is the silence after which an incarnation is suspected. It is just
+// short of the lease, so that Revoking is in the log by the time promises run out.
+func silenceLimit(length time.Duration) time.Duration { return length * 9 / 10 }
+
+func (m *Member) contact(address catalog.Address, incarnation catalog.Incarnation) *contact {
+	c := m.contacts.byIncarnation[incarnation]
+	if c == nil {
+		c = &contact{address: address, incarnation: incarnation, heard: m.now, since: m.now, keptUp: m.now}
+		m.contacts.byIncarnation[incarnation] = c
+		m.contacts.all = append(m.contacts.all, c)
+	}
+	return c
+}
+
+// expect starts the count of a server's silence, in case it never renews.
+func (m *Member) expect(s *catalog.Server) {
+	if s.State != catalog.Revoked {
+		m.contact(s.Address, s.Incarnation).address = s.Address
+	}
+}
+
+func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
+	m.witness(renew.Committed)
+	known := m.contacts.byIncarnation[renew.Incarnation]
+	if known == nil && len(m.contacts.all) >= maxContacts || known != nil && known.address != from {
+		return
+	}
+	c, s := m.contact(from, renew.Incarnation), m.catalog.Incarnation(from, renew.Incarnation)
+	m.observe(c, s, renew)
+	if !m.serving() {
+		return
+	}
+	promise := &wire.Promise{Incarnation: renew.Incarnation, Changed: m.catalog.Changed, Led: m.led(), Time: m.time()}
+	if m.grantor.Promise(m.now, s) {
+		promise.Round = renew.Round
+	}
+	m.send(from, &wire.Message{Promise: promise})
+	if c.follows {
+		m.catchUp(c)
+		m.passFence(c)
+	}
+}
+
+func (m *Member) leaseOf(s *catalog.Server) time.Duration {
+	if s == nil {
+		return m.config.Lease
+	}
+	return s.Lease
+}
+
+func (m *Member) observe(c *contact, s *catalog.Server, renew *wire.Renew) {
+	c.view, c.follows = catalog.Later(c.view, renew.View), renew.Follow
+	if !c.view.Before(c.owed) {
+		c.owed, c.keptUp = m.catalog.Changed, m.now
+	}
+	well := renew.Well && c.keptUp.Within(behindLimit, m.now) && (s == nil || s.State == catalog.Live)
+	if well != c.well || well && !m.steadilyHeard(c, s) {
+		c.well, c.since = well, m.now
+	}
+	c.heard = m.now
+}
+
+func (m *Member) steadilyHeard(c *contact, s *catalog.Server) bool {
+	return c.heard.Within(silenceLimit(m.leaseOf(s))/2, m.now)
+}
+
+// passFence tells the catalog that a primary has seen its seals.
+func (m *Member) passFence(c *contact) {
+	seen := c.view.Revision
+	if catalog.EraOf(c.view.Term) != m.catalog.Era {
+		return
+	}
+	waiting := slices.ContainsFunc(m.catalog.Transfers, func(t *catalog.Transfer) bool {
+		fresh := t.Sealed > c.fenced || !c.fencedAt.Within(fenceInterval, m.now)
+		return t.Sealed != 0 && t.Sealed <= seen && fresh && m.catalog.Groups[t.Source].Primary == c.address
+	})
+	if waiting {
+		c.fenced, c.fencedAt = seen, m.now
+		m.forward(&catalog.Command{Petition: &catalog.Petition{Server: c.address, Incarnation: c.incarnation, Fenced: seen}})
+	}
+}
+
+// judge returns the incarnations that this member would revoke, and those that it has released.
+//
+// A server is suspected only if another has been well for as long as it has been
+// ill. So revoking always lets someone serve, and a stall or a cut of our own,
+// which silences all servers alike, deposes none.
+func (m *Member) judge() (suspects, released []catalog.Incarnation) {
+	m.sweepContacts()
+	var longestWell time.Duration
+	for _, c := range m.contacts.all {
+		if c.well && m.steadilyHeard(c, m.catalog.Incarnation(c.address, c.incarnation)) {
+			longestWell = max(longestWell, m.now.Sub(c.since))
+		}
+	}
+	for _, c := range m.contacts.all {
+		switch s := m.catalog.Incarnation(c.address, c.incarnation); {
+		case s == nil:
+		case s.State == catalog.Revoking && m.now >= m.grantor.Release(s):
+			released = append(released, c.incarnation)
+		case s.State == catalog.Live && m.ill(c, s, longestWell):
+			suspects = append(suspects, c.incarnation)
+		}
+	}
+	return suspects, released
+}
+
+func (m *Member) ill(c *contact, s *catalog.Server, longestWell time.Duration) bool {
+	silent := min(m.now.Sub(c.heard), longestWell) >= silenceLimit(s.Lease)
+	unwell := !c.well && min(m.now.Sub(c.since), longestWell) >= min(2*s.Lease, maxUnwell)
+	return silent || unwell
+}
+
+func (m *Member) sweepContacts() {
+	if !m.contacts.swept.Due(time.Second, m.now) {
+		return
+	}
+	m.grantor.Sweep(m.now)
+	m.contacts.all = slices.DeleteFunc(m.contacts.all, func(c *contact) bool {
+		s := m.catalog.Incarnation(c.address, c.incarnation)
+		gone := (s == nil || s.State == catalog.Revoked) && !c.heard.Within(contactTimeout, m.now)
+		if gone {
+			delete(m.contacts.byIncarnation, c.incarnation)
+		}
+		return gone
+	})
+}

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/lease"
+	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const (
+	helloInterval = 50 * time.Millisecond
+	// reachTimeout is the silence after which a member counts as unreachable.
+	reachTimeout = 500 * time.Millisecond
+	// wallTimeout is how long a reading of another member's wall clock is extrapolated.
+	wallTimeout = 5 * time.Second
+)
+
+// peer is what this member knows of one member, which may be itself.
+type peer struct {
+	address catalog.Address
+	id      uint64 // In Raft. It never changes: see rejoin.go for why that is safe.
+
+	hello   wire.Hello // Its latest.
+	cluster catalog.ClusterID
+	heard   clock.Instant
+	greeted clock.Instant // When we last sent a Hello; kept on our own entry.
+	strange bool          // It belongs to another cluster.
+
+	joining      catalog.Nonce // It waits for us to admit it.
+	snapshotSent clock.Instant
+}
+
+func (m *Member) peerAt(address catalog.Address) *peer {
+	if i := slices.Index(m.config.Peers, address); i >= 0 {
+		return m.peers[i]
+	}
+	return nil
+}
+
+func (m *Member) majority() int { return lease.Majority(len(m.peers)) }
+
+func (m *Member) count(match func(*peer) bool) (n int) {
+	for _, p := range m.peers {
+		if match(p) {
+			n++
+		}
+	}
+	return n
+}
+
+func (m *Member) all(match func(*peer) bool) bool { return m.count(match) == len(m.peers) }
+
+// reachable reports whether we and p hear each other. If so, its Hello was sent after we started.
+func (m *Member) reachable(p *peer) bool {
+	return p == m.self || p.heard.Within(reachTimeout, m.now) && slices.Contains(p.hello.Hears, m.start.nonce)
+}
+
+func (m *Member) voter(p *peer) bool { return m.reachable(p) && p.hello.Proven }
+
+// tickHello brings our own Hello up to date, and sends it if it is due or has news that others wait for.
+func (m *Member) tickHello() {
+	old := m.self.hello
+	hello := wire.Hello{
+		Nonce: m.start.nonce, Peers: m.config.Peers, Wall: old.Wall,
+		Proven: m.start.proven, Led: m.led(),
+		Term: m.log.hard.GetTerm(), Last: m.log.last, Committed: m.catalog.Applied,
+	}
+	for _, p := range m.peers {
+		if p != m.self && p.heard.Within(reachTimeout, m.now) {
+			hello.Hears = append(hello.Hears, p.hello.Nonce)
+		}
+	}
+	if m.serving() {
+		hello.Suspects, hello.Released = m.judge()
+	}
+	m.self.hello, m.self.cluster = hello, m.catalog.Cluster
+	if hello.Proven != old.Proven || !slices.Equal(hello.Suspects, old.Suspects) || !slices.Equal(hello.Released, old.Released) {
+		m.self.greeted = 0
+	}
+	if !m.self.greeted.Due(helloInterval, m.now) {
+		return
+	}
+	for _, p := range m.peers {
+		if p != m.self {
+			m.send(p.address, &wire.Message{Hello: &hello})
+		}
+	}
+}
+
+func (m *Member) greeted(p *peer, cluster catalog.ClusterID, hello *wire.Hello) {
+	if !slices.Equal(hello.Peers, m.config.Peers) {
+		m.stranger(p, fmt.Sprintf("its --peers are %v, and ours are %v", hello.Peers, m.config.Peers))
+		return
+	}
+	p.hello, p.cluster, p.heard, p.strange = *hello, cluster, m.now, false
+	m.witness(hello.Committed)
+	if len(hello.Suspects)+len(hello.Released) > 0 {
+		m.lead()
+	}
+}
+
+// stranger notes that a peer is not of our cluster. If most are not, the mistake is ours.
+func (m *Member) stranger(p *peer, why string) {
+	if !p.strange {
+		m.config.Log.Error("ignoring a member of another cluster", "member", p.address, "why", why)
+	}
+	p.strange = true
+	if m.count(func(p *peer) bool { return p.strange }) >= m.majority() {
+		m.failure = fmt.Errorf("this member is not of the same cluster as %s: %s; check --peers and --data", p.address, why)
+	}
+}
+
+// time returns what a majority of the members' wall clocks have reached, so that
+// no one clock can drag ceilings ahead. It is zero if too few have been heard.
+func (m *Member) time() stamp.Timestamp {
+	walls := make([]stamp.Timestamp, 0, 5)
+	for _, p := range m.peers {
+		if p.heard.Within(wallTimeout, m.now) {
+			walls = append(walls, p.hello.Wall+stamp.Span(m.now.Sub(p.heard)))
+		}
+	}
+	if len(walls) < m.majority() {
+		return 0
+	}
+	slices.Sort(walls)
+	return walls[len(walls)-m.majority()]
+}

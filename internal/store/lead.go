@@ -1,0 +1,153 @@
+package store
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/lease"
+)
+
+const (
+	// adoptWait is how long a group with no live member waits for one, before any server will do.
+	adoptWait     = time.Second
+	adoptInterval = 250 * time.Millisecond
+
+	// suspicionTimeout is how long a member's suspicions count after it last voiced them.
+	suspicionTimeout = 4 * helloInterval
+)
+
+// duties is what a leader has in hand. A new leader starts afresh: all progress is in the catalog.
+type duties struct {
+	complete     bool          // See holdsEveryLog.
+	eraSince     clock.Instant // Since when a majority is known to be in this era.
+	vacantSince  clock.Instant
+	vacantLooked clock.Instant
+
+	// Each is true while an entry of its kind is on its way through the log.
+	restart, revoking, revoked, adopt, held bool
+}
+
+func (d *duties) applied(command *catalog.Command) {
+	d.restart = d.restart && command.Restart == nil
+	d.revoking = d.revoking && command.Revoking == nil
+	d.revoked = d.revoked && command.Revoked == nil
+	d.adopt = d.adopt && command.Adopt == nil
+	d.held = d.held && command.Held == nil
+}
+
+// lead proposes whatever the cluster needs next, if this member is a leader that has caught up.
+func (m *Member) lead() {
+	if !m.Leading() || m.catalog.Applied.Term != m.log.hard.GetTerm() {
+		return
+	}
+	if m.catalog.Restarting() {
+		m.openEra()
+		return
+	}
+	m.revoke()
+	m.adoptVacant()
+	m.releaseAdvances()
+}
+
+func (m *Member) proposeOnce(pending *bool, command *catalog.Command) {
+	if !*pending {
+		*pending = m.propose(command)
+	}
+}
+
+// openEra proposes the Restart. Our first entry is committed, so a majority has
+// stopped promising; once their promises have run out, no server holds a lease,
+// not even one that only lost entries knew of.
+func (m *Member) openEra() {
+	d := &m.role.duties
+	if d.eraSince == 0 {
+		d.eraSince = m.now
+	}
+	restart := &catalog.Restart{Complete: d.complete}
+	if m.catalog.Cluster == 0 {
+		restart.Cluster, restart.Peers = catalog.ClusterID(m.config.Rand.Uint64()|1), m.config.Peers
+	} else if d.eraSince.Within(lease.Outlast(m.longestLease()), m.now) {
+		return
+	}
+	m.proposeOnce(&d.restart, &catalog.Command{Restart: restart})
+}
+
+func (m *Member) longestLease() time.Duration {
+	longest := m.config.Lease
+	for _, s := range m.catalog.Servers {
+		if s.State != catalog.Revoked {
+			longest = max(longest, s.Lease)
+		}
+	}
+	return longest
+}
+
+// revoke takes each step of a revocation once a majority agrees to it. For the
+// first step that spares needless failovers. For the second it is what makes them
+// safe: any majority of promises includes one member of this majority.
+func (m *Member) revoke() {
+	suspects := m.agreed(catalog.Live, func(p *peer) []catalog.Incarnation {
+		if !p.heard.Within(suspicionTimeout, m.now) {
+			return nil
+		}
+		return p.hello.Suspects
+	})
+	if suspects != nil {
+		m.proposeOnce(&m.role.duties.revoking, &catalog.Command{Revoking: suspects})
+	}
+	released := m.agreed(catalog.Revoking, func(p *peer) []catalog.Incarnation { return p.hello.Released })
+	if released != nil {
+		m.proposeOnce(&m.role.duties.revoked, &catalog.Command{Revoked: released})
+	}
+}
+
+// agreed returns the incarnations in a state that a majority of members list, or nil.
+func (m *Member) agreed(state catalog.ServerState, listed func(*peer) []catalog.Incarnation) *catalog.Revocation {
+	if m.count(func(p *peer) bool { return len(listed(p)) > 0 }) < m.majority() {
+		return nil
+	}
+	var found []catalog.Incarnation
+	for _, s := range m.catalog.ServersWhere(func(s *catalog.Server) bool { return s.State == state }) {
+		if m.count(func(p *peer) bool { return slices.Contains(listed(p), s.Incarnation) }) >= m.majority() {
+			found = append(found, s.Incarnation)
+		}
+	}
+	if found == nil {
+		return nil
+	}
+	return &catalog.Revocation{Incarnations: found}
+}
+
+func (m *Member) adoptVacant() {
+	d := &m.role.duties
+	if !d.vacantLooked.Due(adoptInterval, m.now) {
+		return
+	}
+	live := func(s *catalog.Server) bool { return s.State == catalog.Live }
+	switch {
+	case len(m.catalog.Vacant()) == 0 || len(m.catalog.ServersWhere(live)) == 0:
+		d.vacantSince = 0
+	case d.vacantSince == 0:
+		d.vacantSince = m.now
+	case m.now.Sub(d.vacantSince) >= adoptWait:
+		m.proposeOnce(&d.adopt, &catalog.Command{Adopt: &struct{}{}})
+	}
+}
+
+// releaseAdvances tells the catalog when every member has saved an advance.
+func (m *Member) releaseAdvances() {
+	oldest := slices.IndexFunc(m.catalog.Transfers, func(t *catalog.Transfer) bool { return t.Unheld })
+	if oldest < 0 || !m.all(m.voter) {
+		return
+	}
+	held := catalog.Revision(math.MaxUint64)
+	for _, progress := range m.node.Status().Progress {
+		held = min(held, catalog.Revision(progress.Match))
+	}
+	if held >= m.catalog.Transfers[oldest].Submitted {
+		m.proposeOnce(&m.role.duties.held, &catalog.Command{Held: &catalog.Held{Revision: held}})
+	}
+}

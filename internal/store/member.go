@@ -1,0 +1,180 @@
+// Package store is the core of a metadata store member. It keeps the catalog on
+// Raft, grants leases, feeds servers their deltas, and rejoins after any start.
+//
+// Like every core it does no I/O. Its shell hands it one event at a time, with the
+// time, and then sends its Outbox and saves its Writes.
+package store
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/disk"
+	"github.com/ledgerline/tso/internal/lease"
+	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+// tickInterval is the grain of every timer here.
+const tickInterval = 10 * time.Millisecond
+
+// Config is the same on every member, apart from Self.
+type Config struct {
+	Self  catalog.Address
+	Peers []catalog.Address // All members, Self included.
+	Lease time.Duration
+	// Strict makes a restart with no leader wait for every member, not just a majority.
+	Strict bool
+
+	// CompactBytes is the least that the log grows by between snapshots. Zero is the default.
+	CompactBytes int
+
+	Rand *rand.Rand
+	Log  *slog.Logger
+}
+
+// Validate names the setting that is wrong, if one is.
+func (c *Config) Validate() error {
+	switch {
+	case len(c.Peers) != 3 && len(c.Peers) != 5:
+		return fmt.Errorf("--peers lists %d members; a store has 3 or 5", len(c.Peers))
+	case len(slices.Compact(slices.Sorted(slices.Values(c.Peers)))) != len(c.Peers):
+		return fmt.Errorf("--peers %v lists an address twice", c.Peers)
+	case !slices.Contains(c.Peers, c.Self):
+		return fmt.Errorf("--peers %v does not list this member, %s; set --advertise to its entry there", c.Peers, c.Self)
+	case c.Lease < lease.Min || c.Lease > lease.Max:
+		return fmt.Errorf("--lease %v is outside %v to %v", c.Lease, lease.Min, lease.Max)
+	}
+	return nil
+}
+
+// Member is one start of one store member.
+type Member struct {
+	Outbox   wire.Outbox
+	Outcomes []catalog.Outcome // Of submissions, at any member. The shell empties it.
+
+	config  Config
+	now     clock.Instant // Of the event in hand.
+	ticked  clock.Instant
+	failure error
+
+	catalog *catalog.Catalog
+	node    *raft.RawNode // Nil until this member may take part in Raft.
+	log     log
+	role    role
+	peers   []*peer // In the order of config.Peers; see hello.go.
+	self    *peer
+	start   start // See rejoin.go.
+
+	grantor  *lease.Grantor
+	contacts contacts
+	feed     feed
+	reads    reads
+}
+
+// New returns a member that has just started, with whatever its disk holds.
+func New(config Config, now clock.Instant, image disk.Image) (*Member, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	config.Peers = slices.Sorted(slices.Values(config.Peers))
+	m := &Member{config: config, now: now, grantor: lease.NewGrantor(now)}
+	m.start = start{nonce: catalog.Nonce(config.Rand.Uint64() | 1)}
+	m.contacts.byIncarnation = map[catalog.Incarnation]*contact{}
+	for i, address := range config.Peers {
+		m.peers = append(m.peers, &peer{address: address, id: uint64(i + 1)})
+	}
+	m.self = m.peerAt(config.Self)
+	if image.Snapshot == nil {
+		image = m.genesis()
+	}
+	if err := m.load(image); err != nil {
+		return nil, err
+	}
+	if peers := m.catalog.Peers; peers != nil && !slices.Equal(peers, config.Peers) {
+		return nil, fmt.Errorf("the data directory belongs to a cluster whose members are %v, not %v; "+
+			"check --peers and --data", peers, config.Peers)
+	}
+	return m, nil
+}
+
+// Step handles a message from another process.
+func (m *Member) Step(now clock.Instant, from catalog.Address, message *wire.Message) {
+	m.now = now
+	if p := m.peerAt(from); p != nil && p != m.self {
+		m.stepPeer(p, message)
+	} else {
+		m.stepServer(from, message)
+	}
+	m.settle()
+}
+
+func (m *Member) stepPeer(p *peer, message *wire.Message) {
+	switch {
+	case wire.Foreign(message.Cluster, m.catalog.Cluster):
+		m.stranger(p, fmt.Sprintf("it belongs to cluster %x, and this data directory to cluster %x", message.Cluster, m.catalog.Cluster))
+	case message.Hello != nil:
+		m.greeted(p, message.Cluster, message.Hello)
+	case message.Raft != nil:
+		m.stepRaft(p, message.Raft)
+	case message.Join != nil:
+		m.joined(p, message.Join)
+	case message.Admit != nil:
+		m.admitted(p, message.Admit)
+	case message.Forward != nil && m.Leading():
+		m.propose(&catalog.Command{Boot: message.Forward.Boot, Petition: message.Forward.Petition})
+	}
+}
+
+func (m *Member) stepServer(from catalog.Address, message *wire.Message) {
+	switch {
+	case m.catalog.Cluster == 0:
+	case wire.Foreign(message.Cluster, m.catalog.Cluster):
+		m.send(from, &wire.Message{Promise: &wire.Promise{}}) // Our ID tells it what is wrong.
+	case message.Renew != nil:
+		m.renewed(from, message.Renew)
+	case message.Petition != nil && message.Petition.Server == from && m.serving():
+		m.forward(&catalog.Command{Petition: message.Petition})
+	case message.Relay != nil:
+		m.ask(*message.Relay, wire.Relayer(from))
+	}
+}
+
+// Deadline is when Tick should next be called.
+func (m *Member) Deadline() clock.Instant { return m.ticked.Add(tickInterval) }
+
+// Tick runs the timers. Wall is this machine's wall clock.
+func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
+	m.now, m.ticked = now, now
+	m.self.hello.Wall, m.self.heard = wall, now
+	m.tickRejoin()
+	m.tickRaft()
+	m.tickHello()
+	m.finishReads()
+	m.lead()
+	m.settle()
+}
+
+// Err is non-nil once this member must stop, because it was started in the wrong cluster.
+func (m *Member) Err() error { return m.failure }
+
+// Catalog returns the member's catalog, to be read before the next event.
+func (m *Member) Catalog() *catalog.Catalog { return m.catalog }
+
+// serving reports whether this member may act on its catalog: it is proven, and
+// no restart has begun that the catalog does not show yet.
+func (m *Member) serving() bool {
+	return m.start.proven && !m.catalog.Restarting() && catalog.EraOf(m.log.hard.GetTerm()) == m.catalog.Era
+}
+
+func (m *Member) send(to catalog.Address, message *wire.Message) {
+	message.Cluster = m.catalog.Cluster
+	m.Outbox.Send(to, message)
+}

@@ -1,0 +1,240 @@
+package store
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/assert"
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/disk"
+	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+// Raft assumes that a disk never forgets, and an old disk looks like any other.
+// So every start is unproven, stays out of Raft, and has two ways in.
+//
+// Admission. The others, without this member, commit its random nonce; then one
+// of them sends its own log, which replaces ours. Whatever an earlier life of
+// ours acknowledged lies before the nonce, so nothing is forgotten; whoever it
+// voted for has won already, or lacks the nonce and cannot win. What our disk
+// held, old, torn or nothing, plays no part.
+//
+// Restart. If no leader can be had without us, we go in with the disk we have,
+// under a term in a new era. The term spreads to all who hear us. A catalog in a
+// new era accepts nothing until its Restart entry has made up for lost writes.
+// Forming a cluster is a restart in which every member is empty.
+
+const (
+	joinInterval = 200 * time.Millisecond
+
+	// witnessWait gives servers time to report what they have seen committed.
+	witnessWait = 500 * time.Millisecond
+	// absentWait is how long a majority waits for the other members, or for an election without us.
+	absentWait = 2 * time.Second
+	// bestLogWait is how long a restart holds out for the best log that it can see.
+	bestLogWait = 1500 * time.Millisecond
+)
+
+// start is this member's way from starting to being proven.
+type start struct {
+	nonce  catalog.Nonce
+	proven bool
+
+	joined     clock.Instant
+	joins      int
+	installing bool
+
+	stuckSince clock.Instant // Since when a restart has been possible, and admission has not.
+	era        catalog.Era   // Of the restart that we went in with, if we did.
+	eraSince   clock.Instant
+
+	witnessed catalog.Position // The latest entry that anyone has reported committed.
+	warned    clock.Instant
+}
+
+var genesis = catalog.Position{Term: 1, Revision: 1}
+
+// genesis returns the log that stands for an empty disk.
+func (m *Member) genesis() disk.Image {
+	c := catalog.New()
+	c.Applied = genesis
+	return disk.Image{
+		Snapshot:  m.snapshotOf(c),
+		HardState: &pb.HardState{Term: new(genesis.Term), Commit: new(uint64(genesis.Revision))},
+	}
+}
+
+func (m *Member) witness(committed catalog.Position) {
+	m.start.witnessed = catalog.Later(m.start.witnessed, committed)
+}
+
+func (m *Member) checkProven() {
+	admitted := m.catalog.Boots[m.self.address] == m.start.nonce
+	restarted := m.start.era != 0 && m.catalog.Era >= m.start.era
+	if !m.start.proven && (admitted || restarted) {
+		m.start.proven = true
+		m.config.Log.Info("this member is proven", "revision", m.catalog.Applied.Revision)
+	}
+}
+
+func (m *Member) tickRejoin() {
+	if m.node != nil || m.start.installing {
+		return
+	}
+	var led []*peer
+	for _, p := range m.peers {
+		if p != m.self && m.reachable(p) && p.hello.Led {
+			led = append(led, p)
+		}
+	}
+	if len(led) > 0 {
+		m.start.stuckSince = 0
+		m.join(led[m.start.joins%len(led)], m.start.nonce)
+		return
+	}
+	switch wait, possible := m.restartWait(); {
+	case !possible:
+		m.start.stuckSince = 0
+	case m.start.stuckSince == 0:
+		m.start.stuckSince = m.now
+	case m.now.Sub(m.start.stuckSince) >= wait:
+		m.restart()
+	}
+}
+
+func (m *Member) join(p *peer, nonce catalog.Nonce) {
+	if m.start.joined.Due(joinInterval, m.now) {
+		m.start.joins++
+		m.send(p.address, &wire.Message{Join: &wire.Join{Nonce: nonce}})
+	}
+}
+
+func (m *Member) joined(p *peer, join *wire.Join) {
+	switch {
+	case m.node == nil:
+	case join.Nonce == 0:
+		if image := m.image(); m.Leading() && lastOf(image).Term == m.log.hard.GetTerm() {
+			m.admit(p, image)
+		}
+	case m.catalog.Boots[p.address] == join.Nonce:
+		m.admit(p, m.image())
+	case m.serving():
+		p.joining = join.Nonce
+		m.forward(&catalog.Command{Boot: &catalog.Boot{Member: p.address, Nonce: join.Nonce}})
+	}
+}
+
+func (m *Member) admitBooted(boot *catalog.Boot) {
+	if p := m.peerAt(boot.Member); p != nil && p.joining == boot.Nonce && m.catalog.Boots[p.address] == boot.Nonce {
+		p.joining = 0
+		m.admit(p, m.image())
+	}
+}
+
+func (m *Member) admit(p *peer, image disk.Image) {
+	image.HardState.Vote = nil // Ours, not the newcomer's.
+	m.send(p.address, &wire.Message{Admit: disk.Encode(disk.Write(image))})
+}
+
+func (m *Member) admitted(from *peer, data []byte) {
+	if m.start.installing {
+		return
+	}
+	image, _, err := disk.Decode(data)
+	if err != nil || image.Snapshot == nil {
+		return
+	}
+	c, err := catalog.Load(image.Snapshot.Data)
+	if err != nil {
+		return
+	}
+	term, ours := image.HardState.GetTerm(), m.log.hard.GetTerm()
+	switch {
+	case m.node == nil && c.Boots[m.self.address] == m.start.nonce:
+		m.config.Log.Info("admitted by the other members", "through", from.address, "revision", c.Applied.Revision)
+	case m.node != nil && term >= ours && catalog.EraOf(lastOf(image).Term) > catalog.EraOf(m.log.last.Term):
+		if term == ours {
+			image.HardState.Vote = m.log.hard.Vote
+		}
+	default:
+		return
+	}
+	m.install(image)
+}
+
+// install replaces the log, and takes part in Raft once the new one is saved.
+func (m *Member) install(image disk.Image) {
+	m.node, m.role, m.start.installing = nil, role{}, true
+	m.log.enqueue(new(disk.Write(image)), func() {
+		m.start.installing = false
+		assert.NoError(m.load(image))
+		m.startRaft()
+	})
+}
+
+// restartWait reports whether a restart can go ahead with our disk, and after how long.
+func (m *Member) restartWait() (wait time.Duration, possible bool) {
+	if m.time() == 0 {
+		return 0, false
+	}
+	if m.all(func(p *peer) bool { return m.reachable(p) && p.cluster == 0 }) {
+		return 0, true
+	}
+	everyone := m.all(m.reachable)
+	disks := m.count(func(p *peer) bool { return m.reachable(p) && p.hello.Last != genesis })
+	possible = m.log.last != genesis && disks >= m.majority() && (everyone || !m.config.Strict)
+	if everyone && m.count(m.voter) < m.majority() {
+		return witnessWait, possible
+	}
+	return absentWait, possible
+}
+
+func (m *Member) restart() {
+	// Lost entries may have had terms that nobody here has seen. The clock is above those too.
+	era := catalog.Era(m.time() / stamp.Second)
+	for _, p := range m.peers {
+		era = max(era, catalog.EraOf(p.hello.Term)+1)
+	}
+	m.start.era, m.start.eraSince = era, m.now
+	if m.catalog.Cluster != 0 {
+		m.config.Log.Warn("no leader can be had without this member; restarting the store from its disks",
+			"reachable", m.count(m.reachable), "members", len(m.peers))
+	}
+	image := m.image()
+	image.HardState.Term, image.HardState.Vote = new(era.FirstTerm()), nil
+	m.install(image)
+}
+
+// electable reports whether a candidate's log may lead in a term. Raft's own rule
+// is enough except in a restart, where a majority of disks may not be.
+func (m *Member) electable(term uint64, last catalog.Position) bool {
+	if catalog.EraOf(term) <= m.catalog.Era {
+		return true
+	}
+	if last.Before(m.start.witnessed) {
+		if m.start.warned.Due(5*time.Second, m.now) {
+			m.config.Log.Warn("a log lacks entries that were committed; waiting for a member that has them",
+				"has", last.Revision, "committed", m.start.witnessed.Revision)
+		}
+		return false
+	}
+	if m.config.Strict {
+		return m.all(m.reachable) && m.noLogAfter(last)
+	}
+	return !m.start.eraSince.Within(bestLogWait, m.now) || m.noLogAfter(last)
+}
+
+func (m *Member) noLogAfter(last catalog.Position) bool {
+	return m.count(func(p *peer) bool { return m.reachable(p) && last.Before(p.hello.Last) }) == 0
+}
+
+// holdsEveryLog reports, at the moment of election, whether no member can have a
+// committed entry that we lack. An empty disk, or an earlier attempt at this
+// restart, leaves no way to tell.
+func (m *Member) holdsEveryLog() bool {
+	return catalog.EraOf(m.log.last.Term) == m.catalog.Era && m.noLogAfter(m.log.last) &&
+		m.all(func(p *peer) bool { return m.reachable(p) && p.hello.Last != genesis })
+}
