@@ -64,6 +64,8 @@ func (s *oracleService) ReserveStream(stream tsov1.Oracle_ReserveStreamServer) e
 		case end = <-ended:
 		case <-closing:
 			end, closing = errClosing, nil
+		case <-stream.Context().Done():
+			return stream.Context().Err()
 		}
 	}
 	if end == io.EOF {
