@@ -1,0 +1,161 @@
+package api_test
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	health "google.golang.org/grpc/health/grpc_health_v1"
+	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/api/apitest"
+	"github.com/ledgerline/tso/internal/stream"
+	"github.com/ledgerline/tso/internal/wire"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+func connect(t *testing.T, address string) *grpc.ClientConn {
+	conn, err := stream.Connect(address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// send opens a stream, and sends requests with IDs from 1 to n.
+func send(t *testing.T, address string, n uint64) tsov1.Oracle_ReserveStreamClient {
+	s, err := tsov1.NewOracleClient(connect(t, address)).ReserveStream(t.Context())
+	for id := uint64(1); id <= n && err == nil; id++ {
+		err = s.Send(&tsov1.ReserveStreamRequest{Id: id, Tenant: 42, Count: 1})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestUnaryCallUsesThePublishedCodes(t *testing.T) {
+	for want, reply := range map[codes.Code]wire.Reply{
+		codes.OK:              issued,
+		codes.Unavailable:     {Verdict: wire.Refused},
+		codes.NotFound:        {Verdict: wire.UnknownTenant},
+		codes.InvalidArgument: {Verdict: wire.Malformed},
+	} {
+		oracle := tsov1.NewOracleClient(connect(t, serve(t, always{reply: reply})))
+		got, err := oracle.Reserve(t.Context(), &tsov1.ReserveRequest{Tenant: 42, Count: 1})
+		if status.Code(err) != want || got.GetFirst() != uint64(reply.First) {
+			t.Errorf("Reserve = %v, %v; want %v", got, err, want)
+		}
+	}
+}
+
+func TestUnaryCallAtTheWrongProcessSaysWhereToGo(t *testing.T) {
+	primary := apitest.NewOracle()
+	address := serve(t, primary)
+	req := &tsov1.ReserveRequest{Tenant: 42, Count: 1}
+	_, err := tsov1.NewOracleClient(connect(t, serve(t, always{reply: redirectTo(address)}))).Reserve(t.Context(), req)
+	if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), address) {
+		t.Fatalf("Reserve: %v; want to be sent to %s", err, address)
+	}
+	req.Route = status.Convert(err).Details()[0].(*tsov1.Route)
+	go tsov1.NewOracleClient(connect(t, req.Route.Members[0])).Reserve(t.Context(), req)
+	asked := <-primary
+	if want := (wire.Request{Tenant: 42, Count: 1, Group: 5, Seen: seen}); asked.Request != want {
+		t.Errorf("the primary was asked %+v; want the confirmed request %+v", asked.Request, want)
+	}
+	asked.Answer(issued)
+}
+
+func TestHeldRequestDelaysNoOtherAndOutlivesAHalfClose(t *testing.T) {
+	oracle := apitest.NewOracle()
+	s := send(t, serve(t, oracle), 2)
+	s.CloseSend()
+	held, quick := <-oracle, <-oracle
+	for _, asked := range []apitest.Asked{quick, held} {
+		asked.Answer(issued)
+		if got, err := s.Recv(); got.GetId() != uint64(asked.ID) {
+			t.Fatalf("Recv = %v, %v; want the reply to %d", got, err, asked.ID)
+		}
+	}
+	if _, err := s.Recv(); err != io.EOF {
+		t.Errorf("the stream ended with %v; want a clean end", err)
+	}
+}
+
+func TestStreamStopsReadingAtItsLimit(t *testing.T) {
+	const published = 1024
+	oracle := apitest.NewOracle()
+	send(t, serve(t, oracle), published+1)
+	var last apitest.Asked
+	for range published {
+		last = <-oracle
+	}
+	select {
+	case <-oracle:
+		t.Fatalf("more than %d requests are outstanding", published)
+	case <-time.After(50 * time.Millisecond):
+	}
+	last.Answer(issued)
+	<-oracle
+}
+
+func TestCloseAnswersWhatWasAskedThenEndsTheStream(t *testing.T) {
+	oracle := apitest.NewOracle()
+	address, stop := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: oracle})
+	idle, busy := send(t, address, 1), send(t, address, 0)
+	(<-oracle).Answer(issued)
+	idle.Recv()
+	busy.Send(&tsov1.ReserveStreamRequest{Tenant: 42, Count: 1})
+	asked := <-oracle
+
+	go stop()
+	if _, err := idle.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("the idle stream ended with %v; want Unavailable", err)
+	}
+	asked.Answer(issued)
+	if _, err := busy.Recv(); err != nil {
+		t.Errorf("the request in progress was lost: %v", err)
+	}
+	if _, err := busy.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("the busy stream ended with %v; want Unavailable", err)
+	}
+}
+
+func TestHealthFollowsReadiness(t *testing.T) {
+	for want, unready := range map[health.HealthCheckResponse_ServingStatus]error{
+		health.HealthCheckResponse_SERVING:     nil,
+		health.HealthCheckResponse_NOT_SERVING: errors.New("unproven"),
+	} {
+		client := health.NewHealthClient(connect(t, serve(t, always{unready: unready})))
+		if got, err := client.Check(t.Context(), &health.HealthCheckRequest{}); got.GetStatus() != want {
+			t.Errorf("Check = %v, %v; want %v", got, err, want)
+		}
+		watch, err := client.Watch(t.Context(), &health.HealthCheckRequest{Service: "ledgerline.tso.v1.Oracle"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := watch.Recv(); got.GetStatus() != want {
+			t.Errorf("Watch = %v, %v; want %v", got, err, want)
+		}
+	}
+}
+
+func TestStrangerCanLearnTheAPIByReflection(t *testing.T) {
+	s, err := reflection.NewServerReflectionClient(connect(t, serve(t, always{}))).ServerReflectionInfo(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Send(&reflection.ServerReflectionRequest{
+		MessageRequest: &reflection.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "ledgerline.tso.v1.Oracle"},
+	})
+	if got, err := s.Recv(); got.GetFileDescriptorResponse() == nil {
+		t.Errorf("reflection = %v, %v; want the file that defines Oracle", got, err)
+	}
+}
