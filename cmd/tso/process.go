@@ -1,0 +1,31 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/node"
+)
+
+// networkFlags adds the flags that every long-running process has.
+func networkFlags(cmd *cobra.Command, network *node.Network) {
+	cmd.Flags().StringVar(&network.Listen, "listen", "", "host:port to listen on, for TCP and UDP alike")
+	cmd.Flags().StringVar(&network.Advertise, "advertise", "", "host:port that others know this process by (default: --listen)")
+	_ = cmd.MarkFlagRequired("listen")
+}
+
+func processLog() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr, nil)) }
+
+func checkedAddresses(flag string, list []string) (addresses []catalog.Address, err error) {
+	for _, address := range list {
+		if err := node.CheckAddress(address); err != nil {
+			return nil, fmt.Errorf("--%s: %w", flag, err)
+		}
+		addresses = append(addresses, catalog.Address(address))
+	}
+	return addresses, nil
+}

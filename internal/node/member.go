@@ -1,0 +1,179 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/disk"
+	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/store"
+)
+
+const (
+	resignTimeout = time.Second
+	// saveRetry spaces attempts on a disk that is full or failing.
+	saveRetry = 500 * time.Millisecond
+)
+
+type memberNode struct {
+	shell
+	member *store.Member
+	writes chan []disk.Write // The core gives out one batch at a time.
+	fail   context.CancelCauseFunc
+
+	submitted map[catalog.RequestID]chan<- submission // Guarded by the shell's lock.
+}
+
+type submission struct {
+	outcome catalog.Outcome
+	err     error
+}
+
+// RunMember runs a store member on a data directory until ctx ends, and then gives up the lead if it has it.
+func RunMember(ctx context.Context, network Network, dir string, config store.Config) (err error) {
+	if config.Self, err = network.self(); err != nil {
+		return err
+	}
+	config.Rand = newRand()
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	d, image, err := disk.Open(dir, config.Log)
+	if err != nil {
+		return err
+	}
+	n := &memberNode{writes: make(chan []disk.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
+	n.shell = shell{tick: n.tickMember, after: n.takeEffects, log: config.Log, metrics: newMetrics()}
+	// Holding the port proves that our last life is over, so its promises are counted from after this.
+	if err := n.listen(network); err != nil {
+		return err
+	}
+	if n.member, err = store.New(config, clock.Now(), image); err != nil {
+		return err
+	}
+	n.core, n.outbox = n.member, &n.member.Outbox
+
+	running, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	n.fail = fail
+	go n.save(running, d)
+	n.exportGauges()
+	n.start(api.Config{Oracle: n, Store: n})
+	defer n.close()
+	n.log.Info("store member started", "address", config.Self, "data", dir)
+
+	select {
+	case <-running.Done():
+		return context.Cause(running)
+	case <-ctx.Done():
+		n.do(n.member.Resign)
+		n.await(resignTimeout, func(clock.Instant) bool { return !n.member.Leading() })
+		return nil
+	}
+}
+
+func (n *memberNode) exportGauges() {
+	n.gauge("tso_store_leader", "1 on the store's leader.",
+		func(clock.Instant) float64 { return oneIf(n.member.Leading()) })
+	n.gauge("tso_store_ready", "1 while this member is proven and has a leader.",
+		func(clock.Instant) float64 { return oneIf(n.member.Ready() == nil) })
+	n.gauge("tso_store_revision", "Log entries that this member has applied.",
+		func(clock.Instant) float64 { return float64(n.member.Catalog().Applied.Revision) })
+}
+
+func (n *memberNode) tickMember(now clock.Instant) { n.member.Tick(now, stamp.At(time.Now())) }
+
+func (n *memberNode) takeEffects() {
+	m := n.member
+	if writes := m.Writes(); writes != nil {
+		n.writes <- writes
+	}
+	for _, outcome := range m.Outcomes {
+		n.conclude(outcome.Request, submission{outcome: outcome})
+	}
+	m.Outcomes = nil
+	if !m.Leading() {
+		for request := range n.submitted {
+			n.conclude(request, submission{err: m.NotLeader()})
+		}
+	}
+	if err := m.Err(); err != nil {
+		n.fail(err)
+	}
+}
+
+func (n *memberNode) conclude(request catalog.RequestID, result submission) {
+	if waiter := n.submitted[request]; waiter != nil {
+		delete(n.submitted, request)
+		waiter <- result
+	}
+}
+
+// save owns the disk. A failing one is treated like a slow one: the member goes on
+// granting leases, acknowledges nothing, and catches up when the disk recovers.
+func (n *memberNode) save(ctx context.Context, d *disk.Disk) {
+	defer d.Close()
+	var complained clock.Instant
+	for {
+		var writes []disk.Write
+		select {
+		case <-ctx.Done():
+			return
+		case writes = <-n.writes:
+		}
+		for err := d.Save(writes...); err != nil; err = d.Save(writes...) {
+			if complained.Due(10*time.Second, clock.Now()) {
+				n.log.Error("cannot save to the data directory; is the disk full? This member will keep trying", "error", err)
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(saveRetry):
+			}
+		}
+		n.do(n.member.Saved)
+	}
+}
+
+// Ready implements api.Oracle.
+func (n *memberNode) Ready() (err error) {
+	n.do(func(clock.Instant) { err = n.member.Ready() })
+	return err
+}
+
+// Submit implements api.Store.
+func (n *memberNode) Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error) {
+	request, done := catalog.RequestID(rand.Uint64()|1), make(chan submission, 1)
+	n.do(func(now clock.Instant) {
+		n.submitted[request] = done
+		if err := n.member.Submit(now, request, op); err != nil {
+			n.conclude(request, submission{err: err})
+		}
+	})
+	select {
+	case <-ctx.Done():
+		n.do(func(clock.Instant) { delete(n.submitted, request) })
+		return catalog.Outcome{}, ctx.Err()
+	case result := <-done:
+		if result.outcome.Err != nil {
+			return catalog.Outcome{}, result.outcome.Err
+		}
+		return result.outcome, result.err
+	}
+}
+
+// Plan implements api.Store.
+func (n *memberNode) Plan(op catalog.Operation) (transfers []*catalog.Transfer, err error) {
+	n.do(func(now clock.Instant) { transfers, err = n.member.Plan(now, op) })
+	return transfers, err
+}
+
+// Status implements api.Store.
+func (n *memberNode) Status() (status store.Status) {
+	n.do(func(now clock.Instant) { status = n.member.Status(now) })
+	return status
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/server"
+)
+
+const (
+	// leaveTimeout bounds a handover. Without one, the lease runs out as after a crash.
+	leaveTimeout = 3 * time.Second
+	// linger keeps a server that has left redirecting, until its busy clients have their new routes.
+	linger = 200 * time.Millisecond
+)
+
+type serverNode struct {
+	shell
+	server *server.Server
+}
+
+// RunServer runs a timestamp server until ctx ends, and then hands its groups over.
+func RunServer(ctx context.Context, network Network, config server.Config) (err error) {
+	if config.Self, err = network.self(); err != nil {
+		return err
+	}
+	config.Rand = newRand()
+	core, err := server.New(config)
+	if err != nil {
+		return err
+	}
+	n := &serverNode{server: core}
+	n.shell = shell{core: core, outbox: &core.Outbox, tick: core.Tick, after: func() {}, log: config.Log, metrics: newMetrics()}
+	if err := n.listen(network); err != nil {
+		return err
+	}
+	n.gauge("tso_server_primaries", "Groups that this server leads.",
+		func(clock.Instant) float64 { return float64(core.Primaries()) })
+	n.gauge("tso_server_ready", "1 while this server is registered and holds its lease.",
+		func(now clock.Instant) float64 { return oneIf(core.Ready(now) == nil) })
+	n.start(api.Config{Oracle: n})
+	defer n.close()
+	n.log.Info("timestamp server started", "address", config.Self)
+
+	<-ctx.Done()
+	n.do(core.Leave)
+	if n.await(leaveTimeout, func(clock.Instant) bool { return core.Left() }) {
+		n.log.Info("handed every group over")
+		time.Sleep(linger)
+	} else {
+		n.log.Warn("could not reach the store to hand over; standbys will take over when the lease runs out")
+	}
+	return nil
+}
+
+// Ready implements api.Oracle.
+func (n *serverNode) Ready() (err error) {
+	n.do(func(now clock.Instant) { err = n.server.Ready(now) })
+	return err
+}
+
+// newRand returns a generator that no other process shares. Incarnations and nonces must never repeat.
+func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }

@@ -1,0 +1,167 @@
+// Package node runs a core as a real process: it gives it a port, a clock and a disk.
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/codec"
+	"github.com/ledgerline/tso/internal/transport"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+// Network says where a process listens.
+type Network struct {
+	Listen    string
+	Advertise string // The address it is known by. Empty means Listen.
+}
+
+func (n Network) self() (catalog.Address, error) {
+	flag, address := "--advertise", n.Advertise
+	if address == "" {
+		flag, address = "--listen", n.Listen
+	}
+	if err := CheckAddress(address); err != nil {
+		return "", fmt.Errorf("%s: %w", flag, err)
+	}
+	return catalog.Address(address), nil
+}
+
+// CheckAddress reports why others could not reach a process at address, if they could not.
+func CheckAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("%q is not a host:port", address)
+	}
+	if number, err := net.LookupPort("tcp", port); err != nil || number == 0 {
+		return fmt.Errorf("%q has no usable port", address)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%q names no one machine; give the address that others reach this process by", address)
+	}
+	return nil
+}
+
+// core is what a store member and a timestamp server have in common.
+type core interface {
+	Step(now clock.Instant, from catalog.Address, message *wire.Message)
+	Ask(now clock.Instant, request wire.Request, asker wire.Asker)
+	Deadline() clock.Instant
+}
+
+// shell feeds a core one event at a time, on whichever goroutine has the event.
+type shell struct {
+	core   core
+	outbox *wire.Outbox
+	tick   func(now clock.Instant)
+	after  func() // Takes the core's other effects, under the lock.
+
+	log      *slog.Logger
+	metrics  *metrics
+	endpoint *transport.Endpoint
+	doors    *api.Doors
+
+	mu      sync.Mutex
+	timer   *time.Timer
+	armed   clock.Instant // The deadline that timer is set for.
+	garbled clock.Instant // When an unreadable message was last logged.
+	closed  bool
+}
+
+func (s *shell) listen(network Network) (err error) {
+	s.endpoint, err = transport.Listen(transport.Config{
+		Listen: network.Listen, Advertise: network.Advertise, Receive: s.receive, Log: s.log,
+	})
+	return err
+}
+
+func (s *shell) start(config api.Config) {
+	s.mu.Lock()
+	s.timer = time.AfterFunc(0, s.expired)
+	s.mu.Unlock()
+	config.Log, config.Metrics = s.log, s.metrics.registry
+	s.doors = api.Serve(s.endpoint.HTTP(), s.endpoint.GRPC(), config)
+	s.endpoint.Start()
+}
+
+func (s *shell) close() {
+	s.doors.Close()
+	s.mu.Lock()
+	s.closed = true
+	s.timer.Stop()
+	s.mu.Unlock()
+	_ = s.endpoint.Close() // Nothing can be done about it on the way out.
+}
+
+// do runs one event and carries out its effects. The clock is read under the lock,
+// which is after the event arrived and after any wait: the lease check depends on it.
+func (s *shell) do(event func(now clock.Instant)) {
+	s.mu.Lock()
+	now := clock.Now()
+	event(now)
+	s.after()
+	var datagrams []wire.Addressed
+	for _, m := range s.outbox.Messages {
+		if m.Message.Urgent() {
+			datagrams = append(datagrams, m)
+		} else {
+			s.endpoint.Send(string(m.To), codec.Encode(m.Message)) // Only queued, and under the lock to keep the order.
+		}
+	}
+	var few [1]wire.Answer
+	answers := append(few[:0], s.outbox.Answers...)
+	s.outbox.Reset()
+	if deadline := s.core.Deadline(); deadline < s.armed && !s.closed {
+		s.armed = deadline
+		s.timer.Reset(deadline.Sub(now))
+	}
+	s.mu.Unlock()
+
+	for _, m := range datagrams {
+		s.endpoint.Post(string(m.To), codec.Encode(m.Message))
+	}
+	for _, a := range answers {
+		s.metrics.answered(&a.Reply)
+		a.Asker.(func(wire.Reply))(a.Reply)
+	}
+}
+
+func (s *shell) expired() {
+	s.do(func(now clock.Instant) {
+		s.armed = clock.Never
+		s.tick(now)
+	})
+}
+
+func (s *shell) receive(from string, payload []byte) {
+	message := new(wire.Message)
+	err := codec.Decode(payload, message)
+	s.do(func(now clock.Instant) {
+		if err == nil {
+			s.core.Step(now, catalog.Address(from), message)
+		} else if s.garbled.Due(time.Second, now) {
+			s.log.Warn("dropped a message that cannot be read", "from", from, "error", err)
+		}
+	})
+}
+
+// Ask implements api.Oracle.
+func (s *shell) Ask(request wire.Request, reply func(wire.Reply)) {
+	s.do(func(now clock.Instant) { s.core.Ask(now, request, reply) })
+}
+
+// await polls the core until done, and reports whether that was within limit.
+func (s *shell) await(limit time.Duration, done func(now clock.Instant) bool) (ok bool) {
+	for end := time.Now().Add(limit); ; time.Sleep(2 * time.Millisecond) {
+		s.do(func(now clock.Instant) { ok = done(now) })
+		if ok || time.Now().After(end) {
+			return ok
+		}
+	}
+}

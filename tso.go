@@ -1,0 +1,58 @@
+// Package tso is the client of the timestamp oracle.
+//
+// For any one tenant, no two calls ever get the same timestamp, and a call that
+// begins after another has returned gets a larger one. That holds between any
+// clients, whatever happens to the cluster.
+package tso
+
+import (
+	"errors"
+	"time"
+
+	"github.com/ledgerline/tso/internal/caller"
+	"github.com/ledgerline/tso/internal/stamp"
+)
+
+// TenantID names a tenant, from 1.
+type TenantID uint64
+
+// Timestamp is Unix milliseconds shifted left by 18 bits, plus a counter.
+type Timestamp uint64
+
+// Time returns the timestamp's millisecond. It is normally within a few seconds of
+// when the timestamp was issued, but only the order of timestamps is promised.
+func (ts Timestamp) Time() time.Time { return stamp.Timestamp(ts).Time() }
+
+// Counter returns the timestamp's place within its millisecond.
+func (ts Timestamp) Counter() uint32 { return stamp.Timestamp(ts).Counter() }
+
+// MaxCount is the most timestamps that one call of Reserve can take.
+const MaxCount = stamp.MaxCount
+
+// The errors that no retry can mend; test for them with errors.Is. A call fails in
+// only one other way: its context ends, and the error wraps the context's.
+var (
+	// ErrUnknownTenant means that the tenant did not exist at some moment during the call.
+	ErrUnknownTenant = caller.ErrUnknownTenant
+	// ErrWrongCluster means that another cluster now has the store's addresses. A new client would join it.
+	ErrWrongCluster = caller.ErrWrongCluster
+	// ErrInvalidCount means that Reserve was asked for fewer than 1 or more than MaxCount.
+	ErrInvalidCount = errors.New("tso: count must be from 1 to 65536")
+	// ErrClosed means that the client was closed.
+	ErrClosed = errors.New("tso: client is closed")
+)
+
+// Option changes how a client behaves.
+type Option func(*caller.Config)
+
+// WithConfirmedRequests makes the primary check with the store before every answer,
+// at the cost of one more round trip. Ordinarily the client checks the primary's
+// clock against its own instead, which fails only if both machines' clocks freeze
+// together, as when one hypervisor pauses both.
+func WithConfirmedRequests() Option { return func(c *caller.Config) { c.Confirmed = true } }
+
+// Stats counts what a client has done.
+type Stats struct {
+	Calls    uint64 // Of Next and Reserve.
+	Messages uint64 // Requests sent, retries included.
+}
