@@ -70,7 +70,7 @@ func (o operator) advise(err error) error {
 	case errors.Is(err, admin.ErrAbsent):
 		return fmt.Errorf("%w\nname the store with --store or TSO_STORE, or start a cluster with `tso dev`", err)
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
-		return fmt.Errorf("gave up waiting (--timeout is %v): %w\nsee `tso status`; a change may still take effect, and is safe to repeat", o.timeout, err)
+		return fmt.Errorf("gave up waiting (--timeout is %v): %w\n`tso status` says what is wrong", o.timeout, err)
 	}
 	return err
 }
@@ -101,6 +101,8 @@ func change(cmd *cobra.Command, describe func(req *tsov1.ChangeRequest, args []s
 		}
 		done, err := admin.Client{Members: store}.Change(ctx, req)
 		switch {
+		case err != nil && ctx.Err() != nil:
+			return result{}, fmt.Errorf("%w\nthe change may still take effect, and is safe to repeat", err)
 		case err != nil:
 			return result{}, err
 		case req.DryRun:
