@@ -58,7 +58,8 @@ disks. Kill any of them to watch a failover; it is started again a little later.
 	root.AddCommand(cmd)
 }
 
-func (o devOptions) validate() error {
+// validateSize checks the flags that size a local cluster.
+func validateSize(o cluster.Config) error {
 	switch {
 	case o.Members != 3 && o.Members != 5:
 		return fmt.Errorf("--members is %d; the store has 3 or 5", o.Members)
@@ -69,7 +70,7 @@ func (o devOptions) validate() error {
 }
 
 func runDev(ctx context.Context, out io.Writer, options devOptions) (err error) {
-	if err := options.validate(); err != nil {
+	if err := validateSize(options.Config); err != nil {
 		return err
 	}
 	starting, cancel := context.WithTimeout(ctx, devStartTimeout)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/history"
 )
 
@@ -20,6 +21,10 @@ const (
 	// deadlineStep is how much longer than its patience a caller may wait.
 	deadlineStep = 10 * time.Millisecond
 )
+
+// Now reads the clock of all recorded calls. It is the machine's, not the
+// process's, so the histories of several generators can be checked together.
+func Now() time.Duration { return time.Duration(clock.Now()) }
 
 // Client is one database node's way to the service under load.
 type Client interface {

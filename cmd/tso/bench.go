@@ -1,0 +1,118 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/ledgerline/tso/internal/bench"
+	"github.com/ledgerline/tso/internal/history"
+)
+
+// Versions are compared through this command line. Add to it, but keep each
+// flag's name, meaning and default.
+type benchOptions struct {
+	bench.Config
+	tenants     int
+	historyPath string
+	asJSON      bool
+}
+
+func init() {
+	var options benchOptions
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Put a database's load on a cluster, time it, and check every answer",
+		Long: `Put a database's load on a cluster, time it, and check every answer.
+
+Many independent clients begin transactions at random moments, however slowly the
+earlier ones are answered. Each transaction asks for a start timestamp and then a
+commit timestamp. A wait counts from when its request was due; an unanswered
+request counts until its caller gives up.
+
+Without --store it starts a cluster of its own, and can make a server fail midway.
+Progress goes to stderr, and the figures to stdout, last, as "name value" lines.
+It exits 1 on a duplicate or backward timestamp, or on any error but a timeout.`,
+		Example: `  tso bench
+  tso bench --fault kill --servers 20 --victim-primaries 120
+  tso bench --fault pause --fault-for 4s --lease 3s | grep longest_wait
+  taskset -c 2-15 tso bench --servers 1 --server-cpus 0,1 --server-procs 2 --clients 8000 --rate 50000
+  tso bench --store 127.0.0.1:7001 --tenants 120 --history run.hist`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runBench(cmd, options) },
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	options.addLoadFlags(flags)
+	flags.StringVar(&options.historyPath, "history", "", "save every call in this file, for tso check")
+	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")
+	flags.StringSliceVar(&options.Store, "store", nil, "load the running cluster with these store addresses, instead of starting one")
+	options.clusterFlags().VisitAll(func(flag *pflag.Flag) {
+		flags.AddFlag(flag)
+		cmd.MarkFlagsMutuallyExclusive("store", flag.Name)
+	})
+	root.AddCommand(cmd)
+}
+
+func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
+	w, usual := &o.Workload, bench.NewWorkload(0, 0, 0)
+	flags.Float64Var(&w.Rate, "rate", 10_000, "requests a second, from all clients together")
+	flags.DurationVar(&o.Duration, "duration", 10*time.Second, "how long the timed load lasts")
+	flags.DurationVar(&o.Warmup, "warmup", 2*time.Second, "load before that, which is checked but not timed")
+	flags.IntVar(&w.Clients, "clients", 500, "database nodes, each with a client of its own")
+	flags.IntVar(&o.tenants, "tenants", 40_000, "use tenants 1 to this")
+	flags.Float64Var(&w.Skew, "skew", usual.Skew, "Zipf exponent of the tenants' popularity; 0 is even")
+	flags.IntVar(&w.WorkingSet, "working-set", usual.WorkingSet, "tenants drawn, by popularity, for each client")
+	flags.DurationVar(&w.Hold, "hold", usual.Hold, "time from a transaction's start to its commit")
+	flags.DurationVar(&w.Patience, "patience", usual.Patience, "how long a caller waits before it gives up")
+	flags.Uint64Var(&w.Seed, "seed", 0, "repeat the traffic of an earlier run (default: a fresh seed)")
+}
+
+// clusterFlags are those that need the cluster to be our own.
+func (o *benchOptions) clusterFlags() *pflag.FlagSet {
+	c, flags := &o.Cluster, pflag.NewFlagSet("cluster", pflag.ContinueOnError)
+	flags.SortFlags = false
+	flags.IntVar(&c.Members, "members", 3, "store members: 3 or 5")
+	flags.IntVar(&c.Servers, "servers", 6, "timestamp servers")
+	flags.IntVar(&c.Zones, "zones", 3, "zones to deal the servers into")
+	flags.IntVar(&o.Groups, "groups", 2000, "tenant groups")
+	flags.DurationVar(&c.Lease, "lease", 0, "length of a server's lease (default: that of tso store)")
+	flags.IntSliceVar(&c.ServerCPUs, "server-cpus", nil, "pin the servers to these CPUs, dealt out in turn")
+	flags.IntVar(&c.ServerProcs, "server-procs", 0, "cores that each server may use (default: one if pinned, else all)")
+	flags.StringVar(&c.Dir, "data", "", "a new directory for data and logs (default: a temporary one, removed at exit)")
+	flags.StringVar(&o.Fault.Name, "fault", "", "what befalls the server with the most primaries midway: "+strings.Join(bench.FaultNames(), ", "))
+	flags.DurationVar(&o.Fault.Lasts, "fault-for", 4*time.Second, "how long a pause lasts")
+	flags.IntVar(&o.Fault.Primaries, "victim-primaries", 0, "first hand that server groups until it is primary of this many")
+	return flags
+}
+
+func runBench(cmd *cobra.Command, options benchOptions) error {
+	if err := validateSize(options.Cluster); err != nil {
+		return err
+	}
+	fresh := bench.NewWorkload(0, options.tenants, 0)
+	options.Workload.Tenants = fresh.Tenants
+	if !cmd.Flags().Changed("seed") {
+		options.Workload.Seed = fresh.Seed
+	}
+	options.Progress = cmd.ErrOrStderr()
+	result, err := bench.Run(cmd.Context(), options.Config)
+	if err != nil {
+		return err
+	}
+	var saveErr error
+	if options.historyPath != "" {
+		saveErr = history.WriteFile(options.historyPath, result.Calls)
+	}
+	if options.asJSON {
+		err = json.NewEncoder(cmd.OutOrStdout()).Encode(result.Figures)
+	} else {
+		_, err = fmt.Fprint(cmd.OutOrStdout(), result.Figures)
+	}
+	return errors.Join(result.Verdict, saveErr, err)
+}

@@ -1,0 +1,110 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/ledgerline/tso/internal/cluster"
+)
+
+// Fault is what goes wrong midway through a run. Its victim is the server with
+// the most primaries.
+type Fault struct {
+	Name      string        // One of FaultNames, or empty for none.
+	Lasts     time.Duration // For a fault that ends.
+	Primaries int           // The victim is first handed groups until it has this many.
+}
+
+// faults holds each fault by name. It returns once the fault is over.
+var faults = map[string]func(ctx context.Context, s scene) error{
+	"kill": func(_ context.Context, s scene) error {
+		s.victim.Kill()
+		return nil
+	},
+	"pause": func(ctx context.Context, s scene) error {
+		s.victim.Pause()
+		defer s.victim.Resume()
+		return sleep(ctx, s.lasts)
+	},
+}
+
+// scene is what a fault has to work with.
+type scene struct {
+	victim *cluster.Process
+	lasts  time.Duration
+}
+
+// FaultNames lists the faults that a run can apply.
+func FaultNames() []string { return slices.Sorted(maps.Keys(faults)) }
+
+// strike records a fault that was applied.
+type strike struct {
+	at        time.Duration
+	primaries int
+	tenants   map[uint64]bool // Those whose primary was the victim.
+}
+
+// prepare hands the victim-to-be the primaries that it lacks.
+func (f Fault) prepare(ctx context.Context, c *cluster.Cluster) error {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	victim := busiest(status)
+	if victim.Primaries >= f.Primaries {
+		return nil
+	}
+	args := []string{"group", "handover", "--to", victim.Address}
+	for _, group := range groupsToHand(status, victim.Address)[:f.Primaries-victim.Primaries] {
+		args = append(args, strconv.FormatUint(group, 10))
+	}
+	_, err = c.Run(ctx, args...)
+	return err
+}
+
+// groupsToHand lists the groups that a server is not primary of, beginning with
+// those where it is a standby: handing these over leaves the placement as it is.
+func groupsToHand(status cluster.Status, server string) []uint64 {
+	var standby, stranger []uint64
+	for _, group := range status.Groups {
+		if !slices.Contains(group.Members, server) {
+			stranger = append(stranger, group.ID)
+		} else if group.Primary != server {
+			standby = append(standby, group.ID)
+		}
+	}
+	return append(standby, stranger...)
+}
+
+// apply looks up who the victim serves at this moment, and strikes it.
+func (f Fault) apply(ctx context.Context, c *cluster.Cluster, log logger) (*strike, error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	victim := busiest(status)
+	if victim.Primaries < f.Primaries {
+		return nil, fmt.Errorf("the victim had only %d of its %d primaries left when its time came", victim.Primaries, f.Primaries)
+	}
+	hit := &strike{primaries: victim.Primaries, tenants: map[uint64]bool{}}
+	for _, group := range status.Groups {
+		if group.Primary == victim.Address {
+			for _, tenant := range group.Tenants {
+				hit.tenants[tenant] = true
+			}
+		}
+	}
+	process := c.Process(victim.Address)
+	log.printf("%s %v, primary of %d groups with %d tenants", f.Name, process, hit.primaries, len(hit.tenants))
+	hit.at = Now()
+	return hit, faults[f.Name](ctx, scene{process, f.Lasts})
+}
+
+func busiest(status cluster.Status) cluster.Server {
+	return slices.MaxFunc(status.Servers, func(a, b cluster.Server) int { return cmp.Compare(a.Primaries, b.Primaries) })
+}

@@ -1,0 +1,36 @@
+package bench
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/cluster"
+)
+
+// usage is what a run has consumed up to some moment.
+type usage struct {
+	messages              uint64
+	client, server, store footprint
+}
+
+// footprint is the consumption of all processes of one kind.
+type footprint struct {
+	cpu time.Duration // Summed.
+	rss int64         // Of the largest, in bytes.
+}
+
+func (r *run) readUsage(load *Load) usage {
+	u := usage{messages: load.Messages()}
+	u.client.cpu, u.client.rss = cluster.OwnUsage()
+	if r.cluster != nil {
+		u.server, u.store = footprintOf(r.cluster.Servers()), footprintOf(r.cluster.Members())
+	}
+	return u
+}
+
+func footprintOf(processes []*cluster.Process) (f footprint) {
+	for _, p := range processes {
+		f.cpu += p.CPUTime()
+		f.rss = max(f.rss, p.RSS())
+	}
+	return f
+}
