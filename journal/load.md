@@ -48,3 +48,16 @@ costs 0.7 of a core. So `client_cpu_us_per_request` includes up to 70 µs of gen
 
 The first version gave each call a context with its own deadline, which was 22% of the profile at 500,000/s. Calls that
 are due within 10 ms now share one; that column went from 3.5 to 2.4 cores, and its p99 from 1,151 to 213 µs.
+
+## The generator's garbage looked like the oracle's fault (measured)
+
+The first failover runs (20 servers, 300 clients, 10,000/s, a server with 120 primaries killed) showed tenants of
+*other* servers waiting 142 and 168 ms, against 2 to 3 ms before the kill. It looked like a stampede on the store.
+`GODEBUG=gctrace=1` showed something else: the retries made garbage in the generator, and each slow second held one
+collection of its heap, 150 ms long. Real nodes do not share a heap, so a run now collects once before the warm-up and
+then allows 2 GiB of garbage. In three more runs, on a much busier machine, those tenants waited 64, 53 and 28 ms,
+against 9 to 14 ms before the kill.
+
+The price: `client_cpu_us_per_request` leaves out most of the cost of collecting, and `client_rss_mib` has to be read
+when the clients have connected. A long or fast run still collects; `client_collections` says how often, and if it is
+not 0, suspect it before the oracle.

@@ -1,18 +1,23 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/ledgerline/tso/internal/admin"
 	"github.com/ledgerline/tso/internal/bench"
 	"github.com/ledgerline/tso/internal/history"
 )
+
+const benchStatusTimeout = 10 * time.Second
 
 // Versions are compared through this command line. Add to it, but keep each
 // flag's name, meaning and default.
@@ -42,7 +47,7 @@ It exits 1 on a duplicate or backward timestamp, or on any error but a timeout.`
   tso bench --fault kill --servers 20 --victim-primaries 120
   tso bench --fault pause --fault-for 4s --lease 3s | grep longest_wait
   taskset -c 2-15 tso bench --servers 1 --server-cpus 0,1 --server-procs 2 --clients 8000 --rate 50000
-  tso bench --store 127.0.0.1:7001 --tenants 120 --history run.hist`,
+  tso bench --store 127.0.0.1:7001 --history run.hist`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runBench(cmd, options) },
 	}
@@ -65,7 +70,7 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.Duration, "duration", 10*time.Second, "how long the timed load lasts")
 	flags.DurationVar(&o.Warmup, "warmup", 2*time.Second, "load before that, which is checked but not timed")
 	flags.IntVar(&w.Clients, "clients", 500, "database nodes, each with a client of its own")
-	flags.IntVar(&o.tenants, "tenants", 40_000, "use tenants 1 to this")
+	flags.IntVar(&o.tenants, "tenants", 40_000, "use tenants 1 to this; with --store, by default all that exist")
 	flags.Float64Var(&w.Skew, "skew", usual.Skew, "Zipf exponent of the tenants' popularity; 0 is even")
 	flags.IntVar(&w.WorkingSet, "working-set", usual.WorkingSet, "tenants drawn, by popularity, for each client")
 	flags.DurationVar(&w.Hold, "hold", usual.Hold, "time from a transaction's start to its commit")
@@ -91,12 +96,17 @@ func (o *benchOptions) clusterFlags() *pflag.FlagSet {
 	return flags
 }
 
-func runBench(cmd *cobra.Command, options benchOptions) error {
+func runBench(cmd *cobra.Command, options benchOptions) (err error) {
 	if err := validateSize(options.Cluster); err != nil {
 		return err
 	}
 	fresh := bench.NewWorkload(0, options.tenants, 0)
 	options.Workload.Tenants = fresh.Tenants
+	if len(options.Store) > 0 && !cmd.Flags().Changed("tenants") {
+		if options.Workload.Tenants, err = tenantsOf(cmd.Context(), options.Store); err != nil {
+			return err
+		}
+	}
 	if !cmd.Flags().Changed("seed") {
 		options.Workload.Seed = fresh.Seed
 	}
@@ -115,4 +125,23 @@ func runBench(cmd *cobra.Command, options benchOptions) error {
 		_, err = fmt.Fprint(cmd.OutOrStdout(), result.Figures)
 	}
 	return errors.Join(result.Verdict, saveErr, err)
+}
+
+// tenantsOf lists a running cluster's tenants in order, so that a seed means the
+// same traffic wherever they are placed.
+func tenantsOf(ctx context.Context, store []string) (tenants []uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, benchStatusTimeout)
+	defer cancel()
+	status, err := admin.Client{Members: store}.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range admin.NewReport(status).Groups {
+		tenants = append(tenants, group.Tenants...)
+	}
+	if len(tenants) == 0 {
+		return nil, errors.New("the cluster has no tenants to load; create some with `tso init`")
+	}
+	slices.Sort(tenants)
+	return tenants, nil
 }

@@ -59,26 +59,30 @@ func (f Fault) prepare(ctx context.Context, c *cluster.Cluster) error {
 	if victim.Primaries >= f.Primaries {
 		return nil
 	}
-	args := []string{"group", "handover", "--to", victim.Address}
-	for _, group := range groupsToHand(status, victim.Address)[:f.Primaries-victim.Primaries] {
-		args = append(args, strconv.FormatUint(group, 10))
+	groups := closestGroups(status, victim.Address)[:f.Primaries]
+	// Pinned, or the balancer would take them back before the fault.
+	if _, err := c.Run(ctx, append([]string{"group", "pin"}, groups...)...); err != nil {
+		return err
 	}
-	_, err = c.Run(ctx, args...)
+	_, err = c.Run(ctx, append([]string{"group", "handover", "--to", victim.Address}, groups...)...)
 	return err
 }
 
-// groupsToHand lists the groups that a server is not primary of, beginning with
-// those where it is a standby: handing these over leaves the placement as it is.
-func groupsToHand(status cluster.Status, server string) []uint64 {
-	var standby, stranger []uint64
+// closestGroups lists every group's ID: first those that a server is primary of,
+// then those where it is a standby, which it can take without joining them.
+func closestGroups(status cluster.Status, server string) []string {
+	var primary, standby, stranger []string
 	for _, group := range status.Groups {
-		if !slices.Contains(group.Members, server) {
-			stranger = append(stranger, group.ID)
-		} else if group.Primary != server {
-			standby = append(standby, group.ID)
+		switch id := strconv.FormatUint(group.ID, 10); {
+		case group.Primary == server:
+			primary = append(primary, id)
+		case slices.Contains(group.Members, server):
+			standby = append(standby, id)
+		default:
+			stranger = append(stranger, id)
 		}
 	}
-	return append(standby, stranger...)
+	return slices.Concat(primary, standby, stranger)
 }
 
 // apply looks up who the victim serves at this moment, and strikes it.

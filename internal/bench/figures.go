@@ -71,6 +71,7 @@ func (r *run) figures(calls []history.Call) (f Figures) {
 	f.addWait("wait_max", percentile(s.waits, 1))
 	f.addWait("send_lag_p50", percentile(s.lags, 0.5))
 	f.addWait("send_lag_p99", percentile(s.lags, 0.99))
+	f.add("client_collections", r.after.collections-r.before.collections)
 	f.addDecimal("messages_per_request", float64(r.after.messages-r.before.messages)/requests)
 	f.addCost("client", r.before.client, r.after.client, requests)
 	if r.cluster != nil {

@@ -49,6 +49,7 @@ wait_p999_ms 500.000
 wait_max_ms 500.000
 send_lag_p50_ms 1.000
 send_lag_p99_ms 1.000
+client_collections 0
 messages_per_request 1.500
 client_cpu_us_per_request 0.000
 client_rss_mib 0

@@ -13,8 +13,13 @@ import (
 	"github.com/ledgerline/tso/internal/history"
 )
 
-// setupTimeout bounds starting a cluster and arranging its groups.
-const setupTimeout = 2 * time.Minute
+const (
+	// setupTimeout bounds starting a cluster and arranging its groups.
+	setupTimeout = 2 * time.Minute
+	// aftermath is how long the load outlasts a fault, even beyond its Duration:
+	// a primary is most dangerous just after it wakes.
+	aftermath = time.Second
+)
 
 // Config describes one run of the benchmark.
 type Config struct {
@@ -61,6 +66,7 @@ type run struct {
 
 	begin, end    time.Duration // Requests that were due between these are timed.
 	before, after usage
+	clientRSS     int64   // Once connected; later it would be mostly history and garbage.
 	strike        *strike // Nil without a fault.
 }
 
@@ -110,6 +116,8 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 
 // measure lets the load warm up, times it, and drains it.
 func (r *run) measure(ctx context.Context, load *Load) error {
+	defer deferCollection()()
+	_, r.clientRSS = cluster.OwnUsage()
 	defer r.log.follow(load)()
 	r.log.printf("warming up for %v", r.Warmup)
 	if err := sleep(ctx, r.Warmup); err != nil {
@@ -121,13 +129,7 @@ func (r *run) measure(ctx context.Context, load *Load) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return sleep(groupCtx, r.Duration) })
 	if r.Fault.Name != "" {
-		// A fault that ends is timed to its end, even if that is past Duration.
-		group.Go(func() (err error) {
-			if err = sleep(groupCtx, r.Duration/2); err == nil {
-				r.strike, err = r.Fault.apply(groupCtx, r.cluster, r.log)
-			}
-			return err
-		})
+		group.Go(func() error { return r.strikeMidway(groupCtx) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -135,6 +137,16 @@ func (r *run) measure(ctx context.Context, load *Load) error {
 	r.end = load.Drain()
 	r.after = r.readUsage(load)
 	return context.Cause(ctx)
+}
+
+func (r *run) strikeMidway(ctx context.Context) (err error) {
+	if err := sleep(ctx, r.Duration/2); err != nil {
+		return err
+	}
+	if r.strike, err = r.Fault.apply(ctx, r.cluster, r.log); err != nil {
+		return err
+	}
+	return sleep(ctx, aftermath)
 }
 
 func (r *run) judge(calls []history.Call, failure error) *Result {

@@ -9,6 +9,7 @@ import (
 // usage is what a run has consumed up to some moment.
 type usage struct {
 	messages              uint64
+	collections           int64 // Of garbage, in this process.
 	client, server, store footprint
 }
 
@@ -19,8 +20,9 @@ type footprint struct {
 }
 
 func (r *run) readUsage(load *Load) usage {
-	u := usage{messages: load.Messages()}
-	u.client.cpu, u.client.rss = cluster.OwnUsage()
+	u := usage{messages: load.Messages(), collections: collections()}
+	u.client.cpu, _ = cluster.OwnUsage()
+	u.client.rss = r.clientRSS
 	if r.cluster != nil {
 		u.server, u.store = footprintOf(r.cluster.Servers()), footprintOf(r.cluster.Members())
 	}
