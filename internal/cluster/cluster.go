@@ -27,6 +27,8 @@ type Config struct {
 	Zones   int           // Servers are dealt into this many zones; 0 names none.
 	Lease   time.Duration // 0 leaves the binary's default.
 
+	Network bool // Puts a proxy before each process, so that Cluster.Network can inject faults.
+
 	MemberPort int // The first of consecutive ports; 0 picks free ones.
 	ServerPort int
 
@@ -45,6 +47,7 @@ type Cluster struct {
 	config  Config
 	ownsDir bool
 	members []*Process
+	network *Network // Nil without Config.Network.
 
 	mu      sync.Mutex
 	servers []*Process
@@ -93,6 +96,9 @@ func (c *Cluster) layOut() (err error) {
 	if err := os.MkdirAll(c.config.Dir, 0o755); err != nil {
 		return err
 	}
+	if c.config.Network {
+		c.network = newNetwork()
+	}
 	if err := c.layOutMembers(); err != nil {
 		return err
 	}
@@ -110,12 +116,15 @@ func (c *Cluster) layOutMembers() error {
 		if err != nil {
 			return err
 		}
-		p := c.newProcess(fmt.Sprintf("store-%d", i+1), address)
+		p, err := c.newProcess(fmt.Sprintf("store-%d", i+1), "store", address)
+		if err != nil {
+			return err
+		}
 		p.DataDir = filepath.Join(c.config.Dir, p.Name)
 		c.members = append(c.members, p)
 	}
 	for _, p := range c.members {
-		p.Args = []string{"store", "--listen", p.Address, "--peers", c.StoreFlag(), "--data", p.DataDir}
+		p.Args = append(p.Args, "--peers", c.StoreFlag(), "--data", p.DataDir)
 		if c.config.Lease != 0 {
 			p.Args = append(p.Args, "--lease", c.config.Lease.String())
 		}
@@ -132,8 +141,11 @@ func (c *Cluster) layOutServer() (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := c.newProcess(fmt.Sprintf("server-%d", i+1), address)
-	p.Args = []string{"serve", "--listen", address, "--store", c.StoreFlag()}
+	p, err := c.newProcess(fmt.Sprintf("server-%d", i+1), "serve", address)
+	if err != nil {
+		return nil, err
+	}
+	p.Args = append(p.Args, "--store", c.StoreFlag())
 	if c.config.Zones > 0 {
 		p.Args = append(p.Args, "--zone", fmt.Sprintf("zone-%d", i%c.config.Zones+1))
 	}
@@ -151,14 +163,23 @@ func (c *Cluster) layOutServer() (*Process, error) {
 	return p, nil
 }
 
-func (c *Cluster) newProcess(name, address string) *Process {
+func (c *Cluster) newProcess(name, command, address string) (*Process, error) {
+	args := []string{command, "--listen", address}
+	if c.network != nil {
+		listen, err := c.network.attach(address)
+		if err != nil {
+			return nil, err
+		}
+		args = []string{command, "--listen", listen, "--advertise", address}
+	}
 	return &Process{
 		Name:    name,
 		Address: address,
 		LogPath: filepath.Join(c.config.Dir, name+".log"),
+		Args:    args,
 		binary:  c.config.Binary,
 		env:     c.environment(),
-	}
+	}, nil
 }
 
 func (c *Cluster) environment() []string { return slices.Concat(os.Environ(), c.config.Env) }
@@ -177,6 +198,9 @@ func (c *Cluster) AddServer(ctx context.Context) (*Process, error) {
 
 // Dir is the directory that holds the data and the logs.
 func (c *Cluster) Dir() string { return c.config.Dir }
+
+// Network returns the injector of network faults, or nil without Config.Network.
+func (c *Cluster) Network() *Network { return c.network }
 
 // Members returns the store's members, running or not.
 func (c *Cluster) Members() []*Process { return slices.Clone(c.members) }
@@ -217,6 +241,9 @@ func (c *Cluster) StoreFlag() string { return strings.Join(c.Store(), ",") }
 func (c *Cluster) Close() error {
 	for _, p := range slices.Backward(c.Processes()) {
 		p.Kill()
+	}
+	if c.network != nil {
+		c.network.close()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

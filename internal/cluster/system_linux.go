@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"syscall"
 	"time"
@@ -47,4 +48,27 @@ func usage(pid int) (cpu time.Duration, resident int64, err error) {
 	var mappedPages, residentPages int64
 	_, err = fmt.Sscan(string(statm), &mappedPages, &residentPages)
 	return time.Duration(reading.Nano()), residentPages * int64(os.Getpagesize()), err
+}
+
+// dropFrom replaces a socket's filter with one that drops every packet from these hosts, if the kernel lets us.
+func dropFrom(socket syscall.Conn, hosts ...host) {
+	const lastSourceByte = 1<<32 - 0x100000 + 15 // In the IP header, which filters find at SKF_NET_OFF.
+	program := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: lastSourceByte}}
+	for _, h := range hosts {
+		program = append(program,
+			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(h), Jf: 1},
+			unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 0})
+	}
+	program = append(program, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32})
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(fd uintptr) {
+		if len(hosts) == 0 {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+			return
+		}
+		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	})
 }

@@ -28,3 +28,6 @@ func usage(pid int) (cpu time.Duration, resident int64, err error) {
 	_, err = fmt.Sscanf(string(out), "%d %f:%f", &kibibytes, &minutes, &seconds)
 	return time.Duration((60*minutes + seconds) * float64(time.Second)), kibibytes << 10, err
 }
+
+// dropFrom needs Linux's socket filters.
+func dropFrom(syscall.Conn, ...host) {}

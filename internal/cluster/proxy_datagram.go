@@ -1,0 +1,107 @@
+package cluster
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+
+	"golang.org/x/net/ipv4"
+)
+
+const (
+	datagramBatch     = 32 // For one system call.
+	maxDatagramBytes  = 16 << 10
+	socketBufferBytes = 4 << 20
+)
+
+// A proxy keeps no socket or state for a sender of datagrams. It forwards them from an alias, a loopback
+// IP that spells the sender's host and port, and reads the same from the IP that a reply is sent to.
+func alias(sender netip.AddrPort) net.IP {
+	return net.IP{127, byte(hostOf(sender)), byte(sender.Port() >> 8), byte(sender.Port())}
+}
+
+func unalias(ip net.IP) netip.AddrPort {
+	return netip.AddrPortFrom(host(ip[1]).ip(), uint16(ip[2])<<8|uint16(ip[3]))
+}
+
+func (p *proxy) forwardDatagrams(address netip.AddrPort) error {
+	front, err := p.listenUDP(net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return err
+	}
+	back, err := p.listenUDP(nil) // On every IP, so on every alias.
+	if err != nil {
+		return err
+	}
+	if err := back.SetControlMessage(ipv4.FlagDst, true); err != nil {
+		return err
+	}
+	process := net.UDPAddrFromAddrPort(p.process)
+	go p.forward(front, back, func(in *ipv4.Message) (out ipv4.Message, way path) {
+		sender := in.Addr.(*net.UDPAddr).AddrPort()
+		out.Addr, out.OOB = process, (&ipv4.ControlMessage{Src: alias(sender)}).Marshal()
+		return out, path{hostOf(sender), p.host}
+	})
+	go p.forward(back, front, func(in *ipv4.Message) (out ipv4.Message, way path) {
+		var control ipv4.ControlMessage
+		if control.Parse(in.OOB[:in.NN]) != nil || !in.Addr.(*net.UDPAddr).IP.Equal(process.IP) {
+			return out, way
+		}
+		receiver := unalias(control.Dst.To4())
+		out.Addr = net.UDPAddrFromAddrPort(receiver)
+		return out, path{p.host, hostOf(receiver)}
+	})
+	return nil
+}
+
+func (p *proxy) listenUDP(address *net.UDPAddr) (*ipv4.PacketConn, error) {
+	conn, err := net.ListenUDP("udp4", address)
+	if err != nil {
+		return nil, err
+	}
+	p.own(conn)
+	_ = conn.SetReadBuffer(socketBufferBytes) // A smaller buffer only loses more of a burst.
+	return ipv4.NewPacketConn(conn), nil
+}
+
+// forward copies datagrams from one socket to another. readdress drops one by leaving its Addr nil.
+func (p *proxy) forward(from, to *ipv4.PacketConn, readdress func(*ipv4.Message) (ipv4.Message, path)) {
+	inbox := make([]ipv4.Message, datagramBatch)
+	for i := range inbox {
+		inbox[i] = ipv4.Message{Buffers: [][]byte{make([]byte, maxDatagramBytes)}, OOB: ipv4.NewControlMessage(ipv4.FlagDst)}
+	}
+	for outbox := []ipv4.Message(nil); ; outbox = outbox[:0] {
+		n, err := from.ReadBatch(inbox, 0)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		for i := range max(n, 0) {
+			out, way := readdress(&inbox[i])
+			out.Buffers = [][]byte{inbox[i].Buffers[0][:inbox[i].N]}
+			condition := p.network.condition(way)
+			switch latency := condition.latency(); {
+			case out.Addr == nil || condition.loses():
+			case latency > 0:
+				sendLater(to, out, latency)
+			default:
+				outbox = append(outbox, out)
+			}
+		}
+		send(to, outbox)
+	}
+}
+
+func sendLater(conn *ipv4.PacketConn, datagram ipv4.Message, delay time.Duration) {
+	datagram.Buffers[0] = bytes.Clone(datagram.Buffers[0])
+	time.AfterFunc(delay, func() { send(conn, []ipv4.Message{datagram}) })
+}
+
+// send skips any datagram that the kernel refuses.
+func send(conn *ipv4.PacketConn, datagrams []ipv4.Message) {
+	for len(datagrams) > 0 {
+		n, _ := conn.WriteBatch(datagrams, 0)
+		datagrams = datagrams[max(n, 1):]
+	}
+}
