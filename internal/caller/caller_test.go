@@ -1,0 +1,198 @@
+package caller
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const tolerance = 20 * time.Millisecond
+
+// story is a client of tenant 1, which has learnt that "primary" serves it and has anchored that clock.
+type story struct {
+	*testing.T
+	*Caller
+	at     clock.Instant
+	frozen time.Duration // How much the primary's clock has missed.
+}
+
+func begin(t *testing.T) *story {
+	s := &story{T: t, at: clock.Instant(time.Hour)}
+	s.Caller = New(Config{Store: []catalog.Address{"store"}, Rand: rand.New(rand.NewPCG(1, 2))})
+	s.call()
+	s.redirect(s.sentTo("store"), 10, "primary", "standby")
+	s.issue(s.sentTo("primary"), 100)
+	return s
+}
+
+func (s *story) call() *Call {
+	call := &Call{Tenant: 1, Count: 1}
+	s.Begin(s.at, call)
+	return call
+}
+
+func (s *story) pass(d time.Duration) {
+	end := s.at.Add(d)
+	for s.Caller.Deadline() <= end {
+		s.at = s.Caller.Deadline()
+		s.Tick(s.at)
+	}
+	s.at = end
+}
+
+// sentTo takes the latest request to an address, and forgets all others.
+func (s *story) sentTo(address catalog.Address) (request wire.Request) {
+	s.Helper()
+	for _, send := range s.Sends {
+		if send.To == address {
+			request = send.Request
+		}
+	}
+	if request.ID == 0 {
+		s.Fatalf("nothing was sent to %s: %+v", address, s.Sends)
+	}
+	s.Sends = nil
+	return request
+}
+
+func (s *story) issue(request wire.Request, first stamp.Timestamp) {
+	s.Receive(s.at, &wire.Reply{
+		ID: request.ID, Verdict: wire.Issued, First: first,
+		Incarnation: 7, Clock: s.at.Add(-s.frozen), Tolerance: tolerance,
+	})
+}
+
+func (s *story) redirect(request wire.Request, revision catalog.Revision, members ...catalog.Address) {
+	route := wire.Route{Group: 1, Seen: catalog.Position{Revision: revision}, Members: members}
+	s.Receive(s.at, &wire.Reply{ID: request.ID, Verdict: wire.Redirected, Route: route})
+}
+
+func (s *story) expect(call *Call, want stamp.Timestamp) {
+	s.Helper()
+	if call.First != want {
+		s.Fatalf("the call has %d; want %d", call.First, want)
+	}
+}
+
+func TestCallNeverJoinsARequestInFlight(t *testing.T) {
+	s := begin(t)
+	var early []wire.Request
+	for range maxBatches {
+		s.call()
+		early = append(early, s.sentTo("primary"))
+	}
+	late, later := s.call(), s.call()
+	if len(s.Sends) > 0 {
+		t.Fatalf("sent a request beyond the first %d", maxBatches)
+	}
+	for i, request := range early {
+		s.issue(request, stamp.Timestamp(200+i))
+	}
+	s.expect(late, 0)
+
+	shared := s.sentTo("primary")
+	if shared.Count != 2 {
+		t.Fatalf("the waiting calls asked for %d values; want one request for both", shared.Count)
+	}
+	s.issue(shared, 300)
+	s.expect(late, 300)
+	s.expect(later, 301)
+}
+
+func TestLateAndRepeatedRepliesServeNoLaterCall(t *testing.T) {
+	s := begin(t)
+	cancelled := s.call()
+	old := s.sentTo("primary")
+	s.Cancel(s.at, cancelled)
+
+	call := s.call()
+	s.issue(old, 200)
+	s.expect(call, 0)
+
+	request := s.sentTo("primary")
+	s.issue(request, 300)
+	next := s.call()
+	s.issue(request, 300)
+	s.expect(next, 0)
+}
+
+func TestReplyToAnEarlierAttemptStillCounts(t *testing.T) {
+	s := begin(t)
+	call := s.call()
+	first := s.sentTo("primary")
+	s.pass(time.Second)
+	s.issue(first, 200)
+	s.expect(call, 200)
+}
+
+func TestPrimaryWhoseClockFrozeIsAskedAgainConfirmed(t *testing.T) {
+	s := begin(t)
+	s.pass(4 * time.Second)
+	s.frozen = 2 * tolerance
+	call := s.call()
+	leased := s.sentTo("primary")
+	s.issue(leased, 200)
+	s.expect(call, 0)
+
+	confirmed := s.sentTo("primary")
+	if !leased.Leased || confirmed.Leased {
+		t.Fatalf("Leased was %v and then %v; want true and then false", leased.Leased, confirmed.Leased)
+	}
+	s.issue(confirmed, 300)
+	s.expect(call, 300)
+}
+
+func TestAnchorIsRefreshedWhileBusyAndDistrustedWhenOld(t *testing.T) {
+	s := begin(t)
+	s.pass(tolerance * driftDivisor * 3 / 4)
+	s.call()
+	if len(s.Sends) != 2 || !s.Sends[0].Request.Leased || !s.Sends[1].Request.Patient {
+		t.Fatalf("sent %+v; want the call leased, and a patient refresh", s.Sends)
+	}
+	s.issue(s.Sends[0].Request, 200)
+
+	s.pass(tolerance * driftDivisor / 2)
+	s.call()
+	if s.sentTo("primary").Leased {
+		t.Fatal("trusted an anchor that drift could have spoilt")
+	}
+}
+
+func TestQuietPrimaryBringsInAStandbyWithOneRequestATenant(t *testing.T) {
+	s := begin(t)
+	var calls []*Call
+	for range 100 {
+		calls = append(calls, s.call())
+		s.pass(time.Millisecond)
+	}
+	s.pass(maxTimeout)
+	if len(s.Sends) > 20 {
+		t.Errorf("100 waiting calls sent %d requests", len(s.Sends))
+	}
+	held := s.sentTo("standby")
+	if !held.Quiet || held.Count != 100 {
+		t.Fatalf("asked the standby %+v; want Quiet, for all 100", held)
+	}
+	s.issue(held, 200)
+	s.expect(calls[99], 299)
+}
+
+func TestStaleRedirectIsNotFollowed(t *testing.T) {
+	s := begin(t)
+	s.call()
+	s.redirect(s.sentTo("primary"), 20, "heir")
+	s.redirect(s.sentTo("heir"), 15, "primary")
+	s.pass(firstTimeout)
+	s.sentTo("heir")
+}
+
+func TestIdleClientHasNoTimer(t *testing.T) {
+	if s := begin(t); s.Caller.Deadline() != clock.Never || len(s.flights) > 0 {
+		t.Errorf("an idle client has deadline %d and %d flights", s.Caller.Deadline(), len(s.flights))
+	}
+}
