@@ -1,0 +1,42 @@
+/* A confirmed request needs no clock on the primary: here that clock may stop at any
+ * time, for any time, whatever the members' clocks and the client's do. */
+
+#define MEMBERS 3
+#define LEASE   1
+#define MARGIN  0
+
+#include "judge.pml"
+#include "store.pml"
+
+mtype = {
+	confirm,    /* A confirmed request waits for a round, even under a lease. */
+	round_after /* For one that began after it arrived. */
+};
+
+#define IDLE     0
+#define SENT     1
+#define ARRIVED  2
+#define ANSWERED 3
+
+byte request = IDLE, before;
+bool fresh, won; /* The open round began after it arrived; such a round has been won. */
+
+inline finish() { request = IDLE; before = 0; fresh = false; won = false }
+
+active proctype world() {
+	do
+	:: store()
+
+	:: d_step { members_tick() }
+	:: d_step { holder_ticks(1) }
+
+	:: d_step { begin_round(); fresh = request == ARRIVED }
+	:: d_step { round_won -> take_lease(); won = won || fresh; fresh = false }
+
+	:: d_step { request == IDLE && last < CEILING -> request = SENT; before = highest }
+	:: d_step { request == SENT -> request = ARRIVED; fresh = !kept(round_after) }
+	:: d_step { request == ARRIVED && (won || !kept(confirm) && lease > 0) -> last++; request = ANSWERED }
+	:: d_step { request == ANSWERED -> receive(last, before); finish() }
+	:: d_step { finish() } /* Refused, or lost. */
+	od
+}

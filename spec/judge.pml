@@ -1,0 +1,23 @@
+/* The two promises, judged only from what one tenant's clients send and receive.
+ * These are the only assertions in any model. */
+
+/* Each model lists its rules. Run with -DDROP=rule, it breaks that one. */
+#ifndef DROP
+#define DROP 0
+#endif
+#define kept(rule) (DROP != rule)
+
+#define max(a, b) ((a) > (b) -> (a) : (b))
+#define min(a, b) ((a) < (b) -> (a) : (b))
+#define has(set, n) (((set) >> (n)) & 1)
+
+int received; /* One bit a timestamp. */
+byte highest;
+
+/* earlier is what highest was when the request was sent. */
+inline receive(timestamp, earlier) {
+	assert(!has(received, timestamp)); /* Never a duplicate. */
+	assert(timestamp > earlier);       /* Never backward. */
+	received = received | 1 << timestamp;
+	highest = max(highest, timestamp)
+}

@@ -1,0 +1,55 @@
+/* A primary that may pause between any two steps, and whose clock runs slow
+ * within a bound, answers from its lease while the store replaces it. */
+
+#define MEMBERS 3
+#define LEASE   2
+#define MARGIN  1
+
+#include "judge.pml"
+#include "store.pml"
+
+mtype = {
+	check_lease,        /* It issues only under its lease. */
+	read_after_arrival, /* By a reading taken after the request arrived. */
+	stop_then_leave     /* It has stopped for good before it says Leave. */
+};
+
+byte punctual; /* Ticks before the primary's clock may lose another: it loses MARGIN in a lease at most. */
+bool left;     /* It has said Leave. */
+
+#define IDLE     0
+#define SENT     1
+#define READ     2
+#define ANSWERED 3
+
+byte request = IDLE, before;
+bool inside; /* The primary's reading lay inside its lease. */
+
+inline finish() { request = IDLE; before = 0; inside = false }
+
+active proctype world() {
+	do
+	:: store()
+
+	:: d_step { members_tick(); holder_ticks(1); punctual = max(punctual - 1, 0) }
+	:: d_step { punctual == 0 -> members_tick(); punctual = LEASE }
+
+	:: d_step { begin_round() }
+	:: d_step { round_won -> take_lease() }
+	:: left = true
+	:: d_step { left -> committed = REVOKED }
+
+	:: d_step { request == IDLE && last < 2 -> request = SENT; before = highest }
+	:: d_step { request == IDLE && !kept(read_after_arrival) -> inside = lease > 0 }
+	:: d_step {
+		request == SENT -> request = READ;
+		inside = (kept(read_after_arrival) -> lease > 0 : inside)
+	}
+	:: d_step {
+		request == READ && (inside || !kept(check_lease)) && !(left && kept(stop_then_leave)) ->
+		last++; request = ANSWERED; inside = false
+	}
+	:: d_step { request == ANSWERED -> receive(last, before); finish() }
+	:: d_step { finish() } /* Refused, or lost. */
+	od
+}
