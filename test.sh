@@ -23,4 +23,4 @@ if [ "$(go env CGO_ENABLED)" != 1 ] && [ "$(go env GOOS)" != darwin ]; then
 	echo "The race detector needs a C compiler here; testing without it."
 	race=
 fi
-go test $race ./... "$@"
+go test $race -count=1 -timeout=15m ./... "$@"

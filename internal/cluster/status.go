@@ -87,11 +87,14 @@ func (c *Cluster) Status(ctx context.Context) (Status, error) {
 }
 
 // WaitStatus returns the first status to which check has no objection.
+// With an error, it returns the last status that it saw.
 func (c *Cluster) WaitStatus(ctx context.Context, check func(Status) error) (status Status, err error) {
 	err = poll(ctx, func() error {
-		if status, err = c.Status(ctx); err != nil {
+		latest, err := c.Status(ctx)
+		if err != nil {
 			return err
 		}
+		status = latest
 		return check(status)
 	})
 	return status, err

@@ -1,0 +1,160 @@
+package test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/cluster"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+func TestServerWith120PrimariesDies(t *testing.T) {
+	const primaries = 120
+	r := start(t, shape{Config: cluster.Config{Servers: 4}, groups: 4 * primaries, tenants: 4 * primaries})
+	victim := r.primary(1)
+	r.pushAhead(1)
+	before := r.status()
+	if got := before.Server(victim.Address).Primaries; got != primaries {
+		t.Fatalf("init gave %v %d primaries; an even share is %d", victim, got, primaries)
+	}
+
+	victim.Kill()
+	r.servesAll()
+
+	after := r.status()
+	if entries := after.Store.Revision - before.Store.Revision; entries >= primaries {
+		t.Errorf("the death cost %d log entries; it must not cost one a group", entries)
+	}
+	for _, heir := range without(r.Servers(), victim) {
+		if after.Server(heir.Address).Primaries <= primaries {
+			t.Errorf("%v inherited no group; they should be spread over all survivors", heir)
+		}
+	}
+}
+
+// The primary wakes with an unused window, an hour behind its successor, and
+// with requests in its sockets that were sent after the successor had answered.
+func TestStalledPrimaryNeverAnswersFromItsOldWindow(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{Lease: longLease}})
+	old := r.primary(1)
+	tenants := r.status().Group(1).Tenants
+	stream := r.openStream(old)
+
+	old.Pause()
+	stalled := time.After(stall)
+	r.servesAll()
+	r.pushAhead(1)
+	queued := r.queueAt(old, tenants)
+	for _, tenant := range tenants { // Only the primary's own lease check stands between these and an answer.
+		r.must(stream.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1, Leased: true}))
+	}
+	<-stalled
+	old.Resume()
+
+	for _, status := range queued() {
+		if status != http.StatusTemporaryRedirect && status != http.StatusServiceUnavailable {
+			t.Errorf("the deposed primary answered %d; want a redirect or a refusal", status)
+		}
+	}
+	for range tenants {
+		if reply, err := stream.Recv(); err != nil || reply.Verdict == tsov1.Verdict_VERDICT_ISSUED {
+			t.Errorf("the deposed primary answered {%v}, %v; want a redirect or a refusal", reply, err)
+		}
+	}
+	r.await("the woken server has registered anew", func(s cluster.Status) bool { return s.Server(old.Address).Alive })
+}
+
+func TestLastOfAGroupsThreeMembersServes(t *testing.T) {
+	r := start(t, shape{})
+	r.pushAhead(1)
+	primary := r.primary(1)
+	standbys := without(r.Servers(), primary)
+
+	primary.Kill()
+	standbys[0].Kill()
+	r.servesAll()
+
+	if got := r.primary(1); got != standbys[1] {
+		t.Errorf("the primary is %v; want the survivor, %v", got, standbys[1])
+	}
+}
+
+func TestServerRestartedAtOnceContinuesAboveItsPast(t *testing.T) {
+	r := start(t, shape{})
+	r.pushAhead(1)
+	primary := r.primary(1)
+
+	primary.Kill()
+	r.must(primary.Start())
+	r.servesAll()
+}
+
+// Killing a server afterwards shows that the new leader does a leader's work.
+func TestStoreLeaderDiesAndThenAServer(t *testing.T) {
+	r := start(t, shape{})
+	r.pushAhead(1)
+	leader := r.leader()
+
+	leader.Kill()
+	r.servesAll()
+	r.await("another member leads", func(s cluster.Status) bool {
+		return s.Store.Leader != "" && s.Store.Leader != leader.Address
+	})
+	primary := r.primary(1)
+	primary.Kill()
+	r.servesAll()
+
+	r.restart(leader, primary)
+}
+
+func TestStoreLeaderAndAServerDieTogether(t *testing.T) {
+	r := start(t, shape{})
+	r.pushAhead(1)
+	leader, primary := r.leader(), r.primary(1)
+
+	leader.Kill()
+	primary.Kill()
+	r.servesAll()
+}
+
+func TestEveryProcessIsKilledAndRestarted(t *testing.T) {
+	r := start(t, shape{})
+	r.pushAhead(1)
+
+	r.outage(func() {
+		for _, p := range r.Processes() {
+			p.Kill()
+		}
+		for _, p := range r.Processes() {
+			r.must(p.Start())
+		}
+	})
+	r.servesAll()
+}
+
+func TestWithoutAStoreMajorityThereAreOnlyRefusals(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{Lease: longLease}})
+	r.pushAhead(1)
+	survivor := r.leader() // It has the most reason to think that it can go on.
+	dead := without(r.Members(), survivor)
+
+	r.outage(func() {
+		for _, p := range dead {
+			p.Kill()
+		}
+		time.Sleep(longLease) // Leases that were already granted are still good.
+		r.expectSilence(func() {
+			for _, p := range append(r.Servers(), survivor) {
+				for _, status := range r.queueAt(p, r.tenants)() {
+					if status != http.StatusTemporaryRedirect && status != http.StatusServiceUnavailable {
+						t.Fatalf("%v answered %d with no majority; want a redirect or a refusal", p, status)
+					}
+				}
+			}
+			time.Sleep(time.Second)
+		})
+		r.must(dead[0].Start()) // A bare majority must do.
+	})
+	r.servesAll()
+}

@@ -1,0 +1,61 @@
+// Package test checks the oracle from the outside. Each test starts a cluster of
+// real processes, puts it under load, does it some harm, and then judges all that
+// the clients saw against the promises: see rig_test.go.
+package test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"testing"
+
+	// The tests run cmd/tso, which `go test` cannot see. This import stands in
+	// for it, so that a change to the product is not answered from the test cache.
+	_ "github.com/ledgerline/tso/internal/node"
+)
+
+// binary is the tso under test, built once.
+var binary string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "tso-test-")
+	if err == nil {
+		defer os.RemoveAll(dir)
+		binary = filepath.Join(dir, "tso")
+		err = buildBinary()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "build tso:", err)
+		os.Exit(1)
+	}
+	flag.Set("test.parallel", strconv.Itoa(parallelism())) // The command line can still override it.
+	m.Run()
+}
+
+// parallelism gives each test its share of the machine. Under the race detector
+// one keeps two cores busy, and a starved cluster can keep no promise of time.
+func parallelism() int {
+	coresPerTest := 1
+	if raceDetector() {
+		coresPerTest = 4
+	}
+	return max(1, runtime.GOMAXPROCS(0)/coresPerTest)
+}
+
+func raceDetector() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+// buildBinary builds with the race detector if these tests run with it.
+func buildBinary() error {
+	cmd := exec.Command("go", "build", fmt.Sprintf("-race=%t", raceDetector()), "-o", binary, "../cmd/tso")
+	cmd.Stderr = os.Stderr
+	return cmd.Run()
+}
