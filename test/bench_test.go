@@ -1,0 +1,48 @@
+package test
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/history"
+)
+
+const smallLoad = "--clients 5 --rate 500 --warmup 200ms --duration 1s --json"
+
+func TestBenchSeesTheWaitOfAKilledServersTenants(t *testing.T) {
+	t.Parallel()
+	args := words("bench --servers 3 --groups 6 --tenants 60 --lease 2s --fault kill --victim-primaries 4 %s", smallLoad)
+	var progress strings.Builder
+	cmd := exec.CommandContext(deadline(t, patience), binary, args...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), environment...), &progress
+	output, err := cmd.Output()
+	var figures map[string]float64
+	if err := errors.Join(err, json.Unmarshal(output, &figures)); err != nil {
+		t.Fatalf("tso bench: %v\n%s%s", err, &progress, output)
+	}
+	if figures["victim_primaries"] != 4 || figures["victim_tenants"] != 40 || figures["unanswered"] != 0 {
+		t.Errorf("want a victim with 4 groups and 40 tenants, and every request answered; got %v", figures)
+	}
+	// No successor may serve while the lease runs, so a short wait is a wrong measurement.
+	if wait := figures["victim_longest_wait_ms"]; wait < 500 || wait > float64(promise.Milliseconds()) {
+		t.Errorf("the victim's tenants waited %v ms; want much of the 2 s lease, and at most %v", wait, promise)
+	}
+}
+
+func TestCheckPassesARecordedRunAndCatchesAPlantedDuplicate(t *testing.T) {
+	r := start(t, shape{idle: true})
+	recorded, planted := filepath.Join(r.Dir(), "recorded"), filepath.Join(r.Dir(), "planted")
+	r.run("bench --store %s --history %s %s", r.StoreFlag(), recorded, smallLoad)
+	if out := r.run("check %s", recorded); !strings.HasPrefix(out, "clean") {
+		t.Errorf("tso check printed %q", out)
+	}
+	calls, err := history.ReadFile(recorded)
+	r.must(err)
+	r.must(history.WriteFile(planted, calls[:1]))
+	rejects(t, r.Cluster, "check "+recorded+" "+planted, calls[0].String())
+}
