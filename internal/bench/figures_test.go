@@ -12,8 +12,8 @@ import (
 	"github.com/ledgerline/tso/internal/history"
 )
 
-func answered(tenant, value uint64, dueMS, receivedMS time.Duration) history.Call {
-	due, received := dueMS*time.Millisecond, receivedMS*time.Millisecond
+func answered(tenant, value uint64, dueMS, receivedMS int) history.Call {
+	due, received := time.Duration(dueMS)*time.Millisecond, time.Duration(receivedMS)*time.Millisecond
 	return history.Call{Tenant: tenant, First: value, Count: 1, Due: due, Sent: due + time.Millisecond, Received: received}
 }
 
