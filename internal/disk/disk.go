@@ -102,10 +102,7 @@ func (d *Disk) load(log *slog.Logger) (Image, error) {
 // After an error, such as a full disk, it is safe to call again with the same writes.
 func (d *Disk) Save(writes ...Write) error {
 	// One record for the batch: a power cut could keep the second of two and lose the first, which looks like damage.
-	var sum Write
-	for _, w := range writes {
-		sum.absorb(w)
-	}
+	sum := Sum(writes...)
 	var err error
 	switch {
 	case sum.Snapshot != nil:

@@ -22,6 +22,14 @@ type Image struct {
 	HardState *pb.HardState
 }
 
+// Sum returns the one write that has the effect of all these, in order.
+func Sum(writes ...Write) (sum Write) {
+	for _, w := range writes {
+		sum.absorb(w)
+	}
+	return sum
+}
+
 // absorb extends w so that it has the effect of w followed by next.
 // Start from a zero Write: w must own its slice of entries.
 func (w *Write) absorb(next Write) {

@@ -1,0 +1,314 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const (
+	// Clocks with ordinarySkew are 200 ppm apart at most, and those with wideSkew 4%.
+	ordinarySkew = 0.0001
+	wideSkew     = 0.02
+
+	day = 24 * time.Hour
+	// aimGap keeps aimed faults, which cause further moments to aim at, from feeding on themselves.
+	aimGap = 20 * time.Millisecond
+)
+
+// fault does harm to a victim, or around it, and returns what undoes that; or nil.
+type fault func(r *run, victim *Machine) (undo func())
+
+var faults = []fault{
+	(*run).crash, (*run).bounce, (*run).terminate, (*run).blackout, (*run).storeBlackout,
+	(*run).pause, (*run).freeze,
+	(*run).isolate, (*run).strand, (*run).partition, (*run).cutLinks, (*run).hide, (*run).muffle, (*run).noise, (*run).echo,
+	(*run).slowDisk, (*run).hangDisk, (*run).swapDisk, (*run).swapDisk, (*run).rewind,
+	(*run).stepWall, (*run).stepWalls,
+}
+
+// moment is a step of the protocol at which a fault is most likely to find a mistake.
+type moment int
+
+const (
+	elected moment = iota
+	admitting
+	restarting
+	sealed
+	revoking
+	promoted
+	woke
+	moments
+)
+
+func (r *run) startFaults() {
+	r.notice = r.aimAt
+	r.every(r.mix.faultGap, func() { r.inflict(r.victim()) })
+	r.every(time.Second, r.backUp)
+}
+
+func (r *run) victim() *Machine {
+	m := pick(r.rand, r.Leader(), r.Primary(r.tenant()), r.Primary(r.tenant()),
+		pick(r.rand, r.Members...), pick(r.rand, r.Servers...), pick(r.rand, r.machines...))
+	if m == nil {
+		return pick(r.rand, r.Members...)
+	}
+	return m
+}
+
+func (r *run) inflict(victim *Machine) {
+	if undo := pick(r.rand, r.mix.faults...)(r, victim); undo != nil {
+		r.faults++
+		r.later(r.outage(), undo)
+	}
+}
+
+// outage draws how long a fault lasts. Many end just as a lease does, or just after a failover.
+func (r *run) outage() time.Duration {
+	if r.chance(0.3) {
+		return r.between(r.setup.Lease*8/10, 2*r.setup.Lease)
+	}
+	return r.between(r.mix.longest/30, r.mix.longest)
+}
+
+// noticeChanges finds the moments in what a catalog has applied after a revision.
+func (w *World) noticeChanges(c *catalog.Catalog, after catalog.Revision) {
+	for _, s := range c.ServersWhere(func(s *catalog.Server) bool { return s.Revision > after && s.State == catalog.Revoking }) {
+		w.notice(revoking, w.at[s.Address])
+	}
+	for _, g := range c.GroupsWhere(func(g *catalog.Group) bool { return g.Revision > after && g.Primary != "" }) {
+		if g.Seal.Revision > after {
+			w.notice(sealed, w.at[g.Primary])
+		}
+		if g.Promoted > after {
+			w.notice(promoted, w.at[g.Primary])
+		}
+	}
+}
+
+func (r *run) aimAt(moment moment, subject *Machine) {
+	if moment == promoted || moment == woke {
+		r.probe(r.tenant())
+	}
+	if r.now < r.aimed+aimGap || !r.chance(r.mix.aim[moment]) {
+		return
+	}
+	r.aimed = r.now
+	r.later(r.between(r.setup.Latency/10, 3*(r.setup.Latency+r.setup.Sync)), func() {
+		r.inflict(pick(r.rand, subject, subject, r.victim()))
+	})
+}
+
+func (r *run) crash(m *Machine) func() {
+	pick(r.rand, m.Kill, m.PowerOff)()
+	return m.Start
+}
+
+func (r *run) bounce(m *Machine) func() {
+	r.later(r.between(time.Millisecond, 100*time.Millisecond), r.crash(m))
+	return m.Start
+}
+
+func (r *run) terminate(m *Machine) func() {
+	m.Terminate()
+	r.later(leaveTimeout+time.Second, m.Start)
+	return m.Start
+}
+
+func (r *run) blackout(*Machine) func() {
+	return r.powerOff(pick(r.rand, r.machines, some(r.rand, r.machines)))
+}
+
+func (r *run) storeBlackout(*Machine) func() {
+	return r.powerOff(pick(r.rand, r.Members, some(r.rand, r.Members)))
+}
+
+func (r *run) powerOff(machines []*Machine) func() {
+	for _, m := range machines {
+		m.PowerOff()
+	}
+	spread := r.between(time.Millisecond, r.mix.longest)
+	return func() {
+		for _, m := range machines {
+			r.later(r.between(spread/100, spread), m.Start)
+		}
+	}
+}
+
+func (r *run) pause(m *Machine) func() {
+	m.Pause()
+	return m.Resume
+}
+
+func (r *run) freeze(m *Machine) func() {
+	if _, isClient := m.process.(*client); !r.mix.freezes || isClient && !r.setup.Confirmed {
+		return r.pause(m)
+	}
+	m.Freeze()
+	return m.Resume
+}
+
+// sever cuts two sides apart: both ways or one, losing messages or holding them up.
+func (r *run) sever(a, b []*Machine) func() {
+	noise := pick(r.rand, Noise{Loss: 1}, Noise{Loss: 1}, Noise{Stall: true})
+	switch r.rand.IntN(4) {
+	case 0:
+		return r.Disturb(a, b, noise)
+	case 1:
+		return r.Disturb(b, a, noise)
+	}
+	return r.disturbBoth(a, b, noise)
+}
+
+func (r *run) isolate(m *Machine) func() { return r.sever([]*Machine{m}, r.Others(m)) }
+
+// strand cuts a machine off together with some clients, and perhaps a minority of the store.
+func (r *run) strand(m *Machine) func() {
+	side := slices.Concat([]*Machine{m}, some(r.rand, r.Clients), shuffled(r.rand, r.Members)[:r.rand.IntN(r.majority())])
+	return r.sever(side, r.Others(side...))
+}
+
+func (r *run) partition(*Machine) func() {
+	side := some(r.rand, r.machines)
+	return r.sever(side, r.Others(side...))
+}
+
+func (r *run) cutLinks(m *Machine) func() {
+	return r.sever([]*Machine{m}, pick(r.rand, r.Members, some(r.rand, r.Members), some(r.rand, r.machines)))
+}
+
+// hide lets a primary keep its lease while its clients, and perhaps its standbys, cannot reach it.
+func (r *run) hide(m *Machine) func() {
+	return r.sever([]*Machine{m}, pick(r.rand, r.Clients, slices.Concat(r.Clients, r.Servers)))
+}
+
+var selections = []func(*wire.Message) bool{
+	func(m *wire.Message) bool { return m != nil && m.Urgent() },
+	func(m *wire.Message) bool { return m != nil && !m.Urgent() },
+	func(m *wire.Message) bool { return m != nil && m.Raft != nil },
+	func(m *wire.Message) bool { return m != nil && m.Deltas != nil },
+	func(m *wire.Message) bool { return m != nil && m.Promise != nil },
+	func(m *wire.Message) bool { return m != nil && (m.Petition != nil || m.Forward != nil) },
+	func(m *wire.Message) bool { return m != nil && (m.Join != nil || m.Admit != nil) },
+}
+
+// muffle stops one sort of message, as when a connection is stuck while datagrams pass.
+func (r *run) muffle(m *Machine) func() {
+	noise := Noise{Loss: 1, Stall: r.chance(0.5), Only: pick(r.rand, selections...)}
+	return r.disturbBoth([]*Machine{m}, r.Others(m), noise)
+}
+
+func (r *run) noise(m *Machine) func() {
+	noise := Noise{
+		Loss: pick(r.rand, 0, 0.02, 0.3), Repeat: pick(r.rand, 0, 0.1),
+		Late: pick(r.rand, 0, 0.1, 1), Delay: r.between(time.Millisecond, 3*r.setup.Lease),
+	}
+	if r.chance(0.5) {
+		return r.Disturb(r.machines, r.machines, noise)
+	}
+	return r.disturbBoth([]*Machine{m}, r.Others(m), noise)
+}
+
+// echo makes copies of a machine's messages turn up long afterwards.
+func (r *run) echo(m *Machine) func() {
+	return r.disturbBoth([]*Machine{m}, r.Others(m), Noise{Repeat: 0.5, Delay: 20 * time.Second})
+}
+
+func (r *run) memberNear(m *Machine) *Machine {
+	if m.drive == nil {
+		return pick(r.rand, r.Members...)
+	}
+	return m
+}
+
+func (r *run) slowDisk(m *Machine) func() {
+	m = r.memberNear(m)
+	m.SlowDisk(r.between(10*time.Millisecond, time.Second))
+	return m.MendDisk
+}
+
+func (r *run) hangDisk(m *Machine) func() {
+	m = r.memberNear(m)
+	m.HangDisk()
+	return m.MendDisk
+}
+
+func (r *run) backUp() {
+	for _, m := range r.Members {
+		r.backups[m] = append(r.backups[m], m.Backup())
+	}
+}
+
+// swapDisk restarts a member with an empty, old or corrupt disk.
+func (r *run) swapDisk(m *Machine) func() {
+	m = r.memberNear(m)
+	forgetful := where(r.Members, func(other *Machine) bool { return other == m || other.drive.forgot })
+	if len(forgetful) > r.mix.maxForgetful || r.Catalog().Initial.Groups == 0 {
+		return nil
+	}
+	var file []byte
+	switch kind := r.rand.IntN(4); {
+	case !r.mix.oldDisks || kind == 0:
+	case kind == 1 && len(m.Backup()) > 0:
+		file = slices.Clone(m.Backup()) // Damage to the last record passes for a torn write, so it makes an old disk.
+		file[r.rand.IntN(len(file))] ^= 1 << r.rand.IntN(8)
+	case len(r.backups[m]) > 0:
+		file = pick(r.rand, r.backups[m]...)
+	}
+	m.SwapDisk(file)
+	return m.Start
+}
+
+// rewind tries to make the store lose entries. A minority misses them; then the
+// rest lose power, with or without the servers, and one comes back with another disk.
+func (r *run) rewind(*Machine) func() {
+	members := shuffled(r.rand, r.Members)
+	laggards, swapped, holders := members[:r.majority()-1], members[r.majority()-1], members[r.majority():]
+	r.backUp()
+	mend := r.Cut(laggards, r.Others(laggards...))
+	return func() {
+		r.later(r.between(100*time.Millisecond, 8*time.Second), r.powerOff(holders))
+		if r.chance(0.7) {
+			r.later(0, r.powerOff(pick(r.rand, r.Servers, some(r.rand, r.Servers))))
+		}
+		r.swapDisk(swapped)
+		swapped.Start()
+		mend()
+	}
+}
+
+func (r *run) wallError() time.Duration {
+	ahead := pick(r.rand, time.Millisecond/2, time.Second, time.Minute, day, day)
+	if !r.mix.losesEntries && r.chance(0.5) {
+		return -ahead
+	}
+	return ahead
+}
+
+// stepWall sets one clock wrong, always the same one. Only the store's members read theirs.
+func (r *run) stepWall(*Machine) func() {
+	m := r.Members[r.setup.Seed%uint64(len(r.Members))]
+	before := m.wallError
+	m.SetWall(before + r.wallError())
+	return func() {
+		if !r.mix.losesEntries || !r.judge.wallsMisled {
+			m.SetWall(0)
+		}
+	}
+}
+
+func (r *run) stepWalls(*Machine) func() {
+	step := r.wallError()
+	for _, m := range r.Members {
+		m.SetWall(m.wallError + step)
+	}
+	return func() {
+		for _, m := range r.Members {
+			if !r.mix.losesEntries {
+				m.SetWall(0)
+			}
+		}
+	}
+}

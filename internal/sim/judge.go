@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"hash/crc32"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/lease"
+	"github.com/ledgerline/tso/internal/stamp"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+
+	// maxDrag is how far timestamps may lie beyond every excuse for them. Each restart of the store adds seconds.
+	maxDrag = 10 * time.Minute
+	// recordsPerComparison keeps a large catalog from being encoded at every entry.
+	recordsPerComparison = 100
+)
+
+// judge holds the evidence. Timestamps are judged only by what clients sent and
+// received; the catalogs are read to learn which tenants existed, and to compare them.
+type judge struct {
+	calls []history.Call
+
+	// latest is the catalog that has applied the most. Its member changes it in place.
+	latest *catalog.Catalog
+	seen   struct {
+		applied, changed catalog.Position
+	}
+	checksums map[catalog.Position]uint32
+	terms     map[catalog.Revision]uint64
+	// excused is true once the store has restarted from disks that may have lost committed entries.
+	excused bool
+
+	initial  absence // Of the tenants that only Init has named.
+	absences map[catalog.TenantID]*absence
+	kept     []catalog.TenantID // Their creation was confirmed, and nobody deletes them.
+	advances map[catalog.TenantID][]advance
+
+	ahead       time.Duration // The furthest beyond true time that an operator has asked for.
+	wallsMisled bool          // Most of the store's wall clocks have been wrong at once.
+}
+
+// absence is the latest spell in which a tenant did not exist.
+type absence struct{ from, until time.Duration }
+
+func (a *absence) update(exists bool, now time.Duration) {
+	switch {
+	case exists && a.until == never:
+		a.until = now
+	case !exists && a.until != never:
+		a.from, a.until = now, never
+	}
+}
+
+type advance struct {
+	confirmed time.Duration
+	to        stamp.Timestamp
+}
+
+func newJudge() judge {
+	return judge{
+		latest:    catalog.New(),
+		checksums: map[catalog.Position]uint32{},
+		terms:     map[catalog.Revision]uint64{},
+		initial:   absence{until: never},
+		absences:  map[catalog.TenantID]*absence{},
+		advances:  map[catalog.TenantID][]advance{},
+	}
+}
+
+// Catalog returns the catalog that has applied the most, to be read before time passes.
+func (w *World) Catalog() *catalog.Catalog { return w.judge.latest }
+
+// Verdict returns the first promise that was broken, or nil.
+func (w *World) Verdict() error {
+	if violation := history.Check(w.judge.calls); violation != nil {
+		return violation
+	}
+	return w.failure
+}
+
+func (w *World) absenceOf(tenant catalog.TenantID) absence {
+	if a := w.judge.absences[tenant]; a != nil {
+		return *a
+	}
+	if int(tenant) <= w.setup.Tenants {
+		return w.judge.initial
+	}
+	return absence{until: never}
+}
+
+// watch follows tenants that an operator is about to create or delete.
+func (w *World) watch(tenants []catalog.TenantID) {
+	for _, tenant := range tenants {
+		w.judge.absences[tenant] = new(w.absenceOf(tenant))
+	}
+}
+
+// record judges what can be judged of one call alone.
+func (w *World) record(call history.Call) {
+	j, tenant, first := &w.judge, catalog.TenantID(call.Tenant), stamp.Timestamp(call.First)
+	j.calls = append(j.calls, call)
+	w.absorb(call.First)
+	if w.setup.Trace != nil {
+		w.tracef("    %v: tenant %d, after %v: %v %d (%v)", w.machines[call.Client], tenant, call.Wait(), call.Outcome, first, first.Time().Sub(origin))
+	}
+	absent := w.absenceOf(tenant)
+	if call.Outcome == history.Unknown && absent.until < call.Sent {
+		w.failf("false unknown: the tenant has existed since %v\n  %v", absent.until, call)
+	}
+	if call.Outcome != history.Issued {
+		return
+	}
+	if absent.until == never && absent.from < call.Sent {
+		w.failf("ghost tenant: it has not existed since %v\n  %v", absent.from, call)
+	}
+	for _, a := range j.advances[tenant] {
+		if a.confirmed < call.Sent && first <= a.to {
+			w.failf("lost advance: one to %d was confirmed at %v\n  %v", a.to, a.confirmed, call)
+		}
+	}
+	if lead := first.Time().Sub(origin) - w.now; !j.wallsMisled && lead > j.ahead+maxDrag {
+		w.failf("dragged timestamp: it is %v ahead, though most clocks were right\n  %v", lead, call)
+	}
+}
+
+func (w *World) noteWalls() {
+	wrong := where(w.Members, func(m *Machine) bool { return m.wallError != 0 })
+	w.judge.wallsMisled = w.judge.wallsMisled || len(wrong) >= w.majority()
+}
+
+func (w *World) majority() int { return lease.Majority(len(w.Members)) }
+
+// inspect judges a member's catalog after it has moved.
+func (w *World) inspect(m *Machine, c *catalog.Catalog) {
+	j := &w.judge
+	if j.seen.applied.Before(c.Applied) {
+		w.advanceTo(m, c)
+	}
+	if term, known := j.terms[c.Applied.Revision]; known && term != c.Applied.Term && !j.excused {
+		w.failf("lost entry: %v has applied entry %d of term %d, and another had that of term %d", m, c.Applied.Revision, c.Applied.Term, term)
+	}
+	j.terms[c.Applied.Revision] = c.Applied.Term
+	if stride := 1 + (w.setup.Groups+w.setup.Tenants)/recordsPerComparison; int(c.Applied.Revision)%stride != 0 {
+		return
+	}
+	if err := c.Verify(); err != nil {
+		w.failf("broken catalog: %v at %v: %v", m, c.Applied, err)
+	}
+	sum := crc32.ChecksumIEEE(c.Snapshot())
+	if other, known := j.checksums[c.Applied]; known && other != sum {
+		w.failf("replicas differ: %v and another at %v", m, c.Applied)
+	}
+	j.checksums[c.Applied] = sum
+}
+
+// advanceTo takes a catalog as the latest.
+func (w *World) advanceTo(m *Machine, c *catalog.Catalog) {
+	j, before := &w.judge, w.judge.seen
+	j.latest, j.seen.applied, j.seen.changed = c, c.Applied, c.Changed
+	if catalog.EraOf(c.Applied.Term) != catalog.EraOf(before.applied.Term) {
+		j.excused = j.excused || w.mayHaveLostEntries()
+		w.notice(restarting, m)
+	}
+	if c.Changed == before.changed {
+		return
+	}
+	j.initial.update(c.Initial.Groups != 0, w.now)
+	for tenant, a := range j.absences {
+		if c.Applied.Revision != before.applied.Revision+1 {
+			a.update(false, w.now) // It may have gone and come back within the entries that we did not see.
+		}
+		a.update(c.Owners[tenant] != 0, w.now)
+	}
+	if i := slices.IndexFunc(j.kept, func(t catalog.TenantID) bool { return c.Owners[t] == 0 }); i >= 0 && !j.excused {
+		w.failf("lost operation: the creation of tenant %d was confirmed", j.kept[i])
+	}
+	w.noticeChanges(c, before.applied.Revision)
+}
+
+// mayHaveLostEntries reports whether a restart of the store at this moment is allowed to lose what was committed.
+func (w *World) mayHaveLostEntries() bool {
+	forgot := where(w.Members, func(m *Machine) bool { return m.drive.forgot })
+	old := slices.ContainsFunc(forgot, func(m *Machine) bool { return m.drive.old })
+	return old && (!w.setup.Strict || len(forgot) >= w.majority())
+}

@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/lease"
+)
+
+const (
+	// recoveryLimit is the promise.
+	recoveryLimit = 10 * time.Second
+	// tenantsPerClient is how many tenants one client is made to ask for at once.
+	tenantsPerClient = 200
+)
+
+// recover heals as little as the promise of service requires, and demands that service.
+func (r *run) recover() {
+	r.calm = true
+	r.Mend()
+	members := r.chooseMembers()
+	if members == nil {
+		r.tracef("no service is owed: too many disks have forgotten")
+		r.heal(r.machines)
+		r.Run(3 * time.Second)
+		return
+	}
+	r.owed = true
+	if r.Catalog().Initial.Groups == 0 {
+		r.heal(r.machines)
+		r.Form()
+		members = r.Members
+	}
+	tenants := slices.Sorted(maps.Keys(r.Catalog().Owners))
+	veterans := slices.Clone(r.Clients)
+	for range 2 * (1 + len(tenants)/tenantsPerClient) {
+		r.NewClient()
+	}
+	newcomers := r.Clients[len(veterans):]
+	servers := r.chooseServers()
+	r.tracef("service is owed through %v and %v", members, servers)
+	healthy := slices.Concat(members, servers, r.Clients)
+	r.heal(healthy)
+	for _, m := range r.Others(healthy...) {
+		r.abandon(m, servers)
+	}
+
+	// The second round shows that the first was not served from a lease that was about to end.
+	began := r.now
+	for round, from := range []time.Duration{0, 2 * lease.Outlast(r.setup.Lease)} {
+		r.Run(max(began+from-r.now, 0))
+		clients := newcomers[round*len(newcomers)/2:][:len(newcomers)/2]
+		r.demand(began+recoveryLimit-r.now, tenants, clients, veterans, servers)
+	}
+	if _, ok := r.Do(recoveryLimit, catalog.Operation{Kind: catalog.Create, Tenants: []catalog.TenantID{r.newTenant()}}); !ok {
+		r.failf("no store: it accepted no operation within %v", recoveryLimit)
+	}
+}
+
+// chooseMembers returns as few members as service can be demanded of, or nil if even all are not enough.
+func (r *run) chooseMembers() []*Machine {
+	committed := r.judge.seen.applied
+	if r.Catalog().Initial.Groups == 0 {
+		return r.Members
+	}
+	members := shuffled(r.rand, r.Members)
+	for n := r.majority(); n <= len(members); n++ {
+		disks := where(members[:n], func(m *Machine) bool { return !m.drive.forgot || catalog.EraOf(m.drive.last().Term) != 0 })
+		complete := slices.ContainsFunc(disks, func(m *Machine) bool { return !m.drive.last().Before(committed) })
+		if len(disks) >= r.majority() && complete && (n == len(members) || !r.setup.Strict) {
+			return members[:n]
+		}
+	}
+	return nil
+}
+
+// chooseServers returns one member of each group.
+func (r *run) chooseServers() (servers []*Machine) {
+	chosen := map[catalog.Address]bool{}
+	for _, g := range r.Catalog().GroupsWhere(nil) {
+		if !slices.ContainsFunc(g.Members, func(a catalog.Address) bool { return chosen[a] }) {
+			address := pick(r.rand, g.Members...)
+			chosen[address], servers = true, append(servers, r.at[address])
+		}
+	}
+	return servers
+}
+
+// heal makes machines run well. One that was on its way out is started again when it has gone.
+func (r *run) heal(machines []*Machine) {
+	for _, m := range machines {
+		m.Resume()
+		if m.leaving {
+			m.Kill()
+		}
+		if m.drive != nil {
+			m.MendDisk()
+		}
+		m.Start()
+	}
+}
+
+// abandon leaves a machine that the promise does not need in some state that is no help.
+func (r *run) abandon(m *Machine, servers []*Machine) {
+	self := []*Machine{m}
+	switch r.rand.IntN(8) {
+	case 0:
+		m.Kill()
+	case 1:
+		m.PowerOff()
+	case 2:
+		m.Pause()
+	case 3:
+		r.isolate(m)
+	case 4:
+		r.sever(self, r.Clients)
+	case 5:
+		r.sever(self, slices.Concat(r.Clients, servers))
+	case 6:
+		if m.drive != nil {
+			m.HangDisk()
+		}
+	}
+}
+
+// demand has each tenant asked for by a new client, and as many as they can by the old ones.
+func (r *run) demand(limit time.Duration, tenants []catalog.TenantID, newcomers, veterans, servers []*Machine) {
+	var calls []*Call
+	waiting := 0
+	ask := func(m *Machine, tenant catalog.TenantID) {
+		waiting++
+		r.After(r.about(time.Millisecond), func() {
+			call := m.Call(tenant, 1, 2*recoveryLimit)
+			call.then = func(*Call) { waiting-- }
+			calls = append(calls, call)
+		})
+	}
+	for i, tenant := range tenants {
+		ask(newcomers[i%len(newcomers)], tenant)
+		if i < len(veterans)*tenantsPerClient {
+			ask(veterans[i%len(veterans)], tenant)
+		}
+	}
+	r.Await(limit, func() bool { return waiting == 0 })
+	for _, call := range calls {
+		if g := r.Catalog().GroupOf(catalog.TenantID(call.Tenant)); call.Outcome == history.GaveUp && !r.outOfReach(g, servers) {
+			r.failf("no service: %v got no answer for tenant %d within %v of the healing; its group is %+v",
+				r.machines[call.Client], call.Tenant, recoveryLimit, g)
+		}
+	}
+}
+
+// outOfReach reports whether an operation that was under way has left a group with a live primary but no healed member.
+func (r *run) outOfReach(g *catalog.Group, healed []*Machine) bool {
+	return g != nil && g.Primary != "" && r.at[g.Primary].running() &&
+		!slices.ContainsFunc(healed, func(m *Machine) bool { return slices.Contains(g.Members, m.Address) })
+}

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ledgerline/tso/internal/assert"
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/server"
+	"github.com/ledgerline/tso/internal/store"
+)
+
+// These are as in package node.
+const (
+	resignTimeout = time.Second
+	leaveTimeout  = 3 * time.Second
+	linger        = 200 * time.Millisecond
+)
+
+const zones = 3
+
+// member is a store member's shell.
+type member struct {
+	*store.Member
+	machine   *Machine
+	submitted map[catalog.RequestID]func(catalog.Outcome)
+
+	// As last seen.
+	applied catalog.Position
+	leading bool
+}
+
+func startMember(m *Machine) process {
+	w := m.world
+	core := assert.Must(store.New(store.Config{
+		Self: m.Address, Peers: w.store, Lease: w.setup.Lease, Strict: w.setup.Strict,
+		CompactBytes: w.setup.CompactBytes, Rand: w.newRand(), Log: m.logger(),
+	}, m.clock(), m.drive.open()))
+	return &member{Member: core, machine: m, submitted: map[catalog.RequestID]func(catalog.Outcome){}}
+}
+
+// member returns the machine's store member, or nil.
+func (m *Machine) member() *member {
+	p, _ := m.process.(*member)
+	return p
+}
+
+func (p *member) tick(now clock.Instant) { p.Tick(now, p.machine.wall()) }
+
+func (p *member) flush(clock.Instant) {
+	m, w := p.machine, p.machine.world
+	if writes := p.Writes(); writes != nil {
+		m.drive.save(writes, p.Saved)
+	}
+	m.post(&p.Outbox)
+	if c := p.Catalog(); c.Applied != p.applied {
+		p.applied = c.Applied
+		w.inspect(m, c)
+	}
+	if m.drive.forgot && p.Ready() == nil {
+		m.drive.forgot, m.drive.old = false, false
+	}
+	for _, outcome := range p.Outcomes {
+		if conclude := p.submitted[outcome.Request]; conclude != nil {
+			delete(p.submitted, outcome.Request)
+			conclude(outcome)
+		}
+	}
+	p.Outcomes = nil
+	if p.Leading() != p.leading {
+		if p.leading = !p.leading; p.leading {
+			w.notice(elected, m)
+		}
+		clear(p.submitted)
+	}
+	if err := p.Err(); err != nil {
+		w.failf("member stopped: %v: %v", m, err)
+	}
+}
+
+func (p *member) terminate() {
+	p.Resign(p.machine.clock())
+	p.machine.exitWhen(func() bool { return !p.Leading() }, resignTimeout, 0)
+}
+
+// timestampServer is a timestamp server's shell.
+type timestampServer struct {
+	*server.Server
+	machine *Machine
+}
+
+func startServer(m *Machine) process {
+	w := m.world
+	return &timestampServer{machine: m, Server: assert.Must(server.New(server.Config{
+		Self: m.Address, Zone: fmt.Sprint("zone", m.index%zones), Store: w.store, Rand: w.newRand(), Log: m.logger(),
+	}))}
+}
+
+func (p *timestampServer) tick(now clock.Instant) { p.Tick(now) }
+
+func (p *timestampServer) flush(clock.Instant) { p.machine.post(&p.Outbox) }
+
+func (p *timestampServer) terminate() {
+	p.Leave(p.machine.clock())
+	p.machine.exitWhen(p.Left, leaveTimeout, linger)
+}

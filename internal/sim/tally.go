@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+)
+
+// Tally sums up many runs.
+type Tally struct {
+	Runs, Failures, Owed, Excused int
+	Events, Faults, Issued        int
+	Simulated                     time.Duration
+}
+
+// Add counts one run.
+func (t *Tally) Add(r Result) {
+	count := func(n *int, counts bool) {
+		if counts {
+			*n++
+		}
+	}
+	t.Runs++
+	count(&t.Failures, r.Err != nil)
+	count(&t.Owed, r.Owed)
+	count(&t.Excused, r.Excused)
+	t.Events, t.Faults, t.Issued = t.Events+r.Events, t.Faults+r.Faults, t.Issued+r.Issued
+	t.Simulated += r.Simulated
+}
+
+func (t Tally) String() string {
+	return fmt.Sprintf("%d runs, %d failed; %v simulated, %d events, %d faults, %d calls served; "+
+		"service was owed at the end of %d, and %d restarted the store from an old disk",
+		t.Runs, t.Failures, t.Simulated.Round(time.Second), t.Events, t.Faults, t.Issued, t.Owed, t.Excused)
+}

@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/stamp"
+)
+
+const (
+	// hotTenants get most calls and most operations, so that the two meet even in a large cluster.
+	hotTenants = 12
+	// spareTenants are created and deleted over and over.
+	spareTenants = 2
+	maxWaiting   = 24
+)
+
+var kinds = []catalog.Kind{
+	catalog.Init, catalog.Create, catalog.Pin, catalog.Unpin, catalog.Assign, catalog.Undrain, catalog.Pause, catalog.Resume,
+	catalog.Move, catalog.Split, catalog.Merge, catalog.Handover, catalog.Drain, catalog.Advance, catalog.Delete,
+	catalog.Move, catalog.Split, catalog.Handover, catalog.Create,
+}
+
+func (r *run) startWorkload() {
+	for range min(r.setup.Tenants, hotTenants) {
+		r.hot = append(r.hot, catalog.TenantID(1+r.rand.IntN(r.setup.Tenants)))
+	}
+	r.lastTenant = catalog.TenantID(r.setup.Tenants)
+	for range r.rand.IntN(spareTenants + 1) {
+		r.lastTenant++
+		r.hot = append(r.hot, r.lastTenant)
+	}
+	for _, m := range r.Clients {
+		// A client that seldom asks is the one with a stale route.
+		r.every(r.between(15*time.Millisecond, 1500*time.Millisecond), func() { r.call(m, r.tenant()) })
+	}
+	if r.mix.operationGap != 0 {
+		r.every(r.mix.operationGap, r.operate)
+	}
+}
+
+// every repeats something at random, so far apart on average, until the faults end.
+func (r *run) every(gap time.Duration, do func()) {
+	r.later(time.Duration(r.rand.ExpFloat64()*float64(gap)), func() {
+		do()
+		r.every(gap, do)
+	})
+}
+
+func (r *run) later(d time.Duration, do func()) {
+	r.After(d, func() {
+		if !r.calm {
+			do()
+		}
+	})
+}
+
+func (r *run) tenant() catalog.TenantID {
+	if r.chance(0.1) {
+		return catalog.TenantID(1 + r.rand.IntN(int(r.lastTenant)))
+	}
+	return pick(r.rand, r.hot...)
+}
+
+func (r *run) call(m *Machine, tenant catalog.TenantID) {
+	if !m.running() || m.process.(*client).waiting >= maxWaiting {
+		return
+	}
+	count := uint32(1)
+	if r.chance(r.mix.bulk) {
+		count = pick(r.rand, 2, 1+r.rand.Uint32N(1000), stamp.MaxCount-1, stamp.MaxCount, stamp.MaxCount)
+	}
+	m.Call(tenant, count, r.between(r.setup.Latency, 20*time.Second)).then = func(call *Call) {
+		// The sharpest test of order is a call that begins the moment another has ended.
+		if call.Outcome == history.Issued && r.chance(r.mix.chain) {
+			r.later(0, func() { r.call(pick(r.rand, r.Clients...), tenant) })
+		}
+	}
+	if r.chance(0.2) {
+		r.later(r.between(r.setup.Latency/10, 3*r.setup.Latency), func() { r.call(m, tenant) })
+	}
+}
+
+// probe makes a few clients ask for one tenant, one after another.
+func (r *run) probe(tenant catalog.TenantID) {
+	for range 4 {
+		r.later(r.between(r.setup.Latency, r.setup.Lease), func() { r.call(pick(r.rand, r.Clients...), tenant) })
+	}
+}
+
+func (r *run) operate() {
+	if r.Catalog().Initial.Groups == 0 {
+		r.Submit(r.initOperation(), func(catalog.Outcome) {})
+		return
+	}
+	op := r.operation(pick(r.rand, r.mix.kinds...))
+	keep := op.Kind == catalog.Create && r.chance(0.3)
+	if keep {
+		op.Tenants = []catalog.TenantID{r.newTenant()}
+	}
+	r.Submit(op, func(outcome catalog.Outcome) {
+		if outcome.Err == nil && keep {
+			r.judge.kept = append(r.judge.kept, op.Tenants...)
+		}
+		for _, tenant := range op.Tenants {
+			r.probe(tenant)
+		}
+	})
+}
+
+// newTenant returns an ID that no other operation will name.
+func (r *run) newTenant() catalog.TenantID {
+	r.created++
+	return r.lastTenant + r.created
+}
+
+// operation draws one that is likely to be accepted, though others may overtake it.
+func (r *run) operation(kind catalog.Kind) catalog.Operation {
+	c, tenant := r.Catalog(), r.tenant()
+	group := func(t catalog.TenantID) catalog.GroupID {
+		if c.Owners[t] == 0 || r.chance(0.2) {
+			return catalog.GroupID(1 + r.rand.IntN(int(c.LastGroup)))
+		}
+		return c.Owners[t]
+	}
+	op := catalog.Operation{Kind: kind}
+	tenants, groups, server := []catalog.TenantID{tenant}, []catalog.GroupID{group(tenant)}, pick(r.rand, r.Servers...).Address
+	if r.chance(0.3) && kind != catalog.Advance && kind != catalog.Split && kind != catalog.Assign {
+		tenants, groups = append(tenants, r.tenant()), append(groups, group(r.tenant()))
+	}
+	switch kind {
+	case catalog.Init:
+		return r.initOperation()
+	case catalog.Create:
+		op.Tenants, op.Target = tenants, pick(r.rand, 0, group(r.tenant()))
+	case catalog.Delete:
+		op.Tenants = tenants
+	case catalog.Move:
+		op.Tenants, op.Target = tenants, group(r.tenant())
+	case catalog.Split:
+		op.Tenants, op.Groups = tenants, groups
+	case catalog.Merge:
+		op.Groups, op.Target = groups, group(r.tenant())
+	case catalog.Pin, catalog.Unpin:
+		op.Groups = groups
+	case catalog.Handover:
+		op.Groups, op.Server = groups, server
+	case catalog.Drain, catalog.Undrain:
+		op.Server = server
+	case catalog.Assign:
+		if g := c.Groups[groups[0]]; g != nil {
+			op.Groups, op.Members = groups, slices.Compact([]catalog.Address{g.Members[0], server, pick(r.rand, r.Servers...).Address})
+		}
+	case catalog.Advance:
+		return r.advance(tenant)
+	}
+	return op
+}
+
+func (r *run) advance(tenant catalog.TenantID) catalog.Operation {
+	ahead := pick(r.rand, 0, 5*time.Second, time.Hour, time.Hour+r.judge.ahead)
+	return catalog.Operation{
+		Kind: catalog.Advance, Tenants: []catalog.TenantID{tenant}, To: stamp.At(origin.Add(r.now + ahead)),
+		Force: !r.mix.losesEntries && r.chance(0.5),
+	}
+}
