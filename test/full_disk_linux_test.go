@@ -1,6 +1,7 @@
 package test
 
 import (
+	"net/http"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -8,27 +9,31 @@ import (
 	"github.com/ledgerline/tso/internal/cluster"
 )
 
-// fillDisk makes every write of p to a file fail, which needs no root, and
-// waits until p has said so.
-func (r *rig) fillDisk(p *cluster.Process) (free func()) {
+// fillDisks makes the members' every write to a file fail, which needs no root.
+// Before it gives the space back, free waits until each has logged the failure.
+func (r *rig) fillDisks(members ...*cluster.Process) (free func()) {
 	r.t.Helper()
-	var before unix.Rlimit
-	r.must(unix.Prlimit(p.PID(), unix.RLIMIT_FSIZE, nil, &before))
-	r.must(unix.Prlimit(p.PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 0, Max: before.Max}, nil))
+	var usual unix.Rlimit
+	r.must(unix.Getrlimit(unix.RLIMIT_FSIZE, &usual))
+	for _, p := range members {
+		r.must(unix.Prlimit(p.PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 0, Max: usual.Max}, nil))
+	}
 	return func() {
 		r.t.Helper()
-		awaitLog(r.t, p, unix.EFBIG.Error())
-		if !p.Running() {
-			r.t.Fatalf("%v exited; it should wait for space", p)
+		for _, p := range members {
+			awaitLog(r.t, p, unix.EFBIG.Error())
+			if !p.Running() {
+				r.t.Fatalf("%v exited; it should wait for space", p)
+			}
+			r.must(unix.Prlimit(p.PID(), unix.RLIMIT_FSIZE, &usual, nil))
 		}
-		r.must(unix.Prlimit(p.PID(), unix.RLIMIT_FSIZE, &before, nil))
 	}
 }
 
 func TestLeaderWithAFullDiskGivesWayAndRecovers(t *testing.T) {
 	r := start(t, shape{})
 	full := r.leader()
-	free := r.fillDisk(full)
+	free := r.fillDisks(full)
 
 	r.pushAhead(1)
 	r.primary(1).Kill()
@@ -45,16 +50,11 @@ func TestNothingIsAcknowledgedOrLostWhileEveryDiskIsFull(t *testing.T) {
 	r.pushAhead(1)
 
 	r.outage(func() {
-		var frees []func()
-		for _, p := range r.Members() {
-			frees = append(frees, r.fillDisk(p))
-		}
+		free := r.fillDisks(r.Members()...)
 		if _, err := r.Run(deadline(t, longLease), "tenant", "create", "1000"); err == nil {
 			t.Error("a tenant was created though no disk could hold it")
 		}
-		for _, free := range frees {
-			free()
-		}
+		free()
 	})
 	r.servesAll()
 	r.pushAhead(1)
@@ -67,4 +67,31 @@ func TestNothingIsAcknowledgedOrLostWhileEveryDiskIsFull(t *testing.T) {
 			r.must(p.Start())
 		}
 	})
+}
+
+// Between a fence and its carry lie a few milliseconds, too few for a load to hit.
+// Full disks stretch them: leases go on, but the carry cannot commit.
+func TestNobodyServesATenantBetweenFenceAndCarry(t *testing.T) {
+	const moving, staying = 1, 4
+	r := startTransfers(t, shape{})
+	source, target := r.primary(groupA), r.primary(groupB)
+	served := func(p *cluster.Process, tenant uint64) bool {
+		return r.queueAt(p, []uint64{tenant})()[0] == http.StatusOK
+	}
+	source.Pause()
+	moved := r.begin("tenant move %d --to %d", moving, groupB)
+	r.awaitTransfer(groupA, "sealed")
+
+	free := r.fillDisks(r.Members()...)
+	source.Resume()
+	eventually(t, "the source stops serving the moving tenant, and only that", func() bool {
+		return served(source, staying) && !served(source, moving) && served(source, staying)
+	})
+	if served(target, moving) {
+		t.Error("the target served the tenant before the carry")
+	}
+
+	free()
+	moved()
+	r.expectIn(groupB, moving)
 }

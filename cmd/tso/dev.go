@@ -63,6 +63,8 @@ func validateSize(o cluster.Config) error {
 	switch {
 	case o.Members != 3 && o.Members != 5:
 		return fmt.Errorf("--members is %d; the store has 3 or 5", o.Members)
+	case o.Dir != "" && o.MemberPort == 0:
+		return errors.New("--data needs a fixed --store-port: a store's members keep their addresses for life")
 	case o.Servers < 1:
 		return fmt.Errorf("--servers is %d; a cluster needs at least 1", o.Servers)
 	}
@@ -120,8 +122,8 @@ func printDevSuggestions(out io.Writer, c *cluster.Cluster, status cluster.Statu
 	}
 	fmt.Fprintf(out, "  curl -L -X POST http://%s/v1/tenants/1/timestamps\n", c.Store()[0])
 	fmt.Fprintf(out, "  %s get 1\n  %[1]s status\n", tso)
-	if len(status.Groups) > 1 {
-		fmt.Fprintf(out, "  %s tenant move 1 --to %d\n", tso, status.Groups[1].ID)
+	if home := status.GroupOf(1).ID; home != 0 && status.GroupOf(2).ID != 0 {
+		fmt.Fprintf(out, "  %s tenant move 2 --to %d\n", tso, home)
 	}
 	if primary := c.Process(status.GroupOf(1).Primary); primary != nil {
 		fmt.Fprintf(out, "  kill -9 %d; %s get 1     # a standby takes over from %s\n", primary.PID(), tso, primary.Name)
