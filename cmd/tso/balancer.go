@@ -8,8 +8,10 @@ import (
 
 func init() {
 	pause := change(&cobra.Command{
-		Use:     "pause",
-		Short:   "Stop automatic placement; failovers and commands go on",
+		Use:   "pause",
+		Short: "Stop automatic placement; failovers and commands go on",
+		Long: `Pause stops all automatic placement, the replacing of lost standbys included.
+Failovers and commands go on, tso rebalance among them.`,
 		Example: `  tso balancer pause`,
 		Args:    cobra.NoArgs,
 	}, func(req *tsov1.ChangeRequest, _ []string) (string, error) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/lease"
 	"github.com/ledgerline/tso/internal/node"
+	"github.com/ledgerline/tso/internal/placement"
 	"github.com/ledgerline/tso/internal/store"
 )
 
@@ -38,6 +39,10 @@ became of its disk. A cluster forms once all its members are up and empty.`,
 	flags.StringVar(&dir, "data", "", "data directory")
 	flags.DurationVar(&config.Lease, "lease", lease.Default, "length of the lease of servers that register from now on")
 	flags.BoolVar(&config.Strict, "strict", false, "after a blackout wait for every member, not just a majority")
+	flags.IntVar(&config.Placement.GroupSize, "group-size", placement.DefaultGroupSize,
+		"merge groups of under half this many tenants, up to this many; 0 merges none")
+	flags.DurationVar(&config.Placement.MergeAfter, "merge-after", placement.DefaultMergeAfter,
+		"how long a small group is spared after an operator made or changed it")
 	_ = cmd.MarkFlagRequired("peers")
 	_ = cmd.MarkFlagRequired("data")
 	root.AddCommand(cmd)

@@ -58,6 +58,8 @@ func (m *member) Plan(op catalog.Operation) ([]*catalog.Transfer, error) {
 	return plan, nil
 }
 
+func (m *member) Rebalance(context.Context, bool) ([]catalog.Operation, error) { return nil, nil }
+
 func (m *member) Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error) {
 	if m.leader.Load() != m {
 		return catalog.Outcome{}, &store.NotLeaderError{Leader: m.Status().Leader}

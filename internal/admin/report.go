@@ -42,6 +42,7 @@ type Server struct {
 	Alive     bool   `json:"alive"`
 	Primaries uint32 `json:"primaries"`
 	Draining  bool   `json:"draining"`
+	Rate      uint64 `json:"rate"` // Requests a second.
 }
 
 // Group is a tenant group in a Report.
@@ -53,6 +54,7 @@ type Group struct {
 	Tenants []uint64 `json:"tenants"`
 	Epoch   uint64   `json:"epoch"`
 	Pinned  bool     `json:"pinned"`
+	Rate    uint64   `json:"rate"`
 }
 
 // Transfer is an unfinished transfer in a Report, or a planned one.
@@ -63,6 +65,7 @@ type Transfer struct {
 	State   string   `json:"state"` // "queued" or "sealed".
 	Tenants []uint64 `json:"tenants"`
 	Server  string   `json:"server"`
+	Members []string `json:"members,omitempty"`
 }
 
 // NewReport diagnoses a status.
@@ -74,9 +77,11 @@ func NewReport(p *tsov1.StatusResponse) Report {
 			Revision: store.GetRevision(), LeaseMS: store.GetLeaseMs(),
 			Members: list(store.GetMembers(), func(m *tsov1.Member) Member { return Member{m.Address, m.Voter, m.Reachable} }),
 		},
-		Servers: list(p.Servers, func(s *tsov1.Server) Server { return Server{s.Address, s.Zone, s.Alive, s.Primaries, s.Draining} }),
+		Servers: list(p.Servers, func(s *tsov1.Server) Server {
+			return Server{s.Address, s.Zone, s.Alive, s.Primaries, s.Draining, s.Rate}
+		}),
 		Groups: list(p.Groups, func(g *tsov1.Group) Group {
-			return Group{g.Id, g.Primary, orEmpty(g.Members), g.Ceiling, orEmpty(g.Tenants), g.Epoch, g.Pinned}
+			return Group{g.Id, g.Primary, orEmpty(g.Members), g.Ceiling, orEmpty(g.Tenants), g.Epoch, g.Pinned, g.Rate}
 		}),
 		Transfers:      Transfers(p.Transfers),
 		BalancerPaused: p.BalancerPaused,
@@ -92,7 +97,7 @@ func Transfers(transfers []*tsov1.Transfer) []Transfer {
 		if t.Sealed {
 			state = "sealed"
 		}
-		return Transfer{t.Kind, t.Source, t.Target, state, orEmpty(t.Tenants), t.Server}
+		return Transfer{t.Kind, t.Source, t.Target, state, orEmpty(t.Tenants), t.Server, t.Members}
 	})
 }
 
@@ -104,6 +109,8 @@ func (t Transfer) String() string {
 	switch {
 	case t.Target != 0:
 		return fmt.Sprintf("%s %s into group %d", t.Kind, what, t.Target)
+	case t.Kind == "assign":
+		return fmt.Sprintf("assign %s to %s", what, abridge(t.Members))
 	case t.Kind == "drain":
 		return fmt.Sprintf("drain %s from %s", what, t.Server)
 	case t.Server != "":

@@ -16,9 +16,9 @@ func ExampleReport_WriteText() {
 		Store: &tsov1.Store{Cluster: 0xc1, Reporter: "a:1", Leader: "a:1", Revision: 812, LeaseMs: 3000, Members: []*tsov1.Member{
 			{Address: "a:1", Reachable: true, Voter: true}, {Address: "b:1", Reachable: true, Voter: true}, {Address: "c:1"},
 		}},
-		Servers: []*tsov1.Server{{Address: "s:1", Zone: "east", Alive: true, Primaries: 1}, {Address: "s:2"}},
+		Servers: []*tsov1.Server{{Address: "s:1", Zone: "east", Alive: true, Primaries: 1, Rate: 250}, {Address: "s:2"}},
 		Groups: []*tsov1.Group{
-			{Id: 1, Primary: "s:1", Members: []string{"s:1", "s:2"}, Ceiling: 4716e14, Tenants: []uint64{1, 3, 5, 7, 9, 11, 13}, Pinned: true},
+			{Id: 1, Primary: "s:1", Members: []string{"s:1", "s:2"}, Ceiling: 4716e14, Tenants: []uint64{1, 3, 5, 7, 9, 11, 13}, Pinned: true, Rate: 250},
 			{Id: 2, Members: []string{"s:2"}, Ceiling: 4716e14},
 		},
 		Transfers: []*tsov1.Transfer{{Kind: "move", Source: 1, Target: 2, Tenants: []uint64{7}}},
@@ -36,13 +36,13 @@ func ExampleReport_WriteText() {
 	// b:1            voter
 	// c:1            unreachable
 	//
-	// SERVER   ZONE   STATE   PRIMARIES
-	// s:2      -      down    0
-	// s:1      east   alive   1
+	// SERVER   ZONE   STATE   PRIMARIES   REQUESTS/S
+	// s:2      -      down    0           0
+	// s:1      east   alive   1           250
 	//
-	// GROUP        PRIMARY   STANDBYS   CEILING (UTC)         TENANTS
-	// 1 (pinned)   s:1       s:2        2027-01-03 21:20:30   1, 3, 5, 7, 9 and 2 more
-	// 2            -         s:2        2027-01-03 21:20:30   -
+	// GROUP        PRIMARY   STANDBYS   CEILING (UTC)         REQUESTS/S   TENANTS
+	// 1 (pinned)   s:1       s:2        2027-01-03 21:20:30   250          1, 3, 5, 7, 9 and 2 more
+	// 2            -         s:2        2027-01-03 21:20:30   0            -
 	//
 	// TRANSFER                                STATE
 	// move tenant 7 of group 1 into group 2   queued

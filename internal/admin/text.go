@@ -45,8 +45,8 @@ func (r Report) WriteText(out io.Writer, all bool) error {
 		slices.DeleteFunc(slices.Clone(r.Servers), func(s Server) bool { return !usual(s) }))
 
 	table(w, "STORE MEMBER\tSTATE", r.Store.Members, all, func(m Member) string { return m.row(r.Store.Leader) })
-	table(w, "SERVER\tZONE\tSTATE\tPRIMARIES", servers, all, Server.row)
-	table(w, "GROUP\tPRIMARY\tSTANDBYS\tCEILING (UTC)\tTENANTS", r.Groups, all, Group.row)
+	table(w, "SERVER\tZONE\tSTATE\tPRIMARIES\tREQUESTS/S", servers, all, Server.row)
+	table(w, "GROUP\tPRIMARY\tSTANDBYS\tCEILING (UTC)\tREQUESTS/S\tTENANTS", r.Groups, all, Group.row)
 	table(w, "TRANSFER\tSTATE", r.Transfers, all, func(t Transfer) string { return t.String() + "\t" + t.State })
 	return w.Flush()
 }
@@ -83,7 +83,7 @@ func (s Server) row() string {
 	} else if s.Draining {
 		state = "drained"
 	}
-	return fmt.Sprintf("%s\t%s\t%s\t%d", s.Address, cmp.Or(s.Zone, "-"), state, s.Primaries)
+	return fmt.Sprintf("%s\t%s\t%s\t%d\t%d", s.Address, cmp.Or(s.Zone, "-"), state, s.Primaries, s.Rate)
 }
 
 func (g Group) row() string {
@@ -94,7 +94,7 @@ func (g Group) row() string {
 	standbys := slices.DeleteFunc(slices.Clone(g.Members), func(m string) bool { return m == g.Primary })
 	return strings.Join([]string{
 		id, cmp.Or(g.Primary, "-"), cmp.Or(strings.Join(standbys, " "), "-"),
-		stamp.Timestamp(g.Ceiling).Time().UTC().Format(time.DateTime), cmp.Or(abridge(g.Tenants), "-"),
+		stamp.Timestamp(g.Ceiling).Time().UTC().Format(time.DateTime), fmt.Sprint(g.Rate), cmp.Or(abridge(g.Tenants), "-"),
 	}, "\t")
 }
 

@@ -36,6 +36,9 @@ func (s *adminService) Status(_ context.Context, p *tsov1.StatusRequest) (*tsov1
 }
 
 func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
+	if p.GetRebalance() != nil {
+		return s.rebalance(ctx, p)
+	}
 	op := operation(p)
 	if op.Kind == "" {
 		return nil, status.Error(codes.InvalidArgument, "the request holds no operation that this store knows")
@@ -54,6 +57,18 @@ func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tso
 		return nil, adminError(err)
 	}
 	return &tsov1.ChangeResponse{Group: uint64(outcome.Group)}, nil
+}
+
+func (s *adminService) rebalance(ctx context.Context, p *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
+	began := time.Now()
+	ops, err := s.store.Rebalance(ctx, p.DryRun)
+	s.record(ctx, p, time.Since(began), err)
+	if err != nil {
+		return nil, adminError(err)
+	}
+	return &tsov1.ChangeResponse{Plan: convert.Each(ops, func(op catalog.Operation) *tsov1.Transfer {
+		return transferToProto(catalog.Transfer{Operation: op, Source: op.Groups[0]})
+	})}, nil
 }
 
 // record logs who asked for what. An operator's client keeps asking every member, so

@@ -56,6 +56,9 @@ type Store interface {
 	Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error)
 	// Plan returns the transfers that op needs, and changes nothing.
 	Plan(op catalog.Operation) ([]*catalog.Transfer, error)
+	// Rebalance runs the balancer until it has nothing left to do, and returns what it did.
+	// A dry run returns the first round, and changes nothing.
+	Rebalance(ctx context.Context, dryRun bool) ([]catalog.Operation, error)
 	Status() store.Status
 }
 

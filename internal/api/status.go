@@ -1,6 +1,8 @@
 package api
 
 import (
+	"math"
+
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/convert"
 	"github.com/ledgerline/tso/internal/store"
@@ -25,13 +27,17 @@ func memberToProto(m store.MemberStatus) *tsov1.Member {
 }
 
 func serverToProto(s store.ServerStatus) *tsov1.Server {
-	return &tsov1.Server{Address: string(s.Address), Zone: s.Zone, Alive: s.Alive, Primaries: uint32(s.Primaries), Draining: s.Draining}
+	return &tsov1.Server{
+		Address: string(s.Address), Zone: s.Zone, Alive: s.Alive, Primaries: uint32(s.Primaries), Draining: s.Draining,
+		Rate: uint64(math.Round(s.Rate)),
+	}
 }
 
 func groupToProto(g store.GroupStatus) *tsov1.Group {
 	return &tsov1.Group{
 		Id: uint64(g.ID), Primary: string(g.Primary), Members: convert.Strings[string](g.Members),
 		Ceiling: uint64(g.Ceiling), Tenants: convert.IDs[uint64](g.Tenants), Epoch: uint64(g.Epoch), Pinned: g.Pinned,
+		Rate: uint64(math.Round(g.Rate)),
 	}
 }
 
@@ -39,5 +45,6 @@ func transferToProto(t catalog.Transfer) *tsov1.Transfer {
 	return &tsov1.Transfer{
 		Kind: string(t.Kind), Source: uint64(t.Source), Target: uint64(t.Target),
 		Tenants: convert.IDs[uint64](t.Tenants), Server: string(t.Server), Sealed: t.Sealed != 0,
+		Members: convert.Strings[string](t.Members),
 	}
 }

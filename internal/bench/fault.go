@@ -51,6 +51,13 @@ type strike struct {
 
 // prepare hands the victim-to-be the primaries that it lacks.
 func (f Fault) prepare(ctx context.Context, c *cluster.Cluster) error {
+	if f.Name == "" && f.Primaries == 0 {
+		return nil
+	}
+	// The balancer would take the victim's groups away, and its handovers would pass for the fault's doing.
+	if _, err := c.Run(ctx, "balancer", "pause"); err != nil {
+		return err
+	}
 	status, err := c.Status(ctx)
 	if err != nil {
 		return err
@@ -60,10 +67,6 @@ func (f Fault) prepare(ctx context.Context, c *cluster.Cluster) error {
 		return nil
 	}
 	groups := closestGroups(status, victim.Address)[:f.Primaries]
-	// Pinned, or the balancer would take them back before the fault.
-	if _, err := c.Run(ctx, append([]string{"group", "pin"}, groups...)...); err != nil {
-		return err
-	}
 	_, err = c.Run(ctx, append([]string{"group", "handover", "--to", victim.Address}, groups...)...)
 	return err
 }

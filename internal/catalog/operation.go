@@ -155,7 +155,7 @@ func (c *Catalog) initialize(initial Initial) {
 		return
 	}
 	c.Initial = initial
-	spread := NewSpread(&c.View)
+	spread := NewSpread(&c.View, (*Server).Available)
 	for i := range initial.Groups {
 		primary := spread.servers[i%uint64(len(spread.servers))].Address
 		g := c.newGroup(spread.Fill([]Address{primary}), primary)

@@ -8,16 +8,16 @@ import (
 // Spread picks standbys: across zones first, then evenly, and then so that any
 // one server's groups fail over to as many different servers as possible.
 type Spread struct {
-	servers     []*Server // Those available.
+	servers     []*Server // Those eligible.
 	index       map[Address]int
 	memberships []int
 	pairs       map[Address][]int // By primary: how many of its groups each server stands by for.
 	view        *View
 }
 
-// NewSpread starts from the memberships that v has. It never changes v.
-func NewSpread(v *View) *Spread {
-	s := &Spread{servers: v.ServersWhere((*Server).Available), index: map[Address]int{}, pairs: map[Address][]int{}, view: v}
+// NewSpread starts from the memberships that v has, and picks only eligible servers. It never changes v.
+func NewSpread(v *View, eligible func(*Server) bool) *Spread {
+	s := &Spread{servers: v.ServersWhere(eligible), index: map[Address]int{}, pairs: map[Address][]int{}, view: v}
 	s.memberships = make([]int, len(s.servers))
 	for i, server := range s.servers {
 		s.index[server.Address] = i

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/disk"
+	"github.com/ledgerline/tso/internal/placement"
 	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/store"
 )
@@ -147,10 +148,34 @@ func (n *memberNode) Ready() (err error) {
 
 // Submit implements api.Store.
 func (n *memberNode) Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error) {
+	return n.submit(ctx, func(now clock.Instant, request catalog.RequestID) error { return n.member.Submit(now, request, op) })
+}
+
+// Rebalance implements api.Store.
+func (n *memberNode) Rebalance(ctx context.Context, dryRun bool) (done []catalog.Operation, err error) {
+	if dryRun {
+		n.do(func(now clock.Instant) { done, err = n.member.Rebalance(now, 0, placement.Thorough) })
+		return done, err
+	}
+	// Only the first round is thorough, or it would chase a noisy load for ever.
+	for mode, more := placement.Thorough, true; more && err == nil; mode = placement.Eager {
+		_, err = n.submit(ctx, func(now clock.Instant, request catalog.RequestID) error {
+			ops, err := n.member.Rebalance(now, request, mode)
+			if done, more = append(done, ops...), len(ops) > 0; !more && err == nil {
+				n.conclude(request, submission{})
+			}
+			return err
+		})
+	}
+	return done, err
+}
+
+// submit waits for the outcome of what start submits.
+func (n *memberNode) submit(ctx context.Context, start func(clock.Instant, catalog.RequestID) error) (catalog.Outcome, error) {
 	request, done := catalog.RequestID(rand.Uint64()|1), make(chan submission, 1)
 	n.do(func(now clock.Instant) {
 		n.submitted[request] = done
-		if err := n.member.Submit(now, request, op); err != nil {
+		if err := start(now, request); err != nil {
 			n.conclude(request, submission{err: err})
 		}
 	})

@@ -118,6 +118,7 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) next {
 	if !ok {
 		return p.wait(wire.CeilingReached, awaitChange)
 	}
+	primary.meter.count(p.Tenant)
 	reply := wire.Reply{
 		Verdict: wire.Issued, First: first,
 		Incarnation: s.life.incarnation, Clock: s.now, Tolerance: lease.Tolerance(holder.Length()),

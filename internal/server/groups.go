@@ -25,6 +25,7 @@ type primary struct {
 	*allocator.Allocator
 	epoch catalog.Epoch
 	urged clock.Instant // When it last asked for a raise out of turn.
+	meter meter
 }
 
 // follow applies deltas. Each is one step with its effect on the allocators, so
@@ -85,7 +86,7 @@ func (s *Server) followed(d *catalog.Delta) (news bool) {
 		if p := s.life.primaries[g.ID]; p != nil {
 			p.Lift(g.Floor, g.Ceiling)
 		} else {
-			s.life.primaries[g.ID] = &primary{Allocator: allocator.New(g.Floor, g.Ceiling), epoch: g.Epoch}
+			s.life.primaries[g.ID] = &primary{Allocator: allocator.New(g.Floor, g.Ceiling), epoch: g.Epoch, meter: meter{since: s.now}}
 		}
 		news = news || g.Seal.Revision != 0
 	}

@@ -67,6 +67,7 @@ type life struct {
 
 	petitioned clock.Instant
 	raised     clock.Instant // When the last routine raise was sent.
+	reported   clock.Instant // When the load was last reported.
 	owedSince  clock.Instant // Since when a raise has gone unanswered by a store that could answer.
 }
 
@@ -137,6 +138,7 @@ func (s *Server) Tick(now clock.Instant) {
 	s.renew()
 	s.register()
 	s.raiseAll()
+	s.reportLoad()
 	s.claim()
 	s.depart()
 	s.expireHeld()

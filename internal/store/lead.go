@@ -25,6 +25,7 @@ type duties struct {
 	eraSince     clock.Instant // Since when a majority is known to be in this era.
 	vacantSince  clock.Instant
 	vacantLooked clock.Instant
+	balancer     balancer
 
 	// Each is true while an entry of its kind is on its way through the log.
 	restart, revoking, revoked, adopt, held bool
@@ -36,6 +37,9 @@ func (d *duties) applied(command *catalog.Command) {
 	d.revoked = d.revoked && command.Revoked == nil
 	d.adopt = d.adopt && command.Adopt == nil
 	d.held = d.held && command.Held == nil
+	if command.Submit != nil {
+		d.balancer.applied(command.Submit)
+	}
 }
 
 // lead proposes whatever the cluster needs next, if this member is a leader that has caught up.
@@ -50,6 +54,7 @@ func (m *Member) lead() {
 	m.revoke()
 	m.adoptVacant()
 	m.releaseAdvances()
+	m.balance()
 }
 
 func (m *Member) proposeOnce(pending *bool, command *catalog.Command) {

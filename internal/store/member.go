@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/disk"
 	"github.com/ledgerline/tso/internal/lease"
+	"github.com/ledgerline/tso/internal/placement"
 	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/wire"
 )
@@ -31,7 +32,8 @@ type Config struct {
 	Peers []catalog.Address // All members, Self included.
 	Lease time.Duration
 	// Strict makes a restart with no leader wait for every member, not just a majority.
-	Strict bool
+	Strict    bool
+	Placement placement.Config
 
 	// CompactBytes is the least that the log grows by between snapshots. Zero is the default.
 	CompactBytes int
@@ -52,7 +54,7 @@ func (c *Config) Validate() error {
 	case c.Lease < lease.Min || c.Lease > lease.Max:
 		return fmt.Errorf("--lease %v is outside %v to %v", c.Lease, lease.Min, lease.Max)
 	}
-	return nil
+	return c.Placement.Validate()
 }
 
 // Member is one start of one store member.
@@ -128,6 +130,8 @@ func (m *Member) stepPeer(p *peer, message *wire.Message) {
 		m.joined(p, message.Join)
 	case message.Admit != nil:
 		m.admitted(p, message.Admit)
+	case message.Load != nil && m.Leading():
+		m.reported(message.Load)
 	case message.Forward != nil && m.Leading():
 		m.propose(&catalog.Command{Boot: message.Forward.Boot, Petition: message.Forward.Petition})
 	}
@@ -142,6 +146,8 @@ func (m *Member) stepServer(from catalog.Address, message *wire.Message) {
 		m.renewed(from, message.Renew)
 	case message.Petition != nil && message.Petition.Server == from && m.serving():
 		m.forward(&catalog.Command{Petition: message.Petition})
+	case message.Load != nil && message.Load.Server == from:
+		m.reported(message.Load)
 	case message.Relay != nil:
 		m.ask(*message.Relay, wire.Relayer(from))
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/codec"
+	"github.com/ledgerline/tso/internal/placement"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -231,6 +232,7 @@ func (m *Member) setLeader(id uint64) {
 	}
 	m.role.leader, m.role.progress, m.role.keptUp = leader, m.now, m.now
 	m.role.duties = duties{complete: leader == m.self && m.holdsEveryLog()}
+	m.role.duties.balancer.planner = placement.New(m.config.Placement)
 	if leader != nil {
 		m.config.Log.Info("the store has a leader", "leader", leader.address)
 	}

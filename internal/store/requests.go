@@ -116,17 +116,29 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 			return err
 		}
 	}
-	if !m.Leading() || !m.serving() ||
-		!m.propose(&catalog.Command{Submit: &catalog.Submit{Request: request, Operations: []catalog.Operation{op}}}) {
+	if !m.Leading() || !m.serving() || !m.submit(request, op) {
 		return m.NotLeader()
 	}
 	return nil
 }
 
+func (m *Member) submit(request catalog.RequestID, ops ...catalog.Operation) bool {
+	proposed := m.propose(&catalog.Command{Submit: &catalog.Submit{Request: request, Operations: ops}})
+	if proposed && request != 0 {
+		m.role.duties.balancer.operators++
+	}
+	return proposed
+}
+
+// caughtUp reports whether this member leads, and its catalog holds all that earlier leaders committed.
+func (m *Member) caughtUp() bool {
+	return m.Leading() && m.serving() && m.catalog.Applied.Term == m.log.hard.GetTerm()
+}
+
 // Plan returns the transfers that an operation would start, and changes nothing.
 func (m *Member) Plan(now clock.Instant, op catalog.Operation) ([]*catalog.Transfer, error) {
 	m.now = now
-	if !m.Leading() || !m.serving() || m.catalog.Applied.Term != m.log.hard.GetTerm() {
+	if !m.caughtUp() {
 		return nil, m.NotLeader()
 	}
 	transfers, err := m.catalog.Plan(op)

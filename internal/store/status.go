@@ -35,12 +35,14 @@ type ServerStatus struct {
 	catalog.Server
 	Alive     bool // Live, and heard from lately.
 	Primaries int
+	Rate      float64 // Of the groups that it leads.
 }
 
 // GroupStatus is one group.
 type GroupStatus struct {
 	catalog.Group
 	Tenants []catalog.TenantID
+	Rate    float64 // Requests a second. Only the leader knows.
 }
 
 // NotLeaderError refuses an operation at a member that cannot propose it now.
@@ -80,12 +82,14 @@ func (m *Member) Status(now clock.Instant) Status {
 	for _, p := range m.peers {
 		status.Members = append(status.Members, MemberStatus{Address: p.address, Reachable: m.reachable(p), Voter: m.voter(p)})
 	}
-	primaries := c.Primaries()
-	for _, s := range c.ServersWhere(nil) {
-		status.Servers = append(status.Servers, ServerStatus{Server: *s, Alive: m.alive(s), Primaries: primaries[s.Address]})
-	}
+	primaries, rates := c.Primaries(), map[catalog.Address]float64{}
 	for _, g := range c.GroupsWhere(nil) {
-		status.Groups = append(status.Groups, GroupStatus{Group: *g, Tenants: c.Tenants(g.ID)})
+		rate := m.rate(g.ID)
+		status.Groups = append(status.Groups, GroupStatus{Group: *g, Tenants: c.Tenants(g.ID), Rate: rate})
+		rates[g.Primary] += rate
+	}
+	for _, s := range c.ServersWhere(nil) {
+		status.Servers = append(status.Servers, ServerStatus{Server: *s, Alive: m.alive(s), Primaries: primaries[s.Address], Rate: rates[s.Address]})
 	}
 	for _, t := range c.Transfers {
 		status.Transfers = append(status.Transfers, *t)

@@ -30,6 +30,9 @@ type Message struct {
 	// A server asks on a client's behalf: the primary, or the store about a tenant it does not know.
 	Relay   *Request `cbor:"12,keyasint,omitempty"`
 	Relayed *Reply   `cbor:"13,keyasint,omitempty"`
+
+	// From a server to a store member, and on to the leader.
+	Load *Load `cbor:"14,keyasint,omitempty"`
 }
 
 // Urgent reports whether m is better lost than late. It then goes as a datagram,
@@ -94,4 +97,20 @@ type Raised struct {
 	Incarnation catalog.Incarnation `cbor:"1,keyasint"`
 	Position    catalog.Position    `cbor:"2,keyasint"`
 	Ceilings    []catalog.Raise     `cbor:"3,keyasint"`
+}
+
+// Load is how busy a server's groups have been in about the last second.
+type Load struct {
+	Server catalog.Address `cbor:"1,keyasint"`
+	Groups []GroupLoad     `cbor:"2,keyasint"`
+}
+
+// GroupLoad is one group's part of a Load. Rates are requests a second.
+type GroupLoad struct {
+	_     struct{} `cbor:",toarray"`
+	Group catalog.GroupID
+	Rate  uint32
+
+	Hottest     catalog.TenantID // Most likely its busiest tenant.
+	HottestRate uint32
 }

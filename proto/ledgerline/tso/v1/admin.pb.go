@@ -87,6 +87,7 @@ type ChangeRequest struct {
 	//	*ChangeRequest_UndrainServer
 	//	*ChangeRequest_PauseBalancer
 	//	*ChangeRequest_ResumeBalancer
+	//	*ChangeRequest_Rebalance
 	Operation     isChangeRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -262,6 +263,15 @@ func (x *ChangeRequest) GetResumeBalancer() *ResumeBalancer {
 	return nil
 }
 
+func (x *ChangeRequest) GetRebalance() *Rebalance {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeRequest_Rebalance); ok {
+			return x.Rebalance
+		}
+	}
+	return nil
+}
+
 type isChangeRequest_Operation interface {
 	isChangeRequest_Operation()
 }
@@ -322,6 +332,10 @@ type ChangeRequest_ResumeBalancer struct {
 	ResumeBalancer *ResumeBalancer `protobuf:"bytes,15,opt,name=resume_balancer,json=resumeBalancer,proto3,oneof"`
 }
 
+type ChangeRequest_Rebalance struct {
+	Rebalance *Rebalance `protobuf:"bytes,16,opt,name=rebalance,proto3,oneof"`
+}
+
 func (*ChangeRequest_Init) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_CreateTenants) isChangeRequest_Operation() {}
@@ -350,12 +364,14 @@ func (*ChangeRequest_PauseBalancer) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_ResumeBalancer) isChangeRequest_Operation() {}
 
+func (*ChangeRequest_Rebalance) isChangeRequest_Operation() {}
+
 type ChangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The group that a split made.
 	Group uint64 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// Of a dry run: the transfers that the operation needs. There are none if it has
-	// taken effect already, or gives no tenant a new issuer.
+	// taken effect already, or gives no tenant a new issuer. Of a Rebalance: what it did.
 	Plan          []*Transfer `protobuf:"bytes,2,rep,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1014,7 +1030,7 @@ func (x *UndrainServer) GetAddress() string {
 	return ""
 }
 
-// PauseBalancer stops automatic placement. Failovers go on.
+// PauseBalancer stops automatic placement, the replacing of lost standbys included. Failovers go on.
 type PauseBalancer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1088,6 +1104,44 @@ func (*ResumeBalancer) Descriptor() ([]byte, []int) {
 	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
+// Rebalance runs the balancer until it has nothing left to do, even while it is paused,
+// and without its grace periods. It heeds pins. A dry run returns its first round.
+type Rebalance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rebalance) Reset() {
+	*x = Rebalance{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rebalance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rebalance) ProtoMessage() {}
+
+func (x *Rebalance) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rebalance.ProtoReflect.Descriptor instead.
+func (*Rebalance) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Refuse unless this member leads the store. Any other may lag behind.
@@ -1098,7 +1152,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1164,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1177,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatusRequest) GetLeaderOnly() bool {
@@ -1147,7 +1201,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1213,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1226,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StatusResponse) GetStore() *Store {
@@ -1230,7 +1284,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1296,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1309,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Store) GetCluster() uint64 {
@@ -1313,7 +1367,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1379,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1392,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Member) GetAddress() string {
@@ -1370,15 +1424,17 @@ type Server struct {
 	// It may hold a lease, and was heard from lately.
 	Alive bool `protobuf:"varint,3,opt,name=alive,proto3" json:"alive,omitempty"`
 	// The number of groups that it is primary of.
-	Primaries     uint32 `protobuf:"varint,4,opt,name=primaries,proto3" json:"primaries,omitempty"`
-	Draining      bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	Primaries uint32 `protobuf:"varint,4,opt,name=primaries,proto3" json:"primaries,omitempty"`
+	Draining  bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Requests a second to the groups that it leads. Only the leader knows.
+	Rate          uint64 `protobuf:"varint,6,opt,name=rate,proto3" json:"rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1446,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1459,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Server) GetAddress() string {
@@ -1441,6 +1497,13 @@ func (x *Server) GetDraining() bool {
 	return false
 }
 
+func (x *Server) GetRate() uint64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
 // Group is the tenants that share one allocator.
 type Group struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1453,15 +1516,17 @@ type Group struct {
 	Ceiling uint64   `protobuf:"varint,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	Tenants []uint64 `protobuf:"varint,5,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
 	// Counts the group's primaries.
-	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Pinned        bool   `protobuf:"varint,7,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	Epoch  uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Pinned bool   `protobuf:"varint,7,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	// Requests a second, averaged over some seconds. Only the leader knows.
+	Rate          uint64 `protobuf:"varint,8,opt,name=rate,proto3" json:"rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1538,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1551,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Group) GetId() uint64 {
@@ -1538,10 +1603,18 @@ func (x *Group) GetPinned() bool {
 	return false
 }
 
+func (x *Group) GetRate() uint64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
 // Transfer is one group's part in an operation that gives tenants a new issuer.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "move", "split", "merge", "handover", "drain", "advance" or "delete".
+	// The plan of a Rebalance also has "assign", which changes only standbys.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The group that the tenants are in.
 	Source uint64 `protobuf:"varint,2,opt,name=source,proto3" json:"source,omitempty"`
@@ -1552,14 +1625,16 @@ type Transfer struct {
 	// The server that a handover goes to, or that a drain empties.
 	Server string `protobuf:"bytes,5,opt,name=server,proto3" json:"server,omitempty"`
 	// The source has been told to stop serving the tenants. Until then the transfer is queued.
-	Sealed        bool `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Sealed bool `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// The members that an "assign" gives the group.
+	Members       []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1646,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1659,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Transfer) GetKind() string {
@@ -1629,13 +1704,20 @@ func (x *Transfer) GetSealed() bool {
 	return false
 }
 
+func (x *Transfer) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
 var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\"#\n" +
 	"\tNotLeader\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x8d\b\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"\xcb\b\n" +
 	"\rChangeRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12-\n" +
 	"\x04init\x18\x02 \x01(\v2\x17.ledgerline.tso.v1.InitH\x00R\x04init\x12I\n" +
@@ -1654,7 +1736,8 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\fdrain_server\x18\f \x01(\v2\x1e.ledgerline.tso.v1.DrainServerH\x00R\vdrainServer\x12I\n" +
 	"\x0eundrain_server\x18\r \x01(\v2 .ledgerline.tso.v1.UndrainServerH\x00R\rundrainServer\x12I\n" +
 	"\x0epause_balancer\x18\x0e \x01(\v2 .ledgerline.tso.v1.PauseBalancerH\x00R\rpauseBalancer\x12L\n" +
-	"\x0fresume_balancer\x18\x0f \x01(\v2!.ledgerline.tso.v1.ResumeBalancerH\x00R\x0eresumeBalancerB\v\n" +
+	"\x0fresume_balancer\x18\x0f \x01(\v2!.ledgerline.tso.v1.ResumeBalancerH\x00R\x0eresumeBalancer\x12<\n" +
+	"\trebalance\x18\x10 \x01(\v2\x1c.ledgerline.tso.v1.RebalanceH\x00R\trebalanceB\v\n" +
 	"\toperation\"W\n" +
 	"\x0eChangeResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12/\n" +
@@ -1693,7 +1776,8 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\rUndrainServer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x0f\n" +
 	"\rPauseBalancer\"\x10\n" +
-	"\x0eResumeBalancer\"0\n" +
+	"\x0eResumeBalancer\"\v\n" +
+	"\tRebalance\"0\n" +
 	"\rStatusRequest\x12\x1f\n" +
 	"\vleader_only\x18\x01 \x01(\bR\n" +
 	"leaderOnly\"\x8b\x02\n" +
@@ -1713,13 +1797,14 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x06Member\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\"\x86\x01\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\"\x9a\x01\n" +
 	"\x06Server\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05alive\x18\x03 \x01(\bR\x05alive\x12\x1c\n" +
 	"\tprimaries\x18\x04 \x01(\rR\tprimaries\x12\x1a\n" +
-	"\bdraining\x18\x05 \x01(\bR\bdraining\"\xad\x01\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x12\n" +
+	"\x04rate\x18\x06 \x01(\x04R\x04rate\"\xc1\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\tR\aprimary\x12\x18\n" +
@@ -1727,14 +1812,16 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\aceiling\x18\x04 \x01(\x04R\aceiling\x12\x18\n" +
 	"\atenants\x18\x05 \x03(\x04R\atenants\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06pinned\x18\a \x01(\bR\x06pinned\"\x98\x01\n" +
+	"\x06pinned\x18\a \x01(\bR\x06pinned\x12\x12\n" +
+	"\x04rate\x18\b \x01(\x04R\x04rate\"\xb2\x01\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x04R\x06source\x12\x16\n" +
 	"\x06target\x18\x03 \x01(\x04R\x06target\x12\x18\n" +
 	"\atenants\x18\x04 \x03(\x04R\atenants\x12\x16\n" +
 	"\x06server\x18\x05 \x01(\tR\x06server\x12\x16\n" +
-	"\x06sealed\x18\x06 \x01(\bR\x06sealed2\xa5\x01\n" +
+	"\x06sealed\x18\x06 \x01(\bR\x06sealed\x12\x18\n" +
+	"\amembers\x18\a \x03(\tR\amembers2\xa5\x01\n" +
 	"\x05Admin\x12M\n" +
 	"\x06Status\x12 .ledgerline.tso.v1.StatusRequest\x1a!.ledgerline.tso.v1.StatusResponse\x12M\n" +
 	"\x06Change\x12 .ledgerline.tso.v1.ChangeRequest\x1a!.ledgerline.tso.v1.ChangeResponseB9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
@@ -1751,7 +1838,7 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*NotLeader)(nil),      // 0: ledgerline.tso.v1.NotLeader
 	(*ChangeRequest)(nil),  // 1: ledgerline.tso.v1.ChangeRequest
@@ -1770,13 +1857,14 @@ var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*UndrainServer)(nil),  // 14: ledgerline.tso.v1.UndrainServer
 	(*PauseBalancer)(nil),  // 15: ledgerline.tso.v1.PauseBalancer
 	(*ResumeBalancer)(nil), // 16: ledgerline.tso.v1.ResumeBalancer
-	(*StatusRequest)(nil),  // 17: ledgerline.tso.v1.StatusRequest
-	(*StatusResponse)(nil), // 18: ledgerline.tso.v1.StatusResponse
-	(*Store)(nil),          // 19: ledgerline.tso.v1.Store
-	(*Member)(nil),         // 20: ledgerline.tso.v1.Member
-	(*Server)(nil),         // 21: ledgerline.tso.v1.Server
-	(*Group)(nil),          // 22: ledgerline.tso.v1.Group
-	(*Transfer)(nil),       // 23: ledgerline.tso.v1.Transfer
+	(*Rebalance)(nil),      // 17: ledgerline.tso.v1.Rebalance
+	(*StatusRequest)(nil),  // 18: ledgerline.tso.v1.StatusRequest
+	(*StatusResponse)(nil), // 19: ledgerline.tso.v1.StatusResponse
+	(*Store)(nil),          // 20: ledgerline.tso.v1.Store
+	(*Member)(nil),         // 21: ledgerline.tso.v1.Member
+	(*Server)(nil),         // 22: ledgerline.tso.v1.Server
+	(*Group)(nil),          // 23: ledgerline.tso.v1.Group
+	(*Transfer)(nil),       // 24: ledgerline.tso.v1.Transfer
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
@@ -1793,21 +1881,22 @@ var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	14, // 11: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
 	15, // 12: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
 	16, // 13: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
-	23, // 14: ledgerline.tso.v1.ChangeResponse.plan:type_name -> ledgerline.tso.v1.Transfer
-	19, // 15: ledgerline.tso.v1.StatusResponse.store:type_name -> ledgerline.tso.v1.Store
-	21, // 16: ledgerline.tso.v1.StatusResponse.servers:type_name -> ledgerline.tso.v1.Server
-	22, // 17: ledgerline.tso.v1.StatusResponse.groups:type_name -> ledgerline.tso.v1.Group
-	23, // 18: ledgerline.tso.v1.StatusResponse.transfers:type_name -> ledgerline.tso.v1.Transfer
-	20, // 19: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
-	17, // 20: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	1,  // 21: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	18, // 22: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	2,  // 23: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	22, // [22:24] is the sub-list for method output_type
-	20, // [20:22] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 14: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
+	24, // 15: ledgerline.tso.v1.ChangeResponse.plan:type_name -> ledgerline.tso.v1.Transfer
+	20, // 16: ledgerline.tso.v1.StatusResponse.store:type_name -> ledgerline.tso.v1.Store
+	22, // 17: ledgerline.tso.v1.StatusResponse.servers:type_name -> ledgerline.tso.v1.Server
+	23, // 18: ledgerline.tso.v1.StatusResponse.groups:type_name -> ledgerline.tso.v1.Group
+	24, // 19: ledgerline.tso.v1.StatusResponse.transfers:type_name -> ledgerline.tso.v1.Transfer
+	21, // 20: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
+	18, // 21: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	1,  // 22: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	19, // 23: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	2,  // 24: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	23, // [23:25] is the sub-list for method output_type
+	21, // [21:23] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_admin_proto_init() }
@@ -1830,6 +1919,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		(*ChangeRequest_UndrainServer)(nil),
 		(*ChangeRequest_PauseBalancer)(nil),
 		(*ChangeRequest_ResumeBalancer)(nil),
+		(*ChangeRequest_Rebalance)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1837,7 +1927,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

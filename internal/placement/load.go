@@ -1,0 +1,106 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const (
+	// A rate is a moving average over about this many reports, and is trusted after minReports.
+	averagedReports = 8
+	minReports      = 4
+
+	// quietRate is the requests a second below which a server's load is mostly chance.
+	quietRate = 100
+	// minIdleShare keeps idle groups from piling up on one server of a busy cluster.
+	minIdleShare = 0.05
+)
+
+// average is a number of requests a second, as reported lately.
+type average struct {
+	reports int
+	rate    float64
+}
+
+// add lets the second report replace the first, which may straddle the split or merge that began the count.
+func (a *average) add(rate uint32) {
+	a.rate += (float64(rate) - a.rate) / float64(min(max(a.reports, 1), averagedReports))
+	a.reports++
+}
+
+func (a *average) measured() bool { return a.reports >= minReports }
+
+// load is what a group's primaries have reported. It follows the group from server to server.
+type load struct {
+	average
+	hottest     catalog.TenantID
+	hottestLoad average
+}
+
+// Report takes in a server's measurements.
+func (p *Planner) Report(c *catalog.Catalog, report *wire.Load) {
+	p.discover(c)
+	for _, measured := range report.Groups {
+		g := p.byID[measured.Group]
+		if record := c.Groups[measured.Group]; g == nil || record == nil || record.Primary != report.Server {
+			continue
+		}
+		if g.hottest != measured.Hottest {
+			g.hottest, g.hottestLoad = measured.Hottest, average{}
+		}
+		g.add(measured.Rate)
+		g.hottestLoad.add(measured.HottestRate)
+	}
+}
+
+// Rate returns a group's requests a second.
+func (p *Planner) Rate(id catalog.GroupID) float64 {
+	if g := p.byID[id]; g != nil {
+		return g.rate
+	}
+	return 0
+}
+
+// weigh gives each group a weight: its rate, plus a padding that is the same for all
+// and grows as the cluster falls quiet. So one rule evens out load where there is
+// some and counts where there is none, and there is no switch between two to flap.
+func (r *round) weigh() {
+	var groups []*group
+	for _, s := range r.servers {
+		if s.fit && (s.measured || r.eager()) {
+			r.weighed, groups = append(r.weighed, s), append(groups, s.leads...)
+		}
+	}
+	if len(groups) == 0 {
+		return
+	}
+	level := fairShare(groups, len(r.weighed))
+	idle := max(quietRate-level, minIdleShare*level)
+	r.level = level + idle
+	for _, g := range groups {
+		g.weight = g.rate + idle*float64(len(r.weighed))/float64(len(groups))
+		r.rate += g.rate
+	}
+}
+
+// fairShare returns the rate that each server would have if all were even, apart
+// from those that one group fills by itself.
+func fairShare(groups []*group, servers int) float64 {
+	var total float64
+	for _, g := range groups {
+		total += g.rate
+	}
+	for rest := groups; servers > 1 && len(rest) > 0; servers-- {
+		heaviest := slices.MaxFunc(rest, func(a, b *group) int { return cmp.Compare(a.rate, b.rate) })
+		if heaviest.rate <= max(total/float64(servers), quietRate) {
+			break
+		}
+		total -= heaviest.rate
+		rest[slices.Index(rest, heaviest)], rest[0] = rest[0], heaviest
+		rest = rest[1:]
+	}
+	return max(total, 0) / float64(servers)
+}

@@ -1,0 +1,69 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const reportInterval = time.Second
+
+// meter measures one group's load for the balancer, in a few words whatever the number of tenants.
+//
+// It finds the hottest tenant by Boyer and Moore's majority vote, which is sure of a tenant
+// with over half the requests and likely to pick a busy one otherwise. The vote gives no
+// count, so each interval counts the winner of the one before.
+type meter struct {
+	since    clock.Instant
+	requests uint64
+
+	candidate catalog.TenantID
+	lead      uint64
+
+	hottest         catalog.TenantID
+	hottestRequests uint64
+}
+
+func (m *meter) count(tenant catalog.TenantID) {
+	m.requests++
+	if tenant == m.hottest {
+		m.hottestRequests++
+	}
+	switch {
+	case tenant == m.candidate:
+		m.lead++
+	case m.lead == 0:
+		m.candidate, m.lead = tenant, 1
+	default:
+		m.lead--
+	}
+}
+
+// read ends an interval and begins the next.
+func (m *meter) read(group catalog.GroupID, now clock.Instant) wire.GroupLoad {
+	rate := func(requests uint64) uint32 { return uint32(float64(requests)/now.Sub(m.since).Seconds() + 0.5) }
+	load := wire.GroupLoad{Group: group, Rate: rate(m.requests), Hottest: m.hottest, HottestRate: rate(m.hottestRequests)}
+	*m = meter{since: now, hottest: m.candidate}
+	return load
+}
+
+// reportLoad tells the store's leader, through our source, how busy our groups are.
+func (s *Server) reportLoad() {
+	if s.store.source == nil || !s.life.reported.Due(reportInterval, s.now) {
+		return
+	}
+	report := &wire.Load{Server: s.config.Self}
+	for _, id := range slices.Sorted(maps.Keys(s.life.primaries)) {
+		// A group that has only just come would give a wild rate.
+		if m := &s.life.primaries[id].meter; !m.since.Within(reportInterval/2, s.now) {
+			report.Groups = append(report.Groups, m.read(id, s.now))
+		}
+	}
+	if report.Groups != nil {
+		s.send(s.store.source.address, &wire.Message{Load: report})
+	}
+}
