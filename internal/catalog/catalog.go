@@ -12,20 +12,6 @@ import (
 	"github.com/ledgerline/tso/internal/stamp"
 )
 
-const (
-	// Lead is how far ahead of real time ceilings are kept.
-	Lead = 3 * stamp.Second
-
-	// MinReserve is the least room to count in that a group is given: two million
-	// values. Every transfer between groups that are ahead of real time adds it to
-	// their lead, so it is small.
-	MinReserve = 8 * stamp.Millisecond
-
-	// restartSlack covers the difference between the clocks that stamped lost
-	// entries and the clocks that stamp the restart.
-	restartSlack = 2 * stamp.Second
-)
-
 // Catalog is the state at one position of the log. Only Apply changes it.
 type Catalog struct {
 	View
@@ -54,6 +40,8 @@ type Ledger struct {
 
 	Forgotten      Revision `cbor:"12,keyasint"` // When a revoked server's record was last dropped.
 	BalancerPaused bool     `cbor:"13,keyasint"`
+
+	Horizon Horizon `cbor:"4,keyasint"`
 }
 
 // New returns the catalog of a cluster that has not formed.
@@ -82,16 +70,16 @@ type Result struct {
 // Apply takes the catalog to the next position. The zero Command only moves it there.
 func (c *Catalog) Apply(at Position, cmd *Command) Result {
 	c.Applied = at
-	if c.Restarting() != (cmd.Restart != nil) {
+	if c.Restarting() != (cmd.Restart != nil) || cmd.Time == 0 {
 		return Result{}
 	}
-	switch {
-	case cmd.Restart != nil:
-		c.restart(cmd.Restart, cmd.Time)
-	case cmd.Time == 0:
-		return Result{}
-	}
+	before := c.Time
 	c.Time = min(cmd.Time, stamp.Max)
+	c.Horizon.pass(c.Time)
+	if cmd.Restart != nil {
+		c.restart(cmd.Restart, c.Time.Past(before))
+	}
+	c.Horizon.shrink(c.Time)
 	switch {
 	case cmd.Boot != nil && slices.Contains(c.Peers, cmd.Boot.Member):
 		c.Boots[cmd.Boot.Member] = cmd.Boot.Nonce
@@ -110,58 +98,4 @@ func (c *Catalog) Apply(at Position, cmd *Command) Result {
 	}
 	c.advanceTransfers()
 	return c.finishChange()
-}
-
-// restart assumes the worst of the entries that old disks may have lost: that
-// they raised ceilings until just now and, unless every log was compared, that
-// they moved any tenant to the group that was furthest ahead.
-//
-// It can revoke every incarnation at once: a majority stopped promising when it
-// entered the era, and the leader has waited out the longest lease since.
-func (c *Catalog) restart(r *Restart, now stamp.Timestamp) {
-	c.Era, c.change.notable = EraOf(c.Applied.Term), true
-	if c.Cluster == 0 {
-		c.Cluster, c.Peers = r.Cluster, r.Peers
-		return
-	}
-	now = min(now, stamp.Max)
-	elapsed := now.Past(c.Time)
-	c.Time = now
-	var highest stamp.Timestamp
-	if !r.Complete {
-		highest = c.Highest()
-	}
-	beyond := func(ceiling stamp.Timestamp) stamp.Timestamp {
-		return max(max(ceiling, highest)+elapsed, now+Lead) + restartSlack
-	}
-	for _, s := range c.ServersWhere(func(s *Server) bool { return s.State != Revoked }) {
-		c.revoke(s)
-	}
-	for _, g := range c.GroupsWhere(nil) {
-		g.Primary = ""
-		c.lift(g, beyond(g.Ceiling))
-	}
-	c.Buried = max(c.Buried, beyond(0))
-}
-
-// Highest bounds every timestamp that this catalog has allowed, or has been asked to allow.
-func (c *Catalog) Highest() stamp.Timestamp {
-	highest := c.Buried
-	for _, g := range c.Groups {
-		highest = max(highest, g.Ceiling)
-	}
-	for _, grave := range c.Graves {
-		highest = max(highest, grave)
-	}
-	for _, t := range c.Transfers {
-		highest = max(highest, t.To+MinReserve)
-	}
-	return highest
-}
-
-// lift raises a group's floor, and its ceiling with it so that it can serve at once.
-func (c *Catalog) lift(g *Group, floor stamp.Timestamp) {
-	g.Floor = max(g.Floor, floor)
-	g.Ceiling = max(g.Ceiling, g.Floor+MinReserve, c.Time+Lead)
-	c.changedGroup(g)
 }

@@ -132,7 +132,7 @@ func (a *adversary) operation() Operation {
 		Kind: pick(a, []Kind{Init, Create, Create, Pin, Unpin, Assign, Undrain, Undrain, Pause, Resume,
 			Move, Move, Move, Split, Split, Split, Merge, Merge, Handover, Handover, Drain, Advance, Advance, Delete}),
 		Tenants: some(a, a.tenant), Groups: some(a, a.group), Target: a.group(), Server: a.address(),
-		Members: some(a, a.address), To: a.Highest() + hour, Force: a.IntN(2) == 0, Automatic: a.IntN(4) == 0,
+		Members: some(a, a.address), To: a.Horizon.Highest + hour, Force: a.IntN(2) == 0, Automatic: a.IntN(4) == 0,
 	}
 	if op.Kind == Split && len(op.Tenants) > 0 {
 		op.Groups = []GroupID{a.Owners[op.Tenants[0]]}

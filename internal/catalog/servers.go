@@ -69,7 +69,7 @@ func (c *Catalog) raise(s *Server, wanted []Raise) {
 		if g == nil || g.Primary != s.Address || g.Epoch != want.Epoch {
 			continue
 		}
-		g.Ceiling = max(g.Ceiling, min(want.Ceiling, g.Ceiling+Lead), c.Time+Lead)
+		c.raiseCeiling(g, min(want.Ceiling, g.Ceiling+Lead))
 		c.change.raised = append(c.change.raised, Raise{Group: g.ID, Epoch: g.Epoch, Ceiling: g.Ceiling})
 	}
 }

@@ -99,7 +99,7 @@ func TestRestartFromOldDisksClearsAllThatTheyMayHaveLost(t *testing.T) {
 	s.do(move(2, 1))
 	s.do(Operation{Kind: Create, Tenants: []TenantID{50}, Target: 2})
 	s.do(move(3, 2))
-	past := s.Highest()
+	past := s.Horizon.Highest
 
 	s.Catalog, _ = Load(oldDisk)
 	s.newEra(false)

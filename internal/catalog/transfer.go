@@ -198,6 +198,7 @@ func (c *Catalog) carry(t *Transfer) {
 			c.promote(source, c.heir(source, anyServer, c.Primaries()).Address)
 		}
 	case Advance:
+		c.Horizon.jump(t.To)
 		c.lift(source, t.To)
 	case Delete:
 		c.bury(t.Tenants, source)

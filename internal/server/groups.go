@@ -122,7 +122,9 @@ func (s *Server) raised(raised *wire.Raised) {
 	for _, saved := range raised.Ceilings {
 		if p := s.life.primaries[saved.Group]; p != nil && p.epoch == saved.Epoch {
 			p.Lift(0, saved.Ceiling)
-			p.urged = 0
+			if !p.Low() { // Otherwise it has met the horizon, and only time will help.
+				p.urged = 0
+			}
 		}
 	}
 	s.reconsider(&s.held.blocked)
