@@ -1,0 +1,94 @@
+package chaos
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	maxFaults = 3 // In one episode.
+	// One episode in longOdds holds its first fault for longer than the promise, so that mending it cannot be what restores service.
+	longOdds = 4
+	// One episode in quietOdds has no transfers.
+	quietOdds    = 5
+	maxOperators = 2
+
+	calm = 300 * time.Millisecond // Before the first fault.
+)
+
+// Kinds returns the names of all the faults.
+func Kinds() (names []string) {
+	for _, k := range kinds {
+		names = append(names, k.name)
+	}
+	return names
+}
+
+// deck deals each episode's first fault from a shuffled pack, so that every kind comes before any comes twice.
+type deck struct{ all, left []kind }
+
+func newDeck(only []string) (*deck, error) {
+	d := &deck{}
+	for _, name := range only {
+		i := slices.Index(Kinds(), name)
+		if i < 0 {
+			return nil, fmt.Errorf("there is no fault %q; there are %v", name, Kinds())
+		}
+		d.all = append(d.all, kinds[i])
+	}
+	if d.all == nil {
+		d.all = kinds
+	}
+	return d, nil
+}
+
+// deal draws an episode's faults. Later ones begin while the cluster is still coping with the first.
+func (d *deck) deal(s *stage) (faults []*Fault) {
+	random := s.random
+	if len(d.left) == 0 {
+		d.left = shuffled(random, d.all)
+	}
+	hand := []kind{d.left[0]}
+	d.left = d.left[1:]
+	for range random.IntN(maxFaults) {
+		hand = append(hand, pick(random, d.all))
+	}
+	if random.IntN(quietOdds) > 0 {
+		s.operators = maxOperators
+	}
+	long := random.IntN(longOdds) == 0
+	failover := s.Lease*3/2 + time.Second
+	for i, k := range hand {
+		// A fault draws from a generator of its own, so that the state of the cluster cannot shift the rest.
+		s.random = rand.New(rand.NewPCG(random.Uint64(), 0))
+		delay, length := calm+upTo(random, failover)*time.Duration(min(i, 1)), upTo(random, failover)
+		f := k.stage(s)
+		if f == nil {
+			continue
+		}
+		f.Kind, f.Family, f.delay, f.length = k.name, k.family, delay, length
+		switch {
+		case i > 0:
+		case k.outage || !long:
+			f.length = s.Lease + length/2 // Long enough to be noticed.
+		default:
+			f.length = promise + 2*time.Second + length/2
+		}
+		faults = append(faults, f)
+	}
+	return faults
+}
+
+func upTo(random *rand.Rand, d time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(d)))
+}
+
+func pick[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
+
+func shuffled[T any](random *rand.Rand, items []T) []T {
+	items = slices.Clone(items)
+	random.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	return items
+}
