@@ -64,8 +64,7 @@ func serveTimestamps(w http.ResponseWriter, r *http.Request, oracle Oracle) {
 			Count uint32 `json:"count"`
 		}{uint64(reply.First), req.Count})
 	case wire.Redirected:
-		w.Header().Set("Location", location(req, reply.Route))
-		writeError(w, http.StatusTemporaryRedirect, explain(req, reply))
+		redirect(w, req, reply)
 	case wire.UnknownTenant:
 		writeError(w, http.StatusNotFound, explain(req, reply))
 	case wire.Malformed:
@@ -86,7 +85,7 @@ func parseRequest(r *http.Request) (wire.Request, error) {
 	if cmp.Or(queryErr, tenantErr, countErr) != nil {
 		return wire.Request{}, errors.New(malformed)
 	}
-	req := wire.Request{Tenant: catalog.TenantID(tenant), Count: uint32(count)}
+	req := wire.Request{Tenant: catalog.TenantID(tenant), Count: uint32(count), Quiet: query.Has("quiet")}
 	if query.Has("route") {
 		if _, err := fmt.Sscanf(query.Get("route"), routeFormat, &req.Group, &req.Seen.Term, &req.Seen.Revision); err != nil {
 			return wire.Request{}, errors.New("the route is not one that a redirect gave; leave it out")
@@ -95,10 +94,21 @@ func parseRequest(r *http.Request) (wire.Request, error) {
 	return req, nil
 }
 
+// redirect names the primary, and where to ask if that is silent: it may keep its lease
+// while this client cannot reach it, and then only a standby can help.
+func redirect(w http.ResponseWriter, req wire.Request, reply wire.Reply) {
+	standbys := []string{}
+	for _, standby := range reply.Route.Members[1:] {
+		standbys = append(standbys, location(standby, req, reply.Route)+"&quiet")
+	}
+	w.Header().Set("Location", location(reply.Route.Members[0], req, reply.Route))
+	writeJSON(w, http.StatusTemporaryRedirect, map[string]any{"error": explain(req, reply), "standbys": standbys})
+}
+
 // location is undone by parseRequest, in the next process.
-func location(req wire.Request, route wire.Route) string {
+func location(member catalog.Address, req wire.Request, route wire.Route) string {
 	return fmt.Sprintf("http://%s/v1/tenants/%d/timestamps?count=%d&route="+routeFormat,
-		route.Members[0], req.Tenant, req.Count, route.Group, route.Seen.Term, route.Seen.Revision)
+		member, req.Tenant, req.Count, route.Group, route.Seen.Term, route.Seen.Revision)
 }
 
 func writeError(w http.ResponseWriter, code int, message string) {
@@ -109,5 +119,7 @@ func writeJSON(w http.ResponseWriter, code int, body any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(code)
-	json.NewEncoder(w).Encode(body) // It fails only if the client has gone.
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false) // So that a URL can be copied as it stands.
+	encoder.Encode(body)         // It fails only if the client has gone.
 }

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -105,5 +106,31 @@ func TestRedirectTellsTheNextProcessWhatTheLastOneKnew(t *testing.T) {
 	}()
 	if response, body := fetch(t, member, "POST /v1/tenants/42/timestamps?count=9"); response.StatusCode != 200 {
 		t.Errorf("after the redirect: %d %s", response.StatusCode, body)
+	}
+}
+
+func TestClientThatCannotReachThePrimaryIsToldOfAStandbyThatRelays(t *testing.T) {
+	standby, reply := apitest.NewOracle(), redirectTo("unreachable:1")
+	reply.Route.Members = append(reply.Route.Members, catalog.Address(serve(t, standby)))
+	stubborn := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	response, err := stubborn.Post("http://"+serve(t, always{reply: reply})+"/v1/tenants/42/timestamps", "", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	var body struct{ Standbys []string }
+	if err := json.NewDecoder(response.Body).Decode(&body); err != nil || len(body.Standbys) != 1 {
+		t.Fatalf("the redirect names standbys %v, %v; want one", body.Standbys, err)
+	}
+	go func() {
+		asked := <-standby
+		if want := (wire.Request{Tenant: 42, Count: 1, Group: 5, Seen: seen, Quiet: true}); asked.Request != want {
+			t.Errorf("the standby was asked %+v; want %+v", asked.Request, want)
+		}
+		asked.Answer(issued)
+	}()
+	address, path, _ := strings.Cut(strings.TrimPrefix(body.Standbys[0], "http://"), "/")
+	if response, body := fetch(t, address, "POST /"+path); response.StatusCode != 200 {
+		t.Errorf("at the standby: %d %s", response.StatusCode, body)
 	}
 }

@@ -54,7 +54,7 @@ func DefaultConfig() Config {
 	return Config{
 		Duration: 2 * time.Minute,
 		Members:  3, Servers: 5, Groups: 12, Tenants: 60, Lease: 3 * time.Second,
-		Clients: 8, Rate: 2000,
+		Clients: 8, Rate: 1000,
 	}
 }
 
