@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"time"
+
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 )
@@ -9,11 +11,12 @@ import (
 type Grantor struct {
 	started  clock.Instant                         // It may have promised anything before, and forgotten.
 	promised map[catalog.Incarnation]clock.Instant // When it last did.
+	latest   clock.Instant                         // The latest of all these.
 }
 
 // NewGrantor returns the grantor of a member that starts now.
 func NewGrantor(now clock.Instant) *Grantor {
-	return &Grantor{started: now, promised: map[catalog.Incarnation]clock.Instant{}}
+	return &Grantor{started: now, latest: now, promised: map[catalog.Incarnation]clock.Instant{}}
 }
 
 // Promise promises not to release s for a lease and its margin, if s is live.
@@ -23,8 +26,12 @@ func (g *Grantor) Promise(now clock.Instant, s *catalog.Server) bool {
 		return false
 	}
 	g.promised[s.Incarnation] = max(g.promised[s.Incarnation], now)
+	g.latest = max(g.latest, now)
 	return true
 }
+
+// Unpromised is how long this member is sure to have promised nothing to anyone.
+func (g *Grantor) Unpromised(now clock.Instant) time.Duration { return now.Sub(g.latest) }
 
 // Release returns when this member may report that it has released s for good.
 func (g *Grantor) Release(s *catalog.Server) clock.Instant {

@@ -28,7 +28,10 @@ type relays struct {
 }
 
 // silence is a spell in which a primary has answered no relay.
-type silence struct{ since, latest clock.Instant }
+type silence struct {
+	since, latest clock.Instant
+	after         wire.RequestID // A late reply to this relay or an earlier one does not end it.
+}
 
 func newRelays(random *rand.Rand) relays {
 	return relays{
@@ -63,7 +66,7 @@ func (s *Server) relay(p *pending, whom next) {
 func (s *Server) noteRelay(g *catalog.Group) {
 	spell := s.relays.silent[g.Primary]
 	if !spell.latest.Within(silenceTimeout, s.now) {
-		spell.since = s.now
+		spell.since, spell.after = s.now, s.relays.last
 	}
 	spell.latest = s.now
 	s.relays.silent[g.Primary] = spell
@@ -88,7 +91,9 @@ func (s *Server) claim() {
 }
 
 func (s *Server) relayed(from catalog.Address, reply *wire.Reply) {
-	delete(s.relays.silent, from)
+	if reply.ID > s.relays.silent[from].after && reply.ID <= s.relays.last {
+		delete(s.relays.silent, from)
+	}
 	p := s.relays.waiting[reply.ID]
 	switch {
 	case p == nil:

@@ -18,6 +18,7 @@ type drive struct {
 	slow time.Duration // Added to each sync.
 	hung bool          // Or full: to a member, a save that keeps failing is one that never ends.
 
+	formed bool // It has held the cluster's ID. Until then it is as good as empty.
 	// forgot is true from when the drive loses something that was synced until its member is proven again.
 	forgot bool
 	old    bool // What it forgot, it forgot silently: it still looks like a log.

@@ -79,6 +79,8 @@ func (w *World) noticeChanges(c *catalog.Catalog, after catalog.Revision) {
 		w.notice(revoking, w.at[s.Address])
 	}
 	for _, g := range c.GroupsWhere(func(g *catalog.Group) bool { return g.Revision > after && g.Primary != "" }) {
+		w.tracef("  catalog %d: group %d has members %v, epoch %d, seal %v, tenants %v",
+			g.Revision, g.ID, g.Members, g.Epoch, g.Seal, c.Tenants(g.ID))
 		if g.Seal.Revision > after {
 			w.notice(sealed, w.at[g.Primary])
 		}
@@ -244,8 +246,8 @@ func (r *run) backUp() {
 // swapDisk restarts a member with an empty, old or corrupt disk.
 func (r *run) swapDisk(m *Machine) func() {
 	m = r.memberNear(m)
-	forgetful := where(r.Members, func(other *Machine) bool { return other == m || other.drive.forgot })
-	if len(forgetful) > r.mix.maxForgetful || r.Catalog().Initial.Groups == 0 {
+	forgetful := where(r.Members, func(other *Machine) bool { return other == m || other.drive.forgot || !other.drive.formed })
+	if len(forgetful) > r.mix.maxForgetful {
 		return nil
 	}
 	var file []byte

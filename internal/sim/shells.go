@@ -51,7 +51,11 @@ func (p *member) tick(now clock.Instant) { p.Tick(now, p.machine.wall()) }
 func (p *member) flush(clock.Instant) {
 	m, w := p.machine, p.machine.world
 	if writes := p.Writes(); writes != nil {
-		m.drive.save(writes, p.Saved)
+		formed := p.Catalog().Cluster != 0
+		m.drive.save(writes, func(now clock.Instant) {
+			m.drive.formed = m.drive.formed || formed
+			p.Saved(now)
+		})
 	}
 	m.post(&p.Outbox)
 	if c := p.Catalog(); c.Applied != p.applied {

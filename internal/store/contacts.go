@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/lease"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -33,6 +34,7 @@ type contact struct {
 	address     catalog.Address
 	incarnation catalog.Incarnation
 
+	round lease.Round // The latest that it has sent.
 	heard clock.Instant
 	well  bool
 	since clock.Instant // Since when it has been steadily well, or steadily not.
@@ -76,6 +78,10 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 		return
 	}
 	c, s := m.contact(from, renew.Incarnation), m.catalog.Incarnation(from, renew.Incarnation)
+	if c.round != 0 && renew.Round <= c.round {
+		return // Late copies of a dead server's renewals must not keep its lease alive.
+	}
+	c.round = renew.Round
 	m.observe(c, s, renew)
 	if !m.serving() {
 		return

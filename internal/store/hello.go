@@ -25,7 +25,8 @@ type peer struct {
 	address catalog.Address
 	id      uint64 // In Raft. It never changes: see rejoin.go for why that is safe.
 
-	hello   wire.Hello // Its latest.
+	hello   wire.Hello // Its latest that was fresh.
+	mark    wire.Mark  // To repeat to it.
 	cluster catalog.ClusterID
 	heard   clock.Instant
 	greeted clock.Instant // When we last sent a Hello; kept on our own entry.
@@ -57,7 +58,7 @@ func (m *Member) all(match func(*peer) bool) bool { return m.count(match) == len
 
 // reachable reports whether we and p hear each other. If so, its Hello was sent after we started.
 func (m *Member) reachable(p *peer) bool {
-	return p == m.self || p.heard.Within(reachTimeout, m.now) && slices.Contains(p.hello.Hears, m.start.nonce)
+	return p == m.self || p.heard.Within(reachTimeout, m.now)
 }
 
 func (m *Member) voter(p *peer) bool { return m.reachable(p) && p.hello.Proven }
@@ -66,13 +67,13 @@ func (m *Member) voter(p *peer) bool { return m.reachable(p) && p.hello.Proven }
 func (m *Member) tickHello() {
 	old := m.self.hello
 	hello := wire.Hello{
-		Nonce: m.start.nonce, Peers: m.config.Peers, Wall: old.Wall,
-		Proven: m.start.proven, Led: m.led(),
+		Mark: wire.Mark{Nonce: m.start.nonce, Sent: m.now}, Peers: m.config.Peers, Wall: old.Wall,
+		Proven: m.start.proven, Led: m.led(), Unpromised: m.grantor.Unpromised(m.now),
 		Term: m.log.hard.GetTerm(), Last: m.log.last, Committed: m.catalog.Applied,
 	}
 	for _, p := range m.peers {
-		if p != m.self && p.heard.Within(reachTimeout, m.now) {
-			hello.Hears = append(hello.Hears, p.hello.Nonce)
+		if p != m.self {
+			hello.Hears = append(hello.Hears, p.mark)
 		}
 	}
 	if m.serving() {
@@ -97,11 +98,26 @@ func (m *Member) greeted(p *peer, cluster catalog.ClusterID, hello *wire.Hello) 
 		m.stranger(p, fmt.Sprintf("its --peers are %v, and ours are %v", hello.Peers, m.config.Peers))
 		return
 	}
-	p.hello, p.cluster, p.heard, p.strange = *hello, cluster, m.now, false
 	m.witness(hello.Committed)
+	if !m.fresh(p, hello) {
+		if !m.reachable(p) {
+			p.mark = hello.Mark // So that its next one can be fresh.
+		}
+		return
+	}
+	p.hello, p.mark, p.cluster, p.heard, p.strange = *hello, hello.Mark, cluster, m.now, false
 	if len(hello.Suspects)+len(hello.Released) > 0 {
 		m.lead()
 	}
+}
+
+// fresh reports whether a Hello is news. A late one would pass a dead member off as
+// alive, an old log as its latest, and a past time as the present.
+func (m *Member) fresh(p *peer, hello *wire.Hello) bool {
+	overtaken := hello.Mark.Nonce == p.hello.Mark.Nonce && hello.Mark.Sent <= p.hello.Mark.Sent
+	return !overtaken && slices.ContainsFunc(hello.Hears, func(ours wire.Mark) bool {
+		return ours.Nonce == m.start.nonce && ours.Sent.Within(reachTimeout, m.now)
+	})
 }
 
 // stranger notes that a peer is not of our cluster. If most are not, the mistake is ours.

@@ -21,8 +21,7 @@ const (
 
 // duties is what a leader has in hand. A new leader starts afresh: all progress is in the catalog.
 type duties struct {
-	complete     bool          // See holdsEveryLog.
-	eraSince     clock.Instant // Since when a majority is known to be in this era.
+	complete     bool // See holdsEveryLog.
 	vacantSince  clock.Instant
 	vacantLooked clock.Instant
 	balancer     balancer
@@ -63,18 +62,17 @@ func (m *Member) proposeOnce(pending *bool, command *catalog.Command) {
 	}
 }
 
-// openEra proposes the Restart. Our first entry is committed, so a majority has
-// stopped promising; once their promises have run out, no server holds a lease,
+// openEra proposes the Restart. A member stops promising when it enters the era; once
+// the promises of a majority that has done so have run out, no server holds a lease,
 // not even one that only lost entries knew of.
 func (m *Member) openEra() {
 	d := &m.role.duties
-	if d.eraSince == 0 {
-		d.eraSince = m.now
-	}
+	era, wait := catalog.EraOf(m.catalog.Applied.Term), lease.Outlast(m.longestLease())
+	released := func(p *peer) bool { return catalog.EraOf(p.hello.Term) == era && p.hello.Unpromised >= wait }
 	restart := &catalog.Restart{Complete: d.complete}
 	if m.catalog.Cluster == 0 {
 		restart.Cluster, restart.Peers = catalog.ClusterID(m.config.Rand.Uint64()|1), m.config.Peers
-	} else if d.eraSince.Within(lease.Outlast(m.longestLease()), m.now) {
+	} else if m.count(released) < m.majority() {
 		return
 	}
 	m.proposeOnce(&d.restart, &catalog.Command{Restart: restart})

@@ -176,7 +176,9 @@ func (m *Member) stepRaft(from *peer, data []byte) {
 
 // follow notes a message from the leader, and reports whether Raft may see it.
 func (m *Member) follow(leader *peer, message *pb.Message) bool {
-	m.role.quietSince = m.now
+	if m.reachable(leader) { // Late messages of a dead leader must not put off the election.
+		m.role.quietSince = m.now
+	}
 	if catalog.EraOf(message.GetTerm()) > catalog.EraOf(m.log.last.Term) {
 		// The new era may have lost entries that we hold as committed, and Raft
 		// would never notice. So we take the leader's whole log in place of ours.

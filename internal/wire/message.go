@@ -1,7 +1,10 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/lease"
 	"github.com/ledgerline/tso/internal/stamp"
 )
@@ -43,11 +46,11 @@ func (m *Message) Urgent() bool {
 
 // Hello is what each store member keeps telling the others, outside Raft.
 type Hello struct {
-	Nonce catalog.Nonce     `cbor:"1,keyasint"`
+	Mark  Mark              `cbor:"1,keyasint"`
 	Peers []catalog.Address `cbor:"2,keyasint"`
-	// Hears lists the members that the sender has heard lately. Finding its own nonce
-	// here, the receiver knows that the link works both ways and the news is fresh.
-	Hears []catalog.Nonce `cbor:"3,keyasint,omitempty"`
+	// Hears repeats the marks that the sender has had from the others. Finding a recent one
+	// of its own here, the receiver knows that the link works both ways and the news is fresh.
+	Hears []Mark          `cbor:"3,keyasint,omitempty"`
 	Wall  stamp.Timestamp `cbor:"4,keyasint"`
 
 	Proven    bool             `cbor:"5,keyasint,omitempty"`
@@ -60,6 +63,15 @@ type Hello struct {
 	Suspects []catalog.Incarnation `cbor:"10,keyasint,omitempty"`
 	// Released are those that it knows to be Revoking, and whose promises have run out.
 	Released []catalog.Incarnation `cbor:"11,keyasint,omitempty"`
+	// Unpromised is how long it is sure to have promised no lease to anyone.
+	Unpromised time.Duration `cbor:"12,keyasint,omitempty"`
+}
+
+// Mark says which start of a member sent a Hello, and when by its own clock.
+type Mark struct {
+	_     struct{} `cbor:",toarray"`
+	Nonce catalog.Nonce
+	Sent  clock.Instant
 }
 
 // Join asks a store member for an Admit.
