@@ -12,14 +12,14 @@ import (
 	"github.com/ledgerline/tso/internal/caller"
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/stream"
+	"github.com/ledgerline/tso/internal/courier"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
 // Client gets timestamps for any number of tenants, from any number of goroutines.
 // It shares no socket, route or batch with another Client.
 type Client struct {
-	streams *stream.Pool
+	courier *courier.Courier
 
 	mu     sync.Mutex
 	core   *caller.Caller
@@ -50,20 +50,23 @@ func Dial(ctx context.Context, store []string, options ...Option) (*Client, erro
 	if len(store) == 0 {
 		return nil, errors.New("tso: Dial needs the addresses of the store's members")
 	}
-	config := caller.Config{Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	chosen := settings{core: caller.Config{Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}}
 	for _, address := range store {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return nil, fmt.Errorf("tso: store address %q is not a host:port", address)
 		}
-		config.Store = append(config.Store, catalog.Address(address))
+		chosen.core.Store = append(chosen.core.Store, catalog.Address(address))
 	}
 	for _, option := range options {
-		option(&config)
+		option(&chosen)
 	}
-	c := &Client{core: caller.New(config), armed: clock.Never}
+	c := &Client{core: caller.New(chosen.core), armed: clock.Never}
 	c.timer = time.AfterFunc(time.Hour, c.expired)
 	c.timer.Stop()
-	c.streams = stream.NewPool(c.receive, c.broken)
+	var err error
+	if c.courier, err = courier.New(chosen.courier, c.receive, c.broken); err != nil {
+		return nil, fmt.Errorf("tso: %w", err)
+	}
 	return c, nil
 }
 
@@ -128,7 +131,7 @@ func (c *Client) Close() error {
 	c.closed = true
 	c.unlock(now)
 	if !already {
-		c.streams.Close()
+		c.courier.Close()
 	}
 	return nil
 }
@@ -166,7 +169,7 @@ func (c *Client) unlock(now clock.Instant) {
 	c.mu.Unlock()
 
 	for _, send := range sends {
-		c.streams.Send(send.To, send.Request)
+		c.courier.Send(now, send.To, send.Request)
 	}
 }
 

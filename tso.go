@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/caller"
+	"github.com/ledgerline/tso/internal/courier"
 	"github.com/ledgerline/tso/internal/stamp"
 )
 
@@ -43,13 +44,22 @@ var (
 )
 
 // Option changes how a client behaves.
-type Option func(*caller.Config)
+type Option func(*settings)
+
+type settings struct {
+	core    caller.Config
+	courier courier.Config
+}
 
 // WithConfirmedRequests makes the primary check with the store before every answer,
 // at the cost of one more round trip. Ordinarily the client checks the primary's
 // clock against its own instead, which fails only if both machines' clocks freeze
 // together, as when one hypervisor pauses both.
-func WithConfirmedRequests() Option { return func(c *caller.Config) { c.Confirmed = true } }
+func WithConfirmedRequests() Option { return func(s *settings) { s.core.Confirmed = true } }
+
+// WithStreamsOnly makes the client use gRPC streams and no datagrams. Where UDP is
+// blocked a client falls back to streams by itself; this spares it the second that takes.
+func WithStreamsOnly() Option { return func(s *settings) { s.courier.StreamsOnly = true } }
 
 // Stats counts what a client has done.
 type Stats struct {

@@ -11,7 +11,7 @@ import (
 const module = "github.com/ledgerline/tso"
 
 // cores are the state machines that both the real shells and the simulator run.
-var cores = []string{"allocator", "caller", "catalog", "lease", "placement"}
+var cores = []string{"allocator", "caller", "catalog", "lease", "placement", "server", "shed", "wire"}
 
 // impure are the packages, with all below them, that reach the world or other goroutines.
 var impure = []string{"net", "os", "sync", "syscall", "log", "crypto/rand", "golang.org/x/sys", "google.golang.org/grpc"}

@@ -48,9 +48,9 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 		return err
 	}
 	n := &memberNode{writes: make(chan []disk.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
-	n.shell = shell{tick: n.tickMember, after: n.takeEffects, log: config.Log, metrics: newMetrics()}
+	n.shell = shell{tick: n.tickMember, after: n.takeEffects, log: config.Log, registry: newRegistry()}
 	// Holding the port proves that our last life is over, so its promises are counted from after this.
-	if err := n.listen(network); err != nil {
+	if err := n.listen(network, 1); err != nil {
 		return err
 	}
 	if n.member, err = store.New(config, clock.Now(), image); err != nil {

@@ -13,35 +13,41 @@ var verdictLabels = map[wire.Verdict]string{
 	wire.UnknownTenant: "unknown_tenant", wire.Malformed: "malformed", wire.WrongCluster: "wrong_cluster",
 }
 
-type metrics struct {
-	registry *prometheus.Registry
-	replies  map[wire.Verdict]prometheus.Counter
+// counts are kept under the shell's lock, where they cost a request no atomic operation.
+type counts struct {
+	replies [1 << 8]uint64 // By verdict.
+	shed    uint64
 }
 
-func newMetrics() *metrics {
-	m := &metrics{registry: prometheus.NewRegistry(), replies: map[wire.Verdict]prometheus.Counter{}}
-	replies := prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: "tso_replies_total", Help: "Replies to requests for timestamps.",
-	}, []string{"verdict"})
+func newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+func (s *shell) exportCounts() {
 	for verdict, label := range verdictLabels {
-		m.replies[verdict] = replies.WithLabelValues(label)
+		s.counter(prometheus.CounterOpts{
+			Name: "tso_replies_total", Help: "Replies to requests for timestamps.", ConstLabels: prometheus.Labels{"verdict": label},
+		}, &s.counts.replies[verdict])
 	}
-	m.registry.MustRegister(replies, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return m
+	s.counter(prometheus.CounterOpts{Name: "tso_shed_total", Help: "Requests given up on because of overload."}, &s.counts.shed)
 }
 
-func (m *metrics) answered(reply *wire.Reply) {
-	if counter := m.replies[reply.Verdict]; counter != nil {
-		counter.Inc()
-	}
+func (s *shell) counter(options prometheus.CounterOpts, count *uint64) {
+	s.registry.MustRegister(prometheus.NewCounterFunc(options, s.locked(func(clock.Instant) float64 { return float64(*count) })))
 }
 
 // gauge exports a value that is read from the core at each scrape.
 func (s *shell) gauge(name, help string, read func(now clock.Instant) float64) {
-	s.metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() (value float64) {
+	s.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, s.locked(read)))
+}
+
+func (s *shell) locked(read func(now clock.Instant) float64) func() float64 {
+	return func() (value float64) {
 		s.do(func(now clock.Instant) { value = read(now) })
 		return value
-	}))
+	}
 }
 
 func oneIf(condition bool) float64 {

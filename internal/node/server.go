@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"github.com/ledgerline/tso/internal/api"
@@ -33,8 +34,8 @@ func RunServer(ctx context.Context, network Network, config server.Config) (err 
 		return err
 	}
 	n := &serverNode{server: core}
-	n.shell = shell{core: core, outbox: &core.Outbox, tick: core.Tick, after: func() {}, log: config.Log, metrics: newMetrics()}
-	if err := n.listen(network); err != nil {
+	n.shell = shell{core: core, outbox: &core.Outbox, tick: core.Tick, after: func() {}, log: config.Log, registry: newRegistry()}
+	if err := n.listen(network, min(runtime.GOMAXPROCS(0), maxReaders)); err != nil {
 		return err
 	}
 	n.gauge("tso_server_primaries", "Groups that this server leads.",

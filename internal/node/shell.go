@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/catalog"
@@ -14,6 +17,17 @@ import (
 	"github.com/ledgerline/tso/internal/codec"
 	"github.com/ledgerline/tso/internal/transport"
 	"github.com/ledgerline/tso/internal/wire"
+)
+
+const (
+	// maxInlineAnswers keeps a backlog that one promise or delta has freed from delaying the next.
+	maxInlineAnswers  = 16
+	complaintInterval = 5 * time.Second
+
+	// maxReaders is where the core's one lock would begin to tell.
+	maxReaders = 16
+	// spareThreads let timers and peers' messages run while every reader is busy or in the kernel.
+	spareThreads = 2
 )
 
 // Network says where a process listens.
@@ -63,7 +77,7 @@ type shell struct {
 	after  func() // Takes the core's other effects, under the lock.
 
 	log      *slog.Logger
-	metrics  *metrics
+	registry *prometheus.Registry
 	endpoint *transport.Endpoint
 	doors    *api.Doors
 
@@ -71,12 +85,14 @@ type shell struct {
 	timer   *time.Timer
 	armed   clock.Instant // The deadline that timer is set for.
 	garbled clock.Instant // When an unreadable message was last logged.
+	counts  counts
 	closed  bool
 }
 
-func (s *shell) listen(network Network) (err error) {
+func (s *shell) listen(network Network, readers int) (err error) {
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 1+readers+spareThreads))
 	s.endpoint, err = transport.Listen(transport.Config{
-		Listen: network.Listen, Advertise: network.Advertise, Receive: s.receive, Log: s.log,
+		Listen: network.Listen, Advertise: network.Advertise, Receive: s.receive, Requests: s.newReader, Readers: readers, Log: s.log,
 	})
 	return err
 }
@@ -85,7 +101,8 @@ func (s *shell) start(config api.Config) {
 	s.mu.Lock()
 	s.timer = time.AfterFunc(0, s.expired)
 	s.mu.Unlock()
-	config.Log, config.Metrics = s.log, s.metrics.registry
+	s.exportCounts()
+	config.Log, config.Metrics = s.log, s.registry
 	s.doors = api.Serve(s.endpoint.HTTP(), s.endpoint.GRPC(), config)
 	s.endpoint.Start()
 }
@@ -99,9 +116,25 @@ func (s *shell) close() {
 	_ = s.endpoint.Close() // Nothing can be done about it on the way out.
 }
 
-// do runs one event and carries out its effects. The clock is read under the lock,
-// which is after the event arrived and after any wait: the lease check depends on it.
+// do runs one event and carries out its effects.
 func (s *shell) do(event func(now clock.Instant)) {
+	answers := s.step(nil, event)
+	deliverAll := func() {
+		for i := range answers {
+			deliver(&answers[i])
+		}
+	}
+	if len(answers) > maxInlineAnswers {
+		go deliverAll()
+	} else {
+		deliverAll()
+	}
+}
+
+// step runs one event, sends its messages, and appends its answers for the caller to
+// deliver. The clock is read under the lock, which is after the event arrived and
+// after any wait: the lease check depends on it.
+func (s *shell) step(answers []wire.Answer, event func(now clock.Instant)) []wire.Answer {
 	s.mu.Lock()
 	now := clock.Now()
 	event(now)
@@ -114,8 +147,10 @@ func (s *shell) do(event func(now clock.Instant)) {
 			s.endpoint.Send(string(m.To), codec.Encode(m.Message)) // Only queued, and under the lock to keep the order.
 		}
 	}
-	var few [1]wire.Answer
-	answers := append(few[:0], s.outbox.Answers...)
+	for i := range s.outbox.Answers {
+		s.counts.replies[s.outbox.Answers[i].Reply.Verdict]++
+	}
+	answers = append(answers, s.outbox.Answers...)
 	s.outbox.Reset()
 	if deadline := s.core.Deadline(); deadline < s.armed && !s.closed {
 		s.armed = deadline
@@ -126,10 +161,7 @@ func (s *shell) do(event func(now clock.Instant)) {
 	for _, m := range datagrams {
 		s.endpoint.Post(string(m.To), codec.Encode(m.Message))
 	}
-	for _, a := range answers {
-		s.metrics.answered(&a.Reply)
-		a.Asker.(func(wire.Reply))(a.Reply)
-	}
+	return answers
 }
 
 func (s *shell) expired() {
@@ -145,7 +177,7 @@ func (s *shell) receive(from string, payload []byte) {
 	s.do(func(now clock.Instant) {
 		if err == nil {
 			s.core.Step(now, catalog.Address(from), message)
-		} else if s.garbled.Due(time.Second, now) {
+		} else if s.garbled.Due(complaintInterval, now) {
 			s.log.Warn("dropped a message that cannot be read", "from", from, "error", err)
 		}
 	})

@@ -3,62 +3,47 @@ package transport
 import (
 	"errors"
 	"net"
-	"net/netip"
+
+	"github.com/ledgerline/tso/internal/udp"
 )
 
-const maxQueuedDatagrams = 4096
-
-type datagram struct {
-	to    netip.AddrPort
-	frame []byte
-}
+// Requests handles the datagrams that are not a peer's, for one socket. Backlog says
+// that more may be waiting behind them. The packets are only valid during the call.
+type Requests func(packets []udp.Packet, backlog bool)
 
 // Post sends payload as one datagram, which waits behind nothing, if it fits in one; otherwise it is Send.
 // It never blocks, may drop or reorder messages, and owns payload.
 func (e *Endpoint) Post(to string, payload []byte) {
 	size := headerBytes + len(e.advertise) + len(payload)
-	address, known := e.names.address(to)
-	if !known || size > maxDatagramBytes { // A link can hold the message while a name is looked up.
+	address, known := e.names.Address(to)
+	if !known || size > udp.MaxPacketBytes { // A link can hold the message while a name is looked up.
 		e.Send(to, payload)
 		return
 	}
 	frame := append(appendHead(make([]byte, 0, size), e.advertise, payload), payload...)
-	select {
-	case e.datagrams <- datagram{address, frame}:
-	case <-e.closing:
-	default:
-		e.log.warn("dropped a datagram: too many are queued", "peer", to)
+	if err := e.udp[0].WriteTo(frame, address); err != nil && !errors.Is(err, net.ErrClosed) {
+		e.log.warn("cannot send a datagram", "peer", to, "reason", err)
 	}
 }
 
-// writeDatagrams has a goroutine of its own because even a UDP socket blocks when its buffer is full.
-func (e *Endpoint) writeDatagrams() {
-	for {
-		select {
-		case d := <-e.datagrams:
-			if _, err := e.udp.WriteToUDPAddrPort(d.frame, d.to); err != nil {
-				e.log.warn("cannot send a datagram", "peer", d.to, "reason", err)
+func (e *Endpoint) readDatagrams(socket *udp.Socket) {
+	batch := new(udp.Batch)
+	var requests Requests
+	for socket.Read(batch) == nil {
+		others := batch.Packets[:0]
+		for _, p := range batch.Packets {
+			if e.requests != nil && len(p.Data) > 0 && p.Data[0] != kindPeer {
+				others = append(others, p)
+			} else if err := e.deliver(p.Data); err != nil {
+				e.log.warn("dropped a datagram", "source", p.Peer, "reason", err)
 			}
-		case <-e.closing:
-			if len(e.datagrams) == 0 || e.life.Err() != nil {
-				return
-			}
 		}
-	}
-}
-
-func (e *Endpoint) readDatagrams() {
-	buffer := make([]byte, maxDatagramBytes)
-	for {
-		n, source, err := e.udp.ReadFromUDPAddrPort(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
+		if len(others) == 0 {
+			continue
 		}
-		if err == nil {
-			err = e.deliver(buffer[:n])
+		if requests == nil {
+			requests = e.requests(socket)
 		}
-		if err != nil {
-			e.log.warn("dropped a datagram", "source", source, "reason", err)
-		}
+		requests(others, batch.Full())
 	}
 }

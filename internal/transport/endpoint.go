@@ -15,13 +15,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerline/tso/internal/resolve"
+	"github.com/ledgerline/tso/internal/udp"
 )
 
 const (
-	closeGrace        = 200 * time.Millisecond // For queued messages to leave.
-	maxBindTries      = 16                     // To find a port that is free for both TCP and UDP.
-	maxPeers          = 8192
-	socketBufferBytes = 4 << 20 // For a round of datagrams from every peer at once. The kernel may grant less.
+	closeGrace   = 200 * time.Millisecond // For queued messages to leave.
+	maxBindTries = 16                     // To find a port that is free for both TCP and UDP.
+	maxPeers     = 8192
 )
 
 // Config describes an Endpoint.
@@ -33,6 +35,10 @@ type Config struct {
 	// It is called concurrently, and payload is only valid during the call.
 	Receive func(from string, payload []byte)
 
+	// Requests returns the handler of clients' datagrams for one of Readers sockets. Without it they are dropped.
+	Requests func(*udp.Socket) Requests
+	Readers  int
+
 	Log *slog.Logger
 }
 
@@ -42,11 +48,11 @@ type Endpoint struct {
 	receive    func(from string, payload []byte)
 	log        *throttledLog
 	tcp        *net.TCPListener
-	udp        *net.UDPConn
+	udp        []*udp.Socket // The first is for peers.
+	requests   func(*udp.Socket) Requests
 	http, grpc *door
-	names      *resolver
+	names      *resolve.Resolver
 	dialer     net.Dialer
-	datagrams  chan datagram
 
 	arrivingBytes atomic.Int64 // See meter.
 
@@ -66,32 +72,32 @@ func Listen(config Config) (*Endpoint, error) {
 			return nil, fmt.Errorf("cannot advertise %q: give a host:port of at most %d bytes", config.Advertise, maxSenderBytes)
 		}
 	}
-	tcp, udp, err := bind(config.Listen)
+	tcp, sockets, err := bind(config.Listen, max(config.Readers, 1))
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen on %s: %w", config.Listen, err)
 	}
-	_ = udp.SetReadBuffer(socketBufferBytes) // A smaller buffer only loses more of a burst.
-	_ = udp.SetWriteBuffer(socketBufferBytes)
 	local := tcp.Addr().(*net.TCPAddr)
 	e := &Endpoint{
 		advertise: cmp.Or(config.Advertise, local.String()),
 		receive:   config.Receive,
 		log:       &throttledLog{log: cmp.Or(config.Log, slog.Default()), recent: map[string]repeats{}},
 		tcp:       tcp,
-		udp:       udp,
+		udp:       sockets,
+		requests:  config.Requests,
 		dialer:    dialerFrom(local),
-		datagrams: make(chan datagram, maxQueuedDatagrams),
 		closing:   make(chan struct{}),
 		links:     map[string]*link{},
 	}
 	e.life, e.end = context.WithCancel(context.Background())
 	e.http, e.grpc = newDoor(e.life, local), newDoor(e.life, local)
-	e.names = newResolver(e.life, local.IP, e.log)
-	e.senders.Go(e.writeDatagrams)
+	e.names = resolve.New(e.life, local.IP, func(peer string, err error) {
+		e.log.warn("cannot resolve a peer's address", "peer", peer, "reason", err)
+	})
 	return e, nil
 }
 
-func bind(address string) (*net.TCPListener, *net.UDPConn, error) {
+// bind takes the TCP port first. That one cannot be shared, so it keeps a second process off the UDP port too.
+func bind(address string, readers int) (*net.TCPListener, []*udp.Socket, error) {
 	wanted, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, nil, err
@@ -101,9 +107,9 @@ func bind(address string) (*net.TCPListener, *net.UDPConn, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		udp, err := net.ListenUDP("udp", &net.UDPAddr{IP: wanted.IP, Zone: wanted.Zone, Port: tcp.Addr().(*net.TCPAddr).Port})
+		sockets, err := udp.Listen(&net.UDPAddr{IP: wanted.IP, Zone: wanted.Zone, Port: tcp.Addr().(*net.TCPAddr).Port}, kindPeer, readers)
 		if err == nil {
-			return tcp, udp, nil
+			return tcp, sockets, nil
 		}
 		tcp.Close()
 		if wanted.Port != 0 || try == maxBindTries {
@@ -115,7 +121,9 @@ func bind(address string) (*net.TCPListener, *net.UDPConn, error) {
 // Start begins to deliver messages and connections. Call it once.
 func (e *Endpoint) Start() {
 	go e.acceptStreams()
-	go e.readDatagrams()
+	for _, socket := range e.udp {
+		go e.readDatagrams(socket)
+	}
 }
 
 // Address returns the address that this endpoint advertises.
@@ -144,7 +152,11 @@ func (e *Endpoint) Close() error {
 	}()
 	sleep(e.life, closeGrace)
 	e.end()
-	return errors.Join(e.tcp.Close(), e.udp.Close())
+	var err error
+	for _, socket := range e.udp {
+		err = errors.Join(err, socket.Close())
+	}
+	return errors.Join(err, e.tcp.Close())
 }
 
 // deliver passes a frame on, unless it is malformed.

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/udp"
+
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
@@ -129,7 +131,7 @@ func TestMessagesArriveInOrderAndASnapshotFits(t *testing.T) {
 
 func TestPostUsesALinkOnlyForWhatFitsNoDatagram(t *testing.T) {
 	a, b := start(t, anyPort), start(t, anyPort)
-	room := maxDatagramBytes - headerBytes - len(a.Address())
+	room := udp.MaxPacketBytes - headerBytes - len(a.Address())
 	for _, size := range []int{0, room, room + 1} {
 		payload := strings.Repeat("x", size)
 		a.Post(b.Address(), []byte(payload))

@@ -24,10 +24,9 @@ const (
 	checksumAt    = 7
 	headerBytes   = 11
 
-	maxSenderBytes   = 255
-	maxPayloadBytes  = 64 << 20 // Room for a snapshot.
-	maxDatagramBytes = 1200     // Crosses any ordinary network without being fragmented.
-	readStepBytes    = 4 << 10  // The most that a size field makes us allocate before its bytes arrive.
+	maxSenderBytes  = 255
+	maxPayloadBytes = 64 << 20 // Room for a snapshot.
+	readStepBytes   = 4 << 10  // The most that a size field makes us allocate before its bytes arrive.
 )
 
 var (

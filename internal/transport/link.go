@@ -136,7 +136,7 @@ func (l *link) connect() {
 	started := time.Now()
 	l.pause = min(max(2*l.pause, minDialPause), maxDialPause)
 	l.nextDial = started.Add(l.pause)
-	address, known := l.names.address(l.peer)
+	address, known := l.names.Address(l.peer)
 	if !known {
 		return
 	}

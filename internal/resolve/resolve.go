@@ -1,4 +1,5 @@
-package transport
+// Package resolve looks host names up for those who must not wait.
+package resolve
 
 import (
 	"context"
@@ -13,14 +14,16 @@ import (
 const (
 	nameLifetime  = time.Second // A name in use is looked up this often: a restarted peer may have moved.
 	lookupTimeout = 10 * time.Second
+	maxNames      = 8192
+	idleLifetime  = time.Minute // Before a name may make room for another.
 )
 
-// resolver turns peers' host names into addresses without ever making its caller wait.
+// Resolver turns peers' host names into addresses without ever making its caller wait.
 // An old answer serves until there is a new one, so an outage of DNS cuts no link.
-type resolver struct {
+type Resolver struct {
 	life    context.Context
 	network string // The IP versions that our own address can reach.
-	log     *throttledLog
+	failed  func(peer string, err error)
 
 	mu    sync.Mutex
 	names map[string]*answer
@@ -32,8 +35,9 @@ type answer struct {
 	pending bool
 }
 
-func newResolver(life context.Context, local net.IP, log *throttledLog) *resolver {
-	r := &resolver{life: life, network: "ip6", log: log, names: map[string]*answer{}}
+// New returns a resolver for a socket bound to local. It tells failed of each lookup that fails, until life ends.
+func New(life context.Context, local net.IP, failed func(peer string, err error)) *Resolver {
+	r := &Resolver{life: life, network: "ip6", failed: failed, names: map[string]*answer{}}
 	if local.To4() != nil {
 		r.network = "ip4"
 	} else if local.IsUnspecified() {
@@ -42,8 +46,8 @@ func newResolver(life context.Context, local net.IP, log *throttledLog) *resolve
 	return r
 }
 
-// address returns what is known of peer now, and starts a lookup if one is due.
-func (r *resolver) address(peer string) (address netip.AddrPort, known bool) {
+// Address returns what is known of peer now, and starts a lookup if one is due.
+func (r *Resolver) Address(peer string) (address netip.AddrPort, known bool) {
 	if literal, err := netip.ParseAddrPort(peer); err == nil {
 		return literal, true
 	}
@@ -51,10 +55,10 @@ func (r *resolver) address(peer string) (address netip.AddrPort, known bool) {
 	defer r.mu.Unlock()
 	last := r.names[peer]
 	if last == nil {
-		if len(r.names) >= maxPeers {
-			maps.DeleteFunc(r.names, func(_ string, a *answer) bool { return !a.pending && time.Since(a.at) > idleTimeout })
+		if len(r.names) >= maxNames {
+			maps.DeleteFunc(r.names, func(_ string, a *answer) bool { return !a.pending && time.Since(a.at) > idleLifetime })
 		}
-		if len(r.names) >= maxPeers {
+		if len(r.names) >= maxNames {
 			return netip.AddrPort{}, false
 		}
 		last = &answer{}
@@ -67,7 +71,7 @@ func (r *resolver) address(peer string) (address netip.AddrPort, known bool) {
 	return last.address, last.address.IsValid()
 }
 
-func (r *resolver) refresh(peer string, last *answer) {
+func (r *Resolver) refresh(peer string, last *answer) {
 	address, err := r.lookup(peer)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -75,11 +79,11 @@ func (r *resolver) refresh(peer string, last *answer) {
 	if err == nil {
 		last.address = address
 	} else if r.life.Err() == nil {
-		r.log.warn("cannot resolve a peer's address", "peer", peer, "reason", err)
+		r.failed(peer, err)
 	}
 }
 
-func (r *resolver) lookup(peer string) (netip.AddrPort, error) {
+func (r *Resolver) lookup(peer string) (netip.AddrPort, error) {
 	ctx, cancel := context.WithTimeout(r.life, lookupTimeout)
 	defer cancel()
 	host, service, err := net.SplitHostPort(peer)

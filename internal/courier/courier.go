@@ -1,0 +1,175 @@
+// Package courier carries one client's requests and replies: as datagrams, and
+// over gRPC streams as well to wherever datagrams do not get through.
+package courier
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/resolve"
+	"github.com/ledgerline/tso/internal/stream"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const (
+	// A stream is tried after this much silence. It is longer than a failover takes,
+	// so that a server's death does not set thousands of clients dialling it.
+	fallbackAfter = time.Second
+	// fallbackMisses keeps one lost datagram and an idle spell from looking like silence.
+	fallbackMisses = 3
+
+	maxPaths = 2 * catalog.MaxServers
+)
+
+// Config describes a Courier.
+type Config struct {
+	StreamsOnly bool
+}
+
+// Courier is safe for concurrent use.
+type Courier struct {
+	receive func(wire.Reply)
+	socket  *net.UDPConn // Nil if only streams are used.
+	streams *stream.Pool
+	names   *resolve.Resolver
+	end     context.CancelFunc
+	reading sync.WaitGroup
+
+	mu      sync.Mutex
+	paths   map[netip.AddrPort]*path
+	parsed  map[catalog.Address]netip.AddrPort // The addresses that need no lookup.
+	padding int
+	// blocked means that a stream has answered since the last datagram did. Then
+	// UDP is probably filtered, and a new peer is not worth a second's trial.
+	blocked bool
+}
+
+// path is the datagrams that one peer has left unanswered.
+type path struct {
+	missed int
+	since  clock.Instant
+}
+
+var packets = sync.Pool{New: func() any { return new([wire.FullPadding]byte) }}
+
+// New returns a courier that passes every reply to receive, and tells broken when
+// a stream to a process fails. Both may call Send, but not Close.
+func New(config Config, receive func(wire.Reply), broken func(catalog.Address)) (*Courier, error) {
+	life, end := context.WithCancel(context.Background())
+	c := &Courier{
+		receive: receive, end: end, padding: wire.UsualPadding,
+		names:  resolve.New(life, net.IPv6unspecified, func(string, error) {}), // The stream's dial fails too, and tells.
+		paths:  map[netip.AddrPort]*path{},
+		parsed: map[catalog.Address]netip.AddrPort{},
+	}
+	c.streams = stream.NewPool(c.streamed, broken)
+	if config.StreamsOnly {
+		return c, nil
+	}
+	var err error
+	if c.socket, err = net.ListenUDP("udp", nil); err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.reading.Go(c.read)
+	return c, nil
+}
+
+// Send never blocks for long. It may drop the request, so the caller needs a timer of its own.
+// A request that goes both ways keeps its ID, so only one of its replies counts.
+func (c *Courier) Send(now clock.Instant, to catalog.Address, request wire.Request) {
+	peer, padding, streamToo := c.choose(now, to)
+	if peer.IsValid() {
+		packet := packets.Get().(*[wire.FullPadding]byte)
+		_, _ = c.socket.WriteToUDPAddrPort(request.Datagram(packet[:], padding), peer) // As good as lost on the way.
+		packets.Put(packet)
+	}
+	if streamToo {
+		c.streams.Send(to, request)
+	}
+}
+
+// choose returns where a datagram should go, if anywhere, and whether a stream should carry the request.
+func (c *Courier) choose(now clock.Instant, to catalog.Address) (peer netip.AddrPort, padding int, streamToo bool) {
+	if c.socket == nil {
+		return peer, 0, true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.paths) > maxPaths {
+		clear(c.paths)
+		clear(c.parsed)
+	}
+	peer = c.lookUp(to)
+	p := c.paths[peer]
+	if p == nil {
+		p = new(path)
+		c.paths[peer] = p
+	}
+	if p.missed++; p.missed == 1 {
+		p.since = now
+	}
+	return peer, c.padding, c.blocked || p.missed > fallbackMisses && now.Sub(p.since) >= fallbackAfter
+}
+
+// lookUp returns an invalid address while a name is being looked up. The caller's next attempt will find it.
+func (c *Courier) lookUp(to catalog.Address) netip.AddrPort {
+	peer, literal := c.parsed[to]
+	if !literal {
+		peer, _ = c.names.Address(string(to))
+		if peer.String() == string(to) {
+			c.parsed[to] = peer
+		}
+	}
+	return peer
+}
+
+func (c *Courier) read() {
+	packet := make([]byte, wire.FullPadding)
+	for {
+		n, peer, err := c.socket.ReadFromUDPAddrPort(packet)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		var reply wire.Reply
+		if cramped, err := reply.Parse(packet[:max(n, 0)]); err == nil {
+			c.heard(netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()), cramped)
+			c.receive(reply)
+		}
+	}
+}
+
+func (c *Courier) heard(peer netip.AddrPort, cramped bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.blocked = false
+	if p := c.paths[peer]; p != nil {
+		p.missed = 0
+	}
+	if cramped {
+		c.padding = wire.FullPadding
+	}
+}
+
+func (c *Courier) streamed(reply wire.Reply) {
+	c.mu.Lock()
+	c.blocked = true
+	c.mu.Unlock()
+	c.receive(reply)
+}
+
+// Close frees the sockets. No callback runs after it returns.
+func (c *Courier) Close() {
+	c.end()
+	if c.socket != nil {
+		c.socket.Close()
+	}
+	c.streams.Close()
+	c.reading.Wait()
+}

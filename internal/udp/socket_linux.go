@@ -1,0 +1,200 @@
+package udp
+
+import (
+	"context"
+	"math/bits"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+	"golang.org/x/sys/unix"
+)
+
+// Socket is read by one goroutine, and written by any.
+//
+// It blocks in the kernel and not in Go's poller: with one request a wake-up, the
+// poller's two extra system calls would be a quarter of the whole cost.
+type Socket struct {
+	fd     int
+	ipv6   bool
+	closed atomic.Bool
+	inUse  sync.RWMutex // Keeps Close from freeing fd under a system call.
+}
+
+// Listen binds one socket for packets that begin with the byte first, and as many
+// more as asked for that share the rest. So a flood of the rest cannot crowd them out.
+func Listen(address *net.UDPAddr, first byte, more int) (sockets []*Socket, err error) {
+	for range 1 + more {
+		s, err := listen(address)
+		if err != nil {
+			for _, s := range sockets {
+				s.Close()
+			}
+			return nil, err
+		}
+		sockets = append(sockets, s)
+	}
+	const random = 0xfffff000 + 56 // SKF_AD_OFF + SKF_AD_RANDOM
+	steer := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 0},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(first), Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: random},
+		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(more)},
+		{Code: unix.BPF_ALU | unix.BPF_ADD | unix.BPF_K, K: 1},
+		{Code: unix.BPF_RET | unix.BPF_A},
+	}
+	// If the kernel refuses, it spreads packets by sender instead. Any socket can take any packet.
+	_ = unix.SetsockoptSockFprog(sockets[0].fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
+		&unix.SockFprog{Len: uint16(len(steer)), Filter: &steer[0]})
+	return sockets, nil
+}
+
+// listen lets package net choose the address family, and then takes the socket from it.
+func listen(address *net.UDPAddr) (*Socket, error) {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+	}}
+	conn, err := config.ListenPacket(context.Background(), "udp", address.String())
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	raw, err := conn.(*net.UDPConn).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	s := &Socket{ipv6: conn.LocalAddr().(*net.UDPAddr).IP.To4() == nil}
+	if err := raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
+		return nil, err
+	}
+	if err != nil {
+		return nil, err
+	}
+	for force, ordinary := range map[int]int{unix.SO_RCVBUFFORCE: unix.SO_RCVBUF, unix.SO_SNDBUFFORCE: unix.SO_SNDBUF} {
+		if unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, force, bufferBytes) != nil {
+			_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, ordinary, bufferBytes)
+		}
+	}
+	return s, unix.SetNonblock(s.fd, false)
+}
+
+type systemBatch struct {
+	headers [BatchSize]mmsghdr
+	vectors [BatchSize]unix.Iovec
+	peers   [BatchSize]unix.RawSockaddrInet6 // Large enough for either family.
+	spent   int                              // How many headers the last read left needing to be set again.
+}
+
+type mmsghdr struct {
+	unix.Msghdr
+	size uint32
+}
+
+func (b *systemBatch) point(i int, data []byte) {
+	b.vectors[i].Base = unsafe.SliceData(data)
+	b.vectors[i].SetLen(len(data))
+	b.headers[i].Msghdr = unix.Msghdr{
+		Name: (*byte)(unsafe.Pointer(&b.peers[i])), Namelen: unix.SizeofSockaddrInet6, Iov: &b.vectors[i], Iovlen: 1,
+	}
+}
+
+// Read waits for a packet, and fills b with it and those behind it. It fails only once the socket is closed.
+func (s *Socket) Read(b *Batch) error {
+	sys := &b.system
+	if sys.headers[0].Iov == nil {
+		sys.spent = BatchSize
+	}
+	for i := range sys.spent {
+		sys.point(i, b.buffers[i][:])
+	}
+	s.inUse.RLock()
+	defer s.inUse.RUnlock()
+	for !s.closed.Load() {
+		n, _, errno := unix.Syscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&sys.headers[0])), BatchSize, unix.MSG_WAITFORONE, 0, 0)
+		if errno != 0 || s.closed.Load() {
+			continue
+		}
+		sys.spent, b.Packets = int(n), b.packets[:n]
+		for i := range b.Packets {
+			b.Packets[i] = Packet{b.buffers[i][:sys.headers[i].size], peerOf(&sys.peers[i])}
+		}
+		return nil
+	}
+	return net.ErrClosed
+}
+
+// Write sends b's packets and empties it. It never waits: what cannot leave now is dropped.
+func (s *Socket) Write(b *Batch) {
+	sys := &b.system
+	for i, p := range b.Packets {
+		sys.point(i, p.Data)
+		s.address(&sys.peers[i], p.Peer)
+	}
+	s.inUse.RLock()
+	defer s.inUse.RUnlock()
+	for sent := 0; sent < len(b.Packets) && !s.closed.Load(); {
+		n, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&sys.headers[sent])), uintptr(len(b.Packets)-sent), unix.MSG_DONTWAIT, 0, 0)
+		if errno != 0 {
+			n = 1 // One peer's trouble must not cost the others their packets.
+		}
+		sent += int(n)
+	}
+	b.Packets = nil
+}
+
+// WriteTo sends one packet, or says why not. It never waits.
+func (s *Socket) WriteTo(data []byte, peer netip.AddrPort) error {
+	var raw unix.RawSockaddrInet6
+	s.address(&raw, peer)
+	s.inUse.RLock()
+	defer s.inUse.RUnlock()
+	if s.closed.Load() {
+		return net.ErrClosed
+	}
+	_, _, errno := unix.Syscall6(unix.SYS_SENDTO, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)),
+		unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&raw)), unix.SizeofSockaddrInet6)
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+// Close frees the socket, and ends a Read that is waiting.
+func (s *Socket) Close() error {
+	if s.closed.Swap(true) {
+		return nil
+	}
+	_ = unix.Shutdown(s.fd, unix.SHUT_RD) // It complains that there is no connection, but wakes the reader.
+	s.inUse.Lock()
+	defer s.inUse.Unlock()
+	return unix.Close(s.fd)
+}
+
+func peerOf(raw *unix.RawSockaddrInet6) netip.AddrPort {
+	if raw.Family == unix.AF_INET {
+		v4 := (*unix.RawSockaddrInet4)(unsafe.Pointer(raw))
+		return netip.AddrPortFrom(netip.AddrFrom4(v4.Addr), swapped(v4.Port))
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16(raw.Addr).Unmap(), swapped(raw.Port))
+}
+
+func (s *Socket) address(raw *unix.RawSockaddrInet6, peer netip.AddrPort) {
+	if ip := peer.Addr().Unmap(); !s.ipv6 && ip.Is4() {
+		*(*unix.RawSockaddrInet4)(unsafe.Pointer(raw)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Port: swapped(peer.Port()), Addr: ip.As4()}
+		return
+	}
+	*raw = unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: swapped(peer.Port()), Addr: peer.Addr().As16()}
+}
+
+// swapped converts a port to or from the network's byte order.
+func swapped(port uint16) uint16 {
+	if cpu.IsBigEndian {
+		return port
+	}
+	return bits.ReverseBytes16(port)
+}

@@ -1,0 +1,54 @@
+//go:build !linux
+
+package udp
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+)
+
+// Socket is read by one goroutine, and written by any. Here it moves one packet a system call.
+type Socket struct{ conn *net.UDPConn }
+
+type systemBatch struct{}
+
+// Listen binds one socket for all packets: only Linux can steer them among several.
+func Listen(address *net.UDPAddr, _ byte, _ int) ([]*Socket, error) {
+	conn, err := net.ListenUDP("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	_ = conn.SetReadBuffer(bufferBytes) // A smaller buffer only loses more of a burst.
+	return []*Socket{{conn}}, nil
+}
+
+// Read waits for a packet, and fills b with it. It fails only once the socket is closed.
+func (s *Socket) Read(b *Batch) error {
+	for b.Packets = nil; ; {
+		n, peer, err := s.conn.ReadFromUDPAddrPort(b.buffers[0][:])
+		if err == nil {
+			b.Add(b.buffers[0][:n], netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()))
+		}
+		if err == nil || errors.Is(err, net.ErrClosed) {
+			return err
+		}
+	}
+}
+
+// Write sends b's packets and empties it. What cannot leave is dropped.
+func (s *Socket) Write(b *Batch) {
+	for _, p := range b.Packets {
+		_ = s.WriteTo(p.Data, p.Peer)
+	}
+	b.Packets = nil
+}
+
+// WriteTo sends one packet, or says why not.
+func (s *Socket) WriteTo(data []byte, peer netip.AddrPort) error {
+	_, err := s.conn.WriteToUDPAddrPort(data, peer)
+	return err
+}
+
+// Close frees the socket, and ends a Read that is waiting.
+func (s *Socket) Close() error { return s.conn.Close() }

@@ -1,0 +1,41 @@
+// Package udp is a server's datagram sockets. On Linux they move many packets a
+// system call, and share one port so that each core can have its own.
+package udp
+
+import "net/netip"
+
+const (
+	// MaxPacketBytes crosses any ordinary network without being fragmented.
+	MaxPacketBytes = 1200
+	// BatchSize is the most packets that one call reads or writes.
+	BatchSize = 64
+
+	// bufferBytes holds a few thousand packets: a stall of tens of milliseconds. The kernel may grant less.
+	bufferBytes = 2 << 20
+)
+
+// Packet is a datagram, and whom it is from or for.
+type Packet struct {
+	Data []byte
+	Peer netip.AddrPort
+}
+
+// Batch is reusable memory for one goroutine's reads, or for its writes.
+type Batch struct {
+	Packets []Packet
+
+	packets [BatchSize]Packet
+	buffers [BatchSize][MaxPacketBytes]byte
+	system  systemBatch
+}
+
+// Room returns an empty buffer in which to build the next packet. The batch must not be full.
+func (b *Batch) Room() []byte { return b.buffers[len(b.Packets)][:0] }
+
+// Add puts a packet at the end of the batch.
+func (b *Batch) Add(data []byte, peer netip.AddrPort) {
+	b.Packets = append(b.packets[:len(b.Packets)], Packet{data, peer})
+}
+
+// Full reports whether the batch has no more room. After a read, it means that more may be waiting.
+func (b *Batch) Full() bool { return len(b.Packets) == BatchSize }
