@@ -79,10 +79,10 @@ type Server struct {
 	Incarnation Incarnation     `cbor:"3,keyasint"`
 	Lease       time.Duration   `cbor:"4,keyasint"` // Fixed at registration, so holder and grantors agree.
 	State       ServerState     `cbor:"5,keyasint"`
-	Since       stamp.Timestamp `cbor:"6,keyasint"`           // When it registered, or was revoked.
+	Since       stamp.Timestamp `cbor:"6,keyasint"`           // When it registered, or last failed.
 	Revision    Revision        `cbor:"7,keyasint"`           // Of the last change to this record.
 	Draining    bool            `cbor:"8,keyasint,omitempty"` // An operator wants it to have no primaries.
-	Flaps       uint8           `cbor:"9,keyasint,omitempty"` // Recent incarnations here that had to be revoked.
+	Flaps       uint8           `cbor:"9,keyasint,omitempty"` // Recent revocations here, and claims.
 }
 
 const (

@@ -84,6 +84,10 @@ func (c *Catalog) claim(s *Server, claims []Claim) {
 		if slices.ContainsFunc(c.Transfers, func(t *Transfer) bool { return t.Kind == Handover && t.Source == g.ID }) {
 			continue
 		}
+		// It looks well to the balancer, which would hand the group straight back.
+		if primary := c.Servers[g.Primary]; primary != nil && primary != s && (primary.Flaps == 0 || primary.Steady(c.Time)) {
+			c.flap(primary)
+		}
 		// The claimant will ask again if this is refused.
 		_ = c.start(0, Operation{Kind: Handover, Groups: []GroupID{g.ID}, Server: s.Address, Force: true, Automatic: true})
 	}
@@ -103,13 +107,19 @@ func (c *Catalog) beginRevoking(incarnations []Incarnation) {
 // finishRevoking trusts the leader, which has heard from a majority that their promises have run out.
 func (c *Catalog) finishRevoking(incarnations []Incarnation) {
 	for _, s := range c.named(incarnations, Revoking) {
-		if c.Time.Past(s.Since) > flapsExpire {
-			s.Flaps = 0
-		}
-		s.Flaps = min(s.Flaps+1, maxFlaps)
+		c.flap(s)
 		c.revoke(s)
 	}
 	c.failOver(membersOnly)
+}
+
+// flap counts a failure against a server, which must now prove Steady again.
+func (c *Catalog) flap(s *Server) {
+	if c.Time.Past(s.Since) > flapsExpire {
+		s.Flaps = 0
+	}
+	s.Flaps, s.Since = min(s.Flaps+1, maxFlaps), c.Time
+	c.changedServer(s)
 }
 
 func (c *Catalog) revoke(s *Server) {

@@ -8,13 +8,12 @@ import (
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/lease"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
 const (
-	// claimSlack lets an ordinary failover go first: a primary that is dead needs no claim.
-	claimSlack = 200 * time.Millisecond
+	// claimWait is how long a primary may leave relays unanswered. One that runs refuses them sooner.
+	claimWait = blockedLimit + 200*time.Millisecond
 	// silenceTimeout ends a spell of unanswered relays once clients have stopped asking for them.
 	silenceTimeout = time.Second
 )
@@ -70,7 +69,7 @@ func (s *Server) noteRelay(g *catalog.Group) {
 	}
 	spell.latest = s.now
 	s.relays.silent[g.Primary] = spell
-	if s.now.Sub(spell.since) >= lease.Outlast(s.view.Servers[g.Primary].Lease)+claimSlack {
+	if s.now.Sub(spell.since) >= claimWait {
 		s.relays.claims[g.ID] = g.Epoch
 	}
 }

@@ -63,13 +63,14 @@ func (r *run) recover() {
 // chooseMembers returns as few members as service can be demanded of, or nil if even all are not enough.
 func (r *run) chooseMembers() []*Machine {
 	committed := r.judge.seen.applied
-	if r.Catalog().Initial.Groups == 0 {
+	if r.Catalog().Cluster == 0 {
 		return r.Members
 	}
 	members := shuffled(r.rand, r.Members)
 	for n := r.majority(); n <= len(members); n++ {
 		disks := where(members[:n], func(m *Machine) bool { return catalog.EraOf(m.drive.last().Term) != 0 })
-		complete := slices.ContainsFunc(disks, func(m *Machine) bool { return !m.drive.last().Before(committed) })
+		complete := !slices.ContainsFunc(members, func(m *Machine) bool { return m.drive.forgot }) ||
+slices.ContainsFunc(disks, func(m *Machine) bool { return !m.drive.last().Before(committed) })
 		if len(disks) >= r.majority() && complete && (n == len(members) || !r.setup.Strict) {
 			return members[:n]
 		}

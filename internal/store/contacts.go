@@ -120,6 +120,27 @@ func (m *Member) steadilyHeard(c *contact, s *catalog.Server) bool {
 	return c.heard.Within(silenceLimit(m.leaseOf(s))/2, m.now)
 }
 
+// petitioned passes a petition on, less any claim against a primary that has just gone
+// silent here too: that one is dead or paused, and its lease decides what becomes of it.
+func (m *Member) petitioned(p catalog.Petition) {
+	if p.Claim != nil {
+		p.Claim = slices.DeleteFunc(slices.Clone(p.Claim), func(claim catalog.Claim) bool {
+			g := m.catalog.Groups[claim.Group]
+			return g == nil || g.Primary == "" || m.fallingSilent(m.catalog.Servers[g.Primary])
+		})
+		if len(p.Claim) == 0 {
+			return
+		}
+	}
+	m.forward(&catalog.Command{Petition: &p})
+}
+
+// fallingSilent reports whether a server has missed two renewals, but could not have been revoked for it yet.
+func (m *Member) fallingSilent(s *catalog.Server) bool {
+	heard := m.contact(s.Address, s.Incarnation).heard
+	return !heard.Within(3*lease.Interval(s.Lease), m.now) && heard.Within(lease.Outlast(s.Lease), m.now)
+}
+
 // passFence tells the catalog that a primary has seen its seals.
 func (m *Member) passFence(c *contact) {
 	seen := c.view.Revision

@@ -145,7 +145,7 @@ func (m *Member) stepServer(from catalog.Address, message *wire.Message) {
 	case message.Renew != nil:
 		m.renewed(from, message.Renew)
 	case message.Petition != nil && message.Petition.Server == from && m.serving():
-		m.forward(&catalog.Command{Petition: message.Petition})
+		m.petitioned(*message.Petition)
 	case message.Load != nil && message.Load.Server == from:
 		m.reported(message.Load)
 	case message.Relay != nil:

@@ -157,8 +157,11 @@ func (m *Member) resign() {
 }
 
 func (m *Member) stepRaft(from *peer, data []byte) {
+	if m.node == nil || !m.reachable(from) {
+		return // The late messages of a dead leader would put off both an election and a restart.
+	}
 	message := new(pb.Message)
-	if m.node == nil || proto.Unmarshal(data, message) != nil || message.GetFrom() != from.id || message.GetTo() != m.self.id {
+	if proto.Unmarshal(data, message) != nil || message.GetFrom() != from.id || message.GetTo() != m.self.id {
 		return
 	}
 	switch message.GetType() {
@@ -176,9 +179,7 @@ func (m *Member) stepRaft(from *peer, data []byte) {
 
 // follow notes a message from the leader, and reports whether Raft may see it.
 func (m *Member) follow(leader *peer, message *pb.Message) bool {
-	if m.reachable(leader) { // Late messages of a dead leader must not put off the election.
-		m.role.quietSince = m.now
-	}
+	m.role.quietSince = m.now
 	if catalog.EraOf(message.GetTerm()) > catalog.EraOf(m.log.last.Term) {
 		// The new era may have lost entries that we hold as committed, and Raft
 		// would never notice. So we take the leader's whole log in place of ours.
