@@ -2,9 +2,7 @@
 package node
 
 import (
-	"fmt"
 	"log/slog"
-	"net"
 	"runtime"
 	"sync"
 	"time"
@@ -29,38 +27,6 @@ const (
 	// spareThreads let timers and peers' messages run while every reader is busy or in the kernel.
 	spareThreads = 2
 )
-
-// Network says where a process listens.
-type Network struct {
-	Listen    string
-	Advertise string // The address it is known by. Empty means Listen.
-}
-
-func (n Network) self() (catalog.Address, error) {
-	flag, address := "--advertise", n.Advertise
-	if address == "" {
-		flag, address = "--listen", n.Listen
-	}
-	if err := CheckAddress(address); err != nil {
-		return "", fmt.Errorf("%s: %w", flag, err)
-	}
-	return catalog.Address(address), nil
-}
-
-// CheckAddress reports why others could not reach a process at address, if they could not.
-func CheckAddress(address string) error {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return fmt.Errorf("%q is not a host:port", address)
-	}
-	if number, err := net.LookupPort("tcp", port); err != nil || number == 0 {
-		return fmt.Errorf("%q has no usable port", address)
-	}
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("%q names no one machine; give the address that others reach this process by", address)
-	}
-	return nil
-}
 
 // core is what a store member and a timestamp server have in common.
 type core interface {
