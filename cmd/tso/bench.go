@@ -46,7 +46,7 @@ It exits 1 on a duplicate or backward timestamp, or on any error but a timeout.`
 		Example: `  tso bench
   tso bench --fault kill --servers 20 --victim-primaries 120
   tso bench --fault pause --fault-for 4s --lease 3s | grep longest_wait
-  taskset -c 2-15 tso bench --servers 1 --server-cpus 0,1 --server-procs 2 --clients 8000 --rate 50000
+  taskset -c 2-15 tso bench --servers 1 --server-cpus 0,1 --server-procs 2 --clients 8000 --rate 50000 --echo
   tso bench --store 127.0.0.1:7001 --history run.hist`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runBench(cmd, options) },
@@ -56,6 +56,7 @@ It exits 1 on a duplicate or backward timestamp, or on any error but a timeout.`
 	options.addLoadFlags(flags)
 	flags.StringVar(&options.historyPath, "history", "", "save every call in this file, for tso check")
 	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")
+	flags.StringSliceVar(&options.Floor.At, "echo-at", nil, "afterwards put the same load on these running tso echo servers, and compare")
 	flags.StringSliceVar(&options.Store, "store", nil, "load the running cluster with these store addresses, instead of starting one")
 	options.clusterFlags().VisitAll(func(flag *pflag.Flag) {
 		flags.AddFlag(flag)
@@ -90,6 +91,7 @@ func (o *benchOptions) clusterFlags() *pflag.FlagSet {
 	flags.IntSliceVar(&c.ServerCPUs, "server-cpus", nil, "pin the servers to these CPUs, dealt out in turn")
 	flags.IntVar(&c.ServerProcs, "server-procs", 0, "cores that each server may use (default: one if pinned, else all)")
 	flags.StringVar(&c.Dir, "data", "", "a new directory for data and logs (default: a temporary one, removed at exit)")
+	flags.BoolVar(&o.Floor.InPlace, "echo", false, "afterwards put the same load on bare echoes in the servers' places, and compare")
 	flags.StringVar(&o.Fault.Name, "fault", "", "what befalls the server with the most primaries midway: "+strings.Join(bench.FaultNames(), ", "))
 	flags.DurationVar(&o.Fault.Lasts, "fault-for", 4*time.Second, "how long a pause lasts")
 	flags.IntVar(&o.Fault.Primaries, "victim-primaries", 0, "first hand that server groups until it is primary of this many")

@@ -39,6 +39,17 @@ func (f Figures) MarshalJSON() ([]byte, error) {
 	return json.Marshal(object)
 }
 
+// Value returns the figure with a name, or 0 if there is none.
+func (f Figures) Value(name string) float64 {
+	for _, figure := range f {
+		if figure.Name == name {
+			value, _ := figure.Value.Float64() // We wrote it ourselves.
+			return value
+		}
+	}
+	return 0
+}
+
 func (f *Figures) add(name string, integer any) {
 	*f = append(*f, Figure{name, json.Number(fmt.Sprint(integer))})
 }

@@ -27,6 +27,7 @@ type Config struct {
 	Warmup   time.Duration // Checked, but not timed.
 	Duration time.Duration
 	Progress io.Writer // Gets a line a second.
+	Floor    Floor
 
 	// Store names a running cluster. If it is empty, the run starts its own, with
 	// tenants 1..len(Workload.Tenants), and the fields below apply.
@@ -45,6 +46,7 @@ func (c Config) validate() error {
 		require(!own || c.Groups > 0, "groups", c.Groups, "at least 1"),
 		require(fault == "" || faults[fault] != nil, "fault", fault, fmt.Sprint("one of ", FaultNames())),
 		require(fault == "" || own, "fault", fault, "left out when loading a cluster that is already running"),
+		require(!c.Floor.InPlace || own, "echo", true, "replaced by --echo-at when loading a cluster that is already running"),
 		require(c.Fault.Primaries <= c.Groups, "victim-primaries", c.Fault.Primaries, "at most the number of groups"),
 	)
 }
@@ -82,10 +84,19 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		}
 		defer r.cluster.Close()
 	}
+	result, err := r.offer(ctx, Oracle(r.Store))
+	if err != nil {
+		return nil, err
+	}
+	return result, r.measureFloor(ctx, result)
+}
+
+// offer puts the load on one service, and judges its answers.
+func (r *run) offer(ctx context.Context, dial Dialer) (*Result, error) {
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
 	r.log.printf("connecting %d clients; seed %d", r.Workload.Clients, r.Workload.Seed)
-	load, err := Start(ctx, Oracle(r.Store), r.Workload)
+	load, err := Start(ctx, dial, r.Workload)
 	if err != nil {
 		return nil, err
 	}

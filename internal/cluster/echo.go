@@ -1,0 +1,18 @@
+package cluster
+
+import "path/filepath"
+
+// ReplaceWithEchoes kills every process, and runs `tso echo` in each server's
+// place: at its address, and on its CPUs. They are the cluster's Servers from then on.
+func (c *Cluster) ReplaceWithEchoes() error {
+	for _, p := range c.Processes() {
+		p.Kill()
+	}
+	for _, p := range c.Servers() {
+		p.Args, p.LogPath = []string{"echo", "--listen", p.Address}, filepath.Join(c.config.Dir, "echo.log")
+		if err := p.Start(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

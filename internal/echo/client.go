@@ -1,0 +1,98 @@
+package echo
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// resendAfter only keeps a lost packet from being a lost call.
+const resendAfter = 100 * time.Millisecond
+
+// Client is the least that a client can be: a socket, and a list of who waits.
+type Client struct {
+	socket *net.UDPConn
+	sent   atomic.Uint64 // Also the last ID.
+
+	mu      sync.Mutex
+	waiting map[uint64]*waiter
+}
+
+type waiter struct {
+	packet [requestBytes]byte
+	number chan uint64
+	timer  *time.Timer
+}
+
+var waiters = sync.Pool{New: func() any { return &waiter{number: make(chan uint64, 1), timer: time.NewTimer(resendAfter)} }}
+
+// NewClient opens a socket.
+func NewClient() (*Client, error) {
+	socket, err := net.ListenUDP("udp", nil)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{socket: socket, waiting: map[uint64]*waiter{}}
+	go c.read()
+	return c, nil
+}
+
+// Ask gets a number from a server. It fails only when ctx ends.
+func (c *Client) Ask(ctx context.Context, server netip.AddrPort) (uint64, error) {
+	w := waiters.Get().(*waiter)
+	defer waiters.Put(w)
+	defer w.timer.Stop()
+	for ctx.Err() == nil {
+		id := c.sent.Add(1)
+		c.mu.Lock()
+		c.waiting[id] = w
+		c.mu.Unlock()
+		binary.BigEndian.PutUint64(w.packet[:], id)
+		w.timer.Reset(resendAfter)
+		_, _ = c.socket.WriteToUDPAddrPort(w.packet[:], server) // As good as lost on the way.
+		select {
+		case number := <-w.number:
+			return number, nil
+		case <-w.timer.C:
+		}
+		if c.take(id) == nil {
+			return <-w.number, nil
+		}
+	}
+	return 0, ctx.Err()
+}
+
+func (c *Client) take(id uint64) *waiter {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w := c.waiting[id]
+	delete(c.waiting, id)
+	return w
+}
+
+func (c *Client) read() {
+	packet := make([]byte, replyBytes)
+	for {
+		n, _, err := c.socket.ReadFromUDPAddrPort(packet)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if n < replyBytes {
+			continue
+		}
+		if w := c.take(binary.BigEndian.Uint64(packet)); w != nil {
+			w.number <- binary.BigEndian.Uint64(packet[numberAt:])
+		}
+	}
+}
+
+// Messages counts the requests sent so far.
+func (c *Client) Messages() uint64 { return c.sent.Load() }
+
+// Close frees the socket.
+func (c *Client) Close() error { return c.socket.Close() }
