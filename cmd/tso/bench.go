@@ -62,6 +62,7 @@ It exits 1 on a duplicate or backward timestamp, or on any error but a timeout.`
 		flags.AddFlag(flag)
 		cmd.MarkFlagsMutuallyExclusive("store", flag.Name)
 	})
+	cmd.AddCommand(benchTransfersCommand())
 	root.AddCommand(cmd)
 }
 
@@ -98,21 +99,37 @@ func (o *benchOptions) clusterFlags() *pflag.FlagSet {
 	return flags
 }
 
-func runBench(cmd *cobra.Command, options benchOptions) (err error) {
-	if err := validateSize(options.Cluster); err != nil {
+// complete fills in what the flags leave open.
+func (o *benchOptions) complete(cmd *cobra.Command) (err error) {
+	if err := validateSize(o.Cluster); err != nil {
 		return err
 	}
-	fresh := bench.NewWorkload(0, options.tenants, 0)
-	options.Workload.Tenants = fresh.Tenants
-	if len(options.Store) > 0 && !cmd.Flags().Changed("tenants") {
-		if options.Workload.Tenants, err = tenantsOf(cmd.Context(), options.Store); err != nil {
+	fresh := bench.NewWorkload(0, o.tenants, 0)
+	o.Workload.Tenants = fresh.Tenants
+	if len(o.Store) > 0 && !cmd.Flags().Changed("tenants") {
+		if o.Workload.Tenants, err = tenantsOf(cmd.Context(), o.Store); err != nil {
 			return err
 		}
 	}
 	if !cmd.Flags().Changed("seed") {
-		options.Workload.Seed = fresh.Seed
+		o.Workload.Seed = fresh.Seed
 	}
-	options.Progress = cmd.ErrOrStderr()
+	o.Progress = cmd.ErrOrStderr()
+	return nil
+}
+
+func (o *benchOptions) print(cmd *cobra.Command, figures bench.Figures) error {
+	if o.asJSON {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(figures)
+	}
+	_, err := fmt.Fprint(cmd.OutOrStdout(), figures)
+	return err
+}
+
+func runBench(cmd *cobra.Command, options benchOptions) error {
+	if err := options.complete(cmd); err != nil {
+		return err
+	}
 	result, err := bench.Run(cmd.Context(), options.Config)
 	if err != nil {
 		return err
@@ -121,12 +138,7 @@ func runBench(cmd *cobra.Command, options benchOptions) (err error) {
 	if options.historyPath != "" {
 		saveErr = history.WriteFile(options.historyPath, result.Calls)
 	}
-	if options.asJSON {
-		err = json.NewEncoder(cmd.OutOrStdout()).Encode(result.Figures)
-	} else {
-		_, err = fmt.Fprint(cmd.OutOrStdout(), result.Figures)
-	}
-	return errors.Join(result.Verdict, saveErr, err)
+	return errors.Join(result.Verdict, saveErr, options.print(cmd, result.Figures))
 }
 
 // tenantsOf lists a running cluster's tenants in order, so that a seed means the

@@ -66,7 +66,7 @@ calls_checked 5
 violations 0
 `
 	r, calls := failover()
-	result := r.judge(calls, nil)
+	result := r.judge(calls, r.figures(calls), nil)
 	if got := result.Figures.String(); got != want || result.Verdict != nil {
 		t.Errorf("verdict %v, and figures:\n%s\nwant none, and:\n%s", result.Verdict, got, want)
 	}
@@ -77,7 +77,7 @@ violations 0
 
 func TestADuplicateInTheWarmupFailsTheRun(t *testing.T) {
 	r, calls := failover()
-	result := r.judge(append(calls, answered(2, 1, 10, 20)), nil)
+	result := r.judge(append(calls, answered(2, 1, 10, 20)), nil, nil)
 	var violation *history.Violation
 	if !errors.As(result.Verdict, &violation) || !strings.HasSuffix(result.Figures.String(), "violations 1\n") {
 		t.Errorf("verdict %v, and figures:\n%s\nwant a violation in both", result.Verdict, result.Figures)

@@ -105,7 +105,8 @@ func (r *run) offer(ctx context.Context, dial Dialer) (*Result, error) {
 		load.Stop()
 		return nil, err
 	}
-	return r.judge(load.Stop(), load.Err()), nil
+	calls := load.Stop()
+	return r.judge(calls, r.figures(calls), load.Err()), nil
 }
 
 func (r *run) startCluster(ctx context.Context) (err error) {
@@ -160,9 +161,9 @@ func (r *run) strikeMidway(ctx context.Context) (err error) {
 	return sleep(ctx, aftermath)
 }
 
-func (r *run) judge(calls []history.Call, failure error) *Result {
+func (r *run) judge(calls []history.Call, figures Figures, failure error) *Result {
 	r.log.printf("checking %d calls", len(calls))
-	result := &Result{Calls: calls, Figures: r.figures(calls), Verdict: failure}
+	result := &Result{Calls: calls, Figures: figures, Verdict: failure}
 	violations := 0
 	if violation := history.Check(calls); violation != nil {
 		violations, result.Verdict = 1, errors.Join(violation, failure)
