@@ -46,3 +46,14 @@ func TestCheckPassesARecordedRunAndCatchesAPlantedDuplicate(t *testing.T) {
 	r.must(history.WriteFile(planted, calls[:1]))
 	rejects(t, r.Cluster, "check "+recorded+" "+planted, calls[0].String())
 }
+
+func TestBenchTimesADrain(t *testing.T) {
+	t.Parallel()
+	cmd := exec.CommandContext(deadline(t, patience), binary, words("bench transfers drain --servers 3 --groups 6 --tenants 60 %s", smallLoad)...)
+	cmd.Env = append(os.Environ(), environment...)
+	output, err := cmd.Output()
+	var figures map[string]float64
+	if err := errors.Join(err, json.Unmarshal(output, &figures)); err != nil || figures["drain.primaries"] != 6 || figures["drain.took_ms"] == 0 {
+		t.Errorf("tso bench transfers printed %s, %v; want the time that 6 primaries took", output, err)
+	}
+}

@@ -34,7 +34,7 @@ func (c *Catalog) reassign(tenants []TenantID, from, to GroupID) {
 		c.tenants[from] = staying
 	}
 	if to != 0 {
-		c.tenants[to] = sortedSet(slices.Concat(c.tenants[to], tenants))
+		c.tenants[to] = union(c.tenants[to], tenants)
 	}
 	owned := Owned{Group: to, Tenants: tenants}
 	c.own(owned)
@@ -78,6 +78,17 @@ func (c *Catalog) Whole() *Delta {
 		d.Owners = append(d.Owners, Owned{Group: g.ID, Tenants: c.tenants[g.ID]})
 	}
 	return d
+}
+
+// union merges two sorted sets that have nothing in common. Sorting them afresh was most
+// of what it cost to merge hundreds of groups into one.
+func union(a, b []TenantID) []TenantID {
+	both := slices.Grow([]TenantID(nil), len(a)+len(b))
+	for _, tenant := range b {
+		before, _ := slices.BinarySearch(a, tenant)
+		both, a = append(append(both, a[:before]...), tenant), a[before:]
+	}
+	return append(both, a...)
 }
 
 // sortedSet sorts s in place and drops repeats.

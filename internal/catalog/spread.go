@@ -23,9 +23,7 @@ func NewSpread(v *View, eligible func(*Server) bool) *Spread {
 		s.index[server.Address] = i
 	}
 	for _, g := range v.Groups {
-		for _, member := range g.Members {
-			s.count(g.Members[0], member)
-		}
+		s.count(g.Members[0], g.Members...)
 	}
 	return s
 }
@@ -70,16 +68,21 @@ func (s *Spread) best(members []Address) *Server {
 	return best
 }
 
-func (s *Spread) count(primary, member Address) {
-	if i, ok := s.index[member]; ok {
-		s.memberships[i]++
-		s.pairsOf(primary)[i]++
+func (s *Spread) count(primary Address, members ...Address) {
+	pairs := s.pairsOf(primary)
+	for _, member := range members {
+		if i, ok := s.index[member]; ok {
+			s.memberships[i]++
+			pairs[i]++
+		}
 	}
 }
 
 func (s *Spread) pairsOf(primary Address) []int {
-	if s.pairs[primary] == nil {
-		s.pairs[primary] = make([]int, len(s.servers))
+	pairs, ok := s.pairs[primary]
+	if !ok {
+		pairs = make([]int, len(s.servers))
+		s.pairs[primary] = pairs
 	}
-	return s.pairs[primary]
+	return pairs
 }

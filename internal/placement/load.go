@@ -1,8 +1,7 @@
 package placement
 
 import (
-	"cmp"
-	"slices"
+	"math"
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/wire"
@@ -89,18 +88,20 @@ func (r *round) weigh() {
 // fairShare returns the rate that each server would have if all were even, apart
 // from those that one group fills by itself.
 func fairShare(groups []*group, servers int) float64 {
-	var total float64
-	for _, g := range groups {
-		total += g.rate
-	}
-	for rest := groups; servers > 1 && len(rest) > 0; servers-- {
-		heaviest := slices.MaxFunc(rest, func(a, b *group) int { return cmp.Compare(a.rate, b.rate) })
-		if heaviest.rate <= max(total/float64(servers), quietRate) {
-			break
+	for limit := math.Inf(1); ; {
+		rest, others := 0.0, servers
+		for _, g := range groups {
+			if g.rate > limit {
+				others--
+			} else {
+				rest += g.rate
+			}
 		}
-		total -= heaviest.rate
-		rest[slices.Index(rest, heaviest)], rest[0] = rest[0], heaviest
-		rest = rest[1:]
+		// Leaving a server out lowers the share, and then another group may be above it.
+		share := rest / float64(max(others, 1))
+		if max(share, quietRate) >= limit {
+			return share
+		}
+		limit = max(share, quietRate)
 	}
-	return max(total, 0) / float64(servers)
 }

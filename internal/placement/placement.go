@@ -94,6 +94,7 @@ func New(config Config) *Planner {
 // Plan returns the next round. Until Started, it has no effect on later ones.
 func (p *Planner) Plan(in Input) Plan {
 	r := p.survey(in)
+	r.plan.uneven = p.uneven
 	r.repair()
 	if in.Mode != Repair {
 		r.weigh()

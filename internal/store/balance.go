@@ -15,18 +15,6 @@ const balanceInterval = time.Second
 type balancer struct {
 	planner *placement.Planner
 	planned clock.Instant
-
-	// Submissions that are still on their way through the log, which the planner cannot see.
-	operators int
-	pending   bool // Its own.
-}
-
-func (b *balancer) applied(s *catalog.Submit) {
-	if s.Request == 0 {
-		b.pending = false
-	} else {
-		b.operators = max(b.operators-1, 0)
-	}
 }
 
 // reported takes a server's load to the leader. It never enters the log: the next is a second away.
@@ -41,15 +29,21 @@ func (m *Member) reported(load *wire.Load) {
 
 // balance runs a routine round. It takes one log entry, or none if all is well.
 func (m *Member) balance() {
-	b := &m.role.duties.balancer
-	if m.catalog.BalancerPaused || b.pending || m.time() == 0 || !b.planned.Due(balanceInterval, m.now) {
+	d := &m.role.duties
+	if m.catalog.BalancerPaused || d.round || m.time() == 0 || !d.balancer.planned.Due(balanceInterval, m.now) {
 		return
 	}
 	mode := placement.Routine
-	if b.operators > 0 {
+	if d.submissions.any() {
 		mode = placement.Repair // Anything more might undo a pin or a handover that is about to take effect.
 	}
-	b.pending = m.startRound(m.planRound(mode), 0)
+	plan := m.planRound(mode)
+	if len(plan.Operations) > 0 {
+		if m.proposeOnce(&d.round, &catalog.Command{Submit: &catalog.Submit{Operations: plan.Operations}}); !d.round {
+			return
+		}
+	}
+	m.startedRound(plan)
 }
 
 // Rebalance starts one round at an operator's request, even while the balancer is paused,
@@ -62,9 +56,13 @@ func (m *Member) Rebalance(now clock.Instant, request catalog.RequestID, mode pl
 		return nil, m.NotLeader()
 	}
 	plan := m.planRound(mode)
-	if request != 0 && !m.startRound(plan, request) && len(plan.Operations) > 0 {
-		return nil, m.NotLeader()
+	if request == 0 || len(plan.Operations) == 0 {
+		return plan.Operations, nil
 	}
+	if err := m.submit(request, plan.Operations...); err != nil {
+		return nil, err
+	}
+	m.startedRound(plan)
 	return plan.Operations, nil
 }
 
@@ -72,23 +70,16 @@ func (m *Member) planRound(mode placement.Mode) placement.Plan {
 	return m.role.duties.balancer.planner.Plan(placement.Input{Catalog: m.catalog, Now: m.time(), Mode: mode, WellFor: m.wellFor})
 }
 
-// startRound reports whether it proposed an entry.
-func (m *Member) startRound(plan placement.Plan, request catalog.RequestID) bool {
-	ops := plan.Operations
-	if len(ops) > 0 && !m.submit(request, ops...) {
-		return false
-	}
+func (m *Member) startedRound(plan placement.Plan) {
 	m.role.duties.balancer.planner.Started(plan, m.time())
-	if len(ops) == 0 {
-		return false
-	}
 	count := map[catalog.Kind]int{}
-	for _, op := range ops {
+	for _, op := range plan.Operations {
 		count[op.Kind]++
 	}
-	m.config.Log.Info("balancing", "handovers", count[catalog.Handover], "new_standbys", count[catalog.Assign],
-		"splits", count[catalog.Split], "merges", count[catalog.Merge])
-	return true
+	if len(count) > 0 {
+		m.config.Log.Info("balancing", "handovers", count[catalog.Handover], "new_standbys", count[catalog.Assign],
+			"splits", count[catalog.Split], "merges", count[catalog.Merge])
+	}
 }
 
 func (m *Member) wellFor(s *catalog.Server) time.Duration {

@@ -24,10 +24,11 @@ type duties struct {
 	complete     bool // See holdsEveryLog.
 	vacantSince  clock.Instant
 	vacantLooked clock.Instant
+	submissions  submissions
 	balancer     balancer
 
 	// Each is true while an entry of its kind is on its way through the log.
-	restart, revoking, revoked, adopt, held bool
+	restart, revoking, revoked, adopt, held, round bool
 }
 
 func (d *duties) applied(command *catalog.Command) {
@@ -36,8 +37,12 @@ func (d *duties) applied(command *catalog.Command) {
 	d.revoked = d.revoked && command.Revoked == nil
 	d.adopt = d.adopt && command.Adopt == nil
 	d.held = d.held && command.Held == nil
-	if command.Submit != nil {
-		d.balancer.applied(command.Submit)
+	switch {
+	case command.Submit == nil:
+	case command.Submit.Request == 0:
+		d.round = false
+	case d.submissions.proposed > 0: // Or else it is an earlier leader's.
+		d.submissions.proposed--
 	}
 }
 
@@ -53,6 +58,7 @@ func (m *Member) lead() {
 	m.revoke()
 	m.adoptVacant()
 	m.releaseAdvances()
+	m.proposeWaiting()
 	m.balance()
 }
 
