@@ -1,0 +1,88 @@
+package main
+
+// bug breaks one rule of the design.
+type bug struct {
+	name  string
+	edits []edit
+}
+
+// edit replaces text that occurs exactly once in a file under internal/.
+type edit struct{ file, old, new string }
+
+func plant(name, file, old, new string) bug { return bug{name, []edit{{file, old, new}}} }
+
+func (b bug) and(file, old, new string) bug {
+	b.edits = append(b.edits, edit{file, old, new})
+	return b
+}
+
+var bugs = []bug{
+	// Between floor and ceiling.
+	plant("a ceiling is used before it is saved", "server/groups.go",
+		"Ceiling: p.Want()}", "Ceiling: p.Want()}; p.Lift(0, max(wanted[i].Ceiling, s.realTime()+catalog.Lead))"),
+	plant("a successor starts from the old floor, not the old ceiling", "catalog/heirs.go",
+		"c.lift(g, g.Ceiling)", "c.lift(g, g.Floor)"),
+	plant("a primary ignores a floor that rises under it", "server/groups.go",
+		"p.Lift(g.Floor, g.Ceiling)", "p.Lift(0, g.Ceiling)"),
+	plant("time is taken from the fastest clock", "store/hello.go",
+		"walls[len(walls)-m.majority()]", "walls[len(walls)-1]"),
+
+	// Under the lease.
+	plant("no lease check", "server/ask.go",
+		"case !holder.Holds(s.now):", "case false:"),
+	plant("a lease is counted from the reply", "server/renew.go",
+		"promise.Round) {", "promise.Round) { h.Stretch(s.now)").
+		and("lease/holder.go", "// Length is", "func (h *Holder) Stretch(now clock.Instant) { h.end = now.Add(h.length) }\n// Length is"),
+	plant("one member's promise is a lease", "lease/holder.go",
+		"majority: Majority(members)", "majority: 1"),
+	plant("a server is revoked before its promises run out", "store/contacts.go",
+		" && m.now >= m.grantor.Release(s)", ""),
+	plant("a restarted member forgets that it may have promised", "lease/grantor.go",
+		"max(g.promised[s.Incarnation], g.started)", "g.promised[s.Incarnation]"),
+	plant("a confirmed request waits for no round", "server/ask.go",
+		"case !p.Leased && !holder.Confirmed(p.round):", "case false:"),
+	plant("a client does not check the primary's clock", "caller/anchor.go",
+		" && f.sent.Sub(a.ours)-reply.Clock.Sub(a.theirs) <= a.tolerance", ""),
+	plant("a server goes on issuing after it says that it leaves", "server/server.go",
+		"clear(s.life.primaries)", ""),
+
+	// Fence, then carry.
+	plant("a primary ignores the seal", "server/ask.go",
+		"case g.Seal.Covers(p.Tenant):", "case false:"),
+	plant("a carry without a fence", "catalog/transfer.go",
+		"return t.confirmed ||", "return true ||"),
+	plant("a carry drops the floor", "catalog/transfer.go",
+		"c.lift(target, source.Ceiling)", "c.lift(target, 0)"),
+	plant("a deleted tenant's ceiling is forgotten", "catalog/transfer.go",
+		"c.Graves[tenant] = source.Ceiling", "c.Graves[tenant] = 0"),
+	plant("a stale catalog says that a tenant is unknown", "store/requests.go",
+		"case m.catalog.GroupOf(request.Tenant) != nil:", "case true:"),
+
+	// Ask after the call.
+	plant("a caller joins a request in flight", "caller/caller.go",
+		"l.find(f.firstCall), l.find(f.lastCall+1)", "l.find(f.firstCall), len(l.calls)").
+		and("caller/lane.go", "\tl.asked = f.lastCall\n", "\tl.asked, request.Count = f.lastCall, stamp.MaxCount\n").
+		and("caller/caller.go", "\trerouted := ", "\tfor _, call := range l.calls { trusted = trusted && (call.Count < 1000 || len(l.calls) == 1) }\n\trerouted := "),
+	plant("a restarted client reuses request IDs", "caller/caller.go",
+		"wire.RequestID(config.Rand.Uint64() >> 1)", "0"),
+
+	// Disks.
+	plant("a member acknowledges what it has not synced", "store/log.go",
+		"\tnode := m.node\n", "\tnode := m.node\nfor _, r := range request.Responses { if r.GetTo() != m.self.id { m.deliver([]*pb.Message{r}) } }\n"),
+	plant("a member votes before it has caught up", "store/member.go",
+		"\treturn m, nil\n", "\tif m.catalog.Cluster != 0 { m.start.proven = true; m.startRaft() }\n\treturn m, nil\n"),
+	plant("an empty disk counts toward a restart", "store/rejoin.go",
+		"m.log.last != genesis && disks >= m.majority()", "max(disks, m.count(m.reachable)) >= m.majority()"),
+	plant("a strict restart does not wait for every member", "store/member.go",
+		"\tm := &Member{", "\tconfig.Strict = false\n\tm := &Member{"),
+	plant("a restart does not wait for the leases", "store/lead.go",
+		"p.hello.Unpromised >= wait", "wait > 0"),
+	plant("a restart does not make up for lost entries", "catalog/catalog.go",
+		"highest = c.Highest()", ""),
+
+	// Service within 10 s.
+	plant("a standby neither relays nor claims", "caller/route.go",
+		"hedge.Quiet = quiet", ""),
+	plant("late renewals keep a dead server's lease", "store/contacts.go",
+		"c.round != 0 && renew.Round <= c.round", "false"),
+}
