@@ -73,11 +73,10 @@ func (c *Catalog) Apply(at Position, cmd *Command) Result {
 	if c.Restarting() != (cmd.Restart != nil) || cmd.Time == 0 {
 		return Result{}
 	}
-	before := c.Time
 	c.Time = min(cmd.Time, stamp.Max)
-	c.Horizon.pass(c.Time)
+	elapsed := c.Horizon.pass(c.Time)
 	if cmd.Restart != nil {
-		c.restart(cmd.Restart, c.Time.Past(before))
+		c.restart(cmd.Restart, elapsed)
 	}
 	c.Horizon.shrink(c.Time)
 	switch {

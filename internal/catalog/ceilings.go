@@ -18,6 +18,8 @@ const (
 	clockStep = stamp.Second
 	// restartSlack covers that disagreement, between lost entries and the restart.
 	restartSlack = stamp.Second
+	// maxRetraced is the most that passes, between two entries, of time that the clocks have shown before.
+	maxRetraced = 60 * stamp.Second
 )
 
 // Horizon limits every ceiling, and moves no faster than real time. So a catalog
@@ -27,15 +29,19 @@ type Horizon struct {
 	_       struct{} `cbor:",toarray"`
 	Limit   stamp.Timestamp
 	Time    stamp.Timestamp // Up to which Limit has been moved.
+	Latest  stamp.Timestamp // Of all times ever.
 	Highest stamp.Timestamp // Of all ceilings ever.
 }
 
-// pass moves the horizon by the time that has passed.
-func (h *Horizon) pass(now stamp.Timestamp) {
-	h.Limit = max(h.Limit+now.Past(h.Time), now+Lead+burst)
+// pass moves the horizon by the time that has passed, and returns that. A leap back
+// to where the clocks have already been is a slow clock put right, not a day gone by.
+func (h *Horizon) pass(now stamp.Timestamp) (elapsed stamp.Timestamp) {
+	elapsed = min(now.Past(h.Time), now.Past(h.Latest)+maxRetraced)
+	h.Limit, h.Latest = max(h.Limit+elapsed, now+Lead+burst), max(h.Latest, now)
 	if now > h.Time || h.Time.Past(now) > clockStep {
 		h.Time = now
 	}
+	return elapsed
 }
 
 // shrink gives up room that nobody has used, so that a restart does not lift floors for nothing.
