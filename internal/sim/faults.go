@@ -22,7 +22,7 @@ const (
 type fault func(r *run, victim *Machine) (undo func())
 
 var faults = []fault{
-	(*run).crash, (*run).bounce, (*run).terminate, (*run).blackout, (*run).storeBlackout,
+	(*run).crash, (*run).bounce, (*run).terminate, (*run).blackout, (*run).storeBlackout, (*run).ambush,
 	(*run).pause, (*run).freeze,
 	(*run).isolate, (*run).strand, (*run).partition, (*run).cutLinks, (*run).hide, (*run).muffle, (*run).noise, (*run).echo,
 	(*run).slowDisk, (*run).hangDisk, (*run).swapDisk, (*run).swapDisk, (*run).rewind,
@@ -59,6 +59,9 @@ func (r *run) victim() *Machine {
 }
 
 func (r *run) inflict(victim *Machine) {
+	if r.now < r.hush {
+		return
+	}
 	if undo := pick(r.rand, r.mix.faults...)(r, victim); undo != nil {
 		r.faults++
 		r.later(r.outage(), undo)
@@ -125,6 +128,16 @@ func (r *run) blackout(*Machine) func() {
 
 func (r *run) storeBlackout(*Machine) func() {
 	return r.powerOff(pick(r.rand, r.Members, some(r.rand, r.Members)))
+}
+
+// ambush restarts store members, who forget their promises, just as a primary is stranded with its lease.
+func (r *run) ambush(m *Machine) func() {
+	side := append(some(r.rand, r.Clients), m)
+	r.later(2*r.setup.Lease, r.Cut(side, r.Others(side...)))
+	for _, member := range pick(r.rand, r.Members, some(r.rand, r.Members)) {
+		r.bounce(member)
+	}
+	return func() {}
 }
 
 func (r *run) powerOff(machines []*Machine) func() {
@@ -269,11 +282,18 @@ func (r *run) rewind(*Machine) func() {
 	members := shuffled(r.rand, r.Members)
 	laggards, swapped, holders := members[:r.majority()-1], members[r.majority()-1], members[r.majority():]
 	r.backUp()
+	if !r.rewound { // Leave time for the restart, which waits seconds for the holders.
+		r.rewound, r.end = true, max(r.end, r.now+7*time.Second)
+		r.hush = r.now + pick(r.rand, 0, 6*time.Second)
+	}
 	mend := r.Cut(laggards, r.Others(laggards...))
+	if r.mix.operationGap != 0 {
+		r.later(r.between(time.Millisecond, 500*time.Millisecond), r.operate)
+	}
 	return func() {
-		r.later(r.between(100*time.Millisecond, 8*time.Second), r.powerOff(holders))
-		if r.chance(0.7) {
-			r.later(0, r.powerOff(pick(r.rand, r.Servers, some(r.rand, r.Servers))))
+		r.later(r.between(time.Second, 10*time.Second), r.powerOff(holders))
+		if r.chance(0.8) {
+			r.later(0, r.powerOff(pick(r.rand, r.Servers, r.Servers, some(r.rand, r.Servers))))
 		}
 		r.swapDisk(swapped)
 		swapped.Start()

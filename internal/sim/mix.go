@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/placement"
 )
 
 // mix is what happens in one run. Each seed leaves out most kinds of fault and
@@ -44,6 +45,7 @@ func drawSetup(seed uint64, size Size) Setup {
 		Strict:       r.IntN(5) == 0,
 		Lease:        pick(r, 150*ms, 250*ms, 250*ms, 250*ms, 500*ms, 1000*ms, 3000*ms),
 		CompactBytes: pick(r, 1, 1, 16<<10, 0),
+		Placement:    pick(r, placement.Config{}, placement.Config{GroupSize: 6, MergeAfter: time.Second}),
 		Confirmed:    r.IntN(6) == 0,
 		Latency:      pick(r, 100*us, 250*us, 1*ms, 4*ms),
 		Sync:         pick(r, 200*us, 1*ms, 5*ms, 20*ms),

@@ -70,7 +70,7 @@ func (r *run) chooseMembers() []*Machine {
 	for n := r.majority(); n <= len(members); n++ {
 		disks := where(members[:n], func(m *Machine) bool { return catalog.EraOf(m.drive.last().Term) != 0 })
 		complete := !slices.ContainsFunc(members, func(m *Machine) bool { return m.drive.forgot }) ||
-slices.ContainsFunc(disks, func(m *Machine) bool { return !m.drive.last().Before(committed) })
+			slices.ContainsFunc(disks, func(m *Machine) bool { return !m.drive.last().Before(committed) })
 		if len(disks) >= r.majority() && complete && (n == len(members) || !r.setup.Strict) {
 			return members[:n]
 		}

@@ -35,7 +35,7 @@ func startMember(m *Machine) process {
 	w := m.world
 	core := assert.Must(store.New(store.Config{
 		Self: m.Address, Peers: w.store, Lease: w.setup.Lease, Strict: w.setup.Strict,
-		CompactBytes: w.setup.CompactBytes, Rand: w.newRand(), Log: m.logger(),
+		CompactBytes: w.setup.CompactBytes, Placement: w.setup.Placement, Rand: w.newRand(), Log: m.logger(),
 	}, m.clock(), m.drive.open()))
 	return &member{Member: core, machine: m, submitted: map[catalog.RequestID]func(catalog.Outcome){}}
 }

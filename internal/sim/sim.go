@@ -47,7 +47,10 @@ type run struct {
 	lastTenant, created catalog.TenantID // Tenants beyond the last are created once, and never deleted.
 
 	backups map[*Machine][][]byte
-	aimed   time.Duration
+	end     time.Duration // Of the faults.
+	hush    time.Duration // No fault begins before it.
+	aimed   time.Duration // When a fault was last aimed.
+	rewound bool
 	faults  int
 }
 
@@ -85,7 +88,9 @@ func (r *run) play() {
 		}
 	}
 	r.startFaults()
-	r.Run(r.mix.length)
+	for r.end = r.now + r.mix.length; r.now < r.end && r.failure == nil; {
+		r.Run(r.end - r.now)
+	}
 	if r.failure == nil {
 		r.recover()
 	}

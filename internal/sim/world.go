@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/placement"
 )
 
 // maxEvents bounds the events that wait at once. Only a storm of messages comes near it.
@@ -27,6 +28,7 @@ type Setup struct {
 	Strict       bool
 	Lease        time.Duration
 	CompactBytes int
+	Placement    placement.Config
 	Confirmed    bool // Every client asks for confirmed replies.
 
 	Latency time.Duration // One way, when the network is well.

@@ -60,9 +60,7 @@ var bugs = []bug{
 
 	// Ask after the call.
 	plant("a caller joins a request in flight", "caller/caller.go",
-		"l.find(f.firstCall), l.find(f.lastCall+1)", "l.find(f.firstCall), len(l.calls)").
-		and("caller/lane.go", "\tl.asked = f.lastCall\n", "\tl.asked, request.Count = f.lastCall, stamp.MaxCount\n").
-		and("caller/caller.go", "\trerouted := ", "\tfor _, call := range l.calls { trusted = trusted && (call.Count < 1000 || len(l.calls) == 1) }\n\trerouted := "),
+		"l.find(f.firstCall), l.find(f.lastCall+1)", "l.find(f.firstCall), len(l.calls)"),
 	plant("a restarted client reuses request IDs", "caller/caller.go",
 		"wire.RequestID(config.Rand.Uint64() >> 1)", "0"),
 
@@ -77,8 +75,8 @@ var bugs = []bug{
 		"\tm := &Member{", "\tconfig.Strict = false\n\tm := &Member{"),
 	plant("a restart does not wait for the leases", "store/lead.go",
 		"p.hello.Unpromised >= wait", "wait > 0"),
-	plant("a restart does not make up for lost entries", "catalog/catalog.go",
-		"highest = c.Highest()", ""),
+	plant("a restart does not make up for lost entries", "catalog/ceilings.go",
+		"return c.Horizon.Limit + restartSlack", "return ceiling"),
 
 	// Service within 10 s.
 	plant("a standby neither relays nor claims", "caller/route.go",

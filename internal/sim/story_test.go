@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"flag"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+const ms = time.Millisecond
+
+var tracing = flag.Bool("sim.trace", false, "print all that happens in each story")
+
+// story is a world that a test drives by hand. It has three groups, with tenants 1 and 4
+// in the first, and so on; the first is an hour ahead, so that losing its floor would show.
+// Clients ask throughout, and all that they get is judged when the story ends.
+type story struct {
+	*World
+	t *testing.T
+}
+
+func tell(t *testing.T, changes ...func(*Setup)) story {
+	t.Parallel()
+	setup := Setup{
+		Size: Size{Servers: 4, Groups: 3, Tenants: 6, Clients: 3},
+		Seed: 1, Members: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, CompactBytes: 1,
+	}
+	for _, change := range changes {
+		change(&setup)
+	}
+	if *tracing {
+		setup.Trace = os.Stdout
+	}
+	s := story{NewWorld(setup), t}
+	t.Cleanup(func() {
+		if err := s.Verdict(); err != nil {
+			t.Error(err)
+		}
+	})
+	s.Form()
+	s.do(catalog.Operation{Kind: catalog.Pause})
+	s.do(s.advance(1, time.Hour))
+	for _, m := range s.Clients {
+		s.keepAsking(m)
+	}
+	s.served()
+	return s
+}
+
+func withLease(d time.Duration) func(*Setup) { return func(s *Setup) { s.Lease = d } }
+
+func (s story) keepAsking(m *Machine) {
+	s.After(s.about(30*ms), func() {
+		if m.running() {
+			m.Call(catalog.TenantID(1+s.rand.IntN(s.setup.Tenants)), pick[uint32](s.rand, 1, 1, 7, stamp.MaxCount), 2*recoveryLimit)
+		}
+		s.keepAsking(m)
+	})
+}
+
+func (s story) expect(ok bool, complaint string, args ...any) {
+	s.t.Helper()
+	if !ok {
+		s.t.Fatalf("at %v: "+complaint, append([]any{s.now}, args...)...)
+	}
+}
+
+// until lets time pass until something has happened, which it must within 10 s.
+func (s story) until(what string, happened func() bool) {
+	s.t.Helper()
+	s.expect(s.Await(recoveryLimit, happened), "still waiting until %s", what)
+}
+
+func (s story) do(op catalog.Operation) catalog.Outcome {
+	s.t.Helper()
+	outcome, ok := s.Do(recoveryLimit, op)
+	s.expect(ok, "%s did not succeed: %v", op.Kind, outcome.Err)
+	return outcome
+}
+
+// begin submits an operation, and does not wait for it.
+func (s story) begin(op catalog.Operation) { s.Submit(op, func(catalog.Outcome) {}) }
+
+// get has one client ask for a tenant, which must be served within 10 s.
+func (s story) get(client *Machine, tenant catalog.TenantID) stamp.Timestamp {
+	s.t.Helper()
+	s.Run(1)
+	call := client.Call(tenant, 1, recoveryLimit)
+	s.Await(2*recoveryLimit, func() bool { return call.Ended })
+	s.expect(call.Outcome == history.Issued, "not served: %v", call.Call)
+	return stamp.Timestamp(call.First)
+}
+
+// served demands that each client get a timestamp for each tenant, all within 10 s.
+func (s story) served() {
+	s.t.Helper()
+	began := s.now
+	for _, client := range s.Clients {
+		for tenant := range s.setup.Tenants {
+			s.get(client, catalog.TenantID(tenant+1))
+		}
+	}
+	s.expect(s.now-began <= recoveryLimit, "service took %v", s.now-began)
+}
+
+// undisturbed lets time pass, in which no server may lose its groups and no caller wait for long.
+func (s story) undisturbed(d, longestWait time.Duration) {
+	s.t.Helper()
+	changed, calls := s.Catalog().Changed, len(s.judge.calls)
+	s.Run(d)
+	s.served()
+	s.expect(s.Catalog().Changed == changed, "a server or a group has changed")
+	longest := history.LongestWaits(s.judge.calls[calls:]).Longest()
+	s.expect(longest.Wait() <= longestWait, "a caller waited %v: %v", longest.Wait(), longest)
+}
+
+func (s story) group(tenant catalog.TenantID) *catalog.Group { return s.Catalog().GroupOf(tenant) }
+
+func (s story) standby(tenant catalog.TenantID) *Machine { return s.at[s.group(tenant).Members[1]] }
+
+func (s story) follower() *Machine {
+	return where(s.Members, func(m *Machine) bool { return m != s.Leader() })[0]
+}
+
+// failOver waits until a tenant's primary is another than it was.
+func (s story) failOver(tenant catalog.TenantID, from *Machine) {
+	s.t.Helper()
+	s.until("a successor is named", func() bool { return s.Primary(tenant) != nil && s.Primary(tenant) != from })
+}
+
+// disturb puts noise on all that a machine sends and receives.
+func (s story) disturb(m *Machine, noise Noise) (mend func()) {
+	return s.disturbBoth([]*Machine{m}, s.Others(m), noise)
+}
+
+func (s story) advance(tenant catalog.TenantID, ahead time.Duration) catalog.Operation {
+	return catalog.Operation{Kind: catalog.Advance, Tenants: []catalog.TenantID{tenant}, To: stamp.At(origin.Add(s.now + ahead))}
+}
+
+func move(to catalog.GroupID, tenants ...catalog.TenantID) catalog.Operation {
+	return catalog.Operation{Kind: catalog.Move, Tenants: tenants, Target: to}
+}
+
+func handover(group catalog.GroupID, to *Machine) catalog.Operation {
+	return catalog.Operation{Kind: catalog.Handover, Groups: []catalog.GroupID{group}, Server: to.Address}
+}
+
+func each(machines []*Machine, do func(*Machine)) {
+	for _, m := range machines {
+		do(m)
+	}
+}
+
+func deltas(m *wire.Message) bool { return m != nil && m.Deltas != nil }
+
+func petitions(m *wire.Message) bool { return m != nil && m.Petition != nil }
