@@ -13,19 +13,20 @@ import (
 // Before it gives the space back, free waits until each has logged the failure.
 func (r *rig) fillDisks(members ...*cluster.Process) (free func()) {
 	r.t.Helper()
-	var usual unix.Rlimit
-	r.must(unix.Getrlimit(unix.RLIMIT_FSIZE, &usual))
+	var frees []func() error
 	for _, p := range members {
-		r.must(unix.Prlimit(p.PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 0, Max: usual.Max}, nil))
+		free, err := p.FillDisk()
+		r.must(err)
+		frees = append(frees, free)
 	}
 	return func() {
 		r.t.Helper()
-		for _, p := range members {
+		for i, p := range members {
 			awaitLog(r.t, p, unix.EFBIG.Error())
 			if !p.Running() {
 				r.t.Fatalf("%v exited; it should wait for space", p)
 			}
-			r.must(unix.Prlimit(p.PID(), unix.RLIMIT_FSIZE, &usual, nil))
+			r.must(frees[i]())
 		}
 	}
 }

@@ -93,8 +93,9 @@ func (o *benchOptions) clusterFlags() *pflag.FlagSet {
 	flags.IntVar(&c.ServerProcs, "server-procs", 0, "cores that each server may use (default: one if pinned, else all)")
 	flags.StringVar(&c.Dir, "data", "", "a new directory for data and logs (default: a temporary one, removed at exit)")
 	flags.BoolVar(&o.Floor.InPlace, "echo", false, "afterwards put the same load on bare echoes in the servers' places, and compare")
-	flags.StringVar(&o.Fault.Name, "fault", "", "what befalls the server with the most primaries midway: "+strings.Join(bench.FaultNames(), ", "))
-	flags.DurationVar(&o.Fault.Lasts, "fault-for", 4*time.Second, "how long a pause lasts")
+	flags.StringVar(&o.Fault.Name, "fault", "", "what goes wrong midway; the victim is the server with the most primaries: "+strings.Join(bench.FaultNames(), ", "))
+	flags.DurationVar(&o.Fault.Lasts, "fault-for", 4*time.Second, "how long a pause, a cut or an outage lasts")
+	flags.IntVar(&o.Fault.Trials, "trials", 1, "apply the fault so many times, mending the cluster in between")
 	flags.IntVar(&o.Fault.Primaries, "victim-primaries", 0, "first hand that server groups until it is primary of this many")
 	return flags
 }

@@ -3,8 +3,9 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"maps"
+	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -17,36 +18,19 @@ import (
 type Fault struct {
 	Name      string        // One of FaultNames, or empty for none.
 	Lasts     time.Duration // For a fault that ends.
+	Trials    int           // How many times, with the cluster mended in between. Zero is once.
 	Primaries int           // The victim is first handed groups until it has this many.
 }
 
-// faults holds each fault by name. It returns once the fault is over.
-var faults = map[string]func(ctx context.Context, s scene) error{
-	"kill": func(_ context.Context, s scene) error {
-		s.victim.Kill()
-		return nil
-	},
-	"pause": func(ctx context.Context, s scene) error {
-		s.victim.Pause()
-		defer s.victim.Resume()
-		return sleep(ctx, s.lasts)
-	},
-}
-
-// scene is what a fault has to work with.
-type scene struct {
-	victim *cluster.Process
-	lasts  time.Duration
-}
-
-// FaultNames lists the faults that a run can apply.
-func FaultNames() []string { return slices.Sorted(maps.Keys(faults)) }
-
 // strike records a fault that was applied.
 type strike struct {
-	at        time.Duration
+	// Calls were steady from calm until at. Those that ended later, and were due before until, felt the fault.
+	calm, at, until time.Duration
+	restoredAt      time.Duration
+
 	primaries int
-	tenants   map[uint64]bool // Those whose primary was the victim.
+	tenants   map[uint64]bool // Those whose primary was a victim.
+	needless  int             // Servers that lost groups, though nothing had happened to them.
 }
 
 // prepare hands the victim-to-be the primaries that it lacks.
@@ -66,9 +50,7 @@ func (f Fault) prepare(ctx context.Context, c *cluster.Cluster) error {
 	if victim.Primaries >= f.Primaries {
 		return nil
 	}
-	groups := closestGroups(status, victim.Address)[:f.Primaries]
-	_, err = c.Run(ctx, append([]string{"group", "handover", "--to", victim.Address}, groups...)...)
-	return err
+	return handOver(ctx, c, victim.Address, closestGroups(status, victim.Address)[:f.Primaries])
 }
 
 // closestGroups lists every group's ID: first those that a server is primary of,
@@ -88,28 +70,109 @@ func closestGroups(status cluster.Status, server string) []string {
 	return slices.Concat(primary, standby, stranger)
 }
 
-// apply looks up who the victim serves at this moment, and strikes it.
-func (f Fault) apply(ctx context.Context, c *cluster.Cluster, log logger) (*strike, error) {
-	status, err := c.Status(ctx)
+// strikeMidway applies the fault, as many times as was asked.
+func (r *run) strikeMidway(ctx context.Context) error {
+	calm, wait := r.begin, r.Duration/2
+	for trial := 1; ; trial++ {
+		status, err := r.cluster.Status(ctx)
+		if err = errors.Join(err, sleep(ctx, wait)); err != nil {
+			return err
+		}
+		hit, err := r.apply(ctx, status)
+		if err != nil {
+			return err
+		}
+		hit.calm, r.strikes = calm, append(r.strikes, hit)
+		if trial >= r.Fault.Trials {
+			hit.until = never
+			return nil
+		}
+		if err := mend(ctx, r.cluster, status); err != nil {
+			return err
+		}
+		runtime.GC() // Now, rather than in the middle of a trial.
+		if err := sleep(ctx, aftermath/2); err != nil {
+			return err
+		}
+		calm, wait = Now(), aftermath
+	}
+}
+
+// apply strikes, and waits until the cluster is over it.
+func (r *run) apply(ctx context.Context, before cluster.Status) (*strike, error) {
+	victim := busiest(before)
+	if victim.Primaries < r.Fault.Primaries {
+		return nil, fmt.Errorf("the victim had only %d of its %d primaries left when its time came", victim.Primaries, r.Fault.Primaries)
+	}
+	s := &scene{
+		cluster: r.cluster, status: before, workload: r.Workload, lasts: r.Fault.Lasts,
+		victim: r.cluster.Process(victim.Address), leader: r.cluster.Process(before.Store.Leader), victims: map[string]bool{},
+	}
+	if s.leader == nil {
+		return nil, errors.New("the store had no leader when the fault's time came")
+	}
+	r.log.printf("%s at %s; %v is primary of %d groups", r.Fault.Name, time.Now().Format("15:04:05.000"), s.victim, victim.Primaries)
+	hit := &strike{at: Now(), tenants: map[uint64]bool{}}
+	if err := errors.Join(faults[r.Fault.Name].act(ctx, s), sleep(ctx, aftermath)); err != nil {
+		return nil, err
+	}
+	hit.until, hit.restoredAt = Now(), s.restoredAt
+	after, err := r.cluster.WaitStatus(ctx, everyGroupServed)
 	if err != nil {
 		return nil, err
 	}
-	victim := busiest(status)
-	if victim.Primaries < f.Primaries {
-		return nil, fmt.Errorf("the victim had only %d of its %d primaries left when its time came", victim.Primaries, f.Primaries)
-	}
-	hit := &strike{primaries: victim.Primaries, tenants: map[uint64]bool{}}
-	for _, group := range status.Groups {
-		if group.Primary == victim.Address {
-			for _, tenant := range group.Tenants {
+	deposed := map[string]bool{}
+	for _, g := range before.Groups {
+		if s.victims[g.Primary] {
+			hit.primaries++
+			for _, tenant := range g.Tenants {
 				hit.tenants[tenant] = true
+			}
+		} else if after.Group(g.ID).Epoch != g.Epoch {
+			deposed[g.Primary] = true
+		}
+	}
+	hit.needless = len(deposed)
+	return hit, nil
+}
+
+func everyGroupServed(status cluster.Status) error {
+	for _, g := range status.Groups {
+		if !status.Server(g.Primary).Alive {
+			return fmt.Errorf("group %d has no live primary", g.ID)
+		}
+	}
+	return nil
+}
+
+// mend starts whatever is down, and gives every group back to the primary that it had.
+func mend(ctx context.Context, c *cluster.Cluster, was cluster.Status) error {
+	for _, p := range c.Processes() {
+		if !p.Running() {
+			if err := p.Start(); err != nil {
+				return err
 			}
 		}
 	}
-	process := c.Process(victim.Address)
-	log.printf("%s %v, primary of %d groups with %d tenants", f.Name, process, hit.primaries, len(hit.tenants))
-	hit.at = Now()
-	return hit, faults[f.Name](ctx, scene{process, f.Lasts})
+	if err := c.WaitReady(ctx); err != nil {
+		return err
+	}
+	now, err := c.Status(ctx)
+	lost := map[string][]string{}
+	for _, g := range was.Groups {
+		if now.Group(g.ID).Primary != g.Primary {
+			lost[g.Primary] = append(lost[g.Primary], strconv.FormatUint(g.ID, 10))
+		}
+	}
+	for server, groups := range lost {
+		err = errors.Join(err, handOver(ctx, c, server, groups))
+	}
+	return err
+}
+
+func handOver(ctx context.Context, c *cluster.Cluster, to string, groups []string) error {
+	_, err := c.Run(ctx, append([]string{"group", "handover", "--to", to}, groups...)...)
+	return err
 }
 
 func busiest(status cluster.Status) cluster.Server {

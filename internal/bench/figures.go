@@ -89,21 +89,59 @@ func (r *run) figures(calls []history.Call) (f Figures) {
 		f.addCost("server", r.before.server, r.after.server, requests)
 		f.addCost("store", r.before.store, r.after.store, requests)
 	}
-	if r.strike != nil {
-		f = append(f, r.strike.figures(timed)...)
+	if r.strikes != nil {
+		f = append(f, strikeFigures(r.strikes, timed)...)
 	}
 	return f
 }
 
-// figures sets the waits that the fault could have touched against those before it.
-func (s *strike) figures(timed []history.Call) (f Figures) {
-	steady := history.LongestWaits(filter(timed, func(c history.Call) bool { return c.Received < s.at }))
-	struck := history.LongestWaits(filter(timed, func(c history.Call) bool { return c.Received >= s.at }))
-	f.add("victim_primaries", s.primaries)
-	f.add("victim_tenants", len(s.tenants))
-	f.addWait("steady_longest_wait", steady.Longest().Wait())
-	f.addWait("victim_longest_wait", struck.LongestAmong(func(t uint64) bool { return s.tenants[t] }).Wait())
-	f.addWait("others_longest_wait", struck.LongestAmong(func(t uint64) bool { return !s.tenants[t] }).Wait())
+// felt is the longest waits around one strike.
+type felt struct{ steady, victim, others, recovery time.Duration }
+
+func (s *strike) felt(calls []history.Call) (w felt) {
+	for _, c := range calls {
+		longest := &w.others
+		switch {
+		case c.Due < s.calm || c.Due >= s.until:
+			continue
+		case c.Received < s.at:
+			longest = &w.steady
+		case s.tenants[c.Tenant]:
+			longest = &w.victim
+		}
+		*longest = max(*longest, c.Wait())
+		if s.restoredAt != 0 {
+			w.recovery = max(w.recovery, c.Received-max(c.Due, s.restoredAt))
+		}
+	}
+	return w
+}
+
+// strikeFigures sets the waits that the fault could have touched against those
+// before it. Each is the longest of a trial: in the worst trial, and in the median one.
+func strikeFigures(strikes []*strike, timed []history.Call) (f Figures) {
+	trials, needless := map[string][]time.Duration{}, 0
+	for _, s := range strikes {
+		w := s.felt(timed)
+		for name, wait := range map[string]time.Duration{"steady": w.steady, "victim": w.victim, "others": w.others, "restored": w.recovery} {
+			trials[name] = append(trials[name], wait)
+		}
+		needless += s.needless
+	}
+	f.add("victim_primaries", strikes[0].primaries)
+	f.add("victim_tenants", len(strikes[0].tenants))
+	names := []string{"steady", "victim", "others"}
+	if strikes[0].restoredAt != 0 {
+		names = append(names, "restored") // Counted from the store's return.
+	}
+	for _, name := range names {
+		slices.Sort(trials[name])
+		f.addWait(name+"_longest_wait", percentile(trials[name], 1))
+		if len(strikes) > 1 {
+			f.addWait(name+"_median_trial", percentile(trials[name], 0.5))
+		}
+	}
+	f.add("needless_failovers", needless)
 	return f
 }
 

@@ -27,7 +27,7 @@ func failover() (*run, []history.Call) {
 		end:     3 * time.Second,
 		before:  usage{messages: 10, server: footprint{cpu: time.Second}},
 		after:   usage{messages: 16, server: footprint{cpu: time.Second + 80*time.Microsecond, rss: 50 << 20}},
-		strike:  &strike{at: 2 * time.Second, primaries: 1, tenants: map[uint64]bool{1: true}},
+		strikes: []*strike{{at: 2 * time.Second, until: never, primaries: 1, tenants: map[uint64]bool{1: true}}},
 	}
 	return r, []history.Call{
 		answered(2, 1, 0, 900), // A slow warm-up.
@@ -62,6 +62,7 @@ victim_tenants 1
 steady_longest_wait_ms 3.000
 victim_longest_wait_ms 500.000
 others_longest_wait_ms 4.000
+needless_failovers 0
 calls_checked 5
 violations 0
 `

@@ -72,6 +72,10 @@ type node struct {
 // that its routes are warm, and then offers the workload until Stop. If ctx ends
 // first, calls in flight give up.
 func Start(ctx context.Context, dial Dialer, w Workload) (*Load, error) {
+	return start(ctx, dial, w, maxConnecting)
+}
+
+func start(ctx context.Context, dial Dialer, w Workload, atOnce int) (*Load, error) {
 	if err := w.validate(); err != nil {
 		return nil, err
 	}
@@ -82,7 +86,7 @@ func Start(ctx context.Context, dial Dialer, w Workload) (*Load, error) {
 	l := &Load{workload: w, nodes: make([]*node, w.Clients), ctx: ctx}
 	l.end.Store(math.MaxInt64)
 	arrivals := newSchedule(w)
-	if err := l.connectAll(dial, arrivals.workingSets); err != nil {
+	if err := l.connectAll(dial, arrivals.workingSets, atOnce); err != nil {
 		timer.close()
 		l.Stop()
 		return nil, err
@@ -91,9 +95,9 @@ func Start(ctx context.Context, dial Dialer, w Workload) (*Load, error) {
 	return l, nil
 }
 
-func (l *Load) connectAll(dial Dialer, workingSets [][]uint64) error {
+func (l *Load) connectAll(dial Dialer, workingSets [][]uint64, atOnce int) error {
 	group, ctx := errgroup.WithContext(l.ctx)
-	group.SetLimit(maxConnecting)
+	group.SetLimit(atOnce)
 	for i := range l.nodes {
 		n := &node{id: uint32(i)}
 		l.nodes[i] = n

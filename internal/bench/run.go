@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,8 @@ const (
 	// aftermath is how long the load outlasts a fault, even beyond its Duration:
 	// a primary is most dangerous just after it wakes.
 	aftermath = time.Second
+
+	never = time.Duration(math.MaxInt64)
 )
 
 // Config describes one run of the benchmark.
@@ -44,7 +47,7 @@ func (c Config) validate() error {
 		require(c.Warmup >= 0, "warmup", c.Warmup, "0 or more"),
 		require(c.Duration > 0, "duration", c.Duration, "more than 0"),
 		require(!own || c.Groups > 0, "groups", c.Groups, "at least 1"),
-		require(fault == "" || faults[fault] != nil, "fault", fault, fmt.Sprint("one of ", FaultNames())),
+		require(fault == "" || faults[fault].act != nil, "fault", fault, fmt.Sprint("one of ", FaultNames())),
 		require(fault == "" || own, "fault", fault, "left out when loading a cluster that is already running"),
 		require(!c.Floor.InPlace || own, "echo", true, "replaced by --echo-at when loading a cluster that is already running"),
 		require(c.Fault.Primaries <= c.Groups, "victim-primaries", c.Fault.Primaries, "at most the number of groups"),
@@ -68,8 +71,8 @@ type run struct {
 
 	begin, end    time.Duration // Requests that were due between these are timed.
 	before, after usage
-	clientRSS     int64   // Once connected; later it would be mostly history and garbage.
-	strike        *strike // Nil without a fault.
+	clientRSS     int64 // Once connected; later it would be mostly history and garbage.
+	strikes       []*strike
 }
 
 // Run runs the benchmark, and leaves no process behind.
@@ -113,6 +116,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	r.log.printf("starting %d store members and %d servers", r.Cluster.Members, r.Cluster.Servers)
+	r.Cluster.Network = r.Cluster.Network || faults[r.Fault.Name].network
 	if r.cluster, err = cluster.Start(ctx, r.Cluster); err != nil {
 		return err
 	}
@@ -149,16 +153,6 @@ func (r *run) measure(ctx context.Context, load *Load) error {
 	r.end = load.Drain()
 	r.after = r.readUsage(load)
 	return context.Cause(ctx)
-}
-
-func (r *run) strikeMidway(ctx context.Context) (err error) {
-	if err := sleep(ctx, r.Duration/2); err != nil {
-		return err
-	}
-	if r.strike, err = r.Fault.apply(ctx, r.cluster, r.log); err != nil {
-		return err
-	}
-	return sleep(ctx, aftermath)
 }
 
 func (r *run) judge(calls []history.Call, figures Figures, failure error) *Result {

@@ -36,3 +36,23 @@ func launch(cmd *exec.Cmd, cpus []int) error {
 		return onCPUs(cpus, cmd.Start)
 	})
 }
+
+// Hog runs so many busy loops, each a process of its own, until stop is called.
+func Hog(loops int) (stop func(), err error) {
+	var hogs []*exec.Cmd
+	stop = func() {
+		for _, hog := range hogs {
+			_ = hog.Process.Kill()
+			_ = hog.Wait()
+		}
+	}
+	for range loops {
+		hog := exec.Command("sh", "-c", "while :; do :; done")
+		if err := launch(hog, nil); err != nil {
+			stop()
+			return nil, err
+		}
+		hogs = append(hogs, hog)
+	}
+	return stop, nil
+}

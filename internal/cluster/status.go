@@ -41,6 +41,7 @@ type Group struct {
 	Members []string `json:"members"`
 	Ceiling uint64   `json:"ceiling,string"`
 	Tenants []uint64 `json:"tenants"`
+	Epoch   uint64   `json:"epoch"`
 }
 
 // Transfer is an unfinished move, merge, split or handover in a Status.

@@ -72,3 +72,13 @@ func dropFrom(socket syscall.Conn, hosts ...host) {
 		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 	})
 }
+
+// FillDisk makes the process's every write to a file fail until free is called, which needs no root.
+func (p *Process) FillDisk() (free func() error, err error) {
+	var usual unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_FSIZE, &usual); err != nil {
+		return nil, err
+	}
+	limit := func(to unix.Rlimit) error { return unix.Prlimit(p.PID(), unix.RLIMIT_FSIZE, &to, nil) }
+	return func() error { return limit(usual) }, limit(unix.Rlimit{Max: usual.Max})
+}

@@ -31,3 +31,8 @@ func usage(pid int) (cpu time.Duration, resident int64, err error) {
 
 // dropFrom needs Linux's socket filters.
 func dropFrom(syscall.Conn, ...host) {}
+
+// FillDisk needs Linux's prlimit.
+func (p *Process) FillDisk() (free func() error, err error) {
+	return nil, errors.New("filling a disk needs Linux")
+}
