@@ -13,10 +13,18 @@ import (
 
 // root holds the subcommands; each adds itself from its own file.
 var root = &cobra.Command{
-	Use:           "tso",
-	Short:         "A timestamp oracle: rising timestamps for every tenant, whatever fails",
-	SilenceUsage:  true,
-	SilenceErrors: true,
+	Use:   "tso",
+	Short: "A timestamp oracle: rising timestamps for every tenant, whatever fails",
+	Long: `A timestamp oracle: rising timestamps for every tenant, whatever fails.
+
+Every flag has an environment variable, which its help names: --store is TSO_STORE.
+The command line outranks it. "tso completion --help" sets up your shell.`,
+	Example: `  tso dev         # a whole cluster on this machine
+  tso get 1       # a timestamp for tenant 1
+  tso status      # what is wrong, if anything is`,
+	PersistentPreRunE: fromEnvironment,
+	SilenceUsage:      true,
+	SilenceErrors:     true,
 }
 
 func main() {
@@ -26,6 +34,7 @@ func main() {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w\nsee `%s --help`", err, cmd.CommandPath())
 	})
+	finishHelp()
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "tso:", err)
 		os.Exit(1)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -35,7 +34,7 @@ type operator struct {
 // operate makes cmd such a command. Run gets the store's addresses, and a context that ends at --timeout.
 func operate(cmd *cobra.Command, run func(ctx context.Context, store, args []string) (result, error)) *cobra.Command {
 	var o operator
-	cmd.Flags().StringVar(&o.store, "store", "", "the store's addresses, A,B,C (default: $TSO_STORE, or else those of tso dev)")
+	cmd.Flags().StringVar(&o.store, "store", "", "the store's addresses, A,B,C (default: those of tso dev)")
 	cmd.Flags().DurationVar(&o.timeout, "timeout", operatorTimeout, "how long to keep trying")
 	cmd.Flags().BoolVar(&o.asJSON, "json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -55,7 +54,7 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, store, args []str
 }
 
 func (o operator) members() ([]string, error) {
-	members := strings.Split(cmp.Or(o.store, os.Getenv("TSO_STORE"), devStore), ",")
+	members := strings.Split(cmp.Or(o.store, devStore), ",")
 	for i := range members {
 		members[i] = strings.TrimSpace(members[i])
 		if _, _, err := net.SplitHostPort(members[i]); err != nil {

@@ -2,8 +2,6 @@ package main
 
 import (
 	"fmt"
-	"log/slog"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -18,8 +16,6 @@ func networkFlags(cmd *cobra.Command, network *node.Network) {
 	cmd.Flags().BoolVar(&network.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can reach the port controls the cluster")
 	_ = cmd.MarkFlagRequired("listen")
 }
-
-func processLog() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr, nil)) }
 
 func checkedAddresses(flag string, list []string) (addresses []catalog.Address, err error) {
 	for _, address := range list {

@@ -24,7 +24,6 @@ On SIGTERM it hands its groups over before it exits.`,
 			if config.Store, err = checkedAddresses("store", members); err != nil {
 				return err
 			}
-			config.Log = processLog()
 			return node.RunServer(cmd.Context(), network, config)
 		},
 	}
@@ -32,5 +31,5 @@ On SIGTERM it hands its groups over before it exits.`,
 	cmd.Flags().StringSliceVar(&members, "store", nil, "addresses of the store's members")
 	cmd.Flags().StringVar(&config.Zone, "zone", "", "failure zone; a group's members are kept in different ones")
 	_ = cmd.MarkFlagRequired("store")
-	root.AddCommand(cmd)
+	root.AddCommand(diagnosed(cmd, &config.Log))
 }

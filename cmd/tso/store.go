@@ -29,7 +29,6 @@ became of its disk. A cluster forms once all its members are up and empty.`,
 			if config.Peers, err = checkedAddresses("peers", peers); err != nil {
 				return err
 			}
-			config.Log = processLog()
 			return node.RunMember(cmd.Context(), network, dir, config)
 		},
 	}
@@ -45,5 +44,5 @@ became of its disk. A cluster forms once all its members are up and empty.`,
 		"how long a small group is spared after an operator made or changed it")
 	_ = cmd.MarkFlagRequired("peers")
 	_ = cmd.MarkFlagRequired("data")
-	root.AddCommand(cmd)
+	root.AddCommand(diagnosed(cmd, &config.Log))
 }

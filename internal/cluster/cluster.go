@@ -182,7 +182,11 @@ func (c *Cluster) newProcess(name, command, address string) (*Process, error) {
 	}, nil
 }
 
-func (c *Cluster) environment() []string { return slices.Concat(os.Environ(), c.config.Env) }
+// environment leaves out the settings that were meant for this process, or for another cluster.
+func (c *Cluster) environment() []string {
+	inherited := slices.DeleteFunc(os.Environ(), func(setting string) bool { return strings.HasPrefix(setting, "TSO_") })
+	return append(inherited, c.config.Env...)
+}
 
 // AddServer starts one more server and waits until it is ready.
 func (c *Cluster) AddServer(ctx context.Context) (*Process, error) {

@@ -24,8 +24,7 @@ type repeats struct {
 
 func (t *throttledLog) warn(message string, attrs ...any) {
 	if suppressed, due := t.count(message); due {
-		// The caller may be Send, which must not wait for a log on a hung disk.
-		go t.log.Warn(message, append(attrs, "suppressed", suppressed)...)
+		t.log.Warn(message, append(attrs, "suppressed", suppressed)...)
 	}
 }
 

@@ -1,0 +1,101 @@
+// Package logs gives a process a structured log that never makes it wait.
+//
+// Cores log while they hold the lock that leases depend on. A full pipe or a hung
+// disk behind stderr must cost lines of the log, and not the cluster its leases.
+package logs
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maxQueuedLines = 4096
+	flushTimeout   = time.Second
+)
+
+// Config says what is logged, and how.
+type Config struct {
+	Format string // "text" or "json".
+	Level  string // "debug", "info", "warn" or "error".
+}
+
+// Open returns a logger that writes to out from a goroutine of its own. Flush
+// waits, for a moment at most, until what has been logged is written.
+func Open(out io.Writer, c Config) (log *slog.Logger, flush func(), err error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(c.Level)) != nil {
+		return nil, nil, fmt.Errorf("--log-level is %q; it takes debug, info, warn or error", c.Level)
+	}
+	if c.Format != "text" && c.Format != "json" {
+		return nil, nil, fmt.Errorf("--log-format is %q; it takes text or json", c.Format)
+	}
+	logger := func(w io.Writer) *slog.Logger {
+		options := &slog.HandlerOptions{Level: level, ReplaceAttr: readable}
+		if c.Format == "json" {
+			return slog.New(slog.NewJSONHandler(w, options))
+		}
+		return slog.New(slog.NewTextHandler(w, options))
+	}
+	q := &queue{lines: make(chan line, maxQueuedLines)}
+	go q.drain(out, logger(out))
+	return logger(q), q.flush, nil
+}
+
+// readable keeps JSON from showing a duration as a bare count of nanoseconds.
+func readable(_ []string, a slog.Attr) slog.Attr {
+	if a.Value.Kind() == slog.KindDuration {
+		return slog.String(a.Key, a.Value.Duration().Round(time.Microsecond).String())
+	}
+	return a
+}
+
+type queue struct {
+	lines   chan line
+	dropped atomic.Uint64
+}
+
+// line is some text, or else a marker to close once it is reached.
+type line struct {
+	text    []byte
+	reached chan struct{}
+}
+
+func (q *queue) Write(text []byte) (int, error) {
+	select {
+	case q.lines <- line{text: bytes.Clone(text)}:
+	default:
+		q.dropped.Add(1)
+	}
+	return len(text), nil
+}
+
+func (q *queue) drain(out io.Writer, direct *slog.Logger) {
+	for l := range q.lines {
+		if dropped := q.dropped.Swap(0); dropped > 0 {
+			direct.Error("lines were dropped, because the log was not being read", "lines", dropped)
+		}
+		if l.reached != nil {
+			close(l.reached)
+		} else {
+			_, _ = out.Write(l.text) // There is nowhere left to complain.
+		}
+	}
+}
+
+func (q *queue) flush() {
+	marker, timeout := line{reached: make(chan struct{})}, time.After(flushTimeout)
+	for lines := q.lines; ; lines = nil {
+		select {
+		case lines <- marker:
+			continue
+		case <-marker.reached:
+		case <-timeout:
+		}
+		return
+	}
+}
