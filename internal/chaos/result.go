@@ -3,6 +3,7 @@ package chaos
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/tso/internal/cluster"
@@ -84,8 +85,8 @@ func (c Config) Command() string {
 	if c.Strict {
 		command += " --strict"
 	}
-	for _, kind := range c.Only {
-		command += " --only " + kind
+	if len(c.Only) > 0 {
+		command += " --only " + strings.Join(c.Only, ",")
 	}
 	return command
 }

@@ -61,16 +61,12 @@ func (s *stage) allButOneMember() []string {
 }
 
 func (s *stage) names(parties []string) string {
-	switch len(without(parties, clientsOnly)) {
-	case len(s.processes()):
-		if slices.Contains(parties, cluster.Clients) {
-			return "everyone"
-		}
-		return "all processes"
-	case 0:
-		return cluster.Clients
-	}
 	var names []string
+	for name, all := range map[string][]string{"all members": s.members, "all servers": s.servers} {
+		if len(without(all, parties)) == 0 {
+			names, parties = append(names, name), without(parties, all)
+		}
+	}
 	for _, party := range parties {
 		if p := s.cluster.Process(party); p != nil {
 			party = p.Name

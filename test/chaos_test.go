@@ -1,0 +1,34 @@
+package test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/chaos"
+	"github.com/ledgerline/tso/internal/cluster"
+)
+
+// TestChaos is a slice of `tso chaos`. A failure prints the command that draws the same faults.
+func TestChaos(t *testing.T) {
+	t.Parallel()
+	config := chaos.DefaultConfig()
+	config.Binary, config.Dir, config.Seed = binary, t.TempDir(), 1
+	config.Duration, config.Lease, config.Servers, config.Rate = 35*time.Second, 500*time.Millisecond, 4, 200
+	config.Progress = func(e *chaos.Episode) { t.Logf("episode %d waited %v: %s", e.Number, e.LongestWait, e.Story()) }
+	result, err := chaos.Run(t.Context(), config)
+	if errors.Is(err, cluster.ErrNoNetwork) {
+		t.Skip(err)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := result.Err(); err != nil {
+		t.Errorf("%s\n%v", config.Command(), err)
+	}
+	var page strings.Builder
+	if err := result.WriteReport(&page); err != nil || !strings.Contains(page.String(), result.Episodes[0].Faults[0].Kind) {
+		t.Errorf("the report does not show the first fault: %v\n%s", err, &page)
+	}
+}
