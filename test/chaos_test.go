@@ -14,7 +14,7 @@ import (
 func TestChaos(t *testing.T) {
 	t.Parallel()
 	config := chaos.DefaultConfig()
-	config.Binary, config.Dir, config.Seed = binary, t.TempDir(), 1
+	config.Binary, config.Env, config.Dir, config.Seed = binary, environment, evidenceDir(t), 1
 	config.Duration, config.Lease, config.Servers, config.Rate = 35*time.Second, 500*time.Millisecond, 4, 200
 	config.Progress = func(e *chaos.Episode) { t.Logf("episode %d waited %v: %s", e.Number, e.LongestWait, e.Story()) }
 	result, err := chaos.Run(t.Context(), config)

@@ -36,8 +36,9 @@ type Config struct {
 	Duration time.Duration // No episode begins after this.
 	Only     []string      // Kinds of fault to draw from; none means all of Kinds.
 
-	Binary           string // By default, the running one.
-	Dir              string // For data and logs; by default, a temporary one.
+	Binary           string   // By default, the running one.
+	Env              []string // Added to that of every process.
+	Dir              string   // For data and logs; by default, a temporary one.
 	Members, Servers int
 	Groups, Tenants  int
 	Lease            time.Duration
@@ -118,7 +119,8 @@ func startCluster(ctx context.Context, config Config) (*cluster.Cluster, error) 
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	layout := cluster.Config{
-		Binary: config.Binary, Dir: config.Dir, Members: config.Members, Servers: config.Servers, Lease: config.Lease, Network: true,
+		Binary: config.Binary, Env: config.Env, Dir: config.Dir, Network: true,
+		Members: config.Members, Servers: config.Servers, Lease: config.Lease,
 	}
 	if config.Strict {
 		layout.MemberFlags = []string{"--strict"}

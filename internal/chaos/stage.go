@@ -41,6 +41,7 @@ func (s *stage) everyone() []string  { return append(s.processes(), cluster.Clie
 func (s *stage) leader() []string    { return []string{s.status.Store.Leader} }
 func (s *stage) primary() []string   { return s.group()[:1:1] }
 func (s *stage) minority() []string  { return s.some(len(s.members)/2, s.members) }
+func (s *stage) majority() []string  { return without(s.members, s.minority()) }
 
 func (s *stage) some(n int, among []string) []string { return shuffled(s.random, among)[:n:n] }
 
