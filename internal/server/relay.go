@@ -15,7 +15,8 @@ const (
 	// claimWait is how long a primary may leave relays unanswered. One that runs refuses them sooner.
 	claimWait = blockedLimit + 200*time.Millisecond
 	// silenceTimeout ends a spell of unanswered relays once clients have stopped asking for them.
-	silenceTimeout = time.Second
+	// It allows for a lone HTTP client, which waits out the primary before every try.
+	silenceTimeout = 4 * time.Second
 )
 
 // relays are the requests that this server has passed on for its clients.
@@ -90,10 +91,11 @@ func (s *Server) claim() {
 }
 
 func (s *Server) relayed(from catalog.Address, reply *wire.Reply) {
-	if reply.ID > s.relays.silent[from].after && reply.ID <= s.relays.last {
+	p := s.relays.waiting[reply.ID]
+	wasted := p == nil && reply.Verdict == wire.Issued // Its client has been refused already.
+	if !wasted && reply.ID > s.relays.silent[from].after && reply.ID <= s.relays.last {
 		delete(s.relays.silent, from)
 	}
-	p := s.relays.waiting[reply.ID]
 	switch {
 	case p == nil:
 	case s.store.member(from) != nil:

@@ -112,9 +112,11 @@ func (s *Server) well() bool {
 	case s.leave != staying:
 		return false
 	case s.life.holder == nil:
-		return slices.ContainsFunc(s.store.members, s.audible)
+		return s.hearsMajority()
 	}
-	return s.life.holder.Holds(s.now) && (s.life.owedSince == 0 || s.life.owedSince.Within(raiseTimeout, s.now))
+	// A long lease is no reason to keep quiet: the members that still hear us will promise for as long again.
+	renewing := s.life.holder.Holds(s.now.Add(max(s.life.holder.Length()-unconfirmedLimit, 0)))
+	return renewing && (s.life.owedSince == 0 || s.life.owedSince.Within(raiseTimeout, s.now))
 }
 
 func (s *Server) promised(from catalog.Address, promise *wire.Promise) {
@@ -151,6 +153,16 @@ func (s *Server) promised(from catalog.Address, promise *wire.Promise) {
 
 // audible allows for two lost rounds.
 func (s *Server) audible(m *member) bool { return m.heard.Within(3*s.interval(), s.now) }
+
+func (s *Server) hearsMajority() bool {
+	heard := 0
+	for _, m := range s.store.members {
+		if s.audible(m) {
+			heard++
+		}
+	}
+	return heard >= lease.Majority(len(s.store.members))
+}
 
 // checkSource leaves a source that is silent, cut off from its leader, or not passing things on.
 func (s *Server) checkSource() {

@@ -145,12 +145,13 @@ func (s *Server) Tick(now clock.Instant) {
 }
 
 // register asks to become the incarnation at our address, once any earlier one is revoked.
+// Without a majority we could get groups but no lease, and they would wait for our revocation.
 func (s *Server) register() {
 	old := s.view.Servers[s.config.Self]
 	if s.life.holder != nil || s.leave != staying || s.view.Cluster == 0 || old != nil && old.State != catalog.Revoked {
 		return
 	}
-	if s.life.petitioned.Due(petitionInterval, s.now) {
+	if s.hearsMajority() && s.life.petitioned.Due(petitionInterval, s.now) {
 		s.petition(catalog.Petition{Register: &catalog.Register{Zone: s.config.Zone, Seen: s.view.Changed}})
 	}
 }

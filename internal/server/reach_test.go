@@ -1,0 +1,86 @@
+package server
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+// sent takes the messages so far, and returns the last that matches, or nil.
+func (s *story) sent(match func(*wire.Message) bool) *wire.Message {
+	defer s.Outbox.Reset()
+	for _, m := range slices.Backward(s.Outbox.Messages) {
+		if match(m.Message) {
+			return m.Message
+		}
+	}
+	return nil
+}
+
+// live lets time pass while only some members answer.
+func (s *story) live(d time.Duration, answering ...catalog.Address) {
+	for end := s.at.Add(d); s.at < end; {
+		s.pass(s.interval())
+		promise := &wire.Promise{Incarnation: s.life.incarnation, Led: true}
+		if s.life.holder != nil {
+			promise.Round = s.life.holder.Next() - 1
+		}
+		for _, member := range answering {
+			s.Step(s.at, member, &wire.Message{Promise: promise})
+		}
+	}
+}
+
+// The member that still hears it goes on promising, so a whole lease must pass after
+// the complaint is believed. Waiting for the lease to lapse first would cost two.
+func TestServerThatReachesOnlyAMinorityComplainsBeforeItsLeaseLapses(t *testing.T) {
+	s := begin(t)
+	s.live(leaseLength/2, "a")
+	if s.sent(func(m *wire.Message) bool { return m.Renew != nil }).Renew.Well {
+		t.Error("it calls itself well, with no round confirmed for half a lease")
+	}
+	s.ask(wire.Request{Tenant: 1, Leased: true})
+	s.expect(wire.Issued)
+}
+
+func TestRevokedServerTakesNoGroupsBackUntilItCouldHoldALease(t *testing.T) {
+	s := begin(t)
+	registration := func(m *wire.Message) bool { return m.Petition != nil && m.Petition.Register != nil }
+	s.live(leaseLength, "a")
+	s.revoke("me")
+	if s.live(time.Second, "a"); s.sent(registration) != nil {
+		t.Error("it registers while it reaches one member of three")
+	}
+	if s.live(time.Second, "a", "b"); s.sent(registration) == nil {
+		t.Error("it does not register, though it reaches a majority")
+	}
+}
+
+func TestStandbyClaimsAGroupWhoseRelaysAreOfNoUse(t *testing.T) {
+	for name, c := range map[string]struct {
+		gap, roundTrip time.Duration // Of relays. The primary answers none if roundTrip is zero.
+		want           bool
+	}{
+		"answered in time":          {gap: 100 * time.Millisecond, roundTrip: 100 * time.Millisecond},
+		"answered too late":         {roundTrip: blockedLimit + 100*time.Millisecond, want: true},
+		"lost, and one client asks": {gap: 2 * time.Second, want: true},
+	} {
+		s, claimed := begin(t), false
+		for range 4 {
+			s.ask(wire.Request{Tenant: 2, Quiet: true, Group: 2, Seen: s.catalog.Changed})
+			relay := s.sent(func(m *wire.Message) bool { return m.Relay != nil }).Relay
+			if s.live(c.roundTrip, members...); c.roundTrip != 0 {
+				s.Step(s.at, "other", &wire.Message{Relayed: &wire.Reply{ID: relay.ID, Verdict: wire.Issued, First: 1}})
+			}
+			s.live(c.gap, members...)
+			claimed = s.sent(func(m *wire.Message) bool { return m.Petition != nil && m.Petition.Claim != nil }) != nil || claimed
+			s.life.owedSince = 0 // As if the store had answered our raises.
+		}
+		if claimed != c.want {
+			t.Errorf("relays are %s: claimed is %v", name, claimed)
+		}
+	}
+}
