@@ -190,6 +190,17 @@ func TestLateMessagesDoNotKeepADeadLeaderOrServerAlive(t *testing.T) {
 	s.served()
 }
 
+func TestLateMessagesOfItsEarlierLifeDoNotKeepAMemberOut(t *testing.T) {
+	s := tell(t)
+	leader, follower := s.Leader(), s.follower()
+	s.haunt(leader)
+	follower.PowerOff()
+	leader.Kill()
+	leader.Start()
+	s.Run(time.Second)
+	s.served()
+}
+
 func TestLateRelayedRepliesDoNotPutOffAClaim(t *testing.T) {
 	s := tell(t)
 	primary := s.Primary(1)

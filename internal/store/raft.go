@@ -156,12 +156,12 @@ func (m *Member) resign() {
 	}
 }
 
-func (m *Member) stepRaft(from *peer, data []byte) {
-	if m.node == nil || !m.reachable(from) {
+func (m *Member) stepRaft(from *peer, sent *wire.Raft) {
+	if m.node == nil || !m.reachable(from) || sent.Nonce != from.hello.Mark.Nonce {
 		return // The late messages of a dead leader would put off both an election and a restart.
 	}
 	message := new(pb.Message)
-	if proto.Unmarshal(data, message) != nil || message.GetFrom() != from.id || message.GetTo() != m.self.id {
+	if proto.Unmarshal(sent.Data, message) != nil || message.GetFrom() != from.id || message.GetTo() != m.self.id {
 		return
 	}
 	switch message.GetType() {
@@ -259,7 +259,7 @@ func (m *Member) deliver(messages []*pb.Message) {
 			if message.GetType() == pb.MsgSnap {
 				p.snapshotSent = m.now
 			}
-			m.send(p.address, &wire.Message{Raft: assert.Must(proto.Marshal(message))})
+			m.send(p.address, &wire.Message{Raft: &wire.Raft{Nonce: m.start.nonce, Data: assert.Must(proto.Marshal(message))}})
 		}
 	}
 }

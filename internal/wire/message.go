@@ -15,7 +15,7 @@ type Message struct {
 	Cluster catalog.ClusterID `cbor:"1,keyasint"` // Zero until the sender knows it.
 
 	// Between store members.
-	Raft    []byte           `cbor:"2,keyasint,omitempty"` // A raftpb.Message.
+	Raft    *Raft            `cbor:"2,keyasint,omitempty"`
 	Hello   *Hello           `cbor:"3,keyasint,omitempty"`
 	Join    *Join            `cbor:"4,keyasint,omitempty"`
 	Admit   []byte           `cbor:"5,keyasint,omitempty"` // All of the sender's log, as a disk would hold it.
@@ -42,6 +42,13 @@ type Message struct {
 // where one lost packet cannot hold up those behind it.
 func (m *Message) Urgent() bool {
 	return m.Hello != nil || m.Renew != nil || m.Promise != nil || m.Relay != nil || m.Relayed != nil
+}
+
+// Raft is a raftpb.Message, and the start of a member that sent it.
+type Raft struct {
+	_     struct{} `cbor:",toarray"`
+	Nonce catalog.Nonce
+	Data  []byte
 }
 
 // Hello is what each store member keeps telling the others, outside Raft.
