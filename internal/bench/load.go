@@ -20,6 +20,8 @@ const (
 	maxConnecting = 64
 	// deadlineStep is how much longer than its patience a caller may wait.
 	deadlineStep = 10 * time.Millisecond
+	// callsPerPage bounds the copying, and so the pause, when a node's record grows.
+	callsPerPage = 4096
 )
 
 // Now reads the clock of all recorded calls. It is the machine's, not the
@@ -46,6 +48,7 @@ type Dialer func(ctx context.Context) (Client, error)
 type Load struct {
 	workload Workload
 	nodes    []*node
+	users    map[uint64]*node // For each tenant, a node that has it in its working set.
 	ctx      context.Context // Ends when the load is abandoned.
 	running  sync.WaitGroup  // The pacer and every call.
 	end      atomic.Int64    // Nothing that is due from this reading of Now on is sent.
@@ -55,6 +58,7 @@ type Load struct {
 	answered atomic.Int64
 	worst    atomic.Int64 // The longest wait since the last Progress.
 	failure  atomic.Pointer[error]
+	watcher  atomic.Pointer[func(history.Call)]
 }
 
 // node is a simulated database node. It keeps a record of its own, so that
@@ -65,7 +69,17 @@ type node struct {
 	closed bool
 
 	mu    sync.Mutex
+	pages [][]history.Call // Full ones.
 	calls []history.Call
+}
+
+func (n *node) record(call history.Call) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.calls) == callsPerPage {
+		n.pages, n.calls = append(n.pages, n.calls), make([]history.Call, 0, callsPerPage)
+	}
+	n.calls = append(n.calls, call)
 }
 
 // Start connects the clients, has each ask once for every tenant it will use, so
@@ -83,9 +97,9 @@ func start(ctx context.Context, dial Dialer, w Workload, atOnce int) (*Load, err
 	if err != nil {
 		return nil, err
 	}
-	l := &Load{workload: w, nodes: make([]*node, w.Clients), ctx: ctx}
-	l.end.Store(math.MaxInt64)
 	arrivals := newSchedule(w)
+	l := &Load{workload: w, nodes: make([]*node, len(arrivals.workingSets)), users: map[uint64]*node{}, ctx: ctx}
+	l.end.Store(math.MaxInt64)
 	if err := l.connectAll(dial, arrivals.workingSets, atOnce); err != nil {
 		timer.close()
 		l.Stop()
@@ -98,9 +112,13 @@ func start(ctx context.Context, dial Dialer, w Workload, atOnce int) (*Load, err
 func (l *Load) connectAll(dial Dialer, workingSets [][]uint64, atOnce int) error {
 	group, ctx := errgroup.WithContext(l.ctx)
 	group.SetLimit(atOnce)
+	first, _ := l.workload.Share.clients(l.workload.Clients)
 	for i := range l.nodes {
-		n := &node{id: uint32(i)}
+		n := &node{id: uint32(first + i)}
 		l.nodes[i] = n
+		for _, tenant := range workingSets[i] {
+			l.users[tenant] = n
+		}
 		group.Go(func() error {
 			if err := l.connect(ctx, dial, n, workingSets[i]); err != nil {
 				return fmt.Errorf("client %d of %d: %w", i+1, len(l.nodes), err)
@@ -121,27 +139,46 @@ func (l *Load) connect(ctx context.Context, dial Dialer, n *node, workingSet []u
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if _, err := l.call(n, tenant, Now()); err != nil {
+		call, err := l.call(n, tenant, Now())
+		if call.Outcome == history.GaveUp && l.workload.Share.Of > 1 {
+			return nil // The other shares will not wait, and cold routes are better than no load.
+		}
+		if err != nil {
 			return fmt.Errorf("first request for tenant %d: %w", tenant, err)
 		}
 	}
 	return nil
 }
 
-// call makes one request, records it, and returns when it ended.
-func (l *Load) call(n *node, tenant uint64, due time.Duration) (received time.Duration, err error) {
+// call makes one request, and records it.
+func (l *Load) call(n *node, tenant uint64, due time.Duration) (call history.Call, err error) {
 	ctx := l.patientFrom(due)
 	l.inFlight.Add(1)
-	call := history.Call{Client: n.id, Tenant: tenant, Count: 1, Due: due, Sent: Now()}
+	call = history.Call{Client: n.id, Tenant: tenant, Count: 1, Due: due, Sent: Now()}
 	call.First, call.Outcome, err = n.client.Next(ctx, tenant)
 	call.Received = Now()
 	l.inFlight.Add(-1)
 
-	n.mu.Lock()
-	n.calls = append(n.calls, call)
-	n.mu.Unlock()
+	if watch := l.watcher.Load(); watch != nil {
+		(*watch)(call)
+	}
+	n.record(call)
 	l.tally(call, err)
-	return call.Received, err
+	return call, err
+}
+
+// Watch has every call shown to watch as soon as it ends, on the caller's goroutine.
+func (l *Load) Watch(watch func(history.Call)) { l.watcher.Store(&watch) }
+
+// Ask makes one extra request now, from a client that already uses the tenant,
+// and reports whether it was answered. It must return before Stop is called.
+func (l *Load) Ask(tenant uint64) (history.Call, bool) {
+	n := l.users[tenant]
+	if n == nil {
+		return history.Call{}, false
+	}
+	call, err := l.call(n, tenant, Now())
+	return call, err == nil
 }
 
 // deadline is a context that many calls share. A context and a timer for each
@@ -217,12 +254,12 @@ func (l *Load) Drain() (end time.Duration) {
 // in no particular order. It may be repeated.
 func (l *Load) Stop() []history.Call {
 	l.Drain()
-	records := make([][]history.Call, len(l.nodes))
-	for i, n := range l.nodes {
+	var records [][]history.Call
+	for _, n := range l.nodes {
 		if n.client != nil && !n.closed {
 			n.client.Close()
 		}
-		n.closed, records[i] = true, n.calls
+		n.closed, records = true, append(append(records, n.pages...), n.calls)
 	}
 	return slices.Concat(records...)
 }

@@ -55,9 +55,9 @@ func (l *Load) begin(a arrival, due time.Duration) *transaction {
 	t := &transaction{node: l.nodes[a.client], tenant: a.tenant, commitDue: due + l.workload.Hold}
 	t.awaited.Store(2)
 	l.running.Go(func() {
-		answered, err := l.call(t.node, t.tenant, due)
+		start, err := l.call(t.node, t.tenant, due)
 		if err == nil && t.awaited.Add(-1) == 0 {
-			l.call(t.node, t.tenant, max(t.commitDue, answered))
+			l.call(t.node, t.tenant, max(t.commitDue, start.Received))
 		}
 	})
 	return t

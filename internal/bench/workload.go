@@ -28,6 +28,7 @@ type Workload struct {
 	WorkingSet int           // Tenants drawn for each client; a popular one is drawn repeatedly.
 	Hold       time.Duration // From a transaction's start being due to its commit being due.
 	Patience   time.Duration // From a request being due to its caller giving up.
+	Share      Share         // The part of all this that one generator offers.
 }
 
 // NewWorkload returns the usual traffic for tenants 1..tenants, with a fresh seed.
@@ -56,6 +57,7 @@ func (w Workload) validate() error {
 		require(w.WorkingSet > 0, "working-set", w.WorkingSet, "at least 1"),
 		require(w.Hold >= 0, "hold", w.Hold, "0 or more"),
 		require(w.Patience > 0, "patience", w.Patience, "more than 0"),
+		require(w.Clients >= w.Share.Of, "clients", w.Clients, "at least one for each share"),
 	)
 }
 
@@ -87,10 +89,14 @@ func newSchedule(w Workload) *schedule {
 	shuffle(random, ranked)
 	draws := drawByPopularity(ranked, w.Skew, w.Clients*w.WorkingSet, random.Float64())
 	shuffle(random, draws)
+	from, to := w.Share.clients(w.Clients)
+	if w.Share.Index > 0 { // All shares agree on the working sets, but each has arrivals of its own.
+		random = rand.New(rand.NewPCG(w.Seed, uint64(w.Share.Index)))
+	}
 	return &schedule{
-		workingSets: slices.Collect(slices.Chunk(draws, w.WorkingSet)),
+		workingSets: slices.Collect(slices.Chunk(draws, w.WorkingSet))[from:to],
 		random:      random,
-		meanGap:     float64(time.Second) * requestsPerTransaction / w.Rate,
+		meanGap:     float64(time.Second) * requestsPerTransaction / w.Rate * (float64(w.Clients) / float64(to-from)),
 	}
 }
 
