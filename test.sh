@@ -13,6 +13,7 @@ fi
 
 echo "== vet"
 go vet ./...
+go vet -C test/pdclient ./...
 
 echo "== staticcheck"
 go tool -modfile=tools/staticcheck/go.mod staticcheck ./...
@@ -24,3 +25,6 @@ if [ "$(go env CGO_ENABLED)" != 1 ] && [ "$(go env GOOS)" != darwin ]; then
 	race=
 fi
 go test $race -count=1 -timeout=15m ./... "$@"
+
+echo "== TiKV's client"
+go test -C test/pdclient $race -count=1 ./... "$@"

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/pd"
 	"github.com/ledgerline/tso/internal/store"
 	"github.com/ledgerline/tso/internal/wire"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -68,6 +69,8 @@ type Config struct {
 	Store   Store // Nil on a timestamp server.
 	Metrics *prometheus.Registry
 	Log     *slog.Logger
+
+	Member pd.Member // For PD's clients. Nil on a timestamp server.
 }
 
 // Doors are a running HTTP server and a running gRPC server.
@@ -137,6 +140,11 @@ func newGRPCServer(c Config, closing <-chan struct{}) *grpc.Server {
 	if c.Store != nil {
 		tsov1.RegisterAdminServer(server, &adminService{store: c.Store, log: c.Log})
 	}
+	pd.Register(server, pd.Config{
+		Ask:     func(ctx context.Context, req wire.Request) (wire.Reply, error) { return ask(ctx, c.Oracle, req) },
+		Member:  c.Member,
+		Closing: closing,
+	})
 	grpc_health_v1.RegisterHealthServer(server, &healthService{oracle: c.Oracle, server: server, closing: closing})
 	reflection.Register(server)
 	return server

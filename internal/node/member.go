@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/disk"
+	"github.com/ledgerline/tso/internal/pd"
 	"github.com/ledgerline/tso/internal/placement"
 	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/store"
@@ -22,6 +23,7 @@ const (
 
 type memberNode struct {
 	shell
+	self   catalog.Address
 	member *store.Member
 	writes chan []disk.Write // The core gives out one batch at a time.
 	fail   context.CancelCauseFunc
@@ -47,7 +49,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	if err != nil {
 		return err
 	}
-	n := &memberNode{writes: make(chan []disk.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
+	n := &memberNode{self: config.Self, writes: make(chan []disk.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
 	n.shell = shell{tick: n.tickMember, after: n.takeEffects, log: config.Log, registry: newRegistry()}
 	// Holding the port proves that our last life is over, so its promises are counted from after this.
 	if err := n.listen(network, 1); err != nil {
@@ -63,7 +65,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	n.fail = fail
 	go n.save(running, d)
 	n.exportGauges()
-	n.start(api.Config{Oracle: n, Store: n})
+	n.start(api.Config{Oracle: n, Store: n, Member: n})
 	defer n.close()
 	n.log.Info("store member started", "address", config.Self, "data", dir)
 
@@ -144,6 +146,21 @@ func (n *memberNode) save(ctx context.Context, d *disk.Disk) {
 func (n *memberNode) Ready() (err error) {
 	n.do(func(clock.Instant) { err = n.member.Ready() })
 	return err
+}
+
+// Membership implements pd.Member.
+func (n *memberNode) Membership() (m pd.Membership, err error) {
+	n.do(func(clock.Instant) {
+		c := n.member.Catalog()
+		m, err = pd.Membership{Cluster: c.Cluster, Self: n.self, Peers: c.Peers}, n.member.Ready()
+	})
+	return m, err
+}
+
+// Hears implements pd.Member.
+func (n *memberNode) Hears(server catalog.Address) (heard bool) {
+	n.do(func(now clock.Instant) { heard = n.member.Hears(now, server) })
+	return heard
 }
 
 // Submit implements api.Store.

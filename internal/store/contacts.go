@@ -202,3 +202,16 @@ func (m *Member) sweepContacts() {
 		return gone
 	})
 }
+
+// Hears reports whether the live server at an address is renewing its lease on time.
+func (m *Member) Hears(now clock.Instant, address catalog.Address) bool {
+	s := m.catalog.Servers[address]
+	if s == nil || s.State != catalog.Live {
+		return false
+	}
+	c := m.contacts.byIncarnation[s.Incarnation]
+	return c != nil && c.heard.Within(missedRenewals*lease.Interval(s.Lease), now)
+}
+
+// missedRenewals is how many make a server seem gone. Nothing is revoked on so little.
+const missedRenewals = 3

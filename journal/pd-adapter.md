@@ -1,0 +1,36 @@
+# Serving TiKV's client
+
+**Problem.** PD's protocol has no redirect. A server refuses by ending the stream, which fails the client's whole
+batch; the version that we test does not retry it for its caller. The client then asks where the primary is, at
+most twice a second. Left alone it asks once a minute. All this is from reading its source.
+
+**Where the stream is served** (reasoned).
+
+1. Only at the primary, as PD does. Every move, split, merge and handover would hand errors to callers.
+2. At the store, through an embedded Go client. No failover would be seen, but all traffic would cross three machines
+   that are meant to carry none.
+3. At the primary, and a server whose tenant has left goes on relaying until the client's own refresh.
+
+We chose 3. It needed nothing new: a standby already relays for a client that cannot reach the primary, so the adapter
+repeats a redirected request as such a client would. The cost is one more hop for up to a minute. With 12 real clients,
+a move, a split, a merge and a drain cost no call an error, and `test/pdclient` holds it to that.
+
+**Whom to name as the primary** (measured: 3 s lease, loopback, one run each; until all 12 clients were served again).
+
+| | the catalog's primary | a standby, once the primary has missed 3 renewals |
+|---|---|---|
+| the primary is killed | 4.0 s | 3.3 s |
+| the primary is paused | 6.0 s | 3.3 s |
+| the primary and a store member are killed | 4.0 s | 3.3 s |
+
+We had expected the first to do. But the client's batch times out after 3 s, just before the lease and its margin end,
+so it was sent back to the paused primary for 3 s more. A standby holds the request, and answers as the delta arrives.
+Calls that were on a broken stream still fail: 11 to 24 in those runs.
+
+**Smaller choices** (reasoned).
+
+- Each ready store member names itself as PD's leader, since any can route. One that is cut off refuses, and the client
+  moves on. Naming the true leader would add this client's polling to its load, and churn at each election.
+- A range that crosses a millisecond is thrown away and asked for again. Aligning it in the allocator would put PD's
+  format into the core, to save a round trip once in 262,144 values at worst.
+- We wrote a subset of the protocol rather than import kvproto, which brings gogo/protobuf and all of TiKV's services.

@@ -1,0 +1,198 @@
+// Package pdclient drives real processes with TiKV's unmodified PD client. That client
+// panics if its own timestamps go back; the history holds all clients to one order.
+package pdclient
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pingcap/log"
+	pd "github.com/tikv/pd/client"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/stamp"
+)
+
+const (
+	promise  = 10 * time.Second
+	patience = 45 * time.Second
+
+	groups           = 3
+	tenants          = 6
+	clientsPerTenant = 2
+	callersPerClient = 3 // So that the client has something to batch.
+	callPause        = 5 * time.Millisecond
+)
+
+var (
+	binary string
+	origin = time.Now()
+)
+
+func TestMain(m *testing.M) {
+	log.SetLevel(zapcore.PanicLevel)
+	dir, err := os.MkdirTemp("", "tso-test-")
+	if err == nil {
+		defer os.RemoveAll(dir)
+		binary = filepath.Join(dir, "tso")
+		build := exec.Command("go", "build", "-o", binary, "./cmd/tso")
+		build.Dir, build.Stderr = "../..", os.Stderr
+		err = build.Run()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "build tso:", err)
+		os.Exit(1)
+	}
+	m.Run()
+}
+
+// rig is a cluster under load from TiKV's client. The history is judged when the test ends.
+type rig struct {
+	*cluster.Cluster
+	t        *testing.T
+	failures atomic.Int64
+
+	mu     sync.Mutex
+	calls  []history.Call
+	served [tenants * clientsPerTenant]time.Duration // When each client's latest answered call was sent.
+}
+
+func start(t *testing.T) *rig {
+	r := &rig{t: t}
+	var err error
+	r.Cluster, err = cluster.Start(r.within(patience), cluster.Config{Binary: binary})
+	r.must(err)
+	t.Cleanup(func() { r.Close() })
+	r.must(r.Init(r.within(patience), groups, tenants))
+	r.run("group pin 1 2 3")
+
+	var load sync.WaitGroup
+	ctx, stop := context.WithCancel(context.Background())
+	for id := range uint32(len(r.served)) {
+		tenant := id%tenants + 1
+		client, err := pd.NewClientWithKeyspace(r.within(time.Hour), tenant, r.Store(), pd.SecurityOption{})
+		r.must(err)
+		t.Cleanup(client.Close)
+		for range callersPerClient {
+			load.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(callPause) {
+					if r.ask(ctx, client, id, tenant) != nil && ctx.Err() == nil {
+						r.failures.Add(1)
+					}
+				}
+			})
+		}
+	}
+	t.Cleanup(func() {
+		stop()
+		load.Wait()
+		if violation := history.Check(r.calls); violation != nil {
+			t.Error(violation)
+		}
+	})
+	r.step("the start", func() {})
+	return r
+}
+
+func (r *rig) ask(ctx context.Context, client pd.Client, id, tenant uint32) error {
+	sent := time.Since(origin)
+	physical, logical, err := client.GetTS(ctx)
+	if err != nil {
+		return err
+	}
+	if logical < 0 || logical >= int64(stamp.Millisecond) {
+		r.t.Errorf("the counter %d lies outside its millisecond", logical)
+	}
+	call := history.Call{
+		Client: id, Tenant: uint64(tenant), First: uint64(physical<<stamp.CounterBits + logical), Count: 1,
+		Due: sent, Sent: sent, Received: time.Since(origin),
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.calls, r.served[id] = append(r.calls, call), max(r.served[id], sent)
+	return nil
+}
+
+// step does something to the cluster, and then demands that every client is served as promised.
+func (r *rig) step(what string, do func()) {
+	r.t.Helper()
+	failures := r.failures.Load()
+	do()
+	done := time.Since(origin)
+	for r.leastRecentlyServed() < done {
+		if time.Since(origin)-done > promise {
+			r.t.Fatalf("%v after %s, a client has still not been served", promise, what)
+		}
+		time.Sleep(callPause)
+	}
+	r.t.Logf("after %s: all served in %v; %d calls failed", what,
+		(time.Since(origin) - done).Round(time.Millisecond), r.failures.Load()-failures)
+}
+
+func (r *rig) leastRecentlyServed() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Min(r.served[:])
+}
+
+// pushAhead puts a tenant's group an hour ahead, so that no wall clock can hide a lost floor.
+func (r *rig) pushAhead(tenant int) {
+	r.t.Helper()
+	now, err := strconv.ParseUint(strings.TrimSpace(r.run("get %d", tenant)), 10, 64)
+	r.must(err)
+	r.step("an advance", func() { r.run("tenant advance %d --to %d --force", tenant, now+uint64(stamp.Span(time.Hour))) })
+}
+
+func (r *rig) primary(tenant uint64) *cluster.Process {
+	r.t.Helper()
+	status, err := r.WaitStatus(r.within(patience), func(s cluster.Status) error {
+		if s.GroupOf(tenant).Primary == "" {
+			return fmt.Errorf("tenant %d has no primary", tenant)
+		}
+		return nil
+	})
+	r.must(err)
+	return r.Process(status.GroupOf(tenant).Primary)
+}
+
+func (r *rig) firstMember() *cluster.Process { return r.Process(slices.Min(r.Store())) }
+
+func (r *rig) restart(processes ...*cluster.Process) {
+	r.t.Helper()
+	for _, p := range processes {
+		r.must(p.Start())
+	}
+	r.must(r.WaitReady(r.within(patience)))
+}
+
+func (r *rig) run(format string, args ...any) string {
+	r.t.Helper()
+	out, err := r.Run(r.within(patience), strings.Fields(fmt.Sprintf(format, args...))...)
+	r.must(err)
+	return out
+}
+
+func (r *rig) within(limit time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	r.t.Cleanup(cancel)
+	return ctx
+}
+
+func (r *rig) must(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
