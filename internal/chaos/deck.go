@@ -11,9 +11,9 @@ const (
 	maxFaults = 3 // In one episode.
 	// One episode in longOdds holds its first fault for longer than the promise, so that mending it cannot be what restores service.
 	longOdds = 4
-	// One episode in quietOdds has no transfers.
-	quietOdds    = 5
-	maxOperators = 2
+	// Some episodes have no transfers, above all long ones: a handover can end an outage by luck.
+	quietOdds, longQuietOdds = 6, 2
+	maxOperators             = 2
 
 	calm = 300 * time.Millisecond // Before the first fault.
 )
@@ -55,10 +55,10 @@ func (d *deck) deal(s *stage) (faults []*Fault) {
 	for range random.IntN(maxFaults) {
 		hand = append(hand, pick(random, d.all))
 	}
-	if random.IntN(quietOdds) > 0 {
+	quiet, long := random.IntN(quietOdds) == 0, random.IntN(longOdds) == 0
+	if !quiet && !(long && random.IntN(longQuietOdds) == 0) {
 		s.operators = maxOperators
 	}
-	long := random.IntN(longOdds) == 0
 	failover := s.Lease*3/2 + time.Second
 	for i, k := range hand {
 		// A fault draws from a generator of its own, so that the state of the cluster cannot shift the rest.
