@@ -49,9 +49,9 @@ type Load struct {
 	workload Workload
 	nodes    []*node
 	users    map[uint64]*node // For each tenant, a node that has it in its working set.
-	ctx      context.Context // Ends when the load is abandoned.
-	running  sync.WaitGroup  // The pacer and every call.
-	end      atomic.Int64    // Nothing that is due from this reading of Now on is sent.
+	ctx      context.Context  // Ends when the load is abandoned.
+	running  sync.WaitGroup   // The pacer and every call.
+	end      atomic.Int64     // Nothing that is due from this reading of Now on is sent.
 	deadline atomic.Pointer[deadline]
 
 	inFlight atomic.Int64

@@ -34,8 +34,6 @@ func (s *story) live(d time.Duration, answering ...catalog.Address) {
 	}
 }
 
-// The member that still hears it goes on promising, so a whole lease must pass after
-// the complaint is believed. Waiting for the lease to lapse first would cost two.
 func TestServerThatReachesOnlyAMinorityComplainsBeforeItsLeaseLapses(t *testing.T) {
 	s := begin(t)
 	s.live(leaseLength/2, "a")

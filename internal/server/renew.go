@@ -31,6 +31,7 @@ type storeLink struct {
 
 	renewed     clock.Instant
 	hurry       bool          // A confirmed request waits for a round that has not begun.
+	adrift      bool          // The last round asked for no promises.
 	behindSince clock.Instant // Since when a member has known of a change that we lack.
 	committed   catalog.Position
 
@@ -95,8 +96,11 @@ func (s *Server) renewIfHurried() {
 }
 
 func (s *Server) renew() {
-	s.store.renewed, s.store.hurry = s.now, false
-	renew := wire.Renew{Incarnation: s.life.incarnation, View: s.view.Changed, Committed: s.store.committed, Well: s.well()}
+	s.store.renewed, s.store.hurry, s.store.adrift = s.now, false, !s.hearsMajority()
+	renew := wire.Renew{
+		Incarnation: s.life.incarnation, View: s.view.Changed, Committed: s.store.committed,
+		Well: s.well(), Adrift: s.store.adrift,
+	}
 	if s.life.holder != nil {
 		renew.Round = s.life.holder.Begin(s.now)
 	}
@@ -114,7 +118,7 @@ func (s *Server) well() bool {
 	case s.life.holder == nil:
 		return s.hearsMajority()
 	}
-	// A long lease is no reason to keep quiet: the members that still hear us will promise for as long again.
+	// Under a long lease, complain early enough to be believed by the time that it ends.
 	renewing := s.life.holder.Holds(s.now.Add(max(s.life.holder.Length()-unconfirmedLimit, 0)))
 	return renewing && (s.life.owedSince == 0 || s.life.owedSince.Within(raiseTimeout, s.now))
 }
@@ -148,6 +152,9 @@ func (s *Server) promised(from catalog.Address, promise *wire.Promise) {
 				s.reconsider(&s.held.blocked)
 			}
 		}
+	}
+	if s.store.adrift && s.hearsMajority() {
+		s.renew()
 	}
 }
 

@@ -230,3 +230,17 @@ func TestBalancerDoesNotHandAGroupBackToAServerThatClientsCannotReach(t *testing
 	s.Run(3 * time.Second)
 	s.expect(s.Catalog().Primaries()[hidden.Address] == 0, "it leads groups again")
 }
+
+// A deaf server goes on renewing. If members went on promising until it was found out,
+// each of these failovers would take two leases.
+func TestPrimaryAndThenItsHeirGoDeaf(t *testing.T) {
+	s := tell(t, withLease(3*time.Second))
+	began := s.now
+	for range 2 {
+		primary := s.Primary(1)
+		s.Disturb(s.Others(primary), []*Machine{primary}, Noise{Loss: 1})
+		s.failOver(1, primary)
+	}
+	s.get(s.Clients[0], 1)
+	s.expect(s.now-began <= recoveryLimit, "service took %v", s.now-began)
+}

@@ -87,7 +87,7 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 		return
 	}
 	promise := &wire.Promise{Incarnation: renew.Incarnation, Changed: m.catalog.Changed, Led: m.led(), Time: m.time()}
-	if m.grantor.Promise(m.now, s) {
+	if !renew.Adrift && m.grantor.Promise(m.now, s) {
 		promise.Round = renew.Round
 	}
 	m.send(from, &wire.Message{Promise: promise})

@@ -99,6 +99,8 @@ type Renew struct {
 
 	Well   bool `cbor:"5,keyasint,omitempty"` // Nothing that it knows of keeps it from serving.
 	Follow bool `cbor:"6,keyasint,omitempty"` // It wants its deltas from this member.
+	// Adrift says that it hears no majority. A promise would be of no use to it, and would put off a successor.
+	Adrift bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Promise answers a Renew.
