@@ -26,6 +26,7 @@ type benchOptions struct {
 	tenants     int
 	historyPath string
 	asJSON      bool
+	share       shareOptions
 }
 
 func init() {
@@ -42,12 +43,17 @@ request counts until its caller gives up.
 
 Without --store it starts a cluster of its own, and can make a server fail midway.
 Progress goes to stderr, and the figures to stdout, last, as "name value" lines.
-It exits 1 on a duplicate or backward timestamp, or on any error but a timeout.`,
+It exits 1 on a duplicate or backward timestamp, or on any error but a timeout.
+
+With --share it is one of many generators, each on its own machine, that offer one
+load to --store, or else to --echo-at. Give all the same flags. Each writes a report
+and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 		Example: `  tso bench
   tso bench --fault kill --servers 20 --victim-primaries 120
   tso bench --fault pause --fault-for 4s --lease 3s | grep longest_wait
   taskset -c 2-15 tso bench --servers 1 --server-cpus 0,1 --server-procs 2 --clients 8000 --rate 50000 --echo
-  tso bench --store 127.0.0.1:7001 --history run.hist`,
+  tso bench --store 127.0.0.1:7001 --history run.hist
+  tso bench --store db1:7001 --seed 7 --share 0/2 --generators load1:7300,load2:7300 --start 1800000000 --report 0.report`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runBench(cmd, options) },
 	}
@@ -58,8 +64,10 @@ It exits 1 on a duplicate or backward timestamp, or on any error but a timeout.`
 	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")
 	flags.StringSliceVar(&options.Floor.At, "echo-at", nil, "afterwards put the same load on these running tso echo servers, and compare")
 	flags.StringSliceVar(&options.Store, "store", nil, "load the running cluster with these store addresses, instead of starting one")
+	options.share.addFlags(cmd)
 	options.clusterFlags().VisitAll(func(flag *pflag.Flag) {
 		flags.AddFlag(flag)
+		cmd.MarkFlagsMutuallyExclusive("share", flag.Name)
 		cmd.MarkFlagsMutuallyExclusive("store", flag.Name)
 	})
 	cmd.AddCommand(benchTransfersCommand())
@@ -128,6 +136,9 @@ func (o *benchOptions) print(cmd *cobra.Command, figures bench.Figures) error {
 }
 
 func runBench(cmd *cobra.Command, options benchOptions) error {
+	if options.share.share != "" {
+		return runShare(cmd, options)
+	}
 	if err := options.complete(cmd); err != nil {
 		return err
 	}
