@@ -62,7 +62,8 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 	options.addLoadFlags(flags)
 	flags.StringVar(&options.historyPath, "history", "", "save every call in this file, for tso check")
 	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")
-	flags.StringSliceVar(&options.Floor.At, "echo-at", nil, "afterwards put the same load on these running tso echo servers, and compare")
+	flags.StringSliceVar(&options.Rivals.EchoAt, "echo-at", nil, "afterwards put the same load on these running tso echo servers, and compare")
+	flags.StringVar(&options.Rivals.PD, "pd", "", "afterwards put the same load on the TiKV PD leader at this address, and compare")
 	flags.StringSliceVar(&options.Store, "store", nil, "load the running cluster with these store addresses, instead of starting one")
 	options.share.addFlags(cmd)
 	options.clusterFlags().VisitAll(func(flag *pflag.Flag) {
@@ -70,7 +71,7 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 		cmd.MarkFlagsMutuallyExclusive("share", flag.Name)
 		cmd.MarkFlagsMutuallyExclusive("store", flag.Name)
 	})
-	cmd.AddCommand(benchTransfersCommand())
+	cmd.AddCommand(benchTransfersCommand(), benchLimitCommand())
 	root.AddCommand(cmd)
 }
 
@@ -100,7 +101,8 @@ func (o *benchOptions) clusterFlags() *pflag.FlagSet {
 	flags.IntSliceVar(&c.ServerCPUs, "server-cpus", nil, "pin the servers to these CPUs, dealt out in turn")
 	flags.IntVar(&c.ServerProcs, "server-procs", 0, "cores that each server may use (default: one if pinned, else all)")
 	flags.StringVar(&c.Dir, "data", "", "a new directory for data and logs (default: a temporary one, removed at exit)")
-	flags.BoolVar(&o.Floor.InPlace, "echo", false, "afterwards put the same load on bare echoes in the servers' places, and compare")
+	flags.BoolVar(&o.Rivals.Echo, "echo", false, "afterwards put the same load on bare echoes in the servers' places, and compare")
+	flags.Float64Var(&o.Loss, "loss", 0, "share of the packets to and from clients that a proxy drops, such as 0.01")
 	flags.StringVar(&o.Fault.Name, "fault", "", "what goes wrong midway; the victim is the server with the most primaries: "+strings.Join(bench.FaultNames(), ", "))
 	flags.DurationVar(&o.Fault.Lasts, "fault-for", 4*time.Second, "how long a pause, a cut or an outage lasts")
 	flags.IntVar(&o.Fault.Trials, "trials", 1, "apply the fault so many times, mending the cluster in between")

@@ -62,6 +62,21 @@ func (f *Figures) addWait(name string, wait time.Duration) {
 	f.addDecimal(name+"_ms", wait.Seconds()*1000)
 }
 
+// addCosts leaves out what could not be seen.
+func (f *Figures) addCosts(before, after usage, requests float64) {
+	f.addDecimal("messages_per_request", float64(after.messages-before.messages)/requests)
+	f.addCost("client", before.client, after.client, requests)
+	if after.server.cpu > 0 {
+		f.addCost("server", before.server, after.server, requests)
+	}
+	if after.allocations > before.allocations {
+		f.addDecimal("server_allocations_per_request", (after.allocations-before.allocations)/requests)
+	}
+	if after.store.cpu > 0 {
+		f.addCost("store", before.store, after.store, requests)
+	}
+}
+
 func (f *Figures) addCost(kind string, before, after footprint, requests float64) {
 	f.addDecimal(kind+"_cpu_us_per_request", (after.cpu-before.cpu).Seconds()*1e6/requests)
 	f.add(kind+"_rss_mib", after.rss>>20)
@@ -83,12 +98,7 @@ func (r *run) figures(calls []history.Call) (f Figures) {
 	f.addWait("send_lag_p50", percentile(s.lags, 0.5))
 	f.addWait("send_lag_p99", percentile(s.lags, 0.99))
 	f.add("client_collections", r.after.collections-r.before.collections)
-	f.addDecimal("messages_per_request", float64(r.after.messages-r.before.messages)/requests)
-	f.addCost("client", r.before.client, r.after.client, requests)
-	if r.cluster != nil {
-		f.addCost("server", r.before.server, r.after.server, requests)
-		f.addCost("store", r.before.store, r.after.store, requests)
-	}
+	f.addCosts(r.before, r.after, requests)
 	if r.strikes != nil {
 		f = append(f, strikeFigures(r.strikes, timed)...)
 	}

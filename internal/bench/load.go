@@ -154,9 +154,8 @@ func (l *Load) connect(ctx context.Context, dial Dialer, n *node, workingSet []u
 func (l *Load) call(n *node, tenant uint64, due time.Duration) (call history.Call, err error) {
 	ctx := l.patientFrom(due)
 	l.inFlight.Add(1)
-	call = history.Call{Client: n.id, Tenant: tenant, Count: 1, Due: due, Sent: Now()}
-	call.First, call.Outcome, err = n.client.Next(ctx, tenant)
-	call.Received = Now()
+	call, err = ask(ctx, n.client, tenant, due)
+	call.Client = n.id
 	l.inFlight.Add(-1)
 
 	if watch := l.watcher.Load(); watch != nil {

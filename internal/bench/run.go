@@ -30,7 +30,10 @@ type Config struct {
 	Warmup   time.Duration // Checked, but not timed.
 	Duration time.Duration
 	Progress io.Writer // Gets a line a second.
-	Floor    Floor
+	Rivals   Rivals
+	Scrape   string // A server that is not ours, but tells its usage over HTTP.
+	// Dial makes the clients' Dialer from the store's addresses. By default they are the library's.
+	Dial func(store []string) Dialer
 
 	// Store names a running cluster. If it is empty, the run starts its own, with
 	// tenants 1..len(Workload.Tenants), and the fields below apply.
@@ -38,6 +41,7 @@ type Config struct {
 	Cluster cluster.Config
 	Groups  int
 	Fault   Fault
+	Loss    float64 // The share of packets to and from clients that vanish.
 }
 
 func (c Config) validate() error {
@@ -49,7 +53,8 @@ func (c Config) validate() error {
 		require(!own || c.Groups > 0, "groups", c.Groups, "at least 1"),
 		require(fault == "" || faults[fault].act != nil, "fault", fault, fmt.Sprint("one of ", FaultNames())),
 		require(fault == "" || own, "fault", fault, "left out when loading a cluster that is already running"),
-		require(!c.Floor.InPlace || own, "echo", true, "replaced by --echo-at when loading a cluster that is already running"),
+		require(!c.Rivals.Echo || own, "echo", true, "replaced by --echo-at when loading a cluster that is already running"),
+		require(c.Loss >= 0 && c.Loss < 1, "loss", c.Loss, "from 0 to below 1"),
 		require(c.Fault.Primaries <= c.Groups, "victim-primaries", c.Fault.Primaries, "at most the number of groups"),
 	)
 }
@@ -87,11 +92,18 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		}
 		defer r.cluster.Close()
 	}
-	result, err := r.offer(ctx, Oracle(r.Store))
+	result, err := r.offer(ctx, r.dialer())
 	if err != nil {
 		return nil, err
 	}
-	return result, r.measureFloor(ctx, result)
+	return result, r.measureRivals(ctx, result)
+}
+
+func (r *run) dialer() Dialer {
+	if r.Dial == nil {
+		return Oracle(r.Store)
+	}
+	return r.Dial(r.Store)
 }
 
 // offer puts the load on one service, and judges its answers.
@@ -117,10 +129,12 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	defer cancel()
 	r.log.printf("starting %d store members and %d servers", r.Cluster.Members, r.Cluster.Servers)
 	r.Cluster.Network = r.Cluster.Network || faults[r.Fault.Name].network
+	r.Cluster.Network = r.Cluster.Network || r.Loss > 0
 	if r.cluster, err = cluster.Start(ctx, r.Cluster); err != nil {
 		return err
 	}
 	r.Store = r.cluster.Store()
+	defer r.losePackets()
 	if err = r.cluster.Init(ctx, r.Groups, len(r.Workload.Tenants)); err == nil {
 		err = r.Fault.prepare(ctx, r.cluster)
 	}
@@ -128,6 +142,14 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		r.cluster.Close()
 	}
 	return err
+}
+
+func (r *run) losePackets() {
+	if network := r.cluster.Network(); r.Loss > 0 {
+		clients, others := []string{cluster.Clients}, network.Others(cluster.Clients)
+		network.Impair(clients, others, cluster.Condition{Loss: r.Loss})
+		network.Impair(others, clients, cluster.Condition{Loss: r.Loss})
+	}
 }
 
 // measure lets the load warm up, times it, and drains it.

@@ -11,6 +11,7 @@ type usage struct {
 	messages              uint64
 	collections           int64 // Of garbage, in this process.
 	client, server, store footprint
+	allocations           float64 // By the servers.
 }
 
 // footprint is the consumption of all processes of one kind.
@@ -23,7 +24,14 @@ func (r *run) readUsage(load *Load) usage {
 	u := usage{messages: load.Messages(), collections: collections()}
 	u.client.cpu, _ = cluster.OwnUsage()
 	u.client.rss = r.clientRSS
+	if r.Scrape != "" {
+		u.server, u.allocations = scrape(r.Scrape)
+	}
 	if r.cluster != nil {
+		for _, p := range r.cluster.Servers() {
+			_, allocations := scrape(p.Address)
+			u.allocations += allocations
+		}
 		u.server, u.store = footprintOf(r.cluster.Servers()), footprintOf(r.cluster.Members())
 	}
 	return u

@@ -1,7 +1,5 @@
 package cluster
 
-import "path/filepath"
-
 // ReplaceWithEchoes kills every process, and runs `tso echo` in each server's
 // place: at its address, and on its CPUs. They are the cluster's Servers from then on.
 func (c *Cluster) ReplaceWithEchoes() error {
@@ -9,7 +7,7 @@ func (c *Cluster) ReplaceWithEchoes() error {
 		p.Kill()
 	}
 	for _, p := range c.Servers() {
-		p.Args, p.LogPath = []string{"echo", "--listen", p.Address}, filepath.Join(c.config.Dir, "echo.log")
+		p.Args = append([]string{"echo"}, p.Args[1:3]...) // Its --listen.
 		if err := p.Start(); err != nil {
 			return err
 		}

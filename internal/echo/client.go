@@ -2,7 +2,6 @@ package echo
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
@@ -52,9 +51,8 @@ func (c *Client) Ask(ctx context.Context, server netip.AddrPort) (uint64, error)
 		c.mu.Lock()
 		c.waiting[id] = w
 		c.mu.Unlock()
-		binary.BigEndian.PutUint64(w.packet[:], id)
 		w.timer.Reset(resendAfter)
-		_, _ = c.socket.WriteToUDPAddrPort(w.packet[:], server) // As good as lost on the way.
+		_, _ = c.socket.WriteToUDPAddrPort(Request(w.packet[:], id), server) // As good as lost on the way.
 		select {
 		case number := <-w.number:
 			return number, nil
@@ -82,11 +80,9 @@ func (c *Client) read() {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if n < replyBytes {
-			continue
-		}
-		if w := c.take(binary.BigEndian.Uint64(packet)); w != nil {
-			w.number <- binary.BigEndian.Uint64(packet[numberAt:])
+		id, number, _ := ParseReply(packet[:max(n, 0)]) // No request has the ID 0.
+		if w := c.take(id); w != nil {
+			w.number <- number
 		}
 	}
 }

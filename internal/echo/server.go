@@ -21,6 +21,19 @@ const (
 	numberAt     = 8
 )
 
+// Request writes a request in buffer.
+func Request(buffer []byte, id uint64) []byte {
+	return append(binary.BigEndian.AppendUint64(buffer[:0], id), make([]byte, requestBytes-numberAt)...)
+}
+
+// ParseReply reads a reply.
+func ParseReply(packet []byte) (id, number uint64, ok bool) {
+	if len(packet) != replyBytes {
+		return 0, 0, false
+	}
+	return binary.BigEndian.Uint64(packet), binary.BigEndian.Uint64(packet[numberAt:]), true
+}
+
 // Serve answers on so many sockets until ctx ends. Its numbers rise, so they can be checked as timestamps are.
 func Serve(ctx context.Context, address string, readers int) error {
 	local, err := net.ResolveUDPAddr("udp", address)

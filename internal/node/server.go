@@ -24,7 +24,8 @@ type serverNode struct {
 }
 
 // RunServer runs a timestamp server until ctx ends, and then hands its groups over.
-func RunServer(ctx context.Context, network Network, config server.Config) (err error) {
+// Each of doors is given the server once it runs, to let requests in by a way of its own.
+func RunServer(ctx context.Context, network Network, config server.Config, doors ...func(api.Oracle)) (err error) {
 	if config.Self, err = network.self(); err != nil {
 		return err
 	}
@@ -44,6 +45,9 @@ func RunServer(ctx context.Context, network Network, config server.Config) (err 
 		func(now clock.Instant) float64 { return oneIf(core.Ready(now) == nil) })
 	n.start(api.Config{Oracle: n})
 	defer n.close()
+	for _, open := range doors {
+		open(n)
+	}
 	n.log.Info("timestamp server started", "address", config.Self)
 
 	<-ctx.Done()

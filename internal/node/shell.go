@@ -4,6 +4,7 @@ package node
 import (
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -84,16 +85,17 @@ func (s *shell) close() {
 
 // do runs one event and carries out its effects.
 func (s *shell) do(event func(now clock.Instant)) {
-	answers := s.step(nil, event)
-	deliverAll := func() {
-		for i := range answers {
-			deliver(&answers[i])
-		}
-	}
-	if len(answers) > maxInlineAnswers {
-		go deliverAll()
+	var usual [1]wire.Answer
+	if answers := s.step(usual[:0], event); len(answers) > maxInlineAnswers {
+		go deliverAll(slices.Clone(answers)) // Only the copy is on the heap.
 	} else {
-		deliverAll()
+		deliverAll(answers)
+	}
+}
+
+func deliverAll(answers []wire.Answer) {
+	for i := range answers {
+		deliver(&answers[i])
 	}
 }
 

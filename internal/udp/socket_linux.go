@@ -29,7 +29,7 @@ type Socket struct {
 // more as asked for that share the rest. So a flood of the rest cannot crowd them out.
 func Listen(address *net.UDPAddr, first byte, more int) (sockets []*Socket, err error) {
 	for range 1 + more {
-		s, err := listen(address)
+		s, err := listen(address, net.ListenConfig{Control: sharePort})
 		if err != nil {
 			for _, s := range sockets {
 				s.Close()
@@ -54,11 +54,15 @@ func Listen(address *net.UDPAddr, first byte, more int) (sockets []*Socket, err 
 	return sockets, nil
 }
 
+// Open binds a socket to a free port.
+func Open() (*Socket, error) { return listen(&net.UDPAddr{}, net.ListenConfig{}) }
+
+func sharePort(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+}
+
 // listen lets package net choose the address family, and then takes the socket from it.
-func listen(address *net.UDPAddr) (*Socket, error) {
-	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
-	}}
+func listen(address *net.UDPAddr, config net.ListenConfig) (*Socket, error) {
 	conn, err := config.ListenPacket(context.Background(), "udp", address.String())
 	if err != nil {
 		return nil, err

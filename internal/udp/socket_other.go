@@ -23,6 +23,15 @@ func Listen(address *net.UDPAddr, _ byte, _ int) ([]*Socket, error) {
 	return []*Socket{{conn}}, nil
 }
 
+// Open binds a socket to a free port.
+func Open() (*Socket, error) {
+	sockets, err := Listen(nil, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	return sockets[0], nil
+}
+
 // Read waits for a packet, and fills b with it. It fails only once the socket is closed.
 func (s *Socket) Read(b *Batch) error {
 	for b.Packets = nil; ; {
