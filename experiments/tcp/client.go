@@ -1,0 +1,129 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/tso/internal/bench"
+	"github.com/ledgerline/tso/internal/caller"
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/courier"
+	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+// client is the library's core in another shell. It reaches servers by frames. The
+// store's members have no loop, so it asks them the way as the library does.
+type client struct {
+	store   []catalog.Address
+	courier *courier.Courier
+	links   sync.Map // By address.
+
+	mu       sync.Mutex
+	core     *caller.Caller
+	timer    *time.Timer
+	armed    clock.Instant
+	messages uint64
+}
+
+func framed(store []string) bench.Dialer {
+	return func(context.Context) (_ bench.Client, err error) {
+		c := &client{armed: clock.Never}
+		for _, member := range store {
+			c.store = append(c.store, catalog.Address(member))
+		}
+		c.core = caller.New(caller.Config{Store: c.store, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))})
+		c.timer = time.AfterFunc(time.Hour, func() {
+			c.do(func(now clock.Instant) { c.armed = 0; c.core.Tick(now) })
+		})
+		c.courier, err = courier.New(courier.Config{}, c.receive, c.broken)
+		return c, err
+	}
+}
+
+var calls = sync.Pool{New: func() any { return &caller.Call{Count: 1, Owner: make(chan struct{}, 1)} }}
+
+func (c *client) Next(ctx context.Context, tenant uint64) (uint64, history.Outcome, error) {
+	call := calls.Get().(*caller.Call)
+	defer calls.Put(call)
+	call.Tenant = catalog.TenantID(tenant)
+	c.do(func(now clock.Instant) { c.core.Begin(now, call) })
+	select {
+	case <-call.Owner.(chan struct{}):
+	case <-ctx.Done():
+		var waiting bool
+		if c.do(func(now clock.Instant) { waiting, _ = c.core.Cancel(now, call) }); waiting {
+			return 0, history.GaveUp, ctx.Err()
+		}
+		<-call.Owner.(chan struct{})
+	}
+	if call.Err != nil {
+		return 0, history.Failed, call.Err
+	}
+	return uint64(call.First), history.Issued, nil
+}
+
+func (c *client) receive(reply wire.Reply) {
+	c.do(func(now clock.Instant) { c.core.Receive(now, &reply) })
+}
+
+func (c *client) broken(address catalog.Address) {
+	c.do(func(now clock.Instant) { c.core.Unreachable(now, address) })
+}
+
+// do runs one event and carries out its effects.
+func (c *client) do(event func(now clock.Instant)) {
+	c.mu.Lock()
+	now := clock.Now()
+	event(now)
+	sends := append(make([]caller.Send, 0, 2), c.core.Sends...)
+	for _, call := range c.core.Done {
+		call.Owner.(chan struct{}) <- struct{}{}
+	}
+	c.core.Sends, c.core.Done = c.core.Sends[:0], c.core.Done[:0]
+	c.messages += uint64(len(sends))
+	if deadline := c.core.Deadline(); deadline != c.armed {
+		if c.armed = deadline; deadline == clock.Never {
+			c.timer.Stop()
+		} else {
+			c.timer.Reset(deadline.Sub(now))
+		}
+	}
+	c.mu.Unlock()
+	for _, send := range sends {
+		if slices.Contains(c.store, send.To) {
+			c.courier.Send(now, send.To, send.Request)
+		} else {
+			c.link(send.To).send(send.Request)
+		}
+	}
+}
+
+func (c *client) link(to catalog.Address) *link {
+	l, known := c.links.Load(to)
+	if !known {
+		l, _ = c.links.LoadOrStore(to, &link{address: framesAddress(string(to)), receive: c.receive, broken: func() { c.broken(to) }})
+	}
+	return l.(*link)
+}
+
+func (c *client) Messages() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.messages
+}
+
+func (c *client) Close() error {
+	c.timer.Stop()
+	c.courier.Close()
+	for _, l := range c.links.Range {
+		l.(*link).close()
+	}
+	return nil
+}
