@@ -26,7 +26,7 @@ var faults = []fault{
 	(*run).pause, (*run).freeze,
 	(*run).isolate, (*run).strand, (*run).partition, (*run).cutLinks, (*run).hide, (*run).muffle, (*run).noise, (*run).echo,
 	(*run).slowDisk, (*run).hangDisk, (*run).swapDisk, (*run).swapDisk, (*run).rewind,
-	(*run).stepWall, (*run).stepWalls,
+	(*run).stepWall, (*run).stepWalls, (*run).changeLease,
 }
 
 // moment is a step of the protocol at which a fault is most likely to find a mistake.
@@ -299,6 +299,16 @@ func (r *run) rewind(*Machine) func() {
 		swapped.Start()
 		mend()
 	}
+}
+
+// changeLease restarts a member with another --lease, which the others take up when they next start.
+func (r *run) changeLease(m *Machine) func() {
+	if r.mix.losesEntries {
+		return nil
+	}
+	r.setup.Lease = pick(r.rand, leases...)
+	r.tracef("set --lease to %v", r.setup.Lease)
+	return r.bounce(r.memberNear(m))
 }
 
 func (r *run) wallError() time.Duration {

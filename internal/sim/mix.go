@@ -9,6 +9,10 @@ import (
 	"github.com/ledgerline/tso/internal/placement"
 )
 
+const ms, us = time.Millisecond, time.Microsecond
+
+var leases = []time.Duration{150 * ms, 250 * ms, 250 * ms, 250 * ms, 500 * ms, 1000 * ms, 3000 * ms}
+
 // mix is what happens in one run. Each seed leaves out most kinds of fault and
 // operation, since a few repeated often reach states that an even mix never would.
 type mix struct {
@@ -38,12 +42,11 @@ type limits struct {
 
 func drawSetup(seed uint64, size Size) Setup {
 	r := rand.New(rand.NewPCG(seed, 2))
-	const ms, us = time.Millisecond, time.Microsecond
 	s := Setup{
 		Seed:         seed,
 		Members:      pick(r, 3, 3, 5),
 		Strict:       r.IntN(5) == 0,
-		Lease:        pick(r, 150*ms, 250*ms, 250*ms, 250*ms, 500*ms, 1000*ms, 3000*ms),
+		Lease:        pick(r, leases...),
 		CompactBytes: pick(r, 1, 1, 16<<10, 0),
 		Placement:    pick(r, placement.Config{}, placement.Config{GroupSize: 6, MergeAfter: time.Second}),
 		Confirmed:    r.IntN(6) == 0,

@@ -107,7 +107,7 @@ func (r *run) heal(machines []*Machine) {
 // abandon leaves a machine that the promise does not need in some state that is no help.
 func (r *run) abandon(m *Machine, servers []*Machine) {
 	self := []*Machine{m}
-	switch r.rand.IntN(8) {
+	switch r.rand.IntN(13) {
 	case 0:
 		m.Kill()
 	case 1:
@@ -124,7 +124,28 @@ func (r *run) abandon(m *Machine, servers []*Machine) {
 		if m.drive != nil {
 			m.HangDisk()
 		}
+	case 7:
+		if m.drive != nil {
+			m.SlowDisk(r.between(50*time.Millisecond, 2*time.Second))
+		}
+	case 8:
+		r.cutLinks(m)
+	case 9:
+		r.muffle(m)
+	case 10:
+		r.disturbBoth(self, r.Others(m), Noise{Loss: r.rand.Float64(), Late: r.rand.Float64(), Delay: r.between(time.Millisecond, time.Second)})
+	case 11:
+		r.flap(m, pick(r.rand, (*run).crash, (*run).pause, (*run).isolate), r.between(50*time.Millisecond, 3*time.Second))
 	}
+}
+
+// flap does and undoes a fault for ever.
+func (r *run) flap(m *Machine, f fault, period time.Duration) {
+	undo := f(r, m)
+	r.After(r.about(period), func() {
+		undo()
+		r.After(r.about(period), func() { r.flap(m, f, period) })
+	})
 }
 
 // demand has each tenant asked for by a new client, and as many as they can by the old ones.

@@ -12,8 +12,6 @@ import (
 	"github.com/ledgerline/tso/internal/wire"
 )
 
-const ms = time.Millisecond
-
 var tracing = flag.Bool("sim.trace", false, "print all that happens in each story")
 
 // story is a world that a test drives by hand. It has three groups, with tenants 1 and 4

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/placement"
 	"github.com/ledgerline/tso/internal/stamp"
 )
 
@@ -94,6 +96,11 @@ func (r *run) operate() {
 	if r.Catalog().Initial.Groups == 0 {
 		r.Submit(r.initOperation(), func(catalog.Outcome) {})
 		return
+	}
+	if m := r.Leader(); m != nil && r.chance(0.03) {
+		r.requests++
+		request := r.requests
+		m.do(func(now clock.Instant) { _, _ = m.member().Rebalance(now, request, placement.Thorough) })
 	}
 	op := r.operation(pick(r.rand, r.mix.kinds...))
 	keep := op.Kind == catalog.Create && r.chance(0.3)
