@@ -199,13 +199,18 @@ func (r *run) hide(m *Machine) func() {
 	return r.sever([]*Machine{m}, pick(r.rand, r.Clients, slices.Concat(r.Clients, r.Servers)))
 }
 
+func datagrams(m *wire.Message) bool { return m != nil && m.Urgent() }
+
+func connections(m *wire.Message) bool { return m != nil && !m.Urgent() }
+
+// No network tells the rest apart, so no service is owed while it does; but it must do no harm.
 var selections = []func(*wire.Message) bool{
-	func(m *wire.Message) bool { return m != nil && m.Urgent() },
-	func(m *wire.Message) bool { return m != nil && !m.Urgent() },
+	datagrams, connections,
+	func(m *wire.Message) bool { return m != nil && m.Forward != nil },
 	func(m *wire.Message) bool { return m != nil && m.Raft != nil },
 	func(m *wire.Message) bool { return m != nil && m.Deltas != nil },
 	func(m *wire.Message) bool { return m != nil && m.Promise != nil },
-	func(m *wire.Message) bool { return m != nil && (m.Petition != nil || m.Forward != nil) },
+	func(m *wire.Message) bool { return m != nil && m.Petition != nil },
 	func(m *wire.Message) bool { return m != nil && (m.Join != nil || m.Admit != nil) },
 }
 

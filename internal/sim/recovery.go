@@ -131,7 +131,7 @@ func (r *run) abandon(m *Machine, servers []*Machine) {
 	case 8:
 		r.cutLinks(m)
 	case 9:
-		r.muffle(m)
+		r.disturbBoth(self, r.Others(m), Noise{Loss: 1, Stall: r.chance(0.5), Only: pick(r.rand, datagrams, connections)})
 	case 10:
 		r.disturbBoth(self, r.Others(m), Noise{Loss: r.rand.Float64(), Late: r.rand.Float64(), Delay: r.between(time.Millisecond, time.Second)})
 	case 11:

@@ -201,6 +201,15 @@ func TestLateMessagesOfItsEarlierLifeDoNotKeepAMemberOut(t *testing.T) {
 	s.served()
 }
 
+func TestLeaderOutsideTheReachableMajorityIsCutOffFromPartOfIt(t *testing.T) {
+	s := tell(t)
+	leader, follower := s.Leader(), s.follower()
+	s.Cut([]*Machine{leader}, append(slices.Concat(s.Servers, s.Clients), follower))
+	each(s.Servers, (*Machine).Kill) // Their new incarnations need a promise from the follower.
+	each(s.Servers, (*Machine).Start)
+	s.served()
+}
+
 func TestLateRelayedRepliesDoNotPutOffAClaim(t *testing.T) {
 	s := tell(t)
 	primary := s.Primary(1)

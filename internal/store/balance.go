@@ -23,7 +23,7 @@ func (m *Member) reported(load *wire.Load) {
 	case m.Leading():
 		m.role.duties.balancer.planner.Report(m.catalog, load)
 	case m.role.leader != nil:
-		m.send(m.role.leader.address, &wire.Message{Load: load})
+		m.sendPeer(m.role.leader, &wire.Message{Load: load})
 	}
 }
 

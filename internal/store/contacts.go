@@ -185,7 +185,8 @@ func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 func (m *Member) ill(c *contact, s *catalog.Server, longestWell time.Duration) bool {
 	silent := min(m.now.Sub(c.heard), longestWell) >= silenceLimit(s.Lease)
 	unwell := !c.well && min(m.now.Sub(c.since), longestWell) >= min(2*s.Lease, maxUnwell)
-	return silent || unwell
+	behind := min(c.heard.Sub(c.keptUp), longestWell) >= behindLimit
+	return silent || unwell || behind
 }
 
 func (m *Member) sweepContacts() {

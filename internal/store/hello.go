@@ -29,6 +29,7 @@ type peer struct {
 	mark    wire.Mark  // To repeat to it.
 	cluster catalog.ClusterID
 	heard   clock.Instant
+	direct  clock.Instant // When it was last heard with no detour.
 	greeted clock.Instant // When we last sent a Hello; kept on our own entry.
 	strange bool          // It belongs to another cluster.
 
@@ -67,7 +68,7 @@ func (m *Member) voter(p *peer) bool { return m.reachable(p) && p.hello.Proven }
 func (m *Member) tickHello() {
 	old := m.self.hello
 	hello := wire.Hello{
-		Mark: wire.Mark{Nonce: m.start.nonce, Sent: m.now}, Peers: m.config.Peers, Wall: old.Wall,
+		Mark: wire.Mark{Nonce: m.start.nonce, Sent: m.now}, Peers: m.config.Peers, Direct: m.heardDirectly(), Wall: old.Wall,
 		Proven: m.start.proven, Led: m.led(), Unpromised: m.grantor.Unpromised(m.now),
 		Term: m.log.hard.GetTerm(), Last: m.log.last, Committed: m.catalog.Applied,
 	}
@@ -88,7 +89,7 @@ func (m *Member) tickHello() {
 	}
 	for _, p := range m.peers {
 		if p != m.self {
-			m.send(p.address, &wire.Message{Hello: &hello})
+			m.greet(p, &hello)
 		}
 	}
 }

@@ -112,6 +112,7 @@ func (m *Member) Step(now clock.Instant, from catalog.Address, message *wire.Mes
 	m.now = now
 	if p := m.peerAt(from); p != nil && p != m.self {
 		m.stepPeer(p, message)
+		m.noteDirect(p, message)
 	} else {
 		m.stepServer(from, message)
 	}
@@ -122,6 +123,8 @@ func (m *Member) stepPeer(p *peer, message *wire.Message) {
 	switch {
 	case wire.Foreign(message.Cluster, m.catalog.Cluster):
 		m.stranger(p, fmt.Sprintf("it belongs to cluster %x, and this data directory to cluster %x", message.Cluster, m.catalog.Cluster))
+	case message.Detour != nil:
+		m.detoured(p, message.Detour)
 	case message.Hello != nil:
 		m.greeted(p, message.Cluster, message.Hello)
 	case message.Raft != nil:

@@ -259,7 +259,7 @@ func (m *Member) deliver(messages []*pb.Message) {
 			if message.GetType() == pb.MsgSnap {
 				p.snapshotSent = m.now
 			}
-			m.send(p.address, &wire.Message{Raft: &wire.Raft{Nonce: m.start.nonce, Data: assert.Must(proto.Marshal(message))}})
+			m.sendPeer(p, &wire.Message{Raft: &wire.Raft{Nonce: m.start.nonce, Data: assert.Must(proto.Marshal(message))}})
 		}
 	}
 }
@@ -297,7 +297,7 @@ func (m *Member) forward(command *catalog.Command) {
 	case m.Leading():
 		m.propose(command)
 	case m.role.leader != nil:
-		m.send(m.role.leader.address, &wire.Message{Forward: command})
+		m.sendPeer(m.role.leader, &wire.Message{Forward: command})
 	}
 }
 

@@ -108,7 +108,7 @@ func (m *Member) tickRejoin() {
 func (m *Member) join(p *peer, nonce catalog.Nonce) {
 	if m.start.joined.Due(joinInterval, m.now) {
 		m.start.joins++
-		m.send(p.address, &wire.Message{Join: &wire.Join{Nonce: nonce}})
+		m.sendPeer(p, &wire.Message{Join: &wire.Join{Nonce: nonce}})
 	}
 }
 
@@ -136,7 +136,7 @@ func (m *Member) admitBooted(boot *catalog.Boot) {
 
 func (m *Member) admit(p *peer, image disk.Image) {
 	image.HardState.Vote = nil // Ours, not the newcomer's.
-	m.send(p.address, &wire.Message{Admit: disk.Encode(disk.Write(image))})
+	m.sendPeer(p, &wire.Message{Admit: disk.Encode(disk.Write(image))})
 }
 
 func (m *Member) admitted(from *peer, data []byte) {

@@ -20,6 +20,7 @@ type Message struct {
 	Join    *Join            `cbor:"4,keyasint,omitempty"`
 	Admit   []byte           `cbor:"5,keyasint,omitempty"` // All of the sender's log, as a disk would hold it.
 	Forward *catalog.Command `cbor:"6,keyasint,omitempty"` // For the leader to propose.
+	Detour  *Detour          `cbor:"15,keyasint,omitempty"`
 
 	// From a server to a store member.
 	Renew    *Renew            `cbor:"7,keyasint,omitempty"`
@@ -41,7 +42,17 @@ type Message struct {
 // Urgent reports whether m is better lost than late. It then goes as a datagram,
 // where one lost packet cannot hold up those behind it.
 func (m *Message) Urgent() bool {
+	if m.Detour != nil && m.Detour.Message != nil {
+		return m.Detour.Message.Urgent()
+	}
 	return m.Hello != nil || m.Renew != nil || m.Promise != nil || m.Relay != nil || m.Relayed != nil
+}
+
+// Detour is a message between two store members that a third passes on.
+type Detour struct {
+	_        struct{} `cbor:",toarray"`
+	From, To catalog.Address
+	Message  *Message
 }
 
 // Raft is a raftpb.Message, and the start of a member that sent it.
@@ -72,6 +83,8 @@ type Hello struct {
 	Released []catalog.Incarnation `cbor:"11,keyasint,omitempty"`
 	// Unpromised is how long it is sure to have promised no lease to anyone.
 	Unpromised time.Duration `cbor:"12,keyasint,omitempty"`
+	// Direct lists the members whose Hellos reach it with no detour.
+	Direct []catalog.Address `cbor:"13,keyasint,omitempty"`
 }
 
 // Mark says which start of a member sent a Hello, and when by its own clock.

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+// A leader can keep its majority while it is cut off from a member whose promises
+// some server depends on. That member could neither follow it nor replace it. So
+// members pass on each other's messages. One hop is enough: any two majorities meet.
+
+// directTimeout is the silence after which a link counts as broken.
+const directTimeout = 4 * helloInterval
+
+// hears reports whether p has lately said that the link from another member to itself works.
+func (m *Member) hears(p, from *peer) bool {
+	return m.reachable(p) && slices.Contains(p.hello.Direct, from.address)
+}
+
+// sendPeer sends a message to a member, by way of another if only that works.
+func (m *Member) sendPeer(p *peer, message *wire.Message) {
+	if !m.hears(p, m.self) {
+		for _, via := range m.peers {
+			if via != m.self && m.hears(via, m.self) && m.hears(p, via) {
+				m.detour(via, p, message)
+				return
+			}
+		}
+	}
+	m.send(p.address, message)
+}
+
+// greet sends a Hello by every way that might work, which is how members learn the ways that do.
+func (m *Member) greet(p *peer, hello *wire.Hello) {
+	m.send(p.address, &wire.Message{Hello: hello})
+	if m.hears(p, m.self) {
+		return
+	}
+	for _, via := range m.peers {
+		if via != m.self && via != p && m.hears(via, m.self) {
+			m.detour(via, p, &wire.Message{Hello: hello})
+		}
+	}
+}
+
+func (m *Member) detour(via, to *peer, message *wire.Message) {
+	message.Cluster = m.catalog.Cluster
+	m.send(via.address, &wire.Message{Detour: &wire.Detour{From: m.self.address, To: to.address, Message: message}})
+}
+
+// detoured takes a message on its second hop, or from there to its end.
+func (m *Member) detoured(sender *peer, d *wire.Detour) {
+	switch from, to := m.peerAt(d.From), m.peerAt(d.To); {
+	case from == nil || from == m.self || to == nil || d.Message == nil:
+	case to == m.self:
+		m.stepPeer(from, d.Message)
+	case from == sender:
+		m.send(to.address, &wire.Message{Detour: d})
+	}
+}
+
+// noteDirect notes a message that came by no detour. Only the latest Hello shows that its link works now.
+func (m *Member) noteDirect(p *peer, message *wire.Message) {
+	if message.Hello != nil && message.Hello.Mark == p.hello.Mark {
+		p.direct = m.now
+	}
+}
+
+func (m *Member) heardDirectly() (members []catalog.Address) {
+	for _, p := range m.peers {
+		if p.direct.Within(directTimeout, m.now) {
+			members = append(members, p.address)
+		}
+	}
+	return members
+}
