@@ -58,6 +58,8 @@ func (m *member) Plan(op catalog.Operation) ([]*catalog.Transfer, error) {
 	return plan, nil
 }
 
+func (m *member) Backup() (*catalog.Backup, error) { return nil, &store.NotLeaderError{} }
+
 func (m *member) Rebalance(context.Context, bool) ([]catalog.Operation, error) { return nil, nil }
 
 func (m *member) Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error) {

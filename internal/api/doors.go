@@ -60,6 +60,7 @@ type Store interface {
 	// Rebalance runs the balancer until it has nothing left to do, and returns what it did.
 	// A dry run returns the first round, and changes nothing.
 	Rebalance(ctx context.Context, dryRun bool) ([]catalog.Operation, error)
+	Backup() (*catalog.Backup, error)
 	Status() store.Status
 }
 

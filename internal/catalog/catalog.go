@@ -29,6 +29,7 @@ type Ledger struct {
 	Boots   map[Address]Nonce `cbor:"5,keyasint"`
 
 	Initial   Initial     `cbor:"6,keyasint"`
+	Origin    Origin      `cbor:"14,keyasint,omitzero"`
 	LastGroup GroupID     `cbor:"7,keyasint"`
 	Transfers []*Transfer `cbor:"8,keyasint"` // Oldest first.
 	Merges    []Merged    `cbor:"9,keyasint"` // The latest maxMerges, so that a repeated merge is recognised.

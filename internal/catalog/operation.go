@@ -13,6 +13,7 @@ type Kind string
 // These take effect in the entry that submits them.
 const (
 	Init    Kind = "init"    // Initial.
+	Restore Kind = "restore" // Backup, in place of Init. To is the furthest advance since it was taken.
 	Create  Kind = "create"  // Tenants, in Target or else in the smallest groups.
 	Pin     Kind = "pin"     // Groups.
 	Unpin   Kind = "unpin"   // Groups.
@@ -44,6 +45,7 @@ type Operation struct {
 	Members []Address       `cbor:"6,keyasint,omitempty"`
 	To      stamp.Timestamp `cbor:"7,keyasint,omitempty"`
 	Initial Initial         `cbor:"8,keyasint,omitzero"`
+	Backup  *Backup         `cbor:"11,keyasint,omitempty"`
 
 	Force     bool `cbor:"9,keyasint,omitempty"`
 	Automatic bool `cbor:"10,keyasint,omitempty"` // No operator asked for it.
@@ -125,6 +127,8 @@ func (c *Catalog) start(request RequestID, op Operation) *Error {
 	switch op.Kind {
 	case Init:
 		c.initialize(op.Initial)
+	case Restore:
+		c.restore(op)
 	case Create:
 		c.create(op)
 	case Pin, Unpin:
@@ -155,17 +159,27 @@ func (c *Catalog) initialize(initial Initial) {
 		return
 	}
 	c.Initial = initial
+	groups := make([]SavedGroup, initial.Groups)
+	for i := range groups {
+		groups[i].ID = GroupID(i + 1)
+	}
+	for t := range initial.Tenants {
+		g := &groups[t%initial.Groups]
+		g.Tenants = append(g.Tenants, TenantID(t+1))
+	}
+	c.layOut(groups)
+}
+
+// layOut makes a cluster's first groups, which come in order of ID, and deals them to its servers.
+func (c *Catalog) layOut(groups []SavedGroup) {
 	spread := NewSpread(&c.View, (*Server).Available)
-	for i := range initial.Groups {
-		primary := spread.servers[i%uint64(len(spread.servers))].Address
+	for i, saved := range groups {
+		primary := spread.servers[i%len(spread.servers)].Address
+		c.LastGroup = saved.ID - 1
 		g := c.newGroup(spread.Fill([]Address{primary}), primary)
-		g.Touched = c.Time
+		g.Touched, g.Pinned = c.Time, saved.Pinned
 		c.lift(g, c.Buried)
-		var tenants []TenantID
-		for t := i + 1; t <= initial.Tenants; t += initial.Groups {
-			tenants = append(tenants, TenantID(t))
-		}
-		c.reassign(tenants, 0, g.ID)
+		c.reassign(saved.Tenants, 0, g.ID)
 	}
 }
 

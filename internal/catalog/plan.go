@@ -30,6 +30,8 @@ func (c *Catalog) Plan(op Operation) ([]*Transfer, *Error) {
 	switch op.Kind {
 	case Init:
 		return nil, c.checkInit(op.Initial)
+	case Restore:
+		return nil, c.checkRestore(op)
 	case Create:
 		return nil, c.checkCreate(op)
 	case Assign:
@@ -111,7 +113,12 @@ func (c *Catalog) checkInit(initial Initial) *Error {
 	case c.Initial.Groups != 0:
 		return refuse("change it with `tso tenant create` and `tso group split`",
 			"the cluster was initialised already, with %d groups and %d tenants", c.Initial.Groups, c.Initial.Tenants)
-	case len(c.ServersWhere((*Server).Available)) == 0:
+	}
+	return c.checkServers()
+}
+
+func (c *Catalog) checkServers() *Error {
+	if len(c.ServersWhere((*Server).Available)) == 0 {
 		return refuse("start some with `tso serve`, then retry", "no server is registered")
 	}
 	return nil

@@ -51,6 +51,32 @@ func Open(dir string, log *slog.Logger) (*Disk, Image, error) {
 	return d, image, nil
 }
 
+// Read returns what a stopped member's directory holds. Unlike Open, it repairs nothing.
+func Read(dir string) (Image, error) {
+	path := filepath.Join(dir, logName)
+	if _, err := os.Stat(path); err != nil {
+		return Image{}, fmt.Errorf("%s is not a store member's data directory, or is empty: %w", dir, err)
+	}
+	// A failing disk may be read-only. Then no member can be using it.
+	if lock, err := lockDir(dir); err == nil {
+		defer lock.Close()
+	} else if !errors.Is(err, syscall.EROFS) {
+		return Image{}, err
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return Image{}, err
+	}
+	image, _, err := Decode(data)
+	if err == nil && image.Snapshot == nil {
+		err = errors.New("it is empty")
+	}
+	if err != nil {
+		return Image{}, fmt.Errorf("cannot read %s: %w", path, err)
+	}
+	return image, nil
+}
+
 // lockDir takes a lock that the kernel releases when the process dies, so that none is ever stale.
 func lockDir(dir string) (*os.File, error) {
 	if err := makeDir(dir); err != nil {

@@ -214,6 +214,12 @@ func (n *memberNode) Plan(op catalog.Operation) (transfers []*catalog.Transfer, 
 	return transfers, err
 }
 
+// Backup implements api.Store.
+func (n *memberNode) Backup() (backup *catalog.Backup, err error) {
+	n.do(func(clock.Instant) { backup, err = n.member.Backup() })
+	return backup, err
+}
+
 // Status implements api.Store.
 func (n *memberNode) Status() (status store.Status) {
 	n.do(func(now clock.Instant) { status = n.member.Status(now) })

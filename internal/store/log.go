@@ -145,11 +145,11 @@ func (l *log) store(w disk.Write) {
 	}
 }
 
-// load takes up an image: its log, and the catalog as of its commit index.
-func (m *Member) load(image disk.Image) error {
+// Replay returns the catalog as of an image's commit index.
+func Replay(image disk.Image) (*catalog.Catalog, error) {
 	c, err := catalog.Load(image.Snapshot.Data)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, e := range image.Entries {
 		if e.GetIndex() > image.HardState.GetCommit() {
@@ -157,9 +157,18 @@ func (m *Member) load(image disk.Image) error {
 		}
 		command, err := commandOf(e)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		c.Apply(positionOf(e), command)
+	}
+	return c, nil
+}
+
+// load takes up an image: its log, and its catalog.
+func (m *Member) load(image disk.Image) error {
+	c, err := Replay(image)
+	if err != nil {
+		return err
 	}
 	m.log.storage, m.log.hard, m.log.last = raft.NewMemoryStorage(), image.HardState, lastOf(image)
 	m.log.store(disk.Write(image))

@@ -64,6 +64,18 @@ func (m *Member) Plan(now clock.Instant, op catalog.Operation) ([]*catalog.Trans
 	return transfers, nil
 }
 
+// Backup returns a backup of the catalog. Only the leader gives one, so that it is not needlessly old.
+func (m *Member) Backup() (*catalog.Backup, error) {
+	if !m.caughtUp() {
+		return nil, m.NotLeader()
+	}
+	backup, err := m.catalog.Backup()
+	if err != nil {
+		return nil, err
+	}
+	return backup, nil
+}
+
 // NotLeader is the error that sends an operator to the leader.
 func (m *Member) NotLeader() error {
 	if m.role.leader == nil || m.Leading() {

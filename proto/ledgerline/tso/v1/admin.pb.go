@@ -1711,6 +1711,176 @@ func (x *Transfer) GetMembers() []string {
 	return nil
 }
 
+type BackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+type BackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          []byte                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupResponse) Reset() {
+	*x = BackupResponse{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupResponse) ProtoMessage() {}
+
+func (x *BackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
+func (*BackupResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *BackupResponse) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+type RestoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next part of the file, of 256 KiB at most.
+	Part []byte `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
+	// The furthest that any tenant was advanced after the backup, or zero if none was.
+	AdvancedTo    uint64 `protobuf:"varint,2,opt,name=advanced_to,json=advancedTo,proto3" json:"advanced_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreRequest) Reset() {
+	*x = RestoreRequest{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreRequest) ProtoMessage() {}
+
+func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
+func (*RestoreRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RestoreRequest) GetPart() []byte {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *RestoreRequest) GetAdvancedTo() uint64 {
+	if x != nil {
+		return x.AdvancedTo
+	}
+	return 0
+}
+
+type RestoreResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreResponse) Reset() {
+	*x = RestoreResponse{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreResponse) ProtoMessage() {}
+
+func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
+func (*RestoreResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
 var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
@@ -1821,10 +1991,20 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\atenants\x18\x04 \x03(\x04R\atenants\x12\x16\n" +
 	"\x06server\x18\x05 \x01(\tR\x06server\x12\x16\n" +
 	"\x06sealed\x18\x06 \x01(\bR\x06sealed\x12\x18\n" +
-	"\amembers\x18\a \x03(\tR\amembers2\xa5\x01\n" +
+	"\amembers\x18\a \x03(\tR\amembers\"\x0f\n" +
+	"\rBackupRequest\"$\n" +
+	"\x0eBackupResponse\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"E\n" +
+	"\x0eRestoreRequest\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\fR\x04part\x12\x1f\n" +
+	"\vadvanced_to\x18\x02 \x01(\x04R\n" +
+	"advancedTo\"\x11\n" +
+	"\x0fRestoreResponse2\xc8\x02\n" +
 	"\x05Admin\x12M\n" +
 	"\x06Status\x12 .ledgerline.tso.v1.StatusRequest\x1a!.ledgerline.tso.v1.StatusResponse\x12M\n" +
-	"\x06Change\x12 .ledgerline.tso.v1.ChangeRequest\x1a!.ledgerline.tso.v1.ChangeResponseB9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
+	"\x06Change\x12 .ledgerline.tso.v1.ChangeRequest\x1a!.ledgerline.tso.v1.ChangeResponse\x12M\n" +
+	"\x06Backup\x12 .ledgerline.tso.v1.BackupRequest\x1a!.ledgerline.tso.v1.BackupResponse\x12R\n" +
+	"\aRestore\x12!.ledgerline.tso.v1.RestoreRequest\x1a\".ledgerline.tso.v1.RestoreResponse(\x01B9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
 
 var (
 	file_ledgerline_tso_v1_admin_proto_rawDescOnce sync.Once
@@ -1838,33 +2018,37 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
-	(*NotLeader)(nil),      // 0: ledgerline.tso.v1.NotLeader
-	(*ChangeRequest)(nil),  // 1: ledgerline.tso.v1.ChangeRequest
-	(*ChangeResponse)(nil), // 2: ledgerline.tso.v1.ChangeResponse
-	(*Init)(nil),           // 3: ledgerline.tso.v1.Init
-	(*CreateTenants)(nil),  // 4: ledgerline.tso.v1.CreateTenants
-	(*DeleteTenants)(nil),  // 5: ledgerline.tso.v1.DeleteTenants
-	(*MoveTenants)(nil),    // 6: ledgerline.tso.v1.MoveTenants
-	(*AdvanceTenant)(nil),  // 7: ledgerline.tso.v1.AdvanceTenant
-	(*MergeGroups)(nil),    // 8: ledgerline.tso.v1.MergeGroups
-	(*SplitGroup)(nil),     // 9: ledgerline.tso.v1.SplitGroup
-	(*HandOverGroups)(nil), // 10: ledgerline.tso.v1.HandOverGroups
-	(*PinGroups)(nil),      // 11: ledgerline.tso.v1.PinGroups
-	(*UnpinGroups)(nil),    // 12: ledgerline.tso.v1.UnpinGroups
-	(*DrainServer)(nil),    // 13: ledgerline.tso.v1.DrainServer
-	(*UndrainServer)(nil),  // 14: ledgerline.tso.v1.UndrainServer
-	(*PauseBalancer)(nil),  // 15: ledgerline.tso.v1.PauseBalancer
-	(*ResumeBalancer)(nil), // 16: ledgerline.tso.v1.ResumeBalancer
-	(*Rebalance)(nil),      // 17: ledgerline.tso.v1.Rebalance
-	(*StatusRequest)(nil),  // 18: ledgerline.tso.v1.StatusRequest
-	(*StatusResponse)(nil), // 19: ledgerline.tso.v1.StatusResponse
-	(*Store)(nil),          // 20: ledgerline.tso.v1.Store
-	(*Member)(nil),         // 21: ledgerline.tso.v1.Member
-	(*Server)(nil),         // 22: ledgerline.tso.v1.Server
-	(*Group)(nil),          // 23: ledgerline.tso.v1.Group
-	(*Transfer)(nil),       // 24: ledgerline.tso.v1.Transfer
+	(*NotLeader)(nil),       // 0: ledgerline.tso.v1.NotLeader
+	(*ChangeRequest)(nil),   // 1: ledgerline.tso.v1.ChangeRequest
+	(*ChangeResponse)(nil),  // 2: ledgerline.tso.v1.ChangeResponse
+	(*Init)(nil),            // 3: ledgerline.tso.v1.Init
+	(*CreateTenants)(nil),   // 4: ledgerline.tso.v1.CreateTenants
+	(*DeleteTenants)(nil),   // 5: ledgerline.tso.v1.DeleteTenants
+	(*MoveTenants)(nil),     // 6: ledgerline.tso.v1.MoveTenants
+	(*AdvanceTenant)(nil),   // 7: ledgerline.tso.v1.AdvanceTenant
+	(*MergeGroups)(nil),     // 8: ledgerline.tso.v1.MergeGroups
+	(*SplitGroup)(nil),      // 9: ledgerline.tso.v1.SplitGroup
+	(*HandOverGroups)(nil),  // 10: ledgerline.tso.v1.HandOverGroups
+	(*PinGroups)(nil),       // 11: ledgerline.tso.v1.PinGroups
+	(*UnpinGroups)(nil),     // 12: ledgerline.tso.v1.UnpinGroups
+	(*DrainServer)(nil),     // 13: ledgerline.tso.v1.DrainServer
+	(*UndrainServer)(nil),   // 14: ledgerline.tso.v1.UndrainServer
+	(*PauseBalancer)(nil),   // 15: ledgerline.tso.v1.PauseBalancer
+	(*ResumeBalancer)(nil),  // 16: ledgerline.tso.v1.ResumeBalancer
+	(*Rebalance)(nil),       // 17: ledgerline.tso.v1.Rebalance
+	(*StatusRequest)(nil),   // 18: ledgerline.tso.v1.StatusRequest
+	(*StatusResponse)(nil),  // 19: ledgerline.tso.v1.StatusResponse
+	(*Store)(nil),           // 20: ledgerline.tso.v1.Store
+	(*Member)(nil),          // 21: ledgerline.tso.v1.Member
+	(*Server)(nil),          // 22: ledgerline.tso.v1.Server
+	(*Group)(nil),           // 23: ledgerline.tso.v1.Group
+	(*Transfer)(nil),        // 24: ledgerline.tso.v1.Transfer
+	(*BackupRequest)(nil),   // 25: ledgerline.tso.v1.BackupRequest
+	(*BackupResponse)(nil),  // 26: ledgerline.tso.v1.BackupResponse
+	(*RestoreRequest)(nil),  // 27: ledgerline.tso.v1.RestoreRequest
+	(*RestoreResponse)(nil), // 28: ledgerline.tso.v1.RestoreResponse
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
@@ -1890,10 +2074,14 @@ var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	21, // 20: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
 	18, // 21: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
 	1,  // 22: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	19, // 23: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	2,  // 24: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	23, // [23:25] is the sub-list for method output_type
-	21, // [21:23] is the sub-list for method input_type
+	25, // 23: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	27, // 24: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	19, // 25: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	2,  // 26: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	26, // 27: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	28, // 28: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	25, // [25:29] is the sub-list for method output_type
+	21, // [21:25] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -1927,7 +2115,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Status_FullMethodName = "/ledgerline.tso.v1.Admin/Status"
-	Admin_Change_FullMethodName = "/ledgerline.tso.v1.Admin/Change"
+	Admin_Status_FullMethodName  = "/ledgerline.tso.v1.Admin/Status"
+	Admin_Change_FullMethodName  = "/ledgerline.tso.v1.Admin/Change"
+	Admin_Backup_FullMethodName  = "/ledgerline.tso.v1.Admin/Backup"
+	Admin_Restore_FullMethodName = "/ledgerline.tso.v1.Admin/Restore"
 )
 
 // AdminClient is the client API for Admin service.
@@ -43,6 +45,12 @@ type AdminClient interface {
 	// An impossible one fails with FAILED_PRECONDITION, and a message that says what
 	// is wrong and what to do next.
 	Change(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*ChangeResponse, error)
+	// Backup returns what Restore needs.
+	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (*BackupResponse, error)
+	// Restore takes the place of Init in a new cluster. It is like Change, but the file
+	// may be large, so it comes in parts. The caller vouches that the old cluster has
+	// stopped for good: see docs/recovery.md.
+	Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreRequest, RestoreResponse], error)
 }
 
 type adminClient struct {
@@ -73,6 +81,29 @@ func (c *adminClient) Change(ctx context.Context, in *ChangeRequest, opts ...grp
 	return out, nil
 }
 
+func (c *adminClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (*BackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackupResponse)
+	err := c.cc.Invoke(ctx, Admin_Backup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreRequest, RestoreResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_Restore_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[RestoreRequest, RestoreResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_RestoreClient = grpc.ClientStreamingClient[RestoreRequest, RestoreResponse]
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -93,6 +124,12 @@ type AdminServer interface {
 	// An impossible one fails with FAILED_PRECONDITION, and a message that says what
 	// is wrong and what to do next.
 	Change(context.Context, *ChangeRequest) (*ChangeResponse, error)
+	// Backup returns what Restore needs.
+	Backup(context.Context, *BackupRequest) (*BackupResponse, error)
+	// Restore takes the place of Init in a new cluster. It is like Change, but the file
+	// may be large, so it comes in parts. The caller vouches that the old cluster has
+	// stopped for good: see docs/recovery.md.
+	Restore(grpc.ClientStreamingServer[RestoreRequest, RestoreResponse]) error
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -108,6 +145,12 @@ func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*Status
 }
 func (UnimplementedAdminServer) Change(context.Context, *ChangeRequest) (*ChangeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Change not implemented")
+}
+func (UnimplementedAdminServer) Backup(context.Context, *BackupRequest) (*BackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Backup not implemented")
+}
+func (UnimplementedAdminServer) Restore(grpc.ClientStreamingServer[RestoreRequest, RestoreResponse]) error {
+	return status.Error(codes.Unimplemented, "method Restore not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -166,6 +209,31 @@ func _Admin_Change_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Backup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Backup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Backup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Backup(ctx, req.(*BackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Restore_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(AdminServer).Restore(&grpc.GenericServerStream[RestoreRequest, RestoreResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_RestoreServer = grpc.ClientStreamingServer[RestoreRequest, RestoreResponse]
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -181,7 +249,17 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Change",
 			Handler:    _Admin_Change_Handler,
 		},
+		{
+			MethodName: "Backup",
+			Handler:    _Admin_Backup_Handler,
+		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Restore",
+			Handler:       _Admin_Restore_Handler,
+			ClientStreams: true,
+		},
+	},
 	Metadata: "ledgerline/tso/v1/admin.proto",
 }

@@ -1,0 +1,52 @@
+package api
+
+import (
+	"context"
+	"io"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso/internal/backup"
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/stamp"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+func (s *adminService) Backup(context.Context, *tsov1.BackupRequest) (*tsov1.BackupResponse, error) {
+	b, err := s.store.Backup()
+	if err != nil {
+		return nil, adminError(err)
+	}
+	return &tsov1.BackupResponse{File: backup.Encode(b)}, nil
+}
+
+func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
+	op, err := receiveRestore(stream)
+	if err != nil {
+		return err
+	}
+	if _, err := s.store.Submit(stream.Context(), op); err != nil {
+		return adminError(err)
+	}
+	s.log.Warn("restored from a backup", "of_cluster", op.Backup.Cluster, "taken", op.Backup.Time.Time(), "advanced_to", op.To)
+	return stream.SendAndClose(&tsov1.RestoreResponse{})
+}
+
+func receiveRestore(stream tsov1.Admin_RestoreServer) (op catalog.Operation, err error) {
+	op.Kind = catalog.Restore
+	var file []byte
+	for p, err := stream.Recv(); err != io.EOF; p, err = stream.Recv() {
+		if err != nil {
+			return op, err
+		}
+		file, op.To = append(file, p.Part...), max(op.To, stamp.Timestamp(p.AdvancedTo))
+		if len(file) > backup.MaxBytes {
+			return op, status.Error(codes.InvalidArgument, "the file is larger than any backup")
+		}
+	}
+	if op.Backup, err = backup.Decode(file); err != nil {
+		return op, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return op, nil
+}

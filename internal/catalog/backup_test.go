@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/stamp"
+)
+
+func (s *story) backup() *Backup {
+	s.t.Helper()
+	b, err := s.Backup()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return b
+}
+
+// successor returns an empty cluster whose clocks are as far behind s's as a restore allows.
+func (s *story) successor() *story {
+	next := formed(s.t, "", "")
+	next.now = s.now - RestoreSlack
+	next.wait(0)
+	return next
+}
+
+func TestARestoreStartsAboveAllThatFollowedTheBackup(t *testing.T) {
+	for name, c := range map[string]struct {
+		step       func(s *story, i int)
+		advancedTo stamp.Timestamp
+	}{
+		"a tenant is moved to and fro": {step: func(s *story, i int) { s.do(move(GroupID(2-i%2), 1)) }},
+		"a group counts flat out":      {step: countFlatOut},
+		"the store keeps restarting":   {step: func(s *story, i int) { s.newEra(i%2 == 0) }},
+		"a tenant is advanced, and counts flat out": {advancedTo: dawn + 9*hour, step: func(s *story, i int) {
+			if i == 0 {
+				s.do(Operation{Kind: Advance, Tenants: []TenantID{1}, To: dawn + 9*hour})
+			}
+			countFlatOut(s, i)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old := small(t)
+			b := old.backup()
+			for i := range 1000 {
+				old.wait(30 * stamp.Millisecond)
+				c.step(old, i)
+			}
+
+			s := old.successor()
+			s.do(Operation{Kind: Restore, Backup: b, To: c.advancedTo})
+			for _, g := range s.Groups {
+				if past := old.Horizon.Highest; g.Floor < past || s.Buried < past {
+					t.Fatalf("group %d starts at %d, and new tenants at %d; the old cluster reached %d", g.ID, g.Floor, s.Buried, past)
+				}
+			}
+		})
+	}
+}
+
+func countFlatOut(s *story, _ int) {
+	s.from("s1", Petition{Raise: []Raise{{Group: 1, Epoch: s.Groups[1].Epoch, Ceiling: stamp.Max}}})
+}
+
+func TestABackupCountsAnAdvanceThatIsUnderWay(t *testing.T) {
+	s := small(t)
+	s.ask(Operation{Kind: Advance, Tenants: []TenantID{2}, To: dawn + 9*hour})
+	if limit := s.backup().Limit; len(s.Transfers) != 1 || limit < dawn+9*hour {
+		t.Errorf("with %d transfers queued, the limit is %d; want it above the advance", len(s.Transfers), limit)
+	}
+}
+
+func TestARestoreKeepsTheLayoutAndIsSafeToRepeat(t *testing.T) {
+	old := small(t)
+	old.do(Operation{Kind: Merge, Groups: []GroupID{2, 4}, Target: 1})
+	old.do(Operation{Kind: Pin, Groups: []GroupID{3}})
+	restore := Operation{Kind: Restore, Backup: old.backup()}
+
+	s := old.successor()
+	s.do(restore)
+	if len(s.Groups) != 2 || !slices.Equal(s.Tenants(1), old.Tenants(1)) || !s.Groups[3].Pinned || s.LastGroup != 4 {
+		t.Errorf("restored %s", show(s.backup()))
+	}
+	floor := s.Groups[1].Floor
+	s.wait(hour)
+	if s.do(restore); s.Groups[1].Floor != floor {
+		t.Error("a repeated restore lifted a floor")
+	}
+	restore.To = dawn + 9*hour
+	if _, err := s.Plan(restore); err == nil {
+		t.Error("a repeat with a further advance passed for done")
+	}
+}
+
+func TestARestoreRefusesToGuess(t *testing.T) {
+	for mention, spoil := range map[string]func(s *story, b *Backup){
+		"groups already": func(s *story, _ *Backup) { s.do(Operation{Kind: Init, Initial: Initial{Groups: 1}}) },
+		"set the clocks": func(_ *story, b *Backup) { b.Time += stamp.Second },
+		"makes no sense": func(_ *story, b *Backup) { b.Groups[1].Tenants = b.Groups[0].Tenants },
+		"highest":        func(_ *story, b *Backup) { b.Limit = stamp.Max },
+		"no server":      func(s *story, _ *Backup) { s.kill("s1", "s2") },
+	} {
+		old := small(t)
+		b, s := old.backup(), old.successor()
+		spoil(s, b)
+		if _, err := s.Plan(Operation{Kind: Restore, Backup: b}); err == nil || !strings.Contains(err.Error(), mention) {
+			t.Errorf("Plan = %v; want a mention of %q", err, mention)
+		}
+	}
+}
