@@ -92,18 +92,18 @@ func (run *Run) judge() {
 // tenants counts those whose calls were kept: by two machines or more, which is
 // what a comparison takes, and by every machine in full.
 func (run *Run) tenants() (compared, whole int) {
-	cutoff, tooBusy := uint64(math.MaxUint64), map[uint64]bool{}
+	cutoff, skipped := uint64(math.MaxUint64), map[uint64]bool{}
 	for _, r := range run.reports {
 		cutoff = min(cutoff, r.Coverage.Cutoff)
-		for _, tenant := range r.Coverage.TooBusy {
-			tooBusy[tenant] = true
+		for _, tenant := range r.Coverage.Skipped {
+			skipped[tenant] = true
 		}
 	}
 	for tenant, machines := range run.keepers {
 		if machines > 1 {
 			compared++
 		}
-		if lot(run.Plan.Seed, tenant) < cutoff && !tooBusy[tenant] {
+		if lot(run.Plan.Seed, tenant) < cutoff && !skipped[tenant] {
 			whole++
 		}
 	}

@@ -20,15 +20,15 @@ const (
 	faultsPart = 2.0 / 3
 	// No tenant may take more than one part in this many, or the busiest would take all.
 	fairParts = 3
-	// maxTooBusy bounds the list of tenants that were passed over for that reason.
-	maxTooBusy = 64
+	// maxSkipped is how many tenants may fail to fit before the sample ends.
+	maxSkipped = 64
 )
 
 // Coverage says which of a generator's calls its report holds, and which it leaves out.
 type Coverage struct {
-	// Every tenant whose lot is below Cutoff is there whole, unless it is TooBusy.
+	// Every tenant whose lot is below Cutoff is there whole, unless it is Skipped.
 	Cutoff  uint64
-	TooBusy []uint64
+	Skipped []uint64
 	// Touched counts stretches around a tenant's slow calls, and LeftOut those that did not fit.
 	Touched, LeftOut int
 }
@@ -114,38 +114,54 @@ func takeTurns(touched []excerpt) {
 	slices.SortStableFunc(touched, func(a, b excerpt) int { return cmp.Compare(a.turn, b.turn) })
 }
 
-// choose returns at most room calls, none of them twice.
+// choice is the calls chosen so far, by tenant.
+type choice struct {
+	kept map[uint64][]history.Call
+	room int
+	fair int // The most that one excerpt may take.
+}
+
+// choose returns at most room calls, tenant by tenant, none of them twice.
 func (s sampler) choose(room int) (calls []history.Call, coverage Coverage) {
-	coverage = Coverage{Cutoff: math.MaxUint64, Touched: len(s.touched)}
-	kept := map[uint64][]history.Call{}
 	forFaults := int(float64(room) * faultsPart)
+	c := choice{kept: map[uint64][]history.Call{}, room: forFaults, fair: room / fairParts}
 	for _, e := range s.touched {
-		if len(e.calls) > min(forFaults, room/fairParts) {
-			continue
+		if c.take(len(e.calls)) {
+			c.kept[e.tenant()] = append(c.kept[e.tenant()], e.calls...)
 		}
-		kept[e.tenant()] = append(kept[e.tenant()], e.calls...)
-		forFaults -= len(e.calls)
 	}
-	left := room - int(float64(room)*faultsPart) + forFaults
-	for _, e := range s.whole {
-		more := len(e.calls) - len(kept[e.tenant()])
-		if more > room/fairParts && len(coverage.TooBusy) < maxTooBusy {
-			coverage.TooBusy = append(coverage.TooBusy, e.tenant())
-			continue
-		}
-		if more > left {
-			coverage.Cutoff = e.lot
-			break
-		}
-		kept[e.tenant()], left = e.calls, left-more
-	}
+	c.room += room - forFaults
+	coverage.Cutoff, coverage.Skipped = c.addWhole(s.whole)
+	coverage.Touched = len(s.touched)
 	for _, e := range s.touched {
-		if !slices.Contains(kept[e.tenant()], e.calls[0]) {
+		if !slices.Contains(c.kept[e.tenant()], e.calls[0]) {
 			coverage.LeftOut++
 		}
 	}
 	for _, e := range s.whole {
-		calls = append(calls, kept[e.tenant()]...)
+		calls = append(calls, c.kept[e.tenant()]...)
 	}
 	return calls, coverage
+}
+
+func (c *choice) addWhole(tenants []excerpt) (cutoff uint64, skipped []uint64) {
+	for _, e := range tenants {
+		switch {
+		case len(skipped) == maxSkipped:
+			return e.lot, skipped
+		case c.take(len(e.calls) - len(c.kept[e.tenant()])):
+			c.kept[e.tenant()] = e.calls
+		default:
+			skipped = append(skipped, e.tenant())
+		}
+	}
+	return math.MaxUint64, skipped
+}
+
+func (c *choice) take(calls int) bool {
+	if calls > min(c.room, c.fair) {
+		return false
+	}
+	c.room -= calls
+	return true
 }
