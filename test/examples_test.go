@@ -1,0 +1,113 @@
+package test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/bench"
+	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/history"
+)
+
+const exampleClient = 102
+
+// example is a running example program.
+type example struct {
+	*exec.Cmd
+	t      *testing.T
+	in     io.Writer
+	out    *bufio.Reader
+	stderr strings.Builder
+}
+
+func (r *rig) startExample(name string, args ...string) *example {
+	e := &example{Cmd: exec.CommandContext(deadline(r.t, 2*patience), name, args...), t: r.t}
+	e.Stderr = &e.stderr
+	in, err := e.StdinPipe()
+	r.must(err)
+	out, err := e.StdoutPipe()
+	r.must(err)
+	e.in, e.out = in, bufio.NewReader(out)
+	r.must(e.Start())
+	return e
+}
+
+// number returns the number that the next line starts with.
+func (e *example) number() (n uint64) {
+	e.t.Helper()
+	line, _ := e.out.ReadString('\n')
+	if _, err := fmt.Sscan(line, &n); err != nil {
+		e.t.Fatalf("the example printed %q, and ended with %v: %s", line, e.Wait(), &e.stderr)
+	}
+	return n
+}
+
+func TestBankStaysBalancedWhileServersDie(t *testing.T) {
+	r := start(t, shape{idle: true})
+	program := filepath.Join(t.TempDir(), "bank")
+	if out, err := exec.Command("go", "build", "-o", program, "../examples/bank").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	bank := r.startExample(program, "-store", r.StoreFlag())
+	var transfers uint64
+	goesOn := func() {
+		t.Helper()
+		r.servesAll()
+		for range 2 { // The first report may be from before.
+			for before := transfers; transfers == before; {
+				transfers = bank.number()
+			}
+		}
+	}
+
+	goesOn()
+	r.pushAhead(1)
+	for range 2 {
+		r.primary(1).Kill()
+		goesOn()
+	}
+	r.must(bank.Process.Signal(os.Interrupt))
+	if err := bank.Wait(); err != nil {
+		t.Errorf("the bank ended with %v: %s", err, &bank.stderr)
+	}
+}
+
+func TestPythonClientKeepsThePromisesThroughFaults(t *testing.T) {
+	python, err := exec.LookPath("python3")
+	if err != nil {
+		t.Skip("python3 is not installed, so examples/python goes untested")
+	}
+	r := start(t, shape{Config: cluster.Config{Lease: longLease}})
+	client := r.startExample(python, "../examples/python/tso_client.py", r.StoreFlag())
+	ask := func() {
+		t.Helper()
+		sent := bench.Now()
+		fmt.Fprintln(client.in, 1)
+		r.record(history.Call{Client: exampleClient, Tenant: 1, Sent: sent, First: client.number(), Count: 1})
+	}
+
+	ask()
+	r.pushAhead(1)
+	r.run("tenant move 1 --to 2")
+	ask()
+	dead := []*cluster.Process{r.leader(), r.primary(2)}
+	killAll(dead)
+	ask()
+	r.restart(dead...)
+	r.servesAll()
+	stalled := r.primary(2)
+	stalled.Pause()
+	ask()
+	stalled.Resume()
+
+	fmt.Fprintln(client.in, len(r.tenants)+1)
+	if err := client.Wait(); err == nil || !strings.Contains(client.stderr.String(), "there is no tenant") {
+		t.Errorf("for an unknown tenant the client ended with %v: %s", err, &client.stderr)
+	}
+}
