@@ -2,7 +2,9 @@ package codec
 
 import (
 	"bytes"
+	"fmt"
 	"reflect"
+	"strings"
 	"testing"
 )
 
@@ -40,13 +42,18 @@ func TestMapOrderDoesNotShow(t *testing.T) {
 func TestDamagedRecordIsRefused(t *testing.T) {
 	good := Encode(record{Name: "group"})
 	for name, data := range map[string][]byte{
-		"empty":           nil,
-		"another version": append([]byte{version + 1}, good[1:]...),
-		"cut short":       good[:len(good)-1],
-		"with a tail":     append(bytes.Clone(good), 0),
+		"empty":       nil,
+		"cut short":   good[:len(good)-1],
+		"with a tail": append(bytes.Clone(good), 0),
 	} {
 		if Decode(data, &record{}) == nil {
 			t.Errorf("accepted a record that is %s", name)
 		}
+	}
+}
+
+func TestANewerRecordIsRefusedByName(t *testing.T) {
+	if err := Decode([]byte{version + 1, 0}, new(int)); err == nil || !strings.Contains(err.Error(), fmt.Sprint("version ", version+1)) {
+		t.Errorf("Decode = %v; want it to name the version", err)
 	}
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
@@ -42,6 +43,13 @@ func TestADamagedHistoryIsNeverJudged(t *testing.T) {
 				t.Errorf("%s at byte %d went unnoticed", damage, i)
 			}
 		}
+	}
+}
+
+func TestANewerHistoryIsRefusedByName(t *testing.T) {
+	newer := append([]byte(magic), version+1)
+	if _, err := Read(bytes.NewReader(newer)); err == nil || !strings.Contains(err.Error(), fmt.Sprint("version ", version+1)) {
+		t.Errorf("Read = %v; want it to name the version", err)
 	}
 }
 

@@ -143,12 +143,15 @@ func (m *Member) admitted(from *peer, data []byte) {
 	if m.start.installing {
 		return
 	}
+	var c *catalog.Catalog
 	image, _, err := disk.Decode(data)
-	if err != nil || image.Snapshot == nil {
-		return
+	if err == nil {
+		c, err = catalog.Load(image.Snapshot.GetData())
 	}
-	c, err := catalog.Load(image.Snapshot.Data)
 	if err != nil {
+		if m.start.warned.Due(5*time.Second, m.now) {
+			m.config.Log.Error("cannot read the log that another member sent", "member", from.address, "reason", err)
+		}
 		return
 	}
 	term, ours := image.HardState.GetTerm(), m.log.hard.GetTerm()

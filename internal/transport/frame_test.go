@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 )
@@ -23,6 +25,18 @@ func TestEveryFlippedBitAndEveryTruncationIsRefused(t *testing.T) {
 			if _, _, err := decodeFrame(frame); !errors.Is(err, errMalformed) {
 				t.Fatalf("decodeFrame(%q) = %v; want %v", frame, err, errMalformed)
 			}
+		}
+	}
+}
+
+func TestANewerFrameIsRefusedByName(t *testing.T) {
+	newer := frameOf("store-1:7000", []byte("promise"))
+	newer[versionAt]++
+	_, _, asDatagram := decodeFrame(newer)
+	_, asStream := readFrame(bytes.NewReader(newer), nil)
+	for _, err := range []error{asDatagram, asStream} {
+		if err == nil || !strings.Contains(err.Error(), fmt.Sprint("version ", version+1)) {
+			t.Errorf("got %v; want it to name the version", err)
 		}
 	}
 }

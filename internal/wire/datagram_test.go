@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/hex"
+	"fmt"
 	"os"
 	"reflect"
 	"regexp"
@@ -51,6 +52,19 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 			t.Fatalf("accepted a reply with bit %d flipped", bit)
 		}
 		datagram[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+func TestANewerDatagramIsRefusedByName(t *testing.T) {
+	newer := func(datagram []byte) []byte {
+		datagram[1]++
+		return finish(datagram[:len(datagram)-checksumBytes])
+	}
+	_, ofReply := new(Reply).Parse(newer(issued.Datagram(nil, UsualPadding)))
+	for _, err := range []error{new(Request).Parse(newer(request.Datagram(nil, 0))), ofReply} {
+		if err == nil || !strings.Contains(err.Error(), fmt.Sprint("version ", version+1)) {
+			t.Errorf("got %v; want it to name the version", err)
+		}
 	}
 }
 
