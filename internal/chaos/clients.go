@@ -22,6 +22,8 @@ const (
 	operatorID     = math.MaxUint32
 )
 
+var loadNames = []string{"library", "HTTP", "new client"}
+
 // clients are the callers of a run. Those of the main load outlive an episode, with their routes and anchors.
 type clients struct {
 	store []string

@@ -26,6 +26,7 @@ type Episode struct {
 	LongestWait time.Duration
 	// Recovery is the longest that a call waited while its tenant was owed service. The promise bounds it.
 	Recovery time.Duration
+	Slowest  string // Who made that call.
 
 	members    map[uint64][]string // Of each tenant's group throughout; nil if transfers leave that in doubt.
 	firstError error               // Of a call that failed.

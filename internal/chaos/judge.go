@@ -49,15 +49,15 @@ func (e *Episode) checkRecovery(calls []history.Call, store []string) error {
 			continue
 		}
 		if owed := e.longestOwed(call, store); owed > e.Recovery {
-			e.Recovery, worst = owed, call
+			e.Recovery, e.Slowest, worst = owed, loadNames[call.Client/clientsPerLoad], call
 		}
 	}
 	if e.Calls = len(calls); e.Recovery <= promise {
 		return nil
 	}
-	return fmt.Errorf("slow recovery: client %d waited for tenant %d from %.1f s to %.1f s into the episode, "+
+	return fmt.Errorf("slow recovery: client %d (%s) waited for tenant %d from %.1f s to %.1f s into the episode, "+
 		"%.1f s of that with a store majority and a member of its group reachable",
-		worst.Client, worst.Tenant, (worst.Due - e.Start).Seconds(), (worst.Received - e.Start).Seconds(), e.Recovery.Seconds())
+		worst.Client, e.Slowest, worst.Tenant, (worst.Due - e.Start).Seconds(), (worst.Received - e.Start).Seconds(), e.Recovery.Seconds())
 }
 
 // longestOwed returns the longest part of a call's wait throughout which its tenant was owed service.
