@@ -166,16 +166,22 @@ func (r *run) demand(limit time.Duration, tenants []catalog.TenantID, newcomers,
 			ask(veterans[i%len(veterans)], tenant)
 		}
 	}
-	r.Await(limit, func() bool { return waiting == 0 })
+	unserved := func(call *Call) bool { return call.Outcome == history.GaveUp }
+	group := func(call *Call) *catalog.Group { return r.Catalog().GroupOf(catalog.TenantID(call.Tenant)) }
+	for end := r.now + limit; !r.Await(min(end-r.now, time.Second/4), func() bool { return waiting == 0 }) && r.failure == nil; {
+		if calls = where(calls, func(call *Call) bool { return unserved(call) && !r.outOfReach(group(call), servers) }); r.now >= end {
+			break
+		}
+	}
 	for _, call := range calls {
-		if g := r.Catalog().GroupOf(catalog.TenantID(call.Tenant)); call.Outcome == history.GaveUp && !r.outOfReach(g, servers) {
+		if g := group(call); unserved(call) {
 			r.failf("no service: %v got no answer for tenant %d within %v of the healing; its group is %+v",
 				r.machines[call.Client], call.Tenant, recoveryLimit, g)
 		}
 	}
 }
 
-// outOfReach reports whether an operation that was under way has left a group with a live primary but no healed member.
+// outOfReach reports whether a change since the healing has left a group with a live primary but no healed member.
 func (r *run) outOfReach(g *catalog.Group, healed []*Machine) bool {
 	return g != nil && g.Primary != "" && r.at[g.Primary].running() &&
 		!slices.ContainsFunc(healed, func(m *Machine) bool { return slices.Contains(g.Members, m.Address) })

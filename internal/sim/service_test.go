@@ -210,6 +210,16 @@ func TestLeaderOutsideTheReachableMajorityIsCutOffFromPartOfIt(t *testing.T) {
 	s.served()
 }
 
+func TestLeaderThatLosesMostMessagesMakesWay(t *testing.T) {
+	s := tell(t)
+	leader := s.Leader()
+	s.disturb(leader, Noise{Loss: 0.5})
+	s.Run(3 * time.Second)
+	s.expect(!leader.member().Leading(), "it still leads")
+	s.Primary(1).PowerOff()
+	s.served()
+}
+
 func TestLateRelayedRepliesDoNotPutOffAClaim(t *testing.T) {
 	s := tell(t)
 	primary := s.Primary(1)

@@ -30,6 +30,7 @@ type peer struct {
 	cluster catalog.ClusterID
 	heard   clock.Instant
 	direct  clock.Instant // When it was last heard with no detour.
+	resumed clock.Instant // When it was first heard after the latest break.
 	greeted clock.Instant // When we last sent a Hello; kept on our own entry.
 	strange bool          // It belongs to another cluster.
 
@@ -64,11 +65,14 @@ func (m *Member) reachable(p *peer) bool {
 
 func (m *Member) voter(p *peer) bool { return m.reachable(p) && p.hello.Proven }
 
+func (m *Member) mark() wire.Mark { return wire.Mark{Nonce: m.start.nonce, Sent: m.now} }
+
 // tickHello brings our own Hello up to date, and sends it if it is due or has news that others wait for.
 func (m *Member) tickHello() {
 	old := m.self.hello
 	hello := wire.Hello{
-		Mark: wire.Mark{Nonce: m.start.nonce, Sent: m.now}, Peers: m.config.Peers, Direct: m.heardDirectly(), Wall: old.Wall,
+		Mark: m.mark(), Peers: m.config.Peers, Wall: old.Wall,
+		Direct: m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily),
 		Proven: m.start.proven, Led: m.led(), Unpromised: m.grantor.Unpromised(m.now),
 		Term: m.log.hard.GetTerm(), Last: m.log.last, Committed: m.catalog.Applied,
 	}
@@ -105,6 +109,9 @@ func (m *Member) greeted(p *peer, cluster catalog.ClusterID, hello *wire.Hello) 
 			p.mark = hello.Mark // So that its next one can be fresh.
 		}
 		return
+	}
+	if !p.heard.Within(directTimeout, m.now) {
+		p.resumed = m.now
 	}
 	p.hello, p.mark, p.cluster, p.heard, p.strange = *hello, hello.Mark, cluster, m.now, false
 	if len(hello.Suspects)+len(hello.Released) > 0 {

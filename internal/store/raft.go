@@ -29,6 +29,8 @@ const (
 	slowDiskLimit = 300 * time.Millisecond
 	// stallLimit is how long entries may wait before the leader no longer counts as one.
 	stallLimit = 3 * time.Second
+	// lateLimit is how far a message may lag its sender's Hellos.
+	lateLimit = time.Second
 	// snapshotTimeout is how long a snapshot may be on its way before it counts as lost.
 	snapshotTimeout = time.Second
 
@@ -107,7 +109,7 @@ func (m *Member) tickRaft() {
 	slack := 3 * min(m.log.saveTime, time.Second)
 	if quiet >= electionTimeout+m.role.jitter+slack && m.log.idle() {
 		m.resetElection()
-		if m.electable(m.log.hard.GetTerm(), m.log.last) {
+		if m.electable(m.log.hard.GetTerm(), m.log.last) && !m.outclassed() {
 			_ = m.node.Campaign()
 		}
 	}
@@ -157,11 +159,14 @@ func (m *Member) resign() {
 }
 
 func (m *Member) stepRaft(from *peer, sent *wire.Raft) {
-	if m.node == nil || !m.reachable(from) || sent.Nonce != from.hello.Mark.Nonce {
-		return // The late messages of a dead leader would put off both an election and a restart.
-	}
 	message := new(pb.Message)
-	if proto.Unmarshal(sent.Data, message) != nil || message.GetFrom() != from.id || message.GetTo() != m.self.id {
+	if m.node == nil || proto.Unmarshal(sent.Data, message) != nil || message.GetFrom() != from.id || message.GetTo() != m.self.id {
+		return
+	}
+	// The late messages of a leader that is gone would put off both an election and a restart.
+	latest := from.hello.Mark
+	late := message.GetType() != pb.MsgSnap && !sent.Mark.Sent.Within(lateLimit, latest.Sent)
+	if late || sent.Mark.Nonce != latest.Nonce || !m.reachable(from) {
 		return
 	}
 	switch message.GetType() {
@@ -255,11 +260,14 @@ func (m *Member) deliver(messages []*pb.Message) {
 		case m.self.id:
 			assert.NoError(m.node.Step(message))
 		default:
+			if m.Leading() && m.outclassed() {
+				continue // Silence is the surest way to resign over a bad link.
+			}
 			p := m.peers[to-1]
 			if message.GetType() == pb.MsgSnap {
 				p.snapshotSent = m.now
 			}
-			m.sendPeer(p, &wire.Message{Raft: &wire.Raft{Nonce: m.start.nonce, Data: assert.Must(proto.Marshal(message))}})
+			m.sendPeer(p, &wire.Message{Raft: &wire.Raft{Mark: m.mark(), Data: assert.Must(proto.Marshal(message))}})
 		}
 	}
 }

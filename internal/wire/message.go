@@ -55,11 +55,11 @@ type Detour struct {
 	Message  *Message
 }
 
-// Raft is a raftpb.Message, and the start of a member that sent it.
+// Raft is a raftpb.Message, and the mark by which a late one is known.
 type Raft struct {
-	_     struct{} `cbor:",toarray"`
-	Nonce catalog.Nonce
-	Data  []byte
+	_    struct{} `cbor:",toarray"`
+	Mark Mark
+	Data []byte
 }
 
 // Hello is what each store member keeps telling the others, outside Raft.
@@ -85,9 +85,11 @@ type Hello struct {
 	Unpromised time.Duration `cbor:"12,keyasint,omitempty"`
 	// Direct lists the members whose Hellos reach it with no detour.
 	Direct []catalog.Address `cbor:"13,keyasint,omitempty"`
+	// Steady lists the proven members that it has been hearing without a break.
+	Steady []catalog.Address `cbor:"14,keyasint,omitempty"`
 }
 
-// Mark says which start of a member sent a Hello, and when by its own clock.
+// Mark says which start of a member sent a message, and when by its own clock.
 type Mark struct {
 	_     struct{} `cbor:",toarray"`
 	Nonce catalog.Nonce

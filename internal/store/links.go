@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/wire"
@@ -11,8 +12,12 @@ import (
 // some server depends on. That member could neither follow it nor replace it. So
 // members pass on each other's messages. One hop is enough: any two majorities meet.
 
-// directTimeout is the silence after which a link counts as broken.
-const directTimeout = 4 * helloInterval
+const (
+	// directTimeout is the silence after which a link counts as broken.
+	directTimeout = 4 * helloInterval
+	// steadyTime is how long a link must go unbroken to count as steady.
+	steadyTime = time.Second
+)
 
 // hears reports whether p has lately said that the link from another member to itself works.
 func (m *Member) hears(p, from *peer) bool {
@@ -68,11 +73,31 @@ func (m *Member) noteDirect(p *peer, message *wire.Message) {
 	}
 }
 
-func (m *Member) heardDirectly() (members []catalog.Address) {
+func (m *Member) heardDirectly(p *peer) bool { return p.direct.Within(directTimeout, m.now) }
+
+func (m *Member) heardSteadily(p *peer) bool {
+	return p.hello.Proven && p.heard.Within(directTimeout, m.now) && !p.resumed.Within(steadyTime, m.now)
+}
+
+// addresses returns those of the other members that match.
+func (m *Member) addresses(match func(*peer) bool) (found []catalog.Address) {
 	for _, p := range m.peers {
-		if p.direct.Within(directTimeout, m.now) {
-			members = append(members, p.address)
+		if p != m.self && match(p) {
+			found = append(found, p.address)
 		}
 	}
-	return members
+	return found
+}
+
+// outclassed reports whether we lack steady links to a majority, while the others have them
+// without us. A leader that loses most messages still gets enough through to keep its place.
+func (m *Member) outclassed() bool {
+	linked := func(p *peer) bool {
+		return p == m.self || m.heardSteadily(p) && slices.Contains(p.hello.Steady, m.self.address)
+	}
+	independent := func(p *peer) bool {
+		others := m.count(func(q *peer) bool { return q == p || q != m.self && slices.Contains(p.hello.Steady, q.address) })
+		return p != m.self && p.heard.Within(wallTimeout, m.now) && others >= m.majority()
+	}
+	return m.count(linked) < m.majority() && m.count(independent) >= m.majority()
 }
