@@ -1,0 +1,114 @@
+package ticket
+
+import (
+	"cmp"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/tso/internal/trust"
+)
+
+const (
+	// DefaultLife is how long a ticket lasts. Clients renew halfway, so the store can be away for an hour.
+	DefaultLife = 2 * time.Hour
+	// MinLife leaves time to pass a secret on before it is used.
+	MinLife = time.Second
+
+	// A secret spends one ticket's life spreading, one being issued from, and one outliving its last ticket.
+	secretLives = 3
+	maxSecrets  = 64
+)
+
+type secretID uint64
+
+// Secret is what tickets' keys are derived from. It is never written to a disk.
+type Secret struct {
+	ID      secretID  `json:"id,string"`
+	Expires time.Time `json:"expires"`
+	Servers []byte    `json:"servers"`
+	Store   []byte    `json:"store,omitempty"` // Withheld from servers.
+}
+
+// Ring is the secrets that a process knows. Any store member may make one, and members
+// pass on all that they know, so they need not agree, and one's death loses nothing.
+type Ring struct {
+	role   trust.Role
+	life   time.Duration // Of the tickets that it issues. Zero in a server.
+	wanted chan struct{} // Holds a token once a ticket has named a secret that it lacks.
+
+	mu      sync.Mutex
+	secrets []Secret // The first to expire comes first.
+}
+
+// NewRing returns an empty ring for a store member or a server.
+func NewRing(role trust.Role, life time.Duration) *Ring {
+	return &Ring{role: role, life: life, wanted: make(chan struct{}, 1)}
+}
+
+// learn adds secrets, and drops those that have expired.
+func (r *Ring) learn(now time.Time, news ...Secret) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range news {
+		known := slices.ContainsFunc(r.secrets, func(ours Secret) bool { return ours.ID == s.ID })
+		if !known && len(s.Servers) == keyBytes && len(r.half(s)) == keyBytes {
+			r.secrets = append(r.secrets, s)
+		}
+	}
+	r.secrets = slices.DeleteFunc(r.secrets, func(s Secret) bool { return !now.Before(s.Expires) })
+	slices.SortFunc(r.secrets, func(a, b Secret) int { return cmp.Or(a.Expires.Compare(b.Expires), cmp.Compare(a.ID, b.ID)) })
+	r.secrets = r.secrets[max(len(r.secrets)-maxSecrets, 0):]
+}
+
+// half is the part of a secret that this process answers with.
+func (r *Ring) half(s Secret) []byte {
+	if r.role == trust.Store {
+		return s.Store
+	}
+	return s.Servers
+}
+
+func (r *Ring) find(match func(Secret) bool) (Secret, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.IndexFunc(r.secrets, match); i >= 0 {
+		return r.secrets[i], true
+	}
+	return Secret{}, false
+}
+
+// lasting returns the oldest secret, and so the most widely known, that will outlast some lives of a ticket.
+// It makes one if there is none.
+func (r *Ring) lasting(now time.Time, lives time.Duration) Secret {
+	s, found := r.find(func(s Secret) bool { return s.Expires.Sub(now) >= lives*r.life })
+	if !found {
+		s = Secret{secretID(random()), now.Add(secretLives * r.life).Round(0), make([]byte, keyBytes), make([]byte, keyBytes)}
+		rand.Read(s.Servers)
+		rand.Read(s.Store)
+		r.learn(now, s)
+	}
+	return s
+}
+
+// Issue grants a ticket that holds a client's limits, and does not outlive its certificate.
+func (r *Ring) Issue(now time.Time, to trust.Identity) Grant {
+	s, life := r.lasting(now, 1), min(r.life, to.Expires.Sub(now))
+	ticket := claims{secret: s.ID, serial: random(), expires: now.Add(life), tenants: to.Tenants}.ticket()
+	return Grant{Ticket: ticket, ServersKey: deriveKey(s.Servers, ticket), StoreKey: deriveKey(s.Store, ticket), LifeMillis: life.Milliseconds()}
+}
+
+// Share returns the secrets, less what a role must not know.
+func (r *Ring) Share(now time.Time, with trust.Role) []Secret {
+	r.learn(now)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	secrets := slices.Clone(r.secrets)
+	for i := range secrets {
+		if with != trust.Store {
+			secrets[i].Store = nil
+		}
+	}
+	return secrets
+}

@@ -1,0 +1,191 @@
+package ticket
+
+import (
+	"context"
+	"crypto/cipher"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/trust"
+)
+
+const (
+	// hedgeAfter is how long one member may be silent before the next is asked too.
+	hedgeAfter = 150 * time.Millisecond
+	// Attempts that fail are spaced from minPause to maxPause.
+	minPause = 50 * time.Millisecond
+	maxPause = time.Second
+	// minDoubtGap doubles with each ticket that was replaced on a doubt, in case the trouble lies elsewhere.
+	minDoubtGap = time.Second
+)
+
+var errBadGrant = errors.New("the store's answer is no ticket")
+
+// pass is a grant made ready for use.
+type pass struct {
+	ticket         []byte
+	serial         uint64
+	servers, store cipher.AEAD
+	got            time.Time
+	renewAt, ends  time.Time
+	previous       atomic.Pointer[pass] // Replies may still be on their way under it.
+}
+
+func newPass(g Grant, asked time.Time) (*pass, error) {
+	if len(g.Ticket) == 0 || len(cutTicket(g.Ticket)) != len(g.Ticket) || len(g.ServersKey) != keyBytes || len(g.StoreKey) != keyBytes {
+		return nil, errBadGrant
+	}
+	life := time.Duration(g.LifeMillis) * time.Millisecond
+	return &pass{
+		ticket: g.Ticket, serial: claimsOf(g.Ticket).serial, servers: newCipher(g.ServersKey), store: newCipher(g.StoreKey),
+		got: asked, ends: asked.Add(life),
+		renewAt: asked.Add(life/4 + rand.N(max(life/4, 1))), // Spread, so that a fleet that started together does not renew together.
+	}, nil
+}
+
+// Wallet holds a client's ticket, and fetches the next while that one is still in use. It is safe for concurrent use.
+type Wallet struct {
+	credentials *trust.Credentials
+	members     []catalog.Address
+	nonces      *nonces
+	current     atomic.Pointer[pass]
+	wanted      chan struct{}
+
+	mu       sync.Mutex
+	doubtGap time.Duration
+	trouble  error
+}
+
+// NewWallet returns an empty wallet. It asks for nothing until it is used.
+func NewWallet(credentials *trust.Credentials, members []catalog.Address) *Wallet {
+	return &Wallet{credentials: credentials, members: members, nonces: newNonces(), wanted: make(chan struct{}, 1), doubtGap: minDoubtGap}
+}
+
+// Seal writes a request's envelope in buffer. It returns nil while there is no ticket.
+func (w *Wallet) Seal(buffer, datagram []byte, toStore bool) []byte {
+	p := w.current.Load()
+	if p == nil || time.Until(p.renewAt) <= 0 {
+		if signal(w.wanted); p == nil || time.Until(p.ends) <= 0 {
+			return nil
+		}
+	}
+	return seal(p.key(toStore), w.nonces, append(append(buffer[:0], kindRequest, version), p.ticket...), datagram)
+}
+
+func (p *pass) key(ofStore bool) cipher.AEAD {
+	if ofStore {
+		return p.store
+	}
+	return p.servers
+}
+
+// Open returns the datagram in a reply's envelope, which it overwrites, and whether a store member sealed it.
+func (w *Wallet) Open(envelope []byte) (datagram []byte, byStore bool, err error) {
+	if len(envelope) < replyHeadBytes || envelope[0] != kindServerReply && envelope[0] != kindStoreReply || envelope[1] != version {
+		return nil, false, errNoEnvelope
+	}
+	for p := w.current.Load(); p != nil; p = p.previous.Load() {
+		if byStore = envelope[0] == kindStoreReply; p.serial == be.Uint64(envelope[prefixBytes:]) {
+			datagram, err = open(p.key(byStore), envelope, replyHeadBytes)
+			return datagram, byStore, err
+		}
+	}
+	return nil, false, errForged
+}
+
+// Doubt says that a process is up, yet answers no datagram. It may lack the ticket's
+// secret, as all do once the whole store has restarted.
+func (w *Wallet) Doubt() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if p := w.current.Load(); p != nil && time.Since(p.got) >= w.doubtGap {
+		signal(w.wanted)
+	}
+}
+
+// Trouble returns why the last attempt to get a ticket failed, if it did.
+func (w *Wallet) Trouble() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.trouble
+}
+
+// Keep fetches tickets as they are wanted, until ctx ends. It calls filled after each.
+func (w *Wallet) Keep(ctx context.Context, filled func()) {
+	for pause := minPause; await(ctx, w.wanted); {
+		p, err := w.canvass(ctx)
+		w.put(p, err)
+		if pause = min(2*pause, maxPause); err == nil {
+			pause = minPause
+			filled()
+		}
+		await(ctx, time.After(pause/2+rand.N(pause/2)))
+		select {
+		case <-w.wanted: // Whoever still wants one will say so again.
+		default:
+		}
+	}
+}
+
+func (w *Wallet) put(p *pass, trouble error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.trouble = trouble; trouble != nil {
+		return
+	}
+	if old := w.current.Load(); old != nil {
+		// Doubts that come one after another are probably not the ticket's fault.
+		if age := p.got.Sub(old.got); age < 2*w.doubtGap {
+			w.doubtGap *= 2
+		} else {
+			w.doubtGap = minDoubtGap
+		}
+		old.previous.Store(nil)
+		p.previous.Store(old)
+	}
+	w.current.Store(p)
+}
+
+// canvass asks one member after another, and returns the first ticket.
+func (w *Wallet) canvass(ctx context.Context) (*pass, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	via := w.credentials.Transport(trust.Store)
+	via.DisableKeepAlives = true
+	defer via.CloseIdleConnections()
+
+	passes, failures := make(chan *pass, len(w.members)), make(chan error, len(w.members))
+	ask := func(member catalog.Address) {
+		var grant Grant
+		var p *pass
+		asked := time.Now()
+		err := fetch(ctx, via, member, GrantPath, &grant)
+		if err == nil {
+			p, err = newPass(grant, asked)
+		}
+		if err != nil {
+			failures <- err
+			return
+		}
+		passes <- p
+	}
+	var errs []error
+	for order := rand.Perm(len(w.members)); len(errs) < len(w.members); {
+		if len(order) > 0 {
+			go ask(w.members[order[0]])
+			order = order[1:]
+		}
+		select {
+		case p := <-passes:
+			return p, nil
+		case err := <-failures:
+			errs = append(errs, err)
+		case <-time.After(hedgeAfter):
+		}
+	}
+	return nil, errors.Join(errs...)
+}

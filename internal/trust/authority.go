@@ -1,0 +1,125 @@
+package trust
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+const (
+	// AuthorityDir is where an authority keeps its own key, among the directories that it issues.
+	AuthorityDir = "authority"
+
+	authorityLife = 20 * 365 * 24 * time.Hour
+	// DefaultLife is how long a certificate lasts, unless its maker says otherwise.
+	DefaultLife = 365 * 24 * time.Hour
+	// backdate allows for clocks that are behind.
+	backdate = 24 * time.Hour
+)
+
+// Authority issues credentials, each to a directory of its own.
+type Authority struct {
+	dir  string
+	root tls.Certificate
+}
+
+// OpenAuthority returns the authority in dir, which it makes if there is none.
+func OpenAuthority(dir string) (a *Authority, err error) {
+	home := filepath.Join(dir, AuthorityDir)
+	if _, err := os.Stat(filepath.Join(home, CertificateFile)); errors.Is(err, fs.ErrNotExist) {
+		template := &x509.Certificate{
+			Subject: pkix.Name{CommonName: "tso authority " + rand.Text()[:8]}, NotAfter: time.Now().Add(authorityLife),
+			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+		}
+		if err := certify(home, template, template, nil); err != nil {
+			return nil, err
+		}
+	}
+	a = &Authority{dir: dir}
+	if a.root, err = tls.LoadX509KeyPair(filepath.Join(home, CertificateFile), filepath.Join(home, KeyFile)); err != nil {
+		return nil, fmt.Errorf("cannot read the authority in %s: %w", home, err)
+	}
+	return a, nil
+}
+
+// Issue makes or renews the credentials of an identity, and returns their directory.
+// Aliases are further host names that a store member is reached by.
+func (a *Authority) Issue(id Identity, aliases ...string) (dir string, err error) {
+	if _, err := parseIdentity(id.uri()); err != nil {
+		return "", fmt.Errorf("cannot certify %q: %w", id.Name, err)
+	}
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: id.String()}, NotAfter: id.Expires,
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	template.URIs = append(template.URIs, id.uri())
+	if id.Role.In(Process) {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+		own, _, _ := net.SplitHostPort(id.Name)
+		for _, host := range append([]string{own}, aliases...) {
+			if ip := net.ParseIP(host); ip != nil {
+				template.IPAddresses = append(template.IPAddresses, ip)
+			} else {
+				template.DNSNames = append(template.DNSNames, host)
+			}
+		}
+	}
+	dir = filepath.Join(a.dir, id.Role.String()+"-"+strings.ReplaceAll(id.Name, ":", "-"))
+	if err := certify(dir, template, a.root.Leaf, a.root.PrivateKey); err != nil {
+		return "", err
+	}
+	// One that is there already may list other authorities too, while one replaces another.
+	authorities, _ := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	if own := encode("CERTIFICATE", a.root.Leaf.Raw); !bytes.Contains(authorities, own) {
+		err = replace(dir, AuthorityFile, append(authorities, own...), 0o644)
+	}
+	return dir, err
+}
+
+// certify writes a new key and its certificate. With no signer, the key signs for itself.
+func certify(dir string, template, parent *x509.Certificate, signer crypto.PrivateKey) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if signer == nil {
+		signer = key
+	}
+	template.NotBefore = time.Now().Add(-backdate)
+	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
+	secret, secretErr := x509.MarshalPKCS8PrivateKey(key)
+	if err := errors.Join(certificateErr, secretErr, os.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	if err := replace(dir, KeyFile, encode("PRIVATE KEY", secret), 0o600); err != nil {
+		return err
+	}
+	return replace(dir, CertificateFile, encode("CERTIFICATE", certificate), 0o644)
+}
+
+func encode(kind string, der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
+}
+
+// replace never lets a process that is reloading see half a file.
+func replace(dir, name string, data []byte, mode fs.FileMode) error {
+	path := filepath.Join(dir, name)
+	if err := os.WriteFile(path+".new", data, mode); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}

@@ -1,0 +1,191 @@
+package trust
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The files of a directory of credentials. A Kubernetes TLS secret has the same.
+const (
+	AuthorityFile   = "ca.crt" // It may hold several authorities, while one replaces another.
+	CertificateFile = "tls.crt"
+	KeyFile         = "tls.key"
+)
+
+const (
+	// reloadInterval is the longest that a handshake goes on using files that have been replaced.
+	reloadInterval = time.Second
+	dialTimeout    = 3 * time.Second
+)
+
+// Credentials are one's own certificate, and the authorities that one believes.
+// Wherever they are asked for, nil means a cluster without TLS.
+type Credentials struct {
+	current atomic.Pointer[tls.Config]
+
+	dir       string // Empty if there is nothing to reload.
+	log       *slog.Logger
+	reloading sync.Mutex
+	loaded    time.Time
+}
+
+// FromConfig uses a configuration's certificate and RootCAs.
+func FromConfig(config *tls.Config) (*Credentials, error) {
+	if config == nil || config.RootCAs == nil || len(config.Certificates) == 0 && config.GetClientCertificate == nil {
+		return nil, errors.New("the TLS configuration needs RootCAs, and Certificates or GetClientCertificate")
+	}
+	c := new(Credentials)
+	c.current.Store(config.Clone())
+	return c, nil
+}
+
+// Load reads a directory of credentials, and again as its files change.
+func Load(dir string, log *slog.Logger) (*Credentials, error) {
+	config, err := read(dir)
+	if err != nil {
+		return nil, fmt.Errorf("%w\n%s should hold %s, %s and %s, as `tso cert` makes them", err, dir, AuthorityFile, CertificateFile, KeyFile)
+	}
+	c := &Credentials{dir: dir, log: log, loaded: time.Now()}
+	c.current.Store(config)
+	return c, nil
+}
+
+func read(dir string) (*tls.Config, error) {
+	own, err := tls.LoadX509KeyPair(filepath.Join(dir, CertificateFile), filepath.Join(dir, KeyFile))
+	if err != nil {
+		return nil, err
+	}
+	if _, err := identify(own.Leaf); err != nil {
+		return nil, err
+	}
+	authorities, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authorities) {
+		return nil, fmt.Errorf("%s holds no certificate", AuthorityFile)
+	}
+	// Left to itself, crypto/tls would withhold a certificate that the other side will
+	// not like, and its holder would be told that it has none.
+	show := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &own, nil }
+	return &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}, GetClientCertificate: show}, nil
+}
+
+// config returns a configuration for one handshake. Files that are half replaced leave the old ones in use.
+func (c *Credentials) config() *tls.Config {
+	if c.dir != "" && c.reloading.TryLock() { // A hung disk holds up one handshake, not all.
+		if time.Since(c.loaded) >= reloadInterval {
+			c.loaded = time.Now()
+			if config, err := read(c.dir); err == nil {
+				c.current.Store(config)
+			} else {
+				c.log.Warn("cannot reload the certificates; keeping the old ones", "dir", c.dir, "reason", err)
+			}
+		}
+		c.reloading.Unlock()
+	}
+	config := c.current.Load().Clone()
+	config.MinVersion, config.SessionTicketsDisabled = tls.VersionTLS13, true // Every connection shows a current certificate.
+	return config
+}
+
+// Self verifies a process's own certificate as others will, and returns whom it names.
+func (c *Credentials) Self() (Identity, error) {
+	config := c.config()
+	var chain []*x509.Certificate
+	for _, der := range config.Certificates[0].Certificate {
+		certificate, err := x509.ParseCertificate(der)
+		if err != nil {
+			return Identity{}, err
+		}
+		chain = append(chain, certificate)
+	}
+	return verify(chain, config.RootCAs, x509.ExtKeyUsageClientAuth)
+}
+
+func verify(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) (Identity, error) {
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := chain[0].Verify(options); err != nil {
+		return Identity{}, err
+	}
+	return identify(chain[0])
+}
+
+// Accepting returns the configuration for one incoming connection. It lets a stranger in, as a
+// health probe is, but no certificate that is foreign or has expired.
+func (c *Credentials) Accepting() *tls.Config {
+	config := c.config()
+	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, config.RootCAs
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := Peer(state)
+		return err
+	}
+	return config
+}
+
+// Dialing returns the configuration for one connection to the process at an address, which must have one of some roles.
+//
+// Processes can share a host, so the usual check of a host name is not enough: the certificate must
+// name the very address. Only a store member may be reached by another name, such as a load balancer's.
+func (c *Credentials) Dialing(address string, roles Role) *tls.Config {
+	config := c.config()
+	host, _, _ := net.SplitHostPort(address) // If it has none, nothing can match.
+	config.ServerName, config.InsecureSkipVerify, config.NextProtos = host, true, nil
+	further := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		id, err := verify(state.PeerCertificates, config.RootCAs, x509.ExtKeyUsageServerAuth)
+		switch alias := id.Role == Store && state.PeerCertificates[0].VerifyHostname(host) == nil; {
+		case err != nil:
+			return err
+		case !id.Role.In(roles&Process) || id.Name != address && !alias:
+			return fmt.Errorf("expected the %v at %s, but found the certificate of %v", roles, address, id)
+		case further != nil:
+			return further(state)
+		}
+		return nil
+	}
+	return config
+}
+
+// Peer returns who is at the other end of a connection made with Accepting or Dialing.
+func Peer(state tls.ConnectionState) (Identity, error) {
+	if len(state.PeerCertificates) == 0 {
+		return Identity{Role: Stranger}, nil
+	}
+	return identify(state.PeerCertificates[0])
+}
+
+// Scheme is how the cluster's URLs begin.
+func (c *Credentials) Scheme() string {
+	if c == nil {
+		return "http"
+	}
+	return "https"
+}
+
+// Transport returns an HTTP transport that reaches only processes with one of some roles.
+func (c *Credentials) Transport(roles Role) *http.Transport {
+	if c == nil {
+		return &http.Transport{}
+	}
+	return &http.Transport{DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout) // A dial outlives the request that began it.
+		defer cancel()
+		return (&tls.Dialer{Config: c.Dialing(address, roles)}).DialContext(ctx, network, address)
+	}}
+}
