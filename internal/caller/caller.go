@@ -22,6 +22,7 @@ import (
 // The errors that no retry can mend.
 var (
 	ErrUnknownTenant = errors.New("tso: unknown tenant")
+	ErrForbidden     = errors.New("tso: this client's certificate is limited to other tenants")
 	ErrWrongCluster  = errors.New("tso: the store belongs to another cluster than the one this client has been using")
 )
 
@@ -127,6 +128,12 @@ func (c *Caller) Fail(err error) {
 	}
 }
 
+// AskedStore reports whether a request went to a store member, so that no other may answer it.
+func (c *Caller) AskedStore(id wire.RequestID) bool {
+	f, ok := c.flights[id]
+	return ok && slices.Contains(c.config.Store, f.peer.address)
+}
+
 // Receive handles a reply.
 func (c *Caller) Receive(now clock.Instant, reply *wire.Reply) {
 	c.now = now
@@ -166,6 +173,8 @@ func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 	case reply.Verdict == wire.UnknownTenant:
 		l.route = nil
 		c.finish(l, from, to, 0, ErrUnknownTenant)
+	case reply.Verdict == wire.Forbidden:
+		c.finish(l, from, to, 0, ErrForbidden)
 	case reply.Verdict == wire.Issued:
 		c.askAgain(l) // Confirmed this time, since the anchor is gone.
 	case reply.Verdict == wire.Refused:

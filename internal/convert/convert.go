@@ -41,7 +41,7 @@ func ReplyToProto(r wire.Reply) *tsov1.ReserveStreamResponse {
 // ReplyFromProto takes a verdict that it does not know for a refusal, which is always safe.
 func ReplyFromProto(p *tsov1.ReserveStreamResponse) wire.Reply {
 	verdict := wire.Refused
-	if p.Verdict >= tsov1.Verdict_VERDICT_ISSUED && p.Verdict <= tsov1.Verdict_VERDICT_WRONG_CLUSTER {
+	if p.Verdict >= tsov1.Verdict_VERDICT_ISSUED && p.Verdict <= tsov1.Verdict_VERDICT_FORBIDDEN {
 		verdict = wire.Verdict(p.Verdict)
 	}
 	return wire.Reply{

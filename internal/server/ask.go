@@ -25,8 +25,9 @@ type pending struct {
 	arrived clock.Instant
 	round   lease.Round // The first that began after it arrived.
 
-	reason   wire.Reason    // Why it waits.
-	relay    wire.RequestID // Under which we asked another process, if we did.
+	reason   wire.Reason     // Why it waits.
+	relay    wire.RequestID  // Under which we asked another process, if we did.
+	relayTo  catalog.Address // The only server whose values we will pass on.
 	answered bool
 }
 

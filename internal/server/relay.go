@@ -56,7 +56,7 @@ func (s *Server) relay(p *pending, whom next) {
 		s.noteRelay(g)
 	}
 	s.relays.last++
-	p.relay, s.relays.waiting[s.relays.last] = s.relays.last, p
+	p.relay, p.relayTo, s.relays.waiting[s.relays.last] = s.relays.last, to, p
 	request := p.Request
 	request.ID = p.relay
 	s.send(to, &wire.Message{Relay: &request})
@@ -100,7 +100,7 @@ func (s *Server) relayed(from catalog.Address, reply *wire.Reply) {
 	case p == nil:
 	case s.store.member(from) != nil:
 		s.answer(p, wire.Reply{Verdict: reply.Verdict, Reason: reply.Reason, Route: reply.Route})
-	case reply.Verdict == wire.Issued:
+	case reply.Verdict == wire.Issued && from == p.relayTo:
 		s.answer(p, wire.Reply{Verdict: wire.Issued, First: reply.First, Relayed: true})
 	}
 }

@@ -5,17 +5,18 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 const (
-	maxStreams   = 2 * maxPeers // Peers' connections, and those that have yet to say what they are.
-	sniffTimeout = 5 * time.Second
-	acceptPause  = 20 * time.Millisecond // After a failed accept, which mostly means no file descriptor is free.
+	acceptPause = 20 * time.Millisecond // After a failed accept, which mostly means no file descriptor is free.
 
 	maxArrivingBytes = 4 * maxPayloadBytes // In unfinished frames, over all streams.
 	smallFrameBytes  = 16 << 10
@@ -24,7 +25,6 @@ const (
 )
 
 func (e *Endpoint) acceptStreams() {
-	slots := make(chan struct{}, maxStreams)
 	for {
 		conn, err := e.tcp.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
@@ -35,57 +35,77 @@ func (e *Endpoint) acceptStreams() {
 			sleep(e.life, acceptPause)
 			continue
 		}
-		select {
-		case slots <- struct{}{}:
-			go func() {
-				e.route(conn)
-				<-slots
-			}()
-		default:
-			e.log.warn("refused a connection: too many are open", "source", conn.RemoteAddr(), "limit", maxStreams)
+		if g := e.lobby.enter(conn); g != nil {
+			go e.route(g)
+		} else {
+			e.log.warn("refused a connection: too many are open", "source", conn.RemoteAddr(), "limit", maxConnections)
 			conn.Close()
 		}
 	}
 }
 
 // route is the one place that tells the protocols on the port apart.
-func (e *Endpoint) route(conn *net.TCPConn) {
-	defer context.AfterFunc(e.life, func() { conn.Close() })()
-	opening, err := sniff(conn)
-	switch replay := (&sniffedConn{conn, opening}); {
+func (e *Endpoint) route(g *guest) {
+	defer context.AfterFunc(e.life, func() { g.Close() })()
+	switch err := e.greet(g); {
 	case err != nil:
-		conn.Close()
-	case opening[0] == kindPeer:
-		if err := e.readPeer(replay); errors.Is(err, errMalformed) && e.life.Err() == nil {
-			e.log.warn("dropped a connection", "source", conn.RemoteAddr(), "reason", err)
+		g.Close()
+	case g.opening[0] == kindPeer:
+		if err := e.readPeer(g); (errors.Is(err, errMalformed) || errors.Is(err, errImpostor)) && e.life.Err() == nil {
+			e.log.warn("dropped a connection", "source", g.RemoteAddr(), "reason", err)
 		}
-		conn.Close()
-	case bytes.Equal(opening, []byte(http2Preface)):
-		e.grpc.admit(replay)
+		g.Close()
+	case bytes.Equal(g.opening, []byte(http2Preface)):
+		e.grpc.admit(g)
 	default:
-		e.http.admit(replay)
+		e.http.admit(g)
 	}
 }
 
+// greet finds out who a guest is, and how its protocol opens. Under TLS, one that does not use it stays a stranger.
+func (e *Endpoint) greet(g *guest) error {
+	switch err := g.sniff(); {
+	case err != nil:
+		return err
+	case e.credentials == nil && g.opening[0] == kindTLS:
+		e.log.warn("refused a TLS connection: this process was started without --tls", "source", g.RemoteAddr())
+		return errMalformed
+	case e.credentials == nil:
+		g.welcome(trust.Unchecked)
+	case g.opening[0] == kindTLS:
+		if err := e.acceptTLS(g); err != nil {
+			e.log.warn("a TLS handshake failed", "source", g.RemoteAddr(), "reason", err)
+			return err
+		}
+		return g.sniff()
+	}
+	return nil
+}
+
 // sniff reads until it has the HTTP/2 preface, or bytes that cannot become it.
-func sniff(conn net.Conn) ([]byte, error) {
-	if err := conn.SetReadDeadline(time.Now().Add(sniffTimeout)); err != nil {
-		return nil, err
+func (g *guest) sniff() error {
+	// A link may be made only for its key, and then falls idle before it has said anything.
+	if err := g.SetReadDeadline(time.Now().Add(2 * idleTimeout)); err != nil {
+		return err
 	}
 	opening, size := make([]byte, len(http2Preface)), 0
 	for size < len(opening) && strings.HasPrefix(http2Preface, string(opening[:size])) {
-		n, err := conn.Read(opening[size:])
+		n, err := g.Conn.Read(opening[size:])
 		if err != nil {
-			return nil, err
+			return err
 		}
 		size += n
 	}
-	return opening[:size], conn.SetReadDeadline(time.Time{})
+	g.opening = opening[:size]
+	return g.SetReadDeadline(time.Time{})
 }
 
 // readPeer delivers frames until the stream ends. A malformed one ends it too: its size cannot be trusted,
 // so there is no telling where the next begins.
-func (e *Endpoint) readPeer(conn net.Conn) error {
+func (e *Endpoint) readPeer(conn *guest) error {
+	if !conn.identity.Role.In(trust.Process) {
+		return fmt.Errorf("%w: %v may not send peers' messages", errImpostor, conn.identity)
+	}
 	stream := &meter{stream: bufio.NewReaderSize(conn, readStepBytes), total: &e.arrivingBytes}
 	defer stream.release()
 	buffer := make([]byte, readStepBytes) // Larger frames get their own, so that an idle peer stays cheap.
@@ -98,7 +118,7 @@ func (e *Endpoint) readPeer(conn net.Conn) error {
 		if err != nil {
 			return err
 		}
-		if err := e.deliver(frame); err != nil {
+		if err := e.deliver(frame, conn.identity); err != nil {
 			return err
 		}
 		stream.release()
@@ -129,21 +149,3 @@ func (m *meter) release() {
 	m.total.Add(-m.held)
 	m.held = 0
 }
-
-// sniffedConn gives back the bytes that sniff took.
-type sniffedConn struct {
-	net.Conn
-	opening []byte
-}
-
-func (c *sniffedConn) Read(p []byte) (int, error) {
-	if len(c.opening) == 0 {
-		return c.Conn.Read(p)
-	}
-	n := copy(p, c.opening)
-	c.opening = c.opening[n:]
-	return n, nil
-}
-
-// CloseWrite lets net/http end a connection without a reset that could destroy its last response.
-func (c *sniffedConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }

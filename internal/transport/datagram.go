@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 
+	"github.com/ledgerline/tso/internal/trust"
 	"github.com/ledgerline/tso/internal/udp"
 )
 
@@ -16,11 +18,18 @@ type Requests func(packets []udp.Packet, backlog bool)
 func (e *Endpoint) Post(to string, payload []byte) {
 	size := headerBytes + len(e.advertise) + len(payload)
 	address, known := e.names.Address(to)
-	if !known || size > udp.MaxPacketBytes { // A link can hold the message while a name is looked up.
+	key := e.keys.to(to)
+	// A link can hold the message while a name is looked up, and gets a key as it connects.
+	if !known || size+sealedOverhead > udp.MaxPacketBytes || key == nil && e.credentials != nil {
 		e.Send(to, payload)
 		return
 	}
 	frame := append(appendHead(make([]byte, 0, size), e.advertise, payload), payload...)
+	if key != nil {
+		if frame = key.seal(frame); key.ageing() {
+			e.rekey(to)
+		}
+	}
 	if err := e.udp[0].WriteTo(frame, address); err != nil && !errors.Is(err, net.ErrClosed) {
 		e.log.warn("cannot send a datagram", "peer", to, "reason", err)
 	}
@@ -34,7 +43,7 @@ func (e *Endpoint) readDatagrams(socket *udp.Socket) {
 		for _, p := range batch.Packets {
 			if e.requests != nil && len(p.Data) > 0 && p.Data[0] != kindPeer {
 				others = append(others, p)
-			} else if err := e.deliver(p.Data); err != nil {
+			} else if err := e.deliverDatagram(p); err != nil {
 				e.log.warn("dropped a datagram", "source", p.Peer, "reason", err)
 			}
 		}
@@ -45,5 +54,29 @@ func (e *Endpoint) readDatagrams(socket *udp.Socket) {
 			requests = e.requests(socket)
 		}
 		requests(others, batch.Full())
+	}
+}
+
+func (e *Endpoint) deliverDatagram(p udp.Packet) error {
+	if e.credentials == nil {
+		return e.deliver(p.Data, trust.Unchecked)
+	}
+	if len(p.Data) == countAt && p.Data[versionAt] == formPuzzled {
+		if peer, found := e.keys.user(keyID(binary.BigEndian.Uint64(p.Data[keyIDAt:]))); found {
+			e.rekey(peer)
+		}
+		return nil
+	}
+	switch frame, from, err := e.keys.open(p.Data); err {
+	case nil:
+		return e.deliver(frame, from)
+	case errUnknownKey:
+		p.Data[versionAt] = formPuzzled
+		_ = e.udp[0].WriteTo(p.Data[:countAt], p.Peer) // The next datagram will puzzle us again.
+		return nil
+	case errReplayed: // Networks do that too.
+		return nil
+	default:
+		return err
 	}
 }

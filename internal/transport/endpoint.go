@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/resolve"
+	"github.com/ledgerline/tso/internal/trust"
 	"github.com/ledgerline/tso/internal/udp"
 )
 
@@ -31,9 +32,12 @@ type Config struct {
 	Listen    string // host:port to bind. Port 0 picks a free one.
 	Advertise string // host:port at which peers reach this process. By default, the bound address.
 
-	// Receive is given each message from a peer, with the address that the peer advertises.
+	// Credentials put every stream under TLS, and seal peers' datagrams.
+	Credentials *trust.Credentials
+
+	// Receive is given each message from a peer, with its role and the address that it advertises.
 	// It is called concurrently, and payload is only valid during the call.
-	Receive func(from string, payload []byte)
+	Receive func(from string, role trust.Role, payload []byte)
 
 	// Requests returns the handler of clients' datagrams for one of Readers sockets. Without it they are dropped.
 	Requests func(*udp.Socket) Requests
@@ -45,7 +49,7 @@ type Config struct {
 // Endpoint is a process's port. It is safe for concurrent use.
 type Endpoint struct {
 	advertise  string
-	receive    func(from string, payload []byte)
+	receive    func(from string, role trust.Role, payload []byte)
 	log        *throttledLog
 	tcp        *net.TCPListener
 	udp        []*udp.Socket // The first is for peers.
@@ -54,6 +58,11 @@ type Endpoint struct {
 	names      *resolve.Resolver
 	dialer     net.Dialer
 
+	credentials *trust.Credentials
+	keys        *keys
+	handshakes  chan struct{} // Holds a token for each that is computing.
+
+	lobby         lobby
 	arrivingBytes atomic.Int64 // See meter.
 
 	senders sync.WaitGroup  // Goroutines with something to flush on Close.
@@ -87,6 +96,10 @@ func Listen(config Config) (*Endpoint, error) {
 		dialer:    dialerFrom(local),
 		closing:   make(chan struct{}),
 		links:     map[string]*link{},
+
+		credentials: config.Credentials,
+		keys:        newKeys(),
+		handshakes:  make(chan struct{}, maxHandshakes),
 	}
 	e.life, e.end = context.WithCancel(context.Background())
 	e.http, e.grpc = newDoor(e.life, local), newDoor(e.life, local)
@@ -129,7 +142,7 @@ func (e *Endpoint) Start() {
 // Address returns the address that this endpoint advertises.
 func (e *Endpoint) Address() string { return e.advertise }
 
-// GRPC yields the connections that opened with the HTTP/2 preface.
+// GRPC yields the connections that opened with the HTTP/2 preface. Like HTTP's, they have an Identity method.
 func (e *Endpoint) GRPC() net.Listener { return e.grpc }
 
 // HTTP yields the connections that are neither gRPC nor a peer's.
@@ -159,11 +172,16 @@ func (e *Endpoint) Close() error {
 	return errors.Join(err, e.tcp.Close())
 }
 
-// deliver passes a frame on, unless it is malformed.
-func (e *Endpoint) deliver(frame []byte) error {
+var errImpostor = errors.New("impostor")
+
+// deliver passes a frame on, unless it is malformed or names another sender than its certificate does.
+func (e *Endpoint) deliver(frame []byte, from trust.Identity) error {
 	sender, payload, err := decodeFrame(frame)
+	if err == nil && e.credentials != nil && sender != from.Name {
+		return fmt.Errorf("%w: %v spoke as %q", errImpostor, from, sender)
+	}
 	if err == nil && e.life.Err() == nil {
-		e.receive(sender, payload)
+		e.receive(sender, from.Role, payload)
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/udp"
 
+	"github.com/ledgerline/tso/internal/trust"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
@@ -53,7 +54,7 @@ func listen(t *testing.T, address string) *peer {
 	var err error
 	p.Endpoint, err = Listen(Config{
 		Listen:  address,
-		Receive: func(from string, payload []byte) { p.inbox <- from + " " + string(payload) },
+		Receive: func(from string, _ trust.Role, payload []byte) { p.inbox <- from + " " + string(payload) },
 		Log:     slog.New(slog.NewTextHandler(p.lines, nil)),
 	})
 	must(t, err)

@@ -1,7 +1,10 @@
 package transport
 
 import (
+	"bufio"
+	"cmp"
 	"context"
+	"crypto/tls"
 	"net"
 	"time"
 )
@@ -22,12 +25,15 @@ type link struct {
 	*Endpoint
 	peer string
 	wake chan struct{}
+	urge chan struct{} // Holds a token when the peer needs a new key.
 
 	queue       []message // Guarded by Endpoint.mu.
 	queuedBytes int       // Likewise.
 
 	conn     *net.TCPConn // Nil between connections.
-	unwatch  func() bool  // Cancels the closing of conn at the endpoint's end.
+	secured  *tls.Conn    // Over conn, if there are credentials.
+	dialed   time.Time
+	unwatch  func() bool // Cancels the closing of conn at the endpoint's end.
 	nextDial time.Time
 	pause    time.Duration // Between the last dial and nextDial.
 }
@@ -62,8 +68,21 @@ func (e *Endpoint) Send(to string, payload []byte) {
 	m := message{payload, time.Now()}
 	l.queue = append(l.queue, m)
 	l.queuedBytes += m.cost()
+	signal(l.wake)
+}
+
+// rekey has the link to a peer connect afresh.
+func (e *Endpoint) rekey(peer string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if l := e.linkTo(peer); l != nil {
+		signal(l.urge)
+	}
+}
+
+func signal(c chan<- struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -77,7 +96,7 @@ func (e *Endpoint) linkTo(peer string) *link {
 		e.log.warn("dropped a message: too many peers", "peer", peer, "limit", maxPeers)
 		return nil
 	}
-	l := &link{Endpoint: e, peer: peer, wake: make(chan struct{}, 1)}
+	l := &link{Endpoint: e, peer: peer, wake: make(chan struct{}, 1), urge: make(chan struct{}, 1)}
 	e.links[peer] = l
 	e.senders.Go(l.run)
 	return l
@@ -91,6 +110,8 @@ func (l *link) run() {
 		select {
 		case <-l.wake:
 			l.flush()
+		case <-l.urge:
+			l.reconnect()
 		case <-l.closing:
 			l.flush()
 			return
@@ -116,14 +137,21 @@ func (l *link) retire() bool {
 
 // flush writes out the queue, or tries to connect until all of it is stale.
 func (l *link) flush() {
-	if l.conn != nil && broken(l.conn) {
+	if l.conn != nil && (broken(l.conn) || l.secured != nil && l.keys.to(l.peer) == nil) {
 		l.hangUp()
 	}
 	for l.conn == nil {
-		if l.prune() == 0 || !sleep(l.life, time.Until(l.nextDial)) {
+		if l.prune() == 0 {
 			return
 		}
-		l.connect()
+		select {
+		case <-time.After(time.Until(l.nextDial)):
+			l.connect()
+		case <-l.urge: // Most likely the peer is back.
+			l.reconnect()
+		case <-l.life.Done():
+			return
+		}
 	}
 	if err := l.write(l.take()); err != nil {
 		l.log.warn("lost the link to a peer", "peer", l.peer, "reason", err)
@@ -132,8 +160,22 @@ func (l *link) flush() {
 	}
 }
 
+// reconnect does not back off, as a lease may depend on it, but a flood of forged puzzlement cannot hurry it.
+func (l *link) reconnect() {
+	if !sleep(l.life, time.Until(l.dialed.Add(minDialPause))) {
+		return
+	}
+	l.hangUp()
+	l.connect()
+	select {
+	case <-l.urge: // It was about the last key.
+	default:
+	}
+}
+
 func (l *link) connect() {
 	started := time.Now()
+	l.dialed = started
 	l.pause = min(max(2*l.pause, minDialPause), maxDialPause)
 	l.nextDial = started.Add(l.pause)
 	address, known := l.names.Address(l.peer)
@@ -141,6 +183,11 @@ func (l *link) connect() {
 		return
 	}
 	conn, err := l.dial(address)
+	if err == nil && l.credentials != nil {
+		if l.secured, err = l.dialTLS(conn); err != nil {
+			conn.Close()
+		}
+	}
 	if err != nil {
 		l.log.warn("cannot reach a peer", "peer", l.peer, "reason", err)
 		return
@@ -196,8 +243,13 @@ func (l *link) write(batch []message, bytes int) error {
 	if err := l.conn.SetWriteDeadline(time.Now().Add(timeToMove(bytes))); err != nil {
 		return err
 	}
-	_, err := parts.WriteTo(l.conn)
-	return err
+	if l.secured == nil {
+		_, err := parts.WriteTo(l.conn)
+		return err
+	}
+	records := bufio.NewWriterSize(l.secured, min(bytes+len(heads), smallFrameBytes)) // Or each part would be a system call.
+	_, err := parts.WriteTo(records)
+	return cmp.Or(err, records.Flush())
 }
 
 func timeToMove(bytes int) time.Duration { return stallTimeout + time.Duration(bytes>>20)*timePerMiB }

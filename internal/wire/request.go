@@ -44,6 +44,7 @@ const (
 	UnknownTenant         // Said only from a catalog known to be current.
 	Malformed             // Tenant 0, or a count outside 1 to stamp.MaxCount.
 	WrongCluster
+	Forbidden // The sender's certificate does not cover the tenant.
 )
 
 // Reason says why a request was refused, for people and metrics. Clients treat all alike.

@@ -37,6 +37,8 @@ const (
 	Verdict_VERDICT_MALFORMED Verdict = 5
 	// The process belongs to another cluster than the request names.
 	Verdict_VERDICT_WRONG_CLUSTER Verdict = 6
+	// The client's certificate is limited to other tenants.
+	Verdict_VERDICT_FORBIDDEN Verdict = 7
 )
 
 // Enum value maps for Verdict.
@@ -49,6 +51,7 @@ var (
 		4: "VERDICT_UNKNOWN_TENANT",
 		5: "VERDICT_MALFORMED",
 		6: "VERDICT_WRONG_CLUSTER",
+		7: "VERDICT_FORBIDDEN",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED":    0,
@@ -58,6 +61,7 @@ var (
 		"VERDICT_UNKNOWN_TENANT": 4,
 		"VERDICT_MALFORMED":      5,
 		"VERDICT_WRONG_CLUSTER":  6,
+		"VERDICT_FORBIDDEN":      7,
 	}
 )
 
@@ -684,7 +688,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\tR\amembers\":\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision*\xb1\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision*\xc8\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eVERDICT_ISSUED\x10\x01\x12\x16\n" +
@@ -692,7 +696,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x0fVERDICT_REFUSED\x10\x03\x12\x1a\n" +
 	"\x16VERDICT_UNKNOWN_TENANT\x10\x04\x12\x15\n" +
 	"\x11VERDICT_MALFORMED\x10\x05\x12\x19\n" +
-	"\x15VERDICT_WRONG_CLUSTER\x10\x06*\xba\x01\n" +
+	"\x15VERDICT_WRONG_CLUSTER\x10\x06\x12\x15\n" +
+	"\x11VERDICT_FORBIDDEN\x10\a*\xba\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_NO_LEASE\x10\x01\x12\x15\n" +

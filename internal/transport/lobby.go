@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"container/list"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/tso/internal/trust"
+)
+
+const (
+	maxConnections = 4 * maxPeers
+	// maxStrangers bounds the connections that have yet to say what they are or, under TLS, who.
+	maxStrangers = 4096
+	// strangerLife is enough for a handshake or a health probe.
+	strangerLife = 5 * time.Second
+)
+
+// lobby counts a port's connections. When it is full of strangers it turns out the one that has
+// waited longest, so that idle connections cannot lock out a peer, who needs only a moment there.
+type lobby struct {
+	mu        sync.Mutex
+	open      int
+	strangers list.List // Of *guest.
+}
+
+// guest is an accepted connection.
+type guest struct {
+	net.Conn // The socket, or TLS over it.
+	socket   *net.TCPConn
+	opening  []byte // Taken by sniff, and given back by Read.
+	identity trust.Identity
+
+	lobby  *lobby
+	place  *list.Element // Among the strangers.
+	expiry *time.Timer
+	closed atomic.Bool
+}
+
+// enter returns nil if there is no room.
+func (l *lobby) enter(socket *net.TCPConn) *guest {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.open >= maxConnections {
+		return nil
+	}
+	if l.strangers.Len() >= maxStrangers {
+		l.strangers.Remove(l.strangers.Front()).(*guest).socket.Close() // Whoever reads it will call Close.
+	}
+	g := &guest{Conn: socket, socket: socket, identity: trust.Identity{Role: trust.Stranger}, lobby: l}
+	g.place, g.expiry = l.strangers.PushBack(g), time.AfterFunc(strangerLife, func() { socket.Close() })
+	l.open++
+	return g
+}
+
+// welcome lets a guest stay for as long as its certificate lasts.
+func (g *guest) welcome(identity trust.Identity) {
+	if g.identity = identity; identity.Role == trust.Stranger {
+		return
+	}
+	if g.expiry.Stop(); !identity.Expires.IsZero() {
+		g.expiry.Reset(time.Until(identity.Expires))
+	}
+	g.lobby.mu.Lock()
+	defer g.lobby.mu.Unlock()
+	g.lobby.strangers.Remove(g.place)
+}
+
+// Identity is who the guest has shown itself to be. The doors decide what that allows.
+func (g *guest) Identity() trust.Identity { return g.identity }
+
+func (g *guest) Read(p []byte) (int, error) {
+	if len(g.opening) == 0 {
+		return g.Conn.Read(p)
+	}
+	n := copy(p, g.opening)
+	g.opening = g.opening[n:]
+	return n, nil
+}
+
+// CloseWrite lets net/http end a connection without a reset that could destroy its last response.
+func (g *guest) CloseWrite() error {
+	if secured, ok := g.Conn.(*tls.Conn); ok {
+		return errors.Join(secured.CloseWrite(), g.socket.CloseWrite())
+	}
+	return g.socket.CloseWrite()
+}
+
+// Close does not say goodbye in TLS, which could wait for a guest that never reads.
+func (g *guest) Close() error {
+	if !g.closed.Swap(true) {
+		g.expiry.Stop()
+		g.lobby.mu.Lock()
+		g.lobby.open--
+		g.lobby.strangers.Remove(g.place)
+		g.lobby.mu.Unlock()
+	}
+	return g.socket.Close()
+}
