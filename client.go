@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/courier"
+	"github.com/ledgerline/tso/internal/trust"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -60,6 +61,9 @@ func Dial(ctx context.Context, store []string, options ...Option) (*Client, erro
 	for _, option := range options {
 		option(&chosen)
 	}
+	if chosen.courier.Store = chosen.core.Store; chosen.err != nil {
+		return nil, fmt.Errorf("tso: %w", chosen.err)
+	}
 	c := &Client{core: caller.New(chosen.core), armed: clock.Never}
 	c.timer = time.AfterFunc(time.Hour, c.expired)
 	c.timer.Stop()
@@ -102,17 +106,19 @@ func (c *Client) Reserve(ctx context.Context, tenant TenantID, count int) (Times
 		waiting, refused := c.core.Cancel(now, &w.call)
 		c.unlock(now)
 		if waiting {
-			return 0, gaveUp(ctx, tenant, refused)
+			return 0, c.gaveUp(ctx, tenant, refused)
 		}
 		<-w.done
 	}
 	return Timestamp(w.call.First), w.call.Err
 }
 
-func gaveUp(ctx context.Context, tenant TenantID, refused wire.Reason) error {
+func (c *Client) gaveUp(ctx context.Context, tenant TenantID, refused wire.Reason) error {
 	why := "nothing answered"
 	if refused != 0 {
 		why = refused.String()
+	} else if err := c.courier.Trouble(); err != nil {
+		why = fmt.Sprintf("the store gave no ticket (%v)", err)
 	}
 	return fmt.Errorf("tso: no timestamp for tenant %d, as %s: %w", tenant, why, ctx.Err())
 }
@@ -180,9 +186,11 @@ func (c *Client) expired() {
 	c.unlock(now)
 }
 
-func (c *Client) receive(reply wire.Reply) {
+func (c *Client) receive(reply wire.Reply, from trust.Role) {
 	now := c.lock()
-	c.core.Receive(now, &reply)
+	if from.In(trust.Store) || !c.core.AskedStore(reply.ID) {
+		c.core.Receive(now, &reply)
+	}
 	c.unlock(now)
 }
 

@@ -6,12 +6,15 @@
 package tso
 
 import (
+	"crypto/tls"
 	"errors"
+	"log/slog"
 	"time"
 
 	"github.com/ledgerline/tso/internal/caller"
 	"github.com/ledgerline/tso/internal/courier"
 	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 // TenantID names a tenant, from 1.
@@ -37,6 +40,8 @@ var (
 	ErrUnknownTenant = caller.ErrUnknownTenant
 	// ErrWrongCluster means that another cluster now has the store's addresses. A new client would join it.
 	ErrWrongCluster = caller.ErrWrongCluster
+	// ErrForbidden means that the client's certificate is limited to other tenants.
+	ErrForbidden = caller.ErrForbidden
 	// ErrInvalidCount means that Reserve was asked for fewer than 1 or more than MaxCount.
 	ErrInvalidCount = errors.New("tso: count must be from 1 to 65536")
 	// ErrClosed means that the client was closed.
@@ -49,6 +54,7 @@ type Option func(*settings)
 type settings struct {
 	core    caller.Config
 	courier courier.Config
+	err     error
 }
 
 // WithConfirmedRequests makes the primary check with the store before every answer,
@@ -60,6 +66,19 @@ func WithConfirmedRequests() Option { return func(s *settings) { s.core.Confirme
 // WithStreamsOnly makes the client use gRPC streams and no datagrams. Where UDP is
 // blocked a client falls back to streams by itself; this spares it the second that takes.
 func WithStreamsOnly() Option { return func(s *settings) { s.courier.StreamsOnly = true } }
+
+// WithCertificates secures the client with the files ca.crt, tls.crt and tls.key in a
+// directory, as `tso cert` makes them. They are read again whenever they are replaced.
+func WithCertificates(dir string) Option {
+	return func(s *settings) { s.courier.Credentials, s.err = trust.Load(dir, slog.New(slog.DiscardHandler)) }
+}
+
+// WithTLS secures the client with a configuration's RootCAs, and its Certificates or
+// GetClientCertificate. The client checks each process's role and address by itself, so it
+// ignores ServerName and InsecureSkipVerify.
+func WithTLS(config *tls.Config) Option {
+	return func(s *settings) { s.courier.Credentials, s.err = trust.FromConfig(config) }
+}
 
 // Stats counts what a client has done.
 type Stats struct {

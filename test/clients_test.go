@@ -70,7 +70,7 @@ func startClients(t *testing.T, of *cluster.Cluster, s shape) *clients {
 	workload := bench.NewWorkload(loadClients, s.tenants, loadRate)
 	workload.Patience = patience
 	t.Log("workload seed", workload.Seed)
-	if c.load, err = bench.Start(deadline(t, time.Hour), bench.Oracle(of.Store()), workload); err != nil {
+	if c.load, err = bench.Start(deadline(t, time.Hour), bench.Oracle(of.Store(), of.Credentials()), workload); err != nil {
 		t.Fatal(err)
 	}
 	var asking sync.WaitGroup

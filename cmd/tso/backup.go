@@ -30,12 +30,12 @@ is the way out when most of the store's disks are lost.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&dir, "from-data", "", "read this stopped member's data directory, and not the live cluster")
-	root.AddCommand(operate(cmd, func(ctx context.Context, store, args []string) (_ result, err error) {
+	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (_ result, err error) {
 		var file []byte
 		if dir != "" {
 			file, err = backupOfDirectory(dir)
 		} else {
-			file, err = admin.Client{Members: store}.Backup(ctx)
+			file, err = store.Backup(ctx)
 		}
 		if err != nil {
 			return result{}, err

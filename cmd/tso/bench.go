@@ -66,6 +66,7 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 	flags.StringVar(&options.Rivals.PD, "pd", "", "afterwards put the same load on the TiKV PD leader at this address, and compare")
 	flags.StringSliceVar(&options.Store, "store", nil, "load the running cluster with these store addresses, instead of starting one")
 	options.share.addFlags(cmd)
+	tlsFlag(flags, &options.Credentials)
 	options.clusterFlags().VisitAll(func(flag *pflag.Flag) {
 		flags.AddFlag(flag)
 		cmd.MarkFlagsMutuallyExclusive("share", flag.Name)
@@ -98,6 +99,7 @@ func (o *benchOptions) clusterFlags() *pflag.FlagSet {
 	flags.IntVar(&c.Zones, "zones", 3, "zones to deal the servers into")
 	flags.IntVar(&o.Groups, "groups", 2000, "tenant groups")
 	flags.DurationVar(&c.Lease, "lease", 0, "length of a server's lease (default: that of tso store)")
+	flags.BoolVar(&c.Secure, "secure", false, secureUsage)
 	flags.IntSliceVar(&c.ServerCPUs, "server-cpus", nil, "pin the servers to these CPUs, dealt out in turn")
 	flags.IntVar(&c.ServerProcs, "server-procs", 0, "cores that each server may use (default: one if pinned, else all)")
 	flags.StringVar(&c.Dir, "data", "", "a new directory for data and logs (default: a temporary one, removed at exit)")
@@ -118,7 +120,7 @@ func (o *benchOptions) complete(cmd *cobra.Command) (err error) {
 	fresh := bench.NewWorkload(0, o.tenants, 0)
 	o.Workload.Tenants = fresh.Tenants
 	if len(o.Store) > 0 && !cmd.Flags().Changed("tenants") {
-		if o.Workload.Tenants, err = tenantsOf(cmd.Context(), o.Store); err != nil {
+		if o.Workload.Tenants, err = tenantsOf(cmd.Context(), admin.Client{Members: o.Store, Credentials: o.Credentials}); err != nil {
 			return err
 		}
 	}
@@ -157,10 +159,10 @@ func runBench(cmd *cobra.Command, options benchOptions) error {
 
 // tenantsOf lists a running cluster's tenants in order, so that a seed means the
 // same traffic wherever they are placed.
-func tenantsOf(ctx context.Context, store []string) (tenants []uint64, err error) {
+func tenantsOf(ctx context.Context, store admin.Client) (tenants []uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, benchStatusTimeout)
 	defer cancel()
-	status, err := admin.Client{Members: store}.Status(ctx)
+	status, err := store.Status(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -58,6 +58,7 @@ The faults are: ` + strings.Join(chaos.Kinds(), ", ") + ".",
 	flags.IntVar(&config.Tenants, "tenants", config.Tenants, "tenants")
 	flags.DurationVar(&config.Lease, "lease", config.Lease, "the servers' lease")
 	flags.BoolVar(&config.Strict, "strict", false, "run the store with --strict")
+	flags.BoolVar(&config.Secure, "secure", false, secureUsage)
 	flags.IntVar(&config.Clients, "clients", config.Clients, "lasting clients of the library")
 	flags.Float64Var(&config.Rate, "rate", config.Rate, "their requests a second, together")
 	flags.StringVar(&config.Dir, "dir", "", "a new directory to keep the processes' logs and data in")

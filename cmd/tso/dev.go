@@ -52,6 +52,7 @@ disks. Kill any of them to watch a failover; it is started again a little later.
 	flags.IntVar(&options.groups, "groups", 6, "tenant groups to create; 0 leaves tso init to you")
 	flags.IntVar(&options.tenants, "tenants", 120, "tenants to create")
 	flags.DurationVar(&options.Lease, "lease", 0, "length of a server's lease (default: that of tso store)")
+	flags.BoolVar(&options.Secure, "secure", false, secureUsage)
 	flags.IntVar(&options.MemberPort, "store-port", devMemberPort, "first port of the store members; 0 picks free ones")
 	flags.IntVar(&options.ServerPort, "server-port", devServerPort, "first port of the servers; 0 picks free ones")
 	flags.StringVar(&options.Dir, "data", "", "directory for data and logs (default: a temporary one, removed at exit)")
@@ -116,11 +117,15 @@ func printDevSuggestions(out io.Writer, c *cluster.Cluster, status cluster.Statu
 	if options.MemberPort != devMemberPort {
 		fmt.Fprintf(out, "  export TSO_STORE=%s\n", c.StoreFlag())
 	}
-	tso := invokedAs()
+	tso, curl, page := invokedAs(), "curl", c.Credentials().Scheme()+"://"+c.Store()[0]+"/"
+	if options.Secure {
+		fmt.Fprintf(out, "  export TSO_TLS=%s\n", c.Credentials().Dir())
+		curl += " --cacert $TSO_TLS/ca.crt --cert $TSO_TLS/tls.crt --key $TSO_TLS/tls.key"
+	}
 	if len(status.Groups) == 0 {
 		fmt.Fprintf(out, "  %s init --groups 6 --tenants 120\n", tso)
 	}
-	fmt.Fprintf(out, "  curl -L -X POST http://%s/v1/tenants/1/timestamps\n", c.Store()[0])
+	fmt.Fprintf(out, "  %s -L -X POST %sv1/tenants/1/timestamps\n", curl, page)
 	fmt.Fprintf(out, "  %s get 1\n  %[1]s status\n", tso)
 	if home := status.GroupOf(1).ID; home != 0 && status.GroupOf(2).ID != 0 {
 		fmt.Fprintf(out, "  %s tenant move 2 --to %d\n", tso, home)
@@ -128,7 +133,7 @@ func printDevSuggestions(out io.Writer, c *cluster.Cluster, status cluster.Statu
 	if primary := c.Process(status.GroupOf(1).Primary); primary != nil {
 		fmt.Fprintf(out, "  kill -9 %d; %s get 1     # a standby takes over from %s\n", primary.PID(), tso, primary.Name)
 	}
-	fmt.Fprintf(out, "\nThe status page is at http://%s/. Ctrl-C stops everything.\n", c.Store()[0])
+	fmt.Fprintf(out, "\nThe status page is at %s. Ctrl-C stops everything.\n", page)
 }
 
 // invokedAs is a command that runs this binary from another terminal.

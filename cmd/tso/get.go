@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/admin"
 	"github.com/ledgerline/tso/internal/stamp"
 )
 
@@ -22,7 +23,7 @@ func init() {
 		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().Uint32Var(&count, "count", 1, "how many to reserve")
-	root.AddCommand(operate(cmd, func(ctx context.Context, store, args []string) (result, error) {
+	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		tenant, err := parseID("tenant", args[0])
 		if err != nil {
 			return result{}, err
@@ -39,8 +40,12 @@ func init() {
 	}))
 }
 
-func reserve(ctx context.Context, store []string, tenant tso.TenantID, count uint32) (tso.Timestamp, error) {
-	client, err := tso.Dial(ctx, store)
+func reserve(ctx context.Context, store admin.Client, tenant tso.TenantID, count uint32) (tso.Timestamp, error) {
+	var options []tso.Option
+	if store.Credentials != nil {
+		options = append(options, tso.WithCertificates(store.Credentials.Dir()))
+	}
+	client, err := tso.Dial(ctx, store.Members, options...)
 	if err != nil {
 		return 0, err
 	}

@@ -13,7 +13,7 @@ var chapters = []struct {
 	title    string
 	commands []string
 }{
-	{"Run a cluster:", []string{"dev", "store", "serve", "init"}},
+	{"Run a cluster:", []string{"dev", "store", "serve", "init", "cert"}},
 	{"Look at one:", []string{"status", "get", "decode"}},
 	{"Change one:", []string{"tenant", "group", "server", "rebalance", "balancer", "backup", "restore"}},
 	{"Put it to the test:", []string{"bench", "chaos", "sim", "check"}},

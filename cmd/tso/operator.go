@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/admin"
+	"github.com/ledgerline/tso/internal/trust"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -26,25 +27,27 @@ const (
 
 // operator holds the flags of every command that talks to a running cluster.
 type operator struct {
-	store   string
-	timeout time.Duration
-	asJSON  bool
+	store       string
+	timeout     time.Duration
+	asJSON      bool
+	credentials *trust.Credentials
 }
 
-// operate makes cmd such a command. Run gets the store's addresses, and a context that ends at --timeout.
-func operate(cmd *cobra.Command, run func(ctx context.Context, store, args []string) (result, error)) *cobra.Command {
+// operate makes cmd such a command. Run gets a client of the store, and a context that ends at --timeout.
+func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Client, args []string) (result, error)) *cobra.Command {
 	var o operator
 	cmd.Flags().StringVar(&o.store, "store", "", "the store's addresses, A,B,C (default: those of tso dev)")
+	tlsFlag(cmd.Flags(), &o.credentials)
 	cmd.Flags().DurationVar(&o.timeout, "timeout", operatorTimeout, "how long to keep trying")
 	cmd.Flags().BoolVar(&o.asJSON, "json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		store, err := o.members()
+		members, err := o.members()
 		if err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
 		defer cancel()
-		r, err := run(ctx, store, args)
+		r, err := run(ctx, admin.Client{Members: members, Credentials: o.credentials}, args)
 		if err != nil {
 			return o.advise(err)
 		}
@@ -93,12 +96,12 @@ func (r result) print(cmd *cobra.Command, asJSON bool) error {
 func change(cmd *cobra.Command, describe func(req *tsov1.ChangeRequest, args []string) (string, error)) *cobra.Command {
 	req := &tsov1.ChangeRequest{}
 	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "check the change and print its plan, but change nothing")
-	return operate(cmd, func(ctx context.Context, store, args []string) (result, error) {
+	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		effect, err := describe(req, args)
 		if err != nil {
 			return result{}, err
 		}
-		done, err := admin.Client{Members: store}.Change(ctx, req)
+		done, err := store.Change(ctx, req)
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return result{}, fmt.Errorf("%w\nthe change may still take effect, and is safe to repeat", err)

@@ -13,6 +13,7 @@ import (
 func networkFlags(cmd *cobra.Command, network *node.Network) {
 	cmd.Flags().StringVar(&network.Listen, "listen", "", "host:port to listen on, for TCP and UDP alike")
 	cmd.Flags().StringVar(&network.Advertise, "advertise", "", "host:port that others know this process by (default: --listen)")
+	tlsFlag(cmd.Flags(), &network.Credentials)
 	cmd.Flags().BoolVar(&network.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can reach the port controls the cluster")
 	_ = cmd.MarkFlagRequired("listen")
 }

@@ -40,8 +40,8 @@ without them to see what the file holds, and what is assumed.`,
 	cmd.Flags().BoolVar(&r.stopped, "old-cluster-stopped", false, "you vouch that all of the old cluster has stopped, and will never start again")
 	cmd.Flags().StringVar(&r.advancedTo, "advanced-to", "", `the highest --to of any "tso tenant advance" since the backup, or "none"`)
 	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "check the file and look for the old cluster, but change nothing")
-	root.AddCommand(operate(cmd, func(ctx context.Context, store, args []string) (result, error) {
-		return r.run(ctx, admin.Client{Members: store}, args[0])
+	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
+		return r.run(ctx, store, args[0])
 	}))
 }
 

@@ -21,8 +21,8 @@ it shows what any member last knew, and says so. It exits 0 whenever a member an
 		Args: cobra.NoArgs,
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "list every server, group and transfer")
-	root.AddCommand(operate(cmd, func(ctx context.Context, store, _ []string) (result, error) {
-		seen, err := admin.Client{Members: store}.Status(ctx)
+	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+		seen, err := store.Status(ctx)
 		if err != nil {
 			return result{}, err
 		}

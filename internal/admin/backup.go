@@ -21,7 +21,7 @@ const (
 
 // Backup returns a backup file of the cluster.
 func (c Client) Backup(ctx context.Context) ([]byte, error) {
-	response, err := canvass(ctx, c.Members, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.BackupResponse, error) {
+	response, err := canvass(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.BackupResponse, error) {
 		return member.Backup(ctx, &tsov1.BackupRequest{}, grpc.MaxCallRecvMsgSize(maxResponseBytes))
 	})
 	return response.GetFile(), err
@@ -29,7 +29,7 @@ func (c Client) Backup(ctx context.Context) ([]byte, error) {
 
 // Restore gives a new cluster the groups and tenants of a backup file.
 func (c Client) Restore(ctx context.Context, file []byte, advancedTo stamp.Timestamp) error {
-	_, err := canvass(ctx, c.Members, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.RestoreResponse, error) {
+	_, err := canvass(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.RestoreResponse, error) {
 		stream, err := member.Restore(ctx)
 		if err != nil {
 			return nil, err

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso/internal/stream"
+	"github.com/ledgerline/tso/internal/trust"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -31,7 +32,7 @@ type answer[T any] struct {
 }
 
 // canvass makes a call at every member, and at any leader that they name, until one settles it.
-func canvass[T any](ctx context.Context, members []string, call func(context.Context, tsov1.AdminClient) (T, error)) (none T, _ error) {
+func canvass[T any](ctx context.Context, c Client, call func(context.Context, tsov1.AdminClient) (T, error)) (none T, _ error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -41,10 +42,10 @@ func canvass[T any](ctx context.Context, members []string, call func(context.Con
 	include := func(member string) {
 		if _, asked := doubts[member]; !asked && member != "" {
 			doubts[member] = nil
-			asking.Go(func() { keepAsking(ctx, member, call, answers) })
+			asking.Go(func() { keepAsking(ctx, c.Credentials, member, call, answers) })
 		}
 	}
-	for _, member := range members {
+	for _, member := range c.Members {
 		include(member)
 	}
 	for began, reached := time.Now(), false; ; {
@@ -55,7 +56,7 @@ func canvass[T any](ctx context.Context, members []string, call func(context.Con
 			switch s := status.Convert(a.err); s.Code() {
 			case codes.OK:
 				return a.value, nil
-			case codes.FailedPrecondition, codes.InvalidArgument, codes.ResourceExhausted:
+			case codes.FailedPrecondition, codes.InvalidArgument, codes.ResourceExhausted, codes.PermissionDenied:
 				return none, errors.New(s.Message())
 			case codes.DeadlineExceeded: // Ours, which the member noticed first.
 			default:
@@ -72,9 +73,9 @@ func canvass[T any](ctx context.Context, members []string, call func(context.Con
 	}
 }
 
-func keepAsking[T any](ctx context.Context, member string, call func(context.Context, tsov1.AdminClient) (T, error), answers chan<- answer[T]) {
+func keepAsking[T any](ctx context.Context, own *trust.Credentials, member string, call func(context.Context, tsov1.AdminClient) (T, error), answers chan<- answer[T]) {
 	a := answer[T]{from: member}
-	conn, err := stream.Connect(member)
+	conn, err := stream.Connect(member, own, trust.Store)
 	if a.err = err; err == nil {
 		defer conn.Close()
 	}

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/ledgerline/tso/internal/trust"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -23,12 +24,13 @@ const (
 
 // Client holds the addresses of the store's members. Each call makes its own connections.
 type Client struct {
-	Members []string
+	Members     []string
+	Credentials *trust.Credentials
 }
 
 // Change returns once the operation is complete. If ctx ends first, it may still take effect.
 func (c Client) Change(ctx context.Context, req *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
-	return canvass(ctx, c.Members, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.ChangeResponse, error) {
+	return canvass(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.ChangeResponse, error) {
 		return member.Change(ctx, req, grpc.MaxCallRecvMsgSize(maxResponseBytes))
 	})
 }
@@ -36,7 +38,7 @@ func (c Client) Change(ctx context.Context, req *tsov1.ChangeRequest) (*tsov1.Ch
 // Status returns the leader's view of the cluster or, failing that, any member's.
 func (c Client) Status(ctx context.Context) (*tsov1.StatusResponse, error) {
 	ask := func(ctx context.Context, req *tsov1.StatusRequest) (*tsov1.StatusResponse, error) {
-		return canvass(ctx, c.Members, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.StatusResponse, error) {
+		return canvass(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.StatusResponse, error) {
 			return member.Status(ctx, req, grpc.MaxCallRecvMsgSize(maxResponseBytes))
 		})
 	}

@@ -83,7 +83,7 @@ func (s *adminService) record(ctx context.Context, p *tsov1.ChangeRequest, took 
 	}
 	if from, ok := peer.FromContext(ctx); ok && s.log.Enabled(ctx, level) {
 		command := fmt.Sprintf("%.*s", maxLoggedBytes, p)
-		s.log.Log(ctx, level, "operator command", "command", command, "from", from.Addr, "took", took, "result", result)
+		s.log.Log(ctx, level, "operator command", "command", command, "by", identityOf(ctx), "from", from.Addr, "took", took, "result", result)
 	}
 }
 

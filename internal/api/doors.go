@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/pd"
 	"github.com/ledgerline/tso/internal/store"
+	"github.com/ledgerline/tso/internal/ticket"
 	"github.com/ledgerline/tso/internal/wire"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -72,6 +73,11 @@ type Config struct {
 	Log     *slog.Logger
 
 	Member pd.Member // For PD's clients. Nil on a timestamp server.
+
+	Secure  bool         // Redirects lead to https.
+	Tickets *ticket.Ring // Only on a store member, under TLS.
+	// LocalName is set to the advertised address where loopback is all that protects the process.
+	LocalName string
 }
 
 // Doors are a running HTTP server and a running gRPC server.
@@ -111,7 +117,8 @@ func (d *Doors) Close() {
 
 func newHTTPServer(c Config) *http.Server {
 	return &http.Server{
-		Handler:        routes(c),
+		Handler:        guardHTTP(routes(c), c),
+		ConnContext:    httpContext,
 		ReadTimeout:    openingTimeout,
 		WriteTimeout:   responseTimeout,
 		IdleTimeout:    idleTimeout,
@@ -126,6 +133,8 @@ func newGRPCServer(c Config, closing <-chan struct{}) *grpc.Server {
 		maxMessageBytes = maxOperationBytes
 	}
 	server := grpc.NewServer(
+		grpc.Creds(newGRPCVisitors()),
+		grpc.InTapHandle(guardGRPC),
 		grpc.ConnectionTimeout(openingTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: idleTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),

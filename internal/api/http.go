@@ -23,9 +23,9 @@ const (
 	routeFormat = "%d.%d.%d"
 )
 
-func routes(c Config) http.Handler {
+func routes(c Config) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.HandleFunc("/v1/tenants/{id}/timestamps", func(w http.ResponseWriter, r *http.Request) { serveTimestamps(w, r, c.Oracle) })
+	mux.HandleFunc("/v1/tenants/{id}/timestamps", func(w http.ResponseWriter, r *http.Request) { serveTimestamps(w, r, c) })
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := c.Oracle.Ready(); err != nil {
@@ -38,10 +38,13 @@ func routes(c Config) http.Handler {
 	if c.Store != nil {
 		mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { servePage(w, c.Store.Status()) })
 	}
+	if c.Tickets != nil {
+		ticketRoutes(mux, c.Tickets)
+	}
 	return mux
 }
 
-func serveTimestamps(w http.ResponseWriter, r *http.Request, oracle Oracle) {
+func serveTimestamps(w http.ResponseWriter, r *http.Request, c Config) {
 	// Only POST will do: a cache that repeated an answer would repeat a timestamp.
 	if r.Method != http.MethodPost {
 		w.Header().Set("Allow", http.MethodPost)
@@ -53,7 +56,7 @@ func serveTimestamps(w http.ResponseWriter, r *http.Request, oracle Oracle) {
 		writeError(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	reply, err := ask(r.Context(), oracle, req)
+	reply, err := ask(r.Context(), c.Oracle, req)
 	if err != nil {
 		reply.Verdict = wire.Refused // A client that only closed its own half is still listening.
 	}
@@ -64,7 +67,9 @@ func serveTimestamps(w http.ResponseWriter, r *http.Request, oracle Oracle) {
 			Count uint32 `json:"count"`
 		}{uint64(reply.First), req.Count})
 	case wire.Redirected:
-		redirect(w, req, reply)
+		redirect(w, c.Secure, req, reply)
+	case wire.Forbidden:
+		writeError(w, http.StatusForbidden, explain(req, reply))
 	case wire.UnknownTenant:
 		writeError(w, http.StatusNotFound, explain(req, reply))
 	case wire.Malformed:
@@ -96,18 +101,22 @@ func parseRequest(r *http.Request) (wire.Request, error) {
 
 // redirect names the primary, and where to ask if that is silent: it may keep its lease
 // while this client cannot reach it, and then only a standby can help.
-func redirect(w http.ResponseWriter, req wire.Request, reply wire.Reply) {
+func redirect(w http.ResponseWriter, secure bool, req wire.Request, reply wire.Reply) {
+	scheme := "http://"
+	if secure {
+		scheme = "https://"
+	}
 	standbys := []string{}
 	for _, standby := range reply.Route.Members[1:] {
-		standbys = append(standbys, location(standby, req, reply.Route)+"&quiet")
+		standbys = append(standbys, scheme+location(standby, req, reply.Route)+"&quiet")
 	}
-	w.Header().Set("Location", location(reply.Route.Members[0], req, reply.Route))
+	w.Header().Set("Location", scheme+location(reply.Route.Members[0], req, reply.Route))
 	writeJSON(w, http.StatusTemporaryRedirect, map[string]any{"error": explain(req, reply), "standbys": standbys})
 }
 
 // location is undone by parseRequest, in the next process.
 func location(member catalog.Address, req wire.Request, route wire.Route) string {
-	return fmt.Sprintf("http://%s/v1/tenants/%d/timestamps?count=%d&route="+routeFormat,
+	return fmt.Sprintf("%s/v1/tenants/%d/timestamps?count=%d&route="+routeFormat,
 		member, req.Tenant, req.Count, route.Group, route.Seen.Term, route.Seen.Revision)
 }
 

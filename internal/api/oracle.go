@@ -39,6 +39,8 @@ func (s *oracleService) Reserve(ctx context.Context, p *tsov1.ReserveRequest) (*
 		return nil, detailed(codes.FailedPrecondition, explain(req, reply), convert.RouteToProto(reply.Route))
 	case wire.UnknownTenant:
 		return nil, status.Error(codes.NotFound, explain(req, reply))
+	case wire.Forbidden:
+		return nil, status.Error(codes.PermissionDenied, explain(req, reply))
 	case wire.Malformed:
 		return nil, status.Error(codes.InvalidArgument, explain(req, reply))
 	}
@@ -76,14 +78,14 @@ func (s *oracleService) ReserveStream(stream tsov1.Oracle_ReserveStreamServer) e
 
 // read passes requests to the oracle, and returns why it stopped.
 func (s *oracleService) read(stream tsov1.Oracle_ReserveStreamServer, slots chan<- struct{}, reply func(wire.Reply)) error {
-	for {
+	for who := identityOf(stream.Context()); ; {
 		p, err := stream.Recv()
 		if err != nil {
 			return err
 		}
 		select {
 		case slots <- struct{}{}:
-			s.oracle.Ask(convert.RequestFromProto(p), reply)
+			askFor(who, s.oracle, convert.RequestFromProto(p), reply)
 		case <-s.closing:
 			return errClosing
 		case <-stream.Context().Done():

@@ -16,12 +16,13 @@ import (
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/apitest"
 	"github.com/ledgerline/tso/internal/stream"
+	"github.com/ledgerline/tso/internal/trust"
 	"github.com/ledgerline/tso/internal/wire"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 func connect(t *testing.T, address string) *grpc.ClientConn {
-	conn, err := stream.Connect(address)
+	conn, err := stream.Connect(address, nil, trust.Process)
 	if err != nil {
 		t.Fatal(err)
 	}

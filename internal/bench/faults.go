@@ -174,7 +174,7 @@ func rollingRestart(ctx context.Context, s *scene) error {
 func stampede(ctx context.Context, s *scene) error {
 	w := s.workload
 	w.Clients, w.Rate, w.Seed = max(w.Clients/2, 1), 1, w.Seed+uint64(Now())
-	load, err := start(ctx, Oracle(s.cluster.Store()), w, w.Clients)
+	load, err := start(ctx, Oracle(s.cluster.Store(), s.cluster.Credentials()), w, w.Clients)
 	if err == nil {
 		load.Stop()
 	}

@@ -42,7 +42,7 @@ type Dialer func(ctx context.Context) (Client, error)
 
 // Load is a Workload being offered:
 //
-//	load, err := bench.Start(ctx, bench.Oracle(store), bench.NewWorkload(20, 400, 2000))
+//	load, err := bench.Start(ctx, bench.Oracle(store, nil), bench.NewWorkload(20, 400, 2000))
 //	... break things ...
 //	calls := load.Stop()
 type Load struct {

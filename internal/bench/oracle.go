@@ -3,13 +3,18 @@ package bench
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 // Oracle dials the client library, as a database node would.
-func Oracle(store []string, options ...tso.Option) Dialer {
+func Oracle(store []string, credentials *trust.Credentials, options ...tso.Option) Dialer {
+	if credentials != nil {
+		options = append(slices.Clip(options), tso.WithCertificates(credentials.Dir()))
+	}
 	return func(ctx context.Context) (Client, error) {
 		client, err := tso.Dial(ctx, store, options...)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/cluster"
 	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 const (
@@ -37,11 +38,12 @@ type Config struct {
 
 	// Store names a running cluster. If it is empty, the run starts its own, with
 	// tenants 1..len(Workload.Tenants), and the fields below apply.
-	Store   []string
-	Cluster cluster.Config
-	Groups  int
-	Fault   Fault
-	Loss    float64 // The share of packets to and from clients that vanish.
+	Store       []string
+	Credentials *trust.Credentials
+	Cluster     cluster.Config
+	Groups      int
+	Fault       Fault
+	Loss        float64 // The share of packets to and from clients that vanish.
 }
 
 func (c Config) validate() error {
@@ -133,7 +135,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	if r.cluster, err = cluster.Start(ctx, r.Cluster); err != nil {
 		return err
 	}
-	r.Store = r.cluster.Store()
+	r.Store, r.Credentials = r.cluster.Store(), r.cluster.Credentials()
 	defer r.losePackets()
 	if err = r.cluster.Init(ctx, r.Groups, len(r.Workload.Tenants)); err == nil {
 		err = r.Fault.prepare(ctx, r.cluster)

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/history"
 	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/stream"
+	"github.com/ledgerline/tso/internal/trust"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -58,7 +59,7 @@ func RunTrial(ctx context.Context, name string, config Config) (*Result, error) 
 	if err != nil {
 		return nil, err
 	}
-	conn, err := stream.Connect(status.Store.Leader)
+	conn, err := stream.Connect(status.Store.Leader, t.Credentials, trust.Store)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +71,7 @@ func RunTrial(ctx context.Context, name string, config Config) (*Result, error) 
 	}
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
-	load, err := Start(ctx, Oracle(t.Store), t.Workload)
+	load, err := Start(ctx, Oracle(t.Store, t.Credentials), t.Workload)
 	if err != nil {
 		return nil, err
 	}

@@ -42,7 +42,7 @@ type Config struct {
 	Members, Servers int
 	Groups, Tenants  int
 	Lease            time.Duration
-	Strict           bool
+	Strict, Secure   bool
 
 	Clients int
 	Rate    float64 // Requests a second.
@@ -95,7 +95,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	defer c.Close()
 	r := &run{
-		Config: config, cluster: c, admin: admin.Client{Members: c.Store()}, clients: newClients(c.Store()), deck: deck,
+		Config: config, cluster: c, admin: admin.Client{Members: c.Store(), Credentials: c.Credentials()},
+		clients: newClients(c.Store(), c.Credentials()), deck: deck,
 		oldDisks: map[*cluster.Process][]byte{}, highest: map[uint64]history.Call{}, began: bench.Now(),
 	}
 	defer r.clients.close()
@@ -119,7 +120,7 @@ func startCluster(ctx context.Context, config Config) (*cluster.Cluster, error) 
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	layout := cluster.Config{
-		Binary: config.Binary, Env: config.Env, Dir: config.Dir, Network: true,
+		Binary: config.Binary, Env: config.Env, Dir: config.Dir, Network: true, Secure: config.Secure,
 		Members: config.Members, Servers: config.Servers, Lease: config.Lease,
 	}
 	if config.Strict {

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"net/http"
 	"sync"
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/bench"
 	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 const (
@@ -26,14 +28,18 @@ var loadNames = []string{"library", "HTTP", "new client"}
 
 // clients are the callers of a run. Those of the main load outlive an episode, with their routes and anchors.
 type clients struct {
-	store []string
+	store       []string
+	credentials *trust.Credentials
+	http        *http.Client
 
 	mu     sync.Mutex
 	idle   []bench.Client
 	dialed int
 }
 
-func newClients(store []string) *clients { return &clients{store: store} }
+func newClients(store []string, credentials *trust.Credentials) *clients {
+	return &clients{store: store, credentials: credentials, http: newHTTPClient(credentials)}
+}
 
 // offer starts the loads. Stop waits for all calls, and returns them with the error of the first that failed.
 func (c *clients) offer(ctx context.Context, config Config, seed uint64) (stop func() ([]history.Call, error), err error) {
@@ -81,7 +87,7 @@ func (c *clients) lend(ctx context.Context) (bench.Client, error) {
 	if c.dialed++; c.dialed%confirmedOdds == 0 {
 		options = append(options, tso.WithConfirmedRequests())
 	}
-	client, err := bench.Oracle(c.store, options...)(ctx)
+	client, err := bench.Oracle(c.store, c.credentials, options...)(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +126,7 @@ func (oneShot) Close() error     { return nil }
 // dialNewcomer makes every call through a new client, which knows only the store's addresses.
 func (c *clients) dialNewcomer(context.Context) (bench.Client, error) {
 	return oneShot(func(ctx context.Context, tenant uint64) (uint64, history.Outcome, error) {
-		client, err := bench.Oracle(c.store)(ctx)
+		client, err := bench.Oracle(c.store, c.credentials)(ctx)
 		if err != nil {
 			return 0, history.GaveUp, err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/bench"
 	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 const (
@@ -20,11 +21,15 @@ const (
 	maxHops     = 8
 )
 
-// httpClient follows no redirect by itself, and keeps no connection that a cut could have broken.
-var httpClient = &http.Client{
-	Timeout:       httpTimeout,
-	Transport:     &http.Transport{DisableKeepAlives: true},
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+// newHTTPClient follows no redirect by itself, and keeps no connection that a cut could have broken.
+func newHTTPClient(credentials *trust.Credentials) *http.Client {
+	transport := credentials.Transport(trust.Process)
+	transport.DisableKeepAlives = true
+	return &http.Client{
+		Timeout:       httpTimeout,
+		Transport:     transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
 }
 
 // answer is any response to a request for a timestamp. Its status is 0 if there was none.
@@ -41,7 +46,7 @@ type answer struct {
 func (c *clients) dialHTTP(context.Context) (bench.Client, error) {
 	return oneShot(func(ctx context.Context, tenant uint64) (uint64, history.Outcome, error) {
 		for turn := rand.IntN(len(c.store)); ctx.Err() == nil; turn++ {
-			switch a := follow(ctx, fmt.Sprintf("http://%s/v1/tenants/%d/timestamps", c.store[turn%len(c.store)], tenant)); a.status {
+			switch a := c.follow(ctx, fmt.Sprintf("%s://%s/v1/tenants/%d/timestamps", c.credentials.Scheme(), c.store[turn%len(c.store)], tenant)); a.status {
 			case http.StatusOK:
 				return a.First, history.Issued, nil
 			case http.StatusNotFound:
@@ -57,10 +62,10 @@ func (c *clients) dialHTTP(context.Context) (bench.Client, error) {
 }
 
 // follow goes where redirects lead, and to their standbys if the primary is silent.
-func follow(ctx context.Context, url string) (a answer) {
+func (c *clients) follow(ctx context.Context, url string) (a answer) {
 	ways := []string{url}
 	for hop := 0; hop < maxHops && len(ways) > 0; hop++ {
-		switch a = post(ctx, ways[0]); a.status {
+		switch a = c.post(ctx, ways[0]); a.status {
 		case http.StatusTemporaryRedirect:
 			ways = append([]string{a.location}, a.Standbys...)
 		case 0, http.StatusServiceUnavailable:
@@ -72,12 +77,12 @@ func follow(ctx context.Context, url string) (a answer) {
 	return a
 }
 
-func post(ctx context.Context, url string) answer {
+func (c *clients) post(ctx context.Context, url string) answer {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
 	if err != nil {
 		return answer{status: http.StatusBadGateway, Error: fmt.Sprintf("redirected to %q: %v", url, err)}
 	}
-	response, err := httpClient.Do(request)
+	response, err := c.http.Do(request)
 	if err != nil {
 		return answer{}
 	}

@@ -85,6 +85,9 @@ func (c Config) Command() string {
 	if c.Strict {
 		command += " --strict"
 	}
+	if c.Secure {
+		command += " --secure"
+	}
 	if len(c.Only) > 0 {
 		command += " --only " + strings.Join(c.Only, ",")
 	}

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 // Config describes a cluster. The zero value is three store members and three
@@ -27,6 +29,7 @@ type Config struct {
 	Zones   int           // Servers are dealt into this many zones; 0 names none.
 	Lease   time.Duration // 0 leaves the binary's default.
 
+	Secure  bool // Gives every process a certificate, from an authority of the cluster's own.
 	Network bool // Puts a proxy before each process, so that Cluster.Network can inject faults.
 
 	MemberPort int // The first of consecutive ports; 0 picks free ones.
@@ -48,6 +51,9 @@ type Cluster struct {
 	ownsDir bool
 	members []*Process
 	network *Network // Nil without Config.Network.
+
+	authority *trust.Authority // Nil without Config.Secure.
+	operator  *trust.Credentials
 
 	mu      sync.Mutex
 	servers []*Process
@@ -98,6 +104,11 @@ func (c *Cluster) layOut() (err error) {
 	}
 	if c.config.Network {
 		c.network = newNetwork()
+	}
+	if c.config.Secure {
+		if err := c.secure(); err != nil {
+			return err
+		}
 	}
 	if err := c.layOutMembers(); err != nil {
 		return err
@@ -171,6 +182,14 @@ func (c *Cluster) newProcess(name, command, address string) (*Process, error) {
 			return nil, err
 		}
 		args = []string{command, "--listen", listen, "--advertise", address}
+	}
+	if c.config.Secure {
+		role := map[string]trust.Role{"store": trust.Store, "serve": trust.Server}[command]
+		dir, err := c.Certify(trust.Identity{Role: role, Name: address})
+		if err != nil {
+			return nil, err
+		}
+		args = append(args, "--tls", dir)
 	}
 	return &Process{
 		Name:    name,

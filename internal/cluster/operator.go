@@ -19,7 +19,7 @@ const pollInterval = 25 * time.Millisecond
 func (c *Cluster) Run(ctx context.Context, args ...string) (string, error) {
 	var stdout, stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, c.config.Binary, args...)
-	cmd.Env = append(c.environment(), "TSO_STORE="+c.StoreFlag())
+	cmd.Env = append(c.environment(), "TSO_STORE="+c.StoreFlag(), "TSO_TLS="+c.operator.Dir())
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	err := launch(cmd, nil)
 	if err == nil {

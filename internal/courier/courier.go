@@ -14,6 +14,8 @@ import (
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/resolve"
 	"github.com/ledgerline/tso/internal/stream"
+	"github.com/ledgerline/tso/internal/ticket"
+	"github.com/ledgerline/tso/internal/trust"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -30,21 +32,26 @@ const (
 // Config describes a Courier.
 type Config struct {
 	StreamsOnly bool
+	Credentials *trust.Credentials
+	Store       []catalog.Address
 }
 
 // Courier is safe for concurrent use.
 type Courier struct {
-	receive func(wire.Reply)
-	socket  *net.UDPConn // Nil if only streams are used.
-	streams *stream.Pool
-	names   *resolve.Resolver
-	end     context.CancelFunc
-	reading sync.WaitGroup
+	receive            func(wire.Reply, trust.Role)
+	store              []catalog.Address
+	wallet             *ticket.Wallet // Nil without TLS, or without a socket.
+	socket             *net.UDPConn   // Nil if only streams are used.
+	toStore, toServers *stream.Pool
+	names              *resolve.Resolver
+	end                context.CancelFunc
+	reading            sync.WaitGroup
 
 	mu      sync.Mutex
 	paths   map[netip.AddrPort]*path
 	parsed  map[catalog.Address]netip.AddrPort // The addresses that need no lookup.
 	padding int
+	held    []held // See tickets.go.
 	// blocked means that a stream has answered since the last datagram did. Then
 	// UDP is probably filtered, and a new peer is not worth a second's trial.
 	blocked bool
@@ -56,19 +63,26 @@ type path struct {
 	since  clock.Instant
 }
 
-var packets = sync.Pool{New: func() any { return new([wire.FullPadding]byte) }}
+// packet is room for a request, and for its envelope.
+type packet struct {
+	plain  [wire.FullPadding]byte
+	sealed [wire.FullPadding + ticket.MaxOverhead]byte
+}
 
-// New returns a courier that passes every reply to receive, and tells broken when
-// a stream to a process fails. Both may call Send, but not Close.
-func New(config Config, receive func(wire.Reply), broken func(catalog.Address)) (*Courier, error) {
+var packets = sync.Pool{New: func() any { return new(packet) }}
+
+// New returns a courier that passes every reply to receive, with what its sender has proved to be,
+// and tells broken when a stream to a process fails. Both may call Send, but not Close.
+func New(config Config, receive func(wire.Reply, trust.Role), broken func(catalog.Address)) (*Courier, error) {
 	life, end := context.WithCancel(context.Background())
 	c := &Courier{
-		receive: receive, end: end, padding: wire.UsualPadding,
+		receive: receive, store: config.Store, end: end, padding: wire.UsualPadding,
 		names:  resolve.New(life, net.IPv6unspecified, func(string, error) {}), // The stream's dial fails too, and tells.
 		paths:  map[netip.AddrPort]*path{},
 		parsed: map[catalog.Address]netip.AddrPort{},
 	}
-	c.streams = stream.NewPool(c.streamed, broken)
+	c.toStore = stream.NewPool(config.Credentials, trust.Store, c.streamed(trust.Store), broken)
+	c.toServers = stream.NewPool(config.Credentials, trust.Server, c.streamed(trust.Server), broken)
 	if config.StreamsOnly {
 		return c, nil
 	}
@@ -76,6 +90,10 @@ func New(config Config, receive func(wire.Reply), broken func(catalog.Address)) 
 	if c.socket, err = net.ListenUDP("udp", nil); err != nil {
 		c.Close()
 		return nil, err
+	}
+	if config.Credentials != nil {
+		c.wallet = ticket.NewWallet(config.Credentials, config.Store)
+		c.reading.Go(func() { c.wallet.Keep(life, c.release) })
 	}
 	c.reading.Go(c.read)
 	return c, nil
@@ -86,12 +104,22 @@ func New(config Config, receive func(wire.Reply), broken func(catalog.Address)) 
 func (c *Courier) Send(now clock.Instant, to catalog.Address, request wire.Request) {
 	peer, padding, streamToo := c.choose(now, to)
 	if peer.IsValid() {
-		packet := packets.Get().(*[wire.FullPadding]byte)
-		_, _ = c.socket.WriteToUDPAddrPort(request.Datagram(packet[:], padding), peer) // As good as lost on the way.
-		packets.Put(packet)
+		room := packets.Get().(*packet)
+		datagram := request.Datagram(room.plain[:], padding)
+		if c.wallet != nil {
+			datagram = c.wallet.Seal(room.sealed[:], datagram, c.ofStore(to))
+		}
+		if datagram != nil {
+			_, _ = c.socket.WriteToUDPAddrPort(datagram, peer) // As good as lost on the way.
+		} else if !streamToo {
+			c.hold(to, request)
+		}
+		packets.Put(room)
 	}
-	if streamToo {
-		c.streams.Send(to, request)
+	if streamToo && c.ofStore(to) {
+		c.toStore.Send(to, request)
+	} else if streamToo {
+		c.toServers.Send(to, request)
 	}
 }
 
@@ -131,16 +159,17 @@ func (c *Courier) lookUp(to catalog.Address) netip.AddrPort {
 }
 
 func (c *Courier) read() {
-	packet := make([]byte, wire.FullPadding)
+	packet := make([]byte, wire.FullPadding+ticket.MaxOverhead)
 	for {
 		n, peer, err := c.socket.ReadFromUDPAddrPort(packet)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		var reply wire.Reply
-		if cramped, err := reply.Parse(packet[:max(n, 0)]); err == nil {
+		datagram, from := c.open(packet[:max(n, 0)])
+		if cramped, err := reply.Parse(datagram); err == nil {
 			c.heard(netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()), cramped)
-			c.receive(reply)
+			c.receive(reply, from)
 		}
 	}
 }
@@ -157,11 +186,16 @@ func (c *Courier) heard(peer netip.AddrPort, cramped bool) {
 	}
 }
 
-func (c *Courier) streamed(reply wire.Reply) {
-	c.mu.Lock()
-	c.blocked = true
-	c.mu.Unlock()
-	c.receive(reply)
+func (c *Courier) streamed(from trust.Role) func(wire.Reply) {
+	return func(reply wire.Reply) {
+		c.mu.Lock()
+		c.blocked = true
+		c.mu.Unlock()
+		if c.wallet != nil {
+			c.wallet.Doubt()
+		}
+		c.receive(reply, from)
+	}
 }
 
 // Close frees the sockets. No callback runs after it returns.
@@ -170,6 +204,7 @@ func (c *Courier) Close() {
 	if c.socket != nil {
 		c.socket.Close()
 	}
-	c.streams.Close()
+	c.toStore.Close()
+	c.toServers.Close()
 	c.reading.Wait()
 }

@@ -2,9 +2,11 @@ package node
 
 import (
 	"net/netip"
+	"time"
 
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/shed"
+	"github.com/ledgerline/tso/internal/ticket"
 	"github.com/ledgerline/tso/internal/transport"
 	"github.com/ledgerline/tso/internal/udp"
 	"github.com/ledgerline/tso/internal/wire"
@@ -14,8 +16,17 @@ import (
 type sender struct {
 	socket   *udp.Socket
 	peer     netip.AddrPort
-	limit    int  // The size of the request, and so the most that the reply may have.
-	answered bool // By the reader that it came through. Otherwise the core has kept it.
+	session  *ticket.Session // Nil without TLS.
+	limit    int             // The size of the plain request, and so the most that the reply may have.
+	answered bool            // By the reader that it came through. Otherwise the core has kept it.
+}
+
+// datagram writes a reply to the sender in buffer. Scratch is for one that has to be sealed.
+func (to *sender) datagram(reply *wire.Reply, buffer, scratch []byte) []byte {
+	if to.session == nil {
+		return reply.Datagram(buffer, to.limit)
+	}
+	return to.session.Seal(buffer, reply.Datagram(scratch, to.limit))
 }
 
 // reader is the main job: datagrams in, timestamps out, with one lock and one clock
@@ -29,6 +40,7 @@ type reader struct {
 	senders  [udp.BatchSize]*sender
 	answers  []wire.Answer
 	replies  udp.Batch
+	scratch  [wire.FullPadding]byte
 
 	now        clock.Instant // Of the last batch, which is recent enough for shedding.
 	complained clock.Instant
@@ -40,10 +52,11 @@ func (s *shell) newReader(socket *udp.Socket) transport.Requests {
 }
 
 func (r *reader) handle(packets []udp.Packet, backlog bool) {
-	taken, shedding := r.take(packets)
+	taken, shedding, forbidden := r.take(packets)
 	r.answers = r.shell.step(r.answers[:0], func(now clock.Instant) {
 		r.now = now
 		r.shell.counts.shed += uint64(shedding)
+		r.shell.counts.replies[wire.Forbidden] += uint64(forbidden)
 		for i := range taken {
 			r.shell.core.Ask(now, r.requests[i], r.senders[i])
 		}
@@ -52,7 +65,7 @@ func (r *reader) handle(packets []udp.Packet, backlog bool) {
 		a := &r.answers[i]
 		if to, ok := a.Asker.(*sender); ok && to.socket == r.socket {
 			to.answered = true
-			r.reply(&a.Reply, to.peer, to.limit)
+			r.reply(&a.Reply, to)
 		} else {
 			deliver(a)
 		}
@@ -61,43 +74,65 @@ func (r *reader) handle(packets []udp.Packet, backlog bool) {
 	r.shedder.Read(r.now, backlog)
 }
 
-// take fills requests and senders, and returns how many it took and how many it shed.
-func (r *reader) take(packets []udp.Packet) (taken, shedding int) {
+// take fills requests and senders, and returns how many it took, shed and forbade.
+func (r *reader) take(packets []udp.Packet) (taken, shedding, forbidden int) {
+	var wall time.Time
+	if r.shell.gate != nil {
+		wall = time.Now()
+	}
 	for _, p := range packets {
 		request := &r.requests[taken]
-		if err := request.Parse(p.Data); err != nil {
+		from, err := r.read(wall, p, request)
+		if err != nil {
 			if r.complained.Due(complaintInterval, r.now+1) {
 				r.shell.log.Warn("dropped a datagram", "source", p.Peer, "reason", err)
 			}
 			continue
 		}
+		if from.session != nil && !from.session.Tenants.Allow(request.Tenant) {
+			forbidden++
+			r.reply(&wire.Reply{ID: request.ID, Verdict: wire.Forbidden}, &from)
+			continue
+		}
 		if verdict := r.shedder.Judge(request.Tenant); verdict != shed.Serve {
 			if shedding++; verdict == shed.Refuse {
-				r.reply(&wire.Reply{ID: request.ID, Verdict: wire.Refused, Reason: wire.Overloaded}, p.Peer, len(p.Data))
+				r.reply(&wire.Reply{ID: request.ID, Verdict: wire.Refused, Reason: wire.Overloaded}, &from)
 			}
 			continue
 		}
 		if last := r.senders[taken]; last == nil || !last.answered {
 			r.senders[taken] = new(sender)
 		}
-		*r.senders[taken] = sender{socket: r.socket, peer: p.Peer, limit: len(p.Data)}
+		*r.senders[taken] = from
 		taken++
 	}
-	return taken, shedding
+	return taken, shedding, forbidden
 }
 
-func (r *reader) reply(reply *wire.Reply, peer netip.AddrPort, limit int) {
+// read fills request from a packet, which under TLS must be sealed.
+func (r *reader) read(wall time.Time, p udp.Packet, request *wire.Request) (from sender, err error) {
+	if gate := r.shell.gate; gate != nil {
+		if p.Data, from.session, err = gate.Open(wall, p.Data); err != nil {
+			return from, err
+		}
+	}
+	from.socket, from.peer, from.limit = r.socket, p.Peer, len(p.Data)
+	return from, request.Parse(p.Data)
+}
+
+func (r *reader) reply(reply *wire.Reply, to *sender) {
 	if r.replies.Full() {
 		r.socket.Write(&r.replies)
 	}
-	r.replies.Add(reply.Datagram(r.replies.Room(), limit), peer)
+	r.replies.Add(to.datagram(reply, r.replies.Room(), r.scratch[:]), to.peer)
 }
 
 // deliver sends an answer by itself, the way that its request came.
 func deliver(a *wire.Answer) {
 	switch to := a.Asker.(type) {
 	case *sender:
-		_ = to.socket.WriteTo(a.Reply.Datagram(make([]byte, 0, to.limit), to.limit), to.peer) // The client will ask again.
+		room := make([]byte, 2*to.limit)
+		_ = to.socket.WriteTo(to.datagram(&a.Reply, room[:0:to.limit], room[to.limit:]), to.peer) // The client will ask again.
 	case func(wire.Reply):
 		to(a.Reply)
 	}

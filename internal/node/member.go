@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/api"
@@ -13,6 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/placement"
 	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/store"
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 const (
@@ -38,7 +40,7 @@ type submission struct {
 
 // RunMember runs a store member on a data directory until ctx ends, and then gives up the lead if it has it.
 func RunMember(ctx context.Context, network Network, dir string, config store.Config) (err error) {
-	if config.Self, err = network.self(); err != nil {
+	if config.Self, err = network.self(trust.Store); err != nil {
 		return err
 	}
 	config.Rand = newRand()
@@ -55,6 +57,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	if err := n.listen(network, 1); err != nil {
 		return err
 	}
+	tickets := n.keepTickets(trust.Store, slices.DeleteFunc(slices.Clone(config.Peers), func(a catalog.Address) bool { return a == config.Self }))
 	if n.member, err = store.New(config, clock.Now(), image); err != nil {
 		return err
 	}
@@ -65,7 +68,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	n.fail = fail
 	go n.save(running, d)
 	n.exportGauges()
-	n.start(api.Config{Oracle: n, Store: n, Member: n})
+	n.start(api.Config{Oracle: n, Store: n, Member: n, Tickets: tickets})
 	defer n.close()
 	n.log.Info("store member started", "address", config.Self, "data", dir)
 

@@ -11,6 +11,7 @@ import (
 var verdictLabels = map[wire.Verdict]string{
 	wire.Issued: "issued", wire.Redirected: "redirected", wire.Refused: "refused",
 	wire.UnknownTenant: "unknown_tenant", wire.Malformed: "malformed", wire.WrongCluster: "wrong_cluster",
+	wire.Forbidden: "forbidden",
 }
 
 // counts are kept under the shell's lock, where they cost a request no atomic operation.

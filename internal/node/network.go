@@ -1,10 +1,14 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/ticket"
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 // Network says where a process listens.
@@ -12,9 +16,13 @@ type Network struct {
 	Listen    string
 	Advertise string // The address it is known by. Empty means Listen.
 	Insecure  bool   // It may listen beyond loopback without TLS.
+
+	Credentials *trust.Credentials
+	TicketLife  time.Duration // Of those that a store member issues.
 }
 
-func (n Network) self() (catalog.Address, error) {
+// self checks the settings of a process with a role, and returns its address.
+func (n Network) self(role trust.Role) (catalog.Address, error) {
 	flag, address := "--advertise", n.Advertise
 	if address == "" {
 		flag, address = "--listen", n.Listen
@@ -22,7 +30,25 @@ func (n Network) self() (catalog.Address, error) {
 	if err := CheckAddress(address); err != nil {
 		return "", fmt.Errorf("%s: %w", flag, err)
 	}
-	return catalog.Address(address), n.checkExposure()
+	if n.Credentials == nil {
+		return catalog.Address(address), n.checkExposure()
+	}
+	return catalog.Address(address), n.checkCertificate(trust.Identity{Role: role, Name: address})
+}
+
+// checkCertificate says at the start what would otherwise show only in other processes' logs.
+func (n Network) checkCertificate(want trust.Identity) error {
+	switch id, err := n.Credentials.Self(); {
+	case n.Insecure:
+		return errors.New("--tls and --insecure contradict each other; drop one")
+	case err != nil:
+		return fmt.Errorf("--tls %s: %w", n.Credentials.Dir(), err)
+	case id.Role != want.Role || id.Name != want.Name:
+		return fmt.Errorf("--tls %s holds the certificate of %v, but this process is %v; make its own with `tso cert`", n.Credentials.Dir(), id, want)
+	case want.Role == trust.Store && n.TicketLife < ticket.MinLife:
+		return fmt.Errorf("--ticket-life %v is under %v", n.TicketLife, ticket.MinLife)
+	}
+	return nil
 }
 
 // checkExposure refuses to let in whoever can reach the machine, unless that was asked for.

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/server"
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 const (
@@ -26,7 +27,7 @@ type serverNode struct {
 // RunServer runs a timestamp server until ctx ends, and then hands its groups over.
 // Each of doors is given the server once it runs, to let requests in by a way of its own.
 func RunServer(ctx context.Context, network Network, config server.Config, doors ...func(api.Oracle)) (err error) {
-	if config.Self, err = network.self(); err != nil {
+	if config.Self, err = network.self(trust.Server); err != nil {
 		return err
 	}
 	config.Rand = newRand()
@@ -39,6 +40,7 @@ func RunServer(ctx context.Context, network Network, config server.Config, doors
 	if err := n.listen(network, min(runtime.GOMAXPROCS(0), maxReaders)); err != nil {
 		return err
 	}
+	n.keepTickets(trust.Server, config.Store)
 	n.gauge("tso_server_primaries", "Groups that this server leads.",
 		func(clock.Instant) float64 { return float64(core.Primaries()) })
 	n.gauge("tso_server_ready", "1 while this server is registered and holds its lease.",

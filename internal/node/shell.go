@@ -14,7 +14,9 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/codec"
+	"github.com/ledgerline/tso/internal/ticket"
 	"github.com/ledgerline/tso/internal/transport"
+	"github.com/ledgerline/tso/internal/trust"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -47,6 +49,8 @@ type shell struct {
 	registry *prometheus.Registry
 	endpoint *transport.Endpoint
 	doors    *api.Doors
+	network  Network
+	gate     *ticket.Gate // Nil without TLS.
 
 	mu      sync.Mutex
 	timer   *time.Timer
@@ -58,10 +62,23 @@ type shell struct {
 
 func (s *shell) listen(network Network, readers int) (err error) {
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 1+readers+spareThreads))
+	s.network = network
 	s.endpoint, err = transport.Listen(transport.Config{
 		Listen: network.Listen, Advertise: network.Advertise, Receive: s.receive, Requests: s.newReader, Readers: readers, Log: s.log,
+		Credentials: network.Credentials,
 	})
 	return err
+}
+
+// keepTickets makes the process require tickets, if it has TLS, and keeps its secrets fresh for as long as its port is open.
+func (s *shell) keepTickets(role trust.Role, from []catalog.Address) *ticket.Ring {
+	if s.network.Credentials == nil {
+		return nil
+	}
+	ring := ticket.NewRing(role, s.network.TicketLife)
+	s.gate = ticket.NewGate(ring)
+	go ring.Sync(s.endpoint.Life(), s.network.Credentials, from)
+	return ring
 }
 
 func (s *shell) start(config api.Config) {
@@ -70,6 +87,9 @@ func (s *shell) start(config api.Config) {
 	s.mu.Unlock()
 	s.exportCounts()
 	config.Log, config.Metrics = s.log, s.registry
+	if config.Secure = s.network.Credentials != nil; !config.Secure && !s.network.Insecure {
+		config.LocalName = s.endpoint.Address()
+	}
 	s.doors = api.Serve(s.endpoint.HTTP(), s.endpoint.GRPC(), config)
 	s.endpoint.Start()
 }
@@ -139,14 +159,13 @@ func (s *shell) expired() {
 	})
 }
 
-func (s *shell) receive(from string, payload []byte) {
-	message := new(wire.Message)
-	err := codec.Decode(payload, message)
+func (s *shell) receive(from string, role trust.Role, payload []byte) {
+	message, err := readMessage(role, payload)
 	s.do(func(now clock.Instant) {
 		if err == nil {
 			s.core.Step(now, catalog.Address(from), message)
 		} else if s.garbled.Due(complaintInterval, now) {
-			s.log.Warn("dropped a message that cannot be read", "from", from, "error", err)
+			s.log.Warn("dropped a message", "from", from, "error", err)
 		}
 	})
 }

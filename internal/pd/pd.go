@@ -73,6 +73,8 @@ func refusal(req wire.Request, reply wire.Reply) error {
 		return elsewhere(reply.Reason.String())
 	case reply.Verdict == wire.Redirected:
 		return elsewhere("another process serves this keyspace")
+	case reply.Verdict == wire.Forbidden:
+		return status.Errorf(codes.PermissionDenied, "this certificate is limited to other tenants than %d", req.Tenant)
 	case reply.Verdict == wire.WrongCluster:
 		return status.Error(codes.FailedPrecondition, "another cluster now has this address; make a new client to join it")
 	case req.Tenant == 0 || req.Tenant == noKeyspace:

@@ -7,7 +7,10 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 const (
@@ -21,10 +24,15 @@ const (
 	windowBytes = 256 << 10
 )
 
-// Connect returns a gRPC connection to one process. It dials at its first call.
-func Connect(address string) (*grpc.ClientConn, error) {
+// Connect returns a gRPC connection to one process, which under TLS must have one of some roles.
+// It dials at its first call.
+func Connect(address string, own *trust.Credentials, roles trust.Role) (*grpc.ClientConn, error) {
+	security := insecure.NewCredentials()
+	if own != nil {
+		security = credentials.NewTLS(own.Dialing(address, roles))
+	}
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(security),
 		grpc.WithContextDialer(dial),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: redialPause, Multiplier: 1, MaxDelay: redialPause},

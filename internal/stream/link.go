@@ -75,19 +75,19 @@ func (l *link) activity() (waiting bool, quiet time.Duration) {
 }
 
 // converse is the life of one connection. It returns why that ended.
-func (l *link) converse(life context.Context, receive func(wire.Reply)) error {
-	conn, err := Connect(string(l.to))
+func (l *link) converse(p *Pool) error {
+	conn, err := Connect(string(l.to), p.credentials, p.roles)
 	if err != nil {
 		return err
 	}
-	ctx, end := context.WithCancelCause(life)
+	ctx, end := context.WithCancelCause(p.life)
 	var helpers sync.WaitGroup
 	helpers.Go(func() { end(l.watch(ctx)) })
 
 	stream, err := tsov1.NewOracleClient(conn).ReserveStream(ctx)
 	if err == nil {
 		helpers.Go(func() { l.write(ctx, stream) })
-		err = l.read(stream, receive)
+		err = l.read(stream, p.receive)
 	}
 	end(err)
 	conn.Close()

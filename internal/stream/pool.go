@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/trust"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -24,6 +25,9 @@ const (
 
 // Pool holds one client's connections. It shares nothing with other pools.
 type Pool struct {
+	credentials *trust.Credentials
+	roles       trust.Role // Of the processes that it will talk to.
+
 	receive func(wire.Reply)
 	broken  func(catalog.Address)
 
@@ -38,9 +42,9 @@ type Pool struct {
 // NewPool returns a pool that passes every reply to receive. It calls broken when a dial
 // fails or a stream ends, unless it was closed for being idle: requests sent there will
 // not be answered. Both are called from any goroutine, and may call Send but not Close.
-func NewPool(receive func(wire.Reply), broken func(catalog.Address)) *Pool {
+func NewPool(credentials *trust.Credentials, roles trust.Role, receive func(wire.Reply), broken func(catalog.Address)) *Pool {
 	life, end := context.WithCancel(context.Background())
-	return &Pool{receive: receive, broken: broken, life: life, end: end, links: map[catalog.Address]*link{}}
+	return &Pool{credentials: credentials, roles: roles, receive: receive, broken: broken, life: life, end: end, links: map[catalog.Address]*link{}}
 }
 
 // Send never blocks. It may drop the request, so the caller needs a timer of its own.
@@ -72,7 +76,7 @@ func (p *Pool) Close() {
 // maintain makes one connection after another, for as long as there is something to send.
 func (p *Pool) maintain(l *link) {
 	for {
-		idle := l.converse(p.life, p.receive) == errIdle
+		idle := l.converse(p) == errIdle
 		if lost := l.abandon(); (lost || !idle) && p.life.Err() == nil {
 			p.broken(l.to)
 		}

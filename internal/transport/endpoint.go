@@ -142,6 +142,9 @@ func (e *Endpoint) Start() {
 // Address returns the address that this endpoint advertises.
 func (e *Endpoint) Address() string { return e.advertise }
 
+// Life ends when the endpoint has closed.
+func (e *Endpoint) Life() context.Context { return e.life }
+
 // GRPC yields the connections that opened with the HTTP/2 preface. Like HTTP's, they have an Identity method.
 func (e *Endpoint) GRPC() net.Listener { return e.grpc }
 

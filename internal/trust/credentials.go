@@ -170,6 +170,14 @@ func Peer(state tls.ConnectionState) (Identity, error) {
 	return identify(state.PeerCertificates[0])
 }
 
+// Dir returns the directory that the credentials were loaded from, if they were.
+func (c *Credentials) Dir() string {
+	if c == nil {
+		return ""
+	}
+	return c.dir
+}
+
 // Scheme is how the cluster's URLs begin.
 func (c *Credentials) Scheme() string {
 	if c == nil {

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"fmt"
+	"reflect"
+
+	"github.com/ledgerline/tso/internal/codec"
+	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+// maxServerBytes is room for a raise of every group there can be. Only members send snapshots.
+const maxServerBytes = 4 << 20
+
+// senders says who may set each field of a wire.Message. Under TLS, nobody may set one that is not here.
+var senders = map[string]trust.Role{
+	"Cluster": trust.Process,
+
+	"Raft": trust.Store, "Hello": trust.Store, "Join": trust.Store, "Admit": trust.Store, "Forward": trust.Store,
+	"Promise": trust.Store, "Deltas": trust.Store, "Raised": trust.Store,
+
+	"Renew": trust.Server, "Petition": trust.Server, "Relay": trust.Server,
+
+	"Relayed": trust.Process, "Load": trust.Process,
+}
+
+// readMessage decodes a peer's message, unless it holds something that the peer's role has no business saying.
+// The cores see to the rest: that a server speaks only of its own incarnation and groups.
+func readMessage(from trust.Role, payload []byte) (*wire.Message, error) {
+	if from == trust.Server && len(payload) > maxServerBytes {
+		return nil, fmt.Errorf("a server's message of %d bytes is over the limit of %d", len(payload), maxServerBytes)
+	}
+	message := new(wire.Message)
+	if err := codec.Decode(payload, message); err != nil || from == trust.Unchecked.Role {
+		return message, err
+	}
+	for field, value := range reflect.ValueOf(message).Elem().Fields() {
+		if !value.IsZero() && !from.In(senders[field.Name]) {
+			return nil, fmt.Errorf("a %v may not send a %s", from, field.Name)
+		}
+	}
+	return message, nil
+}
