@@ -33,8 +33,8 @@ import (
 const settleTime = 500 * time.Millisecond
 
 var transports = map[string]func(store []string) bench.Dialer{
-	"udp":  func(store []string) bench.Dialer { return bench.Oracle(store) },
-	"grpc": func(store []string) bench.Dialer { return bench.Oracle(store, tso.WithStreamsOnly()) },
+	"udp":  func(store []string) bench.Dialer { return bench.Oracle(store, nil) },
+	"grpc": func(store []string) bench.Dialer { return bench.Oracle(store, nil, tso.WithStreamsOnly()) },
 	"tcp":  framed,
 }
 

@@ -13,11 +13,12 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-func (s *adminService) Backup(context.Context, *tsov1.BackupRequest) (*tsov1.BackupResponse, error) {
+func (s *adminService) Backup(ctx context.Context, _ *tsov1.BackupRequest) (*tsov1.BackupResponse, error) {
 	b, err := s.store.Backup()
 	if err != nil {
 		return nil, adminError(err)
 	}
+	s.log.Info("operator took a backup", "by", identityOf(ctx))
 	return &tsov1.BackupResponse{File: backup.Encode(b)}, nil
 }
 
@@ -29,7 +30,8 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	if _, err := s.store.Submit(stream.Context(), op); err != nil {
 		return adminError(err)
 	}
-	s.log.Warn("restored from a backup", "of_cluster", op.Backup.Cluster, "taken", op.Backup.Time.Time(), "advanced_to", op.To)
+	s.log.Warn("restored from a backup", "by", identityOf(stream.Context()),
+		"of_cluster", op.Backup.Cluster, "taken", op.Backup.Time.Time(), "advanced_to", op.To)
 	return stream.SendAndClose(&tsov1.RestoreResponse{})
 }
 

@@ -103,7 +103,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 
 func (r *run) dialer() Dialer {
 	if r.Dial == nil {
-		return Oracle(r.Store)
+		return Oracle(r.Store, r.Credentials)
 	}
 	return r.Dial(r.Store)
 }
