@@ -19,8 +19,11 @@ func (e *Endpoint) Post(to string, payload []byte) {
 	size := headerBytes + len(e.advertise) + len(payload)
 	address, known := e.names.Address(to)
 	key := e.keys.to(to)
+	if key != nil {
+		size += sealedOverhead
+	}
 	// A link can hold the message while a name is looked up, and gets a key as it connects.
-	if !known || size+sealedOverhead > udp.MaxPacketBytes || key == nil && e.credentials != nil {
+	if !known || size > udp.MaxPacketBytes || key == nil && e.credentials != nil {
 		e.Send(to, payload)
 		return
 	}
