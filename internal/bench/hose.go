@@ -21,6 +21,8 @@ import (
 const (
 	// A request's ID is when it was sent, and then its place among the hose's requests.
 	placeBits = 20
+	// nap keeps a reader from being woken for every reply: on loopback the server would pay for that.
+	nap = 500 * time.Microsecond
 	// stragglers is how long replies are awaited after the last request.
 	stragglers = 100 * time.Millisecond
 )
@@ -163,6 +165,9 @@ func (n *nozzle) read(began time.Duration) {
 				sent, tenant := began+time.Duration(id>>placeBits), n.requests[id%(1<<placeBits)].Tenant
 				n.answers = append(n.answers, history.Call{Tenant: uint64(tenant), First: value, Count: 1, Due: sent, Sent: sent, Received: now})
 			}
+		}
+		if !batch.Full() {
+			time.Sleep(nap)
 		}
 	}
 }
