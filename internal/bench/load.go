@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/history"
 )
 
@@ -23,10 +22,6 @@ const (
 	// callsPerPage bounds the copying, and so the pause, when a node's record grows.
 	callsPerPage = 4096
 )
-
-// Now reads the clock of all recorded calls. It is the machine's, not the
-// process's, so the histories of several generators can be checked together.
-func Now() time.Duration { return time.Duration(clock.Now()) }
 
 // Client is one database node's way to the service under load.
 type Client interface {

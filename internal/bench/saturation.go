@@ -11,11 +11,13 @@ import (
 )
 
 const (
-	// The offered rate climbs in steps, until two in a row have found the server or the sender behind.
-	firstRate  = 100_000
-	rateStep   = 1.25
+	// The offered rate climbs until two steps in a row find the server or the sender
+	// behind: first in long steps, and then in short ones from the best so far.
+	firstRate  = 50_000
+	longStep   = 1.5
+	shortStep  = 1.05
 	stepLength = 500 * time.Millisecond
-	keptUp     = 0.9
+	keptUp     = 0.93
 
 	// recovered is a wait that no longer speaks of a queue or a retry.
 	recovered = 10 * time.Millisecond
@@ -48,16 +50,18 @@ func (l *limit) aim(ctx context.Context) (h *hose, primaries int, err error) {
 // capacity returns the highest rate that a server answers at, and its answers on the way there.
 func (l *limit) capacity(ctx context.Context, h *hose) (best float64, answers []history.Call, err error) {
 	defer deferCollection()()
-	for rate, behind := float64(firstRate), 0; behind < 2; rate *= rateStep {
-		s, err := h.run(ctx, rate, stepLength)
-		if err != nil {
-			return 0, nil, err
-		}
-		served := s.served()
-		l.log.printf("%8.0f offered a second  %8.0f answered", s.perSecond(s.sent), served)
-		best, answers = max(best, served), append(answers, s.answers...)
-		if behind++; served >= keptUp*rate {
-			behind = 0
+	for _, step := range []float64{longStep, shortStep} {
+		for rate, behind := max(best*step, firstRate), 0; behind < 2; rate *= step {
+			s, err := h.run(ctx, rate, stepLength)
+			if err != nil {
+				return 0, nil, err
+			}
+			served := s.served()
+			l.log.printf("%8.0f offered a second  %8.0f answered", s.perSecond(s.sent), served)
+			best, answers = max(best, served), append(answers, s.answers...)
+			if behind++; served >= keptUp*rate {
+				behind = 0
+			}
 		}
 	}
 	return best, answers, nil

@@ -2,5 +2,11 @@ package clock
 
 import "golang.org/x/sys/unix"
 
-// On macOS this clock goes on counting while the machine sleeps.
-const source = unix.CLOCK_MONOTONIC_RAW
+// Now reads the clock. On macOS this one goes on counting while the machine sleeps.
+func Now() Instant {
+	var ts unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &ts); err != nil {
+		panic("clock: " + err.Error())
+	}
+	return Instant(ts.Nano())
+}
