@@ -32,6 +32,7 @@ func diagnosed(cmd *cobra.Command, log **slog.Logger) *cobra.Command {
 		}
 		defer flush()
 		*log = opened
+		slog.SetDefault(opened) // So that no library writes past the queue.
 		if profileAt != "" {
 			if err := serveProfiles(profileAt, opened); err != nil {
 				return fmt.Errorf("--pprof: %w", err)

@@ -11,8 +11,12 @@ import (
 )
 
 func init() {
-	root.AddCommand(family("group", "Merge, split, hand over and pin groups",
-		groupMerge(), groupSplit(), groupHandover(), groupPin(), groupUnpin()))
+	group := family("group", "Show, merge, split, hand over and pin groups",
+		groupShow(), groupMerge(), groupSplit(), groupHandover(), groupPin(), groupUnpin())
+	for _, cmd := range group.Commands() {
+		cmd.ValidArgsFunction = completeGroups
+	}
+	root.AddCommand(group)
 }
 
 func groupMerge() *cobra.Command {
@@ -24,6 +28,7 @@ func groupMerge() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().Var(&into, "into", "the group that remains")
+	completeFlag(cmd, "into", completeGroups)
 	return change(require(cmd, "into"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		sources, err := parseIDs("group", args)
 		req.Operation = &tsov1.ChangeRequest_MergeGroups{MergeGroups: &tsov1.MergeGroups{Sources: sources, Into: uint64(into)}}
@@ -59,6 +64,7 @@ func groupHandover() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().StringVar(&to, "to", "", "the address of the `SERVER`")
+	completeFlag(cmd, "to", completeServers)
 	return change(require(cmd, "to"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		groups, err := parseIDs("group", args)
 		req.Operation = &tsov1.ChangeRequest_HandOverGroups{HandOverGroups: &tsov1.HandOverGroups{Groups: groups, To: to}}

@@ -33,21 +33,27 @@ type operator struct {
 	credentials *trust.Credentials
 }
 
+// operators lets the shell's completion of a command find its cluster.
+var operators = map[*cobra.Command]*operator{}
+
 // operate makes cmd such a command. Run gets a client of the store, and a context that ends at --timeout.
 func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Client, args []string) (result, error)) *cobra.Command {
-	var o operator
+	o := new(operator)
+	operators[cmd] = o
 	cmd.Flags().StringVar(&o.store, "store", "", "the store's addresses, A,B,C (default: those of tso dev)")
 	tlsFlag(cmd.Flags(), &o.credentials)
 	cmd.Flags().DurationVar(&o.timeout, "timeout", operatorTimeout, "how long to keep trying")
 	cmd.Flags().BoolVar(&o.asJSON, "json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		members, err := o.members()
+		store, err := o.client()
 		if err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
 		defer cancel()
-		r, err := run(ctx, admin.Client{Members: members, Credentials: o.credentials}, args)
+		stopProgress := showProgress(ctx, cmd.ErrOrStderr(), store)
+		r, err := run(ctx, store, args)
+		stopProgress()
 		if err != nil {
 			return o.advise(err)
 		}
@@ -56,15 +62,15 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Clien
 	return cmd
 }
 
-func (o operator) members() ([]string, error) {
+func (o operator) client() (admin.Client, error) {
 	members := strings.Split(cmp.Or(o.store, devStore), ",")
 	for i := range members {
 		members[i] = strings.TrimSpace(members[i])
 		if _, _, err := net.SplitHostPort(members[i]); err != nil {
-			return nil, fmt.Errorf("--store or TSO_STORE holds %q; it takes host:port addresses, with commas between", members[i])
+			return admin.Client{}, fmt.Errorf("--store or TSO_STORE holds %q; it takes host:port addresses, with commas between", members[i])
 		}
 	}
-	return members, nil
+	return admin.Client{Members: members, Credentials: o.credentials}, nil
 }
 
 func (o operator) advise(err error) error {

@@ -27,5 +27,9 @@ A plain restart does not need it: SIGTERM hands over too.`,
 		req.Operation = &tsov1.ChangeRequest_UndrainServer{UndrainServer: &tsov1.UndrainServer{Address: args[0]}}
 		return "undrained " + args[0], nil
 	})
-	root.AddCommand(family("server", "Drain and undrain timestamp servers", drain, undrain))
+	server := family("server", "Show, drain and undrain timestamp servers", serverShow(), drain, undrain)
+	for _, cmd := range server.Commands() {
+		cmd.ValidArgsFunction = completeServers
+	}
+	root.AddCommand(server)
 }

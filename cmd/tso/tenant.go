@@ -11,8 +11,8 @@ import (
 )
 
 func init() {
-	root.AddCommand(family("tenant", "Create, delete, move and advance tenants",
-		tenantCreate(), tenantDelete(), tenantMove(), tenantAdvance()))
+	root.AddCommand(family("tenant", "Show, create, delete, move and advance tenants",
+		tenantShow(), tenantCreate(), tenantDelete(), tenantMove(), tenantAdvance()))
 }
 
 func tenantCreate() *cobra.Command {
@@ -26,6 +26,7 @@ func tenantCreate() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().Var(&group, "group", "the group to put them in (default: the smallest)")
+	completeFlag(cmd, "group", completeGroups)
 	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		tenants, err := parseIDs("tenant", args)
 		req.Operation = &tsov1.ChangeRequest_CreateTenants{CreateTenants: &tsov1.CreateTenants{Tenants: tenants, Group: uint64(group)}}
@@ -56,6 +57,7 @@ func tenantMove() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().Var(&to, "to", "the group to move them to")
+	completeFlag(cmd, "to", completeGroups)
 	return change(require(cmd, "to"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		tenants, err := parseIDs("tenant", args)
 		req.Operation = &tsov1.ChangeRequest_MoveTenants{MoveTenants: &tsov1.MoveTenants{Tenants: tenants, To: uint64(to)}}

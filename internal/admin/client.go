@@ -35,6 +35,15 @@ func (c Client) Change(ctx context.Context, req *tsov1.ChangeRequest) (*tsov1.Ch
 	})
 }
 
+// Report returns a Status with its diagnosis.
+func (c Client) Report(ctx context.Context) (Report, error) {
+	seen, err := c.Status(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	return NewReport(seen), nil
+}
+
 // Status returns the leader's view of the cluster or, failing that, any member's.
 func (c Client) Status(ctx context.Context) (*tsov1.StatusResponse, error) {
 	ask := func(ctx context.Context, req *tsov1.StatusRequest) (*tsov1.StatusResponse, error) {

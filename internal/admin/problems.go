@@ -3,64 +3,109 @@ package admin
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
-// problems are sentences that say what is wrong, and what to do about it.
-type problems []string
+// These are the limits of the alerts in deploy/monitoring too.
+const (
+	// StuckAfter is thousands of times what a transfer takes.
+	StuckAfter = 10 * time.Second
+	// A ceiling is kept two to three seconds ahead of real time.
+	lowLead = 500 * time.Millisecond
+	farLead = time.Minute
+)
 
-// note adds a sentence about some things, if there are any. They fill the format's one verb.
-func note[T any](p *problems, format, noun string, things []T) {
-	if len(things) > 0 {
-		*p = append(*p, fmt.Sprintf(format, Some(noun, things)))
+// Risk is what is wrong with a group.
+type Risk string
+
+// The risks, worst first.
+const (
+	NoPrimary  Risk = "no live primary"
+	LowCeiling Risk = "ceiling running out"
+	NoStandby  Risk = "no live standby"
+	FarAhead   Risk = "far ahead of real time"
+	OneStandby Risk = "one live standby" // It is only worth a mention: the next failover is still covered.
+)
+
+// Risks lists them all, worst first.
+var Risks = []Risk{NoPrimary, LowCeiling, NoStandby, FarAhead, OneStandby}
+
+// assess returns a group's risks, worst first.
+func assess(g Group, alive map[string]bool) []Risk {
+	standbys := len(slices.DeleteFunc(g.Standbys(), func(m string) bool { return !alive[m] }))
+	served := alive[g.Primary]
+	has := map[Risk]bool{
+		NoPrimary: !served, LowCeiling: served && g.Lead() < lowLead, FarAhead: g.Lead() > farLead,
+		NoStandby: served && standbys == 0, OneStandby: served && standbys == 1,
 	}
+	return slices.DeleteFunc(slices.Clone(Risks), func(risk Risk) bool { return !has[risk] })
 }
 
-func (r Report) storeProblems() (p problems) {
-	switch store := r.Store; {
-	case store.Leader == "":
-		p = append(p, fmt.Sprintf("The store has no leader, so this is only what %s last knew. A majority of members must run and reach each other.", store.Reporter))
-	case store.Leader != store.Reporter:
-		p = append(p, fmt.Sprintf("The store's leader did not answer, so this is only what %s last knew.", store.Reporter))
-	}
-	var unreachable, unproven []string
-	for _, m := range r.Store.Members {
-		if !m.Reachable {
-			unreachable = append(unreachable, m.Address)
-		} else if !m.Voter {
-			unproven = append(unproven, m.Address)
-		}
-	}
-	note(&p, "Unreachable: %s. Restart with the same command line.", "store member", unreachable)
-	note(&p, "Not voting yet: %s. If this lasts, the log there says why.", "store member", unproven)
-	return p
+// AtRisk returns the IDs of the groups that have a risk.
+func (r Report) AtRisk(risk Risk) []uint64 {
+	return pick(r.Groups, func(g Group) (uint64, bool) { return g.ID, slices.Contains(g.Risks, risk) })
 }
 
-func (r Report) serviceProblems() (p problems) {
-	alive, down := map[string]bool{}, []string{}
-	for _, s := range r.Servers {
-		if s.Alive {
-			alive[s.Address] = true
-		} else {
-			down = append(down, s.Address)
-		}
-	}
-	var unserved, alone []uint64
+// Waiting counts the tenants whose groups have no live primary.
+func (r Report) Waiting() (tenants int) {
 	for _, g := range r.Groups {
-		hasStandby := slices.ContainsFunc(g.Members, func(m string) bool { return m != g.Primary && alive[m] })
-		if !alive[g.Primary] {
-			unserved = append(unserved, g.ID)
-		} else if !hasStandby {
-			alone = append(alone, g.ID)
+		if slices.Contains(g.Risks, NoPrimary) {
+			tenants += len(g.Tenants)
 		}
 	}
-	note(&p, "No live primary: %s. Tenants there wait until a server can take over.", "group", unserved)
-	note(&p, "Down: %s. Restart with `tso serve`.", "server", down)
-	note(&p, "No live standby: %s. Start more servers.", "group", alone)
-	if len(r.Servers) == 0 {
+	return tenants
+}
+
+// Faults are sentences that say what is wrong and what to do about it. What tenants
+// feel comes first, unless a store without a leader casts doubt on all the rest.
+func (r Report) Faults() []string {
+	var p []string
+	if r.Store.Leader == "" {
+		p = append(p, fmt.Sprintf("The store has no leader, so this is only what %s last knew. A majority of members must run and reach each other.", r.Store.Reporter))
+	}
+	servers := func(state string) []string {
+		return pick(r.Servers, func(s Server) (string, bool) { return s.Address, s.State() == state })
+	}
+	members := func(state string) []string {
+		return pick(r.Store.Members, func(m Member) (string, bool) { return m.Address, m.State == state })
+	}
+	stuck := pick(r.Transfers, func(t Transfer) (uint64, bool) { return t.Source, t.Age() > StuckAfter })
+	remedy := "The balancer replaces one that has been down for 10 s."
+	if len(servers("alive")) < 2 {
+		remedy = "Start more servers."
+	} else if r.BalancerPaused {
+		remedy = "`tso balancer resume` replaces those that are down."
+	}
+	note(&p, "No live primary: %s, with "+Count(r.Waiting(), "tenant")+" waiting. That mends itself within 10 s, given a live server and a majority of the store.", "group", r.AtRisk(NoPrimary))
+	note(&p, "Ceiling running out: %s. The store is not saving; check its members' disks.", "group", r.AtRisk(LowCeiling))
+	note(&p, "Stuck in a transfer: %s. It waits for a server or a store member that is down.", "group", stuck)
+	note(&p, "Down: %s. Restart with `tso serve`.", "server", servers("down"))
+	note(&p, "Running but unable to serve: %s. Check the network to the store, and the log there.", "server", servers("unwell"))
+	note(&p, "Unreachable: %s. Restart with the same command line.", "store member", members("unreachable"))
+	note(&p, "Not voting yet: %s. If this lasts, the log there says why.", "store member", members("unproven"))
+	note(&p, "No live standby: %s. "+remedy, "group", r.AtRisk(NoStandby))
+	note(&p, "Far ahead of real time: %s. That is safe, and follows `tso tenant advance`; otherwise check the store's clocks.", "group", r.AtRisk(FarAhead))
+	if r.Store.Leader != "" && len(r.Servers) == 0 {
 		p = append(p, "No server has registered. Start some with `tso serve`.")
 	}
-	if len(r.Groups) == 0 {
+	if r.Store.Leader != "" && len(r.Groups) == 0 {
 		p = append(p, "There are no groups yet. Make them with `tso init`.")
 	}
 	return p
+}
+
+// note adds a sentence about some things, if there are any. They fill the format's one verb.
+func note[T any](sentences *[]string, format, noun string, things []T) {
+	if len(things) > 0 {
+		*sentences = append(*sentences, fmt.Sprintf(format, Some(noun, things)))
+	}
+}
+
+func pick[From, To any](from []From, each func(From) (To, bool)) (picked []To) {
+	for _, item := range from {
+		if to, ok := each(item); ok {
+			picked = append(picked, to)
+		}
+	}
+	return picked
 }

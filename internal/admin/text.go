@@ -8,55 +8,70 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
-
-	"github.com/ledgerline/tso/internal/stamp"
 )
 
 const (
-	maxNamed = 5  // Things in one phrase.
-	maxRows  = 12 // Rows in one table, unless all are asked for.
+	maxNamed     = 5  // Things in one phrase.
+	maxRows      = 10 // Rows in one table, unless all are asked for.
+	maxFailovers = 3
+
+	serverHeader   = "SERVER\tZONE\tSTATE\tLAST RENEWAL\tPRIMARIES\tREQUESTS/S"
+	groupHeader    = "GROUP\tSTATE\tPRIMARY\tSTANDBYS\tCEILING\tREQUESTS/S\tTENANTS"
+	transferHeader = "TRANSFER\tSTATE\tFOR"
+	failoverHeader = "FAILOVER OF\tWHEN (UTC)\tGROUPS\tTOOK"
 )
 
-// WriteText prints the report for a person, what is wrong first. Unless all is
-// set, it fits on a screen or two however large the cluster is.
-func (r Report) WriteText(out io.Writer, all bool) error {
-	w := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
-	if len(r.Problems) == 0 {
-		fmt.Fprintln(w, "All is well.")
-	}
-	for _, problem := range r.Problems {
-		fmt.Fprintln(w, "!", problem)
-	}
-	tenants := 0
-	for _, g := range r.Groups {
-		tenants += len(g.Tenants)
-	}
-	fmt.Fprintf(w, "\n%s in %s on %s. Cluster %s, revision %d, lease %v.\n",
-		Count(tenants, "tenant"), Count(len(r.Groups), "group"), Count(len(r.Servers), "server"),
-		r.Store.Cluster, r.Store.Revision, time.Duration(r.Store.LeaseMS)*time.Millisecond)
-	if r.BalancerPaused {
-		fmt.Fprintln(w, "The balancer is paused; `tso balancer resume` starts it again.")
-	}
-
-	// Servers that need attention come first, so that a short table shows them.
-	usual := func(s Server) bool { return s.Alive && !s.Draining }
-	servers := slices.Concat(
-		slices.DeleteFunc(slices.Clone(r.Servers), usual),
-		slices.DeleteFunc(slices.Clone(r.Servers), func(s Server) bool { return !usual(s) }))
-
-	table(w, "STORE MEMBER\tSTATE", r.Store.Members, all, func(m Member) string { return m.row(r.Store.Leader) })
-	table(w, "SERVER\tZONE\tSTATE\tPRIMARIES\tREQUESTS/S", servers, all, Server.row)
-	table(w, "GROUP\tPRIMARY\tSTANDBYS\tCEILING (UTC)\tREQUESTS/S\tTENANTS", r.Groups, all, Group.row)
-	table(w, "TRANSFER\tSTATE", r.Transfers, all, func(t Transfer) string { return t.String() + "\t" + t.State })
-	return w.Flush()
+// Text is the report for a person, what is wrong first. Unless all is set, it
+// fits on a screen or two however large the cluster is.
+func (r Report) Text(all bool) string {
+	return aligned(func(w io.Writer) {
+		if len(r.Problems) == 0 {
+			fmt.Fprintln(w, "All is well.")
+		}
+		for _, problem := range r.Problems {
+			fmt.Fprintln(w, "!", problem)
+		}
+		tenants, rate := r.Totals()
+		fmt.Fprintf(w, "\n%s in %s on %s, %d requests/s.\nCluster %s, revision %d, lease %s.\n",
+			Count(tenants, "tenant"), Count(len(r.Groups), "group"), Count(len(r.Servers), "server"), rate,
+			r.Store.Cluster, r.Store.Revision, Brief(r.Store.LeaseMS))
+		if r.BalancerPaused {
+			fmt.Fprintln(w, "The balancer is paused; `tso balancer resume` starts it again.")
+		}
+		// What needs attention comes first, so that a short table shows it.
+		servers := slices.SortedStableFunc(slices.Values(r.Servers), func(a, b Server) int {
+			return slices.Index(ServerStates, a.State()) - slices.Index(ServerStates, b.State())
+		})
+		table(w, failoverHeader, r.Failovers, limit(all, maxFailovers), Failover.row)
+		table(w, transferHeader, r.Transfers, limit(all, maxRows), Transfer.row)
+		table(w, "STORE MEMBER\tSTATE", r.Store.Members, limit(all, maxRows), func(m Member) string { return m.Address + "\t" + m.State })
+		table(w, serverHeader, servers, limit(all, maxRows), Server.row)
+		table(w, groupHeader, WorstFirst(r.Groups), limit(all, maxRows), Group.row)
+	})
 }
 
-func table[T any](w io.Writer, header string, items []T, all bool, row func(T) string) {
+func aligned(write func(io.Writer)) string {
+	var text strings.Builder
+	w := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
+	write(w)
+	w.Flush()
+	return strings.TrimSuffix(text.String(), "\n")
+}
+
+// limit returns the rows that a table may have. Zero is no limit.
+func limit(all bool, rows int) int {
+	if all {
+		return 0
+	}
+	return rows
+}
+
+func table[T any](w io.Writer, header string, items []T, limit int, row func(T) string) {
 	if len(items) > 0 {
 		fmt.Fprintf(w, "\n%s\n", header)
 	}
 	for i, item := range items {
-		if i == maxRows && !all {
+		if i == limit && limit > 0 {
 			fmt.Fprintf(w, "and %d more; --all lists them\n", len(items)-i)
 			return
 		}
@@ -64,26 +79,8 @@ func table[T any](w io.Writer, header string, items []T, all bool, row func(T) s
 	}
 }
 
-func (m Member) row(leader string) string {
-	switch {
-	case !m.Reachable:
-		return m.Address + "\tunreachable"
-	case !m.Voter:
-		return m.Address + "\tunproven"
-	case m.Address == leader:
-		return m.Address + "\tleader"
-	}
-	return m.Address + "\tvoter"
-}
-
 func (s Server) row() string {
-	state := "alive"
-	if !s.Alive {
-		state = "down"
-	} else if s.Draining {
-		state = "drained"
-	}
-	return fmt.Sprintf("%s\t%s\t%s\t%d\t%d", s.Address, cmp.Or(s.Zone, "-"), state, s.Primaries, s.Rate)
+	return fmt.Sprintf("%s\t%s\t%s\t%s ago\t%d\t%d", s.Address, cmp.Or(s.Zone, "-"), s.State(), Brief(s.SilenceMS), s.Primaries, s.Rate)
 }
 
 func (g Group) row() string {
@@ -91,11 +88,52 @@ func (g Group) row() string {
 	if g.Pinned {
 		id += " (pinned)"
 	}
-	standbys := slices.DeleteFunc(slices.Clone(g.Members), func(m string) bool { return m == g.Primary })
 	return strings.Join([]string{
-		id, cmp.Or(g.Primary, "-"), cmp.Or(strings.Join(standbys, " "), "-"),
-		stamp.Timestamp(g.Ceiling).Time().UTC().Format(time.DateTime), fmt.Sprint(g.Rate), cmp.Or(abridge(g.Tenants), "-"),
+		id, g.State(), cmp.Or(g.Primary, "-"), cmp.Or(strings.Join(g.Standbys(), " "), "-"),
+		g.Headroom(), fmt.Sprint(g.Rate), fmt.Sprint(len(g.Tenants)),
 	}, "\t")
+}
+
+// State is the group's worst risk, or "ok".
+func (g Group) State() string {
+	if len(g.Risks) == 0 {
+		return "ok"
+	}
+	return string(g.Risks[0])
+}
+
+// Headroom says where the ceiling lies from real time: "2.6s ahead".
+func (g Group) Headroom() string {
+	if g.LeadMS < 0 {
+		return Brief(-g.LeadMS) + " behind"
+	}
+	return Brief(g.Lead().Milliseconds()) + " ahead"
+}
+
+func (t Transfer) row() string { return fmt.Sprintf("%v\t%s\t%s", t, t.State, Brief(t.AgeMS)) }
+
+func (f Failover) row() string {
+	return fmt.Sprintf("%s\t%s\t%s\t%s", f.Server, f.Began.Format(time.DateTime), f.Reach(), Brief(f.TookMS))
+}
+
+// Reach says how many groups a failover touched.
+func (f Failover) Reach() string {
+	if f.Vacant > 0 {
+		return fmt.Sprintf("%d (%d had no standby)", f.Groups, f.Vacant)
+	}
+	return fmt.Sprint(f.Groups)
+}
+
+// Brief gives milliseconds to the precision that a person wants: "312ms", "2.6s", "4m10s".
+func Brief(ms int64) string {
+	switch d := time.Duration(ms) * time.Millisecond; {
+	case d < time.Second:
+		return fmt.Sprint(ms, "ms")
+	case d < time.Minute:
+		return d.Round(100 * time.Millisecond).String()
+	default:
+		return d.Round(time.Second).String()
+	}
 }
 
 // Count says how many there are of something: "1 group", "3 groups".

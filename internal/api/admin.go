@@ -32,7 +32,7 @@ func (s *adminService) Status(_ context.Context, p *tsov1.StatusRequest) (*tsov1
 	if p.LeaderOnly && seen.Leader != seen.Self {
 		return nil, adminError(&store.NotLeaderError{Leader: seen.Leader})
 	}
-	return statusToProto(seen), nil
+	return StatusToProto(seen), nil
 }
 
 func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {

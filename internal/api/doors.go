@@ -68,7 +68,8 @@ type Store interface {
 // Config is what stands behind the doors.
 type Config struct {
 	Oracle  Oracle
-	Store   Store // Nil on a timestamp server.
+	Store   Store        // Nil on a timestamp server.
+	Page    http.Handler // The status page. Nil there too.
 	Metrics *prometheus.Registry
 	Log     *slog.Logger
 

@@ -35,8 +35,8 @@ func routes(c Config) *http.ServeMux {
 		fmt.Fprintln(w, "ok")
 	})
 	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
-	if c.Store != nil {
-		mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { servePage(w, c.Store.Status()) })
+	if c.Page != nil {
+		mux.Handle("GET /{$}", c.Page)
 	}
 	if c.Tickets != nil {
 		ticketRoutes(mux, c.Tickets)

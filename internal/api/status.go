@@ -9,17 +9,33 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-func statusToProto(s store.Status) *tsov1.StatusResponse {
+// StatusToProto returns a status as the Admin service gives it.
+func StatusToProto(s store.Status) *tsov1.StatusResponse {
 	return &tsov1.StatusResponse{
 		Store: &tsov1.Store{
 			Cluster: uint64(s.Cluster), Reporter: string(s.Self), Leader: string(s.Leader),
 			Members: convert.Each(s.Members, memberToProto), Revision: uint64(s.Revision), LeaseMs: s.Lease.Milliseconds(),
+			UnixMs: s.Time.Time().UnixMilli(), ClockOffsetMs: s.ClockOffset.Milliseconds(), SaveUs: s.SaveTime.Microseconds(),
 		},
 		Servers:        convert.Each(s.Servers, serverToProto),
 		Groups:         convert.Each(s.Groups, groupToProto),
 		Transfers:      convert.Each(s.Transfers, transferToProto),
 		BalancerPaused: s.BalancerPaused,
+		Failovers:      convert.Each(s.Failovers, failoverToProto),
+		FailoverCount:  s.FailoverCount,
+		Samples:        convert.Each(s.Samples, sampleToProto),
 	}
+}
+
+func failoverToProto(f store.Failover) *tsov1.Failover {
+	return &tsov1.Failover{
+		Server: string(f.Server), Groups: uint32(f.Groups), Vacant: uint32(f.Vacant),
+		BeganUnixMs: f.Began.Time().UnixMilli(), TookMs: f.Took.Milliseconds(),
+	}
+}
+
+func sampleToProto(s store.Sample) *tsov1.Sample {
+	return &tsov1.Sample{UnixMs: s.Time.Time().UnixMilli(), Rate: s.Rate, Refused: s.Refused, LongestHoldUs: s.LongestHold.Microseconds()}
 }
 
 func memberToProto(m store.MemberStatus) *tsov1.Member {
@@ -29,7 +45,7 @@ func memberToProto(m store.MemberStatus) *tsov1.Member {
 func serverToProto(s store.ServerStatus) *tsov1.Server {
 	return &tsov1.Server{
 		Address: string(s.Address), Zone: s.Zone, Alive: s.Alive, Primaries: uint32(s.Primaries), Draining: s.Draining,
-		Rate: uint64(math.Round(s.Rate)),
+		Rate: uint64(math.Round(s.Rate)), Well: s.Well, SilenceMs: s.Silence.Milliseconds(), LeaseMs: s.Lease.Milliseconds(),
 	}
 }
 
@@ -45,6 +61,6 @@ func transferToProto(t catalog.Transfer) *tsov1.Transfer {
 	return &tsov1.Transfer{
 		Kind: string(t.Kind), Source: uint64(t.Source), Target: uint64(t.Target),
 		Tenants: convert.IDs[uint64](t.Tenants), Server: string(t.Server), Sealed: t.Sealed != 0,
-		Members: convert.Strings[string](t.Members),
+		Members: convert.Strings[string](t.Members), QueuedUnixMs: t.Queued.Time().UnixMilli(),
 	}
 }

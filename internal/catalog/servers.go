@@ -135,11 +135,16 @@ func (c *Catalog) failOver(among candidates) {
 		c.changedGroup(g)
 	}
 	c.elect(orphans, among)
-	for _, s := range c.ServersWhere(func(s *Server) bool { return s.State == Revoked && c.Time.Past(s.Since) > forgetAfter }) {
+	for _, s := range c.ServersWhere(func(s *Server) bool { return s.LongGone(c.Time) }) {
 		c.changedServer(s)
 		delete(c.Servers, s.Address)
 		c.Forgotten = c.Applied.Revision
 	}
+}
+
+// LongGone reports whether nobody need be told of the server any more.
+func (s *Server) LongGone(now stamp.Timestamp) bool {
+	return s.State == Revoked && now.Past(s.Since) > forgetAfter
 }
 
 // Vacant returns the groups that have no primary.

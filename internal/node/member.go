@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/disk"
+	"github.com/ledgerline/tso/internal/page"
 	"github.com/ledgerline/tso/internal/pd"
 	"github.com/ledgerline/tso/internal/placement"
 	"github.com/ledgerline/tso/internal/stamp"
@@ -68,7 +69,9 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	n.fail = fail
 	go n.save(running, d)
 	n.exportGauges()
-	n.start(api.Config{Oracle: n, Store: n, Member: n, Tickets: tickets})
+	observer := &observer{store: n}
+	n.registry.MustRegister(observer)
+	n.start(api.Config{Oracle: n, Store: n, Member: n, Tickets: tickets, Page: page.New(observer.report)})
 	defer n.close()
 	n.log.Info("store member started", "address", config.Self, "data", dir)
 
@@ -224,7 +227,8 @@ func (n *memberNode) Backup() (backup *catalog.Backup, err error) {
 }
 
 // Status implements api.Store.
-func (n *memberNode) Status() (status store.Status) {
-	n.do(func(now clock.Instant) { status = n.member.Status(now) })
-	return status
+func (n *memberNode) Status() store.Status {
+	var finish func() store.Status
+	n.do(func(now clock.Instant) { finish = n.member.Status(now) })
+	return finish()
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/server"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -14,10 +15,22 @@ var verdictLabels = map[wire.Verdict]string{
 	wire.Forbidden: "forbidden",
 }
 
+var reasonLabels = map[wire.Reason]string{
+	wire.NoLease: "no_lease", wire.NoPrimary: "no_primary", wire.Sealed: "sealed", wire.CeilingReached: "ceiling_reached",
+	wire.Behind: "behind", wire.NoStore: "no_store", wire.Overloaded: "overloaded",
+}
+
 // counts are kept under the shell's lock, where they cost a request no atomic operation.
 type counts struct {
-	replies [1 << 8]uint64 // By verdict.
-	shed    uint64
+	replies  [1 << 8]uint64 // By verdict.
+	refusals [1 << 8]uint64 // By reason.
+	shed     uint64
+}
+
+func (c *counts) add(reply *wire.Reply) {
+	if c.replies[reply.Verdict]++; reply.Verdict == wire.Refused {
+		c.refusals[reply.Reason]++
+	}
 }
 
 func newRegistry() *prometheus.Registry {
@@ -32,7 +45,26 @@ func (s *shell) exportCounts() {
 			Name: "tso_replies_total", Help: "Replies to requests for timestamps.", ConstLabels: prometheus.Labels{"verdict": label},
 		}, &s.counts.replies[verdict])
 	}
+	for reason, label := range reasonLabels {
+		s.counter(prometheus.CounterOpts{
+			Name: "tso_refusals_total", Help: "Replies that were refusals. Clients ask again.", ConstLabels: prometheus.Labels{"reason": label},
+		}, &s.counts.refusals[reason])
+	}
 	s.counter(prometheus.CounterOpts{Name: "tso_shed_total", Help: "Requests given up on because of overload."}, &s.counts.shed)
+}
+
+// exportHolds exports the core's own histogram, which needs no atomic operation.
+func (n *serverNode) exportHolds() {
+	desc := prometheus.NewDesc("tso_server_hold_seconds", "The waits of requests that could not be answered at once.", nil, nil)
+	n.registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		var holds server.Holds
+		n.do(func(clock.Instant) { holds = n.server.Holds() })
+		buckets := map[float64]uint64{}
+		for i, bound := range server.HoldBounds {
+			buckets[bound.Seconds()] = holds.Within[i]
+		}
+		out <- prometheus.MustNewConstHistogram(desc, holds.Count, holds.Sum.Seconds(), buckets)
+	}))
 }
 
 func (s *shell) counter(options prometheus.CounterOpts, count *uint64) {

@@ -45,6 +45,7 @@ func RunServer(ctx context.Context, network Network, config server.Config, doors
 		func(clock.Instant) float64 { return float64(core.Primaries()) })
 	n.gauge("tso_server_ready", "1 while this server is registered and holds its lease.",
 		func(now clock.Instant) float64 { return oneIf(core.Ready(now) == nil) })
+	n.exportHolds()
 	n.start(api.Config{Oracle: n})
 	defer n.close()
 	for _, open := range doors {

@@ -136,7 +136,7 @@ func (s *shell) step(answers []wire.Answer, event func(now clock.Instant)) []wir
 		}
 	}
 	for i := range s.outbox.Answers {
-		s.counts.replies[s.outbox.Answers[i].Reply.Verdict]++
+		s.counts.add(&s.outbox.Answers[i].Reply)
 	}
 	answers = append(answers, s.outbox.Answers...)
 	s.outbox.Reset()

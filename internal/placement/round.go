@@ -71,7 +71,7 @@ func (p *Planner) survey(in Input) *round {
 			r.zones[s.Zone] = struct{}{}
 		}
 	}
-	p.refresh(c)
+	p.Refresh(c)
 	r.groups = p.groups
 	bound := map[catalog.GroupID]catalog.Address{} // Load counts where it is going, or it would be shed twice.
 	for _, t := range c.Transfers {
@@ -101,8 +101,8 @@ func (p *Planner) survey(in Input) *round {
 	return r
 }
 
-// refresh brings the list of groups up to date, and clears what the last round wrote on them.
-func (p *Planner) refresh(c *catalog.Catalog) {
+// Refresh brings the list of groups up to date, and clears what the last round wrote on them.
+func (p *Planner) Refresh(c *catalog.Catalog) {
 	p.discover(c)
 	p.groups = slices.DeleteFunc(p.groups, func(g *group) bool {
 		record := c.Groups[g.id]

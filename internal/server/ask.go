@@ -142,6 +142,9 @@ func (s *Server) answer(p *pending, reply wire.Reply) next {
 	reply.ID, reply.Cluster = p.ID, s.view.Cluster
 	s.Outbox.Answer(p.asker, reply)
 	p.answered = true
+	if p.reason != 0 {
+		s.traffic.ended(p, reply.Verdict, s.now.Sub(p.arrived))
+	}
 	if p.relay != 0 {
 		delete(s.relays.waiting, p.relay)
 	}

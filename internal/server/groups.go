@@ -31,7 +31,7 @@ type primary struct {
 // follow applies deltas. Each is one step with its effect on the allocators, so
 // no request ever sees a tenant without the floor that came with it.
 func (s *Server) follow(deltas [][]byte) {
-	before, news := s.view.Changed, false
+	before, led, news := s.view.Changed, len(s.life.primaries), false
 	for _, data := range deltas {
 		d := new(catalog.Delta)
 		if err := codec.Decode(data, d); err != nil {
@@ -44,6 +44,9 @@ func (s *Server) follow(deltas [][]byte) {
 	}
 	if s.view.Changed == before {
 		return
+	}
+	if gained := len(s.life.primaries) - led; gained > 0 {
+		s.config.Log.Info("became primary", "groups_gained", gained, "groups", len(s.life.primaries))
 	}
 	s.store.behindSince, s.store.committed = 0, catalog.Later(s.store.committed, s.view.Changed)
 	if news {

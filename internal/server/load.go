@@ -51,19 +51,20 @@ func (m *meter) read(group catalog.GroupID, now clock.Instant) wire.GroupLoad {
 	return load
 }
 
-// reportLoad tells the store's leader, through our source, how busy our groups are.
+// reportLoad tells the store how busy our groups are: the leader balances by it, and every member shows it.
 func (s *Server) reportLoad() {
-	if s.store.source == nil || !s.life.reported.Due(reportInterval, s.now) {
+	if s.life.holder == nil || !s.life.reported.Due(reportInterval, s.now) {
 		return
 	}
-	report := &wire.Load{Server: s.config.Self}
+	report := &wire.Load{Server: s.config.Self, Traffic: s.traffic.recent}
+	s.traffic.recent = wire.Traffic{}
 	for _, id := range slices.Sorted(maps.Keys(s.life.primaries)) {
 		// A group that has only just come would give a wild rate.
 		if m := &s.life.primaries[id].meter; !m.since.Within(reportInterval/2, s.now) {
 			report.Groups = append(report.Groups, m.read(id, s.now))
 		}
 	}
-	if report.Groups != nil {
-		s.send(s.store.source.address, &wire.Message{Load: report})
+	for _, m := range s.store.members {
+		s.send(m.address, &wire.Message{Load: report})
 	}
 }

@@ -55,8 +55,9 @@ type Server struct {
 	life  life
 	leave departure
 
-	held   heldRequests // See ask.go.
-	relays relays
+	held    heldRequests // See ask.go.
+	relays  relays
+	traffic traffic
 }
 
 // life is all that belongs to one incarnation. None of it outlives a revocation.
@@ -139,6 +140,7 @@ func (s *Server) Tick(now clock.Instant) {
 	s.register()
 	s.raiseAll()
 	s.reportLoad()
+	s.noteLapse()
 	s.claim()
 	s.depart()
 	s.expireHeld()

@@ -6,25 +6,14 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/placement"
-	"github.com/ledgerline/tso/internal/wire"
 )
 
 const balanceInterval = time.Second
 
-// balancer is the leader's shell around the planner.
+// balancer is the leader's shell around the planner. A follower's only measures.
 type balancer struct {
 	planner *placement.Planner
 	planned clock.Instant
-}
-
-// reported takes a server's load to the leader. It never enters the log: the next is a second away.
-func (m *Member) reported(load *wire.Load) {
-	switch {
-	case m.Leading():
-		m.role.duties.balancer.planner.Report(m.catalog, load)
-	case m.role.leader != nil:
-		m.sendPeer(m.role.leader, &wire.Message{Load: load})
-	}
 }
 
 // balance runs a routine round. It takes one log entry, or none if all is well.
@@ -89,9 +78,9 @@ func (m *Member) wellFor(s *catalog.Server) time.Duration {
 	return 0
 }
 
-// rate is a group's requests a second, which only the leader knows.
+// rate is a group's requests a second.
 func (m *Member) rate(group catalog.GroupID) float64 {
-	if !m.Leading() {
+	if m.role.duties.balancer.planner == nil {
 		return 0
 	}
 	return m.role.duties.balancer.planner.Rate(group)

@@ -48,6 +48,12 @@ type contact struct {
 	follows  bool             // It takes its deltas from us.
 	sent     catalog.Position // How far we have sent them.
 	resendAt clock.Instant
+
+	// For the chronicle.
+	rate     uint64 // In its latest report.
+	reported clock.Instant
+	failing  clock.Instant // When it was last well, once its revocation has begun.
+	led      int           // Its groups then.
 }
 
 // silenceLimit is the silence after which an incarnation is suspected. It is just

@@ -44,25 +44,12 @@ func (m *Member) publish(d *catalog.Delta) {
 	}
 	for i := range d.Servers {
 		m.expect(&d.Servers[i])
-		m.narrate(&d.Servers[i], d)
 	}
+	m.narrate(d)
 	for _, c := range m.contacts.all {
 		if c.follows && m.serving() && c.heard.Within(time.Second, m.now) {
 			m.sendDeltas(c, catalog.Later(c.view, c.sent))
 		}
-	}
-}
-
-// narrate tells the story of a failover in the leader's log.
-func (m *Member) narrate(s *catalog.Server, d *catalog.Delta) {
-	switch {
-	case !m.Leading():
-	case s.State == catalog.Revoking:
-		m.config.Log.Warn("revoking a server that is silent or cannot serve", "server", s.Address)
-	case s.State == catalog.Revoked:
-		m.config.Log.Info("server revoked", "server", s.Address, "groups_changed", len(d.Groups))
-	default:
-		m.config.Log.Info("server is live", "server", s.Address, "zone", s.Zone, "draining", s.Draining)
 	}
 }
 

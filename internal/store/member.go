@@ -75,10 +75,11 @@ type Member struct {
 	self    *peer
 	start   start // See rejoin.go.
 
-	grantor  *lease.Grantor
-	contacts contacts
-	feed     feed
-	reads    reads
+	grantor   *lease.Grantor
+	contacts  contacts
+	feed      feed
+	reads     reads
+	chronicle chronicle
 }
 
 // New returns a member that has just started, with whatever its disk holds.
@@ -133,8 +134,6 @@ func (m *Member) stepPeer(p *peer, message *wire.Message) {
 		m.joined(p, message.Join)
 	case message.Admit != nil:
 		m.admitted(p, message.Admit)
-	case message.Load != nil && m.Leading():
-		m.reported(message.Load)
 	case message.Forward != nil && m.Leading():
 		m.propose(&catalog.Command{Boot: message.Forward.Boot, Petition: message.Forward.Petition})
 	}
@@ -168,6 +167,7 @@ func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
 	m.tickHello()
 	m.finishReads()
 	m.lead()
+	m.sample()
 	m.settle()
 }
 

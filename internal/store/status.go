@@ -1,11 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/stamp"
 )
 
 // Status is the cluster as one member sees it. It shares nothing that changes.
@@ -17,10 +20,18 @@ type Status struct {
 	Revision catalog.Revision
 	Lease    time.Duration
 
+	Time        stamp.Timestamp // By a majority of the members' clocks, if we hear from one.
+	ClockOffset time.Duration   // Of our own wall clock from that.
+	SaveTime    time.Duration   // Of our disk's last write, or of the one under way if that is longer.
+
 	Servers        []ServerStatus
 	Groups         []GroupStatus
 	Transfers      []catalog.Transfer
 	BalancerPaused bool
+
+	Samples       []Sample
+	Failovers     []Failover
+	FailoverCount uint64
 }
 
 // MemberStatus is one member of the store.
@@ -33,7 +44,9 @@ type MemberStatus struct {
 // ServerStatus is one timestamp server.
 type ServerStatus struct {
 	catalog.Server
-	Alive     bool // Live, and heard from lately.
+	Alive     bool          // Live, and heard from lately.
+	Well      bool          // It can serve, by its own account and ours.
+	Silence   time.Duration // Since its last renewal.
 	Primaries int
 	Rate      float64 // Of the groups that it leads.
 }
@@ -42,7 +55,7 @@ type ServerStatus struct {
 type GroupStatus struct {
 	catalog.Group
 	Tenants []catalog.TenantID
-	Rate    float64 // Requests a second. Only the leader knows.
+	Rate    float64 // Requests a second.
 }
 
 // NotLeaderError refuses an operation at a member that cannot propose it now.
@@ -71,33 +84,59 @@ func (m *Member) Ready() error {
 	return nil
 }
 
-// Status describes the cluster.
-func (m *Member) Status(now clock.Instant) Status {
+// Status describes the cluster. Promises wait while it runs, so it only copies; finish
+// does the sorting and the sums, and may be called beside the member's later events.
+func (m *Member) Status(now clock.Instant) (finish func() Status) {
 	m.now = now
-	c := m.catalog
-	status := Status{Cluster: c.Cluster, Self: m.self.address, Revision: c.Applied.Revision, Lease: m.config.Lease, BalancerPaused: c.BalancerPaused}
+	c, past := m.catalog, &m.chronicle
+	status := Status{
+		Cluster: c.Cluster, Self: m.self.address, Revision: c.Applied.Revision, Lease: m.config.Lease, BalancerPaused: c.BalancerPaused,
+		Time: m.bestTime(), ClockOffset: m.self.hello.Wall.Time().Add(now.Sub(m.ticked)).Sub(m.bestTime().Time()), SaveTime: m.log.saveTime,
+		Samples: slices.Clone(past.samples), Failovers: slices.Clone(past.failovers), FailoverCount: past.failoverCount,
+		Groups: make([]GroupStatus, 0, len(c.Groups)),
+	}
+	if len(m.log.saving) > 0 {
+		status.SaveTime = max(status.SaveTime, now.Sub(m.log.savingSince))
+	}
 	if m.role.leader != nil && m.serving() {
 		status.Leader = m.role.leader.address
 	}
 	for _, p := range m.peers {
 		status.Members = append(status.Members, MemberStatus{Address: p.address, Reachable: m.reachable(p), Voter: m.voter(p)})
 	}
-	primaries, rates := c.Primaries(), map[catalog.Address]float64{}
-	for _, g := range c.GroupsWhere(nil) {
-		rate := m.rate(g.ID)
-		status.Groups = append(status.Groups, GroupStatus{Group: *g, Tenants: c.Tenants(g.ID), Rate: rate})
-		rates[g.Primary] += rate
+	for _, g := range c.Groups {
+		status.Groups = append(status.Groups, GroupStatus{Group: *g, Tenants: c.Tenants(g.ID), Rate: m.rate(g.ID)})
 	}
-	for _, s := range c.ServersWhere(nil) {
-		status.Servers = append(status.Servers, ServerStatus{Server: *s, Alive: m.alive(s), Primaries: primaries[s.Address], Rate: rates[s.Address]})
+	for _, s := range c.Servers {
+		if !s.LongGone(status.Time) {
+			status.Servers = append(status.Servers, m.serverStatus(s))
+		}
 	}
 	for _, t := range c.Transfers {
 		status.Transfers = append(status.Transfers, *t)
 	}
-	return status
+	return status.arranged
 }
 
-func (m *Member) alive(s *catalog.Server) bool {
+func (s Status) arranged() Status {
+	slices.SortFunc(s.Groups, func(a, b GroupStatus) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(s.Servers, func(a, b ServerStatus) int { return cmp.Compare(a.Address, b.Address) })
+	primaries, rates := map[catalog.Address]int{}, map[catalog.Address]float64{}
+	for _, g := range s.Groups {
+		primaries[g.Primary]++
+		rates[g.Primary] += g.Rate
+	}
+	for i, server := range s.Servers {
+		s.Servers[i].Primaries, s.Servers[i].Rate = primaries[server.Address], rates[server.Address]
+	}
+	return s
+}
+
+func (m *Member) serverStatus(s *catalog.Server) ServerStatus {
 	c := m.contacts.byIncarnation[s.Incarnation]
-	return s.State == catalog.Live && c != nil && c.heard.Within(s.Lease, m.now)
+	if c == nil {
+		return ServerStatus{Server: *s, Silence: m.bestTime().Time().Sub(s.Since.Time())}
+	}
+	alive := s.State == catalog.Live && c.heard.Within(s.Lease, m.now)
+	return ServerStatus{Server: *s, Alive: alive, Well: alive && c.well, Silence: m.now.Sub(c.heard)}
 }

@@ -35,7 +35,7 @@ type Message struct {
 	Relay   *Request `cbor:"12,keyasint,omitempty"`
 	Relayed *Reply   `cbor:"13,keyasint,omitempty"`
 
-	// From a server to a store member, and on to the leader.
+	// From a server to every store member.
 	Load *Load `cbor:"14,keyasint,omitempty"`
 }
 
@@ -137,8 +137,15 @@ type Raised struct {
 
 // Load is how busy a server's groups have been in about the last second.
 type Load struct {
-	Server catalog.Address `cbor:"1,keyasint"`
-	Groups []GroupLoad     `cbor:"2,keyasint"`
+	Server  catalog.Address `cbor:"1,keyasint"`
+	Groups  []GroupLoad     `cbor:"2,keyasint"`
+	Traffic Traffic         `cbor:"3,keyasint,omitzero"`
+}
+
+// Traffic is what befell the requests that were not served at once.
+type Traffic struct {
+	Refused     uint64        `cbor:"1,keyasint,omitempty"`
+	LongestHold time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
 // GroupLoad is one group's part of a Load. Rates are requests a second.

@@ -1195,8 +1195,14 @@ type StatusResponse struct {
 	// Those that have not ended, oldest first.
 	Transfers      []*Transfer `protobuf:"bytes,4,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	BalancerPaused bool        `protobuf:"varint,5,opt,name=balancer_paused,json=balancerPaused,proto3" json:"balancer_paused,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The latest that this member has seen since it started, oldest first.
+	Failovers []*Failover `protobuf:"bytes,6,rep,name=failovers,proto3" json:"failovers,omitempty"`
+	// All that it has seen since it started.
+	FailoverCount uint64 `protobuf:"varint,7,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
+	// The last few minutes, oldest first.
+	Samples       []*Sample `protobuf:"bytes,8,rep,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1264,6 +1270,180 @@ func (x *StatusResponse) GetBalancerPaused() bool {
 	return false
 }
 
+func (x *StatusResponse) GetFailovers() []*Failover {
+	if x != nil {
+		return x.Failovers
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetFailoverCount() uint64 {
+	if x != nil {
+		return x.FailoverCount
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetSamples() []*Sample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+// Failover is the end of a server that did not leave of its own accord.
+type Failover struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Server string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	// The number of groups that it led.
+	Groups uint32 `protobuf:"varint,2,opt,name=groups,proto3" json:"groups,omitempty"`
+	// Those of them that had no live standby, and so waited longer.
+	Vacant uint32 `protobuf:"varint,3,opt,name=vacant,proto3" json:"vacant,omitempty"`
+	// When it was last known to be well.
+	BeganUnixMs int64 `protobuf:"varint,4,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
+	// From then until its standbys were promoted.
+	TookMs        int64 `protobuf:"varint,5,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Failover) Reset() {
+	*x = Failover{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Failover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Failover) ProtoMessage() {}
+
+func (x *Failover) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Failover.ProtoReflect.Descriptor instead.
+func (*Failover) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Failover) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *Failover) GetGroups() uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return 0
+}
+
+func (x *Failover) GetVacant() uint32 {
+	if x != nil {
+		return x.Vacant
+	}
+	return 0
+}
+
+func (x *Failover) GetBeganUnixMs() int64 {
+	if x != nil {
+		return x.BeganUnixMs
+	}
+	return 0
+}
+
+func (x *Failover) GetTookMs() int64 {
+	if x != nil {
+		return x.TookMs
+	}
+	return 0
+}
+
+// Sample is about a second of all servers' work.
+type Sample struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Requests served a second.
+	Rate uint64 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	// Requests that were held, and in the end refused.
+	Refused uint64 `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The longest that a server held a request.
+	LongestHoldUs int64 `protobuf:"varint,4,opt,name=longest_hold_us,json=longestHoldUs,proto3" json:"longest_hold_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sample) Reset() {
+	*x = Sample{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sample) ProtoMessage() {}
+
+func (x *Sample) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sample.ProtoReflect.Descriptor instead.
+func (*Sample) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Sample) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Sample) GetRate() uint64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Sample) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *Sample) GetLongestHoldUs() int64 {
+	if x != nil {
+		return x.LongestHoldUs
+	}
+	return 0
+}
+
 // Store is the metadata store, as the member that answered sees it.
 type Store struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1277,14 +1457,20 @@ type Store struct {
 	// Counts the entries committed to the store's log.
 	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The length of the lease that a server gets when it registers.
-	LeaseMs       int64 `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	LeaseMs int64 `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	// The time by a majority of the members' clocks or, without one, by the reporter's.
+	UnixMs int64 `protobuf:"varint,7,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// How far the reporter's clock is ahead of that.
+	ClockOffsetMs int64 `protobuf:"varint,8,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
+	// How long the reporter's last write to its disk took, or the present one has taken.
+	SaveUs        int64 `protobuf:"varint,9,opt,name=save_us,json=saveUs,proto3" json:"save_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1482,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1495,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Store) GetCluster() uint64 {
@@ -1354,6 +1540,27 @@ func (x *Store) GetLeaseMs() int64 {
 	return 0
 }
 
+func (x *Store) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Store) GetClockOffsetMs() int64 {
+	if x != nil {
+		return x.ClockOffsetMs
+	}
+	return 0
+}
+
+func (x *Store) GetSaveUs() int64 {
+	if x != nil {
+		return x.SaveUs
+	}
+	return 0
+}
+
 // Member is one process of the store.
 type Member struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1367,7 +1574,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1586,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1599,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Member) GetAddress() string {
@@ -1426,15 +1633,21 @@ type Server struct {
 	// The number of groups that it is primary of.
 	Primaries uint32 `protobuf:"varint,4,opt,name=primaries,proto3" json:"primaries,omitempty"`
 	Draining  bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
-	// Requests a second to the groups that it leads. Only the leader knows.
-	Rate          uint64 `protobuf:"varint,6,opt,name=rate,proto3" json:"rate,omitempty"`
+	// Requests a second to the groups that it leads.
+	Rate uint64 `protobuf:"varint,6,opt,name=rate,proto3" json:"rate,omitempty"`
+	// It is alive, holds its lease, and keeps up with the catalog.
+	Well bool `protobuf:"varint,7,opt,name=well,proto3" json:"well,omitempty"`
+	// Since its last renewal.
+	SilenceMs int64 `protobuf:"varint,8,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	// The length of its own lease.
+	LeaseMs       int64 `protobuf:"varint,9,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1659,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1672,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Server) GetAddress() string {
@@ -1504,6 +1717,27 @@ func (x *Server) GetRate() uint64 {
 	return 0
 }
 
+func (x *Server) GetWell() bool {
+	if x != nil {
+		return x.Well
+	}
+	return false
+}
+
+func (x *Server) GetSilenceMs() int64 {
+	if x != nil {
+		return x.SilenceMs
+	}
+	return 0
+}
+
+func (x *Server) GetLeaseMs() int64 {
+	if x != nil {
+		return x.LeaseMs
+	}
+	return 0
+}
+
 // Group is the tenants that share one allocator.
 type Group struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1518,7 +1752,7 @@ type Group struct {
 	// Counts the group's primaries.
 	Epoch  uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Pinned bool   `protobuf:"varint,7,opt,name=pinned,proto3" json:"pinned,omitempty"`
-	// Requests a second, averaged over some seconds. Only the leader knows.
+	// Requests a second, averaged over some seconds.
 	Rate          uint64 `protobuf:"varint,8,opt,name=rate,proto3" json:"rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1526,7 +1760,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1772,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1785,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Group) GetId() uint64 {
@@ -1627,14 +1861,16 @@ type Transfer struct {
 	// The source has been told to stop serving the tenants. Until then the transfer is queued.
 	Sealed bool `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// The members that an "assign" gives the group.
-	Members       []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
+	Members []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
+	// When it was asked for. Zero in a plan.
+	QueuedUnixMs  int64 `protobuf:"varint,8,opt,name=queued_unix_ms,json=queuedUnixMs,proto3" json:"queued_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1882,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1895,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Transfer) GetKind() string {
@@ -1711,6 +1947,13 @@ func (x *Transfer) GetMembers() []string {
 	return nil
 }
 
+func (x *Transfer) GetQueuedUnixMs() int64 {
+	if x != nil {
+		return x.QueuedUnixMs
+	}
+	return 0
+}
+
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1719,7 +1962,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1974,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1987,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type BackupResponse struct {
@@ -1756,7 +1999,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +2011,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +2024,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BackupResponse) GetFile() []byte {
@@ -1803,7 +2046,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +2058,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +2071,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RestoreRequest) GetPart() []byte {
@@ -1853,7 +2096,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +2108,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2121,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
@@ -1950,31 +2193,52 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\tRebalance\"0\n" +
 	"\rStatusRequest\x12\x1f\n" +
 	"\vleader_only\x18\x01 \x01(\bR\n" +
-	"leaderOnly\"\x8b\x02\n" +
+	"leaderOnly\"\xa2\x03\n" +
 	"\x0eStatusResponse\x12.\n" +
 	"\x05store\x18\x01 \x01(\v2\x18.ledgerline.tso.v1.StoreR\x05store\x123\n" +
 	"\aservers\x18\x02 \x03(\v2\x19.ledgerline.tso.v1.ServerR\aservers\x120\n" +
 	"\x06groups\x18\x03 \x03(\v2\x18.ledgerline.tso.v1.GroupR\x06groups\x129\n" +
 	"\ttransfers\x18\x04 \x03(\v2\x1b.ledgerline.tso.v1.TransferR\ttransfers\x12'\n" +
-	"\x0fbalancer_paused\x18\x05 \x01(\bR\x0ebalancerPaused\"\xc1\x01\n" +
+	"\x0fbalancer_paused\x18\x05 \x01(\bR\x0ebalancerPaused\x129\n" +
+	"\tfailovers\x18\x06 \x03(\v2\x1b.ledgerline.tso.v1.FailoverR\tfailovers\x12%\n" +
+	"\x0efailover_count\x18\a \x01(\x04R\rfailoverCount\x123\n" +
+	"\asamples\x18\b \x03(\v2\x19.ledgerline.tso.v1.SampleR\asamples\"\x8f\x01\n" +
+	"\bFailover\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\tR\x06server\x12\x16\n" +
+	"\x06groups\x18\x02 \x01(\rR\x06groups\x12\x16\n" +
+	"\x06vacant\x18\x03 \x01(\rR\x06vacant\x12\"\n" +
+	"\rbegan_unix_ms\x18\x04 \x01(\x03R\vbeganUnixMs\x12\x17\n" +
+	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs\"w\n" +
+	"\x06Sample\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\x04R\x04rate\x12\x18\n" +
+	"\arefused\x18\x03 \x01(\x04R\arefused\x12&\n" +
+	"\x0flongest_hold_us\x18\x04 \x01(\x03R\rlongestHoldUs\"\x9b\x02\n" +
 	"\x05Store\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breporter\x18\x02 \x01(\tR\breporter\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x123\n" +
 	"\amembers\x18\x04 \x03(\v2\x19.ledgerline.tso.v1.MemberR\amembers\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x19\n" +
-	"\blease_ms\x18\x06 \x01(\x03R\aleaseMs\"V\n" +
+	"\blease_ms\x18\x06 \x01(\x03R\aleaseMs\x12\x17\n" +
+	"\aunix_ms\x18\a \x01(\x03R\x06unixMs\x12&\n" +
+	"\x0fclock_offset_ms\x18\b \x01(\x03R\rclockOffsetMs\x12\x17\n" +
+	"\asave_us\x18\t \x01(\x03R\x06saveUs\"V\n" +
 	"\x06Member\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\"\x9a\x01\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\"\xe8\x01\n" +
 	"\x06Server\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05alive\x18\x03 \x01(\bR\x05alive\x12\x1c\n" +
 	"\tprimaries\x18\x04 \x01(\rR\tprimaries\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x12\n" +
-	"\x04rate\x18\x06 \x01(\x04R\x04rate\"\xc1\x01\n" +
+	"\x04rate\x18\x06 \x01(\x04R\x04rate\x12\x12\n" +
+	"\x04well\x18\a \x01(\bR\x04well\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18\b \x01(\x03R\tsilenceMs\x12\x19\n" +
+	"\blease_ms\x18\t \x01(\x03R\aleaseMs\"\xc1\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\tR\aprimary\x12\x18\n" +
@@ -1983,7 +2247,7 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\atenants\x18\x05 \x03(\x04R\atenants\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06pinned\x18\a \x01(\bR\x06pinned\x12\x12\n" +
-	"\x04rate\x18\b \x01(\x04R\x04rate\"\xb2\x01\n" +
+	"\x04rate\x18\b \x01(\x04R\x04rate\"\xd8\x01\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x04R\x06source\x12\x16\n" +
@@ -1991,7 +2255,8 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\atenants\x18\x04 \x03(\x04R\atenants\x12\x16\n" +
 	"\x06server\x18\x05 \x01(\tR\x06server\x12\x16\n" +
 	"\x06sealed\x18\x06 \x01(\bR\x06sealed\x12\x18\n" +
-	"\amembers\x18\a \x03(\tR\amembers\"\x0f\n" +
+	"\amembers\x18\a \x03(\tR\amembers\x12$\n" +
+	"\x0equeued_unix_ms\x18\b \x01(\x03R\fqueuedUnixMs\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\"E\n" +
@@ -2018,7 +2283,7 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*NotLeader)(nil),       // 0: ledgerline.tso.v1.NotLeader
 	(*ChangeRequest)(nil),   // 1: ledgerline.tso.v1.ChangeRequest
@@ -2040,15 +2305,17 @@ var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*Rebalance)(nil),       // 17: ledgerline.tso.v1.Rebalance
 	(*StatusRequest)(nil),   // 18: ledgerline.tso.v1.StatusRequest
 	(*StatusResponse)(nil),  // 19: ledgerline.tso.v1.StatusResponse
-	(*Store)(nil),           // 20: ledgerline.tso.v1.Store
-	(*Member)(nil),          // 21: ledgerline.tso.v1.Member
-	(*Server)(nil),          // 22: ledgerline.tso.v1.Server
-	(*Group)(nil),           // 23: ledgerline.tso.v1.Group
-	(*Transfer)(nil),        // 24: ledgerline.tso.v1.Transfer
-	(*BackupRequest)(nil),   // 25: ledgerline.tso.v1.BackupRequest
-	(*BackupResponse)(nil),  // 26: ledgerline.tso.v1.BackupResponse
-	(*RestoreRequest)(nil),  // 27: ledgerline.tso.v1.RestoreRequest
-	(*RestoreResponse)(nil), // 28: ledgerline.tso.v1.RestoreResponse
+	(*Failover)(nil),        // 20: ledgerline.tso.v1.Failover
+	(*Sample)(nil),          // 21: ledgerline.tso.v1.Sample
+	(*Store)(nil),           // 22: ledgerline.tso.v1.Store
+	(*Member)(nil),          // 23: ledgerline.tso.v1.Member
+	(*Server)(nil),          // 24: ledgerline.tso.v1.Server
+	(*Group)(nil),           // 25: ledgerline.tso.v1.Group
+	(*Transfer)(nil),        // 26: ledgerline.tso.v1.Transfer
+	(*BackupRequest)(nil),   // 27: ledgerline.tso.v1.BackupRequest
+	(*BackupResponse)(nil),  // 28: ledgerline.tso.v1.BackupResponse
+	(*RestoreRequest)(nil),  // 29: ledgerline.tso.v1.RestoreRequest
+	(*RestoreResponse)(nil), // 30: ledgerline.tso.v1.RestoreResponse
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
@@ -2066,25 +2333,27 @@ var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	15, // 12: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
 	16, // 13: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
 	17, // 14: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
-	24, // 15: ledgerline.tso.v1.ChangeResponse.plan:type_name -> ledgerline.tso.v1.Transfer
-	20, // 16: ledgerline.tso.v1.StatusResponse.store:type_name -> ledgerline.tso.v1.Store
-	22, // 17: ledgerline.tso.v1.StatusResponse.servers:type_name -> ledgerline.tso.v1.Server
-	23, // 18: ledgerline.tso.v1.StatusResponse.groups:type_name -> ledgerline.tso.v1.Group
-	24, // 19: ledgerline.tso.v1.StatusResponse.transfers:type_name -> ledgerline.tso.v1.Transfer
-	21, // 20: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
-	18, // 21: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	1,  // 22: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	25, // 23: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
-	27, // 24: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
-	19, // 25: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	2,  // 26: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	26, // 27: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
-	28, // 28: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
-	25, // [25:29] is the sub-list for method output_type
-	21, // [21:25] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	26, // 15: ledgerline.tso.v1.ChangeResponse.plan:type_name -> ledgerline.tso.v1.Transfer
+	22, // 16: ledgerline.tso.v1.StatusResponse.store:type_name -> ledgerline.tso.v1.Store
+	24, // 17: ledgerline.tso.v1.StatusResponse.servers:type_name -> ledgerline.tso.v1.Server
+	25, // 18: ledgerline.tso.v1.StatusResponse.groups:type_name -> ledgerline.tso.v1.Group
+	26, // 19: ledgerline.tso.v1.StatusResponse.transfers:type_name -> ledgerline.tso.v1.Transfer
+	20, // 20: ledgerline.tso.v1.StatusResponse.failovers:type_name -> ledgerline.tso.v1.Failover
+	21, // 21: ledgerline.tso.v1.StatusResponse.samples:type_name -> ledgerline.tso.v1.Sample
+	23, // 22: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
+	18, // 23: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	1,  // 24: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	27, // 25: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	29, // 26: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	19, // 27: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	2,  // 28: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	28, // 29: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	30, // 30: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	27, // [27:31] is the sub-list for method output_type
+	23, // [23:27] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_admin_proto_init() }
@@ -2115,7 +2384,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

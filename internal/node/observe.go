@@ -1,0 +1,106 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ledgerline/tso/internal/admin"
+	"github.com/ledgerline/tso/internal/api"
+)
+
+// reportLife bounds what any number of browsers and scrapers can take of a member's lock.
+const reportLife = 250 * time.Millisecond
+
+// observer is a store member's diagnosis of the cluster, for its page and its metrics.
+type observer struct {
+	store api.Store
+
+	mu     sync.Mutex
+	latest admin.Report
+	taken  time.Time
+}
+
+// report returns a Report that others share: never change it.
+func (o *observer) report() admin.Report {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if time.Since(o.taken) > reportLife {
+		o.latest, o.taken = admin.NewReport(api.StatusToProto(o.store.Status())), time.Now()
+	}
+	return o.latest
+}
+
+var riskLabels = map[admin.Risk]string{
+	admin.NoPrimary: "no_primary", admin.LowCeiling: "low_ceiling", admin.NoStandby: "no_standby",
+	admin.FarAhead: "far_ahead", admin.OneStandby: "one_standby",
+}
+
+// Describe implements prometheus.Collector. Saying nothing lets the metrics come and go with the lead.
+func (*observer) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector. No label names a tenant, a group or a server.
+func (o *observer) Collect(out chan<- prometheus.Metric) {
+	r, to := o.report(), scrape(out)
+	to.gauge("tso_store_clock_offset_seconds", "How far this member's clock is ahead of the majority's.", r.Store.ClockOffset.Seconds())
+	to.gauge("tso_store_save_seconds", "How long this member's last write to its disk took, or the present one has taken.", r.Store.SaveTime.Seconds())
+	to.counter("tso_failovers_total", "Failovers that this member has seen.", float64(r.FailoverCount))
+	if len(r.Failovers) > 0 {
+		to.gauge("tso_last_failover_seconds", "From the last failed server's last renewal until its standbys were promoted.", float64(r.Failovers[0].TookMS)/1000)
+	}
+	// Every member tells of the ceilings, because they run out just when there is no leader.
+	if len(r.Groups) > 0 {
+		byLead := func(a, b admin.Group) int { return cmp.Compare(a.LeadMS, b.LeadMS) }
+		to.gauge("tso_ceiling_lead_min_seconds", "How far the lowest ceiling is ahead of real time.", slices.MinFunc(r.Groups, byLead).Lead().Seconds())
+		to.gauge("tso_ceiling_lead_max_seconds", "How far the highest ceiling is ahead of real time.", slices.MaxFunc(r.Groups, byLead).Lead().Seconds())
+	}
+	if r.Store.Leader == r.Store.Reporter {
+		collectCluster(to, r)
+	}
+}
+
+// collectCluster is for the leader alone, so that a query need not choose between views.
+func collectCluster(to scrape, r admin.Report) {
+	tenants, _ := r.Totals()
+	to.gauge("tso_tenants", "Tenants.", float64(tenants))
+	to.gauge("tso_tenants_waiting", "Tenants whose groups have no live primary.", float64(r.Waiting()))
+	to.gauge("tso_groups", "Groups.", float64(len(r.Groups)))
+	for risk, label := range riskLabels {
+		to.gauge("tso_groups_at_risk", "Groups that have a risk.", float64(len(r.AtRisk(risk))), "risk", label)
+	}
+	servers, members := map[string]float64{}, map[string]float64{}
+	for _, s := range r.Servers {
+		servers[s.State()]++
+	}
+	for _, state := range admin.ServerStates {
+		to.gauge("tso_servers", "Timestamp servers. One that is down is forgotten after an hour.", servers[state], "state", state)
+	}
+	for _, m := range r.Store.Members {
+		members[m.State]++
+	}
+	for _, state := range admin.MemberStates {
+		to.gauge("tso_store_members", "Store members, as the leader sees them.", members[state], "state", state)
+	}
+	var oldest time.Duration
+	for _, t := range r.Transfers {
+		oldest = max(oldest, t.Age())
+	}
+	to.gauge("tso_transfers", "Transfers that have not ended.", float64(len(r.Transfers)))
+	to.gauge("tso_oldest_transfer_seconds", "The age of the oldest of them.", oldest.Seconds())
+	to.gauge("tso_balancer_paused", "1 while the balancer is paused.", oneIf(r.BalancerPaused))
+}
+
+// scrape takes the metrics of one collection. A label is a name and then a value.
+type scrape chan<- prometheus.Metric
+
+func (s scrape) gauge(name, help string, value float64, label ...string) {
+	half := len(label) / 2
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, label[:half], nil), prometheus.GaugeValue, value, label[half:]...)
+}
+
+func (s scrape) counter(name, help string, value float64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.CounterValue, value)
+}
