@@ -76,7 +76,7 @@ func (m *Member) noteDirect(p *peer, message *wire.Message) {
 func (m *Member) heardDirectly(p *peer) bool { return p.direct.Within(directTimeout, m.now) }
 
 func (m *Member) heardSteadily(p *peer) bool {
-	return p.hello.Proven && p.heard.Within(directTimeout, m.now) && !p.resumed.Within(steadyTime, m.now)
+	return p.heard.Within(directTimeout, m.now) && !p.resumed.Within(steadyTime, m.now)
 }
 
 // addresses returns those of the other members that match.
@@ -96,8 +96,10 @@ func (m *Member) outclassed() bool {
 		return p == m.self || m.heardSteadily(p) && slices.Contains(p.hello.Steady, m.self.address)
 	}
 	independent := func(p *peer) bool {
-		others := m.count(func(q *peer) bool { return q == p || q != m.self && slices.Contains(p.hello.Steady, q.address) })
-		return p != m.self && p.heard.Within(wallTimeout, m.now) && others >= m.majority()
+		others := m.count(func(q *peer) bool {
+			return q != m.self && q.hello.Proven && (q == p || slices.Contains(p.hello.Steady, q.address))
+		})
+		return p != m.self && p.hello.Proven && p.heard.Within(wallTimeout, m.now) && others >= m.majority()
 	}
 	return m.count(linked) < m.majority() && m.count(independent) >= m.majority()
 }

@@ -85,7 +85,7 @@ type Hello struct {
 	Unpromised time.Duration `cbor:"12,keyasint,omitempty"`
 	// Direct lists the members whose Hellos reach it with no detour.
 	Direct []catalog.Address `cbor:"13,keyasint,omitempty"`
-	// Steady lists the proven members that it has been hearing without a break.
+	// Steady lists the members that it has been hearing without a break.
 	Steady []catalog.Address `cbor:"14,keyasint,omitempty"`
 }
 
