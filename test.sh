@@ -13,6 +13,7 @@ fi
 
 echo "== vet"
 go vet ./...
+GOOS=linux go vet -C experiments/tcp .
 go vet -C test/pdclient ./...
 
 echo "== staticcheck"

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/courier"
 	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/trust"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -42,7 +43,7 @@ func framed(store []string) bench.Dialer {
 		c.timer = time.AfterFunc(time.Hour, func() {
 			c.do(func(now clock.Instant) { c.armed = 0; c.core.Tick(now) })
 		})
-		c.courier, err = courier.New(courier.Config{}, c.receive, c.broken)
+		c.courier, err = courier.New(courier.Config{Store: c.store}, func(reply wire.Reply, _ trust.Role) { c.receive(reply) }, c.broken)
 		return c, err
 	}
 }
