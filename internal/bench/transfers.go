@@ -118,6 +118,9 @@ func merge(ctx context.Context, t *trial, targets int) error {
 	if len(status.Groups) < mergesAtOnce+targets {
 		return fmt.Errorf("this trial needs %d groups", mergesAtOnce+targets)
 	}
+	// The first target has the busiest tenant, or a pause of its could go unseen.
+	hot := slices.IndexFunc(status.Groups, func(g cluster.Group) bool { return slices.Contains(g.Tenants, t.popular[0]) })
+	status.Groups[hot], status.Groups[mergesAtOnce] = status.Groups[mergesAtOnce], status.Groups[hot]
 	sources := status.Groups[:mergesAtOnce]
 	var requests []*tsov1.ChangeRequest
 	for i, source := range sources {

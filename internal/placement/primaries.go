@@ -63,7 +63,7 @@ func (r *round) load(counts func(*group) bool) {
 func (r *round) evacuate() {
 	for _, s := range r.servers {
 		for _, g := range slices.Backward(s.leads) {
-			if s.Draining && !g.taken && r.affords(catalog.Handover, maxHandovers) {
+			if s.Draining && r.movable(g) && r.affords(catalog.Handover, maxHandovers) {
 				g.weight = max(g.rate, evenGap*r.level)
 				r.handOver(g, s, slices.MinFunc(r.weighed, byWeight))
 			}
