@@ -29,6 +29,8 @@ watched each for 5 minutes after it had had 90 s to settle.
   lies just under a threshold crosses it in the end. None had a second. The test allows one, and no group moved twice.
 - `tso rebalance` left a new server one primary short, because its first round had spent most groups on repairs
   and later rounds put up with the rest. A round that was hindered now tells the next to go on.
+- `tso rebalance` also believed a group's first report, and a process test caught it leaving 8 of 12 primaries on
+  one server after a single burst. A group that is not measured yet now counts as an average one.
 
 **Merging is timid**, because it destroys a group that an operator may be about to name. It waits 10 minutes, even
 under `tso rebalance`, and leaves 8 groups a server. It never touches what a split made, so a tenant that was busy

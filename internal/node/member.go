@@ -181,16 +181,25 @@ func (n *memberNode) Rebalance(ctx context.Context, dryRun bool) (done []catalog
 		return done, err
 	}
 	// Only the first round is thorough, or it would chase a noisy load for ever.
-	for mode, more := placement.Thorough, true; more && err == nil; mode = placement.Eager {
-		_, err = n.submit(ctx, func(now clock.Instant, request catalog.RequestID) error {
-			ops, err := n.member.Rebalance(now, request, mode)
-			if done, more = append(done, ops...), len(ops) > 0; !more && err == nil {
+	for mode := placement.Thorough; ; mode = placement.Eager {
+		var ops []catalog.Operation
+		_, err := n.submit(ctx, func(now clock.Instant, request catalog.RequestID) (err error) {
+			if ops, err = n.member.Rebalance(now, request, mode); err == nil && len(ops) == 0 {
 				n.conclude(request, submission{})
 			}
 			return err
 		})
+		if done = append(done, ops...); err != nil || len(ops) == 0 {
+			return done, err
+		}
+		if slices.ContainsFunc(ops, func(op catalog.Operation) bool { return op.Kind == catalog.Split }) {
+			select { // Until the busy tenant's new group is measured, its server would pass for a quiet one.
+			case <-ctx.Done():
+				return done, ctx.Err()
+			case <-time.After(placement.MeasureTime):
+			}
+		}
 	}
-	return done, err
 }
 
 // submit waits for the outcome of what start submits.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/wire"
@@ -11,6 +12,8 @@ const (
 	// A rate is a moving average over about this many reports, and is trusted after minReports.
 	averagedReports = 8
 	minReports      = 4
+	// MeasureTime is how long it takes to learn the load of a new group.
+	MeasureTime = (minReports + 2) * time.Second
 
 	// quietRate is the requests a second below which a server's load is mostly chance.
 	quietRate = 100
@@ -76,25 +79,43 @@ func (r *round) weigh() {
 	if len(groups) == 0 {
 		return
 	}
+	r.rate = estimate(groups)
 	level := fairShare(groups, len(r.weighed))
 	idle := max(quietRate-level, minIdleShare*level)
 	r.level = level + idle
 	for _, g := range groups {
-		g.weight = g.rate + idle*float64(len(r.weighed))/float64(len(groups))
-		r.rate += g.rate
+		g.weight += idle * float64(len(r.weighed)) / float64(len(groups))
 	}
 }
 
-// fairShare returns the rate that each server would have if all were even, apart
+// estimate sets each group's weight to its rate, and returns their sum. Only an eager round has groups
+// that are not measured yet. They count as average ones: a report or two may be all burst.
+func estimate(groups []*group) float64 {
+	var sum, measured float64
+	for _, g := range groups {
+		if g.measured() {
+			sum, measured = sum+g.rate, measured+1
+		}
+	}
+	mean := sum / max(measured, 1)
+	for _, g := range groups {
+		if g.weight = mean; g.measured() {
+			g.weight = g.rate
+		}
+	}
+	return mean * float64(len(groups))
+}
+
+// fairShare returns the weight that each server would have if all were even, apart
 // from those that one group fills by itself.
 func fairShare(groups []*group, servers int) float64 {
 	for limit := math.Inf(1); ; {
 		rest, others := 0.0, servers
 		for _, g := range groups {
-			if g.rate > limit {
+			if g.weight > limit {
 				others--
 			} else {
-				rest += g.rate
+				rest += g.weight
 			}
 		}
 		// Leaving a server out lowers the share, and then another group may be above it.

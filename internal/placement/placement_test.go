@@ -126,6 +126,15 @@ func TestRebalanceWaitsForNothing(t *testing.T) {
 	}
 }
 
+func TestRebalanceDoesNotTakeOneBurstForTheLoad(t *testing.T) {
+	s := begin(t, 3, 1, 12, 240)
+	s.rates[1], s.rates[2] = 500, 500
+	s.report()
+	if ops := s.round(Thorough); ops != 0 {
+		t.Errorf("after one report it started %+v", s.done)
+	}
+}
+
 func TestTwoBusyGroupsArePartedThoughNoServerHasRoom(t *testing.T) {
 	s := begin(t, 4, 1, 80, 80)
 	for tenant := range catalog.TenantID(80) {
