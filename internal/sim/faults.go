@@ -22,7 +22,7 @@ const (
 type fault func(r *run, victim *Machine) (undo func())
 
 var faults = []fault{
-	(*run).crash, (*run).bounce, (*run).terminate, (*run).blackout, (*run).storeBlackout, (*run).ambush,
+	(*run).crash, (*run).bounce, (*run).terminate, (*run).blackout, (*run).storeBlackout, (*run).ambush, (*run).blindside,
 	(*run).pause, (*run).freeze,
 	(*run).isolate, (*run).strand, (*run).partition, (*run).cutLinks, (*run).hide, (*run).muffle, (*run).noise, (*run).echo,
 	(*run).slowDisk, (*run).hangDisk, (*run).swapDisk, (*run).swapDisk, (*run).rewind,
@@ -136,6 +136,16 @@ func (r *run) ambush(m *Machine) func() {
 	r.later(2*r.setup.Lease, r.Cut(side, r.Others(side...)))
 	for _, member := range pick(r.rand, r.Members, some(r.rand, r.Members)) {
 		r.bounce(member)
+	}
+	return func() {}
+}
+
+// blindside keeps all news from a primary, which is revoked for that in mid-lease while the members restart in turn.
+func (r *run) blindside(m *Machine) func() {
+	r.later(5*time.Second, r.Disturb(r.Members, []*Machine{m}, Noise{Loss: 1, Only: connections}))
+	r.operate()
+	for i, member := range shuffled(r.rand, r.Members) {
+		r.later(2*time.Second+time.Duration(i)*300*ms+r.about(100*ms), func() { r.bounce(member) })
 	}
 	return func() {}
 }

@@ -1,4 +1,3 @@
-// Package sim runs the product's own cores on a simulated network, disks and clocks.
 package sim
 
 import (
