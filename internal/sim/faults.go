@@ -68,6 +68,13 @@ func (r *run) inflict(victim *Machine) {
 	}
 }
 
+// linger gives one long fault a run the time to play out, and perhaps the stage to itself.
+func (r *run) linger(d time.Duration) {
+	if !r.lingered {
+		r.lingered, r.end, r.hush = true, max(r.end, r.now+d), r.now+pick(r.rand, 0, d)
+	}
+}
+
 // outage draws how long a fault lasts. Many end just as a lease does, or just after a failover.
 func (r *run) outage() time.Duration {
 	if r.chance(0.3) {
@@ -143,7 +150,9 @@ func (r *run) ambush(m *Machine) func() {
 // blindside keeps all news from a primary, which is revoked for that in mid-lease while the members restart in turn.
 func (r *run) blindside(m *Machine) func() {
 	r.later(5*time.Second, r.Disturb(r.Members, []*Machine{m}, Noise{Loss: 1, Only: connections}))
+	r.later(5*time.Second, r.Cut(some(r.rand, r.Clients), []*Machine{m})) // These will find its successor.
 	r.operate()
+	r.linger(6 * time.Second)
 	for i, member := range shuffled(r.rand, r.Members) {
 		r.later(2*time.Second+time.Duration(i)*300*ms+r.about(100*ms), func() { r.bounce(member) })
 	}
@@ -297,10 +306,7 @@ func (r *run) rewind(*Machine) func() {
 	members := shuffled(r.rand, r.Members)
 	laggards, swapped, holders := members[:r.majority()-1], members[r.majority()-1], members[r.majority():]
 	r.backUp()
-	if !r.rewound { // Leave time for the restart, which waits seconds for the holders.
-		r.rewound, r.end = true, max(r.end, r.now+7*time.Second)
-		r.hush = r.now + pick(r.rand, 0, 6*time.Second)
-	}
+	r.linger(7 * time.Second) // The restart waits seconds for the holders.
 	mend := r.Cut(laggards, r.Others(laggards...))
 	if r.mix.operationGap != 0 {
 		r.later(r.between(time.Millisecond, 500*time.Millisecond), r.operate)

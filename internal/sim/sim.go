@@ -45,12 +45,12 @@ type run struct {
 	hot                 []catalog.TenantID
 	lastTenant, created catalog.TenantID // Tenants beyond the last are created once, and never deleted.
 
-	backups map[*Machine][][]byte
-	end     time.Duration // Of the faults.
-	hush    time.Duration // No fault begins before it.
-	aimed   time.Duration // When a fault was last aimed.
-	rewound bool
-	faults  int
+	backups  map[*Machine][][]byte
+	end      time.Duration // Of the faults.
+	hush     time.Duration // No fault begins before it.
+	aimed    time.Duration // When a fault was last aimed.
+	lingered bool
+	faults   int
 }
 
 // Run draws a cluster, a workload and faults from a seed, and judges what comes of
