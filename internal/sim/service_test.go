@@ -170,7 +170,7 @@ func TestCallEndsAtItsDeadlineWhateverIsDown(t *testing.T) {
 // haunt lets some seconds pass, and copies of what a machine sends in them keep turning up for a minute.
 func (s story) haunt(m *Machine) {
 	var mends []func()
-	for range 20 {
+	for range 30 {
 		mends = append(mends, s.Disturb([]*Machine{m}, s.Others(m), Noise{Repeat: 1, Delay: time.Minute}))
 	}
 	s.Run(5 * time.Second)
@@ -186,7 +186,8 @@ func TestLateMessagesDoNotKeepADeadLeaderOrServerAlive(t *testing.T) {
 	s.haunt(primary)
 	leader.PowerOff()
 	primary.PowerOff()
-	s.until("it is revoked", func() bool { return s.Catalog().Servers[primary.Address].State == catalog.Revoked })
+	s.Run(2 * time.Second)
+	s.expect(s.Catalog().Servers[primary.Address].State == catalog.Revoked, "it has not been revoked")
 	s.served()
 }
 
@@ -221,7 +222,7 @@ func TestLeaderThatLosesMostMessagesMakesWay(t *testing.T) {
 }
 
 func TestLateRelayedRepliesDoNotPutOffAClaim(t *testing.T) {
-	s := tell(t)
+	s := tell(t, func(s *Setup) { s.Servers = 2 })
 	primary := s.Primary(1)
 	s.Cut([]*Machine{primary}, s.Clients)
 	s.haunt(primary)
@@ -229,13 +230,13 @@ func TestLateRelayedRepliesDoNotPutOffAClaim(t *testing.T) {
 	s.served()
 }
 
-func TestSecondRestartDoesNotWaitOutTheLeasesAgain(t *testing.T) {
+func TestRestartCountsItsWaitFromTheLastPromise(t *testing.T) {
 	s := tell(t, withLease(3*time.Second))
+	era := s.Catalog().Era
 	each(s.Members, (*Machine).PowerOff)
 	each(s.Members[:2], (*Machine).Start)
-	s.until("the restart has a leader", func() bool { return s.Catalog().Restarting() })
-	s.follower().HangDisk()
-	s.Members[2].Start()
+	s.Run(4 * time.Second) // The lease runs out during the wait for the third member, not after it.
+	s.expect(s.Catalog().Era != era, "the store is still waiting")
 	s.served()
 }
 
@@ -246,8 +247,8 @@ func TestBalancerDoesNotHandAGroupBackToAServerThatClientsCannotReach(t *testing
 	hidden := s.Primary(1)
 	s.Cut([]*Machine{hidden}, slices.Concat(s.Clients, s.Servers))
 	s.served()
-	s.Run(3 * time.Second)
-	s.expect(s.Catalog().Primaries()[hidden.Address] == 0, "it leads groups again")
+	leads := func() bool { return s.Catalog().Primaries()[hidden.Address] > 0 }
+	s.expect(!s.Await(8*time.Second, leads), "it leads groups again")
 }
 
 // A deaf server goes on renewing. If members went on promising until it was found out,
