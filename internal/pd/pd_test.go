@@ -62,7 +62,7 @@ func TestAServerRelaysForATenantThatHasLeftIt(t *testing.T) {
 
 func TestOnlyRefusalsThatCanPassAreWordedForARetry(t *testing.T) {
 	for verdict, retried := range map[wire.Verdict]bool{
-		wire.Refused: true, wire.UnknownTenant: false, wire.Malformed: false, wire.WrongCluster: false,
+		wire.Refused: true, wire.UnknownTenant: false, wire.Malformed: false, wire.WrongCluster: false, wire.Forbidden: false,
 	} {
 		oracle, stream, _ := open(t, 7, 1)
 		go func() {

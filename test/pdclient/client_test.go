@@ -1,11 +1,15 @@
 package pdclient
 
 import (
+	"path/filepath"
 	"strconv"
 	"testing"
 
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/opt"
+
+	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 func TestTransfersCostTiKVsClientNotOneError(t *testing.T) {
@@ -65,12 +69,32 @@ func TestAKeyspacesNameIsItsTenantsID(t *testing.T) {
 }
 
 func TestAnUnknownKeyspaceIsServedByNoOtherGroup(t *testing.T) {
-	r := start(t)
-	client, err := pd.NewClientWithKeyspace(r.within(patience), tenants+1, r.Store(), pd.SecurityOption{}, opt.WithMaxErrorRetry(1))
-	if err == nil {
-		_, _, err = client.GetTS(r.within(promise)) // Its context ends it: Close panics in a client that found no group.
-	}
-	if err == nil {
+	if r := startIdle(t, cluster.Config{}); r.askOnce(tenants+1, pd.SecurityOption{}) == nil {
 		t.Error("a tenant that does not exist got a timestamp")
 	}
+}
+
+func TestACertificateLimitsTiKVsClientToItsTenants(t *testing.T) {
+	r := startIdle(t, cluster.Config{Secure: true})
+	own, err := trust.ParseTenants("2")
+	r.must(err)
+	dir, err := r.Certify(trust.Identity{Role: trust.Client, Name: "billing", Tenants: own})
+	r.must(err)
+	security := pd.SecurityOption{
+		CAPath: filepath.Join(dir, trust.AuthorityFile), CertPath: filepath.Join(dir, trust.CertificateFile), KeyPath: filepath.Join(dir, trust.KeyFile),
+	}
+
+	r.must(r.askOnce(2, security))
+	if r.askOnce(3, security) == nil {
+		t.Error("the client got another tenant's timestamp")
+	}
+}
+
+// askOnce makes a client for one call. Its context ends it: Close panics in a client that found no group.
+func (r *rig) askOnce(tenant uint32, security pd.SecurityOption) error {
+	client, err := pd.NewClientWithKeyspace(r.within(patience), tenant, r.Store(), security, opt.WithMaxErrorRetry(1))
+	if err != nil {
+		return err
+	}
+	return r.ask(r.within(promise), client, 0, tenant)
 }

@@ -69,15 +69,21 @@ type rig struct {
 	served [tenants * clientsPerTenant]time.Duration // When each client's latest answered call was sent.
 }
 
-func start(t *testing.T) *rig {
+// startIdle returns a rig with no load.
+func startIdle(t *testing.T, config cluster.Config) *rig {
 	r := &rig{t: t}
 	var err error
-	r.Cluster, err = cluster.Start(r.within(patience), cluster.Config{Binary: binary})
+	config.Binary = binary
+	r.Cluster, err = cluster.Start(r.within(patience), config)
 	r.must(err)
 	t.Cleanup(func() { r.Close() })
 	r.must(r.Init(r.within(patience), groups, tenants))
 	r.run("group pin 1 2 3")
+	return r
+}
 
+func start(t *testing.T) *rig {
+	r := startIdle(t, cluster.Config{})
 	var load sync.WaitGroup
 	ctx, stop := context.WithCancel(context.Background())
 	for id := range uint32(len(r.served)) {
