@@ -1,0 +1,15 @@
+# From the repository's root:  docker build -f deploy/Dockerfile --build-arg RELEASE=v0.1.0 -t tso .
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+ARG RELEASE
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X main.release=${RELEASE}" -o /out/tso ./cmd/tso && mkdir /out/data
+
+FROM scratch
+COPY --from=build /out/tso /tso
+COPY --from=build --chown=65532:65532 /out/data /var/lib/tso
+USER 65532:65532
+EXPOSE 7001/tcp 7001/udp 7101/tcp 7101/udp
+ENTRYPOINT ["/tso"]

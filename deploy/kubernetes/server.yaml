@@ -1,0 +1,97 @@
+# Servers have no disk. They are a StatefulSet for the names, which their certificates hold.
+apiVersion: v1
+kind: Service
+metadata:
+  name: tso-server
+spec:
+  # Clients and peers go straight to a pod, by the name that it advertises. They must find it before it is ready.
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {app: tso-server}
+  ports:
+    - {name: tcp, port: 7101, protocol: TCP}
+    - {name: udp, port: 7101, protocol: UDP}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tso-server
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: tso-server}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: tso-server
+spec:
+  serviceName: tso-server
+  replicas: 3
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app: tso-server}
+  template:
+    metadata:
+      labels: {app: tso-server}
+    spec:
+      automountServiceAccountToken: false
+      # A Service named tso-store would otherwise set variables that look like ours.
+      enableServiceLinks: false
+      terminationGracePeriodSeconds: 15
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 65532
+        seccompProfile: {type: RuntimeDefault}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: tso-server}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: tso-server}
+      containers:
+        - name: tso
+          image: tso
+          args: [serve]
+          env:
+            - name: POD
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - {name: TSO_LISTEN, value: "0.0.0.0:7101"}
+            - {name: TSO_ADVERTISE, value: "$(POD).tso-server.tso.svc:7101"}
+            - name: TSO_STORE
+              value: tso-store-0.tso-store.tso.svc:7001,tso-store-1.tso-store.tso.svc:7001,tso-store-2.tso-store.tso.svc:7001
+            - name: TSO_ZONE # Empty, unless the cluster copies this label from nodes to pods.
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
+            - {name: TSO_TLS, value: /etc/tso}
+            - {name: TSO_LOG_FORMAT, value: json}
+          ports:
+            - {name: tcp, containerPort: 7101, protocol: TCP}
+            - {name: udp, containerPort: 7101, protocol: UDP}
+          readinessProbe:
+            httpGet: {path: /readyz, port: tcp, scheme: HTTPS}
+            periodSeconds: 2
+          livenessProbe:
+            httpGet: {path: /healthz, port: tcp, scheme: HTTPS}
+          resources:
+            # No limit on CPU: a throttled process misses its renewals.
+            requests: {cpu: "1", memory: 512Mi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            # Each pod sees only its own key.
+            - {name: tls, mountPath: /etc/tso/ca.crt, subPath: ca.crt}
+            - {name: tls, mountPath: /etc/tso/tls.crt, subPathExpr: $(POD).crt}
+            - {name: tls, mountPath: /etc/tso/tls.key, subPathExpr: $(POD).key}
+      volumes:
+        - name: tls
+          secret: {secretName: tso-tls, defaultMode: 0440}

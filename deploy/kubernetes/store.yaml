@@ -1,0 +1,102 @@
+apiVersion: v1
+kind: Service
+metadata:
+  name: tso-store
+spec:
+  # Clients and peers go straight to a pod, by the name that it advertises. They must find it before it is ready.
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {app: tso-store}
+  ports:
+    - {name: tcp, port: 7001, protocol: TCP}
+    - {name: udp, port: 7001, protocol: UDP}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tso-store
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: tso-store}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: tso-store
+spec:
+  serviceName: tso-store
+  replicas: 3
+  podManagementPolicy: Parallel # A new store forms only once all its members are up.
+  selector:
+    matchLabels: {app: tso-store}
+  template:
+    metadata:
+      labels: {app: tso-store}
+    spec:
+      automountServiceAccountToken: false
+      # A Service named tso-store would otherwise set variables that look like ours.
+      enableServiceLinks: false
+      terminationGracePeriodSeconds: 15
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 65532
+        seccompProfile: {type: RuntimeDefault}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: tso-store}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: tso-store}
+      containers:
+        - name: tso
+          image: tso
+          args: [store]
+          env:
+            - name: POD
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - {name: TSO_LISTEN, value: "0.0.0.0:7001"}
+            - {name: TSO_ADVERTISE, value: "$(POD).tso-store.tso.svc:7001"}
+            - name: TSO_PEERS
+              value: tso-store-0.tso-store.tso.svc:7001,tso-store-1.tso-store.tso.svc:7001,tso-store-2.tso-store.tso.svc:7001
+            - {name: TSO_DATA, value: /var/lib/tso}
+            - {name: TSO_TLS, value: /etc/tso}
+            - {name: TSO_LOG_FORMAT, value: json}
+          ports:
+            - {name: tcp, containerPort: 7001, protocol: TCP}
+            - {name: udp, containerPort: 7001, protocol: UDP}
+          readinessProbe:
+            httpGet: {path: /readyz, port: tcp, scheme: HTTPS}
+            periodSeconds: 2
+          livenessProbe:
+            httpGet: {path: /healthz, port: tcp, scheme: HTTPS}
+          resources:
+            # No limit on CPU: a throttled process misses its renewals.
+            requests: {cpu: "1", memory: 512Mi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            # Each pod sees only its own key.
+            - {name: tls, mountPath: /etc/tso/ca.crt, subPath: ca.crt}
+            - {name: tls, mountPath: /etc/tso/tls.crt, subPathExpr: $(POD).crt}
+            - {name: tls, mountPath: /etc/tso/tls.key, subPathExpr: $(POD).key}
+            - {name: data, mountPath: /var/lib/tso}
+      volumes:
+        - name: tls
+          secret: {secretName: tso-tls, defaultMode: 0440}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 1Gi}
