@@ -94,7 +94,7 @@ A restore is safe only if all of this is so, and it will not guess:
      Give it with --advanced-to TIMESTAMP, or say --advanced-to none. If this backup
      was restored before, that counts: give the first timestamp that was issued then.
   3. The old store's clocks were never more than %d s ahead of the new store's.
-     If they were, give the highest timestamp that they can have shown as --advanced-to.`
+     If they were, give the highest timestamp that they can have shown as --advanced-to`
 
 const restored = `restored %s
 next:
