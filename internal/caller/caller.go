@@ -167,7 +167,7 @@ func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 	from, to := l.find(f.firstCall), l.find(f.lastCall+1)
 	switch {
 	case trusted:
-		c.guides.server = f.peer
+		c.guides.server, f.peer.issued = f.peer, c.now
 		l.attempts, l.since = 0, c.now
 		c.finish(l, from, to, reply.First, nil)
 	case reply.Verdict == wire.UnknownTenant:

@@ -30,6 +30,7 @@ type route struct {
 type peer struct {
 	address   catalog.Address
 	owedSince clock.Instant // Since when we have asked it and got nothing of use.
+	issued    clock.Instant // When it last gave us values.
 	anchor    anchor
 	refresh   wire.RequestID
 	refreshed clock.Instant
@@ -74,7 +75,8 @@ func (c *Caller) dispatch(f flight, request wire.Request) {
 		hedge.Quiet = quiet
 		c.send(f, standbys[r.standby%len(standbys)], hedge)
 	}
-	if c.now.Sub(l.since) < lostAfter {
+	// A primary that still issues to us is in touch with the store. It is overloaded, and others know no better way.
+	if c.now.Sub(l.since) < lostAfter || primary.issued.Within(lostAfter, c.now) {
 		return
 	}
 	if g := c.guides.server; g != nil && !slices.Contains(r.members, g) {

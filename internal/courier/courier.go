@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	// A stream is tried after this much silence. It is longer than a failover takes,
-	// so that a server's death does not set thousands of clients dialling it.
+	// A stream is tried after this much silence.
 	fallbackAfter = time.Second
+	// Where datagrams have got through before, silence more likely means overload or a
+	// failover, and thousands of clients dialling would make either worse.
+	provenFallbackAfter = 5 * time.Second
 	// fallbackMisses keeps one lost datagram and an idle spell from looking like silence.
 	fallbackMisses = 3
 
@@ -61,6 +63,7 @@ type Courier struct {
 type path struct {
 	missed int
 	since  clock.Instant
+	proven bool // It has answered one before.
 }
 
 // packet is room for a request, and for its envelope.
@@ -143,7 +146,15 @@ func (c *Courier) choose(now clock.Instant, to catalog.Address) (peer netip.Addr
 	if p.missed++; p.missed == 1 {
 		p.since = now
 	}
-	return peer, c.padding, c.blocked || p.missed > fallbackMisses && now.Sub(p.since) >= fallbackAfter
+	return peer, c.padding, c.blocked || p.silent(now)
+}
+
+func (p *path) silent(now clock.Instant) bool {
+	patience := fallbackAfter
+	if p.proven {
+		patience = provenFallbackAfter
+	}
+	return p.missed > fallbackMisses && now.Sub(p.since) >= patience
 }
 
 // lookUp returns an invalid address while a name is being looked up. The caller's next attempt will find it.
@@ -179,7 +190,7 @@ func (c *Courier) heard(peer netip.AddrPort, cramped bool) {
 	defer c.mu.Unlock()
 	c.blocked = false
 	if p := c.paths[peer]; p != nil {
-		p.missed = 0
+		p.missed, p.proven = 0, true
 	}
 	if cramped {
 		c.padding = wire.FullPadding

@@ -27,10 +27,13 @@ const (
 	shrink   = 0.8
 	grow     = 1.1
 	minShare = 0.05
+	// leastServed is the part of its capacity that a reader keeps for answering. If reading alone
+	// cannot empty the queue, shedding more would only end with nobody served.
+	leastServed = 0.4
 
 	// A refusal costs as much as an answer, so only one in this many is sent. The
 	// other clients' timers make them back off just as well.
-	refuseEvery = 16
+	refuseEvery = 64
 )
 
 // Verdict is what to do with a request.
@@ -54,6 +57,9 @@ type Shedder struct {
 	busiest uint32
 	salt    uint64 // Changes each interval, so that no tenant shares a flood's bucket for long.
 	shed    uint
+
+	served   int // In this interval.
+	capacity int // The most that an interval served while the queue stood, before shedding began.
 }
 
 // Read notes a read of the socket, and whether it left packets behind.
@@ -66,10 +72,13 @@ func (s *Shedder) Read(now clock.Instant, backlog bool) {
 		s.standing = 0
 	}
 	busiest := float64(s.busiest)
+	if s.share == 0 {
+		s.capacity = max(s.capacity*min(s.standing, 1), s.served)
+	}
 	switch {
-	case s.share != 0 && s.standing > 0:
+	case s.share != 0 && s.standing > 0 && float64(s.served) >= leastServed*float64(s.capacity):
 		s.share = max(min(s.share, busiest)*shrink, minShare)
-	case s.standing >= grace:
+	case s.share == 0 && s.standing >= grace:
 		s.share = max(busiest*shrink, minShare)
 	case s.share*grow > 2*busiest:
 		s.share = 0
@@ -79,7 +88,7 @@ func (s *Shedder) Read(now clock.Instant, backlog bool) {
 	if s.busiest > 0 {
 		clear(s.asked[:])
 	}
-	s.emptied, s.busiest, s.salt = false, 0, uint64(now)
+	s.emptied, s.busiest, s.served, s.salt = false, 0, 0, uint64(now)
 }
 
 // Judge decides about one request.
@@ -94,6 +103,7 @@ func (s *Shedder) Judge(tenant catalog.TenantID) Verdict {
 	// Rounding the share up or down by lot lets it be a fraction.
 	lot := float64(uint32(hash)) / math.MaxUint32
 	if s.share == 0 || float64(*asked) <= s.share+lot {
+		s.served++
 		return Serve
 	}
 	if s.shed++; s.shed%refuseEvery == 1 {

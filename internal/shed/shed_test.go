@@ -99,3 +99,10 @@ func TestBacklogOfAStallIsServedInFull(t *testing.T) {
 		t.Errorf("shed %d requests", s.shed)
 	}
 }
+
+func TestMoreThanCanEvenBeReadStillLeavesSomeServed(t *testing.T) {
+	s := newSocket()
+	if _, all := s.run(0, 12); all.served < 0.3*capacity {
+		t.Errorf("served %.0f of a capacity of %.0f", all.served, capacity)
+	}
+}
