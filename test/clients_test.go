@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/tso/internal/bench"
 	"github.com/ledgerline/tso/internal/cluster"
 	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 const (
@@ -57,7 +58,11 @@ func timed(during func()) span {
 
 func startClients(t *testing.T, of *cluster.Cluster, s shape) *clients {
 	t.Helper()
-	library, err := tso.Dial(deadline(t, patience), of.Store())
+	var options []tso.Option
+	if credentials := of.Credentials(); credentials != nil {
+		options = append(options, tso.WithCertificates(credentials.Dir()))
+	}
+	library, err := tso.Dial(deadline(t, patience), of.Store(), options...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -82,9 +87,13 @@ func startClients(t *testing.T, of *cluster.Cluster, s shape) *clients {
 
 // askOverHTTP asks for ranges of random tenants, one after another, until stop ends.
 func (c *clients) askOverHTTP(stop context.Context, tenants []uint64) {
+	base := context.Background()
+	if credentials := c.cluster.Credentials(); credentials != nil {
+		base = context.WithValue(base, overTLS{}, credentials.Transport(trust.Process))
+	}
 	for ; stop.Err() == nil; time.Sleep(httpPause) {
 		tenant, query, sent := tenants[rand.IntN(len(tenants))], fmt.Sprint("?count=", 1+rand.IntN(1000)), bench.Now()
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		ctx, cancel := context.WithTimeout(base, patience)
 		c.recordHTTP(tenant, sent, post(ctx, fmt.Sprint(tenant), query, c.cluster.Store()...))
 		cancel()
 	}

@@ -24,13 +24,20 @@ func (a answer) retryable() bool {
 	return a.status == 0 || a.status == http.StatusServiceUnavailable && a.header.Get("Retry-After") != ""
 }
 
+// overTLS is the key of a context's transport, in a secure cluster.
+type overTLS struct{}
+
 // postOnce follows no redirect, so the answer is the addressed process's own.
 func postOnce(ctx context.Context, url string) answer {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
 	if err != nil {
 		return answer{Error: err.Error()}
 	}
-	response, err := http.DefaultTransport.RoundTrip(request)
+	via := http.DefaultTransport
+	if secured, ok := ctx.Value(overTLS{}).(*http.Transport); ok {
+		via, request.URL.Scheme = secured, "https"
+	}
+	response, err := via.RoundTrip(request)
 	if err != nil {
 		return answer{Error: err.Error()}
 	}

@@ -34,3 +34,15 @@ func TestANewerFormatIsRefusedByName(t *testing.T) {
 		t.Errorf("Decode = %v; want it to name the version", err)
 	}
 }
+
+func FuzzDecodeBackup(f *testing.F) {
+	f.Add(codec.Encode(sample))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		Decode(body)
+		if b, err := Decode(seal(version, body)); err == nil {
+			if again, err := Decode(Encode(b)); err != nil || again.Tenants() != b.Tenants() {
+				t.Fatalf("%+v came back as %+v, %v", b, again, err)
+			}
+		}
+	})
+}

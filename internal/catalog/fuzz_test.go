@@ -52,3 +52,19 @@ func FuzzApply(f *testing.F) {
 		s.settle()
 	})
 }
+
+func FuzzFollow(f *testing.F) {
+	whole := codec.Encode(busy(f).Whole())
+	f.Add(whole)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, next Delta
+		if codec.Decode(whole, &first) != nil || codec.Decode(data, &next) != nil {
+			return
+		}
+		v := NewView()
+		v.Follow(&first)
+		if next.Previous = v.Changed; v.Follow(&next) && v.Changed != next.Position {
+			t.Fatalf("followed a delta to %v, but the view is at %v", next.Position, v.Changed)
+		}
+	})
+}

@@ -29,7 +29,9 @@ type Config struct {
 	Zones   int           // Servers are dealt into this many zones; 0 names none.
 	Lease   time.Duration // 0 leaves the binary's default.
 
-	Secure  bool // Gives every process a certificate, from an authority of the cluster's own.
+	Secure          bool          // Gives every process a certificate, from an authority of the cluster's own.
+	CertificateLife time.Duration // 0 is a year.
+
 	Network bool // Puts a proxy before each process, so that Cluster.Network can inject faults.
 
 	MemberPort int // The first of consecutive ports; 0 picks free ones.

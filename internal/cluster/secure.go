@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"log/slog"
 	"path/filepath"
 	"time"
@@ -23,7 +24,7 @@ func (c *Cluster) secure() (err error) {
 // Certify makes or renews credentials in a secure cluster, and returns their directory.
 func (c *Cluster) Certify(id trust.Identity) (dir string, err error) {
 	if id.Expires.IsZero() {
-		id.Expires = time.Now().Add(trust.DefaultLife)
+		id.Expires = time.Now().Add(cmp.Or(c.config.CertificateLife, trust.DefaultLife))
 	}
 	return c.authority.Issue(id)
 }

@@ -83,3 +83,22 @@ func TestALineThatCouldHideAViolationIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func FuzzRead(f *testing.F) {
+	var file bytes.Buffer
+	calls := honest(rand.New(rand.NewPCG(1, 1)), 10, 3)
+	if err := Write(&file, calls); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(file.Bytes())
+	f.Add(appendCalls(nil, calls))
+	f.Add([]byte(`{"client": 3, "tenant": 42, "first": "5", "count": 9, "due_ns": 1, "sent_ns": 2, "received_ns": 3, "outcome": "issued"}`))
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		calls, _ := Read(bytes.NewReader(data))
+		more, _ := decodeCalls(nil, data) // Behind the checksum, which a fuzzer cannot guess.
+		for _, calls := range [][]Call{calls, more} {
+			Check(calls)
+			LongestWaits(calls)
+		}
+	})
+}

@@ -105,7 +105,7 @@ func parseIdentity(uri *url.URL) (id Identity, err error) {
 	switch tenants, limited := strings.CutPrefix(uri.RawQuery, "tenants="); {
 	case id.Role == 0:
 		return id, fmt.Errorf("a role is %v", Certified)
-	case id.Name == "" || strings.Contains(id.Name, "/") || uri.Fragment != "":
+	case id.Name == "" || strings.ContainsAny(id.Name, "/?=") || uri.Fragment != "":
 		return id, errors.New("the role must be followed by one name")
 	case limited && id.Role == Client:
 		id.Tenants, err = ParseTenants(strings.ReplaceAll(tenants, "%2C", ","))

@@ -1,0 +1,25 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/ledgerline/tso/internal/pd"
+	"github.com/ledgerline/tso/internal/trust"
+)
+
+func TestEveryGRPCMethodHasItsRoles(t *testing.T) {
+	everything := Config{Store: struct{ Store }{}, Member: struct{ pd.Member }{}}
+	for service, info := range newGRPCServer(everything, nil).GetServiceInfo() {
+		for _, method := range info.Methods {
+			if call := "/" + service + "/" + method.Name; access[call] == 0 {
+				t.Errorf("under TLS nobody could call %s; give it a line in access", call)
+			}
+		}
+	}
+}
+
+func TestACallThatNobodyThoughtOfIsRefused(t *testing.T) {
+	if permit(trust.Identity{Role: trust.Operator}, "/ledgerline.tso.v1.Admin/Erase") == nil {
+		t.Error("it was permitted")
+	}
+}
