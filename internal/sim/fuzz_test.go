@@ -20,7 +20,13 @@ func FuzzStepFromServer(f *testing.F) {
 // rule. Their decoders have targets of their own; this one covers all else that it can say.
 func FuzzStepFromMember(f *testing.F) {
 	fuzzStep(f, func(w *World) *Machine { return where(w.Members, func(m *Machine) bool { return m != w.Leader() })[0] },
-		func(m *wire.Message) { m.Raft, m.Admit, m.Deltas = nil, nil, nil })
+		withoutLog)
+}
+
+func withoutLog(m *wire.Message) {
+	if m.Raft, m.Admit, m.Deltas = nil, nil, nil; m.Detour != nil && m.Detour.Message != nil {
+		withoutLog(m.Detour.Message)
+	}
 }
 
 // fuzzStep has one process of a busy cluster send a message to all the others. None may panic.
@@ -76,6 +82,7 @@ func overheard(speaker func(*World) *Machine) (messages []*wire.Message) {
 	}
 	messages = append(messages,
 		&wire.Message{Relay: &wire.Request{Tenant: 2, Count: 1}}, &wire.Message{Relayed: &wire.Reply{Verdict: wire.Issued}},
+		&wire.Message{Detour: &wire.Detour{From: w.store[0], To: w.store[1], Message: &wire.Message{Join: &wire.Join{}}}},
 		&wire.Message{Join: &wire.Join{Nonce: 7}}, &wire.Message{Forward: &catalog.Command{Boot: &catalog.Boot{Member: w.store[0], Nonce: 7}}})
 	heard := map[string]bool{}
 	w.Disturb([]*Machine{speaker(w)}, w.machines, Noise{Only: func(m *wire.Message) bool {
