@@ -44,7 +44,7 @@
 //  1. They include a majority of the store whose disks are not empty. A disk that no
 //     entry has reached yet is empty.
 //  2. If any of their disks has forgotten, one of them holds the last committed entry.
-//  3. If the store is strict, or the cluster has not formed, they are all the members.
+//  3. If the store is strict, or none of their disks has saved the cluster's ID, they are all the members.
 //
 // Every other machine is left dead, paused, flapping, slow, lossy or partly cut off. Within
 // 10 s each tenant must then be served, twice, to old clients and to new ones; unless a change

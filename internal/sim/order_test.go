@@ -228,6 +228,23 @@ func TestOneWrongClockDragsNoTimestampAlong(t *testing.T) {
 	}
 }
 
+func TestDisksFromBeforeTheClusterFormedDoNotFormAnother(t *testing.T) {
+	s := tell(t)
+	young := NewWorld(s.setup) // The same world again, up to its first entry.
+	young.Await(recoveryLimit, func() bool {
+		return len(where(young.Members, func(m *Machine) bool { return m.drive.last().Revision == 2 })) == len(young.Members)
+	})
+	each(s.Members, (*Machine).PowerOff)
+	for i, m := range s.Members[:2] {
+		m.SwapDisk(young.Members[i].Backup())
+		m.Start()
+	}
+	s.Run(5 * time.Second)
+	s.Members[2].Start()
+	s.Run(3 * time.Second)
+	s.served()
+}
+
 // The store may lose entries here, as nobody who is up has seen them. It must still not go back.
 func TestOldDiskCompletesAMajorityAndEveryWitnessIsGone(t *testing.T) {
 	s := tell(t)

@@ -71,7 +71,8 @@ func (r *run) chooseMembers() []*Machine {
 		disks := where(members[:n], func(m *Machine) bool { return catalog.EraOf(m.drive.last().Term) != 0 })
 		complete := !slices.ContainsFunc(members, func(m *Machine) bool { return m.drive.forgot }) ||
 			slices.ContainsFunc(disks, func(m *Machine) bool { return !m.drive.last().Before(committed) })
-		if len(disks) >= r.majority() && complete && (n == len(members) || !r.setup.Strict) {
+		formed := slices.ContainsFunc(disks, func(m *Machine) bool { return m.drive.formed })
+		if len(disks) >= r.majority() && complete && (n == len(members) || formed && !r.setup.Strict) {
 			return members[:n]
 		}
 	}

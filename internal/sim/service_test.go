@@ -221,6 +221,21 @@ func TestLeaderThatLosesMostMessagesMakesWay(t *testing.T) {
 	s.served()
 }
 
+func TestFollowerThatKeepsFindingAStalledLeaderDoesNotPutOffARestart(t *testing.T) {
+	s := tell(t)
+	followers := where(s.Members, func(m *Machine) bool { return m != s.Leader() })
+	followers[0].HangDisk()
+	for i := range 50 {
+		s.After(time.Duration(i)*700*ms, followers[0].Pause)
+		s.After(time.Duration(i)*700*ms+600*ms, followers[0].Resume)
+	}
+	followers[1].Kill()
+	s.Run(time.Second)
+	followers[1].Start()
+	s.until("it has rejoined", func() bool { return followers[1].member().Ready() == nil })
+	s.served()
+}
+
 func TestLateRelayedRepliesDoNotPutOffAClaim(t *testing.T) {
 	s := tell(t, func(s *Setup) { s.Servers = 2 })
 	primary := s.Primary(1)

@@ -85,7 +85,8 @@ func (m *Member) tickHello() {
 		hello.Suspects, hello.Released = m.judge()
 	}
 	m.self.hello, m.self.cluster = hello, m.catalog.Cluster
-	if hello.Proven != old.Proven || !slices.Equal(hello.Suspects, old.Suspects) || !slices.Equal(hello.Released, old.Released) {
+	if hello.Proven != old.Proven || hello.Led != old.Led ||
+		!slices.Equal(hello.Suspects, old.Suspects) || !slices.Equal(hello.Released, old.Released) {
 		m.self.greeted = 0
 	}
 	if !m.self.greeted.Due(helloInterval, m.now) {

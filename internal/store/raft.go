@@ -81,7 +81,10 @@ func (m *Member) startRaft() {
 func (m *Member) Leading() bool { return m.role.leader == m.self }
 
 // led reports whether this member has a leader that gets entries committed.
-func (m *Member) led() bool { return m.role.leader != nil && m.role.progress.Within(stallLimit, m.now) }
+// A follower asks the leader too, since its own count starts afresh each time that it finds the leader again.
+func (m *Member) led() bool {
+	return m.role.leader != nil && m.role.progress.Within(stallLimit, m.now) && (m.Leading() || m.role.leader.hello.Led)
+}
 
 func (m *Member) resetElection() {
 	m.role.quietSince = m.now

@@ -188,7 +188,9 @@ func (m *Member) restartWait() (wait time.Duration, possible bool) {
 	}
 	everyone := m.all(m.reachable)
 	disks := m.count(func(p *peer) bool { return m.reachable(p) && p.hello.Last != genesis })
-	possible = m.log.last != genesis && disks >= m.majority() && (everyone || !m.config.Strict)
+	// Disks from before the cluster formed would form another, so they too must wait for everyone.
+	formed := m.count(func(p *peer) bool { return m.reachable(p) && p.cluster != 0 }) > 0
+	possible = m.log.last != genesis && disks >= m.majority() && (everyone || formed && !m.config.Strict)
 	if everyone && m.count(m.voter) < m.majority() {
 		return witnessWait, possible
 	}
