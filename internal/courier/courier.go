@@ -54,6 +54,7 @@ type Courier struct {
 	parsed  map[catalog.Address]netip.AddrPort // The addresses that need no lookup.
 	padding int
 	held    []held // See tickets.go.
+	ignored path   // By the store as a whole.
 	// blocked means that a stream has answered since the last datagram did. Then
 	// UDP is probably filtered, and a new peer is not worth a second's trial.
 	blocked bool
@@ -110,7 +111,7 @@ func (c *Courier) Send(now clock.Instant, to catalog.Address, request wire.Reque
 		room := packets.Get().(*packet)
 		datagram := request.Datagram(room.plain[:], padding)
 		if c.wallet != nil {
-			datagram = c.wallet.Seal(room.sealed[:], datagram, c.ofStore(to))
+			datagram = c.seal(now, to, room.sealed[:], datagram)
 		}
 		if datagram != nil {
 			_, _ = c.socket.WriteToUDPAddrPort(datagram, peer) // As good as lost on the way.
@@ -143,10 +144,15 @@ func (c *Courier) choose(now clock.Instant, to catalog.Address) (peer netip.Addr
 		p = new(path)
 		c.paths[peer] = p
 	}
+	p.miss(now)
+	return peer, c.padding, c.blocked || p.silent(now)
+}
+
+// miss counts a datagram as unanswered, until it is.
+func (p *path) miss(now clock.Instant) {
 	if p.missed++; p.missed == 1 {
 		p.since = now
 	}
-	return peer, c.padding, c.blocked || p.silent(now)
 }
 
 func (p *path) silent(now clock.Instant) bool {
@@ -202,9 +208,6 @@ func (c *Courier) streamed(from trust.Role) func(wire.Reply) {
 		c.mu.Lock()
 		c.blocked = true
 		c.mu.Unlock()
-		if c.wallet != nil {
-			c.wallet.Doubt()
-		}
 		c.receive(reply, from)
 	}
 }

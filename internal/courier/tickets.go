@@ -20,6 +20,22 @@ type held struct {
 
 func (c *Courier) ofStore(address catalog.Address) bool { return slices.Contains(c.store, address) }
 
+// seal returns nil while there is no ticket.
+//
+// Servers learn their secrets from the store, so a ticket is in doubt only if no member answers it.
+// A server's silence must not count, or every failover would send all clients to the store.
+func (c *Courier) seal(now clock.Instant, to catalog.Address, buffer, datagram []byte) []byte {
+	toStore := c.ofStore(to)
+	if toStore {
+		c.mu.Lock()
+		if c.ignored.miss(now); c.ignored.silent(now) {
+			c.wallet.Doubt()
+		}
+		c.mu.Unlock()
+	}
+	return c.wallet.Seal(buffer, datagram, toStore)
+}
+
 func (c *Courier) hold(to catalog.Address, request wire.Request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -40,16 +56,19 @@ func (c *Courier) release() {
 	}
 }
 
-// open returns the plain datagram in a packet, and what its sender has proved to be.
+// open returns the plain datagram in a packet, or nil, and what its sender has proved to be.
 func (c *Courier) open(packet []byte) (datagram []byte, from trust.Role) {
 	if c.wallet == nil {
 		return packet, trust.Unchecked.Role
 	}
-	datagram, byStore, _ := c.wallet.Open(packet) // No datagram, no reply.
-	if byStore {
-		return datagram, trust.Store
+	datagram, byStore, err := c.wallet.Open(packet)
+	if err != nil || !byStore {
+		return datagram, trust.Server
 	}
-	return datagram, trust.Server
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ignored = path{}
+	return datagram, trust.Store
 }
 
 // Trouble returns why the client has no ticket, if it has tried for one and failed.

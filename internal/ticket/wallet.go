@@ -97,8 +97,8 @@ func (w *Wallet) Open(envelope []byte) (datagram []byte, byStore bool, err error
 	return nil, false, errForged
 }
 
-// Doubt says that a process is up, yet answers no datagram. It may lack the ticket's
-// secret, as all do once the whole store has restarted.
+// Doubt says that the store answers no datagram. It may lack the ticket's secret,
+// as it does once all its members have restarted together.
 func (w *Wallet) Doubt() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
