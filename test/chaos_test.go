@@ -11,9 +11,14 @@ import (
 )
 
 // TestChaos is a slice of `tso chaos`. A failure prints the command that draws the same faults.
-func TestChaos(t *testing.T) {
+func TestChaos(t *testing.T) { playChaos(t, false) }
+
+func TestChaosUnderTLS(t *testing.T) { playChaos(t, true) }
+
+func playChaos(t *testing.T, secure bool) {
 	t.Parallel()
 	config := chaos.DefaultConfig()
+	config.Secure = secure
 	config.Binary, config.Env, config.Dir, config.Seed = binary, environment, evidenceDir(t), 1
 	config.Duration, config.Lease, config.Servers, config.Rate = 35*time.Second, 500*time.Millisecond, 4, 200
 	config.Progress = func(e *chaos.Episode) { t.Logf("episode %d waited %v: %s", e.Number, e.LongestWait, e.Story()) }

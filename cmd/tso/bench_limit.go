@@ -44,7 +44,7 @@ It exits 1 on a duplicate or backward timestamp.`,
 	flags, cluster := cmd.Flags(), options.clusterFlags()
 	flags.SortFlags = false
 	options.addLoadFlags(flags)
-	for _, name := range []string{"members", "servers", "zones", "groups", "lease", "server-cpus", "server-procs"} {
+	for _, name := range []string{"members", "servers", "zones", "groups", "lease", "secure", "server-cpus", "server-procs"} {
 		flags.AddFlag(cluster.Lookup(name))
 	}
 	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")

@@ -12,8 +12,11 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/convert"
 	"github.com/ledgerline/tso/internal/echo"
 	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/ticket"
+	"github.com/ledgerline/tso/internal/trust"
 	"github.com/ledgerline/tso/internal/udp"
 	"github.com/ledgerline/tso/internal/wire"
 )
@@ -33,29 +36,30 @@ type hose struct {
 	server   netip.AddrPort
 	requests []wire.Request // Drawn from evenly.
 	echo     bool           // The server is one.
+	wallet   *ticket.Wallet // Nil without TLS.
 }
 
 // newHose aims at a server's tenants, with the routes that a warm client would have.
-func newHose(server string, groups map[uint64]uint64) (*hose, error) {
-	h := &hose{server: netip.MustParseAddrPort(server)}
+func newHose(server string, groups map[uint64]uint64, wallet *ticket.Wallet) (*hose, error) {
+	h := &hose{server: netip.MustParseAddrPort(server), wallet: wallet}
 	for tenant, group := range groups {
 		h.requests = append(h.requests, wire.Request{Tenant: catalog.TenantID(tenant), Group: catalog.GroupID(group), Count: 1, Leased: true})
 	}
 	h.requests = h.requests[:min(len(h.requests), 1<<placeBits)]
-	seen, err := viewOf(server, h.requests[0].Tenant)
+	seen, err := h.viewOf(server, h.requests[0].Tenant)
 	for i := range h.requests {
 		h.requests[i].Seen = seen
 	}
 	return h, err
 }
 
-func viewOf(server string, tenant catalog.TenantID) (seen catalog.Position, err error) {
+func (h *hose) viewOf(server string, tenant catalog.TenantID) (seen catalog.Position, err error) {
 	conn, err := net.Dial("udp", server)
 	if err != nil {
 		return seen, err
 	}
 	defer conn.Close()
-	packet := (&wire.Request{Tenant: tenant, Count: 1}).Datagram(nil, wire.FullPadding)
+	packet := h.seal(nil, (&wire.Request{Tenant: tenant, Count: 1}).Datagram(nil, wire.FullPadding))
 	_, _ = conn.Write(packet) // Read fails too.
 	_ = conn.SetReadDeadline(time.Now().Add(setupTimeout))
 	n, err := conn.Read(packet)
@@ -63,7 +67,7 @@ func viewOf(server string, tenant catalog.TenantID) (seen catalog.Position, err 
 		return seen, fmt.Errorf("asking %s for a route: %w", server, err)
 	}
 	var reply wire.Reply
-	_, err = reply.Parse(packet[:n])
+	_, err = reply.Parse(h.open(packet[:n]))
 	return reply.Route.Seen, err
 }
 
@@ -178,7 +182,8 @@ func (h *hose) encode(buffer []byte, id uint64, place int) []byte {
 	}
 	request := h.requests[place]
 	request.ID = wire.RequestID(id)
-	return request.Datagram(buffer, wire.UsualPadding)
+	plain := request.Datagram(buffer, wire.UsualPadding)
+	return h.seal(plain[len(plain):], plain)
 }
 
 func (h *hose) decode(packet []byte) (id, value uint64, ok bool) {
@@ -186,6 +191,32 @@ func (h *hose) decode(packet []byte) (id, value uint64, ok bool) {
 		return echo.ParseReply(packet)
 	}
 	var reply wire.Reply
-	_, err := reply.Parse(packet)
+	_, err := reply.Parse(h.open(packet))
 	return uint64(reply.ID), uint64(reply.First), err == nil && reply.Verdict == wire.Issued
+}
+
+// fillWallet returns a wallet with one ticket, which outlasts any run. Without credentials it returns nil.
+func fillWallet(ctx context.Context, store []string, credentials *trust.Credentials) (*ticket.Wallet, error) {
+	if credentials == nil {
+		return nil, nil
+	}
+	wallet := ticket.NewWallet(credentials, convert.Strings[catalog.Address](store))
+	wallet.Seal(nil, nil, false) // Which makes it want one.
+	ctx, filled := context.WithTimeout(ctx, setupTimeout)
+	wallet.Keep(ctx, filled)
+	return wallet, wallet.Trouble()
+}
+
+func (h *hose) seal(buffer, datagram []byte) []byte {
+	if h.wallet == nil {
+		return datagram
+	}
+	return h.wallet.Seal(buffer, datagram, false)
+}
+
+func (h *hose) open(packet []byte) []byte {
+	if h.wallet != nil {
+		packet, _, _ = h.wallet.Open(packet) // What it refuses does not parse.
+	}
+	return packet
 }

@@ -43,7 +43,11 @@ func (l *limit) aim(ctx context.Context) (h *hose, primaries int, err error) {
 			}
 		}
 	}
-	h, err = newHose(target.Address, groups)
+	wallet, err := fillWallet(ctx, l.Store, l.Credentials)
+	if err != nil {
+		return nil, 0, err
+	}
+	h, err = newHose(target.Address, groups, wallet)
 	return h, target.Primaries, err
 }
 
