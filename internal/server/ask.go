@@ -146,7 +146,7 @@ func (s *Server) answer(p *pending, reply wire.Reply) next {
 		s.traffic.ended(p, reply.Verdict, s.now.Sub(p.arrived))
 	}
 	if p.relay != 0 {
-		delete(s.relays.waiting, p.relay)
+		s.relays.end(p)
 	}
 	return answered
 }

@@ -82,3 +82,18 @@ func TestStandbyClaimsAGroupWhoseRelaysAreOfNoUse(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverloadedPrimarysClientsCannotFloodItThroughAStandby(t *testing.T) {
+	s := begin(t)
+	for range 2 {
+		for range 2 * maxRelays {
+			s.Ask(s.at, wire.Request{Tenant: 2, Count: 1, Quiet: true, Group: 2, Seen: s.catalog.Changed}, nil)
+		}
+		relays := slices.DeleteFunc(s.Outbox.Messages, func(m wire.Addressed) bool { return m.Message.Relay == nil })
+		if len(relays) != maxRelays {
+			t.Fatalf("the standby sent %d relays; want %d", len(relays), maxRelays)
+		}
+		s.Outbox.Reset()
+		s.live(2*blockedLimit, members...) // They expire, and make room for others.
+	}
+}

@@ -17,12 +17,16 @@ const (
 	// silenceTimeout ends a spell of unanswered relays once clients have stopped asking for them.
 	// It allows for a lone HTTP client, which waits out the primary before every try.
 	silenceTimeout = 4 * time.Second
+	// maxRelays is how many may be out to one process. Relays share a socket with its lease's promises,
+	// and are not shed, so an overloaded primary's clients must not be able to flood it through us.
+	maxRelays = 128
 )
 
 // relays are the requests that this server has passed on for its clients.
 type relays struct {
 	last    wire.RequestID // Starts at random, so that no reply to an earlier process can match.
 	waiting map[wire.RequestID]*pending
+	out     map[catalog.Address]int // How many of those went to each process.
 	silent  map[catalog.Address]silence
 	claims  map[catalog.GroupID]catalog.Epoch // To go with the next tick.
 }
@@ -37,6 +41,7 @@ func newRelays(random *rand.Rand) relays {
 	return relays{
 		last:    wire.RequestID(random.Uint64() >> 1),
 		waiting: map[wire.RequestID]*pending{},
+		out:     map[catalog.Address]int{},
 		silent:  map[catalog.Address]silence{},
 		claims:  map[catalog.GroupID]catalog.Epoch{},
 	}
@@ -55,11 +60,23 @@ func (s *Server) relay(p *pending, whom next) {
 		}
 		s.noteRelay(g)
 	}
+	if s.relays.out[to] >= maxRelays {
+		return
+	}
+	s.relays.out[to]++
 	s.relays.last++
 	p.relay, p.relayTo, s.relays.waiting[s.relays.last] = s.relays.last, to, p
 	request := p.Request
 	request.ID = p.relay
 	s.send(to, &wire.Message{Relay: &request})
+}
+
+// end forgets the relay of a request that has been answered.
+func (r *relays) end(p *pending) {
+	delete(r.waiting, p.relay)
+	if r.out[p.relayTo]--; r.out[p.relayTo] == 0 {
+		delete(r.out, p.relayTo)
+	}
 }
 
 // noteRelay claims a group whose primary keeps its lease, but is out of reach of both its clients and us.
