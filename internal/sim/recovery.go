@@ -53,6 +53,9 @@ func (r *run) recover() {
 	for round, from := range []time.Duration{0, 2 * lease.Outlast(r.setup.Lease)} {
 		r.Run(max(began+from-r.now, 0))
 		clients := newcomers[round*len(newcomers)/2:][:len(newcomers)/2]
+		if r.flaky {
+			began = r.now // Such a server can fail afresh at any time, and then the 10 s begin again.
+		}
 		r.demand(began+recoveryLimit-r.now, tenants, clients, veterans, servers)
 	}
 	if _, ok := r.Do(recoveryLimit, catalog.Operation{Kind: catalog.Create, Tenants: []catalog.TenantID{r.newTenant()}}); !ok {
@@ -108,7 +111,10 @@ func (r *run) heal(machines []*Machine) {
 // abandon leaves a machine that the promise does not need in some state that is no help.
 func (r *run) abandon(m *Machine, servers []*Machine) {
 	self := []*Machine{m}
-	switch r.rand.IntN(13) {
+	const lossy, flapping, fates = 10, 11, 13
+	fate := r.rand.IntN(fates)
+	r.flaky = r.flaky || m.drive == nil && (fate == lossy || fate == flapping)
+	switch fate {
 	case 0:
 		m.Kill()
 	case 1:
@@ -133,9 +139,9 @@ func (r *run) abandon(m *Machine, servers []*Machine) {
 		r.cutLinks(m)
 	case 9:
 		r.disturbBoth(self, r.Others(m), Noise{Loss: 1, Stall: r.chance(0.5), Only: pick(r.rand, datagrams, connections)})
-	case 10:
+	case lossy:
 		r.disturbBoth(self, r.Others(m), Noise{Loss: r.rand.Float64(), Late: r.rand.Float64(), Delay: r.between(time.Millisecond, time.Second)})
-	case 11:
+	case flapping:
 		r.flap(m, pick(r.rand, (*run).crash, (*run).pause, (*run).isolate), r.between(50*time.Millisecond, 3*time.Second))
 	}
 }

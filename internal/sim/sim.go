@@ -38,9 +38,10 @@ func (r Result) Replay() string {
 // run is a world in the hands of a seed.
 type run struct {
 	*World
-	mix  mix
-	calm bool // The faults have ended.
-	owed bool
+	mix   mix
+	calm  bool // The faults have ended.
+	owed  bool
+	flaky bool // A server has been left lossy or flapping.
 
 	hot                 []catalog.TenantID
 	lastTenant, created catalog.TenantID // Tenants beyond the last are created once, and never deleted.
