@@ -177,7 +177,7 @@ func (s *Server) checkSource() {
 	if l.source == nil {
 		return
 	}
-	if !l.source.led {
+	if !slices.ContainsFunc(l.members, func(m *member) bool { return m.led && s.audible(m) }) {
 		s.life.owedSince = 0 // Not our fault.
 	}
 	patience := s.interval()

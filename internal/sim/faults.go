@@ -308,9 +308,7 @@ func (r *run) rewind(*Machine) func() {
 	r.backUp()
 	r.linger(7 * time.Second) // The restart waits seconds for the holders.
 	mend := r.Cut(laggards, r.Others(laggards...))
-	if r.mix.operationGap != 0 {
-		r.later(r.between(time.Millisecond, 500*time.Millisecond), r.operate)
-	}
+	r.later(r.between(time.Millisecond, 300*time.Millisecond), pick(r.rand, r.operate, r.moveAhead))
 	return func() {
 		r.later(r.between(time.Second, 10*time.Second), r.powerOff(holders))
 		if r.chance(0.8) {

@@ -24,6 +24,7 @@ func TestPrimaryThatRenewsButCannotSaveLosesItsGroups(t *testing.T) {
 	s := tell(t)
 	primary := s.Primary(1)
 	s.disturb(primary, Noise{Loss: 1, Only: petitions})
+	s.disturbBoth([]*Machine{s.follower()}, s.Members, Noise{Loss: 0.8}) // One member with no leader is no excuse.
 	s.failOver(1, primary)
 	s.served()
 }
@@ -227,7 +228,7 @@ func TestFollowerThatKeepsFindingAStalledLeaderDoesNotPutOffARestart(t *testing.
 	followers[0].HangDisk()
 	for i := range 50 {
 		s.After(time.Duration(i)*700*ms, followers[0].Pause)
-		s.After(time.Duration(i)*700*ms+600*ms, followers[0].Resume)
+		s.After(time.Duration(i)*700*ms+350*ms, followers[0].Resume)
 	}
 	followers[1].Kill()
 	s.Run(time.Second)
@@ -242,6 +243,8 @@ func TestLateRelayedRepliesDoNotPutOffAClaim(t *testing.T) {
 	s.Cut([]*Machine{primary}, s.Clients)
 	s.haunt(primary)
 	s.Cut([]*Machine{primary}, s.Servers)
+	s.Run(1500 * ms)
+	s.expect(s.Primary(1) != primary, "nobody has claimed its group")
 	s.served()
 }
 

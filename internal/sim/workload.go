@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -115,6 +116,17 @@ func (r *run) operate() {
 			r.probe(tenant)
 		}
 	})
+}
+
+// moveAhead moves a tenant to the group that is furthest ahead: the entry whose loss would show most.
+func (r *run) moveAhead() {
+	groups, tenant := r.Catalog().GroupsWhere(nil), r.tenant()
+	if len(groups) == 0 {
+		return
+	}
+	furthest := slices.MaxFunc(groups, func(a, b *catalog.Group) int { return cmp.Compare(a.Ceiling, b.Ceiling) })
+	op := catalog.Operation{Kind: catalog.Move, Tenants: []catalog.TenantID{tenant}, Target: furthest.ID}
+	r.Submit(op, func(catalog.Outcome) { r.probe(tenant) })
 }
 
 // newTenant returns an ID that no other operation will name.

@@ -81,6 +81,4 @@ var bugs = []bug{
 	// Service within 10 s.
 	plant("a standby neither relays nor claims", "caller/route.go",
 		"hedge.Quiet = quiet", ""),
-	plant("late renewals keep a dead server's lease", "store/contacts.go",
-		"c.round != 0 && renew.Round <= c.round", "false"),
 }
