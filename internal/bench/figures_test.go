@@ -26,7 +26,7 @@ func failover() (*run, []history.Call) {
 		begin:   time.Second,
 		end:     3 * time.Second,
 		before:  usage{messages: 10, server: footprint{cpu: time.Second}},
-		after:   usage{messages: 16, server: footprint{cpu: time.Second + 80*time.Microsecond, rss: 50 << 20}},
+		after:   usage{messages: 16, store: footprint{cpu: 1}, server: footprint{cpu: time.Second + 80*time.Microsecond, rss: 50 << 20}},
 		strikes: []*strike{{at: 2 * time.Second, until: never, primaries: 1, tenants: map[uint64]bool{1: true}}},
 	}
 	return r, []history.Call{

@@ -27,6 +27,9 @@ const (
 	provenFallbackAfter = 5 * time.Second
 	// fallbackMisses keeps one lost datagram and an idle spell from looking like silence.
 	fallbackMisses = 3
+	// trialTime is how long one silent peer has the only stream, until some stream answers.
+	// When everything is silent, a stream to each would turn an outage into a stampede.
+	trialTime = 2 * time.Second
 
 	maxPaths = 2 * catalog.MaxServers
 )
@@ -58,6 +61,9 @@ type Courier struct {
 	// blocked means that a stream has answered since the last datagram did. Then
 	// UDP is probably filtered, and a new peer is not worth a second's trial.
 	blocked bool
+	// A stream last answered at streamedAt. Failing that, only trial gets one.
+	streamedAt, trialSince clock.Instant
+	trial                  catalog.Address
 }
 
 // path is the datagrams that one peer has left unanswered.
@@ -145,7 +151,17 @@ func (c *Courier) choose(now clock.Instant, to catalog.Address) (peer netip.Addr
 		c.paths[peer] = p
 	}
 	p.miss(now)
-	return peer, c.padding, c.blocked || p.silent(now)
+	return peer, c.padding, c.blocked || p.silent(now) && c.worthAStream(now, to)
+}
+
+func (c *Courier) worthAStream(now clock.Instant, to catalog.Address) bool {
+	if c.streamedAt.Within(trialTime, now) {
+		return true
+	}
+	if c.trialSince.Due(trialTime, now) {
+		c.trial = to
+	}
+	return c.trial == to
 }
 
 // miss counts a datagram as unanswered, until it is.
@@ -206,7 +222,7 @@ func (c *Courier) heard(peer netip.AddrPort, cramped bool) {
 func (c *Courier) streamed(from trust.Role) func(wire.Reply) {
 	return func(reply wire.Reply) {
 		c.mu.Lock()
-		c.blocked = true
+		c.blocked, c.streamedAt = true, clock.Now()
 		c.mu.Unlock()
 		c.receive(reply, from)
 	}

@@ -1,0 +1,59 @@
+package courier
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/api/apitest"
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+func newCourier(t *testing.T, receive func(wire.Reply, trust.Role)) *Courier {
+	c, err := New(Config{}, receive, func(catalog.Address) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func TestStreamTakesOverWhereDatagramsGoUnanswered(t *testing.T) {
+	oracle := apitest.NewOracle()
+	deaf, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: oracle}) // Its port drops clients' datagrams.
+	replies := make(chan wire.Reply, 1)
+	c := newCourier(t, func(reply wire.Reply, _ trust.Role) { replies <- reply })
+
+	now := clock.Now()
+	for range fallbackMisses {
+		c.Send(now, catalog.Address(deaf), wire.Request{ID: 1, Tenant: 1, Count: 1})
+	}
+	c.Send(now.Add(fallbackAfter), catalog.Address(deaf), wire.Request{ID: 2, Tenant: 1, Count: 1})
+	(<-oracle).Answer(wire.Reply{Verdict: wire.Issued})
+	if reply := <-replies; reply.ID != 2 {
+		t.Fatalf("got %+v; want the reply to the last request", reply)
+	}
+	if _, _, stream := c.choose(now.Add(fallbackAfter), "127.0.0.1:1"); !stream {
+		t.Error("a new peer was given a second's trial, though datagrams are known to be blocked")
+	}
+}
+
+func TestOutageMakesAClientTryOneStreamAtATime(t *testing.T) {
+	c := newCourier(t, nil)
+	peers := []catalog.Address{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
+	dialled := map[catalog.Address]bool{}
+	start := clock.Now()
+	for now := start; now.Sub(start) < fallbackAfter+trialTime; now = now.Add(100 * time.Millisecond) {
+		for _, to := range peers {
+			if _, _, stream := c.choose(now, to); stream {
+				dialled[to] = true
+			}
+		}
+	}
+	if len(dialled) != 1 {
+		t.Errorf("dialled %v; want one", dialled)
+	}
+}
