@@ -237,6 +237,18 @@ func TestFollowerThatKeepsFindingAStalledLeaderDoesNotPutOffARestart(t *testing.
 	s.served()
 }
 
+func TestDetourAvoidsAMemberWhoseConnectionsAreStuck(t *testing.T) {
+	s := tell(t, func(s *Setup) { s.Members = 5 })
+	leader := s.Leader()
+	followers := where(s.Members, func(m *Machine) bool { return m != leader })
+	s.disturb(followers[0], Noise{Loss: 1, Only: connections})
+	s.Cut([]*Machine{leader}, followers[1:2])
+	s.Run(time.Second)
+	s.do(move(2, 1))
+	moved := s.Catalog().Changed
+	s.until("the member that is cut off has followed", func() bool { return followers[1].member().Catalog().Changed == moved })
+}
+
 func TestLateRelayedRepliesDoNotPutOffAClaim(t *testing.T) {
 	s := tell(t, func(s *Setup) { s.Servers = 2 })
 	primary := s.Primary(1)

@@ -27,10 +27,13 @@ func (m *Member) hears(p, from *peer) bool {
 // sendPeer sends a message to a member, by way of another if only that works.
 func (m *Member) sendPeer(p *peer, message *wire.Message) {
 	if !m.hears(p, m.self) {
-		for _, via := range m.peers {
-			if via != m.self && m.hears(via, m.self) && m.hears(p, via) {
-				m.detour(via, p, message)
-				return
+		// Hellos are datagrams. Only having a leader shows that a member's connections work too.
+		for _, wantLed := range []bool{true, false} {
+			for _, via := range m.peers {
+				if via != m.self && m.hears(via, m.self) && m.hears(p, via) && (via.hello.Led || !wantLed) {
+					m.detour(via, p, message)
+					return
+				}
 			}
 		}
 	}
