@@ -21,6 +21,7 @@ import (
 type Socket struct {
 	fd     int
 	ipv6   bool
+	crew   *crew // Nil unless it shares packets with others.
 	closed atomic.Bool
 	inUse  sync.RWMutex // Keeps Close from freeing fd under a system call.
 }
@@ -38,19 +39,11 @@ func Listen(address *net.UDPAddr, first byte, more int) (sockets []*Socket, err 
 		}
 		sockets = append(sockets, s)
 	}
-	const random = 0xfffff000 + 56 // SKF_AD_OFF + SKF_AD_RANDOM
-	steer := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 0},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(first), Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: random},
-		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(more)},
-		{Code: unix.BPF_ALU | unix.BPF_ADD | unix.BPF_K, K: 1},
-		{Code: unix.BPF_RET | unix.BPF_A},
+	c := &crew{first: first, size: more}
+	c.resize(sockets[0], func(int) int { return 1 })
+	for _, s := range sockets[1:] {
+		s.crew = c
 	}
-	// If the kernel refuses, it spreads packets by sender instead. Any socket can take any packet.
-	_ = unix.SetsockoptSockFprog(sockets[0].fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
-		&unix.SockFprog{Len: uint16(len(steer)), Filter: &steer[0]})
 	return sockets, nil
 }
 
@@ -126,6 +119,9 @@ func (s *Socket) Read(b *Batch) error {
 		sys.spent, b.Packets = int(n), b.packets[:n]
 		for i := range b.Packets {
 			b.Packets[i] = Packet{b.buffers[i][:sys.headers[i].size], peerOf(&sys.peers[i])}
+		}
+		if s.crew != nil {
+			s.crew.noteRead(s, b.Full())
 		}
 		return nil
 	}
