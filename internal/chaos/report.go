@@ -75,11 +75,11 @@ func (t *timeline) drawAxes() {
 	for level := time.Millisecond; level < mostWait; level *= 10 {
 		t.Levels = append(t.Levels, label{waitY(level), level.String()})
 	}
-	step := 5 * time.Second
+	step := 15 * time.Second
 	for t.Length() > maxTicks*step {
 		step *= 2
 	}
-	for at := t.Start; at < t.End; at += step {
+	for at := t.Start; at+step/2 < t.End; at += step {
 		t.Ticks = append(t.Ticks, label{t.x(at), t.Since(at).String()})
 	}
 }
