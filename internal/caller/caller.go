@@ -156,6 +156,7 @@ func (c *Caller) Receive(now clock.Instant, reply *wire.Reply) {
 	if f.lane != nil {
 		c.receive(f, reply, trusted)
 	}
+	c.heard(f.peer)
 }
 
 func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {

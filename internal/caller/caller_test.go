@@ -196,3 +196,22 @@ func TestIdleClientHasNoTimer(t *testing.T) {
 		t.Errorf("an idle client has deadline %d and %d flights", s.Caller.Deadline(), len(s.flights))
 	}
 }
+
+func TestOutageCostsAProbeAServerNotARetryATenant(t *testing.T) {
+	const tenants = 100
+	s := begin(t)
+	for tenant := range catalog.TenantID(tenants) {
+		s.Begin(s.at, &Call{Tenant: 2 + tenant, Count: 1})
+		s.redirect(s.Sends[len(s.Sends)-1].Request, 10, "primary", "standby")
+	}
+	s.pass(2 * silentAfter)
+	s.Sends = nil
+	s.pass(time.Second)
+	if sent, limit := len(s.Sends), 3*int(time.Second/probeInterval+1); sent > limit {
+		t.Errorf("sent %d requests a second to three silent processes; want %d at most", sent, limit)
+	}
+	s.issue(s.sentTo("primary"), 200)
+	if len(s.Sends) < tenants-1 {
+		t.Errorf("asked for %d tenants when the primary came back; want all that wait", len(s.Sends))
+	}
+}

@@ -16,6 +16,11 @@ const (
 	lostAfter = time.Second
 	// storeInterval keeps a fleet of lost clients from flooding the store.
 	storeInterval = 250 * time.Millisecond
+
+	// A process that has said nothing for silentAfter gets one request each probeInterval, however many
+	// tenants wait. Otherwise an outage would bring several times the usual load, just as service resumes.
+	silentAfter   = time.Second
+	probeInterval = 50 * time.Millisecond
 )
 
 // route is where a group was last known to be served. Its tenants share it.
@@ -30,6 +35,8 @@ type route struct {
 type peer struct {
 	address   catalog.Address
 	owedSince clock.Instant // Since when we have asked it and got nothing of use.
+	muteSince clock.Instant // Since when we have asked it and got nothing at all.
+	probed    clock.Instant
 	issued    clock.Instant // When it last gave us values.
 	anchor    anchor
 	refresh   wire.RequestID
@@ -38,6 +45,23 @@ type peer struct {
 
 func (p *peer) owes(d time.Duration, now clock.Instant) bool {
 	return p.owedSince != 0 && now.Sub(p.owedSince) >= d
+}
+
+func (p *peer) silent(now clock.Instant) bool {
+	return p.muteSince != 0 && now.Sub(p.muteSince) >= silentAfter
+}
+
+// heard ends a peer's silence, and sends what it was spared meanwhile.
+func (c *Caller) heard(p *peer) {
+	wasSilent := p.silent(c.now)
+	if p.muteSince = 0; !wasSilent {
+		return
+	}
+	for _, l := range c.waiting {
+		if l.primary() == p {
+			c.askAgain(l)
+		}
+	}
 }
 
 // guides are those we ask the way. Every server knows every route, so the store is the last resort.
@@ -98,6 +122,11 @@ func (c *Caller) guide(attempts int) *peer {
 }
 
 func (c *Caller) send(f flight, to *peer, request wire.Request) {
+	if to.muteSince == 0 {
+		to.muteSince = c.now
+	} else if to.silent(c.now) && !to.probed.Due(probeInterval, c.now) {
+		return
+	}
 	request.Leased = !c.config.Confirmed && to.anchor.usable(c.now)
 	c.launch(f, to, request)
 	if request.Leased && to.anchor.ageing(c.now) && to.refreshed.Due(time.Second, c.now) {

@@ -22,6 +22,8 @@ type link struct {
 	to   catalog.Address
 	wake chan struct{} // Holds a token when queue may have something in it.
 
+	replies uint64 // So far. Only the goroutine that maintains the link uses it.
+
 	mu         sync.Mutex
 	queue      []wire.Request
 	unanswered int       // Requests queued or sent.
@@ -39,6 +41,10 @@ func (l *link) enqueue(req wire.Request) {
 	}
 	l.unanswered++
 	l.queue = append(l.queue, req)
+	l.signal()
+}
+
+func (l *link) signal() {
 	select {
 	case l.wake <- struct{}{}:
 	default:
@@ -65,7 +71,21 @@ func (l *link) abandon() (lost bool) {
 	defer l.mu.Unlock()
 	lost = l.unanswered > 0
 	l.queue, l.unanswered = nil, 0
+	select {
+	case <-l.wake:
+	default:
+	}
 	return lost
+}
+
+// awaitRequest returns once there is something to send, or after limit.
+func (l *link) awaitRequest(ctx context.Context, limit time.Duration) {
+	select {
+	case <-l.wake:
+		l.signal()
+	case <-ctx.Done():
+	case <-time.After(limit):
+	}
 }
 
 func (l *link) activity() (waiting bool, quiet time.Duration) {
@@ -119,6 +139,7 @@ func (l *link) read(stream tsov1.Oracle_ReserveStreamClient, receive func(wire.R
 		if err != nil {
 			return err
 		}
+		l.replies++
 		l.answered()
 		receive(convert.ReplyFromProto(p))
 	}

@@ -4,6 +4,7 @@ package stream
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -19,8 +20,10 @@ const (
 	silenceLimit = 2 * time.Second
 	// idleLimit is shorter than the time after which a process pings a quiet client.
 	idleLimit = time.Minute
-	// redialPause does not grow: nobody dials unless a caller is waiting.
-	redialPause = 50 * time.Millisecond
+	// The pause between connections doubles while none brings a reply. In an outage every
+	// client has a caller waiting, and their dials must not swamp a process as it returns.
+	redialPause    = 50 * time.Millisecond
+	maxRedialPause = time.Second
 )
 
 // Pool holds one client's connections. It shares nothing with other pools.
@@ -75,17 +78,22 @@ func (p *Pool) Close() {
 
 // maintain makes one connection after another, for as long as there is something to send.
 func (p *Pool) maintain(l *link) {
-	for {
+	for pause := redialPause; ; pause = min(2*pause, maxRedialPause) {
+		replies := l.replies
 		idle := l.converse(p) == errIdle
+		if l.replies != replies {
+			pause = redialPause
+		}
 		if lost := l.abandon(); (lost || !idle) && p.life.Err() == nil {
 			p.broken(l.to)
 		}
 		select {
 		case <-p.life.Done():
 			return
-		case <-time.After(redialPause):
+		case <-time.After(pause - rand.N(pause/2)):
 		}
-		if p.retire(l) {
+		l.awaitRequest(p.life, maxRedialPause) // Or the next retry would begin with a short pause again.
+		if p.life.Err() != nil || p.retire(l) {
 			return
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/apitest"
@@ -61,7 +62,7 @@ func TestRestartedServerIsUsedAtTheFirstAttempt(t *testing.T) {
 	if at := <-s.broken; at != s.server {
 		t.Fatalf("broken(%s); want %s", at, s.server)
 	}
-	for range 3 { // However often dials have failed, no backoff is left to wait out.
+	for range 3 { // However often dials have failed, the next request is not turned away.
 		s.pool.Send(s.server, wire.Request{ID: 2})
 		<-s.broken
 	}
@@ -113,4 +114,17 @@ func TestCloseWaitsForCallbacksThatSend(t *testing.T) {
 	<-busy
 	pool.Close()
 	closed.Store(true)
+}
+
+func TestDeadServerIsDialledLessAndLess(t *testing.T) {
+	s := begin(t)
+	s.stop()
+	start := time.Now()
+	for range 6 {
+		s.pool.Send(s.server, wire.Request{ID: 1})
+		<-s.broken
+	}
+	if took := time.Since(start); took < 600*time.Millisecond {
+		t.Errorf("six dials took only %v; a fleet of such clients would swamp a server as it restarts", took)
+	}
 }
