@@ -17,7 +17,8 @@ const (
 	// raiseInterval is a third of catalog.Lead, so a lost raise goes unnoticed.
 	raiseInterval = time.Second
 	// raiseTimeout is how long a server may fail to get its ceilings raised and still call itself well.
-	raiseTimeout = 5 * time.Second
+	// Being believed, and then revoked, takes over 5 s more under a 3 s lease, and all must fit in 10 s.
+	raiseTimeout = 3 * time.Second
 )
 
 // primary is one epoch of a group that this server leads.

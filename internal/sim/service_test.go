@@ -249,6 +249,14 @@ func TestDetourAvoidsAMemberWhoseConnectionsAreStuck(t *testing.T) {
 	s.until("the member that is cut off has followed", func() bool { return followers[1].member().Catalog().Changed == moved })
 }
 
+func TestPrimaryStuckAtItsCeilingIsReplacedInTimeUnderALongLease(t *testing.T) {
+	s := tell(t, withLease(3*time.Second))
+	primary := s.Primary(1)
+	s.disturb(primary, Noise{Loss: 1, Only: connections})
+	s.failOver(1, primary)
+	s.served()
+}
+
 func TestLateRelayedRepliesDoNotPutOffAClaim(t *testing.T) {
 	s := tell(t, func(s *Setup) { s.Servers = 2 })
 	primary := s.Primary(1)
