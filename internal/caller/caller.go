@@ -170,6 +170,9 @@ func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 	case trusted:
 		c.guides.server, f.peer.issued = f.peer, c.now
 		l.attempts, l.since = 0, c.now
+		if r := l.route; r != nil && reply.Relayed {
+			r.standby = max(slices.Index(r.members[1:], f.peer), 0)
+		}
 		c.finish(l, from, to, reply.First, nil)
 	case reply.Verdict == wire.UnknownTenant:
 		l.route = nil

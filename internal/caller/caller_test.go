@@ -215,3 +215,28 @@ func TestOutageCostsAProbeAServerNotARetryATenant(t *testing.T) {
 		t.Errorf("asked for %d tenants when the primary came back; want all that wait", len(s.Sends))
 	}
 }
+
+// Only one standby can be reached. A busy tenant keeps finding it, which must not send
+// each retry of its neighbour on to the other.
+func TestBusyTenantDoesNotKeepItsNeighbourFromTheStandbyThatHelps(t *testing.T) {
+	s := begin(t)
+	s.Begin(s.at, &Call{Tenant: 2, Count: 1})
+	s.redirect(s.Sends[0].Request, 11, "primary", "hidden", "helpful")
+	live := func(d time.Duration, deafTo catalog.TenantID) {
+		for range d / time.Millisecond {
+			s.call()
+			s.pass(time.Millisecond)
+			sends := s.Sends
+			s.Sends = nil
+			for _, send := range sends {
+				if send.To == "helpful" && send.Request.Tenant != deafTo {
+					s.Receive(s.at, &wire.Reply{ID: send.Request.ID, Verdict: wire.Issued, First: 200, Relayed: true})
+				}
+			}
+		}
+	}
+	live(500*time.Millisecond, 2)
+	if live(2*time.Second, 0); len(s.lanes[2].calls) > 0 {
+		t.Error("the neighbour is still waiting")
+	}
+}

@@ -28,7 +28,7 @@ type route struct {
 	group   catalog.GroupID
 	seen    catalog.Position
 	members []*peer // The primary first.
-	standby int     // Counts the standbys tried; it rests on one that helps.
+	standby int     // The one to try first: the last that relayed for us.
 }
 
 // peer is a process that we have asked, or been told of.
@@ -94,10 +94,9 @@ func (c *Caller) dispatch(f flight, request wire.Request) {
 	c.send(f, primary, request)
 	f.first = false
 	if (late || quiet) && len(standbys) > 0 {
-		r.standby += min(l.attempts, 1)
 		hedge := request
 		hedge.Quiet = quiet
-		c.send(f, standbys[r.standby%len(standbys)], hedge)
+		c.send(f, standbys[(r.standby+l.attempts)%len(standbys)], hedge)
 	}
 	// A primary that still issues to us is in touch with the store. It is overloaded, and others know no better way.
 	if c.now.Sub(l.since) < lostAfter || primary.issued.Within(lostAfter, c.now) {
