@@ -15,6 +15,7 @@ echo "== vet"
 go vet ./...
 GOOS=linux go vet -C experiments/tcp .
 go vet -C test/pdclient ./...
+go vet -C test/browser ./...
 
 echo "== staticcheck"
 go tool -modfile=tools/staticcheck/go.mod staticcheck ./...
@@ -29,3 +30,6 @@ go test $race -count=1 -timeout=15m ./... "$@"
 
 echo "== TiKV's client"
 go test -C test/pdclient $race -count=1 ./... "$@"
+
+echo "== the status page, in a browser"
+go test -C test/browser -count=1 -v ./... "$@" # Verbose, to say so if it finds no chromium.

@@ -46,10 +46,10 @@ func TestKilledDevLeavesNothingRunning(t *testing.T) {
 var processRow = regexp.MustCompile(`^\s+(?:store|server)-\d+\s+(\S+)`)
 
 // startDev returns once `tso dev` has said all that it has to say.
-func startDev(t *testing.T) (dev *exec.Cmd, addresses []string, tempDir string) {
+func startDev(t *testing.T, flags ...string) (dev *exec.Cmd, addresses []string, tempDir string) {
 	t.Parallel()
 	tempDir = t.TempDir()
-	dev = exec.CommandContext(t.Context(), binary, "dev", "--store-port", "0", "--server-port", "0")
+	dev = exec.CommandContext(t.Context(), binary, append(words("dev --store-port 0 --server-port 0"), flags...)...)
 	dev.Env = slices.Concat(os.Environ(), environment, []string{"TMPDIR=" + tempDir})
 	dev.Stderr = t.Output()
 	stdout, err := dev.StdoutPipe()

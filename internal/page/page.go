@@ -5,6 +5,7 @@
 package page
 
 import (
+	"bytes"
 	"cmp"
 	"embed"
 	"fmt"
@@ -14,12 +15,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/ledgerline/tso/internal/admin"
 )
 
 // maxRows keeps the page the same size however much is wrong.
-const maxRows = 6
+const maxRows = 5
 
 //go:embed page.html page.css page.js
 var files embed.FS
@@ -37,11 +39,22 @@ func embedded[T ~string](name string) (T, error) {
 
 // New returns the page. With ?tenant=N it also says where that tenant is.
 func New(report func() admin.Report) http.Handler {
+	// One at a time, so that no crowd of browsers can take more than one core from the leases.
+	var drawing sync.Mutex
+	draw := func(tenant string) []byte {
+		drawing.Lock()
+		defer drawing.Unlock()
+		var html bytes.Buffer
+		if err := document.Execute(&html, newView(report(), tenant)); err != nil {
+			return []byte("This page cannot be drawn; `tso status` says the same: " + template.HTMLEscapeString(err.Error()))
+		}
+		return html.Bytes()
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("Content-Security-Policy", "default-src 'none'; connect-src 'self'; img-src data:; style-src 'unsafe-inline'; script-src 'unsafe-inline'")
-		_ = document.Execute(w, newView(report(), r.URL.Query().Get("tenant"))) // It fails only if the browser has gone.
+		_, _ = w.Write(draw(r.URL.Query().Get("tenant"))) // It fails only if the browser has gone.
 	})
 }
 
@@ -88,7 +101,7 @@ func newView(r admin.Report, tenant string) view {
 	case len(r.Groups) == 0:
 		v.Tone, v.Headline = "warn", "Nothing to serve yet"
 	case len(v.Faults) > 0:
-		v.Tone, v.Headline = "warn", "Every group has a primary, but something needs attention"
+		v.Tone, v.Headline = "warn", "Serving, but needs attention"
 	default:
 		v.Tone, v.Headline = "good", "All is well"
 	}

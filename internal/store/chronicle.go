@@ -19,7 +19,7 @@ const (
 
 	// reportLife lets one report of a server's load stand in for a next one that is a little late.
 	reportLife = 1500 * time.Millisecond
-	// stalePatience is the age beyond which a change is history that we are catching up on, and cannot time.
+	// stalePatience is the age beyond which a change is history that a follower is catching up on, and cannot time.
 	stalePatience = stamp.Second
 )
 
@@ -87,7 +87,7 @@ func (m *Member) sample() {
 
 // narrate follows the servers that a change names, and tells their story in the leader's log.
 func (m *Member) narrate(d *catalog.Delta) {
-	if len(d.Servers) == 0 || !m.serving() || m.bestTime().Past(d.Time) > stalePatience {
+	if len(d.Servers) == 0 || !m.serving() || !m.Leading() && m.bestTime().Past(d.Time) > stalePatience {
 		return
 	}
 	var primaries map[catalog.Address]int

@@ -1,0 +1,146 @@
+# Each alert has an entry under its name in docs/operations.md, and a test in alerts_test.yml.
+groups:
+  - name: tso
+    rules:
+      # What tenants feel now.
+
+      - alert: TsoGroupWithoutPrimary
+        expr: max by (job) (tso_groups_at_risk{risk="no_primary"}) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} groups have no live primary, so their tenants get no timestamps."
+          runbook: docs/operations.md#tsogroupwithoutprimary
+
+      - alert: TsoCeilingReached
+        expr: sum by (job) (rate(tso_refusals_total{reason="ceiling_reached"}[1m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Requests are refused because groups have reached their ceilings."
+          runbook: docs/operations.md#tsoceilingreached
+
+      - alert: TsoRefusing
+        expr: >-
+          sum by (job) (rate(tso_replies_total{verdict="refused"}[1m]))
+          / sum by (job) (rate(tso_replies_total[1m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests are refused."
+          runbook: docs/operations.md#tsorefusing
+
+      - alert: TsoServerOverloaded
+        expr: rate(tso_shed_total[1m]) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is shedding requests."
+          runbook: docs/operations.md#tsoserveroverloaded
+
+      # What they will feel next.
+
+      - alert: TsoStoreWithoutLeader
+        expr: >-
+          max by (job) (tso_store_leader) == 0
+          or (count by (job) (up{job=~"tso.*"}) unless count by (job) (tso_store_leader))
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "The store has no leader: no failover can happen, and no ceiling can be saved."
+          runbook: docs/operations.md#tsostorewithoutleader
+
+      - alert: TsoCeilingRunningOut
+        expr: max by (job) (tso_ceiling_lead_min_seconds) < 0.5
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Ceilings are not being saved; groups are counting through their reserves."
+          runbook: docs/operations.md#tsoceilingrunningout
+
+      - alert: TsoGroupWithoutStandby
+        expr: max by (job) (tso_groups_at_risk{risk="no_standby"}) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} groups have no live standby."
+          runbook: docs/operations.md#tsogroupwithoutstandby
+
+      - alert: TsoStoreMemberUnproven
+        expr: max by (job) (tso_store_members{state="unproven"}) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "A store member is running, but is not proven: it neither votes nor grants leases."
+          runbook: docs/operations.md#tsostorememberunproven
+
+      - alert: TsoStoreMemberUnreachable
+        expr: max by (job) (tso_store_members{state="unreachable"}) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The store's leader cannot reach a member."
+          runbook: docs/operations.md#tsostorememberunreachable
+
+      # What can wait for the morning.
+
+      - alert: TsoTransferStuck
+        expr: max by (job) (max_over_time(tso_oldest_transfer_seconds[5m])) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: "A transfer has waited for {{ $value }} s."
+          runbook: docs/operations.md#tsotransferstuck
+
+      - alert: TsoTimestampsFarAhead
+        expr: max by (job) (tso_ceiling_lead_max_seconds) > 60
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some timestamps are {{ $value | humanizeDuration }} ahead of real time."
+          runbook: docs/operations.md#tsotimestampsfarahead
+
+      - alert: TsoServerDown
+        expr: max by (job) (tso_servers{state=~"down|unwell"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A timestamp server is down, or cannot serve."
+          runbook: docs/operations.md#tsoserverdown
+
+      - alert: TsoFailoversRepeating
+        expr: max by (job) (increase(tso_failovers_total[15m])) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "Failovers keep happening."
+          runbook: docs/operations.md#tsofailoversrepeating
+
+      - alert: TsoStoreDiskSlow
+        expr: tso_store_save_seconds > 0.25
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is slow, full or hung."
+          runbook: docs/operations.md#tsostorediskslow
+
+      - alert: TsoStoreClockSkewed
+        expr: abs(tso_store_clock_offset_seconds) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} disagrees with the other members'."
+          runbook: docs/operations.md#tsostoreclockskewed
+
+      - alert: TsoBalancerPaused
+        expr: max by (job) (tso_balancer_paused) == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The balancer is paused, so lost standbys are not replaced."
+          runbook: docs/operations.md#tsobalancerpaused
+
+      - alert: TsoProcessNotScraped
+        expr: up{job=~"tso.*"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Prometheus cannot scrape {{ $labels.instance }}."
+          runbook: docs/operations.md#tsoprocessnotscraped

@@ -1,0 +1,252 @@
+# promtool test rules deploy/monitoring/alerts_test.yml
+#
+# In each test the cluster is well for 45 s, blips aside, and then the trouble begins.
+# The alert must be silent for as long as it should be patient, and then fire.
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+
+tests:
+  # A failover of a few seconds passes in silence; one that lasts does not.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_groups_at_risk{job="tso", instance="a", risk="no_primary"}', values: 0 120 0x8 120x30}
+    alert_rule_test:
+      - {alertname: TsoGroupWithoutPrimary, eval_time: 55s}
+      - alertname: TsoGroupWithoutPrimary
+        eval_time: 120s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: page}
+            exp_annotations:
+              summary: "120 groups have no live primary, so their tenants get no timestamps."
+              runbook: docs/operations.md#tsogroupwithoutprimary
+
+  - interval: 5s
+    input_series:
+      - {series: 'tso_refusals_total{job="tso", instance="a", reason="ceiling_reached"}', values: 0x10 0+50x30}
+    alert_rule_test:
+      - {alertname: TsoCeilingReached, eval_time: 40s}
+      - alertname: TsoCeilingReached
+        eval_time: 120s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: page}
+            exp_annotations:
+              summary: "Requests are refused because groups have reached their ceilings."
+              runbook: docs/operations.md#tsoceilingreached
+
+  - interval: 5s
+    input_series:
+      - {series: 'tso_replies_total{job="tso", instance="a", verdict="refused"}', values: 0x10 0+100x60}
+      - {series: 'tso_replies_total{job="tso", instance="a", verdict="issued"}', values: 0+900x71}
+    alert_rule_test:
+      - {alertname: TsoRefusing, eval_time: 160s}
+      - alertname: TsoRefusing
+        eval_time: 240s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: page}
+            exp_annotations:
+              summary: "10% of requests are refused."
+              runbook: docs/operations.md#tsorefusing
+
+  - interval: 5s
+    input_series:
+      - {series: 'tso_shed_total{job="tso", instance="a"}', values: 0x10 0+100x60}
+    alert_rule_test:
+      - {alertname: TsoServerOverloaded, eval_time: 160s}
+      - alertname: TsoServerOverloaded
+        eval_time: 240s
+        exp_alerts:
+          - exp_labels: {job: tso, instance: a, severity: page}
+            exp_annotations:
+              summary: "a is shedding requests."
+              runbook: docs/operations.md#tsoserveroverloaded
+
+  # An election passes in silence.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_store_leader{job="tso", instance="a"}', values: 1 0 1x8 0x30}
+      - {series: 'up{job="tso", instance="a"}', values: 1x41}
+    alert_rule_test:
+      - {alertname: TsoStoreWithoutLeader, eval_time: 55s}
+      - alertname: TsoStoreWithoutLeader
+        eval_time: 120s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: page}
+            exp_annotations:
+              summary: "The store has no leader: no failover can happen, and no ceiling can be saved."
+              runbook: docs/operations.md#tsostorewithoutleader
+
+  # With every member dead, nobody is left to say that there is no leader.
+  - interval: 5s
+    input_series:
+      - {series: 'up{job="tso", instance="a"}', values: 1x10 0x30}
+      - {series: 'tso_store_leader{job="tso", instance="a"}', values: 1x10 stale}
+    alert_rule_test:
+      - {alertname: TsoStoreWithoutLeader, eval_time: 55s}
+      - alertname: TsoStoreWithoutLeader
+        eval_time: 120s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: page}
+            exp_annotations:
+              summary: "The store has no leader: no failover can happen, and no ceiling can be saved."
+              runbook: docs/operations.md#tsostorewithoutleader
+
+  # One member that lags is not the cluster.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_ceiling_lead_min_seconds{job="tso", instance="a"}', values: 2.5x10 0-5x30}
+      - {series: 'tso_ceiling_lead_min_seconds{job="tso", instance="b"}', values: -9x41}
+    alert_rule_test:
+      - {alertname: TsoCeilingRunningOut, eval_time: 70s}
+      - alertname: TsoCeilingRunningOut
+        eval_time: 120s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: page}
+            exp_annotations:
+              summary: "Ceilings are not being saved; groups are counting through their reserves."
+              runbook: docs/operations.md#tsoceilingrunningout
+
+  - interval: 5s
+    input_series:
+      - {series: 'tso_groups_at_risk{job="tso", instance="a", risk="no_standby"}', values: 0x10 7x60}
+    alert_rule_test:
+      - {alertname: TsoGroupWithoutStandby, eval_time: 160s}
+      - alertname: TsoGroupWithoutStandby
+        eval_time: 240s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: page}
+            exp_annotations:
+              summary: "7 groups have no live standby."
+              runbook: docs/operations.md#tsogroupwithoutstandby
+
+  - interval: 5s
+    input_series:
+      - {series: 'tso_store_members{job="tso", instance="a", state="unproven"}', values: 0 1 0x8 1x60}
+    alert_rule_test:
+      - {alertname: TsoStoreMemberUnproven, eval_time: 160s}
+      - alertname: TsoStoreMemberUnproven
+        eval_time: 240s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: page}
+            exp_annotations:
+              summary: "A store member is running, but is not proven: it neither votes nor grants leases."
+              runbook: docs/operations.md#tsostorememberunproven
+
+  - interval: 5s
+    input_series:
+      - {series: 'tso_store_members{job="tso", instance="a", state="unreachable"}', values: 0x10 1x90}
+    alert_rule_test:
+      - {alertname: TsoStoreMemberUnreachable, eval_time: 340s}
+      - alertname: TsoStoreMemberUnreachable
+        eval_time: 420s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: page}
+            exp_annotations:
+              summary: "The store's leader cannot reach a member."
+              runbook: docs/operations.md#tsostorememberunreachable
+
+  # The catalog drops it after 30 s, and the alert outlasts it.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_oldest_transfer_seconds{job="tso", instance="a"}', values: 0 0.01 0x8 5 10 15 20 25 0x20}
+    alert_rule_test:
+      - {alertname: TsoTransferStuck, eval_time: 40s}
+      - alertname: TsoTransferStuck
+        eval_time: 120s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: ticket}
+            exp_annotations:
+              summary: "A transfer has waited for 25 s."
+              runbook: docs/operations.md#tsotransferstuck
+
+  - interval: 5s
+    input_series:
+      - {series: 'tso_ceiling_lead_max_seconds{job="tso", instance="a"}', values: 3x10 3600x90}
+    alert_rule_test:
+      - {alertname: TsoTimestampsFarAhead, eval_time: 340s}
+      - alertname: TsoTimestampsFarAhead
+        eval_time: 420s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: ticket}
+            exp_annotations:
+              summary: "Some timestamps are 1h 0m 0s ahead of real time."
+              runbook: docs/operations.md#tsotimestampsfarahead
+
+  - interval: 5s
+    input_series:
+      - {series: 'tso_servers{job="tso", instance="a", state="down"}', values: 0x10 1x90}
+      - {series: 'tso_servers{job="tso", instance="a", state="alive"}', values: 60x10 59x90}
+    alert_rule_test:
+      - {alertname: TsoServerDown, eval_time: 340s}
+      - alertname: TsoServerDown
+        eval_time: 420s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: ticket}
+            exp_annotations:
+              summary: "A timestamp server is down, or cannot serve."
+              runbook: docs/operations.md#tsoserverdown
+
+  # A few are routine.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_failovers_total{job="tso", instance="a"}', values: 0 1 2x8 2+1x30}
+    alert_rule_test:
+      - {alertname: TsoFailoversRepeating, eval_time: 40s}
+      - alertname: TsoFailoversRepeating
+        eval_time: 120s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: ticket}
+            exp_annotations:
+              summary: "Failovers keep happening."
+              runbook: docs/operations.md#tsofailoversrepeating
+
+  - interval: 5s
+    input_series:
+      - {series: 'tso_store_save_seconds{job="tso", instance="a"}', values: 0.002 1 0.002x8 0+5x40}
+    alert_rule_test:
+      - {alertname: TsoStoreDiskSlow, eval_time: 100s}
+      - alertname: TsoStoreDiskSlow
+        eval_time: 180s
+        exp_alerts:
+          - exp_labels: {job: tso, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The disk of a is slow, full or hung."
+              runbook: docs/operations.md#tsostorediskslow
+
+  - interval: 5s
+    input_series:
+      - {series: 'tso_store_clock_offset_seconds{job="tso", instance="a"}', values: 0.001x10 -4x90}
+    alert_rule_test:
+      - {alertname: TsoStoreClockSkewed, eval_time: 340s}
+      - alertname: TsoStoreClockSkewed
+        eval_time: 420s
+        exp_alerts:
+          - exp_labels: {job: tso, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The clock of a disagrees with the other members'."
+              runbook: docs/operations.md#tsostoreclockskewed
+
+  - interval: 5s
+    input_series:
+      - {series: 'tso_balancer_paused{job="tso", instance="a"}', values: 0x10 1x760}
+    alert_rule_test:
+      - {alertname: TsoBalancerPaused, eval_time: 3640s}
+      - alertname: TsoBalancerPaused
+        eval_time: 3720s
+        exp_alerts:
+          - exp_labels: {job: tso, severity: ticket}
+            exp_annotations:
+              summary: "The balancer is paused, so lost standbys are not replaced."
+              runbook: docs/operations.md#tsobalancerpaused
+
+  - interval: 5s
+    input_series:
+      - {series: 'up{job="tso", instance="a"}', values: 1x10 0x90}
+    alert_rule_test:
+      - {alertname: TsoProcessNotScraped, eval_time: 340s}
+      - alertname: TsoProcessNotScraped
+        eval_time: 420s
+        exp_alerts:
+          - exp_labels: {job: tso, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "Prometheus cannot scrape a."
+              runbook: docs/operations.md#tsoprocessnotscraped

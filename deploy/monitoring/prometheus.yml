@@ -1,0 +1,13 @@
+# One job is one cluster. The rules and the dashboard find it by a name that begins with "tso".
+# These targets are those of `tso dev`:  prometheus --config.file=deploy/monitoring/prometheus.yml
+global:
+  scrape_interval: 5s
+  evaluation_interval: 5s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: tso
+    static_configs:
+      - targets: [127.0.0.1:7001, 127.0.0.1:7002, 127.0.0.1:7003] # The store.
+      - targets: [127.0.0.1:7101, 127.0.0.1:7102, 127.0.0.1:7103] # The servers.
