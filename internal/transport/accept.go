@@ -35,10 +35,10 @@ func (e *Endpoint) acceptStreams() {
 			sleep(e.life, acceptPause)
 			continue
 		}
-		if g := e.lobby.enter(conn); g != nil {
+		if g := e.lobby.enter(conn, conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()); g != nil {
 			go e.route(g)
 		} else {
-			e.log.warn("refused a connection: too many are open", "source", conn.RemoteAddr(), "limit", maxConnections)
+			e.log.warn("refused a connection: too many are open", "source", conn.RemoteAddr())
 			conn.Close()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -97,6 +98,7 @@ func Listen(config Config) (*Endpoint, error) {
 		closing:   make(chan struct{}),
 		links:     map[string]*link{},
 
+		lobby:       lobby{sources: map[netip.Addr]int{}},
 		credentials: config.Credentials,
 		keys:        newKeys(),
 		handshakes:  make(chan struct{}, maxHandshakes),

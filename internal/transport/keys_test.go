@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"strings"
 	"syscall"
@@ -152,27 +153,18 @@ func TestAnAgeingKeyIsReplacedWhileStillInUse(t *testing.T) {
 	}
 }
 
-func TestAFullLobbyTurnsOutItsOldestStranger(t *testing.T) {
+func TestAFloodOfStrangersKeepsNoPeerOut(t *testing.T) {
 	_, server, member := acquainted(t)
-	oldest := assert.Must(net.Dial("tcp", member.Address()))
-	strangers := func() int {
-		member.lobby.mu.Lock()
-		defer member.lobby.mu.Unlock()
-		return member.lobby.strangers.Len()
-	}
-	for strangers() == 0 {
-		time.Sleep(time.Millisecond)
-	}
+	flood := func() *guest { return member.lobby.enter(new(net.TCPConn), netip.MustParseAddr("192.0.2.1")) }
 	for range maxStrangers {
-		defer member.lobby.enter(new(net.TCPConn)).Close() // They need no file descriptors.
+		defer flood().Close() // They need no file descriptors.
 	}
-	expectHangUp(t, oldest)
+	if flood() != nil {
+		t.Error("the flood could turn someone out")
+	}
 	old := server.keys.to(member.Address())
 	server.rekey(member.Address())
 	untilHeard(t, server, member, func() bool { return server.keys.to(member.Address()) != old })
-	if n := strangers(); n > maxStrangers {
-		t.Errorf("%d strangers wait", n)
-	}
 }
 
 func FuzzSealedDatagram(f *testing.F) {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,18 +15,24 @@ import (
 
 const (
 	maxConnections = 4 * maxPeers
+	// maxClients leaves room for peers and operators, however many connections clients hoard.
+	maxClients = maxConnections - maxPeers
 	// maxStrangers bounds the connections that have yet to say what they are or, under TLS, who.
 	maxStrangers = 4096
+	// fairShare is how many of them may be from one IP, once there is no more room.
+	fairShare = maxStrangers / 64
 	// strangerLife is enough for a handshake or a health probe.
 	strangerLife = 5 * time.Second
 )
 
 // lobby counts a port's connections. When it is full of strangers it turns out the one that has
 // waited longest, so that idle connections cannot lock out a peer, who needs only a moment there.
+// But an IP that has more than its share turns out nobody, or a fast flood would leave no such moment.
 type lobby struct {
 	mu        sync.Mutex
 	open      int
-	strangers list.List // Of *guest.
+	strangers list.List          // Of *guest.
+	sources   map[netip.Addr]int // How many strangers each has.
 }
 
 // guest is an accepted connection.
@@ -36,25 +43,42 @@ type guest struct {
 	identity trust.Identity
 
 	lobby  *lobby
-	place  *list.Element // Among the strangers.
+	source netip.Addr
+	place  *list.Element // Among the strangers, or nil.
 	expiry *time.Timer
 	closed atomic.Bool
 }
 
 // enter returns nil if there is no room.
-func (l *lobby) enter(socket *net.TCPConn) *guest {
+func (l *lobby) enter(socket *net.TCPConn, source netip.Addr) *guest {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.open >= maxConnections {
+	full := l.strangers.Len() >= maxStrangers
+	if l.open >= maxConnections || full && l.sources[source] >= fairShare {
 		return nil
 	}
-	if l.strangers.Len() >= maxStrangers {
-		l.strangers.Remove(l.strangers.Front()).(*guest).socket.Close() // Whoever reads it will call Close.
+	if full {
+		oldest := l.strangers.Front().Value.(*guest)
+		l.unlist(oldest)
+		oldest.socket.Close() // Whoever reads it will call Close.
 	}
-	g := &guest{Conn: socket, socket: socket, identity: trust.Identity{Role: trust.Stranger}, lobby: l}
+	g := &guest{Conn: socket, socket: socket, identity: trust.Identity{Role: trust.Stranger}, lobby: l, source: source}
 	g.place, g.expiry = l.strangers.PushBack(g), time.AfterFunc(strangerLife, func() { socket.Close() })
 	l.open++
+	l.sources[source]++
 	return g
+}
+
+// unlist is for callers that hold l.mu.
+func (l *lobby) unlist(g *guest) {
+	if g.place == nil {
+		return
+	}
+	l.strangers.Remove(g.place)
+	g.place = nil
+	if l.sources[g.source]--; l.sources[g.source] == 0 {
+		delete(l.sources, g.source)
+	}
 }
 
 // welcome lets a guest stay for as long as its certificate lasts.
@@ -67,7 +91,10 @@ func (g *guest) welcome(identity trust.Identity) {
 	}
 	g.lobby.mu.Lock()
 	defer g.lobby.mu.Unlock()
-	g.lobby.strangers.Remove(g.place)
+	g.lobby.unlist(g)
+	if identity.Role == trust.Client && g.lobby.open > maxClients {
+		g.socket.Close()
+	}
 }
 
 // Identity is who the guest has shown itself to be. The doors decide what that allows.
@@ -96,7 +123,7 @@ func (g *guest) Close() error {
 		g.expiry.Stop()
 		g.lobby.mu.Lock()
 		g.lobby.open--
-		g.lobby.strangers.Remove(g.place)
+		g.lobby.unlist(g)
 		g.lobby.mu.Unlock()
 	}
 	return g.socket.Close()
