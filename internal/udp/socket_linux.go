@@ -2,22 +2,31 @@ package udp
 
 import (
 	"context"
+	"errors"
 	"math/bits"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 )
 
+const (
+	// idleInterruptions is how many of Go's signals, with no packet between, make a socket idle.
+	idleInterruptions = 12
+	readTimeout       = 10 * time.Second
+)
+
 // Socket is read by one goroutine, and written by any.
 //
 // It blocks in the kernel and not in Go's poller: with one request a wake-up, the
-// poller's two extra system calls would be a quarter of the whole cost.
+// poller's two extra system calls would be a quarter of the whole cost. So GOMAXPROCS must
+// leave the process some processors beyond one for each socket.
 type Socket struct {
 	fd     int
 	ipv6   bool
@@ -77,7 +86,9 @@ func listen(address *net.UDPAddr, config net.ListenConfig) (*Socket, error) {
 			_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, ordinary, bufferBytes)
 		}
 	}
-	return s, unix.SetNonblock(s.fd, false)
+	// With any timeout, a signal ends a read instead of restarting it. The collector depends on that.
+	timeout := unix.NsecToTimeval(readTimeout.Nanoseconds())
+	return s, errors.Join(unix.SetsockoptTimeval(s.fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &timeout), unix.SetNonblock(s.fd, false))
 }
 
 type systemBatch struct {
@@ -111,8 +122,8 @@ func (s *Socket) Read(b *Batch) error {
 	}
 	s.inUse.RLock()
 	defer s.inUse.RUnlock()
-	for !s.closed.Load() {
-		n, _, errno := unix.Syscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&sys.headers[0])), BatchSize, unix.MSG_WAITFORONE, 0, 0)
+	for interruptions := 0; !s.closed.Load(); interruptions++ {
+		n, errno := s.receive(sys, interruptions >= idleInterruptions)
 		if errno != 0 || s.closed.Load() {
 			continue
 		}
@@ -128,6 +139,22 @@ func (s *Socket) Read(b *Batch) error {
 	return net.ErrClosed
 }
 
+// receive keeps its processor while it waits, unless the socket has fallen idle.
+//
+// Go takes the processor from a goroutine that sits in a system call, and each time it
+// does, its monitor goes back to polling every 20 µs: 7% of a core, at any load. From a
+// goroutine that seems to be running it only asks a pause, by a signal, every 10 ms or so.
+//
+//go:noinline
+func (s *Socket) receive(sys *systemBatch, idle bool) (n uintptr, errno unix.Errno) {
+	if idle {
+		n, _, errno = unix.Syscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&sys.headers[0])), BatchSize, unix.MSG_WAITFORONE, 0, 0)
+	} else {
+		n, _, errno = unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&sys.headers[0])), BatchSize, unix.MSG_WAITFORONE, 0, 0)
+	}
+	return n, errno
+}
+
 // Write sends b's packets and empties it. It never waits: what cannot leave now is dropped.
 func (s *Socket) Write(b *Batch) {
 	sys := &b.system
@@ -138,7 +165,7 @@ func (s *Socket) Write(b *Batch) {
 	s.inUse.RLock()
 	defer s.inUse.RUnlock()
 	for sent := 0; sent < len(b.Packets) && !s.closed.Load(); {
-		n, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&sys.headers[sent])), uintptr(len(b.Packets)-sent), unix.MSG_DONTWAIT, 0, 0)
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&sys.headers[sent])), uintptr(len(b.Packets)-sent), unix.MSG_DONTWAIT, 0, 0)
 		if errno != 0 {
 			n = 1 // One peer's trouble must not cost the others their packets.
 		}
@@ -156,7 +183,7 @@ func (s *Socket) WriteTo(data []byte, peer netip.AddrPort) error {
 	if s.closed.Load() {
 		return net.ErrClosed
 	}
-	_, _, errno := unix.Syscall6(unix.SYS_SENDTO, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)),
+	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)),
 		unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&raw)), unix.SizeofSockaddrInet6)
 	if errno != 0 {
 		return errno
