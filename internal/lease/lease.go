@@ -10,7 +10,7 @@ import "time"
 
 const (
 	// Default is the length of a lease unless the store is told otherwise.
-	Default = 3 * time.Second
+	Default = 250 * time.Millisecond
 	// Min and Max bound the setting. A longer lease would break the promise of service within 10 s.
 	Min = 100 * time.Millisecond
 	Max = 5 * time.Second
