@@ -280,11 +280,15 @@ func (r *run) backUp() {
 	}
 }
 
+func (r *run) mayForget(m *Machine) bool {
+	forgetful := where(r.Members, func(other *Machine) bool { return other == m || other.drive.forgot || !other.drive.formed })
+	return len(forgetful) <= r.mix.maxForgetful
+}
+
 // swapDisk restarts a member with an empty, old or corrupt disk.
 func (r *run) swapDisk(m *Machine) func() {
 	m = r.memberNear(m)
-	forgetful := where(r.Members, func(other *Machine) bool { return other == m || other.drive.forgot || !other.drive.formed })
-	if len(forgetful) > r.mix.maxForgetful {
+	if !r.mayForget(m) {
 		return nil
 	}
 	var file []byte
@@ -305,16 +309,22 @@ func (r *run) swapDisk(m *Machine) func() {
 func (r *run) rewind(*Machine) func() {
 	members := shuffled(r.rand, r.Members)
 	laggards, swapped, holders := members[:r.majority()-1], members[r.majority()-1], members[r.majority():]
-	r.backUp()
+	backup := swapped.Backup()
 	r.linger(7 * time.Second) // The restart waits seconds for the holders.
 	mend := r.Cut(laggards, r.Others(laggards...))
-	r.later(r.between(time.Millisecond, 300*time.Millisecond), pick(r.rand, r.operate, r.moveAhead))
+	for _, write := range []func(){r.operate, r.moveAhead, r.moveAhead} {
+		r.later(r.between(time.Millisecond, 500*time.Millisecond), write)
+	}
 	return func() {
 		r.later(r.between(time.Second, 10*time.Second), r.powerOff(holders))
 		if r.chance(0.8) {
 			r.later(0, r.powerOff(pick(r.rand, r.Servers, r.Servers, some(r.rand, r.Servers))))
 		}
-		r.swapDisk(swapped)
+		if r.mix.oldDisks && r.mayForget(swapped) {
+			swapped.SwapDisk(backup)
+		} else {
+			r.swapDisk(swapped)
+		}
 		swapped.Start()
 		mend()
 	}
