@@ -28,7 +28,7 @@ const (
 	// slowDiskLimit is how long a leader may lag its own commits before it hands over.
 	slowDiskLimit = 300 * time.Millisecond
 	// stallLimit is how long entries may wait before the leader no longer counts as one.
-	stallLimit = 3 * time.Second
+	stallLimit = 1500 * time.Millisecond
 	// lateLimit is how far a message may lag its sender's Hellos.
 	lateLimit = time.Second
 	// snapshotTimeout is how long a snapshot may be on its way before it counts as lost.
@@ -133,7 +133,9 @@ func (m *Member) tickLeader() {
 	if uint64(m.catalog.Applied.Revision) >= m.log.hard.GetCommit() {
 		m.role.keptUp = m.now
 	}
-	if !m.role.keptUp.Within(slowDiskLimit, m.now) && m.now.Sub(m.log.savingSince) >= slowDiskLimit {
+	// And they may be unable to commit until a member has been sent the log that we have not saved.
+	stuck := len(m.log.saving) > 0 && !m.role.progress.Within(stallLimit/2, m.now)
+	if (stuck || !m.role.keptUp.Within(slowDiskLimit, m.now)) && m.now.Sub(m.log.savingSince) >= slowDiskLimit {
 		m.resign()
 	}
 }
