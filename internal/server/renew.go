@@ -13,9 +13,9 @@ import (
 
 const (
 	// Confirmed requests start rounds of their own, this far apart at least. The gap
-	// grows with the fleet, so that no store member gets over 20,000 renewals a second.
+	// grows with the fleet, so that no store member gets over 10,000 renewals a second.
 	minRoundGap       = time.Millisecond
-	roundGapPerServer = 50 * time.Microsecond
+	roundGapPerServer = 100 * time.Microsecond
 
 	// firstViewTimeout allows for a whole view being large.
 	firstViewTimeout = time.Second
@@ -89,8 +89,15 @@ func (s *Server) roundGap() time.Duration {
 	return max(minRoundGap, time.Duration(len(s.view.Servers))*roundGapPerServer)
 }
 
+// hurried reports whether a round should begin ahead of the routine. None does while the
+// last is unanswered: a store that is slow would only get slower, until leases lapsed.
+func (s *Server) hurried() bool {
+	h := s.life.holder
+	return s.store.hurry && h != nil && h.Confirmed(h.Next()-1)
+}
+
 func (s *Server) renewIfHurried() {
-	if s.store.hurry && !s.store.renewed.Within(s.roundGap(), s.now) {
+	if s.hurried() && !s.store.renewed.Within(s.roundGap(), s.now) {
 		s.renew()
 	}
 }

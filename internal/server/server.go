@@ -122,7 +122,7 @@ func (s *Server) Step(now clock.Instant, from catalog.Address, message *wire.Mes
 // Deadline is when Tick should next be called.
 func (s *Server) Deadline() clock.Instant {
 	deadline := s.ticked.Add(s.interval())
-	if s.store.hurry {
+	if s.hurried() {
 		deadline = min(deadline, s.store.renewed.Add(s.roundGap()))
 	}
 	return deadline

@@ -125,6 +125,19 @@ func TestConfirmedRequestNeedsARoundThatBeganAfterIt(t *testing.T) {
 	s.expect(wire.Issued)
 }
 
+func TestConfirmedRequestsDoNotPileRoundsOnASlowStore(t *testing.T) {
+	s := begin(t)
+	s.pass(time.Second)
+	before := s.life.holder.Next()
+	for range 50 {
+		s.ask(wire.Request{Tenant: 1})
+		s.pass(minRoundGap)
+	}
+	if more := s.life.holder.Next() - before; more > 0 {
+		t.Errorf("began %d more rounds while the last was unanswered", more)
+	}
+}
+
 func TestSealStopsARequestThatWasAlreadyWaiting(t *testing.T) {
 	s := begin(t)
 	s.pass(time.Second)
