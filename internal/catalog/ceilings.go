@@ -100,4 +100,5 @@ func (c *Catalog) restart(r *Restart, elapsed stamp.Timestamp) {
 		c.setCeiling(g, g.Floor+MinReserve) // To count in until the horizon has caught up.
 	}
 	c.Buried = max(c.Buried, beyond(0))
+	c.Horizon.Highest = max(c.Horizon.Highest, c.Buried) // New groups start there, even if there are none yet.
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -301,4 +302,21 @@ func TestPrimaryAndThenItsHeirGoDeaf(t *testing.T) {
 	}
 	s.get(s.Clients[0], 1)
 	s.expect(s.now-began <= recoveryLimit, "service took %v", s.now-began)
+}
+
+func TestRestartUnderFastClocksBeforeInitLeavesRoomToCount(t *testing.T) {
+	w := NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Members: 3, Lease: 250 * ms, Latency: ms, Sync: ms})
+	w.Run(2 * time.Second)
+	for _, ahead := range []time.Duration{time.Hour, 0} {
+		each(w.Members, (*Machine).Kill)
+		each(w.Members, func(m *Machine) { m.SetWall(ahead) })
+		each(w.Members, (*Machine).Start)
+		w.Run(4 * time.Second)
+	}
+	w.Form()
+	call := w.Clients[0].Call(1, stamp.MaxCount, recoveryLimit)
+	w.Run(recoveryLimit + ms)
+	if err := w.Verdict(); err != nil || call.First == 0 {
+		t.Fatalf("not served: %v, %v", call.Call, err)
+	}
 }

@@ -154,7 +154,8 @@ func (m *Member) resign() {
 	var heir *peer
 	progress := m.node.Status().Progress
 	for _, p := range m.peers {
-		if p != m.self && m.voter(p) && (heir == nil || progress[p.id].Match > progress[heir.id].Match) {
+		fit := m.voter(p) || !m.serving() && m.reachable(p) // During a restart nobody may be proven yet.
+		if p != m.self && fit && (heir == nil || progress[p.id].Match > progress[heir.id].Match) {
 			heir = p
 		}
 	}
