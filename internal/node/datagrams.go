@@ -12,6 +12,9 @@ import (
 	"github.com/ledgerline/tso/internal/wire"
 )
 
+// lockTries take some tens of microseconds.
+const lockTries = 100_000
+
 // sender is the Asker of a request that came as a datagram.
 type sender struct {
 	socket   *udp.Socket
@@ -53,6 +56,7 @@ func (s *shell) newReader(socket *udp.Socket) transport.Requests {
 
 func (r *reader) handle(packets []udp.Packet, backlog bool) {
 	taken, shedding, forbidden := r.take(packets)
+	r.lock()
 	r.answers = r.shell.step(r.answers[:0], func(now clock.Instant) {
 		r.now = now
 		r.shell.counts.shed += uint64(shedding)
@@ -72,6 +76,16 @@ func (r *reader) handle(packets []udp.Packet, backlog bool) {
 	}
 	r.socket.Write(&r.replies)
 	r.shedder.Read(r.now, backlog)
+}
+
+// lock waits out another reader's batch without sleeping, since waking again would take longer than the batch.
+func (r *reader) lock() {
+	for range lockTries {
+		if r.shell.mu.TryLock() {
+			return
+		}
+	}
+	r.shell.mu.Lock()
 }
 
 // take fills requests and senders, and returns how many it took, shed and forbade.

@@ -106,6 +106,7 @@ func (s *shell) close() {
 // do runs one event and carries out its effects.
 func (s *shell) do(event func(now clock.Instant)) {
 	var usual [1]wire.Answer
+	s.mu.Lock()
 	if answers := s.step(usual[:0], event); len(answers) > maxInlineAnswers {
 		go deliverAll(slices.Clone(answers)) // Only the copy is on the heap.
 	} else {
@@ -120,10 +121,9 @@ func deliverAll(answers []wire.Answer) {
 }
 
 // step runs one event, sends its messages, and appends its answers for the caller to
-// deliver. The clock is read under the lock, which is after the event arrived and
-// after any wait: the lease check depends on it.
+// deliver. The caller takes the lock, and step frees it. The clock is read under the lock,
+// which is after the event arrived and after any wait: the lease check depends on it.
 func (s *shell) step(answers []wire.Answer, event func(now clock.Instant)) []wire.Answer {
-	s.mu.Lock()
 	now := clock.Now()
 	event(now)
 	s.after()
