@@ -7,7 +7,6 @@
 package shed
 
 import (
-	"math"
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
@@ -24,9 +23,11 @@ const (
 	bucketBits = 10
 
 	// The share shrinks while the queue stands, and grows back once it has emptied.
-	shrink   = 0.8
-	grow     = 1.1
-	minShare = 0.05
+	shrink = 0.8
+	grow   = 1.1
+	// minShare leaves an overload that is spread evenly to the kernel. Its blind drops
+	// are then as fair as ours, and unlike ours they cost the reader nothing.
+	minShare = 3
 	// leastServed is the part of its capacity that a reader keeps for answering. If reading alone
 	// cannot empty the queue, shedding more would only end with nobody served.
 	leastServed = 0.4
@@ -96,13 +97,10 @@ func (s *Shedder) Judge(tenant catalog.TenantID) Verdict {
 	if s.share == 0 && s.standing == 0 {
 		return Serve
 	}
-	hash := mix(uint64(tenant) ^ s.salt)
-	asked := &s.asked[hash>>(64-bucketBits)]
+	asked := &s.asked[mix(uint64(tenant)^s.salt)>>(64-bucketBits)]
 	*asked++
 	s.busiest = max(s.busiest, *asked)
-	// Rounding the share up or down by lot lets it be a fraction.
-	lot := float64(uint32(hash)) / math.MaxUint32
-	if s.share == 0 || float64(*asked) <= s.share+lot {
+	if s.share == 0 || float64(*asked) <= s.share {
 		s.served++
 		return Serve
 	}

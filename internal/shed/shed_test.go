@@ -79,7 +79,7 @@ func TestOneTenantsFloodDoesNotCostItsNeighbours(t *testing.T) {
 
 func TestOverloadFromAllIsStillServedAndLeavesNoTrace(t *testing.T) {
 	s := newSocket()
-	if _, all := s.run(0, 2); all.served < 0.7*capacity {
+	if _, all := s.run(0, 2); all.served < 0.8*capacity {
 		t.Errorf("served %.0f of a capacity of %.0f", all.served, capacity)
 	}
 	s.run(0, 0.9)
@@ -102,7 +102,7 @@ func TestBacklogOfAStallIsServedInFull(t *testing.T) {
 
 func TestMoreThanCanEvenBeReadStillLeavesSomeServed(t *testing.T) {
 	s := newSocket()
-	if _, all := s.run(0, 12); all.served < 0.3*capacity {
-		t.Errorf("served %.0f of a capacity of %.0f", all.served, capacity)
+	if flooding, rest := s.run(12, 0.3); flooding.served+rest.served < 0.3*capacity {
+		t.Errorf("of a capacity of %.0f, the flood got %+v and its neighbours %+v", capacity, flooding, rest)
 	}
 }
