@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,7 @@ type Client struct {
 type waiter struct {
 	call caller.Call
 	done chan struct{}
+	next *waiter // To be woken by the same event.
 }
 
 var waiters = sync.Pool{New: func() any {
@@ -159,8 +161,10 @@ func (c *Client) unlock(now clock.Instant) {
 	c.stats.Messages += uint64(len(core.Sends))
 	var few [2]caller.Send
 	sends := append(few[:0], core.Sends...)
-	for _, call := range core.Done {
-		call.Owner.(*waiter).done <- struct{}{}
+	var woken *waiter
+	for _, call := range slices.Backward(core.Done) {
+		w := call.Owner.(*waiter)
+		w.next, woken = woken, w
 	}
 	clear(core.Done)
 	core.Sends, core.Done = core.Sends[:0], core.Done[:0]
@@ -176,6 +180,11 @@ func (c *Client) unlock(now clock.Instant) {
 
 	for _, send := range sends {
 		c.courier.Send(now, send.To, send.Request)
+	}
+	for woken != nil { // Outside the lock, which each of them is about to want.
+		w := woken
+		woken, w.next = w.next, nil
+		w.done <- struct{}{}
 	}
 }
 
