@@ -88,19 +88,21 @@ func start(ctx context.Context, dial Dialer, w Workload, atOnce int) (*Load, err
 	if err := w.validate(); err != nil {
 		return nil, err
 	}
-	timer, err := newTimer()
-	if err != nil {
-		return nil, err
-	}
 	arrivals := newSchedule(w)
 	l := &Load{workload: w, nodes: make([]*node, len(arrivals.workingSets)), users: map[uint64]*node{}, ctx: ctx}
 	l.end.Store(math.MaxInt64)
 	if err := l.connectAll(dial, arrivals.workingSets, atOnce); err != nil {
-		timer.close()
 		l.Stop()
 		return nil, err
 	}
-	l.running.Go(func() { l.pace(arrivals, timer) })
+	for _, part := range arrivals.split(pacerRate) {
+		timer, err := newTimer()
+		if err != nil {
+			l.Stop()
+			return nil, err
+		}
+		l.running.Go(func() { l.pace(part, timer) })
+	}
 	return l, nil
 }
 

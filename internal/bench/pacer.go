@@ -6,6 +6,8 @@ import (
 )
 
 const (
+	// pacerRate is the most requests a second for one pacer, which may have to wake a thread for each.
+	pacerRate = 60_000
 	// minSleep caps the pacer's wake-ups, which cost more than the requests they start.
 	minSleep = 50 * time.Microsecond
 	// maxSleep is how soon the pacer notices that the load has stopped.

@@ -100,6 +100,18 @@ func newSchedule(w Workload) *schedule {
 	}
 }
 
+// split returns schedules of at most a rate each, which add up to this one.
+func (s *schedule) split(rate float64) []*schedule {
+	count := math.Ceil(float64(time.Second) * requestsPerTransaction / s.meanGap / rate)
+	parts := []*schedule{{workingSets: s.workingSets, random: s.random, meanGap: s.meanGap * count}}
+	for range int(count) - 1 {
+		part := *parts[0]
+		part.random = rand.New(rand.NewPCG(s.random.Uint64(), 0))
+		parts = append(parts, &part)
+	}
+	return parts
+}
+
 // next deals one Poisson stream out at random, which gives every client an
 // independent Poisson stream of its own, without a timer each.
 func (s *schedule) next() arrival {
