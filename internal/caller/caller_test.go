@@ -240,3 +240,13 @@ func TestBusyTenantDoesNotKeepItsNeighbourFromTheStandbyThatHelps(t *testing.T) 
 		t.Error("the neighbour is still waiting")
 	}
 }
+
+func TestRetriesSlowDownOnceAWaitOutlastsAFailover(t *testing.T) {
+	s := begin(t)
+	s.call()
+	s.pass(outageAfter + time.Second)
+	before := s.lanes[1].attempts
+	if s.pass(3 * time.Second); s.lanes[1].attempts-before > 6 {
+		t.Errorf("retried %d times in 3 s of an outage", s.lanes[1].attempts-before)
+	}
+}
