@@ -30,6 +30,10 @@ import (
 const (
 	joinInterval = 200 * time.Millisecond
 
+	// eraGrain is the time that one era stands for. Members that go in one after another each take the
+	// next, so it must be short, or eras would outrun the clock and a lost one could be used again.
+	eraGrain = 10 * stamp.Millisecond
+
 	// witnessWait gives servers time to report what they have seen committed.
 	witnessWait = 500 * time.Millisecond
 	// absentWait is how long a majority waits for the other members, or for an election without us.
@@ -199,7 +203,7 @@ func (m *Member) restartWait() (wait time.Duration, possible bool) {
 
 func (m *Member) restart() {
 	// Lost entries may have had terms that nobody here has seen. The clock is above those too.
-	era := catalog.Era(m.time() / stamp.Second)
+	era := catalog.Era(m.time() / eraGrain)
 	for _, p := range m.peers {
 		era = max(era, catalog.EraOf(p.hello.Term)+1)
 	}
