@@ -17,11 +17,12 @@ argued. `internal/sim` runs them unchanged under seeded faults; its package comm
 
 ## Bugs in the product
 
-No seed gave a duplicate or backward timestamp. Two bugs did lasting harm, and the rest broke the 10 s promise.
-Any change to a core or a fault reshuffles the seeds, so they are given for the record, and each bug is kept as a story.
+No seed gave a duplicate or backward timestamp. The first three bugs could do lasting harm; the rest cost service.
+Any change to a core or a fault reshuffles the seeds, so they are given for the record, and most bugs are kept as stories.
 
 | seed | cause | fix | story |
 |---|---|---|---|
+| 8014155 | Members entering a restart in turn each took the next era, and outran the clock; an old disk then used one again, for another history | An era is 10 ms, not a second | none |
 | 2039467 | Two disks from before the cluster formed restarted as a *new* cluster | Without a cluster ID, wait for every member | `TestDisksFromBefore…` |
 | read, then told as a story | One clock a day behind in a bare majority; the next restart took its correction for a day gone by, and put every group a day ahead | Time that the clocks have shown before counts for a minute at most | `TestOneWrongClock…` |
 | 162, 5849 | Late heartbeats of a dead leader put off elections and restarts | Hellos echo a clock reading; Raft hears only members whose Hellos are fresh | `TestLateMessagesDoNot…` |
@@ -39,6 +40,9 @@ Any change to a core or a fault reshuffles the seeds, so they are given for the 
 | 2041765 | A follower that kept finding its stalled leader again looked well led, which put off a restart | It asks the leader too | `TestFollowerThatKeeps…` |
 | 3011488 | One member with no leader excused a primary that could not raise its ceiling | Only having none at all does | `TestPrimaryThatRenews…` |
 | 4008009 | Such a primary took 10.3 s to replace under a 3 s lease | It owns up after 3 s, not 5 | `TestPrimaryStuck…` |
+| 7008546, 8006259 | A leader whose disk hung before it could send a member the new era's log never resigned | It resigns when stuck, even to an unproven member | none |
+| 6028037, 7008381 | 3 s of stall, a restart and a 3 s lease left no room within 10 s | A stall is noticed after 1.5 s | none |
+| 8001614 | A restart under fast clocks, before any group existed, left the horizon below every new group | The horizon allows for what is buried | `TestRestartUnderFastClocks…` |
 
 ## Where the simulator was wrong
 
@@ -55,4 +59,15 @@ not connections, for good. Hellos would call it direct, and no detour would be t
 
 ## Counts and speed
 
-COUNTS
+About 260,000 seeds were run while these bugs were being found. **Since the last fix only 8,000 have been, with no
+violation; the 100,000 that we want are still owed.** In the last 70,000 before it, eight failed. Six are mended
+above. Two are open, and both ran under a 3 s lease: in 7001565 a restart handed a group to a lossy server, which then
+took a whole failover; 8010762, with a primary hidden from its clients after a restart, has not been explained.
+
+| what | result, on a busy machine |
+|---|---|
+| small cluster, one core (`BenchmarkSmallCluster`) | 239 times real time |
+| 60 servers, 2,000 groups, 40,000 tenants | 23 to 39 s a run; ten runs passed |
+| 1,000 servers, 20,000 groups and tenants | 221 s and 13 GB; one run passed |
+| 60 servers, a million tenants | 108 s and 7 GB; one run passed |
+| 26 planted bugs | all caught, the rarest after some thousands of seeds; 8 minutes of CPU |
