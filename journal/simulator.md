@@ -59,7 +59,7 @@ not connections, for good. Hellos would call it direct, and no detour would be t
 
 ## Counts and speed
 
-About 260,000 seeds were run while these bugs were being found. **Since the last fix only 8,000 have been, with no
+About 250,000 runs were made while these bugs were being found. **Since the last fix only 8,000 have been, with no
 violation; the 100,000 that we want are still owed.** In the last 70,000 before it, eight failed. Six are mended
 above. Two are open, and both ran under a 3 s lease: in 7001565 a restart handed a group to a lossy server, which then
 took a whole failover; 8010762, with a primary hidden from its clients after a restart, has not been explained.
