@@ -57,3 +57,20 @@ func TestBenchTimesADrain(t *testing.T) {
 		t.Errorf("tso bench transfers printed %s, %v; want the time that 6 primaries took", output, err)
 	}
 }
+
+func TestBenchMeasuresTheFloorAndWhatClientsCost(t *testing.T) {
+	t.Parallel()
+	for command, wanted := range map[string]string{
+		"--echo":      "server_cpu_times_floor",
+		"limit first": "wait_p99_ms",
+		"limit idle":  "server_cores",
+	} {
+		cmd := exec.CommandContext(deadline(t, patience), binary, words("bench %s --servers 1 --groups 6 --tenants 60 %s", command, smallLoad)...)
+		cmd.Env = append(os.Environ(), environment...)
+		output, err := cmd.Output()
+		var figures map[string]float64
+		if err := errors.Join(err, json.Unmarshal(output, &figures)); err != nil || figures[wanted] <= 0 || figures["calls_checked"] == 0 {
+			t.Errorf("tso bench %s printed %s, %v; want %s", command, output, err, wanted)
+		}
+	}
+}

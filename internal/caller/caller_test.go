@@ -250,3 +250,21 @@ func TestRetriesSlowDownOnceAWaitOutlastsAFailover(t *testing.T) {
 		t.Errorf("retried %d times in 3 s of an outage", s.lanes[1].attempts-before)
 	}
 }
+
+func TestClientOfAnOverloadedPrimaryLeavesTheStoreAlone(t *testing.T) {
+	s := begin(t)
+	s.call() // Every request for it is shed, while another tenant's get through.
+	s.lane(2).route = s.lane(1).route
+	for i := range 10 {
+		s.pass(lostAfter / 4)
+		for _, send := range s.Sends {
+			if send.To == "store" {
+				t.Fatal("it asked the store the way to a primary that serves it")
+			}
+		}
+		s.Begin(s.at, &Call{Tenant: 2, Count: 1})
+		s.issue(s.sentTo("primary"), stamp.Timestamp(200+i))
+	}
+	s.pass(2 * lostAfter)
+	s.sentTo("store")
+}

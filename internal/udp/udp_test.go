@@ -81,3 +81,20 @@ func TestFloodCannotCrowdOutAPeer(t *testing.T) {
 		t.Errorf("the peers' socket read %d packets, %v", len(batch.Packets), err)
 	}
 }
+
+func TestOneReaderTakesAllUntilItFallsBehind(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux steers packets")
+	}
+	sockets, client := listenAnywhere(t, net.IPv4(127, 0, 0, 1))
+	batch := new(Batch)
+	for _, mark := range []string{"early", "late"} {
+		for range BatchSize {
+			client.Write([]byte(mark))
+		}
+		sockets[1].Read(batch)
+	}
+	if err := sockets[2].Read(batch); err != nil || string(batch.Packets[0].Data) != "late" {
+		t.Errorf("the second reader's first packet is %q, %v; want one sent after the backlog", batch.Packets[0].Data, err)
+	}
+}
