@@ -201,7 +201,7 @@ func fillWallet(ctx context.Context, store []string, credentials *trust.Credenti
 		return nil, nil
 	}
 	wallet := ticket.NewWallet(credentials, convert.Strings[catalog.Address](store))
-	wallet.Seal(nil, nil, false) // Which makes it want one.
+	wallet.Ready() // Which makes it want one.
 	ctx, filled := context.WithTimeout(ctx, setupTimeout)
 	wallet.Keep(ctx, filled)
 	return wallet, wallet.Trouble()

@@ -112,6 +112,10 @@ func New(config Config, receive func(wire.Reply, trust.Role), broken func(catalo
 // Send never blocks for long. It may drop the request, so the caller needs a timer of its own.
 // A request that goes both ways keeps its ID, so only one of its replies counts.
 func (c *Courier) Send(now clock.Instant, to catalog.Address, request wire.Request) {
+	if c.wallet != nil && c.ofStore(to) && !c.wallet.Ready() {
+		c.hold(to, request) // A stream would only add to the handshakes that the ticket waits behind.
+		return
+	}
 	peer, padding, streamToo := c.choose(now, to)
 	if peer.IsValid() {
 		room := packets.Get().(*packet)

@@ -21,7 +21,7 @@ const (
 )
 
 const (
-	fetchTimeout  = 3 * time.Second
+	fetchTimeout  = 5 * time.Second
 	maxFetchBytes = 64 << 10
 
 	// wantedGap keeps forged tickets from turning a process on the store.

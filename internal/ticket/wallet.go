@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// hedgeAfter is how long one member may be silent before the next is asked too.
-	hedgeAfter = 150 * time.Millisecond
+	// hedgeAfter is how long one member may be silent before the next is asked too. One that
+	// is slow may be busy with a crowd of new clients, which early hedging would treble.
+	hedgeAfter = time.Second
 	// Attempts that fail are spaced from minPause to maxPause.
 	minPause = 50 * time.Millisecond
 	maxPause = time.Second
@@ -65,13 +66,25 @@ func NewWallet(credentials *trust.Credentials, members []catalog.Address) *Walle
 	return &Wallet{credentials: credentials, members: members, nonces: newNonces(), wanted: make(chan struct{}, 1), doubtGap: minDoubtGap}
 }
 
-// Seal writes a request's envelope in buffer. It returns nil while there is no ticket.
-func (w *Wallet) Seal(buffer, datagram []byte, toStore bool) []byte {
+// Ready reports whether there is a ticket to use.
+func (w *Wallet) Ready() bool { return w.usable() != nil }
+
+// usable returns the ticket unless it has run out, and sends for the next if that is due.
+func (w *Wallet) usable() *pass {
 	p := w.current.Load()
 	if p == nil || time.Until(p.renewAt) <= 0 {
 		if signal(w.wanted); p == nil || time.Until(p.ends) <= 0 {
 			return nil
 		}
+	}
+	return p
+}
+
+// Seal writes a request's envelope in buffer. It returns nil while there is no ticket.
+func (w *Wallet) Seal(buffer, datagram []byte, toStore bool) []byte {
+	p := w.usable()
+	if p == nil {
+		return nil
 	}
 	return seal(p.key(toStore), w.nonces, append(append(buffer[:0], kindRequest, version), p.ticket...), datagram)
 }
@@ -184,7 +197,7 @@ func (w *Wallet) canvass(ctx context.Context) (*pass, error) {
 			return p, nil
 		case err := <-failures:
 			errs = append(errs, err)
-		case <-time.After(hedgeAfter):
+		case <-time.After(hedgeAfter + rand.N(hedgeAfter)):
 		}
 	}
 	return nil, errors.Join(errs...)

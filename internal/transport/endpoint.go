@@ -59,9 +59,9 @@ type Endpoint struct {
 	names      *resolve.Resolver
 	dialer     net.Dialer
 
-	credentials *trust.Credentials
-	keys        *keys
-	handshakes  chan struct{} // Holds a token for each that is computing.
+	credentials          *trust.Credentials
+	keys                 *keys
+	answering, finishing turns // See handshake.go.
 
 	lobby         lobby
 	arrivingBytes atomic.Int64 // See meter.
@@ -101,7 +101,8 @@ func Listen(config Config) (*Endpoint, error) {
 		lobby:       lobby{sources: map[netip.Addr]int{}},
 		credentials: config.Credentials,
 		keys:        newKeys(),
-		handshakes:  make(chan struct{}, maxHandshakes),
+		answering:   make(turns, maxHandshakes),
+		finishing:   make(turns, maxHandshakes),
 	}
 	e.life, e.end = context.WithCancel(context.Background())
 	e.http, e.grpc = newDoor(e.life, local), newDoor(e.life, local)

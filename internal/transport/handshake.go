@@ -18,8 +18,8 @@ const (
 
 	handshakeTimeout  = 2 * time.Second
 	maxHandshakeBytes = 32 << 10
-	// maxHandshakes may compute at once. Anyone can start one, and thousands of them in the
-	// scheduler's queues would stand before the timer that renews a lease.
+	// maxHandshakes may be at each of their two costly steps at once. Anyone can start one, and thousands
+	// of them in the scheduler's queues would stand before the timer that renews a lease.
 	maxHandshakes = 2
 )
 
@@ -30,17 +30,18 @@ var errLongHandshake = errors.New("the TLS handshake is too long")
 
 // acceptTLS puts a guest under TLS, and finds out who it is.
 func (e *Endpoint) acceptTLS(g *guest) error {
-	config := e.credentials.Accepting()
-	config.NextProtos = protocols
-	turns := &turnTaker{Conn: g.socket, opening: g.opening, turns: e.handshakes, allowance: maxHandshakeBytes}
-	secured := tls.Server(turns, config)
-	e.handshakes <- struct{}{}
+	h := &handshake{Conn: g.socket, opening: g.opening, finishing: e.finishing, allowance: maxHandshakeBytes}
+	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		h.take(e.answering)
+		config := e.credentials.Accepting()
+		config.NextProtos = protocols
+		return config, nil
+	}})
 	err := secured.Handshake()
-	<-e.handshakes
-	if err != nil {
+	if h.yield(); err != nil {
 		return err
 	}
-	turns.turns = nil
+	h.over = true
 	state := secured.ConnectionState()
 	identity, err := trust.Peer(state)
 	if err != nil {
@@ -55,38 +56,58 @@ func (e *Endpoint) acceptTLS(g *guest) error {
 	return err
 }
 
-// turnTaker gives up its turn to compute while a handshake waits for the other side.
-type turnTaker struct {
+// turns holds a token for each handshake that is computing one step. Each step has its own,
+// so that a handshake which is half done never waits behind a crowd that has yet to begin.
+type turns chan struct{}
+
+// handshake is a socket under TLS. It holds a turn only while it computes, never while it waits for the other side.
+type handshake struct {
 	net.Conn
 	opening   []byte
-	turns     chan struct{} // Nil once the handshake is over.
 	allowance int
+
+	finishing, held turns
+	answered, over  bool
 }
 
-func (t *turnTaker) Read(p []byte) (n int, err error) {
+func (h *handshake) take(t turns) {
+	h.yield()
+	t <- struct{}{}
+	h.held = t
+}
+
+func (h *handshake) yield() {
+	if h.held != nil {
+		<-h.held
+		h.held = nil
+	}
+}
+
+func (h *handshake) Read(p []byte) (n int, err error) {
 	switch {
-	case len(t.opening) > 0:
-		n = copy(p, t.opening)
-		t.opening = t.opening[n:]
+	case len(h.opening) > 0:
+		n = copy(p, h.opening)
+		h.opening = h.opening[n:]
 		return n, nil
-	case t.turns == nil:
-		return t.Conn.Read(p)
-	case t.allowance <= 0:
+	case h.over:
+		return h.Conn.Read(p)
+	case h.allowance <= 0:
 		return 0, errLongHandshake
 	}
-	n, err = t.yielding(t.Conn.Read, p)
-	t.allowance -= n
+	h.yield()
+	n, err = h.Conn.Read(p)
+	if h.allowance -= n; h.answered && err == nil {
+		h.take(h.finishing)
+	}
 	return n, err
 }
 
-func (t *turnTaker) Write(p []byte) (int, error) { return t.yielding(t.Conn.Write, p) }
-
-func (t *turnTaker) yielding(move func([]byte) (int, error), p []byte) (int, error) {
-	if t.turns != nil {
-		<-t.turns
-		defer func() { t.turns <- struct{}{} }()
+func (h *handshake) Write(p []byte) (int, error) {
+	if !h.over {
+		h.yield()
+		h.answered = true
 	}
-	return move(p)
+	return h.Conn.Write(p)
 }
 
 // dialTLS puts a link under TLS, and takes from it the key of the datagrams that go the same way.

@@ -26,7 +26,7 @@ const (
 const (
 	// reloadInterval is the longest that a handshake goes on using files that have been replaced.
 	reloadInterval = time.Second
-	dialTimeout    = 3 * time.Second
+	dialTimeout    = 5 * time.Second
 )
 
 // Credentials are one's own certificate, and the authorities that one believes.
