@@ -97,3 +97,14 @@ func TestAnOverloadedPrimarysClientsCannotFloodItThroughAStandby(t *testing.T) {
 		s.live(2*blockedLimit, members...) // They expire, and make room for others.
 	}
 }
+
+func TestOnlyTheServerThatWasAskedMayAnswerARelay(t *testing.T) {
+	s := begin(t)
+	s.ask(wire.Request{Tenant: 2, Quiet: true, Group: 2, Seen: s.catalog.Changed})
+	relay := s.sent(func(m *wire.Message) bool { return m.Relay != nil }).Relay
+	s.Step(s.at, "third", &wire.Message{Relayed: &wire.Reply{ID: relay.ID, Verdict: wire.Issued, First: 1}})
+	s.Step(s.at, "other", &wire.Message{Relayed: &wire.Reply{ID: relay.ID, Verdict: wire.Issued, First: 2}})
+	if reply := s.expect(wire.Issued); reply.First != 2 {
+		t.Errorf("passed on %d, which did not come from the primary", reply.First)
+	}
+}
