@@ -74,6 +74,7 @@ type Caller struct {
 	peers  map[catalog.Address]*peer
 	guides guides
 	timing timing
+	budget budget
 }
 
 // New returns a client that knows only the store's addresses.
@@ -149,14 +150,17 @@ func (c *Caller) Receive(now clock.Instant, reply *wire.Reply) {
 		}
 		return
 	}
-	if reply.Verdict != wire.Refused {
+	back := f.peer.silent(now) || reply.Verdict == wire.Issued && f.peer.owes(silentAfter, now)
+	if f.peer.muteSince = 0; reply.Verdict != wire.Refused {
 		c.cluster, f.peer.owedSince = max(c.cluster, reply.Cluster), 0
 	}
 	trusted := reply.Verdict == wire.Issued && f.peer.trust(f, reply)
 	if f.lane != nil {
 		c.receive(f, reply, trusted)
 	}
-	c.heard(f.peer)
+	if back {
+		c.resume(f.peer)
+	}
 }
 
 func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
@@ -169,6 +173,7 @@ func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 	switch {
 	case trusted:
 		c.guides.server, f.peer.issued = f.peer, c.now
+		c.reward(f)
 		l.attempts, l.since = 0, c.now
 		if r := l.route; r != nil && reply.Relayed {
 			r.standby = max(slices.Index(r.members[1:], f.peer), 0)
@@ -210,12 +215,17 @@ func (c *Caller) Deadline() clock.Instant { return c.deadline }
 
 // Tick retries what has gone unanswered for too long.
 func (c *Caller) Tick(now clock.Instant) {
-	c.now, c.deadline = now, clock.Never
-	for _, l := range c.waiting {
-		if now >= l.retryAt {
+	c.now, c.deadline, c.budget.short = now, clock.Never, false
+	start := c.config.Rand.IntN(len(c.waiting) + 1) // So that no tenant is always last in line for the budget.
+	for i := range c.waiting {
+		switch l := c.waiting[(start+i)%len(c.waiting)]; {
+		case now < l.retryAt:
+			c.deadline = min(c.deadline, l.retryAt)
+		case c.budget.allow(l, now):
 			l.attempts++
 			c.askAgain(l)
+		default:
+			c.deadline, c.budget.short = min(c.deadline, now.Add(retryEvery)), true
 		}
-		c.deadline = min(c.deadline, l.retryAt)
 	}
 }

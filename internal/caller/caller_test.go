@@ -268,3 +268,35 @@ func TestClientOfAnOverloadedPrimaryLeavesTheStoreAlone(t *testing.T) {
 	s.pass(2 * lostAfter)
 	s.sentTo("store")
 }
+
+// A store that was cut off for 3 s once left its servers under forty times their usual load, which kept them down.
+func TestRefusalsDoNotMultiplyTheLoadAndServiceResumesAtOnce(t *testing.T) {
+	const tenants = 100
+	s := begin(t)
+	for tenant := range catalog.TenantID(tenants) {
+		s.Begin(s.at, &Call{Tenant: 2 + tenant, Count: 1})
+		s.redirect(s.Sends[len(s.Sends)-1].Request, 10, "primary", "standby")
+	}
+	answerFor := func(d time.Duration, answer func(wire.Request)) (sent int) {
+		for range d / time.Millisecond {
+			s.pass(time.Millisecond)
+			sends := s.Sends
+			s.Sends, sent = nil, sent+len(sends)
+			for _, send := range sends {
+				answer(send.Request)
+			}
+		}
+		return sent
+	}
+	refuse := func(r wire.Request) {
+		s.Receive(s.at, &wire.Reply{ID: r.ID, Verdict: wire.Refused, Reason: wire.NoLease})
+	}
+	answerFor(time.Second, refuse)
+	if sent := answerFor(2*longestWithheld, refuse); sent > 8*tenants {
+		t.Errorf("sent %d requests in 4 s for %d tenants that are refused", sent, tenants)
+	}
+	answerFor(2*retryEvery, func(r wire.Request) { s.issue(r, 200) })
+	if len(s.waiting) > 0 {
+		t.Errorf("%d tenants still wait, %v after service came back", len(s.waiting), 2*retryEvery)
+	}
+}

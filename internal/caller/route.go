@@ -51,12 +51,8 @@ func (p *peer) silent(now clock.Instant) bool {
 	return p.muteSince != 0 && now.Sub(p.muteSince) >= silentAfter
 }
 
-// heard ends a peer's silence, and sends what it was spared meanwhile.
-func (c *Caller) heard(p *peer) {
-	wasSilent := p.silent(c.now)
-	if p.muteSince = 0; !wasSilent {
-		return
-	}
+// resume sends a peer what it was spared while it was silent, or could only refuse.
+func (c *Caller) resume(p *peer) {
 	for _, l := range c.waiting {
 		if l.primary() == p {
 			c.askAgain(l)
