@@ -108,3 +108,25 @@ func TestOnlyTheServerThatWasAskedMayAnswerARelay(t *testing.T) {
 		t.Errorf("passed on %d, which did not come from the primary", reply.First)
 	}
 }
+
+func TestStandbyDoesNotClaimFromAPrimaryThatDidNothingWrong(t *testing.T) {
+	relay := func(m *wire.Message) bool { return m.Relay != nil }
+	for name, meanwhile := range map[string]func(*story){
+		"one relay was lost": func(s *story) {
+			s.live(2*s.interval(), members...)
+			s.Step(s.at, "other", &wire.Message{Relayed: &wire.Reply{ID: s.sent(relay).Relay.ID, Verdict: wire.Issued, First: 1}})
+		},
+		"it has restarted, and has its group back": func(s *story) { s.view.Servers["other"].Incarnation++ },
+	} {
+		s := begin(t)
+		for range 2 {
+			s.ask(wire.Request{Tenant: 2, Quiet: true, Group: 2, Seen: s.catalog.Changed})
+			s.Outbox.Reset()
+			meanwhile(s)
+			s.live(time.Second, members...)
+			if s.sent(func(m *wire.Message) bool { return m.Petition != nil && m.Petition.Claim != nil }) != nil {
+				t.Errorf("it claimed the group, though %s", name)
+			}
+		}
+	}
+}

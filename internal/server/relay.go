@@ -33,6 +33,8 @@ type relays struct {
 
 // silence is a spell in which a primary has answered no relay.
 type silence struct {
+	incarnation   catalog.Incarnation // Its successor at the same address has done nothing wrong.
+	relay         wire.RequestID      // The latest, which is repeated while its request is held.
 	since, latest clock.Instant
 	after         wire.RequestID // A late reply to this relay or an earlier one does not end it.
 }
@@ -66,9 +68,23 @@ func (s *Server) relay(p *pending, whom next) {
 	s.relays.out[to]++
 	s.relays.last++
 	p.relay, p.relayTo, s.relays.waiting[s.relays.last] = s.relays.last, to, p
+	s.sendRelay(p)
+}
+
+func (s *Server) sendRelay(p *pending) {
 	request := p.Request
 	request.ID = p.relay
-	s.send(to, &wire.Message{Relay: &request})
+	s.send(p.relayTo, &wire.Message{Relay: &request})
+}
+
+// repeatRelays asks each silent primary again, so that one lost packet cannot pass for a spell of silence.
+func (s *Server) repeatRelays() {
+	for _, address := range slices.Sorted(maps.Keys(s.relays.silent)) {
+		spell := s.relays.silent[address]
+		if p := s.relays.waiting[spell.relay]; p != nil && p.relayTo == address && !spell.latest.Within(s.interval(), s.now) {
+			s.sendRelay(p)
+		}
+	}
 }
 
 // end forgets the relay of a request that has been answered.
@@ -81,11 +97,11 @@ func (r *relays) end(p *pending) {
 
 // noteRelay claims a group whose primary keeps its lease, but is out of reach of both its clients and us.
 func (s *Server) noteRelay(g *catalog.Group) {
-	spell := s.relays.silent[g.Primary]
-	if !spell.latest.Within(silenceTimeout, s.now) {
-		spell.since, spell.after = s.now, s.relays.last
+	spell, incarnation := s.relays.silent[g.Primary], s.view.Servers[g.Primary].Incarnation
+	if !spell.latest.Within(silenceTimeout, s.now) || spell.incarnation != incarnation {
+		spell = silence{incarnation: incarnation, since: s.now, after: s.relays.last}
 	}
-	spell.latest = s.now
+	spell.latest, spell.relay = s.now, s.relays.last+1
 	s.relays.silent[g.Primary] = spell
 	if s.now.Sub(spell.since) >= claimWait {
 		s.relays.claims[g.ID] = g.Epoch

@@ -141,6 +141,7 @@ func (s *Server) Tick(now clock.Instant) {
 	s.raiseAll()
 	s.reportLoad()
 	s.noteLapse()
+	s.repeatRelays()
 	s.claim()
 	s.depart()
 	s.expireHeld()
