@@ -64,8 +64,6 @@ func validateSize(o cluster.Config) error {
 	switch {
 	case o.Members != 3 && o.Members != 5:
 		return fmt.Errorf("--members is %d; the store has 3 or 5", o.Members)
-	case o.Dir != "" && o.MemberPort == 0:
-		return errors.New("--data needs a fixed --store-port: a store's members keep their addresses for life")
 	case o.Servers < 1:
 		return fmt.Errorf("--servers is %d; a cluster needs at least 1", o.Servers)
 	}
@@ -75,6 +73,9 @@ func validateSize(o cluster.Config) error {
 func runDev(ctx context.Context, out io.Writer, options devOptions) (err error) {
 	if err := validateSize(options.Config); err != nil {
 		return err
+	}
+	if options.Dir != "" && options.MemberPort == 0 {
+		return errors.New("--data needs a fixed --store-port: a store's members keep their addresses for life")
 	}
 	starting, cancel := context.WithTimeout(ctx, devStartTimeout)
 	defer cancel()

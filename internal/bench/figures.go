@@ -127,6 +127,24 @@ func (s *strike) felt(calls []history.Call) (w felt) {
 	return w
 }
 
+// backlog is the time from the first answer to one of the victim's waiting calls until the last.
+// It passes over calls that were due as the strike began, since the victim may yet have answered those.
+func (s *strike) backlog(calls []history.Call) time.Duration {
+	const strikeTakes = 20 * time.Millisecond
+	first, last := s.until-s.at, time.Duration(0)
+	for _, c := range calls {
+		if c.Due >= s.at+strikeTakes && c.Received-s.at < first && s.tenants[c.Tenant] {
+			first = c.Received - s.at
+		}
+	}
+	for _, c := range calls {
+		if c.Due >= s.at && c.Due-s.at <= first && s.tenants[c.Tenant] {
+			last = max(last, c.Received-s.at)
+		}
+	}
+	return max(last-first, 0)
+}
+
 // strikeFigures sets the waits that the fault could have touched against those
 // before it. Each is the longest of a trial: in the worst trial, and in the median one.
 func strikeFigures(strikes []*strike, timed []history.Call) (f Figures) {
@@ -136,11 +154,15 @@ func strikeFigures(strikes []*strike, timed []history.Call) (f Figures) {
 		for name, wait := range map[string]time.Duration{"steady": w.steady, "victim": w.victim, "others": w.others, "restored": w.recovery} {
 			trials[name] = append(trials[name], wait)
 		}
+		trials["backlog"] = append(trials["backlog"], s.backlog(timed))
 		needless += s.needless
 	}
 	f.add("victim_primaries", strikes[0].primaries)
 	f.add("victim_tenants", len(strikes[0].tenants))
 	names := []string{"steady", "victim", "others"}
+	if len(strikes) > 1 {
+		names = append(names, "backlog")
+	}
 	if strikes[0].restoredAt != 0 {
 		names = append(names, "restored") // Counted from the store's return.
 	}
