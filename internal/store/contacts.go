@@ -181,6 +181,8 @@ func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 		case s == nil:
 		case s.State == catalog.Revoking && m.now >= m.grantor.Release(s):
 			released = append(released, c.incarnation)
+		case s.State == catalog.Revoking:
+			m.tickAt = min(m.tickAt, m.grantor.Release(s))
 		case s.State == catalog.Live && m.ill(c, s, longestWell):
 			suspects = append(suspects, c.incarnation)
 		}

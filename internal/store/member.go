@@ -23,7 +23,7 @@ import (
 	"github.com/ledgerline/tso/internal/wire"
 )
 
-// tickInterval is the grain of every timer here.
+// tickInterval is the grain of every timer here but a promise's end, which tenants wait for.
 const tickInterval = 10 * time.Millisecond
 
 // Config is the same on every member, apart from Self.
@@ -65,6 +65,7 @@ type Member struct {
 	config  Config
 	now     clock.Instant // Of the event in hand.
 	ticked  clock.Instant
+	tickAt  clock.Instant
 	failure error
 
 	catalog *catalog.Catalog
@@ -156,11 +157,11 @@ func (m *Member) stepServer(from catalog.Address, message *wire.Message) {
 }
 
 // Deadline is when Tick should next be called.
-func (m *Member) Deadline() clock.Instant { return m.ticked.Add(tickInterval) }
+func (m *Member) Deadline() clock.Instant { return m.tickAt }
 
 // Tick runs the timers. Wall is this machine's wall clock.
 func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
-	m.now, m.ticked = now, now
+	m.now, m.ticked, m.tickAt = now, now, now.Add(tickInterval)
 	m.self.hello.Wall, m.self.heard = wall, now
 	m.tickRejoin()
 	m.tickRaft()
