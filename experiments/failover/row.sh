@@ -15,7 +15,7 @@ timeout -k 2 "${LIMIT:-150}" "$tso" bench --members 5 --servers 20 --server-proc
 awk '/longest_wait|median_trial|needless|unanswered|violations|messages_per|store_cpu|calls_checked/ { printf "%s=%g ", $1, $2 }' "$dir/figures"
 [ "$fault" = kill ] && {
 	sed -n 's/.* kill at \([0-9:.]*\);.*/\1 strike/p' "$dir/progress"
-	sed -nE 's/.*T([0-9:.]+).*(begins|done|became).*/\1 \2/p' "$dir"/data/*.log
+	sed -nE 's/.*T([0-9:.]+).*msg="(failover )?(begins|done|became).*/\1 \3/p' "$dir"/data/*.log
 } | sort | awk '
 	{ split($1, t, ":"); ms = ((t[1] * 60 + t[2]) * 60 + t[3]) * 1000 }
 	$2 == "strike" { struck = ms; n++ }
