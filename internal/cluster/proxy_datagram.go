@@ -14,6 +14,8 @@ const (
 	datagramBatch     = 32 // For one system call.
 	maxDatagramBytes  = 16 << 10
 	socketBufferBytes = 4 << 20
+	// maxOverdue is how many delayed datagrams may queue for a socket. A real network drops the rest too.
+	maxOverdue = 1024
 )
 
 // A proxy keeps no socket or state for a sender of datagrams. It forwards them from an alias, a loopback
@@ -72,6 +74,9 @@ func (p *proxy) forward(from, to *ipv4.PacketConn, readdress func(*ipv4.Message)
 	for i := range inbox {
 		inbox[i] = ipv4.Message{Buffers: [][]byte{make([]byte, maxDatagramBytes)}, OOB: ipv4.NewControlMessage(ipv4.FlagDst)}
 	}
+	overdue, stop := make(chan ipv4.Message, maxOverdue), make(chan struct{})
+	defer close(stop)
+	go sendOverdue(to, overdue, stop)
 	for outbox := []ipv4.Message(nil); ; outbox = outbox[:0] {
 		n, err := from.ReadBatch(inbox, 0)
 		if errors.Is(err, net.ErrClosed) {
@@ -84,7 +89,7 @@ func (p *proxy) forward(from, to *ipv4.PacketConn, readdress func(*ipv4.Message)
 			switch latency := condition.latency(); {
 			case out.Addr == nil || condition.loses():
 			case latency > 0:
-				sendLater(to, out, latency)
+				sendLater(overdue, out, latency)
 			default:
 				outbox = append(outbox, out)
 			}
@@ -93,9 +98,29 @@ func (p *proxy) forward(from, to *ipv4.PacketConn, readdress func(*ipv4.Message)
 	}
 }
 
-func sendLater(conn *ipv4.PacketConn, datagram ipv4.Message, delay time.Duration) {
+func sendLater(overdue chan<- ipv4.Message, datagram ipv4.Message, delay time.Duration) {
 	datagram.Buffers[0] = bytes.Clone(datagram.Buffers[0])
-	time.AfterFunc(delay, func() { send(conn, []ipv4.Message{datagram}) })
+	time.AfterFunc(delay, func() {
+		select {
+		case overdue <- datagram:
+		default:
+		}
+	})
+}
+
+func sendOverdue(conn *ipv4.PacketConn, overdue <-chan ipv4.Message, stop <-chan struct{}) {
+	for batch := []ipv4.Message(nil); ; batch = batch[:0] {
+		select {
+		case <-stop:
+			return
+		case datagram := <-overdue:
+			batch = append(batch, datagram)
+		}
+		for len(overdue) > 0 && len(batch) < datagramBatch {
+			batch = append(batch, <-overdue)
+		}
+		send(conn, batch)
+	}
 }
 
 // send skips any datagram that the kernel refuses.
