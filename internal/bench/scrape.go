@@ -10,23 +10,25 @@ import (
 
 const scrapeTimeout = 10 * time.Second
 
-// scrape reads a Go process's own account of itself from its Prometheus metrics. What it does not tell is zero.
+// scrape reads a Go process's own account of itself. What it does not tell is zero.
 func scrape(address string) (f footprint, allocations float64) {
+	m := metricsOf(address)
+	return footprint{cpu: seconds(m["process_cpu_seconds_total"]), rss: int64(m["process_resident_memory_bytes"])}, m["go_memstats_mallocs_total"]
+}
+
+// metricsOf returns a process's Prometheus metrics, or none if it does not answer.
+func metricsOf(address string) map[string]float64 {
 	response, err := (&http.Client{Timeout: scrapeTimeout}).Get("http://" + address + "/metrics")
 	if err != nil {
-		return f, 0
+		return nil
 	}
 	defer response.Body.Close()
+	metrics := map[string]float64{}
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 		name, text, _ := strings.Cut(lines.Text(), " ")
-		switch value, _ := strconv.ParseFloat(text, 64); name {
-		case "process_cpu_seconds_total":
-			f.cpu = time.Duration(value * float64(time.Second))
-		case "process_resident_memory_bytes":
-			f.rss = int64(value)
-		case "go_memstats_mallocs_total":
-			allocations = value
-		}
+		metrics[name], _ = strconv.ParseFloat(text, 64)
 	}
-	return f, allocations
+	return metrics
 }
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -25,6 +27,8 @@ type counts struct {
 	replies  [1 << 8]uint64 // By verdict.
 	refusals [1 << 8]uint64 // By reason.
 	shed     uint64
+
+	longestStep time.Duration
 }
 
 func (c *counts) add(reply *wire.Reply) {
@@ -51,6 +55,8 @@ func (s *shell) exportCounts() {
 		}, &s.counts.refusals[reason])
 	}
 	s.counter(prometheus.CounterOpts{Name: "tso_shed_total", Help: "Requests given up on because of overload."}, &s.counts.shed)
+	s.gauge("tso_longest_step_seconds", "The longest that one event has kept all others waiting, since the process started.",
+		func(clock.Instant) float64 { return s.counts.longestStep.Seconds() })
 }
 
 // exportHolds exports the core's own histogram, which needs no atomic operation.

@@ -144,6 +144,7 @@ func (s *shell) step(answers []wire.Answer, event func(now clock.Instant)) []wir
 		s.armed = deadline
 		s.timer.Reset(deadline.Sub(now))
 	}
+	s.counts.longestStep = max(s.counts.longestStep, clock.Now().Sub(now))
 	s.mu.Unlock()
 
 	for _, m := range datagrams {
