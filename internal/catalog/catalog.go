@@ -88,7 +88,7 @@ func (c *Catalog) Apply(at Position, cmd *Command) Result {
 	case cmd.Revoked != nil:
 		c.finishRevoking(cmd.Revoked.Incarnations)
 	case cmd.Adopt != nil:
-		c.elect(c.Vacant(), anyServer)
+		c.elect(c.Vacant(), c.anyServer())
 	case cmd.Held != nil:
 		c.hold(cmd.Held.Revision)
 	case cmd.Petition != nil:

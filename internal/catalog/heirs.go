@@ -7,14 +7,15 @@ import (
 	"github.com/ledgerline/tso/internal/assert"
 )
 
-// candidates says who may inherit a group. Servers have no disks, so any of them
-// can; but clients know to look among the members.
-type candidates bool
+// candidates says who, beside its members, may inherit a group. Servers have no disks,
+// so any of them can; but clients know to look among the members.
+type candidates []*Server
 
-const (
-	membersOnly candidates = false
-	anyServer   candidates = true
-)
+var membersOnly candidates
+
+func (c *Catalog) anyServer() candidates {
+	return c.ServersWhere(func(s *Server) bool { return s.State == Live })
+}
 
 // elect gives each vacant group a primary, if it can, and spreads them over the survivors.
 func (c *Catalog) elect(vacant []*Group, among candidates) {
@@ -36,8 +37,8 @@ func (c *Catalog) heir(g *Group, among candidates, primaries map[Address]int) *S
 			found = append(found, s)
 		}
 	}
-	if among == anyServer && !slices.ContainsFunc(found, (*Server).Available) {
-		found = append(found, c.ServersWhere(eligible)...)
+	if !slices.ContainsFunc(found, (*Server).Available) {
+		found = slices.DeleteFunc(append(found, among...), func(s *Server) bool { return !eligible(s) })
 	}
 	if len(found) == 0 {
 		return nil

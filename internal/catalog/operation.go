@@ -173,6 +173,7 @@ func (c *Catalog) initialize(initial Initial) {
 // layOut makes a cluster's first groups, which come in order of ID, and deals them to its servers.
 func (c *Catalog) layOut(groups []SavedGroup) {
 	spread := NewSpread(&c.View, (*Server).Available)
+	c.Owners = ownersFor(groups, func(g SavedGroup) []TenantID { return g.Tenants })
 	for i, saved := range groups {
 		primary := spread.servers[i%len(spread.servers)].Address
 		c.LastGroup = saved.ID - 1

@@ -28,7 +28,7 @@ func (c *Catalog) petition(p *Petition) {
 	switch {
 	case p.Leave:
 		c.revoke(s)
-		c.failOver(anyServer)
+		c.failOver(c.anyServer())
 	case p.Fenced != 0:
 		c.fence(s, p.Fenced)
 	}

@@ -1,7 +1,7 @@
 package catalog
 
 import (
-	"cmp"
+	"math"
 	"slices"
 )
 
@@ -9,6 +9,7 @@ import (
 // one server's groups fail over to as many different servers as possible.
 type Spread struct {
 	servers     []*Server // Those eligible.
+	zones       [][]int   // Their indexes, by zone.
 	index       map[Address]int
 	memberships []int
 	pairs       map[Address][]int // By primary: how many of its groups each server stands by for.
@@ -21,6 +22,11 @@ func NewSpread(v *View, eligible func(*Server) bool) *Spread {
 	s.memberships = make([]int, len(s.servers))
 	for i, server := range s.servers {
 		s.index[server.Address] = i
+		z := slices.IndexFunc(s.zones, func(zone []int) bool { return s.servers[zone[0]].Zone == server.Zone })
+		if z < 0 {
+			z, s.zones = len(s.zones), append(s.zones, nil)
+		}
+		s.zones[z] = append(s.zones[z], i)
 	}
 	for _, g := range v.Groups {
 		s.count(g.Members[0], g.Members...)
@@ -43,29 +49,42 @@ func (s *Spread) Fill(members []Address) []Address {
 	return members
 }
 
+// best looks only in the zones that have fewest of the members.
 func (s *Spread) best(members []Address) *Server {
-	var zones []string
+	taken := make([]string, 0, GroupSize)
 	for _, member := range members {
 		if server := s.view.Servers[member]; server != nil {
-			zones = append(zones, server.Zone)
+			taken = append(taken, server.Zone)
 		}
 	}
 	pairs := s.pairsOf(members[0])
-	var best *Server
-	var least [3]int
-	for i, server := range s.servers {
-		cost := [3]int{0, s.memberships[i], pairs[i]}
-		for _, zone := range zones {
-			if zone == server.Zone {
-				cost[0]++
+	for sharing := range len(members) + 1 {
+		best, least := -1, math.MaxInt
+		for _, zone := range s.zones {
+			if occurrences(taken, s.servers[zone[0]].Zone) != sharing {
+				continue
+			}
+			for _, i := range zone {
+				cost := s.memberships[i] + pairs[i]
+				if (cost < least || cost == least && i < best) && !slices.Contains(members, s.servers[i].Address) {
+					best, least = i, cost
+				}
 			}
 		}
-		better := best == nil || cmp.Or(cost[0]-least[0], cost[1]+cost[2]-least[1]-least[2]) < 0
-		if better && !slices.Contains(members, server.Address) {
-			best, least = server, cost
+		if best >= 0 {
+			return s.servers[best]
 		}
 	}
-	return best
+	return nil
+}
+
+func occurrences(zones []string, zone string) (count int) {
+	for _, z := range zones {
+		if z == zone {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *Spread) count(primary Address, members ...Address) {

@@ -195,7 +195,7 @@ func (c *Catalog) carry(t *Transfer) {
 		c.promote(source, t.Server)
 	case Drain:
 		if source.Primary == t.Server {
-			c.promote(source, c.heir(source, anyServer, c.Primaries()).Address)
+			c.promote(source, c.heir(source, c.anyServer(), c.Primaries()).Address)
 		}
 	case Advance:
 		c.Horizon.jump(t.To)

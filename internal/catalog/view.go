@@ -109,6 +109,9 @@ func (v *View) Follow(d *Delta) bool {
 	for _, g := range d.Groups {
 		v.Groups[g.ID] = &g
 	}
+	if len(v.Owners) == 0 {
+		v.Owners = ownersFor(d.Owners, func(owned Owned) []TenantID { return owned.Tenants })
+	}
 	for _, owned := range d.Owners {
 		v.own(owned)
 	}
@@ -119,6 +122,15 @@ func (v *View) Follow(d *Delta) bool {
 		delete(v.Groups, id)
 	}
 	return true
+}
+
+// ownersFor returns a map that is large enough already. Growing one would double the time that a first view takes.
+func ownersFor[T any](lists []T, tenants func(T) []TenantID) map[TenantID]GroupID {
+	count := 0
+	for _, list := range lists {
+		count += len(tenants(list))
+	}
+	return make(map[TenantID]GroupID, count)
 }
 
 func (v *View) own(owned Owned) {

@@ -12,7 +12,7 @@ import (
 
 func TestEveryKindOfMessageHasItsSenders(t *testing.T) {
 	for field := range reflect.TypeFor[wire.Message]().Fields() {
-		if senders[field.Name] == 0 {
+		if field.IsExported() && senders[field.Name] == 0 {
 			t.Errorf("under TLS nobody could send a %s; give it a line in senders", field.Name)
 		}
 	}
@@ -24,7 +24,7 @@ func TestARoleSendsOnlyItsOwnMessages(t *testing.T) {
 		senders trust.Role
 	}{
 		"a promise":                   {wire.Message{Promise: &wire.Promise{}}, trust.Store},
-		"a change of the view":        {wire.Message{Deltas: [][]byte{{1}}}, trust.Store},
+		"a change of the view":        {wire.Message{Deltas: []catalog.Delta{{}}}, trust.Store},
 		"a ceiling":                   {wire.Message{Raised: &wire.Raised{}}, trust.Store},
 		"a command":                   {wire.Message{Forward: &catalog.Command{}}, trust.Store},
 		"a renewal":                   {wire.Message{Renew: &wire.Renew{}}, trust.Server},

@@ -13,7 +13,6 @@ import (
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/codec"
 	"github.com/ledgerline/tso/internal/ticket"
 	"github.com/ledgerline/tso/internal/transport"
 	"github.com/ledgerline/tso/internal/trust"
@@ -132,7 +131,7 @@ func (s *shell) step(answers []wire.Answer, event func(now clock.Instant)) []wir
 		if m.Message.Urgent() {
 			datagrams = append(datagrams, m)
 		} else {
-			s.endpoint.Send(string(m.To), codec.Encode(m.Message)) // Only queued, and under the lock to keep the order.
+			s.endpoint.Send(string(m.To), m.Message.Encode()) // Only queued, and under the lock to keep the order.
 		}
 	}
 	for i := range s.outbox.Answers {
@@ -148,7 +147,7 @@ func (s *shell) step(answers []wire.Answer, event func(now clock.Instant)) []wir
 	s.mu.Unlock()
 
 	for _, m := range datagrams {
-		s.endpoint.Post(string(m.To), codec.Encode(m.Message))
+		s.endpoint.Post(string(m.To), m.Message.Encode())
 	}
 	return answers
 }

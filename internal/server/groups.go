@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerline/tso/internal/allocator"
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/codec"
 	"github.com/ledgerline/tso/internal/lease"
 	"github.com/ledgerline/tso/internal/wire"
 )
@@ -31,15 +30,10 @@ type primary struct {
 
 // follow applies deltas. Each is one step with its effect on the allocators, so
 // no request ever sees a tenant without the floor that came with it.
-func (s *Server) follow(deltas [][]byte) {
+func (s *Server) follow(deltas []catalog.Delta) {
 	before, led, news := s.view.Changed, len(s.life.primaries), false
-	for _, data := range deltas {
-		d := new(catalog.Delta)
-		if err := codec.Decode(data, d); err != nil {
-			s.config.Log.Error("cannot read a change of the catalog", "error", err)
-			break
-		}
-		if s.view.Follow(d) {
+	for i := range deltas {
+		if d := &deltas[i]; s.view.Follow(d) {
 			news = s.followed(d) || news
 		}
 	}

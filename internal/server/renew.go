@@ -17,7 +17,7 @@ const (
 	minRoundGap       = time.Millisecond
 	roundGapPerServer = 100 * time.Microsecond
 
-	// firstViewTimeout allows for a whole view being large.
+	// firstViewTimeout allows for the source having to connect first.
 	firstViewTimeout = time.Second
 	maxSeeds         = 16
 )
@@ -46,6 +46,7 @@ type member struct {
 	address catalog.Address
 	heard   clock.Instant
 	led     bool
+	transit time.Duration // See wire.Promise.
 }
 
 func (l *storeLink) member(address catalog.Address) *member {
@@ -139,7 +140,7 @@ func (s *Server) promised(from catalog.Address, promise *wire.Promise) {
 	if m == nil || promise.Incarnation != s.life.incarnation {
 		return
 	}
-	m.heard, m.led = s.now, promise.Led
+	m.heard, m.led, m.transit = s.now, promise.Led, promise.Transit
 	if promise.Time != 0 {
 		s.store.time, s.store.timeAt = min(promise.Time, stamp.Max), s.now
 	}
@@ -187,9 +188,10 @@ func (s *Server) checkSource() {
 	if !slices.ContainsFunc(l.members, func(m *member) bool { return m.led && s.audible(m) }) {
 		s.life.owedSince = 0 // Not our fault.
 	}
-	patience := s.interval()
+	// Leaving a source in the middle of a large delta would only have every member send it.
+	patience := s.interval() + l.source.transit
 	if s.view.Cluster == 0 {
-		patience = firstViewTimeout
+		patience = max(patience, firstViewTimeout)
 	}
 	overdue := func(since clock.Instant, limit time.Duration) bool {
 		return since != 0 && !max(since, l.chosen).Within(limit, s.now)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/codec"
 	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/wire"
 )
@@ -47,7 +46,7 @@ func (s *story) commit(command catalog.Command) {
 	command.Time = 1000 * stamp.Second
 	next := catalog.Position{Term: 1, Revision: s.catalog.Applied.Revision + 1}
 	if d := s.catalog.Apply(next, &command).Delta; d != nil {
-		s.Step(s.at, "a", &wire.Message{Deltas: [][]byte{codec.Encode(d)}})
+		s.Step(s.at, "a", &wire.Message{Deltas: []catalog.Delta{*d}})
 	}
 }
 

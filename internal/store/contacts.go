@@ -13,6 +13,8 @@ import (
 const (
 	// behindLimit is how long a server may lag the catalog, and so hold up a transfer, and still be well.
 	behindLimit = 2 * time.Second
+	// maxTransit is the most that the size of what it lacks adds to that.
+	maxTransit = 2 * time.Second
 	// maxUnwell is the longest that a server may renew without being able to serve.
 	maxUnwell = 2 * time.Second
 
@@ -88,11 +90,13 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 		return // Late copies of a dead server's renewals must not keep its lease alive.
 	}
 	c.round = renew.Round
-	m.observe(c, s, renew)
+	c.view, c.follows = catalog.Later(c.view, renew.View), renew.Follow
+	transit := min(transitOf(m.lacking(c.view)), maxTransit)
+	m.observe(c, s, renew.Well, transit)
 	if !m.serving() {
 		return
 	}
-	promise := &wire.Promise{Incarnation: renew.Incarnation, Changed: m.catalog.Changed, Led: m.led(), Time: m.time()}
+	promise := &wire.Promise{Incarnation: renew.Incarnation, Changed: m.catalog.Changed, Led: m.led(), Time: m.time(), Transit: transit}
 	if !renew.Adrift && m.grantor.Promise(m.now, s) {
 		promise.Round = renew.Round
 	}
@@ -110,12 +114,11 @@ func (m *Member) leaseOf(s *catalog.Server) time.Duration {
 	return s.Lease
 }
 
-func (m *Member) observe(c *contact, s *catalog.Server, renew *wire.Renew) {
-	c.view, c.follows = catalog.Later(c.view, renew.View), renew.Follow
+func (m *Member) observe(c *contact, s *catalog.Server, well bool, transit time.Duration) {
 	if !c.view.Before(c.owed) {
-		c.owed, c.keptUp = m.catalog.Changed, m.now
+		c.owed, c.keptUp = m.catalog.Changed, m.now.Add(transit)
 	}
-	well := renew.Well && c.keptUp.Within(behindLimit, m.now) && (s == nil || s.State == catalog.Live)
+	well = well && c.keptUp.Within(behindLimit, m.now) && (s == nil || s.State == catalog.Live)
 	if well != c.well || well && !m.steadilyHeard(c, s) {
 		c.well, c.since = well, m.now
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/codec"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -14,33 +13,48 @@ const (
 	maxFeedDeltas = 1024
 	maxFeedBytes  = 4 << 20
 
-	// Deltas count as lost after this long, plus a little for each byte.
-	resendTimeout = 50 * time.Millisecond
-	resendPerByte = 500 * time.Nanosecond
+	// Deltas count as lost after this long, plus their transit.
+	resendTimeout  = 50 * time.Millisecond
+	transitPerByte = 500 * time.Nanosecond
+
+	// A delta larger than this always goes by itself, and so is never encoded again.
+	maxBatchedBytes = 8 << 10
 )
 
-// feed is the recent changes of the view, encoded, for servers to follow.
+// feed is the recent changes of the view, for servers to follow.
 type feed struct {
 	deltas []encoded // Each follows the one before; the last is the catalog's Changed.
 	bytes  int
 	whole  encoded // Kept for as long as deltas reach back to it: a fleet may start at once.
 }
 
+// encoded is one delta as a message that all who follow it share.
 type encoded struct {
 	previous, position catalog.Position
-	data               []byte
+	message            *wire.Message
+	bytes              int
 }
 
-func encode(d *catalog.Delta) encoded { return encoded{d.Previous, d.Position, codec.Encode(d)} }
+func encode(d *catalog.Delta) encoded {
+	message := &wire.Message{Cluster: d.Cluster, Deltas: []catalog.Delta{*d}}
+	return encoded{d.Previous, d.Position, message, message.Freeze()}
+}
+
+func transitOf(deltas []encoded) (transit time.Duration) {
+	for _, d := range deltas {
+		transit += time.Duration(d.bytes) * transitPerByte
+	}
+	return transit
+}
 
 // publish sends a change to the servers that follow this member.
 func (m *Member) publish(d *catalog.Delta) {
 	f := &m.feed
 	f.deltas = append(f.deltas, encode(d))
-	f.bytes += len(f.deltas[len(f.deltas)-1].data)
+	f.bytes += f.deltas[len(f.deltas)-1].bytes
 	for len(f.deltas) > maxFeedDeltas || f.bytes > maxFeedBytes && len(f.deltas) > 1 {
-		f.bytes -= len(f.deltas[0].data)
-		f.deltas = f.deltas[1:]
+		f.bytes -= f.deltas[0].bytes
+		f.deltas[0], f.deltas = encoded{}, f.deltas[1:]
 	}
 	for i := range d.Servers {
 		m.expect(&d.Servers[i])
@@ -61,28 +75,51 @@ func (m *Member) catchUp(c *contact) {
 }
 
 func (m *Member) sendDeltas(c *contact, from catalog.Position) {
-	if !from.Before(m.catalog.Changed) {
+	deltas := m.lacking(from)
+	if len(deltas) == 0 {
 		return
-	}
-	deltas, ok := m.deltasAfter(from)
-	if !ok {
-		if _, ok := m.deltasAfter(m.feed.whole.position); !ok {
-			m.feed.whole = encode(m.catalog.Whole())
-		}
-		rest, _ := m.deltasAfter(m.feed.whole.position)
-		deltas = append([]encoded{m.feed.whole}, rest...)
-	}
-	message, timeout := new(wire.Message), resendTimeout
-	for _, d := range deltas {
-		message.Deltas = append(message.Deltas, d.data)
-		timeout += time.Duration(len(d.data)) * resendPerByte
 	}
 	// A stream of changes must not keep putting off the repair of a lost one.
 	if from == c.view {
-		c.resendAt = m.now.Add(timeout)
+		c.resendAt = m.now.Add(resendTimeout)
 	}
-	c.sent = m.catalog.Changed
-	m.send(c.address, message)
+	c.resendAt, c.sent = c.resendAt.Add(transitOf(deltas)), m.catalog.Changed
+	for len(deltas) > 0 {
+		var message *wire.Message
+		message, deltas = batch(deltas)
+		m.Outbox.Send(c.address, message)
+	}
+}
+
+// batch takes one message's worth off the front of deltas.
+func batch(deltas []encoded) (_ *wire.Message, rest []encoded) {
+	small := slices.IndexFunc(deltas, func(d encoded) bool { return d.bytes > maxBatchedBytes })
+	if small < 0 {
+		small = len(deltas)
+	}
+	if small <= 1 {
+		return deltas[0].message, deltas[1:]
+	}
+	message := &wire.Message{Cluster: deltas[0].message.Cluster}
+	for _, d := range deltas[:small] {
+		message.Deltas = append(message.Deltas, d.message.Deltas...)
+	}
+	return message, deltas[small:]
+}
+
+// lacking returns what brings a view up to date: the changes since, or else a whole view first.
+func (m *Member) lacking(view catalog.Position) []encoded {
+	if !view.Before(m.catalog.Changed) {
+		return nil
+	}
+	if deltas, ok := m.deltasAfter(view); ok {
+		return deltas
+	}
+	rest, ok := m.deltasAfter(m.feed.whole.position)
+	if !ok {
+		m.feed.whole = encode(m.catalog.Whole())
+	}
+	return append([]encoded{m.feed.whole}, rest...)
 }
 
 // deltasAfter returns the changes since a view, if the feed has them all.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/codec"
 	"github.com/ledgerline/tso/internal/lease"
 	"github.com/ledgerline/tso/internal/stamp"
 )
@@ -27,9 +28,9 @@ type Message struct {
 	Petition *catalog.Petition `cbor:"8,keyasint,omitempty"`
 
 	// From a store member to a server.
-	Promise *Promise `cbor:"9,keyasint,omitempty"`
-	Deltas  [][]byte `cbor:"10,keyasint,omitempty"` // Encoded once, however many servers follow them.
-	Raised  *Raised  `cbor:"11,keyasint,omitempty"`
+	Promise *Promise        `cbor:"9,keyasint,omitempty"`
+	Deltas  []catalog.Delta `cbor:"10,keyasint,omitempty"`
+	Raised  *Raised         `cbor:"11,keyasint,omitempty"`
 
 	// A server asks on a client's behalf: the primary, or the store about a tenant it does not know.
 	Relay   *Request `cbor:"12,keyasint,omitempty"`
@@ -37,6 +38,22 @@ type Message struct {
 
 	// From a server to every store member.
 	Load *Load `cbor:"14,keyasint,omitempty"`
+
+	encoded []byte // See Freeze.
+}
+
+// Freeze encodes m now, once, however many it is then sent to. It returns the size in bytes.
+func (m *Message) Freeze() int {
+	m.encoded = codec.Encode(m)
+	return len(m.encoded)
+}
+
+// Encode returns m's bytes, which the caller must not change.
+func (m *Message) Encode() []byte {
+	if m.encoded != nil {
+		return m.encoded
+	}
+	return codec.Encode(m)
 }
 
 // Urgent reports whether m is better lost than late. It then goes as a datagram,
@@ -126,6 +143,9 @@ type Promise struct {
 	Changed catalog.Position `cbor:"3,keyasint"`           // How far the member's view goes.
 	Led     bool             `cbor:"4,keyasint,omitempty"` // As in Hello.
 	Time    stamp.Timestamp  `cbor:"5,keyasint,omitempty"` // By a majority of the store's clocks.
+
+	// Transit is how long the changes that the server lacks may take to reach it, for their size alone.
+	Transit time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // Raised tells a server which of its ceilings have been saved.
