@@ -13,8 +13,6 @@ import (
 const (
 	// behindLimit is how long a server may lag the catalog, and so hold up a transfer, and still be well.
 	behindLimit = 2 * time.Second
-	// maxTransit is the most that the size of what it lacks adds to that.
-	maxTransit = 2 * time.Second
 	// maxUnwell is the longest that a server may renew without being able to serve.
 	maxUnwell = 2 * time.Second
 
@@ -30,6 +28,8 @@ type contacts struct {
 	byIncarnation map[catalog.Incarnation]*contact
 	all           []*contact // In a fixed order.
 	swept         clock.Instant
+	// Until excused nobody is suspected: every server is busy taking up the cluster's first groups.
+	excused clock.Instant
 }
 
 type contact struct {
@@ -91,7 +91,7 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 	}
 	c.round = renew.Round
 	c.view, c.follows = catalog.Later(c.view, renew.View), renew.Follow
-	transit := min(transitOf(m.lacking(c.view)), maxTransit)
+	transit := m.transitTo(c.view)
 	m.observe(c, s, renew.Well, transit)
 	if !m.serving() {
 		return
@@ -186,7 +186,7 @@ func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 			released = append(released, c.incarnation)
 		case s.State == catalog.Revoking:
 			m.tickAt = min(m.tickAt, m.grantor.Release(s))
-		case s.State == catalog.Live && m.ill(c, s, longestWell):
+		case s.State == catalog.Live && m.now >= m.contacts.excused && m.ill(c, s, longestWell):
 			suspects = append(suspects, c.incarnation)
 		}
 	}

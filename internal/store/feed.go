@@ -16,6 +16,8 @@ const (
 	// Deltas count as lost after this long, plus their transit.
 	resendTimeout  = 50 * time.Millisecond
 	transitPerByte = 500 * time.Nanosecond
+	// maxTransit bounds what size can add to the wait for a server that will never catch up.
+	maxTransit = 2 * time.Second
 
 	// A delta larger than this always goes by itself, and so is never encoded again.
 	maxBatchedBytes = 8 << 10
@@ -45,6 +47,11 @@ func transitOf(deltas []encoded) (transit time.Duration) {
 		transit += time.Duration(d.bytes) * transitPerByte
 	}
 	return transit
+}
+
+// transitTo is how long a server with a view is given to catch up, for the size of what it lacks.
+func (m *Member) transitTo(view catalog.Position) time.Duration {
+	return min(transitOf(m.lacking(view)), maxTransit)
 }
 
 // publish sends a change to the servers that follow this member.

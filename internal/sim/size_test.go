@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+// beforeInit returns a cluster whose first view will be about 2 MB.
+func beforeInit(t *testing.T) story {
+	t.Parallel()
+	s := story{NewWorld(Setup{Size: Size{Servers: 4, Groups: 10_000, Tenants: 200_000}, Seed: 1, Members: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
+	s.until("every server has registered", func() bool { return len(s.Catalog().Servers) == len(s.Servers) })
+	s.Run(500 * ms)
+	return s
+}
+
+func TestALargeDeltaThatIsSlowToArriveIsSentOnce(t *testing.T) {
+	s, copies := beforeInit(t), 0
+	s.Disturb(s.Members, s.Servers[:1], Noise{Stall: true, Only: func(m *wire.Message) bool {
+		if deltas(m) {
+			copies++
+		}
+		return deltas(m)
+	}})
+	s.do(s.initOperation())
+	s.Run(500 * ms)
+	s.expect(copies == 1, "the store sent %d copies of the first view to one server", copies)
+}
+
+func TestAServerThatIsSlowToTakeUpTheFirstGroupsKeepsThem(t *testing.T) {
+	s := beforeInit(t)
+	slow := s.Servers[0]
+	s.do(s.initOperation())
+	slow.Pause()
+	s.Run(500 * ms)
+	s.expect(s.Catalog().Servers[slow.Address].State == catalog.Live, "%v was revoked while it read the first view", slow)
+	s.until("it is revoked after all", func() bool { return s.Catalog().Servers[slow.Address].State == catalog.Revoked })
+}
