@@ -47,6 +47,8 @@ type member struct {
 	heard   clock.Instant
 	led     bool
 	transit time.Duration // See wire.Promise.
+
+	answered lease.Round // The latest of this incarnation's.
 }
 
 func (l *storeLink) member(address catalog.Address) *member {
@@ -140,7 +142,10 @@ func (s *Server) promised(from catalog.Address, promise *wire.Promise) {
 	if m == nil || promise.Incarnation != s.life.incarnation {
 		return
 	}
-	m.heard, m.led, m.transit = s.now, promise.Led, promise.Transit
+	// Late copies must not pass a dead member off as part of a majority.
+	if promise.Answers == 0 || promise.Answers > m.answered {
+		m.heard, m.led, m.transit, m.answered = s.now, promise.Led, promise.Transit, max(m.answered, promise.Answers)
+	}
 	if promise.Time != 0 {
 		s.store.time, s.store.timeAt = min(promise.Time, stamp.Max), s.now
 	}

@@ -24,7 +24,8 @@ type fault func(r *run, victim *Machine) (undo func())
 var faults = []fault{
 	(*run).crash, (*run).bounce, (*run).terminate, (*run).blackout, (*run).storeBlackout, (*run).ambush, (*run).blindside,
 	(*run).pause, (*run).freeze,
-	(*run).isolate, (*run).strand, (*run).partition, (*run).cutLinks, (*run).hide, (*run).muffle, (*run).noise, (*run).echo,
+	(*run).isolate, (*run).strand, (*run).partition, (*run).cutLinks, (*run).firewall, (*run).hide,
+	(*run).muffle, (*run).noise, (*run).echo,
 	(*run).slowDisk, (*run).hangDisk, (*run).swapDisk, (*run).swapDisk, (*run).rewind,
 	(*run).stepWall, (*run).stepWalls, (*run).changeLease,
 }
@@ -185,8 +186,11 @@ func (r *run) freeze(m *Machine) func() {
 }
 
 // sever cuts two sides apart: both ways or one, losing messages or holding them up.
-func (r *run) sever(a, b []*Machine) func() {
+func (r *run) sever(a, b []*Machine) func() { return r.severOnly(nil, a, b) }
+
+func (r *run) severOnly(only func(*wire.Message) bool, a, b []*Machine) func() {
 	noise := pick(r.rand, Noise{Loss: 1}, Noise{Loss: 1}, Noise{Stall: true})
+	noise.Only = only
 	switch r.rand.IntN(4) {
 	case 0:
 		return r.Disturb(a, b, noise)
@@ -211,6 +215,11 @@ func (r *run) partition(*Machine) func() {
 
 func (r *run) cutLinks(m *Machine) func() {
 	return r.sever([]*Machine{m}, pick(r.rand, r.Members, some(r.rand, r.Members), some(r.rand, r.machines)))
+}
+
+// firewall stops connections or datagrams between a machine and some of the store, and lets the other kind pass.
+func (r *run) firewall(m *Machine) func() {
+	return r.severOnly(pick(r.rand, connections, connections, datagrams), []*Machine{m}, some(r.rand, r.Members))
 }
 
 // hide lets a primary keep its lease while its clients, and perhaps its standbys, cannot reach it.

@@ -111,7 +111,7 @@ func (r *run) heal(machines []*Machine) {
 // abandon leaves a machine that the promise does not need in some state that is no help.
 func (r *run) abandon(m *Machine, servers []*Machine) {
 	self := []*Machine{m}
-	const lossy, flapping, fates = 10, 11, 13
+	const lossy, flapping, fates = 11, 12, 14
 	fate := r.rand.IntN(fates)
 	r.flaky = r.flaky || m.drive == nil && (fate == lossy || fate == flapping)
 	switch fate {
@@ -139,6 +139,8 @@ func (r *run) abandon(m *Machine, servers []*Machine) {
 		r.cutLinks(m)
 	case 9:
 		r.disturbBoth(self, r.Others(m), Noise{Loss: 1, Stall: r.chance(0.5), Only: pick(r.rand, datagrams, connections)})
+	case 10:
+		r.firewall(m)
 	case lossy:
 		r.disturbBoth(self, r.Others(m), Noise{Loss: r.rand.Float64(), Late: r.rand.Float64(), Delay: r.between(time.Millisecond, time.Second)})
 	case flapping:

@@ -204,12 +204,51 @@ func TestLateMessagesOfItsEarlierLifeDoNotKeepAMemberOut(t *testing.T) {
 	s.served()
 }
 
+func TestLatePromisesOfADeadMemberDoNotPutOffARestart(t *testing.T) {
+	s := tell(t, withLease(3*time.Second))
+	dead, restarted := s.Members[0], s.Members[1]
+	era := s.Catalog().Era
+	s.haunt(dead)
+	dead.PowerOff()
+	restarted.Kill()
+	restarted.Start()
+	s.Run(4500 * ms) // Servers that hear no majority ask for no promises, so the last ones run out meanwhile.
+	s.expect(s.Catalog().Era != era, "the store is still waiting")
+	s.served()
+}
+
 func TestLeaderOutsideTheReachableMajorityIsCutOffFromPartOfIt(t *testing.T) {
 	s := tell(t)
 	leader, follower := s.Leader(), s.follower()
 	s.Cut([]*Machine{leader}, append(slices.Concat(s.Servers, s.Clients), follower))
 	each(s.Servers, (*Machine).Kill) // Their new incarnations need a promise from the follower.
 	each(s.Servers, (*Machine).Start)
+	s.served()
+}
+
+func TestFirewallStopsOneKindOfMessageBetweenTheLeaderAndOneMember(t *testing.T) {
+	for name, only := range map[string]func(*wire.Message) bool{"connections": connections, "datagrams": datagrams} {
+		t.Run(name, func(t *testing.T) {
+			s := tell(t)
+			leader := s.Leader()
+			s.disturbBoth([]*Machine{leader}, []*Machine{s.follower()}, Noise{Loss: 1, Only: only})
+			s.Cut([]*Machine{leader}, slices.Concat(s.Servers, s.Clients))
+			each(s.Servers, (*Machine).Kill)
+			each(s.Servers, (*Machine).Start)
+			s.served()
+		})
+	}
+}
+
+func TestMemberThatCannotReachItsLeaderDoesNotSwallowAClaim(t *testing.T) {
+	s := tell(t, func(s *Setup) { s.Servers, s.Groups = 2, 1 })
+	primary, standby, mute := s.Primary(1), s.standby(1), s.follower()
+	mend := s.Cut([]*Machine{standby}, where(s.Members, func(m *Machine) bool { return m != mute }))
+	s.Run(200 * ms) // The standby now takes its deltas from the one member, and sends it its petitions.
+	mend()
+	s.Run(time.Second)
+	s.Disturb([]*Machine{mute}, s.Members, Noise{Loss: 1, Only: connections})
+	s.Cut([]*Machine{primary}, slices.Concat(s.Clients, s.Servers))
 	s.served()
 }
 

@@ -96,7 +96,10 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 	if !m.serving() {
 		return
 	}
-	promise := &wire.Promise{Incarnation: renew.Incarnation, Changed: m.catalog.Changed, Led: m.led(), Time: m.time(), Transit: transit}
+	promise := &wire.Promise{
+		Incarnation: renew.Incarnation, Answers: renew.Round,
+		Changed: m.catalog.Changed, Led: m.led(), Time: m.time(), Transit: transit,
+	}
 	if !renew.Adrift && m.grantor.Promise(m.now, s) {
 		promise.Round = renew.Round
 	}

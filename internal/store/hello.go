@@ -29,7 +29,8 @@ type peer struct {
 	mark    wire.Mark  // To repeat to it.
 	cluster catalog.ClusterID
 	heard   clock.Instant
-	direct  clock.Instant // When it was last heard with no detour.
+	direct  clock.Instant // When it was last heard with no detour,
+	probed  clock.Instant // and on its connection.
 	resumed clock.Instant // When it was first heard after the latest break.
 	greeted clock.Instant // When we last sent a Hello; kept on our own entry.
 	strange bool          // It belongs to another cluster.
@@ -111,7 +112,7 @@ func (m *Member) greeted(p *peer, cluster catalog.ClusterID, hello *wire.Hello) 
 		}
 		return
 	}
-	if !p.heard.Within(directTimeout, m.now) {
+	if !m.heardLately(p) {
 		p.resumed = m.now
 	}
 	p.hello, p.mark, p.cluster, p.heard, p.strange = *hello, hello.Mark, cluster, m.now, false
@@ -127,6 +128,12 @@ func (m *Member) fresh(p *peer, hello *wire.Hello) bool {
 	return !overtaken && slices.ContainsFunc(hello.Hears, func(ours wire.Mark) bool {
 		return ours.Nonce == m.start.nonce && ours.Sent.Within(reachTimeout, m.now)
 	})
+}
+
+// timely reports whether a message is from a member's present life, and lags its Hellos by less than a limit.
+func (m *Member) timely(p *peer, sent wire.Mark, limit time.Duration) bool {
+	latest := p.hello.Mark
+	return m.reachable(p) && sent.Nonce == latest.Nonce && sent.Sent.Within(limit, latest.Sent)
 }
 
 // stranger notes that a peer is not of our cluster. If most are not, the mistake is ours.

@@ -14,9 +14,6 @@ const (
 	// adoptWait is how long a group with no live member waits for one, before any server will do.
 	adoptWait     = time.Second
 	adoptInterval = 250 * time.Millisecond
-
-	// suspicionTimeout is how long a member's suspicions count after it last voiced them.
-	suspicionTimeout = 4 * helloInterval
 )
 
 // duties is what a leader has in hand. A new leader starts afresh: all progress is in the catalog.
@@ -99,7 +96,7 @@ func (m *Member) longestLease() time.Duration {
 // safe: any majority of promises includes one member of this majority.
 func (m *Member) revoke() {
 	suspects := m.agreed(catalog.Live, func(p *peer) []catalog.Incarnation {
-		if !p.heard.Within(suspicionTimeout, m.now) {
+		if !m.heardLately(p) {
 			return nil
 		}
 		return p.hello.Suspects

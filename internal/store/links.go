@@ -11,6 +11,9 @@ import (
 // A leader can keep its majority while it is cut off from a member whose promises
 // some server depends on. That member could neither follow it nor replace it. So
 // members pass on each other's messages. One hop is enough: any two majorities meet.
+//
+// A firewall, or a path that drops large packets, can stop connections and let datagrams
+// pass. So a probe goes on the connection with each Hello, and a link works only if both arrive.
 
 const (
 	// directTimeout is the silence after which a link counts as broken.
@@ -24,25 +27,32 @@ func (m *Member) hears(p, from *peer) bool {
 	return m.reachable(p) && slices.Contains(p.hello.Direct, from.address)
 }
 
-// sendPeer sends a message to a member, by way of another if only that works.
-func (m *Member) sendPeer(p *peer, message *wire.Message) {
-	if !m.hears(p, m.self) {
-		// Hellos are datagrams. Only having a leader shows that a member's connections work too.
-		for _, wantLed := range []bool{true, false} {
-			for _, via := range m.peers {
-				if via != m.self && m.hears(via, m.self) && m.hears(p, via) && (via.hello.Led || !wantLed) {
-					m.detour(via, p, message)
-					return
-				}
-			}
+// nextHop returns p, or a member through which it can be reached, or nil if no way is known to work.
+func (m *Member) nextHop(p *peer) *peer {
+	if m.hears(p, m.self) {
+		return p
+	}
+	for _, via := range m.peers {
+		if via != m.self && m.hears(via, m.self) && m.hears(p, via) {
+			return via
 		}
 	}
-	m.send(p.address, message)
+	return nil
+}
+
+// sendPeer sends a message to a member, by way of another if only that works.
+func (m *Member) sendPeer(p *peer, message *wire.Message) {
+	if via := m.nextHop(p); via != nil && via != p {
+		m.detour(via, p, message)
+	} else {
+		m.send(p.address, message)
+	}
 }
 
 // greet sends a Hello by every way that might work, which is how members learn the ways that do.
 func (m *Member) greet(p *peer, hello *wire.Hello) {
 	m.send(p.address, &wire.Message{Hello: hello})
+	m.send(p.address, &wire.Message{Probe: &hello.Mark})
 	if m.hears(p, m.self) {
 		return
 	}
@@ -69,17 +79,24 @@ func (m *Member) detoured(sender *peer, d *wire.Detour) {
 	}
 }
 
-// noteDirect notes a message that came by no detour. Only the latest Hello shows that its link works now.
+// noteDirect notes a message that came by no detour. Only a timely one shows that its link works now.
 func (m *Member) noteDirect(p *peer, message *wire.Message) {
-	if message.Hello != nil && message.Hello.Mark == p.hello.Mark {
+	switch {
+	case message.Hello != nil && message.Hello.Mark == p.hello.Mark:
 		p.direct = m.now
+	case message.Probe != nil && m.timely(p, *message.Probe, directTimeout):
+		p.probed = m.now
 	}
 }
 
-func (m *Member) heardDirectly(p *peer) bool { return p.direct.Within(directTimeout, m.now) }
+func (m *Member) heardLately(p *peer) bool { return p.heard.Within(directTimeout, m.now) }
+
+func (m *Member) heardDirectly(p *peer) bool {
+	return min(p.direct, p.probed).Within(directTimeout, m.now)
+}
 
 func (m *Member) heardSteadily(p *peer) bool {
-	return p.heard.Within(directTimeout, m.now) && !p.resumed.Within(steadyTime, m.now)
+	return m.heardLately(p) && !p.resumed.Within(steadyTime, m.now)
 }
 
 // addresses returns those of the other members that match.

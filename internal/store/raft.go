@@ -3,6 +3,7 @@ package store
 import (
 	"io"
 	stdlog "log"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -80,10 +81,11 @@ func (m *Member) startRaft() {
 // Leading reports whether this member is the store's leader, as far as it knows.
 func (m *Member) Leading() bool { return m.role.leader == m.self }
 
-// led reports whether this member has a leader that gets entries committed.
-// A follower asks the leader too, since its own count starts afresh each time that it finds the leader again.
+// led reports whether this member can get entries committed. A follower needs a way to the leader,
+// and the leader's own word, since its count starts afresh each time that it finds the leader again.
 func (m *Member) led() bool {
-	return m.role.leader != nil && m.role.progress.Within(stallLimit, m.now) && (m.Leading() || m.role.leader.hello.Led)
+	leader := m.role.leader
+	return leader != nil && m.role.progress.Within(stallLimit, m.now) && (m.Leading() || leader.hello.Led && m.nextHop(leader) != nil)
 }
 
 func (m *Member) resetElection() {
@@ -170,9 +172,11 @@ func (m *Member) stepRaft(from *peer, sent *wire.Raft) {
 		return
 	}
 	// The late messages of a leader that is gone would put off both an election and a restart.
-	latest := from.hello.Mark
-	late := message.GetType() != pb.MsgSnap && !sent.Mark.Sent.Within(lateLimit, latest.Sent)
-	if late || sent.Mark.Nonce != latest.Nonce || !m.reachable(from) {
+	limit := lateLimit
+	if message.GetType() == pb.MsgSnap {
+		limit = math.MaxInt64 // It may be large.
+	}
+	if !m.timely(from, sent.Mark, limit) {
 		return
 	}
 	switch message.GetType() {

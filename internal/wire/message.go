@@ -18,6 +18,7 @@ type Message struct {
 	// Between store members.
 	Raft    *Raft            `cbor:"2,keyasint,omitempty"`
 	Hello   *Hello           `cbor:"3,keyasint,omitempty"`
+	Probe   *Mark            `cbor:"16,keyasint,omitempty"` // A Hello's mark again, to show that the connection works.
 	Join    *Join            `cbor:"4,keyasint,omitempty"`
 	Admit   []byte           `cbor:"5,keyasint,omitempty"` // All of the sender's log, as a disk would hold it.
 	Forward *catalog.Command `cbor:"6,keyasint,omitempty"` // For the leader to propose.
@@ -100,7 +101,7 @@ type Hello struct {
 	Released []catalog.Incarnation `cbor:"11,keyasint,omitempty"`
 	// Unpromised is how long it is sure to have promised no lease to anyone.
 	Unpromised time.Duration `cbor:"12,keyasint,omitempty"`
-	// Direct lists the members whose Hellos reach it with no detour.
+	// Direct lists the members whose Hellos and probes reach it with no detour.
 	Direct []catalog.Address `cbor:"13,keyasint,omitempty"`
 	// Steady lists the members that it has been hearing without a break.
 	Steady []catalog.Address `cbor:"14,keyasint,omitempty"`
@@ -143,6 +144,7 @@ type Promise struct {
 	Changed catalog.Position `cbor:"3,keyasint"`           // How far the member's view goes.
 	Led     bool             `cbor:"4,keyasint,omitempty"` // As in Hello.
 	Time    stamp.Timestamp  `cbor:"5,keyasint,omitempty"` // By a majority of the store's clocks.
+	Answers lease.Round      `cbor:"7,keyasint,omitempty"` // The Renew's round, promised or not.
 
 	// Transit is how long the changes that the server lacks may take to reach it, for their size alone.
 	Transit time.Duration `cbor:"6,keyasint,omitempty"`
