@@ -170,11 +170,13 @@ func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 	}
 	rerouted := c.learn(l, reply.Route)
 	from, to := l.find(f.firstCall), l.find(f.lastCall+1)
+	if trusted || reply.Verdict == wire.UnknownTenant || reply.Verdict == wire.Forbidden {
+		c.reward(f)
+		l.attempts, l.since = 0, c.now // So the calls that did not fit this request need not wait for a retry.
+	}
 	switch {
 	case trusted:
 		c.guides.server, f.peer.issued = f.peer, c.now
-		c.reward(f)
-		l.attempts, l.since = 0, c.now
 		if r := l.route; r != nil && reply.Relayed {
 			r.standby = max(slices.Index(r.members[1:], f.peer), 0)
 		}

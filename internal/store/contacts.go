@@ -14,7 +14,7 @@ const (
 	// behindLimit is how long a server may lag the catalog, and so hold up a transfer, and still be well.
 	behindLimit = 2 * time.Second
 	// maxUnwell is the longest that a server may renew without being able to serve.
-	maxUnwell = 2 * time.Second
+	maxUnwell = time.Second
 
 	// fenceInterval spaces repeats of one confirmation.
 	fenceInterval = 100 * time.Millisecond
