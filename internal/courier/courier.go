@@ -61,6 +61,7 @@ type Courier struct {
 	// blocked means that a stream has answered since the last datagram did. Then
 	// UDP is probably filtered, and a new peer is not worth a second's trial.
 	blocked bool
+	proven  bool // Some datagram has been answered.
 	// A stream last answered at streamedAt. Failing that, only trial gets one.
 	streamedAt, trialSince clock.Instant
 	trial                  catalog.Address
@@ -214,7 +215,7 @@ func (c *Courier) read() {
 func (c *Courier) heard(peer netip.AddrPort, cramped bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.blocked = false
+	c.blocked, c.proven = false, true
 	if p := c.paths[peer]; p != nil {
 		p.missed, p.proven = 0, true
 	}
@@ -226,7 +227,10 @@ func (c *Courier) heard(peer netip.AddrPort, cramped bool) {
 func (c *Courier) streamed(from trust.Role) func(wire.Reply) {
 	return func(reply wire.Reply) {
 		c.mu.Lock()
-		c.blocked, c.streamedAt = true, clock.Now()
+		// In an outage datagrams are late, and a stream's refusal or redirect must not set off a dial to every peer.
+		if !c.proven || reply.Verdict == wire.Issued {
+			c.blocked, c.streamedAt = true, clock.Now()
+		}
 		c.mu.Unlock()
 		c.receive(reply, from)
 	}

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -55,5 +56,17 @@ func TestOutageMakesAClientTryOneStreamAtATime(t *testing.T) {
 	}
 	if len(dialled) != 1 {
 		t.Errorf("dialled %v; want one", dialled)
+	}
+}
+
+func TestStreamsRefusalIsNoReasonToDialEveryoneWhereDatagramsHaveWorked(t *testing.T) {
+	c := newCourier(t, func(wire.Reply, trust.Role) {})
+	c.heard(netip.MustParseAddrPort("127.0.0.1:1"), false)
+	for verdict, want := range []bool{wire.Refused: false, wire.Redirected: false, wire.Issued: true} {
+		c.blocked = false
+		c.streamed(trust.Store)(wire.Reply{Verdict: wire.Verdict(verdict)})
+		if c.blocked != want {
+			t.Errorf("after a stream's verdict %d, datagrams count as blocked: %v", verdict, c.blocked)
+		}
 	}
 }
