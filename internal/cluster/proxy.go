@@ -79,11 +79,13 @@ func (p *proxy) connect(caller *net.TCPConn) {
 		return
 	}
 	dialer := net.Dialer{KeepAlive: -1}
-	process, err := dialer.DialTCP(p.life, "tcp4", netip.AddrPort{}, p.process)
+	// DialTCP would bind first, and with thousands of connections the kernel's search for a port takes whole cores.
+	conn, err := dialer.DialContext(p.life, "tcp4", p.process.String())
 	if err != nil {
 		_ = caller.SetLinger(0) // The nearest thing to a refusal, now that we have accepted.
 		return
 	}
+	process := conn.(*net.TCPConn)
 	defer p.own(process)()
 	var pumps sync.WaitGroup
 	pumps.Go(func() { p.pump(in, caller, process) })
