@@ -3,12 +3,17 @@ package udp
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// calmReads is how many reads without a backlog it takes to send one reader back to sleep: about half a busy second.
-const calmReads = 20_000
+const (
+	// The crew is sized to the rate of each run of so many packets without a backlog.
+	calmPackets = 20_000
+	// easyRate is the packets a second that leave a reader idle about half the time.
+	easyRate = 60_000
+)
 
 // crew is the sockets that share a port. It has the kernel deal packets to only as many
 // as the load needs: waking a thread costs more than answering a request, and one
@@ -20,24 +25,27 @@ type crew struct {
 
 	mu     sync.Mutex
 	active int
+	since  time.Time // When the calm began.
 }
 
-// noteRead doubles the crew as soon as one of its sockets falls behind, and shrinks it slowly.
-func (c *crew) noteRead(s *Socket, backlog bool) {
-	if backlog {
-		c.calm.Store(0)
-		c.resize(s, func(active int) int { return 2 * active })
-	} else if c.calm.Add(1)%calmReads == 0 {
-		c.resize(s, func(active int) int { return active - 1 })
+// noteRead doubles the crew as soon as one of its sockets falls behind, and shrinks it once there is calm.
+func (c *crew) noteRead(s *Socket, b *Batch) {
+	backlog := b.Full()
+	if !backlog && c.calm.Add(int64(len(b.Packets))) < calmPackets || !c.mu.TryLock() {
+		return
+	}
+	defer c.mu.Unlock()
+	rate := float64(c.calm.Swap(0)) / time.Since(c.since).Seconds()
+	if c.since = time.Now(); backlog {
+		c.resize(s, 2*c.active)
+	} else {
+		c.resize(s, min(int(rate/easyRate)+1, c.active))
 	}
 }
 
 // resize works through any of the crew's sockets.
-func (c *crew) resize(s *Socket, to func(active int) int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	active := max(min(to(c.active), c.size), 1)
-	if active == c.active {
+func (c *crew) resize(s *Socket, active int) {
+	if active = min(active, c.size); active == c.active {
 		return
 	}
 	c.active = active

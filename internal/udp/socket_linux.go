@@ -49,7 +49,7 @@ func Listen(address *net.UDPAddr, first byte, more int) (sockets []*Socket, err 
 		sockets = append(sockets, s)
 	}
 	c := &crew{first: first, size: more}
-	c.resize(sockets[0], func(int) int { return 1 })
+	c.resize(sockets[0], 1)
 	for _, s := range sockets[1:] {
 		s.crew = c
 	}
@@ -132,7 +132,7 @@ func (s *Socket) Read(b *Batch) error {
 			b.Packets[i] = Packet{b.buffers[i][:sys.headers[i].size], peerOf(&sys.peers[i])}
 		}
 		if s.crew != nil {
-			s.crew.noteRead(s, b.Full())
+			s.crew.noteRead(s, b)
 		}
 		return nil
 	}
