@@ -1,0 +1,50 @@
+# Overload
+
+A server that is offered too much should go on serving most of what it can, keep its memory and its lease, and not let
+one tenant's flood take its neighbours' service. `tso bench limit overload` and `flood` offer twice the measured
+capacity as bare datagrams that never back off, beside an ordinary load. [The figures](../docs/performance.md#a-request).
+
+## The shape (reasoned, not measured)
+
+- **Peers have a socket of their own.** The kernel steers by a datagram's first byte, so a promise never queues behind a
+  flood. A test holds the steering; we did not measure the lease without it.
+- **Shed when a queue stands,** for 20 ms, not when it is long: a reader that was only stalled should work it off.
+- **An equal share for each tenant,** counted in 1,024 buckets that are hashed afresh every 5 ms.
+- **Mostly drop.** A refusal is a packet too, and costs as much as an answer. One shed request in 64 gets one.
+
+## Reading is not free (measured)
+
+The first shedder kept its queue empty by reading everything, and cut every tenant's share until it could. Its model
+had a read at a ninth of an answer. In a profile of a real overload reading took 28% of the server, and sending 56%.
+
+| 2 cores, offered twice their capacity, three runs | share of capacity served |
+|---|---|
+| shed until the queue is empty | 0.65, 0.69, 0.82 |
+| **never cut a bucket below 3 requests in 5 ms** | 0.88, 1.05, 0.90 |
+
+When all tenants are over their share alike, the kernel's blind drops are as fair as ours, and cost the reader nothing.
+The price is a full socket buffer while the overload lasts, some tens of milliseconds of waiting, and few refusals.
+An overload by a few dozen heavy tenants is still read and shed, and should serve about what the first row did.
+
+The model also showed a collapse: offered 12 times its capacity, the reader could not empty its queue by reading alone,
+cut the shares to their minimum, and served 11% of its capacity. It now stops cutting at 40%.
+
+## Real clients made it worse (measured)
+
+Bare datagrams do not react. So we offered 300,000 requests a second through the library, from 8,000 clients on four
+machines, to 4-core servers whose network ran in software on the same cores.
+
+1. **Clients took overload for blocked UDP,** and after a second's silence dialled gRPC streams, which nothing sheds. The
+   server grew to 460 MiB. A path that has ever answered now gets five seconds, and the server stayed at 29 MiB.
+2. **Clients that had waited a second asked the store the way,** four times a second each. We saw that in the code, not
+   in a figure. Now they do not while the same primary still issues to them.
+3. **Two servers took each other's groups, 35 times in 5 s.** A client that hears nothing asks a standby, which relays.
+   Relays are not shed; they queued until their answers came too late, and the standby claimed the groups as if the
+   primary were cut off. With at most 128 relays out to one primary, no group moved in two more runs.
+
+## What is left
+
+- Relays share the peers' socket. One standby can no longer fill it, but dozens together might.
+- Nothing damps claims between two servers if the network itself delays relays by over 300 ms.
+- Under an even overload a polite client loses to those that never back off: its p99 is about a second.
+- Streams are not shed, and a stampede of stream clients is served badly: see [datagrams.md](datagrams.md).
