@@ -70,7 +70,9 @@ func (m *Machine) do(event func(now clock.Instant)) {
 		m.backlog = append(m.backlog, event)
 	default:
 		now := m.clock()
+		m.world.working(m, true)
 		event(now)
+		m.world.working(m, false)
 		p.flush(now)
 		m.arm(now)
 	}

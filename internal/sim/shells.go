@@ -50,7 +50,10 @@ func (p *member) tick(now clock.Instant) { p.Tick(now, p.machine.wall()) }
 
 func (p *member) flush(clock.Instant) {
 	m, w := p.machine, p.machine.world
-	if writes := p.Writes(); writes != nil {
+	w.working(m, true)
+	writes := p.Writes() // It may take a snapshot.
+	w.working(m, false)
+	if writes != nil {
 		formed := p.Catalog().Cluster != 0
 		m.drive.save(writes, func(now clock.Instant) {
 			m.drive.formed = m.drive.formed || formed

@@ -56,6 +56,8 @@ type World struct {
 	requests catalog.RequestID
 	// notice is told of each moment at which a fault would be well aimed.
 	notice func(moment, *Machine)
+	// working is told when a core begins to work, and when it stops. Only benchmarks listen.
+	working func(_ *Machine, begins bool)
 
 	events  int
 	digest  uint64 // Of when every event happened, and of every value issued.
@@ -65,11 +67,12 @@ type World struct {
 // NewWorld returns a world whose machines have all just started.
 func NewWorld(setup Setup) *World {
 	w := &World{
-		setup:  setup,
-		rand:   rand.New(rand.NewPCG(setup.Seed, 1)),
-		at:     map[catalog.Address]*Machine{},
-		judge:  newJudge(),
-		notice: func(moment, *Machine) {},
+		setup:   setup,
+		rand:    rand.New(rand.NewPCG(setup.Seed, 1)),
+		at:      map[catalog.Address]*Machine{},
+		judge:   newJudge(),
+		notice:  func(moment, *Machine) {},
+		working: func(*Machine, bool) {},
 	}
 	for i := range setup.Members {
 		m := w.addMachine(fmt.Sprintf("store%d", i+1), startMember)
