@@ -17,8 +17,9 @@ type Catalog struct {
 	View
 	Ledger
 
-	tenants map[GroupID][]TenantID // Sorted, and replaced rather than changed: the inverse of Owners.
-	change  change                 // What the entry being applied has done so far.
+	tenants map[GroupID][]TenantID       // Sorted, and replaced rather than changed: the inverse of Owners.
+	led     map[Address]map[GroupID]bool // The groups that each server leads, or led last: the inverse of Members[0].
+	change  change                       // What the entry being applied has done so far.
 }
 
 // Ledger is the part of the catalog that servers have no need of.
@@ -51,6 +52,7 @@ func New() *Catalog {
 		View:    NewView(),
 		Ledger:  Ledger{Boots: map[Address]Nonce{}, Graves: map[TenantID]stamp.Timestamp{}},
 		tenants: map[GroupID][]TenantID{},
+		led:     map[Address]map[GroupID]bool{},
 	}
 }
 

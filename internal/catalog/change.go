@@ -73,6 +73,7 @@ func (c *Catalog) Whole() *Delta {
 	for _, s := range c.ServersWhere(nil) {
 		d.Servers = append(d.Servers, *s)
 	}
+	d.Groups, d.Owners = slices.Grow(d.Groups, len(c.Groups)), slices.Grow(d.Owners, len(c.Groups))
 	for _, g := range c.GroupsWhere(nil) {
 		d.Groups = append(d.Groups, *g)
 		d.Owners = append(d.Owners, Owned{Group: g.ID, Tenants: c.tenants[g.ID]})

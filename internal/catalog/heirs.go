@@ -19,17 +19,15 @@ func (c *Catalog) anyServer() candidates {
 
 // elect gives each vacant group a primary, if it can, and spreads them over the survivors.
 func (c *Catalog) elect(vacant []*Group, among candidates) {
-	primaries := c.Primaries()
 	for _, g := range vacant {
-		if heir := c.heir(g, among, primaries); heir != nil {
+		if heir := c.heir(g, among); heir != nil {
 			c.promote(g, heir.Address)
-			primaries[heir.Address]++
 		}
 	}
 }
 
 // heir returns the live server, other than its primary, that is fittest to lead g; or nil.
-func (c *Catalog) heir(g *Group, among candidates, primaries map[Address]int) *Server {
+func (c *Catalog) heir(g *Group, among candidates) *Server {
 	eligible := func(s *Server) bool { return s != nil && s.State == Live && s.Address != g.Primary }
 	var found []*Server
 	for _, member := range g.Members {
@@ -48,7 +46,7 @@ func (c *Catalog) heir(g *Group, among candidates, primaries map[Address]int) *S
 		return cmp.Or(
 			falseFirst(a.Draining, b.Draining),
 			falseFirst(flapping(a), flapping(b)),
-			cmp.Compare(primaries[a.Address], primaries[b.Address]))
+			cmp.Compare(len(c.led[a.Address]), len(c.led[b.Address])))
 	})
 }
 
@@ -60,10 +58,37 @@ func (c *Catalog) promote(g *Group, heir Address) {
 		leaver := c.leastNeeded(others, c.Servers[heir].Zone)
 		others = slices.Delete(others, leaver, leaver+1)
 	}
+	c.unlist(g)
 	g.Members = append([]Address{heir}, others...)
+	c.list(g)
 	g.Primary, g.Promoted = heir, c.Applied.Revision
 	g.Epoch++
 	c.lift(g, g.Ceiling)
+}
+
+func (c *Catalog) list(g *Group) {
+	if c.led[g.Members[0]] == nil {
+		c.led[g.Members[0]] = map[GroupID]bool{}
+	}
+	c.led[g.Members[0]][g.ID] = true
+}
+
+func (c *Catalog) unlist(g *Group) {
+	if delete(c.led[g.Members[0]], g.ID); len(c.led[g.Members[0]]) == 0 {
+		delete(c.led, g.Members[0])
+	}
+}
+
+// ledBy returns the groups that some servers lead, or led last, by ID. It looks at
+// no others: hundreds of servers may register or leave in one batch of entries.
+func (c *Catalog) ledBy(servers ...*Server) (groups []*Group) {
+	for _, s := range servers {
+		for id := range c.led[s.Address] {
+			groups = append(groups, c.Groups[id])
+		}
+	}
+	slices.SortFunc(groups, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) })
+	return groups
 }
 
 // leastNeeded picks the member that makes room for a newcomer from a zone: one

@@ -189,6 +189,7 @@ func (c *Catalog) newGroup(members []Address, primary Address) *Group {
 	c.LastGroup++
 	g := &Group{ID: c.LastGroup, Members: members}
 	c.Groups[g.ID] = g
+	c.list(g)
 	if c.Servers[primary].Available() {
 		c.promote(g, primary)
 	} else {

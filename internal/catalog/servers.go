@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/ledgerline/tso/internal/assert"
 	"github.com/ledgerline/tso/internal/stamp"
 )
 
@@ -28,7 +29,7 @@ func (c *Catalog) petition(p *Petition) {
 	switch {
 	case p.Leave:
 		c.revoke(s)
-		c.failOver(c.anyServer())
+		c.failOver(c.anyServer(), s)
 	case p.Fenced != 0:
 		c.fence(s, p.Fenced)
 	}
@@ -58,7 +59,8 @@ func (c *Catalog) register(address Address, incarnation Incarnation, r *Register
 	c.Servers[address] = s
 	c.changedServer(s)
 	// It takes back only its own groups. After a blackout, the first server up would otherwise take three shares.
-	for _, g := range c.GroupsWhere(func(g *Group) bool { return g.Primary == "" && g.Members[0] == address }) {
+	for _, g := range c.ledBy(s) {
+		assert.That(g.Primary == "", "a revoked server was still a primary")
 		c.promote(g, address)
 	}
 }
@@ -106,11 +108,12 @@ func (c *Catalog) beginRevoking(incarnations []Incarnation) {
 
 // finishRevoking trusts the leader, which has heard from a majority that their promises have run out.
 func (c *Catalog) finishRevoking(incarnations []Incarnation) {
-	for _, s := range c.named(incarnations, Revoking) {
+	revoked := c.named(incarnations, Revoking)
+	for _, s := range revoked {
 		c.flap(s)
 		c.revoke(s)
 	}
-	c.failOver(membersOnly)
+	c.failOver(membersOnly, revoked...)
 }
 
 // flap counts a failure against a server, which must now prove Steady again.
@@ -127,9 +130,9 @@ func (c *Catalog) revoke(s *Server) {
 	c.changedServer(s)
 }
 
-// failOver replaces every revoked primary, and drops the records of servers long gone.
-func (c *Catalog) failOver(among candidates) {
-	orphans := c.GroupsWhere(func(g *Group) bool { return g.Primary != "" && c.Servers[g.Primary].State == Revoked })
+// failOver replaces servers that have just been revoked, and drops the records of servers long gone.
+func (c *Catalog) failOver(among candidates, revoked ...*Server) {
+	orphans := slices.DeleteFunc(c.ledBy(revoked...), func(g *Group) bool { return g.Primary == "" })
 	for _, g := range orphans {
 		g.Primary = ""
 		c.changedGroup(g)

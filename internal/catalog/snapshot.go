@@ -29,6 +29,11 @@ func Load(data []byte) (*Catalog, error) {
 	for _, owned := range s.View.Owners {
 		c.tenants[owned.Group] = owned.Tenants
 	}
+	for _, g := range c.Groups {
+		if len(g.Members) > 0 { // Or else Verify objects.
+			c.list(g)
+		}
+	}
 	if err := c.Verify(); err != nil {
 		return nil, fmt.Errorf("catalog snapshot: %w", err)
 	}
@@ -73,6 +78,8 @@ func (c *Catalog) verifyGroup(g *Group, sealed Revision) error {
 		return fmt.Errorf("it has %d members", len(g.Members))
 	case g.Primary != "" && (primary == nil || primary.State == Revoked || g.Members[0] != g.Primary):
 		return errors.New("its primary is revoked, or is not its first member")
+	case !c.led[g.Members[0]][g.ID]:
+		return errors.New("its first member does not list it")
 	case g.Seal.Revision != sealed:
 		return errors.New("its seal is not its transfer's")
 	case !slices.IsSorted(tenants) || slices.ContainsFunc(tenants, func(t TenantID) bool { return c.Owners[t] != g.ID }):

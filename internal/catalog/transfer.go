@@ -195,7 +195,7 @@ func (c *Catalog) carry(t *Transfer) {
 		c.promote(source, t.Server)
 	case Drain:
 		if source.Primary == t.Server {
-			c.promote(source, c.heir(source, c.anyServer(), c.Primaries()).Address)
+			c.promote(source, c.heir(source, c.anyServer()).Address)
 		}
 	case Advance:
 		c.Horizon.jump(t.To)
@@ -215,6 +215,7 @@ func (c *Catalog) absorb(target, source *Group, tenants []TenantID) {
 }
 
 func (c *Catalog) remove(source, into *Group) {
+	c.unlist(source)
 	delete(c.Groups, source.ID)
 	delete(c.tenants, source.ID)
 	c.Merges = append(c.Merges[max(0, len(c.Merges)+1-maxMerges):], Merged{Source: source.ID, Target: into.ID})

@@ -19,6 +19,7 @@ const (
 	// The log is compacted once it outgrows both CompactBytes and a multiple of its snapshot.
 	defaultCompactBytes = 2 << 20
 	compactRatio        = 4
+	compactStagger      = 16 // Each member compacts this fraction sooner than the one before.
 	entryOverheadBytes  = 128
 
 	// keptEntries stay in memory behind a snapshot, so that a slightly slow member needs none.
@@ -82,7 +83,7 @@ func (m *Member) Writes() (writes []disk.Write) {
 	if len(l.saving) > 0 || len(l.queued) == 0 {
 		return nil
 	}
-	if l.grownBytes > max(cmp.Or(m.config.CompactBytes, defaultCompactBytes), compactRatio*l.snapshotBytes) {
+	if l.grownBytes > m.compactAt() {
 		writes = m.compact()
 	}
 	l.saving, l.queued, l.savingSince = l.queued, nil, m.now
@@ -92,6 +93,13 @@ func (m *Member) Writes() (writes []disk.Write) {
 		}
 	}
 	return writes
+}
+
+// compactAt differs between members, whose logs grow alike. Promises wait while a
+// snapshot is encoded, which no lease feels unless a majority do it at once.
+func (m *Member) compactAt() int {
+	bytes := max(cmp.Or(m.config.CompactBytes, defaultCompactBytes), compactRatio*m.log.snapshotBytes)
+	return bytes - int(m.self.id-1)*(bytes/compactStagger)
 }
 
 // Saved says that the last batch from Writes is on the disk.

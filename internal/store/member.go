@@ -35,7 +35,7 @@ type Config struct {
 	Strict    bool
 	Placement placement.Config
 
-	// CompactBytes is the least that the log grows by between snapshots. Zero is the default.
+	// CompactBytes is about the least that the log grows by between snapshots. Zero is the default.
 	CompactBytes int
 
 	Rand *rand.Rand
