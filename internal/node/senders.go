@@ -17,7 +17,7 @@ var senders = map[string]trust.Role{
 	"Cluster": trust.Process,
 
 	"Raft": trust.Store, "Hello": trust.Store, "Join": trust.Store, "Admit": trust.Store, "Forward": trust.Store,
-	"Detour": trust.Store, "Promise": trust.Store, "Deltas": trust.Store, "Raised": trust.Store,
+	"Probe": trust.Store, "Detour": trust.Store, "Promise": trust.Store, "Deltas": trust.Store, "Raised": trust.Store,
 
 	"Renew": trust.Server, "Petition": trust.Server, "Relay": trust.Server,
 
