@@ -27,9 +27,11 @@ const (
 	provenFallbackAfter = 5 * time.Second
 	// fallbackMisses keeps one lost datagram and an idle spell from looking like silence.
 	fallbackMisses = 3
-	// trialTime is how long one silent peer has the only stream, until some stream answers.
-	// When everything is silent, a stream to each would turn an outage into a stampede.
-	trialTime = 2 * time.Second
+	// When everything is silent, a stream to each would turn an outage into a stampede. So until
+	// some stream answers, one request goes on one each trialInterval. Then that peer rests for
+	// retrialInterval, or a dead primary, which is always asked first, would take every turn.
+	trialInterval   = 500 * time.Millisecond
+	retrialInterval = 3 * time.Second
 
 	maxPaths = 2 * catalog.MaxServers
 )
@@ -62,16 +64,17 @@ type Courier struct {
 	// UDP is probably filtered, and a new peer is not worth a second's trial.
 	blocked bool
 	proven  bool // Some datagram has been answered.
-	// A stream last answered at streamedAt. Failing that, only trial gets one.
-	streamedAt, trialSince clock.Instant
-	trial                  catalog.Address
+	// A stream last answered at streamedAt, and one was last tried at triedAt.
+	streamedAt, triedAt clock.Instant
 }
 
 // path is the datagrams that one peer has left unanswered.
 type path struct {
 	missed int
 	since  clock.Instant
-	proven bool // It has answered one before.
+	proven bool          // It has answered one before.
+	named  bool          // A redirect on a stream has led here since, so it is not waited for afresh.
+	tried  clock.Instant // When a stream was last tried instead.
 }
 
 // packet is room for a request, and for its envelope.
@@ -150,23 +153,29 @@ func (c *Courier) choose(now clock.Instant, to catalog.Address) (peer netip.Addr
 		clear(c.parsed)
 	}
 	peer = c.lookUp(to)
+	p := c.path(peer)
+	p.miss(now)
+	return peer, c.padding, c.blocked || p.silent(now) && c.worthAStream(now, p)
+}
+
+func (c *Courier) path(peer netip.AddrPort) *path {
 	p := c.paths[peer]
 	if p == nil {
 		p = new(path)
 		c.paths[peer] = p
 	}
-	p.miss(now)
-	return peer, c.padding, c.blocked || p.silent(now) && c.worthAStream(now, to)
+	return p
 }
 
-func (c *Courier) worthAStream(now clock.Instant, to catalog.Address) bool {
-	if c.streamedAt.Within(trialTime, now) {
+func (c *Courier) worthAStream(now clock.Instant, p *path) bool {
+	if c.streamedAt.Within(retrialInterval, now) {
 		return true
 	}
-	if c.trialSince.Due(trialTime, now) {
-		c.trial = to
+	if p.tried.Within(retrialInterval, now) || !c.triedAt.Due(trialInterval, now) {
+		return false
 	}
-	return c.trial == to
+	p.tried = now
+	return true
 }
 
 // miss counts a datagram as unanswered, until it is.
@@ -181,7 +190,7 @@ func (p *path) silent(now clock.Instant) bool {
 	if p.proven {
 		patience = provenFallbackAfter
 	}
-	return p.missed > fallbackMisses && now.Sub(p.since) >= patience
+	return p.named || p.missed > fallbackMisses && now.Sub(p.since) >= patience
 }
 
 // lookUp returns an invalid address while a name is being looked up. The caller's next attempt will find it.
@@ -217,7 +226,7 @@ func (c *Courier) heard(peer netip.AddrPort, cramped bool) {
 	defer c.mu.Unlock()
 	c.blocked, c.proven = false, true
 	if p := c.paths[peer]; p != nil {
-		p.missed, p.proven = 0, true
+		p.missed, p.proven, p.named = 0, true, false
 	}
 	if cramped {
 		c.padding = wire.FullPadding
@@ -230,6 +239,8 @@ func (c *Courier) streamed(from trust.Role) func(wire.Reply) {
 		// In an outage datagrams are late, and a stream's refusal or redirect must not set off a dial to every peer.
 		if !c.proven || reply.Verdict == wire.Issued {
 			c.blocked, c.streamedAt = true, clock.Now()
+		} else if len(reply.Route.Members) > 0 {
+			c.path(c.lookUp(reply.Route.Members[0])).named = true
 		}
 		c.mu.Unlock()
 		c.receive(reply, from)

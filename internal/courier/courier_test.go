@@ -2,6 +2,7 @@ package courier
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,20 +43,24 @@ func TestStreamTakesOverWhereDatagramsGoUnanswered(t *testing.T) {
 	}
 }
 
-func TestOutageMakesAClientTryOneStreamAtATime(t *testing.T) {
+// The first peer stands for a dead primary, which every retry asks before its standbys.
+func TestOutageMakesAClientTryOneStreamAtATimeAndEachPeerInTurn(t *testing.T) {
 	c := newCourier(t, nil)
 	peers := []catalog.Address{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
-	dialled := map[catalog.Address]bool{}
+	var dialled []catalog.Address
+	var last clock.Instant
 	start := clock.Now()
-	for now := start; now.Sub(start) < fallbackAfter+trialTime; now = now.Add(100 * time.Millisecond) {
+	for now := start; now.Sub(start) < fallbackAfter+retrialInterval; now = now.Add(100 * time.Millisecond) {
 		for _, to := range peers {
 			if _, _, stream := c.choose(now, to); stream {
-				dialled[to] = true
+				if dialled = append(dialled, to); !last.Due(trialInterval, now) {
+					t.Errorf("dialled %v only %v after another", to, now.Sub(last))
+				}
 			}
 		}
 	}
-	if len(dialled) != 1 {
-		t.Errorf("dialled %v; want one", dialled)
+	if !slices.Equal(dialled, peers) {
+		t.Errorf("dialled %v; want each once", dialled)
 	}
 }
 
@@ -68,5 +73,17 @@ func TestStreamsRefusalIsNoReasonToDialEveryoneWhereDatagramsHaveWorked(t *testi
 		if c.blocked != want {
 			t.Errorf("after a stream's verdict %d, datagrams count as blocked: %v", verdict, c.blocked)
 		}
+	}
+}
+
+// Five seconds for the old primary and five more for the new would use up the promise.
+func TestStreamsRedirectIsFollowedOnAStream(t *testing.T) {
+	const primary = "127.0.0.1:1"
+	c := newCourier(t, func(wire.Reply, trust.Role) {})
+	c.choose(clock.Now(), primary)
+	c.heard(netip.MustParseAddrPort(primary), false)
+	c.streamed(trust.Server)(wire.Reply{Verdict: wire.Redirected, Route: wire.Route{Members: []catalog.Address{primary}}})
+	if _, _, stream := c.choose(clock.Now(), primary); !stream {
+		t.Error("only a datagram went to the primary, though it took a stream to learn of it")
 	}
 }
