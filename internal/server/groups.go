@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -70,6 +71,7 @@ func (s *Server) followed(d *catalog.Delta) (news bool) {
 	case s.life.holder == nil:
 		s.config.Log.Info("registered", "lease", self.Lease, "revision", self.Revision)
 		s.life.holder, news = lease.NewHolder(self.Lease, len(s.view.Peers)), true
+		s.life.owedSince = 0
 		// Servers that start together should not raise together.
 		s.life.raised = max(s.now.Add(-time.Duration(s.config.Rand.Int64N(int64(raiseInterval)))), 1)
 	}
@@ -93,9 +95,11 @@ func (s *Server) followed(d *catalog.Delta) (news bool) {
 
 // raiseAll asks for all our ceilings in one log entry.
 func (s *Server) raiseAll() {
-	if len(s.life.primaries) == 0 {
+	switch {
+	case s.life.holder == nil:
+	case len(s.life.primaries) == 0:
 		s.life.owedSince = 0
-	} else if s.life.raised.Due(raiseInterval, s.now) {
+	case s.life.raised.Due(raiseInterval, s.now):
 		s.raise(slices.Sorted(maps.Keys(s.life.primaries))...)
 	}
 }
@@ -106,9 +110,7 @@ func (s *Server) raise(groups ...catalog.GroupID) {
 		p := s.life.primaries[id]
 		wanted[i] = catalog.Raise{Group: id, Epoch: p.epoch, Ceiling: p.Want()}
 	}
-	if s.life.owedSince == 0 {
-		s.life.owedSince = s.now
-	}
+	s.life.owedSince = cmp.Or(s.life.owedSince, s.now)
 	s.petition(catalog.Petition{Raise: wanted})
 }
 

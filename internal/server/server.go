@@ -6,6 +6,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -69,7 +70,7 @@ type life struct {
 	petitioned clock.Instant
 	raised     clock.Instant // When the last routine raise was sent.
 	reported   clock.Instant // When the load was last reported.
-	owedSince  clock.Instant // Since when a raise has gone unanswered by a store that could answer.
+	owedSince  clock.Instant // Since when a raise or a registration has gone unanswered by a store that could answer.
 }
 
 // departure is how far a server has got with leaving.
@@ -158,6 +159,7 @@ func (s *Server) register() {
 		return
 	}
 	if s.hearsMajority() && s.life.petitioned.Due(petitionInterval, s.now) {
+		s.life.owedSince = cmp.Or(s.life.owedSince, s.now)
 		s.petition(catalog.Petition{Register: &catalog.Register{Zone: s.config.Zone, Seen: s.view.Changed}})
 	}
 }

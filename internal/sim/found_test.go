@@ -341,3 +341,20 @@ func TestStallAndRestartUnderALongLeaseLeaveTimeForAClaim(t *testing.T) {
 	s.get(s.Clients[0], 1)
 	s.expect(s.now-began <= recoveryLimit, "service took %v", s.now-began)
 }
+
+// Each direction between two members is a connection of its own. With nothing in the log to
+// acknowledge, a follower whose own has failed still looks well led.
+func TestServerRegistersThoughItsSourceCannotReachTheLeader(t *testing.T) {
+	s := tell(t)
+	for _, m := range s.Servers {
+		m.Terminate()
+	}
+	s.Run(5 * time.Second)
+	s.Disturb([]*Machine{s.follower()}, []*Machine{s.Leader()}, Noise{Loss: 1, Only: connections})
+	server := s.Servers[0]
+	mend := s.Cut([]*Machine{server}, s.Others(s.follower())) // So that it takes that one as its source.
+	server.Start()
+	s.Run(time.Second)
+	mend()
+	s.served()
+}
