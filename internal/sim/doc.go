@@ -49,10 +49,10 @@
 // Every other machine is left dead, paused, flapping, slow, lossy or partly cut off. Within
 // 10 s each tenant must then be served to old clients and to new ones: at once, and again when
 // every earlier lease has run out. If a server is left lossy or flapping, the second calls get
-// 10 s of their own. Nothing is owed to a tenant if a change of members has meanwhile left its
-// group with a running primary and no healed member. After that the store has another 10 s to
-// commit an operation. Leases are 150 ms to 3 s, and between healed machines a message takes
-// 6 ms at most and a sync 30 ms.
+// 10 s of their own, and one more client asks throughout, so that no outage may last longer.
+// Nothing is owed to a tenant if a change of members has meanwhile left its group with a running
+// primary and no healed member. After that the store has another 10 s to commit an operation.
+// Leases are 150 ms to 3 s, and between healed machines a message takes 6 ms at most and a sync 30 ms.
 //
 // # What is left out
 //

@@ -15,6 +15,8 @@ const (
 	recoveryLimit = 10 * time.Second
 	// tenantsPerClient is how many tenants one client is made to ask for at once.
 	tenantsPerClient = 200
+	// vigilPause is the time between a tenant's calls in a vigil, and so all of an outage that it can miss.
+	vigilPause = 100 * time.Millisecond
 )
 
 // recover heals as little as the promise of service requires, and demands that service.
@@ -49,7 +51,10 @@ func (r *run) recover() {
 	}
 
 	// The second round shows that the first was not served from a lease that was about to end.
-	began := r.now
+	began, endVigil := r.now, func() {}
+	if r.flaky {
+		endVigil = r.vigil(tenants[:min(len(tenants), tenantsPerClient)], servers)
+	}
 	for round, from := range []time.Duration{0, 2 * lease.Outlast(r.setup.Lease)} {
 		r.Run(max(began+from-r.now, 0))
 		clients := newcomers[round*len(newcomers)/2:][:len(newcomers)/2]
@@ -58,6 +63,7 @@ func (r *run) recover() {
 		}
 		r.demand(began+recoveryLimit-r.now, tenants, clients, veterans, servers)
 	}
+	endVigil()
 	if _, ok := r.Do(recoveryLimit, catalog.Operation{Kind: catalog.Create, Tenants: []catalog.TenantID{r.newTenant()}}); !ok {
 		r.failf("no store: it accepted no operation within %v", recoveryLimit)
 	}
@@ -188,6 +194,28 @@ func (r *run) demand(limit time.Duration, tenants []catalog.TenantID, newcomers,
 				r.machines[call.Client], call.Tenant, recoveryLimit, g)
 		}
 	}
+}
+
+// vigil asks for tenants again and again, until end is called. An outage that begins
+// between two rounds of demands is then timed from its start, not from the second round.
+func (r *run) vigil(tenants []catalog.TenantID, servers []*Machine) (end func()) {
+	watcher, ended := r.NewClient(), false
+	var ask func(tenant catalog.TenantID)
+	ask = func(tenant catalog.TenantID) {
+		watcher.Call(tenant, 1, recoveryLimit).then = func(call *Call) {
+			switch g := r.Catalog().GroupOf(tenant); {
+			case ended || r.outOfReach(g, servers):
+			case call.Outcome == history.GaveUp:
+				r.failf("no service: tenant %d got no answer for %v on end; its group is %+v", tenant, recoveryLimit, g)
+			default:
+				r.After(vigilPause, func() { ask(tenant) })
+			}
+		}
+	}
+	for _, tenant := range tenants {
+		r.After(r.about(time.Millisecond), func() { ask(tenant) })
+	}
+	return func() { ended = true }
 }
 
 // outOfReach reports whether a change since the healing has left a group with a live primary but no healed member.
