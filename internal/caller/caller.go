@@ -190,6 +190,8 @@ func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 		c.askAgain(l) // Confirmed this time, since the anchor is gone.
 	case reply.Verdict == wire.Refused:
 		l.refused = reply.Reason
+	case rerouted:
+		c.reward(f) // The request that follows is no retry, and would earn next to nothing.
 	}
 	if rerouted {
 		c.reroute(l)

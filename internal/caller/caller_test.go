@@ -2,6 +2,7 @@ package caller
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -298,5 +299,31 @@ func TestRefusalsDoNotMultiplyTheLoadAndServiceResumesAtOnce(t *testing.T) {
 	answerFor(2*retryEvery, func(r wire.Request) { s.issue(r, 200) })
 	if len(s.waiting) > 0 {
 		t.Errorf("%d tenants still wait, %v after service came back", len(s.waiting), 2*retryEvery)
+	}
+}
+
+// A database node that starts, or is idle until a failure, may ask for thousands of tenants at once.
+func TestCrowdOfNewTenantsFindsItsWayPastADeadMember(t *testing.T) {
+	const tenants, buffer = 2000, 250 // Of a burst's replies, only a socket's worth arrive.
+	s := begin(t)
+	s.Caller = New(Config{Store: []catalog.Address{"dead", "second", "third"}, Rand: rand.New(rand.NewPCG(1, 2))})
+	s.guides.turn = 0
+	for tenant := range catalog.TenantID(tenants) {
+		s.Begin(s.at, &Call{Tenant: 1 + tenant, Count: 1})
+	}
+	for began := s.at; len(s.waiting) > 0; s.pass(time.Millisecond) {
+		if s.at.Sub(began) > longestWithheld {
+			t.Fatalf("%d tenants still wait", len(s.waiting))
+		}
+		sends := slices.DeleteFunc(s.Sends, func(send Send) bool { return send.To == "dead" })
+		s.Sends = nil
+		for _, send := range sends[:min(len(sends), buffer)] {
+			if r := send.Request; send.To == "primary" {
+				s.issue(r, 200)
+			} else {
+				route := wire.Route{Group: catalog.GroupID(r.Tenant), Members: []catalog.Address{"primary"}}
+				s.Receive(s.at, &wire.Reply{ID: r.ID, Verdict: wire.Redirected, Route: route})
+			}
+		}
 	}
 }
