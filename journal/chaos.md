@@ -48,7 +48,7 @@ No duplicate or backward timestamp, and no crash. Every bug was about time, and 
 | 10.8 s | A primary that reached one member of three complained only once its lease had lapsed; that member promised on. Revoked, it registered at once and inherited groups that it could not serve. | It complains after a second without a confirmed round, and registers only if it hears a majority. |
 | 6.4 s; 12.7 s for two in a row, in the simulator | Members went on promising to a deaf server, so its failover took two leases. | Its renewals say that it is adrift, and get no promise. |
 | 46 and 57 s, with 2,000 tenants | In an outage each client redialled every dead process 20 times a second, and sent it a retry for each tenant. The storm outlived the outage. | Dials back off to 1 s; a silent process gets only probes. That episode then took 2.5 s. |
-| 41 s, the same run, later | Processes that were back but refusing still drew every retry. | After 4 s of waiting, retries are 800 ms apart. |
+| 41 s, the same run, later | Processes that were back but refusing still drew every retry. | After 4 s of waiting, retries were put 800 ms apart. A client's budget for retries has since taken that over. |
 | 7.3 s, at a 250 ms lease | A group's tenants shared one turn among its standbys. Busy ones left it on the reachable standby, so a waiting tenant's every retry moved on to the other. | Each tenant has its own turn. |
 | by reading, after a 9.7 s recovery | A standby never claimed a group if relays were answered too late to use, or came over a second apart. | Neither ends the count now. |
 

@@ -242,16 +242,6 @@ func TestBusyTenantDoesNotKeepItsNeighbourFromTheStandbyThatHelps(t *testing.T) 
 	}
 }
 
-func TestRetriesSlowDownOnceAWaitOutlastsAFailover(t *testing.T) {
-	s := begin(t)
-	s.call()
-	s.pass(outageAfter + time.Second)
-	before := s.lanes[1].attempts
-	if s.pass(3 * time.Second); s.lanes[1].attempts-before > 6 {
-		t.Errorf("retried %d times in 3 s of an outage", s.lanes[1].attempts-before)
-	}
-}
-
 func TestClientOfAnOverloadedPrimaryLeavesTheStoreAlone(t *testing.T) {
 	s := begin(t)
 	s.call() // Every request for it is shed, while another tenant's get through.

@@ -106,7 +106,7 @@ func (c *Caller) ask(l *lane) {
 	l.asked = f.lastCall
 	c.dispatch(f, request)
 	if l.retryAt == 0 {
-		c.retryAt(l, c.now.Add(c.timing.backoff(l.attempts, c.now.Sub(l.since), c.config.Rand)))
+		c.retryAt(l, c.now.Add(c.timing.backoff(l.attempts, c.config.Rand)))
 	}
 }
 

@@ -10,11 +10,6 @@ const (
 	minTimeout   = 10 * time.Millisecond
 	// maxTimeout is shorter than a standby holds a request, so one is always there when it is promoted.
 	maxTimeout = 200 * time.Millisecond
-
-	// A wait longer than a failover at the usual lease is an outage. By then every tenant is
-	// waiting, and quick retries would crowd out the messages that the cluster needs to recover.
-	outageAfter   = 4 * time.Second
-	outageTimeout = 800 * time.Millisecond
 )
 
 // timing estimates the round trip as TCP does (RFC 6298). Every retry has its own ID, so no sample is ambiguous.
@@ -38,13 +33,10 @@ func (t *timing) timeout() time.Duration {
 }
 
 // backoff doubles the timeout for each failed attempt, and spreads retries so that clients fall out of step.
-func (t *timing) backoff(attempts int, waited time.Duration, random *rand.Rand) time.Duration {
+func (t *timing) backoff(attempts int, random *rand.Rand) time.Duration {
 	if attempts == 0 {
 		return t.timeout()
 	}
 	limit := min(t.timeout()<<min(attempts, 8), maxTimeout)
-	if waited > outageAfter {
-		limit = outageTimeout
-	}
 	return limit - time.Duration(random.Int64N(int64(limit/4)))
 }

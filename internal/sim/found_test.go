@@ -318,18 +318,20 @@ func TestLeaderWhoseDiskHangsDuringARestartGivesWayToAnUnprovenMember(t *testing
 	s.until("one is elected", func() bool { return s.Leader() != nil })
 	first := s.Leader()
 	mend := s.disturb(s.follower(), Noise{Loss: 1, Only: func(m *wire.Message) bool { return m != nil && m.Admit != nil }})
-	s.Run(100 * ms) // One follower has the new era's log, and the other still needs it.
+	s.until("one follower has the new era's log", func() bool { return s.Catalog().Restarting() })
+	s.Run(100 * ms)
 	first.Pause()
 	s.until("another is elected", func() bool { return s.Leader() != nil })
 	s.Leader().HangDisk()
 	first.Resume()
 	mend()
+	s.until("the store has restarted", func() bool { return !s.Catalog().Restarting() })
 	s.served()
 }
 
 // The store stalls, restarts and waits out the longest lease, and then a group must still be adopted and claimed.
 func TestStallAndRestartUnderALongLeaseLeaveTimeForAClaim(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
+	s := tell(t, withLease(3*time.Second), func(s *Setup) { s.Groups = 1 })
 	followers := where(s.Members, func(m *Machine) bool { return m != s.Leader() })
 	members, began, era := s.group(1).Members, s.now, s.Catalog().Era
 	s.at[members[0]].PowerOff()
@@ -357,4 +359,36 @@ func TestServerRegistersThoughItsSourceCannotReachTheLeader(t *testing.T) {
 	s.Run(time.Second)
 	mend()
 	s.served()
+}
+
+func TestMemberWithASlowDiskDoesNotRestartTheStoreASecondTime(t *testing.T) {
+	s := tell(t)
+	slow, era := s.Members[0], s.Catalog().Era
+	each(s.Members, (*Machine).PowerOff)
+	each(s.Members, (*Machine).Start)
+	slow.HangDisk()
+	s.Run(450 * ms)
+	slow.Pause() // So it goes in last, with the latest era.
+	s.After(200*ms, slow.Resume)
+	s.until("the others have restarted", func() bool { return s.Catalog().Era != era })
+	s.served()
+	slow.MendDisk()
+	s.undisturbed(3*time.Second, 100*ms)
+	s.expect(slow.member().Ready() == nil, "it has not rejoined")
+}
+
+func TestServerIsNotBlamedForTheTimeBeforeItRegistered(t *testing.T) {
+	s := tell(t)
+	late := s.Primary(1)
+	late.Kill()
+	s.failOver(1, late)
+	mend := s.disturb(late, Noise{Stall: true, Only: deltas})
+	late.Start()
+	s.Run(3 * time.Second)
+	s.Disturb([]*Machine{late}, s.Members, Noise{Loss: 1, Only: func(m *wire.Message) bool {
+		return m.Renew != nil && m.Renew.Round == 1 // It would have said that it has caught up.
+	}})
+	mend()
+	s.until("it has registered", func() bool { return s.Catalog().Servers[late.Address].State == catalog.Live })
+	s.undisturbed(time.Second, 100*ms)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,8 @@ type contacts struct {
 type contact struct {
 	address     catalog.Address
 	incarnation catalog.Incarnation
+
+	registered clock.Instant // When we learned that it had. It answers for nothing earlier.
 
 	round lease.Round // The latest that it has sent.
 	heard clock.Instant
@@ -75,7 +78,8 @@ func (m *Member) contact(address catalog.Address, incarnation catalog.Incarnatio
 // expect starts the count of a server's silence, in case it never renews.
 func (m *Member) expect(s *catalog.Server) {
 	if s.State != catalog.Revoked {
-		m.contact(s.Address, s.Incarnation).address = s.Address
+		c := m.contact(s.Address, s.Incarnation)
+		c.address, c.registered = s.Address, cmp.Or(c.registered, m.now)
 	}
 }
 
@@ -197,9 +201,10 @@ func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 }
 
 func (m *Member) ill(c *contact, s *catalog.Server, longestWell time.Duration) bool {
-	silent := min(m.now.Sub(c.heard), longestWell) >= silenceLimit(s.Lease)
-	unwell := !c.well && min(m.now.Sub(c.since), longestWell) >= min(2*s.Lease, maxUnwell)
-	behind := min(c.heard.Sub(c.keptUp), longestWell) >= behindLimit
+	most := min(longestWell, m.now.Sub(c.registered))
+	silent := min(m.now.Sub(c.heard), most) >= silenceLimit(s.Lease)
+	unwell := !c.well && min(m.now.Sub(c.since), most) >= min(2*s.Lease, maxUnwell)
+	behind := min(c.heard.Sub(c.keptUp), most) >= behindLimit
 	return silent || unwell || behind
 }
 

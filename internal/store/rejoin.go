@@ -88,13 +88,7 @@ func (m *Member) tickRejoin() {
 	if m.node != nil || m.start.installing {
 		return
 	}
-	var led []*peer
-	for _, p := range m.peers {
-		if p != m.self && m.reachable(p) && p.hello.Led {
-			led = append(led, p)
-		}
-	}
-	if len(led) > 0 {
+	if led := m.ledPeers(); len(led) > 0 {
 		m.start.stuckSince = 0
 		m.join(led[m.start.joins%len(led)], m.start.nonce)
 		return
@@ -107,6 +101,16 @@ func (m *Member) tickRejoin() {
 	case m.now.Sub(m.start.stuckSince) >= wait:
 		m.restart()
 	}
+}
+
+// ledPeers returns the members that could have us admitted.
+func (m *Member) ledPeers() (led []*peer) {
+	for _, p := range m.peers {
+		if p != m.self && m.reachable(p) && p.hello.Led {
+			led = append(led, p)
+		}
+	}
+	return led
 }
 
 func (m *Member) join(p *peer, nonce catalog.Nonce) {
@@ -169,16 +173,16 @@ func (m *Member) admitted(from *peer, data []byte) {
 	default:
 		return
 	}
-	m.install(image)
+	m.install(image, m.startRaft)
 }
 
-// install replaces the log, and takes part in Raft once the new one is saved.
-func (m *Member) install(image disk.Image) {
+// install replaces the log, and stays out of Raft at least until the new one is saved.
+func (m *Member) install(image disk.Image, then func()) {
 	m.node, m.role, m.start.installing = nil, role{}, true
 	m.log.enqueue(new(disk.Write(image)), func() {
 		m.start.installing = false
 		assert.NoError(m.load(image))
-		m.startRaft()
+		then()
 	})
 }
 
@@ -214,7 +218,13 @@ func (m *Member) restart() {
 	}
 	image := m.image()
 	image.HardState.Term, image.HardState.Vote = new(era.FirstTerm()), nil
-	m.install(image)
+	m.install(image, func() {
+		if len(m.ledPeers()) == 0 {
+			m.startRaft()
+		} else {
+			m.start.era = 0 // Our disk was slow, and the others have managed. Our era would only restart them again.
+		}
+	})
 }
 
 // electable reports whether a candidate's log may lead in a term. Raft's own rule
