@@ -170,13 +170,14 @@ func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 	}
 	rerouted := c.learn(l, reply.Route)
 	from, to := l.find(f.firstCall), l.find(f.lastCall+1)
-	if trusted || reply.Verdict == wire.UnknownTenant || reply.Verdict == wire.Forbidden {
+	if trusted || rerouted || reply.Verdict == wire.UnknownTenant || reply.Verdict == wire.Forbidden {
+		// The request has helped. What follows it, along a new route or for calls that did not fit, is no retry.
 		c.reward(f)
-		l.attempts, l.since = 0, c.now // So the calls that did not fit this request need not wait for a retry.
+		l.attempts = 0
 	}
 	switch {
 	case trusted:
-		c.guides.server, f.peer.issued = f.peer, c.now
+		c.guides.server, f.peer.issued, l.since = f.peer, c.now, c.now
 		if r := l.route; r != nil && reply.Relayed {
 			r.standby = max(slices.Index(r.members[1:], f.peer), 0)
 		}
@@ -190,8 +191,6 @@ func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 		c.askAgain(l) // Confirmed this time, since the anchor is gone.
 	case reply.Verdict == wire.Refused:
 		l.refused = reply.Reason
-	case rerouted:
-		c.reward(f) // The request that follows is no retry, and would earn next to nothing.
 	}
 	if rerouted {
 		c.reroute(l)

@@ -297,16 +297,16 @@ func TestServerThatStaysBehindIsSuspectedAsSoonAsItsTimeIsUp(t *testing.T) {
 
 func TestUnprovenMemberWithTheBestLogStandsInAStrictRestart(t *testing.T) {
 	s := tell(t, func(s *Setup) { s.Strict = true })
-	best, hung, era := s.Leader(), s.follower(), s.Catalog().Era
-	hung.HangDisk() // So the other two elect nobody.
-	s.Cut([]*Machine{best}, s.Members)
+	best, era := s.Leader(), s.Catalog().Era
+	s.Cut(s.Members, s.Members)
 	s.begin(move(2, 1))
 	s.Run(10 * ms)
 	best.Kill()
 	s.Mend()
+	mend := s.Disturb(s.Members, s.Members, Noise{Loss: 1, Only: func(m *wire.Message) bool { return m.Raft != nil }})
 	best.Start()
-	s.Run(4 * time.Second)
-	hung.MendDisk()
+	s.Run(3 * time.Second) // The other two stay proven, but can elect nobody, so it restarts the store.
+	mend()
 	s.until("the store has restarted", func() bool { return s.Catalog().Era != era })
 	s.served()
 }

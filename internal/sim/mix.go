@@ -58,6 +58,9 @@ func drawSetup(seed uint64, size Size) Setup {
 	s.Servers = cmp.Or(size.Servers, 2+r.IntN(4))
 	s.Groups = cmp.Or(size.Groups, 1+r.IntN(4))
 	s.Tenants = cmp.Or(size.Tenants, s.Groups+r.IntN(4))
+	if size.Tenants == 0 && r.IntN(32) == 0 {
+		s.Tenants = 2 * tenantsPerClient // More than a client may retry at once.
+	}
 	s.Clients = cmp.Or(size.Clients, 3+r.IntN(4))
 	return s
 }
