@@ -72,9 +72,11 @@ type Courier struct {
 type path struct {
 	missed int
 	since  clock.Instant
-	proven bool          // It has answered one before.
-	named  bool          // A redirect on a stream has led here since, so it is not waited for afresh.
-	tried  clock.Instant // When a stream was last tried instead.
+	proven bool // It has answered one before.
+	named  bool // A redirect on a stream has led here since, so it is not waited for afresh.
+
+	tried    clock.Instant // When a stream was last tried instead.
+	streamed clock.Instant // When that last answered, if only to refuse. Going on with it costs no dial.
 }
 
 // packet is room for a request, and for its envelope.
@@ -168,7 +170,7 @@ func (c *Courier) path(peer netip.AddrPort) *path {
 }
 
 func (c *Courier) worthAStream(now clock.Instant, p *path) bool {
-	if c.streamedAt.Within(retrialInterval, now) {
+	if max(c.streamedAt, p.streamed).Within(retrialInterval, now) {
 		return true
 	}
 	if p.tried.Within(retrialInterval, now) || !c.triedAt.Due(trialInterval, now) {
@@ -233,9 +235,10 @@ func (c *Courier) heard(peer netip.AddrPort, cramped bool) {
 	}
 }
 
-func (c *Courier) streamed(from trust.Role) func(wire.Reply) {
-	return func(reply wire.Reply) {
+func (c *Courier) streamed(from trust.Role) func(catalog.Address, wire.Reply) {
+	return func(peer catalog.Address, reply wire.Reply) {
 		c.mu.Lock()
+		c.path(c.lookUp(peer)).streamed = clock.Now()
 		// In an outage datagrams are late, and a stream's refusal or redirect must not set off a dial to every peer.
 		if !c.proven || reply.Verdict == wire.Issued {
 			c.blocked, c.streamedAt = true, clock.Now()

@@ -69,7 +69,7 @@ func TestStreamsRefusalIsNoReasonToDialEveryoneWhereDatagramsHaveWorked(t *testi
 	c.heard(netip.MustParseAddrPort("127.0.0.1:1"), false)
 	for verdict, want := range []bool{wire.Refused: false, wire.Redirected: false, wire.Issued: true} {
 		c.blocked = false
-		c.streamed(trust.Store)(wire.Reply{Verdict: wire.Verdict(verdict)})
+		c.streamed(trust.Store)("127.0.0.1:1", wire.Reply{Verdict: wire.Verdict(verdict)})
 		if c.blocked != want {
 			t.Errorf("after a stream's verdict %d, datagrams count as blocked: %v", verdict, c.blocked)
 		}
@@ -77,13 +77,17 @@ func TestStreamsRefusalIsNoReasonToDialEveryoneWhereDatagramsHaveWorked(t *testi
 }
 
 // Five seconds for the old primary and five more for the new would use up the promise.
-func TestStreamsRedirectIsFollowedOnAStream(t *testing.T) {
+func TestStreamsRedirectIsFollowedOnAStreamThatOutlastsARefusal(t *testing.T) {
 	const primary = "127.0.0.1:1"
 	c := newCourier(t, func(wire.Reply, trust.Role) {})
 	c.choose(clock.Now(), primary)
 	c.heard(netip.MustParseAddrPort(primary), false)
-	c.streamed(trust.Server)(wire.Reply{Verdict: wire.Redirected, Route: wire.Route{Members: []catalog.Address{primary}}})
+	c.streamed(trust.Server)("127.0.0.1:2", wire.Reply{Verdict: wire.Redirected, Route: wire.Route{Members: []catalog.Address{primary}}})
 	if _, _, stream := c.choose(clock.Now(), primary); !stream {
 		t.Error("only a datagram went to the primary, though it took a stream to learn of it")
+	}
+	c.streamed(trust.Server)(primary, wire.Reply{Verdict: wire.Refused})
+	if _, _, stream := c.choose(clock.Now(), primary); !stream {
+		t.Error("the retry waits for another trial, though the stream is open")
 	}
 }

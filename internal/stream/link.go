@@ -133,7 +133,7 @@ func (l *link) write(ctx context.Context, stream tsov1.Oracle_ReserveStreamClien
 	}
 }
 
-func (l *link) read(stream tsov1.Oracle_ReserveStreamClient, receive func(wire.Reply)) error {
+func (l *link) read(stream tsov1.Oracle_ReserveStreamClient, receive func(catalog.Address, wire.Reply)) error {
 	for {
 		p, err := stream.Recv()
 		if err != nil {
@@ -141,7 +141,7 @@ func (l *link) read(stream tsov1.Oracle_ReserveStreamClient, receive func(wire.R
 		}
 		l.replies++
 		l.answered()
-		receive(convert.ReplyFromProto(p))
+		receive(l.to, convert.ReplyFromProto(p))
 	}
 }
 

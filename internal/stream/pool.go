@@ -31,7 +31,7 @@ type Pool struct {
 	credentials *trust.Credentials
 	roles       trust.Role // Of the processes that it will talk to.
 
-	receive func(wire.Reply)
+	receive func(catalog.Address, wire.Reply)
 	broken  func(catalog.Address)
 
 	life    context.Context
@@ -45,7 +45,7 @@ type Pool struct {
 // NewPool returns a pool that passes every reply to receive. It calls broken when a dial
 // fails or a stream ends, unless it was closed for being idle: requests sent there will
 // not be answered. Both are called from any goroutine, and may call Send but not Close.
-func NewPool(credentials *trust.Credentials, roles trust.Role, receive func(wire.Reply), broken func(catalog.Address)) *Pool {
+func NewPool(credentials *trust.Credentials, roles trust.Role, receive func(catalog.Address, wire.Reply), broken func(catalog.Address)) *Pool {
 	life, end := context.WithCancel(context.Background())
 	return &Pool{credentials: credentials, roles: roles, receive: receive, broken: broken, life: life, end: end, links: map[catalog.Address]*link{}}
 }

@@ -30,7 +30,7 @@ func begin(t *testing.T) *story {
 	t.Parallel()
 	s := &story{T: t, replies: make(chan wire.Reply, 1), broken: make(chan catalog.Address, 8), oracle: apitest.NewOracle()}
 	s.start(apitest.AnyPort)
-	s.pool = stream.NewPool(nil, trust.Process, func(reply wire.Reply) { s.replies <- reply }, func(at catalog.Address) { s.broken <- at })
+	s.pool = stream.NewPool(nil, trust.Process, func(_ catalog.Address, reply wire.Reply) { s.replies <- reply }, func(at catalog.Address) { s.broken <- at })
 	t.Cleanup(s.pool.Close)
 	return s
 }
@@ -100,7 +100,7 @@ func TestCloseWaitsForCallbacksThatSend(t *testing.T) {
 	var pool *stream.Pool
 	var closed atomic.Bool
 	busy := make(chan struct{})
-	pool = stream.NewPool(nil, trust.Process, func(wire.Reply) {
+	pool = stream.NewPool(nil, trust.Process, func(catalog.Address, wire.Reply) {
 		close(busy)
 		for range 10_000 {
 			pool.Send(s.server, wire.Request{})
