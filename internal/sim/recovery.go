@@ -184,7 +184,7 @@ func (r *run) demand(limit time.Duration, tenants []catalog.TenantID, newcomers,
 	unserved := func(call *Call) bool { return call.Outcome == history.GaveUp }
 	group := func(call *Call) *catalog.Group { return r.Catalog().GroupOf(catalog.TenantID(call.Tenant)) }
 	for end := r.now + limit; !r.Await(min(end-r.now, time.Second/4), func() bool { return waiting == 0 }) && r.failure == nil; {
-		if calls = where(calls, func(call *Call) bool { return unserved(call) && !r.outOfReach(group(call), servers) }); r.now >= end {
+		if calls = where(calls, func(call *Call) bool { return unserved(call) && !r.outOfReach(group(call), servers) }); r.now >= end || len(calls) == 0 {
 			break
 		}
 	}
