@@ -80,7 +80,7 @@ func (s *Server) followed(d *catalog.Delta) (news bool) {
 		return g == nil || g.Primary != s.config.Self || g.Epoch != p.epoch
 	})
 	for _, g := range d.Groups {
-		if g.Primary != s.config.Self || s.leave >= stopped {
+		if g.Primary != s.config.Self || s.life.stopped {
 			continue
 		}
 		if p := s.life.primaries[g.ID]; p != nil {

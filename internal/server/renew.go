@@ -109,7 +109,7 @@ func (s *Server) renew() {
 	s.store.renewed, s.store.hurry, s.store.adrift = s.now, false, !s.hearsMajority()
 	renew := wire.Renew{
 		Incarnation: s.life.incarnation, View: s.view.Changed, Committed: s.store.committed,
-		Well: s.well(), Adrift: s.store.adrift,
+		Well: s.well(), Adrift: s.store.adrift, Stopped: s.life.stopped,
 	}
 	if s.life.holder != nil {
 		renew.Round = s.life.holder.Begin(s.now)
@@ -123,7 +123,7 @@ func (s *Server) renew() {
 // well reports whether we could serve. A lease must not outlive the ability to use it.
 func (s *Server) well() bool {
 	switch {
-	case s.leave != staying:
+	case s.leave != staying || s.life.stopped:
 		return false
 	case s.life.holder == nil:
 		return s.hearsMajority()
@@ -145,6 +145,9 @@ func (s *Server) promised(from catalog.Address, promise *wire.Promise) {
 	// Late copies must not pass a dead member off as part of a majority.
 	if promise.Answers == 0 || promise.Answers > m.answered {
 		m.heard, m.led, m.transit, m.answered = s.now, promise.Led, promise.Transit, max(m.answered, promise.Answers)
+	}
+	if promise.Revoking {
+		s.stop() // There is no way back, and our successors are waiting.
 	}
 	if promise.Time != 0 {
 		s.store.time, s.store.timeAt = min(promise.Time, stamp.Max), s.now

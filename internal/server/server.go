@@ -66,6 +66,7 @@ type life struct {
 	incarnation catalog.Incarnation
 	holder      *lease.Holder // Nil until the view shows this incarnation.
 	primaries   map[catalog.GroupID]*primary
+	stopped     bool
 
 	petitioned clock.Instant
 	raised     clock.Instant // When the last routine raise was sent.
@@ -79,7 +80,7 @@ type departure uint8
 const (
 	staying departure = iota
 	leaving           // Still serving, until there is a store to hand over to.
-	stopped           // It will never issue again.
+	stopped           // It waits for the store to take its word for that.
 	left              // Its groups have other primaries.
 )
 
@@ -182,11 +183,17 @@ func (s *Server) depart() {
 		s.leave = left
 	case s.leave == leaving && s.store.source != nil && s.store.source.led:
 		s.leave, s.life.petitioned = stopped, 0
-		clear(s.life.primaries)
+		s.stop()
 	}
 	if s.leave == stopped && s.life.petitioned.Due(petitionInterval, s.now) {
 		s.petition(catalog.Petition{Leave: true})
 	}
+}
+
+// stop ends this incarnation's issuing for good. Once it says so, nobody need wait out its lease.
+func (s *Server) stop() {
+	s.life.stopped = true
+	clear(s.life.primaries)
 }
 
 // Ready returns nil if the server can be given groups and serve them, or else why not.

@@ -150,7 +150,10 @@ func (r *run) ambush(m *Machine) func() {
 
 // blindside keeps all news from a primary, which is revoked for that in mid-lease while the members restart in turn.
 func (r *run) blindside(m *Machine) func() {
-	r.later(5*time.Second, r.Disturb(r.Members, []*Machine{m}, Noise{Loss: 1, Only: connections}))
+	news := func(m *wire.Message) bool {
+		return connections(m) || m != nil && m.Promise != nil && m.Promise.Revoking
+	}
+	r.later(5*time.Second, r.Disturb(r.Members, []*Machine{m}, Noise{Loss: 1, Only: news}))
 	r.later(5*time.Second, r.Cut(some(r.rand, r.Clients), []*Machine{m})) // These will find its successor.
 	r.operate()
 	r.linger(6 * time.Second)

@@ -291,7 +291,7 @@ func TestServerThatStaysBehindIsSuspectedAsSoonAsItsTimeIsUp(t *testing.T) {
 	s.disturb(primary, Noise{Loss: 1, Only: deltas})
 	s.begin(move(2, 1))
 	s.Run(2500 * ms)
-	s.expect(s.Catalog().Servers[primary.Address].State == catalog.Revoking, "it still holds up the move")
+	s.expect(s.Primary(4) != primary, "it still holds up the move")
 	s.served()
 }
 
@@ -391,4 +391,14 @@ func TestServerIsNotBlamedForTheTimeBeforeItRegistered(t *testing.T) {
 	mend()
 	s.until("it has registered", func() bool { return s.Catalog().Servers[late.Address].State == catalog.Live })
 	s.undisturbed(time.Second, 100*ms)
+}
+
+func TestServerThatLearnsOfItsRevocationDoesNotMakeItsHeirWaitOutItsLease(t *testing.T) {
+	s := tell(t, withLease(3*time.Second))
+	primary := s.Primary(1)
+	s.disturb(primary, Noise{Loss: 1, Only: connections})
+	s.until("it is suspected", func() bool { return s.Catalog().Servers[primary.Address].State == catalog.Revoking })
+	s.Run(time.Second)
+	s.expect(s.Primary(1) != primary, "its heir is still waiting")
+	s.served()
 }

@@ -38,6 +38,7 @@ type contact struct {
 	incarnation catalog.Incarnation
 
 	registered clock.Instant // When we learned that it had. It answers for nothing earlier.
+	stopped    bool          // It has said that it will never issue again.
 
 	round lease.Round // The latest that it has sent.
 	heard clock.Instant
@@ -93,7 +94,7 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 	if c.round != 0 && renew.Round <= c.round {
 		return // Late copies of a dead server's renewals must not keep its lease alive.
 	}
-	c.round = renew.Round
+	c.round, c.stopped = renew.Round, c.stopped || renew.Stopped
 	c.view, c.follows = catalog.Later(c.view, renew.View), renew.Follow
 	transit := m.transitTo(c.view)
 	m.observe(c, s, renew.Well, transit)
@@ -101,7 +102,7 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 		return
 	}
 	promise := &wire.Promise{
-		Incarnation: renew.Incarnation, Answers: renew.Round,
+		Incarnation: renew.Incarnation, Answers: renew.Round, Revoking: s != nil && s.State == catalog.Revoking,
 		Changed: m.catalog.Changed, Led: m.led(), Time: m.time(), Transit: transit,
 	}
 	if !renew.Adrift && m.grantor.Promise(m.now, s) {
@@ -189,7 +190,7 @@ func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 	for _, c := range m.contacts.all {
 		switch s := m.catalog.Incarnation(c.address, c.incarnation); {
 		case s == nil:
-		case s.State == catalog.Revoking && m.now >= m.grantor.Release(s):
+		case s.State == catalog.Revoking && (c.stopped || m.now >= m.grantor.Release(s)):
 			released = append(released, c.incarnation)
 		case s.State == catalog.Revoking:
 			m.tickAt = min(m.tickAt, m.grantor.Release(s))

@@ -97,7 +97,7 @@ type Hello struct {
 
 	// Suspects are the live incarnations that it would revoke.
 	Suspects []catalog.Incarnation `cbor:"10,keyasint,omitempty"`
-	// Released are those that it knows to be Revoking, and whose promises have run out.
+	// Released are those that it knows to be Revoking, and whose promises have run out or been given back.
 	Released []catalog.Incarnation `cbor:"11,keyasint,omitempty"`
 	// Unpromised is how long it is sure to have promised no lease to anyone.
 	Unpromised time.Duration `cbor:"12,keyasint,omitempty"`
@@ -134,6 +134,8 @@ type Renew struct {
 	Follow bool `cbor:"6,keyasint,omitempty"` // It wants its deltas from this member.
 	// Adrift says that it hears no majority. A promise would be of no use to it, and would put off a successor.
 	Adrift bool `cbor:"7,keyasint,omitempty"`
+	// Stopped says that this incarnation will never issue again, which releases the member from its promises.
+	Stopped bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Promise answers a Renew.
@@ -146,6 +148,8 @@ type Promise struct {
 	Time    stamp.Timestamp  `cbor:"5,keyasint,omitempty"` // By a majority of the store's clocks.
 	Answers lease.Round      `cbor:"7,keyasint,omitempty"` // The Renew's round, promised or not.
 
+	// Revoking says that the incarnation will get no more promises.
+	Revoking bool `cbor:"8,keyasint,omitempty"`
 	// Transit is how long the changes that the server lacks may take to reach it, for their size alone.
 	Transit time.Duration `cbor:"6,keyasint,omitempty"`
 }

@@ -36,14 +36,14 @@ var bugs = []bug{
 	plant("one member's promise is a lease", "lease/holder.go",
 		"majority: Majority(members)", "majority: 1"),
 	plant("a server is revoked before its promises run out", "store/contacts.go",
-		" && m.now >= m.grantor.Release(s)", ""),
+		"c.stopped || m.now >= m.grantor.Release(s)", "true"),
 	plant("a restarted member forgets that it may have promised", "lease/grantor.go",
 		"max(g.promised[s.Incarnation], g.started)", "g.promised[s.Incarnation]"),
 	plant("a confirmed request waits for no round", "server/ask.go",
 		"case !p.Leased && !holder.Confirmed(p.round):", "case false:"),
 	plant("a client does not check the primary's clock", "caller/anchor.go",
 		" && f.sent.Sub(a.ours)-reply.Clock.Sub(a.theirs) <= a.tolerance", ""),
-	plant("a server goes on issuing after it says that it leaves", "server/server.go",
+	plant("a server goes on issuing after it says that it has stopped", "server/server.go",
 		"clear(s.life.primaries)", ""),
 
 	// Fence, then carry.
