@@ -5,6 +5,8 @@ import (
 	"crypto/cipher"
 	"errors"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,9 +16,11 @@ import (
 )
 
 const (
-	// hedgeAfter is how long one member may be silent before the next is asked too. One that
-	// is slow may be busy with a crowd of new clients, which early hedging would treble.
-	hedgeAfter = time.Second
+	// dialStagger spaces the connections to one member after another. They cost little.
+	dialStagger = 200 * time.Millisecond
+	// The handshakes on them are one or two busyAfter apart. A member that is slow may be
+	// paused, but it may be busy with a crowd of new clients, which hedging would treble.
+	busyAfter = time.Second
 	// Attempts that fail are spaced from minPause to maxPause.
 	minPause = 50 * time.Millisecond
 	maxPause = time.Second
@@ -171,34 +175,55 @@ func (w *Wallet) canvass(ctx context.Context) (*pass, error) {
 	via.DisableKeepAlives = true
 	defer via.CloseIdleConnections()
 
-	passes, failures := make(chan *pass, len(w.members)), make(chan error, len(w.members))
-	ask := func(member catalog.Address) {
-		var grant Grant
-		var p *pass
-		asked := time.Now()
-		err := fetch(ctx, via, member, GrantPath, &grant)
-		if err == nil {
-			p, err = newPass(grant, asked)
-		}
-		if err != nil {
-			failures <- err
-			return
-		}
-		passes <- p
+	type outcome struct {
+		*pass
+		err error
 	}
+	outcomes, turn := make(chan outcome, len(w.members)), make(chan struct{}, 1)
 	var errs []error
+	failed := false
 	for order := rand.Perm(len(w.members)); len(errs) < len(w.members); {
-		if len(order) > 0 {
-			go ask(w.members[order[0]])
+		if len(order) > 0 && (len(turn) == 0 || failed) {
+			go func(member catalog.Address) {
+				p, err := ask(ctx, via, member, turn)
+				outcomes <- outcome{p, err}
+			}(w.members[order[0]])
 			order = order[1:]
 		}
 		select {
-		case p := <-passes:
-			return p, nil
-		case err := <-failures:
-			errs = append(errs, err)
-		case <-time.After(hedgeAfter + rand.N(hedgeAfter)):
+		case o := <-outcomes:
+			if o.err == nil {
+				return o.pass, nil
+			}
+			errs, failed = append(errs, o.err), true
+		case <-time.After(dialStagger):
+			failed = false
 		}
 	}
 	return nil, errors.Join(errs...)
+}
+
+// ask gets a ticket from one member. Once it has connected, it waits for its turn to shake hands.
+func ask(ctx context.Context, via *http.Transport, member catalog.Address, turn chan struct{}) (*pass, error) {
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	reached := &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {
+		if err != nil {
+			return
+		}
+		select {
+		case turn <- struct{}{}:
+			go func() {
+				await(ctx, time.After(busyAfter+rand.N(busyAfter)))
+				<-turn
+			}()
+		case <-ctx.Done():
+		}
+	}}
+	asked := time.Now()
+	var grant Grant
+	if err := fetch(httptrace.WithClientTrace(ctx, reached), via, member, GrantPath, &grant); err != nil {
+		return nil, err
+	}
+	return newPass(grant, asked)
 }
