@@ -39,7 +39,7 @@ Three runs of each, alternately.
 | most that one core answers, thousands a second (one ticket) | 127, 136, 124 | 118, 125, 123 |
 | longest wait when a server is killed, ms (250 ms lease, 334 groups) | 284, 303, 295 | 268, 271, 289 |
 | a new client's first timestamp, median ms (one run) | 0.7 | 4.5 |
-| 4,000 new clients at once, until all are served, s | 0.3 (one run) | 4.3, 3.1, 3.9 |
+| 4,000 new clients at once, until all are served, s | 0.3 (one run) | 4.3, 3.1, 3.9; but see below |
 
 By medians the server pays 10%, against a bar of 15%; the worst pair is at 14.8%. Opening and sealing alone take 0.46 µs
 with 8,000 tickets in turn, and allocate nothing.
@@ -51,6 +51,11 @@ with 8,000 tickets in turn, and allocate nothing.
   each step, and no streams to the store before a ticket, gave 5.8 s. A longer timeout with a later third try made it 11 s,
   which I had not expected. Waiting one to two seconds before asking another member gave the figures above, and costs a new
   client that long if it first picks a member that is paused. All the clients were one process, on the cluster's cores.
+  **It is not cured.** Later, with the machine's load near 140, the same build and the final one left 2,600 to 3,500 of the
+  4,000 unserved. My reading, untested, is that once a crowd needs more than the 5 s that a handshake may take, most work is
+  thrown away. The store should turn a crowd away early instead.
+- **That spacing broke the 10 s promise**, once: in `tso chaos --members 5`, with two members cut off, a new client waited 11.1 s.
+  The machine had also run out of TCP ports. Connections are now tried 200 ms apart, and only the handshakes are spaced.
 - **After a blackout, clients took 4.1 and 4.6 s** in `tso chaos`. Nobody could read their tickets, and they renewed only once
   a stream had answered. Renewing when the whole store has been silent for a second gave 1.0 to 1.6 s in nine blackouts.
 - **A flood of handshakes shut others out.** At 10,000 connections a second, turning out the oldest stranger turned out
