@@ -402,3 +402,16 @@ func TestServerThatLearnsOfItsRevocationDoesNotMakeItsHeirWaitOutItsLease(t *tes
 	s.expect(s.Primary(1) != primary, "its heir is still waiting")
 	s.served()
 }
+
+func TestLeaderWhoseDiskHangsGivesWayThoughItsHeirCannotStand(t *testing.T) {
+	s := tell(t, func(s *Setup) { s.Members = 5 })
+	leader, heir := s.Leader(), s.follower()
+	leader.HangDisk()
+	s.begin(move(2, 1))
+	s.Run(10 * ms) // All the followers have the entry, so the first is as good an heir as any.
+	s.Disturb([]*Machine{heir}, s.Members, Noise{Loss: 1, Only: connections})
+	s.Disturb(s.Servers, s.Members, Noise{Loss: 1, Only: petitions}) // No later entry shows it up.
+	s.until("another leads", func() bool { return !leader.member().Leading() })
+	s.Mend()
+	s.served()
+}

@@ -135,11 +135,19 @@ func (m *Member) tickLeader() {
 	if uint64(m.catalog.Applied.Revision) >= m.log.hard.GetCommit() {
 		m.role.keptUp = m.now
 	}
-	// And they may be unable to commit until a member has been sent the log that we have not saved.
-	stuck := len(m.log.saving) > 0 && !m.role.progress.Within(stallLimit/2, m.now)
-	if (stuck || !m.role.keptUp.Within(slowDiskLimit, m.now)) && m.now.Sub(m.log.savingSince) >= slowDiskLimit {
+	if !m.role.keptUp.Within(slowDiskLimit, m.now) && m.diskLate() {
 		m.resign()
 	}
+}
+
+func (m *Member) diskLate() bool {
+	return len(m.log.saving) > 0 && m.now.Sub(m.log.savingSince) >= slowDiskLimit
+}
+
+// inTheWay reports whether a leader's own links or disk keep the store from working. It then
+// falls silent. That is slower than naming an heir, but needs no heir to be fit or to hear of it.
+func (m *Member) inTheWay() bool {
+	return m.outclassed() || m.diskLate() && !m.role.progress.Within(stallLimit/2, m.now)
 }
 
 // Resign asks a leader to hand over to the member that is furthest along.
@@ -156,8 +164,7 @@ func (m *Member) resign() {
 	var heir *peer
 	progress := m.node.Status().Progress
 	for _, p := range m.peers {
-		fit := m.voter(p) || !m.serving() && m.reachable(p) // During a restart nobody may be proven yet.
-		if p != m.self && fit && (heir == nil || progress[p.id].Match > progress[heir.id].Match) {
+		if p != m.self && m.voter(p) && (heir == nil || progress[p.id].Match > progress[heir.id].Match) {
 			heir = p
 		}
 	}
@@ -270,8 +277,8 @@ func (m *Member) deliver(messages []*pb.Message) {
 		case m.self.id:
 			assert.NoError(m.node.Step(message))
 		default:
-			if m.Leading() && m.outclassed() {
-				continue // Silence is the surest way to resign over a bad link.
+			if m.Leading() && m.inTheWay() {
+				continue
 			}
 			p := m.peers[to-1]
 			if message.GetType() == pb.MsgSnap {
