@@ -89,10 +89,10 @@ func (c *Caller) dispatch(f flight, request wire.Request) {
 	late, quiet := primary.owes(c.timing.timeout(), c.now), primary.owes(quietAfter, c.now)
 	c.send(f, primary, request)
 	f.first = false
-	if (late || quiet) && len(standbys) > 0 {
+	if late || quiet {
 		hedge := request
 		hedge.Quiet = quiet
-		c.send(f, standbys[(r.standby+l.attempts)%len(standbys)], hedge)
+		c.hedge(f, standbys, r.standby+l.attempts, hedge)
 	}
 	// A primary that still issues to us is in touch with the store. It is overloaded, and others know no better way.
 	if c.now.Sub(l.since) < lostAfter || primary.issued.Within(lostAfter, c.now) {
@@ -103,6 +103,16 @@ func (c *Caller) dispatch(f flight, request wire.Request) {
 	}
 	if c.guides.askedStore.Due(storeInterval, c.now) {
 		c.send(f, c.guide(1), request)
+	}
+}
+
+// hedge asks the standby whose turn it is. Retries are rationed, so one that has gone silent passes its turn on.
+func (c *Caller) hedge(f flight, standbys []*peer, turn int, request wire.Request) {
+	for i := range standbys {
+		standby := standbys[(turn+i)%len(standbys)]
+		if c.send(f, standby, request); !standby.silent(c.now) {
+			return
+		}
 	}
 }
 

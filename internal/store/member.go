@@ -90,7 +90,7 @@ func New(config Config, now clock.Instant, image disk.Image) (*Member, error) {
 	}
 	config.Peers = slices.Sorted(slices.Values(config.Peers))
 	m := &Member{config: config, now: now, grantor: lease.NewGrantor(now)}
-	m.start = start{nonce: catalog.Nonce(config.Rand.Uint64() | 1)}
+	m.start = start{nonce: m.newNonce()}
 	m.contacts.byIncarnation = map[catalog.Incarnation]*contact{}
 	for i, address := range config.Peers {
 		m.peers = append(m.peers, &peer{address: address, id: uint64(i + 1)})

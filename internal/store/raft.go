@@ -192,6 +192,10 @@ func (m *Member) stepRaft(from *peer, sent *wire.Raft) {
 			return
 		}
 	case pb.MsgApp, pb.MsgSnap, pb.MsgHeartbeat:
+		if m.needless(from, message.GetTerm()) {
+			m.withdraw()
+			return
+		}
 		if message.GetTerm() >= m.log.hard.GetTerm() && !m.follow(from, message) {
 			return
 		}

@@ -88,7 +88,13 @@ func (m *Member) tickRejoin() {
 	if m.node != nil || m.start.installing {
 		return
 	}
-	if led := m.ledPeers(); len(led) > 0 {
+	var led []*peer
+	for _, p := range m.peers {
+		if p != m.self && m.reachable(p) && p.hello.Led {
+			led = append(led, p)
+		}
+	}
+	if len(led) > 0 {
 		m.start.stuckSince = 0
 		m.join(led[m.start.joins%len(led)], m.start.nonce)
 		return
@@ -101,16 +107,6 @@ func (m *Member) tickRejoin() {
 	case m.now.Sub(m.start.stuckSince) >= wait:
 		m.restart()
 	}
-}
-
-// ledPeers returns the members that could have us admitted.
-func (m *Member) ledPeers() (led []*peer) {
-	for _, p := range m.peers {
-		if p != m.self && m.reachable(p) && p.hello.Led {
-			led = append(led, p)
-		}
-	}
-	return led
 }
 
 func (m *Member) join(p *peer, nonce catalog.Nonce) {
@@ -173,16 +169,16 @@ func (m *Member) admitted(from *peer, data []byte) {
 	default:
 		return
 	}
-	m.install(image, m.startRaft)
+	m.install(image)
 }
 
-// install replaces the log, and stays out of Raft at least until the new one is saved.
-func (m *Member) install(image disk.Image, then func()) {
+// install replaces the log, and takes part in Raft once the new one is saved.
+func (m *Member) install(image disk.Image) {
 	m.node, m.role, m.start.installing = nil, role{}, true
 	m.log.enqueue(new(disk.Write(image)), func() {
 		m.start.installing = false
 		assert.NoError(m.load(image))
-		then()
+		m.startRaft()
 	})
 }
 
@@ -218,14 +214,23 @@ func (m *Member) restart() {
 	}
 	image := m.image()
 	image.HardState.Term, image.HardState.Vote = new(era.FirstTerm()), nil
-	m.install(image, func() {
-		if len(m.ledPeers()) == 0 {
-			m.startRaft()
-		} else {
-			m.start.era = 0 // Our disk was slow, and the others have managed. Our era would only restart them again.
-		}
-	})
+	m.install(image)
 }
+
+// needless reports whether our restart has come to nothing, while a leader in an earlier era does well without us.
+func (m *Member) needless(leader *peer, term uint64) bool {
+	return !m.start.proven && m.role.leader == nil && catalog.EraOf(term) < m.start.era && leader.hello.Led
+}
+
+// withdraw leaves Raft before our era can spread, and restart the others for nothing.
+// We may have voted, so this counts as a new start, which needs a nonce of its own.
+func (m *Member) withdraw() {
+	m.config.Log.Info("the store has managed without this member; waiting to be admitted instead")
+	m.node, m.role = nil, role{}
+	m.start = start{nonce: m.newNonce(), witnessed: m.start.witnessed}
+}
+
+func (m *Member) newNonce() catalog.Nonce { return catalog.Nonce(m.config.Rand.Uint64() | 1) }
 
 // electable reports whether a candidate's log may lead in a term. Raft's own rule
 // is enough except in a restart, where a majority of disks may not be.
