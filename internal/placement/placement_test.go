@@ -202,9 +202,13 @@ func TestNoisyLoadIsEvenedOutAndThenLeftAlone(t *testing.T) {
 // carry over a threshold whatever lies just below it. But nothing may move twice.
 func (s *story) wantSettled(seconds int) {
 	s.t.Helper()
-	busy, before := 0, len(s.done)
-	for range seconds {
-		busy += min(s.pass(1), 1)
+	const episode = 30 // Seconds: a split's new group is measured and rested before it moves.
+	var busy []int
+	before := len(s.done)
+	for second := range seconds {
+		if s.pass(1) > 0 {
+			busy = append(busy, second)
+		}
 	}
 	moved := map[catalog.GroupID]bool{}
 	for _, op := range s.done[before:] {
@@ -213,8 +217,8 @@ func (s *story) wantSettled(seconds int) {
 		}
 		moved[op.Groups[0]] = moved[op.Groups[0]] || op.Kind == catalog.Handover
 	}
-	if busy > 3 {
-		s.t.Errorf("%d of %d rounds did something, though the load had not changed", busy, seconds)
+	if len(busy) > 3 || len(busy) > 0 && busy[len(busy)-1]-busy[0] > episode {
+		s.t.Errorf("rounds %v of %d did something, though the load had not changed", busy, seconds)
 	}
 }
 
