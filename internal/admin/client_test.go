@@ -121,7 +121,8 @@ func TestEveryOperationReachesTheStoreWhole(t *testing.T) {
 		if _, err := client(leader.address).Change(t.Context(), request(t, text)); err != nil {
 			t.Fatalf("%s: %v", text, err)
 		}
-		if got := <-leader.submitted; !reflect.DeepEqual(got, want) {
+		got := <-leader.submitted
+		if want.ID = got.ID; got.ID == 0 || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s was submitted as %+v", text, got)
 		}
 	}

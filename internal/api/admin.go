@@ -43,7 +43,7 @@ func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tso
 	if op.Kind == "" {
 		return nil, status.Error(codes.InvalidArgument, "the request holds no operation that this store knows")
 	}
-	if p.DryRun {
+	if op.ID = p.Id; p.DryRun {
 		plan, err := s.store.Plan(op)
 		if err != nil {
 			return nil, adminError(err)

@@ -32,8 +32,9 @@ type Ledger struct {
 	Initial   Initial     `cbor:"6,keyasint"`
 	Origin    Origin      `cbor:"14,keyasint,omitzero"`
 	LastGroup GroupID     `cbor:"7,keyasint"`
-	Transfers []*Transfer `cbor:"8,keyasint"` // Oldest first.
-	Merges    []Merged    `cbor:"9,keyasint"` // The latest maxMerges, so that a repeated merge is recognised.
+	Transfers []*Transfer `cbor:"8,keyasint"`            // Oldest first.
+	Merges    []Merged    `cbor:"9,keyasint"`            // The latest maxMerges, so that a repeated merge is recognised.
+	Completed []uint64    `cbor:"15,keyasint,omitempty"` // The IDs of the latest maxCompleted operations.
 
 	// Graves hold the ceilings of deleted tenants. Once real time has passed a
 	// grave it is folded into Buried, which every new tenant starts above.

@@ -49,7 +49,13 @@ type Operation struct {
 
 	Force     bool `cbor:"9,keyasint,omitempty"`
 	Automatic bool `cbor:"10,keyasint,omitempty"` // No operator asked for it.
+
+	// ID is the same in every copy that one command of an operator sends. It may be zero.
+	ID uint64 `cbor:"12,keyasint,omitempty"`
 }
+
+// maxCompleted is how many commands may complete while a copy of an earlier one is still on its way.
+const maxCompleted = 4096
 
 // Initial is the layout that Init makes.
 type Initial struct {
@@ -85,23 +91,28 @@ func (op Operation) normalized() Operation {
 
 func (c *Catalog) submit(s *Submit) {
 	outcome := Outcome{Request: s.Request}
+	var id uint64
 	for _, op := range s.Operations {
+		id = op.ID
 		if err := c.start(s.Request, op); err != nil {
 			outcome.Err = err
 		} else if op.Kind == Split {
 			outcome.Group = c.splitResult(op.normalized())
 		}
 	}
-	c.conclude(outcome)
+	c.conclude(outcome, id)
 }
 
 // conclude gives a request its one outcome: a failure at once, or success when its last transfer has ended.
-func (c *Catalog) conclude(outcome Outcome) {
+func (c *Catalog) conclude(outcome Outcome, id uint64) {
 	pending := func(t *Transfer) bool { return t.Request == outcome.Request && !t.ended }
 	if outcome.Request == 0 || outcome.Err == nil && slices.ContainsFunc(c.Transfers, pending) {
 		return
 	}
 	c.change.outcomes = append(c.change.outcomes, outcome)
+	if outcome.Err == nil && id != 0 && !slices.Contains(c.Completed, id) {
+		c.Completed = append(c.Completed[max(0, len(c.Completed)+1-maxCompleted):], id)
+	}
 	for _, t := range c.Transfers {
 		if pending(t) {
 			t.Request = 0 // It goes on, but its success must not hide this failure.
@@ -111,6 +122,9 @@ func (c *Catalog) conclude(outcome Outcome) {
 
 // start does what op can do at once, and queues its transfers.
 func (c *Catalog) start(request RequestID, op Operation) *Error {
+	if op.ID != 0 && slices.Contains(c.Completed, op.ID) {
+		return nil // A late copy, which could undo what the operator has done since.
+	}
 	op = op.normalized()
 	transfers, err := c.Plan(op)
 	if err != nil {

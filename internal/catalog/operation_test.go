@@ -128,3 +128,17 @@ func TestRepeatingAnAdvanceLiftsNothingFurther(t *testing.T) {
 		t.Fatalf("the group went from %s to %s", show(before), show(g))
 	}
 }
+
+func TestLateCopyOfACommandDoesNotUndoTheNext(t *testing.T) {
+	s := small(t)
+	remove, create := Operation{Kind: Delete, Tenants: []TenantID{1}, ID: 71}, Operation{Kind: Create, Tenants: []TenantID{1}, ID: 72}
+	s.do(remove)
+	s.do(create)
+	s.unchangedBy("a late delete", func() { s.do(remove) })
+	remove.ID = 73
+	s.do(remove)
+	s.unchangedBy("a late create", func() { s.do(create) })
+	if s.GroupOf(1) != nil {
+		t.Error("the tenant is there, though the last command deleted it")
+	}
+}

@@ -273,6 +273,6 @@ func (c *Catalog) planAdvance(op Operation) ([]*Transfer, *Error) {
 
 // from returns the transfer that does one source's part of op.
 func (op Operation) from(source GroupID, part Operation) *Transfer {
-	part.Kind, part.Force, part.Automatic = op.Kind, op.Force, op.Automatic
+	part.Kind, part.Force, part.Automatic, part.ID = op.Kind, op.Force, op.Automatic, op.ID
 	return &Transfer{Operation: part, Source: source}
 }

@@ -239,7 +239,7 @@ func (c *Catalog) end(t *Transfer, outcome Outcome) {
 	if t.Kind == Split && outcome.Err == nil {
 		outcome.Group = c.splitResult(t.Operation)
 	}
-	c.conclude(outcome)
+	c.conclude(outcome, t.ID)
 }
 
 func (c *Catalog) dropEnded() {

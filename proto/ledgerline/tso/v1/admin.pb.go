@@ -71,6 +71,9 @@ type ChangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Check the operation and return its plan, but change nothing.
 	DryRun bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Random, and the same in every attempt at one change. Once that is complete, a copy that
+	// the network delivers late does nothing, and so cannot undo a later change. Zero forgoes that.
+	Id uint64 `protobuf:"fixed64,17,opt,name=id,proto3" json:"id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*ChangeRequest_Init
@@ -128,6 +131,13 @@ func (x *ChangeRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *ChangeRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 func (x *ChangeRequest) GetOperation() isChangeRequest_Operation {
@@ -2130,9 +2140,10 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\"#\n" +
 	"\tNotLeader\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\xcb\b\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"\xdb\b\n" +
 	"\rChangeRequest\x12\x17\n" +
-	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12-\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x0e\n" +
+	"\x02id\x18\x11 \x01(\x06R\x02id\x12-\n" +
 	"\x04init\x18\x02 \x01(\v2\x17.ledgerline.tso.v1.InitH\x00R\x04init\x12I\n" +
 	"\x0ecreate_tenants\x18\x03 \x01(\v2 .ledgerline.tso.v1.CreateTenantsH\x00R\rcreateTenants\x12I\n" +
 	"\x0edelete_tenants\x18\x04 \x01(\v2 .ledgerline.tso.v1.DeleteTenantsH\x00R\rdeleteTenants\x12C\n" +
