@@ -88,6 +88,9 @@ func New(config Config) *Caller {
 		routes:   map[catalog.GroupID]*route{},
 		peers:    map[catalog.Address]*peer{},
 	}
+	for _, address := range config.Store {
+		c.guides.store = append(c.guides.store, c.peer(address))
+	}
 	c.guides.turn = config.Rand.IntN(len(config.Store))
 	return c
 }

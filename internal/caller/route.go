@@ -14,6 +14,8 @@ const (
 	quietAfter = 50 * time.Millisecond
 	// lostAfter is how long a tenant waits on its group's members before it asks others the way too.
 	lostAfter = time.Second
+	// passAfter is longer than a server that runs holds a request.
+	passAfter = 400 * time.Millisecond
 	// storeInterval keeps a fleet of lost clients from flooding the store.
 	storeInterval = 250 * time.Millisecond
 
@@ -47,9 +49,11 @@ func (p *peer) owes(d time.Duration, now clock.Instant) bool {
 	return p.owedSince != 0 && now.Sub(p.owedSince) >= d
 }
 
-func (p *peer) silent(now clock.Instant) bool {
-	return p.muteSince != 0 && now.Sub(p.muteSince) >= silentAfter
+func (p *peer) mute(d time.Duration, now clock.Instant) bool {
+	return p.muteSince != 0 && now.Sub(p.muteSince) >= d
 }
+
+func (p *peer) silent(now clock.Instant) bool { return p.mute(silentAfter, now) }
 
 // resume sends a peer what it was spared while it was silent, or could only refuse.
 func (c *Caller) resume(p *peer) {
@@ -63,7 +67,8 @@ func (c *Caller) resume(p *peer) {
 // guides are those we ask the way. Every server knows every route, so the store is the last resort.
 type guides struct {
 	server     *peer // The last that issued to us.
-	turn       int   // Among the store's members.
+	store      []*peer
+	turn       int // Among the store's members.
 	askedStore clock.Instant
 }
 
@@ -81,7 +86,7 @@ func (c *Caller) dispatch(f flight, request wire.Request) {
 	l, r := f.lane, f.lane.route
 	if r == nil {
 		f.first = false
-		c.send(f, c.guide(l.attempts), request)
+		c.askTheWay(f, l.attempts, request)
 		return
 	}
 	request.Group, request.Seen = r.group, catalog.Later(r.seen, l.seen)
@@ -92,7 +97,7 @@ func (c *Caller) dispatch(f flight, request wire.Request) {
 	if late || quiet {
 		hedge := request
 		hedge.Quiet = quiet
-		c.hedge(f, standbys, r.standby+l.attempts, hedge)
+		c.sendInTurn(f, standbys, r.standby+l.attempts, hedge)
 	}
 	// A primary that still issues to us is in touch with the store. It is overloaded, and others know no better way.
 	if c.now.Sub(l.since) < lostAfter || primary.issued.Within(lostAfter, c.now) {
@@ -102,28 +107,29 @@ func (c *Caller) dispatch(f flight, request wire.Request) {
 		c.send(f, g, request)
 	}
 	if c.guides.askedStore.Due(storeInterval, c.now) {
-		c.send(f, c.guide(1), request)
+		c.askTheWay(f, 1, request)
 	}
 }
 
-// hedge asks the standby whose turn it is. Retries are rationed, so one that has gone silent passes its turn on.
-func (c *Caller) hedge(f flight, standbys []*peer, turn int, request wire.Request) {
-	for i := range standbys {
-		standby := standbys[(turn+i)%len(standbys)]
-		if c.send(f, standby, request); !standby.silent(c.now) {
+// askTheWay asks first a server that has been answering, and then the store's members in turn.
+func (c *Caller) askTheWay(f flight, attempts int, request wire.Request) {
+	g := &c.guides
+	if attempts == 0 && g.server != nil && !g.server.owes(c.timing.timeout(), c.now) {
+		c.send(f, g.server, request)
+		return
+	}
+	g.turn += min(attempts, 1)
+	c.sendInTurn(f, g.store, g.turn, request)
+}
+
+// sendInTurn asks the peer whose turn it is. Retries are rationed, so one that has gone mute passes its turn on.
+func (c *Caller) sendInTurn(f flight, peers []*peer, turn int, request wire.Request) {
+	for i := range peers {
+		p := peers[(turn+i)%len(peers)]
+		if c.send(f, p, request); !p.mute(passAfter, c.now) {
 			return
 		}
 	}
-}
-
-// guide returns whom to ask the way: first a server that has been answering, then the store's members in turn.
-func (c *Caller) guide(attempts int) *peer {
-	g := &c.guides
-	if attempts == 0 && g.server != nil && !g.server.owes(c.timing.timeout(), c.now) {
-		return g.server
-	}
-	g.turn += min(attempts, 1)
-	return c.peer(c.config.Store[g.turn%len(c.config.Store)])
 }
 
 func (c *Caller) send(f flight, to *peer, request wire.Request) {
