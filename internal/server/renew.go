@@ -47,8 +47,6 @@ type member struct {
 	heard   clock.Instant
 	led     bool
 	transit time.Duration // See wire.Promise.
-
-	answered lease.Round // The latest of this incarnation's.
 }
 
 func (l *storeLink) member(address catalog.Address) *member {
@@ -142,10 +140,7 @@ func (s *Server) promised(from catalog.Address, promise *wire.Promise) {
 	if m == nil || promise.Incarnation != s.life.incarnation {
 		return
 	}
-	// Late copies must not pass a dead member off as part of a majority.
-	if promise.Answers == 0 || promise.Answers > m.answered {
-		m.heard, m.led, m.transit, m.answered = s.now, promise.Led, promise.Transit, max(m.answered, promise.Answers)
-	}
+	m.heard, m.led, m.transit = s.now, promise.Led, promise.Transit
 	if promise.Revoking {
 		s.stop() // There is no way back, and our successors are waiting.
 	}

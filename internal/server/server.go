@@ -98,9 +98,6 @@ func New(config Config) (*Server, error) {
 func (s *Server) reincarnate() {
 	s.life = life{incarnation: catalog.Incarnation(s.config.Rand.Uint64() | 1), primaries: map[catalog.GroupID]*primary{}}
 	s.held.forgetRounds()
-	for _, m := range s.store.members {
-		m.answered = 0
-	}
 }
 
 // Step handles a message from another process.

@@ -329,17 +329,18 @@ func TestLeaderWhoseDiskHangsDuringARestartGivesWayToAnUnprovenMember(t *testing
 	s.served()
 }
 
-// The store stalls, restarts and waits out the longest lease, and then a group must still be adopted and claimed.
-func TestStallAndRestartUnderALongLeaseLeaveTimeForAClaim(t *testing.T) {
-	s := tell(t, withLease(3*time.Second), func(s *Setup) { s.Groups = 1 })
+// Two whole leases and a stall must fit in the 10 s.
+func TestStallAndRestartUnderALongLeaseLeaveTimeForAFailover(t *testing.T) {
+	s := tell(t, withLease(3*time.Second))
 	followers := where(s.Members, func(m *Machine) bool { return m != s.Leader() })
-	members, began, era := s.group(1).Members, s.now, s.Catalog().Era
-	s.at[members[0]].PowerOff()
-	s.Cut([]*Machine{s.at[members[1]]}, slices.Concat(s.Clients, s.Servers))
+	primary, began, era := s.Primary(1), s.now, s.Catalog().Era
 	followers[0].HangDisk()
 	followers[1].Kill()
 	followers[1].Start()
 	s.until("the store has restarted", func() bool { return s.Catalog().Era != era })
+	s.until("the primary has its group back", func() bool { return s.Primary(1) == primary })
+	s.Run(time.Second)
+	primary.PowerOff()
 	s.get(s.Clients[0], 1)
 	s.expect(s.now-began <= recoveryLimit, "service took %v", s.now-began)
 }

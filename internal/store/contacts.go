@@ -102,10 +102,10 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 		return
 	}
 	promise := &wire.Promise{
-		Incarnation: renew.Incarnation, Answers: renew.Round, Revoking: s != nil && s.State == catalog.Revoking,
+		Incarnation: renew.Incarnation, Revoking: s != nil && s.State == catalog.Revoking,
 		Changed: m.catalog.Changed, Led: m.led(), Time: m.time(), Transit: transit,
 	}
-	if !renew.Adrift && m.grantor.Promise(m.now, s) {
+	if !renew.Adrift && !m.putsOffRestart(m.leaseOf(s)) && m.grantor.Promise(m.now, s) {
 		promise.Round = renew.Round
 	}
 	m.send(from, &wire.Message{Promise: promise})

@@ -88,13 +88,7 @@ func (m *Member) tickRejoin() {
 	if m.node != nil || m.start.installing {
 		return
 	}
-	var led []*peer
-	for _, p := range m.peers {
-		if p != m.self && m.reachable(p) && p.hello.Led {
-			led = append(led, p)
-		}
-	}
-	if len(led) > 0 {
+	if led := m.ledPeers(); len(led) > 0 {
 		m.start.stuckSince = 0
 		m.join(led[m.start.joins%len(led)], m.start.nonce)
 		return
@@ -107,6 +101,23 @@ func (m *Member) tickRejoin() {
 	case m.now.Sub(m.start.stuckSince) >= wait:
 		m.restart()
 	}
+}
+
+// ledPeers returns the other members that could have a newcomer admitted.
+func (m *Member) ledPeers() (led []*peer) {
+	for _, p := range m.peers {
+		if p != m.self && m.reachable(p) && p.hello.Led {
+			led = append(led, p)
+		}
+	}
+	return led
+}
+
+// putsOffRestart reports whether a member is waiting to restart the store, and a new promise would outlast
+// that wait. Only a long lease does; if a leader is found after all, the old promises have carried it so far.
+func (m *Member) putsOffRestart(length time.Duration) bool {
+	waiting := func(p *peer) bool { return m.reachable(p) && !p.hello.Proven }
+	return length > absentWait && m.count(waiting) > 0 && !m.led() && len(m.ledPeers()) == 0
 }
 
 func (m *Member) join(p *peer, nonce catalog.Nonce) {

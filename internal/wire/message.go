@@ -146,10 +146,9 @@ type Promise struct {
 	Changed catalog.Position `cbor:"3,keyasint"`           // How far the member's view goes.
 	Led     bool             `cbor:"4,keyasint,omitempty"` // As in Hello.
 	Time    stamp.Timestamp  `cbor:"5,keyasint,omitempty"` // By a majority of the store's clocks.
-	Answers lease.Round      `cbor:"7,keyasint,omitempty"` // The Renew's round, promised or not.
 
 	// Revoking says that the incarnation will get no more promises.
-	Revoking bool `cbor:"8,keyasint,omitempty"`
+	Revoking bool `cbor:"7,keyasint,omitempty"`
 	// Transit is how long the changes that the server lacks may take to reach it, for their size alone.
 	Transit time.Duration `cbor:"6,keyasint,omitempty"`
 }
