@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/tso/internal/assert"
+	"github.com/ledgerline/tso/internal/stamp"
 )
 
 // candidates says who, beside its members, may inherit a group. Servers have no disks,
@@ -41,11 +42,17 @@ func (c *Catalog) heir(g *Group, among candidates) *Server {
 	if len(found) == 0 {
 		return nil
 	}
-	flapping := func(s *Server) bool { return s.Flaps > 0 && !s.Steady(c.Time) }
+	// In whole seconds, so that servers which failed together still share the groups.
+	probation := func(s *Server) stamp.Timestamp {
+		if s.Flaps == 0 {
+			return 0
+		}
+		return s.steadyAt().Past(c.Time) / stamp.Second
+	}
 	return slices.MinFunc(found, func(a, b *Server) int {
 		return cmp.Or(
 			falseFirst(a.Draining, b.Draining),
-			falseFirst(flapping(a), flapping(b)),
+			cmp.Compare(probation(a), probation(b)),
 			cmp.Compare(len(c.led[a.Address]), len(c.led[b.Address])))
 	})
 }

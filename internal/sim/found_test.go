@@ -416,3 +416,18 @@ func TestLeaderWhoseDiskHangsGivesWayThoughItsHeirCannotStand(t *testing.T) {
 	s.Mend()
 	s.served()
 }
+
+func TestGroupDoesNotPassBetweenTwoCrashingServersWhileAThirdHasRecovered(t *testing.T) {
+	s := tell(t, func(s *Setup) { s.Servers = 3 })
+	members := s.group(1).Members
+	first, second, sound := s.at[members[0]], s.at[members[1]], s.at[members[2]]
+	for _, m := range []*Machine{sound, second} {
+		m.Kill()
+		m.Start()
+		s.Run(2 * time.Second)
+	}
+	s.do(handover(3, sound)) // So that it is not chosen for having fewer groups.
+	first.Kill()
+	s.failOver(1, first)
+	s.expect(s.Primary(1) == sound, "the group went to the server that failed last")
+}
