@@ -55,7 +55,7 @@ clients gave up on slow connections too soon, but 20 s of patience changed nothi
 | Block in `recvmmsg`, not in Go's poller | | | Reasoned only: bare echoes of the two kinds differ by a quarter. |
 | Deal packets by sender, not at random | 11.3–12.7 µs | 12.3–13.8 µs | Dropped. |
 | Deal them all to one of two readers | 11.3–12.7 µs | 8.7–9.6 µs | Waking a thread costs more than a request. So readers now join only as the load needs them. The echo does the same, or it would be no floor. |
-| Send a reader to sleep after any calm spell | | | At 180,000/s p99 was up to 5 ms above the floor's. We suspected the cost of steering anew; that is 27 µs. More likely too few readers were left, so now the rate sizes them. |
+| Send a reader to sleep after any calm spell | | | At 180,000/s p99 was up to 5 ms above the floor's. We suspected the cost of steering anew; that is 27 µs. More likely too few readers were left, so now the rate sizes them. That has not been measured on a quiet machine. |
 | Spin for the core's lock before sleeping | 0.53–0.56 | 0.80–0.84 | Of the floor's capacity on 8 cores. The shedder changed in the same step. A batch holds the lock for less time than a thread takes to wake. |
 | Read the lease's clock with a raw system call | 380 ns | 310 ns | Go's clock takes 36 ns, but stops in a suspend, so the lease and the client keep the dear one. Only the generator changed to Go's. |
 | Wake a batch's callers outside the client's lock | 2.7–2.9 M/s | 3.2–3.5 M/s | One busy tenant. The generator also got 30 cores for 22, so the change may have earned none of it. |

@@ -27,7 +27,8 @@ The price is a full socket buffer while the overload lasts, some tens of millise
 An overload by a few dozen heavy tenants is still read and shed, and should serve about what the first row did.
 
 The model also showed a collapse: offered 12 times its capacity, the reader could not empty its queue by reading alone,
-cut the shares to their minimum, and served 11% of its capacity. It now stops cutting at 40%.
+cut the shares to their minimum, and served 11% of its capacity. It now stops cutting once it serves
+less than 40% of what it did before it began.
 
 ## Real clients made it worse (measured)
 
