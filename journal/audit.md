@@ -1,0 +1,71 @@
+# An audit from outside
+
+**Problem.** Every test here was written by someone who knew the code, and ends in the same checker. So someone who had
+written none of it listed the promises, and checked them with a harness and a checker of their own. These use only the
+binary, HTTP and package `tso`. They need root, and are not in this repository.
+
+**The harness** gives each process a network namespace, and each member an ext4 loop device. So cuts and loss are the
+kernel's (nftables), a hung disk is a frozen file system, a full one is a full tmpfs, and a power cut drops unsynced
+writes. Warm, idle, confirmed, new and HTTP clients make about 3,000 calls a second, for 1 to 65,536 values. Meanwhile
+four operators move, split, merge, hand over, delete, create, and push tenants an hour ahead. A fault that leaves service
+owed is held until every waiting call has ended. There are 86 kinds of episode, on 4 servers, or 17 with 120 primaries each.
+
+**It can fail.** Five planted bugs were caught: no lease check, a carry without the floor, overlapping ranges, a standby
+that does not relay, and a stale "unknown tenant". It missed the last until it asked any member about a tenant just made.
+
+## First round
+
+After all but the last fix below: 190 episodes at 250 ms and 3 s leases, 7,620,703 calls and 9,466 confirmed operations.
+After the last: 53 episodes, 2,443,988 calls and 3,167 operations. The machine had about four times more work than cores.
+
+| promise | how it was checked | verdict |
+|---|---|---|
+| No duplicate; real-time order | every call against every other, by tenant | held, in every run before the fixes too |
+| No guessing | nothing issued without a majority once leases end, or to a deleted tenant; only documented statuses and errors | held |
+| "Unknown tenant" is true | against the times of deletes and creates | held |
+| Service within 10 s | each call's wait within each fault, and after it | **three bugs, mended; three limits remain**; otherwise 7.7 s at worst |
+| A server with 120 primaries dies | 2,040 groups, 40,000 tenants | 0.8 s; 3.5 s under a 3 s lease |
+| A primary stalls for 4 s | clients go on asking it | held; 1.3 s over HTTP, and 3.4 s |
+| A merge while a primary fails | source an hour ahead; five variants | held; 1.3 s, and 3.4 s |
+| A confirmed operation stays done | tenants made and moved throughout, sought at the end; a copy of a command held back | **one bug, mended** |
+| Later values exceed an advance | 588 advances, as part of the order | held |
+| An empty, old or damaged disk needs no operator | alone, and across power cuts | held |
+| Commands, repeats, exit codes, JSON, HTTP, SIGTERM | 2,105 checks, with the default settings | held |
+| The four rules; no lost write in a restart | read as an adversary: store, catalog, server, caller, disk | no path found |
+| Wrong or frozen clocks; `--strict`; backup and restore; TLS; the gRPC and PD doors; the datagram format | **not checked** from outside | |
+
+## What it found
+
+| seen | cause | regression test |
+|---|---|---|
+| A tenant that had been made again vanished, in 5 of 20 tries | A late copy of the earlier delete was obeyed. Commands now carry an ID, and the catalog knows the last 4,096 | `TestLateCopyOfACommand…` |
+| No service in 25 s, for a client that lost UDP while its primary stalled | Every trial of a stream went to that primary. Then 10.9 s, since a stream that had only refused was not used again | `TestOutageMakesAClient…`, `TestStreamsRedirect…` |
+| A new client that asked for 2,040 tenants at once waited 7 s, and over 14 s with a member dead | Redirects earned no retries. Under 2 s since | `TestCrowdOfNewTenants…` |
+| By reading, then as a story: a lone server never registered | Its source heard the leader but could not reach it, and a quiet log hid that | `TestServerRegistersThough…` |
+
+**Limits that remain**, all in [guarantees.md](../docs/guarantees.md):
+
+- With UDP blocked among all members, or everywhere, service stops, though TCP passes. Three episodes demanded it, and
+  failed. The manual asks for both, so they now demand only safety, and service once it is mended. No fallback was built.
+- An HTTP client that follows only `Location` is not served while the primary is hidden from it alone.
+- Under a 3 s lease recoveries can add up. One simulated run in 4,000 missed 10 s with no new fault: a restart, a lossy
+  server, then a hidden one. Now that a server gives its lease back, none of 4,000 did; but nothing bounds the sum.
+
+While every server is dead, `tso status` goes on naming them as primaries, since none is revoked until another could serve.
+
+## Tests that others had changed
+
+| change | was the old test wrong? | is the new one as strict as the promise? |
+|---|---|---|
+| The simulator owes nothing to a majority that needs an empty disk | Yes: answering would be a guess | Yes |
+| …nor to a group left with no healed member | Yes: the promise's own condition fails | Yes |
+| Lost petitions between members are only a passing fault | In part: each direction is its own connection, and one can fail for good | It hid the fourth bug above, which now has a story |
+| Second calls get 10 s of their own | Yes: it failed a wait of 3.4 s | **No**: an outage that began between the rounds could last 13 s. A client now asks throughout |
+| Chaos's HTTP client tries the standbys | No | No: that is the second limit above. The rest of [chaos.md](chaos.md) only tightens |
+| Four cores a process test under the race detector | Its rig was: tests starved each other | Yes: loads and limits are the same. Judged by reading |
+| The balancer may move late, once | Yes: noise crosses any threshold in the end | Nearly: it allowed three late rounds at any time. They must now fall within 30 s |
+
+## Second round
+
+Owed after the last fixes. It should also check this round's own changes to tests: the three episodes without UDP, the
+simulator's `vigil`, and the test of stream trials, which allowed one peer in 2 s and now allows one in half a second.
