@@ -22,27 +22,54 @@ Any change to a core or a fault reshuffles the seeds, so they are given for the 
 
 | seed | cause | fix | story |
 |---|---|---|---|
-| 8014155 | Members entering a restart in turn each took the next era, and outran the clock; an old disk then used one again, for another history | An era is 10 ms, not a second | none |
+| 8014155 | Members entering a restart in turn each took the next era, and outran the clock; an old disk then used one again, for another history | An era is 10 ms, not a second | `TestEraOfALost…` |
 | 2039467 | Two disks from before the cluster formed restarted as a *new* cluster | Without a cluster ID, wait for every member | `TestDisksFromBefore…` |
 | read, then told as a story | One clock a day behind in a bare majority; the next restart took its correction for a day gone by, and put every group a day ahead | Time that the clocks have shown before counts for a minute at most | `TestOneWrongClock…` |
 | 162, 5849 | Late heartbeats of a dead leader put off elections and restarts | Hellos echo a clock reading; Raft hears only members whose Hellos are fresh | `TestLateMessagesDoNot…` |
 | 1369, 1031 | The same, from a member's earlier life, or long ago in this one | Raft messages carry that mark too | `TestLateMessagesOfItsEarlierLife…` |
 | read after 162 | Late renewals kept a dead server's lease | Only a new round counts | `TestLateMessagesDoNot…` |
-| 192 | Late relayed replies kept a standby from claiming | Only replies to this spell's relays count | `TestLateRelayedReplies…` |
+| 192 | Late relayed replies kept a standby from claiming | Only replies to this spell's relays count | `TestLateRelayedRefusals…` |
 | 422, 457 | Each attempt at a restart waited out a whole lease | Count from the members' last promises | `TestRestartCountsItsWait…` |
 | 1716, 2124 | A claim waited for a whole lease | Claim after 0.5 s; the store drops it if the primary is merely silent | `TestLateRelayedReplies…`, in part |
 | 1799 | The balancer gave groups back to a server that clients could not reach | A claim counts as a flap | `TestBalancerDoesNotHand…` |
 | 546, 1565 | A leader outside the reachable majority was cut off from one member, whose catalog froze for good | Members pass on each other's messages | `TestLeaderOutside…` |
-| 3015465 | That detour chose a member whose connections were stuck | Prefer one that has a leader | `TestDetourAvoids…` |
-| 2477 | A server that stayed behind was suspected after 4 s, not 2 | Count from when it fell behind | none |
+| 3015465 | That detour chose a member whose connections were stuck | Probe the connections too (below) | `TestDetourAvoids…` |
+| 2477 | A server that stayed behind was suspected after 4 s, not 2 | Count from when it fell behind | `TestServerThatStaysBehind…` |
 | 5226 | A leader that lost 70% of its messages kept its place, and committed next to nothing | It goes silent if the others are steady without it | `TestLeaderThatLoses…` |
-| 9928, 13166 | That fix took an unproven member for a badly linked one, so the best log never stood | Judge links apart from proof | none |
+| 9928, 13166 | That fix took an unproven member for a badly linked one, so the best log never stood | Judge links apart from proof | `TestUnprovenMember…` |
 | 2041765 | A follower that kept finding its stalled leader again looked well led, which put off a restart | It asks the leader too | `TestFollowerThatKeeps…` |
 | 3011488 | One member with no leader excused a primary that could not raise its ceiling | Only having none at all does | `TestPrimaryThatRenews…` |
 | 4008009 | Such a primary took 10.3 s to replace under a 3 s lease | It owns up after 3 s, not 5 | `TestPrimaryStuck…` |
-| 7008546, 8006259 | A leader whose disk hung before it could send a member the new era's log never resigned | It resigns when stuck, even to an unproven member | none |
-| 6028037, 7008381 | 3 s of stall, a restart and a 3 s lease left no room within 10 s | A stall is noticed after 1.5 s | none |
+| 7008546, 8006259 | A leader whose disk hung before it could send a member the new era's log never resigned | It falls silent when stuck | `TestLeaderWhoseDiskHangsDuring…` |
+| 6028037, 7008381 | 3 s of stall, a restart and a 3 s lease left no room within 10 s | A stall is noticed after 1.5 s | `TestStallAndRestart…` |
 | 8001614 | A restart under fast clocks, before any group existed, left the horizon below every new group | The horizon allows for what is buried | `TestRestartUnderFastClocks…` |
+
+## The second hunt
+
+What was left failed about one run in 10,000, nearly always under a 3 s lease. So we also searched a harsher build, made
+with an overlay: every lease 3 s, and a bar of 9.5 s. Its seeds are marked *; some of them would have just kept the
+promise. Every story named in this table was seen to fail with its fix undone, as were the six added above.
+
+| seed | cause | fix | story |
+|---|---|---|---|
+| 10211986* | A leader with a hung disk kept naming an heir that could not stand: **the store stayed down for good** | It falls silent, as on a bad link. One rule now does for both | `TestLeaderWhoseDiskHangsGives…` |
+| a new fault | A firewall between the leader and one member passed Hellos but no entries, and that member's catalog froze for good | A link counts only if a probe on its connection arrives too | `TestFirewall…` |
+| 9021272 | A member that heard its leader but could not reach it swallowed a standby's claims for good | It does not call itself led | `TestMemberThatCannotReach…` |
+| 7001565, 10004866* | A group went to a lossy server after a restart, or its primary's connections stuck. It took 2 s to suspect such a server, and then 3.3 s to wait out a lease that it could not use | A server that hears that it is being revoked gives its lease back. It is suspected after 1 s, and a standby claims from a primary that has no lease | `TestServerThatLearns…`, `TestGroupIsClaimed…` |
+| 9008109, 10401566* | Members went on promising while a restart was waited for, so the two waits added up and left no room for a failover | No promise that would outlast that wait | `TestLatePromises…`, `TestStallAndRestart…` |
+| 10101692*, 10303426* | A member with a slow disk or a lossy link brought its later era to a store that worked again, and restarted it a second time | It withdraws, and is admitted | `TestMemberWithASlowDisk…` |
+| 10108254* | A server was revoked as it registered, for having been behind while the store was down | It answers only for the time since | `TestServerIsNotBlamed…` |
+| 10408667* | A group passed to and fro between two crashing servers, because its sound member had once lost a claim | Prefer the heir nearest to being steady | `TestGroupDoesNotPass…` |
+| 10000119*, 10002057* | A backlog for a deleted tenant ended one request a retry | Any request that helped resets the retries | `TestBacklog…` |
+| 10100155*, 10302644* | After 4 s a client's retries were 800 ms apart, and many went to dead processes | The budget alone rations them; a mute peer passes its turn on | none |
+| 20 of 111 runs with 400 tenants | That budget was not refilled by redirects. No seed had enough tenants to use it up | Now it is, and one run in 32 has 400 tenants | the caller's `TestCrowdOfNewTenants…` |
+
+Three first attempts were dropped. Sending each whole Hello on the connection too made a link that loses half its messages
+look steady. Ignoring late promises mended 9008109 but not a stalled store, and the rule that mends both replaced it.
+Checking for a leader when the slow disk had saved mended 10101692 but not the lossy link.
+
+Seen and left: where two servers cannot reach each other, and one is hidden from the clients, it can claim a group from
+the sound one, which claims it back within a second (10408667*).
 
 ## Where the simulator was wrong
 
@@ -52,10 +79,10 @@ Any change to a core or a fault reshuffles the seeds, so they are given for the 
   does that for good, so it is now only a passing fault.
 - It gave the second calls of a recovery what was left of the 10 s: 3.4 s under a 3 s lease, which is less than the
   failover that a lossy server may start at any time (5715, 3002626). With such a server they now get 10 s of their own.
+- It let the first calls wait for a tenant that it had already excused, so the second calls began with 0.4 s left (8010762).
 
-So under a 3 s lease the promise holds for one recovery, not for two on end: a restart of the store took 7.6 s in
-3002626. A short lease leaves that room. Also untested: a link between just two members that passes datagrams but
-not connections, for good. Hellos would call it direct, and no detour would be taken.
+Under a 3 s lease the 10 s now hold a restart and one failover, but not a third recovery on top: each server that
+takes a group and then dies costs 3.3 s. A short lease leaves that room.
 
 ## Counts and speed
 
