@@ -55,7 +55,7 @@ promise. Every story named in this table was seen to fail with its fix undone, a
 | 10211986* | A leader with a hung disk kept naming an heir that could not stand: **the store stayed down for good** | It falls silent, as on a bad link. One rule now does for both | `TestLeaderWhoseDiskHangsGives…` |
 | a new fault | A firewall between the leader and one member passed Hellos but no entries, and that member's catalog froze for good | A link counts only if a probe on its connection arrives too | `TestFirewall…` |
 | 9021272 | A member that heard its leader but could not reach it swallowed a standby's claims for good | It does not call itself led | `TestMemberThatCannotReach…` |
-| 7001565, 10004866* | A group went to a lossy server after a restart, or its primary's connections stuck. It took 2 s to suspect such a server, and then 3.3 s to wait out a lease that it could not use | A server that hears that it is being revoked gives its lease back. It is suspected after 1 s, and a standby claims from a primary that has no lease | `TestServerThatLearns…`, `TestGroupIsClaimed…` |
+| 7001565, 10004866* | A group went to a lossy server after a restart, or its primary's connections stuck. It took 2 s to suspect such a server, and then 3.3 s to wait out a lease that it could not use | A server that hears that it is being revoked gives its lease back. It is suspected after 1 s | `TestServerThatLearns…`, `TestHeirThatCannot…` |
 | 9008109, 10401566* | Members went on promising while a restart was waited for, so the two waits added up and left no room for a failover | No promise that would outlast that wait | `TestLatePromises…`, `TestStallAndRestart…` |
 | 10101692*, 10303426* | A member with a slow disk or a lossy link brought its later era to a store that worked again, and restarted it a second time | It withdraws, and is admitted | `TestMemberWithASlowDisk…` |
 | 10108254* | A server was revoked as it registered, for having been behind while the store was down | It answers only for the time since | `TestServerIsNotBlamed…` |
@@ -64,9 +64,10 @@ promise. Every story named in this table was seen to fail with its fix undone, a
 | 10100155*, 10302644* | After 4 s a client's retries were 800 ms apart, and many went to dead processes | The budget alone rations them; a mute peer passes its turn on | none |
 | 20 of 111 runs with 400 tenants | That budget was not refilled by redirects. No seed had enough tenants to use it up | Now it is, and one run in 32 has 400 tenants | the caller's `TestCrowdOfNewTenants…` |
 
-Three first attempts were dropped. Sending each whole Hello on the connection too made a link that loses half its messages
+Four first attempts were dropped. Sending each whole Hello on the connection too made a link that loses half its messages
 look steady. Ignoring late promises mended 9008109 but not a stalled store, and the rule that mends both replaced it.
-Checking for a leader when the slow disk had saved mended 10101692 but not the lossy link.
+Checking for a leader when the slow disk had saved mended 10101692 but not the lossy link. Letting a standby claim
+from a primary that refuses for want of a lease was needless once such a primary gave its lease back.
 
 Seen and left: where two servers cannot reach each other, and one is hidden from the clients, it can claim a group from
 the sound one, which claims it back within a second (10408667*).

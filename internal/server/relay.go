@@ -31,8 +31,7 @@ type relays struct {
 	claims  map[catalog.GroupID]catalog.Epoch // To go with the next tick.
 }
 
-// silence is a spell in which we could have served, and a primary has answered
-// no relay, or only to say that it is out of touch with the store.
+// silence is a spell in which a primary has answered no relay.
 type silence struct {
 	incarnation   catalog.Incarnation // Its successor at the same address has done nothing wrong.
 	relay         wire.RequestID      // The latest, which is repeated while its request is held.
@@ -99,7 +98,7 @@ func (r *relays) end(p *pending) {
 // noteRelay claims a group whose primary keeps its lease, but is out of reach of both its clients and us.
 func (s *Server) noteRelay(g *catalog.Group) {
 	spell, incarnation := s.relays.silent[g.Primary], s.view.Servers[g.Primary].Incarnation
-	if !s.well() || !spell.latest.Within(silenceTimeout, s.now) || spell.incarnation != incarnation {
+	if !spell.latest.Within(silenceTimeout, s.now) || spell.incarnation != incarnation {
 		spell = silence{incarnation: incarnation, since: s.now, after: s.relays.last}
 	}
 	spell.latest, spell.relay = s.now, s.relays.last+1
@@ -127,8 +126,7 @@ func (s *Server) claim() {
 func (s *Server) relayed(from catalog.Address, reply *wire.Reply) {
 	p := s.relays.waiting[reply.ID]
 	wasted := p == nil && reply.Verdict == wire.Issued // Its client has been refused already.
-	unfit := reply.Verdict == wire.Refused && (reply.Reason == wire.NoLease || reply.Reason == wire.Behind)
-	if !wasted && !unfit && reply.ID > s.relays.silent[from].after && reply.ID <= s.relays.last {
+	if !wasted && reply.ID > s.relays.silent[from].after && reply.ID <= s.relays.last {
 		delete(s.relays.silent, from)
 	}
 	switch {

@@ -168,7 +168,7 @@ func TestLateRelayedRefusalsDoNotPutOffAClaim(t *testing.T) {
 	s.served()
 }
 
-func TestGroupIsClaimedFromAnHeirThatCannotGetALease(t *testing.T) {
+func TestHeirThatCannotGetALeaseIsNotWaitedOut(t *testing.T) {
 	s := tell(t, withLease(3*time.Second), func(s *Setup) { s.Servers = 2 })
 	heir := s.standby(1)
 	// Enough promises reach it to keep it asking for more, but never two for one round.
@@ -184,7 +184,7 @@ func TestGroupIsClaimedFromAnHeirThatCannotGetALease(t *testing.T) {
 	s.do(handover(1, heir))
 	began := s.now
 	s.get(s.Clients[0], 1)
-	s.expect(s.now-began < s.setup.Lease, "the group waited for the heir's revocation")
+	s.expect(s.now-began < s.setup.Lease, "the group waited out a lease that nobody held")
 }
 
 func TestBacklogForADeletedTenantEndsInTime(t *testing.T) {
