@@ -15,8 +15,8 @@ that does not relay, and a stale "unknown tenant". It missed the last until it a
 
 ## First round
 
-After all but the last fix below: 190 episodes at 250 ms and 3 s leases, 7,620,703 calls and 9,466 confirmed operations.
-After the last: 53 episodes, 2,443,988 calls and 3,167 operations. The machine had about four times more work than cores.
+With every fix below but the commands' IDs: 190 episodes at 250 ms and 3 s leases, 7,620,703 calls and 9,466 confirmed operations.
+With those too: 53 episodes, 2,443,988 calls and 3,167 operations. The machine had about four times more work than cores.
 
 | promise | how it was checked | verdict |
 |---|---|---|
@@ -40,7 +40,7 @@ After the last: 53 episodes, 2,443,988 calls and 3,167 operations. The machine h
 |---|---|---|
 | A tenant that had been made again vanished, in 5 of 20 tries | A late copy of the earlier delete was obeyed. Commands now carry an ID, and the catalog knows the last 4,096 | `TestLateCopyOfACommand…` |
 | No service in 25 s, for a client that lost UDP while its primary stalled | Every trial of a stream went to that primary. Then 10.9 s, since a stream that had only refused was not used again | `TestOutageMakesAClient…`, `TestStreamsRedirect…` |
-| A new client that asked for 2,040 tenants at once waited 7 s, and over 14 s with a member dead | Redirects earned no retries. Under 2 s since | `TestCrowdOfNewTenants…` |
+| A new client that asked for 2,040 tenants at once waited 7 s, and over 14 s with a member dead | Redirects earned no retries. 2.2 s at worst since | `TestCrowdOfNewTenants…` |
 | By reading, then as a story: a lone server never registered | Its source heard the leader but could not reach it, and a quiet log hid that | `TestServerRegistersThough…` |
 
 **Limits that remain**, all in [guarantees.md](../docs/guarantees.md):
