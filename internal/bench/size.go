@@ -30,6 +30,7 @@ type sizing struct {
 	cluster *cluster.Cluster
 	found   Figures
 
+	failovers   float64
 	killedAfter uint64 // The store's revision.
 }
 
@@ -51,6 +52,7 @@ func RunSize(ctx context.Context, config SizeConfig) (_ Figures, err error) {
 	}
 	defer s.cluster.Close()
 	s.found.addWait("start", Now()-s.log.began)
+	s.countFailovers("start")
 	for _, step := range []func(context.Context) error{s.initialize, s.rest, s.kill} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -58,7 +60,6 @@ func RunSize(ctx context.Context, config SizeConfig) (_ Figures, err error) {
 	}
 	s.found.addWait("store_longest_step", seconds(highest(s.cluster.Members(), "tso_longest_step_seconds")))
 	s.found.addWait("server_longest_step", seconds(highest(s.cluster.Servers(), "tso_longest_step_seconds")))
-	s.found.add("needless_failovers", highest(s.cluster.Members(), "tso_failovers_total")-1)
 	s.countEntries()
 	return s.found, nil
 }
@@ -70,6 +71,13 @@ func highest(processes []*cluster.Process, metric string) (most float64) {
 	return most
 }
 
+// countFailovers counts those since it was last called. Until the kill, all are needless.
+func (s *sizing) countFailovers(during string) {
+	total := highest(s.cluster.Members(), "tso_failovers_total")
+	s.found.add(during+"_failovers", total-s.failovers)
+	s.failovers = total
+}
+
 func (s *sizing) initialize(ctx context.Context) error {
 	s.log.printf("making %d groups and %d tenants", s.Groups, s.Tenants)
 	began := Now()
@@ -77,6 +85,7 @@ func (s *sizing) initialize(ctx context.Context) error {
 		return err
 	}
 	s.found.addWait("init", Now()-began)
+	defer s.countFailovers("init")
 	return sleep(ctx, takeUpTime)
 }
 
@@ -96,6 +105,7 @@ func (s *sizing) rest(ctx context.Context) error {
 	s.found.addDecimal("idle_server_cores", (serversAfter.cpu-serversBefore.cpu).Seconds()/elapsed/float64(len(servers)))
 	s.found.add("idle_member_rss_mib", storeAfter.rss>>20)
 	s.found.add("idle_server_rss_mib", serversAfter.rss>>20)
+	s.countFailovers("idle")
 	return nil
 }
 
