@@ -1,0 +1,57 @@
+# Half a second, not ten
+
+**Problem.** When a server died, its tenants waited 3.3 s in our first version, and 6.5 to 8.6 s with PD's stock client.
+Unless a line says otherwise, figures are from a quiet 32-core machine with 5 members, 20 servers, a victim with 120
+primaries, 2,000 clients and 100,000 requests a second. [docs/performance.md](../docs/performance.md#a-server-fails)
+has the whole table, and `experiments/failover/row.sh` measures a row.
+
+## The parts of the wait
+
+Medians of 7 kills, in ms, from the logs and the clients' history. They are medians each, so they do not add up exactly.
+
+| part | before | after | with hints |
+|---|---|---|---|
+| detection: from the kill until `Revoking` is committed | 232 | 231 | 67 |
+| revocation and promotion: until `Revoked`, which is one entry for all 120 groups | 67 | 66 | 230 |
+| until the last heir has learnt of it | 5 | 4 | 4 |
+| clients find the heir, and the backlog: from the first answer to the last | 11 | 10 | 15 |
+| **the longest wait: median trial / worst** | 307 / 313 | 302 / 312 | 305 / 312 |
+
+The first two rows are one thing: a promise runs for 295 ms from the last renewal, and detection happens inside that
+time. Clients need no time to find the heir, since their requests are already held there. So the design had left out
+most parts before we tuned any, and the largest, by far, is the lease. It was 3 s, and shortening it is the gain.
+
+- **The store's tick** (kept). A member noticed a promise's end at its next 10 ms tick; now it sets a timer. From the last
+  renewal to `Revoked` went from 299.9 to 297.3 ms, of which 295 is the promise. In the wait it is lost in the spread.
+- **The margin** (left). It is 45 ms: half for clock rates, half for the clients' check of a frozen clock. Cutting it
+  would buy 20 ms at most, out of safety, or out of more confirmed requests on a slow network. Reasoned, not tried.
+- **The client's timers** (left). They are off the path, as the fourth row shows.
+- **Hints** (dropped). A standby reported at once that clients found a primary quiet, and the leader began to revoke
+  on that and one missed renewal. `Revoking` came 164 ms sooner and `Revoked` no sooner, since a hint may not shorten a
+  promise. It only gives up the majority's judgement. To repeat: `patch -p1 <experiments/failover/hints.patch`.
+  A closed connection is the same hint a little earlier, and we did not build it.
+
+SWEEP
+
+## Overload that outlived its cause
+
+We expected the work to be in the 300 ms. It was here.
+
+1. **The first run**, at 4,000 clients and 300,000/s, collapsed: waits of minutes, and no files left. Clients had all
+   fallen back to streams, and idle servers burnt CPU ([sysmon.md](sysmon.md)). Both were fixed, but that rate is also
+   twice what the generator can offer. It tops out near 165,000/s; at 150,000/s one run of two fell a second behind
+   before any fault. So the table uses 100,000/s, which keeps about 13 cores busy.
+2. **Retries.** After a 3 s cut of the store at 30,000/s, the cluster stayed down for 9 s more. Clients spared only a
+   *silent* server, and these were refusing, so every waiting tenant retried five times a second, to up to three
+   processes. Now a client has a budget (`internal/caller/budget.go`), which retries that help refill fourfold.
+
+   | 3 s cut of the store | messages a request | unanswered | needless failovers | longest wait after its return |
+   |---|---|---|---|---|
+   | before (1 trial, 6 s of patience) | 41.6 | 83,328 | 16 | over 6 s |
+   | with a budget (2 trials) | 3.6 | 0 | 0 | 567 ms |
+3. **Claims.** A restarted server once lost 14 or more of the groups that it had just been given back. By our reading, standbys
+   still held its predecessor's silence against it; and one lost relay, followed by another relay half a second later,
+   would pass for silence too. A spell now belongs to an incarnation, and an unanswered relay is repeated.
+NOISE
+
+BASELINE
