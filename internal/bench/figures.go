@@ -131,7 +131,7 @@ func (s *strike) felt(calls []history.Call) (w felt) {
 // It passes over calls that were due as the strike began, since the victim may yet have answered those.
 func (s *strike) backlog(calls []history.Call) time.Duration {
 	const strikeTakes = 20 * time.Millisecond
-	first, last := s.until-s.at, time.Duration(0)
+	first, last := never, time.Duration(0)
 	for _, c := range calls {
 		if c.Due >= s.at+strikeTakes && c.Received-s.at < first && s.tenants[c.Tenant] {
 			first = c.Received - s.at

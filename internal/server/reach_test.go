@@ -116,6 +116,7 @@ func TestStandbyDoesNotClaimFromAPrimaryThatDidNothingWrong(t *testing.T) {
 			s.live(2*s.interval(), members...)
 			s.Step(s.at, "other", &wire.Message{Relayed: &wire.Reply{ID: s.sent(relay).Relay.ID, Verdict: wire.Issued, First: 1}})
 		},
+		"the whole network stalled":                func(s *story) { s.live(leaseLength / 2) },
 		"it has restarted, and has its group back": func(s *story) { s.view.Servers["other"].Incarnation++ },
 	} {
 		s := begin(t)

@@ -110,6 +110,11 @@ func (s *Server) noteRelay(g *catalog.Group) {
 
 func (s *Server) claim() {
 	maps.DeleteFunc(s.relays.silent, func(_ catalog.Address, spell silence) bool { return !spell.latest.Within(silenceTimeout, s.now) })
+	if s.life.holder == nil || !s.well() {
+		// The trouble may be ours, or everyone's, so nobody's silence counts.
+		clear(s.relays.silent)
+		clear(s.relays.claims)
+	}
 	if len(s.relays.claims) == 0 {
 		return
 	}
@@ -118,9 +123,7 @@ func (s *Server) claim() {
 		claims = append(claims, catalog.Claim{Group: id, Epoch: s.relays.claims[id]})
 	}
 	clear(s.relays.claims)
-	if s.life.holder != nil && s.well() {
-		s.petition(catalog.Petition{Claim: claims})
-	}
+	s.petition(catalog.Petition{Claim: claims})
 }
 
 func (s *Server) relayed(from catalog.Address, reply *wire.Reply) {
