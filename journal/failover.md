@@ -31,7 +31,26 @@ most parts before we tuned any, and the largest, by far, is the lease. It was 3 
   promise. It only gives up the majority's judgement. To repeat: `patch -p1 <experiments/failover/hints.patch`.
   A closed connection is the same hint a little earlier, and we did not build it.
 
-SWEEP
+## The lease
+
+Kills at 100,000/s (3 trials; 10 at 250 ms and 3 s). Then 15 s of `noise` at 30,000/s: 1% loss, 20 ms of jitter on
+every path, and a busy loop on every core.
+
+| lease | longest wait: median / worst | needless failovers in `noise` | store CPU, 5 members together |
+|---|---|---|---|
+| 150 ms | 191 / 192 ms | 0 | 1.2 cores |
+| 200 ms | 239 / 256 ms | 0 | 0.9 |
+| **250 ms** | 308 / 329 ms | 0, but see 5 below | 1.3; 0.9 in three other runs |
+| 500 ms | 586 / 594 ms | 0 | 1.0 |
+| 1 s | 1,140 / 1,145 ms | 0 | 1.2 |
+| 3 s | 3,375 / 3,391 ms | not run | 1.7 |
+
+We expected short leases to cost the store CPU. Any such cost is lost among the renewals that confirmed and relayed
+requests start, and these runs are full of failovers.
+
+We had aimed at a wait of 250 ms, and 200 ms gives it. **We chose 250 ms all the same, and miss that aim by 55 ms.**
+Fifteen seconds cannot tell the leases apart, so the choice is reasoned: on VMs with round trips of 30 ms, a 200 ms
+lease is left with about 135 ms for a stall, and one of 250 ms with 180.
 
 ## Overload that outlived its cause
 
