@@ -131,3 +131,17 @@ func TestStandbyDoesNotClaimFromAPrimaryThatDidNothingWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestPrimaryThatStalledOnceKeepsItsGroupByAnsweringTheNextRelay(t *testing.T) {
+	s := begin(t)
+	quiet := wire.Request{Tenant: 2, Quiet: true, Group: 2, Seen: s.catalog.Changed}
+	s.ask(quiet)
+	s.live(time.Second, members...)
+	s.ask(quiet)
+	s.live(s.interval(), members...)
+	s.Step(s.at, "other", &wire.Message{Relayed: &wire.Reply{ID: s.relays.last, Verdict: wire.Issued, First: 1}})
+	s.live(time.Second, members...)
+	if s.sent(func(m *wire.Message) bool { return m.Petition != nil && m.Petition.Claim != nil }) != nil {
+		t.Error("the standby claimed the group of a primary that answers")
+	}
+}

@@ -14,6 +14,8 @@ import (
 const (
 	// claimWait is how long a primary may leave relays unanswered. One that runs refuses them sooner.
 	claimWait = blockedLimit + 200*time.Millisecond
+	// lastChance is how long a claim is kept back, in case the relay that prompted it is answered.
+	lastChance = 200 * time.Millisecond
 	// silenceTimeout ends a spell of unanswered relays once clients have stopped asking for them.
 	// It allows for a lone HTTP client, which waits out the primary before every try.
 	silenceTimeout = 4 * time.Second
@@ -28,7 +30,14 @@ type relays struct {
 	waiting map[wire.RequestID]*pending
 	out     map[catalog.Address]int // How many of those went to each process.
 	silent  map[catalog.Address]silence
-	claims  map[catalog.GroupID]catalog.Epoch // To go with the next tick.
+	claims  map[catalog.GroupID]claim
+}
+
+// claim is one that has not been sent yet.
+type claim struct {
+	epoch   catalog.Epoch
+	against catalog.Address
+	since   clock.Instant
 }
 
 // silence is a spell in which a primary has answered no relay.
@@ -45,7 +54,7 @@ func newRelays(random *rand.Rand) relays {
 		waiting: map[wire.RequestID]*pending{},
 		out:     map[catalog.Address]int{},
 		silent:  map[catalog.Address]silence{},
-		claims:  map[catalog.GroupID]catalog.Epoch{},
+		claims:  map[catalog.GroupID]claim{},
 	}
 }
 
@@ -103,8 +112,8 @@ func (s *Server) noteRelay(g *catalog.Group) {
 	}
 	spell.latest, spell.relay = s.now, s.relays.last+1
 	s.relays.silent[g.Primary] = spell
-	if s.now.Sub(spell.since) >= claimWait {
-		s.relays.claims[g.ID] = g.Epoch
+	if _, made := s.relays.claims[g.ID]; !made && s.now.Sub(spell.since) >= claimWait {
+		s.relays.claims[g.ID] = claim{g.Epoch, g.Primary, s.now}
 	}
 }
 
@@ -115,15 +124,16 @@ func (s *Server) claim() {
 		clear(s.relays.silent)
 		clear(s.relays.claims)
 	}
-	if len(s.relays.claims) == 0 {
-		return
-	}
 	var claims []catalog.Claim
 	for _, id := range slices.Sorted(maps.Keys(s.relays.claims)) {
-		claims = append(claims, catalog.Claim{Group: id, Epoch: s.relays.claims[id]})
+		if c := s.relays.claims[id]; !c.since.Within(lastChance, s.now) {
+			claims = append(claims, catalog.Claim{Group: id, Epoch: c.epoch})
+			delete(s.relays.claims, id)
+		}
 	}
-	clear(s.relays.claims)
-	s.petition(catalog.Petition{Claim: claims})
+	if claims != nil {
+		s.petition(catalog.Petition{Claim: claims})
+	}
 }
 
 func (s *Server) relayed(from catalog.Address, reply *wire.Reply) {
@@ -131,6 +141,7 @@ func (s *Server) relayed(from catalog.Address, reply *wire.Reply) {
 	wasted := p == nil && reply.Verdict == wire.Issued // Its client has been refused already.
 	if !wasted && reply.ID > s.relays.silent[from].after && reply.ID <= s.relays.last {
 		delete(s.relays.silent, from)
+		maps.DeleteFunc(s.relays.claims, func(_ catalog.GroupID, c claim) bool { return c.against == from })
 	}
 	switch {
 	case p == nil:
