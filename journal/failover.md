@@ -71,6 +71,24 @@ We expected the work to be in the 300 ms. It was here.
 3. **Claims.** A restarted server once lost 14 or more of the groups that it had just been given back. By our reading, standbys
    still held its predecessor's silence against it; and one lost relay, followed by another relay half a second later,
    would pass for silence too. A spell now belongs to an incarnation, and an unanswered relay is repeated.
-NOISE
+4. **Streams again.** In an outage a stream's refusal or redirect passed for proof that datagrams were blocked, and the
+   client dialled everyone. Where datagrams have worked, only timestamps count now.
+5. **The benchmark's own limit, which remains.** `noise` goes through a proxy that lives in the generator's process, so
+   a starved generator is a dead network, and renewals queue there behind requests. It collapsed for good in three
+   runs on 8 shared cores at 10,000/s. We blamed the clients first; goroutine dumps and a profile showed the proxy queueing
+   delayed packets without bound, and then spending 77% of its time in the kernel's search for a port. With both
+   fixed it still collapsed in one more run there, at a load average of 300, and in the sweep's run at 250 ms, while the
+   host withheld 268 s of CPU (77,437 calls unanswered; nobody deposed). We have not shown that the clients play no
+   part: in an outage one may still send tens of messages a second, more than these small ones do when all is well.
 
-BASELINE
+## Ten minutes of noise
+
+On 8 cores of a busy shared machine (load average 90 to 300), with 1,000 clients at 10,000/s.
+
+| | servers revoked | servers that lost groups to claims | unanswered | longest wait |
+|---|---|---|---|---|
+| first complete run | 0 | 18 | 0 of 6.0 million | 1,123 ms |
+
+In the first, all but one group moved in one stall of the proxy, in which the servers' own leases lapsed too. So a
+standby now counts nobody's silence while it is unwell itself, and keeps a claim back for 200 ms, in case the relay that
+prompted it is answered. A claim is a handover, and costs its tenants milliseconds; but the bar is none, and we miss it.
