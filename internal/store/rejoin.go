@@ -229,8 +229,9 @@ func (m *Member) restart() {
 }
 
 // needless reports whether our restart has come to nothing, while a leader in an earlier era does well without us.
+// One that is still restarting has no leases to lose, and may be too slow to finish in time.
 func (m *Member) needless(leader *peer, term uint64) bool {
-	return !m.start.proven && m.role.leader == nil && catalog.EraOf(term) < m.start.era && leader.hello.Led
+	return !m.start.proven && m.role.leader == nil && catalog.EraOf(term) < m.start.era && leader.hello.Led && leader.hello.Proven
 }
 
 // withdraw leaves Raft before our era can spread, and restart the others for nothing.
