@@ -57,7 +57,7 @@ promise. Every story named in this table was seen to fail with its fix undone, a
 | 9021272 | A member that heard its leader but could not reach it swallowed a standby's claims for good | It does not call itself led | `TestMemberThatCannotReach…` |
 | 7001565, 10004866* | A group went to a lossy server after a restart, or its primary's connections stuck. It took 2 s to suspect such a server, and then 3.3 s to wait out a lease that it could not use | A server that hears that it is being revoked gives its lease back. It is suspected after 1 s | `TestServerThatLearns…`, `TestHeirThatCannot…` |
 | 9008109, 10401566* | Members went on promising while a restart was waited for, so the two waits added up and left no room for a failover | No promise that would outlast that wait | `TestLatePromises…`, `TestStallAndRestart…` |
-| 10101692*, 10303426* | A member with a slow disk or a lossy link brought its later era to a store that worked again, and restarted it a second time | It withdraws, and is admitted | `TestMemberWithASlowDisk…` |
+| 10101692*, 10303426* | A member with a slow disk or a lossy link brought its later era to a store that worked again, and restarted it a second time | It withdraws, and is admitted; but only for a leader that has finished restarting (10616649*, which has no story) | `TestMemberWithASlowDisk…` |
 | 10108254* | A server was revoked as it registered, for having been behind while the store was down | It answers only for the time since | `TestServerIsNotBlamed…` |
 | 10408667* | A group passed to and fro between two crashing servers, because its sound member had once lost a claim | Prefer the heir nearest to being steady | `TestGroupDoesNotPass…` |
 | 10000119*, 10002057* | A backlog for a deleted tenant ended one request a retry | Any request that helped resets the retries | `TestBacklog…` |
@@ -82,15 +82,22 @@ the sound one, which claims it back within a second (10408667*).
   failover that a lossy server may start at any time (5715, 3002626). With such a server they now get 10 s of their own.
 - It let the first calls wait for a tenant that it had already excused, so the second calls began with 0.4 s left (8010762).
 
-Under a 3 s lease the 10 s now hold a restart and one failover, but not a third recovery on top: each server that
+Under a 3 s lease the 10 s are meant to hold a restart and one failover, but not a third recovery on top: each server that
 takes a group and then dies costs 3.3 s. A short lease leaves that room.
 
 ## Counts and speed
 
-About 250,000 runs were made while these bugs were being found. **Since the last fix only 8,000 have been, with no
-violation; the 100,000 that we want are still owed.** In the last 70,000 before it, eight failed. Six are mended
-above. Two are open, and both ran under a 3 s lease: in 7001565 a restart handed a group to a lossy server, which then
-took a whole failover; 8010762, with a primary hidden from its clients after a restart, has not been explained.
+About 250,000 runs were made in the first hunt. In the second, no run gave a duplicate or backward timestamp:
+
+| runs | while fixing | after the last fix |
+|---|---|---|
+| as `tso sim` draws them | 60,410; 2 failed | **40,000 from seed 11400000; none failed** |
+| the harsher build | 89,939; 20 failed, of which one was not looked into | 10,000; 2 failed |
+| 60 servers, 2,000 groups, 40,000 tenants | | 4; none failed |
+
+Those last two failures are open, and neither was run on to 10 s. In 10708845* a leader whose syncs took 1.6 s, with one
+follower, looked led often enough to put off a restart for 7 s. In 10708454* a client with 200 tenants that nobody could
+serve did not find the new standby of one that could be; we guess that they used up its retries.
 
 | what | result, on a busy machine |
 |---|---|
