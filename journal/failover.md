@@ -88,7 +88,19 @@ On 8 cores of a busy shared machine (load average 90 to 300), with 1,000 clients
 | | servers revoked | servers that lost groups to claims | unanswered | longest wait |
 |---|---|---|---|---|
 | first complete run | 0 | 18 | 0 of 6.0 million | 1,123 ms |
+| after the two changes below | 0 | 0 | 0 of 6.0 million | 371 ms |
 
 In the first, all but one group moved in one stall of the proxy, in which the servers' own leases lapsed too. So a
 standby now counts nobody's silence while it is unwell itself, and keeps a claim back for 200 ms, in case the relay that
-prompted it is answered. A claim is a handover, and costs its tenants milliseconds; but the bar is none, and we miss it.
+prompted it is answered. The second run was also luckier: it had no such stall. Before its noise began, at a load average
+of 300, a few servers lost their leases and 18 groups were claimed. Neither run was at peak load.
+
+## The first version against this one
+
+`tso bench --fault kill --servers 20 --victim-primaries 120 --clients 300 --duration 2s --warmup 1s`, alternately, on
+the quiet machine. All runs are here. Most of the gain is the default lease: with 3 s, this version waits 3.4 s too.
+
+| longest wait, in ms | the victim's tenants | all others |
+|---|---|---|
+| tag `baseline` | 3,285; 3,314; 3,268 | 7; 7; 5 |
+| e52e375 | 280; 269; 292 | 3; 4; 3 |
