@@ -25,9 +25,9 @@ type pending struct {
 	arrived clock.Instant
 	round   lease.Round // The first that began after it arrived.
 
-	reason   wire.Reason     // Why it waits.
-	relay    wire.RequestID  // Under which we asked another process, if we did.
-	relayTo  catalog.Address // The only server whose values we will pass on.
+	reason   wire.Reason // Why it waits.
+	lined    bool        // It has been put in line for a relay.
+	relay    *relay      // Once its turn has come.
 	answered bool
 }
 
@@ -145,8 +145,8 @@ func (s *Server) answer(p *pending, reply wire.Reply) next {
 	if p.reason != 0 {
 		s.traffic.ended(p, reply.Verdict, s.now.Sub(p.arrived))
 	}
-	if p.relay != 0 {
-		s.relays.end(p)
+	if p.relay != nil {
+		s.relays.end(p.relay)
 	}
 	return answered
 }
@@ -189,7 +189,8 @@ func (s *Server) expire(list *[]*pending, limit time.Duration) {
 	for _, p := range *list {
 		switch {
 		case p.answered:
-		case p.arrived.Within(limit, s.now):
+		case p.arrived.Within(limit, s.now), p.relay != nil && p.relay.sent.Within(blockedLimit, s.now):
+			// A relay has its whole time, or the wait in our line would pass for the primary's silence.
 			kept = append(kept, p)
 		default:
 			s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: p.reason})

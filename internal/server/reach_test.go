@@ -1,11 +1,13 @@
 package server
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -95,6 +97,34 @@ func TestAnOverloadedPrimarysClientsCannotFloodItThroughAStandby(t *testing.T) {
 		}
 		s.Outbox.Reset()
 		s.live(2*blockedLimit, members...) // They expire, and make room for others.
+	}
+}
+
+func TestRequestsThatWaitForRoomShareARelayButNoValue(t *testing.T) {
+	s := begin(t)
+	ask := func(id wire.RequestID, count uint32) {
+		s.Ask(s.at, wire.Request{ID: id, Tenant: 2, Count: count, Quiet: true, Group: 2, Seen: s.catalog.Changed}, nil)
+	}
+	issue := func(id wire.RequestID, first stamp.Timestamp) {
+		s.Step(s.at, "other", &wire.Message{Relayed: &wire.Reply{ID: id, Verdict: wire.Issued, First: first}})
+	}
+	for range maxRelays {
+		ask(1, 1)
+	}
+	ask(2, 3)
+	ask(3, 4)
+	ask(4, stamp.MaxCount) // It does not fit with those two.
+	issue(s.relays.last, 1)
+	shared := s.sent(func(m *wire.Message) bool { return m.Relay != nil }).Relay
+	ask(5, 1) // Too late: the primary may have issued already.
+	issue(shared.ID, 100)
+
+	got := map[wire.RequestID]stamp.Timestamp{}
+	for _, answer := range s.Outbox.Answers {
+		got[answer.Reply.ID] = answer.Reply.First
+	}
+	if want := (map[wire.RequestID]stamp.Timestamp{2: 100, 3: 103}); shared.Count != 7 || !maps.Equal(got, want) {
+		t.Errorf("asked for %d values, and answered %v; want 7, and %v", shared.Count, got, want)
 	}
 }
 

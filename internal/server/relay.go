@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -19,18 +20,24 @@ const (
 	// silenceTimeout ends a spell of unanswered relays once clients have stopped asking for them.
 	// It allows for a lone HTTP client, which waits out the primary before every try.
 	silenceTimeout = 4 * time.Second
-	// maxRelays is how many may be out to one process. Relays share a socket with its lease's promises,
-	// and are not shed, so an overloaded primary's clients must not be able to flood it through us.
-	maxRelays = 128
 )
 
 // relays are the requests that this server has passed on for its clients.
 type relays struct {
-	last    wire.RequestID // Starts at random, so that no reply to an earlier process can match.
-	waiting map[wire.RequestID]*pending
-	out     map[catalog.Address]int // How many of those went to each process.
-	silent  map[catalog.Address]silence
-	claims  map[catalog.GroupID]claim
+	last   wire.RequestID // Starts at random, so that no reply to an earlier process can match.
+	out    map[wire.RequestID]*relay
+	lines  map[catalog.Address]*line // See line.go.
+	silent map[catalog.Address]silence
+	claims map[catalog.GroupID]claim
+}
+
+// relay is one request of ours, for some of a tenant's. They all arrived before it was sent, and no other can join it.
+type relay struct {
+	wire.Request
+	to   catalog.Address // The only server whose values we will pass on.
+	sent clock.Instant
+	held []*pending
+	owed int // How many of those are unanswered.
 }
 
 // claim is one that has not been sent yet.
@@ -50,17 +57,17 @@ type silence struct {
 
 func newRelays(random *rand.Rand) relays {
 	return relays{
-		last:    wire.RequestID(random.Uint64() >> 1),
-		waiting: map[wire.RequestID]*pending{},
-		out:     map[catalog.Address]int{},
-		silent:  map[catalog.Address]silence{},
-		claims:  map[catalog.GroupID]claim{},
+		last:   wire.RequestID(random.Uint64() >> 1),
+		out:    map[wire.RequestID]*relay{},
+		lines:  map[catalog.Address]*line{},
+		silent: map[catalog.Address]silence{},
+		claims: map[catalog.GroupID]claim{},
 	}
 }
 
 // relay passes a held request on, once. It stays held: we may yet be able to answer it ourselves.
 func (s *Server) relay(p *pending, whom next) {
-	if _, relayed := p.asker.(wire.Relayer); relayed || p.relay != 0 || s.store.source == nil {
+	if _, relayed := p.asker.(wire.Relayer); relayed || p.lined || s.store.source == nil {
 		return
 	}
 	to := s.store.source.address
@@ -71,36 +78,60 @@ func (s *Server) relay(p *pending, whom next) {
 		}
 		s.noteRelay(g)
 	}
-	if s.relays.out[to] >= maxRelays {
-		return
+	if s.relays.lines[to] == nil {
+		s.relays.lines[to] = &line{waiting: map[catalog.TenantID][]*pending{}}
 	}
-	s.relays.out[to]++
-	s.relays.last++
-	p.relay, p.relayTo, s.relays.waiting[s.relays.last] = s.relays.last, to, p
-	s.sendRelay(p)
+	s.relays.lines[to].join(p)
+	s.advance(to)
 }
 
-func (s *Server) sendRelay(p *pending) {
-	request := p.Request
-	request.ID = p.relay
-	s.send(p.relayTo, &wire.Message{Relay: &request})
+// advance sends a process the relays that there is room for.
+func (s *Server) advance(to catalog.Address) {
+	l := s.relays.lines[to]
+	for held := l.next(); held != nil; held = l.next() {
+		s.relays.last++
+		r := &relay{Request: held[0].Request, to: to, sent: s.now, held: held, owed: len(held)}
+		r.ID, r.Count = s.relays.last, 0
+		for _, p := range held {
+			p.relay, r.Count, r.Seen = r, r.Count+p.Count, catalog.Later(r.Seen, p.Seen)
+		}
+		s.relays.out[r.ID] = r
+		if spell, silent := s.relays.silent[to]; silent {
+			spell.relay = r.ID
+			s.relays.silent[to] = spell
+		}
+		s.sendRelay(r)
+	}
+	if l.empty() {
+		delete(s.relays.lines, to)
+	}
 }
+
+// advanceAll uses the room that relays have left by expiring.
+func (s *Server) advanceAll() {
+	for _, address := range slices.Sorted(maps.Keys(s.relays.lines)) {
+		s.advance(address)
+	}
+}
+
+func (s *Server) sendRelay(r *relay) { s.send(r.to, &wire.Message{Relay: new(r.Request)}) }
 
 // repeatRelays asks each silent primary again, so that one lost packet cannot pass for a spell of silence.
 func (s *Server) repeatRelays() {
 	for _, address := range slices.Sorted(maps.Keys(s.relays.silent)) {
 		spell := s.relays.silent[address]
-		if p := s.relays.waiting[spell.relay]; p != nil && p.relayTo == address && !spell.latest.Within(s.interval(), s.now) {
-			s.sendRelay(p)
+		r := s.relays.out[spell.relay]
+		if r != nil && s.relays.lines[address].out < maxRelays && !spell.latest.Within(s.interval(), s.now) {
+			s.sendRelay(r)
 		}
 	}
 }
 
-// end forgets the relay of a request that has been answered.
-func (r *relays) end(p *pending) {
-	delete(r.waiting, p.relay)
-	if r.out[p.relayTo]--; r.out[p.relayTo] == 0 {
-		delete(r.out, p.relayTo)
+// end notes that one of a relay's requests has been answered, and forgets it with the last.
+func (rs *relays) end(r *relay) {
+	if r.owed--; r.owed == 0 {
+		delete(rs.out, r.ID)
+		rs.lines[r.to].out--
 	}
 }
 
@@ -110,7 +141,7 @@ func (s *Server) noteRelay(g *catalog.Group) {
 	if !spell.latest.Within(silenceTimeout, s.now) || spell.incarnation != incarnation {
 		spell = silence{incarnation: incarnation, since: s.now, after: s.relays.last}
 	}
-	spell.latest, spell.relay = s.now, s.relays.last+1
+	spell.latest = s.now
 	s.relays.silent[g.Primary] = spell
 	if _, made := s.relays.claims[g.ID]; !made && s.now.Sub(spell.since) >= claimWait {
 		s.relays.claims[g.ID] = claim{g.Epoch, g.Primary, s.now}
@@ -137,17 +168,30 @@ func (s *Server) claim() {
 }
 
 func (s *Server) relayed(from catalog.Address, reply *wire.Reply) {
-	p := s.relays.waiting[reply.ID]
-	wasted := p == nil && reply.Verdict == wire.Issued // Its client has been refused already.
+	r := s.relays.out[reply.ID]
+	wasted := r == nil && reply.Verdict == wire.Issued // Its client has been refused already.
 	if !wasted && reply.ID > s.relays.silent[from].after && reply.ID <= s.relays.last {
 		delete(s.relays.silent, from)
 		maps.DeleteFunc(s.relays.claims, func(_ catalog.GroupID, c claim) bool { return c.against == from })
 	}
 	switch {
-	case p == nil:
+	case r == nil:
 	case s.store.member(from) != nil:
-		s.answer(p, wire.Reply{Verdict: reply.Verdict, Reason: reply.Reason, Route: reply.Route})
-	case reply.Verdict == wire.Issued && from == p.relayTo:
-		s.answer(p, wire.Reply{Verdict: wire.Issued, First: reply.First, Relayed: true})
+		s.passOn(r, wire.Reply{Verdict: reply.Verdict, Reason: reply.Reason, Route: reply.Route})
+	case reply.Verdict == wire.Issued && from == r.to:
+		s.passOn(r, wire.Reply{Verdict: wire.Issued, First: reply.First, Relayed: true})
 	}
+}
+
+// passOn answers a relay's requests, each with its own share of any values.
+func (s *Server) passOn(r *relay, reply wire.Reply) {
+	for _, p := range r.held {
+		if !p.answered {
+			s.answer(p, reply)
+		}
+		if reply.Relayed {
+			reply.First += stamp.Timestamp(p.Count)
+		}
+	}
+	s.advance(r.to)
 }

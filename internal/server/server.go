@@ -147,6 +147,7 @@ func (s *Server) Tick(now clock.Instant) {
 	s.claim()
 	s.depart()
 	s.expireHeld()
+	s.advanceAll()
 }
 
 // register asks to become the incarnation at our address, once any earlier one is revoked.

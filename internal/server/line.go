@@ -1,0 +1,63 @@
+package server
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/stamp"
+)
+
+// maxRelays is how many may be out to one process. Relays share a socket with its lease's promises,
+// and are not shed, so an overloaded primary's clients must not be able to flood it through us.
+const maxRelays = 128
+
+// line is the requests that wait to be relayed to one process. Tenants take turns, and one turn is for
+// all of a tenant's requests: the longer the line, the more a relay does. A tenant keeps its place
+// though a request expires, so that its retry does not start from the back.
+type line struct {
+	out     int                // Relays that have not ended.
+	tenants []catalog.TenantID // The keys of waiting, in the order of their turns.
+	waiting map[catalog.TenantID][]*pending
+}
+
+func (l *line) empty() bool { return l.out == 0 && len(l.tenants) == 0 }
+
+func (l *line) join(p *pending) {
+	held, placed := l.waiting[p.Tenant]
+	if !placed {
+		l.tenants = append(l.tenants, p.Tenant)
+	}
+	for len(held) > 0 && held[0].answered {
+		held = held[1:]
+	}
+	l.waiting[p.Tenant], p.lined = append(held, p), true
+}
+
+// next takes the requests for one more relay. It returns nil if there are none, or there is no room.
+func (l *line) next() []*pending {
+	for l.out < maxRelays && len(l.tenants) > 0 {
+		tenant := l.tenants[0]
+		held := slices.DeleteFunc(l.waiting[tenant], func(p *pending) bool { return p.answered })
+		l.tenants = l.tenants[1:]
+		delete(l.waiting, tenant)
+		if n := fitting(held); n > 0 {
+			for _, p := range held[n:] {
+				l.join(p)
+			}
+			l.out++
+			return held[:n]
+		}
+	}
+	return nil
+}
+
+// fitting is how many of the first requests one relay can ask for.
+func fitting(held []*pending) int {
+	var count uint32
+	for i, p := range held {
+		if count += p.Count; count > stamp.MaxCount {
+			return i
+		}
+	}
+	return len(held)
+}
