@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	// dialInterval starts another attempt beside a slow one: TCP waits a whole second
+	// secondDialAfter starts one more attempt beside a slow one: TCP waits a whole second
 	// before it repeats a lost first packet.
-	dialInterval   = 250 * time.Millisecond
-	connectTimeout = 3 * time.Second
+	secondDialAfter = 250 * time.Millisecond
+	// openingLimit is for a connection that TCP has made, and the process has yet to take up. It may
+	// be busy with a crowd, and to dial again would only be to join the end of its queue.
+	openingLimit = 8 * time.Second
 
 	bufferBytes = 4 << 10
 	// A fixed window spares the pings with which gRPC would measure the link after every quiet spell.
@@ -36,7 +38,7 @@ func Connect(address string, own *trust.Credentials, roles trust.Role) (*grpc.Cl
 		grpc.WithContextDialer(dial),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: redialPause, Multiplier: 1, MaxDelay: redialPause},
-			MinConnectTimeout: connectTimeout,
+			MinConnectTimeout: openingLimit,
 		}),
 		grpc.WithDisableRetry(),
 		grpc.WithReadBufferSize(bufferBytes),
@@ -48,7 +50,7 @@ func Connect(address string, own *trust.Credentials, roles trust.Role) (*grpc.Cl
 
 // dial returns the result of whichever attempt ends first.
 func dial(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 	defer cancel()
 	type result struct {
 		conn net.Conn
@@ -66,14 +68,12 @@ func dial(ctx context.Context, address string) (net.Conn, error) {
 			}
 		}
 	}
-	for {
-		go attempt()
-		select {
-		case r := <-results:
-			return r.conn, r.err
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(dialInterval):
-		}
+	go attempt()
+	defer time.AfterFunc(secondDialAfter, attempt).Stop()
+	select {
+	case r := <-results:
+		return r.conn, r.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }

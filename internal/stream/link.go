@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
@@ -22,7 +23,8 @@ type link struct {
 	to   catalog.Address
 	wake chan struct{} // Holds a token when queue may have something in it.
 
-	replies uint64 // So far. Only the goroutine that maintains the link uses it.
+	replies uint64      // So far. Only the goroutine that maintains the link uses it.
+	tried   atomic.Bool // It has brought a reply, or failed to.
 
 	mu         sync.Mutex
 	queue      []wire.Request
@@ -102,10 +104,9 @@ func (l *link) converse(p *Pool) error {
 	}
 	ctx, end := context.WithCancelCause(p.life)
 	var helpers sync.WaitGroup
-	helpers.Go(func() { end(l.watch(ctx)) })
-
 	stream, err := tsov1.NewOracleClient(conn).ReserveStream(ctx)
 	if err == nil {
+		helpers.Go(func() { end(l.watch(ctx)) })
 		helpers.Go(func() { l.write(ctx, stream) })
 		err = l.read(stream, p.receive)
 	}
@@ -140,6 +141,7 @@ func (l *link) read(stream tsov1.Oracle_ReserveStreamClient, receive func(catalo
 			return err
 		}
 		l.replies++
+		l.tried.Store(true)
 		l.answered()
 		receive(l.to, convert.ReplyFromProto(p))
 	}
@@ -148,8 +150,13 @@ func (l *link) read(stream tsov1.Oracle_ReserveStreamClient, receive func(catalo
 // watch returns when the connection should be dropped. After a partition, a new
 // connection works at once; TCP would wait ever longer to try the old one again.
 func (l *link) watch(ctx context.Context) error {
-	for {
-		wait := silenceLimit
+	for wait := silenceLimit; ; { // The time that it took to open is not held against it.
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(wait):
+		}
+		wait = silenceLimit
 		switch waiting, quiet := l.activity(); {
 		case waiting && quiet >= silenceLimit:
 			return errSilent
@@ -157,11 +164,6 @@ func (l *link) watch(ctx context.Context) error {
 			wait -= quiet
 		case quiet >= idleLimit:
 			return errIdle
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(wait):
 		}
 	}
 }

@@ -24,6 +24,9 @@ const (
 	// client has a caller waiting, and their dials must not swamp a process as it returns.
 	redialPause    = 50 * time.Millisecond
 	maxRedialPause = time.Second
+	// Any member of the store will do. One that is slow may be paused, but it may be busy with
+	// a crowd of new clients, so the next is dialled only after one or two busyAfter.
+	busyAfter = time.Second
 )
 
 // Pool holds one client's connections. It shares nothing with other pools.
@@ -40,6 +43,9 @@ type Pool struct {
 
 	mu    sync.Mutex // Taken before a link's, and never held during a callback.
 	links map[catalog.Address]*link
+	// The member that was dialled last, and until when it is waited for.
+	newest       *link
+	patientUntil time.Time
 }
 
 // NewPool returns a pool that passes every reply to receive. It calls broken when a dial
@@ -59,8 +65,11 @@ func (p *Pool) Send(to catalog.Address, req wire.Request) {
 	}
 	l, known := p.links[to]
 	if !known {
+		if p.roles == trust.Store && time.Now().Before(p.patientUntil) && !p.newest.tried.Load() {
+			return
+		}
 		l = &link{to: to, wake: make(chan struct{}, 1)}
-		p.links[to] = l
+		p.links[to], p.newest, p.patientUntil = l, l, time.Now().Add(busyAfter+rand.N(busyAfter))
 	}
 	l.enqueue(req)
 	if !known {
@@ -81,7 +90,7 @@ func (p *Pool) maintain(l *link) {
 	for pause := redialPause; ; pause = min(2*pause, maxRedialPause) {
 		replies := l.replies
 		idle := l.converse(p) == errIdle
-		if l.replies != replies {
+		if l.tried.Store(true); l.replies != replies {
 			pause = redialPause
 		}
 		if lost := l.abandon(); (lost || !idle) && p.life.Err() == nil {
