@@ -21,18 +21,26 @@ const (
 	// maxHandshakes may be at each of their two costly steps at once. Anyone can start one, and thousands
 	// of them in the scheduler's queues would stand before the timer that renews a lease.
 	maxHandshakes = 2
+	// maxTurnWait turns a handshake away while that is cheap. In a line as long as a stranger's
+	// life, every one would be begun just as its time ran out, and none would be finished.
+	maxTurnWait = 2 * time.Second
 )
 
 // protocols puts HTTP/1.1 before HTTP/2, which only gRPC speaks here. So curl and browsers, which offer both, never reach gRPC.
 var protocols = []string{peerProtocol, "http/1.1", "h2"}
 
-var errLongHandshake = errors.New("the TLS handshake is too long")
+var (
+	errLongHandshake = errors.New("the TLS handshake is too long")
+	errCrowded       = errors.New("too many handshakes are waiting")
+)
 
 // acceptTLS puts a guest under TLS, and finds out who it is.
 func (e *Endpoint) acceptTLS(g *guest) error {
 	h := &handshake{Conn: g.socket, opening: g.opening, finishing: e.finishing, allowance: maxHandshakeBytes}
 	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		h.take(e.answering)
+		if err := h.take(e.answering); err != nil {
+			return nil, err
+		}
 		config := e.credentials.Accepting()
 		config.NextProtos = protocols
 		return config, nil
@@ -70,10 +78,15 @@ type handshake struct {
 	answered, over  bool
 }
 
-func (h *handshake) take(t turns) {
+func (h *handshake) take(t turns) error {
 	h.yield()
-	t <- struct{}{}
-	h.held = t
+	select {
+	case t <- struct{}{}:
+		h.held = t
+		return nil
+	case <-time.After(maxTurnWait):
+		return errCrowded
+	}
 }
 
 func (h *handshake) yield() {
@@ -97,7 +110,9 @@ func (h *handshake) Read(p []byte) (n int, err error) {
 	h.yield()
 	n, err = h.Conn.Read(p)
 	if h.allowance -= n; h.answered && err == nil {
-		h.take(h.finishing)
+		if err := h.take(h.finishing); err != nil {
+			return 0, err
+		}
 	}
 	return n, err
 }
