@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
@@ -14,8 +13,9 @@ import (
 )
 
 var (
-	errIdle   = errors.New("the connection is not needed")
-	errSilent = errors.New("the process does not answer")
+	errIdle     = errors.New("the connection is not needed")
+	errSilent   = errors.New("the process does not answer")
+	errAnswered = errors.New("the process has answered")
 )
 
 // link is the way to one address. It outlives its connections.
@@ -23,20 +23,26 @@ type link struct {
 	to   catalog.Address
 	wake chan struct{} // Holds a token when queue may have something in it.
 
-	replies uint64      // So far. Only the goroutine that maintains the link uses it.
-	tried   atomic.Bool // It has brought a reply, or failed to.
+	replies uint64                  // So far. Only the goroutine that maintains the link uses it.
+	report  context.CancelCauseFunc // Tells those who wait on a scout how it has fared. Only the first word counts.
 
 	mu         sync.Mutex
 	queue      []wire.Request
 	unanswered int       // Requests queued or sent.
 	quietSince time.Time // The last reply, or the request that ended an idle spell.
+	// The tenants asked about since the last reply. It is kept only for the store, which gives a route once
+	// for all of a tenant's calls: a stream loses nothing, so asking again would only slow it further.
+	asked map[catalog.TenantID]bool
 }
 
 func (l *link) enqueue(req wire.Request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.queue) >= maxQueued {
+	if len(l.queue) >= maxQueued || l.asked[req.Tenant] {
 		return
+	}
+	if l.asked != nil {
+		l.asked[req.Tenant] = true
 	}
 	if l.unanswered == 0 {
 		l.quietSince = time.Now()
@@ -65,6 +71,7 @@ func (l *link) answered() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.unanswered, l.quietSince = max(l.unanswered-1, 0), time.Now()
+	clear(l.asked)
 }
 
 // abandon gives up on all requests so far, and reports whether there were any.
@@ -73,6 +80,7 @@ func (l *link) abandon() (lost bool) {
 	defer l.mu.Unlock()
 	lost = l.unanswered > 0
 	l.queue, l.unanswered = nil, 0
+	clear(l.asked)
 	select {
 	case <-l.wake:
 	default:
@@ -141,7 +149,7 @@ func (l *link) read(stream tsov1.Oracle_ReserveStreamClient, receive func(catalo
 			return err
 		}
 		l.replies++
-		l.tried.Store(true)
+		l.report(errAnswered)
 		l.answered()
 		receive(l.to, convert.ReplyFromProto(p))
 	}

@@ -25,7 +25,7 @@ const (
 	redialPause    = 50 * time.Millisecond
 	maxRedialPause = time.Second
 	// Any member of the store will do. One that is slow may be paused, but it may be busy with
-	// a crowd of new clients, so the next is dialled only after one or two busyAfter.
+	// a crowd of new clients, so the others are dialled only after one or two busyAfter.
 	busyAfter = time.Second
 )
 
@@ -43,9 +43,7 @@ type Pool struct {
 
 	mu    sync.Mutex // Taken before a link's, and never held during a callback.
 	links map[catalog.Address]*link
-	// The member that was dialled last, and until when it is waited for.
-	newest       *link
-	patientUntil time.Time
+	scout context.Context // Lasts while the first member to be dialled is waited for.
 }
 
 // NewPool returns a pool that passes every reply to receive. It calls broken when a dial
@@ -65,16 +63,38 @@ func (p *Pool) Send(to catalog.Address, req wire.Request) {
 	}
 	l, known := p.links[to]
 	if !known {
-		if p.roles == trust.Store && time.Now().Before(p.patientUntil) && !p.newest.tried.Load() {
-			return
+		l = &link{to: to, wake: make(chan struct{}, 1), report: func(error) {}}
+		if p.links[to] = l; p.roles == trust.Store {
+			l.asked = map[catalog.TenantID]bool{}
 		}
-		l = &link{to: to, wake: make(chan struct{}, 1)}
-		p.links[to], p.newest, p.patientUntil = l, l, time.Now().Add(busyAfter+rand.N(busyAfter))
 	}
 	l.enqueue(req)
 	if !known {
-		p.running.Go(func() { p.maintain(l) })
+		p.start(l)
 	}
+}
+
+// start is for callers that hold p.mu.
+func (p *Pool) start(l *link) {
+	switch scout := p.scout; {
+	case p.roles == trust.Store && len(p.links) == 1:
+		p.scout, l.report = context.WithCancelCause(p.life)
+		time.AfterFunc(busyAfter+rand.N(busyAfter), func() { l.report(errSilent) })
+	case scout != nil && scout.Err() == nil:
+		p.running.Go(func() { p.follow(scout, l) })
+		return
+	}
+	p.running.Go(func() { p.maintain(l) })
+}
+
+// follow dials only if the scout brings no reply.
+func (p *Pool) follow(scout context.Context, l *link) {
+	if <-scout.Done(); context.Cause(scout) == errAnswered {
+		if l.abandon(); p.retire(l) {
+			return
+		}
+	}
+	p.maintain(l)
 }
 
 // Close ends all connections. No callback runs after it returns.
@@ -90,7 +110,7 @@ func (p *Pool) maintain(l *link) {
 	for pause := redialPause; ; pause = min(2*pause, maxRedialPause) {
 		replies := l.replies
 		idle := l.converse(p) == errIdle
-		if l.tried.Store(true); l.replies != replies {
+		if l.report(errSilent); l.replies != replies {
 			pause = redialPause
 		}
 		if lost := l.abandon(); (lost || !idle) && p.life.Err() == nil {

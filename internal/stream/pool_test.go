@@ -95,6 +95,23 @@ func TestPausedServerBlocksNeitherSendNorOtherServers(t *testing.T) {
 	}
 }
 
+func TestNewClientWaitsOnOneMemberAndThenTriesAnother(t *testing.T) {
+	s := begin(t)
+	paused, err := net.Listen("tcp", apitest.AnyPort)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer paused.Close()
+	s.pool = stream.NewPool(nil, trust.Store, func(_ catalog.Address, reply wire.Reply) { s.replies <- reply }, func(at catalog.Address) { s.broken <- at })
+	defer s.pool.Close()
+	start := time.Now()
+	s.pool.Send(catalog.Address(paused.Addr().String()), wire.Request{})
+	s.served(1)
+	if took := time.Since(start); took < time.Second {
+		t.Errorf("it dialled another after %v; a crowd of such clients would swamp every member", took)
+	}
+}
+
 func TestCloseWaitsForCallbacksThatSend(t *testing.T) {
 	s := begin(t)
 	var pool *stream.Pool
