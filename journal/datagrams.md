@@ -44,9 +44,7 @@ TCP on an event loop is far closer than we expected, and across machines its ste
 datagrams for the bad days: a lost packet holds up one request and not a connection, a standby can be asked without being
 dialled, and a request that is dropped is gone instead of waiting in a buffer.
 
-The stream's stampede is a weakness of the fallback that we have not mended: a whole fleet that is denied UDP and
-starts at once can keep itself from being served for longer than the ten seconds that we promise. We guessed that
-clients gave up on slow connections too soon, but 20 s of patience changed nothing.
+The stream's stampede was a fault of our client, not of gRPC, and was mended later: see [crowds.md](crowds.md).
 
 ## Tuning
 

@@ -43,9 +43,31 @@ machines, to 4-core servers whose network ran in software on the same cores.
    Relays are not shed; they queued until their answers came too late, and the standby claimed the groups as if the
    primary were cut off. With at most 128 relays out to one primary, no group moved in two more runs.
 
+## That cap starved the unlucky (measured)
+
+On real machines, 3 servers at 48,000 requests a second each, one was cut off from its clients for 5 s, and some calls
+waited for all of it. A relay's round trip was about 7 ms, so 128 could not carry the load. A request that found no room
+was never relayed, and each retry was another draw in a lottery.
+
+Now requests wait in line (`internal/server/line.go`). Tenants take turns, and one relay is for all of a tenant's requests
+that arrived before it was sent. The cap is the same. A relay's 300 ms count from its sending, or a long line would
+pass for a silent primary and bring the claims back; that part is reasoned, and we did not repeat the overload on machines.
+
+In the simulator, with 1,500 clients of 10 tenants each at 48,000/s and a 5 s cut, one run each. No group moved.
+
+| tenants' popularity | one-way delay | longest wait before | after |
+|---|---|---|---|
+| Zipf, as in the benchmark | 2 ms | 5.0 s | 0.17 s |
+| Zipf | 4 ms | 5.2 s | 0.58 s |
+| even | 2 ms | 5.0 s | **1.1 s** |
+| even | 4 ms | 5.2 s | **4.6 s** |
+
+With even popularity a relay seldom has two requests to carry, and the bar of 1 s is still missed. That would take
+several tenants in one message.
+
 ## What is left
 
 - Relays share the peers' socket. One standby can no longer fill it, but dozens together might.
 - Nothing damps claims between two servers if the network itself delays relays by over 300 ms.
 - Under an even overload a polite client loses to those that never back off: its p99 is about a second.
-- Streams are not shed, and a stampede of stream clients is served badly: see [datagrams.md](datagrams.md).
+- Streams are not shed, so a stampede of stream clients can starve a small store for seconds: see [crowds.md](crowds.md).
