@@ -6,8 +6,8 @@ The promise is 10 s. All figures here are from loopback, on a shared machine at 
 
 ## The rig's part
 
-We counted how each dial and stream ended. 4,000 clients in one process need 8,000 connections, and began 173,000. Of those
-dials 25,000 failed on the process's limit of 20,000 files, which no real client would meet. So we took 8 processes of
+We counted how each dial and stream ended. 4,000 clients in one process need 8,000 connections, and began 173,000. Another
+25,000 dials failed on the process's limit of 20,000 files, which no real client would meet. So we took 8 processes of
 1,000 clients, with three members sharing 2 cores and one server on 2 more. It collapsed as before: the fault was ours.
 
 ## Streams
