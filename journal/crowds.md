@@ -2,7 +2,7 @@
 
 Of thousands of new clients that used only gRPC streams, 76 to 93% had nothing after 11 to 15 s
 ([datagrams.md](datagrams.md)). So had most of 4,000 TLS clients of a starved store ([security.md](security.md)).
-The promise is 10 s. All figures here are from loopback, on a shared machine at a load average of 15 to 70.
+The promise is 10 s. All figures here are from loopback, on a shared machine at a load average of 7 to 70.
 
 ## The rig's part
 
@@ -29,6 +29,10 @@ The slower a member was, the more it was given to do:
 | and, as a stream opens, sending only each tenant's latest request | 44,000 | 5.2; no fewer requests, so dropped |
 | with 1 to 3, holding requests for other members | 33,000, 36,000 | 9.6, 9.9; in the second, no lease for 9 s |
 | **with 1 to 4** | 28,000 to 31,000 | **3.3, 3.3, 5.9** |
+
+The machine grew quieter meanwhile, so we ran the first and last rows again, back to back: 81% unserved, and 3.2 s.
+The 4,000 in one process, with a store that had cores to spare, then took 2.2 s and 28,500 connections before, and 1.1 s
+and 8,100 after. Their collapse had needed the busy machine.
 
 Dropping was given up by reasoning: a client that falls back from UDP tries each member only once in 3 s, and a dead one
 could have taken every turn. Our earlier guess, that patience alone was lacking, was a quarter of the answer.
