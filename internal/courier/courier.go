@@ -64,6 +64,8 @@ type Courier struct {
 	// UDP is probably filtered, and a new peer is not worth a second's trial.
 	blocked bool
 	proven  bool // Some datagram has been answered.
+	// One was last sent at sentAt, and last brought timestamps at about servedAt.
+	sentAt, servedAt clock.Instant
 	// A stream last answered at streamedAt, and one was last tried at triedAt.
 	streamedAt, triedAt clock.Instant
 }
@@ -154,7 +156,7 @@ func (c *Courier) choose(now clock.Instant, to catalog.Address) (peer netip.Addr
 		clear(c.paths)
 		clear(c.parsed)
 	}
-	peer = c.lookUp(to)
+	c.sentAt, peer = now, c.lookUp(to)
 	p := c.path(peer)
 	p.miss(now)
 	return peer, c.padding, c.blocked || p.silent(now) && c.worthAStream(now, p)
@@ -217,16 +219,19 @@ func (c *Courier) read() {
 		var reply wire.Reply
 		datagram, from := c.open(packet[:max(n, 0)])
 		if cramped, err := reply.Parse(datagram); err == nil {
-			c.heard(netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()), cramped)
+			c.heard(netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()), reply.Verdict, cramped)
 			c.receive(reply, from)
 		}
 	}
 }
 
-func (c *Courier) heard(peer netip.AddrPort, cramped bool) {
+func (c *Courier) heard(peer netip.AddrPort, verdict wire.Verdict, cramped bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.blocked, c.proven = false, true
+	if verdict == wire.Issued {
+		c.servedAt = c.sentAt
+	}
 	if p := c.paths[peer]; p != nil {
 		p.missed, p.proven, p.named = 0, true, false
 	}
@@ -238,11 +243,16 @@ func (c *Courier) heard(peer netip.AddrPort, cramped bool) {
 func (c *Courier) streamed(from trust.Role) func(catalog.Address, wire.Reply) {
 	return func(peer catalog.Address, reply wire.Reply) {
 		c.mu.Lock()
-		c.path(c.lookUp(peer)).streamed = clock.Now()
-		// In an outage datagrams are late, and a stream's refusal or redirect must not set off a dial to every peer.
-		if !c.proven || reply.Verdict == wire.Issued {
-			c.blocked, c.streamedAt = true, clock.Now()
-		} else if len(reply.Route.Members) > 0 {
+		now := clock.Now()
+		c.path(c.lookUp(peer)).streamed = now
+		switch {
+		case c.servedAt.Within(provenFallbackAfter, now):
+			// Datagrams work, so this says nothing of other peers. Were it taken to, each
+			// stream's answer would put the next request on a stream, until every peer had one.
+		case !c.proven || reply.Verdict == wire.Issued:
+			c.blocked, c.streamedAt = true, now
+		case len(reply.Route.Members) > 0:
+			// In an outage datagrams are late, and a refusal or a redirect must not set off a dial to every peer.
 			c.path(c.lookUp(reply.Route.Members[0])).named = true
 		}
 		c.mu.Unlock()

@@ -66,7 +66,7 @@ func TestOutageMakesAClientTryOneStreamAtATimeAndEachPeerInTurn(t *testing.T) {
 
 func TestStreamsRefusalIsNoReasonToDialEveryoneWhereDatagramsHaveWorked(t *testing.T) {
 	c := newCourier(t, func(wire.Reply, trust.Role) {})
-	c.heard(netip.MustParseAddrPort("127.0.0.1:1"), false)
+	c.heard(netip.MustParseAddrPort("127.0.0.1:1"), wire.Redirected, false)
 	for verdict, want := range []bool{wire.Refused: false, wire.Redirected: false, wire.Issued: true} {
 		c.blocked = false
 		c.streamed(trust.Store)("127.0.0.1:1", wire.Reply{Verdict: wire.Verdict(verdict)})
@@ -81,7 +81,7 @@ func TestStreamsRedirectIsFollowedOnAStreamThatOutlastsARefusal(t *testing.T) {
 	const primary = "127.0.0.1:1"
 	c := newCourier(t, func(wire.Reply, trust.Role) {})
 	c.choose(clock.Now(), primary)
-	c.heard(netip.MustParseAddrPort(primary), false)
+	c.heard(netip.MustParseAddrPort(primary), wire.Redirected, false)
 	c.streamed(trust.Server)("127.0.0.1:2", wire.Reply{Verdict: wire.Redirected, Route: wire.Route{Members: []catalog.Address{primary}}})
 	if _, _, stream := c.choose(clock.Now(), primary); !stream {
 		t.Error("only a datagram went to the primary, though it took a stream to learn of it")
@@ -89,5 +89,15 @@ func TestStreamsRedirectIsFollowedOnAStreamThatOutlastsARefusal(t *testing.T) {
 	c.streamed(trust.Server)(primary, wire.Reply{Verdict: wire.Refused})
 	if _, _, stream := c.choose(clock.Now(), primary); !stream {
 		t.Error("the retry waits for another trial, though the stream is open")
+	}
+}
+
+func TestOneStreamDoesNotSpreadWhileDatagramsBringTimestamps(t *testing.T) {
+	c := newCourier(t, func(wire.Reply, trust.Role) {})
+	c.choose(clock.Now(), "127.0.0.1:1")
+	c.heard(netip.MustParseAddrPort("127.0.0.1:1"), wire.Issued, false)
+	c.streamed(trust.Server)("127.0.0.1:2", wire.Reply{Verdict: wire.Issued})
+	if _, _, stream := c.choose(clock.Now(), "127.0.0.1:3"); stream {
+		t.Error("one peer's stream brought a stream to another")
 	}
 }

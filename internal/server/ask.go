@@ -16,6 +16,11 @@ const (
 	// unconfirmedLimit allows for a store that is far away.
 	unconfirmedLimit = time.Second
 	maxHeld          = 1 << 16
+
+	// A backlog longer than this is gone through no more often than this. In a storm of
+	// failovers, doing so at every change would leave no time to renew the lease.
+	longBacklog   = 2048
+	sweepInterval = 20 * time.Millisecond
 )
 
 // pending is a request in hand.
@@ -34,6 +39,9 @@ type pending struct {
 type heldRequests struct {
 	unconfirmed []*pending // Waiting only for a renewal round.
 	blocked     []*pending // Waiting for a lease, a ceiling or a change of the view.
+
+	swept clock.Instant // When a long list of those was last gone through.
+	stale bool          // Something has changed since.
 }
 
 // forgetRounds starts the count again for a new incarnation, all of whose rounds are still to come.
@@ -160,6 +168,14 @@ func (s *Server) hold(p *pending, next next) {
 	s.held.blocked = append(s.held.blocked, p)
 	if next != awaitChange {
 		s.relay(p, next)
+	}
+}
+
+// unblock reconsiders the blocked requests: now, or else at the next tick.
+func (s *Server) unblock() {
+	h := &s.held
+	if h.stale = len(h.blocked) > longBacklog && !h.swept.Due(sweepInterval, s.now); !h.stale {
+		s.reconsider(&h.blocked)
 	}
 }
 

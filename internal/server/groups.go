@@ -51,7 +51,7 @@ func (s *Server) follow(deltas []catalog.Delta) {
 	s.register()
 	s.depart()
 	s.reconsider(&s.held.unconfirmed)
-	s.reconsider(&s.held.blocked)
+	s.unblock()
 }
 
 // followed brings our own state in line with the view, and reports whether the store should hear at once.
@@ -127,5 +127,5 @@ func (s *Server) raised(raised *wire.Raised) {
 			}
 		}
 	}
-	s.reconsider(&s.held.blocked)
+	s.unblock()
 }

@@ -160,7 +160,7 @@ func (s *Server) promised(from catalog.Address, promise *wire.Promise) {
 		if h.Promised(slices.Index(s.store.members, m), promise.Round) {
 			s.reconsider(&s.held.unconfirmed)
 			if lapsed {
-				s.reconsider(&s.held.blocked)
+				s.unblock()
 			}
 		}
 	}

@@ -146,6 +146,9 @@ func (s *Server) Tick(now clock.Instant) {
 	s.repeatRelays()
 	s.claim()
 	s.depart()
+	if s.held.stale {
+		s.unblock()
+	}
 	s.expireHeld()
 	s.advanceAll()
 }

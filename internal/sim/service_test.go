@@ -165,3 +165,13 @@ func TestCallEndsAtItsDeadlineWhateverIsDown(t *testing.T) {
 	s.Mend()
 	s.served()
 }
+
+func TestCrowdOfServersThatLoseTheirLeasesIsNotDeposedOneAfterAnother(t *testing.T) {
+	s := tell(t, func(setup *Setup) { setup.Servers, setup.Lease = 8, 250*ms })
+	before := s.Catalog().Changed
+	mend := s.Disturb(s.Members, s.Servers[:4], Noise{Loss: 1})
+	s.Run(1500 * ms)
+	mend()
+	s.served()
+	s.expect(s.Catalog().Changed == before, "servers were deposed for a trouble that they shared, and that passed")
+}

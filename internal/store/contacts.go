@@ -16,6 +16,10 @@ const (
 	behindLimit = 2 * time.Second
 	// maxUnwell is the longest that a server may renew without being able to serve.
 	maxUnwell = time.Second
+	// When a crowd of servers is unwell at once the cause is likely load, which deposing them
+	// would only pass on to the rest, one after another. They get longer to recover.
+	crowd         = 3
+	crowdPatience = 3 * time.Second
 
 	// fenceInterval spaces repeats of one confirmation.
 	fenceInterval = 100 * time.Millisecond
@@ -182,9 +186,14 @@ func (m *Member) passFence(c *contact) {
 func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 	m.sweepContacts()
 	var longestWell time.Duration
+	unwell := 0
 	for _, c := range m.contacts.all {
-		if c.well && m.steadilyHeard(c, m.catalog.Incarnation(c.address, c.incarnation)) {
+		switch s := m.catalog.Incarnation(c.address, c.incarnation); {
+		case !m.steadilyHeard(c, s):
+		case c.well:
 			longestWell = max(longestWell, m.now.Sub(c.since))
+		default:
+			unwell++
 		}
 	}
 	for _, c := range m.contacts.all {
@@ -194,17 +203,21 @@ func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 			released = append(released, c.incarnation)
 		case s.State == catalog.Revoking:
 			m.tickAt = min(m.tickAt, m.grantor.Release(s))
-		case s.State == catalog.Live && m.now >= m.contacts.excused && m.ill(c, s, longestWell):
+		case s.State == catalog.Live && m.now >= m.contacts.excused && m.ill(c, s, longestWell, unwell >= crowd):
 			suspects = append(suspects, c.incarnation)
 		}
 	}
 	return suspects, released
 }
 
-func (m *Member) ill(c *contact, s *catalog.Server, longestWell time.Duration) bool {
+func (m *Member) ill(c *contact, s *catalog.Server, longestWell time.Duration, inCrowd bool) bool {
+	patience := min(2*s.Lease, maxUnwell)
+	if inCrowd {
+		patience = crowdPatience
+	}
 	most := min(longestWell, m.now.Sub(c.registered))
 	silent := min(m.now.Sub(c.heard), most) >= silenceLimit(s.Lease)
-	unwell := !c.well && min(m.now.Sub(c.since), most) >= min(2*s.Lease, maxUnwell)
+	unwell := !c.well && min(m.now.Sub(c.since), most) >= patience
 	behind := min(c.heard.Sub(c.keptUp), most) >= behindLimit
 	return silent || unwell || behind
 }
