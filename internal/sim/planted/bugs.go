@@ -61,6 +61,8 @@ var bugs = []bug{
 	// Ask after the call.
 	plant("a caller joins a request in flight", "caller/caller.go",
 		"l.find(f.firstCall), l.find(f.lastCall+1)", "l.find(f.firstCall), len(l.calls)"),
+	plant("the requests of one relay get the same values", "server/relay.go",
+		"reply.First += stamp.Timestamp(p.Count)", "reply.First += stamp.Timestamp(0)"),
 	plant("a restarted client reuses request IDs", "caller/caller.go",
 		"wire.RequestID(config.Rand.Uint64() >> 1)", "0"),
 
