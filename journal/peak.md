@@ -1,0 +1,33 @@
+# The first run at the peak collapsed
+
+**The run.** Five members and 60 servers on 4-core VMs, and 8,000 clients on 56 8-core VMs, at commit c874d38: 3 million
+requests a second, with every client starting in the same second. A rehearsal on 17 machines, at the same rate a server,
+had gone well. The echo floor ran first on the same machines: 2.95 million a second, p50 6.9 ms, p99 21 ms (leaving out one
+client machine that stalled for 26 s even then).
+
+We used Zipf 0.7, not 1.0. At 1.0 the busiest of 40,000 tenants alone asks 270,000 times a second, unbatched, and one of
+these VMs carries about 100,000. No placement can split a tenant.
+
+**What happened.** Eight seconds in, the first lease lapsed. Within three more, dozens of servers had been revoked, and
+it went on: 560 failovers in 40 s. The cluster answered about 90% of requests, with a median wait of 1.6 s, and showed no sign of
+recovering; we stopped it about two minutes in. **In 255 million calls checked there was no duplicate and no reversal.**
+
+**What we guessed, and what we saw.** We expected the store, swamped by renewals for confirmed requests. It was at 40% of one core,
+and its longest step was 14 ms. The servers were the ones in trouble: 140% of a core against 45% in the rehearsal, 510 MiB
+against 30, and about 1,000 open files each. Their memory was already at 250 MiB *before* the first lease lapsed. One client
+machine had 6,600 files open. So clients had gone over to gRPC streams, while datagrams were working.
+
+Three loops, found by reading the code against those figures:
+
+1. **One stream begot sixty.** A timestamp that came on a stream made the client believe that datagrams were blocked, until
+   the next datagram came. Requests in that moment went on streams too, and their answers renewed the belief. We do not know what
+   opened the first stream; some links between these VMs were dead when they started. Now a stream says nothing about other peers
+   while datagrams are bringing timestamps.
+2. **Revoking passed the load on.** A server that was too busy to hear its promises was deposed after 500 ms, and its groups
+   tipped the next one over. "Only if another server is well" is no brake when there are sixty. Now, if three or more are unwell at once,
+   they get 3 s. A server that is *silent* is still revoked at once, so a dead zone costs no more than before.
+3. **Held requests were gone through at every change of the view**, and a storm makes many changes a second. One such step
+   took 72 ms. A long backlog is now gone through once in 20 ms at most.
+
+The first two have tests. Earlier limits on the fallback (`overload.md`, `failover.md`) had each been tested against silence,
+never against a stream that *works*. And the simulator cannot see any of this, since in it nothing is ever short of CPU.
