@@ -10,7 +10,7 @@ these VMs carries about 100,000. No placement can split a tenant.
 
 **What happened.** Eight seconds in, the first lease lapsed. Within three more, dozens of servers had been revoked, and
 it went on: 560 failovers in 40 s. The cluster answered about 90% of requests, with a median wait of 1.6 s, and showed no sign of
-recovering; we stopped it about two minutes in. **In 255 million calls checked there was no duplicate and no reversal.**
+recovering; we stopped it after 100 s. **In 255 million calls checked there was no duplicate and no reversal.**
 
 **What we guessed, and what we saw.** We expected the store, swamped by renewals for confirmed requests. It was at 40% of one core,
 and its longest step was 14 ms. The servers were the ones in trouble: 140% of a core against 45% in the rehearsal, 510 MiB
@@ -26,8 +26,8 @@ Three loops, found by reading the code against those figures:
 2. **Revoking passed the load on.** A server that was too busy to hear its promises was deposed after 500 ms, and its groups
    tipped the next one over. "Only if another server is well" is no brake when there are sixty. Now, if three or more are unwell at once,
    they get 3 s. A server that is *silent* is still revoked at once, so a dead zone costs no more than before.
-3. **Held requests were gone through at every change of the view**, and a storm makes many changes a second. One such step
-   took 72 ms. A long backlog is now gone through once in 20 ms at most.
+3. **Held requests were gone through at every change of the view**, and a storm makes many changes a second. One server's longest
+   step was 72 ms, and we suspect this. A long backlog is now gone through once in 20 ms at most.
 
 The first two have tests. Earlier limits on the fallback (`overload.md`, `failover.md`) had each been tested against silence,
 never against a stream that *works*. And the simulator cannot see any of this, since in it nothing is ever short of CPU.
