@@ -431,3 +431,23 @@ func TestGroupDoesNotPassBetweenTwoCrashingServersWhileAThirdHasRecovered(t *tes
 	s.failOver(1, first)
 	s.expect(s.Primary(1) == sound, "the group went to the server that failed last")
 }
+
+func TestServerThatSawLostEntriesIsGivenTheNewErasView(t *testing.T) {
+	s := tell(t)
+	var backups [][]byte
+	each(s.Members, func(m *Machine) { backups = append(backups, m.Backup()) })
+	s.do(move(2, 1))
+	s.Run(100 * ms)
+	witness, fresh, era := s.Servers[0], s.Servers[1], s.Catalog().Era
+	witness.Pause()
+	each(s.Others(witness), (*Machine).PowerOff)
+	for i, m := range s.Members {
+		m.SwapDisk(backups[i])
+	}
+	each(s.Members, (*Machine).Start)
+	fresh.Start() // It asks for a whole view while the members have only the old disks' to give.
+	s.until("the store has restarted", func() bool { return s.Catalog().Era != era })
+	s.Run(time.Second)
+	witness.Resume()
+	s.until("it has registered again", func() bool { return s.Catalog().Servers[witness.Address].State == catalog.Live })
+}

@@ -123,8 +123,9 @@ func (m *Member) lacking(view catalog.Position) []encoded {
 		return deltas
 	}
 	rest, ok := m.deltasAfter(m.feed.whole.position)
-	if !ok {
-		m.feed.whole = encode(m.catalog.Whole())
+	// A server never goes back, so one that has seen entries which a restart lost needs a whole from the new era.
+	if !ok || !view.Before(m.feed.whole.position) {
+		m.feed.whole, rest = encode(m.catalog.Whole()), nil
 	}
 	return append([]encoded{m.feed.whole}, rest...)
 }
