@@ -67,5 +67,26 @@ While every server is dead, `tso status` goes on naming them as primaries, since
 
 ## Second round
 
-Owed after the last fixes. It should also check this round's own changes to tests: the three episodes without UDP, the
-simulator's `vigil`, and the test of stream trials, which allowed one peer in 2 s and now allows one in half a second.
+By another person who had written none of it, after the last fixes; and again after the one fix that it led to. The harness
+gained `--strict`, three servers unwell at once, and UDP blocked to only some servers. On the final code: 226 episodes,
+11,186,018 calls, 12,152 confirmed operations and the 2,105 checks of the interface. **None failed**; the longest wait was
+7.1 s. The pass before the fix, of 9,969,340 calls, was clean too. [Chaos](chaos.md#counts) found nothing. The
+[simulator](simulator.md#the-last-check) found no wrong answer, but **one lasting outage, mended, and six missed recoveries, open**.
+
+| promise not listed above | how it was checked | verdict |
+|---|---|---|
+| `--strict` issues nothing while a restart lacks a member, and recovers once it is back | 20 episodes, one with an old disk and no witness; chaos | held |
+| The promises hold under TLS | six runs of `tso chaos --secure`, each in its own network namespace | held; 6.4 s |
+| A lease is given back only after the last value; a shared relay is sent after its requests came, and its values are shared out without overlap | read as an adversary; a bug planted in each | no path found; both caught |
+| The documents' tests, flags, metrics and links exist; their limits | by script; by reading | three passages brought up to date |
+| One wrong clock; backup and restore; roles and tickets; the gRPC and PD doors; the datagram format; rolling upgrades | **not checked** from outside, beyond a rolling restart of the store | |
+
+| change to a test | verdict |
+|---|---|
+| Three episodes without UDP demand only safety, and service once mended | **Weaker**, and left so: the interface asks for both protocols, and the guarantees name the exception |
+| The simulator's `vigil` | As strict as the promise, for the first 200 tenants |
+| A stream may be tried each half second | Sound, but it read the limit from the product. It now states the documented one |
+| The harness ignored standbys when it repeated a command | Too loose. It compares them again, with the balancer paused, and passes |
+| `demand` ends a round when only excused calls remain | As strict: they were excused already, and no deadline moves |
+| `blindside` drops the notice of revocation too | Needed, or the primary stops by itself. The bugs that it was made for are still caught |
+| The 800 ms backoff went, with its test | `TestRefusalsDoNotMultiply…` bounds the same load. Chaos's seed 41, which had shown the storm, passes: 6.1 s |

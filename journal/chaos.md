@@ -72,3 +72,11 @@ has lasted 30 minutes. The first two repeat seeds that had shown bugs.
 
 Before the storms were found, 32 minutes on four other seeds had passed too, on small clusters: size mattered more than
 time. So had 6 minutes at a 5 s lease, without root. CI runs 35 s of one seed.
+
+The [audit](audit.md)'s second round made 16 more runs, of 6 or 7 minutes, each in its own network namespace: at both
+leases, with 5 members, `--strict` and `--secure`. Seeds were fresh, but for one repeat of 41. None had a violation.
+
+| code | runs | seconds | episodes | faults | slowest recovery |
+|---|---|---|---|---|---|
+| before that round's one fix | 11 | 4,625 | 757 | 1,442 | 6.4 s |
+| final: seeds 2176167817, 2746119107, 3135075503, 4166218822, 2224532472 | 5 | 1,823 | 319 | 614 | 4.8 s |

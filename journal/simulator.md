@@ -106,3 +106,26 @@ serve did not find the new standby of one that could be; we guess that they used
 | 1,000 servers, 20,000 groups and tenants | 221 s and 13 GB; one run passed |
 | 60 servers, a million tenants | 108 s and 7 GB; one run passed |
 | 26 planted bugs | all caught, the rarest after some thousands of seeds; 8 minutes of CPU |
+
+## The last check
+
+Fresh seeds, run for the [audit](audit.md)'s second round. None gave a duplicate or backward timestamp.
+
+| | runs | missed the 10 s |
+|---|---|---|
+| before the fix below; 8,000 of them with 10 servers | 170,000 | 5 |
+| **on the final code** | **103,959** | **2** |
+
+Seed 535636859445689 was a lasting outage. A member kept a whole view that it had made before a restart from old disks.
+A server that had seen the lost entries refused that as a step back, and never registered again. It now gets one from the
+new era: `TestServerThatSawLostEntries…`, which fails without the fix. A 27th planted bug, in shared relays, is caught too.
+
+**The other six are open**, and fail on the final code. The causes are read from traces, and not proved by a fix.
+
+| seed | lease | what happens |
+|---|---|---|
+| 535636859450223, 83987747320101 | 3 s, 150 ms | A leader that loses 63% or 73% of its messages is found again and again, and the two sound members do not replace it. We do not know how long that can last |
+| 907900137393045 | 3 s | A leader whose syncs take 1.2 s, outside the healed majority, puts off a restart for 7 s. First calls take 9.95 s, which leaves no time for the second |
+| 328027393000363 | 3 s | A group passes to and fro between two crashing servers, since its one sound member is drained, and so ranks last |
+| 535636859448716 | 3 s | A client with many tenants that nobody can serve takes 9.7 s to find one that has moved; the second calls run out of time |
+| 537798025776826 | 3 s | With 400 tenants, a restart and then a primary hidden from clients take 8 s; likewise |
