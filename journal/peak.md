@@ -31,3 +31,23 @@ Three loops, found by reading the code against those figures:
 
 The first two have tests. Earlier limits on the fallback (`overload.md`, `failover.md`) had each been tested against silence,
 never against a stream that *works*. And the simulator cannot see any of this, since in it nothing is ever short of CPU.
+
+## The second run
+
+Machines for the full size were refused, so we ran a third of it at the same rate a server, again with every client starting at
+once. It started cleanly, and ran five minutes and five single faults with no needless failover and 32 MiB a server. That is
+not proof of the fixes: we did not run the old build at this size, and no link was dead this time.
+
+**Then it lost a zone, and did not recover.** The seven failovers took 300 to 423 ms. But the busiest VMs had been 90% busy,
+and now had half as much again to do. The backlog grew to 920,000 requests, some 5 s *before* the first needless failover, so
+revocation did not start it. Messages a request doubled, 231 leases lapsed, and 22 servers were deposed despite the longer
+patience. Eighteen seconds after the zone came back the backlog still stood at over 600,000, and the load ended.
+
+This is open. What we would try next, reasoned only:
+
+- Much of these VMs' cost is in their network, ahead of the socket, where neither our shedding nor the promises' own socket
+  can help. Only clients can relieve that, and today a slow primary makes them send *more*: a hedge to a standby goes with
+  every first attempt, outside the retry budget, and a relay follows it. Hedges should come out of the budget.
+- A returning server waits to be steady before it gets groups, and each needless failover doubles that wait. Under overload
+  the balancer keeps capacity idle just when it is needed.
+- The simulator should charge time for each message, so that it can find such loops.
