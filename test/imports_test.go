@@ -11,7 +11,7 @@ import (
 const module = "github.com/ledgerline/tso"
 
 // cores are the state machines that both the real shells and the simulator run.
-var cores = []string{"allocator", "caller", "catalog", "lease", "placement", "server", "shed", "store", "wire"}
+var cores = []string{"allocator", "caller", "catalog", "fallback", "lease", "placement", "server", "shed", "store", "wire"}
 
 // impure are the packages, with all below them, that reach the world or other goroutines.
 // A core may write to the logger that its shell gives it, since nothing is decided by that.

@@ -33,6 +33,8 @@ type Condition struct {
 	Loss   float64       // The share of packets that vanish; 1 is a cut. TCP repeats them later.
 	Delay  time.Duration // Added to every packet.
 	Jitter time.Duration // Up to this much more. It reorders datagrams.
+
+	NoDatagrams bool // They all vanish, as at a firewall that lets only TCP pass.
 }
 
 func (c Condition) cut() bool   { return c.Loss >= 1 }
@@ -47,7 +49,7 @@ func (c Condition) latency() time.Duration {
 
 // and is the effect of both conditions at once.
 func (c Condition) and(d Condition) Condition {
-	return Condition{1 - (1-c.Loss)*(1-d.Loss), c.Delay + d.Delay, c.Jitter + d.Jitter}
+	return Condition{1 - (1-c.Loss)*(1-d.Loss), c.Delay + d.Delay, c.Jitter + d.Jitter, c.NoDatagrams || d.NoDatagrams}
 }
 
 type path struct{ from, to host }

@@ -87,7 +87,7 @@ func (p *proxy) forward(from, to *ipv4.PacketConn, readdress func(*ipv4.Message)
 			out.Buffers = [][]byte{inbox[i].Buffers[0][:inbox[i].N]}
 			condition := p.network.condition(way)
 			switch latency := condition.latency(); {
-			case out.Addr == nil || condition.loses():
+			case out.Addr == nil || condition.NoDatagrams || condition.loses():
 			case latency > 0:
 				sendLater(overdue, out, latency)
 			default:

@@ -55,6 +55,8 @@ func (s *shell) exportCounts() {
 		}, &s.counts.refusals[reason])
 	}
 	s.counter(prometheus.CounterOpts{Name: "tso_shed_total", Help: "Requests given up on because of overload."}, &s.counts.shed)
+	s.gauge("tso_peers_without_datagrams", "Peers that get none of this process's datagrams, and are sent them over TCP too.",
+		func(now clock.Instant) float64 { return float64(s.paths.Copying(now)) })
 	s.gauge("tso_longest_step_seconds", "The longest that one event has kept all others waiting, since the process started.",
 		func(clock.Instant) float64 { return s.counts.longestStep.Seconds() })
 }

@@ -21,7 +21,7 @@ var senders = map[string]trust.Role{
 
 	"Renew": trust.Server, "Petition": trust.Server, "Relay": trust.Server,
 
-	"Relayed": trust.Process, "Load": trust.Process,
+	"Relayed": trust.Process, "Load": trust.Process, "Unheard": trust.Process,
 }
 
 // readMessage decodes a peer's message, unless it holds something that the peer's role has no business saying.

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/fallback"
 	"github.com/ledgerline/tso/internal/ticket"
 	"github.com/ledgerline/tso/internal/transport"
 	"github.com/ledgerline/tso/internal/trust"
@@ -55,6 +56,7 @@ type shell struct {
 	timer   *time.Timer
 	armed   clock.Instant // The deadline that timer is set for.
 	garbled clock.Instant // When an unreadable message was last logged.
+	paths   fallback.Paths
 	counts  counts
 	closed  bool
 }
@@ -130,8 +132,9 @@ func (s *shell) step(answers []wire.Answer, event func(now clock.Instant)) []wir
 	for _, m := range s.outbox.Messages {
 		if m.Message.Urgent() {
 			datagrams = append(datagrams, m)
+			s.fallBack(now, m)
 		} else {
-			s.endpoint.Send(string(m.To), m.Message.Encode()) // Only queued, and under the lock to keep the order.
+			s.send(m.To, m.Message)
 		}
 	}
 	for i := range s.outbox.Answers {
@@ -152,6 +155,21 @@ func (s *shell) step(answers []wire.Answer, event func(now clock.Instant)) []wir
 	return answers
 }
 
+// send queues a message, if there is one, for a peer's link. The caller holds the lock, which keeps the order.
+func (s *shell) send(to catalog.Address, message *wire.Message) {
+	if message != nil {
+		s.endpoint.Send(string(to), message.Encode())
+	}
+}
+
+// fallBack uses the link beside a datagram, where datagrams are not getting through.
+func (s *shell) fallBack(now clock.Instant, m wire.Addressed) {
+	copied, notice := s.paths.Posted(now, m.To)
+	if s.send(m.To, notice); copied {
+		s.send(m.To, m.Message)
+	}
+}
+
 func (s *shell) expired() {
 	s.do(func(now clock.Instant) {
 		s.armed = clock.Never
@@ -159,13 +177,22 @@ func (s *shell) expired() {
 	})
 }
 
-func (s *shell) receive(from string, role trust.Role, payload []byte) {
-	message, err := readMessage(role, payload)
+func (s *shell) receive(sender transport.Sender, payload []byte) {
+	from := catalog.Address(sender.Address)
+	message, err := readMessage(sender.Role, payload)
 	s.do(func(now clock.Instant) {
-		if err == nil {
-			s.core.Step(now, catalog.Address(from), message)
-		} else if s.garbled.Due(complaintInterval, now) {
-			s.log.Warn("dropped a message", "from", from, "error", err)
+		if sender.Datagram {
+			s.paths.Heard(now, from)
+		}
+		switch {
+		case err != nil:
+			if s.garbled.Due(complaintInterval, now) {
+				s.log.Warn("dropped a message", "from", from, "error", err)
+			}
+		case message.Unheard != nil:
+			s.send(from, s.paths.Told(now, from, message.Unheard))
+		default:
+			s.core.Step(now, from, message)
 		}
 	})
 }

@@ -118,7 +118,7 @@ func (e *Endpoint) readPeer(conn *guest) error {
 		if err != nil {
 			return err
 		}
-		if err := e.deliver(frame, conn.identity); err != nil {
+		if err := e.deliver(frame, conn.identity, false); err != nil {
 			return err
 		}
 		stream.release()

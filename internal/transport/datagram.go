@@ -62,7 +62,7 @@ func (e *Endpoint) readDatagrams(socket *udp.Socket) {
 
 func (e *Endpoint) deliverDatagram(p udp.Packet) error {
 	if e.credentials == nil {
-		return e.deliver(p.Data, trust.Unchecked)
+		return e.deliver(p.Data, trust.Unchecked, true)
 	}
 	if len(p.Data) == countAt && p.Data[versionAt] == formPuzzled {
 		if peer, found := e.keys.user(keyID(binary.BigEndian.Uint64(p.Data[keyIDAt:]))); found {
@@ -72,7 +72,7 @@ func (e *Endpoint) deliverDatagram(p udp.Packet) error {
 	}
 	switch frame, from, err := e.keys.open(p.Data); err {
 	case nil:
-		return e.deliver(frame, from)
+		return e.deliver(frame, from, true)
 	case errUnknownKey:
 		p.Data[versionAt] = formPuzzled
 		_ = e.udp[0].WriteTo(p.Data[:countAt], p.Peer) // The next datagram will puzzle us again.

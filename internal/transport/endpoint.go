@@ -36,9 +36,8 @@ type Config struct {
 	// Credentials put every stream under TLS, and seal peers' datagrams.
 	Credentials *trust.Credentials
 
-	// Receive is given each message from a peer, with its role and the address that it advertises.
-	// It is called concurrently, and payload is only valid during the call.
-	Receive func(from string, role trust.Role, payload []byte)
+	// Receive is given each message from a peer. It is called concurrently, and payload is only valid during the call.
+	Receive func(from Sender, payload []byte)
 
 	// Requests returns the handler of clients' datagrams for one of Readers sockets. Without it they are dropped.
 	Requests func(*udp.Socket) Requests
@@ -47,10 +46,17 @@ type Config struct {
 	Log *slog.Logger
 }
 
+// Sender is whom a message came from, and how.
+type Sender struct {
+	Address  string // As it advertises it.
+	Role     trust.Role
+	Datagram bool
+}
+
 // Endpoint is a process's port. It is safe for concurrent use.
 type Endpoint struct {
 	advertise  string
-	receive    func(from string, role trust.Role, payload []byte)
+	receive    func(from Sender, payload []byte)
 	log        *throttledLog
 	tcp        *net.TCPListener
 	udp        []*udp.Socket // The first is for peers.
@@ -181,13 +187,13 @@ func (e *Endpoint) Close() error {
 var errImpostor = errors.New("impostor")
 
 // deliver passes a frame on, unless it is malformed or names another sender than its certificate does.
-func (e *Endpoint) deliver(frame []byte, from trust.Identity) error {
+func (e *Endpoint) deliver(frame []byte, from trust.Identity, datagram bool) error {
 	sender, payload, err := decodeFrame(frame)
 	if err == nil && e.credentials != nil && sender != from.Name {
 		return fmt.Errorf("%w: %v spoke as %q", errImpostor, from, sender)
 	}
 	if err == nil && e.life.Err() == nil {
-		e.receive(sender, from.Role, payload)
+		e.receive(Sender{sender, from.Role, datagram}, payload)
 	}
 	return err
 }

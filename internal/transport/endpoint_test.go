@@ -14,7 +14,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/udp"
 
-	"github.com/ledgerline/tso/internal/trust"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
@@ -54,7 +53,7 @@ func listen(t *testing.T, address string) *peer {
 	var err error
 	p.Endpoint, err = Listen(Config{
 		Listen:  address,
-		Receive: func(from string, _ trust.Role, payload []byte) { p.inbox <- from + " " + string(payload) },
+		Receive: func(from Sender, payload []byte) { p.inbox <- from.Address + " " + string(payload) },
 		Log:     slog.New(slog.NewTextHandler(p.lines, nil)),
 	})
 	must(t, err)

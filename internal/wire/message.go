@@ -40,6 +40,9 @@ type Message struct {
 	// From a server to every store member.
 	Load *Load `cbor:"14,keyasint,omitempty"`
 
+	// Between any two processes. Their shells keep it from the cores: see package fallback.
+	Unheard *Unheard `cbor:"20,keyasint,omitempty"`
+
 	encoded []byte // See Freeze.
 }
 
@@ -64,6 +67,12 @@ func (m *Message) Urgent() bool {
 		return m.Detour.Message.Urgent()
 	}
 	return m.Hello != nil || m.Renew != nil || m.Promise != nil || m.Relay != nil || m.Relayed != nil
+}
+
+// Unheard says that none of the receiver's datagrams has arrived lately.
+type Unheard struct {
+	// Either says that it answers an Unheard, and so needs no answer.
+	Either bool `cbor:"1,keyasint,omitempty"`
 }
 
 // Detour is a message between two store members that a third passes on.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/transport"
-	"github.com/ledgerline/tso/internal/trust"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -22,7 +21,7 @@ const AnyPort = "127.0.0.1:0"
 func Serve(t *testing.T, listen string, c api.Config) (address string, stop func()) {
 	t.Helper()
 	c.Metrics, c.Log = prometheus.NewRegistry(), cmp.Or(c.Log, slog.New(slog.DiscardHandler))
-	endpoint, err := transport.Listen(transport.Config{Listen: listen, Receive: func(string, trust.Role, []byte) {}, Log: c.Log})
+	endpoint, err := transport.Listen(transport.Config{Listen: listen, Receive: func(transport.Sender, []byte) {}, Log: c.Log})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,53 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/cluster"
+)
+
+var noUDP = cluster.Condition{NoDatagrams: true}
+
+// outlastLeases waits until nothing can be served on the strength of a datagram from before.
+func outlastLeases() { time.Sleep(longLease + time.Second) }
+
+func TestClusterServesAndFailsOverWithNoUDPAnywhere(t *testing.T) {
+	for name, config := range map[string]cluster.Config{"plain": {Lease: longLease}, "secure": secure} {
+		t.Run(name, func(t *testing.T) {
+			config.Network = true
+			r := start(t, shape{Config: config})
+			r.pushAhead(1)
+			everyone := r.Network().Others()
+
+			r.Network().Impair(everyone, everyone, noUDP)
+			outlastLeases()
+			r.servesAll()
+
+			primary := r.primary(1)
+			primary.Kill()
+			r.servesAll()
+			r.restart(primary) // It has never had a datagram from anyone.
+		})
+	}
+}
+
+// The side that sends in vain goes on hearing the other, so it has to be told.
+func TestClusterServesWithUDPBlockedOneWay(t *testing.T) {
+	for name, ends := range map[string]func(members, servers []string) (from, to []string){
+		"renewals": func(members, servers []string) (from, to []string) { return servers, members },
+		"promises": func(members, servers []string) (from, to []string) { return members, servers },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, shape{Config: cluster.Config{Lease: longLease, Network: true}})
+			members := r.Store()
+			from, to := ends(members, r.Network().Others(append(members, cluster.Clients)...))
+
+			r.expectNoChange(func() {
+				r.Network().Impair(from, to, noUDP)
+				outlastLeases()
+				r.servesAll()
+			})
+		})
+	}
+}
