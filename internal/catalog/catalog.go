@@ -77,7 +77,7 @@ func (c *Catalog) Apply(at Position, cmd *Command) Result {
 	if c.Restarting() != (cmd.Restart != nil) || cmd.Time == 0 {
 		return Result{}
 	}
-	c.Time = min(cmd.Time, stamp.Max)
+	c.Time, c.change.shaky = min(cmd.Time, stamp.Max), cmd.Shaky
 	elapsed := c.Horizon.pass(c.Time)
 	if cmd.Restart != nil {
 		c.restart(cmd.Restart, elapsed)

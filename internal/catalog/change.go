@@ -4,7 +4,8 @@ import "slices"
 
 // change collects what one entry does, to become its Result.
 type change struct {
-	notable  bool // Servers must hear of this entry, even if no record changed.
+	shaky    []Incarnation // As its command says.
+	notable  bool          // Servers must hear of this entry, even if no record changed.
 	servers  []Address
 	groups   []GroupID
 	owners   []Owned

@@ -11,6 +11,8 @@ import (
 type Command struct {
 	// Time is what a majority of the store's wall clocks had reached. The leader sets it.
 	Time stamp.Timestamp `cbor:"1,keyasint,omitempty"`
+	// Shaky are live servers that the leader would rather not see inherit a group through this command.
+	Shaky []Incarnation `cbor:"10,keyasint,omitempty"`
 
 	// From store members.
 	Restart  *Restart    `cbor:"2,keyasint,omitempty"`
@@ -25,6 +27,11 @@ type Command struct {
 
 	// From an operator or the balancer.
 	Submit *Submit `cbor:"9,keyasint,omitempty"`
+}
+
+// NamesHeirs reports whether the command is one that finds new primaries for groups that have lost theirs.
+func (c *Command) NamesHeirs() bool {
+	return c.Revoked != nil || c.Adopt != nil || c.Petition != nil && c.Petition.Leave
 }
 
 // Restart opens an era. It forms the cluster, if there is none yet.

@@ -42,17 +42,20 @@ func (c *Catalog) heir(g *Group, among candidates) *Server {
 	if len(found) == 0 {
 		return nil
 	}
-	// In whole seconds, so that servers which failed together still share the groups.
-	probation := func(s *Server) stamp.Timestamp {
-		if s.Flaps == 0 {
+	// Whoever failed last is tried last, so a group comes to a sound member before it returns to a failing
+	// one. In whole seconds, so that servers which failed together still share the groups.
+	failed := func(s *Server) stamp.Timestamp {
+		if s.Flaps == 0 || s.Steady(c.Time) {
 			return 0
 		}
-		return s.steadyAt().Past(c.Time) / stamp.Second
+		return s.Since / stamp.Second
 	}
+	shaky := func(s *Server) bool { return slices.Contains(c.change.shaky, s.Incarnation) }
 	return slices.MinFunc(found, func(a, b *Server) int {
 		return cmp.Or(
-			falseFirst(a.Draining, b.Draining),
-			cmp.Compare(probation(a), probation(b)),
+			falseFirst(shaky(a), shaky(b)),
+			cmp.Compare(failed(a), failed(b)),
+			falseFirst(a.Draining, b.Draining), // The balancer finishes a drain later.
 			cmp.Compare(len(c.led[a.Address]), len(c.led[b.Address])))
 	})
 }

@@ -94,10 +94,8 @@ const (
 // Steady reports whether the server has been live long enough to be given
 // primaries by choice. Each recent failure doubles the wait.
 func (s *Server) Steady(now stamp.Timestamp) bool {
-	return s.State == Live && now >= s.steadyAt()
+	return s.State == Live && now >= s.Since+settleTime<<s.Flaps
 }
-
-func (s *Server) steadyAt() stamp.Timestamp { return s.Since + settleTime<<s.Flaps }
 
 // Available reports whether the server may be given more work. It is false of nil.
 func (s *Server) Available() bool { return s != nil && s.State == Live && !s.Draining }

@@ -107,7 +107,7 @@ func TestLeaderThatLosesMostMessagesMakesWay(t *testing.T) {
 
 func TestFollowerThatKeepsFindingAStalledLeaderDoesNotPutOffARestart(t *testing.T) {
 	s := tell(t)
-	followers := where(s.Members, func(m *Machine) bool { return m != s.Leader() })
+	followers := s.followers()
 	followers[0].HangDisk()
 	for i := range 50 {
 		s.After(time.Duration(i)*700*ms, followers[0].Pause)
@@ -123,7 +123,7 @@ func TestFollowerThatKeepsFindingAStalledLeaderDoesNotPutOffARestart(t *testing.
 func TestDetourAvoidsAMemberWhoseConnectionsAreStuck(t *testing.T) {
 	s := tell(t, func(s *Setup) { s.Members = 5 })
 	leader := s.Leader()
-	followers := where(s.Members, func(m *Machine) bool { return m != leader })
+	followers := s.followers()
 	s.disturb(followers[0], Noise{Loss: 1, Only: connections})
 	s.Cut([]*Machine{leader}, followers[1:2])
 	s.Run(time.Second)
@@ -332,7 +332,7 @@ func TestLeaderWhoseDiskHangsDuringARestartGivesWayToAnUnprovenMember(t *testing
 // Two whole leases and a stall must fit in the 10 s.
 func TestStallAndRestartUnderALongLeaseLeaveTimeForAFailover(t *testing.T) {
 	s := tell(t, withLease(3*time.Second))
-	followers := where(s.Members, func(m *Machine) bool { return m != s.Leader() })
+	followers := s.followers()
 	primary, began, era := s.Primary(1), s.now, s.Catalog().Era
 	followers[0].HangDisk()
 	followers[1].Kill()

@@ -121,9 +121,12 @@ func (s story) group(tenant catalog.TenantID) *catalog.Group { return s.Catalog(
 
 func (s story) standby(tenant catalog.TenantID) *Machine { return s.at[s.group(tenant).Members[1]] }
 
-func (s story) follower() *Machine {
-	return where(s.Members, func(m *Machine) bool { return m != s.Leader() })[0]
+func (s story) followers() []*Machine {
+	leader := s.Leader()
+	return where(s.Members, func(m *Machine) bool { return m != leader })
 }
+
+func (s story) follower() *Machine { return s.followers()[0] }
 
 // failOver waits until a tenant's primary is another than it was.
 func (s story) failOver(tenant catalog.TenantID, from *Machine) {

@@ -49,6 +49,11 @@ type contact struct {
 	well  bool
 	since clock.Instant // Since when it has been steadily well, or steadily not.
 
+	// unwell is how long it had been so when last heard, less the time that it was well in between.
+	// A server that loses half its messages is never unwell for long on end.
+	unwell   time.Duration
+	faltered clock.Instant // See heirs.go.
+
 	view     catalog.Position // What it says it has seen.
 	owed     catalog.Position // What it must reach to count as keeping up.
 	keptUp   clock.Instant
@@ -69,6 +74,9 @@ type contact struct {
 // silenceLimit is the silence after which an incarnation is suspected. It is just
 // short of the lease, so that Revoking is in the log by the time promises run out.
 func silenceLimit(length time.Duration) time.Duration { return length * 9 / 10 }
+
+// patienceWith is how long a server with a lease of some length may be unwell.
+func patienceWith(length time.Duration) time.Duration { return min(2*length, maxUnwell) }
 
 func (m *Member) contact(address catalog.Address, incarnation catalog.Incarnation) *contact {
 	c := m.contacts.byIncarnation[incarnation]
@@ -131,6 +139,14 @@ func (m *Member) observe(c *contact, s *catalog.Server, well bool, transit time.
 		c.owed, c.keptUp = m.catalog.Changed, m.now.Add(transit)
 	}
 	well = well && c.keptUp.Within(behindLimit, m.now) && (s == nil || s.State == catalog.Live)
+	if elapsed := m.now.Sub(c.heard); c.well {
+		c.unwell = max(min(c.unwell, patienceWith(m.leaseOf(s)))-elapsed, 0)
+	} else {
+		c.unwell += elapsed
+	}
+	if m.faltering(c, s) {
+		c.faltered = m.now
+	}
 	if well != c.well || well && !m.steadilyHeard(c, s) {
 		c.well, c.since = well, m.now
 	}
@@ -158,8 +174,8 @@ func (m *Member) petitioned(p catalog.Petition) {
 
 // fallingSilent reports whether a server has missed two renewals, but could not have been revoked for it yet.
 func (m *Member) fallingSilent(s *catalog.Server) bool {
-	heard := m.contact(s.Address, s.Incarnation).heard
-	return !heard.Within(3*lease.Interval(s.Lease), m.now) && heard.Within(lease.Outlast(s.Lease), m.now)
+	c := m.contact(s.Address, s.Incarnation)
+	return c.round != 0 && !c.heard.Within(3*lease.Interval(s.Lease), m.now) && c.heard.Within(lease.Outlast(s.Lease), m.now)
 }
 
 // passFence tells the catalog that a primary has seen its seals.
@@ -211,13 +227,13 @@ func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 }
 
 func (m *Member) ill(c *contact, s *catalog.Server, longestWell time.Duration, inCrowd bool) bool {
-	patience := min(2*s.Lease, maxUnwell)
+	patience := patienceWith(s.Lease)
 	if inCrowd {
 		patience = crowdPatience
 	}
 	most := min(longestWell, m.now.Sub(c.registered))
 	silent := min(m.now.Sub(c.heard), most) >= silenceLimit(s.Lease)
-	unwell := !c.well && min(m.now.Sub(c.since), most) >= patience
+	unwell := !c.well && min(c.unwell+m.now.Sub(c.heard), most) >= patience
 	behind := min(c.heard.Sub(c.keptUp), most) >= behindLimit
 	return silent || unwell || behind
 }

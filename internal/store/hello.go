@@ -31,7 +31,7 @@ type peer struct {
 	heard   clock.Instant
 	direct  clock.Instant // When it was last heard with no detour,
 	probed  clock.Instant // and on its connection.
-	resumed clock.Instant // When it was first heard after the latest break.
+	broken  clock.Instant // When one of those was last found overdue.
 	greeted clock.Instant // When we last sent a Hello; kept on our own entry.
 	strange bool          // It belongs to another cluster.
 
@@ -73,8 +73,8 @@ func (m *Member) tickHello() {
 	old := m.self.hello
 	hello := wire.Hello{
 		Mark: m.mark(), Peers: m.config.Peers, Wall: old.Wall,
-		Direct: m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily),
-		Proven: m.start.proven, Led: m.led(), Unpromised: m.grantor.Unpromised(m.now),
+		Direct: m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Sound: m.feelsSound(),
+		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, Led: m.led(), Unpromised: m.grantor.Unpromised(m.now),
 		Term: m.log.hard.GetTerm(), Last: m.log.last, Committed: m.catalog.Applied,
 	}
 	for _, p := range m.peers {
@@ -111,9 +111,6 @@ func (m *Member) greeted(p *peer, cluster catalog.ClusterID, hello *wire.Hello) 
 			p.mark = hello.Mark // So that its next one can be fresh.
 		}
 		return
-	}
-	if !m.heardLately(p) {
-		p.resumed = m.now
 	}
 	p.hello, p.mark, p.cluster, p.heard, p.strange = *hello, hello.Mark, cluster, m.now, false
 	if len(hello.Suspects)+len(hello.Released) > 0 {

@@ -10,12 +10,6 @@ import (
 	"github.com/ledgerline/tso/internal/lease"
 )
 
-const (
-	// adoptWait is how long a group with no live member waits for one, before any server will do.
-	adoptWait     = time.Second
-	adoptInterval = 250 * time.Millisecond
-)
-
 // duties is what a leader has in hand. A new leader starts afresh: all progress is in the catalog.
 type duties struct {
 	complete     bool // See holdsEveryLog.
@@ -125,22 +119,6 @@ func (m *Member) agreed(state catalog.ServerState, listed func(*peer) []catalog.
 		return nil
 	}
 	return &catalog.Revocation{Incarnations: found}
-}
-
-func (m *Member) adoptVacant() {
-	d := &m.role.duties
-	if !d.vacantLooked.Due(adoptInterval, m.now) {
-		return
-	}
-	live := func(s *catalog.Server) bool { return s.State == catalog.Live }
-	switch {
-	case len(m.catalog.Vacant()) == 0 || len(m.catalog.ServersWhere(live)) == 0:
-		d.vacantSince = 0
-	case d.vacantSince == 0:
-		d.vacantSince = m.now
-	case m.now.Sub(d.vacantSince) >= adoptWait:
-		m.proposeOnce(&d.adopt, &catalog.Command{Adopt: &struct{}{}})
-	}
 }
 
 // releaseAdvances tells the catalog when every member has saved an advance.

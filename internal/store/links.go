@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/wire"
@@ -15,12 +14,8 @@ import (
 // A firewall, or a path that drops large packets, can stop connections and let datagrams
 // pass. So a probe goes on the connection with each Hello, and a link works only if both arrive.
 
-const (
-	// directTimeout is the silence after which a link counts as broken.
-	directTimeout = 4 * helloInterval
-	// steadyTime is how long a link must go unbroken to count as steady.
-	steadyTime = time.Second
-)
+// directTimeout is the silence after which a link counts as broken.
+const directTimeout = 4 * helloInterval
 
 // hears reports whether p has lately said that the link from another member to itself works.
 func (m *Member) hears(p, from *peer) bool {
@@ -81,6 +76,9 @@ func (m *Member) detoured(sender *peer, d *wire.Detour) {
 
 // noteDirect notes a message that came by no detour. Only a timely one shows that its link works now.
 func (m *Member) noteDirect(p *peer, message *wire.Message) {
+	if !m.heardDirectly(p) {
+		p.broken = m.now
+	}
 	switch {
 	case message.Hello != nil && message.Hello.Mark == p.hello.Mark:
 		p.direct = m.now
@@ -95,10 +93,6 @@ func (m *Member) heardDirectly(p *peer) bool {
 	return min(p.direct, p.probed).Within(directTimeout, m.now)
 }
 
-func (m *Member) heardSteadily(p *peer) bool {
-	return m.heardLately(p) && !p.resumed.Within(steadyTime, m.now)
-}
-
 // addresses returns those of the other members that match.
 func (m *Member) addresses(match func(*peer) bool) (found []catalog.Address) {
 	for _, p := range m.peers {
@@ -107,19 +101,4 @@ func (m *Member) addresses(match func(*peer) bool) (found []catalog.Address) {
 		}
 	}
 	return found
-}
-
-// outclassed reports whether we lack steady links to a majority, while the others have them
-// without us. A leader that loses most messages still gets enough through to keep its place.
-func (m *Member) outclassed() bool {
-	linked := func(p *peer) bool {
-		return p == m.self || m.heardSteadily(p) && slices.Contains(p.hello.Steady, m.self.address)
-	}
-	independent := func(p *peer) bool {
-		others := m.count(func(q *peer) bool {
-			return q != m.self && q.hello.Proven && (q == p || slices.Contains(p.hello.Steady, q.address))
-		})
-		return p != m.self && p.hello.Proven && p.heard.Within(wallTimeout, m.now) && others >= m.majority()
-	}
-	return m.count(linked) < m.majority() && m.count(independent) >= m.majority()
 }

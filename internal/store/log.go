@@ -50,6 +50,14 @@ type step struct {
 
 func (l *log) idle() bool { return len(l.queued)+len(l.saving) == 0 }
 
+// syncTime is how long the last batch took to save, or the present one has taken if that is longer.
+func (l *log) syncTime(now clock.Instant) time.Duration {
+	if len(l.saving) == 0 {
+		return l.saveTime
+	}
+	return max(l.saveTime, now.Sub(l.savingSince))
+}
+
 // enqueue notes a write as the latest state of the log.
 func (l *log) enqueue(w *disk.Write, then func()) {
 	l.queued = append(l.queued, step{w, then})

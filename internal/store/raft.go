@@ -26,8 +26,6 @@ const (
 	// quorumHeartbeats is how many a leader sends unanswered before it steps down.
 	quorumHeartbeats = 20
 
-	// slowDiskLimit is how long a leader may lag its own commits before it hands over.
-	slowDiskLimit = 300 * time.Millisecond
 	// stallLimit is how long entries may wait before the leader no longer counts as one.
 	stallLimit = 1500 * time.Millisecond
 	// lateLimit is how far a message may lag its sender's Hellos.
@@ -48,7 +46,6 @@ type role struct {
 	jitter     time.Duration
 	heartbeat  clock.Instant
 	progress   clock.Instant // When an entry was last applied, or none was waiting.
-	keptUp     clock.Instant // When every committed entry was last found applied.
 
 	duties duties // A leader's; see lead.go.
 }
@@ -81,11 +78,17 @@ func (m *Member) startRaft() {
 // Leading reports whether this member is the store's leader, as far as it knows.
 func (m *Member) Leading() bool { return m.role.leader == m.self }
 
-// led reports whether this member can get entries committed. A follower needs a way to the leader,
-// and the leader's own word, since its count starts afresh each time that it finds the leader again.
+// led reports whether this member can get entries committed. A leader needs a majority in Raft. A follower needs
+// a way to the leader, and the leader's own word, since its count starts afresh each time that it finds the leader again.
 func (m *Member) led() bool {
-	leader := m.role.leader
-	return leader != nil && m.role.progress.Within(stallLimit, m.now) && (m.Leading() || leader.hello.Led && m.nextHop(leader) != nil)
+	switch leader := m.role.leader; {
+	case leader == nil || !m.role.progress.Within(stallLimit, m.now):
+		return false
+	case leader == m.self:
+		return m.count(func(p *peer) bool { return m.reachable(p) && inRaft(p) }) >= m.majority()
+	default:
+		return leader.hello.Led && m.nextHop(leader) != nil
+	}
 }
 
 func (m *Member) resetElection() {
@@ -110,11 +113,14 @@ func (m *Member) tickRaft() {
 	if quiet >= electionTimeout && m.role.leader != nil {
 		_ = m.node.ForgetLeader() // From here on it will vote for another.
 	}
-	// A vote takes two syncs in a row. A member whose disk is busy or hung would only be in the way.
-	slack := 3 * min(m.log.saveTime, time.Second)
+	var slack time.Duration
+	if m.log.hard.GetTerm() > m.log.last.Term { // An election is under way, and a vote takes two syncs in a row.
+		slack = 3 * min(m.log.saveTime, time.Second)
+	}
+	// A member whose disk is busy or hung would only be in the way.
 	if quiet >= electionTimeout+m.role.jitter+slack && m.log.idle() {
 		m.resetElection()
-		if m.electable(m.log.hard.GetTerm(), m.log.last) && !m.outclassed() {
+		if m.electable(m.log.hard.GetTerm(), m.log.last) {
 			_ = m.node.Campaign()
 		}
 	}
@@ -131,33 +137,18 @@ func (m *Member) tickLeader() {
 			m.node.ReportSnapshot(p.id, raft.SnapshotFailure) // Ignored if it did arrive.
 		}
 	}
-	// The others can commit without our disk, but we cannot apply without it.
-	if uint64(m.catalog.Applied.Revision) >= m.log.hard.GetCommit() {
-		m.role.keptUp = m.now
-	}
-	if !m.role.keptUp.Within(slowDiskLimit, m.now) && m.diskLate() {
-		m.resign()
-	}
 }
 
-func (m *Member) diskLate() bool {
-	return len(m.log.saving) > 0 && m.now.Sub(m.log.savingSince) >= slowDiskLimit
-}
-
-// inTheWay reports whether a leader's own links or disk keep the store from working. It then
-// falls silent. That is slower than naming an heir, but needs no heir to be fit or to hear of it.
-func (m *Member) inTheWay() bool {
-	return m.outclassed() || m.diskLate() && !m.role.progress.Within(stallLimit/2, m.now)
+// hung reports whether a leader's own disk has stalled the store. It then falls silent, so
+// that it is replaced even where the others are not sound enough to shun it.
+func (m *Member) hung() bool {
+	return !m.role.progress.Within(stallLimit, m.now) && m.log.syncTime(m.now) >= stallLimit
 }
 
 // Resign asks a leader to hand over to the member that is furthest along.
 func (m *Member) Resign(now clock.Instant) {
 	m.now = now
-	m.resign()
-	m.settle()
-}
-
-func (m *Member) resign() {
+	defer m.settle()
 	if !m.Leading() {
 		return
 	}
@@ -186,14 +177,16 @@ func (m *Member) stepRaft(from *peer, sent *wire.Raft) {
 	if !m.timely(from, sent.Mark, limit) {
 		return
 	}
+	if era := catalog.EraOf(m.log.hard.GetTerm()); catalog.EraOf(message.GetTerm()) > era && m.manages(era) {
+		return // Its sender will withdraw.
+	}
 	switch message.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
-		if !m.electable(message.GetTerm(), catalog.Position{Term: message.GetLogTerm(), Revision: catalog.Revision(message.GetIndex())}) {
+		if m.shuns(from) || !m.electable(message.GetTerm(), catalog.Position{Term: message.GetLogTerm(), Revision: catalog.Revision(message.GetIndex())}) {
 			return
 		}
 	case pb.MsgApp, pb.MsgSnap, pb.MsgHeartbeat:
-		if m.needless(from, message.GetTerm()) {
-			m.withdraw()
+		if m.shuns(from) {
 			return
 		}
 		if message.GetTerm() >= m.log.hard.GetTerm() && !m.follow(from, message) {
@@ -259,7 +252,7 @@ func (m *Member) setLeader(id uint64) {
 	if m.Leading() {
 		m.resetElection()
 	}
-	m.role.leader, m.role.progress, m.role.keptUp = leader, m.now, m.now
+	m.role.leader, m.role.progress = leader, m.now
 	m.role.duties = duties{complete: leader == m.self && m.holdsEveryLog()}
 	m.role.duties.balancer.planner = placement.New(m.config.Placement)
 	if leader != nil {
@@ -281,7 +274,7 @@ func (m *Member) deliver(messages []*pb.Message) {
 		case m.self.id:
 			assert.NoError(m.node.Step(message))
 		default:
-			if m.Leading() && m.inTheWay() {
+			if m.Leading() && m.hung() {
 				continue
 			}
 			p := m.peers[to-1]
@@ -339,6 +332,9 @@ func (m *Member) propose(command *catalog.Command) bool {
 	stamped := *command
 	if stamped.Time = m.time(); stamped.Time == 0 {
 		return false
+	}
+	if command.NamesHeirs() {
+		stamped.Shaky = m.shaky()
 	}
 	if p := command.Petition; p != nil && p.Register != nil {
 		if !m.catalog.CanRegister(p.Server, p.Incarnation, p.Register) {

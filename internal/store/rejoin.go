@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -85,22 +86,30 @@ func (m *Member) checkProven() {
 }
 
 func (m *Member) tickRejoin() {
+	if m.node != nil && m.needless() {
+		m.withdraw()
+	}
 	if m.node != nil || m.start.installing {
 		return
 	}
-	if led := m.ledPeers(); len(led) > 0 {
-		m.start.stuckSince = 0
+	led := m.ledPeers()
+	if len(led) > 0 {
 		m.join(led[m.start.joins%len(led)], m.start.nonce)
-		return
 	}
+	// A leader that depends on an unsound member comes and goes, so it does not start the wait afresh.
 	switch wait, possible := m.restartWait(); {
-	case !possible:
+	case !possible || len(led) > 0 && m.soundMajority(inRaft):
 		m.start.stuckSince = 0
 	case m.start.stuckSince == 0:
 		m.start.stuckSince = m.now
-	case m.now.Sub(m.start.stuckSince) >= wait:
+	case m.now.Sub(m.start.stuckSince) >= wait && m.needsNewcomers(inRaft):
 		m.restart()
 	}
+}
+
+// needsNewcomers reports whether the store has no leader, or has a sound majority only with members that are not in yet.
+func (m *Member) needsNewcomers(in func(*peer) bool) bool {
+	return !m.led() && len(m.ledPeers()) == 0 || m.soundMajority(anyone) && !m.soundMajority(in)
 }
 
 // ledPeers returns the other members that could have a newcomer admitted.
@@ -117,7 +126,7 @@ func (m *Member) ledPeers() (led []*peer) {
 // that wait. Only a long lease does; if a leader is found after all, the old promises have carried it so far.
 func (m *Member) putsOffRestart(length time.Duration) bool {
 	waiting := func(p *peer) bool { return m.reachable(p) && !p.hello.Proven }
-	return length > absentWait && m.count(waiting) > 0 && !m.led() && len(m.ledPeers()) == 0
+	return length > absentWait && m.count(waiting) > 0 && m.needsNewcomers(proven)
 }
 
 func (m *Member) join(p *peer, nonce catalog.Nonce) {
@@ -228,13 +237,23 @@ func (m *Member) restart() {
 	m.install(image)
 }
 
-// needless reports whether our restart has come to nothing, while a leader in an earlier era does well without us.
-// One that is still restarting has no leases to lose, and may be too slow to finish in time.
-func (m *Member) needless(leader *peer, term uint64) bool {
-	return !m.start.proven && m.role.leader == nil && catalog.EraOf(term) < m.start.era && leader.hello.Led && leader.hello.Proven
+// manages reports whether a sound majority is proven, and commits entries in an era. A later
+// era, such as a straggler brings from the same restart, would only cost every server its lease again.
+func (m *Member) manages(era catalog.Era) bool {
+	return m.soundMajority(func(p *peer) bool {
+		return p.hello.Proven && p.hello.Led && catalog.EraOf(p.hello.Term) == era
+	})
 }
 
-// withdraw leaves Raft before our era can spread, and restart the others for nothing.
+// needless reports whether we are in a restart that has come to nothing, while the others manage in an earlier era.
+func (m *Member) needless() bool {
+	return slices.ContainsFunc(m.peers, func(p *peer) bool {
+		era := catalog.EraOf(p.hello.Term)
+		return era < catalog.EraOf(m.log.hard.GetTerm()) && m.manages(era)
+	})
+}
+
+// withdraw leaves Raft, and with it our era.
 // We may have voted, so this counts as a new start, which needs a nonce of its own.
 func (m *Member) withdraw() {
 	m.config.Log.Info("the store has managed without this member; waiting to be admitted instead")
@@ -260,7 +279,10 @@ func (m *Member) electable(term uint64, last catalog.Position) bool {
 	if m.config.Strict {
 		return m.all(m.reachable) && m.noLogAfter(last)
 	}
-	return !m.start.eraSince.Within(bestLogWait, m.now) || m.noLogAfter(last)
+	better := func(p *peer) bool {
+		return m.reachable(p) && last.Before(p.hello.Last) && (m.sound(p) || !m.soundMajority(inRaft))
+	}
+	return !m.start.eraSince.Within(bestLogWait, m.now) || m.count(better) == 0
 }
 
 func (m *Member) noLogAfter(last catalog.Position) bool {

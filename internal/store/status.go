@@ -91,12 +91,9 @@ func (m *Member) Status(now clock.Instant) (finish func() Status) {
 	c, past := m.catalog, &m.chronicle
 	status := Status{
 		Cluster: c.Cluster, Self: m.self.address, Revision: c.Applied.Revision, Lease: m.config.Lease, BalancerPaused: c.BalancerPaused,
-		Time: m.bestTime(), ClockOffset: m.self.hello.Wall.Time().Add(now.Sub(m.ticked)).Sub(m.bestTime().Time()), SaveTime: m.log.saveTime,
+		Time: m.bestTime(), ClockOffset: m.self.hello.Wall.Time().Add(now.Sub(m.ticked)).Sub(m.bestTime().Time()), SaveTime: m.log.syncTime(now),
 		Samples: slices.Clone(past.samples), Failovers: slices.Clone(past.failovers), FailoverCount: past.failoverCount,
 		Groups: make([]GroupStatus, 0, len(c.Groups)),
-	}
-	if len(m.log.saving) > 0 {
-		status.SaveTime = max(status.SaveTime, now.Sub(m.log.savingSince))
 	}
 	if m.role.leader != nil && m.serving() {
 		status.Leader = m.role.leader.address

@@ -112,8 +112,11 @@ type Hello struct {
 	Unpromised time.Duration `cbor:"12,keyasint,omitempty"`
 	// Direct lists the members whose Hellos and probes reach it with no detour.
 	Direct []catalog.Address `cbor:"13,keyasint,omitempty"`
-	// Steady lists the members that it has been hearing without a break.
+	// Steady lists those that have done so for a while without a break.
 	Steady []catalog.Address `cbor:"14,keyasint,omitempty"`
+	// Sound says that its disk keeps up, and that it has steady links to a majority.
+	Sound  bool `cbor:"15,keyasint,omitempty"`
+	InRaft bool `cbor:"16,keyasint,omitempty"` // It has been admitted, or has gone in with a restart.
 }
 
 // Mark says which start of a member sent a message, and when by its own clock.
