@@ -137,12 +137,23 @@ func (c *Courier) Send(now clock.Instant, to catalog.Address, request wire.Reque
 			c.hold(to, request)
 		}
 		packets.Put(room)
+	} else if !streamToo {
+		c.names.Then(string(to), func() { c.found(to, request) })
 	}
 	if streamToo && c.ofStore(to) {
 		c.toStore.Send(to, request)
 	} else if streamToo {
 		c.toServers.Send(to, request)
 	}
+}
+
+// found sends a request that waited for its peer's name. To leave that to a retry
+// would cost one for every server of the fleet, and retries are rationed.
+func (c *Courier) found(to catalog.Address, request wire.Request) {
+	c.mu.Lock()
+	delete(c.paths, netip.AddrPort{}) // All unknown names share it, so their waits would add up to a silence.
+	c.mu.Unlock()
+	c.Send(clock.Now(), to, request)
 }
 
 // choose returns where a datagram should go, if anywhere, and whether a stream should carry the request.
@@ -197,7 +208,7 @@ func (p *path) silent(now clock.Instant) bool {
 	return p.named || p.missed > fallbackMisses && now.Sub(p.since) >= patience
 }
 
-// lookUp returns an invalid address while a name is being looked up. The caller's next attempt will find it.
+// lookUp returns an invalid address while a name is being looked up.
 func (c *Courier) lookUp(to catalog.Address) netip.AddrPort {
 	peer, literal := c.parsed[to]
 	if !literal {

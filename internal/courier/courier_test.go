@@ -1,6 +1,8 @@
 package courier
 
 import (
+	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"testing"
@@ -99,5 +101,24 @@ func TestOneStreamDoesNotSpreadWhileDatagramsBringTimestamps(t *testing.T) {
 	c.streamed(trust.Server)("127.0.0.1:2", wire.Reply{Verdict: wire.Issued})
 	if _, _, stream := c.choose(clock.Now(), "127.0.0.1:3"); stream {
 		t.Error("one peer's stream brought a stream to another")
+	}
+}
+
+func TestFirstRequestToANameNeedsNoRetryAndNoStream(t *testing.T) {
+	server, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	c, start := newCourier(t, nil), clock.Now()
+	c.Send(start, catalog.Address(fmt.Sprint("localhost:", server.LocalAddr().(*net.UDPAddr).Port)), wire.Request{ID: 1, Tenant: 1, Count: 1})
+	_ = server.SetReadDeadline(time.Now().Add(10 * time.Second))
+	if _, err := server.Read(make([]byte, wire.FullPadding)); err != nil {
+		t.Fatalf("the request was lost while the name was looked up: %v", err)
+	}
+	for i := range fallbackMisses {
+		if _, _, stream := c.choose(start.Add(fallbackAfter), catalog.Address(fmt.Sprint("localhost:", 1+i))); stream {
+			t.Error("new names were taken for a peer that has long been silent")
+		}
 	}
 }

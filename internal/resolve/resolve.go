@@ -16,6 +16,7 @@ const (
 	lookupTimeout = 10 * time.Second
 	maxNames      = 8192
 	idleLifetime  = time.Minute // Before a name may make room for another.
+	maxWaiting    = 64          // For one lookup.
 )
 
 // Resolver turns peers' host names into addresses without ever making its caller wait.
@@ -33,6 +34,7 @@ type answer struct {
 	address netip.AddrPort // Invalid until a lookup succeeds.
 	at      time.Time
 	pending bool
+	waiting []func() // See Then.
 }
 
 // New returns a resolver for a socket bound to local. It tells failed of each lookup that fails, until life ends.
@@ -71,12 +73,29 @@ func (r *Resolver) Address(peer string) (address netip.AddrPort, known bool) {
 	return last.address, last.address.IsValid()
 }
 
+// Then calls do as soon as a peer that Address did not know is known, unless the present lookup fails.
+func (r *Resolver) Then(peer string, do func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch last := r.names[peer]; {
+	case last == nil:
+	case last.address.IsValid():
+		go do()
+	case last.pending && len(last.waiting) < maxWaiting:
+		last.waiting = append(last.waiting, do)
+	}
+}
+
 func (r *Resolver) refresh(peer string, last *answer) {
 	address, err := r.lookup(peer)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	last.at, last.pending = time.Now(), false
+	waiting := last.waiting
+	last.at, last.pending, last.waiting = time.Now(), false, nil
 	if err == nil {
+		for _, do := range waiting {
+			go do()
+		}
 		last.address = address
 	} else if r.life.Err() == nil {
 		r.failed(peer, err)
