@@ -89,6 +89,9 @@ func (c *Catalog) unlist(g *Group) {
 	}
 }
 
+// Leads counts the groups that a server leads, or led last.
+func (c *Catalog) Leads(server Address) int { return len(c.led[server]) }
+
 // ledBy returns the groups that some servers lead, or led last, by ID. It looks at
 // no others: hundreds of servers may register or leave in one batch of entries.
 func (c *Catalog) ledBy(servers ...*Server) (groups []*Group) {

@@ -192,7 +192,15 @@ func (s *Server) checkSource() {
 		s.life.owedSince = 0 // Not our fault.
 	}
 	// Leaving a source in the middle of a large delta would only have every member send it.
-	patience := s.interval() + l.source.transit
+	// Its promises may be waiting behind that delta, so any member's word on the size will do.
+	var transit time.Duration
+	for _, m := range l.members {
+		transit = max(transit, m.transit)
+	}
+	if l.behindSince != 0 && max(l.behindSince, l.chosen).Within(transit, s.now) {
+		return
+	}
+	patience := s.interval() + transit
 	if s.view.Cluster == 0 {
 		patience = max(patience, firstViewTimeout)
 	}

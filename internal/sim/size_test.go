@@ -38,3 +38,19 @@ func TestAServerThatIsSlowToTakeUpTheFirstGroupsKeepsThem(t *testing.T) {
 	s.expect(s.Catalog().Servers[slow.Address].State == catalog.Live, "%v was revoked while it read the first view", slow)
 	s.until("it is revoked after all", func() bool { return s.Catalog().Servers[slow.Address].State == catalog.Revoked })
 }
+
+func TestAServerKeepsToASourceWhosePromisesWaitBehindALargeDelta(t *testing.T) {
+	s, copies := beforeInit(t), 0
+	for _, member := range s.Members {
+		clogged := false
+		s.Disturb([]*Machine{member}, s.Servers[:1], Noise{Stall: true, Only: func(m *wire.Message) bool {
+			if deltas(m) {
+				copies, clogged = copies+1, true
+			}
+			return clogged
+		}})
+	}
+	s.do(s.initOperation())
+	s.Run(500 * ms)
+	s.expect(copies == 1, "the store sent %d copies of the first view to one server", copies)
+}

@@ -90,17 +90,13 @@ func (m *Member) narrate(d *catalog.Delta) {
 	if len(d.Servers) == 0 || !m.serving() || !m.Leading() && m.bestTime().Past(d.Time) > stalePatience {
 		return
 	}
-	var primaries map[catalog.Address]int
 	for _, s := range d.Servers {
 		switch c := m.contacts.byIncarnation[s.Incarnation]; {
 		case c == nil:
 		case s.State == catalog.Live:
 			m.tell().Info("server is live", "server", s.Address, "zone", s.Zone, "draining", s.Draining)
 		case s.State == catalog.Revoking && c.failing == 0:
-			if primaries == nil {
-				primaries = m.catalog.Primaries()
-			}
-			m.beginFailover(c, s.Lease, primaries[s.Address])
+			m.beginFailover(c, s.Lease, m.catalog.Leads(s.Address))
 		case s.State == catalog.Revoked && c.failing != 0:
 			m.endFailover(c, d)
 		case s.State == catalog.Revoked:

@@ -33,8 +33,15 @@ type contacts struct {
 	byIncarnation map[catalog.Incarnation]*contact
 	all           []*contact // In a fixed order.
 	swept         clock.Instant
-	// Until excused nobody is suspected: every server is busy taking up the cluster's first groups.
-	excused clock.Instant
+	excused       clock.Instant // Until then nobody is suspected.
+	excusedSince  clock.Instant // Zero once they have been judged again.
+}
+
+// excuse allows for renewals waiting behind a change as it goes out to every server. To revoke them
+// for that would be a large change too, and so on for ever. No stream of changes can hide a death for long.
+func (c *contacts) excuse(now clock.Instant, transit time.Duration) {
+	c.excusedSince = cmp.Or(c.excusedSince, now)
+	c.excused = min(max(c.excused, now.Add(transit)), c.excusedSince.Add(maxTransit))
 }
 
 type contact struct {
@@ -108,7 +115,7 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 	}
 	c.round, c.stopped = renew.Round, c.stopped || renew.Stopped
 	c.view, c.follows = catalog.Later(c.view, renew.View), renew.Follow
-	transit := m.transitTo(c.view)
+	transit := m.transitOf(m.lacking(c.view)...)
 	m.observe(c, s, renew.Well, transit)
 	if !m.serving() {
 		return
@@ -201,6 +208,9 @@ func (m *Member) passFence(c *contact) {
 // which silences all servers alike, deposes none.
 func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 	m.sweepContacts()
+	if m.now >= m.contacts.excused {
+		m.contacts.excusedSince = 0
+	}
 	var longestWell time.Duration
 	unwell := 0
 	for _, c := range m.contacts.all {

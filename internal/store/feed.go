@@ -14,10 +14,12 @@ const (
 	maxFeedBytes  = 4 << 20
 
 	// Deltas count as lost after this long, plus their transit.
-	resendTimeout  = 50 * time.Millisecond
+	resendTimeout = 50 * time.Millisecond
+	// A byte's transit is a server's time to take it up or, in a large fleet, the store's to send it to them all.
 	transitPerByte = 500 * time.Nanosecond
+	transitPerCopy = 5 * time.Nanosecond
 	// maxTransit bounds what size can add to the wait for a server that will never catch up.
-	maxTransit = 2 * time.Second
+	maxTransit = 5 * time.Second
 
 	// A delta larger than this always goes by itself, and so is never encoded again.
 	maxBatchedBytes = 8 << 10
@@ -42,23 +44,21 @@ func encode(d *catalog.Delta) encoded {
 	return encoded{d.Previous, d.Position, message, message.Freeze()}
 }
 
-func transitOf(deltas []encoded) (transit time.Duration) {
+// transitOf is how long a server is given to take up some deltas, for their size.
+func (m *Member) transitOf(deltas ...encoded) (transit time.Duration) {
+	perByte := max(transitPerByte, time.Duration(len(m.catalog.Servers))*transitPerCopy)
 	for _, d := range deltas {
-		transit += time.Duration(d.bytes) * transitPerByte
+		transit += time.Duration(d.bytes) * perByte
 	}
-	return transit
-}
-
-// transitTo is how long a server with a view is given to catch up, for the size of what it lacks.
-func (m *Member) transitTo(view catalog.Position) time.Duration {
-	return min(transitOf(m.lacking(view)), maxTransit)
+	return min(transit, maxTransit)
 }
 
 // publish sends a change to the servers that follow this member.
 func (m *Member) publish(d *catalog.Delta) {
 	f := &m.feed
-	f.deltas = append(f.deltas, encode(d))
-	f.bytes += f.deltas[len(f.deltas)-1].bytes
+	latest := encode(d)
+	f.deltas, f.bytes = append(f.deltas, latest), f.bytes+latest.bytes
+	m.contacts.excuse(m.now, m.transitOf(latest))
 	for len(f.deltas) > maxFeedDeltas || f.bytes > maxFeedBytes && len(f.deltas) > 1 {
 		f.bytes -= f.deltas[0].bytes
 		f.deltas[0], f.deltas = encoded{}, f.deltas[1:]
@@ -90,7 +90,7 @@ func (m *Member) sendDeltas(c *contact, from catalog.Position) {
 	if from == c.view {
 		c.resendAt = m.now.Add(resendTimeout)
 	}
-	c.resendAt, c.sent = c.resendAt.Add(transitOf(deltas)), m.catalog.Changed
+	c.resendAt, c.sent = c.resendAt.Add(m.transitOf(deltas...)), m.catalog.Changed
 	for len(deltas) > 0 {
 		var message *wire.Message
 		message, deltas = batch(deltas)

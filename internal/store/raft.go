@@ -288,7 +288,6 @@ func (m *Member) deliver(messages []*pb.Message) {
 
 func (m *Member) apply(e *pb.Entry) {
 	command := assert.Must(commandOf(e))
-	empty := len(m.catalog.Groups) == 0
 	result := m.catalog.Apply(positionOf(e), command)
 	m.role.progress = m.now
 	m.role.duties.applied(command)
@@ -296,9 +295,6 @@ func (m *Member) apply(e *pb.Entry) {
 	m.checkProven()
 	if result.Delta != nil {
 		m.publish(result.Delta)
-		if empty && len(m.catalog.Groups) > 0 {
-			m.contacts.excused = m.now.Add(m.transitTo(result.Delta.Previous))
-		}
 	}
 	switch {
 	case command.Boot != nil:
