@@ -50,9 +50,11 @@ func (c *Catalog) heir(g *Group, among candidates) *Server {
 		}
 		return s.Since / stamp.Second
 	}
+	served := g.Primary != "" // Then this is a drain, and there is no outage to excuse undoing another.
 	shaky := func(s *Server) bool { return slices.Contains(c.change.shaky, s.Incarnation) }
 	return slices.MinFunc(found, func(a, b *Server) int {
 		return cmp.Or(
+			falseFirst(a.Draining && served, b.Draining && served),
 			falseFirst(shaky(a), shaky(b)),
 			cmp.Compare(failed(a), failed(b)),
 			falseFirst(a.Draining, b.Draining), // The balancer finishes a drain later.

@@ -177,6 +177,18 @@ func TestDrainedServerKeepsNoPrimaryFromTransfersUnderWay(t *testing.T) {
 	}
 }
 
+func TestDrainDoesNotUndoAnother(t *testing.T) {
+	s := small(t)
+	members := s.Groups[1].Members
+	s.kill(members[1])
+	s.register(members[1], "")
+	s.do(Operation{Kind: Drain, Server: members[2]})
+	s.do(Operation{Kind: Drain, Server: members[0]})
+	if heir := s.Groups[1].Primary; heir != members[1] {
+		t.Fatalf("the group went to %s; want %s, which has failed lately but is not drained", heir, members[1])
+	}
+}
+
 func TestSplitOfAGroupWhosePrimaryIsGoingIsServedAtOnce(t *testing.T) {
 	s := small(t)
 	past := s.Groups[1].Ceiling
