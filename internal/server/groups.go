@@ -72,6 +72,7 @@ func (s *Server) followed(d *catalog.Delta) (news bool) {
 		s.config.Log.Info("registered", "lease", self.Lease, "revision", self.Revision)
 		s.life.holder, news = lease.NewHolder(self.Lease, len(s.view.Peers)), true
 		s.life.owedSince = 0
+		s.drawSource()
 		// Servers that start together should not raise together.
 		s.life.raised = max(s.now.Add(-time.Duration(s.config.Rand.Int64N(int64(raiseInterval)))), 1)
 	}

@@ -212,13 +212,14 @@ func (s *Server) checkSource() {
 	}
 }
 
-// nextSource takes the next member in turn that is any use. The first turn is random, to spread the fleet.
-func (s *Server) nextSource() {
+func (s *Server) nextSource() { s.sourceAfter(slices.Index(s.store.members, s.store.source)) }
+
+// drawSource spreads the fleet over the members. A first source is whichever answered first, and that is the same for all.
+func (s *Server) drawSource() { s.sourceAfter(s.config.Rand.IntN(len(s.store.members))) }
+
+// sourceAfter takes the next member in turn that is any use.
+func (s *Server) sourceAfter(at int) {
 	l := &s.store
-	at := slices.Index(l.members, l.source)
-	if at < 0 {
-		at = s.config.Rand.IntN(len(l.members))
-	}
 	for _, wantLed := range []bool{true, false} {
 		for i := range l.members {
 			if m := l.members[(at+1+i)%len(l.members)]; s.audible(m) && (m.led || !wantLed) {

@@ -54,3 +54,27 @@ func TestAServerKeepsToASourceWhosePromisesWaitBehindALargeDelta(t *testing.T) {
 	s.Run(500 * ms)
 	s.expect(copies == 1, "the store sent %d copies of the first view to one server", copies)
 }
+
+func TestAFleetDoesNotAllFollowTheMemberThatAnsweredFirst(t *testing.T) {
+	t.Parallel()
+	s := story{NewWorld(Setup{Size: Size{Servers: 30, Groups: 30, Tenants: 30}, Seed: 1, Members: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
+	s.until("every server has registered", func() bool { return len(s.Catalog().Servers) == len(s.Servers) })
+	for _, m := range s.Servers {
+		m.Kill()
+	}
+	s.Disturb(s.Servers, s.Members[1:], Noise{Late: 1, Delay: 30 * ms})
+	for _, m := range s.Servers {
+		m.Start()
+	}
+	s.Run(3000 * ms)
+	sent := 0
+	s.Disturb(s.Members[:1], s.Servers, Noise{Only: func(m *wire.Message) bool {
+		if deltas(m) {
+			sent++
+		}
+		return false
+	}})
+	s.do(s.initOperation())
+	s.Run(100 * ms)
+	s.expect(sent <= 20, "the nearest member sent the first view to %d of 30 servers", sent)
+}
