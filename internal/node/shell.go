@@ -52,6 +52,8 @@ type shell struct {
 	network  Network
 	gate     *ticket.Gate // Nil without TLS.
 
+	turnstile turnstile
+
 	mu      sync.Mutex
 	timer   *time.Timer
 	armed   clock.Instant // The deadline that timer is set for.
@@ -62,11 +64,13 @@ type shell struct {
 }
 
 func (s *shell) listen(network Network, readers int) (err error) {
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 1+readers+spareThreads))
+	cores := runtime.GOMAXPROCS(0)
+	s.turnstile.line = make(chan struct{}, passingPerCore*cores)
+	runtime.GOMAXPROCS(max(cores, 1+readers+spareThreads))
 	s.network = network
 	s.endpoint, err = transport.Listen(transport.Config{
 		Listen: network.Listen, Advertise: network.Advertise, Receive: s.receive, Requests: s.newReader, Readers: readers, Log: s.log,
-		Credentials: network.Credentials,
+		Credentials: network.Credentials, Admit: s.admit,
 	})
 	return err
 }
@@ -109,7 +113,7 @@ func (s *shell) do(event func(now clock.Instant)) {
 	var usual [1]wire.Answer
 	s.mu.Lock()
 	if answers := s.step(usual[:0], event); len(answers) > maxInlineAnswers {
-		go deliverAll(slices.Clone(answers)) // Only the copy is on the heap.
+		go deliverBacklog(slices.Clone(answers)) // Only the copy is on the heap.
 	} else {
 		deliverAll(answers)
 	}
@@ -195,11 +199,6 @@ func (s *shell) receive(sender transport.Sender, payload []byte) {
 			s.core.Step(now, from, message)
 		}
 	})
-}
-
-// Ask implements api.Oracle.
-func (s *shell) Ask(request wire.Request, reply func(wire.Reply)) {
-	s.do(func(now clock.Instant) { s.core.Ask(now, request, reply) })
 }
 
 // await polls the core until done, and reports whether that was within limit.

@@ -77,8 +77,6 @@ func refusal(req wire.Request, reply wire.Reply) error {
 		return status.Errorf(codes.PermissionDenied, "this certificate is limited to other tenants than %d", req.Tenant)
 	case reply.Verdict == wire.WrongCluster:
 		return status.Error(codes.FailedPrecondition, "another cluster now has this address; make a new client to join it")
-	case reply.Verdict == wire.Forbidden:
-		return status.Errorf(codes.PermissionDenied, "this client's certificate does not cover tenant %d", req.Tenant)
 	case req.Tenant == 0 || req.Tenant == noKeyspace:
 		return status.Error(codes.InvalidArgument, "the client needs a keyspace: give it a tenant's ID, from 1")
 	case reply.Verdict == wire.UnknownTenant:

@@ -105,6 +105,7 @@ func (t *timestamps) answer(ctx context.Context, p *tsopb.TsoRequest) (*tsopb.Ts
 //
 // The client cannot be redirected, so a server whose tenant has gone elsewhere
 // relays for it, as a standby would, until the client's own refresh finds the primary.
+// A refusal is retried only where that can help: not under overload, nor at a store member, which never issues.
 func (t *timestamps) reserve(ctx context.Context, req wire.Request) (stamp.Timestamp, error) {
 	for began := time.Now(); ; {
 		reply, err := t.Ask(ctx, req)
@@ -119,7 +120,7 @@ func (t *timestamps) reserve(ctx context.Context, req wire.Request) (stamp.Times
 			return 0, refusal(req, reply)
 		case reply.Verdict == wire.Redirected && t.Member == nil:
 			req.Quiet, req.Group, req.Seen = true, reply.Route.Group, reply.Route.Seen
-		case reply.Verdict == wire.Refused:
+		case reply.Verdict == wire.Refused && reply.Reason != wire.Overloaded && t.Member == nil:
 			time.Sleep(retryPause)
 		default:
 			return 0, refusal(req, reply)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,7 @@ func (e *Endpoint) acceptStreams() {
 		}
 		if g := e.lobby.enter(conn, conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()); g != nil {
 			go e.route(g)
+			runtime.Gosched() // Or the kernel's whole backlog would become goroutines at once.
 		} else {
 			e.log.warn("refused a connection: too many are open", "source", conn.RemoteAddr())
 			conn.Close()
@@ -56,10 +58,18 @@ func (e *Endpoint) route(g *guest) {
 		}
 		g.Close()
 	case bytes.Equal(g.opening, []byte(http2Preface)):
-		e.grpc.admit(g)
+		e.usher(g, e.grpc)
 	default:
-		e.http.admit(g)
+		e.usher(g, e.http)
 	}
+}
+
+// usher takes a client to its door, when its turn has come.
+func (e *Endpoint) usher(g *guest, to *door) {
+	if g.admit = e.admit; g.admit != nil {
+		g.admit()
+	}
+	to.admit(g)
 }
 
 // greet finds out who a guest is, and how its protocol opens. Under TLS, one that does not use it stays a stranger.

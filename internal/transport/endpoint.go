@@ -43,6 +43,9 @@ type Config struct {
 	Requests func(*udp.Socket) Requests
 	Readers  int
 
+	// Admit, if set, paces HTTP and gRPC. A new connection waits for it to return, and so does whatever one reads.
+	Admit func()
+
 	Log *slog.Logger
 }
 
@@ -61,6 +64,7 @@ type Endpoint struct {
 	tcp        *net.TCPListener
 	udp        []*udp.Socket // The first is for peers.
 	requests   func(*udp.Socket) Requests
+	admit      func()
 	http, grpc *door
 	names      *resolve.Resolver
 	dialer     net.Dialer
@@ -100,6 +104,7 @@ func Listen(config Config) (*Endpoint, error) {
 		tcp:       tcp,
 		udp:       sockets,
 		requests:  config.Requests,
+		admit:     config.Admit,
 		dialer:    dialerFrom(local),
 		closing:   make(chan struct{}),
 		links:     map[string]*link{},

@@ -243,3 +243,35 @@ func TestHTTPAndGRPCShareThePort(t *testing.T) {
 	_, err = healthpb.NewHealthClient(client).Check(ctx, &healthpb.HealthCheckRequest{})
 	must(t, err)
 }
+
+func TestPeersPassWhileClientsWaitTheirTurn(t *testing.T) {
+	a, b := start(t, anyPort), listen(t, anyPort)
+	waiting, turn := make(chan string), make(chan struct{})
+	b.admit = func() { waiting <- ""; <-turn }
+	b.Start()
+	client, err := net.Dial("tcp", b.Address())
+	must(t, err)
+	defer client.Close()
+	heard := make(chan string, 2)
+	go func() {
+		if conn, err := b.HTTP().Accept(); err == nil {
+			defer conn.Close()
+			for buffer := make([]byte, 100); len(heard) < cap(heard); {
+				n, _ := conn.Read(buffer)
+				heard <- string(buffer[:n])
+			}
+		}
+	}()
+
+	for i, said := range []string{"as it connects", "and at each read"} {
+		_, err = io.WriteString(client, said)
+		must(t, err)
+		next(t, waiting)
+		a.Send(b.Address(), []byte("renew"))
+		if b.expect(t, a, "renew"); len(heard) > i {
+			t.Fatalf("%q was passed on before its turn", said)
+		}
+		turn <- struct{}{}
+		await(t, "it is passed on", func() bool { return len(heard) > i })
+	}
+}

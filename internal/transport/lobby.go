@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,7 @@ type guest struct {
 	socket   *net.TCPConn
 	opening  []byte // Taken by sniff, and given back by Read.
 	identity trust.Identity
+	admit    func() // See Config. Nil for a peer.
 
 	lobby  *lobby
 	source netip.Addr
@@ -101,12 +103,17 @@ func (g *guest) welcome(identity trust.Identity) {
 func (g *guest) Identity() trust.Identity { return g.identity }
 
 func (g *guest) Read(p []byte) (int, error) {
-	if len(g.opening) == 0 {
-		return g.Conn.Read(p)
+	if len(g.opening) > 0 {
+		n := copy(p, g.opening)
+		g.opening = g.opening[n:]
+		return n, nil
 	}
-	n := copy(p, g.opening)
-	g.opening = g.opening[n:]
-	return n, nil
+	n, err := g.Conn.Read(p)
+	// Hanging up makes work too. A deadline is how net/http takes back a read, after every request.
+	if g.admit != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		g.admit()
+	}
+	return n, err
 }
 
 // CloseWrite lets net/http end a connection without a reset that could destroy its last response.

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/stream"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+	"github.com/ledgerline/tso/proto/pd/tsopb"
+)
+
+var depth = flag.Uint64("depth", 16, "requests that a stream keeps outstanding")
+
+// doors each ask on one connection until it breaks.
+var doors = map[string]func(context.Context, *client) error{
+	"library":  overLibrary,
+	"stream":   overGRPC(overStream),
+	"unary":    overGRPC(overUnary),
+	"pd":       overGRPC(overPD),
+	"http":     func(_ context.Context, c *client) error { return overHTTP(c, "keep-alive") },
+	"http-new": func(_ context.Context, c *client) error { return overHTTP(c, "close") },
+}
+
+// overLibrary alone is polite: a call a second.
+func overLibrary(ctx context.Context, c *client) error {
+	library, err := tso.Dial(ctx, c.to, tso.WithStreamsOnly())
+	if err != nil {
+		return err
+	}
+	defer library.Close()
+	for ; ; time.Sleep(time.Second) {
+		if _, err := library.Next(ctx, tso.TenantID(c.tenant)); err != nil {
+			return err
+		}
+		c.got(true)
+	}
+}
+
+func overGRPC(converse func(context.Context, *client, *grpc.ClientConn) error) func(context.Context, *client) error {
+	return func(ctx context.Context, c *client) error {
+		conn, err := stream.Connect(c.address(), nil, 0)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		return converse(ctx, c, conn)
+	}
+}
+
+func overStream(ctx context.Context, c *client, conn *grpc.ClientConn) error {
+	s, err := tsov1.NewOracleClient(conn).ReserveStream(ctx)
+	for id := uint64(1); err == nil; id++ {
+		if err = s.Send(&tsov1.ReserveStreamRequest{Id: id, Tenant: c.tenant, Count: 1, Leased: true}); err != nil || id < *depth {
+			continue
+		}
+		var reply *tsov1.ReserveStreamResponse
+		if reply, err = s.Recv(); err == nil {
+			c.got(reply.Verdict != tsov1.Verdict_VERDICT_REFUSED)
+		}
+	}
+	return err
+}
+
+func overUnary(ctx context.Context, c *client, conn *grpc.ClientConn) error {
+	for oracle := tsov1.NewOracleClient(conn); ; {
+		_, err := oracle.Reserve(ctx, &tsov1.ReserveRequest{Tenant: c.tenant, Count: 1})
+		c.got(err == nil || status.Code(err) == codes.FailedPrecondition)
+		if status.Code(err) == codes.Unavailable {
+			time.Sleep(50 * time.Millisecond) // It may have failed without leaving this process.
+		}
+	}
+}
+
+func overPD(ctx context.Context, c *client, conn *grpc.ClientConn) error {
+	s, err := tsopb.NewTSOClient(conn).Tso(ctx)
+	for err == nil {
+		if err = s.Send(&tsopb.TsoRequest{Header: &tsopb.RequestHeader{KeyspaceId: uint32(c.tenant)}, Count: 1}); err == nil {
+			_, err = s.Recv()
+			c.got(err == nil)
+		}
+	}
+	return err
+}
+
+func overHTTP(c *client, connection string) error {
+	conn, err := net.Dial("tcp", c.address())
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	request := fmt.Appendf(nil, "POST /v1/tenants/%d/timestamps HTTP/1.1\r\nHost: localhost\r\nConnection: %s\r\n\r\n", c.tenant, connection)
+	for responses := bufio.NewReader(conn); ; {
+		if _, err := conn.Write(request); err != nil {
+			return err
+		}
+		response, err := http.ReadResponse(responses, nil)
+		if err != nil {
+			return err
+		}
+		_, _ = io.Copy(io.Discard, response.Body)
+		if c.got(response.StatusCode != http.StatusServiceUnavailable); response.Close {
+			return io.EOF
+		}
+	}
+}

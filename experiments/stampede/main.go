@@ -1,0 +1,76 @@
+// Stampede loads a cluster through one door, with many connections that all start at once and never back off.
+// It is the load behind journal/admission.md; run.sh gives it a cluster.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// tally is what the crowd got.
+type tally struct {
+	issued, other, broken atomic.Int64
+	answered              atomic.Int64 // Clients that have had a timestamp, or at a member a redirect.
+	last                  atomic.Int64 // When the last of those had its first, in ms.
+}
+
+// client is one of the crowd.
+type client struct {
+	*tally
+	began  time.Time
+	to     []string
+	tenant uint64
+	once   sync.Once
+}
+
+// got counts an answer.
+func (c *client) got(useful bool) {
+	if !useful {
+		c.other.Add(1)
+		return
+	}
+	c.issued.Add(1)
+	c.once.Do(func() {
+		c.answered.Add(1)
+		c.last.Store(time.Since(c.began).Milliseconds())
+	})
+}
+
+func (c *client) address() string { return c.to[rand.IntN(len(c.to))] }
+
+func main() {
+	door := flag.String("door", "library", "library, stream, unary, pd, http or http-new")
+	to := flag.String("to", "", "the addresses to load; for the library, the store's")
+	clients := flag.Int("clients", 4000, "each has a connection of its own")
+	tenants := flag.Uint64("tenants", 1000, "each client asks for one of 1 to this")
+	duration := flag.Duration("for", 10*time.Second, "how long")
+	flag.Parse()
+	converse := doors[*door]
+	if converse == nil {
+		flag.Usage()
+		os.Exit(2)
+	}
+
+	t, began := new(tally), time.Now()
+	for range *clients {
+		c := &client{tally: t, began: began, to: strings.Split(*to, ","), tenant: 1 + rand.Uint64N(*tenants)}
+		go func() {
+			for {
+				_ = converse(context.Background(), c)
+				t.broken.Add(1)
+				time.Sleep(50 * time.Millisecond)
+			}
+		}()
+	}
+	time.Sleep(*duration)
+	fmt.Printf("served/s %.0f  refused/s %.0f  broken %d  unserved %d  last-served-ms %d\n",
+		float64(t.issued.Load())/duration.Seconds(), float64(t.other.Load())/duration.Seconds(),
+		t.broken.Load(), int64(*clients)-t.answered.Load(), t.last.Load())
+}

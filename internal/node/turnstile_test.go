@@ -1,0 +1,53 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/server"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+func TestLongLineRefusesAFloodAndNotItsNeighbour(t *testing.T) {
+	const flood, neighbour, asks = 1, 2, 100
+	core, err := server.New(server.Config{Store: []catalog.Address{"member:1"}, Rand: newRand()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &shell{core: core, outbox: &core.Outbox, after: func() {}}
+	// A count of zero has the core answer at once, though it knows no store.
+	refused := func(tenant catalog.TenantID, times int) (n int) {
+		replies := make(chan wire.Reply, 1)
+		for range times {
+			s.Ask(wire.Request{Tenant: tenant}, func(reply wire.Reply) { replies <- reply })
+			if reply := <-replies; reply.Verdict == wire.Refused && reply.Reason == wire.Overloaded {
+				n++
+			}
+		}
+		return n
+	}
+	var now clock.Instant
+	lineFor := func(rounds int, long bool) (floodRefused int) {
+		for range rounds {
+			now = now.Add(10 * time.Millisecond)
+			s.turnstile.shedder.Read(now, long)
+			floodRefused = refused(flood, asks)
+			if refused(neighbour, 1) > 0 {
+				t.Fatal("a tenant that asked once was refused")
+			}
+		}
+		return floodRefused
+	}
+
+	if n := lineFor(20, false); n > 0 {
+		t.Errorf("with a short line, %d of %d requests were refused", n, asks)
+	}
+	if n := lineFor(20, true); n == 0 || n == asks {
+		t.Errorf("with a long line, %d of the flood's %d requests were refused; want some", n, asks)
+	}
+	if n := lineFor(50, false); n > 0 {
+		t.Errorf("after the line had gone, %d of %d requests were still refused", n, asks)
+	}
+}
