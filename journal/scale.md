@@ -11,7 +11,7 @@ and built two gauges: `tso bench size` for real processes, and `BenchmarkCost`, 
 | a member copied a 4 MB view for each of its followers | reading | a delta is one message, encoded once | not isolated | |
 | a server decoded that view under its lock | reading | the shell decodes it, as it does any message | not isolated | 27–78 ms remain |
 | a server that lacked a delta for 42 ms asked the next member, which sent it too | reading | a promise says how long the missing bytes may take | | 1 copy, in a test |
-| a server slow to take up the first view was revoked for it | reading | nobody is suspected meanwhile: 2 s at most, once in a cluster's life | | in a test |
+| a server slow to take up the first view was revoked for it | reading | nobody is suspected meanwhile (since widened: see below) | | in a test |
 | members' logs grow alike, so all took their snapshots at once (33–87 ms) | reading | each compacts a sixteenth sooner than the one before | | not measured |
 
 Left alone, at that size: `status` (11–15 ms), and ticks and planning rounds, which stay under 13 ms.
@@ -27,5 +27,49 @@ longest steps were 1.8 s (member) and 2.6 s (server) before, and 2.3 and 3.9 s a
 why: in 1.5 s of waiting a process had run for about 0.2 s. The machine had a load average over 100, and `init` wakes every
 process at once. A member's resident memory did fall, from 236 MiB to 102–111. Hence the benchmark in processor time.
 
-**Open.** That machine never ran 240 servers without needless failovers. Starvation is the likely cause, but each
-failover sends three deltas to every server, so an overloaded fleet adds to its own load. I could not tell the two apart there.
+That machine never ran 240 servers without needless failovers, and I could not tell starvation from a fleet that adds to its own load.
+
+## 606 real servers
+
+Five members on 4-core VMs; six 8-core VMs with 100 servers each and a one-core VM with 6, in three zones; 20,000 groups, 400,000
+tenants, the default lease. The VMs' network is tunnelled on their own cores, and their speeds differ. A server had a twelfth of a core, and used a quarter of that at rest.
+
+**The first `init` brought the fleet down, with no load at all**: 1,200 failovers in 20 s, and no end. Servers spent 86% of their
+CPU on messages from the store, mostly decoding views. The first view is 3.9 MB, and renewals and promises wait behind it.
+
+| found | change | before | after |
+|---|---|---|---|
+| A server whose source fell silent behind a large delta asked the next member, which sent it too | it waits out the transit first | 3 copies, in a test | 1 |
+| Transit allowed for one server's decoding, not for sending to hundreds; and only the first view was excused, though a mass failover is as large | transit grows with the fleet, and every change excuses its own, 5 s at most | collapse (both rows together) | 0 needless failovers at `init` in 8 starts, 13 and 129 in two more |
+| Every server followed the member that answered first: the random choice was among those heard so far, which was one | it draws again when it registers | one member sent 2.2 GB at `init` | 0.35 GB |
+| A client dropped its first request to each host name, and retries are rationed | the request goes when the name is known | 11–21 s to meet 100 servers | about 3 s |
+
+The excuse has a price: when hundreds die at once and are revoked in two batches, the second waits for the first to go out.
+The misses of unknown names also added up to a silence that opens a stream, which may be what [opened the first one](peak.md) at the peak.
+Compressing views was measured and dropped: 2.7 times smaller at best, for 43 ms more under a member's lock and 40 in each server.
+
+Afterwards all 606 registered within 1 s of the last machine's start, and `init` took 0.2 to 0.4 s. A member used 0.6 to 0.8 of a core and about
+200 MiB. In three runs, of 6,000 to 27,000 requests a second, no check found a violation:
+
+| event | longest wait, ms |
+|---|---|
+| 6 servers lose power; are cut off | 247; 384 |
+| 100 are paused for 4 s | 565, 591 |
+| 100 lose power | 697 |
+| a member loses power | 89 |
+| a zone of 200 is cut off for 8 s | 1,058, 1,187 |
+
+No server that was left alone was revoked. In one run 12 that had just come back, together with 100 or 200 others, were revoked a second time.
+In the run at 6,000, half the load came from a one-core generator that was full already. It fell behind for good after the zone's cut, and gave no report.
+In a fleet this large a confirmed request waits for the routine renewal, up to 42 ms, so p99 is about that while groups move to servers that a client has not met.
+
+**Open: a restart of the whole store, at this size and under load, breaks the 10 s promise.** All members lost power for 2 s, at 27,000
+requests a second. Every server then takes in 20,000 revoked groups and 606 registrations, while clients send four to seven messages a request.
+The servers' VMs ran out of CPU, and each needless failover gave all of them more to do. Of seven trials two recovered, with waits of 18 and 21 s; five had not when the
+load ended, some 35 s later. It may be milder with more CPU for each server; that was not tried. Tried, to no clear effect, and dropped:
+
+- Sparing silent servers for 3 s, or 6.7 s, while an eighth of the fleet keeps failing and coming back (three trials, none recovered).
+- Keeping 16 MB of deltas, not 4 (recovered, as did one of two trials without it).
+- No resend and no change of source while a server's view still advances (did not recover).
+
+Since sparing servers did not end it, I suspect the clients' retries and relays more than the revocations.

@@ -56,25 +56,23 @@ func TestAServerKeepsToASourceWhosePromisesWaitBehindALargeDelta(t *testing.T) {
 }
 
 func TestAFleetDoesNotAllFollowTheMemberThatAnsweredFirst(t *testing.T) {
-	t.Parallel()
-	s := story{NewWorld(Setup{Size: Size{Servers: 30, Groups: 30, Tenants: 30}, Seed: 1, Members: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
-	s.until("every server has registered", func() bool { return len(s.Catalog().Servers) == len(s.Servers) })
+	s := tell(t, func(setup *Setup) { setup.Servers, setup.Members, setup.Lease = 30, 3, 250*ms })
 	for _, m := range s.Servers {
 		m.Kill()
 	}
-	s.Disturb(s.Servers, s.Members[1:], Noise{Late: 1, Delay: 30 * ms})
+	s.Disturb(s.Servers, s.Members[1:], Noise{Late: 1, Delay: 10 * ms})
+	s.Run(500 * ms)
 	for _, m := range s.Servers {
 		m.Start()
 	}
 	s.Run(3000 * ms)
-	sent := 0
-	s.Disturb(s.Members[:1], s.Servers, Noise{Only: func(m *wire.Message) bool {
-		if deltas(m) {
-			sent++
+	followers := map[catalog.Incarnation]bool{}
+	s.Disturb(s.Servers, s.Members[:1], Noise{Only: func(m *wire.Message) bool {
+		if m != nil && m.Renew != nil && m.Renew.Follow {
+			followers[m.Renew.Incarnation] = true
 		}
 		return false
 	}})
-	s.do(s.initOperation())
 	s.Run(100 * ms)
-	s.expect(sent <= 20, "the nearest member sent the first view to %d of 30 servers", sent)
+	s.expect(len(followers) <= 20, "%d of 30 servers follow the nearest member", len(followers))
 }
