@@ -40,7 +40,7 @@ CPU on messages from the store, mostly decoding views. The first view is 3.9 MB,
 | found | change | before | after |
 |---|---|---|---|
 | A server whose source fell silent behind a large delta asked the next member, which sent it too | it waits out the transit first | 3 copies, in a test | 1 |
-| Transit allowed for one server's decoding, not for sending to hundreds; and only the first view was excused, though a mass failover is as large | transit grows with the fleet, and every change excuses its own, 5 s at most | collapse (both rows together) | 0 needless failovers at `init` in 8 starts, 13 and 129 in two more |
+| Transit allowed for one server's decoding, not for sending to hundreds; and only the first view was excused, though a mass failover is as large | transit grows with the fleet, and every change excuses its own, 5 s at most | collapse (both rows together) | 0 needless failovers at `init` in 7 starts, 13 and 129 in two more (some with the trial changes below) |
 | Every server followed the member that answered first: the random choice was among those heard so far, which was one | it draws again when it registers | one member sent 2.2 GB at `init` | 0.35 GB |
 | A client dropped its first request to each host name, and retries are rationed | the request goes when the name is known | 11–21 s to meet 100 servers | about 3 s |
 
