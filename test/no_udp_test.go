@@ -32,6 +32,17 @@ func TestClusterServesAndFailsOverWithNoUDPAnywhere(t *testing.T) {
 	}
 }
 
+// Clients have to find out both at once: that silence means no UDP, and that it means no primary.
+func TestPrimaryDiesJustAsUDPIsBlockedEverywhere(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{Lease: longLease, Network: true}})
+	r.pushAhead(1)
+	primary, everyone := r.primary(1), r.Network().Others()
+
+	r.Network().Impair(everyone, everyone, noUDP)
+	primary.Kill()
+	r.servesAll()
+}
+
 // The side that sends in vain goes on hearing the other, so it has to be told.
 func TestClusterServesWithUDPBlockedOneWay(t *testing.T) {
 	for name, ends := range map[string]func(members, servers []string) (from, to []string){
