@@ -43,10 +43,10 @@ With those too: 53 episodes, 2,443,988 calls and 3,167 operations. The machine h
 | A new client that asked for 2,040 tenants at once waited 7 s, and over 14 s with a member dead | Redirects earned no retries. 2.2 s at worst since | `TestCrowdOfNewTenants…` |
 | By reading, then as a story: a lone server never registered | Its source heard the leader but could not reach it, and a quiet log hid that | `TestServerRegistersThough…` |
 
-**Limits that remain**, all in [guarantees.md](../docs/guarantees.md):
+**Limits that remained**; [guarantees.md](../docs/guarantees.md) has those that still do:
 
 - With UDP blocked among all members, or everywhere, service stops, though TCP passes. Three episodes demanded it, and
-  failed. The manual asks for both, so they now demand only safety, and service once it is mended. No fallback was built.
+  failed. The manual asks for both, so they now demand only safety, and service once it is mended. [A fallback](fallback.md) was built after the second round.
 - An HTTP client that follows only `Location` is not served while the primary is hidden from it alone.
 - Under a 3 s lease recoveries can add up. One simulated run in 4,000 missed 10 s with no new fault: a restart, a lossy
   server, then a hidden one. Now that a server gives its lease back, none of 4,000 did; but nothing bounds the sum.

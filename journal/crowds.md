@@ -54,7 +54,7 @@ begun just as its time runs out. Now one that has waited 2 s is turned away befo
 ## What is left
 
 - A store with too little CPU for a crowd's handshakes still takes over 10 s.
-- Nothing sheds streams, or puts renewals before them. In all three runs of the streams' last row the server's lease lapsed, for 1.7 to
-  4.9 s at a stretch, which would also stop clients that were being served. Give members cores of their own where UDP is blocked.
+- In all three runs of the streams' last row the server's lease lapsed, for 1.7 to 4.9 s at a stretch. That was mended
+  later: see [admission.md](admission.md).
 - A new stream client whose first member is paused or cut off waits up to 2 s, where it waited 50 ms.
 - None of this was repeated across machines.

@@ -20,6 +20,12 @@ position that the route was read at, and a process that knows less waits to catc
 **A unary redirect is `FAILED_PRECONDITION`.** gRPC has no code for it. `UNAVAILABLE` would make stock retry policies
 ask the same process for ever.
 
+**A client that follows only `Location`** is not served while the primary is up but hidden from it. Relaying at the first
+process would serve it, but the HTTP interface says that the wrong process answers 307, and every request of such clients
+would pass through the store. Naming a standby to a client that comes back is a guess: one that keeps no route comes back after
+success too. It would also come too late for a client that tries each member in turn, or has a long timeout. So this stays an
+exception, and the redirect lists the standbys.
+
 **A full stream stops reading.** At 1,024 unanswered requests the choice is to refuse or to wait. A refusal is one
 more reply to queue for a client that may not be reading, so only waiting bounds memory.
 

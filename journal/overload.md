@@ -35,7 +35,7 @@ less than 40% of what it did before it began.
 Bare datagrams do not react. So we offered 300,000 requests a second through the library, from 8,000 clients on four
 machines, to 4-core servers whose network ran in software on the same cores.
 
-1. **Clients took overload for blocked UDP,** and after a second's silence dialled gRPC streams, which nothing sheds. The
+1. **Clients took overload for blocked UDP,** and after a second's silence dialled gRPC streams, which nothing then shed. The
    server grew to 460 MiB. A path that has ever answered now gets five seconds, and the server stayed at 29 MiB.
 2. **Clients that had waited a second asked the store the way,** four times a second each. We saw that in the code, not
    in a figure. Now they do not while the same primary still issues to them.
@@ -70,4 +70,5 @@ several tenants in one message.
 - Relays share the peers' socket. One standby can no longer fill it, but dozens together might.
 - Nothing damps claims between two servers if the network itself delays relays by over 300 ms.
 - Under an even overload a polite client loses to those that never back off: its p99 is about a second.
-- Streams are not shed, so a stampede of stream clients can starve a small store for seconds: see [crowds.md](crowds.md).
+
+Connections were left out of all this at first; [admission.md](admission.md) has how they are held back.
