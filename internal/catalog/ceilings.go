@@ -80,7 +80,7 @@ func (c *Catalog) restart(r *Restart, elapsed stamp.Timestamp) {
 		return
 	}
 	for _, t := range c.Transfers {
-		if t.Kind == Advance && !r.Complete {
+		if t.Kind == Advance && !r.Complete && (!t.Unheld || t.Announced != 0) {
 			c.Horizon.jump(t.To + elapsed)
 		}
 	}

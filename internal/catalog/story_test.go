@@ -109,11 +109,15 @@ func (s *story) ask(ops ...Operation) RequestID {
 	return RequestID(s.drawn)
 }
 
+// hold says that every store member has saved all entries so far.
+func (s *story) hold() { s.commit(Command{Held: &Held{Revision: s.Applied.Revision}}) }
+
 // settle plays a healthy cluster until no transfer moves.
 func (s *story) settle() {
 	for before := (Position{}); len(s.Transfers) > 0 && before != s.Changed; {
 		before = s.Changed
-		s.commit(Command{Held: &Held{Revision: s.Applied.Revision}})
+		s.hold()
+		s.hold()
 		for _, server := range s.ServersWhere(nil) {
 			s.confirm(server.Address)
 		}

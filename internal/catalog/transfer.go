@@ -34,6 +34,9 @@ type Transfer struct {
 	// Unheld keeps an advance queued until every store member has saved it. It is
 	// the one jump that a restart from an old disk could not bound by the clock.
 	Unheld bool `cbor:"7,keyasint,omitempty"`
+	// Announced is the entry that says they have; they must all save that one too. A restart that does not find it
+	// makes no jump for the advance, which a second restart, from other disks, might know nothing of.
+	Announced Revision `cbor:"8,keyasint,omitempty"`
 
 	// These last only for the entry being applied.
 	confirmed, ended bool
@@ -60,8 +63,19 @@ func (c *Catalog) fence(s *Server, upTo Revision) {
 
 func (c *Catalog) hold(upTo Revision) {
 	for _, t := range c.Transfers {
-		t.Unheld = t.Unheld && t.Submitted > upTo
+		switch {
+		case !t.Awaits(upTo):
+		case t.Announced == 0:
+			t.Announced = c.Applied.Revision
+		default:
+			t.Unheld = false
+		}
 	}
+}
+
+// Awaits reports whether it would help the transfer that every store member has saved the log up to a revision.
+func (t *Transfer) Awaits(held Revision) bool {
+	return t.Unheld && max(t.Submitted, t.Announced) <= held
 }
 
 // advanceTransfers takes every step that can be taken now.
@@ -153,7 +167,8 @@ func (c *Catalog) replan(t *Transfer) bool {
 		return false
 	}
 	for _, next := range needed {
-		next.Request, next.Submitted, next.Queued, next.Unheld = t.Request, t.Submitted, t.Queued, t.Unheld
+		next.Request, next.Submitted, next.Queued = t.Request, t.Submitted, t.Queued
+		next.Unheld, next.Announced = t.Unheld, t.Announced
 	}
 	c.Transfers = append(c.Transfers, needed...)
 	c.end(t, Outcome{Err: err})

@@ -451,3 +451,23 @@ func TestServerThatSawLostEntriesIsGivenTheNewErasView(t *testing.T) {
 	witness.Resume()
 	s.until("it has registered again", func() bool { return s.Catalog().Servers[witness.Address].State == catalog.Live })
 }
+
+func TestAdvanceThatOneRestartFoundDoesNotSendTimestampsBackInTheNext(t *testing.T) {
+	s := tell(t)
+	leader, followers := s.Leader(), s.followers()
+	swapped := followers[0]
+	backup := swapped.Backup()
+	each(followers, (*Machine).PowerOff)
+	s.begin(s.advance(2, day)) // Only the leader saves it.
+	s.Run(10 * ms)
+	reboot(leader)
+	swapped.Start()
+	s.Run(4 * time.Second)
+	s.served()
+
+	each(slices.Concat(s.Servers, []*Machine{leader}), (*Machine).PowerOff)
+	swapped.SwapDisk(backup)
+	each(slices.Concat(s.Servers, followers), (*Machine).Start)
+	s.Run(4 * time.Second)
+	s.served()
+}

@@ -123,15 +123,14 @@ func (m *Member) agreed(state catalog.ServerState, listed func(*peer) []catalog.
 
 // releaseAdvances tells the catalog when every member has saved an advance.
 func (m *Member) releaseAdvances() {
-	oldest := slices.IndexFunc(m.catalog.Transfers, func(t *catalog.Transfer) bool { return t.Unheld })
-	if oldest < 0 || !m.all(m.voter) {
+	if !slices.ContainsFunc(m.catalog.Transfers, func(t *catalog.Transfer) bool { return t.Unheld }) || !m.all(m.voter) {
 		return
 	}
 	held := catalog.Revision(math.MaxUint64)
 	for _, progress := range m.node.Status().Progress {
 		held = min(held, catalog.Revision(progress.Match))
 	}
-	if held >= m.catalog.Transfers[oldest].Submitted {
+	if slices.ContainsFunc(m.catalog.Transfers, func(t *catalog.Transfer) bool { return t.Awaits(held) }) {
 		m.proposeOnce(&m.role.duties.held, &catalog.Command{Held: &catalog.Held{Revision: held}})
 	}
 }
