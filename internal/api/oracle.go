@@ -27,7 +27,8 @@ type oracleService struct {
 
 func (s *oracleService) Reserve(ctx context.Context, p *tsov1.ReserveRequest) (*tsov1.ReserveResponse, error) {
 	route := convert.RouteFromProto(p.Route)
-	req := wire.Request{Tenant: catalog.TenantID(p.Tenant), Count: p.Count, Group: route.Group, Seen: route.Seen}
+	// A client that knows the primary, and yet asks a standby, has had no answer there. An old route is still redirected.
+	req := wire.Request{Tenant: catalog.TenantID(p.Tenant), Count: p.Count, Group: route.Group, Seen: route.Seen, Quiet: route.Group != 0}
 	reply, err := ask(ctx, s.oracle, req)
 	if err != nil {
 		return nil, status.FromContextError(err).Err()

@@ -68,7 +68,7 @@ func TestUnaryCallAtTheWrongProcessSaysWhereToGo(t *testing.T) {
 	req.Route = status.Convert(err).Details()[0].(*tsov1.Route)
 	go tsov1.NewOracleClient(connect(t, req.Route.Members[0])).Reserve(t.Context(), req)
 	asked := <-primary
-	if want := (wire.Request{Tenant: 42, Count: 1, Group: 5, Seen: seen}); asked.Request != want {
+	if want := (wire.Request{Tenant: 42, Count: 1, Group: 5, Seen: seen, Quiet: true}); asked.Request != want {
 		t.Errorf("the primary was asked %+v; want the confirmed request %+v", asked.Request, want)
 	}
 	asked.Answer(issued)
