@@ -33,6 +33,7 @@ type contacts struct {
 	byIncarnation map[catalog.Incarnation]*contact
 	all           []*contact // In a fixed order.
 	swept         clock.Instant
+	crowded       clock.Instant // When a crowd of them was last unwell.
 	excused       clock.Instant // Until then nobody is suspected.
 	excusedSince  clock.Instant // Zero once they have been judged again.
 }
@@ -222,6 +223,10 @@ func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 			unwell++
 		}
 	}
+	if unwell >= crowd {
+		m.contacts.crowded = m.now
+	}
+	inCrowd := m.contacts.crowded.Within(maxUnwell, m.now) // Or its last two would be deposed as it recovered.
 	for _, c := range m.contacts.all {
 		switch s := m.catalog.Incarnation(c.address, c.incarnation); {
 		case s == nil:
@@ -229,7 +234,7 @@ func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 			released = append(released, c.incarnation)
 		case s.State == catalog.Revoking:
 			m.tickAt = min(m.tickAt, m.grantor.Release(s))
-		case s.State == catalog.Live && m.now >= m.contacts.excused && m.ill(c, s, longestWell, unwell >= crowd):
+		case s.State == catalog.Live && m.now >= m.contacts.excused && m.ill(c, s, longestWell, inCrowd):
 			suspects = append(suspects, c.incarnation)
 		}
 	}
