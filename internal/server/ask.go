@@ -147,11 +147,11 @@ func (p *pending) wait(reason wire.Reason, next next) next {
 }
 
 func (s *Server) answer(p *pending, reply wire.Reply) next {
-	reply.ID, reply.Cluster = p.ID, s.view.Cluster
+	reply.ID, reply.Cluster, reply.Held = p.ID, s.view.Cluster, s.now.Sub(p.arrived)
 	s.Outbox.Answer(p.asker, reply)
 	p.answered = true
 	if p.reason != 0 {
-		s.traffic.ended(p, reply.Verdict, s.now.Sub(p.arrived))
+		s.traffic.ended(p, reply.Verdict, reply.Held)
 	}
 	if p.relay != nil {
 		s.relays.end(p.relay)
@@ -205,7 +205,7 @@ func (s *Server) expire(list *[]*pending, limit time.Duration) {
 	for _, p := range *list {
 		switch {
 		case p.answered:
-		case p.arrived.Within(limit, s.now), p.relay != nil && p.relay.sent.Within(blockedLimit, s.now):
+		case p.arrived.Within(limit, s.now), p.relay != nil && p.relay.sent.Within(relayLimit, s.now):
 			// A relay has its whole time, or the wait in our line would pass for the primary's silence.
 			kept = append(kept, p)
 		default:

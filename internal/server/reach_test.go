@@ -65,7 +65,8 @@ func TestStandbyClaimsAGroupWhoseRelaysAreOfNoUse(t *testing.T) {
 		want           bool
 	}{
 		"answered in time":          {gap: 100 * time.Millisecond, roundTrip: 100 * time.Millisecond},
-		"answered too late":         {roundTrip: blockedLimit + 100*time.Millisecond, want: true},
+		"answered too late":         {roundTrip: relayLimit + 100*time.Millisecond, want: true},
+		"answered slowly":           {roundTrip: claimWait - 100*time.Millisecond},
 		"lost, and one client asks": {gap: 2 * time.Second, want: true},
 	} {
 		s, claimed := begin(t), false
@@ -96,7 +97,7 @@ func TestAnOverloadedPrimarysClientsCannotFloodItThroughAStandby(t *testing.T) {
 			t.Fatalf("the standby sent %d relays; want %d", len(relays), maxRelays)
 		}
 		s.Outbox.Reset()
-		s.live(2*blockedLimit, members...) // They expire, and make room for others.
+		s.live(relayLimit+blockedLimit, members...) // They expire, and make room for others.
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// relayLimit is how long a relay's reply is of use. Were it short, a busy primary's late replies would pass for silence.
+	relayLimit = time.Second
 	// claimWait is how long a primary may leave relays unanswered. One that runs refuses them sooner.
 	claimWait = blockedLimit + 200*time.Millisecond
 	// lastChance is how long a claim is kept back, in case the relay that prompted it is answered.

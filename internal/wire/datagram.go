@@ -21,12 +21,13 @@ const (
 	requestBytes  = 56
 	replyBytes    = 50
 	routeBytes    = 24
+	heldBytes     = 4
 	checksumBytes = 4
 
 	// No reply is larger than its request, or a forged sender could turn us on a victim.
 	// So requests are padded: with room for a route of IPv4 addresses, or for any route.
 	UsualPadding = 160
-	FullPadding  = replyBytes + routeBytes + catalog.GroupSize*(1+catalog.MaxNameBytes) + checksumBytes
+	FullPadding  = replyBytes + routeBytes + catalog.GroupSize*(1+catalog.MaxNameBytes) + heldBytes + checksumBytes
 )
 
 const (
@@ -79,6 +80,10 @@ func (r *Request) Parse(datagram []byte) error {
 // Datagram writes the reply in buffer. It leaves out a route that would take it beyond limit, and says so.
 func (r *Reply) Datagram(buffer []byte, limit int) []byte {
 	members, size := r.Route.Members, replyBytes+routeBytes+checksumBytes
+	held := uint32(r.Held / time.Microsecond)
+	if held != 0 {
+		size += heldBytes
+	}
 	for _, member := range members {
 		size += 1 + len(member)
 	}
@@ -95,6 +100,9 @@ func (r *Reply) Datagram(buffer []byte, limit int) []byte {
 	}
 	for _, member := range members {
 		b = append(append(b, byte(len(member))), member...)
+	}
+	if held != 0 {
+		b = be.AppendUint32(b, held)
 	}
 	return finish(b)
 }
@@ -116,26 +124,30 @@ func (r *Reply) Parse(datagram []byte) (cramped bool, err error) {
 		Clock:       clock.Instant(be.Uint64(b[40:])),
 		Reason:      Reason(b[48]),
 	}
+	rest := b[replyBytes:]
 	if members := int(b[49]); members > 0 {
-		err = r.Route.parse(b[replyBytes:], members)
+		rest, err = r.Route.parse(rest, members)
+	}
+	if len(rest) >= heldBytes {
+		r.Held = time.Duration(be.Uint32(rest)) * time.Microsecond
 	}
 	return b[2]&flagCramped != 0, err
 }
 
-func (r *Route) parse(b []byte, members int) error {
+func (r *Route) parse(b []byte, members int) (rest []byte, _ error) {
 	if len(b) < routeBytes || members > catalog.GroupSize {
-		return errRoute
+		return nil, errRoute
 	}
 	*r = Route{Group: catalog.GroupID(be.Uint64(b)), Seen: positionAt(b[8:]), Members: make([]catalog.Address, members)}
 	b = b[routeBytes:]
 	for i := range r.Members {
 		if len(b) == 0 || len(b) <= int(b[0]) {
-			return errRoute
+			return nil, errRoute
 		}
 		end := 1 + int(b[0])
 		r.Members[i], b = catalog.Address(b[1:end]), b[end:]
 	}
-	return nil
+	return b, nil
 }
 
 func finish(b []byte) []byte { return be.AppendUint32(b, crc32.Checksum(b, castagnoli)) }

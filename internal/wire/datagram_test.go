@@ -71,7 +71,7 @@ func TestANewerDatagramIsRefusedByName(t *testing.T) {
 func TestNoReplyIsLargerThanItsRequest(t *testing.T) {
 	long := catalog.Address(strings.Repeat("x", catalog.MaxNameBytes))
 	reply := issued
-	reply.Route = Route{Group: 7, Members: []catalog.Address{long, long, long}}
+	reply.Route, reply.Held = Route{Group: 7, Members: []catalog.Address{long, long, long}}, time.Second
 	for size := range FullPadding + 1 {
 		limit := len(request.Datagram(nil, size))
 		datagram := reply.Datagram(nil, limit)

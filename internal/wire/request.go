@@ -101,6 +101,9 @@ type Reply struct {
 
 	// Route comes with a redirect, and with values if the request's route was out of date.
 	Route Route `cbor:"10,keyasint,omitzero"`
+
+	// Held is how long the request waited in the server. The rest of its round trip was spent on the way.
+	Held time.Duration `cbor:"11,keyasint,omitempty"`
 }
 
 // Route says where a tenant is served. The zero Route says nothing.

@@ -426,8 +426,10 @@ type ReserveStreamResponse struct {
 	// readings for a leased request, it accepts the values only if the incarnation is the
 	// anchor's, (c - c0) - (s - s0) <= tolerance, and the anchor is too young for honest
 	// clocks to have drifted by the tolerance. Otherwise it asks again, confirmed.
-	ClockNs       int64 `protobuf:"varint,9,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
-	ToleranceNs   int64 `protobuf:"varint,10,opt,name=tolerance_ns,json=toleranceNs,proto3" json:"tolerance_ns,omitempty"`
+	ClockNs     int64 `protobuf:"varint,9,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	ToleranceNs int64 `protobuf:"varint,10,opt,name=tolerance_ns,json=toleranceNs,proto3" json:"tolerance_ns,omitempty"`
+	// How long the request waited in the server. The rest of its round trip was spent on the way.
+	HeldNs        int64 `protobuf:"varint,11,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +530,13 @@ func (x *ReserveStreamResponse) GetClockNs() int64 {
 func (x *ReserveStreamResponse) GetToleranceNs() int64 {
 	if x != nil {
 		return x.ToleranceNs
+	}
+	return 0
+}
+
+func (x *ReserveStreamResponse) GetHeldNs() int64 {
+	if x != nil {
+		return x.HeldNs
 	}
 	return 0
 }
@@ -669,7 +678,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x04seen\x18\x06 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12\x16\n" +
 	"\x06leased\x18\a \x01(\bR\x06leased\x12\x18\n" +
 	"\apatient\x18\b \x01(\bR\apatient\x12\x14\n" +
-	"\x05quiet\x18\t \x01(\bR\x05quiet\"\xea\x02\n" +
+	"\x05quiet\x18\t \x01(\bR\x05quiet\"\x83\x03\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +
@@ -681,7 +690,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\vincarnation\x18\b \x01(\x06R\vincarnation\x12\x19\n" +
 	"\bclock_ns\x18\t \x01(\x03R\aclockNs\x12!\n" +
 	"\ftolerance_ns\x18\n" +
-	" \x01(\x03R\vtoleranceNs\"h\n" +
+	" \x01(\x03R\vtoleranceNs\x12\x17\n" +
+	"\aheld_ns\x18\v \x01(\x03R\x06heldNs\"h\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12/\n" +
 	"\x04seen\x18\x02 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12\x18\n" +
