@@ -68,7 +68,7 @@ several tenants in one message.
 ## What is left
 
 - Relays share the peers' socket. One standby can no longer fill it, but dozens together might.
-- Nothing damps claims between two servers if the network itself delays relays by over 300 ms.
+- Nothing damps claims between two servers if the network itself delays relays by over 700 ms. It was 300: see [pace.md](pace.md).
 - Under an even overload a polite client loses to those that never back off: its p99 is about a second.
 
 Connections were left out of all this at first; [admission.md](admission.md) has how they are held back.

@@ -43,7 +43,7 @@ and now had half as much again to do. The backlog grew to 920,000 requests, some
 revocation did not start it. Messages a request doubled, 231 leases lapsed, and 22 servers were deposed despite the longer
 patience. Eighteen seconds after the zone came back the backlog still stood at over 600,000, and the load ended.
 
-This is open. What we would try next, reasoned only:
+[pace.md](pace.md) has the fix. What we had meant to try, reasoned only, was a part of it:
 
 - Much of these VMs' cost is in their network, ahead of the socket, where neither our shedding nor the promises' own socket
   can help. Only clients can relieve that, and today a slow primary makes them send *more*: a hedge to a standby goes with

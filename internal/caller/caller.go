@@ -45,6 +45,7 @@ type Call struct {
 	Err   error
 
 	number uint64 // Rises with each call. Zero once it has ended.
+	began  clock.Instant
 }
 
 // Send is a request and its destination.
@@ -67,13 +68,12 @@ type Caller struct {
 
 	lanes    map[catalog.TenantID]*lane
 	waiting  []*lane       // Those with calls.
-	deadline clock.Instant // No lane's retry is due before it.
+	deadline clock.Instant // No lane has anything to send before it.
 	flights  map[wire.RequestID]flight
 
 	routes map[catalog.GroupID]*route
 	peers  map[catalog.Address]*peer
 	guides guides
-	timing timing
 	budget budget
 }
 
@@ -99,7 +99,7 @@ func New(config Config) *Caller {
 func (c *Caller) Begin(now clock.Instant, call *Call) {
 	c.now = now
 	c.lastCall++
-	call.number, call.First, call.Err = c.lastCall, 0, nil
+	call.number, call.began, call.First, call.Err = c.lastCall, now, 0, nil
 	l := c.lane(call.Tenant)
 	if len(l.calls) == 0 {
 		l.place, l.since = len(c.waiting), now
@@ -168,9 +168,7 @@ func (c *Caller) Receive(now clock.Instant, reply *wire.Reply) {
 
 func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 	l := f.lane
-	if f.first {
-		c.timing.sample(c.now.Sub(f.sent))
-	}
+	c.measure(f, reply)
 	rerouted := c.learn(l, reply.Route)
 	from, to := l.find(f.firstCall), l.find(f.lastCall+1)
 	if trusted || rerouted || reply.Verdict == wire.UnknownTenant || reply.Verdict == wire.Forbidden {
@@ -204,10 +202,10 @@ func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 func (c *Caller) Unreachable(now clock.Instant, address catalog.Address) {
 	c.now = now
 	p := c.peers[address]
-	if p == nil || p.owes(quietAfter, now) {
+	if p == nil || p.owes(p.timing.patience(), now) {
 		return
 	}
-	p.owedSince = max(now.Add(-quietAfter), 1)
+	p.owedSince = max(now.Add(-p.timing.patience()), 1)
 	for _, l := range c.waiting {
 		if slices.ContainsFunc(l.flights, func(id wire.RequestID) bool { return c.flights[id].peer == p }) {
 			l.attempts++
@@ -219,19 +217,16 @@ func (c *Caller) Unreachable(now clock.Instant, address catalog.Address) {
 // Deadline is when Tick should next be called. An idle client has no timer and sends nothing.
 func (c *Caller) Deadline() clock.Instant { return c.deadline }
 
-// Tick retries what has gone unanswered for too long.
+// Tick sends what has waited out its gap, and retries what has gone unanswered for too long.
 func (c *Caller) Tick(now clock.Instant) {
 	c.now, c.deadline, c.budget.short = now, clock.Never, false
 	start := c.config.Rand.IntN(len(c.waiting) + 1) // So that no tenant is always last in line for the budget.
 	for i := range c.waiting {
-		switch l := c.waiting[(start+i)%len(c.waiting)]; {
-		case now < l.retryAt:
-			c.deadline = min(c.deadline, l.retryAt)
-		case c.budget.allow(l, now):
-			l.attempts++
-			c.askAgain(l)
-		default:
-			c.deadline, c.budget.short = min(c.deadline, now.Add(retryEvery)), true
+		l := c.waiting[(start+i)%len(c.waiting)]
+		if c.pump(l); l.retryAt != 0 {
+			c.retry(l)
 		}
 	}
 }
+
+func (c *Caller) wake(at clock.Instant) { c.deadline = min(c.deadline, at) }

@@ -171,7 +171,7 @@ func TestQuietPrimaryBringsInAStandbyWithOneRequestATenant(t *testing.T) {
 		calls = append(calls, s.call())
 		s.pass(time.Millisecond)
 	}
-	s.pass(maxTimeout)
+	s.pass(maxBackoff)
 	if len(s.Sends) > 20 {
 		t.Errorf("100 waiting calls sent %d requests", len(s.Sends))
 	}
@@ -315,5 +315,64 @@ func TestCrowdOfNewTenantsFindsItsWayPastADeadMember(t *testing.T) {
 				s.Receive(s.at, &wire.Reply{ID: r.ID, Verdict: wire.Redirected, Route: route})
 			}
 		}
+	}
+}
+
+// serveAfter makes one call and answers it, so late, and reports how long it gathered before it was sent.
+func (s *story) serveAfter(roundTrip, held time.Duration) (gathered time.Duration) {
+	s.Sends = nil
+	call := s.call()
+	for ; len(s.Sends) == 0; gathered += time.Millisecond {
+		s.pass(time.Millisecond)
+	}
+	request := s.sentTo("primary")
+	s.pass(roundTrip)
+	s.Receive(s.at, &wire.Reply{
+		ID: request.ID, Verdict: wire.Issued, First: 200, Incarnation: 7, Clock: s.at, Tolerance: tolerance, Held: held,
+	})
+	s.expect(call, 200)
+	return gathered
+}
+
+func TestCallsGatherOnlyWhileRequestsStandInAQueue(t *testing.T) {
+	const slow = 150 * time.Millisecond
+	s := begin(t)
+	s.serveAfter(slow, 0)
+	if s.serveAfter(0, 0) > 0 || s.serveAfter(0, 0) > 0 {
+		t.Error("one stall passed for a queue")
+	}
+	for range 4 {
+		if s.serveAfter(slow, slow) > 0 {
+			t.Error("waits in the server passed for a queue on the way to it")
+		}
+	}
+	s.serveAfter(slow, 0)
+	s.serveAfter(slow, 0)
+	if s.serveAfter(0, 0) < slow {
+		t.Error("calls do not gather, though requests queue")
+	}
+	for range 20 {
+		s.serveAfter(0, 0)
+	}
+	if s.serveAfter(0, 0) > 0 {
+		t.Error("calls still gather, though the queue has gone")
+	}
+}
+
+func TestRequestIsNotRepeatedWhileThoseBeforeItAreBeingAnswered(t *testing.T) {
+	s := begin(t)
+	for tenant := range catalog.TenantID(20) {
+		s.lane(2 + tenant).route = s.lane(1).route
+		s.Begin(s.at, &Call{Tenant: 2 + tenant, Count: 1})
+		s.pass(time.Microsecond)
+	}
+	queue := s.Sends
+	s.Sends = nil
+	for _, send := range queue {
+		s.pass(minTimeout / 2)
+		s.issue(send.Request, 200)
+	}
+	if len(s.Sends) > 0 {
+		t.Errorf("%d requests were sent again, to stand behind their originals", len(s.Sends))
 	}
 }

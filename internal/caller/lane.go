@@ -3,6 +3,7 @@ package caller
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
@@ -31,8 +32,9 @@ type lane struct {
 
 	place    int           // In Caller.waiting.
 	since    clock.Instant // Since when it has waited without success.
-	retryAt  clock.Instant
-	attempts int // Timeouts since the last success.
+	sent     clock.Instant // Of the request that is being timed.
+	retryAt  clock.Instant // Zero while no call has been asked for.
+	attempts int           // Timeouts since the last success.
 	refused  wire.Reason
 }
 
@@ -45,7 +47,8 @@ type flight struct {
 	peer                *peer
 	sent                clock.Instant
 	leased              bool
-	first               bool // Not a retry, so its round trip says something about the network.
+	retry               bool
+	direct              bool // To the primary, which seldom holds a request, so its round trip tells of the way there.
 }
 
 func (c *Caller) lane(tenant catalog.TenantID) *lane {
@@ -79,6 +82,15 @@ func (l *lane) find(number uint64) int {
 // unanswered, new calls wait for the next retry instead, so recovery is no stampede.
 func (c *Caller) pump(l *lane) {
 	for l.attempts == 0 && len(l.flights) < maxBatches && len(l.calls) > 0 && l.calls[len(l.calls)-1].number > l.asked {
+		if gap := l.gap(); gap > 0 {
+			if len(l.flights) > 0 {
+				return // One at a time, so that a slower server is asked less often.
+			}
+			if gathered := l.calls[l.find(l.asked+1)].began.Add(gap); c.now < gathered {
+				c.wake(gathered)
+				return
+			}
+		}
 		c.ask(l)
 	}
 }
@@ -94,7 +106,7 @@ func (c *Caller) askAgain(l *lane) {
 // ask sends for the next calls that have not been asked for, as many as fit one request.
 func (c *Caller) ask(l *lane) {
 	calls := l.calls[l.find(l.asked+1):]
-	f := flight{lane: l, firstCall: calls[0].number, first: l.attempts == 0}
+	f := flight{lane: l, firstCall: calls[0].number, retry: l.attempts > 0}
 	request := wire.Request{Tenant: l.tenant}
 	for _, call := range calls {
 		if request.Count+call.Count > stamp.MaxCount {
@@ -106,12 +118,14 @@ func (c *Caller) ask(l *lane) {
 	l.asked = f.lastCall
 	c.dispatch(f, request)
 	if l.retryAt == 0 {
-		c.retryAt(l, c.now.Add(c.timing.backoff(l.attempts, c.config.Rand)))
+		c.time(l, c.now, l.timing().backoff(l.attempts, c.config.Rand))
 	}
 }
 
-func (c *Caller) retryAt(l *lane, at clock.Instant) {
-	l.retryAt, c.deadline = at, min(c.deadline, at)
+// time sets a lane's timer for a request.
+func (c *Caller) time(l *lane, sent clock.Instant, timeout time.Duration) {
+	l.sent, l.retryAt = sent, sent.Add(timeout)
+	c.wake(l.retryAt)
 }
 
 // launch sends one request under a new ID.
@@ -170,12 +184,16 @@ func (c *Caller) tidy(l *lane) {
 		c.rest(l)
 		return
 	}
-	if l.attempts == 0 {
+	switch {
+	case l.attempts > 0:
+	case len(l.flights) == 0 && l.calls[0].number > l.asked:
+		l.retryAt = 0
+	default:
 		oldest := c.now
 		if len(l.flights) > 0 {
 			oldest = c.flights[l.flights[0]].sent
 		}
-		c.retryAt(l, oldest.Add(c.timing.timeout()))
+		c.time(l, oldest, l.timing().timeout())
 	}
 	c.pump(l)
 }

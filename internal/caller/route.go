@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// quietAfter is the silence after which a standby is asked to hold and relay, not just to redirect.
-	quietAfter = 50 * time.Millisecond
 	// lostAfter is how long a tenant waits on its group's members before it asks others the way too.
 	lostAfter = time.Second
 	// passAfter is longer than a server that runs holds a request.
@@ -32,28 +30,6 @@ type route struct {
 	members []*peer // The primary first.
 	standby int     // The one to try first: the last that relayed for us.
 }
-
-// peer is a process that we have asked, or been told of.
-type peer struct {
-	address   catalog.Address
-	owedSince clock.Instant // Since when we have asked it and got nothing of use.
-	muteSince clock.Instant // Since when we have asked it and got nothing at all.
-	probed    clock.Instant
-	issued    clock.Instant // When it last gave us values.
-	anchor    anchor
-	refresh   wire.RequestID
-	refreshed clock.Instant
-}
-
-func (p *peer) owes(d time.Duration, now clock.Instant) bool {
-	return p.owedSince != 0 && now.Sub(p.owedSince) >= d
-}
-
-func (p *peer) mute(d time.Duration, now clock.Instant) bool {
-	return p.muteSince != 0 && now.Sub(p.muteSince) >= d
-}
-
-func (p *peer) silent(now clock.Instant) bool { return p.mute(silentAfter, now) }
 
 // resume sends a peer what it was spared while it was silent, or could only refuse.
 func (c *Caller) resume(p *peer) {
@@ -85,23 +61,22 @@ func (c *Caller) peer(address catalog.Address) *peer {
 func (c *Caller) dispatch(f flight, request wire.Request) {
 	l, r := f.lane, f.lane.route
 	if r == nil {
-		f.first = false
 		c.askTheWay(f, l.attempts, request)
 		return
 	}
 	request.Group, request.Seen = r.group, catalog.Later(r.seen, l.seen)
 	primary, standbys := r.members[0], r.members[1:]
-	late, quiet := primary.owes(c.timing.timeout(), c.now), primary.owes(quietAfter, c.now)
+	quiet := primary.owes(primary.timing.patience(), c.now)
+	f.direct = true
 	c.send(f, primary, request)
-	f.first = false
-	if late || quiet {
+	f.direct = false
+	if quiet || f.retry && primary.owes(primary.timing.timeout(), c.now) {
 		hedge := request
 		hedge.Quiet = quiet
 		c.sendInTurn(f, standbys, r.standby+l.attempts, hedge)
 	}
-	// A primary that still issues to us is in touch with the store. It is overloaded, and others know no better way.
-	if c.now.Sub(l.since) < lostAfter || primary.issued.Within(lostAfter, c.now) {
-		return
+	if c.now.Sub(l.since) < lostAfter || primary.serving(c.now) {
+		return // Others know no better way.
 	}
 	if g := c.guides.server; g != nil && !slices.Contains(r.members, g) {
 		c.send(f, g, request)
@@ -114,7 +89,7 @@ func (c *Caller) dispatch(f flight, request wire.Request) {
 // askTheWay asks first a server that has been answering, and then the store's members in turn.
 func (c *Caller) askTheWay(f flight, attempts int, request wire.Request) {
 	g := &c.guides
-	if attempts == 0 && g.server != nil && !g.server.owes(c.timing.timeout(), c.now) {
+	if attempts == 0 && g.server != nil && !g.server.owes(g.server.timing.timeout(), c.now) {
 		c.send(f, g.server, request)
 		return
 	}
@@ -176,6 +151,22 @@ func (l *lane) primary() *peer {
 	}
 	return l.route.members[0]
 }
+
+func (l *lane) timing() timing {
+	if l.route == nil {
+		return timing{}
+	}
+	return l.primary().timing
+}
+
+func (l *lane) gap() time.Duration {
+	if l.route == nil {
+		return 0
+	}
+	return l.primary().pace.gap
+}
+
+func (l *lane) served(now clock.Instant) bool { return l.route != nil && l.primary().serving(now) }
 
 // reroute sends the waiting calls of a lane, and of all that share its route, to their new primary.
 func (c *Caller) reroute(changed *lane) {

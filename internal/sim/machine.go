@@ -31,6 +31,8 @@ type Machine struct {
 	leaving bool    // It has had SIGTERM.
 	drive   *drive  // A store member's.
 
+	throttle throttle
+
 	// The monotonic clock read base at the true time since, and has run at rate unless frozen.
 	base      clock.Instant
 	since     time.Duration

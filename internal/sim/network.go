@@ -96,11 +96,13 @@ func (t *trouble) mend() {
 // transmit carries something to whichever process has an address when it arrives, whatever became of its sender.
 func (w *World) transmit(from, to *Machine, message *wire.Message, receive func(clock.Instant)) {
 	arrive := func() {
-		if len(to.backlog) < maxBacklog {
-			to.do(receive)
-		}
+		to.admit(message, func() {
+			if len(to.backlog) < maxBacklog {
+				to.do(receive)
+			}
+		})
 	}
-	delay := w.about(w.setup.Latency)
+	delay := from.throttle.turn(w.now, message) + w.about(w.setup.Latency)
 	for _, t := range w.network.troubles {
 		if !t.from.has(from) || !t.to.has(to) || t.Only != nil && !t.Only(message) {
 			continue

@@ -1,0 +1,53 @@
+package caller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+// peer is a process that we have asked, or been told of.
+type peer struct {
+	address   catalog.Address
+	owedSince clock.Instant // Since when we have asked it and got nothing of use.
+	muteSince clock.Instant // Since when we have asked it and got nothing at all.
+	probed    clock.Instant
+	answered  clock.Instant
+	reached   clock.Instant // When we sent the latest request that it has answered.
+	issued    clock.Instant // When it last gave us values.
+	timing    timing
+	pace      pace
+	anchor    anchor
+	refresh   wire.RequestID
+	refreshed clock.Instant
+}
+
+func (p *peer) owes(d time.Duration, now clock.Instant) bool {
+	return p.owedSince != 0 && now.Sub(p.owedSince) >= d
+}
+
+func (p *peer) mute(d time.Duration, now clock.Instant) bool {
+	return p.muteSince != 0 && now.Sub(p.muteSince) >= d
+}
+
+func (p *peer) silent(now clock.Instant) bool { return p.mute(silentAfter, now) }
+
+// serving reports whether it has lately issued to us. If so it is in touch with the store, however many requests it loses.
+func (p *peer) serving(now clock.Instant) bool { return p.issued.Within(lostAfter, now) }
+
+// measure learns from a reply how busy the way to a server is.
+func (c *Caller) measure(f flight, reply *wire.Reply) {
+	l, p, held := f.lane, f.peer, reply.Held
+	p.answered, p.reached = c.now, max(p.reached, f.sent)
+	if reply.Relayed && l.route != nil {
+		p, held = l.primary(), 0 // Our standby held it while it was on its way there.
+	}
+	if f.direct || reply.Relayed {
+		p.timing.sample(c.now.Sub(f.sent) - max(held-quietAfter, 0)) // A long hold is an outage, which passes.
+	}
+	overtaken := func(id wire.RequestID) bool { return id < f.id && c.flights[id].peer == p }
+	p.pace.sample(f.sent, held, f.retry && f.direct && slices.ContainsFunc(l.flights, overtaken), c.now)
+}

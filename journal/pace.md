@@ -1,0 +1,74 @@
+# Overload waits in the client
+
+**Problem.** At a third of the peak a lost zone overloaded the other two, and the overload outlived it: messages a request
+doubled, leases lapsed, and waits reached 15 s ([peak.md](peak.md)).
+
+## Where the queue is (measured)
+
+We offered one 4-core VM's echo server more than it could carry, from six others, with no retries. It answered a flat 160,000 a
+second. Its socket never overflowed: the queue was in the network, one for each peer, and up to four seconds long. Some peers kept
+5 ms while others starved. So a server can neither shed such a queue nor rely on seeing it, and a retry only stands behind its original.
+
+We had been about to have servers slow their clients down when promises came late. That measurement ended it, unbuilt. Only the client sees this queue.
+
+## A simulator that can be overloaded
+
+Its machines had been infinitely fast. Now one can have a capacity and a queue (`internal/sim/capacity.go`). With 30 servers, and 200
+clients that ask each about as often as at the peak, the old client collapsed at once, and for good. That happened even with the survivors
+of a zone at 90% on average. A simulated message takes a hundred times as long as a real one, so the model is the more easily tipped over.
+
+Three things fed it. A timeout of 10 ms, shared by all servers, took every queue for a loss. Each retry brought a copy to a standby, and
+then a relay. And a retry that was answered earned four more, so the budget grew fastest when half were lost.
+
+## What we tried
+
+A zone is lost for 10 to 12 s, with servers 75% busy before and a queue of 100 ms, or of 4 s in the last column. One seed each. The
+model was refined between rows (9 servers in the first three, 30 after), so read the trend and not the digits.
+
+| | longest wait, s | messages a request | recovers | longest with a 4 s queue |
+|---|---|---|---|---|
+| before | 8.9 | 2.2 to 2.4 | no | over 15 |
+| a timeout for each server, and copies only after 50 ms | 9.4 | 1.8 to 2.1 | no | |
+| and a retry earns only itself back | over 15 | 1.2 to 1.4 | no | |
+| a gap between a tenant's requests, doubled at each slow reply (85% busy) | 3.4 | 0.8 to 1.0 | no | 10.1 |
+| the gap in proportion to the delay (85% busy) | 2.3 | 0.8 | no | 6.8 |
+| and relays that live 1 s, and few early retries | 4.8 | 0.9 to 1.2 | partly | 2.1 |
+| calls *gather* for the gap, rather than follow the last request by it | 2.0 | 0.9 to 1.1 | partly | 2.1 |
+| **shipped**: and one request at a time, with no retry while earlier ones are being answered | 1.4 | 0.9 to 1.1 | partly | 3.8 |
+
+"Partly" means a median of 6 ms and a p99 of 200 ms at the end, with the balancer still at work.
+
+- **Fewer retries alone made waits longer.** That was the fix we had planned. Load still exceeded capacity, and the unlucky waited 2 s a try.
+  Something had to take *first* attempts away, and calls that share a request are the only thing that can.
+- **Claims were half of it.** A relay that came back after 300 ms counted as silence, so standbys took groups from busy primaries. Each
+  claim put its victim on probation, and the balancer then left it alone. A relay is now of use for a second.
+- **Replies say how long the server held the request**, or a lapse or a failover would pass for a queue.
+- **We made two bugs on the way**, which the stories caught: a tenant with no timer, and one whose newer calls kept putting off its retry.
+
+## On machines
+
+Six 4-core servers in three zones, eight client VMs, Zipf 0.7. One zone is killed for 10 s. One run a row, old and new alternately.
+
+| offered | client | steady p99, ms | with the zone gone: p50, p99, longest, ms | at the end, p99 | needless failovers | unanswered |
+|---|---|---|---|---|---|---|
+| 420,000/s | old | 30 | 774, 4,016, 8,364 | 13,510 | 3 | 50,419 |
+| | **new** | 20 | 9, 185, 1,450 | 28 | 0 | 0 |
+| 600,000/s, too much even before | old | 7,366 | 1,247, 9,148, over 15,000 | over 15,000 | 17 | 207,115 |
+| | new, without the last row above | 1,194 | 220, 4,988, over 15,000 | 2,840 | 0 | 20 |
+| | **new** | 404 | 46, 4,776, 8,530 | 387 | 0 | 0 |
+
+The load and the servers ended together, so the old rows' unanswered calls include their backlog. At 330,000/s p99 was 23 and 17 ms,
+against the old client's 16 and 19 and the echo floor's 21 and 17. A threshold of 40 ms gave 17 and 17. Extra messages fell from 3.2% to 1.8%.
+
+## What it costs (simulated)
+
+| | old | new |
+|---|---|---|
+| 1% loss, or 25 ms of jitter: p99 | 12, 33 ms | the same |
+| 15% loss each way: p99 | 66 ms | 352 ms |
+| the round trip rises from 2 to 80 ms, and stays: median over the next 10 s | 80 ms | 186 ms |
+
+A longer path looks like a queue until the client has got used to it, at 2 ms a second.
+
+**What it cannot do.** Calls share a request only if they are for one tenant. Where each client asks for each tenant once in several seconds,
+there is nothing to share: with the survivors at 112%, waits passed 10 s. At 90% they stayed under 2 s.
