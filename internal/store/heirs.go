@@ -12,8 +12,6 @@ import (
 // that went to such a server would wait out a second lease. So the leader adds what it has heard.
 
 const (
-	// shakyTime is how long a server that has faltered is passed over.
-	shakyTime = 3 * time.Second
 	// adoptWait is how long a group with no live member waits for one, before any server will do.
 	adoptWait     = time.Second
 	adoptInterval = 100 * time.Millisecond
@@ -26,11 +24,12 @@ func (m *Member) faltering(c *contact, s *catalog.Server) bool {
 	return s != nil && (lasted(c.heard) || lasted(c.keptUp) || !c.well && lasted(c.since))
 }
 
-// shaky returns the live servers that falter, or have lately.
+// shaky returns the live servers that falter, or have within a lease. That is what a wrong choice
+// would cost; a longer memory would let every hiccup of a busy fleet skew the spread of a failover.
 func (m *Member) shaky() (found []catalog.Incarnation) {
 	for _, c := range m.contacts.all {
 		s := m.catalog.Incarnation(c.address, c.incarnation)
-		if s != nil && s.State == catalog.Live && (m.faltering(c, s) || c.faltered.Within(shakyTime, m.now)) {
+		if s != nil && s.State == catalog.Live && (m.faltering(c, s) || c.faltered.Within(s.Lease, m.now)) {
 			found = append(found, c.incarnation)
 		}
 	}
