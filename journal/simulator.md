@@ -17,7 +17,7 @@ argued. `internal/sim` runs them unchanged under seeded faults; its package comm
 
 ## Bugs in the product
 
-No seed gave a duplicate or backward timestamp. The first three bugs could do lasting harm; the rest cost service.
+No seed of this first hunt gave a duplicate or backward timestamp; [one has since](#the-third-hunt). The first three bugs could do lasting harm; the rest cost service.
 Any change to a core or a fault reshuffles the seeds, so they are given for the record, and most bugs are kept as stories.
 
 | seed | cause | fix | story |
@@ -114,13 +114,13 @@ Fresh seeds, run for the [audit](audit.md)'s second round. None gave a duplicate
 | | runs | missed the 10 s |
 |---|---|---|
 | before the fix below; 8,000 of them with 10 servers | 170,000 | 5 |
-| **on the final code** | **103,959** | **2** |
+| after it | 103,959 | 2 |
 
 Seed 535636859445689 was a lasting outage. A member kept a whole view that it had made before a restart from old disks.
 A server that had seen the lost entries refused that as a step back, and never registered again. It now gets one from the
 new era: `TestServerThatSawLostEntries…`, which fails without the fix. A 27th planted bug, in shared relays, is caught too.
 
-**The other six are open**, and fail on the final code. The causes are read from traces, and not proved by a fix.
+The other six were left for the third hunt.
 
 | seed | lease | what happens |
 |---|---|---|
@@ -129,3 +129,30 @@ new era: `TestServerThatSawLostEntries…`, which fails without the fix. A 27th 
 | 328027393000363 | 3 s | A group passes to and fro between two crashing servers, since its one sound member is drained, and so ranks last |
 | 535636859448716 | 3 s | A client with many tenants that nobody can serve takes 9.7 s to find one that has moved; the second calls run out of time |
 | 537798025776826 | 3 s | With 400 tenants, a restart and then a primary hidden from clients take 8 s; likewise |
+
+## The third hunt
+
+The first four of those seeds, and seven more causes found in the slowest runs, are mended as
+[half-broken.md](half-broken.md) tells. Then came fresh seeds, as `tso sim` draws and judges them, with each recovery timed:
+
+| first seed | runs | took 8 to 10 s | of those, with 400 tenants | missed the 10 s | backward timestamp |
+|---|---|---|---|---|---|
+| 12013144610575 | 300,000 | 25 | 23 | 1 | **1** |
+| 609448813974, after the fix below | 233,052 | 13 | 12 | 0 | 0 |
+
+Both were made before the client's retries were reworked, which the miss (12013144616853) and nearly all the slow runs turn on.
+In those that we read a primary was ready, while a client with 200 tenants took seconds to come back to some of them.
+
+**Seed 12013144874089 sent timestamps back by an hour**, and the code from before this hunt does the same. A leader whose
+followers had just died saved an advance. A restart without one member found it, and lifted every floor past it in case
+lost entries had carried it. Then that member and an old disk made a second restart, and knew nothing of that jump.
+
+An advance now takes two steps, each saved by every member, and a restart jumps only if it finds the second
+(`TestAdvanceThatOneRestartFound…`). **That narrows the hole, and does not close it.** It needed a member to lack the
+advance, which one that had died in the last half second or had a hung disk would; now the member must be lost in the one
+commit between the steps. We reason that no number of steps closes it: at whichever step a restart first jumps, the absent
+member may be one step behind. Only waiting for that member does, as `--strict` does, and that breaks the 10 s instead.
+[guarantees.md](../docs/guarantees.md#when-the-store-must-restart-from-its-disks) lists it among the third faults.
+
+Seen once, in a harsher mix, and left: when a restart from old disks has lost `init`, as it may, the simulator still
+demands that a tenant can be created. That is its mistake.
