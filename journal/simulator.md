@@ -142,6 +142,8 @@ The first four of those seeds, and seven more causes found in the slowest runs, 
 
 Both were made before the client's retries were reworked, which the miss (12013144616853) and nearly all the slow runs turn on.
 In those that we read a primary was ready, while a client with 200 tenants took seconds to come back to some of them.
+After that rework, 40,094 more runs had no miss, but five with few tenants took over 8 s. In the slowest (9039922562789,
+9.85 s) a client took 6.6 s to work off one tenant's backlog from a primary that lost a tenth of its messages.
 
 **Seed 12013144874089 sent timestamps back by an hour**, and the code from before this hunt does the same. A leader whose
 followers had just died saved an advance. A restart without one member found it, and lifted every floor past it in case
