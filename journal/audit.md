@@ -90,3 +90,59 @@ gained `--strict`, three servers unwell at once, and UDP blocked to only some se
 | `demand` ends a round when only excused calls remain | As strict: they were excused already, and no deadline moves |
 | `blindside` drops the notice of revocation too | Needed, or the primary stops by itself. The bugs that it was made for are still caught |
 | The 800 ms backoff went, with its test | `TestRefusalsDoNotMultiply…` bounds the same load. Chaos's seed 41, which had shown the storm, passes: 6.1 s |
+
+## Third round
+
+By a third person, who listed the promises afresh and added what was unchecked. Every fault suite now also has datagram and
+gRPC clients written from the documents alone, confirmed and leased, and TiKV's own client. Clocks are bent in a second build
+whose `time.Now` and lease clock obey a file. The three episodes without UDP demand service again.
+
+One pass at commit 2d9913d, at 250 ms and 3 s leases: 275 episodes, 16,164,604 calls and 15,667 confirmed operations.
+**No duplicate, reversal or guess. Two of four overloads failed, and TiKV's client missed the 10 s.** Nothing was mended in this round.
+
+| promise | how it was checked | verdict |
+|---|---|---|
+| 1 to 4, and 6 to 8, of [guarantees.md](../docs/guarantees.md); the interface | as before, with all doors in one order | held |
+| Service within 10 s: Go, HTTP, gRPC, datagrams | each door's wait in each fault that leaves it a protocol | held; 6.5 s at worst |
+| …with UDP blocked in the store, or everywhere, and as a primary dies | while the fault lasts | held; 5.4 s |
+| …for TiKV's client | the same | **missed**: 21 s, as long as its primary was up but hidden from it. The guarantees except that. Otherwise 6.3 s |
+| Overload ends with its cause | below | **missed** with many slow clients; held with few busy ones |
+| One wrong wall clock drags nothing | a day ahead or behind, at a leader, a follower or servers, with a death or a power cut; values within 10 s of true time | held |
+| Order depends on no wall clock | all set back an hour in a power cut; all ahead, then mended | held, and so did service |
+| A primary whose clock froze fools nobody | it wakes cut off, to idle clients with its route and anchor | held |
+| Clocks may differ by 4% | servers 3.9% slower than the store | held |
+| A restore continues above the old cluster | an old backup; advances since, and new clocks 8 s slow; a last disk. Layout, refusals, a repeat, `ErrWrongCluster` | held |
+| Roles | 8 kinds of caller at 17 calls of 3 processes; impostor servers | held |
+| A client's limits | every door, throughout 8 faults under TLS; bare, altered, widened and expired envelopes | held |
+| Certificates renew in place | short ones expire after they were replaced | held |
+| The datagram format; no reply larger than its request | every reply decoded strictly; sizes from 60 bytes; bad datagrams | held |
+| Delay and reordering; a shortage of real CPU; crowds of connections; forged messages between processes; a new authority; mixed versions; alerts; the figures | **not checked** from outside | |
+
+**It can fail.** Twelve more planted bugs were caught, and the first five again: the fastest clock wins, no anchor check, no
+confirmation, a promise shorter than its lease, a restore that forgets an advance, no limit on datagrams or on streams,
+clients that may back up, tickets that never expire, no checksum, and wrong values from the unary and PD doors. The overload
+check fails on the client from before [pacing](pace.md), in all four shapes.
+
+### Overload
+
+Six servers are limited to about 850 packets a second each, and are 80% busy with 3,600 calls a second. A zone dies for 15 s.
+The bars were set beforehand: no wait over 10 s, and within 30 s of its return 99% of calls under 100 ms, for 5 s on end.
+
+| clients, and tenants each | what is limited | longest wait: old client, new | normal after: old, new |
+|---|---|---|---|
+| 24, 100 | clients' packets, by dropping | 22.7 s, 5.9 s | 15 s, 13 s |
+| 24, 100 | all packets, in one queue of 50 ms | over 25 s, 6.3 s | never, 15 s |
+| 300, 10 | clients' packets, by dropping | 8.1 s, 5.1 s | never, **never** |
+| 300, 10 | all packets, in one queue | over 25 s, **11.9 s** | never, **never** |
+
+"Never" is 36 s. The first two rows also recovered within a second from twice the calls; the others did not get that far.
+A client in those asks 12 times a second, where one at the peak asks 375 times. The causes are read from counts and code, not proven:
+
+- **Loss without delay.** With every server back and evenly loaded, clients still sent 3.8 packets a call, and 23% of calls were slow. Pacing
+  needs a delay to see. A tenant's first two retries are free, and time earns ten a second, so the budget never binds a slow client.
+- **One queue.** Clients sent up to 7.7 packets a call before they slowed, leases lapsed 158 times, and groups piled up on a few servers.
+  In a second run one held 49 of 120 and another none, 36 s on. The balancer counts what is issued, so a saturated server does not look overfull.
+
+Random operators can rescue a client that is stuck, by moving its tenant, so the miss of TiKV's client does not show in every run.
+That client also stays with a server that relays for it, which an episode may spare. Each episode now starts a new one as well;
+only four suites were run again with that.
