@@ -177,7 +177,7 @@ func (m *Member) stepRaft(from *peer, sent *wire.Raft) {
 	if !m.timely(from, sent.Mark, limit) {
 		return
 	}
-	if era := catalog.EraOf(m.log.hard.GetTerm()); catalog.EraOf(message.GetTerm()) > era && m.manages(era) {
+	if catalog.EraOf(message.GetTerm()) > m.catalog.Era && m.manages() {
 		return // Its sender will withdraw.
 	}
 	switch message.GetType() {

@@ -237,19 +237,23 @@ func (m *Member) restart() {
 	m.install(image)
 }
 
-// manages reports whether a sound majority is proven, and commits entries in an era. A later
-// era, such as a straggler brings from the same restart, would only cost every server its lease again.
-func (m *Member) manages(era catalog.Era) bool {
-	return m.soundMajority(func(p *peer) bool {
-		return p.hello.Proven && p.hello.Led && catalog.EraOf(p.hello.Term) == era
+// manages reports whether the store works in our era, and has no need of members that are in a later one. Such
+// an era, which a straggler brings from the same restart, would only cost every server its lease again. This goes
+// by what we know ourselves: just after a restart, Hellos do not yet show anyone as proven, or as sound.
+func (m *Member) manages() bool {
+	return m.serving() && m.led() && !m.needsNewcomers(func(p *peer) bool {
+		return inRaft(p) && catalog.EraOf(p.hello.Term) == m.catalog.Era
 	})
 }
 
-// needless reports whether we are in a restart that has come to nothing, while the others manage in an earlier era.
+// needless reports whether we are in a restart that has come to nothing, while a sound majority commits entries in an earlier era.
 func (m *Member) needless() bool {
 	return slices.ContainsFunc(m.peers, func(p *peer) bool {
 		era := catalog.EraOf(p.hello.Term)
-		return era < catalog.EraOf(m.log.hard.GetTerm()) && m.manages(era)
+		return era < catalog.EraOf(m.log.hard.GetTerm()) && m.soundMajority(func(q *peer) bool {
+			// Our own Hello is a tick old, and may be from before we entered this era.
+			return q != m.self && q.hello.Proven && q.hello.Led && catalog.EraOf(q.hello.Term) == era
+		})
 	})
 }
 
