@@ -54,6 +54,9 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 		return nil, refuse("run `tso init` first", "there is nothing to back up")
 	}
 	horizon := c.Horizon
+	if c.Leap != nil {
+		horizon.Limit = max(horizon.Limit, c.Leap.Limit)
+	}
 	for _, t := range c.Transfers {
 		if t.Kind == Advance {
 			horizon.jump(t.To)

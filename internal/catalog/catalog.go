@@ -44,7 +44,9 @@ type Ledger struct {
 	Forgotten      Revision `cbor:"12,keyasint"` // When a revoked server's record was last dropped.
 	BalancerPaused bool     `cbor:"13,keyasint"`
 
-	Horizon Horizon `cbor:"4,keyasint"`
+	Horizon Horizon  `cbor:"4,keyasint"`
+	Leap    *Leap    `cbor:"16,keyasint,omitempty"` // Announced, and not yet made.
+	Stepped Revision `cbor:"17,keyasint,omitempty"` // When the horizon last took a step.
 }
 
 // New returns the catalog of a cluster that has not formed.
@@ -78,11 +80,14 @@ func (c *Catalog) Apply(at Position, cmd *Command) Result {
 		return Result{}
 	}
 	c.Time, c.change.shaky = min(cmd.Time, stamp.Max), cmd.Shaky
-	elapsed := c.Horizon.pass(c.Time)
+	elapsed, retraced := c.Horizon.pass(c.Time)
+	if c.Leap != nil {
+		c.Leap.Limit += elapsed
+	}
 	if cmd.Restart != nil {
 		c.restart(cmd.Restart, elapsed)
 	}
-	c.Horizon.shrink(c.Time)
+	c.Horizon.shrink(c.Time, retraced) // Clocks that were set back are not relied on, so this needs no steps.
 	switch {
 	case cmd.Boot != nil && slices.Contains(c.Peers, cmd.Boot.Member):
 		c.Boots[cmd.Boot.Member] = cmd.Boot.Nonce
@@ -94,6 +99,8 @@ func (c *Catalog) Apply(at Position, cmd *Command) Result {
 		c.elect(c.Vacant(), c.anyServer())
 	case cmd.Held != nil:
 		c.hold(cmd.Held.Revision)
+	case cmd.Retract != nil:
+		c.retract()
 	case cmd.Petition != nil:
 		c.petition(cmd.Petition)
 	case cmd.Submit != nil:

@@ -33,22 +33,29 @@ type Horizon struct {
 	Highest stamp.Timestamp // Of all ceilings ever.
 }
 
-// pass moves the horizon by the time that has passed, and returns that. A leap back
-// to where the clocks have already been is a slow clock put right, not a day gone by.
-func (h *Horizon) pass(now stamp.Timestamp) (elapsed stamp.Timestamp) {
+// pass moves the horizon by the time that has passed, and returns that, and how much of it the clocks had shown
+// before. A return to where they have already been is a slow clock put right, not a day gone by.
+func (h *Horizon) pass(now stamp.Timestamp) (elapsed, retraced stamp.Timestamp) {
 	elapsed = min(now.Past(h.Time), now.Past(h.Latest)+maxRetraced)
+	retraced = elapsed.Past(now.Past(h.Latest))
 	h.Limit, h.Latest = max(h.Limit+elapsed, now+Lead+burst), max(h.Latest, now)
 	if now > h.Time || h.Time.Past(now) > clockStep {
 		h.Time = now
 	}
-	return elapsed
+	return elapsed, retraced
 }
 
-// shrink gives up room that nobody has used, so that a restart does not lift floors for nothing.
-func (h *Horizon) shrink(now stamp.Timestamp) { h.Limit = min(h.Limit, max(h.Highest, now+Lead)+burst) }
+// unused is the room that would only make a restart lift floors for nothing.
+func (h *Horizon) unused(now stamp.Timestamp) stamp.Timestamp {
+	return h.Limit.Past(max(h.Highest, now+Lead) + burst)
+}
 
-// jump makes room for an advance.
-func (h *Horizon) jump(to stamp.Timestamp) { h.Limit = max(h.Limit, to+burst) }
+func (h *Horizon) shrink(now, most stamp.Timestamp) { h.Limit -= min(h.unused(now), most) }
+
+// jump makes room at once, for a restore or for an advance that is forced.
+func (h *Horizon) jump(to stamp.Timestamp) {
+	h.Limit, h.Highest = max(h.Limit, to+burst), max(h.Highest, to)
+}
 
 // raiseCeiling gives a group what it wants, as far as the horizon, and its lead over real time.
 func (c *Catalog) raiseCeiling(g *Group, want stamp.Timestamp) {
@@ -79,10 +86,8 @@ func (c *Catalog) restart(r *Restart, elapsed stamp.Timestamp) {
 		c.Cluster, c.Peers = r.Cluster, r.Peers
 		return
 	}
-	for _, t := range c.Transfers {
-		if t.Kind == Advance && !r.Complete && (!t.Unheld || t.Announced != 0) {
-			c.Horizon.jump(t.To + elapsed)
-		}
+	if c.Leap != nil && !r.Complete {
+		c.leap() // Lost entries may have made it. The leader has waited until every member holds the announcement.
 	}
 	// The horizon is not moved past the slack, or restarts would add up to a jump that no clock bounds.
 	beyond := func(ceiling stamp.Timestamp) stamp.Timestamp {

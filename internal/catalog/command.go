@@ -21,6 +21,7 @@ type Command struct {
 	Revoked  *Revocation `cbor:"5,keyasint,omitempty"`
 	Adopt    *struct{}   `cbor:"6,keyasint,omitempty"` // Any live server will do for groups with no primary.
 	Held     *Held       `cbor:"7,keyasint,omitempty"`
+	Retract  *struct{}   `cbor:"11,keyasint,omitempty"` // A member is not saving the announcement of a leap.
 
 	// From a timestamp server.
 	Petition *Petition `cbor:"8,keyasint,omitempty"`

@@ -162,6 +162,10 @@ func (c *Catalog) start(request RequestID, op Operation) *Error {
 			s.Draining = !s.Draining
 			c.changedServer(s)
 		}
+	case Advance:
+		if op.Force {
+			c.Horizon.jump(op.To)
+		}
 	case Pause, Resume:
 		c.BalancerPaused = op.Kind == Pause
 	}

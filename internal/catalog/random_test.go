@@ -95,6 +95,8 @@ func (a *adversary) command() Command {
 		return Command{Revoked: victims}
 	case n < 15:
 		return Command{Adopt: &struct{}{}}
+	case n < 16:
+		return Command{Retract: &struct{}{}}
 	case n < 18:
 		return Command{Held: &Held{Revision: a.Applied.Revision - Revision(a.IntN(3))}}
 	case n < 19:

@@ -31,12 +31,8 @@ type Transfer struct {
 	Submitted Revision        `cbor:"4,keyasint"`
 	Queued    stamp.Timestamp `cbor:"5,keyasint"`
 	Sealed    Revision        `cbor:"6,keyasint,omitempty"` // Zero while it is queued.
-	// Unheld keeps an advance queued until every store member has saved it. It is
-	// the one jump that a restart from an old disk could not bound by the clock.
+	// Unheld keeps an advance queued until the horizon has leapt for it; see leap.go.
 	Unheld bool `cbor:"7,keyasint,omitempty"`
-	// Announced is the entry that says they have; they must all save that one too. A restart that does not find it
-	// makes no jump for the advance, which a second restart, from other disks, might know nothing of.
-	Announced Revision `cbor:"8,keyasint,omitempty"`
 
 	// These last only for the entry being applied.
 	confirmed, ended bool
@@ -59,23 +55,6 @@ func (c *Catalog) fence(s *Server, upTo Revision) {
 			t.confirmed = true
 		}
 	}
-}
-
-func (c *Catalog) hold(upTo Revision) {
-	for _, t := range c.Transfers {
-		switch {
-		case !t.Awaits(upTo):
-		case t.Announced == 0:
-			t.Announced = c.Applied.Revision
-		default:
-			t.Unheld = false
-		}
-	}
-}
-
-// Awaits reports whether it would help the transfer that every store member has saved the log up to a revision.
-func (t *Transfer) Awaits(held Revision) bool {
-	return t.Unheld && max(t.Submitted, t.Announced) <= held
 }
 
 // advanceTransfers takes every step that can be taken now.
@@ -167,8 +146,7 @@ func (c *Catalog) replan(t *Transfer) bool {
 		return false
 	}
 	for _, next := range needed {
-		next.Request, next.Submitted, next.Queued = t.Request, t.Submitted, t.Queued
-		next.Unheld, next.Announced = t.Unheld, t.Announced
+		next.Request, next.Submitted, next.Queued, next.Unheld = t.Request, t.Submitted, t.Queued, t.Unheld
 	}
 	c.Transfers = append(c.Transfers, needed...)
 	c.end(t, Outcome{Err: err})
@@ -213,7 +191,6 @@ func (c *Catalog) carry(t *Transfer) {
 			c.promote(source, c.heir(source, c.anyServer()).Address)
 		}
 	case Advance:
-		c.Horizon.jump(t.To)
 		c.lift(source, t.To)
 	case Delete:
 		c.bury(t.Tenants, source)

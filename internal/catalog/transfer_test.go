@@ -231,20 +231,6 @@ func TestAdvanceWaitsUntilEveryMemberHoldsIt(t *testing.T) {
 	s.servedAbove(2, 2, dawn+hour)
 }
 
-func TestRestartAllowsForAnAdvanceOnlyOnceLostEntriesCouldHaveCarriedIt(t *testing.T) {
-	s := small(t)
-	s.ask(advance(2, dawn+3*hour))
-	s.newEra(false)
-	if s.Groups[2].Floor >= dawn+3*hour {
-		t.Fatal("a restart made a jump that some member's disk knows nothing of")
-	}
-	s.hold()
-	s.newEra(false)
-	if s.Groups[2].Floor < dawn+3*hour {
-		t.Fatal("a restart did not allow for an advance that lost entries may have carried")
-	}
-}
-
 func TestAdvanceFollowsATenantThatMovedFirst(t *testing.T) {
 	s := small(t)
 	s.ask(move(2, 1))

@@ -54,6 +54,10 @@
 // primary and no healed member. After that the store has another 10 s to commit an operation.
 // Leases are 150 ms to 3 s, and between healed machines a message takes 6 ms at most and a sync 30 ms.
 //
+// There is one excuse for a miss: a majority of disks hold a restart that has begun with a leap announced and not
+// made, and an unhealed member lacks that restart's log, is not running, or has a bad link to another. The 10 s then run
+// from when that was last so. If it still is at the miss, the unhealed members are healed, and nothing more is excused.
+//
 // # What is left out
 //
 // Sockets, doors, load shedding and the file system: the tests in test/ run those for real.

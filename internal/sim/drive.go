@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/assert"
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/disk"
+	"github.com/ledgerline/tso/internal/store"
 )
 
 // drive is a store member's disk. It holds the very bytes that package disk would write.
@@ -121,6 +123,16 @@ func (m *Machine) SwapDisk(file []byte) {
 func (d *drive) last() catalog.Position {
 	image, _, _ := disk.Decode(d.file)
 	return lastOf(image)
+}
+
+// catalog returns what a restart from the drive would begin with: all its entries, committed or not. It is nil if there are none.
+func (d *drive) catalog() *catalog.Catalog {
+	image, _, _ := disk.Decode(d.file)
+	if image.Snapshot == nil {
+		return nil
+	}
+	image.HardState.Commit = new(uint64(lastOf(image).Revision))
+	return assert.Must(store.Replay(image))
 }
 
 func lastOf(image disk.Image) catalog.Position {

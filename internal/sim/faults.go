@@ -26,7 +26,7 @@ var faults = []fault{
 	(*run).pause, (*run).freeze,
 	(*run).isolate, (*run).strand, (*run).partition, (*run).cutLinks, (*run).firewall, (*run).hide,
 	(*run).muffle, (*run).noise, (*run).echo,
-	(*run).slowDisk, (*run).hangDisk, (*run).swapDisk, (*run).swapDisk, (*run).rewind,
+	(*run).slowDisk, (*run).hangDisk, (*run).swapDisk, (*run).swapDisk, (*run).rewind, (*run).relapse,
 	(*run).stepWall, (*run).stepWalls, (*run).changeLease,
 }
 
@@ -340,6 +340,37 @@ func (r *run) rewind(*Machine) func() {
 		swapped.Start()
 		mend()
 	}
+}
+
+// relapse tries for two restarts, of which the second knows nothing of the first. A minority is lost,
+// often in the midst of an advance. One restart is made from it and one from the rest, each with the same old disk.
+func (r *run) relapse(*Machine) func() {
+	if r.lingered || r.mix.losesCopies {
+		return nil
+	}
+	members := shuffled(r.rand, r.Members)
+	laggards, swapped, holders := members[:r.majority()-1], members[r.majority()-1:r.majority()], members[r.majority():]
+	backup, sides := swapped[0].Backup(), [][]*Machine{holders, laggards}
+	restartWith := func(side []*Machine) {
+		r.powerOff(slices.Concat(r.Members, r.Servers))
+		if r.mix.oldDisks && r.mayForget(swapped[0]) {
+			swapped[0].SwapDisk(backup)
+		}
+		r.later(20*ms, func() { r.heal(slices.Concat(side, swapped, r.Servers)) })
+	}
+	first := r.about(40*ms + 5*(r.setup.Latency+r.setup.Sync))
+	if r.chance(0.3) {
+		first, sides = r.about(8*time.Second), shuffled(r.rand, sides)
+	}
+	second := first + 3500*ms + r.setup.Lease
+	r.linger(second + 4*time.Second)
+	r.Submit(r.advance(r.tenant()), func(catalog.Outcome) {})
+	r.later(2*r.setup.Latency+r.between(r.setup.Latency/10, 20*ms), func() { // They can still acknowledge what they are saving.
+		r.later(first, r.Disturb(r.Others(laggards...), laggards, Noise{Loss: 1}))
+	})
+	r.later(first, func() { restartWith(sides[0]) })
+	r.later(second, func() { restartWith(sides[1]) })
+	return func() {}
 }
 
 // changeLease restarts a member with another --lease, which the others take up when they next start.

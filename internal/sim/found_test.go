@@ -372,9 +372,12 @@ func TestMemberWithASlowDiskDoesNotRestartTheStoreASecondTime(t *testing.T) {
 	slow.Pause() // So it goes in last, with the latest era.
 	s.After(200*ms, slow.Resume)
 	s.until("the others have restarted", func() bool { return s.Catalog().Era != era })
+	era, restarted := s.Catalog().Era, s.Catalog().Applied.Revision
 	s.served()
 	slow.MendDisk()
+	s.allRegister(restarted)
 	s.undisturbed(3*time.Second, 100*ms)
+	s.expect(s.Catalog().Era == era, "the store has restarted a second time")
 	s.expect(slow.member().Ready() == nil, "it has not rejoined")
 }
 
@@ -441,6 +444,7 @@ func TestServerThatSawLostEntriesIsGivenTheNewErasView(t *testing.T) {
 	witness, fresh, era := s.Servers[0], s.Servers[1], s.Catalog().Era
 	witness.Pause()
 	each(s.Others(witness), (*Machine).PowerOff)
+	s.Run(10 * ms) // A message still in flight would be a witness too.
 	for i, m := range s.Members {
 		m.SwapDisk(backups[i])
 	}
@@ -450,24 +454,4 @@ func TestServerThatSawLostEntriesIsGivenTheNewErasView(t *testing.T) {
 	s.Run(time.Second)
 	witness.Resume()
 	s.until("it has registered again", func() bool { return s.Catalog().Servers[witness.Address].State == catalog.Live })
-}
-
-func TestAdvanceThatOneRestartFoundDoesNotSendTimestampsBackInTheNext(t *testing.T) {
-	s := tell(t)
-	leader, followers := s.Leader(), s.followers()
-	swapped := followers[0]
-	backup := swapped.Backup()
-	each(followers, (*Machine).PowerOff)
-	s.begin(s.advance(2, day)) // Only the leader saves it.
-	s.Run(10 * ms)
-	reboot(leader)
-	swapped.Start()
-	s.Run(4 * time.Second)
-	s.served()
-
-	each(slices.Concat(s.Servers, []*Machine{leader}), (*Machine).PowerOff)
-	swapped.SwapDisk(backup)
-	each(slices.Concat(s.Servers, followers), (*Machine).Start)
-	s.Run(4 * time.Second)
-	s.served()
 }

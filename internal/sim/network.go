@@ -76,6 +76,15 @@ func (w *World) disturbBoth(a, b []*Machine, noise Noise) (mend func()) {
 	return func() { there(); back() }
 }
 
+// troubled reports whether there is noise, either way, between a machine and any of some others.
+func (w *World) troubled(m *Machine, others []*Machine) bool {
+	return slices.ContainsFunc(w.network.troubles, func(t *trouble) bool {
+		return slices.ContainsFunc(others, func(o *Machine) bool {
+			return o != m && (t.from.has(m) && t.to.has(o) || t.from.has(o) && t.to.has(m))
+		})
+	})
+}
+
 // Mend ends all noise and every cut.
 func (w *World) Mend() {
 	w.tracef("mend the network")

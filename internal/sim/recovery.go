@@ -38,34 +38,55 @@ func (r *run) recover() {
 	}
 	tenants := slices.Sorted(maps.Keys(r.Catalog().Owners))
 	veterans := slices.Clone(r.Clients)
-	for range 2 * (1 + len(tenants)/tenantsPerClient) {
-		r.NewClient()
-	}
-	newcomers := r.Clients[len(veterans):]
+	newcomers := r.newClients(len(tenants))
 	servers := r.chooseServers()
 	r.tracef("service is owed through %v and %v", members, servers)
 	healthy := slices.Concat(members, servers, r.Clients)
 	r.heal(healthy)
 	for _, m := range r.Others(healthy...) {
-		r.abandon(m, servers)
+		if undo := r.abandon(m, servers); m.drive != nil {
+			r.doubt.missing, r.doubt.undo = append(r.doubt.missing, m), append(r.doubt.undo, undo)
+		}
 	}
+	r.watchDoubt()
+	for began := r.now; ; began = r.endDoubt() {
+		r.missed = false
+		if r.demandAll(began, tenants, newcomers, veterans, servers); !r.missed || r.failure != nil {
+			return
+		}
+	}
+}
 
-	// The second round shows that the first was not served from a lease that was about to end.
-	began, endVigil := r.now, func() {}
+// newClients starts enough clients for two rounds of demands.
+func (r *run) newClients(tenants int) (clients []*Machine) {
+	for range 2 * (1 + tenants/tenantsPerClient) {
+		clients = append(clients, r.NewClient())
+	}
+	return clients
+}
+
+// demandAll demands all that is owed from the time that the 10 s began. It gives up at a miss that is excused.
+func (r *run) demandAll(began time.Duration, tenants []catalog.TenantID, newcomers, veterans, servers []*Machine) {
+	endVigil := func() {}
 	if r.flaky {
 		endVigil = r.vigil(tenants[:min(len(tenants), tenantsPerClient)], servers)
 	}
+	// The second round shows that the first was not served from a lease that was about to end.
 	for round, from := range []time.Duration{0, 2 * lease.Outlast(r.setup.Lease)} {
 		r.Run(max(began+from-r.now, 0))
 		clients := newcomers[round*len(newcomers)/2:][:len(newcomers)/2]
 		if r.flaky {
 			began = r.now // Such a server can fail afresh at any time, and then the 10 s begin again.
 		}
-		r.demand(began+recoveryLimit-r.now, tenants, clients, veterans, servers)
+		if r.demand(began+recoveryLimit-r.now, tenants, clients, veterans, servers); r.missed {
+			break
+		}
 	}
-	endVigil()
+	if endVigil(); r.missed {
+		return
+	}
 	if _, ok := r.Do(recoveryLimit, catalog.Operation{Kind: catalog.Create, Tenants: []catalog.TenantID{r.newTenant()}}); !ok {
-		r.failf("no store: it accepted no operation within %v", recoveryLimit)
+		r.missf("no store: it accepted no operation within %v", recoveryLimit)
 	}
 }
 
@@ -114,8 +135,8 @@ func (r *run) heal(machines []*Machine) {
 	}
 }
 
-// abandon leaves a machine that the promise does not need in some state that is no help.
-func (r *run) abandon(m *Machine, servers []*Machine) {
+// abandon leaves a machine that the promise does not need in some state that is no help. Undo ends what heal does not.
+func (r *run) abandon(m *Machine, servers []*Machine) (undo func()) {
 	self := []*Machine{m}
 	const lossy, flapping, fates = 11, 12, 14
 	fate := r.rand.IntN(fates)
@@ -128,11 +149,11 @@ func (r *run) abandon(m *Machine, servers []*Machine) {
 	case 2:
 		m.Pause()
 	case 3:
-		r.isolate(m)
+		return r.isolate(m)
 	case 4:
-		r.sever(self, r.Clients)
+		return r.sever(self, r.Clients)
 	case 5:
-		r.sever(self, slices.Concat(r.Clients, servers))
+		return r.sever(self, slices.Concat(r.Clients, servers))
 	case 6:
 		if m.drive != nil {
 			m.HangDisk()
@@ -142,25 +163,37 @@ func (r *run) abandon(m *Machine, servers []*Machine) {
 			m.SlowDisk(r.between(50*time.Millisecond, 2*time.Second))
 		}
 	case 8:
-		r.cutLinks(m)
+		return r.cutLinks(m)
 	case 9:
-		r.disturbBoth(self, r.Others(m), Noise{Loss: 1, Stall: r.chance(0.5), Only: pick(r.rand, datagrams, connections)})
+		return r.disturbBoth(self, r.Others(m), Noise{Loss: 1, Stall: r.chance(0.5), Only: pick(r.rand, datagrams, connections)})
 	case 10:
-		r.firewall(m)
+		return r.firewall(m)
 	case lossy:
-		r.disturbBoth(self, r.Others(m), Noise{Loss: r.rand.Float64(), Late: r.rand.Float64(), Delay: r.between(time.Millisecond, time.Second)})
+		return r.disturbBoth(self, r.Others(m), Noise{Loss: r.rand.Float64(), Late: r.rand.Float64(), Delay: r.between(time.Millisecond, time.Second)})
 	case flapping:
-		r.flap(m, pick(r.rand, (*run).crash, (*run).pause, (*run).isolate), r.between(50*time.Millisecond, 3*time.Second))
+		return r.flap(m, pick(r.rand, (*run).crash, (*run).pause, (*run).isolate), r.between(50*time.Millisecond, 3*time.Second))
 	}
+	return func() {}
 }
 
-// flap does and undoes a fault for ever.
-func (r *run) flap(m *Machine, f fault, period time.Duration) {
-	undo := f(r, m)
-	r.After(r.about(period), func() {
-		undo()
-		r.After(r.about(period), func() { r.flap(m, f, period) })
-	})
+// flap does and undoes a fault until it is stopped.
+func (r *run) flap(m *Machine, f fault, period time.Duration) (stop func()) {
+	var undo, flip func()
+	stopped := false
+	flip = func() {
+		switch {
+		case undo != nil:
+			undo()
+			undo = nil
+		case stopped:
+			return
+		default:
+			undo = f(r, m)
+		}
+		r.After(r.about(period), flip)
+	}
+	flip()
+	return func() { stopped = true; flip() }
 }
 
 // demand has each tenant asked for by a new client, and as many as they can by the old ones.
@@ -190,7 +223,7 @@ func (r *run) demand(limit time.Duration, tenants []catalog.TenantID, newcomers,
 	}
 	for _, call := range calls {
 		if g := group(call); unserved(call) {
-			r.failf("no service: %v got no answer for tenant %d within %v of the healing; its group is %+v",
+			r.missf("no service: %v got no answer for tenant %d within %v of the healing; its group is %+v",
 				r.machines[call.Client], call.Tenant, recoveryLimit, g)
 		}
 	}
@@ -206,7 +239,7 @@ func (r *run) vigil(tenants []catalog.TenantID, servers []*Machine) (end func())
 			switch g := r.Catalog().GroupOf(tenant); {
 			case ended || r.outOfReach(g, servers):
 			case call.Outcome == history.GaveUp:
-				r.failf("no service: tenant %d got no answer for %v on end; its group is %+v", tenant, recoveryLimit, g)
+				r.missf("no service: tenant %d got no answer for %v on end; its group is %+v", tenant, recoveryLimit, g)
 			default:
 				r.After(vigilPause, func() { ask(tenant) })
 			}

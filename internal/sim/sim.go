@@ -24,6 +24,7 @@ type Result struct {
 	Issued    int  // Calls that got timestamps.
 	Owed      bool // Service was owed at the end, and was demanded.
 	Excused   bool // The store restarted from disks that were allowed to lose entries.
+	Doubted   bool // A restart had to wait for a member because of an advance, so the 10 s ran from that member's return.
 }
 
 // Replay returns the command that repeats the run.
@@ -42,6 +43,9 @@ type run struct {
 	calm  bool // The faults have ended.
 	owed  bool
 	flaky bool // A server has been left lossy or flapping.
+
+	doubt  doubt
+	missed bool // A deadline was missed, and excused.
 
 	hot                 []catalog.TenantID
 	lastTenant, created catalog.TenantID // Tenants beyond the last are created once, and never deleted.
@@ -66,7 +70,7 @@ func Run(seed uint64, size Size, trace io.Writer) Result {
 	r.guard(r.play)
 	result := Result{
 		Seed: seed, Size: size, Err: r.Verdict(),
-		Digest: r.digest, Simulated: r.now, Events: r.events, Faults: r.faults, Owed: r.owed, Excused: r.judge.excused,
+		Digest: r.digest, Simulated: r.now, Events: r.events, Faults: r.faults, Owed: r.owed, Excused: r.judge.excused, Doubted: r.doubt.waited,
 	}
 	for _, call := range r.judge.calls {
 		if call.Outcome == history.Issued {

@@ -12,7 +12,10 @@ import (
 	"github.com/ledgerline/tso/internal/wire"
 )
 
-var tracing = flag.Bool("sim.trace", false, "print all that happens in each story")
+var (
+	tracing   = flag.Bool("sim.trace", false, "print all that happens in each story")
+	storySeed = flag.Uint64("sim.seed", 1, "the seed of each story, which should hold under any")
+)
 
 // story is a world that a test drives by hand. It has three groups, with tenants 1 and 4
 // in the first, and so on; the first is an hour ahead, so that losing its floor would show.
@@ -26,7 +29,7 @@ func tell(t *testing.T, changes ...func(*Setup)) story {
 	t.Parallel()
 	setup := Setup{
 		Size: Size{Servers: 4, Groups: 3, Tenants: 6, Clients: 3},
-		Seed: 1, Members: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, CompactBytes: 1,
+		Seed: *storySeed, Members: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, CompactBytes: 1,
 	}
 	for _, change := range changes {
 		change(&setup)
@@ -115,6 +118,13 @@ func (s story) undisturbed(d, longestWait time.Duration) {
 	s.expect(s.Catalog().Changed == changed, "a server or a group has changed")
 	longest := history.LongestWaits(s.judge.calls[calls:]).Longest()
 	s.expect(longest.Wait() <= longestWait, "a caller waited %v: %v", longest.Wait(), longest)
+}
+
+// allRegister waits until every server has registered after a revision. One that leads no group may do so after service is back.
+func (s story) allRegister(after catalog.Revision) {
+	s.t.Helper()
+	anew := func(r *catalog.Server) bool { return r.State == catalog.Live && r.Revision > after }
+	s.until("every server has registered", func() bool { return len(s.Catalog().ServersWhere(anew)) == len(s.Servers) })
 }
 
 func (s story) group(tenant catalog.TenantID) *catalog.Group { return s.Catalog().GroupOf(tenant) }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -15,11 +14,12 @@ type duties struct {
 	complete     bool // See holdsEveryLog.
 	vacantSince  clock.Instant
 	vacantLooked clock.Instant
+	stepped      clock.Instant // When the horizon last took a step.
 	submissions  submissions
 	balancer     balancer
 
 	// Each is true while an entry of its kind is on its way through the log.
-	restart, revoking, revoked, adopt, held, round bool
+	restart, revoking, revoked, adopt, held, retract, round bool
 }
 
 func (d *duties) applied(command *catalog.Command) {
@@ -28,6 +28,7 @@ func (d *duties) applied(command *catalog.Command) {
 	d.revoked = d.revoked && command.Revoked == nil
 	d.adopt = d.adopt && command.Adopt == nil
 	d.held = d.held && command.Held == nil
+	d.retract = d.retract && command.Retract == nil
 	switch {
 	case command.Submit == nil:
 	case command.Submit.Request == 0:
@@ -48,7 +49,7 @@ func (m *Member) lead() {
 	}
 	m.revoke()
 	m.adoptVacant()
-	m.releaseAdvances()
+	m.stepHorizon()
 	m.proposeWaiting()
 	m.balance()
 }
@@ -63,6 +64,10 @@ func (m *Member) proposeOnce(pending *bool, command *catalog.Command) {
 // the promises of a majority that has done so have run out, no server holds a lease,
 // not even one that only lost entries knew of.
 func (m *Member) openEra() {
+	if m.inDoubt() {
+		m.explainDoubt()
+		return
+	}
 	d := &m.role.duties
 	era, wait := catalog.EraOf(m.catalog.Applied.Term), lease.Outlast(m.longestLease())
 	released := func(p *peer) bool { return catalog.EraOf(p.hello.Term) == era && p.hello.Unpromised >= wait }
@@ -119,18 +124,4 @@ func (m *Member) agreed(state catalog.ServerState, listed func(*peer) []catalog.
 		return nil
 	}
 	return &catalog.Revocation{Incarnations: found}
-}
-
-// releaseAdvances tells the catalog when every member has saved an advance.
-func (m *Member) releaseAdvances() {
-	if !slices.ContainsFunc(m.catalog.Transfers, func(t *catalog.Transfer) bool { return t.Unheld }) || !m.all(m.voter) {
-		return
-	}
-	held := catalog.Revision(math.MaxUint64)
-	for _, progress := range m.node.Status().Progress {
-		held = min(held, catalog.Revision(progress.Match))
-	}
-	if slices.ContainsFunc(m.catalog.Transfers, func(t *catalog.Transfer) bool { return t.Awaits(held) }) {
-		m.proposeOnce(&m.role.duties.held, &catalog.Command{Held: &catalog.Held{Revision: held}})
-	}
 }

@@ -84,6 +84,8 @@ func (m *Member) led() bool {
 	switch leader := m.role.leader; {
 	case leader == nil || !m.role.progress.Within(stallLimit, m.now):
 		return false
+	case m.inDoubt():
+		return false // So that the member that it waits for does not wait to be admitted.
 	case leader == m.self:
 		return m.count(func(p *peer) bool { return m.reachable(p) && inRaft(p) }) >= m.majority()
 	default:

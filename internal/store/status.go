@@ -74,6 +74,8 @@ func (e *NotLeaderError) Error() string {
 // Ready returns nil if this member does its share, or else why it does not.
 func (m *Member) Ready() error {
 	switch {
+	case m.inDoubt():
+		return errors.New("the store is restarting, and waits for every member because an advance was under way")
 	case !m.start.proven:
 		return errors.New("this member is not proven yet: it waits for the others to admit it")
 	case !m.serving():

@@ -79,6 +79,10 @@ var bugs = []bug{
 		"p.hello.Unpromised >= wait", "wait > 0"),
 	plant("a restart does not make up for lost entries", "catalog/ceilings.go",
 		"return c.Horizon.Limit + restartSlack", "return ceiling"),
+	plant("a restart leaps for an advance that a missing member may lack", "store/held.go",
+		"m.catalog.Leap != nil && !m.role.duties.complete", "false"),
+	plant("the horizon draws back while a member is missing", "catalog/catalog.go",
+		"c.Horizon.shrink(c.Time, retraced)", "c.Horizon.shrink(c.Time, max(retraced, stamp.Max))"),
 
 	// Service within 10 s.
 	plant("a standby neither relays nor claims", "caller/route.go",
