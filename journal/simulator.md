@@ -149,12 +149,23 @@ After that rework, 40,094 more runs had no miss, but five with few tenants took 
 followers had just died saved an advance. A restart without one member found it, and lifted every floor past it in case
 lost entries had carried it. Then that member and an old disk made a second restart, and knew nothing of that jump.
 
-An advance now takes two steps, each saved by every member, and a restart jumps only if it finds the second
-(`TestAdvanceThatOneRestartFound…`). **That narrows the hole, and does not close it.** It needed a member to lack the
-advance, which one that had died in the last half second or had a hung disk would; now the member must be lost in the one
-commit between the steps. We reason that no number of steps closes it: at whichever step a restart first jumps, the absent
-member may be one step behind. Only waiting for that member does, as `--strict` does, and that breaks the 10 s instead.
-[guarantees.md](../docs/guarantees.md#when-the-store-must-restart-from-its-disks) lists it among the third faults.
+Giving an advance two steps, each saved by every member, only narrowed that hole, and there were two more beside it.
+[horizon.md](horizon.md#restarts-that-know-nothing-of-each-other) tells how they were closed, and why one rare restart
+must now wait for a missing member. The judge excuses that wait only when it reads that state from the disks (`doubt.go`).
 
 Seen once, in a harsher mix, and left: when a restart from old disks has lost `init`, as it may, the simulator still
 demands that a tenant can be created. That is its mistake.
+
+## Stories that passed by luck
+
+Every story ran under seed 1 alone. `-sim.seed` now chooses it, and CI runs a few more. Under seeds 2 to 200:
+
+| story | failed | at fault |
+|---|---|---|
+| `TestMemberWithASlowDisk…` | 55 | Mostly the system. A straggler's era was ignored only once Hellos showed a sound, proven majority, and for a second after a start nobody is sound. A member that serves and is led now goes by that, unless a sound majority needs the straggler. The rest were as in the third row |
+| `TestStragglerDoesNot…` | 16 | The system, likewise. And a leader that had taken the later era counted its own last Hello toward the majority that managed without it, and withdrew |
+| `TestClientsFindServers…` | 7 | The story. It took the late registration of a server with no group for a disturbance, and now waits for that first |
+| `TestLeaderWhoseFollowers…` | 0 | It had failed once in 59 on earlier code, and we did not find out why |
+| `TestServerThatSawLost…` | 1 of 60 | The story. A message in flight outlived its sender, and told of the entries that were to be lost |
+
+The price: where no majority at all is sound, a straggler now stays out for as long as the others are led.

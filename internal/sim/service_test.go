@@ -68,9 +68,11 @@ func TestRecoveryIsNoSlowerAfterALongOutage(t *testing.T) {
 
 func TestClientsFindServersThatWereAllReplacedAtTheirAddresses(t *testing.T) {
 	s := tell(t)
+	before := s.Catalog().Applied.Revision
 	each(s.Servers, (*Machine).PowerOff)
 	each(s.Servers, (*Machine).Start)
 	s.served()
+	s.allRegister(before)
 	s.undisturbed(5*time.Second, 2*time.Second) // No later change is needed to set anyone right.
 }
 
