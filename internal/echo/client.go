@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// resendAfter only keeps a lost packet from being a lost call.
+// resendAfter only keeps a lost packet from being a lost call. It doubles, or one slow echo would be buried.
 const resendAfter = 100 * time.Millisecond
 
 // Client is the least that a client can be: a socket, and a list of who waits.
@@ -46,12 +46,12 @@ func (c *Client) Ask(ctx context.Context, server netip.AddrPort) (uint64, error)
 	w := waiters.Get().(*waiter)
 	defer waiters.Put(w)
 	defer w.timer.Stop()
-	for ctx.Err() == nil {
+	for patience := resendAfter; ctx.Err() == nil; patience *= 2 {
 		id := c.sent.Add(1)
 		c.mu.Lock()
 		c.waiting[id] = w
 		c.mu.Unlock()
-		w.timer.Reset(resendAfter)
+		w.timer.Reset(patience)
 		_, _ = c.socket.WriteToUDPAddrPort(Request(w.packet[:], id), server) // As good as lost on the way.
 		select {
 		case number := <-w.number:
