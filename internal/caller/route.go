@@ -64,7 +64,7 @@ func (c *Caller) dispatch(f flight, request wire.Request) {
 		c.askTheWay(f, l.attempts, request)
 		return
 	}
-	request.Group, request.Seen = r.group, catalog.Later(r.seen, l.seen)
+	request.Group, request.Seen, request.Paced = r.group, catalog.Later(r.seen, l.seen), l.gap() > 0
 	primary, standbys := r.members[0], r.members[1:]
 	quiet := primary.owes(primary.timing.patience(), c.now)
 	f.direct = true

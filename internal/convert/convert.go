@@ -16,7 +16,7 @@ func RequestToProto(r wire.Request) *tsov1.ReserveStreamRequest {
 	return &tsov1.ReserveStreamRequest{
 		Id: uint64(r.ID), Cluster: uint64(r.Cluster), Tenant: uint64(r.Tenant), Count: r.Count,
 		Group: uint64(r.Group), Seen: positionToProto(r.Seen),
-		Leased: r.Leased, Patient: r.Patient, Quiet: r.Quiet,
+		Leased: r.Leased, Patient: r.Patient, Quiet: r.Quiet, Paced: r.Paced,
 	}
 }
 
@@ -25,7 +25,7 @@ func RequestFromProto(p *tsov1.ReserveStreamRequest) wire.Request {
 	return wire.Request{
 		ID: wire.RequestID(p.Id), Cluster: catalog.ClusterID(p.Cluster), Tenant: catalog.TenantID(p.Tenant), Count: p.Count,
 		Group: catalog.GroupID(p.Group), Seen: positionFromProto(p.Seen),
-		Leased: p.Leased, Patient: p.Patient, Quiet: p.Quiet,
+		Leased: p.Leased, Patient: p.Patient, Quiet: p.Quiet, Paced: p.Paced,
 	}
 }
 

@@ -45,6 +45,9 @@ type load struct {
 // Report takes in a server's measurements.
 func (p *Planner) Report(c *catalog.Catalog, report *wire.Load) {
 	p.discover(c)
+	if c.Servers[report.Server] != nil {
+		p.capacities[report.Server] = p.capacities[report.Server].after(report)
+	}
 	for _, measured := range report.Groups {
 		g := p.byID[measured.Group]
 		if record := c.Groups[measured.Group]; g == nil || record == nil || record.Primary != report.Server {
@@ -83,6 +86,10 @@ func (r *round) weigh() {
 	level := fairShare(groups, len(r.weighed))
 	idle := max(quietRate-level, minIdleShare*level)
 	r.level = level + idle
+	for _, s := range r.weighed {
+		s.ballast = s.capacity.ballast(level)
+		r.level += s.ballast / float64(len(r.weighed))
+	}
 	for _, g := range groups {
 		g.weight += idle * float64(len(r.weighed)) / float64(len(groups))
 	}

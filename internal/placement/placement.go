@@ -84,11 +84,13 @@ type Planner struct {
 	byID   map[catalog.GroupID]*group
 	newest catalog.GroupID
 	uneven bool
+
+	capacities map[catalog.Address]capacity
 }
 
 // New returns a planner that has measured nothing.
 func New(config Config) *Planner {
-	return &Planner{config: config, byID: map[catalog.GroupID]*group{}}
+	return &Planner{config: config, byID: map[catalog.GroupID]*group{}, capacities: map[catalog.Address]capacity{}}
 }
 
 // Plan returns the next round. Until Started, it has no effect on later ones.

@@ -47,10 +47,10 @@ func (r *round) evenPrimaries(begun bool) {
 	r.plan.uneven = begun && (hindered || !r.affords(catalog.Handover, maxHandovers))
 }
 
-// load sets each server's weight to that of its groups that count.
+// load sets each server's weight to that of its ballast, and of its groups that count.
 func (r *round) load(counts func(*group) bool) {
 	for _, s := range r.weighed {
-		s.weight = 0
+		s.weight = s.ballast
 		for _, g := range s.leads {
 			if counts(g) {
 				s.weight += g.weight

@@ -32,6 +32,8 @@ type server struct {
 
 	leads       []*group
 	memberships int
+	capacity    capacity
+	ballast     float64
 	weight      float64 // See evenPrimaries.
 }
 
@@ -65,7 +67,7 @@ func (p *Planner) survey(in Input) *round {
 	r := &round{Input: in, spent: map[catalog.Kind]int{}, zones: map[string]struct{}{}}
 	at := make(map[catalog.Address]*server, len(c.Servers))
 	for _, record := range c.ServersWhere(nil) {
-		s := &server{Server: record, fit: r.fit(record), measured: true}
+		s := &server{Server: record, fit: r.fit(record), measured: true, capacity: p.capacities[record.Address]}
 		r.servers, at[s.Address] = append(r.servers, s), s
 		if s.fit {
 			r.zones[s.Zone] = struct{}{}

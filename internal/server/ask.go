@@ -128,6 +128,7 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) next {
 		return p.wait(wire.CeilingReached, awaitChange)
 	}
 	primary.meter.count(p.Tenant)
+	s.strain.count(p.Paced)
 	reply := wire.Reply{
 		Verdict: wire.Issued, First: first,
 		Incarnation: s.life.incarnation, Clock: s.now, Tolerance: lease.Tolerance(holder.Length()),

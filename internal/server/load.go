@@ -10,7 +10,13 @@ import (
 	"github.com/ledgerline/tso/internal/wire"
 )
 
-const reportInterval = time.Second
+const (
+	reportInterval = time.Second
+
+	strainedShare = 10
+	// leastStrain is more requests than a few badly connected clients make, and fewer than trouble any server.
+	leastStrain = 1000
+)
 
 // meter measures one group's load for the balancer, in a few words whatever the number of tenants.
 //
@@ -51,12 +57,28 @@ func (m *meter) read(group catalog.GroupID, now clock.Instant) wire.GroupLoad {
 	return load
 }
 
+// strain counts the requests served since the last report.
+type strain struct{ served, paced int }
+
+func (s *strain) count(paced bool) {
+	if s.served++; paced {
+		s.paced++
+	}
+}
+
+// read reports whether over one in strainedShare were paced, and starts afresh.
+func (s *strain) read() bool {
+	strained := s.paced*strainedShare > max(s.served, leastStrain)
+	*s = strain{}
+	return strained
+}
+
 // reportLoad tells the store how busy our groups are: the leader balances by it, and every member shows it.
 func (s *Server) reportLoad() {
 	if s.life.holder == nil || !s.life.reported.Due(reportInterval, s.now) {
 		return
 	}
-	report := &wire.Load{Server: s.config.Self, Traffic: s.traffic.recent}
+	report := &wire.Load{Server: s.config.Self, Traffic: s.traffic.recent, Strained: s.strain.read()}
 	s.traffic.recent = wire.Traffic{}
 	for _, id := range slices.Sorted(maps.Keys(s.life.primaries)) {
 		// A group that has only just come would give a wild rate.

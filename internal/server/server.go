@@ -59,6 +59,7 @@ type Server struct {
 	held    heldRequests // See ask.go.
 	relays  relays
 	traffic traffic
+	strain  strain
 }
 
 // life is all that belongs to one incarnation. None of it outlives a revocation.

@@ -61,6 +61,15 @@ func (p peak) offer(d time.Duration) (waits []time.Duration) {
 	return waits
 }
 
+// Machines differ, and one that cannot carry an equal share must not be left with it.
+func TestSlowServerIsGivenLess(t *testing.T) {
+	p := atPeak(t, 0.5, time.Second)
+	p.Servers[0].Limit(Capacity{Messages: 2 * peakRate / peakServers * 3 / 4, Queue: time.Second})
+	p.offer(20 * time.Second)
+	waits := p.offer(2 * time.Second)
+	p.expect(waits[len(waits)*99/100] < 50*ms, "p99 is still %v", waits[len(waits)*99/100])
+}
+
 // The servers that remain are offered a twentieth more than they can carry. That once doubled the traffic, for good.
 func TestOverloadAfterALostZoneIsBorneAndEndsWithItsCause(t *testing.T) {
 	for name, queue := range map[string]time.Duration{"short queue": 20 * ms, "long queue": 100 * ms, "endless queue": time.Minute} {

@@ -34,6 +34,7 @@ const (
 	flagLeased = 1 << iota
 	flagPatient
 	flagQuiet
+	flagPaced
 )
 
 const (
@@ -53,7 +54,7 @@ var (
 
 // Datagram writes the request, padded to a size of at most FullPadding, in buffer.
 func (r *Request) Datagram(buffer []byte, size int) []byte {
-	flags := flagIf(r.Leased, flagLeased) | flagIf(r.Patient, flagPatient) | flagIf(r.Quiet, flagQuiet)
+	flags := flagIf(r.Leased, flagLeased) | flagIf(r.Patient, flagPatient) | flagIf(r.Quiet, flagQuiet) | flagIf(r.Paced, flagPaced)
 	b := be.AppendUint32(append(buffer[:0], kindRequest, version, flags, 0), r.Count)
 	b = appendWords(b, uint64(r.ID), uint64(r.Cluster), uint64(r.Tenant), uint64(r.Group), r.Seen.Term, uint64(r.Seen.Revision))
 	return finish(append(b, zeros[:max(size-requestBytes-checksumBytes, 0)]...))
@@ -66,7 +67,7 @@ func (r *Request) Parse(datagram []byte) error {
 		return err
 	}
 	*r = Request{
-		Leased: b[2]&flagLeased != 0, Patient: b[2]&flagPatient != 0, Quiet: b[2]&flagQuiet != 0,
+		Leased: b[2]&flagLeased != 0, Patient: b[2]&flagPatient != 0, Quiet: b[2]&flagQuiet != 0, Paced: b[2]&flagPaced != 0,
 		Count:   be.Uint32(b[4:]),
 		ID:      RequestID(be.Uint64(b[8:])),
 		Cluster: catalog.ClusterID(be.Uint64(b[16:])),

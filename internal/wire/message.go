@@ -177,6 +177,8 @@ type Load struct {
 	Server  catalog.Address `cbor:"1,keyasint"`
 	Groups  []GroupLoad     `cbor:"2,keyasint"`
 	Traffic Traffic         `cbor:"3,keyasint,omitzero"`
+	// Strained means that many of its clients find a queue on the way to it.
+	Strained bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Traffic is what befell the requests that were not served at once.

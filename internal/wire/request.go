@@ -31,6 +31,8 @@ type Request struct {
 	Patient bool `cbor:"8,keyasint,omitempty"`
 	// Quiet tells a standby that the primary does not answer the sender.
 	Quiet bool `cbor:"9,keyasint,omitempty"`
+	// Paced tells a primary that the sender finds a queue on the way to it.
+	Paced bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Verdict is the kind of a reply.
