@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
@@ -46,7 +47,7 @@ type load struct {
 func (p *Planner) Report(c *catalog.Catalog, report *wire.Load) {
 	p.discover(c)
 	if c.Servers[report.Server] != nil {
-		p.capacities[report.Server] = p.capacities[report.Server].after(report)
+		p.learnCapacity(c, report)
 	}
 	for _, measured := range report.Groups {
 		g := p.byID[measured.Group]
@@ -73,16 +74,24 @@ func (p *Planner) Rate(id catalog.GroupID) float64 {
 // and grows as the cluster falls quiet. So one rule evens out load where there is
 // some and counts where there is none, and there is no switch between two to flap.
 func (r *round) weigh() {
-	var groups []*group
+	var groups, others []*group
 	for _, s := range r.servers {
-		if s.fit && (s.measured || r.eager()) {
-			r.weighed, groups = append(r.weighed, s), append(groups, s.leads...)
+		switch {
+		case s.fit && (s.measured || r.eager()):
+			r.weighed, r.givers, groups = append(r.weighed, s), append(r.givers, s), append(groups, s.leads...)
+		case s.measured && s.Available() && r.WellFor(s.Server) > 0:
+			// A server that has lately failed is given nothing, but that is no reason to leave it too much.
+			r.givers, others = append(r.givers, s), append(others, s.leads...)
 		}
 	}
 	if len(groups) == 0 {
+		groups, others = others, nil
+	}
+	if len(groups) == 0 || len(r.weighed) == 0 {
 		return
 	}
 	r.rate = estimate(groups)
+	estimate(others)
 	level := fairShare(groups, len(r.weighed))
 	idle := max(quietRate-level, minIdleShare*level)
 	r.level = level + idle
@@ -90,7 +99,7 @@ func (r *round) weigh() {
 		s.ballast = s.capacity.ballast(level)
 		r.level += s.ballast / float64(len(r.weighed))
 	}
-	for _, g := range groups {
+	for _, g := range slices.Concat(groups, others) {
 		g.weight += idle * float64(len(r.weighed)) / float64(len(groups))
 	}
 }

@@ -273,3 +273,24 @@ func BenchmarkRound(b *testing.B) {
 	s.now += goneAfter
 	run("repairing")
 }
+
+func TestServerOnProbationIsRelievedThoughItIsGivenNothing(t *testing.T) {
+	s := begin(t, 3, 1, 30, 600)
+	s.pass(30)
+	for range 4 {
+		s.kill("s1")
+		s.start("s1", "z1")
+	}
+	s.do(catalog.Operation{Kind: catalog.Drain, Server: "s2"})
+	s.do(catalog.Operation{Kind: catalog.Handover, Groups: s.ledBy("s3"), Server: "s1"})
+	s.do(catalog.Operation{Kind: catalog.Undrain, Server: "s2"})
+	s.pass(30)
+	s.wantPrimaries("s1", 0, 11)
+}
+
+func (s *story) ledBy(address catalog.Address) (ids []catalog.GroupID) {
+	for _, g := range s.GroupsWhere(func(g *catalog.Group) bool { return g.Primary == address }) {
+		ids = append(ids, g.ID)
+	}
+	return ids
+}

@@ -49,7 +49,7 @@ func (r *round) evenPrimaries(begun bool) {
 
 // load sets each server's weight to that of its ballast, and of its groups that count.
 func (r *round) load(counts func(*group) bool) {
-	for _, s := range r.weighed {
+	for _, s := range r.givers {
 		s.weight = s.ballast
 		for _, g := range s.leads {
 			if counts(g) {
@@ -74,7 +74,7 @@ func (r *round) evacuate() {
 // shed moves eligible groups to the lightest server, from the heaviest that has one
 // to give, for as long as the two are uneven. It reports whether it moved any.
 func (r *round) shed(eligible func(*group) bool, uneven func(from, to *server) bool) (moved bool) {
-	for givers := slices.Clone(r.weighed); len(givers) > 0 && r.affords(catalog.Handover, maxHandovers); {
+	for givers := slices.Clone(r.givers); len(givers) > 0 && r.affords(catalog.Handover, maxHandovers); {
 		from, to := slices.MaxFunc(givers, byWeight), slices.MinFunc(r.weighed, byWeight)
 		if !uneven(from, to) {
 			break

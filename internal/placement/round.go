@@ -47,7 +47,8 @@ type round struct {
 	servers []*server           // By address.
 	zones   map[string]struct{} // Those with a fit server.
 
-	weighed []*server // The fit and measured. Only they give and take primaries.
+	weighed []*server // The fit and measured. Only they take primaries.
+	givers  []*server // Those, and others that are well.
 	rate    float64   // Their requests a second, in all.
 	level   float64   // The weight that each should have.
 }
