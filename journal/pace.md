@@ -60,6 +60,34 @@ Six 4-core servers in three zones, eight client VMs, Zipf 0.7. One zone is kille
 The load and the servers ended together, so the old rows' unanswered calls include their backlog. At 330,000/s p99 was 23 and 17 ms,
 against the old client's 16 and 19 and the echo floor's 21 and 17. A threshold of 40 ms gave 17 and 17. Extra messages fell from 3.2% to 1.8%.
 
+## Many quiet clients
+
+The [audit](audit.md#overload) then broke it, with 300 clients of 12 calls a second each, and servers limited to 845 packets a second. A client
+that quiet learns slowly, and what its budget earned by time alone was as much as its whole load. Each row adds to the last, and is one run.
+
+| | excess dropped at the socket | promises share a 50 ms queue: longest wait; normal again |
+|---|---|---|
+| as above | never normal again | 11.9 s; not in 30 s |
+| while losses are common, no copies to standbys for 800 ms | normal in 13 s | 9.2 s; not in 30 s |
+| the gap is at least what a loss cost, and a paced request is not relayed | 14 s | 5.9 s; not in 30 s |
+| early retries are hardly earned by time; anchors are refreshed at random times | 14 s | 6.4 s; not in 30 s |
+| a primary refuses a relay in 300 ms, even one that waits for a round | | 6.1 s; **27 s** |
+
+Ten of those seconds are a returning server's probation. The last column passes narrowly. When groups move back, each client needs a redirect and a new
+anchor, and at this small scale the renewal rounds for those are a large part of a server's packets. So the return itself overloads them for a few seconds.
+Forbidding early retries altogether while losses are common made no difference that we could see.
+
+Every client used to refresh its anchors 56 s after it began, all together. We found that because a recovered cluster collapsed again at that second.
+
+## Machines differ
+
+At the peak, equal rates left some servers' VMs saturated and others 50% idle. So paced requests now say so, and a server that gets many is
+given less (`internal/placement/capacity.go`). In the simulator, a server with three quarters of the capacity that it needs is relieved within 20 s.
+
+- First we added ballast for each report of strain. After a zone's return the survivors all had it, and the newcomers were overloaded in turn.
+  A remembered *rate* stops mattering as soon as there is room.
+- A rate learnt while everyone was overloaded was far too low, and kept two of six servers half empty. Now nothing is learnt then.
+
 ## What it costs (simulated)
 
 | | old | new |

@@ -11,6 +11,8 @@ import (
 // driftDivisor says how fast ordinary clocks drift apart: one part in 5,000, or 200 ppm.
 const driftDivisor = 5000
 
+const spreadSteps = 256
+
 // anchor pairs a reading of our clock with one of a server's, from a confirmed reply.
 //
 // A hypervisor can freeze a primary's clock, so that it wakes still believing in its
@@ -21,6 +23,7 @@ type anchor struct {
 	incarnation  catalog.Incarnation
 	ours, theirs clock.Instant
 	tolerance    time.Duration
+	request      wire.RequestID // That set it. IDs start at random.
 }
 
 // life is how long it takes drift alone to use up the tolerance.
@@ -28,7 +31,10 @@ func (a *anchor) life() time.Duration { return a.tolerance * driftDivisor }
 
 func (a *anchor) usable(now clock.Instant) bool { return a.ours.Within(a.life(), now) }
 
-func (a *anchor) ageing(now clock.Instant) bool { return !a.ours.Within(a.life()/2, now) }
+// ageing begins from a quarter to three quarters of the way through its life, by chance, so that a fleet's refreshes do not come together.
+func (a *anchor) ageing(now clock.Instant) bool {
+	return !a.ours.Within(a.life()/4+a.life()/2/spreadSteps*time.Duration(a.request%spreadSteps), now)
+}
 
 // trust reports whether the values in a reply may be used. It keeps the peer's anchor up to date.
 func (p *peer) trust(f flight, reply *wire.Reply) bool {
@@ -38,7 +44,7 @@ func (p *peer) trust(f flight, reply *wire.Reply) bool {
 		return true
 	case !f.leased:
 		if f.sent > a.ours {
-			*a = anchor{incarnation: reply.Incarnation, ours: f.sent, theirs: reply.Clock, tolerance: reply.Tolerance}
+			*a = anchor{incarnation: reply.Incarnation, ours: f.sent, theirs: reply.Clock, tolerance: reply.Tolerance, request: f.id}
 		}
 		return true
 	case reply.Incarnation == a.incarnation && a.usable(f.sent) && f.sent.Sub(a.ours)-reply.Clock.Sub(a.theirs) <= a.tolerance:

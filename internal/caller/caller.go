@@ -75,6 +75,7 @@ type Caller struct {
 	peers  map[catalog.Address]*peer
 	guides guides
 	budget budget
+	losses losses
 }
 
 // New returns a client that knows only the store's addresses.

@@ -41,15 +41,15 @@ type pace struct {
 	ended  clock.Instant
 }
 
-// sample takes in the reply to a request that was held for some of its round trip, and may have replaced a lost one.
-func (p *pace) sample(sent clock.Instant, held time.Duration, lost bool, now clock.Instant) {
+// sample takes in the reply to a request that was held for some of its round trip, and may have replaced others, lost for so long.
+func (p *pace) sample(sent clock.Instant, held, lostFor time.Duration, now clock.Instant) {
 	delay := p.delay(max(now.Sub(sent)-held, 1), now)
 	excess := max(delay-queuedAfter, 0)
 	var want time.Duration
 	if p.excess = min(p.excess, excess); sent >= p.ended {
 		want, p.excess, p.ended = gapPerDelay*p.excess, excess, now
-		if lost && delay > overflowedAfter {
-			want = max(want, gapPerOverflow*max(p.gap, minGap))
+		if lostFor > 0 && delay > overflowedAfter {
+			want = max(want, lostFor, gapPerOverflow*p.gap)
 		}
 	}
 	switch {

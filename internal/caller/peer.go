@@ -1,7 +1,6 @@
 package caller
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
@@ -48,6 +47,15 @@ func (c *Caller) measure(f flight, reply *wire.Reply) {
 	if f.direct || reply.Relayed {
 		p.timing.sample(c.now.Sub(f.sent) - max(held-quietAfter, 0)) // A long hold is an outage, which passes.
 	}
-	overtaken := func(id wire.RequestID) bool { return id < f.id && c.flights[id].peer == p }
-	p.pace.sample(f.sent, held, f.retry && f.direct && slices.ContainsFunc(l.flights, overtaken), c.now)
+	var lost int
+	var cost time.Duration // Of the losses, to the tenant.
+	for _, id := range l.flights {
+		if earlier := c.flights[id]; f.retry && f.direct && id < f.id && earlier.peer == p {
+			lost, cost = lost+1, max(cost, f.sent.Sub(earlier.sent))
+		}
+	}
+	p.pace.sample(f.sent, held, cost, c.now)
+	if f.direct {
+		c.losses.sample(lost)
+	}
 }

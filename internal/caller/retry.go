@@ -21,6 +21,8 @@ const (
 	earnedByAnswer   = 0.05
 	earnedByRecovery = 4
 	longestWithheld  = 2 * time.Second
+	// Time earns early ones at only this share of its rate, or a fleet of quiet clients could double its load with them.
+	earlyByTime = 0.05
 )
 
 // budget bounds a client's retries, however many of its tenants wait. Without it an outage or an
@@ -35,7 +37,9 @@ func (b *budget) earn(retries float64) { b.spent = max(b.spent-retries, 0) }
 
 // spend counts a retry, unless that would go beyond a limit.
 func (b *budget) spend(limit float64, now clock.Instant) bool {
-	b.earn(float64(now.Sub(b.at)) / float64(retryEvery))
+	earned := float64(now.Sub(b.at)) / float64(retryEvery)
+	late := min(earned, max(b.spent-maxEarly, 0))
+	b.earn(late + (earned-late)*earlyByTime)
 	if b.at = now; b.spent+1 > limit {
 		return false
 	}

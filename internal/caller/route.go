@@ -66,11 +66,14 @@ func (c *Caller) dispatch(f flight, request wire.Request) {
 	}
 	request.Group, request.Seen, request.Paced = r.group, catalog.Later(r.seen, l.seen), l.gap() > 0
 	primary, standbys := r.members[0], r.members[1:]
-	quiet := primary.owes(primary.timing.patience(), c.now)
+	late, quiet := f.retry && primary.owes(primary.timing.timeout(), c.now), primary.owes(primary.timing.patience(), c.now)
+	if c.losses.common() && !primary.owes(lossyPatience, c.now) {
+		late, quiet = false, false
+	}
 	f.direct = true
 	c.send(f, primary, request)
 	f.direct = false
-	if quiet || f.retry && primary.owes(primary.timing.timeout(), c.now) {
+	if late || quiet {
 		hedge := request
 		hedge.Quiet = quiet
 		c.sendInTurn(f, standbys, r.standby+l.attempts, hedge)

@@ -101,6 +101,9 @@ func (s *Server) consider(p *pending) next {
 	case g.Primary == "" || g.Primary == s.config.Self:
 		return p.wait(wire.NoPrimary, awaitChange)
 	case p.Quiet && p.Group == g.ID && p.Seen.Revision >= g.Promoted:
+		if p.Paced {
+			return p.wait(wire.NoPrimary, awaitChange) // It is busy, not hidden, and a relay would make it busier.
+		}
 		return p.wait(wire.NoPrimary, askPrimary)
 	case s.view.Servers[g.Primary].State != catalog.Live:
 		return p.wait(wire.NoPrimary, awaitChange)
@@ -204,6 +207,10 @@ func (s *Server) expireHeld() {
 func (s *Server) expire(list *[]*pending, limit time.Duration) {
 	var kept []*pending
 	for _, p := range *list {
+		limit := limit
+		if _, relayed := p.asker.(wire.Relayer); relayed {
+			limit = blockedLimit // Or its standby would take us for gone.
+		}
 		switch {
 		case p.answered:
 		case p.arrived.Within(limit, s.now), p.relay != nil && p.relay.sent.Within(relayLimit, s.now):
