@@ -64,7 +64,8 @@ func (c *Caller) dispatch(f flight, request wire.Request) {
 		c.askTheWay(f, l.attempts, request)
 		return
 	}
-	request.Group, request.Seen, request.Paced = r.group, catalog.Later(r.seen, l.seen), l.gap() > 0
+	request.Group, request.Seen = r.group, catalog.Later(r.seen, l.seen)
+	request.Paced = l.gap() > 0 && l.served(c.now) // A primary that has since gone silent may be hidden, and need relays.
 	primary, standbys := r.members[0], r.members[1:]
 	late, quiet := f.retry && primary.owes(primary.timing.timeout(), c.now), primary.owes(primary.timing.patience(), c.now)
 	if c.losses.common() && !primary.owes(lossyPatience, c.now) {
