@@ -40,8 +40,9 @@ horizon gave up unused room at every entry, so an *older* log lifted *further*. 
 on how far the horizon leads the clock.** So that lead now changes only in steps, each saved by every member before the next
 (`catalog/leap.go`), and a restart no longer looks at transfers at all.
 
-**Back,** a step is 250 ms, which a restart's second of slack covers. That costs four entries a second while a group is
-ahead of real time. While a member is down the lead stands, so a restart may lift floors further than it used to.
+**Back,** a step is 500 ms, which is added to a restart's slack. That costs two entries a second while a group is ahead of
+real time; steps of 250 ms doubled an idle store's writes, and broke `TestIdleStoreWrites…` under one seed in 120.
+While a member is down the lead stands, so a restart may lift floors further than it used to.
 
 **Forward,** a step is as large as the advance, and no protocol can both make it and always restart in 10 s. Suppose
 that every restart goes ahead. One from a log without the advance must not jump, and one from a log that has carried it

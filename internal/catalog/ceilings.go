@@ -16,8 +16,8 @@ const (
 	burst = 2 * stamp.Second
 	// clockStep tells a clock that was set back from clocks that merely disagree.
 	clockStep = stamp.Second
-	// restartSlack covers that disagreement, between lost entries and the restart.
-	restartSlack = stamp.Second
+	// restartSlack covers that disagreement, between lost entries and the restart; and a step of the horizon that only some disks have.
+	restartSlack = clockStep + shrinkStep
 	// maxRetraced is the most that passes, between two entries, of time that the clocks have shown before.
 	maxRetraced = 60 * stamp.Second
 )

@@ -10,8 +10,8 @@ import "github.com/ledgerline/tso/internal/stamp"
 //	forward  by an announcement, and then the leap. A disk may lack one or the other, but not
 //	         both once any disk has the leap; and a restart that finds only the first waits.
 
-// shrinkStep is how far the horizon may draw back at once.
-const shrinkStep = restartSlack / 4
+// shrinkStep is how far the horizon may draw back at once. Each step costs an entry.
+const shrinkStep = 500 * stamp.Millisecond
 
 // Leap is a jump of the horizon that advances are waiting for.
 type Leap struct {
