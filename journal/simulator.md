@@ -153,12 +153,16 @@ Giving an advance two steps, each saved by every member, only narrowed that hole
 [horizon.md](horizon.md#restarts-that-know-nothing-of-each-other) tells how they were closed, and why one rare restart
 must now wait for a missing member. The judge excuses that wait only when it reads that state from the disks (`doubt.go`).
 
+About 80,000 runs were made during that work, and none went back. Two missed the 10 s, both under a 3 s lease and with no
+advance in doubt: a restart gave a group back to a primary that lost 27% or 35% of its messages, and it kept the group while a
+client waited for over 6 s (671587233656922, on code since changed; 460600912777490). That is open.
+
 Seen once, in a harsher mix, and left: when a restart from old disks has lost `init`, as it may, the simulator still
 demands that a tenant can be created. That is its mistake.
 
 ## Stories that passed by luck
 
-Every story ran under seed 1 alone. `-sim.seed` now chooses it, and CI runs a few more. Under seeds 2 to 200:
+Every story ran under seed 1 alone. `-sim.seed` now chooses it for all but the few that build a large world of their own, and CI runs three more. Under seeds 2 to 200:
 
 | story | failed | at fault |
 |---|---|---|
