@@ -88,6 +88,45 @@ given less (`internal/placement/capacity.go`). In the simulator, a server with t
   A remembered *rate* stops mattering as soon as there is room.
 - A rate learnt while everyone was overloaded was far too low, and kept two of six servers half empty. Now nothing is learnt then.
 
+## A review
+
+A second person read the client, and timed the simulator's recoveries ([simulator.md](simulator.md#the-clients-part-in-the-tail)).
+No lane can be left without a timer, and "ask after the call" holds. These were real, and each has a test that failed before:
+
+| fault | now |
+|---|---|
+| A refused call was never asked for again while its tenant's later calls kept succeeding | The timer follows the oldest call, not the oldest request |
+| A tenant that found its group asked again for all its waiting neighbours: 20,300 requests for 200 | Only a new primary does that |
+| 5,000 waiting tenants made 5,000 ticks, each through all of them | Ticks are a microsecond a tenant apart |
+| A timeout of 2 s outlived its queue, and then held up a failover | A queue is forgotten after 3 s without news |
+| Calls too large to share a request gathered all the same | They do not |
+| A primary that served others, but lost one tenant's requests, was never passed by | After a second that tenant is relayed, and ignores the gap |
+| A tenant that had left a dead group shared four questions a second to the store with hundreds that stayed | Each asks once when the store shows a change |
+
+We first halved the gap and timeout for each second without news. That raised p99 under overload from about 500 to 650 ms where clients have
+many tenants, on each of three seeds. Forgetting after 3 s does not. With a 4 s queue, losing a zone also costs a sound server its lease in 2 of 12 seeds; it was 5 before.
+
+### When the store restarts
+
+All members lose power, and 12 servers of limited capacity stay up. One seed each; before and after the review.
+Messages are requests plus relays, for each call.
+
+| clients, and calls a second each | outage; servers busy | messages in it | in the next 2 s | and the next 3 | median wait after the store starts, s |
+|---|---|---|---|---|---|
+| 30, 200 | 5 s; 30% | 2.8, 1.6 | 2.3, 3.2 | 1.0, 1.1 | 1.3, **1.6** |
+| 300, 20 | 3 s; 50% | 5.7, 3.3 | 4.7, 3.3 | 2.6, 1.9 | 3.4, 2.4 |
+| 600, 10 | 3 s; 30% | 6.3, 4.7 | 5.9, 3.6 | 2.4, 1.5 | 2.8, 2.0 |
+| 1,500, 1 | 3 s; no limit | 20.6, 15.1 | 24.7, 16.8 | 1.8, 1.3 | 0.9, 0.8 |
+| 1,500, 1 | 3 s; 10% | 12.5, 11.1 | 17.0, 17.5 | 7.3, 8.3 | 3.0, 2.9 |
+| 1,500, 1 | 2 s; 30% | 9.7, 8.9 | 23.0, 18.6 | 33.6, 24.5 | **neither recovers in 15 s** |
+
+The budget now counts messages and not retries. No retry is free while no server serves. A primary that refuses is not asked through a relay too,
+and a refused relay is held no longer than any request. At most two of the store's members are asked at once, where it was all that were silent.
+The busiest clients recover a little later for it; we did not find out why.
+
+**The last row is open.** A client that calls once a second earns ten retries in that time. Cutting what it can save from 64 to 24 did not help.
+We reason that it would take about two messages a second a client, which is too few to keep the 10 s when several things fail in turn.
+
 ## What it costs (simulated)
 
 | | old | new |

@@ -9,15 +9,20 @@
 package caller
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/wire"
 )
+
+// A Tick goes through every waiting tenant, and each has its own timer. Resting so long for each keeps that to a sliver of a core.
+const restPerLane = time.Microsecond
 
 // The errors that no retry can mend.
 var (
@@ -46,6 +51,7 @@ type Call struct {
 
 	number uint64 // Rises with each call. Zero once it has ended.
 	began  clock.Instant
+	asked  clock.Instant // When it was last asked for.
 }
 
 // Send is a request and its destination.
@@ -69,6 +75,7 @@ type Caller struct {
 	lanes    map[catalog.TenantID]*lane
 	waiting  []*lane       // Those with calls.
 	deadline clock.Instant // No lane has anything to send before it.
+	rested   clock.Instant // No Tick is due before it.
 	flights  map[wire.RequestID]flight
 
 	routes map[catalog.GroupID]*route
@@ -170,7 +177,9 @@ func (c *Caller) Receive(now clock.Instant, reply *wire.Reply) {
 func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 	l := f.lane
 	c.measure(f, reply)
-	rerouted := c.learn(l, reply.Route)
+	before := l.primary()
+	promoted := c.learn(l, reply.Route)
+	rerouted := l.primary() != before
 	from, to := l.find(f.firstCall), l.find(f.lastCall+1)
 	if trusted || rerouted || reply.Verdict == wire.UnknownTenant || reply.Verdict == wire.Forbidden {
 		// The request has helped. What follows it, along a new route or for calls that did not fit, is no retry.
@@ -179,9 +188,12 @@ func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 	}
 	switch {
 	case trusted:
+		if !f.peer.serving(c.now) {
+			f.peer.resumed = c.now
+		}
 		c.guides.server, f.peer.issued, l.since = f.peer, c.now, c.now
 		if r := l.route; r != nil && reply.Relayed {
-			r.standby = max(slices.Index(r.members[1:], f.peer), 0)
+			r.standby, r.relayed = max(slices.Index(r.members[1:], f.peer), 0), c.now
 		}
 		c.finish(l, from, to, reply.First, nil)
 	case reply.Verdict == wire.UnknownTenant:
@@ -194,8 +206,11 @@ func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 	case reply.Verdict == wire.Refused:
 		l.refused = reply.Reason
 	}
-	if rerouted {
-		c.reroute(l)
+	if promoted != nil {
+		c.reroute(promoted)
+	}
+	if rerouted && l.route != promoted {
+		c.askAgain(l)
 	}
 }
 
@@ -203,10 +218,11 @@ func (c *Caller) receive(f flight, reply *wire.Reply, trusted bool) {
 func (c *Caller) Unreachable(now clock.Instant, address catalog.Address) {
 	c.now = now
 	p := c.peers[address]
-	if p == nil || p.owes(p.timing.patience(), now) {
+	if p == nil || p.mute(p.timing.patience(), now) {
 		return
 	}
-	p.owedSince = max(now.Add(-p.timing.patience()), 1)
+	p.muteSince = max(now.Add(-p.timing.patience()), 1)
+	p.owedSince = min(cmp.Or(p.owedSince, now), p.muteSince)
 	for _, l := range c.waiting {
 		if slices.ContainsFunc(l.flights, func(id wire.RequestID) bool { return c.flights[id].peer == p }) {
 			l.attempts++
@@ -221,6 +237,7 @@ func (c *Caller) Deadline() clock.Instant { return c.deadline }
 // Tick sends what has waited out its gap, and retries what has gone unanswered for too long.
 func (c *Caller) Tick(now clock.Instant) {
 	c.now, c.deadline, c.budget.short = now, clock.Never, false
+	c.rested = now.Add(time.Duration(len(c.waiting)) * restPerLane)
 	start := c.config.Rand.IntN(len(c.waiting) + 1) // So that no tenant is always last in line for the budget.
 	for i := range c.waiting {
 		l := c.waiting[(start+i)%len(c.waiting)]
@@ -230,4 +247,4 @@ func (c *Caller) Tick(now clock.Instant) {
 	}
 }
 
-func (c *Caller) wake(at clock.Instant) { c.deadline = min(c.deadline, at) }
+func (c *Caller) wake(at clock.Instant) { c.deadline = min(c.deadline, max(at, c.rested)) }

@@ -35,6 +35,7 @@ type lane struct {
 	sent     clock.Instant // Of the request that is being timed.
 	retryAt  clock.Instant // Zero while no call has been asked for.
 	attempts int           // Timeouts since the last success.
+	standby  int           // Its route's, as of before those, so that its neighbours cannot upset its turns.
 	refused  wire.Reason
 }
 
@@ -81,8 +82,11 @@ func (l *lane) find(number uint64) int {
 // pump asks for calls that nobody has asked for. While a tenant's requests go
 // unanswered, new calls wait for the next retry instead, so recovery is no stampede.
 func (c *Caller) pump(l *lane) {
+	if p := l.primary(); p != nil {
+		p.fade(c.now)
+	}
 	for l.attempts == 0 && len(l.flights) < maxBatches && len(l.calls) > 0 && l.calls[len(l.calls)-1].number > l.asked {
-		if gap := l.gap(); gap > 0 {
+		if gap := l.gap(); gap > 0 && !l.overflows() {
 			if len(l.flights) > 0 {
 				return // One at a time, so that a slower server is asked less often.
 			}
@@ -93,6 +97,17 @@ func (c *Caller) pump(l *lane) {
 		}
 		c.ask(l)
 	}
+}
+
+// overflows reports whether the calls that have not been asked for are too many for one request. Gathering then saves nothing.
+func (l *lane) overflows() bool {
+	var count uint32
+	for _, call := range l.calls[l.find(l.asked+1):] {
+		if count += call.Count; count > stamp.MaxCount {
+			return true
+		}
+	}
+	return false
 }
 
 // askAgain sends one request for all the waiting calls, and starts the timer afresh.
@@ -113,7 +128,7 @@ func (c *Caller) ask(l *lane) {
 			break
 		}
 		request.Count += call.Count
-		f.lastCall = call.number
+		f.lastCall, call.asked = call.number, c.now
 	}
 	l.asked = f.lastCall
 	c.dispatch(f, request)
@@ -189,11 +204,7 @@ func (c *Caller) tidy(l *lane) {
 	case len(l.flights) == 0 && l.calls[0].number > l.asked:
 		l.retryAt = 0
 	default:
-		oldest := c.now
-		if len(l.flights) > 0 {
-			oldest = c.flights[l.flights[0]].sent
-		}
-		c.time(l, oldest, l.timing().timeout())
+		c.time(l, l.calls[0].asked, l.timing().timeout())
 	}
 	c.pump(l)
 }

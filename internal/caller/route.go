@@ -12,7 +12,7 @@ import (
 const (
 	// lostAfter is how long a tenant waits on its group's members before it asks others the way too.
 	lostAfter = time.Second
-	// passAfter is longer than a server that runs holds a request.
+	// passAfter is longer than a server holds a request, unless its relay goes unanswered.
 	passAfter = 400 * time.Millisecond
 	// storeInterval keeps a fleet of lost clients from flooding the store.
 	storeInterval = 250 * time.Millisecond
@@ -27,8 +27,10 @@ const (
 type route struct {
 	group   catalog.GroupID
 	seen    catalog.Position
-	members []*peer // The primary first.
-	standby int     // The one to try first: the last that relayed for us.
+	heard   clock.Instant // When seen last rose.
+	members []*peer       // The primary first.
+	standby int           // The one to try first: the last that relayed for us,
+	relayed clock.Instant // and when.
 }
 
 // resume sends a peer what it was spared while it was silent, or could only refuse.
@@ -64,29 +66,49 @@ func (c *Caller) dispatch(f flight, request wire.Request) {
 		c.askTheWay(f, l.attempts, request)
 		return
 	}
+	l.primary().fade(c.now)
 	request.Group, request.Seen = r.group, catalog.Later(r.seen, l.seen)
-	request.Paced = l.gap() > 0 && l.served(c.now) // A primary that has since gone silent may be hidden, and need relays.
+	// A primary that has since gone silent, or been heard only through a standby, may be hidden, and need relays.
+	request.Paced = l.gap() > 0 && l.primary().serving(c.now) && l.primary().answered >= r.relayed
 	primary, standbys := r.members[0], r.members[1:]
-	late, quiet := f.retry && primary.owes(primary.timing.timeout(), c.now), primary.owes(primary.timing.patience(), c.now)
+	if !f.retry {
+		l.standby = r.standby
+	}
+	// Only silence is worth a relay: a primary that refuses us would refuse that too.
+	late, quiet := f.retry && primary.owes(primary.timing.timeout(), c.now), primary.mute(primary.timing.patience(), c.now)
 	if c.losses.common() && !primary.owes(lossyPatience, c.now) {
 		late, quiet = false, false
 	}
+	unlucky := l.unlucky(c.now)
 	f.direct = true
 	c.send(f, primary, request)
 	f.direct = false
-	if late || quiet {
+	if late || quiet || unlucky {
 		hedge := request
-		hedge.Quiet = quiet
-		c.sendInTurn(f, standbys, r.standby+l.attempts, hedge)
+		hedge.Quiet, hedge.Paced = quiet || unlucky, request.Paced && !unlucky
+		c.sendInTurn(f, standbys, l.standby+l.attempts, hedge)
 	}
-	if c.now.Sub(l.since) < lostAfter || primary.serving(c.now) {
-		return // Others know no better way.
+	if f.retry && !l.since.Within(lostAfter, c.now) && !primary.serving(c.now) { // If it serves, others know no better way.
+		c.checkTheWay(f, request)
 	}
-	if g := c.guides.server; g != nil && !slices.Contains(r.members, g) {
-		c.send(f, g, request)
+}
+
+// unlucky reports whether a tenant has long waited on a primary that serves others, as one that loses most messages does.
+func (l *lane) unlucky(now clock.Instant) bool {
+	p := l.primary()
+	return l.attempts >= freeRetries && p.serving(now) && !max(l.since, p.resumed).Within(lostAfter, now)
+}
+
+// checkTheWay asks others whether a route that is of no use still holds.
+func (c *Caller) checkTheWay(f flight, request wire.Request) {
+	l, r, g := f.lane, f.lane.route, &c.guides
+	if g.server != nil && !slices.Contains(r.members, g.server) {
+		c.send(f, g.server, request)
 	}
-	if c.guides.askedStore.Due(storeInterval, c.now) {
-		c.askTheWay(f, 1, request)
+	// The store's word on one tenant does for its group, unless it shows a change, which may have moved any of the others.
+	if l.seen.Before(r.seen) && r.heard > l.since || g.askedStore.Due(storeInterval, c.now) {
+		g.turn++
+		c.sendInTurn(f, g.store, g.turn, request)
 	}
 }
 
@@ -97,15 +119,18 @@ func (c *Caller) askTheWay(f flight, attempts int, request wire.Request) {
 		c.send(f, g.server, request)
 		return
 	}
-	g.turn += min(attempts, 1)
-	c.sendInTurn(f, g.store, g.turn, request)
+	c.sendInTurn(f, g.store, g.turn+attempts, request)
 }
 
-// sendInTurn asks the peer whose turn it is. Retries are rationed, so one that has gone mute passes its turn on.
+// sendInTurn asks the peer whose turn it is. Retries are rationed, so if that has long been no help, it asks the next that may be too.
 func (c *Caller) sendInTurn(f flight, peers []*peer, turn int, request wire.Request) {
 	for i := range peers {
 		p := peers[(turn+i)%len(peers)]
-		if c.send(f, p, request); !p.mute(passAfter, c.now) {
+		hopeful := !p.owes(passAfter, c.now)
+		if i == 0 || hopeful {
+			c.send(f, p, request)
+		}
+		if hopeful {
 			return
 		}
 	}
@@ -126,19 +151,21 @@ func (c *Caller) send(f flight, to *peer, request wire.Request) {
 	}
 }
 
-// learn takes in a route unless ours is from a later view, and reports whether the tenant has a new primary.
-func (c *Caller) learn(l *lane, news wire.Route) bool {
+// learn takes in a route unless ours is from a later view, and returns it if it has changed primary.
+func (c *Caller) learn(l *lane, news wire.Route) (promoted *route) {
 	if len(news.Members) == 0 {
-		return false
+		return nil
 	}
-	before := l.primary()
 	r := c.routes[news.Group]
 	if r == nil {
 		r = &route{group: news.Group, standby: c.config.Rand.IntN(catalog.GroupSize - 1)}
 		c.routes[news.Group] = r
 	}
 	if r.members == nil || r.seen.Before(news.Seen) {
-		r.seen, r.members = news.Seen, r.members[:0]
+		if r.members != nil && r.members[0].address != news.Members[0] {
+			promoted = r
+		}
+		r.seen, r.heard, r.members = news.Seen, c.now, r.members[:0]
 		for _, address := range news.Members {
 			r.members = append(r.members, c.peer(address))
 		}
@@ -146,7 +173,7 @@ func (c *Caller) learn(l *lane, news wire.Route) bool {
 	if l.route == nil || l.seen.Before(news.Seen) {
 		l.route, l.seen = r, news.Seen
 	}
-	return l.primary() != before
+	return promoted
 }
 
 func (l *lane) primary() *peer {
@@ -170,12 +197,14 @@ func (l *lane) gap() time.Duration {
 	return l.primary().pace.gap
 }
 
-func (l *lane) served(now clock.Instant) bool { return l.route != nil && l.primary().serving(now) }
+func (l *lane) served(now clock.Instant) bool {
+	return l.route != nil && (l.primary().serving(now) || l.route.relayed.Within(lostAfter, now))
+}
 
-// reroute sends the waiting calls of a lane, and of all that share its route, to their new primary.
-func (c *Caller) reroute(changed *lane) {
+// reroute sends the waiting calls of all that share a route to its new primary.
+func (c *Caller) reroute(r *route) {
 	for _, l := range c.waiting {
-		if l.route == changed.route {
+		if l.route == r {
 			l.attempts = 0
 			c.askAgain(l)
 		}

@@ -213,7 +213,7 @@ func (s *Server) expire(list *[]*pending, limit time.Duration) {
 		}
 		switch {
 		case p.answered:
-		case p.arrived.Within(limit, s.now), p.relay != nil && p.relay.sent.Within(relayLimit, s.now):
+		case p.arrived.Within(limit, s.now), p.relay != nil && !p.relay.refused && p.relay.sent.Within(relayLimit, s.now):
 			// A relay has its whole time, or the wait in our line would pass for the primary's silence.
 			kept = append(kept, p)
 		default:

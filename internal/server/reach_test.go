@@ -67,6 +67,7 @@ func TestStandbyClaimsAGroupWhoseRelaysAreOfNoUse(t *testing.T) {
 		"answered in time":          {gap: 100 * time.Millisecond, roundTrip: 100 * time.Millisecond},
 		"answered too late":         {roundTrip: relayLimit + 100*time.Millisecond, want: true},
 		"answered slowly":           {roundTrip: claimWait - 100*time.Millisecond},
+		"answered just in time":     {roundTrip: relayLimit - 100*time.Millisecond},
 		"lost, and one client asks": {gap: 2 * time.Second, want: true},
 	} {
 		s, claimed := begin(t), false
@@ -84,6 +85,16 @@ func TestStandbyClaimsAGroupWhoseRelaysAreOfNoUse(t *testing.T) {
 			t.Errorf("relays are %s: claimed is %v", name, claimed)
 		}
 	}
+}
+
+// A client takes a long hold for silence, and asks the other standby too.
+func TestRefusedRelayDoesNotKeepItsClientWaiting(t *testing.T) {
+	s := begin(t)
+	s.ask(wire.Request{Tenant: 2, Quiet: true, Group: 2, Seen: s.catalog.Changed})
+	relay := s.sent(func(m *wire.Message) bool { return m.Relay != nil }).Relay
+	s.Step(s.at, "other", &wire.Message{Relayed: &wire.Reply{ID: relay.ID, Verdict: wire.Refused, Reason: wire.NoLease}})
+	s.pass(blockedLimit + s.interval())
+	s.expect(wire.Refused)
 }
 
 func TestAnOverloadedPrimarysClientsCannotFloodItThroughAStandby(t *testing.T) {

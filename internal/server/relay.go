@@ -40,6 +40,8 @@ type relay struct {
 	sent clock.Instant
 	held []*pending
 	owed int // How many of those are unanswered.
+
+	refused bool // So its requests are held no longer than any others.
 }
 
 // claim is one that has not been sent yet.
@@ -182,6 +184,8 @@ func (s *Server) relayed(from catalog.Address, reply *wire.Reply) {
 		s.passOn(r, wire.Reply{Verdict: reply.Verdict, Reason: reply.Reason, Route: reply.Route})
 	case reply.Verdict == wire.Issued && from == r.to:
 		s.passOn(r, wire.Reply{Verdict: wire.Issued, First: reply.First, Relayed: true})
+	case from == r.to:
+		r.refused = true
 	}
 }
 

@@ -86,5 +86,5 @@ var bugs = []bug{
 
 	// Service within 10 s.
 	plant("a standby neither relays nor claims", "caller/route.go",
-		"hedge.Quiet = quiet", ""),
+		"hedge.Quiet, hedge.Paced = quiet || unlucky, request.Paced && !unlucky", ""),
 }
