@@ -1,4 +1,4 @@
-# The first run at the peak collapsed
+# The peak, which collapsed twice
 
 **The run.** Five members and 60 servers on 4-core VMs, and 8,000 clients on 56 8-core VMs, at commit c874d38: 3 million
 requests a second, with every client starting in the same second. A rehearsal on 17 machines, at the same rate a server,
@@ -51,3 +51,17 @@ patience. Eighteen seconds after the zone came back the backlog still stood at o
 - A returning server waits to be steady before it gets groups, and each needless failover doubles that wait. Under overload
   the balancer keeps capacity idle just when it is needed.
 - The simulator should charge time for each message, so that it can find such loops.
+
+## The third and fourth runs held
+
+With [pacing](pace.md), the full size ran twice on one set of machines, through every fault, with all answered and no wait over 7.8 s.
+[The figures](../docs/performance.md#the-peak). Those machines were the worst that we have had. The echo floor, which resent every 100 ms, buried
+itself on them: waits of a minute and more. With its resends backed off it still lost 7%. So there is no floor to compare with, and p99 was 178 ms.
+
+Between the runs we had the balancer give slow servers less. Steady p99 went from 220 to 178 ms, and the longest wait from 5.3 to 3.9 s; that is one
+run each, on hosts whose other work we cannot see. Half the servers were marked as slow, which is why nothing is now learnt while so many are.
+
+We suspected that pacing itself made the tail, by taking a stalled host for a queue. In the simulator, with a sixth of the machines
+stalled a quarter of the time, p99 was 60 ms with it and 56 without. So we left its threshold alone. We did not try it on those machines.
+
+For the record, the run at a third of the size had a steady p99 of 30 ms against its floor's 12, and waits of 0.3 to 1.3 s for single faults.
