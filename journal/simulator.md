@@ -173,3 +173,22 @@ Every story ran under seed 1 alone. `-sim.seed` now chooses it for all but the f
 | `TestServerThatSawLost…` | 1 of 60 | The story. A message in flight outlived its sender, and told of the entries that were to be lost |
 
 The price: where no majority at all is sound, a straggler now stays out for as long as the others are led.
+
+## The client's part in the tail
+
+We timed every recovery, read the slowest, and mended the client as [pace.md](pace.md#a-review) tells. The harshest build has a 3 s lease and
+400 tenants in every run, which `tso sim` draws once in 224.
+
+| | runs | had a call served after 8 s | missed the 10 s |
+|---|---|---|---|
+| harshest build, with the client for many quiet clients | 355 | 1 | 6 |
+| the same, after the review | 3,155 | 10 | 3 |
+| as `tso sim` draws them, after the review | 10,000 untimed, and 25,726 timed | 5 of those timed | **1** |
+
+**We aimed at none over 8 s in 100,000, and missed.** Waits that a stale timeout caused are gone. Nearly all that we read of the rest have one
+cause: a primary that loses 40% to 50% of its messages each way keeps its group. Enough renewals arrive to save it from revocation, and enough
+relays to end a standby's count of its silence. A try then succeeds about one time in four, and less if its lease keeps lapsing
+(690970481915012, the miss; 551230003201). We reason that the cure is to take the group away, since only a flood of retries would do instead.
+A refusing primary now draws fewer relays, and we did not measure whether that makes claims rarer.
+
+Letting long waits spend the budget to skip the gap made it no better (6 misses in 2,337): 200 tenants spent it at once.
