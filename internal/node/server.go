@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/server"
@@ -45,6 +47,9 @@ func RunServer(ctx context.Context, network Network, config server.Config, doors
 		func(clock.Instant) float64 { return float64(core.Primaries()) })
 	n.gauge("tso_server_ready", "1 while this server is registered and holds its lease.",
 		func(now clock.Instant) float64 { return oneIf(core.Ready(now) == nil) })
+	n.registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "tso_server_paced_total", Help: "Requests served to clients that find a queue on the way here, and let calls gather."},
+		n.locked(func(clock.Instant) float64 { return float64(core.Paced()) })))
 	n.exportHolds()
 	n.start(api.Config{Oracle: n})
 	defer n.close()

@@ -131,7 +131,9 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) next {
 		return p.wait(wire.CeilingReached, awaitChange)
 	}
 	primary.meter.count(p.Tenant)
-	s.strain.count(p.Paced)
+	if s.strain.count(p.Paced); p.Paced {
+		s.traffic.paced++
+	}
 	reply := wire.Reply{
 		Verdict: wire.Issued, First: first,
 		Incarnation: s.life.incarnation, Clock: s.now, Tolerance: lease.Tolerance(holder.Length()),

@@ -13,6 +13,7 @@ import (
 const (
 	reportInterval = time.Second
 
+	// A server is strained while over one request in so many is paced.
 	strainedShare = 10
 	// leastStrain is more requests than a few badly connected clients make, and fewer than trouble any server.
 	leastStrain = 1000

@@ -19,9 +19,10 @@ type Holds struct {
 	Within [len(HoldBounds)]uint64 // Cumulative.
 }
 
-// traffic is what the server tells of its work. A request that is served at once touches none of it.
+// traffic is what the server tells of its work. A request that is served at once, and is not paced, touches none of it.
 type traffic struct {
 	holds  Holds
+	paced  uint64
 	recent wire.Traffic // Since the last report.
 
 	leased bool          // At the last tick.
@@ -30,6 +31,9 @@ type traffic struct {
 
 // Holds returns the counts since the server started.
 func (s *Server) Holds() Holds { return s.traffic.holds }
+
+// Paced counts the paced requests that it has served since it started.
+func (s *Server) Paced() uint64 { return s.traffic.paced }
 
 // ended notes the end of a request that was held or refused.
 func (t *traffic) ended(p *pending, verdict wire.Verdict, wait time.Duration) {
