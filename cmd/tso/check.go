@@ -40,7 +40,7 @@ Or else all the files are reports of "tso bench --share", from any number of mac
 Then it also judges order across the machines, within the bounds on their clocks, and
 prints the run's figures, and what the reports left out. See docs/benchmarking.md.`,
 		Example: `  tso bench --history run.hist && tso check run.hist
-  tso check node1.jsonl node2.jsonl
+  tso check east.jsonl west.jsonl
   tso check *.report --window steady=0s,300s --window crash=300s,330s --plot run.svg`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {

@@ -42,7 +42,7 @@ func (c *Catalog) heir(g *Group, among candidates) *Server {
 	if len(found) == 0 {
 		return nil
 	}
-	// Whoever failed last is tried last, so a group comes to a sound member before it returns to a failing
+	// Whoever failed last is tried last, so a group comes to a healthy member before it returns to a failing
 	// one. In whole seconds, so that servers which failed together still share the groups.
 	failed := func(s *Server) stamp.Timestamp {
 		if s.Flaps == 0 || s.Steady(c.Time) {

@@ -44,11 +44,6 @@ type Merged struct {
 	Source, Target GroupID
 }
 
-// Transferring reports whether a group is the source or the target of any transfer.
-func (c *Catalog) Transferring(group GroupID) bool {
-	return slices.ContainsFunc(c.Transfers, func(t *Transfer) bool { return t.Source == group || t.Target == group })
-}
-
 func (c *Catalog) fence(s *Server, upTo Revision) {
 	for _, t := range c.Transfers {
 		if t.Sealed != 0 && t.Sealed <= upTo && c.Groups[t.Source].Primary == s.Address {

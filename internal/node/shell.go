@@ -1,4 +1,5 @@
-// Package node runs a core as a real process: it gives it a port, a clock and a disk.
+// Package node runs a core as a real process: it gives it a port, a clock and a disk,
+// and keeps clients' requests from crowding out its peers' messages.
 package node
 
 import (

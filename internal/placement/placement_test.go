@@ -251,7 +251,7 @@ func TestRoundIsLimited(t *testing.T) {
 	s.wantPrimaries("s4", 215, 225)
 }
 
-// BenchmarkRound is how long a round holds up the store's leader, at ten times the brief's size.
+// BenchmarkRound is how long a round holds up the store's leader, at ten times the peak's size.
 func BenchmarkRound(b *testing.B) {
 	s := begin(b, 600, 3, 20_000, 400_000)
 	s.pass(minReports)

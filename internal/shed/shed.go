@@ -1,4 +1,4 @@
-// Package shed decides which requests an overloaded socket gives up on.
+// Package shed decides which requests an overloaded process gives up on.
 //
 // Left alone the kernel would drop packets blindly, so that one tenant's flood cost
 // its neighbours as much as itself, after a long wait in the queue. But reading a

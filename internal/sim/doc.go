@@ -60,6 +60,7 @@
 //
 // # What is left out
 //
-// Sockets, doors, load shedding and the file system: the tests in test/ run those for real.
-// Events take no time here, so nothing is ever short of CPU. A full disk is a hung one.
+// Sockets, doors, load shedding, the fallback on TCP and the file system: the tests in test/ run
+// those for real. Events take no time here, so a machine is overloaded only if a story gives it a
+// [Capacity]. A full disk is a hung one.
 package sim
