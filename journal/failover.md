@@ -62,7 +62,7 @@ We expected the work to be in the 300 ms. It was here.
    before any fault. So the table uses 100,000/s, which keeps about 13 cores busy.
 2. **Retries.** After a 3 s cut of the store at 30,000/s, the cluster stayed down for 9 s more. Clients spared only a
    *silent* server, and these were refusing, so every waiting tenant retried five times a second, to up to three
-   processes. Now a client has a budget (`internal/caller/retry.go`), which retries that help refill fourfold.
+   processes. Now a client has a budget (`internal/caller/retry.go`), which retries that help refill fourfold ([since reworked](pace.md)).
 
    | 3 s cut of the store | messages a request | unanswered | needless failovers | longest wait after its return |
    |---|---|---|---|---|
@@ -80,6 +80,7 @@ We expected the work to be in the 300 ms. It was here.
    fixed it still collapsed in one more run there, at a load average of 300, and in the sweep's run at 250 ms, while the
    host withheld 268 s of CPU (77,437 calls unanswered; nobody deposed). We have not shown that the clients play no
    part: in an outage one may still send tens of messages a second, more than these small ones do when all is well.
+   ([pace.md](pace.md) has what was later done about that.)
 
 ## Ten minutes of noise
 

@@ -15,7 +15,8 @@ renewal either way.
 **Not deposing the fleet.** We began with three guards: one for a member's own stall, one for a store cut off
 from all servers, and one for the moment when such a cut heals and some servers are heard a little before
 others. One rule replaced them: *a server is suspected only if another has been well for as long as this one
-has been ill.* A stall or a cut silences all alike, so nobody qualifies as the healthy one.
+has been ill.* A stall or a cut silences all alike, so nobody qualifies as the healthy one. That proved
+too weak a brake in a large fleet: [peak.md](peak.md) and [scale.md](scale.md) have what was added.
 
 **Fences ride on renewals.** A renewal says how far its sender has followed the catalog, which confirms every
 seal up to there. So "leaves a fence unconfirmed" and "is behind" are one condition.

@@ -71,4 +71,5 @@ several tenants in one message.
 - Nothing damps claims between two servers if the network itself delays relays by over 700 ms. It was 300: see [pace.md](pace.md).
 - Under an even overload a polite client loses to those that never back off: its p99 is about a second.
 
-Connections were left out of all this at first; [admission.md](admission.md) has how they are held back.
+Connections were left out of all this at first; [admission.md](admission.md) has how they are held back. A queue that
+stands in the network, ahead of the socket, is the subject of [pace.md](pace.md).

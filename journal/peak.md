@@ -30,7 +30,8 @@ Three loops, found by reading the code against those figures:
    step was 72 ms, and we suspect this. A long backlog is now gone through once in 20 ms at most.
 
 The first two have tests. Earlier limits on the fallback (`overload.md`, `failover.md`) had each been tested against silence,
-never against a stream that *works*. And the simulator cannot see any of this, since in it nothing is ever short of CPU.
+never against a stream that *works*. And the simulator could not see any of this, since in it nothing was ever short of CPU
+([now it can be](pace.md#a-simulator-that-can-be-overloaded)).
 
 ## The second run
 

@@ -32,6 +32,8 @@ watched each for 5 minutes after it had had 90 s to settle.
 - `tso rebalance` also believed a group's first report, and a process test caught it leaving 8 of 12 primaries on
   one server after a single burst. A group that is not measured yet now counts as an average one.
 
+**Equal rates are not equal loads** where machines differ. That came later: see [pace.md](pace.md#machines-differ).
+
 **Merging is timid**, because it destroys a group that an operator may be about to name. It waits 10 minutes, even
 under `tso rebalance`, and leaves 8 groups a server. It never touches what a split made, so a tenant that was busy
 once keeps a group to itself until an operator merges it.

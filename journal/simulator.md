@@ -95,7 +95,7 @@ About 250,000 runs were made in the first hunt. In the second, no run gave a dup
 | the harsher build | 89,939; 20 failed, of which one was not looked into | 10,000; 2 failed |
 | 60 servers, 2,000 groups, 40,000 tenants | | 4; none failed |
 
-Those last two failures are open, and neither was run on to 10 s. In 10708845* a leader whose syncs took 1.6 s, with one
+Those last two failures were left for [the third hunt](#the-third-hunt), and neither was run on to 10 s. In 10708845* a leader whose syncs took 1.6 s, with one
 follower, looked led often enough to put off a restart for 7 s. In 10708454* a client with 200 tenants that nobody could
 serve did not find the new standby of one that could be; we guess that they used up its retries.
 
