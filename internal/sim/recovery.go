@@ -85,7 +85,11 @@ func (r *run) demandAll(began time.Duration, tenants []catalog.TenantID, newcome
 	if endVigil(); r.missed {
 		return
 	}
-	if _, ok := r.Do(recoveryLimit, catalog.Operation{Kind: catalog.Create, Tenants: []catalog.TenantID{r.newTenant()}}); !ok {
+	op := catalog.Operation{Kind: catalog.Create, Tenants: []catalog.TenantID{r.newTenant()}}
+	if r.judge.excused && r.Catalog().Initial.Groups == 0 {
+		op = r.initOperation() // A restart from old disks has lost it, and there is no group to create a tenant in.
+	}
+	if _, ok := r.Do(recoveryLimit, op); !ok {
 		r.missf("no store: it accepted no operation within %v", recoveryLimit)
 	}
 }
