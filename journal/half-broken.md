@@ -53,3 +53,22 @@ Each story fails on the code from before these fixes. They were not undone one a
 The price: a restart is now chosen over a slow admission. Where the last vote of a majority took 0.8 s to sync, a
 newcomer under a 3 s lease was ready after 2.8 s, and now after 3.8 s, with every server revoked; at 2 s a sync it was
 6.9 s, and is 3.8 s. A drained server can also inherit a group while the other standby's failure is recent.
+
+## Lossy primaries
+
+The misses that were left had one shape: a primary that lost 27 to 55% of its messages, held a lease often enough to keep its groups, and
+served by luck. No number of retries mends that. A member now counts the renewals that it misses (`store/loss.go`), and suspects a server that loses
+over 22%, provided that a fifth of the fleet loses next to none. We gave every unhealed server a loss of 10 to 60%, in 5,000 runs:
+
+| | missed the 10 s |
+|---|---|
+| before | 11 |
+| counting losses, but not while a crowd is unwell | 7 |
+| **and then too, beyond 33%** | **0** |
+
+We first thought of having such a server call itself unwell. But under loss everywhere none would be well, and then not even a dead one is revoked (reasoned).
+
+The price: with 15% lost on every path, under a 3 s lease, this rule deposed a server in 2 of 60 runs of 20 s. The older rules did in 12 of those.
+
+A twelfth failure in the first row was the simulator's own: after a restart from old disks had lost `init`, as it may, it demanded that a tenant
+be created. It now demands `init` there.

@@ -155,3 +155,16 @@ func TestMemberThatHasNeverHeardAPrimaryDoesNotHoldBackAClaim(t *testing.T) {
 	s.expect(s.Primary(1) == standby, "nobody has claimed its group")
 	s.served()
 }
+
+func TestPrimaryThatLosesAThirdOfItsMessagesMakesWayUnlessAllDo(t *testing.T) {
+	s := tell(t, withLease(3*time.Second))
+	before := s.Catalog().Changed
+	mend := s.Disturb(s.Servers, s.Members, Noise{Loss: 0.25, Only: func(m *wire.Message) bool { return m.Renew != nil }})
+	s.Run(20 * time.Second)
+	s.expect(s.Catalog().Changed == before, "a server was deposed for a loss that all shared")
+	mend()
+	s.Run(5 * time.Second)
+	primary := s.Primary(1)
+	s.disturb(primary, Noise{Loss: 0.35})
+	s.failOver(1, primary)
+}

@@ -110,6 +110,9 @@ func (m *Member) beginFailover(c *contact, lease time.Duration, groups int) {
 	if c.failing, c.led = c.heard, groups; !c.well {
 		why, c.failing = "it cannot serve", min(c.heard, c.since)
 	}
+	if c.loss.excessive(false) {
+		why = "it loses many messages"
+	}
 	// A majority has found it ill for this long, whatever we heard; we may have been paused ourselves.
 	c.failing = max(min(c.failing, m.now.Add(-silenceLimit(lease))), 1)
 	m.tell().Warn("failover begins: waiting out the server's lease", "server", c.address, "why", why, "for", m.now.Sub(c.failing), "groups", groups)

@@ -53,6 +53,7 @@ type contact struct {
 	stopped    bool          // It has said that it will never issue again.
 
 	round lease.Round // The latest that it has sent.
+	loss  loss
 	heard clock.Instant
 	well  bool
 	since clock.Instant // Since when it has been steadily well, or steadily not.
@@ -113,6 +114,9 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 	c, s := m.contact(from, renew.Incarnation), m.catalog.Incarnation(from, renew.Incarnation)
 	if c.round != 0 && renew.Round <= c.round {
 		return // Late copies of a dead server's renewals must not keep its lease alive.
+	}
+	if c.round != 0 {
+		c.loss.note(renew.Round-c.round-1, m.now.Sub(c.heard), lease.Interval(m.leaseOf(s)))
 	}
 	c.round, c.stopped = renew.Round, c.stopped || renew.Stopped
 	c.view, c.follows = catalog.Later(c.view, renew.View), renew.Follow
@@ -213,12 +217,15 @@ func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 		m.contacts.excusedSince = 0
 	}
 	var longestWell time.Duration
-	unwell := 0
+	unwell, lossless := 0, 0
 	for _, c := range m.contacts.all {
 		switch s := m.catalog.Incarnation(c.address, c.incarnation); {
 		case !m.steadilyHeard(c, s):
 		case c.well:
 			longestWell = max(longestWell, m.now.Sub(c.since))
+			if c.loss < clearShare && !c.since.Within(maxUnwell, m.now) {
+				lossless++
+			}
 		default:
 			unwell++
 		}
@@ -226,6 +233,7 @@ func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 	if unwell >= crowd {
 		m.contacts.crowded = m.now
 	}
+	networkWorks := lossless*clearOneIn >= len(m.catalog.Servers)
 	inCrowd := m.contacts.crowded.Within(maxUnwell, m.now) // Or its last two would be deposed as it recovered.
 	for _, c := range m.contacts.all {
 		switch s := m.catalog.Incarnation(c.address, c.incarnation); {
@@ -234,7 +242,7 @@ func (m *Member) judge() (suspects, released []catalog.Incarnation) {
 			released = append(released, c.incarnation)
 		case s.State == catalog.Revoking:
 			m.tickAt = min(m.tickAt, m.grantor.Release(s))
-		case s.State == catalog.Live && m.now >= m.contacts.excused && m.ill(c, s, longestWell, inCrowd):
+		case s.State == catalog.Live && m.now >= m.contacts.excused && (m.ill(c, s, longestWell, inCrowd) || networkWorks && c.loss.excessive(inCrowd)):
 			suspects = append(suspects, c.incarnation)
 		}
 	}
