@@ -39,22 +39,26 @@ func (m *Member) stepHorizon() {
 	switch {
 	case everyone && held != 0 && m.catalog.Awaits(held):
 		d.stepped = m.now
-		m.proposeOnce(&d.held, &catalog.Command{Held: &catalog.Held{Revision: held}})
+		m.proposeOnce(&d.held, &catalog.Command{Held: &catalog.Held{Revision: held, Stepwise: true}})
 	case m.catalog.Retractable() && !(everyone && d.stepped.Within(announcePatience, m.now)):
 		m.proposeOnce(&d.retract, &catalog.Command{Retract: &struct{}{}})
 	}
 }
 
 // inDoubt reports whether we lead a restart that can neither make a leap nor leave it out: lost entries may
-// have made it, and a missing member may know nothing of it. An empty disk takes part in no restart, and need not know.
+// have made it, and a missing member may know nothing of it.
 func (m *Member) inDoubt() bool {
-	return m.Leading() && m.catalog.Restarting() && m.catalog.Leap != nil && !m.role.duties.complete &&
-		m.held(func(p *peer) bool { return !m.reachable(p) || p.hello.Last != genesis }) == 0
+	return m.Leading() && m.catalog.Restarting() && m.catalog.Leap != nil && !m.role.duties.complete && m.count(m.uninformed) > 0
+}
+
+// uninformed reports whether a member is not known to have saved our log. An empty disk takes part in no restart, and need not.
+func (m *Member) uninformed(p *peer) bool {
+	return (!m.reachable(p) || p.hello.Last != genesis) && m.held(func(q *peer) bool { return q == p }) == 0
 }
 
 func (m *Member) explainDoubt() {
-	if missing := m.addresses(func(p *peer) bool { return !m.reachable(p) }); missing != nil && m.start.warned.Due(5*time.Second, m.now) {
+	if missing := m.addresses(m.uninformed); missing != nil && m.start.warned.Due(5*time.Second, m.now) {
 		m.config.Log.Error("the restart must wait for every member: an advance was under way, and without them timestamps could go back",
-			"missing", missing, "next", "start them; one whose disk is lost may start on an empty directory")
+			"missing", missing, "next", "start them, or mend their disks and links; one whose disk is lost may start on an empty directory")
 	}
 }
