@@ -146,3 +146,22 @@ A client in those asks 12 times a second, where one at the peak asks 375 times. 
 Random operators can rescue a client that is stuck, by moving its tenant, so the miss of TiKV's client does not show in every run.
 That client also stays with a server that relays for it, which an episode may spare. Each episode now starts a new one as well;
 only four suites were run again with that.
+
+## A review of the stepped horizon
+
+By a fourth person. Reading found no way back within one build. **Across an upgrade there was one:** the earlier build's log
+carries an advance after one `Held`, which the new build replayed as a mere announcement. With real processes, a store stopped
+and started on the new build sent a tenant back an hour, and with a member missing it waited in doubt. `Held` now says which it
+means (`TestAdvanceInAnOlderReleasesLog…`); those two, a rolling upgrade, an advance in the midst of one, and an old backup then held.
+Heirs are also chosen by new rules under the same version, so members of two builds could disagree on one. That is only reasoned, and open.
+
+In the simulator an announcement stands for 10 ms; for 30 to 80 ms with the slowest network and disks that are promised; and for
+about 10 of the advance's 30 s if one member's sync takes 1.5 s. A leader that waited for a member with a hung disk or link logged nothing; now it does.
+
+| change to a test | verdict |
+|---|---|
+| The judge excuses a restart in doubt | Sound where used: of 14,000 fresh runs 64 were excused, and with the wait taken out at the healing all 64 were served in time. It cannot see a bug that only makes doubt commoner; stories caught a leader that never calls off, and one that keeps the awaited member out |
+| `TestServerThatSawLost…` | As strict: with its bug planted again, old and new both fail under 27 seeds of 30 |
+| `TestMemberWithASlowDisk…` | As strict: two planted bugs fail the new under 12 and 29 seeds, and the old under 13 and 29; with no bug the old fails under 2 |
+| `TestClientsFindServers…` | A client that keeps a stale route fails both, always. But it gave an idle server 10 s to register, which hid a planted delay under seed 1. It now gets 500 ms, in the story above too |
+| A relay is "answered too late" after 1.1 s, not 0.4 s | Looser, as the product meant it to be; it reads that limit from the product |

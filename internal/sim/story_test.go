@@ -120,11 +120,12 @@ func (s story) undisturbed(d, longestWait time.Duration) {
 	s.expect(longest.Wait() <= longestWait, "a caller waited %v: %v", longest.Wait(), longest)
 }
 
-// allRegister waits until every server has registered after a revision. One that leads no group may do so after service is back.
+// allRegister waits until every server has registered after a revision. One that leads no group may do so just after service is back.
 func (s story) allRegister(after catalog.Revision) {
 	s.t.Helper()
 	anew := func(r *catalog.Server) bool { return r.State == catalog.Live && r.Revision > after }
-	s.until("every server has registered", func() bool { return len(s.Catalog().ServersWhere(anew)) == len(s.Servers) })
+	all := func() bool { return len(s.Catalog().ServersWhere(anew)) == len(s.Servers) }
+	s.expect(s.Await(500*ms, all), "a server has still not registered")
 }
 
 func (s story) group(tenant catalog.TenantID) *catalog.Group { return s.Catalog().GroupOf(tenant) }
