@@ -43,7 +43,7 @@ type Config struct {
 	Requests func(*udp.Socket) Requests
 	Readers  int
 
-	// Admit, if set, paces HTTP and gRPC. A new connection waits for it to return, and so does whatever one reads.
+	// Admit, if set, holds HTTP and gRPC back. A new connection waits for it to return, and so does whatever one reads.
 	Admit func()
 
 	Log *slog.Logger
