@@ -1,5 +1,5 @@
-// Package caller is the core of the client library: routes, batches, retries and
-// the check of a server's clock.
+// Package caller is the core of the client library: routes, batches, pacing,
+// retries and the check of a server's clock.
 //
 // Its part in the proof is the rule "ask after the call": a call gets its values
 // only from a request sent after the call began, and a request takes one reply.

@@ -198,13 +198,18 @@ func TestIdleClientHasNoTimer(t *testing.T) {
 	}
 }
 
-func TestOutageCostsAProbeAServerNotARetryATenant(t *testing.T) {
-	const tenants = 100
-	s := begin(t)
+// callForMany begins a call for each of so many new tenants, and leads them all to one group.
+func (s *story) callForMany(tenants int) {
 	for tenant := range catalog.TenantID(tenants) {
 		s.Begin(s.at, &Call{Tenant: 2 + tenant, Count: 1})
 		s.redirect(s.Sends[len(s.Sends)-1].Request, 10, "primary", "standby")
 	}
+}
+
+func TestOutageCostsAProbeAServerNotARetryATenant(t *testing.T) {
+	const tenants = 100
+	s := begin(t)
+	s.callForMany(tenants)
 	s.pass(2 * silentAfter)
 	s.Sends = nil
 	s.pass(time.Second)
@@ -264,10 +269,7 @@ func TestClientOfAnOverloadedPrimaryLeavesTheStoreAlone(t *testing.T) {
 func TestRefusalsDoNotMultiplyTheLoadAndServiceResumesAtOnce(t *testing.T) {
 	const tenants = 100
 	s := begin(t)
-	for tenant := range catalog.TenantID(tenants) {
-		s.Begin(s.at, &Call{Tenant: 2 + tenant, Count: 1})
-		s.redirect(s.Sends[len(s.Sends)-1].Request, 10, "primary", "standby")
-	}
+	s.callForMany(tenants)
 	answerFor := func(d time.Duration, answer func(wire.Request)) (sent int) {
 		for range d / time.Millisecond {
 			s.pass(time.Millisecond)
@@ -338,8 +340,10 @@ func TestCallsGatherOnlyWhileRequestsStandInAQueue(t *testing.T) {
 	const slow = 150 * time.Millisecond
 	s := begin(t)
 	s.serveAfter(slow, 0)
-	if s.serveAfter(0, 0) > 0 || s.serveAfter(0, 0) > 0 {
-		t.Error("one stall passed for a queue")
+	for range 2 {
+		if s.serveAfter(0, 0) > 0 {
+			t.Error("one stall passed for a queue")
+		}
 	}
 	for range 4 {
 		if s.serveAfter(slow, slow) > 0 {

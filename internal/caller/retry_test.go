@@ -60,10 +60,7 @@ func TestRefusedCallIsNotPutOffByLaterCallsThatSucceed(t *testing.T) {
 func TestTenantsThatFindOneGroupDoNotAskAgainForEachOther(t *testing.T) {
 	const tenants = 200
 	s := begin(t)
-	for tenant := range catalog.TenantID(tenants) {
-		s.Begin(s.at, &Call{Tenant: 2 + tenant, Count: 1})
-		s.redirect(s.Sends[len(s.Sends)-1].Request, 10, "primary", "standby")
-	}
+	s.callForMany(tenants)
 	if len(s.Sends) > 2*tenants {
 		t.Errorf("%d new tenants sent %d requests; want one to ask the way, and one to follow it", tenants, len(s.Sends))
 	}
