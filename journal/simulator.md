@@ -155,10 +155,11 @@ must now wait for a missing member. The judge excuses that wait only when it rea
 
 About 80,000 runs were made during that work, and none went back. Two missed the 10 s, both under a 3 s lease and with no
 advance in doubt: a restart gave a group back to a primary that lost 27% or 35% of its messages, and it kept the group while a
-client waited for over 6 s (671587233656922, on code since changed; 460600912777490). That is open.
+client waited for over 6 s (671587233656922, on code since changed; 460600912777490). Such a primary is
+[now deposed](half-broken.md#lossy-primaries).
 
 Seen once, in a harsher mix, and left: when a restart from old disks has lost `init`, as it may, the simulator still
-demands that a tenant can be created. That is its mistake.
+demands that a tenant can be created. That was its mistake, [since mended](half-broken.md#lossy-primaries).
 
 ## Stories that passed by luck
 
@@ -188,7 +189,8 @@ We timed every recovery, read the slowest, and mended the client as [pace.md](pa
 **We aimed at none over 8 s in 100,000, and missed.** Waits that a stale timeout caused are gone. Nearly all that we read of the rest have one
 cause: a primary that loses 40% to 50% of its messages each way keeps its group. Enough renewals arrive to save it from revocation, and enough
 relays to end a standby's count of its silence. A try then succeeds about one time in four, and less if its lease keeps lapsing
-(690970481915012, the miss; 551230003201). We reason that the cure is to take the group away, since only a flood of retries would do instead.
+(690970481915012, the miss; 551230003201). We reason that the cure is to take the group away, since only a flood of retries would do instead
+([done since](half-broken.md#lossy-primaries)).
 A refusing primary now draws fewer relays, and we did not measure whether that makes claims rarer.
 
 Letting long waits spend the budget to skip the gap made it no better (6 misses in 2,337): 200 tenants spent it at once.
