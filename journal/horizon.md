@@ -75,3 +75,10 @@ Independent faults found the first of these in one run of 300,000, and never the
 aims at them, and two planted bugs show that it hits. With it, 149 of 30,000 runs had to wait for a member, and none went back.
 The judge at first excused the wait only while the member's disk lacked the restart's log. That asked the impossible of
 seed 558141807515739, where it had the log and lost 82% of its messages, so a bad link now counts too.
+
+## New rules are a new version
+
+A review upgraded a real store across that change, and timestamps went back an hour: an advance in the old log replayed as only an announcement.
+We first taught the new build the old meaning, and that upgrade then held. But the choice of heirs had changed too, so two builds could still
+work out different primaries from one log (reasoned). Keeping every old rule for ever is a poor trade with no release out yet. So the log and the
+members' messages went to version 2, and each build refuses the other's.

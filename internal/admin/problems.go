@@ -61,7 +61,7 @@ func (r Report) Waiting() (tenants int) {
 func (r Report) Faults() []string {
 	var p []string
 	if r.Store.Leader == "" {
-		p = append(p, fmt.Sprintf("The store has no leader, so this is only what %s last knew. A majority of members must run and reach each other.", r.Store.Reporter))
+		p = append(p, fmt.Sprintf("The store has no leader, so this is only what %s last knew. A majority of members must run and reach each other; if they do, their logs say what they wait for.", r.Store.Reporter))
 	}
 	servers := func(state string) []string {
 		return pick(r.Servers, func(s Server) (string, bool) { return s.Address, s.State() == state })

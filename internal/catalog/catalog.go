@@ -97,10 +97,8 @@ func (c *Catalog) Apply(at Position, cmd *Command) Result {
 		c.finishRevoking(cmd.Revoked.Incarnations)
 	case cmd.Adopt != nil:
 		c.elect(c.Vacant(), c.anyServer())
-	case cmd.Held != nil && cmd.Held.Stepwise:
-		c.hold(cmd.Held.Revision)
 	case cmd.Held != nil:
-		c.release(cmd.Held.Revision)
+		c.hold(cmd.Held.Revision)
 	case cmd.Retract != nil:
 		c.retract()
 	case cmd.Petition != nil:

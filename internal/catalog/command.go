@@ -58,8 +58,6 @@ type Revocation struct {
 // Held says that every store member has saved the log up to a revision.
 type Held struct {
 	Revision Revision `cbor:"1,keyasint"`
-	// Stepwise is false only in logs from before the horizon moved in steps, which must replay as they ran.
-	Stepwise bool `cbor:"2,keyasint,omitempty"`
 }
 
 // Petition is what a server asks of the store for itself. One request in it is set.

@@ -54,16 +54,6 @@ func (c *Catalog) hold(held Revision) {
 	}
 }
 
-// release is what Held meant in older logs. Read as an announcement, it would leave an advance that was confirmed unmade.
-func (c *Catalog) release(held Revision) {
-	for _, t := range c.Transfers {
-		if t.Unheld && t.Submitted <= held {
-			t.Unheld = false
-			c.Horizon.jump(t.To)
-		}
-	}
-}
-
 func (c *Catalog) leap() {
 	h := &c.Horizon
 	h.Limit, h.Highest = max(h.Limit, c.Leap.Limit), max(h.Highest, c.Leap.To)

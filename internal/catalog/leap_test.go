@@ -26,7 +26,7 @@ func TestOnlyTheLeaderThatAnnouncedALeapCanCallItOff(t *testing.T) {
 	s.hold()
 	announced := s.Applied.Revision
 	s.commit(Command{Retract: &struct{}{}})
-	s.commit(Command{Held: &Held{Revision: announced, Stepwise: true}})
+	s.commit(Command{Held: &Held{Revision: announced}})
 	if s.Leap != nil || s.Horizon.Highest >= dawn+3*hour {
 		t.Fatal("a leap that was called off went on before every member knew of that")
 	}
@@ -45,7 +45,7 @@ func TestHorizonDrawsBackOnlyAsFastAsEveryMemberFollows(t *testing.T) {
 	s.wait(60 * stamp.Second)
 	held := s.Applied.Revision
 	for range 3 {
-		s.commit(Command{Held: &Held{Revision: held, Stepwise: true}})
+		s.commit(Command{Held: &Held{Revision: held}})
 	}
 	if lead() != before-shrinkStep {
 		t.Fatalf("it drew back %d ms on one word from the members", (before-lead())/stamp.Millisecond)
@@ -55,17 +55,5 @@ func TestHorizonDrawsBackOnlyAsFastAsEveryMemberFollows(t *testing.T) {
 	}
 	if s.Horizon.Limit > s.Horizon.Highest+burst+shrinkStep {
 		t.Fatal("it has not caught up, so a restart would lift floors for nothing")
-	}
-}
-
-// The release before this one carried an advance after a single Held. Its logs are replayed at an upgrade.
-func TestAdvanceInAnOlderReleasesLogIsStillMade(t *testing.T) {
-	s := small(t)
-	request := s.ask(advance(2, dawn+3*hour))
-	s.commit(Command{Held: &Held{Revision: s.Applied.Revision}})
-	s.confirm(s.Groups[2].Primary)
-	s.succeeded(request)
-	if s.Leap != nil || min(s.Groups[2].Floor, s.Horizon.Limit) < dawn+3*hour {
-		t.Fatal("the advance was confirmed, and its timestamps would now go back")
 	}
 }

@@ -98,7 +98,7 @@ func (a *adversary) command() Command {
 	case n < 16:
 		return Command{Retract: &struct{}{}}
 	case n < 18:
-		return Command{Held: &Held{Revision: a.Applied.Revision - Revision(a.IntN(3)), Stepwise: true}}
+		return Command{Held: &Held{Revision: a.Applied.Revision - Revision(a.IntN(3))}}
 	case n < 19:
 		return Command{Boot: &Boot{Member: "m1", Nonce: Nonce(a.Uint64())}}
 	case n < 70:

@@ -110,7 +110,7 @@ func (s *story) ask(ops ...Operation) RequestID {
 }
 
 // hold says that every store member has saved all entries so far.
-func (s *story) hold() { s.commit(Command{Held: &Held{Revision: s.Applied.Revision, Stepwise: true}}) }
+func (s *story) hold() { s.commit(Command{Held: &Held{Revision: s.Applied.Revision}}) }
 
 // settle plays a healthy cluster until no transfer moves.
 func (s *story) settle() {

@@ -221,7 +221,7 @@ func TestTenantCreatedAgainContinuesAboveItsPast(t *testing.T) {
 func TestAdvanceWaitsUntilEveryMemberHoldsIt(t *testing.T) {
 	s := small(t)
 	request := s.ask(advance(2, dawn+hour))
-	s.commit(Command{Held: &Held{Revision: s.Applied.Revision - 1, Stepwise: true}})
+	s.commit(Command{Held: &Held{Revision: s.Applied.Revision - 1}})
 	s.confirm("s2")
 	if s.Groups[2].Ceiling >= dawn+hour {
 		t.Fatal("advanced while a member's disk could still forget it")

@@ -18,8 +18,9 @@ import (
 // Every version must keep this header: its own checksum is what tells a newer format from a flipped bit.
 // The body is the protobuf message in which Raft itself describes a write to storage.
 const (
-	magic   = "tsoD"
-	version = 1
+	magic = "tsoD"
+	// The version also rises when the catalog's rules change, since the same log would then replay differently.
+	version = 2
 
 	versionAt   = 4
 	sizeAt      = 8

@@ -39,7 +39,7 @@ func (m *Member) stepHorizon() {
 	switch {
 	case everyone && held != 0 && m.catalog.Awaits(held):
 		d.stepped = m.now
-		m.proposeOnce(&d.held, &catalog.Command{Held: &catalog.Held{Revision: held, Stepwise: true}})
+		m.proposeOnce(&d.held, &catalog.Command{Held: &catalog.Held{Revision: held}})
 	case m.catalog.Retractable() && !(everyone && d.stepped.Within(announcePatience, m.now)):
 		m.proposeOnce(&d.retract, &catalog.Command{Retract: &struct{}{}})
 	}

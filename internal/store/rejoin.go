@@ -38,6 +38,7 @@ const (
 	// witnessWait gives servers time to report what they have seen committed.
 	witnessWait = 500 * time.Millisecond
 	// absentWait is how long a majority waits for the other members, or for an election without us.
+	// It must also outlast a step of the horizon (catalog/leap.go), or a second restart could end below the first.
 	absentWait = 2 * time.Second
 	// bestLogWait is how long a restart holds out for the best log that it can see.
 	bestLogWait = 1500 * time.Millisecond
