@@ -73,3 +73,11 @@ load ended, some 35 s later. It may be milder with more CPU for each server; tha
 - No resend and no change of source while a server's view still advances (did not recover).
 
 Since sparing servers did not end it, I suspect the clients' retries and relays more than the revocations.
+
+## A thousand machines: not run
+
+The plan was five members on 8-core VMs, 624 servers on 104 VMs of two cores, and 891 one-core VMs offering 300,000 requests a second.
+Under that load a machine would lose power, another pause, six lose power together, then a member; three would be cut off, then a zone; and last the whole store would restart.
+The machines could not be had. Ten minutes later neither could 139, with the clients on 30 larger ones. No process ran, so there is no figure.
+
+The restart above therefore stays open. Its trials came before the client's retries were [reworked](pace.md), and we do not know whether that mended it.
