@@ -153,7 +153,8 @@ By a fourth person. Reading found no way back within one build. **Across an upgr
 carries an advance after one `Held`, which the new build replayed as a mere announcement. With real processes, a store stopped
 and started on the new build sent a tenant back an hour, and with a member missing it waited in doubt. `Held` now says which it
 means (`TestAdvanceInAnOlderReleasesLog…`); those two, a rolling upgrade, an advance in the midst of one, and an old backup then held.
-Heirs are also chosen by new rules under the same version, so members of two builds could disagree on one. That is only reasoned, and open.
+Heirs were also chosen by new rules under the same version, so members of two builds could disagree on one (reasoned).
+[A new version](horizon.md#new-rules-are-a-new-version) has since replaced that fix and its test.
 
 In the simulator an announcement stands for 10 ms; for 30 to 80 ms with the slowest network and disks that are promised; and for
 about 10 of the advance's 30 s if one member's sync takes 1.5 s. A leader that waited for a member with a hung disk or link logged nothing; now it does.
@@ -165,3 +166,46 @@ about 10 of the advance's 30 s if one member's sync takes 1.5 s. A leader that w
 | `TestMemberWithASlowDisk…` | As strict: two planted bugs fail the new under 12 and 29 seeds, and the old under 13 and 29; with no bug the old fails under 2 |
 | `TestClientsFindServers…` | A client that keeps a stale route fails both, always. But it gave an idle server 10 s to register, which hid a planted delay under seed 1. It now gets 500 ms, in the story above too |
 | A relay is "answered too late" after 1.1 s, not 0.4 s | Looser, as the product meant it to be; it reads that limit from the product |
+
+## Fourth round
+
+By a fifth person, at commit d63e4bc. Each check was run once, and nothing was mended. **No duplicate, reversal or guess. Six failures**, in four kinds.
+
+| | how much | failed |
+|---|---|---|
+| the outside harness | 42 suites, 277 episodes, 15,170,292 calls, 15,513 confirmed operations, 4,245 other checks | 5 |
+| `tso chaos`, five runs of 6 minutes beside it: 3 and 5 members, 250 ms and 3 s, one secure, one strict | 262 episodes, 522 faults, 1,887,226 timestamps; 5.4 s at worst | 0 |
+| `tso sim --seed 431593445403313 --count 100000` | 1,524,759 faults, 61,679,573 calls served; service owed in 96,242 runs | 1 |
+
+| promise | verdict |
+|---|---|
+| 1 to 4: no duplicate, order, no guess, "unknown tenant" | held |
+| 5: service within 10 s | **missed** once in the simulator, and three times for TiKV's client. Otherwise 7.2 s at worst from outside, and 9.1 s for that client |
+| 6 to 9: operations, advances, disks, one wrong clock | held |
+| The brief's three failures; frozen and drifting clocks; `--strict`; restores; TLS | held |
+| Overload ends with its cause | **missed** in one shape of four. The other three were normal within 13 s; no wait passed 3.8 s in any |
+| The interface | **one of 2,105 checks failed** |
+| An older log is refused, and its backup restores | held, in one trial with a tenant an hour ahead |
+| Real delay and reordering; a shortage of real CPU; crowds of connections; forged messages between processes; a new authority; two builds running together; alerts; the README's figures; the peak; 1,000 machines | **not checked** from outside |
+| A restart that waits because of an advance; deposing a lossy primary | the simulator checks them; nothing outside aims at them |
+
+### The failures
+
+- **Seed 431593445413137: a call waited 15 s.** A restart had left a primary room for 1,024 values, and then it lost TCP to every member. It should
+  have called itself unwell after 3 s without a raise. But the network still delivered copies of old `Raised` replies, and `Server.raised` takes any as an answer.
+  So calls for 65,536 values were refused, and a client's later call for that tenant waited until the one ahead gave up. Real TCP repeats nothing, so this may be rarer
+  outside (reasoned). In a trial build that is not reassured by a reply older than it has seen, the primary was deposed after 4.2 s; only this seed was run with it.
+- **Overload came back** (300 clients, all packets in one queue). After twice the calls, waits were nearly normal within 10 s. Then three quarters of calls were slow
+  again at 11, 25 and 35 s, as leases lapsed. No move of the balancer or pause of the harness began those relapses, and we do not know what did. The machine was two thirds busy, with chaos
+  and some small trials as well. After a zone's death the same shape was normal in 23 s.
+- **An unforced advance succeeded while a member was down**; the interface says that it needs `--force`. To repeat it, advance one tenant by 26 hours, stop a follower, and at once advance another
+  by an hour: 4 of 6 succeeded, and 0 of 6 without the first advance. For 500 ms the member still counts as up, and a step back of the horizon (`Catalog.hold`) releases any advance
+  below the highest ceiling. Every disk's horizon already covers such an advance, so we reason that order is safe.
+- **TiKV's client waited 18, 20 and 23 s**, or gave up then, while its primary was up but hidden from it. The guarantees except that; the brief does not.
+
+Seed 40248332457480, which missed at commit 9ec1bc5, still does. It is not counted above.
+
+| change to a test | verdict |
+|---|---|
+| A store whose restart lost `init` is asked for that, not for a tenant | The old test was wrong, and `excused` is needed: without it any loss of `init` would pass. But it is **slightly weaker**. `excused` asks only for an old disk, and not that every witness was away. With witnesses ignored on purpose, a staged loss fails the old demand and passes the new. The judge has that blind spot for every other entry, and `TestDisksFromBeforeTheClusterFormed…` catches that bug |
+| An idle server has 500 ms to register | Stricter than the 10 s before it: planted delays of 0.7 and 3 s fail both stories, and the 3 s passed before. One of 0.3 s passes, and fails with no wait at all, so it is looser than that by its 500 ms. Seeds 1 to 60 pass |
