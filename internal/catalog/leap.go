@@ -50,7 +50,7 @@ func (c *Catalog) hold(held Revision) {
 		c.Horizon.shrink(c.Time, shrinkStep)
 	}
 	for _, t := range c.Transfers {
-		t.Unheld = t.Unheld && t.To > c.Horizon.Highest
+		t.Unheld = t.Unheld && (t.To > c.Horizon.Highest || t.Submitted > held)
 	}
 }
 

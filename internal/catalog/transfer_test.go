@@ -258,3 +258,17 @@ func TestStandbysClaimIsNotHeldUpByAWaitingTransfer(t *testing.T) {
 		s.from(g.Members[2], Petition{Claim: []Claim{{Group: 1, Epoch: g.Epoch}}})
 	})
 }
+
+func TestAdvanceBelowAnEarlierOneWaitsForEveryMemberToo(t *testing.T) {
+	s := small(t)
+	s.ask(advance(1, dawn+3*hour))
+	s.settle()
+	s.wait(60 * stamp.Second) // So the horizon has room to draw back.
+	held := s.Applied.Revision
+	s.ask(advance(2, dawn+hour))
+	s.commit(Command{Held: &Held{Revision: held}})
+	s.confirm("s2")
+	if s.Groups[2].Ceiling >= dawn+hour {
+		t.Fatal("a step of the horizon let through an advance that a member lacked")
+	}
+}
