@@ -119,7 +119,10 @@ func (s *Server) raised(raised *wire.Raised) {
 	if raised.Incarnation != s.life.incarnation {
 		return
 	}
-	s.life.owedSince, s.store.committed = 0, catalog.Later(s.store.committed, raised.Position)
+	if s.life.saved.Before(raised.Position) { // A late copy does not show that the store still hears us.
+		s.life.saved, s.life.owedSince = raised.Position, 0
+	}
+	s.store.committed = catalog.Later(s.store.committed, raised.Position)
 	for _, saved := range raised.Ceilings {
 		if p := s.life.primaries[saved.Group]; p != nil && p.epoch == saved.Epoch {
 			p.Lift(0, saved.Ceiling)

@@ -69,6 +69,8 @@ type life struct {
 	primaries   map[catalog.GroupID]*primary
 	stopped     bool
 
+	saved catalog.Position // Of the last raise that the store confirmed.
+
 	petitioned clock.Instant
 	raised     clock.Instant // When the last routine raise was sent.
 	reported   clock.Instant // When the load was last reported.

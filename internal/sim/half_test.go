@@ -168,3 +168,17 @@ func TestPrimaryThatLosesAThirdOfItsMessagesMakesWayUnlessAllDo(t *testing.T) {
 	s.disturb(primary, Noise{Loss: 0.35})
 	s.failOver(1, primary)
 }
+
+func TestLateCopiesOfRaisesDoNotKeepAPrimaryThatCannotSave(t *testing.T) {
+	s := tell(t)
+	primary := s.Primary(1)
+	raised := func(m *wire.Message) bool { return m != nil && m.Raised != nil }
+	for range 200 {
+		s.Disturb(s.Members, []*Machine{primary}, Noise{Repeat: 1, Delay: 10 * time.Minute, Only: raised})
+	}
+	s.Run(20 * time.Second)
+	s.Mend()
+	s.disturb(primary, Noise{Loss: 1, Only: petitions})
+	s.failOver(1, primary)
+	s.served()
+}
