@@ -107,7 +107,7 @@ func (d *Disk) load(log *slog.Logger) (Image, error) {
 	image, valid, err := Decode(data)
 	switch {
 	case errors.Is(err, ErrVersion):
-		return Image{}, fmt.Errorf("%w; run the release that wrote it, or a later one", err)
+		return Image{}, fmt.Errorf("%w; run the release that wrote it, and move to this one by backup and restore", err)
 	case err != nil:
 		log.Error("setting a damaged log aside and starting empty", "reason", err, "copy", d.path(damagedName))
 		return Image{}, os.Rename(d.path(logName), d.path(damagedName))
