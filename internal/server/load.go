@@ -59,7 +59,10 @@ func (m *meter) read(group catalog.GroupID, now clock.Instant) wire.GroupLoad {
 }
 
 // strain counts the requests served since the last report.
-type strain struct{ served, paced int }
+type strain struct {
+	served, paced int
+	reported      bool // The last report told of strain.
+}
 
 func (s *strain) count(paced bool) {
 	if s.served++; paced {
@@ -67,11 +70,14 @@ func (s *strain) count(paced bool) {
 	}
 }
 
+func (s *strain) high() bool { return s.paced*strainedShare > max(s.served, leastStrain) }
+
+func (s *strain) lately() bool { return s.reported || s.high() }
+
 // read reports whether over one in strainedShare were paced, and starts afresh.
 func (s *strain) read() bool {
-	strained := s.paced*strainedShare > max(s.served, leastStrain)
-	*s = strain{}
-	return strained
+	*s = strain{reported: s.high()}
+	return s.reported
 }
 
 // reportLoad tells the store how busy our groups are: the leader balances by it, and every member shows it.

@@ -16,7 +16,8 @@ const (
 	// relayLimit is how long a relay's reply is of use. Were it short, a busy primary's late replies would pass for silence.
 	relayLimit = time.Second
 	// claimWait is how long a primary may leave relays unanswered. One that runs refuses them sooner.
-	claimWait = blockedLimit + 200*time.Millisecond
+	claimWait     = blockedLimit + 200*time.Millisecond
+	busyClaimWait = 3 * time.Second
 	// lastChance is how long a claim is kept back, in case the relay that prompted it is answered.
 	lastChance = 200 * time.Millisecond
 	// silenceTimeout ends a spell of unanswered relays once clients have stopped asking for them.
@@ -147,9 +148,18 @@ func (s *Server) noteRelay(g *catalog.Group) {
 	}
 	spell.latest = s.now
 	s.relays.silent[g.Primary] = spell
-	if _, made := s.relays.claims[g.ID]; !made && s.now.Sub(spell.since) >= claimWait {
+	if _, made := s.relays.claims[g.ID]; !made && s.now.Sub(spell.since) >= s.claimPatience() {
 		s.relays.claims[g.ID] = claim{g.Epoch, g.Primary, s.now}
 	}
+}
+
+// claimPatience is longer while our own clients queue. Then the primary is more likely busy than cut
+// off, and to take its groups would put it on probation just when its capacity is needed.
+func (s *Server) claimPatience() time.Duration {
+	if s.strain.lately() {
+		return busyClaimWait
+	}
+	return claimWait
 }
 
 func (s *Server) claim() {
