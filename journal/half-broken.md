@@ -70,5 +70,8 @@ We first thought of having such a server call itself unwell. But under loss ever
 
 The price: with 15% lost on every path, under a 3 s lease, this rule deposed a server in 2 of 60 runs of 20 s. The older rules did in 12 of those.
 
+We also tried judging a new incarnation on 12 renewals, not 24. That mended seed 40248332457480, but deposed a server for loss that all shared in 4 of 60
+stories, and missed 2 of those 5,000 runs. We dropped it, and that seed stays open.
+
 A twelfth failure in the first row was the simulator's own: after a restart from old disks had lost `init`, as it may, it demanded that a tenant
 be created. It now demands `init` there.

@@ -80,4 +80,6 @@ The plan was five members on 8-core VMs, 624 servers on 104 VMs of two cores, an
 Under that load a machine would lose power, another pause, six lose power together, then a member; three would be cut off, then a zone; and last the whole store would restart.
 The machines could not be had. Ten minutes later neither could 139, with the clients on 30 larger ones. No process ran, so there is no figure.
 
-The restart above therefore stays open. Its trials came before the client's retries were [reworked](pace.md), and we do not know whether that mended it.
+Ten minutes after that, 54 could be had, and carried [the same fleet](../docs/performance.md#a-thousand-machines) through those faults with no needless failover until the last.
+With [reworked](pace.md) retries and three times the CPU for each server, the store's restart now ends by itself, at eleven times the load. We cannot say which
+of the two did it. Its slowest calls still missed the 10 s, by about 3 s, so it stays open.
