@@ -73,7 +73,7 @@ that quiet learns slowly, and what its budget earned by time alone was as much a
 | early retries are hardly earned by time; anchors are refreshed at random times | 14 s | 6.4 s; not in 30 s |
 | a primary refuses a relay in 300 ms, even one that waits for a round | | 6.1 s; **27 s** |
 
-Ten of those seconds are a returning server's probation. The last column passes narrowly. When groups move back, each client needs a redirect and a new
+Ten of those seconds are a returning server's probation. The last column passed narrowly, and [failed in later runs](audit.md#fourth-round). When groups move back, each client needs a redirect and a new
 anchor, and at this small scale the renewal rounds for those are a large part of a server's packets. So the return itself overloads them for a few seconds.
 Forbidding early retries altogether while losses are common made no difference that we could see.
 
