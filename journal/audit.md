@@ -213,3 +213,19 @@ Seed 40248332457480, which missed at commit 9ec1bc5, still does. It is not count
 **Afterwards** the first and third failures were mended, each with a test that fails without the fix. For the second, a standby whose own clients queue
 now waits 3 s before it claims a group. That did not cure it: in one more run a server still lost half its groups as the zone's came back, and waits were
 not normal within 30 s (the longest was 7.1 s).
+
+## Fifth round
+
+By a sixth person, at commit 5301fbc, after the last fix. Everything ran once, all at the same time. **No duplicate, reversal or guess.**
+
+| | how much | failed |
+|---|---|---|
+| the outside harness | 42 suites, 277 episodes, 15,735,810 calls, 15,619 operations | 3 |
+| `tso chaos`, three runs of 10 minutes | 333 episodes, 644 faults, 1.9 million timestamps; 4.7 s at worst | 0 |
+| `tso sim --seed 499346055251031 --count 100000` | 1,523,576 faults, 61,898,723 calls served | 0 |
+
+All three failures are TiKV's client, which waited 17 to 24 s or gave up while its primary was up but hidden from it. No other door waited over 7.4 s.
+All four overloads passed, the hardest in 26 s of its 30; that one has failed as often as it has passed, so we count it as open.
+
+Nothing tests a primary that is hidden from both its clients and a *strained* standby, whose claim now takes 2.5 s longer.
+And the rule for advances changed once more after the log's version rose to 2, so no build from before 4e387e9 may be mixed with a later one.
