@@ -227,5 +227,5 @@ By a sixth person, at commit 5301fbc, after the last fix. Everything ran once, a
 All three failures are TiKV's client, which waited 17 to 24 s or gave up while its primary was up but hidden from it. No other door waited over 7.4 s.
 All four overloads passed, the hardest in 26 s of its 30; that one has failed as often as it has passed, so we count it as open.
 
-Nothing tests a primary that is hidden from both its clients and a *strained* standby, whose claim now takes 2.5 s longer.
+Only a unit test covers a primary that is hidden from both its clients and a *strained* standby, whose claim now takes 2.5 s longer.
 And the rule for advances changed once more after the log's version rose to 2, so no build from before 4e387e9 may be mixed with a later one.

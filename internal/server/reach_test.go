@@ -187,3 +187,23 @@ func TestPrimaryThatStalledOnceKeepsItsGroupByAnsweringTheNextRelay(t *testing.T
 		t.Error("the standby claimed the group of a primary that answers")
 	}
 }
+
+func TestStrainedStandbyIsSlowerToClaimButDoes(t *testing.T) {
+	const step = 100 * time.Millisecond
+	s := begin(t)
+	for waited := time.Duration(0); waited < busyClaimWait+time.Second; waited += step {
+		for range leastStrain {
+			s.strain.count(true)
+		}
+		s.ask(wire.Request{Tenant: 2, Quiet: true, Group: 2, Seen: s.catalog.Changed})
+		s.live(step, members...)
+		s.life.owedSince = 0 // As if the store had answered our raises.
+		if s.sent(func(m *wire.Message) bool { return m.Petition != nil && m.Petition.Claim != nil }) != nil {
+			if waited < busyClaimWait {
+				t.Errorf("after only %v it claimed from a primary that may just be busy", waited)
+			}
+			return
+		}
+	}
+	t.Error("it never claimed from a primary that answers nobody")
+}
