@@ -70,6 +70,9 @@ We first thought of having such a server call itself unwell. But under loss ever
 
 The price: with 15% lost on every path, under a 3 s lease, this rule deposed a server in 2 of 60 runs of 20 s. The older rules did in 12 of those.
 
+The story's first draft allowed no deposal under that loss, which nothing promises. It now loses only renewals, and a second story demands service under
+the draft's loss. A reviewer found it as strict for this rule, and narrower otherwise.
+
 We also tried judging a new incarnation on 12 renewals, not 24. That mended seed 40248332457480, but deposed a server for loss that all shared in 4 of 60
 stories, and missed 2 of those 5,000 runs. We dropped it, and that seed stays open.
 

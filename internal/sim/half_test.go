@@ -156,7 +156,7 @@ func TestMemberThatHasNeverHeardAPrimaryDoesNotHoldBackAClaim(t *testing.T) {
 	s.served()
 }
 
-func TestPrimaryThatLosesAThirdOfItsMessagesMakesWayUnlessAllDo(t *testing.T) {
+func TestOnlyAPrimaryThatLosesMoreRenewalsThanTheRestMakesWay(t *testing.T) {
 	s := tell(t, withLease(3*time.Second))
 	before := s.Catalog().Changed
 	mend := s.Disturb(s.Servers, s.Members, Noise{Loss: 0.25, Only: func(m *wire.Message) bool { return m.Renew != nil }})
@@ -180,5 +180,13 @@ func TestLateCopiesOfRaisesDoNotKeepAPrimaryThatCannotSave(t *testing.T) {
 	s.Mend()
 	s.disturb(primary, Noise{Loss: 1, Only: petitions})
 	s.failOver(1, primary)
+	s.served()
+}
+
+// Such loss deposes a server needlessly in about one run in four. That may cost time, but not the promise.
+func TestEveryoneIsServedWhileAllRenewalsAndPromisesAreLossy(t *testing.T) {
+	s := tell(t, withLease(3*time.Second))
+	s.disturbBoth(s.Servers, s.Members, Noise{Loss: 0.15})
+	s.Run(20 * time.Second)
 	s.served()
 }
