@@ -1,8 +1,17 @@
 #!/bin/sh
-# Checks everything: formatting, vet, staticcheck, and all tests under the race
-# detector. It needs only Go. Arguments go to `go test`: ./test.sh -run Merge -v
+# Checks formatting, runs vet and staticcheck, and runs the tests. It needs only Go.
+#
+#   ./test.sh                 every test but those that skip under `go test -short`
+#   ./test.sh --long          every test; CI runs this
+#   ./test.sh -run Merge -v   other arguments go to `go test`
 set -eu
 cd "$(dirname "$0")"
+
+if [ "${1:-}" = --long ]; then
+	shift
+else
+	set -- -short "$@"
+fi
 
 echo "== gofmt"
 unformatted=$("$(go env GOROOT)/bin/gofmt" -l .)

@@ -16,6 +16,7 @@ func TestChaos(t *testing.T) { playChaos(t, false) }
 func TestChaosUnderTLS(t *testing.T) { playChaos(t, true) }
 
 func playChaos(t *testing.T, secure bool) {
+	longTest(t)
 	t.Parallel()
 	config := chaos.DefaultConfig()
 	config.Secure = secure

@@ -38,6 +38,14 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// longTest leaves a test to `./test.sh --long` and to plain `go test`. Call it first.
+func longTest(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("a long test; ./test.sh --long runs it")
+	}
+}
+
 // parallelism gives each test its share of the machine. Under the race detector
 // one keeps two cores busy, and a starved cluster can keep no promise of time.
 func parallelism() int {

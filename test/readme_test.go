@@ -57,7 +57,7 @@ func notInCI(t *testing.T, script string) (rest string) {
 	ci := readFile(t, "../.ci/run")
 	for line := range strings.Lines(script) {
 		command, _, _ := strings.Cut(line, "#")
-		if !strings.Contains(ci, strings.TrimSpace(command)+"\n") {
+		if !strings.HasPrefix(command, "./test.sh") && !strings.Contains(ci, strings.TrimSpace(command)+"\n") {
 			rest += line
 		}
 	}
