@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/courier"
+	"github.com/ledgerline/tso/internal/entropy"
 	"github.com/ledgerline/tso/internal/trust"
 	"github.com/ledgerline/tso/internal/wire"
 )
@@ -53,7 +53,7 @@ func Dial(ctx context.Context, store []string, options ...Option) (*Client, erro
 	if len(store) == 0 {
 		return nil, errors.New("tso: Dial needs the addresses of the store's members")
 	}
-	chosen := settings{core: caller.Config{Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}}
+	chosen := settings{core: caller.Config{Rand: entropy.NewRand()}}
 	for _, address := range store {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return nil, fmt.Errorf("tso: store address %q is not a host:port", address)

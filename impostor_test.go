@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/wire"
 )
 
-// IDs count up, so a server that a client has asked can guess those of its other requests.
+// Even a server that has learnt the ID of a request to the store must not be able to answer it.
 func TestAServerCannotAnswerWhatWasAskedOfTheStore(t *testing.T) {
 	member := assert.Must(net.ListenPacket("udp", "127.0.0.1:0"))
 	defer member.Close()

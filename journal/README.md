@@ -8,7 +8,7 @@ may supersede an earlier one. [docs/](../docs) says what is true now.
 | leases and failover | [who decides that a server is dead](leases.md), [half a second, not ten](failover.md), [half-broken members and failing heirs](half-broken.md) |
 | the store | [how a member comes back](rejoining.md), [the horizon](horizon.md), [the disk](disk.md), [restoring](restore.md) |
 | moving tenants | [transfers](transfers.md), [what they cost](transfer-figures.md), [placing groups](placement.md) |
-| a request | [datagrams](datagrams.md), [a reader keeps its processor](sysmon.md), [the public API](doors.md), [TiKV's client](pd-adapter.md), [security](security.md) |
+| a request | [datagrams](datagrams.md), [a reader keeps its processor](sysmon.md), [the public API](doors.md), [TiKV's client](pd-adapter.md), [security](security.md), [restored machines](snapshots.md) |
 | between processes | [links](transport.md), [encoding](encoding.md), [where only TCP passes](fallback.md) |
 | overload | [shedding](overload.md), [a fleet that starts at once](crowds.md), [renewals before crowds](admission.md), [pacing](pace.md) |
 | size | [the peak](peak.md), [ten times the size](scale.md) |

@@ -15,7 +15,7 @@ var cores = []string{"allocator", "caller", "catalog", "fallback", "lease", "pla
 
 // impure are the packages, with all below them, that reach the world or other goroutines.
 // A core may write to the logger that its shell gives it, since nothing is decided by that.
-var impure = []string{"net", "os", "sync", "syscall", "crypto/rand", "golang.org/x/sys", "google.golang.org/grpc"}
+var impure = []string{"net", "os", "sync", "syscall", "crypto/rand", module + "/internal/entropy", "golang.org/x/sys", "google.golang.org/grpc"}
 
 func TestCoresTouchNeitherTheWorldNorOtherGoroutines(t *testing.T) {
 	for _, core := range cores {

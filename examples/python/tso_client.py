@@ -11,7 +11,9 @@ As a program, it prints a timestamp for each tenant that it reads, one to a line
 
 import http.client
 import json
+import os
 import random
+import ssl
 import sys
 import time
 import urllib.parse
@@ -66,6 +68,8 @@ class Client:
         url = urllib.parse.urlsplit(url)
         query = dict(urllib.parse.parse_qsl(url.query, keep_blank_values=True), count=count)
         if self._tls:
+            # A machine restored from a snapshot would repeat OpenSSL's random numbers, and could be replayed an old answer.
+            ssl.RAND_add(os.urandom(32), 32)
             connection = http.client.HTTPSConnection(url.netloc, timeout=ATTEMPT_SECONDS, context=self._tls)
         else:
             connection = http.client.HTTPConnection(url.netloc, timeout=ATTEMPT_SECONDS)

@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/courier"
+	"github.com/ledgerline/tso/internal/entropy"
 	"github.com/ledgerline/tso/internal/history"
 	"github.com/ledgerline/tso/internal/trust"
 	"github.com/ledgerline/tso/internal/wire"
@@ -39,7 +39,7 @@ func framed(store []string) bench.Dialer {
 		for _, member := range store {
 			c.store = append(c.store, catalog.Address(member))
 		}
-		c.core = caller.New(caller.Config{Store: c.store, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))})
+		c.core = caller.New(caller.Config{Store: c.store, Rand: entropy.NewRand()})
 		c.timer = time.AfterFunc(time.Hour, func() {
 			c.do(func(now clock.Instant) { c.armed = 0; c.core.Tick(now) })
 		})

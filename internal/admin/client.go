@@ -7,12 +7,12 @@ package admin
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerline/tso/internal/entropy"
 	"github.com/ledgerline/tso/internal/trust"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -33,7 +33,7 @@ type Client struct {
 // Change returns once the operation is complete. If ctx ends first, it may still take effect.
 func (c Client) Change(ctx context.Context, req *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
 	req = proto.CloneOf(req)
-	req.Id = rand.Uint64() | 1
+	req.Id = entropy.Uint64() | 1
 	return canvass(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.ChangeResponse, error) {
 		return member.Change(ctx, req, grpc.MaxCallRecvMsgSize(maxResponseBytes))
 	})

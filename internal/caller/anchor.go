@@ -19,11 +19,14 @@ const spreadSteps = 256
 // lease. Our clock did not freeze, so since the anchor it has run further than the
 // primary's. We read ours at sending and the primary reads its own after arrival,
 // so if the two have kept pace, the request was sent while the lease truly held.
+//
+// Our own clock can lose time too, when our machine is paused or restored from a snapshot.
+// That would hide a later freeze of the primary, so it also ends the anchor.
 type anchor struct {
 	incarnation  catalog.Incarnation
 	ours, theirs clock.Instant
 	tolerance    time.Duration
-	request      wire.RequestID // That set it. IDs start at random.
+	request      wire.RequestID // The request that set it. IDs are random.
 }
 
 // life is how long it takes drift alone to use up the tolerance.
@@ -36,8 +39,15 @@ func (a *anchor) ageing(now clock.Instant) bool {
 	return !a.ours.Within(a.life()/4+a.life()/2/spreadSteps*time.Duration(a.request%spreadSteps), now)
 }
 
+// keptPace reports whether the server's clock, as read for a reply, fits between our sending the request and receiving the reply.
+func (a *anchor) keptPace(sent, received, theirs clock.Instant) bool {
+	elapsed := theirs.Sub(a.theirs)
+	theyLost, weLost := sent.Sub(a.ours)-elapsed, elapsed-received.Sub(a.ours)
+	return theyLost <= a.tolerance && weLost <= a.tolerance
+}
+
 // trust reports whether the values in a reply may be used. It keeps the peer's anchor up to date.
-func (p *peer) trust(f flight, reply *wire.Reply) bool {
+func (p *peer) trust(now clock.Instant, f flight, reply *wire.Reply) bool {
 	a := &p.anchor
 	switch {
 	case reply.Relayed:
@@ -47,7 +57,7 @@ func (p *peer) trust(f flight, reply *wire.Reply) bool {
 			*a = anchor{incarnation: reply.Incarnation, ours: f.sent, theirs: reply.Clock, tolerance: reply.Tolerance, request: f.id}
 		}
 		return true
-	case reply.Incarnation == a.incarnation && a.usable(f.sent) && f.sent.Sub(a.ours)-reply.Clock.Sub(a.theirs) <= a.tolerance:
+	case reply.Incarnation == a.incarnation && a.usable(f.sent) && a.keptPace(f.sent, now, reply.Clock):
 		return true
 	}
 	*a = anchor{}

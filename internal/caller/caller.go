@@ -36,7 +36,8 @@ type Config struct {
 	Store []catalog.Address
 	// Confirmed makes every request a confirmed one, so that no clock is trusted.
 	Confirmed bool
-	Rand      *rand.Rand
+	// Rand decides request IDs. Outside tests it must come from package entropy.
+	Rand *rand.Rand
 }
 
 // Call is one caller's wait for values. The shell checks Tenant and Count first.
@@ -70,7 +71,6 @@ type Caller struct {
 	cluster catalog.ClusterID
 
 	lastCall uint64
-	lastID   wire.RequestID // Starts at random, so that no reply to an earlier process can match.
 
 	lanes    map[catalog.TenantID]*lane
 	waiting  []*lane       // Those with calls.
@@ -89,7 +89,6 @@ type Caller struct {
 func New(config Config) *Caller {
 	c := &Caller{
 		config:   config,
-		lastID:   wire.RequestID(config.Rand.Uint64() >> 1),
 		lanes:    map[catalog.TenantID]*lane{},
 		deadline: clock.Never,
 		flights:  map[wire.RequestID]flight{},
@@ -165,7 +164,7 @@ func (c *Caller) Receive(now clock.Instant, reply *wire.Reply) {
 	if f.peer.muteSince = 0; reply.Verdict != wire.Refused {
 		c.cluster, f.peer.owedSince = max(c.cluster, reply.Cluster), 0
 	}
-	trusted := reply.Verdict == wire.Issued && f.peer.trust(f, reply)
+	trusted := reply.Verdict == wire.Issued && f.peer.trust(now, f, reply)
 	if f.lane != nil {
 		c.receive(f, reply, trusted)
 	}

@@ -145,8 +145,7 @@ func (c *Caller) time(l *lane, sent clock.Instant, timeout time.Duration) {
 
 // launch sends one request under a new ID.
 func (c *Caller) launch(f flight, to *peer, request wire.Request) wire.RequestID {
-	c.lastID++
-	request.ID, request.Cluster = c.lastID, c.cluster
+	request.ID, request.Cluster = c.newID(), c.cluster
 	f.id, f.peer, f.sent, f.leased = request.ID, to, c.now, request.Leased
 	c.flights[f.id] = f
 	c.Sends = append(c.Sends, Send{to.address, request})
@@ -160,6 +159,17 @@ func (c *Caller) launch(f flight, to *peer, request wire.Request) wire.RequestID
 		to.owedSince = c.now
 	}
 	return f.id
+}
+
+// newID draws an ID that no flight has. A counter would not do: a client restored
+// from a snapshot would count the same IDs again, and take the old replies to them.
+func (c *Caller) newID() wire.RequestID {
+	for {
+		id := wire.RequestID(c.config.Rand.Uint64())
+		if _, taken := c.flights[id]; !taken {
+			return id
+		}
+	}
 }
 
 // land forgets a flight, so that no further reply to it counts.

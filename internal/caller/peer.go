@@ -67,7 +67,7 @@ func (c *Caller) measure(f flight, reply *wire.Reply) {
 	var lost int
 	var cost time.Duration // Of the losses, to the tenant.
 	for _, id := range l.flights {
-		if earlier := c.flights[id]; f.retry && f.direct && id < f.id && earlier.peer == p {
+		if earlier := c.flights[id]; f.retry && f.direct && earlier.sent < f.sent && earlier.peer == p {
 			lost, cost = lost+1, max(cost, f.sent.Sub(earlier.sent))
 		}
 	}

@@ -8,23 +8,26 @@ import (
 	"github.com/ledgerline/tso/internal/clock"
 )
 
-const length = 3 * time.Second
+const (
+	length       = 3 * time.Second
+	nonce  Nonce = 7
+)
 
 func at(d time.Duration) clock.Instant { return clock.Instant(time.Hour + d) }
 
 func promise(h *Holder, r Round, members ...int) {
 	for _, member := range members {
-		h.Promised(member, r)
+		h.Promised(member, r, nonce)
 	}
 }
 
 func TestStalledPrimaryWakesWithoutItsLease(t *testing.T) {
 	h := NewHolder(length, 3)
-	promise(h, h.Begin(at(0)), 0, 2) // However late they come, the lease is counted from the sending.
+	promise(h, h.Begin(at(0), nonce), 0, 2) // However late they come, the lease is counted from the sending.
 	if !h.Holds(at(length-1)) || h.Holds(at(length)) {
 		t.Fatal("the lease does not end one length after its round was sent")
 	}
-	promise(h, h.Begin(at(4*time.Second)), 0, 1)
+	promise(h, h.Begin(at(4*time.Second), nonce), 0, 1)
 	if !h.Holds(at(4 * time.Second)) {
 		t.Fatal("a lease that lapsed and was not revoked did not resume")
 	}
@@ -32,7 +35,7 @@ func TestStalledPrimaryWakesWithoutItsLease(t *testing.T) {
 
 func TestOnlyAMajorityInOneRoundIsALease(t *testing.T) {
 	h := NewHolder(length, 5)
-	first, second := h.Begin(at(0)), h.Begin(at(1))
+	first, second := h.Begin(at(0), nonce), h.Begin(at(1), nonce)
 	promise(h, first, 0, 1, 1, 0)
 	promise(h, second, 2, 3)
 	promise(h, 0, 0, 1, 2)
@@ -40,14 +43,14 @@ func TestOnlyAMajorityInOneRoundIsALease(t *testing.T) {
 	if h.Holds(at(2)) || h.Confirmed(first) {
 		t.Fatal("repeats, separate rounds or rounds never sent added up to a lease")
 	}
-	if !h.Promised(4, first) || !h.Holds(at(2)) {
+	if !h.Promised(4, first, nonce) || !h.Holds(at(2)) {
 		t.Fatal("three of five gave no lease")
 	}
 }
 
 func TestLatePromisesCannotShortenTheLease(t *testing.T) {
 	h := NewHolder(length, 3)
-	first, second := h.Begin(at(0)), h.Begin(at(time.Second))
+	first, second := h.Begin(at(0), nonce), h.Begin(at(time.Second), nonce)
 	promise(h, second, 0, 1)
 	promise(h, first, 0, 1)
 	if !h.Holds(at(length)) || !h.Confirmed(second) {
@@ -57,14 +60,14 @@ func TestLatePromisesCannotShortenTheLease(t *testing.T) {
 
 func TestConfirmationNeedsARoundBegunAfterTheRequest(t *testing.T) {
 	h := NewHolder(length, 3)
-	inFlight := h.Begin(at(0))
+	inFlight := h.Begin(at(0), nonce)
 	needed := h.Next()
 	promise(h, inFlight, 0, 1, 2)
 	if h.Confirmed(needed) {
 		t.Fatal("confirmed by promises that may be older than a successor")
 	}
-	h.Begin(at(0)) // Lost, and the clock is frozen.
-	promise(h, h.Begin(at(0)), 1, 2)
+	h.Begin(at(0), nonce) // Lost, and the clock is frozen.
+	promise(h, h.Begin(at(0), nonce), 1, 2)
 	if !h.Confirmed(needed) {
 		t.Fatal("a later round did not confirm")
 	}
@@ -73,7 +76,7 @@ func TestConfirmationNeedsARoundBegunAfterTheRequest(t *testing.T) {
 func TestUnansweredRoundsDoNotPileUp(t *testing.T) {
 	h := NewHolder(length, 3)
 	for d := time.Duration(0); d < time.Minute; d += Interval(length) {
-		h.Begin(at(d))
+		h.Begin(at(d), nonce)
 	}
 	if len(h.open) > int(length/Interval(length)) {
 		t.Fatalf("%d rounds are open", len(h.open))

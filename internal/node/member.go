@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/disk"
+	"github.com/ledgerline/tso/internal/entropy"
 	"github.com/ledgerline/tso/internal/page"
 	"github.com/ledgerline/tso/internal/pd"
 	"github.com/ledgerline/tso/internal/placement"
@@ -44,7 +44,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	if config.Self, err = network.self(trust.Store); err != nil {
 		return err
 	}
-	config.Rand = newRand()
+	config.Rand = entropy.NewRand()
 	if err := config.Validate(); err != nil {
 		return err
 	}
@@ -204,7 +204,7 @@ func (n *memberNode) Rebalance(ctx context.Context, dryRun bool) (done []catalog
 
 // submit waits for the outcome of what start submits.
 func (n *memberNode) submit(ctx context.Context, start func(clock.Instant, catalog.RequestID) error) (catalog.Outcome, error) {
-	request, done := catalog.RequestID(rand.Uint64()|1), make(chan submission, 1)
+	request, done := catalog.RequestID(entropy.Uint64()|1), make(chan submission, 1)
 	n.do(func(now clock.Instant) {
 		n.submitted[request] = done
 		if err := start(now, request); err != nil {

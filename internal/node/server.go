@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"math/rand/v2"
 	"runtime"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/entropy"
 	"github.com/ledgerline/tso/internal/server"
 	"github.com/ledgerline/tso/internal/trust"
 )
@@ -32,7 +32,7 @@ func RunServer(ctx context.Context, network Network, config server.Config, doors
 	if config.Self, err = network.self(trust.Server); err != nil {
 		return err
 	}
-	config.Rand = newRand()
+	config.Rand = entropy.NewRand()
 	core, err := server.New(config)
 	if err != nil {
 		return err
@@ -74,6 +74,3 @@ func (n *serverNode) Ready() (err error) {
 	n.do(func(now clock.Instant) { err = n.server.Ready(now) })
 	return err
 }
-
-// newRand returns a generator that no other process shares. Incarnations and nonces must never repeat.
-func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }

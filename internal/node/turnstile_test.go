@@ -6,13 +6,14 @@ import (
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
+	"github.com/ledgerline/tso/internal/entropy"
 	"github.com/ledgerline/tso/internal/server"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
 func TestLongLineRefusesAFloodAndNotItsNeighbour(t *testing.T) {
 	const flood, neighbour, asks = 1, 2, 100
-	core, err := server.New(server.Config{Store: []catalog.Address{"member:1"}, Rand: newRand()})
+	core, err := server.New(server.Config{Store: []catalog.Address{"member:1"}, Rand: entropy.NewRand()})
 	if err != nil {
 		t.Fatal(err)
 	}

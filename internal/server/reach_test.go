@@ -13,6 +13,7 @@ import (
 
 // sent takes the messages so far, and returns the last that matches, or nil.
 func (s *story) sent(match func(*wire.Message) bool) *wire.Message {
+	s.noteRenewal()
 	defer s.Outbox.Reset()
 	for _, m := range slices.Backward(s.Outbox.Messages) {
 		if match(m.Message) {
@@ -22,17 +23,13 @@ func (s *story) sent(match func(*wire.Message) bool) *wire.Message {
 	return nil
 }
 
+func isRelay(m *wire.Message) bool { return m.Relay != nil }
+
 // live lets time pass while only some members answer.
 func (s *story) live(d time.Duration, answering ...catalog.Address) {
 	for end := s.at.Add(d); s.at < end; {
 		s.pass(s.interval())
-		promise := &wire.Promise{Incarnation: s.life.incarnation, Led: true}
-		if s.life.holder != nil {
-			promise.Round = s.life.holder.Next() - 1
-		}
-		for _, member := range answering {
-			s.Step(s.at, member, &wire.Message{Promise: promise})
-		}
+		s.promise(answering...)
 	}
 }
 
@@ -123,10 +120,11 @@ func TestRequestsThatWaitForRoomShareARelayButNoValue(t *testing.T) {
 	for range maxRelays {
 		ask(1, 1)
 	}
+	last := s.sent(isRelay).Relay
 	ask(2, 3)
 	ask(3, 4)
 	ask(4, stamp.MaxCount) // It does not fit with those two.
-	issue(s.relays.last, 1)
+	issue(last.ID, 1)
 	shared := s.sent(func(m *wire.Message) bool { return m.Relay != nil }).Relay
 	ask(5, 1) // Too late: the primary may have issued already.
 	issue(shared.ID, 100)
@@ -181,7 +179,7 @@ func TestPrimaryThatStalledOnceKeepsItsGroupByAnsweringTheNextRelay(t *testing.T
 	s.live(time.Second, members...)
 	s.ask(quiet)
 	s.live(s.interval(), members...)
-	s.Step(s.at, "other", &wire.Message{Relayed: &wire.Reply{ID: s.relays.last, Verdict: wire.Issued, First: 1}})
+	s.Step(s.at, "other", &wire.Message{Relayed: &wire.Reply{ID: s.sent(isRelay).Relay.ID, Verdict: wire.Issued, First: 1}})
 	s.live(time.Second, members...)
 	if s.sent(func(m *wire.Message) bool { return m.Petition != nil && m.Petition.Claim != nil }) != nil {
 		t.Error("the standby claimed the group of a primary that answers")

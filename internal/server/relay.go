@@ -2,7 +2,6 @@ package server
 
 import (
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,7 +26,6 @@ const (
 
 // relays are the requests that this server has passed on for its clients.
 type relays struct {
-	last   wire.RequestID // Starts at random, so that no reply to an earlier process can match.
 	out    map[wire.RequestID]*relay
 	lines  map[catalog.Address]*line // See line.go.
 	silent map[catalog.Address]silence
@@ -57,12 +55,10 @@ type silence struct {
 	incarnation   catalog.Incarnation // Its successor at the same address has done nothing wrong.
 	relay         wire.RequestID      // The latest, which is repeated while its request is held.
 	since, latest clock.Instant
-	after         wire.RequestID // A late reply to this relay or an earlier one does not end it.
 }
 
-func newRelays(random *rand.Rand) relays {
+func newRelays() relays {
 	return relays{
-		last:   wire.RequestID(random.Uint64() >> 1),
 		out:    map[wire.RequestID]*relay{},
 		lines:  map[catalog.Address]*line{},
 		silent: map[catalog.Address]silence{},
@@ -94,9 +90,8 @@ func (s *Server) relay(p *pending, whom next) {
 func (s *Server) advance(to catalog.Address) {
 	l := s.relays.lines[to]
 	for held := l.next(); held != nil; held = l.next() {
-		s.relays.last++
 		r := &relay{Request: held[0].Request, to: to, sent: s.now, held: held, owed: len(held)}
-		r.ID, r.Count = s.relays.last, 0
+		r.ID, r.Count = s.newRelayID(), 0
 		for _, p := range held {
 			p.relay, r.Count, r.Seen = r, r.Count+p.Count, catalog.Later(r.Seen, p.Seen)
 		}
@@ -109,6 +104,17 @@ func (s *Server) advance(to catalog.Address) {
 	}
 	if l.empty() {
 		delete(s.relays.lines, to)
+	}
+}
+
+// newRelayID draws an ID that no relay in flight has. A counter would not do: a server restored
+// from a snapshot would count the same IDs again, and pass on the old replies to them.
+func (s *Server) newRelayID() wire.RequestID {
+	for {
+		id := wire.RequestID(s.config.Rand.Uint64())
+		if s.relays.out[id] == nil {
+			return id
+		}
 	}
 }
 
@@ -144,7 +150,7 @@ func (rs *relays) end(r *relay) {
 func (s *Server) noteRelay(g *catalog.Group) {
 	spell, incarnation := s.relays.silent[g.Primary], s.view.Servers[g.Primary].Incarnation
 	if !spell.latest.Within(silenceTimeout, s.now) || spell.incarnation != incarnation {
-		spell = silence{incarnation: incarnation, since: s.now, after: s.relays.last}
+		spell = silence{incarnation: incarnation, since: s.now}
 	}
 	spell.latest = s.now
 	s.relays.silent[g.Primary] = spell
@@ -183,13 +189,14 @@ func (s *Server) claim() {
 
 func (s *Server) relayed(from catalog.Address, reply *wire.Reply) {
 	r := s.relays.out[reply.ID]
-	wasted := r == nil && reply.Verdict == wire.Issued // Its client has been refused already.
-	if !wasted && reply.ID > s.relays.silent[from].after && reply.ID <= s.relays.last {
+	if r == nil {
+		return // Its clients have had their answers, so this reply is too late to be of use.
+	}
+	if r.sent >= s.relays.silent[from].since { // A late reply to an earlier relay does not end a spell of silence.
 		delete(s.relays.silent, from)
 		maps.DeleteFunc(s.relays.claims, func(_ catalog.GroupID, c claim) bool { return c.against == from })
 	}
 	switch {
-	case r == nil:
 	case s.store.member(from) != nil:
 		s.passOn(r, wire.Reply{Verdict: reply.Verdict, Reason: reply.Reason, Route: reply.Route})
 	case reply.Verdict == wire.Issued && from == r.to:

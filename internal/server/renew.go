@@ -109,8 +109,9 @@ func (s *Server) renew() {
 		Incarnation: s.life.incarnation, View: s.view.Changed, Committed: s.store.committed,
 		Well: s.well(), Adrift: s.store.adrift, Stopped: s.life.stopped,
 	}
-	if s.life.holder != nil {
-		renew.Round = s.life.holder.Begin(s.now)
+	if h := s.life.holder; h != nil {
+		renew.Nonce, renew.Completed = lease.Nonce(s.config.Rand.Uint64()), h.Completed()
+		renew.Round = h.Begin(s.now, renew.Nonce)
 	}
 	for _, m := range s.store.members {
 		renew.Follow = m == s.store.source
@@ -140,6 +141,10 @@ func (s *Server) promised(from catalog.Address, promise *wire.Promise) {
 	if m == nil || promise.Incarnation != s.life.incarnation {
 		return
 	}
+	if promise.Completed != 0 {
+		s.reincarnateIfRestored(promise.Completed)
+		return
+	}
 	m.heard, m.led, m.transit = s.now, promise.Led, promise.Transit
 	if promise.Revoking {
 		s.stop() // There is no way back, and our successors are waiting.
@@ -157,7 +162,7 @@ func (s *Server) promised(from catalog.Address, promise *wire.Promise) {
 	}
 	if h := s.life.holder; h != nil {
 		lapsed := !h.Holds(s.now)
-		if h.Promised(slices.Index(s.store.members, m), promise.Round) {
+		if h.Promised(slices.Index(s.store.members, m), promise.Round, promise.Nonce) {
 			s.reconsider(&s.held.unconfirmed)
 			if lapsed {
 				s.unblock()
@@ -166,6 +171,17 @@ func (s *Server) promised(from catalog.Address, promise *wire.Promise) {
 	}
 	if s.store.adrift && s.hearsMajority() {
 		s.renew()
+	}
+}
+
+// reincarnateIfRestored is told of a round that this incarnation has reported as completed. If the server
+// does not remember that, it has been restored from a snapshot, and has also forgotten values that it issued.
+// It then starts again as a new process would, so that its groups continue above their saved ceilings.
+func (s *Server) reincarnateIfRestored(completed lease.Round) {
+	if s.life.holder == nil || !s.life.holder.Confirmed(completed) {
+		s.config.Log.Warn("this server's memory has gone back in time, as after a restore from a snapshot; registering anew",
+			"groups_lost", len(s.life.primaries))
+		s.reincarnate()
 	}
 }
 

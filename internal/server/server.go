@@ -28,6 +28,7 @@ type Config struct {
 	Zone  string
 	Store []catalog.Address // Any of the store's members; it learns of the rest.
 
+	// Rand decides incarnations, relay IDs and the nonces of renewals. Outside tests it must come from package entropy.
 	Rand *rand.Rand
 	Log  *slog.Logger
 }
@@ -92,7 +93,7 @@ func New(config Config) (*Server, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	s := &Server{config: config, view: catalog.NewView(), relays: newRelays(config.Rand)}
+	s := &Server{config: config, view: catalog.NewView(), relays: newRelays()}
 	s.store.setMembers(config.Store)
 	s.reincarnate()
 	return s, nil

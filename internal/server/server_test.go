@@ -23,6 +23,7 @@ type story struct {
 	*Server
 	catalog *catalog.Catalog
 	at      clock.Instant
+	renewal wire.Renew // The latest, kept because tests empty the Outbox.
 }
 
 func begin(t testing.TB) *story {
@@ -60,9 +61,18 @@ func (s *story) revoke(address catalog.Address) {
 	s.commit(catalog.Command{Revoked: named})
 }
 
+func (s *story) noteRenewal() {
+	for _, m := range s.Outbox.Messages {
+		if m.Message.Renew != nil {
+			s.renewal = *m.Message.Renew
+		}
+	}
+}
+
 // promise answers the latest round.
 func (s *story) promise(from ...catalog.Address) {
-	promise := &wire.Promise{Incarnation: s.life.incarnation, Round: s.life.holder.Next() - 1, Led: true}
+	s.noteRenewal()
+	promise := &wire.Promise{Incarnation: s.life.incarnation, Round: s.renewal.Round, Nonce: s.renewal.Nonce, Led: true}
 	for _, member := range from {
 		s.Step(s.at, member, &wire.Message{Promise: promise})
 	}

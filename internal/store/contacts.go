@@ -52,11 +52,12 @@ type contact struct {
 	registered clock.Instant // When we learned that it had. It answers for nothing earlier.
 	stopped    bool          // It has said that it will never issue again.
 
-	round lease.Round // The latest that it has sent.
-	loss  loss
-	heard clock.Instant
-	well  bool
-	since clock.Instant // Since when it has been steadily well, or steadily not.
+	round     lease.Round // The latest that it has sent.
+	completed lease.Round // The latest that it has said a majority promised.
+	loss      loss
+	heard     clock.Instant
+	well      bool
+	since     clock.Instant // Since when it has been steadily well, or steadily not.
 
 	// unwell is how long it had been so when last heard, less the time that it was well in between.
 	// A server that loses half its messages is never unwell for long on end.
@@ -112,13 +113,18 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 		return
 	}
 	c, s := m.contact(from, renew.Incarnation), m.catalog.Incarnation(from, renew.Incarnation)
+	if renew.Completed < c.completed {
+		// Either this renewal is late, or the server was restored from a snapshot and must never have its lease again. It knows which.
+		m.send(from, &wire.Message{Promise: &wire.Promise{Incarnation: renew.Incarnation, Completed: c.completed}})
+		return
+	}
 	if c.round != 0 && renew.Round <= c.round {
 		return // Late copies of a dead server's renewals must not keep its lease alive.
 	}
 	if c.round != 0 {
 		c.loss.note(renew.Round-c.round-1, m.now.Sub(c.heard), lease.Interval(m.leaseOf(s)))
 	}
-	c.round, c.stopped = renew.Round, c.stopped || renew.Stopped
+	c.round, c.completed, c.stopped = renew.Round, renew.Completed, c.stopped || renew.Stopped
 	c.view, c.follows = catalog.Later(c.view, renew.View), renew.Follow
 	transit := m.transitOf(m.lacking(c.view)...)
 	m.observe(c, s, renew.Well, transit)
@@ -130,7 +136,7 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 		Changed: m.catalog.Changed, Led: m.led(), Time: m.time(), Transit: transit,
 	}
 	if !renew.Adrift && !m.putsOffRestart(m.leaseOf(s)) && m.grantor.Promise(m.now, s) {
-		promise.Round = renew.Round
+		promise.Round, promise.Nonce = renew.Round, renew.Nonce
 	}
 	m.send(from, &wire.Message{Promise: promise})
 	if c.follows {

@@ -38,6 +38,7 @@ type Config struct {
 	// CompactBytes is about the least that the log grows by between snapshots. Zero is the default.
 	CompactBytes int
 
+	// Rand decides nonces and the tokens of reads. Outside tests it must come from package entropy.
 	Rand *rand.Rand
 	Log  *slog.Logger
 }

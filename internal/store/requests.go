@@ -22,7 +22,6 @@ const (
 // they wait until it has reached whatever was committed when they arrived.
 type reads struct {
 	waiting []*read
-	count   uint64
 }
 
 type read struct {
@@ -53,8 +52,7 @@ func (m *Member) ask(request wire.Request, asker wire.Asker) {
 	case len(m.reads.waiting) >= maxReads:
 		m.refuse(request, asker, wire.Overloaded)
 	default:
-		m.reads.count++
-		token := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(m.start.nonce)), m.reads.count)
+		token := binary.BigEndian.AppendUint64(nil, m.config.Rand.Uint64()) // Random, so that no answer to an earlier read can match.
 		m.reads.waiting = append(m.reads.waiting, &read{request: request, asker: asker, arrived: m.now, token: token})
 		m.node.ReadIndex(token)
 	}

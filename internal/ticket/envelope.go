@@ -5,7 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"errors"
-	"sync/atomic"
+	"slices"
 
 	"github.com/ledgerline/tso/internal/assert"
 )
@@ -37,28 +37,13 @@ func newCipher(key []byte) cipher.AEAD {
 	return assert.Must(cipher.NewGCM(assert.Must(aes.NewCipher(key))))
 }
 
-func random() uint64 {
-	var b [8]byte
-	rand.Read(b[:])
-	return be.Uint64(b[:])
-}
-
-// nonces count up from 96 random bits. A client and all servers seal under one key, and a replayed
-// request is answered anew, so nothing that comes with a request can serve as its reply's nonce.
-type nonces struct {
-	high uint32
-	low  atomic.Uint64
-}
-
-func newNonces() *nonces {
-	n := &nonces{high: uint32(random())}
-	n.low.Store(random())
-	return n
-}
-
 // seal appends a nonce and the sealed datagram to head.
-func seal(key cipher.AEAD, n *nonces, head, datagram []byte) []byte {
-	b := be.AppendUint64(be.AppendUint32(head, n.high), n.low.Add(1))
+//
+// Each nonce is 96 bits from the kernel. A counter would repeat after a restore from a snapshot (see
+// package entropy). Nor can a reply reuse its request's nonce, because a replayed request is answered anew.
+func seal(key cipher.AEAD, head, datagram []byte) []byte {
+	b := slices.Grow(head, nonceBytes)[:len(head)+nonceBytes]
+	rand.Read(b[len(head):])
 	return key.Seal(b, b[len(head):], datagram, b[:len(head)])
 }
 

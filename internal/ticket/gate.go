@@ -24,9 +24,8 @@ var (
 // Gate opens the requests that reach a process. It is safe for concurrent use, and takes no lock
 // and no memory for a ticket that it has seen lately. Forgetting one costs only deriving its key again.
 type Gate struct {
-	ring   *Ring
-	nonces *nonces
-	cache  [cacheSets][cacheWays]atomic.Pointer[Session]
+	ring  *Ring
+	cache [cacheSets][cacheWays]atomic.Pointer[Session]
 }
 
 // Session is a ticket whose holder has shown that it has the key. It never changes.
@@ -41,7 +40,7 @@ type Session struct {
 }
 
 // NewGate returns a gate that honours the tickets of a ring's secrets.
-func NewGate(ring *Ring) *Gate { return &Gate{ring: ring, nonces: newNonces()} }
+func NewGate(ring *Ring) *Gate { return &Gate{ring: ring} }
 
 // Open returns the datagram in a request's envelope, which it overwrites, and whom it is from.
 func (g *Gate) Open(now time.Time, envelope []byte) (datagram []byte, from *Session, err error) {
@@ -110,5 +109,5 @@ func (s *Session) Seal(buffer, datagram []byte) []byte {
 	if s.gate.ring.role == trust.Store {
 		kind = kindStoreReply
 	}
-	return seal(s.key, s.gate.nonces, be.AppendUint64(append(buffer[:0], kind, version), s.serial), datagram)
+	return seal(s.key, be.AppendUint64(append(buffer[:0], kind, version), s.serial), datagram)
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/tso/internal/entropy"
 	"github.com/ledgerline/tso/internal/trust"
 )
 
@@ -84,7 +85,7 @@ func (r *Ring) find(match func(Secret) bool) (Secret, bool) {
 func (r *Ring) lasting(now time.Time, lives time.Duration) Secret {
 	s, found := r.find(func(s Secret) bool { return s.Expires.Sub(now) >= lives*r.life })
 	if !found {
-		s = Secret{secretID(random()), now.Add(secretLives * r.life).Round(0), make([]byte, keyBytes), make([]byte, keyBytes)}
+		s = Secret{secretID(entropy.Uint64()), now.Add(secretLives * r.life).Round(0), make([]byte, keyBytes), make([]byte, keyBytes)}
 		rand.Read(s.Servers)
 		rand.Read(s.Store)
 		r.learn(now, s)
@@ -95,7 +96,7 @@ func (r *Ring) lasting(now time.Time, lives time.Duration) Secret {
 // Issue grants a ticket that holds a client's limits, and does not outlive its certificate.
 func (r *Ring) Issue(now time.Time, to trust.Identity) Grant {
 	s, life := r.lasting(now, 1), min(r.life, to.Expires.Sub(now))
-	ticket := claims{secret: s.ID, serial: random(), expires: now.Add(life), tenants: to.Tenants}.ticket()
+	ticket := claims{secret: s.ID, serial: entropy.Uint64(), expires: now.Add(life), tenants: to.Tenants}.ticket()
 	return Grant{Ticket: ticket, ServersKey: deriveKey(s.Servers, ticket), StoreKey: deriveKey(s.Store, ticket), LifeMillis: life.Milliseconds()}
 }
 

@@ -2,12 +2,15 @@ package ticket
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/hex"
 	"errors"
+	"io"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"github.com/ledgerline/tso/internal/assert"
@@ -145,6 +148,24 @@ func TestAReplayedRequestIsAnsweredUnderAFreshNonce(t *testing.T) {
 	}
 }
 
+// A restore from a snapshot brings back all of a process's memory, and only the kernel's generator is new.
+func TestOnlyTheKernelDecidesANonce(t *testing.T) {
+	s := tell()
+	_, session, _ := s.server.Open(s.now, s.client.Seal(nil, request, false))
+	for what, seal := range map[string]func() []byte{
+		"request": func() []byte { return s.client.Seal(nil, request, false) },
+		"reply":   func() []byte { return session.Seal(nil, reply) },
+	} {
+		sealWith := func(kernelSeed uint64) []byte {
+			cryptotest.SetGlobalRandom(t, kernelSeed)
+			return seal()
+		}
+		if first := sealWith(1); bytes.Equal(first, sealWith(2)) || !bytes.Equal(first, sealWith(1)) {
+			t.Errorf("the nonce of a %s depends on the process's memory", what)
+		}
+	}
+}
+
 func TestAServerCanNeitherReadNorAnswerWhatIsForTheStore(t *testing.T) {
 	s := tell()
 	if secret := s.server.ring.secrets[0]; secret.Store != nil {
@@ -223,7 +244,8 @@ func TestTheDocumentedVectorsAreWhatIsSent(t *testing.T) {
 	ticket := claims{secret: 0x51, serial: 0x0102030405060708, expires: time.UnixMilli(1_800_000_000_000), tenants: trust.Tenants{{First: 40, Last: 49}}}.ticket()
 	key := deriveKey(secret, ticket)
 	client, server := holding(Grant{ticket, key, key, 60_000}), NewGate(NewRing(trust.Server, 0))
-	client.nonces, server.nonces = &nonces{high: 0xc}, &nonces{high: 0x5}
+	defer func(kernel io.Reader) { rand.Reader = kernel }(rand.Reader)
+	rand.Reader = hex.NewDecoder(strings.NewReader("0000000c0000000000000001" + "000000050000000000000001")) // The two nonces.
 	session := &Session{serial: claimsOf(ticket).serial, key: newCipher(key), gate: server}
 	for name, got := range map[string][]byte{
 		"sealed-ticket":  ticket,

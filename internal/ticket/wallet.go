@@ -56,7 +56,6 @@ func newPass(g Grant, asked time.Time) (*pass, error) {
 type Wallet struct {
 	credentials *trust.Credentials
 	members     []catalog.Address
-	nonces      *nonces
 	current     atomic.Pointer[pass]
 	wanted      chan struct{}
 
@@ -67,7 +66,7 @@ type Wallet struct {
 
 // NewWallet returns an empty wallet. It asks for nothing until it is used.
 func NewWallet(credentials *trust.Credentials, members []catalog.Address) *Wallet {
-	return &Wallet{credentials: credentials, members: members, nonces: newNonces(), wanted: make(chan struct{}, 1), doubtGap: minDoubtGap}
+	return &Wallet{credentials: credentials, members: members, wanted: make(chan struct{}, 1), doubtGap: minDoubtGap}
 }
 
 // Ready reports whether there is a ticket to use.
@@ -90,7 +89,7 @@ func (w *Wallet) Seal(buffer, datagram []byte, toStore bool) []byte {
 	if p == nil {
 		return nil
 	}
-	return seal(p.key(toStore), w.nonces, append(append(buffer[:0], kindRequest, version), p.ticket...), datagram)
+	return seal(p.key(toStore), append(append(buffer[:0], kindRequest, version), p.ticket...), datagram)
 }
 
 func (p *pass) key(ofStore bool) cipher.AEAD {

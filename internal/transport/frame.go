@@ -16,7 +16,7 @@ import (
 // The checksum is a CRC32C of everything else.
 const (
 	kindPeer = 0xF5 // Begins no HTTP request, TLS record or UTF-8 text.
-	version  = 2    // It rises with the log's: members with different rules must not follow one leader.
+	version  = 3    // It rises with the log's: members with different rules must not follow one leader.
 
 	versionAt     = 1
 	senderSizeAt  = 2

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -16,28 +17,32 @@ import (
 	"github.com/ledgerline/tso/internal/trust"
 )
 
-// Under TLS, a peer's datagram is a frame under AES-256-GCM. The key's ID and the count are the nonce.
+// Under TLS, a peer's datagram is a frame under AES-256-GCM. All before the nonce is associated data.
 //
-//	kind (1) | formSealed (1) | key's ID (8) | count (4) | frame | tag (16)
+//	kind (1) | formSealed (1) | key's ID (8) | count (4) | nonce (12) | frame | tag (16)
 //	kind (1) | formPuzzled (1) | key's ID (8)
+//
+// The count lets the receiver drop replays. It cannot be the nonce as well, because a machine that is
+// restored from a snapshot counts the same numbers again; so the nonce is from the kernel (see package entropy).
 //
 // A key comes out of one link's handshake, serves only that link's direction, and outlives the link.
 // A process that lacks the key, as after a restart, says that it is puzzled. That cannot be
 // authenticated, so it only makes the sender shake hands again, and keep the old key until it has.
 const (
-	formSealed  = 0x81 // In the place of a plain frame's version.
+	formSealed  = 0x83 // In the place of a plain frame's version.
 	formPuzzled = 0x82
 
 	keyIDAt         = 2
 	countAt         = 10
-	sealedHeadBytes = 14
+	nonceAt         = 14
+	sealedHeadBytes = nonceAt + 12
 	sealedOverhead  = sealedHeadBytes + 16
 
 	exporterLabel = "EXPORTER-tso-peer-datagrams"
 
 	// keyLife is cut short by a certificate that expires sooner. A key is replaced halfway.
 	keyLife = time.Hour
-	// maxCount retires a key long before its nonces run out.
+	// maxCount retires a key long before two of its random nonces could be the same.
 	maxCount = 1 << 30
 	// maxKeysEach lets datagrams under a peer's earlier keys arrive late.
 	maxKeysEach = 4
@@ -83,7 +88,9 @@ func (k *key) ageing() bool  { return time.Until(k.renewAt) <= 0 || k.sent.Load(
 func (k *key) seal(frame []byte) []byte {
 	b := append(make([]byte, 0, len(frame)+sealedOverhead), kindPeer, formSealed)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(k.id)), uint32(k.sent.Add(1)))
-	return k.cipher.Seal(b, b[keyIDAt:], frame, nil)
+	b = b[:sealedHeadBytes]
+	rand.Read(b[nonceAt:])
+	return k.cipher.Seal(b, b[nonceAt:], frame, b[:nonceAt])
 }
 
 // fresh reports whether a count is new, and notes it.
@@ -172,7 +179,7 @@ func (ks *keys) open(datagram []byte) (frame []byte, from trust.Identity, err er
 		return nil, from, errUnknownKey
 	}
 	sealed := datagram[sealedHeadBytes:]
-	if frame, err = k.cipher.Open(sealed[:0], datagram[keyIDAt:sealedHeadBytes], sealed, nil); err != nil {
+	if frame, err = k.cipher.Open(sealed[:0], datagram[nonceAt:sealedHeadBytes], sealed, datagram[:nonceAt]); err != nil {
 		return nil, from, errForged
 	}
 	if !k.fresh(binary.BigEndian.Uint32(datagram[countAt:])) {

@@ -88,6 +88,15 @@ func TestAPeersDatagramCountsOnceAndOnlyAsItWasSealed(t *testing.T) {
 	}
 }
 
+// Under one nonce, equal frames would have equal ciphertexts, and different frames would give away the means to forge.
+func TestAPeerRestoredFromASnapshotRepeatsNoNonce(t *testing.T) {
+	material, frame := bytes.Repeat([]byte{7}, 40), frameOf("a:1", []byte("renew"))
+	original, restored := keyFrom(material, trust.Identity{}), keyFrom(material, trust.Identity{})
+	if bytes.Equal(original.seal(frame), restored.seal(frame)) {
+		t.Error("two copies of a key sealed under the same nonce")
+	}
+}
+
 func TestALinkSpeaksOnlyForTheAddressInItsCertificate(t *testing.T) {
 	authority, server, member := acquainted(t)
 	// The first is a server on the same host, and the second a client that has been given the right name.

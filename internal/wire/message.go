@@ -136,6 +136,9 @@ type Join struct {
 type Renew struct {
 	Incarnation catalog.Incarnation `cbor:"1,keyasint"`
 	Round       lease.Round         `cbor:"2,keyasint"` // Zero until the sender has seen itself registered.
+	Nonce       lease.Nonce         `cbor:"9,keyasint"`
+	// Completed is the latest round that a majority has promised. It goes back only if the sender's memory does.
+	Completed lease.Round `cbor:"10,keyasint"`
 
 	// View is how far the sender has followed the catalog. It confirms every seal up to there.
 	View catalog.Position `cbor:"3,keyasint"`
@@ -154,6 +157,10 @@ type Renew struct {
 type Promise struct {
 	Incarnation catalog.Incarnation `cbor:"1,keyasint"`
 	Round       lease.Round         `cbor:"2,keyasint"` // Zero if the member promises nothing.
+	Nonce       lease.Nonce         `cbor:"8,keyasint"` // The round's.
+
+	// Completed is set, with Incarnation alone, if an earlier Renew named a later completed round. It is that round.
+	Completed lease.Round `cbor:"9,keyasint,omitempty"`
 
 	Changed catalog.Position `cbor:"3,keyasint"`           // How far the member's view goes.
 	Led     bool             `cbor:"4,keyasint,omitempty"` // As in Hello.

@@ -10,7 +10,8 @@ import (
 	"github.com/ledgerline/tso/internal/stamp"
 )
 
-// RequestID is echoed in the reply. A sender never reuses one, even after a restart.
+// RequestID is echoed in the reply. The sender draws each one at random, so that no reply to an
+// earlier request can match it, even after a restart or a restore from a snapshot.
 type RequestID uint64
 
 // Request asks any process for timestamps. Tenant and Count are all that it needs.

@@ -31,7 +31,7 @@ var bugs = []bug{
 	plant("no lease check", "server/ask.go",
 		"case !holder.Holds(s.now):", "case false:"),
 	plant("a lease is counted from the reply", "server/renew.go",
-		"promise.Round) {", "promise.Round) { h.Stretch(s.now)").
+		"promise.Nonce) {", "promise.Nonce) { h.Stretch(s.now)").
 		and("lease/holder.go", "// Length is", "func (h *Holder) Stretch(now clock.Instant) { h.end = now.Add(h.length) }\n// Length is"),
 	plant("one member's promise is a lease", "lease/holder.go",
 		"majority: Majority(members)", "majority: 1"),
@@ -42,7 +42,7 @@ var bugs = []bug{
 	plant("a confirmed request waits for no round", "server/ask.go",
 		"case !p.Leased && !holder.Confirmed(p.round):", "case false:"),
 	plant("a client does not check the primary's clock", "caller/anchor.go",
-		" && f.sent.Sub(a.ours)-reply.Clock.Sub(a.theirs) <= a.tolerance", ""),
+		" && a.keptPace(f.sent, now, reply.Clock)", ""),
 	plant("a server goes on issuing after it says that it has stopped", "server/server.go",
 		"clear(s.life.primaries)", ""),
 
@@ -63,8 +63,9 @@ var bugs = []bug{
 		"l.find(f.firstCall), l.find(f.lastCall+1)", "l.find(f.firstCall), len(l.calls)"),
 	plant("the requests of one relay get the same values", "server/relay.go",
 		"reply.First += stamp.Timestamp(p.Count)", "reply.First += stamp.Timestamp(0)"),
-	plant("a restarted client reuses request IDs", "caller/caller.go",
-		"wire.RequestID(config.Rand.Uint64() >> 1)", "0"),
+	plant("a restarted client reuses request IDs", "caller/lane.go",
+		"id := wire.RequestID(c.config.Rand.Uint64())", "c.lastID++; id := c.lastID").
+		and("caller/caller.go", "lastCall uint64", "lastCall uint64; lastID wire.RequestID"),
 
 	// Disks.
 	plant("a member acknowledges what it has not synced", "store/log.go",

@@ -1,0 +1,28 @@
+// Package entropy draws the numbers that must never repeat: request IDs, incarnations and nonces.
+//
+// A virtual machine that is restored from a snapshot gets back every counter and every
+// generator in its processes' memory, including the one behind math/rand, and would draw the same
+// numbers a second time. The kernel's generator is the exception, because the kernel reseeds it
+// when the hypervisor announces the restore. So each number comes from the kernel at the moment it
+// is needed. Do not draw ahead into a buffer: a snapshot would copy that too.
+package entropy
+
+import (
+	kernel "crypto/rand"
+	"encoding/binary"
+	"math/rand/v2"
+)
+
+// Uint64 returns 64 bits from the kernel. It does not allocate.
+func Uint64() uint64 {
+	var b [8]byte
+	kernel.Read(b[:])
+	return binary.BigEndian.Uint64(b[:])
+}
+
+// NewRand returns a generator for a core, which keeps no state and asks the kernel for each number.
+func NewRand() *rand.Rand { return rand.New(source{}) }
+
+type source struct{}
+
+func (source) Uint64() uint64 { return Uint64() }
