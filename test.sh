@@ -1,16 +1,17 @@
 #!/bin/sh
 # Checks formatting, runs vet and staticcheck, and runs the tests. It needs only Go.
 #
-#   ./test.sh                 every test but those that skip under `go test -short`
-#   ./test.sh --long          every test; CI runs this
+#   ./test.sh                 every test but the long ones, which skip under `go test -short`
+#   ./test.sh --long          every test, under the race detector, and then TiKV's client
+#                             and the status page in a browser. CI runs this
 #   ./test.sh -run Merge -v   other arguments go to `go test`
 set -eu
 cd "$(dirname "$0")"
 
+long=false
 if [ "${1:-}" = --long ]; then
+	long=true
 	shift
-else
-	set -- -short "$@"
 fi
 
 echo "== gofmt"
@@ -20,25 +21,32 @@ if [ -n "$unformatted" ]; then
 	exit 1
 fi
 
+# go test would repeat some of vet's checks, so it is given -vet=off below.
 echo "== vet"
 go vet ./...
 GOOS=linux go vet -C experiments/tcp .
-go vet -C test/pdclient ./...
-go vet -C test/browser ./...
 
 echo "== staticcheck"
 go tool -modfile=tools/staticcheck/go.mod staticcheck ./...
 
-echo "== test"
+if ! $long; then
+	# Without the race detector, the tests reuse what vet has just compiled.
+	echo "== tests, without the long ones"
+	exec go test -short -vet=off -count=1 ./... "$@"
+fi
+
+echo "== tests"
 race=-race
 if [ "$(go env CGO_ENABLED)" != 1 ] && [ "$(go env GOOS)" != darwin ]; then
 	echo "The race detector needs a C compiler here; testing without it."
 	race=
 fi
-go test $race -count=1 -timeout=15m ./... "$@"
+go test $race -vet=off -count=1 -timeout=15m ./... "$@"
 
 echo "== TiKV's client"
-go test -C test/pdclient $race -count=1 ./... "$@"
+go vet -C test/pdclient ./...
+go test -C test/pdclient $race -vet=off -count=1 ./... "$@"
 
 echo "== the status page, in a browser"
-go test -C test/browser -count=1 -v ./... "$@" # Verbose, to say so if it finds no chromium.
+go vet -C test/browser ./...
+go test -C test/browser -vet=off -count=1 -v ./... "$@" # Verbose, to say so if it finds no chromium.

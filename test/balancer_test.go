@@ -9,6 +9,7 @@ import (
 )
 
 func TestGoneServerIsReplacedInEveryGroup(t *testing.T) {
+	longTest(t)
 	r := start(t, shape{Config: cluster.Config{Servers: 4}, groups: 8, balanced: true})
 	gone := r.primary(1)
 	gone.Kill()
@@ -20,6 +21,7 @@ func TestGoneServerIsReplacedInEveryGroup(t *testing.T) {
 }
 
 func TestNewServerGetsItsShare(t *testing.T) {
+	longTest(t)
 	r := start(t, shape{groups: 24, idle: true, balanced: true})
 	added, err := r.AddServer(deadline(t, patience))
 	r.must(err)

@@ -69,6 +69,9 @@ func TestMergeSurvivesAFaultAtEveryStep(t *testing.T) {
 		for _, party := range []string{"source", "target", "leader"} {
 			for fault, strike := range faults {
 				t.Run(fmt.Sprintf("%s/%s_%s", step, party, fault), func(t *testing.T) {
+					if step != "sealed" { // The step at which the source could still answer from its old window.
+						longTest(t)
+					}
 					m := prepareMerge(t)
 					victim := m.parties[party]
 

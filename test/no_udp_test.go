@@ -13,6 +13,7 @@ var noUDP = cluster.Condition{NoDatagrams: true}
 func outlastLeases() { time.Sleep(longLease + time.Second) }
 
 func TestClusterServesAndFailsOverWithNoUDPAnywhere(t *testing.T) {
+	longTest(t)
 	for name, config := range map[string]cluster.Config{"plain": {Lease: longLease}, "secure": secure} {
 		t.Run(name, func(t *testing.T) {
 			config.Network = true

@@ -87,6 +87,7 @@ func TestAServerGoesOnServingWhateverBecomesOfItsLog(t *testing.T) {
 }
 
 func TestASlowCommandSaysWhatItWaitsFor(t *testing.T) {
+	longTest(t)
 	r := start(t, shape{idle: true})
 	absent := without(r.Members(), r.leader())
 	for _, member := range absent {

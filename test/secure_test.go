@@ -166,6 +166,7 @@ func TestALimitedClientReachesNoOtherTenantByAnyDoor(t *testing.T) {
 
 // Every first certificate expires during the test, as do several tickets and secrets.
 func TestCertificatesAndKeysRotateUnderLoadWithNoError(t *testing.T) {
+	longTest(t)
 	const firstLife = 12 * time.Second
 	config := secure
 	config.CertificateLife, config.MemberFlags = firstLife, []string{"--ticket-life", "2s"}
