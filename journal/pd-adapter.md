@@ -34,3 +34,13 @@ Calls that were on a broken stream still fail: 11 to 24 in those runs.
 - A range that crosses a millisecond is thrown away and asked for again. Aligning it in the allocator would put PD's
   format into the core, to save a round trip once in 262,144 values at worst.
 - We wrote a subset of the protocol rather than import kvproto, which brings gogo/protobuf and all of TiKV's services.
+
+**Calls that we do not offer.** We had assumed that leaving a call out gives its caller an error. A review found that the client
+answers `GetMinTS` itself when the error says "Unimplemented", with its own tenant's next value, which was an hour above another
+tenant's. We now refuse the call in other words. A true minimum was the other option (reasoned): it would need every group's
+position, a tenant created a moment later could start below it, and tenants may be years apart, so no caller could use it.
+
+The client's source has one other fallback on that word: without `GetClusterInfo` it uses PD's single timeline, which fails here.
+A test now makes every call of the client, and demands an error from all but the seven that have a true answer.
+One more answer was false, and was our own:
+`LoadKeyspace` described any number as a keyspace. It now looks the tenant up.

@@ -44,6 +44,7 @@ var access = map[string]trust.Role{
 	"/ledgerline.tso.v1.Oracle/ReserveStream": callers,
 	"/pdpb.PD/GetMembers":                     callers,
 	"/pdpb.PD/GetClusterInfo":                 callers,
+	"/pdpb.PD/GetMinTS":                       callers,
 	"/pdpb.PD/Tso":                            callers,
 	"/keyspacepb.Keyspace/LoadKeyspace":       callers,
 	"/meta_storagepb.MetaStorage/Get":         callers,

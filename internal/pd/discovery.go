@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/wire"
 	"github.com/ledgerline/tso/proto/pd/keyspacepb"
 	"github.com/ledgerline/tso/proto/pd/meta_storagepb"
 	"github.com/ledgerline/tso/proto/pd/pdpb"
@@ -20,6 +22,7 @@ type discovery struct {
 	keyspacepb.UnimplementedKeyspaceServer
 	meta_storagepb.UnimplementedMetaStorageServer
 	member Member
+	ask    Ask
 }
 
 func (d *discovery) header() (Membership, *pdpb.ResponseHeader, error) {
@@ -58,8 +61,14 @@ func (d *discovery) GetClusterInfo(context.Context, *pdpb.GetClusterInfoRequest)
 	}, nil
 }
 
+// GetMinTS is refused, because tenants share no timeline. It cannot simply be left out: the client takes an error
+// with the word "Unimplemented" for a PD that has one timeline, and returns its own tenant's next value as the minimum.
+func (d *discovery) GetMinTS(context.Context, *pdpb.GetMinTSRequest) (*pdpb.GetMinTSResponse, error) {
+	return nil, status.Error(codes.FailedPrecondition, "there is no minimum timestamp, because each tenant has its own timeline; ask each tenant for a timestamp instead")
+}
+
 // LoadKeyspace serves clients that know their keyspace by name. Tenants have none but their IDs.
-func (d *discovery) LoadKeyspace(_ context.Context, p *keyspacepb.LoadKeyspaceRequest) (*keyspacepb.LoadKeyspaceResponse, error) {
+func (d *discovery) LoadKeyspace(ctx context.Context, p *keyspacepb.LoadKeyspaceRequest) (*keyspacepb.LoadKeyspaceResponse, error) {
 	_, header, err := d.header()
 	if err != nil {
 		return nil, err
@@ -67,6 +76,14 @@ func (d *discovery) LoadKeyspace(_ context.Context, p *keyspacepb.LoadKeyspaceRe
 	id, err := strconv.ParseUint(p.Name, 10, 32)
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "%q names no keyspace: the name is a tenant's ID, in decimal", p.Name)
+	}
+	req := wire.Request{Tenant: catalog.TenantID(id), Count: 1}
+	reply, err := d.ask(ctx, req) // A member issues nothing, but redirects for a tenant that exists.
+	if err != nil {
+		return nil, err
+	}
+	if reply.Verdict != wire.Redirected {
+		return nil, refusal(req, reply)
 	}
 	return &keyspacepb.LoadKeyspaceResponse{Header: header, Keyspace: &keyspacepb.KeyspaceMeta{Id: uint32(id), Name: p.Name}}, nil
 }

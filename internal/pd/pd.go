@@ -53,7 +53,7 @@ type Config struct {
 func Register(server grpc.ServiceRegistrar, c Config) {
 	tsopb.RegisterTSOServer(server, &timestamps{Config: c})
 	if c.Member != nil {
-		d := &discovery{member: c.Member}
+		d := &discovery{member: c.Member, ask: c.Ask}
 		pdpb.RegisterPDServer(server, d)
 		keyspacepb.RegisterKeyspaceServer(server, d)
 		meta_storagepb.RegisterMetaStorageServer(server, d)

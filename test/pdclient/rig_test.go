@@ -88,9 +88,7 @@ func start(t *testing.T) *rig {
 	ctx, stop := context.WithCancel(context.Background())
 	for id := range uint32(len(r.served)) {
 		tenant := id%tenants + 1
-		client, err := pd.NewClientWithKeyspace(r.within(time.Hour), tenant, r.Store(), pd.SecurityOption{})
-		r.must(err)
-		t.Cleanup(client.Close)
+		client := r.dial(tenant)
 		for range callersPerClient {
 			load.Go(func() {
 				for ; ctx.Err() == nil; time.Sleep(callPause) {
@@ -110,6 +108,14 @@ func start(t *testing.T) *rig {
 	})
 	r.step("the start", func() {})
 	return r
+}
+
+func (r *rig) dial(tenant uint32) pd.Client {
+	r.t.Helper()
+	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), tenant, r.Store(), pd.SecurityOption{})
+	r.must(err)
+	r.t.Cleanup(client.Close)
+	return client
 }
 
 func (r *rig) ask(ctx context.Context, client pd.Client, id, tenant uint32) error {

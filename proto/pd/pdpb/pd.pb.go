@@ -473,6 +473,78 @@ func (x *GetClusterInfoResponse) GetTsoUrls() []string {
 	return nil
 }
 
+type GetMinTSRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMinTSRequest) Reset() {
+	*x = GetMinTSRequest{}
+	mi := &file_pd_pdpb_pd_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMinTSRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMinTSRequest) ProtoMessage() {}
+
+func (x *GetMinTSRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pd_pdpb_pd_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMinTSRequest.ProtoReflect.Descriptor instead.
+func (*GetMinTSRequest) Descriptor() ([]byte, []int) {
+	return file_pd_pdpb_pd_proto_rawDescGZIP(), []int{8}
+}
+
+type GetMinTSResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMinTSResponse) Reset() {
+	*x = GetMinTSResponse{}
+	mi := &file_pd_pdpb_pd_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMinTSResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMinTSResponse) ProtoMessage() {}
+
+func (x *GetMinTSResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pd_pdpb_pd_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMinTSResponse.ProtoReflect.Descriptor instead.
+func (*GetMinTSResponse) Descriptor() ([]byte, []int) {
+	return file_pd_pdpb_pd_proto_rawDescGZIP(), []int{9}
+}
+
 // Timestamp is physical << 18 + logical. In a reply it is the last of the range, and
 // the whole range has one physical part.
 type Timestamp struct {
@@ -485,7 +557,7 @@ type Timestamp struct {
 
 func (x *Timestamp) Reset() {
 	*x = Timestamp{}
-	mi := &file_pd_pdpb_pd_proto_msgTypes[8]
+	mi := &file_pd_pdpb_pd_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +569,7 @@ func (x *Timestamp) String() string {
 func (*Timestamp) ProtoMessage() {}
 
 func (x *Timestamp) ProtoReflect() protoreflect.Message {
-	mi := &file_pd_pdpb_pd_proto_msgTypes[8]
+	mi := &file_pd_pdpb_pd_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +582,7 @@ func (x *Timestamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timestamp.ProtoReflect.Descriptor instead.
 func (*Timestamp) Descriptor() ([]byte, []int) {
-	return file_pd_pdpb_pd_proto_rawDescGZIP(), []int{8}
+	return file_pd_pdpb_pd_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Timestamp) GetPhysical() int64 {
@@ -537,7 +609,7 @@ type TsoRequest struct {
 
 func (x *TsoRequest) Reset() {
 	*x = TsoRequest{}
-	mi := &file_pd_pdpb_pd_proto_msgTypes[9]
+	mi := &file_pd_pdpb_pd_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +621,7 @@ func (x *TsoRequest) String() string {
 func (*TsoRequest) ProtoMessage() {}
 
 func (x *TsoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pd_pdpb_pd_proto_msgTypes[9]
+	mi := &file_pd_pdpb_pd_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +634,7 @@ func (x *TsoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TsoRequest.ProtoReflect.Descriptor instead.
 func (*TsoRequest) Descriptor() ([]byte, []int) {
-	return file_pd_pdpb_pd_proto_rawDescGZIP(), []int{9}
+	return file_pd_pdpb_pd_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TsoRequest) GetHeader() *RequestHeader {
@@ -590,7 +662,7 @@ type TsoResponse struct {
 
 func (x *TsoResponse) Reset() {
 	*x = TsoResponse{}
-	mi := &file_pd_pdpb_pd_proto_msgTypes[10]
+	mi := &file_pd_pdpb_pd_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +674,7 @@ func (x *TsoResponse) String() string {
 func (*TsoResponse) ProtoMessage() {}
 
 func (x *TsoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pd_pdpb_pd_proto_msgTypes[10]
+	mi := &file_pd_pdpb_pd_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +687,7 @@ func (x *TsoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TsoResponse.ProtoReflect.Descriptor instead.
 func (*TsoResponse) Descriptor() ([]byte, []int) {
-	return file_pd_pdpb_pd_proto_rawDescGZIP(), []int{10}
+	return file_pd_pdpb_pd_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TsoResponse) GetHeader() *ResponseHeader {
@@ -668,7 +740,9 @@ const file_pd_pdpb_pd_proto_rawDesc = "" +
 	"\x16GetClusterInfoResponse\x12,\n" +
 	"\x06header\x18\x01 \x01(\v2\x14.pdpb.ResponseHeaderR\x06header\x126\n" +
 	"\rservice_modes\x18\x02 \x03(\x0e2\x11.pdpb.ServiceModeR\fserviceModes\x12\x19\n" +
-	"\btso_urls\x18\x03 \x03(\tR\atsoUrls\"A\n" +
+	"\btso_urls\x18\x03 \x03(\tR\atsoUrls\"\x11\n" +
+	"\x0fGetMinTSRequest\"\x12\n" +
+	"\x10GetMinTSResponse\"A\n" +
 	"\tTimestamp\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x18\n" +
 	"\alogical\x18\x02 \x01(\x03R\alogical\"O\n" +
@@ -683,12 +757,13 @@ const file_pd_pdpb_pd_proto_rawDesc = "" +
 	"\vServiceMode\x12\x14\n" +
 	"\x10UNKNOWN_SVC_MODE\x10\x00\x12\x0f\n" +
 	"\vPD_SVC_MODE\x10\x01\x12\x10\n" +
-	"\fAPI_SVC_MODE\x10\x022\xc2\x01\n" +
+	"\fAPI_SVC_MODE\x10\x022\xfd\x01\n" +
 	"\x02PD\x12?\n" +
 	"\n" +
 	"GetMembers\x12\x17.pdpb.GetMembersRequest\x1a\x18.pdpb.GetMembersResponse\x12K\n" +
 	"\x0eGetClusterInfo\x12\x1b.pdpb.GetClusterInfoRequest\x1a\x1c.pdpb.GetClusterInfoResponse\x12.\n" +
-	"\x03Tso\x12\x10.pdpb.TsoRequest\x1a\x11.pdpb.TsoResponse(\x010\x01B)Z'github.com/ledgerline/tso/proto/pd/pdpbb\x06proto3"
+	"\x03Tso\x12\x10.pdpb.TsoRequest\x1a\x11.pdpb.TsoResponse(\x010\x01\x129\n" +
+	"\bGetMinTS\x12\x15.pdpb.GetMinTSRequest\x1a\x16.pdpb.GetMinTSResponseB)Z'github.com/ledgerline/tso/proto/pd/pdpbb\x06proto3"
 
 var (
 	file_pd_pdpb_pd_proto_rawDescOnce sync.Once
@@ -703,7 +778,7 @@ func file_pd_pdpb_pd_proto_rawDescGZIP() []byte {
 }
 
 var file_pd_pdpb_pd_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_pd_pdpb_pd_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_pd_pdpb_pd_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_pd_pdpb_pd_proto_goTypes = []any{
 	(ServiceMode)(0),               // 0: pdpb.ServiceMode
 	(*RequestHeader)(nil),          // 1: pdpb.RequestHeader
@@ -714,9 +789,11 @@ var file_pd_pdpb_pd_proto_goTypes = []any{
 	(*GetMembersResponse)(nil),     // 6: pdpb.GetMembersResponse
 	(*GetClusterInfoRequest)(nil),  // 7: pdpb.GetClusterInfoRequest
 	(*GetClusterInfoResponse)(nil), // 8: pdpb.GetClusterInfoResponse
-	(*Timestamp)(nil),              // 9: pdpb.Timestamp
-	(*TsoRequest)(nil),             // 10: pdpb.TsoRequest
-	(*TsoResponse)(nil),            // 11: pdpb.TsoResponse
+	(*GetMinTSRequest)(nil),        // 9: pdpb.GetMinTSRequest
+	(*GetMinTSResponse)(nil),       // 10: pdpb.GetMinTSResponse
+	(*Timestamp)(nil),              // 11: pdpb.Timestamp
+	(*TsoRequest)(nil),             // 12: pdpb.TsoRequest
+	(*TsoResponse)(nil),            // 13: pdpb.TsoResponse
 }
 var file_pd_pdpb_pd_proto_depIdxs = []int32{
 	3,  // 0: pdpb.ResponseHeader.error:type_name -> pdpb.Error
@@ -727,15 +804,17 @@ var file_pd_pdpb_pd_proto_depIdxs = []int32{
 	0,  // 5: pdpb.GetClusterInfoResponse.service_modes:type_name -> pdpb.ServiceMode
 	1,  // 6: pdpb.TsoRequest.header:type_name -> pdpb.RequestHeader
 	2,  // 7: pdpb.TsoResponse.header:type_name -> pdpb.ResponseHeader
-	9,  // 8: pdpb.TsoResponse.timestamp:type_name -> pdpb.Timestamp
+	11, // 8: pdpb.TsoResponse.timestamp:type_name -> pdpb.Timestamp
 	5,  // 9: pdpb.PD.GetMembers:input_type -> pdpb.GetMembersRequest
 	7,  // 10: pdpb.PD.GetClusterInfo:input_type -> pdpb.GetClusterInfoRequest
-	10, // 11: pdpb.PD.Tso:input_type -> pdpb.TsoRequest
-	6,  // 12: pdpb.PD.GetMembers:output_type -> pdpb.GetMembersResponse
-	8,  // 13: pdpb.PD.GetClusterInfo:output_type -> pdpb.GetClusterInfoResponse
-	11, // 14: pdpb.PD.Tso:output_type -> pdpb.TsoResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
+	12, // 11: pdpb.PD.Tso:input_type -> pdpb.TsoRequest
+	9,  // 12: pdpb.PD.GetMinTS:input_type -> pdpb.GetMinTSRequest
+	6,  // 13: pdpb.PD.GetMembers:output_type -> pdpb.GetMembersResponse
+	8,  // 14: pdpb.PD.GetClusterInfo:output_type -> pdpb.GetClusterInfoResponse
+	13, // 15: pdpb.PD.Tso:output_type -> pdpb.TsoResponse
+	10, // 16: pdpb.PD.GetMinTS:output_type -> pdpb.GetMinTSResponse
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -752,7 +831,7 @@ func file_pd_pdpb_pd_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pd_pdpb_pd_proto_rawDesc), len(file_pd_pdpb_pd_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	PD_GetMembers_FullMethodName     = "/pdpb.PD/GetMembers"
 	PD_GetClusterInfo_FullMethodName = "/pdpb.PD/GetClusterInfo"
 	PD_Tso_FullMethodName            = "/pdpb.PD/Tso"
+	PD_GetMinTS_FullMethodName       = "/pdpb.PD/GetMinTS"
 )
 
 // PDClient is the client API for PD service.
@@ -37,6 +38,8 @@ type PDClient interface {
 	GetClusterInfo(ctx context.Context, in *GetClusterInfoRequest, opts ...grpc.CallOption) (*GetClusterInfoResponse, error)
 	// Tso is PD's single timeline. It names no tenant, so this oracle does not offer it.
 	Tso(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TsoRequest, TsoResponse], error)
+	// GetMinTS asks for the lowest timestamp of any keyspace. This oracle always refuses it.
+	GetMinTS(ctx context.Context, in *GetMinTSRequest, opts ...grpc.CallOption) (*GetMinTSResponse, error)
 }
 
 type pDClient struct {
@@ -80,6 +83,16 @@ func (c *pDClient) Tso(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiS
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type PD_TsoClient = grpc.BidiStreamingClient[TsoRequest, TsoResponse]
 
+func (c *pDClient) GetMinTS(ctx context.Context, in *GetMinTSRequest, opts ...grpc.CallOption) (*GetMinTSResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetMinTSResponse)
+	err := c.cc.Invoke(ctx, PD_GetMinTS_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PDServer is the server API for PD service.
 // All implementations must embed UnimplementedPDServer
 // for forward compatibility.
@@ -90,6 +103,8 @@ type PDServer interface {
 	GetClusterInfo(context.Context, *GetClusterInfoRequest) (*GetClusterInfoResponse, error)
 	// Tso is PD's single timeline. It names no tenant, so this oracle does not offer it.
 	Tso(grpc.BidiStreamingServer[TsoRequest, TsoResponse]) error
+	// GetMinTS asks for the lowest timestamp of any keyspace. This oracle always refuses it.
+	GetMinTS(context.Context, *GetMinTSRequest) (*GetMinTSResponse, error)
 	mustEmbedUnimplementedPDServer()
 }
 
@@ -108,6 +123,9 @@ func (UnimplementedPDServer) GetClusterInfo(context.Context, *GetClusterInfoRequ
 }
 func (UnimplementedPDServer) Tso(grpc.BidiStreamingServer[TsoRequest, TsoResponse]) error {
 	return status.Error(codes.Unimplemented, "method Tso not implemented")
+}
+func (UnimplementedPDServer) GetMinTS(context.Context, *GetMinTSRequest) (*GetMinTSResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetMinTS not implemented")
 }
 func (UnimplementedPDServer) mustEmbedUnimplementedPDServer() {}
 func (UnimplementedPDServer) testEmbeddedByValue()            {}
@@ -173,6 +191,24 @@ func _PD_Tso_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type PD_TsoServer = grpc.BidiStreamingServer[TsoRequest, TsoResponse]
 
+func _PD_GetMinTS_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetMinTSRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PDServer).GetMinTS(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PD_GetMinTS_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PDServer).GetMinTS(ctx, req.(*GetMinTSRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // PD_ServiceDesc is the grpc.ServiceDesc for PD service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -187,6 +223,10 @@ var PD_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetClusterInfo",
 			Handler:    _PD_GetClusterInfo_Handler,
+		},
+		{
+			MethodName: "GetMinTS",
+			Handler:    _PD_GetMinTS_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
