@@ -17,7 +17,7 @@ mtype = {
 	carry_lifts,          /* So is the floor of a group that is given a tenant. */
 	ceiling_at_carry,     /* As it stands at that entry, not at the seal. */
 	floor_is_state,       /* A running allocator takes its floor from whatever view it sees. */
-	grave,                /* A deleted tenant keeps its ceiling. */
+	delete_lifts,         /* A delete lifts the watermark to the group's ceiling, and a new tenant starts above the watermark. */
 	heed_seal,            /* A sealed tenant is not served. */
 	fence,                /* Nothing is carried before the fence. */
 	fence_by_primary,     /* Only the source's primary can confirm. */
@@ -35,7 +35,8 @@ byte primary[2] = {0, 1};
 byte floor[2] = {8, 0};
 byte ceiling[2] = {9, 1};
 byte epoch[2];
-byte owner = 0, buried;
+byte owner = 0;
+byte watermark; /* It is cleared once used, to save states: the next delete lifts it higher anyway. */
 
 #define MOVE     1 /* A merge or a split is the same to one tenant. */
 #define HANDOVER 2
@@ -123,7 +124,7 @@ inline carry() {
 	if
 	:: kind == MOVE -> lift(target, value * kept(carry_lifts)); owner = target
 	:: kind == HANDOVER -> promote(source, target)
-	:: kind == DELETE -> buried = value * kept(grave); owner = NONE
+	:: kind == DELETE -> watermark = value * kept(delete_lifts); owner = NONE
 	fi;
 	end_transfer()
 }
@@ -134,7 +135,7 @@ inline submit() {
 	:: owner != NONE -> kind = MOVE; source = owner; target = 1 - owner
 	:: owner != NONE -> kind = DELETE; source = owner
 	:: owner != NONE -> kind = HANDOVER; source = owner; choose(target, SERVERS - 1)
-	:: owner == NONE -> choose(owner, 1); lift(owner, buried); buried = 0
+	:: owner == NONE -> choose(owner, 1); lift(owner, watermark); watermark = 0
 	fi
 }
 
