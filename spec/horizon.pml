@@ -26,6 +26,7 @@ mtype = {
 #define SECOND        2
 #define LEAD          2 /* Of the horizon over the clock. */
 #define ROOM          1 /* Of a ceiling over a floor that was just lifted. */
+#define BURST         2 /* Of the horizon over the ceilings that a restore makes. */
 #define RESTORE_SLACK (SECOND + ROOM + SECOND)
 #define JUMP          3 /* In ticks: how far ahead the store's clocks may be for one entry. */
 
@@ -85,7 +86,7 @@ inline restart() {
 inline restore() {
 	read_clock(1);
 	floor = backup_limit + (max(now, backup_time) - backup_time) * SECOND * kept(restore_elapsed) + RESTORE_SLACK * kept(restore_slack);
-	ceiling = floor + ROOM; limit = ceiling; base = limit - now;
+	ceiling = floor + ROOM; limit = ceiling + BURST; base = limit - now;
 	latest = now; since_entry = 0; move_horizon();
 	copied = false; old_limit = 0; old_latest = 0; /* The old cluster's disks are gone. */
 	jumped = false; restored = true; backup_limit = 0; backup_time = 0;

@@ -1,0 +1,199 @@
+/* A tenant's timestamp is its group's value plus its own offset. The tenant is advanced, deleted and created,
+ * while its primary's view lags, the store restarts, and a new store is restored from a backup.
+ *
+ * The model takes two things from others. From saved.pml: a restart finds every offset that was ever used,
+ * in use or announced. From horizon.pml: a restart or a restore can work out a horizon that no ceiling has passed. */
+
+#define TICKS    3
+#define ADVANCES 2 /* Different targets. The operator may repeat a command any number of times. */
+
+#include "judge.pml"
+
+mtype = {
+	within_reach,      /* A floor alone serves only for a target that a restart would pass anyway. */
+	offset_fixed,      /* An announcement fixes the offset, and not the target. */
+	advance_lifts,     /* An advance lifts the floor to the target, less the offset in use. */
+	advance_fences,    /* It is confirmed only after a fence, even if the floor is high enough already. */
+	create_lifts,      /* Creating a tenant above a target lifts the floor likewise. */
+	offset_kept,       /* A deleted tenant keeps its offset. */
+	restart_watermark, /* A restart lifts the watermark as well as the floors. */
+	suspend,           /* It suspends a tenant whose offset is announced and not in use. */
+	suspend_absent,    /* It does so even if the tenant does not exist. */
+	backup_current,    /* A backup is read after a quorum read. */
+	backup_announced,  /* It holds an offset that is only announced. */
+	backup_absent,     /* It holds the offset of a tenant that does not exist. */
+	least_offset,      /* A restore gives every tenant the offset that --advanced-to implies. */
+	logged_target,     /* The operator takes that from the store's log lines, and not from the commands given since the backup. */
+	restore_watermark  /* A restore lifts the watermark too. */
+};
+
+#define horizon (now + 2)
+#define reach   (now + 1) /* Of a floor alone, unless the ceiling is higher. */
+#define past(a, b) (((a) > (b)) * ((a) - (b)))
+
+byte now;
+
+/* The catalog. A tenant that does not exist is created in a group that has served nothing yet. */
+bool exists = true, suspended;
+byte floor, ceiling, watermark;
+byte in_use, announced; /* They are equal unless an announcement waits. */
+byte sealed_for;        /* The target of the advance that has sealed the tenant, or zero. */
+
+/* What old disks may hold. */
+byte ever_used, ever_announced;
+
+/* The primary's view. Any wrong answer is a pair, and giving the first one sooner does not mend it,
+ * so one view that is copied while it is current and used at any later time stands for every lag. */
+byte above, upto, offset; /* It may issue the group's values in (above, upto], plus offset. */
+
+byte target, advances = ADVANCES; /* The operator's command. */
+
+bool backed_up, restored;
+byte backup_offset, backup_time, advanced_to;
+
+inline lift(to) {
+	floor = max(floor, to);
+	ceiling = max(ceiling, floor)
+}
+
+/* The primary has seen a seal, or it has been revoked. */
+inline fence() {
+	above = 0; upto = 0; offset = 0
+}
+
+inline catch_up() {
+	if
+	:: exists && !suspended && !sealed_for -> above = floor; upto = ceiling; offset = in_use
+	:: else -> fence()
+	fi
+}
+
+/* The primary issues its next value, or its last. The floor stands for the allocator too: it never goes back.
+ * Requests come one after another, so a value that is above the highest is no duplicate either. */
+inline serve() {
+	if
+	:: above++
+	:: above = upto
+	fi;
+	floor = max(floor, above);
+	receive(above + offset, highest); received = 0
+}
+
+/* A confirmed advance binds later requests just as a timestamp does. */
+inline confirm(promised) {
+	highest = max(highest, promised)
+}
+
+inline create(beyond) {
+	exists = true; lift(watermark); watermark = 0;
+	lift(past(beyond, in_use) * kept(create_lifts)); confirm(beyond)
+}
+
+/* Advance, or create above a target. */
+inline submit() {
+	advanced_to = max(advanced_to, target * (backed_up && !kept(logged_target)));
+	if
+	:: past(target, in_use) > max(reach, ceiling) && kept(within_reach) ->
+		announced = max(announced, target - now);
+		ever_announced = max(ever_announced, announced)
+	:: else ->
+		if
+		:: !exists -> create(target)
+		:: exists && !kept(advance_fences) && floor + in_use >= target -> confirm(target)
+		:: else -> sealed_for = target
+		fi
+	fi
+}
+
+inline carry() {
+	fence();
+	lift(past(sealed_for, in_use) * kept(advance_lifts));
+	confirm(sealed_for); sealed_for = 0
+}
+
+/* The Saved entry needs no seal. */
+inline use() {
+	in_use = announced; suspended = false; ever_used = max(ever_used, in_use);
+	advanced_to = max(advanced_to, (in_use + now) * (backed_up && kept(logged_target)))
+}
+
+inline delete() {
+	fence();
+	exists = false; watermark = ceiling; floor = 0; ceiling = 0;
+	in_use = in_use * kept(offset_kept); announced = announced * kept(offset_kept)
+}
+
+/* The old log or the backup may be from when the tenant existed, or from when it did not. */
+inline start_afresh(lifts_watermark) {
+	fence();
+	sealed_for = 0; floor = 0; ceiling = 0; watermark = 0;
+	if
+	:: exists = true; lift(horizon)
+	:: exists = false; watermark = horizon * lifts_watermark
+	fi
+}
+
+/* It may lose Saved entries, lose an announcement that was never used, or bring back one that an earlier restart lost. */
+inline restart() {
+	start_afresh(kept(restart_watermark));
+	if
+	:: skip
+	:: in_use = 0
+	fi;
+	if
+	:: skip
+	:: announced = ever_used
+	:: announced = ever_announced
+	fi;
+	suspended = announced > in_use && kept(suspend) && (exists || kept(suspend_absent))
+}
+
+inline back_up() {
+	backed_up = true; backup_time = now;
+	if
+	:: backup_offset = (kept(backup_announced) -> (announced) : in_use) * (exists || kept(backup_absent))
+	:: !kept(backup_current) /* A deposed leader has seen no advance. */
+	fi
+}
+
+/* The old cluster's disks are gone. */
+inline restore() {
+	start_afresh(kept(restore_watermark));
+	in_use = max(backup_offset, past(advanced_to, backup_time) * kept(least_offset));
+	announced = in_use; ever_used = in_use; ever_announced = in_use; suspended = false;
+	restored = true; backed_up = false; backup_offset = 0; backup_time = 0; advanced_to = 0
+}
+
+inline tick() {
+	now++;
+	announced = announced - (!kept(offset_fixed) && announced > in_use + 1)
+}
+
+active proctype world() {
+end:	do
+	:: atomic {
+		if
+		:: now < TICKS -> tick()
+		:: catch_up()
+		:: above < upto -> serve()
+		:: exists && ceiling < horizon -> ceiling = horizon
+		:: exists -> fence(); lift(ceiling) /* A failover, a handover or a move. */
+		:: advances > 0 ->
+			advances--;
+			if
+			:: target = 3
+			:: target = 7
+			:: target = 12
+			fi
+		:: target && !sealed_for -> submit()
+		:: sealed_for -> carry()
+		:: announced > in_use -> use()
+		:: exists && !sealed_for -> delete()
+		:: !exists -> create(0)
+		:: restart()
+		:: !backed_up && !restored -> back_up()
+		:: backed_up -> restore()
+		fi
+	}
+	od
+}
