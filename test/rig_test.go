@@ -77,7 +77,7 @@ func start(t *testing.T, s shape) *rig {
 // startCluster returns a ready cluster with no groups, and no load.
 func startCluster(t *testing.T, config cluster.Config) *cluster.Cluster {
 	t.Helper()
-	config.Binary, config.Env = binary, environment
+	config.Binary, config.Env = cmp.Or(config.Binary, binary), environment
 	config.Dir = evidenceDir(t)
 	c, err := cluster.Start(deadline(t, patience), config)
 	if err != nil {

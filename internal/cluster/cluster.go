@@ -41,6 +41,8 @@ type Config struct {
 	ServerFlags []string
 	Env         []string // Added to the environment of every process and command.
 
+	Prepare func(*Process) // If set, Start lets it change each process before that first runs.
+
 	ServerCPUs  []int // Dealt out to the servers, ServerProcs (or one) each. Linux only.
 	ServerProcs int   // The servers' GOMAXPROCS; 0 leaves the default.
 }
@@ -70,6 +72,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	for _, p := range c.Processes() {
+		if config.Prepare != nil {
+			config.Prepare(p)
+		}
 		if err := p.Start(); err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
@@ -170,7 +175,7 @@ func (c *Cluster) layOutServer() (*Process, error) {
 		}
 	}
 	if c.config.ServerProcs > 0 {
-		p.env = append(p.env, fmt.Sprintf("GOMAXPROCS=%d", c.config.ServerProcs))
+		p.Env = append(p.Env, fmt.Sprintf("GOMAXPROCS=%d", c.config.ServerProcs))
 	}
 	c.servers = append(c.servers, p)
 	return p, nil
@@ -198,8 +203,8 @@ func (c *Cluster) newProcess(name, command, address string) (*Process, error) {
 		Address: address,
 		LogPath: filepath.Join(c.config.Dir, name+".log"),
 		Args:    args,
+		Env:     c.environment(),
 		binary:  c.config.Binary,
-		env:     c.environment(),
 	}, nil
 }
 

@@ -24,9 +24,9 @@ type Process struct {
 	DataDir string   // Empty for a server, which has no disk.
 	LogPath string   // Every run appends to it.
 	Args    []string // A change takes effect at the next Start.
+	Env     []string // Likewise.
 
 	binary string
-	env    []string
 	cpus   []int
 
 	mu      sync.Mutex
@@ -77,7 +77,7 @@ func (p *Process) Start() error {
 	// the process's own writes to files fail.
 	output := struct{ io.Writer }{log}
 	r := &run{cmd: exec.Command(p.binary, p.Args...), exited: make(chan struct{})}
-	r.cmd.Env, r.cmd.Stdout, r.cmd.Stderr = p.env, output, output
+	r.cmd.Env, r.cmd.Stdout, r.cmd.Stderr = p.Env, output, output
 	if err := launch(r.cmd, p.cpus); err != nil {
 		log.Close()
 		return fmt.Errorf("start %v: %w", p, err)

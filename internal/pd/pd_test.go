@@ -37,7 +37,9 @@ func open(t *testing.T, keyspace, count uint32) (oracle apitest.Oracle, stream t
 func TestARangeNeverCrossesAMillisecond(t *testing.T) {
 	oracle, stream, _ := open(t, 7, 10)
 	(<-oracle).Answer(wire.Reply{Verdict: wire.Issued, First: 5*stamp.Millisecond - 9})
-	(<-oracle).Answer(wire.Reply{Verdict: wire.Issued, First: 5*stamp.Millisecond + 1})
+	go func() { // An adapter that takes the first range never asks again.
+		(<-oracle).Answer(wire.Reply{Verdict: wire.Issued, First: 5*stamp.Millisecond + 1})
+	}()
 
 	got, err := stream.Recv()
 	if err != nil || got.Count != 10 || got.Timestamp.Physical != 5 || got.Timestamp.Logical != 10 {

@@ -4,12 +4,13 @@ package main
 type bug struct {
 	name  string
 	edits []edit
+	tests []test // Each must fail with the bug. If there are none, a seed of the simulator must.
 }
 
-// edit replaces text that occurs exactly once in a file under internal/.
+// edit replaces text that occurs exactly once in a file, whose path is relative to internal/.
 type edit struct{ file, old, new string }
 
-func plant(name, file, old, new string) bug { return bug{name, []edit{{file, old, new}}} }
+func plant(name, file, old, new string) bug { return bug{name: name, edits: []edit{{file, old, new}}} }
 
 func (b bug) and(file, old, new string) bug {
 	b.edits = append(b.edits, edit{file, old, new})

@@ -1,9 +1,12 @@
-// Planted shows that the simulator can fail. It builds the cores with one bug at a
-// time, and searches seeds until a promise breaks. The bugs reach the compiler as
-// an overlay, so the product holds no switch for them.
+// Planted shows that the project's checks can fail. It builds the product with one bug at a
+// time, in a core or in a shell. A bug may name the tests that must catch it; for any other,
+// planted searches the simulator's seeds until a promise breaks. Either way, what fails with the
+// bug must pass without it. The bugs reach the compiler as an overlay, so the product holds no
+// switch for them.
 //
 //	go run ./internal/sim/planted             every bug
 //	go run ./internal/sim/planted lease seal  those with such a word in their names
+//	go run ./internal/sim/planted -by tests   those that name tests; real processes need a quiet machine
 package main
 
 import (
@@ -25,7 +28,8 @@ import (
 )
 
 const (
-	self = "github.com/ledgerline/tso/internal/sim/planted"
+	module = "github.com/ledgerline/tso"
+	self   = module + "/internal/sim/planted"
 	// workersPerBug keeps a rare bug from being searched for on one core after the rest are done.
 	workersPerBug = 4
 )
@@ -34,6 +38,9 @@ var (
 	first = flag.Uint64("seed", 1, "the first seed")
 	count = flag.Int("count", 30_000, "how many seeds a bug may survive")
 	hunt  = flag.Bool("hunt", false, "search with the cores as they were built, and print the first failure")
+
+	by      = flag.String("by", "", `plant only the bugs that "seeds" must catch, or only those that "tests" must`)
+	verbose = flag.Bool("v", false, "print what each test says as it catches its bug")
 )
 
 // catch is what a hunt prints.
@@ -66,25 +73,28 @@ func huntOne() error {
 	return json.NewEncoder(os.Stdout).Encode(found)
 }
 
+func allBugs() []bug { return slices.Concat(bugs, testedBugs) }
+
 func plantAll() error {
-	chosen := slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool {
-		return flag.NArg() > 0 && !slices.ContainsFunc(flag.Args(), func(word string) bool { return strings.Contains(b.name, word) })
+	chosen := slices.DeleteFunc(allBugs(), func(b bug) bool {
+		named := flag.NArg() == 0 || slices.ContainsFunc(flag.Args(), func(word string) bool { return strings.Contains(b.name, word) })
+		return !named || *by != "" && *by != b.catcher()
 	})
 	if len(chosen) == 0 {
-		return fmt.Errorf("no bug has any of %q in its name", flag.Args())
+		return fmt.Errorf("no bug matches %q", os.Args[1:])
 	}
 	var group errgroup.Group
 	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/workersPerBug))
+	group.Go(func() error { return passWithoutBugs(chosen) })
 	failures := make([]error, len(chosen))
 	for i, b := range chosen {
 		group.Go(func() error {
-			found, err := b.try()
+			how, err := b.try()
 			if err != nil {
 				failures[i] = fmt.Errorf("%s: %w", b.name, err)
 				return nil
 			}
-			kind, _, _ := strings.Cut(found.Failure, ":")
-			fmt.Printf("caught  %-62s seed %-6d %s\n", b.name, found.Seed, kind)
+			fmt.Printf("caught  %-62s %s\n", b.name, how)
 			return nil
 		})
 	}
@@ -95,37 +105,54 @@ func plantAll() error {
 	return nil
 }
 
-// try builds this very program with the bug in it, and has that hunt.
-func (b bug) try() (found catch, err error) {
+func (b bug) catcher() string {
+	if len(b.tests) > 0 {
+		return "tests"
+	}
+	return "seeds"
+}
+
+// try plants the bug, and says how it was caught.
+func (b bug) try() (how string, err error) {
 	dir, err := os.MkdirTemp("", "planted")
 	if err != nil {
-		return found, err
+		return "", err
 	}
 	defer os.RemoveAll(dir)
 	overlay, err := b.overlay(dir)
 	if err != nil {
-		return found, err
+		return "", err
 	}
-	hunter := filepath.Join(dir, "hunter")
+	if len(b.tests) > 0 {
+		return failTests(b.tests, overlay)
+	}
+	return searchSeeds(overlay)
+}
+
+// searchSeeds builds this very program with an overlay, and has that hunt.
+func searchSeeds(overlay string) (how string, err error) {
+	hunter := filepath.Join(filepath.Dir(overlay), "hunter")
 	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", hunter, self).CombinedOutput(); err != nil {
-		return found, fmt.Errorf("it does not build: %w\n%s", err, out)
+		return "", fmt.Errorf("it does not build: %w\n%s", err, out)
 	}
 	search := exec.Command(hunter, "-hunt", fmt.Sprint("-seed=", *first), fmt.Sprint("-count=", *count))
 	search.Stderr = os.Stderr
+	var found catch
 	out, err := search.Output()
 	if err == nil {
 		err = json.Unmarshal(out, &found)
 	}
 	if err != nil {
-		return found, err
+		return "", err
 	}
 	if found.Failure == "" {
-		return found, fmt.Errorf("NOT CAUGHT in %d seeds", *count)
+		return "", fmt.Errorf("NOT CAUGHT in %d seeds", *count)
 	}
 	if clean := sim.Run(found.Seed, sim.Size{}, nil); clean.Err != nil {
-		return found, fmt.Errorf("its seed fails without it too; try %s", clean.Replay())
+		return "", fmt.Errorf("its seed fails without it too; try %s", clean.Replay())
 	}
-	return found, nil
+	kind, _, _ := strings.Cut(found.Failure, ":")
+	return fmt.Sprintf("seed %-6d %s", found.Seed, kind), nil
 }
 
 // overlay writes the edited files into dir, and returns the file that tells the compiler of them.
@@ -167,7 +194,7 @@ func (b bug) apply() (map[string]string, error) {
 			edited[path] = string(source)
 		}
 		if n := strings.Count(edited[path], e.old); n != 1 {
-			return nil, fmt.Errorf("%s holds %q %d times instead of once; bring the edit in bugs.go up to date", e.file, e.old, n)
+			return nil, fmt.Errorf("%s holds %q %d times instead of once; bring the edit in internal/sim/planted up to date", e.file, e.old, n)
 		}
 		edited[path] = strings.Replace(edited[path], e.old, e.new, 1)
 	}

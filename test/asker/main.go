@@ -1,0 +1,38 @@
+// Asker is the client library in a process of its own, so that a test can give it a faulty clock.
+// For each line of its input it prints a timestamp of tenant 1. Its arguments are the store's addresses.
+package main
+
+import (
+	"bufio"
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+
+	"github.com/ledgerline/tso"
+)
+
+func main() {
+	confirmed := flag.Bool("confirmed", false, "use WithConfirmedRequests")
+	streams := flag.Bool("streams", false, "use WithStreamsOnly")
+	flag.Parse()
+	var options []tso.Option
+	if *confirmed {
+		options = append(options, tso.WithConfirmedRequests())
+	}
+	if *streams {
+		options = append(options, tso.WithStreamsOnly())
+	}
+	client, err := tso.Dial(context.Background(), flag.Args(), options...)
+	if err != nil {
+		log.Fatal(err)
+	}
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		timestamp, err := client.Next(context.Background(), 1)
+		if err != nil {
+			log.Fatal(err)
+		}
+		fmt.Println(uint64(timestamp))
+	}
+}

@@ -1,0 +1,42 @@
+package test
+
+import (
+	"testing"
+	"time"
+)
+
+// The servers lose power too, so only the members' disks can remember anything.
+func TestWhatWasAcknowledgedSurvivesAPowerCutEverywhere(t *testing.T) {
+	const newcomer = 1000
+	r := startFaulty(t, shape{})
+	r.run("tenant create %d --group 1", newcomer)
+	r.serves(newcomer)
+	r.run("tenant move %d --to 2", newcomer)
+
+	r.outage(func() {
+		r.cutPower(r.Processes()...)
+		r.powerOn(r.Processes()...)
+	})
+
+	r.serves(newcomer)
+	r.expectIn(2, newcomer)
+}
+
+func TestNothingIsAcknowledgedWhileMostDisksHang(t *testing.T) {
+	r := startFaulty(t, shape{})
+	followers := without(r.Members(), r.leader())
+
+	r.outage(func() {
+		for _, p := range followers {
+			r.machines[p].HangDisk(true)
+		}
+		if _, err := r.Run(deadline(t, 2*time.Second), "tenant", "create", "1000"); err == nil {
+			t.Error("a tenant was created though only one disk could hold it")
+		}
+		r.cutPower(r.Processes()...)
+		for _, p := range followers {
+			r.machines[p].HangDisk(false)
+		}
+		r.powerOn(r.Processes()...)
+	})
+}
