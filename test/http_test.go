@@ -34,7 +34,7 @@ func postOnce(ctx context.Context, url string) answer {
 		return answer{Error: err.Error()}
 	}
 	via := http.DefaultTransport
-	if secured, ok := ctx.Value(overTLS{}).(*http.Transport); ok {
+	if secured, ok := ctx.Value(overTLS{}).(http.RoundTripper); ok {
 		via, request.URL.Scheme = secured, "https"
 	}
 	response, err := via.RoundTrip(request)

@@ -32,7 +32,7 @@ const (
 	mintDelay = 100 * time.Millisecond
 )
 
-func fetch(ctx context.Context, via *http.Transport, member catalog.Address, path string, answer any) error {
+func fetch(ctx context.Context, via http.RoundTripper, member catalog.Address, path string, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+string(member)+path, nil)
@@ -91,7 +91,7 @@ func (r *Ring) syncInterval(now time.Time) time.Duration {
 }
 
 // follow fetches one member's secrets at the start, and at every nudge.
-func (r *Ring) follow(ctx context.Context, via *http.Transport, member catalog.Address, nudge <-chan struct{}) {
+func (r *Ring) follow(ctx context.Context, via http.RoundTripper, member catalog.Address, nudge <-chan struct{}) {
 	for {
 		var secrets []Secret
 		if fetch(ctx, via, member, SecretsPath, &secrets) == nil { // If it is down or refuses us, the peer link says so.

@@ -203,7 +203,7 @@ func (w *Wallet) canvass(ctx context.Context) (*pass, error) {
 }
 
 // ask gets a ticket from one member. Once it has connected, it waits for its turn to shake hands.
-func ask(ctx context.Context, via *http.Transport, member catalog.Address, turn chan struct{}) (*pass, error) {
+func ask(ctx context.Context, via http.RoundTripper, member catalog.Address, turn chan struct{}) (*pass, error) {
 	ctx, done := context.WithCancel(ctx)
 	defer done()
 	reached := &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {

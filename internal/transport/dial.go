@@ -77,15 +77,21 @@ func (e *Endpoint) dial(address netip.AddrPort) (*net.TCPConn, error) {
 // broken reports whether a link's connection has ended, which a write would find out only by losing its message.
 // Peers never write on a link, so anything to read is bad news.
 func broken(conn *net.TCPConn) bool {
+	readable, ended := peek(conn)
+	return readable || ended
+}
+
+// peek reports whether a connection has bytes to read, or else whether it has ended. It neither waits nor takes a byte.
+func peek(conn *net.TCPConn) (readable, ended bool) {
 	socket, err := conn.SyscallConn()
 	if err != nil {
-		return true
+		return false, true
 	}
-	quiet := false
 	err = socket.Control(func(fd uintptr) {
 		var one [1]byte
-		_, err := syscall.Read(int(fd), one[:])
-		quiet = err == syscall.EAGAIN || err == syscall.EINTR
+		n, _, err := syscall.Recvfrom(int(fd), one[:], syscall.MSG_PEEK)
+		readable = n > 0
+		ended = !readable && err != syscall.EAGAIN && err != syscall.EINTR
 	})
-	return err != nil || !quiet
+	return readable, ended || err != nil
 }

@@ -69,9 +69,9 @@ type Endpoint struct {
 	names      *resolve.Resolver
 	dialer     net.Dialer
 
-	credentials          *trust.Credentials
-	keys                 *keys
-	answering, finishing turns // See handshake.go.
+	credentials *trust.Credentials
+	keys        *keys
+	handshakes  handshakeSlots
 
 	lobby         lobby
 	arrivingBytes atomic.Int64 // See meter.
@@ -112,8 +112,7 @@ func Listen(config Config) (*Endpoint, error) {
 		lobby:       lobby{sources: map[netip.Addr]int{}},
 		credentials: config.Credentials,
 		keys:        newKeys(),
-		answering:   make(turns, maxHandshakes),
-		finishing:   make(turns, maxHandshakes),
+		handshakes:  newHandshakeSlots(),
 	}
 	e.life, e.end = context.WithCancel(context.Background())
 	e.http, e.grpc = newDoor(e.life, local), newDoor(e.life, local)

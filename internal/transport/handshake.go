@@ -6,8 +6,11 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
+	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/lifo"
 	"github.com/ledgerline/tso/internal/trust"
 )
 
@@ -16,14 +19,12 @@ const (
 	// peerProtocol is what a link calls itself in ALPN. Its acceptor answers with one byte, once it has the link's key.
 	peerProtocol = "tso-peer"
 
-	handshakeTimeout  = 2 * time.Second
 	maxHandshakeBytes = 32 << 10
-	// maxHandshakes may be at each of their two costly steps at once. Anyone can start one, and thousands
-	// of them in the scheduler's queues would stand before the timer that renews a lease.
-	maxHandshakes = 2
-	// maxTurnWait turns a handshake away while that is cheap. In a line as long as a stranger's
-	// life, every one would be begun just as its time ran out, and none would be finished.
-	maxTurnWait = 2 * time.Second
+	// maxClientSlots is small even on a large machine, whose cores may be busy with other work.
+	maxClientSlots = 4
+	// maxSlotWait turns a handshake away before it has cost anything, so that one which
+	// is begun has most of strangerLife left to finish in.
+	maxSlotWait = 2 * time.Second
 )
 
 // protocols puts HTTP/1.1 before HTTP/2, which only gRPC speaks here. So curl and browsers, which offer both, never reach gRPC.
@@ -32,13 +33,36 @@ var protocols = []string{peerProtocol, "http/1.1", "h2"}
 var (
 	errLongHandshake = errors.New("the TLS handshake is too long")
 	errCrowded       = errors.New("too many handshakes are waiting")
+	errAbandoned     = errors.New("the other side hung up before the handshake's turn came")
 )
+
+// handshakeSlots limit how many handshakes compute at once. Anyone can start a handshake, and thousands of them
+// in the scheduler's queues would delay the timer that renews a lease.
+//
+// The slots are fewer than the scheduler's threads. That leaves a thread to accept connections, so a backlog
+// forms here, where the newest goes first (see package lifo), and not in the kernel, where the oldest does.
+type handshakeSlots struct {
+	// The cluster's own processes have a slot to themselves, so that a crowd of clients cannot keep a
+	// restarted process out. Nothing is proven when a slot is chosen: a liar gains only a place in another queue.
+	processes, others *lifo.Semaphore
+}
+
+func newHandshakeSlots() handshakeSlots {
+	return handshakeSlots{processes: lifo.New(1), others: lifo.New(min(max(runtime.GOMAXPROCS(0)/2, 1), maxClientSlots))}
+}
+
+func (s handshakeSlots) choose(hello *tls.ClientHelloInfo) *lifo.Semaphore {
+	if slices.Contains(hello.SupportedProtos, trust.ProcessHint) {
+		return s.processes
+	}
+	return s.others
+}
 
 // acceptTLS puts a guest under TLS, and finds out who it is.
 func (e *Endpoint) acceptTLS(g *guest) error {
-	h := &handshake{Conn: g.socket, opening: g.opening, finishing: e.finishing, allowance: maxHandshakeBytes}
-	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		if err := h.take(e.answering); err != nil {
+	h := &handshake{TCPConn: g.socket, opening: g.opening, life: e.life, allowance: maxHandshakeBytes}
+	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if err := h.begin(e.handshakes.choose(hello)); err != nil {
 			return nil, err
 		}
 		config := e.credentials.Accepting()
@@ -46,7 +70,8 @@ func (e *Endpoint) acceptTLS(g *guest) error {
 		return config, nil
 	}})
 	err := secured.Handshake()
-	if h.yield(); err != nil {
+	h.release()
+	if err != nil {
 		return err
 	}
 	h.over = true
@@ -64,35 +89,36 @@ func (e *Endpoint) acceptTLS(g *guest) error {
 	return err
 }
 
-// turns holds a token for each handshake that is computing one step. Each step has its own,
-// so that a handshake which is half done never waits behind a crowd that has yet to begin.
-type turns chan struct{}
-
-// handshake is a socket under TLS. It holds a turn only while it computes, never while it waits for the other side.
+// handshake is a socket under TLS. It holds a slot only while it computes, never while it waits for the other side.
 type handshake struct {
-	net.Conn
+	*net.TCPConn
+	life      context.Context // The endpoint's.
 	opening   []byte
-	allowance int
+	allowance int // How many more bytes the other side may send.
 
-	finishing, held turns
-	answered, over  bool
+	slots   *lifo.Semaphore // Nil until the hello has been read.
+	holding bool            // It has one of those slots.
+	over    bool
 }
 
-func (h *handshake) take(t turns) error {
-	h.yield()
-	select {
-	case t <- struct{}{}:
-		h.held = t
-		return nil
-	case <-time.After(maxTurnWait):
+// begin waits for a slot in which to answer the hello. It fails if nobody is left to read the answer.
+func (h *handshake) begin(slots *lifo.Semaphore) error {
+	ctx, cancel := context.WithTimeout(h.life, maxSlotWait)
+	defer cancel()
+	if err := slots.Begin(ctx); err != nil {
 		return errCrowded
 	}
+	h.slots, h.holding = slots, true
+	if _, ended := peek(h.TCPConn); ended {
+		return errAbandoned
+	}
+	return nil
 }
 
-func (h *handshake) yield() {
-	if h.held != nil {
-		<-h.held
-		h.held = nil
+func (h *handshake) release() {
+	if h.holding {
+		h.slots.Release()
+		h.holding = false
 	}
 }
 
@@ -103,35 +129,36 @@ func (h *handshake) Read(p []byte) (n int, err error) {
 		h.opening = h.opening[n:]
 		return n, nil
 	case h.over:
-		return h.Conn.Read(p)
+		return h.TCPConn.Read(p)
 	case h.allowance <= 0:
 		return 0, errLongHandshake
 	}
-	h.yield()
-	n, err = h.Conn.Read(p)
-	if h.allowance -= n; h.answered && err == nil {
-		if err := h.take(h.finishing); err != nil {
-			return 0, err
-		}
+	h.release()
+	n, err = h.TCPConn.Read(p)
+	h.allowance -= n
+	if err != nil || h.slots == nil {
+		return n, err
 	}
-	return n, err
+	if err := h.slots.Resume(h.life); err != nil {
+		return 0, err
+	}
+	h.holding = true
+	return n, nil
 }
 
 func (h *handshake) Write(p []byte) (int, error) {
-	if !h.over {
-		h.yield()
-		h.answered = true
-	}
-	return h.Conn.Write(p)
+	h.release()
+	return h.TCPConn.Write(p)
 }
 
 // dialTLS puts a link under TLS, and takes from it the key of the datagrams that go the same way.
 func (l *link) dialTLS(socket *net.TCPConn) (*tls.Conn, error) {
 	defer context.AfterFunc(l.life, func() { socket.Close() })()
 	config := l.credentials.Dialing(l.peer, trust.Process)
-	config.NextProtos = []string{peerProtocol}
+	config.NextProtos = []string{peerProtocol, trust.ProcessHint}
 	secured := tls.Client(socket, config)
-	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+	// To give up sooner than the acceptor does would throw its work away, only to ask for the same again.
+	if err := socket.SetDeadline(time.Now().Add(strangerLife)); err != nil {
 		return nil, err
 	}
 	if _, err := io.ReadFull(secured, make([]byte, 1)); err != nil {

@@ -1,14 +1,12 @@
 package trust
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -23,11 +21,12 @@ const (
 	KeyFile         = "tls.key"
 )
 
-const (
-	// reloadInterval is the longest that a handshake goes on using files that have been replaced.
-	reloadInterval = time.Second
-	dialTimeout    = 5 * time.Second
-)
+// reloadInterval is the longest that a handshake goes on using files that have been replaced.
+const reloadInterval = time.Second
+
+// ProcessHint is offered in ALPN by the cluster's own processes, and is never chosen. It proves nothing.
+// It only keeps their handshakes from queueing behind those of clients.
+const ProcessHint = "tso-process"
 
 // Credentials are one's own certificate, and the authorities that one believes.
 // Wherever they are asked for, nil means a cluster without TLS.
@@ -184,16 +183,4 @@ func (c *Credentials) Scheme() string {
 		return "http"
 	}
 	return "https"
-}
-
-// Transport returns an HTTP transport that reaches only processes with one of some roles.
-func (c *Credentials) Transport(roles Role) *http.Transport {
-	if c == nil {
-		return &http.Transport{}
-	}
-	return &http.Transport{DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, dialTimeout) // A dial outlives the request that began it.
-		defer cancel()
-		return (&tls.Dialer{Config: c.Dialing(address, roles)}).DialContext(ctx, network, address)
-	}}
 }
