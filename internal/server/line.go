@@ -1,8 +1,6 @@
 package server
 
 import (
-	"slices"
-
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/stamp"
 )
@@ -34,30 +32,37 @@ func (l *line) join(p *pending) {
 }
 
 // next takes the requests for one more relay. It returns nil if there are none, or there is no room.
+// It touches only the requests that leave the line, so a long line makes no relay dearer.
 func (l *line) next() []*pending {
 	for l.out < maxRelays && len(l.tenants) > 0 {
 		tenant := l.tenants[0]
-		held := slices.DeleteFunc(l.waiting[tenant], func(p *pending) bool { return p.answered })
 		l.tenants = l.tenants[1:]
-		delete(l.waiting, tenant)
-		if n := fitting(held); n > 0 {
-			for _, p := range held[n:] {
-				l.join(p)
-			}
+		taken, rest := takeFitting(l.waiting[tenant])
+		if len(rest) > 0 {
+			l.tenants, l.waiting[tenant] = append(l.tenants, tenant), rest
+		} else {
+			delete(l.waiting, tenant)
+		}
+		if len(taken) > 0 {
 			l.out++
-			return held[:n]
+			return taken
 		}
 	}
 	return nil
 }
 
-// fitting is how many of the first requests one relay can ask for.
-func fitting(held []*pending) int {
+// takeFitting splits off as many of the first requests as one relay can ask for. It drops those already answered.
+func takeFitting(held []*pending) (taken, rest []*pending) {
 	var count uint32
 	for i, p := range held {
-		if count += p.Count; count > stamp.MaxCount {
-			return i
+		if p.answered {
+			continue
 		}
+		if count+p.Count > stamp.MaxCount {
+			return taken, held[i:]
+		}
+		count += p.Count
+		taken = append(taken, p)
 	}
-	return len(held)
+	return taken, nil
 }
