@@ -71,27 +71,36 @@ func permit(who trust.Identity, call string) error {
 }
 
 // visitor is who made a connection, as its calls' contexts carry it.
-type visitor struct{ trust.Identity }
+type visitor struct {
+	trust.Identity
+	calls chan struct{} // Holds a token for each gRPC call under way. Only a stranger has it.
+}
 
 func (visitor) AuthType() string { return "tso" }
 
 // visitorOn takes the word of the port, where TLS ended. Any other connection is a stranger's.
 func visitorOn(conn net.Conn) visitor {
-	if known, ok := conn.(interface{ Identity() trust.Identity }); ok {
-		return visitor{known.Identity()}
+	if known, ok := conn.(interface{ Identity() trust.Identity }); ok && known.Identity().Role != trust.Stranger {
+		return visitor{Identity: known.Identity()}
 	}
-	return visitor{trust.Identity{Role: trust.Stranger}}
+	return newStranger()
 }
 
-// identityOf returns who is making a call, through either door.
-func identityOf(ctx context.Context) trust.Identity {
+func newStranger() visitor {
+	return visitor{trust.Identity{Role: trust.Stranger}, make(chan struct{}, maxStrangerCalls)}
+}
+
+// visitorOf returns who is making a call, by HTTP or by gRPC.
+func visitorOf(ctx context.Context) visitor {
 	if from, ok := peer.FromContext(ctx); ok {
 		if v, ok := from.AuthInfo.(visitor); ok {
-			return v.Identity
+			return v
 		}
 	}
-	return trust.Identity{Role: trust.Stranger}
+	return newStranger()
 }
+
+func identityOf(ctx context.Context) trust.Identity { return visitorOf(ctx).Identity }
 
 func httpContext(ctx context.Context, conn net.Conn) context.Context {
 	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), AuthInfo: visitorOn(conn)})
@@ -110,10 +119,20 @@ func (grpcVisitors) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthIn
 
 // guardGRPC runs before a call is given a goroutine or a buffer.
 func guardGRPC(ctx context.Context, call *tap.Info) (context.Context, error) {
-	if err := permit(identityOf(ctx), call.FullMethodName); err != nil {
+	who := visitorOf(ctx)
+	if err := permit(who.Identity, call.FullMethodName); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
-	return ctx, nil
+	if who.Role != trust.Stranger {
+		return ctx, nil
+	}
+	select {
+	case who.calls <- struct{}{}:
+		context.AfterFunc(ctx, func() { <-who.calls })
+		return ctx, nil
+	default:
+		return nil, status.Errorf(codes.ResourceExhausted, "a connection without a certificate may have %d calls under way", maxStrangerCalls)
+	}
 }
 
 // guardHTTP checks roles, and keeps out the pages that an operator's browser may have open.

@@ -35,6 +35,8 @@ const (
 	maxRequestBytes   = 16 << 10
 	maxOperationBytes = maxRequestBytes + 10*catalog.MaxOperands // An ID takes 10 bytes at most.
 	maxCallsPerConn   = 1024
+	// maxStrangerCalls takes its place on a connection with no certificate. A few bytes begin a call, and each call has a goroutine.
+	maxStrangerCalls = 4
 
 	// Thousands of clients each say little, so a connection's buffers are small.
 	bufferBytes = 4 << 10

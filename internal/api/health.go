@@ -33,7 +33,7 @@ func (h *healthService) state(service string) health.HealthCheckResponse_Serving
 func (h *healthService) Check(_ context.Context, p *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
 	state := h.state(p.Service)
 	if state == health.HealthCheckResponse_SERVICE_UNKNOWN {
-		return nil, status.Errorf(codes.NotFound, "this process offers no service %q", p.Service)
+		return nil, status.Error(codes.NotFound, "this process offers no such service") // Quoting the name would multiply its size.
 	}
 	return &health.HealthCheckResponse{Status: state}, nil
 }

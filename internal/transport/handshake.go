@@ -19,7 +19,6 @@ const (
 	// peerProtocol is what a link calls itself in ALPN. Its acceptor answers with one byte, once it has the link's key.
 	peerProtocol = "tso-peer"
 
-	maxHandshakeBytes = 32 << 10
 	// maxClientSlots is small even on a large machine, whose cores may be busy with other work.
 	maxClientSlots = 4
 	// maxSlotWait turns a handshake away before it has cost anything, so that one which
@@ -31,9 +30,8 @@ const (
 var protocols = []string{peerProtocol, "http/1.1", "h2"}
 
 var (
-	errLongHandshake = errors.New("the TLS handshake is too long")
-	errCrowded       = errors.New("too many handshakes are waiting")
-	errAbandoned     = errors.New("the other side hung up before the handshake's turn came")
+	errCrowded   = errors.New("too many handshakes are waiting")
+	errAbandoned = errors.New("the other side hung up before the handshake's turn came")
 )
 
 // handshakeSlots limit how many handshakes compute at once. Anyone can start a handshake, and thousands of them
@@ -60,7 +58,7 @@ func (s handshakeSlots) choose(hello *tls.ClientHelloInfo) *lifo.Semaphore {
 
 // acceptTLS puts a guest under TLS, and finds out who it is.
 func (e *Endpoint) acceptTLS(g *guest) error {
-	h := &handshake{TCPConn: g.socket, opening: g.opening, life: e.life, allowance: maxHandshakeBytes}
+	h := &handshake{Conn: g.Conn, socket: g.socket, opening: g.opening, life: e.life}
 	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := h.begin(e.handshakes.choose(hello)); err != nil {
 			return nil, err
@@ -91,10 +89,10 @@ func (e *Endpoint) acceptTLS(g *guest) error {
 
 // handshake is a socket under TLS. It holds a slot only while it computes, never while it waits for the other side.
 type handshake struct {
-	*net.TCPConn
-	life      context.Context // The endpoint's.
-	opening   []byte
-	allowance int // How many more bytes the other side may send.
+	net.Conn
+	socket  *net.TCPConn    // Under Conn.
+	life    context.Context // The endpoint's.
+	opening []byte
 
 	slots   *lifo.Semaphore // Nil until the hello has been read.
 	holding bool            // It has one of those slots.
@@ -109,7 +107,7 @@ func (h *handshake) begin(slots *lifo.Semaphore) error {
 		return errCrowded
 	}
 	h.slots, h.holding = slots, true
-	if _, ended := peek(h.TCPConn); ended {
+	if _, ended := peek(h.socket); ended {
 		return errAbandoned
 	}
 	return nil
@@ -129,13 +127,10 @@ func (h *handshake) Read(p []byte) (n int, err error) {
 		h.opening = h.opening[n:]
 		return n, nil
 	case h.over:
-		return h.TCPConn.Read(p)
-	case h.allowance <= 0:
-		return 0, errLongHandshake
+		return h.Conn.Read(p)
 	}
 	h.release()
-	n, err = h.TCPConn.Read(p)
-	h.allowance -= n
+	n, err = h.Conn.Read(p)
 	if err != nil || h.slots == nil {
 		return n, err
 	}
@@ -148,7 +143,7 @@ func (h *handshake) Read(p []byte) (n int, err error) {
 
 func (h *handshake) Write(p []byte) (int, error) {
 	h.release()
-	return h.TCPConn.Write(p)
+	return h.Conn.Write(p)
 }
 
 // dialTLS puts a link under TLS, and takes from it the key of the datagrams that go the same way.

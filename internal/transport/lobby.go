@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -24,7 +25,27 @@ const (
 	fairShare = maxStrangers / 64
 	// strangerLife is enough for a handshake or a health probe.
 	strangerLife = 5 * time.Second
+	// maxStrangerBytes is enough for those too. It is all that a connection may send, in
+	// whatever protocol, until it has shown a certificate. So no decoder gets a large input from a stranger.
+	maxStrangerBytes = 32 << 10
 )
+
+var errStrangerLimit = errors.New("it sent more than a connection without a certificate may")
+
+// limitedConn is a socket whose reads fail once they have used up an allowance.
+type limitedConn struct {
+	net.Conn
+	allowance int64 // In bytes.
+}
+
+func (c *limitedConn) Read(p []byte) (int, error) {
+	if c.allowance == 0 {
+		return 0, errStrangerLimit
+	}
+	n, err := c.Conn.Read(p[:min(int64(len(p)), c.allowance)])
+	c.allowance -= int64(n)
+	return n, err
+}
 
 // lobby counts a port's connections. When it is full of strangers it turns out the one that has
 // waited longest, so that idle connections cannot lock out a peer, who needs only a moment there.
@@ -38,7 +59,8 @@ type lobby struct {
 
 // guest is an accepted connection.
 type guest struct {
-	net.Conn // The socket, or TLS over it.
+	net.Conn             // Limited, or TLS over that.
+	limited  limitedConn // Over socket.
 	socket   *net.TCPConn
 	opening  []byte // Taken by sniff, and given back by Read.
 	identity trust.Identity
@@ -64,7 +86,8 @@ func (l *lobby) enter(socket *net.TCPConn, source netip.Addr) *guest {
 		l.unlist(oldest)
 		oldest.socket.Close() // Whoever reads it will call Close.
 	}
-	g := &guest{Conn: socket, socket: socket, identity: trust.Identity{Role: trust.Stranger}, lobby: l, source: source}
+	g := &guest{limited: limitedConn{socket, maxStrangerBytes}, socket: socket, identity: trust.Identity{Role: trust.Stranger}, lobby: l, source: source}
+	g.Conn = &g.limited
 	g.place, g.expiry = l.strangers.PushBack(g), time.AfterFunc(strangerLife, func() { socket.Close() })
 	l.open++
 	l.sources[source]++
@@ -83,12 +106,14 @@ func (l *lobby) unlist(g *guest) {
 	}
 }
 
-// welcome lets a guest stay for as long as its certificate lasts.
+// welcome lets a guest stay for as long as its certificate lasts, and send as much as it likes.
 func (g *guest) welcome(identity trust.Identity) {
 	if g.identity = identity; identity.Role == trust.Stranger {
 		return
 	}
-	if g.expiry.Stop(); !identity.Expires.IsZero() {
+	g.limited.allowance = math.MaxInt64
+	g.expiry.Stop()
+	if !identity.Expires.IsZero() {
 		g.expiry.Reset(time.Until(identity.Expires))
 	}
 	g.lobby.mu.Lock()
