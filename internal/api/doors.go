@@ -21,6 +21,7 @@ import (
 	"github.com/ledgerline/tso/internal/pd"
 	"github.com/ledgerline/tso/internal/store"
 	"github.com/ledgerline/tso/internal/ticket"
+	"github.com/ledgerline/tso/internal/trust"
 	"github.com/ledgerline/tso/internal/wire"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -77,8 +78,8 @@ type Config struct {
 
 	Member pd.Member // For PD's clients. Nil on a timestamp server.
 
-	Secure  bool         // Redirects lead to https.
-	Tickets *ticket.Ring // Only on a store member, under TLS.
+	Credentials *trust.Credentials // Nil without TLS.
+	Tickets     *ticket.Ring       // Only on a store member, under TLS.
 	// LocalName is set to the advertised address where loopback is all that protects the process.
 	LocalName string
 }

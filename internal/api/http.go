@@ -39,7 +39,7 @@ func routes(c Config) *http.ServeMux {
 		mux.Handle("GET /{$}", c.Page)
 	}
 	if c.Tickets != nil {
-		ticketRoutes(mux, c.Tickets)
+		ticketRoutes(mux, c.Tickets, c.Credentials)
 	}
 	return mux
 }
@@ -67,7 +67,7 @@ func serveTimestamps(w http.ResponseWriter, r *http.Request, c Config) {
 			Count uint32 `json:"count"`
 		}{uint64(reply.First), req.Count})
 	case wire.Redirected:
-		redirect(w, c.Secure, req, reply)
+		redirect(w, c.Credentials != nil, req, reply)
 	case wire.Forbidden:
 		writeError(w, http.StatusForbidden, explain(req, reply))
 	case wire.UnknownTenant:

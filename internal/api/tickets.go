@@ -5,14 +5,22 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/ticket"
+	"github.com/ledgerline/tso/internal/trust"
 )
 
 // ticketRoutes hand out what clients' datagrams are sealed with. They need no leader and no proof.
-func ticketRoutes(mux *http.ServeMux, ring *ticket.Ring) {
-	mux.HandleFunc("POST "+ticket.GrantPath, func(w http.ResponseWriter, r *http.Request) {
-		writeJSON(w, http.StatusOK, ring.Issue(time.Now(), identityOf(r.Context())))
-	})
-	mux.HandleFunc("POST "+ticket.SecretsPath, func(w http.ResponseWriter, r *http.Request) {
-		writeJSON(w, http.StatusOK, ring.Share(time.Now(), identityOf(r.Context()).Role))
-	})
+func ticketRoutes(mux *http.ServeMux, ring *ticket.Ring, credentials *trust.Credentials) {
+	handle := func(path string, answer func(to trust.Identity) any) {
+		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+			who := identityOf(r.Context())
+			if who.Authorities != credentials.Authorities() {
+				w.Header().Set("Connection", "close")
+				writeError(w, http.StatusServiceUnavailable, "the authorities have changed since this connection was made; connect again")
+				return
+			}
+			writeJSON(w, http.StatusOK, answer(who))
+		})
+	}
+	handle(ticket.GrantPath, func(to trust.Identity) any { return ring.Issue(time.Now(), to) })
+	handle(ticket.SecretsPath, func(to trust.Identity) any { return ring.Share(time.Now(), to) })
 }

@@ -45,8 +45,8 @@ func (n Network) checkCertificate(want trust.Identity) error {
 		return fmt.Errorf("--tls %s: %w", n.Credentials.Dir(), err)
 	case id.Role != want.Role || id.Name != want.Name:
 		return fmt.Errorf("--tls %s holds the certificate of %v, but this process is %v; make its own with `tso cert`", n.Credentials.Dir(), id, want)
-	case want.Role == trust.Store && n.TicketLife < ticket.MinLife:
-		return fmt.Errorf("--ticket-life %v is under %v", n.TicketLife, ticket.MinLife)
+	case want.Role == trust.Store && (n.TicketLife < ticket.MinLife || n.TicketLife > ticket.MaxLife):
+		return fmt.Errorf("--ticket-life is %v, and must be from %v to %v", n.TicketLife, ticket.MinLife, ticket.MaxLife)
 	}
 	return nil
 }

@@ -93,7 +93,8 @@ func (s *shell) start(config api.Config) {
 	s.mu.Unlock()
 	s.exportCounts()
 	config.Log, config.Metrics = s.log, s.registry
-	if config.Secure = s.network.Credentials != nil; !config.Secure && !s.network.Insecure {
+	config.Credentials = s.network.Credentials
+	if config.Credentials == nil && !s.network.Insecure {
 		config.LocalName = s.endpoint.Address()
 	}
 	s.doors = api.Serve(s.endpoint.HTTP(), s.endpoint.GRPC(), config)

@@ -55,13 +55,11 @@ func fetch(ctx context.Context, via http.RoundTripper, member catalog.Address, p
 func (r *Ring) Sync(ctx context.Context, credentials *trust.Credentials, members []catalog.Address) {
 	var followers sync.WaitGroup
 	defer followers.Wait()
-	via := credentials.Transport(trust.Store)
-	defer via.CloseIdleConnections()
 	var nudges []chan struct{}
 	for _, member := range members {
 		nudge := make(chan struct{}, 1)
 		nudges = append(nudges, nudge)
-		followers.Go(func() { r.follow(ctx, via, member, nudge) })
+		followers.Go(func() { r.follow(ctx, credentials, member, nudge) })
 	}
 	for due := time.After(mintDelay); ; {
 		select {
@@ -69,7 +67,7 @@ func (r *Ring) Sync(ctx context.Context, credentials *trust.Credentials, members
 			return
 		case <-due:
 			if r.role == trust.Store {
-				r.lasting(time.Now(), secretLives-1)
+				r.lasting(time.Now(), secretLives-1, credentials.Authorities())
 			}
 			due = time.After(r.syncInterval(time.Now()))
 		case <-r.wanted:
@@ -91,10 +89,20 @@ func (r *Ring) syncInterval(now time.Time) time.Duration {
 }
 
 // follow fetches one member's secrets at the start, and at every nudge.
-func (r *Ring) follow(ctx context.Context, via http.RoundTripper, member catalog.Address, nudge <-chan struct{}) {
+func (r *Ring) follow(ctx context.Context, credentials *trust.Credentials, member catalog.Address, nudge <-chan struct{}) {
+	via := credentials.Transport(trust.Store)
+	defer via.CloseIdleConnections()
+	var checked trust.Fingerprint // The authorities that the member's certificate was checked against.
 	for {
+		if believed := credentials.Authorities(); believed != checked {
+			via.CloseIdleConnections()
+			checked = believed
+		}
 		var secrets []Secret
-		if fetch(ctx, via, member, SecretsPath, &secrets) == nil { // If it is down or refuses us, the peer link says so.
+		if err := fetch(ctx, via, member, SecretsPath, &secrets); err == nil { // If it is down or refuses us, the peer link says so.
+			if r.role == trust.Store {
+				secrets = madeUnder(checked, secrets)
+			}
 			r.learn(time.Now(), secrets...)
 		}
 		if !await(ctx, time.After(wantedGap)) || !await(ctx, nudge) {

@@ -33,7 +33,7 @@ type story struct {
 func tell() *story {
 	s := &story{now: time.Now(), member: NewGate(NewRing(trust.Store, DefaultLife)), server: NewGate(NewRing(trust.Server, 0))}
 	s.client = s.newClient()
-	s.server.ring.learn(s.now, s.member.ring.Share(s.now, trust.Server)...)
+	s.server.ring.learn(s.now, s.member.ring.Share(s.now, trust.Identity{Role: trust.Server})...)
 	return s
 }
 
@@ -200,14 +200,26 @@ func TestEverySecretSpreadsBeforeItIsUsedAndIsThenForgotten(t *testing.T) {
 	first := s.server.ring.secrets[0].ID
 	for range 40 {
 		s.now = s.now.Add(DefaultLife / 4)
-		s.member.ring.lasting(s.now, secretLives-1)
+		s.member.ring.lasting(s.now, secretLives-1, "")
 		if _, err := s.answer(s.server, s.newClient().Seal(nil, request, false)); err != nil {
 			t.Fatalf("a server that last fetched secrets %v ago: %v", DefaultLife/4, err)
 		}
-		s.server.ring.learn(s.now, s.member.ring.Share(s.now, trust.Server)...)
+		s.server.ring.learn(s.now, s.member.ring.Share(s.now, trust.Identity{Role: trust.Server})...)
 	}
 	if held := s.server.ring.secrets; len(held) > secretLives || held[0].ID == first {
 		t.Errorf("the server still holds %d secrets, from %x", len(held), held[0].ID)
+	}
+}
+
+func TestASecretThatWouldLastForYearsIsRefused(t *testing.T) {
+	s := tell()
+	planted := s.member.ring.secrets[0]
+	planted.ID, planted.Expires = planted.ID+1, s.now.AddDate(100, 0, 0)
+	for _, ring := range []*Ring{s.member.ring, s.server.ring} {
+		ring.learn(s.now, planted)
+		if _, held := ring.find(func(s Secret) bool { return s.ID == planted.ID }); held {
+			t.Errorf("a %v holds a secret until %v", ring.role, planted.Expires)
+		}
 	}
 }
 
@@ -262,7 +274,7 @@ func TestTheDocumentedVectorsAreWhatIsSent(t *testing.T) {
 func FuzzEnvelope(f *testing.F) {
 	// A fixed secret, so that the seeds are good in every worker.
 	s := tell()
-	s.member.ring.secrets = []Secret{{1, s.now.Add(secretLives * DefaultLife), make([]byte, keyBytes), make([]byte, keyBytes)}}
+	s.member.ring.secrets = []Secret{{1, s.now.Add(secretLives * DefaultLife), make([]byte, keyBytes), make([]byte, keyBytes), ""}}
 	s.client = s.newClient()
 	asked := s.client.Seal(nil, request, true)
 	f.Add(asked)

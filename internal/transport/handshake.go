@@ -58,6 +58,8 @@ func (s handshakeSlots) choose(hello *tls.ClientHelloInfo) *lifo.Semaphore {
 
 // acceptTLS puts a guest under TLS, and finds out who it is.
 func (e *Endpoint) acceptTLS(g *guest) error {
+	// Read before the configuration is. If the files change in between, the connection only looks older than it is.
+	authorities := e.credentials.Authorities()
 	h := &handshake{Conn: g.Conn, socket: g.socket, opening: g.opening, life: e.life}
 	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := h.begin(e.handshakes.choose(hello)); err != nil {
@@ -78,6 +80,7 @@ func (e *Endpoint) acceptTLS(g *guest) error {
 	if err != nil {
 		return err
 	}
+	identity.Authorities = authorities
 	g.Conn, g.opening = secured, nil
 	g.welcome(identity)
 	if state.NegotiatedProtocol == peerProtocol && identity.Role.In(trust.Process) {

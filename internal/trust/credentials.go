@@ -1,14 +1,19 @@
 package trust
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,12 +36,32 @@ const ProcessHint = "tso-process"
 // Credentials are one's own certificate, and the authorities that one believes.
 // Wherever they are asked for, nil means a cluster without TLS.
 type Credentials struct {
-	current atomic.Pointer[tls.Config]
+	current atomic.Pointer[contents]
 
 	dir       string // Empty if there is nothing to reload.
 	log       *slog.Logger
 	reloading sync.Mutex
 	loaded    time.Time
+}
+
+// contents are the credentials as they stand at one time.
+type contents struct {
+	config      *tls.Config
+	authorities Fingerprint
+}
+
+// Fingerprint names a set of authorities. It changes whenever one is added or removed.
+type Fingerprint string
+
+// fingerprint ignores the order of the certificates in a PEM file, repeats, and any text between them.
+func fingerprint(authorities []byte) Fingerprint {
+	var certificates []string
+	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+		certificates = append(certificates, string(block.Bytes))
+	}
+	slices.Sort(certificates)
+	sum := sha256.Sum256([]byte(strings.Join(slices.Compact(certificates), "")))
+	return Fingerprint(hex.EncodeToString(sum[:]))
 }
 
 // FromConfig uses a configuration's certificate and RootCAs.
@@ -45,22 +70,22 @@ func FromConfig(config *tls.Config) (*Credentials, error) {
 		return nil, errors.New("the TLS configuration needs RootCAs, and Certificates or GetClientCertificate")
 	}
 	c := new(Credentials)
-	c.current.Store(config.Clone())
+	c.current.Store(&contents{config: config.Clone()})
 	return c, nil
 }
 
 // Load reads a directory of credentials, and again as its files change.
 func Load(dir string, log *slog.Logger) (*Credentials, error) {
-	config, err := read(dir)
+	files, err := read(dir)
 	if err != nil {
 		return nil, fmt.Errorf("%w\n%s should hold %s, %s and %s, as `tso cert` makes them", err, dir, AuthorityFile, CertificateFile, KeyFile)
 	}
 	c := &Credentials{dir: dir, log: log, loaded: time.Now()}
-	c.current.Store(config)
+	c.current.Store(files)
 	return c, nil
 }
 
-func read(dir string) (*tls.Config, error) {
+func read(dir string) (*contents, error) {
 	own, err := tls.LoadX509KeyPair(filepath.Join(dir, CertificateFile), filepath.Join(dir, KeyFile))
 	if err != nil {
 		return nil, err
@@ -79,23 +104,32 @@ func read(dir string) (*tls.Config, error) {
 	// Left to itself, crypto/tls would withhold a certificate that the other side will
 	// not like, and its holder would be told that it has none.
 	show := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &own, nil }
-	return &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}, GetClientCertificate: show}, nil
+	config := &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}, GetClientCertificate: show}
+	return &contents{config, fingerprint(authorities)}, nil
 }
 
-// config returns a configuration for one handshake. Files that are half replaced leave the old ones in use.
-func (c *Credentials) config() *tls.Config {
+// reload reads the files again if that is due, and returns what is in use. Files that are half replaced leave the old ones in use.
+func (c *Credentials) reload() *contents {
 	if c.dir != "" && c.reloading.TryLock() { // A hung disk holds up one handshake, not all.
 		if time.Since(c.loaded) >= reloadInterval {
 			c.loaded = time.Now()
-			if config, err := read(c.dir); err == nil {
-				c.current.Store(config)
+			if files, err := read(c.dir); err == nil {
+				c.current.Store(files)
 			} else {
 				c.log.Warn("cannot reload the certificates; keeping the old ones", "dir", c.dir, "reason", err)
 			}
 		}
 		c.reloading.Unlock()
 	}
-	config := c.current.Load().Clone()
+	return c.current.Load()
+}
+
+// Authorities returns the fingerprint of the authorities that are believed now. It is empty for credentials made by FromConfig.
+func (c *Credentials) Authorities() Fingerprint { return c.reload().authorities }
+
+// config returns a configuration for one handshake.
+func (c *Credentials) config() *tls.Config {
+	config := c.reload().config.Clone()
 	config.MinVersion, config.SessionTicketsDisabled = tls.VersionTLS13, true // Every connection shows a current certificate.
 	return config
 }

@@ -55,6 +55,9 @@ type Identity struct {
 	Name    string  // Of a process, the address that it advertises.
 	Tenants Tenants // Only a client is ever limited.
 	Expires time.Time
+
+	// Authorities are those that were believed when the certificate was checked. Only an incoming connection has them.
+	Authorities Fingerprint
 }
 
 // Unchecked is everyone, in a cluster without TLS.
