@@ -8,9 +8,9 @@ may supersede an earlier one. [docs/](../docs) says what is true now.
 | leases and failover | [who decides that a server is dead](leases.md), [half a second, not ten](failover.md), [half-broken members and failing heirs](half-broken.md) |
 | the store | [how a member comes back](rejoining.md), [the horizon](horizon.md), [the disk](disk.md), [restoring](restore.md) |
 | moving tenants | [transfers](transfers.md), [what they cost](transfer-figures.md), [placing groups](placement.md) |
-| a request | [datagrams](datagrams.md), [a reader keeps its processor](sysmon.md), [the public API](doors.md), [TiKV's client](pd-adapter.md), [security](security.md), [restored machines](snapshots.md) |
+| a request | [datagrams](datagrams.md), [a reader keeps its processor](sysmon.md), [the public API](doors.md), [TiKV's client](pd-adapter.md), [security](security.md), [three attacks](attacks.md), [restored machines](snapshots.md) |
 | between processes | [links](transport.md), [encoding](encoding.md), [where only TCP passes](fallback.md) |
-| overload | [shedding](overload.md), [a fleet that starts at once](crowds.md), [renewals before crowds](admission.md), [pacing](pace.md) |
+| overload | [shedding](overload.md), [a fleet that starts at once](crowds.md), [a storm of handshakes](handshakes.md), [renewals before crowds](admission.md), [pacing](pace.md) |
 | size | [the peak](peak.md), [ten times the size](scale.md) |
 | checking | [the simulator](simulator.md), [chaos](chaos.md), [real processes](process-tests.md), [models](models.md), [checking the checker](checker.md), [an audit from outside](audit.md) |
 | measuring | [the baseline](baseline.md), [generating load](load.md), [many machines](many-machines.md), [watching a cluster](observing.md) |

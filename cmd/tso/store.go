@@ -43,7 +43,7 @@ became of its disk. A cluster forms once all its members are up and empty.`,
 		"merge groups of under half this many tenants, up to this many; 0 merges none")
 	flags.DurationVar(&config.Placement.MergeAfter, "merge-after", placement.DefaultMergeAfter,
 		"how long a small group is spared after an operator made or changed it")
-	flags.DurationVar(&network.TicketLife, "ticket-life", ticket.DefaultLife, "with --tls, how long a client's keys last; it renews them halfway")
+	flags.DurationVar(&network.TicketLife, "ticket-life", ticket.DefaultLife, "with --tls, how long a client's keys last, up to 24h; it renews them halfway")
 	_ = cmd.MarkFlagRequired("peers")
 	_ = cmd.MarkFlagRequired("data")
 	root.AddCommand(diagnosed(cmd, &config.Log))
