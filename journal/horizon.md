@@ -1,5 +1,7 @@
 # Ceilings may not outrun the clock
 
+The leap and the shrink steps described here have since been [replaced](offsets.md).
+
 **Problem.** A restart from old disks lifts every floor past what lost entries can have allowed. We bounded that by
 the highest known ceiling plus the time that had passed, believing that `advance` was the only jump that a clock
 cannot bound. A review of the catalog showed otherwise, by losing ten seconds of log in a test:

@@ -25,15 +25,15 @@ const (
 // hour is an hour in timestamps.
 const hour = uint64(time.Hour/time.Millisecond) << 18
 
-// pushAhead moves a group an hour on, and has each of its tenants take a value
-// there. Any later issuer that starts from its clock instead of the group's
-// ceiling then goes backward; among synchronised clocks it would get away with it.
+// pushAhead puts a group ahead of real time, and its first tenant an hour further, and has each of its tenants take
+// a value there. A later issuer that drops the floor or the offset then goes backward; among synchronised clocks it would get away with it.
 func (r *rig) pushAhead(group uint64) {
 	r.t.Helper()
 	g := r.status().Group(group)
-	r.run("tenant advance %d --to %d --force", g.Tenants[0], g.Ceiling+hour)
-	if got := r.get(g.Tenants[0]); got <= g.Ceiling+hour {
-		r.t.Fatalf("after an advance to %d, tenant %d got %d", g.Ceiling+hour, g.Tenants[0], got)
+	to, err := r.PushAhead(deadline(r.t, patience), g.Tenants[0])
+	r.must(err)
+	if got := r.get(g.Tenants[0]); got <= to {
+		r.t.Fatalf("after an advance to %d, tenant %d got %d", to, g.Tenants[0], got)
 	}
 	r.serves(g.Tenants...)
 }

@@ -38,7 +38,7 @@ without them to see what the file holds, and what is assumed.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().BoolVar(&r.stopped, "old-cluster-stopped", false, "you vouch that all of the old cluster has stopped, and will never start again")
-	cmd.Flags().StringVar(&r.advancedTo, "advanced-to", "", `the highest --to of any "tso tenant advance" since the backup, or "none"`)
+	cmd.Flags().StringVar(&r.advancedTo, "advanced-to", "", `the highest "tenant advance --to" or "tenant create --above" since the backup, or "none"`)
 	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "check the file and look for the old cluster, but change nothing")
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		return r.run(ctx, store, args[0])
@@ -90,9 +90,9 @@ A restore is safe only if all of this is so, and it will not guess:
 
   1. The old store %v and its servers have stopped, and will never start again.
      Say so with --old-cluster-stopped.
-  2. You know the furthest that any tenant was advanced after %s.
-     Give it with --advanced-to TIMESTAMP, or say --advanced-to none. If this backup
-     was restored before, that counts: give the first timestamp that was issued then.
+  2. You know the furthest that any tenant was advanced, or created above, after %s.
+     Give it with --advanced-to TIMESTAMP, which advances every tenant, or say --advanced-to none.
+     If this backup was restored before, that counts: give the first timestamp that was issued then.
   3. The old store's clocks were never more than %d s ahead of the new store's.
      If they were, give the highest timestamp that they can have shown as --advanced-to`
 

@@ -17,20 +17,37 @@ func init() {
 
 func tenantCreate() *cobra.Command {
 	var group groupFlag
+	var above string
+	var force bool
 	cmd := &cobra.Command{
 		Use:   "create TENANT...",
 		Short: "Make tenants",
-		Long:  `Create makes tenants. One that was deleted continues above every timestamp that it had.`,
+		Long: `Create makes tenants. One that was deleted continues above every timestamp that it had.
+
+With --above their timestamps exceed a value, which is how a database moves here
+from another oracle: stop using that oracle, and give the highest timestamp that it
+can have issued. Nothing can undo it, so check the value with "tso decode" first.
+A tenant that exists already is advanced, as by "tso tenant advance".`,
 		Example: `  tso tenant create 121 122
-  tso tenant create 123 --group 2`,
+  tso tenant create 123 --group 2
+  tso tenant create 124 --above 471600000000000000`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().Var(&group, "group", "the group to put them in (default: the smallest)")
+	cmd.Flags().StringVar(&above, "above", "0", "a `TIMESTAMP` that all of theirs must exceed")
+	cmd.Flags().BoolVar(&force, "force", false, "allow an --above that lies in the future while a store member is down")
 	completeFlag(cmd, "group", completeGroups)
 	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
-		tenants, err := parseIDs("tenant", args)
-		req.Operation = &tsov1.ChangeRequest_CreateTenants{CreateTenants: &tsov1.CreateTenants{Tenants: tenants, Group: uint64(group)}}
-		return "created " + admin.Some("tenant", tenants), err
+		tenants, tenantsErr := parseIDs("tenant", args)
+		ts, aboveErr := parseTimestamp(above)
+		req.Operation = &tsov1.ChangeRequest_CreateTenants{CreateTenants: &tsov1.CreateTenants{
+			Tenants: tenants, Group: uint64(group), Above: uint64(ts), Force: force,
+		}}
+		effect := "created " + admin.Some("tenant", tenants)
+		if ts != 0 {
+			effect += fmt.Sprintf(" above %d (%s)", ts, ts.Time().UTC().Format(millisecondLayout))
+		}
+		return effect, cmp.Or(tenantsErr, aboveErr)
 	})
 }
 
@@ -72,8 +89,8 @@ func tenantAdvance() *cobra.Command {
 		Use:   "advance TENANT --to TIMESTAMP",
 		Short: "Make a tenant's later timestamps exceed a value",
 		Long: `Advance makes all later timestamps of a tenant exceed a value, as an import of its
-data needs. The rest of its group jumps too, and nothing can undo it: check the
-value with "tso decode" first.`,
+data needs. The tenant's time runs on from there, and no other tenant is affected.
+Nothing can undo it, so check the value with "tso decode" first.`,
 		Example: `  tso tenant advance 42 --to 471600000000000000`,
 		Args:    cobra.ExactArgs(1),
 	}

@@ -51,11 +51,18 @@ func (m *member) Status() store.Status {
 }
 
 func (m *member) Plan(op catalog.Operation) ([]*catalog.Transfer, error) {
-	plan, err := catalog.New().Plan(op)
+	plan, err := catalog.New().Plan(op, "")
 	if err != nil {
 		return nil, err
 	}
 	return plan, nil
+}
+
+func (m *member) ConfirmLead() error {
+	if m.leader.Load() != m {
+		return &store.NotLeaderError{Leader: m.Status().Leader}
+	}
+	return nil
 }
 
 func (m *member) Backup() (*catalog.Backup, error) { return nil, &store.NotLeaderError{} }

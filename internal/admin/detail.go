@@ -19,6 +19,9 @@ type Detail struct {
 	Group  *Group  `json:"group,omitempty"`
 	Server *Server `json:"server,omitempty"`
 
+	OffsetMS uint64 `json:"offset_ms,omitempty"`      // Of the tenant.
+	Ceiling  uint64 `json:"ceiling,omitempty,string"` // The group's, plus that offset.
+
 	Members   []Server   `json:"members,omitempty"` // Of the group.
 	Leads     []Group    `json:"leads,omitempty"`   // The server's groups.
 	Transfers []Transfer `json:"transfers"`
@@ -38,6 +41,14 @@ func (r Report) Tenant(id uint64) (Detail, error) {
 	d.Tenant, d.Summary = id, fmt.Sprintf("Tenant %d is in group %d, which %s.", id, d.Group.ID, d.Group.service())
 	if slices.ContainsFunc(d.Transfers, func(t Transfer) bool { return t.State == "sealed" }) {
 		d.Summary += " The tenant waits for a transfer to end."
+	}
+	offset := r.OffsetOf(id)
+	d.OffsetMS, d.Ceiling = offset.OffsetMS, r.CeilingOf(id)
+	if offset.OffsetMS != 0 {
+		d.Summary += fmt.Sprintf(" It has been advanced, and its ceiling is %d (%s UTC).", d.Ceiling, stamp.Timestamp(d.Ceiling).Time().UTC().Format(time.DateTime))
+	}
+	if offset.Suspended {
+		d.Summary += " The tenant is suspended until every store member has saved its advance."
 	}
 	return d, nil
 }

@@ -70,6 +70,8 @@ func (r Report) Faults() []string {
 		return pick(r.Store.Members, func(m Member) (string, bool) { return m.Address, m.State == state })
 	}
 	stuck := pick(r.Transfers, func(t Transfer) (uint64, bool) { return t.Source, t.Age() > StuckAfter })
+	suspended := pick(r.Offsets, func(o Offset) (uint64, bool) { return o.Tenant, o.Suspended })
+	advancing := pick(r.Offsets, func(o Offset) (uint64, bool) { return o.Tenant, o.Advancing && !o.Suspended })
 	remedy := "The balancer replaces one that has been down for 10 s."
 	if len(servers("alive")) < 2 {
 		remedy = "Start more servers."
@@ -77,14 +79,18 @@ func (r Report) Faults() []string {
 		remedy = "`tso balancer resume` replaces those that are down."
 	}
 	note(&p, "No live primary: %s, with "+Count(r.Waiting(), "tenant")+" waiting. That mends itself within 10 s, given a live server and a majority of the store.", "group", r.AtRisk(NoPrimary))
+	note(&p, "Suspended: %s. The store restarted during an advance; service resumes when every store member is up.", "tenant", suspended)
 	note(&p, "Ceiling running out: %s. The store is not saving; check its members' disks.", "group", r.AtRisk(LowCeiling))
-	note(&p, "Stuck in a transfer: %s. It waits for a server or a store member that is down.", "group", stuck)
+	note(&p, "Stuck in a transfer: %s. It waits for a server that is down.", "group", stuck)
 	note(&p, "Down: %s. Restart with `tso serve`.", "server", servers("down"))
 	note(&p, "Running but unable to serve: %s. Check the network to the store, and the log there.", "server", servers("unwell"))
 	note(&p, "Unreachable: %s. Restart with the same command line.", "store member", members("unreachable"))
+	if len(members("unreachable")) > 0 {
+		note(&p, "Advance unfinished: %s. It takes effect when every store member is up.", "tenant", advancing)
+	}
 	note(&p, "Not voting yet: %s. If this lasts, the log there says why.", "store member", members("unproven"))
 	note(&p, "No live standby: %s. "+remedy, "group", r.AtRisk(NoStandby))
-	note(&p, "Far ahead of real time: %s. That is safe, and follows `tso tenant advance`; otherwise check the store's clocks.", "group", r.AtRisk(FarAhead))
+	note(&p, "Far ahead of real time: %s. That is safe, but most of the store's clocks are, or have been, wrong.", "group", r.AtRisk(FarAhead))
 	if r.Store.Leader != "" && len(r.Servers) == 0 {
 		p = append(p, "No server has registered. Start some with `tso serve`.")
 	}

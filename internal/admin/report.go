@@ -19,6 +19,8 @@ type Report struct {
 	Servers        []Server   `json:"servers"`
 	Groups         []Group    `json:"groups"`
 	Transfers      []Transfer `json:"transfers"`
+	Offsets        []Offset   `json:"offsets"`
+	LeastOffsetMS  uint64     `json:"least_offset_ms"`
 	BalancerPaused bool       `json:"balancer_paused"`
 	Failovers      []Failover `json:"failovers"` // Newest first.
 	FailoverCount  uint64     `json:"failover_count"`
@@ -76,6 +78,14 @@ type Group struct {
 	Risks   []Risk   `json:"risks"`
 }
 
+// Offset says in a Report how far an advanced tenant's timestamps lie ahead of its group's values.
+type Offset struct {
+	Tenant    uint64 `json:"tenant"`
+	OffsetMS  uint64 `json:"offset_ms"`
+	Advancing bool   `json:"advancing"` // A further advance waits for every store member.
+	Suspended bool   `json:"suspended"` // The tenant is not served meanwhile.
+}
+
 // Transfer is an unfinished transfer in a Report, or a planned one.
 type Transfer struct {
 	Kind    string   `json:"kind"`
@@ -115,6 +125,8 @@ func NewReport(p *tsov1.StatusResponse) Report {
 		FailoverCount:  p.FailoverCount,
 		Samples:        p.Samples,
 	}
+	r.LeastOffsetMS = p.LeastOffsetMs
+	r.Offsets = list(p.Offsets, func(o *tsov1.Offset) Offset { return Offset{o.Tenant, o.OffsetMs, o.Advancing, o.Suspended} })
 	r.Servers = list(p.Servers, func(s *tsov1.Server) Server {
 		alive[s.Address] = s.Alive
 		return Server{s.Address, s.Zone, s.Alive, s.Primaries, s.Draining, s.Rate, s.Well, s.SilenceMs, s.LeaseMs}
@@ -162,6 +174,25 @@ func (r Report) Totals() (tenants int, rate uint64) {
 	return tenants, rate
 }
 
+// OffsetOf returns the offset of any tenant, advanced or not.
+func (r Report) OffsetOf(tenant uint64) Offset {
+	at, found := slices.BinarySearchFunc(r.Offsets, tenant, func(o Offset, tenant uint64) int { return cmp.Compare(o.Tenant, tenant) })
+	if found {
+		return r.Offsets[at]
+	}
+	return Offset{Tenant: tenant, OffsetMS: r.LeastOffsetMS}
+}
+
+// CeilingOf returns the highest timestamp that a tenant can have been given so far, or zero if there is no such tenant.
+func (r Report) CeilingOf(tenant uint64) uint64 {
+	for _, g := range r.Groups {
+		if _, found := slices.BinarySearch(g.Tenants, tenant); found {
+			return g.Ceiling + r.OffsetOf(tenant).OffsetMS*uint64(stamp.Millisecond)
+		}
+	}
+	return 0
+}
+
 // ServerStates are the values of Server.State, worst first.
 var ServerStates = []string{"down", "unwell", "drained", "alive"}
 
@@ -183,7 +214,7 @@ func (g Group) Standbys() []string {
 	return slices.DeleteFunc(slices.Clone(g.Members), func(m string) bool { return m == g.Primary })
 }
 
-// Lead is how far the ceiling lies ahead of real time. An advance can outrun a Duration, so it stops at a century.
+// Lead is how far the ceiling lies ahead of real time. A wrong clock can outrun a Duration, so it stops at a century.
 func (g Group) Lead() time.Duration {
 	return time.Duration(min(g.LeadMS, (100*365*24*time.Hour).Milliseconds())) * time.Millisecond
 }

@@ -31,7 +31,7 @@ func ExampleReport_Text() {
 	fmt.Println(troubled().Text(false))
 	// Output:
 	// ! No live primary: group 2, with 2 tenants waiting. That mends itself within 10 s, given a live server and a majority of the store.
-	// ! Stuck in a transfer: group 1. It waits for a server or a store member that is down.
+	// ! Stuck in a transfer: group 1. It waits for a server that is down.
 	// ! Down: server s:2. Restart with `tso serve`.
 	// ! Unreachable: store member c:1. Restart with the same command line.
 	// ! No live standby: group 1. Start more servers.

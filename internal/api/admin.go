@@ -28,11 +28,12 @@ type adminService struct {
 }
 
 func (s *adminService) Status(_ context.Context, p *tsov1.StatusRequest) (*tsov1.StatusResponse, error) {
-	seen := s.store.Status()
-	if p.LeaderOnly && seen.Leader != seen.Self {
-		return nil, adminError(&store.NotLeaderError{Leader: seen.Leader})
+	if p.LeaderOnly {
+		if err := s.store.ConfirmLead(); err != nil {
+			return nil, adminError(err)
+		}
 	}
-	return StatusToProto(seen), nil
+	return StatusToProto(s.store.Status()), nil
 }
 
 func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
@@ -107,7 +108,8 @@ func operation(p *tsov1.ChangeRequest) catalog.Operation {
 	case *tsov1.ChangeRequest_Init:
 		return op{Kind: catalog.Init, Initial: catalog.Initial{Groups: o.Init.Groups, Tenants: o.Init.Tenants}}
 	case *tsov1.ChangeRequest_CreateTenants:
-		return op{Kind: catalog.Create, Tenants: tenants(o.CreateTenants.Tenants...), Target: catalog.GroupID(o.CreateTenants.Group)}
+		create := o.CreateTenants
+		return op{Kind: catalog.Create, Tenants: tenants(create.Tenants...), Target: catalog.GroupID(create.Group), To: stamp.Timestamp(create.Above), Force: create.Force}
 	case *tsov1.ChangeRequest_DeleteTenants:
 		return op{Kind: catalog.Delete, Tenants: tenants(o.DeleteTenants.Tenants...)}
 	case *tsov1.ChangeRequest_MoveTenants:

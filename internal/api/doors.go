@@ -34,7 +34,7 @@ const (
 
 	maxHeaderBytes    = 16 << 10
 	maxRequestBytes   = 16 << 10
-	maxOperationBytes = maxRequestBytes + 10*catalog.MaxOperands // An ID takes 10 bytes at most.
+	maxOperationBytes = maxRequestBytes + 10*catalog.MaxCommandTenants // An ID takes 10 bytes at most.
 	maxCallsPerConn   = 1024
 	// maxStrangerCalls takes its place on a connection with no certificate. A few bytes begin a call, and each call has a goroutine.
 	maxStrangerCalls = 4
@@ -64,7 +64,10 @@ type Store interface {
 	// Rebalance runs the balancer until it has nothing left to do, and returns what it did.
 	// A dry run returns the first round, and changes nothing.
 	Rebalance(ctx context.Context, dryRun bool) ([]catalog.Operation, error)
+	// Backup returns a backup that holds every operation confirmed before the call.
 	Backup() (*catalog.Backup, error)
+	// ConfirmLead returns nil if this member leads the store, and its catalog holds all that was committed before the call.
+	ConfirmLead() error
 	Status() store.Status
 }
 

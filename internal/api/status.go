@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/convert"
+	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/store"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -20,10 +21,18 @@ func StatusToProto(s store.Status) *tsov1.StatusResponse {
 		Servers:        convert.Each(s.Servers, serverToProto),
 		Groups:         convert.Each(s.Groups, groupToProto),
 		Transfers:      convert.Each(s.Transfers, transferToProto),
+		Offsets:        convert.Each(s.Offsets, func(o catalog.Offset) *tsov1.Offset { return offsetToProto(o, s.LeastOffset) }),
+		LeastOffsetMs:  uint64(s.LeastOffset / stamp.Millisecond),
 		BalancerPaused: s.BalancerPaused,
 		Failovers:      convert.Each(s.Failovers, failoverToProto),
 		FailoverCount:  s.FailoverCount,
 		Samples:        convert.Each(s.Samples, sampleToProto),
+	}
+}
+
+func offsetToProto(o catalog.Offset, least stamp.Timestamp) *tsov1.Offset {
+	return &tsov1.Offset{
+		Tenant: uint64(o.Tenant), OffsetMs: uint64(max(o.InUse, least) / stamp.Millisecond), Advancing: o.Announced != 0, Suspended: o.Suspended,
 	}
 }
 

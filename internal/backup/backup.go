@@ -19,7 +19,7 @@ import (
 
 const (
 	magic   = "tsoB"
-	version = 1
+	version = 2
 
 	headerBytes = len(magic) + 1
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -30,7 +31,7 @@ func TestOnlyAWholeFileIsRead(t *testing.T) {
 }
 
 func TestANewerFormatIsRefusedByName(t *testing.T) {
-	if _, err := Decode(seal(version+1, codec.Encode(sample))); err == nil || !strings.Contains(err.Error(), "format version 2") {
+	if _, err := Decode(seal(version+1, codec.Encode(sample))); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", version+1)) {
 		t.Errorf("Decode = %v; want it to name the version", err)
 	}
 }

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerline/tso/internal/admin"
 	"github.com/ledgerline/tso/internal/history"
-	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/stream"
 	"github.com/ledgerline/tso/internal/trust"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -150,11 +150,16 @@ func (t *trial) atOnce(ctx context.Context, requests ...*tsov1.ChangeRequest) er
 	return group.Wait()
 }
 
-// pushAhead puts tenants' groups an hour ahead. Clocks that agree would hide a dropped ceiling.
+// pushAhead takes tenants' groups to their ceilings, seconds ahead of real time. Clocks that agree would hide a dropped ceiling.
 func (t *trial) pushAhead(ctx context.Context, tenants ...uint64) error {
+	status, err := t.operator.Status(ctx, &tsov1.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	report := admin.NewReport(status)
 	var requests []*tsov1.ChangeRequest
 	for _, tenant := range tenants {
-		advance := &tsov1.AdvanceTenant{Tenant: tenant, To: uint64(stamp.At(time.Now().Add(time.Hour)))}
+		advance := &tsov1.AdvanceTenant{Tenant: tenant, To: report.CeilingOf(tenant)}
 		requests = append(requests, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AdvanceTenant{AdvanceTenant: advance}})
 	}
 	return t.atOnce(ctx, requests...)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,8 +18,7 @@ type Backup struct {
 	Peers    []Address `cbor:"2,keyasint"`
 	Revision Revision  `cbor:"3,keyasint"`
 
-	// Nothing above Limit had been allowed at Time; and the horizon keeps that bound
-	// from moving faster than the clock ever after, except for an advance.
+	// Limit is the horizon at Time. It has moved no faster than the clock since.
 	Time  stamp.Timestamp `cbor:"4,keyasint"`
 	Limit stamp.Timestamp `cbor:"5,keyasint"`
 
@@ -26,6 +26,17 @@ type Backup struct {
 	LastGroup      GroupID      `cbor:"7,keyasint"`
 	Initial        Initial      `cbor:"8,keyasint"`
 	BalancerPaused bool         `cbor:"9,keyasint,omitempty"`
+
+	// Offsets include those of deleted tenants, and those that were only announced.
+	Offsets     []SavedOffset   `cbor:"10,keyasint,omitempty"`
+	LeastOffset stamp.Timestamp `cbor:"11,keyasint,omitempty"`
+}
+
+// SavedOffset is one tenant's offset.
+type SavedOffset struct {
+	_      struct{} `cbor:",toarray"`
+	Tenant TenantID
+	Offset stamp.Timestamp
 }
 
 // SavedGroup is a group without its servers.
@@ -47,28 +58,22 @@ func originOf(op Operation) Origin {
 	return Origin{Cluster: op.Backup.Cluster, Revision: op.Backup.Revision, AdvancedTo: op.To}
 }
 
-// Backup returns the catalog's backup. Transfers under way are left out: their
-// tenants stay at the source. But an advance that is queued counts as made.
+// Backup returns the catalog's backup. Transfers under way are left out: their tenants stay at the source.
 func (c *Catalog) Backup() (*Backup, *Error) {
 	if len(c.Groups) == 0 {
 		return nil, refuse("run `tso init` first", "there is nothing to back up")
 	}
-	horizon := c.Horizon
-	if c.Leap != nil {
-		horizon.Limit = max(horizon.Limit, c.Leap.Limit)
-	}
-	for _, t := range c.Transfers {
-		if t.Kind == Advance {
-			horizon.jump(t.To)
-		}
-	}
 	b := &Backup{
 		Cluster: c.Cluster, Peers: c.Peers, Revision: c.Applied.Revision,
-		Time: horizon.Time, Limit: max(horizon.Limit, horizon.Highest),
+		Time: c.Time, Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset,
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused,
 	}
 	for _, g := range c.GroupsWhere(nil) {
 		b.Groups = append(b.Groups, SavedGroup{ID: g.ID, Tenants: c.tenants[g.ID], Pinned: g.Pinned})
+		b.Limit = max(b.Limit, g.Ceiling) // A restart leaves ceilings a little beyond the horizon.
+	}
+	for _, record := range c.sortedOffsets() {
+		b.Offsets = append(b.Offsets, SavedOffset{Tenant: record.Tenant, Offset: max(record.InUse, record.Announced)})
 	}
 	return b, nil
 }
@@ -81,21 +86,32 @@ func (b *Backup) Tenants() (n int) {
 	return n
 }
 
-// Floor lies above all that the old cluster can have issued until now, if it served
-// all the while, restarted as often as it liked, and was advanced no further than advancedTo.
-func (b *Backup) Floor(now, advancedTo stamp.Timestamp) stamp.Timestamp {
-	return max(b.Limit, advancedTo+burst) + now.Past(b.Time) + restartSlack + MinReserve + RestoreSlack
+// Floor lies above every group value that the old cluster can have issued until now,
+// even if it served all the while, and restarted as often as it liked.
+func (b *Backup) Floor(now stamp.Timestamp) stamp.Timestamp {
+	return b.Limit + now.Past(b.Time) + ClockSkew + MinReserve + RestoreSlack
 }
 
-// sound reports whether Restore can build a catalog from b. A checksum says only that it is as it was written.
-func (b *Backup) sound() bool {
-	if len(b.Groups) == 0 || len(b.Groups) > MaxGroups || b.Tenants() > MaxTenants || b.Initial.Groups == 0 {
+// leastOffset is no lower than the offset of any tenant that was advanced after the backup, to advancedTo at most.
+// The operator does not say which tenants those were, so every tenant gets it.
+func (b *Backup) leastOffset(advancedTo stamp.Timestamp) stamp.Timestamp {
+	return max(b.LeastOffset, offsetFor(advancedTo, b.Time))
+}
+
+// valid reports whether a catalog could have given b. A checksum says only that it is as it was written.
+func (b *Backup) valid() bool {
+	switch {
+	case len(b.Groups) == 0 || len(b.Groups) > MaxGroups || b.Tenants() > MaxTenants || len(b.Offsets) > MaxOffsets:
+		return false
+	case b.Initial.Groups == 0 || b.LastGroup > math.MaxInt64 || b.Limit > maxTime+maxTime/4 || !validOffset(b.LeastOffset):
+		return false
+	case slices.ContainsFunc(b.Offsets, func(saved SavedOffset) bool { return !validOffset(saved.Offset) }):
 		return false
 	}
 	var previous GroupID
 	var tenants []TenantID
 	for _, g := range b.Groups {
-		if g.ID <= previous || !slices.IsSorted(g.Tenants) {
+		if g.ID <= previous || len(g.Tenants) > MaxGroupTenants || !slices.IsSorted(g.Tenants) {
 			return false
 		}
 		previous, tenants = g.ID, append(tenants, g.Tenants...)
@@ -103,9 +119,11 @@ func (b *Backup) sound() bool {
 	return previous <= b.LastGroup && !slices.Contains(tenants, 0) && len(sortedSet(tenants)) == b.Tenants()
 }
 
+func validOffset(offset stamp.Timestamp) bool { return offset <= stamp.Max+1 && offset.Counter() == 0 }
+
 func (c *Catalog) checkRestore(op Operation) *Error {
 	switch b := op.Backup; {
-	case b == nil || !b.sound():
+	case b == nil || !b.valid():
 		return refuse("use another", "the backup makes no sense")
 	case c.Origin == originOf(op):
 		return nil
@@ -114,21 +132,25 @@ func (c *Catalog) checkRestore(op Operation) *Error {
 	case b.Time > c.Time+RestoreSlack:
 		return refuse("set the clocks right, then retry", "the backup was taken at %s, which is after the store's time, %s",
 			b.Time.Time().UTC().Format(time.RFC3339), c.Time.Time().UTC().Format(time.RFC3339))
-	case max(b.Limit, op.To) > stamp.Max || b.Floor(c.Time, op.To) > stamp.Max:
-		return refuse("check --advanced-to", "the floor would lie above the highest timestamp")
+	case b.leastOffset(op.To) > b.LeastOffset && b.Floor(c.Time)+b.leastOffset(op.To) > stamp.Max:
+		return refuse("check --advanced-to", "every tenant would start above the highest timestamp, %d", stamp.Max)
 	}
 	return c.checkServers()
 }
 
-// restore lifts Buried too, so that a tenant made after the backup can be made again above its past.
+// restore lifts the watermark too, so that a tenant made after the backup can be made again above its past.
 func (c *Catalog) restore(op Operation) {
 	if c.Origin == originOf(op) {
 		return
 	}
 	b := op.Backup
 	c.Origin, c.Initial, c.BalancerPaused = originOf(op), b.Initial, b.BalancerPaused
-	c.Buried = max(c.Buried, b.Floor(c.Time, op.To))
-	c.Horizon.jump(c.Buried)
+	c.Watermark = max(c.Watermark, b.Floor(c.Time))
+	c.Horizon.restore(c.Watermark, c.Time)
+	c.LeastOffset = b.leastOffset(op.To)
+	for _, saved := range b.Offsets {
+		c.setOffset(Offset{Tenant: saved.Tenant, InUse: saved.Offset})
+	}
 	c.layOut(b.Groups)
 	c.LastGroup = b.LastGroup
 }

@@ -32,7 +32,7 @@ func TestARestoreStartsAboveAllThatFollowedTheBackup(t *testing.T) {
 	}{
 		"a tenant is moved to and fro": {step: func(s *story, i int) { s.do(move(GroupID(2-i%2), 1)) }},
 		"a group counts flat out":      {step: countFlatOut},
-		"the store keeps restarting":   {step: func(s *story, i int) { s.newEra(i%2 == 0) }},
+		"the store keeps restarting":   {step: func(s *story, i int) { s.newEra() }},
 		"a tenant is advanced, and counts flat out": {advancedTo: dawn + 9*hour, step: func(s *story, i int) {
 			if i == 0 {
 				s.do(Operation{Kind: Advance, Tenants: []TenantID{1}, To: dawn + 9*hour})
@@ -50,24 +50,51 @@ func TestARestoreStartsAboveAllThatFollowedTheBackup(t *testing.T) {
 
 			s := old.successor()
 			s.do(Operation{Kind: Restore, Backup: b, To: c.advancedTo})
-			for _, g := range s.Groups {
-				if past := old.Horizon.Highest; g.Floor < past || s.Buried < past {
-					t.Fatalf("group %d starts at %d, and new tenants at %d; the old cluster reached %d", g.ID, g.Floor, s.Buried, past)
+			for tenant := range old.Owners {
+				offset, _ := old.OffsetOf(tenant)
+				if past := old.highest() + offset; s.least(tenant) < past || s.Watermark < old.highest() {
+					t.Fatalf("tenant %d starts at %d, and new tenants at %d; it can have reached %d", tenant, s.least(tenant), s.Watermark, past)
 				}
 			}
 		})
 	}
 }
 
-func countFlatOut(s *story, _ int) {
-	s.from("s1", Petition{Raise: []Raise{{Group: 1, Epoch: s.Groups[1].Epoch, Ceiling: stamp.Max}}})
+func countFlatOut(s *story, _ int) { s.countFlatOut(1) }
+
+func TestABackupHoldsTheOffsetsOfDeletedTenantsAndOfAdvancesUnderWay(t *testing.T) {
+	old := small(t)
+	old.do(remove(1))
+	old.ask(advance(2, dawn+9*hour))
+	s := old.successor()
+	s.do(Operation{Kind: Restore, Backup: old.backup()})
+	s.do(create(0, 1))
+	if s.least(1) < dawn+hour || s.least(2) < dawn+9*hour || s.least(3) > dawn+20*stamp.Second {
+		t.Errorf("tenants 1 to 3 start at %d, %d and %d", s.least(1), s.least(2), s.least(3))
+	}
 }
 
-func TestABackupCountsAnAdvanceThatIsUnderWay(t *testing.T) {
-	s := small(t)
-	s.ask(Operation{Kind: Advance, Tenants: []TenantID{2}, To: dawn + 9*hour})
-	if limit := s.backup().Limit; len(s.Transfers) != 1 || limit < dawn+9*hour {
-		t.Errorf("with %d transfers queued, the limit is %d; want it above the advance", len(s.Transfers), limit)
+func TestAdvancedToCoversTenantsMadeLaterAndOutlivesTheNextRestore(t *testing.T) {
+	old := small(t)
+	s := old.successor()
+	s.do(Operation{Kind: Restore, Backup: old.backup(), To: dawn + 9*hour})
+	next := s.successor()
+	next.do(Operation{Kind: Restore, Backup: s.backup()})
+	next.do(create(0, 99))
+	if next.least(99) < dawn+9*hour {
+		t.Errorf("a tenant that may have been created above %d starts at %d", dawn+9*hour, next.least(99))
+	}
+}
+
+func TestTheLargestAdvanceLeavesBackupsRestorable(t *testing.T) {
+	old := small(t)
+	old.do(forced(advance(1, stamp.Max)))
+	old.do(remove(1))
+	old.newEra()
+	s := old.successor()
+	s.do(Operation{Kind: Restore, Backup: old.backup()})
+	if s.least(2) > dawn+20*stamp.Second {
+		t.Errorf("tenant 2 starts at %d", s.least(2))
 	}
 }
 
@@ -88,7 +115,7 @@ func TestARestoreKeepsTheLayoutAndIsSafeToRepeat(t *testing.T) {
 		t.Error("a repeated restore lifted a floor")
 	}
 	restore.To = dawn + 9*hour
-	if _, err := s.Plan(restore); err == nil {
+	if _, err := s.Plan(restore, ""); err == nil {
 		t.Error("a repeat with a further advance passed for done")
 	}
 }
@@ -98,14 +125,21 @@ func TestARestoreRefusesToGuess(t *testing.T) {
 		"groups already": func(s *story, _ *Backup) { s.do(Operation{Kind: Init, Initial: Initial{Groups: 1}}) },
 		"set the clocks": func(_ *story, b *Backup) { b.Time += stamp.Second },
 		"makes no sense": func(_ *story, b *Backup) { b.Groups[1].Tenants = b.Groups[0].Tenants },
-		"highest":        func(_ *story, b *Backup) { b.Limit = stamp.Max },
+		"use another":    func(_ *story, b *Backup) { b.Limit = stamp.Max },
 		"no server":      func(s *story, _ *Backup) { s.kill("s1", "s2") },
 	} {
 		old := small(t)
 		b, s := old.backup(), old.successor()
 		spoil(s, b)
-		if _, err := s.Plan(Operation{Kind: Restore, Backup: b}); err == nil || !strings.Contains(err.Error(), mention) {
+		if _, err := s.Plan(Operation{Kind: Restore, Backup: b}, ""); err == nil || !strings.Contains(err.Error(), mention) {
 			t.Errorf("Plan = %v; want a mention of %q", err, mention)
 		}
+	}
+}
+
+func TestARestoreRefusesToTakeEveryTenantBeyondTheHighestTimestamp(t *testing.T) {
+	old := small(t)
+	if _, err := old.successor().Plan(Operation{Kind: Restore, Backup: old.backup(), To: stamp.Max}, ""); err == nil {
+		t.Error("it was accepted")
 	}
 }

@@ -17,9 +17,10 @@ type Catalog struct {
 	View
 	Ledger
 
-	tenants map[GroupID][]TenantID       // Sorted, and replaced rather than changed: the inverse of Owners.
-	led     map[Address]map[GroupID]bool // The groups that each server leads, or led last: the inverse of Members[0].
-	change  change                       // What the entry being applied has done so far.
+	tenants   map[GroupID][]TenantID       // Sorted, and replaced rather than changed: the inverse of Owners.
+	led       map[Address]map[GroupID]bool // The groups that each server leads, or led last: the inverse of Members[0].
+	announced map[TenantID]bool            // The tenants whose Offsets have an announcement.
+	change    change                       // What the entry being applied has done so far.
 }
 
 // Ledger is the part of the catalog that servers have no need of.
@@ -36,26 +37,22 @@ type Ledger struct {
 	Merges    []Merged    `cbor:"9,keyasint"`            // The latest maxMerges, so that a repeated merge is recognised.
 	Completed []uint64    `cbor:"15,keyasint,omitempty"` // The IDs of the latest maxCompleted operations.
 
-	// Graves hold the ceilings of deleted tenants. Once real time has passed a
-	// grave it is folded into Buried, which every new tenant starts above.
-	Graves map[TenantID]stamp.Timestamp `cbor:"10,keyasint"`
-	Buried stamp.Timestamp              `cbor:"11,keyasint"`
+	// Watermark is a group value above every one that a deleted tenant has had. Every new tenant starts above it.
+	Watermark stamp.Timestamp `cbor:"11,keyasint"`
+	Horizon   Horizon         `cbor:"4,keyasint"`
 
 	Forgotten      Revision `cbor:"12,keyasint"` // When a revoked server's record was last dropped.
 	BalancerPaused bool     `cbor:"13,keyasint"`
-
-	Horizon Horizon  `cbor:"4,keyasint"`
-	Leap    *Leap    `cbor:"16,keyasint,omitempty"` // Announced, and not yet made.
-	Stepped Revision `cbor:"17,keyasint,omitempty"` // When the horizon last took a step.
 }
 
 // New returns the catalog of a cluster that has not formed.
 func New() *Catalog {
 	return &Catalog{
-		View:    NewView(),
-		Ledger:  Ledger{Boots: map[Address]Nonce{}, Graves: map[TenantID]stamp.Timestamp{}},
-		tenants: map[GroupID][]TenantID{},
-		led:     map[Address]map[GroupID]bool{},
+		View:      NewView(),
+		Ledger:    Ledger{Boots: map[Address]Nonce{}},
+		tenants:   map[GroupID][]TenantID{},
+		led:       map[Address]map[GroupID]bool{},
+		announced: map[TenantID]bool{},
 	}
 }
 
@@ -79,16 +76,11 @@ func (c *Catalog) Apply(at Position, cmd *Command) Result {
 	if c.Restarting() != (cmd.Restart != nil) || cmd.Time == 0 {
 		return Result{}
 	}
-	c.Time, c.change.shaky = min(cmd.Time, stamp.Max), cmd.Shaky
-	elapsed, retraced := c.Horizon.pass(c.Time)
-	if c.Leap != nil {
-		c.Leap.Limit += elapsed
-	}
-	if cmd.Restart != nil {
-		c.restart(cmd.Restart, elapsed)
-	}
-	c.Horizon.shrink(c.Time, retraced) // Clocks that were set back are not relied on, so this needs no steps.
+	c.Time, c.change.shaky = min(cmd.Time, maxTime), cmd.Shaky
+	c.Horizon.moveTo(c.Time, min(cmd.Elapsed, maxTime.Past(c.Horizon.Limit)))
 	switch {
+	case cmd.Restart != nil:
+		c.restart(cmd.Restart)
 	case cmd.Boot != nil && slices.Contains(c.Peers, cmd.Boot.Member):
 		c.Boots[cmd.Boot.Member] = cmd.Boot.Nonce
 	case cmd.Revoking != nil:
@@ -97,10 +89,8 @@ func (c *Catalog) Apply(at Position, cmd *Command) Result {
 		c.finishRevoking(cmd.Revoked.Incarnations)
 	case cmd.Adopt != nil:
 		c.elect(c.Vacant(), c.anyServer())
-	case cmd.Held != nil:
-		c.hold(cmd.Held.Revision)
-	case cmd.Retract != nil:
-		c.retract()
+	case cmd.Saved != nil:
+		c.useSaved(cmd.Saved)
 	case cmd.Petition != nil:
 		c.petition(cmd.Petition)
 	case cmd.Submit != nil:

@@ -9,8 +9,10 @@ type change struct {
 	servers  []Address
 	groups   []GroupID
 	owners   []Owned
+	offsets  []Offset
 	raised   []Raise
 	outcomes []Outcome
+	work     int // Spent on transfers; see maxWork.
 }
 
 func (c *Catalog) changedServer(s *Server) {
@@ -26,13 +28,7 @@ func (c *Catalog) changedGroup(g *Group) {
 // reassign moves sorted tenants between groups. Group zero is nowhere.
 func (c *Catalog) reassign(tenants []TenantID, from, to GroupID) {
 	if from != 0 {
-		var staying []TenantID // Nil if there are none, so that equal catalogs encode equally.
-		for _, tenant := range c.tenants[from] {
-			if !contains(tenants, tenant) {
-				staying = append(staying, tenant)
-			}
-		}
-		c.tenants[from] = staying
+		c.tenants[from] = difference(c.tenants[from], tenants)
 	}
 	if to != 0 {
 		c.tenants[to] = union(c.tenants[to], tenants)
@@ -46,10 +42,11 @@ func (c *Catalog) finishChange() Result {
 	done := c.change
 	c.change = change{}
 	result := Result{Raised: done.raised, Outcomes: done.outcomes}
-	if !done.notable && len(done.servers)+len(done.groups) == 0 {
+	if !done.notable && len(done.servers)+len(done.groups)+len(done.offsets) == 0 {
 		return result
 	}
-	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Previous: c.Changed, Position: c.Applied, Time: c.Time, Owners: done.owners}
+	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Previous: c.Changed, Position: c.Applied, Time: c.Time}
+	d.Owners, d.Offsets, d.LeastOffset = done.owners, done.offsets, c.LeastOffset
 	for _, address := range sortedSet(done.servers) {
 		if s := c.Servers[address]; s != nil {
 			d.Servers = append(d.Servers, *s)
@@ -71,6 +68,7 @@ func (c *Catalog) finishChange() Result {
 // Whole returns the entire view as one delta. It shares nothing that Apply changes.
 func (c *Catalog) Whole() *Delta {
 	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Position: c.Changed, Whole: true, Time: c.Time}
+	d.Offsets, d.LeastOffset = c.sortedOffsets(), c.LeastOffset
 	for _, s := range c.ServersWhere(nil) {
 		d.Servers = append(d.Servers, *s)
 	}
@@ -91,6 +89,16 @@ func union(a, b []TenantID) []TenantID {
 		both, a = append(append(both, a[:before]...), tenant), a[before:]
 	}
 	return append(both, a...)
+}
+
+// difference returns a sorted set without a sorted subset of it. It returns nil if nothing is left, so that equal catalogs encode equally.
+func difference(all, subset []TenantID) []TenantID {
+	rest := slices.Grow([]TenantID(nil), len(all)-len(subset))
+	for _, tenant := range subset {
+		at, _ := slices.BinarySearch(all, tenant)
+		rest, all = append(rest, all[:at]...), all[at+1:]
+	}
+	return append(rest, all...)
 }
 
 // sortedSet sorts s in place and drops repeats.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/stamp"
@@ -9,8 +10,10 @@ import (
 // Command is one entry of the log. One of its pointers is set. Every command is
 // checked as it is applied, so a late or repeated one does no harm.
 type Command struct {
-	// Time is what a majority of the store's wall clocks had reached. The leader sets it.
+	// Time is the store's time, which the leader takes from the members' wall clocks.
 	Time stamp.Timestamp `cbor:"1,keyasint,omitempty"`
+	// Elapsed is time that has surely passed since this leader's previous command, by its monotonic clock.
+	Elapsed stamp.Timestamp `cbor:"11,keyasint,omitempty"`
 	// Shaky are live servers that the leader would rather not see inherit a group through this command.
 	Shaky []Incarnation `cbor:"10,keyasint,omitempty"`
 
@@ -20,8 +23,7 @@ type Command struct {
 	Revoking *Revocation `cbor:"4,keyasint,omitempty"`
 	Revoked  *Revocation `cbor:"5,keyasint,omitempty"`
 	Adopt    *struct{}   `cbor:"6,keyasint,omitempty"` // Any live server will do for groups with no primary.
-	Held     *Held       `cbor:"7,keyasint,omitempty"`
-	Retract  *struct{}   `cbor:"11,keyasint,omitempty"` // A member is not saving the announcement of a leap.
+	Saved    *Saved      `cbor:"7,keyasint,omitempty"`
 
 	// From a timestamp server.
 	Petition *Petition `cbor:"8,keyasint,omitempty"`
@@ -35,13 +37,17 @@ func (c *Command) NamesHeirs() bool {
 	return c.Revoked != nil || c.Adopt != nil || c.Petition != nil && c.Petition.Leave
 }
 
+// BoundsThePast reports whether the command works out from its Time how high timestamps can have gone
+// in entries that are lost. The Time of such a command must not be early.
+func (c *Command) BoundsThePast() bool {
+	restores := func(op Operation) bool { return op.Kind == Restore }
+	return c.Restart != nil || c.Submit != nil && slices.ContainsFunc(c.Submit.Operations, restores)
+}
+
 // Restart opens an era. It forms the cluster, if there is none yet.
 type Restart struct {
 	Cluster ClusterID `cbor:"1,keyasint"`
 	Peers   []Address `cbor:"2,keyasint"`
-	// Complete says that the leader's log held every member's, so no write was lost
-	// unless every copy of it was.
-	Complete bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Boot records that a store member has started. The others commit it without that member.
@@ -55,9 +61,10 @@ type Revocation struct {
 	Incarnations []Incarnation `cbor:"1,keyasint"`
 }
 
-// Held says that every store member has saved the log up to a revision.
-type Held struct {
-	Revision Revision `cbor:"1,keyasint"`
+// Saved says how far the store's members have saved the log. It puts announced offsets in use.
+type Saved struct {
+	ByAll     Revision `cbor:"1,keyasint"`
+	ByHealthy Revision `cbor:"2,keyasint"` // Leaves out the members that are down or failing.
 }
 
 // Petition is what a server asks of the store for itself. One request in it is set.
@@ -106,4 +113,6 @@ type RequestID uint64
 type Submit struct {
 	Request    RequestID   `cbor:"1,keyasint,omitempty"`
 	Operations []Operation `cbor:"2,keyasint"`
+	// Absent is a store member that the leader found to be down, if there was one.
+	Absent Address `cbor:"3,keyasint,omitempty"`
 }

@@ -7,19 +7,19 @@ import (
 	"github.com/ledgerline/tso/internal/codec"
 )
 
-// busy returns a catalog with a grave, a merge, a dead server, and transfers sealed and queued.
-func busy(t testing.TB) *story {
+// eventful returns a catalog with an offset, a deleted tenant, a merge, a dead server, and transfers sealed and queued.
+func eventful(t testing.TB) *story {
 	s := small(t)
 	s.do(Operation{Kind: Delete, Tenants: []TenantID{9}})
 	s.do(merge(3, 4))
 	s.kill("s4")
-	s.ask(move(2, 1), split(1, 5), advance(3, dawn+hour))
+	s.ask(move(2, 1), split(1, 5), advance(3, dawn+hour), advance(2, dawn))
 	return s
 }
 
 func FuzzLoad(f *testing.F) {
 	f.Add(New().Snapshot())
-	f.Add(busy(f).Snapshot())
+	f.Add(eventful(f).Snapshot())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c, err := Load(data)
 		if err != nil {
@@ -32,7 +32,7 @@ func FuzzLoad(f *testing.F) {
 }
 
 func FuzzApply(f *testing.F) {
-	a := &adversary{story: busy(f), Rand: rand.New(rand.NewPCG(1, 0))}
+	a := &adversary{story: eventful(f), Rand: rand.New(rand.NewPCG(1, 0))}
 	for range 60 {
 		f.Add(codec.Encode(a.command()), false)
 	}
@@ -54,7 +54,7 @@ func FuzzApply(f *testing.F) {
 }
 
 func FuzzFollow(f *testing.F) {
-	whole := codec.Encode(busy(f).Whole())
+	whole := codec.Encode(eventful(f).Whole())
 	f.Add(whole)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, next Delta

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/stamp"
@@ -14,7 +15,7 @@ type Kind string
 const (
 	Init    Kind = "init"    // Initial.
 	Restore Kind = "restore" // Backup, in place of Init. To is the furthest advance since it was taken.
-	Create  Kind = "create"  // Tenants, in Target or else in the smallest groups.
+	Create  Kind = "create"  // Tenants, in Target or else in the smallest groups, and beyond To.
 	Pin     Kind = "pin"     // Groups.
 	Unpin   Kind = "unpin"   // Groups.
 	Assign  Kind = "assign"  // Members become those of Groups[0]. The primary stays, and comes first.
@@ -30,7 +31,7 @@ const (
 	Merge    Kind = "merge"    // Groups into Target.
 	Handover Kind = "handover" // Groups to Server.
 	Drain    Kind = "drain"    // Server's groups to their heirs.
-	Advance  Kind = "advance"  // Tenants[0] beyond To.
+	Advance  Kind = "advance"  // Tenants beyond To.
 	Delete   Kind = "delete"   // Tenants.
 )
 
@@ -54,9 +55,6 @@ type Operation struct {
 	ID uint64 `cbor:"12,keyasint,omitempty"`
 }
 
-// maxCompleted is how many commands may complete while a copy of an earlier one is still on its way.
-const maxCompleted = 4096
-
 // Initial is the layout that Init makes.
 type Initial struct {
 	_       struct{} `cbor:",toarray"`
@@ -71,10 +69,12 @@ type Outcome struct {
 	Group   GroupID // The group that a split made.
 }
 
-// Error tells an operator what is wrong and what to do next. Nothing has changed.
+// Error tells an operator what is wrong and what to do next.
 type Error struct {
 	Problem string
 	Next    string
+	// Busy says that the operation must only wait for something that is under way. Whoever submitted it repeats it.
+	Busy bool
 }
 
 func (e *Error) Error() string { return e.Problem + "; " + e.Next }
@@ -94,7 +94,7 @@ func (c *Catalog) submit(s *Submit) {
 	var id uint64
 	for _, op := range s.Operations {
 		id = op.ID
-		if err := c.start(s.Request, op); err != nil {
+		if err := c.start(s, op); err != nil {
 			outcome.Err = err
 		} else if op.Kind == Split {
 			outcome.Group = c.splitResult(op.normalized())
@@ -105,36 +105,50 @@ func (c *Catalog) submit(s *Submit) {
 
 // conclude gives a request its one outcome: a failure at once, or success when its last transfer has ended.
 func (c *Catalog) conclude(outcome Outcome, id uint64) {
-	pending := func(t *Transfer) bool { return t.Request == outcome.Request && !t.ended }
-	if outcome.Request == 0 || outcome.Err == nil && slices.ContainsFunc(c.Transfers, pending) {
+	if outcome.Request == 0 || outcome.Err == nil && c.unfinished(outcome.Request) {
 		return
 	}
 	c.change.outcomes = append(c.change.outcomes, outcome)
-	if outcome.Err == nil && id != 0 && !slices.Contains(c.Completed, id) {
-		c.Completed = append(c.Completed[max(0, len(c.Completed)+1-maxCompleted):], id)
+	if outcome.Err == nil {
+		if id != 0 && !slices.Contains(c.Completed, id) {
+			c.Completed = append(c.Completed[max(0, len(c.Completed)+1-maxCompleted):], id)
+		}
+		return
 	}
 	for _, t := range c.Transfers {
-		if pending(t) {
+		if t.Request == outcome.Request {
 			t.Request = 0 // It goes on, but its success must not hide this failure.
 		}
 	}
 }
 
+// unfinished reports whether a request has a transfer that has not ended.
+func (c *Catalog) unfinished(request RequestID) bool {
+	return slices.ContainsFunc(c.Transfers, func(t *Transfer) bool { return t.Request == request && !t.ended })
+}
+
 // start does what op can do at once, and queues its transfers.
-func (c *Catalog) start(request RequestID, op Operation) *Error {
+func (c *Catalog) start(s *Submit, op Operation) *Error {
 	if op.ID != 0 && slices.Contains(c.Completed, op.ID) {
 		return nil // A late copy, which could undo what the operator has done since.
 	}
 	op = op.normalized()
-	transfers, err := c.Plan(op)
+	if err := c.checkConflicts(op); err != nil {
+		return err
+	}
+	transfers, err := c.Plan(op, s.Absent)
 	if err != nil {
 		return err
 	}
-	if len(transfers) > 0 && len(c.Transfers) >= maxTransfers {
-		return refuse("wait for them with `tso status`, then retry", "%d transfers are queued already", len(c.Transfers))
+	if err := c.checkQueue(transfers); err != nil {
+		return err
+	}
+	if tenants := c.needOffsets(op); tenants != nil {
+		c.announce(op, tenants)
+		return busy("the store's members have not all saved the advance of tenant %d yet", tenants[0])
 	}
 	for _, t := range transfers {
-		t.Request, t.Submitted, t.Queued = request, c.Applied.Revision, c.Time
+		t.Request, t.Queued = s.Request, c.Time
 	}
 	c.Transfers = append(c.Transfers, transfers...)
 
@@ -161,10 +175,6 @@ func (c *Catalog) start(request RequestID, op Operation) *Error {
 		if s := c.Servers[op.Server]; s.State == Live && s.Draining != (op.Kind == Drain) {
 			s.Draining = !s.Draining
 			c.changedServer(s)
-		}
-	case Advance:
-		if op.Force {
-			c.Horizon.jump(op.To)
 		}
 	case Pause, Resume:
 		c.BalancerPaused = op.Kind == Pause
@@ -197,7 +207,7 @@ func (c *Catalog) layOut(groups []SavedGroup) {
 		c.LastGroup = saved.ID - 1
 		g := c.newGroup(spread.Fill([]Address{primary}), primary)
 		g.Touched, g.Pinned = c.Time, saved.Pinned
-		c.lift(g, c.Buried)
+		c.lift(g, c.Watermark)
 		c.reassign(saved.Tenants, 0, g.ID)
 	}
 }
@@ -219,21 +229,49 @@ func (c *Catalog) newGroup(members []Address, primary Address) *Group {
 // create needs no fence: the tenants have no issuer, and they reach their group's
 // primary in the same delta as the floor that lies above their past.
 func (c *Catalog) create(op Operation) {
-	homes := []*Group{c.Groups[op.Target]}
-	if op.Target == 0 {
-		homes = c.GroupsWhere(nil)
-		slices.SortStableFunc(homes, func(a, b *Group) int { return len(c.tenants[a.ID]) - len(c.tenants[b.ID]) })
-	}
-	fresh := slices.DeleteFunc(op.Tenants, func(t TenantID) bool { return c.Owners[t] != 0 })
-	for i, g := range homes[:min(len(homes), len(fresh))] {
-		var tenants []TenantID
-		past := c.Buried
-		for j := i; j < len(fresh); j += len(homes) {
-			tenants, past = append(tenants, fresh[j]), max(past, c.Graves[fresh[j]])
-			delete(c.Graves, fresh[j])
-		}
+	for _, share := range c.deal(op) {
+		g := c.Groups[share.Group]
 		g.Touched = c.Time
-		c.lift(g, past)
-		c.reassign(tenants, 0, g.ID)
+		c.lift(g, c.Watermark)
+		c.liftAbove(g, share.Tenants, op.To)
+		c.reassign(share.Tenants, 0, g.ID)
 	}
+}
+
+// deal shares out the tenants of a Create that do not exist yet: to its target, or evenly to the smallest groups.
+func (c *Catalog) deal(op Operation) []Owned {
+	fresh := slices.DeleteFunc(slices.Clone(op.Tenants), func(t TenantID) bool { return c.Owners[t] != 0 })
+	if len(fresh) == 0 {
+		return nil
+	}
+	if op.Target != 0 {
+		return []Owned{{Group: op.Target, Tenants: fresh}}
+	}
+	homes := c.smallestGroups(min(len(fresh), MaxCommandGroups))
+	// Groups that could not take an equal share are left out, as long as another is left.
+	for len(homes) > 1 && len(c.tenants[homes[len(homes)-1]])+(len(fresh)+len(homes)-1)/len(homes) > MaxGroupTenants {
+		homes = homes[:len(homes)-1]
+	}
+	shares := make([]Owned, len(homes))
+	for i, tenant := range fresh {
+		share := &shares[i%len(homes)]
+		share.Group, share.Tenants = homes[i%len(homes)], append(share.Tenants, tenant)
+	}
+	return shares
+}
+
+// smallestGroups returns up to n groups, by size and then by ID.
+func (c *Catalog) smallestGroups(n int) (smallest []GroupID) {
+	bySize := map[int][]GroupID{}
+	for id := range c.Groups {
+		size := len(c.tenants[id])
+		bySize[size] = append(bySize[size], id)
+	}
+	for _, size := range slices.Sorted(maps.Keys(bySize)) {
+		if len(smallest) >= n {
+			break
+		}
+		smallest = append(smallest, sortedSet(bySize[size])...)
+	}
+	return smallest[:min(n, len(smallest))]
 }

@@ -102,8 +102,7 @@ func TestRepeatingAnOperationUnderWayDoesItOnce(t *testing.T) {
 	for _, op := range everyKind {
 		once, twice := small(t), small(t)
 		want := once.do(op)
-		requests := []RequestID{twice.ask(op), twice.ask(op)}
-		twice.settle()
+		requests := []RequestID{twice.ask(op), twice.insist(op)}
 		for _, request := range requests {
 			if got := twice.succeeded(request); got.Group != want.Group {
 				t.Errorf("%s named group %d; want %d", show(op), got.Group, want.Group)

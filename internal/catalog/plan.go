@@ -3,27 +3,31 @@ package catalog
 import (
 	"maps"
 	"slices"
-
-	"github.com/ledgerline/tso/internal/stamp"
-)
-
-const (
-	// MaxGroups and MaxTenants keep a snapshot within one message.
-	MaxGroups  = 100_000
-	MaxTenants = 4_000_000
-	// MaxOperands bounds the tenants and groups that one operation names.
-	MaxOperands = 100_000
-
-	// maxUnforcedJump guards against a mistyped advance, which nothing can undo.
-	maxUnforcedJump = 24 * 3600 * stamp.Second
 )
 
 const seeStatus = "`tso status` lists what there is"
 
-// Plan checks op against the catalog as it stands, and returns the transfers
-// that it still needs: one a source. It changes nothing.
-func (c *Catalog) Plan(op Operation) ([]*Transfer, *Error) {
+// Plan checks op against the catalog as it stands, and returns the transfers that it still
+// needs: one a source. It changes nothing. Absent is a store member that is down, if one is.
+func (c *Catalog) Plan(op Operation, absent Address) ([]*Transfer, *Error) {
 	op = op.normalized()
+	transfers, err := c.planTransfers(op)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(transfers) > MaxCommandGroups:
+		return nil, refuse("send it in parts", "the %s would change %d groups, and one command can change %d at most", op.Kind, len(transfers), MaxCommandGroups)
+	}
+	if err := c.checkOffsets(op, absent); err != nil {
+		return nil, err
+	}
+	if err := c.checkRoom(transfers...); err != nil {
+		return nil, err
+	}
+	return transfers, nil
+}
+
+func (c *Catalog) planTransfers(op Operation) ([]*Transfer, *Error) {
 	if err := c.checkOperands(op); err != nil {
 		return nil, err
 	}
@@ -33,7 +37,7 @@ func (c *Catalog) Plan(op Operation) ([]*Transfer, *Error) {
 	case Restore:
 		return nil, c.checkRestore(op)
 	case Create:
-		return nil, c.checkCreate(op)
+		return c.planCreate(op)
 	case Assign:
 		return nil, c.checkAssign(op)
 	case Pin, Unpin, Undrain, Pause, Resume:
@@ -49,7 +53,7 @@ func (c *Catalog) Plan(op Operation) ([]*Transfer, *Error) {
 	case Drain:
 		return c.planDrain(op)
 	case Advance:
-		return c.planAdvance(op)
+		return c.planAdvance(op), nil
 	}
 	return nil, refuse("use a tso as new as the store's", "there is no operation %q", op.Kind)
 }
@@ -59,13 +63,13 @@ func (op Operation) is(kinds ...Kind) bool { return slices.Contains(kinds, op.Ki
 // checkOperands makes sure that everything op names is there.
 func (c *Catalog) checkOperands(op Operation) *Error {
 	switch {
-	case len(op.Tenants)+len(op.Groups) > MaxOperands:
-		return refuse("send them in parts", "one operation can name %d tenants or groups at most", MaxOperands)
+	case len(op.Tenants) > MaxCommandTenants || len(op.Groups) > MaxCommandGroups:
+		return refuse("send them in parts", "one command can name %d tenants or %d groups at most", MaxCommandTenants, MaxCommandGroups)
 	case op.is(Create, Delete, Move, Split, Advance) && len(op.Tenants) == 0:
 		return refuse("name at least one", "%s needs tenants", op.Kind)
 	case op.is(Pin, Unpin, Assign, Split, Merge, Handover) && len(op.Groups) == 0:
 		return refuse("name at least one", "%s needs groups", op.Kind)
-	case op.is(Split, Assign) && len(op.Groups) > 1, op.is(Advance) && len(op.Tenants) > 1:
+	case op.is(Split, Assign) && len(op.Groups) > 1:
 		return refuse("send one for each", "%s works on one at a time", op.Kind)
 	case len(op.Tenants) > 0 && op.Tenants[0] == 0:
 		return refuse("tenant IDs start at 1", "there can be no tenant 0")
@@ -108,6 +112,8 @@ func (c *Catalog) checkInit(initial Initial) *Error {
 	switch {
 	case initial.Groups == 0 || initial.Groups > MaxGroups || initial.Tenants > MaxTenants:
 		return refuse("choose other sizes", "a cluster has 1 to %d groups, and %d tenants at most", MaxGroups, MaxTenants)
+	case initial.Tenants > initial.Groups*MaxGroupTenants:
+		return refuse("choose more groups", "a group has %d tenants at most", MaxGroupTenants)
 	case c.Initial == initial:
 		return nil
 	case c.Initial.Groups != 0:
@@ -124,9 +130,10 @@ func (c *Catalog) checkServers() *Error {
 	return nil
 }
 
-func (c *Catalog) checkCreate(op Operation) *Error {
+// planCreate needs transfers only for tenants that exist already and must lie beyond To: to them it is an advance.
+func (c *Catalog) planCreate(op Operation) ([]*Transfer, *Error) {
 	if len(c.Groups) == 0 {
-		return refuse("run `tso init` first", "there is no group to create tenants in")
+		return nil, refuse("run `tso init` first", "there is no group to create tenants in")
 	}
 	total := len(c.Owners)
 	for _, tenant := range op.Tenants {
@@ -134,13 +141,41 @@ func (c *Catalog) checkCreate(op Operation) *Error {
 		case owner == 0:
 			total++
 		case op.Target != 0 && owner != op.Target:
-			return refuse("use `tso tenant move`", "tenant %d exists already, in group %d", tenant, owner)
+			return nil, refuse("use `tso tenant move`", "tenant %d exists already, in group %d", tenant, owner)
 		}
 	}
 	if total > MaxTenants {
-		return refuse("delete some, or start another cluster", "a cluster has %d tenants at most", MaxTenants)
+		return nil, refuse("delete some, or start another cluster", "a cluster has %d tenants at most", MaxTenants)
+	}
+	for _, share := range c.deal(op) {
+		if len(c.tenants[share.Group])+len(share.Tenants) > MaxGroupTenants {
+			return nil, groupFull(share.Group)
+		}
+	}
+	if op.To == 0 {
+		return nil, nil
+	}
+	op.Kind = Advance
+	return c.planAdvance(op), nil
+}
+
+// checkRoom reports whether carrying some transfers, all of one command, would make a group too large or the groups too many.
+func (c *Catalog) checkRoom(transfers ...*Transfer) *Error {
+	arriving := 0
+	for _, t := range transfers {
+		arriving += c.moving(t)
+		switch {
+		case t.Kind == Split && len(c.Groups) >= MaxGroups:
+			return refuse("merge some first", "a cluster has %d groups at most", MaxGroups)
+		case t.Target != 0 && len(c.tenants[t.Target])+arriving > MaxGroupTenants:
+			return groupFull(t.Target)
+		}
 	}
 	return nil
+}
+
+func groupFull(id GroupID) *Error {
+	return refuse("split it, or choose another", "group %d would have over %d tenants, which is the most that a group can have", id, MaxGroupTenants)
 }
 
 func (c *Catalog) checkAssign(op Operation) *Error {
@@ -158,18 +193,27 @@ func (c *Catalog) checkAssign(op Operation) *Error {
 	return nil
 }
 
-func (c *Catalog) planMove(op Operation) (transfers []*Transfer) {
+func (c *Catalog) planMove(op Operation) []*Transfer {
 	if op.Kind == Delete {
 		op.Target = 0
 	}
-	bySource := map[GroupID][]TenantID{}
+	return c.bySource(op, Operation{Target: op.Target})
+}
+
+// planAdvance gives a transfer even if the floor is high enough already: the primary may not have seen that floor, or the offset.
+func (c *Catalog) planAdvance(op Operation) []*Transfer { return c.bySource(op, Operation{To: op.To}) }
+
+// bySource returns a transfer like part for each group that has some of op's tenants, other than part's target.
+func (c *Catalog) bySource(op, part Operation) (transfers []*Transfer) {
+	tenants := map[GroupID][]TenantID{}
 	for _, tenant := range op.Tenants {
-		if owner := c.Owners[tenant]; owner != 0 && owner != op.Target {
-			bySource[owner] = append(bySource[owner], tenant)
+		if owner := c.Owners[tenant]; owner != 0 && owner != part.Target {
+			tenants[owner] = append(tenants[owner], tenant)
 		}
 	}
-	for _, source := range slices.Sorted(maps.Keys(bySource)) {
-		transfers = append(transfers, op.from(source, Operation{Tenants: bySource[source], Target: op.Target}))
+	for _, source := range slices.Sorted(maps.Keys(tenants)) {
+		part.Tenants = tenants[source]
+		transfers = append(transfers, op.from(source, part))
 	}
 	return transfers
 }
@@ -177,9 +221,6 @@ func (c *Catalog) planMove(op Operation) (transfers []*Transfer) {
 func (c *Catalog) planSplit(op Operation) ([]*Transfer, *Error) {
 	if c.splitResult(op) != 0 {
 		return nil, nil
-	}
-	if len(c.Groups) >= MaxGroups {
-		return nil, refuse("merge some first", "a cluster has %d groups at most", MaxGroups)
 	}
 	source := op.Groups[0]
 	for _, tenant := range op.Tenants {
@@ -229,16 +270,17 @@ func (c *Catalog) planHandover(op Operation) (transfers []*Transfer, _ *Error) {
 // shuns reports whether a handover to s would be the balancer undoing an operator's drain.
 func (op Operation) shuns(s *Server) bool { return s.Draining && op.Automatic && !op.Force }
 
+// planDrain plans for as many of a server's groups as one command may change. If that is not all, the drain ends Busy, and is repeated.
 func (c *Catalog) planDrain(op Operation) (transfers []*Transfer, _ *Error) {
 	groups := op.Groups
 	if len(groups) == 0 {
-		for _, g := range c.GroupsWhere(func(g *Group) bool { return g.Primary == op.Server }) {
-			groups = append(groups, g.ID)
-		}
+		groups = slices.Sorted(maps.Keys(c.led[op.Server]))
 	}
-	for _, id := range groups {
+	for _, id := range groups[:min(len(groups), MaxCommandGroups)] {
 		if c.Groups[id].Primary == op.Server {
-			transfers = append(transfers, op.from(id, Operation{Groups: []GroupID{id}, Server: op.Server}))
+			t := op.from(id, Operation{Groups: []GroupID{id}, Server: op.Server})
+			t.Partial = len(groups) > MaxCommandGroups
+			transfers = append(transfers, t)
 		}
 	}
 	if len(transfers) > 0 && !c.anotherAvailable(op.Server) {
@@ -254,21 +296,6 @@ func (c *Catalog) anotherAvailable(than Address) bool {
 		}
 	}
 	return false
-}
-
-// planAdvance always gives a transfer: even if the floor is high enough, the primary may not have seen it yet.
-func (c *Catalog) planAdvance(op Operation) ([]*Transfer, *Error) {
-	g := c.GroupOf(op.Tenants[0])
-	switch {
-	case op.To > stamp.Max:
-		return nil, refuse("check the value with `tso decode`", "%d would leave too few timestamps before an overflow; the limit is %d", op.To, stamp.Max)
-	case op.To.Past(max(g.Ceiling, c.Time)) > maxUnforcedJump && !op.Force:
-		return nil, refuse("nothing can undo it, so check the value with `tso decode`, then add --force",
-			"%d is a jump of over a day, to %s", op.To, op.To.Time().UTC().Format("2006-01-02 15:04"))
-	}
-	t := op.from(g.ID, Operation{Tenants: op.Tenants, To: op.To})
-	t.Unheld = op.To > g.Ceiling && !op.Force
-	return []*Transfer{t}, nil
 }
 
 // from returns the transfer that does one source's part of op.

@@ -72,7 +72,7 @@ func (a *adversary) next() Command {
 		a.now += stamp.Timestamp(a.Uint64N(uint64(stamp.Second)))
 	}
 	if EraOf(a.term) != a.Era && a.IntN(2) == 0 {
-		return Command{Restart: &Restart{Complete: a.IntN(2) == 0}}
+		return Command{Restart: &Restart{}}
 	}
 	a.earlier = append(a.earlier, a.command())
 	cmd := a.earlier[len(a.earlier)-1]
@@ -95,10 +95,8 @@ func (a *adversary) command() Command {
 		return Command{Revoked: victims}
 	case n < 15:
 		return Command{Adopt: &struct{}{}}
-	case n < 16:
-		return Command{Retract: &struct{}{}}
 	case n < 18:
-		return Command{Held: &Held{Revision: a.Applied.Revision - Revision(a.IntN(3))}}
+		return Command{Saved: &Saved{ByAll: a.Applied.Revision - Revision(a.IntN(30)), ByHealthy: a.Applied.Revision}}
 	case n < 19:
 		return Command{Boot: &Boot{Member: "m1", Nonce: Nonce(a.Uint64())}}
 	case n < 70:
@@ -134,7 +132,7 @@ func (a *adversary) operation() Operation {
 		Kind: pick(a, []Kind{Init, Create, Create, Pin, Unpin, Assign, Undrain, Undrain, Pause, Resume,
 			Move, Move, Move, Split, Split, Split, Merge, Merge, Handover, Handover, Drain, Advance, Advance, Delete}),
 		Tenants: some(a, a.tenant), Groups: some(a, a.group), Target: a.group(), Server: a.address(),
-		Members: some(a, a.address), To: a.Horizon.Highest + hour, Force: a.IntN(2) == 0, Automatic: a.IntN(4) == 0,
+		Members: some(a, a.address), To: pick(a, []stamp.Timestamp{0, a.now, a.now + hour}), Force: a.IntN(2) == 0, Automatic: a.IntN(4) == 0,
 	}
 	if op.Kind == Split && len(op.Tenants) > 0 {
 		op.Groups = []GroupID{a.Owners[op.Tenants[0]]}
@@ -199,7 +197,7 @@ func (w *witness) commit(cmd Command) {
 	for tenant, i := range w.issuers {
 		for _, raise := range result.Raised {
 			if raise.Group == i.group && raise.Epoch == i.epoch {
-				w.past[tenant] = max(w.past[tenant], raise.Ceiling)
+				w.past[tenant] = max(w.past[tenant], raise.Ceiling+w.offset(tenant))
 			}
 		}
 	}
@@ -208,7 +206,16 @@ func (w *witness) commit(cmd Command) {
 	w.followerAgrees(result.Delta)
 }
 
+func (w *witness) offset(tenant TenantID) stamp.Timestamp {
+	offset, _ := w.OffsetOf(tenant)
+	return offset
+}
+
 func (w *witness) nothingGoesBack(before *Delta) {
+	for _, old := range before.Offsets {
+		now := w.Offsets[old.Tenant]
+		w.demand(now.InUse >= old.InUse && max(now.InUse, now.Announced) >= old.Announced, "the offset of tenant %d went back", old.Tenant)
+	}
 	for _, old := range before.Groups {
 		g := w.Groups[old.ID]
 		w.demand(g == nil || g.Floor >= old.Floor && g.Ceiling >= old.Ceiling && g.Epoch >= old.Epoch, "group %d went back", old.ID)
@@ -233,9 +240,9 @@ func (w *witness) fenceThenCarry() {
 			continue
 		}
 		_, same := w.issuers[tenant]
-		w.demand(same || g.Floor >= w.past[tenant], "tenant %d could go backward in group %d", tenant, g.ID)
+		w.demand(same || w.least(tenant) >= w.past[tenant], "tenant %d could go backward in group %d", tenant, g.ID)
 		w.issuers[tenant] = issuer{g.ID, g.Epoch, w.Servers[g.Primary].Incarnation, w.Applied.Revision}
-		w.past[tenant] = max(w.past[tenant], g.Ceiling)
+		w.past[tenant] = max(w.past[tenant], g.Ceiling+w.offset(tenant))
 	}
 }
 
@@ -268,6 +275,6 @@ func (w *witness) everySubmissionEnds() {
 
 func (w *witness) newEraIfBegun() {
 	if EraOf(w.term) != w.Era {
-		w.newEra(true)
+		w.newEra()
 	}
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/tso/internal/stamp"
@@ -29,6 +30,14 @@ type (
 	// has to elect a leader from disks that nobody could prove.
 	Era uint64
 )
+
+// Host returns the address without its port.
+func (a Address) Host() string {
+	if colon := strings.LastIndexByte(string(a), ':'); colon >= 0 {
+		return string(a[:colon])
+	}
+	return string(a)
+}
 
 // eraShift leaves 16 million elections to an era. One more would only cost a needless restart.
 const eraShift = 24
@@ -135,7 +144,7 @@ func (s *Seal) Covers(tenant TenantID) bool {
 	return s.Revision != 0 && (len(s.Tenants) == 0 || contains(s.Tenants, tenant))
 }
 
-func contains(sorted []TenantID, tenant TenantID) bool {
-	_, found := slices.BinarySearch(sorted, tenant)
+func contains[ID TenantID | GroupID](sorted []ID, id ID) bool {
+	_, found := slices.BinarySearch(sorted, id)
 	return found
 }

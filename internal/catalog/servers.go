@@ -7,15 +7,8 @@ import (
 	"github.com/ledgerline/tso/internal/stamp"
 )
 
-const (
-	// MaxServers bounds the records kept, revoked ones included.
-	MaxServers = 8192
-	// MaxNameBytes bounds an address and a zone, so that a route fits a datagram.
-	MaxNameBytes = 128
-
-	// forgetAfter is how long a revoked server stays in the catalog, for operators to see.
-	forgetAfter = 3600 * stamp.Second
-)
+// forgetAfter is how long a revoked server stays in the catalog, for operators to see.
+const forgetAfter = 3600 * stamp.Second
 
 func (c *Catalog) petition(p *Petition) {
 	if p.Register != nil {
@@ -76,23 +69,32 @@ func (c *Catalog) raise(s *Server, wanted []Raise) {
 	}
 }
 
+// claim starts the handovers that a standby asks for. Their tenants are waiting, so they go to the front of the queue.
 func (c *Catalog) claim(s *Server, claims []Claim) {
+	if len(claims) == 0 || s.State != Live {
+		return
+	}
+	handingOver := map[GroupID]bool{} // Only another handover makes a claim needless. Other transfers may wait for long.
+	for _, t := range c.Transfers {
+		handingOver[t.Source] = handingOver[t.Source] || t.Kind == Handover
+	}
+	var handovers []*Transfer
 	for _, claim := range claims {
 		g := c.Groups[claim.Group]
-		if g == nil || g.Epoch != claim.Epoch || !slices.Contains(g.Members, s.Address) {
+		if g == nil || g.Epoch != claim.Epoch || g.Primary == s.Address || !slices.Contains(g.Members, s.Address) || handingOver[g.ID] {
 			continue
 		}
-		// Only another handover makes it needless. Other transfers can wait for longer than its tenants may.
-		if slices.ContainsFunc(c.Transfers, func(t *Transfer) bool { return t.Kind == Handover && t.Source == g.ID }) {
-			continue
+		if len(c.Transfers)+len(handovers) >= maxTransfers+MaxCommandGroups {
+			break // The standby will ask again.
 		}
-		// It looks well to the balancer, which would hand the group straight back.
-		if primary := c.Servers[g.Primary]; primary != nil && primary != s && (primary.Flaps == 0 || primary.Steady(c.Time)) {
+		// The primary looks well to the balancer, which would hand the group straight back.
+		if primary := c.Servers[g.Primary]; primary != nil && (primary.Flaps == 0 || primary.Steady(c.Time)) {
 			c.flap(primary)
 		}
-		// The claimant will ask again if this is refused.
-		_ = c.start(0, Operation{Kind: Handover, Groups: []GroupID{g.ID}, Server: s.Address, Force: true, Automatic: true})
+		op := Operation{Kind: Handover, Groups: []GroupID{g.ID}, Server: s.Address, Force: true, Automatic: true}
+		handovers, handingOver[g.ID] = append(handovers, &Transfer{Operation: op, Source: g.ID, Queued: c.Time}), true
 	}
+	c.Transfers = append(handovers, c.Transfers...)
 }
 
 func (c *Catalog) named(incarnations []Incarnation, state ServerState) []*Server {

@@ -38,6 +38,7 @@ func TestOnlyTheCurrentPrimaryRaisesACeiling(t *testing.T) {
 
 func TestRaiseIsBoundedAndTellsOnlyItsWriter(t *testing.T) {
 	s := small(t)
+	s.Horizon.Limit += hour // As after a restore. Otherwise the horizon would be the tighter bound.
 	g := *s.Groups[2]
 	result := s.from("s2", Petition{Raise: []Raise{{Group: 2, Epoch: g.Epoch, Ceiling: stamp.Max}}})
 	if result.Delta != nil || result.Raised[0].Ceiling != g.Ceiling+Lead {
@@ -99,10 +100,10 @@ func TestRestartFromOldDisksClearsAllThatTheyMayHaveLost(t *testing.T) {
 	s.do(move(2, 1))
 	s.do(Operation{Kind: Create, Tenants: []TenantID{50}, Target: 2})
 	s.do(move(3, 2))
-	past := s.Horizon.Highest
+	past := s.highest()
 
 	s.Catalog, _ = Load(oldDisk)
-	s.newEra(false)
+	s.newEra()
 	for _, server := range s.ServersWhere(nil) {
 		if server.State != Revoked {
 			t.Fatalf("%s outlived the restart", server.Address)
@@ -119,6 +120,6 @@ func TestNewEraAcceptsNothingBeforeItsRestartAndNoSecondOne(t *testing.T) {
 	s := small(t)
 	s.term = Era(1).FirstTerm()
 	s.unchangedBy("a command before the restart", func() { s.ask(Operation{Kind: Pause}) })
-	s.newEra(true)
+	s.newEra()
 	s.unchangedBy("a second restart", func() { s.commit(Command{Restart: &Restart{}}) })
 }

@@ -29,6 +29,11 @@ func Load(data []byte) (*Catalog, error) {
 	for _, owned := range s.View.Owners {
 		c.tenants[owned.Group] = owned.Tenants
 	}
+	for _, record := range s.View.Offsets {
+		if record.Announced != 0 {
+			c.announced[record.Tenant] = true
+		}
+	}
 	for _, g := range c.Groups {
 		if len(g.Members) > 0 { // Or else Verify objects.
 			c.list(g)
@@ -42,8 +47,11 @@ func Load(data []byte) (*Catalog, error) {
 
 // Verify checks the invariants that Apply keeps and relies on.
 func (c *Catalog) Verify() error {
-	if c.Boots == nil || c.Graves == nil {
+	if c.Boots == nil {
 		return errors.New("a table is missing")
+	}
+	if len(c.Groups) > MaxGroups || len(c.Owners) > MaxTenants || len(c.Offsets) > MaxOffsets || len(c.Servers) > MaxServers {
+		return errors.New("a table is over its limit")
 	}
 	seals := map[GroupID]Revision{}
 	for _, t := range c.Transfers {
@@ -80,6 +88,8 @@ func (c *Catalog) verifyGroup(g *Group, sealed Revision) error {
 		return errors.New("its primary is revoked, or is not its first member")
 	case !c.led[g.Members[0]][g.ID]:
 		return errors.New("its first member does not list it")
+	case len(tenants) > MaxGroupTenants:
+		return fmt.Errorf("it has %d tenants", len(tenants))
 	case g.Seal.Revision != sealed:
 		return errors.New("its seal is not its transfer's")
 	case !slices.IsSorted(tenants) || slices.ContainsFunc(tenants, func(t TenantID) bool { return c.Owners[t] != g.ID }):

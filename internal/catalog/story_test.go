@@ -38,11 +38,12 @@ func formed(t testing.TB, zones ...string) *story {
 }
 
 // small returns four servers and four groups. Group g has primary sg, and tenants g, g+4 and g+8.
-// Group 1 is an hour ahead, since clocks that agree would hide a dropped ceiling.
+// Group 1's ceiling is at the horizon, since ceilings that agree would hide a dropped one. Tenant 1 is an hour ahead.
 func small(t testing.TB) *story {
 	s := formed(t, "", "", "", "")
 	s.do(Operation{Kind: Init, Initial: Initial{Groups: 4, Tenants: 12}})
 	s.do(Operation{Kind: Advance, Tenants: []TenantID{1}, To: dawn + hour})
+	s.countFlatOut(1)
 	return s
 }
 
@@ -95,12 +96,12 @@ func (s *story) kill(addresses ...Address) {
 
 func (s *story) wait(d stamp.Timestamp) {
 	s.now += d
-	s.commit(Command{})
+	s.commit(Command{Elapsed: d})
 }
 
-func (s *story) newEra(complete bool) {
+func (s *story) newEra() {
 	s.term = (s.Era + 1).FirstTerm()
-	s.commit(Command{Restart: &Restart{Complete: complete}})
+	s.commit(Command{Restart: &Restart{}})
 }
 
 func (s *story) ask(ops ...Operation) RequestID {
@@ -109,15 +110,21 @@ func (s *story) ask(ops ...Operation) RequestID {
 	return RequestID(s.drawn)
 }
 
-// hold says that every store member has saved all entries so far.
-func (s *story) hold() { s.commit(Command{Held: &Held{Revision: s.Applied.Revision}}) }
+// allSave says that every store member has saved all entries so far.
+func (s *story) allSave() { s.commit(Command{Saved: &Saved{ByAll: s.Applied.Revision}}) }
+
+// countFlatOut has a group's primary ask for the highest ceiling that it can get.
+func (s *story) countFlatOut(id GroupID) {
+	if g := s.Groups[id]; g.Primary != "" {
+		s.from(g.Primary, Petition{Raise: []Raise{{Group: id, Epoch: g.Epoch, Ceiling: stamp.Max}}})
+	}
+}
 
 // settle plays a healthy cluster until no transfer moves.
 func (s *story) settle() {
-	for before := (Position{}); len(s.Transfers) > 0 && before != s.Changed; {
+	for before := (Position{}); (len(s.Transfers) > 0 || s.HasAnnouncements()) && before != s.Changed; {
 		before = s.Changed
-		s.hold()
-		s.hold()
+		s.allSave()
 		for _, server := range s.ServersWhere(nil) {
 			s.confirm(server.Address)
 		}
@@ -144,9 +151,31 @@ func (s *story) succeeded(request RequestID) Outcome {
 // do sees one operation through.
 func (s *story) do(op Operation) Outcome {
 	s.t.Helper()
-	request := s.ask(op)
-	s.settle()
-	return s.succeeded(request)
+	return s.succeeded(s.insist(op))
+}
+
+// insist repeats an operation for as long as it is Busy, as a member's shell does, and returns the last request.
+func (s *story) insist(op Operation) (request RequestID) {
+	s.t.Helper()
+	for range 100 {
+		request = s.ask(op)
+		s.settle()
+		if !s.isBusy(request) {
+			break
+		}
+	}
+	return request
+}
+
+func (s *story) isBusy(request RequestID) bool {
+	outcomes := s.outcomes[request]
+	return len(outcomes) == 1 && outcomes[0].Err != nil && outcomes[0].Err.Busy
+}
+
+// least returns the value that a tenant's next timestamp must exceed.
+func (s *story) least(tenant TenantID) stamp.Timestamp {
+	offset, _ := s.OffsetOf(tenant)
+	return s.GroupOf(tenant).Floor + offset
 }
 
 // servedAbove demands that a tenant is being served by a group, and only above past.
@@ -193,6 +222,17 @@ func split(group GroupID, tenants ...TenantID) Operation {
 
 func handover(to Address, groups ...GroupID) Operation {
 	return Operation{Kind: Handover, Groups: groups, Server: to}
+}
+
+func remove(tenants ...TenantID) Operation { return Operation{Kind: Delete, Tenants: tenants} }
+
+func create(in GroupID, tenants ...TenantID) Operation {
+	return Operation{Kind: Create, Tenants: tenants, Target: in}
+}
+
+func forced(op Operation) Operation {
+	op.Force = true
+	return op
 }
 
 func advance(tenant TenantID, to stamp.Timestamp) Operation {

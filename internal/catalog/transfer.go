@@ -7,13 +7,8 @@ import (
 	"github.com/ledgerline/tso/internal/stamp"
 )
 
-const (
-	maxTransfers = 8192
-	maxMerges    = 4096
-
-	// transferPatience is how long a transfer waits for its destination before it is dropped.
-	transferPatience = 30 * stamp.Second
-)
+// transferPatience is how long a transfer waits for its destination before it is dropped.
+const transferPatience = 30 * stamp.Second
 
 // Transfer gives tenants a new issuer, in three steps:
 //
@@ -27,12 +22,11 @@ type Transfer struct {
 	Operation `cbor:"1,keyasint"` // Narrowed to this source.
 	Source    GroupID             `cbor:"2,keyasint"`
 
-	Request   RequestID       `cbor:"3,keyasint,omitempty"`
-	Submitted Revision        `cbor:"4,keyasint"`
-	Queued    stamp.Timestamp `cbor:"5,keyasint"`
-	Sealed    Revision        `cbor:"6,keyasint,omitempty"` // Zero while it is queued.
-	// Unheld keeps an advance queued until the horizon has leapt for it; see leap.go.
-	Unheld bool `cbor:"7,keyasint,omitempty"`
+	Request RequestID       `cbor:"3,keyasint,omitempty"`
+	Queued  stamp.Timestamp `cbor:"5,keyasint"`
+	Sealed  Revision        `cbor:"6,keyasint,omitempty"` // Zero while it is queued.
+	// Partial says that its command needs more transfers than it could queue at once.
+	Partial bool `cbor:"7,keyasint,omitempty"`
 
 	// These last only for the entry being applied.
 	confirmed, ended bool
@@ -78,7 +72,7 @@ func (c *Catalog) welcome(t *Transfer) bool {
 	case Drain:
 		return c.anotherAvailable(t.Server)
 	}
-	return !t.Unheld
+	return true
 }
 
 func (c *Catalog) carryFenced() {
@@ -94,58 +88,76 @@ func (c *Catalog) carryFenced() {
 	c.dropEnded()
 }
 
-// sealQueued seals the transfers whose turn has come, and reports whether any
-// changed. A source has one transfer at a time; a target may have many.
+// sealQueued seals the transfers whose turn has come, until maxWork is under way, and reports
+// whether any changed. A source has one transfer at a time; a target may have many.
 func (c *Catalog) sealQueued() (moved bool) {
-	sources, targets := map[GroupID]bool{}, map[GroupID]bool{}
-	claim := func(t *Transfer) { sources[t.Source], targets[t.Target] = true, true }
+	sources, targets, sealedWork := map[GroupID]bool{}, map[GroupID]bool{}, 0
+	reserve := func(t *Transfer) { sources[t.Source], targets[t.Target] = true, true }
 	for _, t := range c.Transfers {
 		if t.Sealed != 0 {
-			claim(t)
+			reserve(t)
+			sealedWork += c.workOf(t)
 		}
 	}
 	for _, t := range c.Transfers {
+		if sealedWork+c.change.work >= maxWork {
+			break
+		}
 		switch {
 		case t.Sealed != 0:
 		case sources[t.Source] || targets[t.Source] || sources[t.Target]:
-			claim(t) // It keeps its place in the queue.
-		case c.replan(t):
+			reserve(t) // It keeps its place in the queue.
+		case c.Groups[t.Target] != nil && !c.welcome(t) && c.Time.Past(t.Queued) <= transferPatience:
+			// Its target is between primaries. It lets other transfers go first.
+		default:
+			c.change.work += c.workOf(t)
+			c.begin(t)
+			if t.Sealed != 0 {
+				reserve(t)
+			}
 			moved = true
-		case c.welcome(t):
-			c.seal(t)
-			claim(t)
-			moved = true
-		case c.Time.Past(t.Queued) > transferPatience:
-			c.end(t, Outcome{Err: t.timeout()})
 		}
 	}
 	c.dropEnded()
 	return moved
 }
 
-func (t *Transfer) timeout() *Error {
-	if t.Unheld {
-		return refuse("bring it back, or add --force", "a store member has not saved the advance")
+// moving returns how many tenants a transfer takes out of its source.
+func (c *Catalog) moving(t *Transfer) int {
+	if t.Kind == Merge {
+		return len(c.tenants[t.Source])
 	}
-	return refuse("check `tso status`, then retry", "the %s of group %d found no live server to go to", t.Kind, t.Source)
+	return len(t.Tenants)
 }
 
-// replan replaces a queued transfer that earlier ones have overtaken, and reports whether it did.
-func (c *Catalog) replan(t *Transfer) bool {
+// workOf estimates the work of carrying a transfer; see maxWork.
+func (c *Catalog) workOf(t *Transfer) int {
+	if moving := c.moving(t); moving > 0 {
+		return groupWork + moving + (len(c.tenants[t.Source])+len(c.tenants[t.Target]))/copiesPerWork
+	}
+	return groupWork
+}
+
+// begin seals a transfer whose turn has come. Other transfers may have overtaken it in the queue,
+// so it is planned again first, and may end, or go back to the queue with another source.
+func (c *Catalog) begin(t *Transfer) {
 	if t.Kind == Drain && c.Groups[t.Source] == nil {
-		c.end(t, Outcome{}) // Merged away, which serves as well.
-		return true
+		c.end(t, Outcome{}) // The group was merged away, which serves as well.
+		return
 	}
-	needed, err := c.Plan(t.Operation)
-	if len(needed) == 1 && needed[0].Source == t.Source && len(needed[0].Tenants) == len(t.Tenants) {
-		return false
+	needed, err := c.planTransfers(t.Operation)
+	// No other command can name its tenants, so they are still together: only a merge can have moved them.
+	assert.That(len(needed) <= 1, "a queued transfer's tenants were parted")
+	switch {
+	case len(needed) == 0:
+		c.end(t, Outcome{Err: err})
+	case !c.welcome(t):
+		c.end(t, Outcome{Err: refuse("check `tso status`, then retry", "the %s of group %d found no live server to go to", t.Kind, t.Source)})
+	case needed[0].Source != t.Source:
+		t.Source = needed[0].Source
+	default:
+		c.seal(t)
 	}
-	for _, next := range needed {
-		next.Request, next.Submitted, next.Queued, next.Unheld = t.Request, t.Submitted, t.Queued, t.Unheld
-	}
-	c.Transfers = append(c.Transfers, needed...)
-	c.end(t, Outcome{Err: err})
-	return true
 }
 
 func (c *Catalog) seal(t *Transfer) {
@@ -165,6 +177,10 @@ func (c *Catalog) unseal(t *Transfer) {
 func (c *Catalog) carry(t *Transfer) {
 	assert.That(c.fenced(t), "carried from a source that can still issue")
 	c.unseal(t)
+	if err := c.checkRoom(t); err != nil { // Other transfers may have taken the room since this one was planned.
+		c.end(t, Outcome{Err: err})
+		return
+	}
 	source := c.Groups[t.Source]
 	target := source
 	switch t.Kind {
@@ -186,9 +202,10 @@ func (c *Catalog) carry(t *Transfer) {
 			c.promote(source, c.heir(source, c.anyServer()).Address)
 		}
 	case Advance:
-		c.lift(source, t.To)
+		c.liftAbove(source, t.Tenants, t.To)
 	case Delete:
-		c.bury(t.Tenants, source)
+		c.Watermark = max(c.Watermark, source.Ceiling)
+		c.reassign(t.Tenants, source.ID, 0)
 	}
 	if !t.Automatic {
 		source.Touched, target.Touched = c.Time, c.Time
@@ -208,23 +225,13 @@ func (c *Catalog) remove(source, into *Group) {
 	c.Merges = append(c.Merges[max(0, len(c.Merges)+1-maxMerges):], Merged{Source: source.ID, Target: into.ID})
 }
 
-func (c *Catalog) bury(tenants []TenantID, source *Group) {
-	for tenant, grave := range c.Graves {
-		if grave < c.Time {
-			c.Buried = max(c.Buried, grave)
-			delete(c.Graves, tenant)
-		}
-	}
-	for _, tenant := range tenants {
-		c.Graves[tenant] = source.Ceiling
-	}
-	c.reassign(tenants, source.ID, 0)
-}
-
 func (c *Catalog) end(t *Transfer, outcome Outcome) {
 	t.ended, outcome.Request = true, t.Request
 	if t.Kind == Split && outcome.Err == nil {
 		outcome.Group = c.splitResult(t.Operation)
+	}
+	if t.Partial && outcome.Err == nil && !c.unfinished(t.Request) {
+		outcome.Err = busy("server %s still has groups", t.Server)
 	}
 	c.conclude(outcome, t.ID)
 }

@@ -29,6 +29,7 @@ func eachLeaving(t *testing.T, tell func(s *story, request RequestID, to GroupID
 
 func TestCarryTakesTheCeilingAsItStandsNotAsItWasSealed(t *testing.T) {
 	eachLeaving(t, func(s *story, request RequestID, to GroupID) {
+		s.wait(stamp.Second)
 		g := s.Groups[1]
 		raised := g.Ceiling + stamp.Second
 		s.from("s1", Petition{Raise: []Raise{{Group: 1, Epoch: g.Epoch, Ceiling: raised}}})
@@ -57,7 +58,7 @@ func TestNothingIsCarriedUntilThePrimaryStopsOrIsRevoked(t *testing.T) {
 func TestTransferSurvivesTheLossOfEveryServer(t *testing.T) {
 	eachLeaving(t, func(s *story, request RequestID, _ GroupID) {
 		past := s.Groups[1].Ceiling
-		s.newEra(true)
+		s.newEra()
 		for _, server := range s.ServersWhere(nil) {
 			s.register(server.Address, "")
 		}
@@ -80,7 +81,7 @@ func TestMergeWhileTheTargetFailsOverNeverGoesBackward(t *testing.T) {
 	request := s.ask(merge(2, 1))
 	firstSeal := s.Groups[1].Seal.Revision
 	s.suspect("s2")
-	s.servedAbove(1, 1, dawn+hour) // Undone, so that nobody waits for the target.
+	s.servedAbove(1, 1, 0) // Undone, so that nobody waits for the target.
 
 	s.kill("s2")
 	s.from("s1", Petition{Fenced: firstSeal}) // Late: the source has served since.
@@ -140,7 +141,8 @@ func TestMergesIntoEachOtherLeaveOneGroup(t *testing.T) {
 func TestSplitAndMergeStraightBack(t *testing.T) {
 	s := small(t)
 	made := s.do(split(1, 1, 5)).Group
-	s.do(advance(1, dawn+2*hour))
+	s.wait(stamp.Second)
+	s.countFlatOut(made)
 	past := s.Groups[made].Ceiling
 	s.do(merge(1, made))
 	s.servedAbove(1, 1, past)
@@ -201,7 +203,7 @@ func TestSplitOfAGroupWhosePrimaryIsGoingIsServedAtOnce(t *testing.T) {
 func TestTenantCreatedAgainContinuesAboveItsPast(t *testing.T) {
 	for name, meanwhile := range map[string]func(*story){
 		"at once": func(*story) {},
-		"after its grave is gone and the clocks are set back": func(s *story) {
+		"after another delete, with the clocks set back": func(s *story) {
 			s.wait(2 * hour)
 			s.do(Operation{Kind: Delete, Tenants: []TenantID{3}})
 			s.now = dawn
@@ -218,36 +220,30 @@ func TestTenantCreatedAgainContinuesAboveItsPast(t *testing.T) {
 	}
 }
 
-func TestAdvanceWaitsUntilEveryMemberHoldsIt(t *testing.T) {
+func TestWaitingMoveFollowsATenantWhoseGroupIsMergedAway(t *testing.T) {
 	s := small(t)
-	request := s.ask(advance(2, dawn+hour))
-	s.commit(Command{Held: &Held{Revision: s.Applied.Revision - 1}})
-	s.confirm("s2")
-	if s.Groups[2].Ceiling >= dawn+hour {
-		t.Fatal("advanced while a member's disk could still forget it")
-	}
+	s.suspect("s2")
+	request := s.ask(move(2, 1))
+	s.do(merge(3, 1))
+	past := s.Groups[3].Ceiling
+	s.kill("s2")
 	s.settle()
 	s.succeeded(request)
-	s.servedAbove(2, 2, dawn+hour)
-}
-
-func TestAdvanceFollowsATenantThatMovedFirst(t *testing.T) {
-	s := small(t)
-	s.ask(move(2, 1))
-	s.do(advance(1, dawn+2*hour))
-	s.servedAbove(1, 2, dawn+2*hour)
+	s.servedAbove(1, 2, past)
 }
 
 // The promise of service within 10 s cannot wait for a transfer's patience to end.
 func TestStandbysClaimIsNotHeldUpByAWaitingTransfer(t *testing.T) {
 	s := small(t)
-	s.ask(advance(1, dawn+2*hour)) // A store member is down, so it waits.
 	g := *s.Groups[1]
+	s.do(handover(g.Members[2], 4))
+	s.suspect(g.Members[2])
+	s.ask(move(4, 1)) // Its target has no live primary, so it waits.
 	for range 3 {
 		s.from(g.Members[1], Petition{Claim: []Claim{{Group: 1, Epoch: g.Epoch}}})
 	}
 	if len(s.Transfers) != 2 {
-		t.Fatalf("transfers = %s; want the advance and one handover", show(s.Transfers))
+		t.Fatalf("transfers = %s; want the move and one handover", show(s.Transfers))
 	}
 	s.confirm("s1")
 	s.servedAbove(1, 1, g.Ceiling)
@@ -255,20 +251,6 @@ func TestStandbysClaimIsNotHeldUpByAWaitingTransfer(t *testing.T) {
 		t.Fatalf("the primary is %s; want the claimant, %s", got, g.Members[1])
 	}
 	s.unchangedBy("a claim against an earlier primary", func() {
-		s.from(g.Members[2], Petition{Claim: []Claim{{Group: 1, Epoch: g.Epoch}}})
+		s.from("s1", Petition{Claim: []Claim{{Group: 1, Epoch: g.Epoch}}})
 	})
-}
-
-func TestAdvanceBelowAnEarlierOneWaitsForEveryMemberToo(t *testing.T) {
-	s := small(t)
-	s.ask(advance(1, dawn+3*hour))
-	s.settle()
-	s.wait(60 * stamp.Second) // So the horizon has room to draw back.
-	held := s.Applied.Revision
-	s.ask(advance(2, dawn+hour))
-	s.commit(Command{Held: &Held{Revision: held}})
-	s.confirm("s2")
-	if s.Groups[2].Ceiling >= dawn+hour {
-		t.Fatal("a step of the horizon let through an advance that a member lacked")
-	}
 }

@@ -16,6 +16,9 @@ type View struct {
 	Servers map[Address]*Server
 	Groups  map[GroupID]*Group
 	Owners  map[TenantID]GroupID
+
+	Offsets     map[TenantID]Offset // Of the tenants that have been advanced; see offsets.go.
+	LeastOffset stamp.Timestamp     // Of every tenant. Only a restore sets it.
 }
 
 // NewView returns a view of nothing.
@@ -24,6 +27,7 @@ func NewView() View {
 		Servers: map[Address]*Server{},
 		Groups:  map[GroupID]*Group{},
 		Owners:  map[TenantID]GroupID{},
+		Offsets: map[TenantID]Offset{},
 	}
 }
 
@@ -84,6 +88,9 @@ type Delta struct {
 	RemovedServers []Address `cbor:"9,keyasint,omitempty"`
 	RemovedGroups  []GroupID `cbor:"10,keyasint,omitempty"`
 	Peers          []Address `cbor:"11,keyasint"`
+
+	Offsets     []Offset        `cbor:"12,keyasint,omitempty"`
+	LeastOffset stamp.Timestamp `cbor:"13,keyasint,omitempty"`
 }
 
 // Owned gives tenants to a group. Group zero deletes them.
@@ -102,7 +109,7 @@ func (v *View) Follow(d *Delta) bool {
 	case d.Whole || d.Previous != v.Changed:
 		return false
 	}
-	v.Cluster, v.Peers, v.Changed = d.Cluster, d.Peers, d.Position
+	v.Cluster, v.Peers, v.Changed, v.LeastOffset = d.Cluster, d.Peers, d.Position, d.LeastOffset
 	for _, s := range d.Servers {
 		v.Servers[s.Address] = &s
 	}
@@ -114,6 +121,9 @@ func (v *View) Follow(d *Delta) bool {
 	}
 	for _, owned := range d.Owners {
 		v.own(owned)
+	}
+	for _, record := range d.Offsets {
+		v.Offsets[record.Tenant] = record
 	}
 	for _, address := range d.RemovedServers {
 		delete(v.Servers, address)

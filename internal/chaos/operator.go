@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/admin"
 	"github.com/ledgerline/tso/internal/bench"
 	"github.com/ledgerline/tso/internal/history"
 	"github.com/ledgerline/tso/internal/stamp"
@@ -54,15 +55,15 @@ func (o *operator) transfer(ctx context.Context, status *tsov1.StatusResponse) {
 	server := pick(o.random, o.cluster.Servers()).Address
 	switch n := o.random.IntN(10); {
 	case n < 3 && len(some) > 0:
-		o.pushAhead(ctx, source)
+		o.pushAhead(ctx, status, source)
 		o.try(ctx, "move", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_MoveTenants{
 			MoveTenants: &tsov1.MoveTenants{Tenants: some, To: target.Id}}})
 	case n < 6 && len(status.Groups) <= o.Groups && len(some) > 0:
-		o.pushAhead(ctx, source)
+		o.pushAhead(ctx, status, source)
 		o.try(ctx, "split", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_SplitGroup{
 			SplitGroup: &tsov1.SplitGroup{Group: source.Id, Tenants: some}}})
 	case n < 6 && len(status.Groups) >= o.Groups && source != target:
-		o.pushAhead(ctx, source)
+		o.pushAhead(ctx, status, source)
 		o.try(ctx, "merge", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_MergeGroups{
 			MergeGroups: &tsov1.MergeGroups{Sources: []uint64{source.Id}, Into: target.Id}}})
 	case n < 8:
@@ -78,21 +79,25 @@ func (o *operator) transfer(ctx context.Context, status *tsov1.StatusResponse) {
 	}
 }
 
-// pushAhead waits out the first quarter of a run, since a group that is ahead never follows the clock again.
-func (o *operator) pushAhead(ctx context.Context, g *tsov1.Group) {
+// pushAhead advances one of a group's tenants twice: to its ceiling, which takes the whole group seconds ahead of real time, so
+// that a dropped floor would show; and an hour further, so that a dropped offset would. The first quarter of a run has neither.
+func (o *operator) pushAhead(ctx context.Context, status *tsov1.StatusResponse, g *tsov1.Group) {
 	if len(g.Tenants) == 0 || bench.Now()-o.began < o.Duration/4 {
 		return
 	}
-	tenant, to := pick(o.random, g.Tenants), g.Ceiling+uint64(push)+o.random.Uint64N(uint64(stamp.Second))
-	if o.try(ctx, "advance", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AdvanceTenant{
-		AdvanceTenant: &tsov1.AdvanceTenant{Tenant: tenant, To: to}}}) {
-		record(o.episode, &o.episode.advances, history.Call{Client: operatorID, Tenant: tenant, First: to, Count: 1, Received: bench.Now()})
+	tenant := pick(o.random, g.Tenants)
+	ceiling := admin.NewReport(status).CeilingOf(tenant)
+	for _, to := range []uint64{ceiling, ceiling + uint64(push) + o.random.Uint64N(uint64(stamp.Second))} {
+		if o.try(ctx, "advance", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AdvanceTenant{
+			AdvanceTenant: &tsov1.AdvanceTenant{Tenant: tenant, To: to}}}) {
+			record(o.episode, &o.episode.advances, history.Call{Client: operatorID, Tenant: tenant, First: to, Count: 1, Received: bench.Now()})
+		}
 	}
 }
 
 func (o *operator) deleteAndCreate(ctx context.Context, status *tsov1.StatusResponse) {
 	if i := slices.IndexFunc(status.Groups, func(g *tsov1.Group) bool { return slices.Contains(g.Tenants, o.doomed) }); i >= 0 {
-		o.pushAhead(ctx, status.Groups[i])
+		o.pushAhead(ctx, status, status.Groups[i])
 	}
 	tenants, start := []uint64{o.doomed}, bench.Now()
 	o.insist(ctx, "delete", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_DeleteTenants{

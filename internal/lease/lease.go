@@ -13,7 +13,7 @@ const (
 	Default = 250 * time.Millisecond
 	// Min and Max bound the setting. A longer lease would break the promise of service within 10 s.
 	Min = 100 * time.Millisecond
-	Max = 5 * time.Second
+	Max = 3 * time.Second
 
 	renewalsPerLease = 6
 	// maxInterval keeps a long lease from slowing the news that rides on renewals.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -22,6 +23,10 @@ const (
 	resignTimeout = time.Second
 	// saveRetry spaces attempts on a disk that is full or failing.
 	saveRetry = 500 * time.Millisecond
+
+	// A command that must wait is repeated after a pause that doubles between these. Most waits are for one log entry.
+	firstBusyPause   = 5 * time.Millisecond
+	longestBusyPause = 500 * time.Millisecond
 )
 
 type memberNode struct {
@@ -169,9 +174,30 @@ func (n *memberNode) Hears(server catalog.Address) (heard bool) {
 	return heard
 }
 
-// Submit implements api.Store.
+// Submit implements api.Store. It repeats an operation that the catalog is too busy for, until the operator gives up.
 func (n *memberNode) Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error) {
-	return n.submit(ctx, func(now clock.Instant, request catalog.RequestID) error { return n.member.Submit(now, request, op) })
+	for pause := firstBusyPause; ; pause = min(2*pause, longestBusyPause) {
+		outcome, err := n.submit(ctx, func(now clock.Instant, request catalog.RequestID) error { return n.member.Submit(now, request, op) })
+		if !isBusy(err) {
+			return outcome, err
+		}
+		if err := sleep(ctx, pause); err != nil {
+			return catalog.Outcome{}, err
+		}
+	}
+}
+
+func isBusy(err error) bool {
+	refusal, ok := errors.AsType[*catalog.Error](err)
+	return ok && refusal.Busy
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err()
 }
 
 // Rebalance implements api.Store.
@@ -189,14 +215,14 @@ func (n *memberNode) Rebalance(ctx context.Context, dryRun bool) (done []catalog
 			}
 			return err
 		})
-		if done = append(done, ops...); err != nil || len(ops) == 0 {
+		done = append(done, ops...)
+		if err != nil && !isBusy(err) || len(ops) == 0 {
 			return done, err
 		}
 		if slices.ContainsFunc(ops, func(op catalog.Operation) bool { return op.Kind == catalog.Split }) {
-			select { // Until the busy tenant's new group is measured, its server would pass for a quiet one.
-			case <-ctx.Done():
-				return done, ctx.Err()
-			case <-time.After(placement.MeasureTime):
+			// Until the busy tenant's new group is measured, its server would pass for a quiet one.
+			if err := sleep(ctx, placement.MeasureTime); err != nil {
+				return done, err
 			}
 		}
 	}
@@ -223,16 +249,47 @@ func (n *memberNode) submit(ctx context.Context, start func(clock.Instant, catal
 	}
 }
 
+// ConfirmLead implements api.Store.
+func (n *memberNode) ConfirmLead() error { return n.readCurrent(func() *catalog.Error { return nil }) }
+
 // Plan implements api.Store.
 func (n *memberNode) Plan(op catalog.Operation) (transfers []*catalog.Transfer, err error) {
-	n.do(func(now clock.Instant) { transfers, err = n.member.Plan(now, op) })
+	err = n.readCurrent(func() (refusal *catalog.Error) {
+		transfers, refusal = n.member.Plan(op)
+		return refusal
+	})
 	return transfers, err
 }
 
 // Backup implements api.Store.
 func (n *memberNode) Backup() (backup *catalog.Backup, err error) {
-	n.do(func(clock.Instant) { backup, err = n.member.Backup() })
+	err = n.readCurrent(func() (refusal *catalog.Error) {
+		backup, refusal = n.member.Catalog().Backup()
+		return refusal
+	})
 	return backup, err
+}
+
+// readCurrent calls read under the lock, once a majority has confirmed that this member's catalog is current.
+func (n *memberNode) readCurrent(read func() *catalog.Error) error {
+	done := make(chan error, 1)
+	n.do(func(now clock.Instant) {
+		n.member.ConfirmLead(now, func(err error) {
+			if err != nil {
+				done <- err
+			} else if refusal := read(); refusal != nil {
+				done <- refusal
+			} else {
+				done <- nil
+			}
+		})
+	})
+	select {
+	case err := <-done:
+		return err
+	case <-n.endpoint.Life().Done():
+		return &store.NotLeaderError{}
+	}
 }
 
 // Status implements api.Store.

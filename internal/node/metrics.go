@@ -19,7 +19,7 @@ var verdictLabels = map[wire.Verdict]string{
 
 var reasonLabels = map[wire.Reason]string{
 	wire.NoLease: "no_lease", wire.NoPrimary: "no_primary", wire.Sealed: "sealed", wire.CeilingReached: "ceiling_reached",
-	wire.Behind: "behind", wire.NoStore: "no_store", wire.Overloaded: "overloaded",
+	wire.Behind: "behind", wire.NoStore: "no_store", wire.Overloaded: "overloaded", wire.Suspended: "suspended",
 }
 
 // counts are kept under the shell's lock, where they cost a request no atomic operation.

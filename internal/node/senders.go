@@ -18,8 +18,9 @@ var senders = map[string]trust.Role{
 
 	"Raft": trust.Store, "Hello": trust.Store, "Join": trust.Store, "Admit": trust.Store, "Forward": trust.Store,
 	"Probe": trust.Store, "Detour": trust.Store, "Promise": trust.Store, "Deltas": trust.Store, "Raised": trust.Store,
+	"ClockQuery": trust.Store,
 
-	"Renew": trust.Server, "Petition": trust.Server, "Relay": trust.Server,
+	"Renew": trust.Server, "Petition": trust.Server, "Relay": trust.Server, "ClockAnswer": trust.Server,
 
 	"Relayed": trust.Process, "Load": trust.Process, "Unheard": trust.Process,
 }

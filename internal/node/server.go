@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/entropy"
 	"github.com/ledgerline/tso/internal/server"
+	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/trust"
 )
 
@@ -38,7 +39,7 @@ func RunServer(ctx context.Context, network Network, config server.Config, doors
 		return err
 	}
 	n := &serverNode{server: core}
-	n.shell = shell{core: core, outbox: &core.Outbox, tick: core.Tick, after: func() {}, log: config.Log, registry: newRegistry()}
+	n.shell = shell{core: core, outbox: &core.Outbox, tick: n.tickServer, after: func() {}, log: config.Log, registry: newRegistry()}
 	if err := n.listen(network, min(runtime.GOMAXPROCS(0), maxReaders)); err != nil {
 		return err
 	}
@@ -68,6 +69,8 @@ func RunServer(ctx context.Context, network Network, config server.Config, doors
 	}
 	return nil
 }
+
+func (n *serverNode) tickServer(now clock.Instant) { n.server.Tick(now, stamp.At(time.Now())) }
 
 // Ready implements api.Oracle.
 func (n *serverNode) Ready() (err error) {

@@ -99,8 +99,8 @@ func TestFlappingServerWaitsLongerEachTime(t *testing.T) {
 func TestOperatorsChoiceStandsForAWhileAndAPinForGood(t *testing.T) {
 	s := begin(t, 4, 1, 8, 160)
 	s.pass(60)
-	s.do(catalog.Operation{Kind: catalog.Handover, Groups: []catalog.GroupID{2, 6, 3, 7, 4, 8}, Server: "s1"},
-		catalog.Operation{Kind: catalog.Pin, Groups: []catalog.GroupID{1, 2, 3, 5}})
+	s.do(catalog.Operation{Kind: catalog.Handover, Groups: []catalog.GroupID{2, 6, 3, 7, 4, 8}, Server: "s1"})
+	s.do(catalog.Operation{Kind: catalog.Pin, Groups: []catalog.GroupID{1, 2, 3, 5}})
 	s.wantStill(19, "an operator has just placed these groups")
 	s.kill(s.Groups[1].Members[1])
 	s.pass(60)

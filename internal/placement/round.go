@@ -55,12 +55,14 @@ type round struct {
 
 // discover adds the groups made since it last looked. IDs only rise.
 func (p *Planner) discover(c *catalog.Catalog) {
-	for p.newest < c.LastGroup {
-		if p.newest++; c.Groups[p.newest] != nil {
-			g := &group{id: p.newest}
-			p.groups, p.byID[g.id] = append(p.groups, g), g
-		}
+	if p.newest == c.LastGroup {
+		return
 	}
+	for _, record := range c.GroupsWhere(func(g *catalog.Group) bool { return g.ID > p.newest }) {
+		g := &group{id: record.ID}
+		p.groups, p.byID[g.id] = append(p.groups, g), g
+	}
+	p.newest = c.LastGroup
 }
 
 func (p *Planner) survey(in Input) *round {

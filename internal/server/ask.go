@@ -115,7 +115,10 @@ func (s *Server) consider(p *pending) next {
 // and ceiling are all checked in this step, after any wait.
 func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) next {
 	holder := s.life.holder
+	offset, suspended := s.view.OffsetOf(p.Tenant)
 	switch {
+	case suspended:
+		return p.wait(wire.Suspended, awaitChange)
 	case g.Seal.Covers(p.Tenant):
 		return p.wait(wire.Sealed, awaitChange)
 	case !holder.Holds(s.now):
@@ -135,7 +138,7 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) next {
 		s.traffic.paced++
 	}
 	reply := wire.Reply{
-		Verdict: wire.Issued, First: first,
+		Verdict: wire.Issued, First: first + offset,
 		Incarnation: s.life.incarnation, Clock: s.now, Tolerance: lease.Tolerance(holder.Length()),
 	}
 	if !p.Leased {

@@ -35,7 +35,7 @@ type storeLink struct {
 	behindSince clock.Instant // Since when a member has known of a change that we lack.
 	committed   catalog.Position
 
-	// The store's time, and when we heard it. A server never reads its own wall clock.
+	// The store's time, and when we heard it. Timestamps follow that, and never our own wall clock.
 	time   stamp.Timestamp
 	timeAt clock.Instant
 
@@ -47,6 +47,8 @@ type member struct {
 	heard   clock.Instant
 	led     bool
 	transit time.Duration // See wire.Promise.
+
+	clockQuery *wire.Mark // To be answered at the next tick, which brings a fresh reading of the wall clock.
 }
 
 func (l *storeLink) member(address catalog.Address) *member {
@@ -77,6 +79,15 @@ func (s *Server) realTime() stamp.Timestamp {
 		return 0
 	}
 	return s.store.time + stamp.Span(s.now.Sub(s.store.timeAt))
+}
+
+func (s *Server) answerClockQueries(wall stamp.Timestamp) {
+	for _, m := range s.store.members {
+		if m.clockQuery != nil {
+			s.send(m.address, &wire.Message{ClockAnswer: &wire.ClockAnswer{Incarnation: s.life.incarnation, Query: *m.clockQuery, Wall: wall}})
+			m.clockQuery = nil
+		}
+	}
 }
 
 func (s *Server) interval() time.Duration {

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/lease"
+	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -116,6 +117,8 @@ func (s *Server) Step(now clock.Instant, from catalog.Address, message *wire.Mes
 		s.follow(message.Deltas)
 	case message.Raised != nil && s.store.member(from) != nil:
 		s.raised(message.Raised)
+	case message.ClockQuery != nil && s.store.member(from) != nil:
+		s.store.member(from).clockQuery = message.ClockQuery
 	case message.Relay != nil:
 		request := *message.Relay
 		request.Leased, request.Quiet = false, false // Nobody would check our clock, and one hop is enough.
@@ -134,9 +137,10 @@ func (s *Server) Deadline() clock.Instant {
 	return deadline
 }
 
-// Tick runs the timers.
-func (s *Server) Tick(now clock.Instant) {
+// Tick runs the timers. Wall is this machine's wall clock, which the server only reports to the store.
+func (s *Server) Tick(now clock.Instant, wall stamp.Timestamp) {
 	s.now = now
+	s.answerClockQueries(wall)
 	if !s.ticked.Due(s.interval(), s.now) {
 		s.renewIfHurried()
 		return

@@ -80,7 +80,7 @@ func (s *story) promise(from ...catalog.Address) {
 
 func (s *story) pass(d time.Duration) {
 	s.at = s.at.Add(d)
-	s.Tick(s.at)
+	s.Tick(s.at, 0)
 }
 
 func (s *story) ask(request wire.Request) {

@@ -49,7 +49,7 @@ type costs struct {
 }
 
 func newCosts(b *testing.B, size Size) *costs {
-	c := &costs{b: b, World: NewWorld(Setup{Size: size, Seed: 1, Members: 5, Lease: lease.Default, Latency: ms / 4, Sync: ms})}
+	c := &costs{b: b, World: NewWorld(Setup{Size: size, Seed: 1, Members: 5, Zones: 3, Lease: lease.Default, Latency: ms / 4, Sync: ms})}
 	c.working = c.time
 	for _, m := range c.Servers[1:] {
 		m.launch = func(m *Machine) process { return tenantless{startServer(m).(*timestampServer)} }
@@ -95,7 +95,7 @@ func (c *costs) live() {
 	c.episode("rest", func() {}, func() bool { return c.now >= rested })
 	c.episode("status", func() { c.Members[0].do(func(now clock.Instant) { c.Members[0].member().Status(now) }) }, c.allLive)
 
-	victim, zone := c.Servers[1:2], where(c.Servers, func(m *Machine) bool { return m.index%zones == c.Servers[2].index%zones })
+	victim, zone := c.Servers[1:2], where(c.Servers, func(m *Machine) bool { return m.index%c.setup.Zones == c.Servers[2].index%c.setup.Zones })
 	c.episode("server dies", toAll(victim, (*Machine).Kill), c.revoked(victim))
 	c.episode("zone dies", toAll(zone, (*Machine).Kill), c.revoked(zone))
 	c.episode("all return", toAll(c.Servers, (*Machine).Start), c.allLive)

@@ -11,9 +11,9 @@
 //   - A tenant is called unknown only if it did not exist at some moment of the call,
 //     and is not served by a call that began after its deletion.
 //   - A call that begins after an advance was confirmed gets a value beyond it.
-//   - Unless most of the store's wall clocks were wrong at once, no timestamp is over ten
-//     minutes ahead of both true time and what an operator asked for.
-//   - No committed entry or confirmed operation is lost, except as allowed below.
+//   - No timestamp is over 7.5 s ahead of true time, beyond that tenant's own advances, the lead of
+//     a restored backup, and the lead that two machines' wall clocks have had at once.
+//   - No committed entry is lost, and no confirmed create or delete is undone, except as allowed below.
 //   - Catalogs are equal at equal positions and pass Verify, and nothing panics.
 //   - Service returns within 10 s, as set out below.
 //
@@ -30,8 +30,8 @@
 //  3. A disk is old if it has forgotten but still reads as a log, which damage to its last
 //     record also causes. A restart of the store may lose committed entries if a disk is old,
 //     and the store is not strict or a majority of disks have forgotten. Timestamps still do
-//     not go back, provided that no store member's wall clock is set back (one that ran ahead
-//     alone may be put right), no advance is forced, and --lease is not changed.
+//     not go back, provided that no more than one machine's wall clock is set back,
+//     no advance is forced, and --lease is not changed.
 //  4. If a disk is old while a majority have forgotten, every copy of an entry may be gone.
 //     Timestamps still do not go back, provided also that no tenant has been advanced.
 //
@@ -48,15 +48,14 @@
 //
 // Every other machine is left dead, paused, flapping, slow, lossy or partly cut off. Within
 // 10 s each tenant must then be served to old clients and to new ones: at once, and again when
-// every earlier lease has run out. If a server is left lossy or flapping, the second calls get
-// 10 s of their own, and one more client asks throughout, so that no outage may last longer.
+// every earlier lease has run out. If a server is left lossy or flapping, one more client asks
+// throughout, so that no outage may last longer. A flapping server fails afresh, so the second calls then get 10 s of their own.
 // Nothing is owed to a tenant if a change of members has meanwhile left its group with a running
 // primary and no healed member. After that the store has another 10 s to commit an operation.
-// Leases are 150 ms to 3 s, and between healed machines a message takes 6 ms at most and a sync 30 ms.
+// Leases are of any length that --lease accepts, and between healed machines a message takes 6 ms at most and a sync 30 ms.
 //
-// There is one excuse for a miss: a majority of disks hold a restart that has begun with a leap announced and not
-// made, and an unhealed member lacks that restart's log, is not running, or has a bad link to another. The 10 s then run
-// from when that was last so. If it still is at the miss, the unhealed members are healed, and nothing more is excused.
+// One tenant may wait for longer: one whose unconfirmed advance a restart of the store has found, while an unhealed member
+// lacks the log, is not running, or has a bad link. Those members are healed last, and that tenant is then owed service within 10 s.
 //
 // # What is left out
 //

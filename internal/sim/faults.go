@@ -26,7 +26,7 @@ var faults = []fault{
 	(*run).pause, (*run).freeze,
 	(*run).isolate, (*run).strand, (*run).partition, (*run).cutLinks, (*run).firewall, (*run).hide,
 	(*run).muffle, (*run).noise, (*run).echo,
-	(*run).slowDisk, (*run).hangDisk, (*run).swapDisk, (*run).swapDisk, (*run).rewind, (*run).relapse,
+	(*run).slowDisk, (*run).hangDisk, (*run).swapDisk, (*run).swapDisk, (*run).revert, (*run).rewind, (*run).relapse,
 	(*run).stepWall, (*run).stepWalls, (*run).changeLease,
 }
 
@@ -286,9 +286,17 @@ func (r *run) hangDisk(m *Machine) func() {
 	return m.MendDisk
 }
 
+// diskCopy is what a store member's disk held at some moment.
+type diskCopy struct {
+	file  []byte
+	taken time.Duration
+}
+
+func (r *run) copyDisk(m *Machine) diskCopy { return diskCopy{m.Backup(), r.now} }
+
 func (r *run) backUp() {
 	for _, m := range r.Members {
-		r.backups[m] = append(r.backups[m], m.Backup())
+		r.backups[m] = append(r.backups[m], r.copyDisk(m))
 	}
 }
 
@@ -310,10 +318,28 @@ func (r *run) swapDisk(m *Machine) func() {
 		file = slices.Clone(m.Backup()) // Damage to the last record passes for a torn write, so it makes an old disk.
 		file[r.rand.IntN(len(file))] ^= 1 << r.rand.IntN(8)
 	case len(r.backups[m]) > 0:
-		file = pick(r.rand, r.backups[m]...)
+		file = pick(r.rand, r.backups[m]...).file
 	}
 	m.SwapDisk(file)
 	return m.Start
+}
+
+// revert puts a store member's machine back to a snapshot: its disk and its wall clock are old together.
+func (r *run) revert(*Machine) func() {
+	m := r.wrongClock()
+	if m.drive == nil || len(r.backups[m]) == 0 || !r.mix.oldDisks || !r.mayForget(m) {
+		return nil
+	}
+	r.putBack(m, pick(r.rand, r.backups[m]...))
+	return m.Start
+}
+
+// putBack gives a member an old disk; and an old wall clock with it, if this is the machine whose clock may be wrong.
+func (r *run) putBack(m *Machine, old diskCopy) {
+	m.SwapDisk(old.file)
+	if m == r.wrongClock() {
+		m.SetWall(r.commonWallError + old.taken - r.now)
+	}
 }
 
 // rewind tries to make the store lose entries. A minority misses them; then the
@@ -321,7 +347,7 @@ func (r *run) swapDisk(m *Machine) func() {
 func (r *run) rewind(*Machine) func() {
 	members := shuffled(r.rand, r.Members)
 	laggards, swapped, holders := members[:r.majority()-1], members[r.majority()-1], members[r.majority():]
-	backup := swapped.Backup()
+	backup := r.copyDisk(swapped)
 	r.linger(7 * time.Second) // The restart waits seconds for the holders.
 	mend := r.Cut(laggards, r.Others(laggards...))
 	for _, write := range []func(){r.operate, r.moveAhead, r.moveAhead} {
@@ -333,7 +359,7 @@ func (r *run) rewind(*Machine) func() {
 			r.later(0, r.powerOff(pick(r.rand, r.Servers, r.Servers, some(r.rand, r.Servers))))
 		}
 		if r.mix.oldDisks && r.mayForget(swapped) {
-			swapped.SwapDisk(backup)
+			r.putBack(swapped, backup)
 		} else {
 			r.swapDisk(swapped)
 		}
@@ -350,11 +376,11 @@ func (r *run) relapse(*Machine) func() {
 	}
 	members := shuffled(r.rand, r.Members)
 	laggards, swapped, holders := members[:r.majority()-1], members[r.majority()-1:r.majority()], members[r.majority():]
-	backup, sides := swapped[0].Backup(), [][]*Machine{holders, laggards}
+	backup, sides := r.copyDisk(swapped[0]), [][]*Machine{holders, laggards}
 	restartWith := func(side []*Machine) {
 		r.powerOff(slices.Concat(r.Members, r.Servers))
 		if r.mix.oldDisks && r.mayForget(swapped[0]) {
-			swapped[0].SwapDisk(backup)
+			r.putBack(swapped[0], backup)
 		}
 		r.later(20*ms, func() { r.heal(slices.Concat(side, swapped, r.Servers)) })
 	}
@@ -378,38 +404,45 @@ func (r *run) changeLease(m *Machine) func() {
 	if r.mix.losesEntries {
 		return nil
 	}
-	r.setup.Lease = pick(r.rand, leases...)
+	r.setup.Lease = drawLease(r.rand)
 	r.tracef("set --lease to %v", r.setup.Lease)
 	return r.bounce(r.memberNear(m))
 }
 
-func (r *run) wallError() time.Duration {
-	ahead := pick(r.rand, time.Millisecond/2, time.Second, time.Minute, day, day)
-	if !r.mix.losesEntries && r.chance(0.5) {
-		return -ahead
-	}
-	return ahead
+func (r *run) wallStep() time.Duration {
+	return pick(r.rand, time.Millisecond/2, time.Second, time.Minute, day, day) * pick[time.Duration](r.rand, 1, -1)
 }
 
-// stepWall sets one clock wrong, always the same one. Only the store's members read theirs.
+// wrongClock returns the one machine of this run whose wall clock may be wrong by itself: a store member, or a server.
+func (r *run) wrongClock() *Machine { return r.machines[r.setup.Seed%uint64(len(r.Members)+1)] }
+
+// stepWall sets that machine's clock wrong, either way. It is put right at once, or at a reboot.
 func (r *run) stepWall(*Machine) func() {
-	m := r.Members[r.setup.Seed%uint64(len(r.Members))]
-	before := m.wallError
-	m.SetWall(before + r.wallError())
+	m := r.wrongClock()
+	m.SetWall(m.wallError + r.wallStep())
 	return func() {
-		if !r.mix.losesEntries || !r.judge.wallsMisled {
-			m.SetWall(0)
+		if r.chance(0.3) {
+			m.PowerOff()
+			r.later(r.outage(), m.Start)
 		}
+		m.SetWall(r.commonWallError)
 	}
 }
 
+// stepWalls sets many clocks wrong together. Where a restart may lose entries, all go forward, and stay there.
 func (r *run) stepWalls(*Machine) func() {
-	step := r.wallError()
-	for _, m := range r.Members {
+	step, machines := r.wallStep(), slices.Concat(r.Members, r.Servers)
+	if r.mix.losesEntries {
+		step = step.Abs()
+		r.commonWallError += step
+	} else {
+		machines = pick(r.rand, machines, r.Members, some(r.rand, machines))
+	}
+	for _, m := range machines {
 		m.SetWall(m.wallError + step)
 	}
 	return func() {
-		for _, m := range r.Members {
+		for _, m := range machines {
 			if !r.mix.losesEntries {
 				m.SetWall(0)
 			}

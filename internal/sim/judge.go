@@ -2,6 +2,7 @@ package sim
 
 import (
 	"hash/crc32"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -15,8 +16,11 @@ import (
 const (
 	never = time.Duration(math.MaxInt64)
 
-	// maxDrag is how far timestamps may lie beyond every excuse for them. Each restart of the store adds seconds.
-	maxDrag = 10 * time.Minute
+	// maxDrag is how far a timestamp may lie ahead of true time: a restart of the store takes groups 6 s
+	// ahead, by a clock that may be a second fast and still count as right.
+	maxDrag = 7500 * time.Millisecond
+	// restoreDrag is what a restore adds to that, beyond the lead of its backup.
+	restoreDrag = 9 * time.Second
 	// recordsPerComparison keeps a large catalog from being encoded at every entry.
 	recordsPerComparison = 100
 )
@@ -38,11 +42,16 @@ type judge struct {
 
 	initial  absence // Of the tenants that only Init has named.
 	absences map[catalog.TenantID]*absence
-	kept     []catalog.TenantID // Their creation was confirmed, and nobody deletes them.
-	advances map[catalog.TenantID][]advance
+	wanted   map[catalog.TenantID]wanted
+	advances map[catalog.TenantID]advances
 
-	ahead       time.Duration // The furthest beyond true time that an operator has asked for.
-	wallsMisled bool          // Most of the store's wall clocks have been wrong at once.
+	wallsAhead time.Duration // The furthest ahead that two machines' wall clocks have been at once.
+}
+
+// wanted is the last create or delete that was submitted for a tenant. Once it is confirmed, it must stay done.
+type wanted struct {
+	request           catalog.RequestID
+	exists, confirmed bool
 }
 
 // absence is the latest spell in which a tenant did not exist.
@@ -57,7 +66,7 @@ func (a *absence) update(exists bool, now time.Duration) {
 	}
 }
 
-type advance struct {
+type confirmedAdvance struct {
 	confirmed time.Duration
 	to        stamp.Timestamp
 }
@@ -69,7 +78,8 @@ func newJudge() judge {
 		terms:     map[catalog.Revision]uint64{},
 		initial:   absence{until: never},
 		absences:  map[catalog.TenantID]*absence{},
-		advances:  map[catalog.TenantID][]advance{},
+		wanted:    map[catalog.TenantID]wanted{},
+		advances:  map[catalog.TenantID]advances{},
 	}
 }
 
@@ -94,10 +104,46 @@ func (w *World) absenceOf(tenant catalog.TenantID) absence {
 	return absence{until: never}
 }
 
-// watch follows tenants that an operator is about to create or delete.
-func (w *World) watch(tenants []catalog.TenantID) {
-	for _, tenant := range tenants {
-		w.judge.absences[tenant] = new(w.absenceOf(tenant))
+// noteBegun notes an operator's command, however many times it is then submitted.
+func (w *World) noteBegun(op catalog.Operation) {
+	if op.To == 0 {
+		return
+	}
+	for _, tenant := range op.Tenants {
+		a := w.judge.advances[tenant]
+		a.begun++
+		w.judge.advances[tenant] = a
+	}
+}
+
+// noteSubmitted follows the tenants that an operation is about to create, delete or advance.
+func (w *World) noteSubmitted(request catalog.RequestID, op catalog.Operation) {
+	j := &w.judge
+	for _, tenant := range op.Tenants {
+		if op.Kind == catalog.Create || op.Kind == catalog.Delete {
+			j.absences[tenant] = new(w.absenceOf(tenant))
+			j.wanted[tenant] = wanted{request: request, exists: op.Kind == catalog.Create}
+		}
+		if op.To != 0 {
+			a, storeTime := j.advances[tenant], min(stamp.At(origin.Add(w.now)), w.Catalog().Horizon.Time)
+			a.ahead = max(a.ahead, op.To.Time().Sub(storeTime.Time()))
+			j.advances[tenant] = a
+		}
+	}
+}
+
+func (w *World) noteConfirmed(request catalog.RequestID, op catalog.Operation) {
+	j := &w.judge
+	for _, tenant := range op.Tenants {
+		if want := j.wanted[tenant]; want.request == request {
+			want.confirmed = true
+			j.wanted[tenant] = want
+		}
+		if op.To != 0 {
+			a := j.advances[tenant]
+			a.confirmed = append(a.confirmed, confirmedAdvance{w.now, op.To})
+			j.advances[tenant] = a
+		}
 	}
 }
 
@@ -119,19 +165,31 @@ func (w *World) record(call history.Call) {
 	if absent.until == never && absent.from < call.Sent {
 		w.failf("ghost tenant: it has not existed since %v\n  %v", absent.from, call)
 	}
-	for _, a := range j.advances[tenant] {
+	for _, a := range j.advances[tenant].confirmed {
 		if a.confirmed < call.Sent && first <= a.to {
 			w.failf("lost advance: one to %d was confirmed at %v\n  %v", a.to, a.confirmed, call)
 		}
 	}
-	if lead := first.Time().Sub(origin) - w.now; !j.wallsMisled && lead > j.ahead+maxDrag {
-		w.failf("dragged timestamp: it is %v ahead, though most clocks were right\n  %v", lead, call)
+	allowed := maxDrag + j.wallsAhead + j.advances[tenant].ahead
+	if w.setup.Restored != 0 {
+		allowed += w.setup.Restored + restoreDrag
+	}
+	if lead := first.Time().Sub(origin) - w.now; lead > allowed {
+		w.failf("dragged timestamp: it is %v ahead, and may be %v\n  %v", lead, allowed, call)
 	}
 }
 
+// noteWalls finds the second fastest clock. One fast clock must drag nothing along, and nor must any number of servers' alone.
 func (w *World) noteWalls() {
-	wrong := where(w.Members, func(m *Machine) bool { return m.wallError != 0 })
-	w.judge.wallsMisled = w.judge.wallsMisled || len(wrong) >= w.majority()
+	leads := []time.Duration{0}
+	for _, m := range w.Servers {
+		leads[0] = max(leads[0], m.wallError)
+	}
+	for _, m := range w.Members {
+		leads = append(leads, m.wallError)
+	}
+	slices.Sort(leads)
+	w.judge.wallsAhead = max(w.judge.wallsAhead, leads[len(leads)-2])
 }
 
 func (w *World) majority() int { return lease.Majority(len(w.Members)) }
@@ -177,8 +235,10 @@ func (w *World) advanceTo(m *Machine, c *catalog.Catalog) {
 		}
 		a.update(c.Owners[tenant] != 0, w.now)
 	}
-	if i := slices.IndexFunc(j.kept, func(t catalog.TenantID) bool { return c.Owners[t] == 0 }); i >= 0 && !j.excused {
-		w.failf("lost operation: the creation of tenant %d was confirmed", j.kept[i])
+	for _, tenant := range slices.Sorted(maps.Keys(j.wanted)) {
+		if want := j.wanted[tenant]; want.confirmed && want.exists != (c.Owners[tenant] != 0) && !j.excused {
+			w.failf("undone operation: operation %d on tenant %d was confirmed, and no other has been submitted since", want.request, tenant)
+		}
 	}
 	w.noticeChanges(c, before.applied.Revision)
 }

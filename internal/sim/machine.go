@@ -39,6 +39,7 @@ type Machine struct {
 	rate      float64
 	frozen    bool
 	wallError time.Duration
+	timeBias  time.Duration // See BiasTime.
 
 	paused  bool
 	backlog []func(clock.Instant) // What has arrived during the pause.
@@ -198,6 +199,14 @@ func (m *Machine) SetWall(ahead time.Duration) {
 	m.world.tracef("set the wall clock of %v %v ahead", m, ahead)
 	m.wallError = ahead
 	m.world.noteWalls()
+}
+
+// BiasTime makes a server take the store's time for so much later than it is. Order must not depend on
+// that time, but servers that agree on it hide a dropped floor: each starts at about the value where the
+// last one stopped. A server biased forward issues just below its ceilings, and one biased back just above its floors.
+func (m *Machine) BiasTime(bias time.Duration) {
+	m.world.tracef("bias the time of %v by %v", m, bias)
+	m.timeBias = bias
 }
 
 func (m *Machine) running() bool { return m.process != nil && !m.paused }

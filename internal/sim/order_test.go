@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/history"
 )
 
 // These stories try for a duplicate or backward timestamp. Every story is judged for those as it ends.
 
 func TestBlackoutNeverSendsATenantToALowerGroup(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	for _, order := range [][][]*Machine{{s.Servers, s.Members}, {s.Members, s.Servers}} {
 		each(s.Members, (*Machine).PowerOff)
 		each(s.Servers, (*Machine).PowerOff)
@@ -24,7 +25,7 @@ func TestBlackoutNeverSendsATenantToALowerGroup(t *testing.T) {
 }
 
 func TestServerWithAFrozenViewNeverGuessesAnOwner(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	stale, client := s.Primary(3), s.NewClient()
 	s.get(client, 3) // From now on the client asks this server the way.
 	s.disturb(stale, Noise{Loss: 1, Only: deltas})
@@ -35,7 +36,7 @@ func TestServerWithAFrozenViewNeverGuessesAnOwner(t *testing.T) {
 }
 
 func TestChangesOfOwnerArriveInAnyOrder(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	s.Disturb(s.Members, s.Servers, Noise{Repeat: 0.5, Late: 0.5, Delay: 200 * ms, Only: deltas})
 	for i := range 30 {
 		s.do(move(catalog.GroupID(1+i%3), 1, 2))
@@ -44,7 +45,7 @@ func TestChangesOfOwnerArriveInAnyOrder(t *testing.T) {
 }
 
 func TestEveryServerExpiresAndOneComesBack(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	each(s.Servers, (*Machine).Pause)
 	s.Run(5 * time.Second)
 	s.NewClient()
@@ -55,7 +56,7 @@ func TestEveryServerExpiresAndOneComesBack(t *testing.T) {
 }
 
 func TestTenantsListedInAnyOrderEndUpWhereAFreshLoadHasThem(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	s.do(move(3, 5, 1, 4, 1, 2))
 	s.served()
 	for _, m := range []*Machine{s.follower(), s.Primary(1)} {
@@ -67,7 +68,7 @@ func TestTenantsListedInAnyOrderEndUpWhereAFreshLoadHasThem(t *testing.T) {
 }
 
 func TestNewClientsVeryFirstCallIsRight(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	for i := range 10 {
 		s.begin(move(catalog.GroupID(1+i%3), 1))
 		s.get(s.NewClient(), 1)
@@ -75,7 +76,7 @@ func TestNewClientsVeryFirstCallIsRight(t *testing.T) {
 }
 
 func TestTwoProcessesUnderOneAddressNeverBothIssue(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	first := s.Primary(1)
 	twins := []*Machine{first, s.addMachine(string(first.Address), startServer)}
 	twins[1].Start()
@@ -88,7 +89,7 @@ func TestTwoProcessesUnderOneAddressNeverBothIssue(t *testing.T) {
 }
 
 func TestAdvanceIsNotConfirmedBehindThePrimarysBack(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	s.disturb(s.Primary(2), Noise{Loss: 1, Only: deltas})
 	op := s.advance(2, 2*time.Hour)
 	s.do(op)
@@ -96,7 +97,7 @@ func TestAdvanceIsNotConfirmedBehindThePrimarysBack(t *testing.T) {
 }
 
 func TestOldPrimarysWritesAndFarewellArriveAfterItsSuccessorsSuccessor(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	old := s.Primary(1)
 	mend := s.Disturb([]*Machine{old}, s.Members, Noise{Stall: true, Only: petitions})
 	s.Run(1500 * ms) // It asks for a raise,
@@ -112,7 +113,7 @@ func TestOldPrimarysWritesAndFarewellArriveAfterItsSuccessorsSuccessor(t *testin
 func TestPrimaryPausedPastItsLeaseWakesToQueuedRequests(t *testing.T) {
 	for name, stop := range map[string]func(*Machine){"its clock runs": (*Machine).Pause, "its clock freezes": (*Machine).Freeze} {
 		t.Run(name, func(t *testing.T) {
-			s := tell(t, withLease(3*time.Second))
+			s := tellOfOrder(t, withLease(3*time.Second))
 			old, loyal := s.Primary(1), s.NewClient()
 			s.get(loyal, 1)
 			stop(old)
@@ -129,7 +130,7 @@ func TestPrimaryPausedPastItsLeaseWakesToQueuedRequests(t *testing.T) {
 }
 
 func TestHandoverThereAndBackWithLateMessagesAndSlowDisks(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	a, b := s.Primary(1), s.standby(1)
 	each(s.Members, func(m *Machine) { m.SlowDisk(40 * ms) })
 	s.disturb(a, Noise{Repeat: 0.5, Late: 0.2, Delay: 2 * time.Second})
@@ -141,7 +142,7 @@ func TestHandoverThereAndBackWithLateMessagesAndSlowDisks(t *testing.T) {
 }
 
 func TestServerLeavesAtEveryStepOfATransfer(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	for step := range 24 {
 		leaver := s.Primary(1)
 		s.begin(move(s.group(1).ID%3+1, 1))
@@ -154,7 +155,7 @@ func TestServerLeavesAtEveryStepOfATransfer(t *testing.T) {
 }
 
 func TestHeirFailsAtEveryStepOfItsPromotionAndLeadsLater(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	for step := range 24 {
 		heir := s.standby(1)
 		s.begin(handover(1, heir))
@@ -169,7 +170,7 @@ func TestHeirFailsAtEveryStepOfItsPromotionAndLeadsLater(t *testing.T) {
 }
 
 func TestLeaseAloneDoesNotMakeAPrimary(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	heir, client := s.standby(1), s.NewClient()
 	mend := s.disturb(heir, Noise{Stall: true, Only: deltas})
 	s.do(handover(1, heir))
@@ -181,7 +182,7 @@ func TestLeaseAloneDoesNotMakeAPrimary(t *testing.T) {
 }
 
 func TestAdvanceDuringFailoversAndElections(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	for i := range 8 {
 		victim, op := pick(s.rand, s.Leader(), s.Primary(2)), s.advance(2, time.Duration(i+2)*time.Hour)
 		s.begin(op)
@@ -195,7 +196,7 @@ func TestAdvanceDuringFailoversAndElections(t *testing.T) {
 }
 
 func TestEveryWallClockStepsEitherWayAndByLessThanAMillisecond(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	for _, ahead := range []time.Duration{ms / 3, -ms / 3, -time.Hour, time.Minute, 0, -day} {
 		each(s.Members, func(m *Machine) { m.SetWall(ahead) })
 		s.Run(2 * time.Second)
@@ -207,7 +208,7 @@ func TestEveryWallClockStepsEitherWayAndByLessThanAMillisecond(t *testing.T) {
 }
 
 func TestMixedCountsThroughARelayShareNoValue(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	s.Cut([]*Machine{s.Primary(1)}, s.Clients)
 	s.undisturbed(5*time.Second, time.Second)
 }
@@ -215,7 +216,7 @@ func TestMixedCountsThroughARelayShareNoValue(t *testing.T) {
 func TestOneWrongClockDragsNoTimestampAlong(t *testing.T) {
 	for name, ahead := range map[string]time.Duration{"a day ahead": day, "a day behind": -day} {
 		t.Run(name, func(t *testing.T) {
-			s := tell(t)
+			s := tellOfOrder(t)
 			s.Members[0].SetWall(ahead)
 			s.Run(3 * time.Second)
 			s.Members[2].PowerOff() // Now the wrong clock is one of a bare majority.
@@ -229,7 +230,7 @@ func TestOneWrongClockDragsNoTimestampAlong(t *testing.T) {
 }
 
 func TestDisksFromBeforeTheClusterFormedDoNotFormAnother(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	young := NewWorld(s.setup) // The same world again, up to its first entry.
 	young.Await(recoveryLimit, func() bool {
 		return len(where(young.Members, func(m *Machine) bool { return m.drive.last().Revision == 2 })) == len(young.Members)
@@ -247,11 +248,11 @@ func TestDisksFromBeforeTheClusterFormedDoNotFormAnother(t *testing.T) {
 
 // The store may lose entries here, as nobody who is up has seen them. It must still not go back.
 func TestOldDiskCompletesAMajorityAndEveryWitnessIsGone(t *testing.T) {
-	s := tell(t)
+	s := tellOfOrder(t)
 	laggard, swapped := s.Members[0], s.Members[1]
 	laggard.PowerOff()
 	backup := swapped.Backup()
-	s.do(move(1, 2)) // Tenant 2 is now an hour ahead, and only lost entries will know.
+	s.do(move(1, 2)) // Tenant 2 is now close to the ceiling of group 1, and only lost entries will know.
 	s.served()
 	each(s.Members, (*Machine).PowerOff)
 	each(s.Servers, (*Machine).PowerOff)
@@ -261,4 +262,16 @@ func TestOldDiskCompletesAMajorityAndEveryWitnessIsGone(t *testing.T) {
 	s.Run(4 * time.Second)
 	s.served()
 	s.expect(s.group(2).ID == 2, "the move was not lost, so the story has missed its point")
+}
+
+func TestDeposedLeaderCannotConfirmThatItsCatalogIsCurrent(t *testing.T) {
+	s := tell(t)
+	deposed := s.Leader()
+	s.Cut([]*Machine{deposed}, s.followers())
+	var answers []error
+	deposed.do(func(now clock.Instant) {
+		deposed.member().ConfirmLead(now, func(err error) { answers = append(answers, err) })
+	})
+	s.Run(2 * time.Second)
+	s.expect(len(answers) == 1 && answers[0] != nil, "it answered %v", answers)
 }

@@ -24,7 +24,7 @@ const (
 func atPeak(t *testing.T, busy float64, queue time.Duration) peak {
 	t.Parallel()
 	size := Size{Servers: peakServers, Groups: 300, Tenants: 6000, Clients: peakClients}
-	p := peak{story: story{NewWorld(Setup{Size: size, Seed: 1, Members: 5, Lease: 250 * ms, Latency: ms, Sync: ms}), t}}
+	p := peak{story: story{NewWorld(Setup{Size: size, Seed: 1, Members: 5, Zones: 3, Lease: 250 * ms, Latency: ms, Sync: ms}), t}}
 	p.Form()
 	p.Run(20 * time.Second) // New groups are not moved at first.
 	for _, client := range p.Clients {
@@ -75,7 +75,7 @@ func TestOverloadAfterALostZoneIsBorneAndEndsWithItsCause(t *testing.T) {
 	for name, queue := range map[string]time.Duration{"short queue": 20 * ms, "long queue": 100 * ms, "endless queue": time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			p := atPeak(t, 0.7, queue)
-			zone := where(p.Servers, func(m *Machine) bool { return m.index%zones == 0 })
+			zone := where(p.Servers, func(m *Machine) bool { return m.index%p.setup.Zones == 0 })
 			each(zone, (*Machine).PowerOff)
 			p.offer(5 * time.Second)
 			each(zone, (*Machine).Start)

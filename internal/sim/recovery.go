@@ -43,18 +43,17 @@ func (r *run) recover() {
 	r.tracef("service is owed through %v and %v", members, servers)
 	healthy := slices.Concat(members, servers, r.Clients)
 	r.heal(healthy)
+	s := &r.suspensions
+	s.tenants = map[catalog.TenantID]bool{}
 	for _, m := range r.Others(healthy...) {
-		if undo := r.abandon(m, servers); m.drive != nil {
-			r.doubt.missing, r.doubt.undo = append(r.doubt.missing, m), append(r.doubt.undo, undo)
+		undo := r.abandon(m, servers)
+		if m.drive != nil {
+			s.missing, s.undo = append(s.missing, m), append(s.undo, undo)
 		}
 	}
-	r.watchDoubt()
-	for began := r.now; ; began = r.endDoubt() {
-		r.missed = false
-		if r.demandAll(began, tenants, newcomers, veterans, servers); !r.missed || r.failure != nil {
-			return
-		}
-	}
+	r.watchSuspensions()
+	r.demandAll(tenants, newcomers, veterans, servers)
+	r.endSuspensions(servers)
 }
 
 // newClients starts enough clients for two rounds of demands.
@@ -65,9 +64,9 @@ func (r *run) newClients(tenants int) (clients []*Machine) {
 	return clients
 }
 
-// demandAll demands all that is owed from the time that the 10 s began. It gives up at a miss that is excused.
-func (r *run) demandAll(began time.Duration, tenants []catalog.TenantID, newcomers, veterans, servers []*Machine) {
-	endVigil := func() {}
+// demandAll demands all that is owed within 10 s from now.
+func (r *run) demandAll(tenants []catalog.TenantID, newcomers, veterans, servers []*Machine) {
+	began, endVigil := r.now, func() {}
 	if r.flaky {
 		endVigil = r.vigil(tenants[:min(len(tenants), tenantsPerClient)], servers)
 	}
@@ -75,22 +74,18 @@ func (r *run) demandAll(began time.Duration, tenants []catalog.TenantID, newcome
 	for round, from := range []time.Duration{0, 2 * lease.Outlast(r.setup.Lease)} {
 		r.Run(max(began+from-r.now, 0))
 		clients := newcomers[round*len(newcomers)/2:][:len(newcomers)/2]
-		if r.flaky {
-			began = r.now // Such a server can fail afresh at any time, and then the 10 s begin again.
+		if r.flapping {
+			began = r.now // Such a server may have failed afresh just now, and its lease must run out again. The vigil times that.
 		}
-		if r.demand(began+recoveryLimit-r.now, tenants, clients, veterans, servers); r.missed {
-			break
-		}
+		r.demand(began+recoveryLimit-r.now, tenants, clients, veterans, servers)
 	}
-	if endVigil(); r.missed {
-		return
-	}
+	endVigil()
 	op := catalog.Operation{Kind: catalog.Create, Tenants: []catalog.TenantID{r.newTenant()}}
 	if r.judge.excused && r.Catalog().Initial.Groups == 0 {
 		op = r.initOperation() // A restart from old disks has lost it, and there is no group to create a tenant in.
 	}
 	if _, ok := r.Do(recoveryLimit, op); !ok {
-		r.missf("no store: it accepted no operation within %v", recoveryLimit)
+		r.failf("no store: it accepted no operation within %v", recoveryLimit)
 	}
 }
 
@@ -145,6 +140,7 @@ func (r *run) abandon(m *Machine, servers []*Machine) (undo func()) {
 	const lossy, flapping, fates = 11, 12, 14
 	fate := r.rand.IntN(fates)
 	r.flaky = r.flaky || m.drive == nil && (fate == lossy || fate == flapping)
+	r.flapping = r.flapping || m.drive == nil && fate == flapping
 	switch fate {
 	case 0:
 		m.Kill()
@@ -221,13 +217,13 @@ func (r *run) demand(limit time.Duration, tenants []catalog.TenantID, newcomers,
 	unserved := func(call *Call) bool { return call.Outcome == history.GaveUp }
 	group := func(call *Call) *catalog.Group { return r.Catalog().GroupOf(catalog.TenantID(call.Tenant)) }
 	for end := r.now + limit; !r.Await(min(end-r.now, time.Second/4), func() bool { return waiting == 0 }) && r.failure == nil; {
-		if calls = where(calls, func(call *Call) bool { return unserved(call) && !r.outOfReach(group(call), servers) }); r.now >= end || len(calls) == 0 {
+		if calls = where(calls, func(call *Call) bool { return unserved(call) && r.owes(catalog.TenantID(call.Tenant), servers) }); r.now >= end || len(calls) == 0 {
 			break
 		}
 	}
 	for _, call := range calls {
 		if g := group(call); unserved(call) {
-			r.missf("no service: %v got no answer for tenant %d within %v of the healing; its group is %+v",
+			r.failf("no service: %v got no answer for tenant %d within %v of the healing; its group is %+v",
 				r.machines[call.Client], call.Tenant, recoveryLimit, g)
 		}
 	}
@@ -241,9 +237,9 @@ func (r *run) vigil(tenants []catalog.TenantID, servers []*Machine) (end func())
 	ask = func(tenant catalog.TenantID) {
 		watcher.Call(tenant, 1, recoveryLimit).then = func(call *Call) {
 			switch g := r.Catalog().GroupOf(tenant); {
-			case ended || r.outOfReach(g, servers):
+			case ended || !r.owes(tenant, servers):
 			case call.Outcome == history.GaveUp:
-				r.missf("no service: tenant %d got no answer for %v on end; its group is %+v", tenant, recoveryLimit, g)
+				r.failf("no service: tenant %d got no answer for %v on end; its group is %+v", tenant, recoveryLimit, g)
 			default:
 				r.After(vigilPause, func() { ask(tenant) })
 			}
@@ -253,6 +249,11 @@ func (r *run) vigil(tenants []catalog.TenantID, servers []*Machine) (end func())
 		r.After(r.about(time.Millisecond), func() { ask(tenant) })
 	}
 	return func() { ended = true }
+}
+
+// owes reports whether service is still owed to a tenant through the servers that were healed.
+func (r *run) owes(tenant catalog.TenantID, healed []*Machine) bool {
+	return !r.suspensions.tenants[tenant] && !r.outOfReach(r.Catalog().GroupOf(tenant), healed)
 }
 
 // outOfReach reports whether a change since the healing has left a group with a live primary but no healed member.

@@ -8,7 +8,9 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/server"
+	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/store"
+	"github.com/ledgerline/tso/internal/wire"
 )
 
 // These are as in package node.
@@ -17,8 +19,6 @@ const (
 	leaveTimeout  = 3 * time.Second
 	linger        = 200 * time.Millisecond
 )
-
-const zones = 3
 
 // member is a store member's shell.
 type member struct {
@@ -99,12 +99,26 @@ type timestampServer struct {
 
 func startServer(m *Machine) process {
 	w := m.world
+	var zone string
+	if w.setup.Zones > 0 {
+		zone = fmt.Sprint("zone", m.index%w.setup.Zones)
+	}
 	return &timestampServer{machine: m, Server: assert.Must(server.New(server.Config{
-		Self: m.Address, Zone: fmt.Sprint("zone", m.index%zones), Store: w.store, Rand: w.newRand(), Log: m.logger(),
+		Self: m.Address, Zone: zone, Store: w.store, Rand: w.newRand(), Log: m.logger(),
 	}))}
 }
 
-func (p *timestampServer) tick(now clock.Instant) { p.Tick(now) }
+// Step gives the server the store's time as its machine is set to mishear it.
+func (p *timestampServer) Step(now clock.Instant, from catalog.Address, message *wire.Message) {
+	if bias := p.machine.timeBias; bias != 0 && message.Promise != nil && message.Promise.Time != 0 {
+		promise := *message.Promise
+		promise.Time = stamp.At(promise.Time.Time().Add(bias))
+		message = &wire.Message{Cluster: message.Cluster, Promise: &promise}
+	}
+	p.Server.Step(now, from, message)
+}
+
+func (p *timestampServer) tick(now clock.Instant) { p.Tick(now, p.machine.wall()) }
 
 func (p *timestampServer) flush(clock.Instant) { p.machine.post(&p.Outbox) }
 

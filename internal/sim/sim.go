@@ -24,7 +24,7 @@ type Result struct {
 	Issued    int  // Calls that got timestamps.
 	Owed      bool // Service was owed at the end, and was demanded.
 	Excused   bool // The store restarted from disks that were allowed to lose entries.
-	Doubted   bool // A restart had to wait for a member because of an advance, so the 10 s ran from that member's return.
+	Suspended bool // A restart found a tenant's advance unfinished, so that tenant's 10 s ran from a missing member's return.
 }
 
 // Replay returns the command that repeats the run.
@@ -39,18 +39,21 @@ func (r Result) Replay() string {
 // run is a world in the hands of a seed.
 type run struct {
 	*World
-	mix   mix
-	calm  bool // The faults have ended.
-	owed  bool
-	flaky bool // A server has been left lossy or flapping.
+	mix      mix
+	calm     bool // The faults have ended.
+	owed     bool
+	flaky    bool // A server has been left lossy or flapping.
+	flapping bool // One has been left flapping.
 
-	doubt  doubt
-	missed bool // A deadline was missed, and excused.
+	suspensions suspensions
+	suspended   bool
+
+	commonWallError time.Duration // By which every machine's wall clock has been stepped for good.
 
 	hot                 []catalog.TenantID
 	lastTenant, created catalog.TenantID // Tenants beyond the last are created once, and never deleted.
 
-	backups  map[*Machine][][]byte
+	backups  map[*Machine][]diskCopy
 	end      time.Duration // Of the faults.
 	hush     time.Duration // No fault begins before it.
 	aimed    time.Duration // When a fault was last aimed.
@@ -66,11 +69,11 @@ func Run(seed uint64, size Size, trace io.Writer) Result {
 		fmt.Fprintf(trace, "%+v\n", setup)
 	}
 	setup.Trace = trace
-	r := &run{World: NewWorld(setup), backups: map[*Machine][][]byte{}}
+	r := &run{World: NewWorld(setup), backups: map[*Machine][]diskCopy{}}
 	r.guard(r.play)
 	result := Result{
 		Seed: seed, Size: size, Err: r.Verdict(),
-		Digest: r.digest, Simulated: r.now, Events: r.events, Faults: r.faults, Owed: r.owed, Excused: r.judge.excused, Doubted: r.doubt.waited,
+		Digest: r.digest, Simulated: r.now, Events: r.events, Faults: r.faults, Owed: r.owed, Excused: r.judge.excused, Suspended: r.suspended,
 	}
 	for _, call := range r.judge.calls {
 		if call.Outcome == history.Issued {
@@ -83,9 +86,17 @@ func Run(seed uint64, size Size, trace io.Writer) Result {
 func (r *run) play() {
 	r.mix = r.drawMix()
 	r.tracef("%+v", r.mix.limits)
+	if r.mix.biased {
+		for _, m := range r.Servers {
+			m.BiasTime(pick(r.rand, time.Hour, -time.Hour, 0))
+		}
+	}
 	r.startWorkload()
 	if !r.mix.early {
 		r.Form()
+		if r.setup.Restored != 0 {
+			r.Run(200 * ms) // Every disk saves the restore. To repeat a lost one, an operator would need --advanced-to.
+		}
 		r.backUp()
 		if r.mix.headStart {
 			r.Do(time.Second, r.advance(r.tenant()))

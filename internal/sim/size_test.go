@@ -10,7 +10,7 @@ import (
 // beforeInit returns a cluster whose first view will be about 2 MB.
 func beforeInit(t *testing.T) story {
 	t.Parallel()
-	s := story{NewWorld(Setup{Size: Size{Servers: 4, Groups: 10_000, Tenants: 200_000}, Seed: 1, Members: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
+	s := story{NewWorld(Setup{Size: Size{Servers: 4, Groups: 10_000, Tenants: 200_000}, Seed: 1, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
 	s.until("every server has registered", func() bool { return len(s.Catalog().Servers) == len(s.Servers) })
 	s.Run(500 * ms)
 	return s

@@ -39,7 +39,9 @@ func (p *restorable) both(event func(*server.Server)) {
 	}
 }
 
-func (p *restorable) tick(now clock.Instant) { p.both(func(s *server.Server) { s.Tick(now) }) }
+func (p *restorable) tick(now clock.Instant) {
+	p.both(func(s *server.Server) { s.Tick(now, p.machine.wall()) })
+}
 
 func (p *restorable) Step(now clock.Instant, from catalog.Address, message *wire.Message) {
 	p.both(func(s *server.Server) { s.Step(now, from, message) })

@@ -18,7 +18,8 @@ var (
 )
 
 // story is a world that a test drives by hand. It has three groups, with tenants 1 and 4
-// in the first, and so on; the first is an hour ahead, so that losing its floor would show.
+// in the first, and so on. Tenant 1 has been advanced by an hour, so that losing its offset would show;
+// and its first primary issues just below its ceilings, so that losing a floor would show.
 // Clients ask throughout, and all that they get is judged when the story ends.
 type story struct {
 	*World
@@ -29,7 +30,7 @@ func tell(t *testing.T, changes ...func(*Setup)) story {
 	t.Parallel()
 	setup := Setup{
 		Size: Size{Servers: 4, Groups: 3, Tenants: 6, Clients: 3},
-		Seed: *storySeed, Members: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, CompactBytes: 1,
+		Seed: *storySeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, CompactBytes: 1,
 	}
 	for _, change := range changes {
 		change(&setup)
@@ -46,10 +47,18 @@ func tell(t *testing.T, changes ...func(*Setup)) story {
 	s.Form()
 	s.do(catalog.Operation{Kind: catalog.Pause})
 	s.do(s.advance(1, time.Hour))
+	s.Primary(1).BiasTime(time.Hour)
 	for _, m := range s.Clients {
 		s.keepAsking(m)
 	}
 	s.served()
+	return s
+}
+
+// tellOfOrder is tell with no help from the clock: all servers but that first primary count up from their floors.
+func tellOfOrder(t *testing.T, changes ...func(*Setup)) story {
+	s := tell(t, changes...)
+	each(where(s.Servers, func(m *Machine) bool { return m.timeBias == 0 }), func(m *Machine) { m.BiasTime(-time.Hour) })
 	return s
 }
 

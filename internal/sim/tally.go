@@ -7,9 +7,9 @@ import (
 
 // Tally sums up many runs.
 type Tally struct {
-	Runs, Failures, Owed, Excused, Doubted int
-	Events, Faults, Issued                 int
-	Simulated                              time.Duration
+	Runs, Failures, Owed, Excused, Suspended int
+	Events, Faults, Issued                   int
+	Simulated                                time.Duration
 }
 
 // Add counts one run.
@@ -23,13 +23,13 @@ func (t *Tally) Add(r Result) {
 	count(&t.Failures, r.Err != nil)
 	count(&t.Owed, r.Owed)
 	count(&t.Excused, r.Excused)
-	count(&t.Doubted, r.Doubted)
+	count(&t.Suspended, r.Suspended)
 	t.Events, t.Faults, t.Issued = t.Events+r.Events, t.Faults+r.Faults, t.Issued+r.Issued
 	t.Simulated += r.Simulated
 }
 
 func (t Tally) String() string {
 	return fmt.Sprintf("%d runs, %d failed; %v simulated, %d events, %d faults, %d calls served; "+
-		"service was owed at the end of %d, %d restarted the store from an old disk, and %d waited for a member that an advance had lost",
-		t.Runs, t.Failures, t.Simulated.Round(time.Second), t.Events, t.Faults, t.Issued, t.Owed, t.Excused, t.Doubted)
+		"service was owed at the end of %d, %d restarted the store from an old disk, and %d suspended a tenant during its advance",
+		t.Runs, t.Failures, t.Simulated.Round(time.Second), t.Events, t.Faults, t.Issued, t.Owed, t.Excused, t.Suspended)
 }

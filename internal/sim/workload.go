@@ -104,14 +104,10 @@ func (r *run) operate() {
 		m.do(func(now clock.Instant) { _, _ = m.member().Rebalance(now, request, placement.Thorough) })
 	}
 	op := r.operation(pick(r.rand, r.mix.kinds...))
-	keep := op.Kind == catalog.Create && r.chance(0.3)
-	if keep {
+	if op.Kind == catalog.Create && r.chance(0.3) {
 		op.Tenants = []catalog.TenantID{r.newTenant()}
 	}
-	r.Submit(op, func(outcome catalog.Outcome) {
-		if outcome.Err == nil && keep {
-			r.judge.kept = append(r.judge.kept, op.Tenants...)
-		}
+	r.Submit(op, func(catalog.Outcome) {
 		for _, tenant := range op.Tenants {
 			r.probe(tenant)
 		}
@@ -154,6 +150,10 @@ func (r *run) operation(kind catalog.Kind) catalog.Operation {
 		return r.initOperation()
 	case catalog.Create:
 		op.Tenants, op.Target = tenants, pick(r.rand, 0, group(r.tenant()))
+		if r.mix.advances && r.chance(0.3) {
+			above := r.advance(tenant)
+			op.To, op.Force = above.To, above.Force
+		}
 	case catalog.Delete:
 		op.Tenants = tenants
 	case catalog.Move:
@@ -179,7 +179,7 @@ func (r *run) operation(kind catalog.Kind) catalog.Operation {
 }
 
 func (r *run) advance(tenant catalog.TenantID) catalog.Operation {
-	ahead := pick(r.rand, 0, 5*time.Second, time.Hour, time.Hour+r.judge.ahead)
+	ahead := pick(r.rand, 0, 2*time.Second, 5*time.Second, time.Hour, time.Hour+r.judge.advances[tenant].ahead)
 	return catalog.Operation{
 		Kind: catalog.Advance, Tenants: []catalog.TenantID{tenant}, To: stamp.At(origin.Add(r.now + ahead)),
 		Force: !r.mix.losesEntries && r.chance(0.5),

@@ -29,7 +29,10 @@ type Setup struct {
 	Lease        time.Duration
 	CompactBytes int
 	Placement    placement.Config
-	Confirmed    bool // Every client asks for confirmed replies.
+	Zones        int // That servers are dealt to. Zero gives them none.
+	// Restored forms the cluster from a backup whose horizon is so far ahead of true time, unless it is zero.
+	Restored  time.Duration
+	Confirmed bool // Every client asks for confirmed replies.
 
 	Latency time.Duration // One way, when the network is well.
 	Sync    time.Duration // Of a disk that is well.

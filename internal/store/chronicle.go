@@ -105,6 +105,30 @@ func (m *Member) narrate(d *catalog.Delta) {
 	}
 }
 
+// narrateOffsets logs how far an entry has advanced tenants, which a restore must be told; or that it has suspended some.
+// Every member logs it, since the leader's machine may be the one that is lost.
+func (m *Member) narrateOffsets(d *catalog.Delta) {
+	var furthest catalog.Offset
+	advanced, suspended := 0, 0
+	for _, record := range d.Offsets {
+		switch {
+		case record.Suspended:
+			suspended++
+		case record.Announced == 0:
+			advanced++
+			if record.InUse > furthest.InUse {
+				furthest = record
+			}
+		}
+	}
+	if advanced > 0 {
+		m.config.Log.Info("an advance took effect", "tenants", advanced, "furthest", furthest.Tenant, "advanced_to", uint64(m.catalog.Horizon.Time+furthest.InUse))
+	}
+	if suspended > 0 {
+		m.config.Log.Warn("the store restarted during an advance; its tenants are suspended until every member is up", "tenants", suspended)
+	}
+}
+
 func (m *Member) beginFailover(c *contact, lease time.Duration, groups int) {
 	why := "it is silent"
 	if c.failing, c.led = c.heard, groups; !c.well {

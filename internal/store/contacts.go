@@ -74,6 +74,8 @@ type contact struct {
 	sent     catalog.Position // How far we have sent them.
 	resendAt clock.Instant
 
+	clock wallReading // Only asked for while the members' clocks disagree.
+
 	// For the chronicle.
 	rate     uint64 // In its latest report.
 	reported clock.Instant
@@ -128,6 +130,7 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 	c.view, c.follows = catalog.Later(c.view, renew.View), renew.Follow
 	transit := m.transitOf(m.lacking(c.view)...)
 	m.observe(c, s, renew.Well, transit)
+	m.askClock(c)
 	if !m.serving() {
 		return
 	}

@@ -67,6 +67,7 @@ func (m *Member) publish(d *catalog.Delta) {
 		m.expect(&d.Servers[i])
 	}
 	m.narrate(d)
+	m.narrateOffsets(d)
 	for _, c := range m.contacts.all {
 		if c.follows && m.serving() && c.heard.Within(time.Second, m.now) {
 			m.sendDeltas(c, catalog.Later(c.view, c.sent))

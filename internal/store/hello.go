@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/lease"
-	"github.com/ledgerline/tso/internal/stamp"
 	"github.com/ledgerline/tso/internal/wire"
 )
 
@@ -16,8 +15,6 @@ const (
 	helloInterval = 50 * time.Millisecond
 	// reachTimeout is the silence after which a member counts as unreachable.
 	reachTimeout = 500 * time.Millisecond
-	// wallTimeout is how long a reading of another member's wall clock is extrapolated.
-	wallTimeout = 5 * time.Second
 )
 
 // peer is what this member knows of one member, which may be itself.
@@ -72,7 +69,7 @@ func (m *Member) mark() wire.Mark { return wire.Mark{Nonce: m.start.nonce, Sent:
 func (m *Member) tickHello() {
 	old := m.self.hello
 	hello := wire.Hello{
-		Mark: m.mark(), Peers: m.config.Peers, Wall: old.Wall,
+		Mark: m.mark(), Peers: m.config.Peers, Wall: old.Wall, ServerWall: m.serverClocks.fastest.wall,
 		Direct: m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Sound: m.feelsSound(),
 		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, Led: m.led(), Unpromised: m.grantor.Unpromised(m.now),
 		Term: m.log.hard.GetTerm(), Last: m.log.last, Committed: m.catalog.Applied,
@@ -142,20 +139,4 @@ func (m *Member) stranger(p *peer, why string) {
 	if m.count(func(p *peer) bool { return p.strange }) >= m.majority() {
 		m.failure = fmt.Errorf("this member is not of the same cluster as %s: %s; check --peers and --data", p.address, why)
 	}
-}
-
-// time returns what a majority of the members' wall clocks have reached, so that
-// no one clock can drag ceilings ahead. It is zero if too few have been heard.
-func (m *Member) time() stamp.Timestamp {
-	walls := make([]stamp.Timestamp, 0, 5)
-	for _, p := range m.peers {
-		if p.heard.Within(wallTimeout, m.now) {
-			walls = append(walls, p.hello.Wall+stamp.Span(m.now.Sub(p.heard)))
-		}
-	}
-	if len(walls) < m.majority() {
-		return 0
-	}
-	slices.Sort(walls)
-	return walls[len(walls)-m.majority()]
 }

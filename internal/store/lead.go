@@ -11,15 +11,14 @@ import (
 
 // duties is what a leader has in hand. A new leader starts afresh: all progress is in the catalog.
 type duties struct {
-	complete     bool // See holdsEveryLog.
 	vacantSince  clock.Instant
 	vacantLooked clock.Instant
-	stepped      clock.Instant // When the horizon last took a step.
+	stamped      clock.Instant // When this leader last proposed a command.
 	submissions  submissions
 	balancer     balancer
 
 	// Each is true while an entry of its kind is on its way through the log.
-	restart, revoking, revoked, adopt, held, retract, round bool
+	restart, revoking, revoked, adopt, saved, round bool
 }
 
 func (d *duties) applied(command *catalog.Command) {
@@ -27,8 +26,7 @@ func (d *duties) applied(command *catalog.Command) {
 	d.revoking = d.revoking && command.Revoking == nil
 	d.revoked = d.revoked && command.Revoked == nil
 	d.adopt = d.adopt && command.Adopt == nil
-	d.held = d.held && command.Held == nil
-	d.retract = d.retract && command.Retract == nil
+	d.saved = d.saved && command.Saved == nil
 	switch {
 	case command.Submit == nil:
 	case command.Submit.Request == 0:
@@ -49,7 +47,7 @@ func (m *Member) lead() {
 	}
 	m.revoke()
 	m.adoptVacant()
-	m.stepHorizon()
+	m.reportSaved()
 	m.proposeWaiting()
 	m.balance()
 }
@@ -64,14 +62,10 @@ func (m *Member) proposeOnce(pending *bool, command *catalog.Command) {
 // the promises of a majority that has done so have run out, no server holds a lease,
 // not even one that only lost entries knew of.
 func (m *Member) openEra() {
-	if m.inDoubt() {
-		m.explainDoubt()
-		return
-	}
 	d := &m.role.duties
 	era, wait := catalog.EraOf(m.catalog.Applied.Term), lease.Outlast(m.longestLease())
 	released := func(p *peer) bool { return catalog.EraOf(p.hello.Term) == era && p.hello.Unpromised >= wait }
-	restart := &catalog.Restart{Complete: d.complete}
+	restart := &catalog.Restart{}
 	if m.catalog.Cluster == 0 {
 		restart.Cluster, restart.Peers = catalog.ClusterID(m.config.Rand.Uint64()|1), m.config.Peers
 	} else if m.count(released) < m.majority() {

@@ -77,11 +77,12 @@ type Member struct {
 	self    *peer
 	start   start // See rejoin.go.
 
-	grantor   *lease.Grantor
-	contacts  contacts
-	feed      feed
-	reads     reads
-	chronicle chronicle
+	grantor      *lease.Grantor
+	contacts     contacts
+	serverClocks serverClocks // See time.go.
+	feed         feed
+	reads        reads
+	chronicle    chronicle
 }
 
 // New returns a member that has just started, with whatever its disk holds.
@@ -152,6 +153,8 @@ func (m *Member) stepServer(from catalog.Address, message *wire.Message) {
 		m.petitioned(*message.Petition)
 	case message.Load != nil && message.Load.Server == from:
 		m.reported(message.Load)
+	case message.ClockAnswer != nil:
+		m.clockAnswered(from, message.ClockAnswer)
 	case message.Relay != nil:
 		m.ask(*message.Relay, wire.Relayer(from))
 	}
@@ -164,6 +167,7 @@ func (m *Member) Deadline() clock.Instant { return m.tickAt }
 func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
 	m.now, m.ticked, m.tickAt = now, now, now.Add(tickInterval)
 	m.self.hello.Wall, m.self.heard = wall, now
+	m.tallyServerClocks()
 	m.tickRejoin()
 	m.tickRaft()
 	m.tickHello()

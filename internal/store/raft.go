@@ -84,8 +84,6 @@ func (m *Member) led() bool {
 	switch leader := m.role.leader; {
 	case leader == nil || !m.role.progress.Within(stallLimit, m.now):
 		return false
-	case m.inDoubt():
-		return false // So that the member that it waits for does not wait to be admitted.
 	case leader == m.self:
 		return m.count(func(p *peer) bool { return m.reachable(p) && inRaft(p) }) >= m.majority()
 	default:
@@ -255,7 +253,7 @@ func (m *Member) setLeader(id uint64) {
 		m.resetElection()
 	}
 	m.role.leader, m.role.progress = leader, m.now
-	m.role.duties = duties{complete: leader == m.self && m.holdsEveryLog()}
+	m.role.duties = duties{}
 	m.role.duties.balancer.planner = placement.New(m.config.Placement)
 	if leader != nil {
 		m.config.Log.Info("the store has a leader", "leader", leader.address)
@@ -328,7 +326,7 @@ func (m *Member) forward(command *catalog.Command) {
 // propose stamps a command and appends it to the leader's log, and reports whether it could.
 func (m *Member) propose(command *catalog.Command) bool {
 	stamped := *command
-	if stamped.Time = m.time(); stamped.Time == 0 {
+	if !m.stampTime(&stamped) {
 		return false
 	}
 	if command.NamesHeirs() {

@@ -38,7 +38,7 @@ const (
 	// witnessWait gives servers time to report what they have seen committed.
 	witnessWait = 500 * time.Millisecond
 	// absentWait is how long a majority waits for the other members, or for an election without us.
-	// It must also outlast a step of the horizon (catalog/leap.go), or a second restart could end below the first.
+	// It must also exceed catalog.ClockSkew, or a second restart could end below the first.
 	absentWait = 2 * time.Second
 	// bestLogWait is how long a restart holds out for the best log that it can see.
 	bestLogWait = 1500 * time.Millisecond
@@ -103,7 +103,7 @@ func (m *Member) tickRejoin() {
 		m.start.stuckSince = 0
 	case m.start.stuckSince == 0:
 		m.start.stuckSince = m.now
-	case m.now.Sub(m.start.stuckSince) >= wait && m.needsNewcomers(inRaft):
+	case m.now.Sub(m.start.stuckSince) >= wait && m.needsNewcomers(inRaft) && m.latestTime() != 0:
 		m.restart()
 	}
 }
@@ -224,7 +224,7 @@ func (m *Member) restartWait() (wait time.Duration, possible bool) {
 
 func (m *Member) restart() {
 	// Lost entries may have had terms that nobody here has seen. The clock is above those too.
-	era := catalog.Era(m.time() / eraGrain)
+	era := catalog.Era(m.latestTime() / eraGrain)
 	for _, p := range m.peers {
 		era = max(era, catalog.EraOf(p.hello.Term)+1)
 	}
@@ -292,12 +292,4 @@ func (m *Member) electable(term uint64, last catalog.Position) bool {
 
 func (m *Member) noLogAfter(last catalog.Position) bool {
 	return m.count(func(p *peer) bool { return m.reachable(p) && last.Before(p.hello.Last) }) == 0
-}
-
-// holdsEveryLog reports, at the moment of election, whether no member can have a
-// committed entry that we lack. An empty disk, or an earlier attempt at this
-// restart, leaves no way to tell.
-func (m *Member) holdsEveryLog() bool {
-	return catalog.EraOf(m.log.last.Term) == m.catalog.Era && m.noLogAfter(m.log.last) &&
-		m.all(func(p *peer) bool { return m.reachable(p) && p.hello.Last != genesis })
 }

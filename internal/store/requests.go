@@ -18,15 +18,14 @@ const (
 	readTimeout = 500 * time.Millisecond
 )
 
-// reads are requests for tenants that our catalog lacks. It may only be stale, so
-// they wait until it has reached whatever was committed when they arrived.
+// reads are questions that a stale catalog could answer wrongly, such as whether a tenant exists. Each
+// waits until our catalog has reached whatever was committed when it was asked: Raft's ReadIndex.
 type reads struct {
 	waiting []*read
 }
 
 type read struct {
-	request wire.Request
-	asker   wire.Asker
+	done    func(current bool)
 	arrived clock.Instant
 	token   []byte
 	index   catalog.Revision // Zero until the leader has confirmed one.
@@ -52,10 +51,21 @@ func (m *Member) ask(request wire.Request, asker wire.Asker) {
 	case len(m.reads.waiting) >= maxReads:
 		m.refuse(request, asker, wire.Overloaded)
 	default:
-		token := binary.BigEndian.AppendUint64(nil, m.config.Rand.Uint64()) // Random, so that no answer to an earlier read can match.
-		m.reads.waiting = append(m.reads.waiting, &read{request: request, asker: asker, arrived: m.now, token: token})
-		m.node.ReadIndex(token)
+		m.read(func(current bool) {
+			if current {
+				m.direct(request, asker)
+			} else {
+				m.refuse(request, asker, wire.NoStore)
+			}
+		})
 	}
+}
+
+// read calls done once the catalog is current, or once it has waited too long for that.
+func (m *Member) read(done func(current bool)) {
+	token := binary.BigEndian.AppendUint64(nil, m.config.Rand.Uint64()) // Random, so that no answer to an earlier read can match.
+	m.reads.waiting = append(m.reads.waiting, &read{done: done, arrived: m.now, token: token})
+	m.node.ReadIndex(token)
 }
 
 // direct answers from the catalog as it stands. A stale route costs the client only a hop.
@@ -94,9 +104,9 @@ func (m *Member) finishReads() {
 	m.reads.waiting = slices.DeleteFunc(m.reads.waiting, func(r *read) bool {
 		switch {
 		case !m.serving() || !r.arrived.Within(readTimeout, m.now):
-			m.refuse(r.request, r.asker, wire.NoStore)
+			r.done(false)
 		case r.index != 0 && m.catalog.Applied.Revision >= r.index:
-			m.direct(r.request, r.asker)
+			r.done(true)
 		default:
 			return false
 		}

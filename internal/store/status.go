@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type Status struct {
 	Servers        []ServerStatus
 	Groups         []GroupStatus
 	Transfers      []catalog.Transfer
+	Offsets        []catalog.Offset
+	LeastOffset    stamp.Timestamp
 	BalancerPaused bool
 
 	Samples       []Sample
@@ -74,8 +77,8 @@ func (e *NotLeaderError) Error() string {
 // Ready returns nil if this member does its share, or else why it does not.
 func (m *Member) Ready() error {
 	switch {
-	case m.inDoubt():
-		return errors.New("the store is restarting, and waits for every member because an advance was under way")
+	case !m.serving() && m.clocksDisagree() && m.latestTime() == 0:
+		return errors.New("the store must restart, a member is missing, and the others' clocks disagree: it waits for a server's clock to decide")
 	case !m.start.proven:
 		return errors.New("this member is not proven yet: it waits for the others to admit it")
 	case !m.serving():
@@ -95,7 +98,8 @@ func (m *Member) Status(now clock.Instant) (finish func() Status) {
 		Cluster: c.Cluster, Self: m.self.address, Revision: c.Applied.Revision, Lease: m.config.Lease, BalancerPaused: c.BalancerPaused,
 		Time: m.bestTime(), ClockOffset: m.self.hello.Wall.Time().Add(now.Sub(m.ticked)).Sub(m.bestTime().Time()), SaveTime: m.log.syncTime(now),
 		Samples: slices.Clone(past.samples), Failovers: slices.Clone(past.failovers), FailoverCount: past.failoverCount,
-		Groups: make([]GroupStatus, 0, len(c.Groups)),
+		Groups:  make([]GroupStatus, 0, len(c.Groups)),
+		Offsets: slices.Collect(maps.Values(c.Offsets)), LeastOffset: c.LeastOffset,
 	}
 	if m.role.leader != nil && m.serving() {
 		status.Leader = m.role.leader.address
@@ -120,6 +124,7 @@ func (m *Member) Status(now clock.Instant) (finish func() Status) {
 func (s Status) arranged() Status {
 	slices.SortFunc(s.Groups, func(a, b GroupStatus) int { return cmp.Compare(a.ID, b.ID) })
 	slices.SortFunc(s.Servers, func(a, b ServerStatus) int { return cmp.Compare(a.Address, b.Address) })
+	slices.SortFunc(s.Offsets, func(a, b catalog.Offset) int { return cmp.Compare(a.Tenant, b.Tenant) })
 	primaries, rates := map[catalog.Address]int{}, map[catalog.Address]float64{}
 	for _, g := range s.Groups {
 		primaries[g.Primary]++

@@ -24,14 +24,10 @@ func (s *submissions) any() bool { return len(s.waiting)+s.proposed > 0 }
 
 // Submit proposes an operator's operation. Its outcome appears in Outcomes, unless
 // this member stops leading first; then the operator repeats it elsewhere.
+// An operation whose outcome is Busy must be repeated too.
 func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog.Operation) error {
 	m.now = now
 	defer m.settle()
-	if op.Kind == catalog.Advance {
-		if _, err := m.Plan(now, op); err != nil {
-			return err
-		}
-	}
 	if !m.Leading() || !m.serving() {
 		return m.NotLeader()
 	}
@@ -43,37 +39,28 @@ func (m *Member) caughtUp() bool {
 	return m.Leading() && m.serving() && m.catalog.Applied.Term == m.log.hard.GetTerm()
 }
 
-// Plan returns the transfers that an operation would start, and changes nothing.
-func (m *Member) Plan(now clock.Instant, op catalog.Operation) ([]*catalog.Transfer, error) {
-	m.now = now
-	if !m.caughtUp() {
-		return nil, m.NotLeader()
-	}
-	transfers, err := m.catalog.Plan(op)
-	if err != nil {
-		return nil, err
-	}
-	for _, p := range m.peers {
-		if len(transfers) > 0 && transfers[0].Unheld && !m.voter(p) {
-			return nil, &catalog.Error{
-				Problem: "store member " + string(p.address) + " is down, and an advance that it misses could be lost with one more disk",
-				Next:    "bring it back, or add --force",
-			}
-		}
-	}
-	return transfers, nil
+// Plan returns the transfers that an operation would start, and changes nothing. Call ConfirmLead first.
+func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error) {
+	return m.catalog.Plan(op, m.absentMember())
 }
 
-// Backup returns a backup of the catalog. Only the leader gives one, so that it is not needlessly old.
-func (m *Member) Backup() (*catalog.Backup, error) {
-	if !m.caughtUp() {
-		return nil, m.NotLeader()
+// ConfirmLead finds out whether this member still leads: a deposed leader believes that it does for
+// a while, and its catalog lacks what its successor has committed. Done is called during this or a
+// later event. If its error is nil, the catalog then holds all that was committed before this call.
+func (m *Member) ConfirmLead(now clock.Instant, done func(error)) {
+	m.now = now
+	defer m.settle()
+	if !m.caughtUp() || len(m.reads.waiting) >= maxReads {
+		done(m.NotLeader())
+		return
 	}
-	backup, err := m.catalog.Backup()
-	if err != nil {
-		return nil, err
-	}
-	return backup, nil
+	m.read(func(current bool) {
+		if current {
+			done(nil)
+		} else {
+			done(m.NotLeader())
+		}
+	})
 }
 
 // NotLeader is the error that sends an operator to the leader.
@@ -97,7 +84,11 @@ func (m *Member) submit(request catalog.RequestID, ops ...catalog.Operation) err
 
 func (m *Member) proposeWaiting() {
 	s := &m.role.duties.submissions
-	for len(s.waiting) > 0 && s.proposed < maxProposed && m.propose(&catalog.Command{Submit: s.waiting[0]}) {
+	for len(s.waiting) > 0 && s.proposed < maxProposed {
+		s.waiting[0].Absent = m.absentMember()
+		if !m.propose(&catalog.Command{Submit: s.waiting[0]}) {
+			return
+		}
 		s.waiting, s.proposed = s.waiting[1:], s.proposed+1
 	}
 }

@@ -25,8 +25,8 @@ const (
 	headerBytes   = 11
 
 	maxSenderBytes  = 255
-	maxPayloadBytes = 64 << 20 // Room for a snapshot.
-	readStepBytes   = 4 << 10  // The most that a size field makes us allocate before its bytes arrive.
+	maxPayloadBytes = 192 << 20 // Room for the largest snapshot, and the entries after it.
+	readStepBytes   = 4 << 10   // The most that a size field makes us allocate before its bytes arrive.
 )
 
 var (

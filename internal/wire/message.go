@@ -25,13 +25,15 @@ type Message struct {
 	Detour  *Detour          `cbor:"15,keyasint,omitempty"`
 
 	// From a server to a store member.
-	Renew    *Renew            `cbor:"7,keyasint,omitempty"`
-	Petition *catalog.Petition `cbor:"8,keyasint,omitempty"`
+	Renew       *Renew            `cbor:"7,keyasint,omitempty"`
+	Petition    *catalog.Petition `cbor:"8,keyasint,omitempty"`
+	ClockAnswer *ClockAnswer      `cbor:"18,keyasint,omitempty"`
 
 	// From a store member to a server.
-	Promise *Promise        `cbor:"9,keyasint,omitempty"`
-	Deltas  []catalog.Delta `cbor:"10,keyasint,omitempty"`
-	Raised  *Raised         `cbor:"11,keyasint,omitempty"`
+	ClockQuery *Mark           `cbor:"17,keyasint,omitempty"` // Asks for its wall clock.
+	Promise    *Promise        `cbor:"9,keyasint,omitempty"`
+	Deltas     []catalog.Delta `cbor:"10,keyasint,omitempty"`
+	Raised     *Raised         `cbor:"11,keyasint,omitempty"`
 
 	// A server asks on a client's behalf: the primary, or the store about a tenant it does not know.
 	Relay   *Request `cbor:"12,keyasint,omitempty"`
@@ -66,7 +68,7 @@ func (m *Message) Urgent() bool {
 	if m.Detour != nil && m.Detour.Message != nil {
 		return m.Detour.Message.Urgent()
 	}
-	return m.Hello != nil || m.Renew != nil || m.Promise != nil || m.Relay != nil || m.Relayed != nil
+	return m.Hello != nil || m.Renew != nil || m.Promise != nil || m.Relay != nil || m.Relayed != nil || m.ClockQuery != nil || m.ClockAnswer != nil
 }
 
 // Unheard says that none of the receiver's datagrams has arrived lately.
@@ -97,6 +99,8 @@ type Hello struct {
 	// of its own here, the receiver knows that the link works both ways and the news is fresh.
 	Hears []Mark          `cbor:"3,keyasint,omitempty"`
 	Wall  stamp.Timestamp `cbor:"4,keyasint"`
+	// ServerWall is the fastest server's wall clock. It is zero unless the members' clocks disagree.
+	ServerWall stamp.Timestamp `cbor:"17,keyasint,omitempty"`
 
 	Proven    bool             `cbor:"5,keyasint,omitempty"`
 	Led       bool             `cbor:"6,keyasint,omitempty"` // It has a leader, and entries are being committed.
@@ -170,6 +174,14 @@ type Promise struct {
 	Revoking bool `cbor:"7,keyasint,omitempty"`
 	// Transit is how long the changes that the server lacks may take to reach it, for their size alone.
 	Transit time.Duration `cbor:"6,keyasint,omitempty"`
+}
+
+// ClockAnswer is a server's wall clock, read after a ClockQuery arrived.
+type ClockAnswer struct {
+	_           struct{} `cbor:",toarray"`
+	Incarnation catalog.Incarnation
+	Query       Mark
+	Wall        stamp.Timestamp
 }
 
 // Raised tells a server which of its ceilings have been saved.

@@ -62,6 +62,7 @@ const (
 	Behind
 	NoStore
 	Overloaded
+	Suspended
 )
 
 func (r Reason) String() string {
@@ -80,6 +81,8 @@ func (r Reason) String() string {
 		return "the store cannot be consulted"
 	case Overloaded:
 		return "this process is overloaded"
+	case Suspended:
+		return "the tenant's advance was interrupted, and it waits for every store member"
 	}
 	return "no reason given"
 }

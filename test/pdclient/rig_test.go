@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -159,12 +158,13 @@ func (r *rig) leastRecentlyServed() time.Duration {
 	return slices.Min(r.served[:])
 }
 
-// pushAhead puts a tenant's group an hour ahead, so that no wall clock can hide a lost floor.
+// pushAhead puts a tenant and its group ahead of real time, so that no wall clock can hide a lost floor or offset.
 func (r *rig) pushAhead(tenant int) {
 	r.t.Helper()
-	now, err := strconv.ParseUint(strings.TrimSpace(r.run("get %d", tenant)), 10, 64)
-	r.must(err)
-	r.step("an advance", func() { r.run("tenant advance %d --to %d --force", tenant, now+uint64(stamp.Span(time.Hour))) })
+	r.step("an advance", func() {
+		_, err := r.PushAhead(r.within(patience), uint64(tenant))
+		r.must(err)
+	})
 }
 
 func (r *rig) primary(tenant uint64) *cluster.Process {

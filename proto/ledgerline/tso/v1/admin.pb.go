@@ -490,7 +490,11 @@ type CreateTenants struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tenants []uint64               `protobuf:"varint,1,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
 	// Zero deals them into the smallest groups.
-	Group         uint64 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Group uint64 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// Their timestamps will exceed this value. A tenant that exists already is advanced to it.
+	Above uint64 `protobuf:"varint,3,opt,name=above,proto3" json:"above,omitempty"`
+	// As in AdvanceTenant. A new tenant needs it only while a store member is down.
+	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +541,20 @@ func (x *CreateTenants) GetGroup() uint64 {
 		return x.Group
 	}
 	return 0
+}
+
+func (x *CreateTenants) GetAbove() uint64 {
+	if x != nil {
+		return x.Above
+	}
+	return 0
+}
+
+func (x *CreateTenants) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 // DeleteTenants stops serving tenants.
@@ -638,7 +656,7 @@ func (x *MoveTenants) GetTo() uint64 {
 }
 
 // AdvanceTenant makes all later timestamps of a tenant exceed a value, as an import
-// of its data needs. The rest of its group jumps too, and nothing can undo it.
+// of its data needs. Other tenants are not affected. Nothing can undo it.
 type AdvanceTenant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant uint64                 `protobuf:"varint,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1154,7 +1172,7 @@ func (*Rebalance) Descriptor() ([]byte, []int) {
 
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Refuse unless this member leads the store. Any other may lag behind.
+	// Refuse unless a majority confirms that this member leads the store. Any other may lag behind.
 	LeaderOnly    bool `protobuf:"varint,1,opt,name=leader_only,json=leaderOnly,proto3" json:"leader_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1210,7 +1228,11 @@ type StatusResponse struct {
 	// All that it has seen since it started.
 	FailoverCount uint64 `protobuf:"varint,7,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
 	// The last few minutes, oldest first.
-	Samples       []*Sample `protobuf:"bytes,8,rep,name=samples,proto3" json:"samples,omitempty"`
+	Samples []*Sample `protobuf:"bytes,8,rep,name=samples,proto3" json:"samples,omitempty"`
+	// Of the tenants that have been advanced, deleted ones included, by tenant.
+	Offsets []*Offset `protobuf:"bytes,9,rep,name=offsets,proto3" json:"offsets,omitempty"`
+	// The offset of every other tenant. Only a restore sets it.
+	LeastOffsetMs uint64 `protobuf:"varint,10,opt,name=least_offset_ms,json=leastOffsetMs,proto3" json:"least_offset_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1323,91 @@ func (x *StatusResponse) GetSamples() []*Sample {
 	return nil
 }
 
+func (x *StatusResponse) GetOffsets() []*Offset {
+	if x != nil {
+		return x.Offsets
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetLeastOffsetMs() uint64 {
+	if x != nil {
+		return x.LeastOffsetMs
+	}
+	return 0
+}
+
+// Offset is how far a tenant's timestamps lie ahead of its group's values.
+type Offset struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tenant   uint64                 `protobuf:"varint,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	OffsetMs uint64                 `protobuf:"varint,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
+	// A further advance takes effect once every store member has saved it.
+	Advancing bool `protobuf:"varint,3,opt,name=advancing,proto3" json:"advancing,omitempty"`
+	// The store has restarted since that advance began, so the tenant is not served until then.
+	Suspended     bool `protobuf:"varint,4,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offset) Reset() {
+	*x = Offset{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offset) ProtoMessage() {}
+
+func (x *Offset) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offset.ProtoReflect.Descriptor instead.
+func (*Offset) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Offset) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *Offset) GetOffsetMs() uint64 {
+	if x != nil {
+		return x.OffsetMs
+	}
+	return 0
+}
+
+func (x *Offset) GetAdvancing() bool {
+	if x != nil {
+		return x.Advancing
+	}
+	return false
+}
+
+func (x *Offset) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
 // Failover is the end of a server that did not leave of its own accord.
 type Failover struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1319,7 +1426,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1438,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1451,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Failover) GetServer() string {
@@ -1398,7 +1505,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1517,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1530,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Sample) GetUnixMs() int64 {
@@ -1480,7 +1587,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1599,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1612,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Store) GetCluster() uint64 {
@@ -1584,7 +1691,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1703,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1716,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Member) GetAddress() string {
@@ -1657,7 +1764,7 @@ type Server struct {
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1776,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1789,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Server) GetAddress() string {
@@ -1756,7 +1863,7 @@ type Group struct {
 	Primary string `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
 	// The primary and the standbys.
 	Members []string `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	// The highest timestamp that the group may issue before it saves a higher one.
+	// The highest value that the group may issue before it saves a higher one. A tenant's offset comes on top.
 	Ceiling uint64   `protobuf:"varint,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	Tenants []uint64 `protobuf:"varint,5,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
 	// Counts the group's primaries.
@@ -1770,7 +1877,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1889,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1902,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Group) GetId() uint64 {
@@ -1880,7 +1987,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1999,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2012,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Transfer) GetKind() string {
@@ -1972,7 +2079,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2091,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2104,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type BackupResponse struct {
@@ -2009,7 +2116,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2128,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2141,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BackupResponse) GetFile() []byte {
@@ -2056,7 +2163,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2175,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2188,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RestoreRequest) GetPart() []byte {
@@ -2106,7 +2213,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2225,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2238,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
@@ -2168,10 +2275,12 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x04plan\x18\x02 \x03(\v2\x1b.ledgerline.tso.v1.TransferR\x04plan\"8\n" +
 	"\x04Init\x12\x16\n" +
 	"\x06groups\x18\x01 \x01(\x04R\x06groups\x12\x18\n" +
-	"\atenants\x18\x02 \x01(\x04R\atenants\"?\n" +
+	"\atenants\x18\x02 \x01(\x04R\atenants\"k\n" +
 	"\rCreateTenants\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\x04R\atenants\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\x04R\x05group\")\n" +
+	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
+	"\x05above\x18\x03 \x01(\x04R\x05above\x12\x14\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\")\n" +
 	"\rDeleteTenants\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\x04R\atenants\"7\n" +
 	"\vMoveTenants\x12\x18\n" +
@@ -2204,7 +2313,7 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\tRebalance\"0\n" +
 	"\rStatusRequest\x12\x1f\n" +
 	"\vleader_only\x18\x01 \x01(\bR\n" +
-	"leaderOnly\"\xa2\x03\n" +
+	"leaderOnly\"\xff\x03\n" +
 	"\x0eStatusResponse\x12.\n" +
 	"\x05store\x18\x01 \x01(\v2\x18.ledgerline.tso.v1.StoreR\x05store\x123\n" +
 	"\aservers\x18\x02 \x03(\v2\x19.ledgerline.tso.v1.ServerR\aservers\x120\n" +
@@ -2213,7 +2322,15 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x0fbalancer_paused\x18\x05 \x01(\bR\x0ebalancerPaused\x129\n" +
 	"\tfailovers\x18\x06 \x03(\v2\x1b.ledgerline.tso.v1.FailoverR\tfailovers\x12%\n" +
 	"\x0efailover_count\x18\a \x01(\x04R\rfailoverCount\x123\n" +
-	"\asamples\x18\b \x03(\v2\x19.ledgerline.tso.v1.SampleR\asamples\"\x8f\x01\n" +
+	"\asamples\x18\b \x03(\v2\x19.ledgerline.tso.v1.SampleR\asamples\x123\n" +
+	"\aoffsets\x18\t \x03(\v2\x19.ledgerline.tso.v1.OffsetR\aoffsets\x12&\n" +
+	"\x0fleast_offset_ms\x18\n" +
+	" \x01(\x04R\rleastOffsetMs\"y\n" +
+	"\x06Offset\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x1b\n" +
+	"\toffset_ms\x18\x02 \x01(\x04R\boffsetMs\x12\x1c\n" +
+	"\tadvancing\x18\x03 \x01(\bR\tadvancing\x12\x1c\n" +
+	"\tsuspended\x18\x04 \x01(\bR\tsuspended\"\x8f\x01\n" +
 	"\bFailover\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x16\n" +
 	"\x06groups\x18\x02 \x01(\rR\x06groups\x12\x16\n" +
@@ -2294,7 +2411,7 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*NotLeader)(nil),       // 0: ledgerline.tso.v1.NotLeader
 	(*ChangeRequest)(nil),   // 1: ledgerline.tso.v1.ChangeRequest
@@ -2316,17 +2433,18 @@ var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*Rebalance)(nil),       // 17: ledgerline.tso.v1.Rebalance
 	(*StatusRequest)(nil),   // 18: ledgerline.tso.v1.StatusRequest
 	(*StatusResponse)(nil),  // 19: ledgerline.tso.v1.StatusResponse
-	(*Failover)(nil),        // 20: ledgerline.tso.v1.Failover
-	(*Sample)(nil),          // 21: ledgerline.tso.v1.Sample
-	(*Store)(nil),           // 22: ledgerline.tso.v1.Store
-	(*Member)(nil),          // 23: ledgerline.tso.v1.Member
-	(*Server)(nil),          // 24: ledgerline.tso.v1.Server
-	(*Group)(nil),           // 25: ledgerline.tso.v1.Group
-	(*Transfer)(nil),        // 26: ledgerline.tso.v1.Transfer
-	(*BackupRequest)(nil),   // 27: ledgerline.tso.v1.BackupRequest
-	(*BackupResponse)(nil),  // 28: ledgerline.tso.v1.BackupResponse
-	(*RestoreRequest)(nil),  // 29: ledgerline.tso.v1.RestoreRequest
-	(*RestoreResponse)(nil), // 30: ledgerline.tso.v1.RestoreResponse
+	(*Offset)(nil),          // 20: ledgerline.tso.v1.Offset
+	(*Failover)(nil),        // 21: ledgerline.tso.v1.Failover
+	(*Sample)(nil),          // 22: ledgerline.tso.v1.Sample
+	(*Store)(nil),           // 23: ledgerline.tso.v1.Store
+	(*Member)(nil),          // 24: ledgerline.tso.v1.Member
+	(*Server)(nil),          // 25: ledgerline.tso.v1.Server
+	(*Group)(nil),           // 26: ledgerline.tso.v1.Group
+	(*Transfer)(nil),        // 27: ledgerline.tso.v1.Transfer
+	(*BackupRequest)(nil),   // 28: ledgerline.tso.v1.BackupRequest
+	(*BackupResponse)(nil),  // 29: ledgerline.tso.v1.BackupResponse
+	(*RestoreRequest)(nil),  // 30: ledgerline.tso.v1.RestoreRequest
+	(*RestoreResponse)(nil), // 31: ledgerline.tso.v1.RestoreResponse
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
@@ -2344,27 +2462,28 @@ var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	15, // 12: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
 	16, // 13: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
 	17, // 14: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
-	26, // 15: ledgerline.tso.v1.ChangeResponse.plan:type_name -> ledgerline.tso.v1.Transfer
-	22, // 16: ledgerline.tso.v1.StatusResponse.store:type_name -> ledgerline.tso.v1.Store
-	24, // 17: ledgerline.tso.v1.StatusResponse.servers:type_name -> ledgerline.tso.v1.Server
-	25, // 18: ledgerline.tso.v1.StatusResponse.groups:type_name -> ledgerline.tso.v1.Group
-	26, // 19: ledgerline.tso.v1.StatusResponse.transfers:type_name -> ledgerline.tso.v1.Transfer
-	20, // 20: ledgerline.tso.v1.StatusResponse.failovers:type_name -> ledgerline.tso.v1.Failover
-	21, // 21: ledgerline.tso.v1.StatusResponse.samples:type_name -> ledgerline.tso.v1.Sample
-	23, // 22: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
-	18, // 23: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	1,  // 24: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	27, // 25: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
-	29, // 26: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
-	19, // 27: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	2,  // 28: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	28, // 29: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
-	30, // 30: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
-	27, // [27:31] is the sub-list for method output_type
-	23, // [23:27] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	27, // 15: ledgerline.tso.v1.ChangeResponse.plan:type_name -> ledgerline.tso.v1.Transfer
+	23, // 16: ledgerline.tso.v1.StatusResponse.store:type_name -> ledgerline.tso.v1.Store
+	25, // 17: ledgerline.tso.v1.StatusResponse.servers:type_name -> ledgerline.tso.v1.Server
+	26, // 18: ledgerline.tso.v1.StatusResponse.groups:type_name -> ledgerline.tso.v1.Group
+	27, // 19: ledgerline.tso.v1.StatusResponse.transfers:type_name -> ledgerline.tso.v1.Transfer
+	21, // 20: ledgerline.tso.v1.StatusResponse.failovers:type_name -> ledgerline.tso.v1.Failover
+	22, // 21: ledgerline.tso.v1.StatusResponse.samples:type_name -> ledgerline.tso.v1.Sample
+	20, // 22: ledgerline.tso.v1.StatusResponse.offsets:type_name -> ledgerline.tso.v1.Offset
+	24, // 23: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
+	18, // 24: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	1,  // 25: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	28, // 26: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	30, // 27: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	19, // 28: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	2,  // 29: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	29, // 30: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	31, // 31: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	28, // [28:32] is the sub-list for method output_type
+	24, // [24:28] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_admin_proto_init() }
@@ -2395,7 +2514,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,7 @@ type AdminClient interface {
 	// An operation describes the state that is wanted, so one that has taken effect
 	// can be repeated freely. After a failure that leaves doubt (UNAVAILABLE, a deadline,
 	// a lost connection) send it again. Once begun, it goes on without the caller.
+	// It does not begin until any earlier operation on the same tenants or groups has ended.
 	//
 	// An impossible one fails with FAILED_PRECONDITION, and a message that says what
 	// is wrong and what to do next.
@@ -120,6 +121,7 @@ type AdminServer interface {
 	// An operation describes the state that is wanted, so one that has taken effect
 	// can be repeated freely. After a failure that leaves doubt (UNAVAILABLE, a deadline,
 	// a lost connection) send it again. Once begun, it goes on without the caller.
+	// It does not begin until any earlier operation on the same tenants or groups has ended.
 	//
 	// An impossible one fails with FAILED_PRECONDITION, and a message that says what
 	// is wrong and what to do next.

@@ -110,6 +110,8 @@ const (
 	// The store cannot be consulted.
 	Reason_REASON_NO_STORE   Reason = 6
 	Reason_REASON_OVERLOADED Reason = 7
+	// The store restarted during an advance of this tenant, and waits for a missing member.
+	Reason_REASON_SUSPENDED Reason = 8
 )
 
 // Enum value maps for Reason.
@@ -123,6 +125,7 @@ var (
 		5: "REASON_BEHIND",
 		6: "REASON_NO_STORE",
 		7: "REASON_OVERLOADED",
+		8: "REASON_SUSPENDED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -133,6 +136,7 @@ var (
 		"REASON_BEHIND":          5,
 		"REASON_NO_STORE":        6,
 		"REASON_OVERLOADED":      7,
+		"REASON_SUSPENDED":       8,
 	}
 )
 
@@ -718,7 +722,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x16VERDICT_UNKNOWN_TENANT\x10\x04\x12\x15\n" +
 	"\x11VERDICT_MALFORMED\x10\x05\x12\x19\n" +
 	"\x15VERDICT_WRONG_CLUSTER\x10\x06\x12\x15\n" +
-	"\x11VERDICT_FORBIDDEN\x10\a*\xba\x01\n" +
+	"\x11VERDICT_FORBIDDEN\x10\a*\xd0\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_NO_LEASE\x10\x01\x12\x15\n" +
@@ -727,7 +731,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x16REASON_CEILING_REACHED\x10\x04\x12\x11\n" +
 	"\rREASON_BEHIND\x10\x05\x12\x13\n" +
 	"\x0fREASON_NO_STORE\x10\x06\x12\x15\n" +
-	"\x11REASON_OVERLOADED\x10\a2\xc2\x01\n" +
+	"\x11REASON_OVERLOADED\x10\a\x12\x14\n" +
+	"\x10REASON_SUSPENDED\x10\b2\xc2\x01\n" +
 	"\x06Oracle\x12P\n" +
 	"\aReserve\x12!.ledgerline.tso.v1.ReserveRequest\x1a\".ledgerline.tso.v1.ReserveResponse\x12f\n" +
 	"\rReserveStream\x12'.ledgerline.tso.v1.ReserveStreamRequest\x1a(.ledgerline.tso.v1.ReserveStreamResponse(\x010\x01B9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
