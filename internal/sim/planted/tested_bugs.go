@@ -60,10 +60,13 @@ var testedBugs = []bug{
 		"p.round = s.life.holder.Next()\n", "p.round = s.life.holder.Next() - 1\n").caughtBy("test", frozenPrimary),
 
 	// Values.
+	plant("a deposed leader hands out a backup", "store/submit.go",
+		"\tm.read(func(current bool) {", "\tfunc(f func(bool)) { f(true) }(func(current bool) {").
+		caughtBy("test", "TestBackupFromADeposedLeaderCannotLackAConfirmedAdvance"),
 	plant("a range for TiKV's client crosses a millisecond", "pd/timestamps.go",
 		" && last.Counter() >= reply.First.Counter():", ":").caughtBy("internal/pd", "TestARangeNeverCrossesAMillisecond"),
-	plant("a tenant created again starts below its buried past", "catalog/operation.go",
-		"past := c.Buried\n", "past := c.Buried * 0\n").caughtBy("internal/catalog", "TestTenantCreatedAgainContinuesAboveItsPast"),
+	plant("a tenant created again starts below the watermark", "catalog/operation.go",
+		"c.lift(g, c.Watermark)\n\t\tc.liftAbove", "c.liftAbove").caughtBy("internal/catalog", "TestTenantCreatedAgainContinuesAboveItsPast"),
 	plant("an old fence confirms a new seal", "catalog/transfer.go",
 		" && t.Sealed <= upTo", "").caughtBy("internal/catalog", "TestNothingIsCarriedUntilThePrimaryStopsOrIsRevoked"),
 }
