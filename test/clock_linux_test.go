@@ -1,6 +1,7 @@
 package test
 
 import (
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -211,4 +212,26 @@ func TestNoTimestampGoesBackWhenEveryMachineRebootsAnHourBehind(t *testing.T) {
 		r.powerOn(r.Processes()...)
 	})
 	r.servesAll()
+}
+
+// The leader's clock is frozen so that it still believes that it leads, however late the command arrives.
+func TestCommandThatADeposedLeaderTookIsConfirmedOnlyOnceDone(t *testing.T) {
+	const newcomer = 1000
+	r := startFaulty(t, shape{Config: cluster.Config{Lease: longLease, Network: true}, idle: true})
+	old := r.leader()
+	r.machines[old].SetClockRate(0)
+	rejoin := r.Network().Cut([]string{old.Address}, r.Network().Others(old.Address, cluster.Clients))
+	r.await("another member leads", func(s cluster.Status) bool { return s.Store.Leader != "" && s.Store.Leader != old.Address })
+
+	reconnect := r.Network().Cut([]string{cluster.Clients}, r.Network().Others(old.Address))
+	log := readFile(t, logOf(old))
+	created := r.begin("tenant create %d", newcomer)
+	eventually(t, "the old leader has saved the command", func() bool { return readFile(t, logOf(old)) != log })
+	r.machines[old].SetClockRate(1)
+	eventually(t, "the old leader steps down", func() bool { return tryHTTP(t, nil, old.Address, "GET /readyz") != http.StatusOK })
+	rejoin()
+	reconnect()
+
+	created()
+	r.serves(newcomer)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/cluster"
@@ -59,6 +60,24 @@ func TestStoreMemberReturnsWhateverBecameOfItsDisk(t *testing.T) {
 			r.expectIn(2, 1)
 		})
 	}
+}
+
+// Without --strict, two members would go ahead after two seconds.
+func TestStrictStoreRestartsOnlyWithEveryMember(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{MemberFlags: []string{"--strict"}}})
+	missing := r.Members()[0]
+
+	r.outage(func() {
+		killAll(r.Processes())
+		r.expectSilence(func() {
+			for _, p := range without(r.Processes(), missing) {
+				r.must(p.Start())
+			}
+			time.Sleep(5 * time.Second)
+		})
+		r.must(missing.Start())
+	})
+	r.servesAll()
 }
 
 // continuesOn asks a restored cluster for every tenant, with a new client. The history
@@ -124,6 +143,26 @@ func TestClusterIsRebuiltInPlaceFromTheOneDiskThatIsLeft(t *testing.T) {
 		t.Errorf("a client of the old cluster got %v; want %v", err, tso.ErrWrongCluster)
 	}
 	r.continuesOn(r.Cluster)
+}
+
+// A restore allows for all the time since the backup's date, so that date must be the disk's.
+func TestBackupOfAStoppedMembersDiskIsTheSameWheneverItIsTaken(t *testing.T) {
+	t.Parallel()
+	r := &rig{Cluster: startCluster(t, cluster.Config{}), t: t}
+	r.run("init --groups 1 --tenants 1")
+	r.run("tenant create 2") // Its entry tells the disks that the first is committed.
+	member, file := r.leader(), filepath.Join(t.TempDir(), "tso.backup")
+	killAll(r.Processes())
+	take := func() string {
+		r.run("backup %s --from-data %s", file, member.DataDir)
+		return readFile(t, file)
+	}
+
+	first := take()
+	time.Sleep(2 * time.Millisecond) // A timestamp's grain is a millisecond.
+	if take() != first {
+		t.Error("two backups of the same disk differ")
+	}
 }
 
 // A backup of this many tenants is larger than one gRPC message may be.

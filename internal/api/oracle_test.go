@@ -3,6 +3,7 @@ package api_test
 import (
 	"errors"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -53,6 +54,19 @@ func TestUnaryCallUsesThePublishedCodes(t *testing.T) {
 		got, err := oracle.Reserve(t.Context(), &tsov1.ReserveRequest{Tenant: 42, Count: 1})
 		if status.Code(err) != want || got.GetFirst() != uint64(reply.First) {
 			t.Errorf("Reserve = %v, %v; want %v", got, err, want)
+		}
+	}
+}
+
+func TestARefusalIsRetryableWhateverItsReason(t *testing.T) {
+	for reason := wire.NoLease; reason <= wire.Overloaded; reason++ {
+		address := serve(t, always{reply: wire.Reply{Verdict: wire.Refused, Reason: reason}})
+		_, err := tsov1.NewOracleClient(connect(t, address)).Reserve(t.Context(), &tsov1.ReserveRequest{Tenant: 42, Count: 1})
+		if status.Code(err) != codes.Unavailable {
+			t.Errorf("when %v, Reserve = %v; want Unavailable", reason, err)
+		}
+		if response, _ := fetch(t, address, "POST /v1/tenants/42/timestamps"); response.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("when %v, HTTP answers %s; want 503", reason, response.Status)
 		}
 	}
 }

@@ -139,3 +139,17 @@ func TestAFullDiskLosesNothingAndTheSaveCanBeRepeated(t *testing.T) {
 		restart(t, d, want)
 	}
 }
+
+// The failed save leaves part of its record behind. Its bytes are not zeros, or a gap would read as the rest of it.
+func TestASaveAfterAFullDiskLeavesNoGapInTheLog(t *testing.T) {
+	const room = 1 << 20
+	large := entries(8, 2)
+	large[0].Data = bytes.Repeat([]byte{0xEE}, 2*room)
+	d := open(t, plant(t, t.TempDir(), fileOf(story...)), ending)
+	if err := whileFull(t, room, func() error { return d.Save(Write{Entries: large}) }); err == nil {
+		t.Fatal("Save succeeded on a full disk")
+	}
+
+	must(t, d.Save(Write{Entries: entries(8, 2)}))
+	restart(t, d, "catalog@5/1 6/1 7/2 8/2 term=2 vote=3 commit=6")
+}

@@ -47,6 +47,17 @@ func TestARangeNeverCrossesAMillisecond(t *testing.T) {
 	}
 }
 
+func TestEveryBitOfATimestampReachesTheClient(t *testing.T) {
+	const highest = 1<<63 - 1
+	oracle, stream, _ := open(t, 7, 1)
+	(<-oracle).Answer(wire.Reply{Verdict: wire.Issued, First: highest})
+
+	got, err := stream.Recv()
+	if err != nil || got.Timestamp.Physical != highest>>18 || got.Timestamp.Logical != 1<<18-1 {
+		t.Fatalf("got {%v}, %v; want 45 bits of milliseconds and 18 of counter, all ones", got, err)
+	}
+}
+
 func TestAServerRelaysForATenantThatHasLeftIt(t *testing.T) {
 	oracle, stream, _ := open(t, 7, 1)
 	(<-oracle).Answer(wire.Reply{Verdict: wire.Refused, Reason: wire.Sealed})

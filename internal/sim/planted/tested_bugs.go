@@ -69,4 +69,49 @@ var testedBugs = []bug{
 		"c.lift(g, c.Watermark)\n\t\tc.liftAbove", "c.liftAbove").caughtBy("internal/catalog", "TestTenantCreatedAgainContinuesAboveItsPast"),
 	plant("an old fence confirms a new seal", "catalog/transfer.go",
 		" && t.Sealed <= upTo", "").caughtBy("internal/catalog", "TestNothingIsCarriedUntilThePrimaryStopsOrIsRevoked"),
+
+	// These were written by someone who had not seen the tests. journal/shell-bugs.md says how the tests fared.
+	plant("a cancelled call leaves its wake-up to the next", "../client.go",
+		"\t\t<-w.done\n\t}\n", "\t\tselect {\ncase <-w.done:\ndefault:\n}\n\t}\n").
+		caughtBy(".", "TestCallThatIsCancelledAsItFinishesTakesItsOwnWakeUp"),
+	plant("a request that waits for a ticket takes a later one's ID", "courier/tickets.go",
+		"\tif len(c.held) >= maxHeld {\n",
+		"for i := range c.held { if h := &c.held[i]; h.to == to && h.request.Tenant == request.Tenant { h.request.ID = request.ID; return } }\n"+
+			"\tif len(c.held) >= maxHeld {\n").
+		caughtBy("internal/courier", "TestRequestsThatWaitedForATicketAreSentAsTheyWere"),
+	plant("callers share reply channels", "api/ask.go",
+		"replies := make(chan wire.Reply, 1)", "replies := channels.Get().(chan wire.Reply); defer channels.Put(replies)").
+		and("api/ask.go", "import (", `import ("sync"`).
+		and("api/ask.go", "\nfunc askFor(", "\nvar channels = sync.Pool{New: func() any { return make(chan wire.Reply, 1) }}\nfunc askFor(").
+		caughtBy("internal/api", "TestTheReplyToACallerThatGaveUpReachesNoOther"),
+	plant("a server without a store says that a tenant is unknown", "api/oracle.go",
+		"\tcase wire.UnknownTenant:\n",
+		"case wire.Refused: if reply.Reason == wire.NoStore { return nil, status.Error(codes.NotFound, explain(req, reply)) }\n\tcase wire.UnknownTenant:\n").
+		caughtBy("internal/api", "TestARefusalIsRetryableWhateverItsReason"),
+	plant("TiKV's client gets 16 bits of the counter", "pd/timestamps.go",
+		"Logical: int64(last.Counter())", "Logical: int64(uint16(last))").caughtBy("internal/pd", "TestEveryBitOfATimestampReachesTheClient"),
+	plant("a stream's reply loses its cluster", "convert/convert.go",
+		"Cluster: catalog.ClusterID(p.Cluster), Verdict: verdict,", "Verdict: verdict,").caughtBy("internal/convert", "TestEveryFieldSurvivesTheRoundTrip"),
+	plant("a failed append moves the end of the log", "disk/disk.go",
+		"if err := writeSynced(d.file, record, d.size); err != nil {", "if err := writeSynced(d.file, record, d.size); err != nil { d.size += int64(len(record))").
+		caughtBy("internal/disk", "TestASaveAfterAFullDiskLeavesNoGapInTheLog"),
+	plant("the directory is synced before the rename", "disk/disk.go",
+		"err = writeSynced(next, record, 0);", "err = errors.Join(writeSynced(next, record, 0), syncDir(d.dir));").
+		and("disk/disk.go", "\treturn syncDir(d.dir)\n", "\treturn nil\n").caughtBy("internal/disk", everySync),
+	plant("a deposed leader confirms the commands that it holds", "node/member.go",
+		"n.conclude(request, submission{err: m.NotLeader()})", "n.conclude(request, submission{err: m.Err()})").
+		caughtBy("test", "TestCommandThatADeposedLeaderTookIsConfirmedOnlyOnceDone"),
+	plant("incarnations are drawn from the process ID", "entropy/entropy.go",
+		"rand.New(source{})", "rand.New(rand.NewPCG(0, uint64(os.Getpid())))").and("entropy/entropy.go", "import (", `import ("os"`).
+		caughtBy("internal/node", "TestEveryRunOfAProcessHasANewIdentity"),
+	plant("a backup of an old disk is dated now", "../cmd/tso/backup.go",
+		"return backup.Encode(b), nil", "b.Time = stamp.At(time.Now()); return backup.Encode(b), nil").
+		and("../cmd/tso/backup.go", "import (", `import ("`+module+`/internal/stamp"`).
+		caughtBy("test", "TestBackupOfAStoppedMembersDiskIsTheSameWheneverItIsTaken"),
+	plant("a backup that was cut short replaces the last", "backup/backup.go",
+		"_, err = next.Write(file)", "next.Write(file)").caughtBy("internal/backup", "TestAFullDiskFailsTheBackupAndLeavesTheOldOne"),
+	plant("--strict does not reach the core", "../cmd/tso/store.go",
+		"return node.RunMember(", "config.Strict = false; return node.RunMember(").caughtBy("test", "TestStrictStoreRestartsOnlyWithEveryMember"),
+	plant("a server's certificate is good at any port of its host", "trust/credentials.go",
+		"alias := id.Role == Store && ", "alias := id.Role.In(Process) && ").caughtBy("internal/trust", "TestADialerChecksTheRoleAndTheWholeAddress"),
 }

@@ -1,0 +1,35 @@
+package api
+
+import (
+	"context"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+// answering is an oracle that leaves each reply to a function.
+type answering func(reply func(wire.Reply))
+
+func (a answering) Ask(_ wire.Request, reply func(wire.Reply)) { a(reply) }
+
+func (answering) Ready() error { return nil }
+
+// The story is told many times, because whatever recycles memory between calls may not do so every time.
+func TestTheReplyToACallerThatGaveUpReachesNoOther(t *testing.T) {
+	gaveUp, cancel := context.WithCancel(t.Context())
+	cancel()
+	request := wire.Request{Tenant: 42, Count: 1}
+	for first := stamp.Timestamp(1); first < 200; first += 2 {
+		var late func(wire.Reply)
+		if got, err := ask(gaveUp, answering(func(reply func(wire.Reply)) { late = reply }), request); err == nil {
+			t.Fatalf("a request that was never answered got %+v", got)
+		}
+		late(wire.Reply{Verdict: wire.Issued, First: first})
+
+		next := answering(func(reply func(wire.Reply)) { go reply(wire.Reply{Verdict: wire.Issued, First: first + 1}) })
+		if got, err := ask(t.Context(), next, request); err != nil || got.First != first+1 {
+			t.Fatalf("the next caller got %d, %v; want its own %d", got.First, err, first+1)
+		}
+	}
+}

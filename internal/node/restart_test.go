@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/assert"
+	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/lease"
+	"github.com/ledgerline/tso/internal/server"
+	"github.com/ledgerline/tso/internal/store"
+	"github.com/ledgerline/tso/internal/transport"
+	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/wire"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+// anyPort is a process that only talks, so nobody needs to find it at its address.
+var anyPort = Network{Listen: "127.0.0.1:0", Advertise: "127.0.0.1:1"}
+
+// firstMessage runs a process until it has sent a wanted message to its peer.
+func firstMessage(t *testing.T, wanted func(*wire.Message) bool, run func(context.Context, catalog.Address) error) *wire.Message {
+	t.Helper()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	first := make(chan *wire.Message, 1)
+	peer := assert.Must(transport.Listen(transport.Config{Listen: anyPort.Listen, Log: quiet, Receive: func(_ transport.Sender, payload []byte) {
+		if message := assert.Must(readMessage(trust.Unchecked.Role, payload)); wanted(message) {
+			select {
+			case first <- message:
+			default:
+			}
+			stop()
+		}
+	}}))
+	defer peer.Close()
+	peer.Start()
+	if err := run(ctx, catalog.Address(peer.Address())); err != nil {
+		t.Fatal(err)
+	}
+	return <-first
+}
+
+// Two runs in this one process share a host name and a process ID, as two runs in a container do.
+// A run that repeated the last one's incarnation or nonce would be taken for it.
+func TestEveryRunOfAProcessHasANewIdentity(t *testing.T) {
+	incarnation := func() catalog.Incarnation {
+		isRenewal := func(m *wire.Message) bool { return m.Renew != nil }
+		return firstMessage(t, isRenewal, func(ctx context.Context, peer catalog.Address) error {
+			return RunServer(ctx, anyPort, server.Config{Store: []catalog.Address{peer}, Log: quiet})
+		}).Renew.Incarnation
+	}
+	nonce := func() catalog.Nonce {
+		isHello := func(m *wire.Message) bool { return m.Hello != nil }
+		return firstMessage(t, isHello, func(ctx context.Context, peer catalog.Address) error {
+			peers := []catalog.Address{catalog.Address(anyPort.Advertise), "127.0.0.1:2", peer}
+			return RunMember(ctx, anyPort, t.TempDir(), store.Config{Peers: peers, Lease: lease.Default, Log: quiet})
+		}).Hello.Mark.Nonce
+	}
+	if first, second := incarnation(), incarnation(); first == second {
+		t.Errorf("a server started twice as incarnation %d", first)
+	}
+	if first, second := nonce(), nonce(); first == second {
+		t.Errorf("a member started twice with nonce %d", first)
+	}
+}
