@@ -76,10 +76,7 @@ func (s *Server) followed(d *catalog.Delta) (news bool) {
 		// Servers that start together should not raise together.
 		s.life.raised = max(s.now.Add(-time.Duration(s.config.Rand.Int64N(int64(raiseInterval)))), 1)
 	}
-	maps.DeleteFunc(s.life.primaries, func(id catalog.GroupID, p *primary) bool {
-		g := s.view.Groups[id]
-		return g == nil || g.Primary != s.config.Self || g.Epoch != p.epoch
-	})
+	s.dropLostGroups(d)
 	for _, g := range d.Groups {
 		if g.Primary != s.config.Self || s.life.stopped {
 			continue
@@ -92,6 +89,24 @@ func (s *Server) followed(d *catalog.Delta) (news bool) {
 		news = news || g.Seal.Revision != 0
 	}
 	return news
+}
+
+// dropLostGroups drops the allocators of the epochs that a delta has ended. It looks only at
+// the groups that the delta names, since one command can make thousands of deltas.
+func (s *Server) dropLostGroups(d *catalog.Delta) {
+	named := slices.Clone(d.RemovedGroups)
+	if d.Whole { // It does not name the groups that are gone.
+		named = slices.Collect(maps.Keys(s.life.primaries))
+	}
+	for i := range d.Groups {
+		named = append(named, d.Groups[i].ID)
+	}
+	for _, id := range named {
+		g, p := s.view.Groups[id], s.life.primaries[id]
+		if p != nil && (g == nil || g.Primary != s.config.Self || g.Epoch != p.epoch) {
+			delete(s.life.primaries, id)
+		}
+	}
 }
 
 // raiseAll asks for all our ceilings in one log entry.
