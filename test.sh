@@ -43,6 +43,9 @@ if [ "$(go env CGO_ENABLED)" != 1 ] && [ "$(go env GOOS)" != darwin ]; then
 fi
 go test $race -vet=off -count=1 -timeout=15m ./... "$@"
 
+echo "== the catalog at its limits, which is too slow under the race detector"
+go test -vet=off -count=1 ./internal/catalog "$@"
+
 echo "== TiKV's client"
 go vet -C test/pdclient ./...
 go test -C test/pdclient $race -vet=off -count=1 ./... "$@"

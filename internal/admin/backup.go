@@ -22,7 +22,7 @@ const (
 // Backup returns a backup file of the cluster.
 func (c Client) Backup(ctx context.Context) ([]byte, error) {
 	response, err := canvass(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.BackupResponse, error) {
-		return member.Backup(ctx, &tsov1.BackupRequest{}, grpc.MaxCallRecvMsgSize(maxResponseBytes))
+		return member.Backup(ctx, &tsov1.BackupRequest{}, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
 	})
 	return response.GetFile(), err
 }

@@ -21,7 +21,7 @@ const (
 	// leaderPatience is how long Status holds out for the leader's answer.
 	leaderPatience = time.Second
 
-	maxResponseBytes = 128 << 20 // The status of the largest catalog.
+	MaxResponseBytes = 128 << 20 // The status of the largest catalog.
 )
 
 // Client holds the addresses of the store's members. Each call makes its own connections.
@@ -35,7 +35,7 @@ func (c Client) Change(ctx context.Context, req *tsov1.ChangeRequest) (*tsov1.Ch
 	req = proto.CloneOf(req)
 	req.Id = entropy.Uint64() | 1
 	return canvass(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.ChangeResponse, error) {
-		return member.Change(ctx, req, grpc.MaxCallRecvMsgSize(maxResponseBytes))
+		return member.Change(ctx, req, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
 	})
 }
 
@@ -52,7 +52,7 @@ func (c Client) Report(ctx context.Context) (Report, error) {
 func (c Client) Status(ctx context.Context) (*tsov1.StatusResponse, error) {
 	ask := func(ctx context.Context, req *tsov1.StatusRequest) (*tsov1.StatusResponse, error) {
 		return canvass(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.StatusResponse, error) {
-			return member.Status(ctx, req, grpc.MaxCallRecvMsgSize(maxResponseBytes))
+			return member.Status(ctx, req, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
 		})
 	}
 	patience := leaderPatience

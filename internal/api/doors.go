@@ -34,7 +34,7 @@ const (
 
 	maxHeaderBytes    = 16 << 10
 	maxRequestBytes   = 16 << 10
-	maxOperationBytes = maxRequestBytes + 10*catalog.MaxCommandTenants // An ID takes 10 bytes at most.
+	MaxOperationBytes = maxRequestBytes + 10*catalog.MaxCommandTenants // An ID takes 10 bytes at most.
 	maxCallsPerConn   = 1024
 	// maxStrangerCalls takes its place on a connection with no certificate. A few bytes begin a call, and each call has a goroutine.
 	maxStrangerCalls = 4
@@ -137,7 +137,7 @@ func newHTTPServer(c Config) *http.Server {
 func newGRPCServer(c Config, closing <-chan struct{}) *grpc.Server {
 	maxMessageBytes := maxRequestBytes
 	if c.Store != nil {
-		maxMessageBytes = maxOperationBytes
+		maxMessageBytes = MaxOperationBytes
 	}
 	server := grpc.NewServer(
 		grpc.Creds(newGRPCVisitors()),

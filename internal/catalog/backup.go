@@ -121,11 +121,20 @@ func (b *Backup) valid() bool {
 
 func validOffset(offset stamp.Timestamp) bool { return offset <= stamp.Max+1 && offset.Counter() == 0 }
 
+// Trim returns an operation with the same outcome as op, and without a backup's contents if this cluster has groups already.
+// Such a restore is a repeat or a mistake, and an entry of tens of megabytes would hold up every tenant.
+func (c *Catalog) Trim(op Operation) Operation {
+	if op.Backup != nil && c.Initial.Groups != 0 {
+		op.Backup = &Backup{Cluster: op.Backup.Cluster, Revision: op.Backup.Revision}
+	}
+	return op
+}
+
 func (c *Catalog) checkRestore(op Operation) *Error {
 	switch b := op.Backup; {
-	case b == nil || !b.valid():
+	case b == nil || c.Initial.Groups == 0 && !b.valid():
 		return refuse("use another", "the backup makes no sense")
-	case c.Origin == originOf(op):
+	case c.Origin == originOf(op) && c.Origin != (Origin{}):
 		return nil
 	case c.Initial.Groups != 0:
 		return refuse("restore into a new store, on empty disks, in place of `tso init`", "this cluster has groups already")

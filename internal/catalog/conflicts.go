@@ -13,13 +13,14 @@ import (
 // checkConflicts returns a Busy error if op must wait for a transfer.
 func (c *Catalog) checkConflicts(op Operation) *Error {
 	var homes map[GroupID]bool // The groups of op's tenants. Only a merge needs them.
+	aboutServer := op.is(Drain, Undrain)
 	for _, t := range c.Transfers {
 		if t.Kind == Merge && homes == nil {
 			homes = c.homesOf(op.Tenants)
 		}
-		sameTenant := overlap(op.Tenants, t.Tenants)
+		sameTenant := len(op.Tenants) > 0 && overlap(op.Tenants, t.Tenants)
 		sameGroup := len(t.Groups) > 0 && contains(op.Groups, t.Source)
-		sameServer := op.is(Drain, Undrain) && t.Server == op.Server
+		sameServer := aboutServer && t.Server == op.Server
 		mergedAway := t.Kind == Merge && (homes[t.Source] || t.Source == op.Target)
 		if sameTenant || sameGroup || sameServer || mergedAway {
 			return busy("an earlier %s from group %d has not ended", t.Kind, t.Source)

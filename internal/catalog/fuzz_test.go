@@ -25,6 +25,9 @@ func FuzzLoad(f *testing.F) {
 		if err != nil {
 			return
 		}
+		if err := c.Verify(); err != nil {
+			t.Fatalf("loaded a catalog that breaks a rule: %v", err)
+		}
 		if _, err := Load(c.Snapshot()); err != nil {
 			t.Fatalf("loaded a catalog whose own snapshot does not load: %v", err)
 		}

@@ -3,6 +3,7 @@ package catalog
 // Everything in the catalog is bounded, in two ways. A command that would pass a limit is refused, and changes nothing.
 
 // These limits keep the whole catalog small enough to be saved, sent and backed up.
+// TestLargestCatalogFitsAllThatCarriesIt reaches them all at once.
 const (
 	MaxGroups  = 100_000
 	MaxTenants = 4_000_000
@@ -14,13 +15,12 @@ const (
 	// maxTransfers and maxTransferTenants bound the queue of transfers. A command that finds it full waits.
 	maxTransfers       = 2 * MaxCommandGroups
 	maxTransferTenants = 2 * MaxCommandTenants
+	// maxClaims is the queue's further room for standbys' claims, which commands therefore cannot crowd out.
+	maxClaims = MaxCommandGroups
 	// maxMerges is how many merges are remembered, so that a repeated merge is recognised.
 	maxMerges = MaxCommandGroups
 	// maxCompleted is how many commands may complete while a copy of an earlier one is still on its way.
 	maxCompleted = 4096
-
-	// MaxSnapshotBytes is room for a catalog that has reached all these limits, with the longest IDs and names.
-	MaxSnapshotBytes = 128 << 20
 )
 
 // These limits keep the work of one entry far below a lease. Store members grant no lease, and

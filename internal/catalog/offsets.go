@@ -67,27 +67,35 @@ func (c *Catalog) shortfall(tenant TenantID, target stamp.Timestamp) stamp.Times
 	return c.floorFor(tenant, target).Past(reach)
 }
 
+// need is a tenant that must have a new offset in use, and its shortfall. That is zero if a forced operation only takes over an announcement.
+type need struct {
+	tenant    TenantID
+	shortfall stamp.Timestamp
+}
+
 // needOffsets returns the tenants for which op must have a new offset in use before it can go on.
 // A forced operation also takes over any announcement that waits, which is how an operator ends a suspension.
-func (c *Catalog) needOffsets(op Operation) (tenants []TenantID) {
+func (c *Catalog) needOffsets(op Operation) (needs []need) {
 	if !op.is(Advance, Create) || op.To == 0 && !op.Force {
 		return nil
 	}
 	for _, tenant := range op.Tenants {
-		if c.shortfall(tenant, op.To) > 0 || op.Force && c.announced[tenant] {
-			tenants = append(tenants, tenant)
+		shortfall := c.shortfall(tenant, op.To)
+		if shortfall > 0 || op.Force && c.announced[tenant] {
+			needs = append(needs, need{tenant, shortfall})
 		}
 	}
-	return tenants
+	return needs
 }
 
 // checkOffsets reports why the offsets that op needs may not be announced. Absent is a store member that is down, if one is.
-func (c *Catalog) checkOffsets(op Operation, absent Address) *Error {
+func (c *Catalog) checkOffsets(op Operation, needs []need, absent Address) *Error {
 	if op.To > stamp.Max {
 		return refuse("check the value with `tso decode`", "%d would leave too few timestamps before an overflow; the limit is %d", op.To, stamp.Max)
 	}
 	records := len(c.Offsets)
-	for _, tenant := range c.needOffsets(op) {
+	for _, need := range needs {
+		tenant := need.tenant
 		if _, recorded := c.Offsets[tenant]; !recorded {
 			records++
 		}
@@ -95,7 +103,7 @@ func (c *Catalog) checkOffsets(op Operation, absent Address) *Error {
 		case records > MaxOffsets:
 			return refuse("use another cluster for this tenant", "a cluster can advance %d different tenants at most, deleted ones included", MaxOffsets)
 		case op.Force:
-		case c.Owners[tenant] != 0 && c.shortfall(tenant, op.To) > maxUnforcedJump:
+		case need.shortfall > maxUnforcedJump && c.Owners[tenant] != 0:
 			return refuse("nothing can undo it, so check the value with `tso decode`, then add --force",
 				"%d is a jump of over a day for tenant %d, to %s", op.To, tenant, op.To.Time().UTC().Format("2006-01-02 15:04"))
 		case absent != "" && c.announced[tenant]:
@@ -110,12 +118,13 @@ func (c *Catalog) checkOffsets(op Operation, absent Address) *Error {
 }
 
 // announce fixes the offsets that take some tenants to op.To, unless they are announced already.
-func (c *Catalog) announce(op Operation, tenants []TenantID) {
-	for _, tenant := range tenants {
-		record := c.Offsets[tenant]
+func (c *Catalog) announce(op Operation, needs []need) {
+	offset := offsetFor(op.To, c.Horizon.Time)
+	for _, need := range needs {
+		record := c.Offsets[need.tenant]
 		next := record
-		next.Tenant, next.Forced = tenant, record.Forced || op.Force
-		if offset := offsetFor(op.To, c.Horizon.Time); c.shortfall(tenant, op.To) > 0 && offset > record.Announced {
+		next.Tenant, next.Forced = need.tenant, record.Forced || op.Force
+		if need.shortfall > 0 && offset > record.Announced {
 			next.Announced, next.AnnouncedAt, next.Forced = offset, c.Applied.Revision, op.Force
 		}
 		if next != record {

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/stamp"
@@ -136,16 +135,17 @@ func (c *Catalog) start(s *Submit, op Operation) *Error {
 	if err := c.checkConflicts(op); err != nil {
 		return err
 	}
-	transfers, err := c.Plan(op, s.Absent)
+	needs := c.needOffsets(op)
+	transfers, err := c.plan(op, needs, s.Absent)
 	if err != nil {
 		return err
 	}
 	if err := c.checkQueue(transfers); err != nil {
 		return err
 	}
-	if tenants := c.needOffsets(op); tenants != nil {
-		c.announce(op, tenants)
-		return busy("the store's members have not all saved the advance of tenant %d yet", tenants[0])
+	if needs != nil {
+		c.announce(op, needs)
+		return busy("the store's members have not all saved the advance of tenant %d yet", needs[0].tenant)
 	}
 	for _, t := range transfers {
 		t.Request, t.Queued = s.Request, c.Time
@@ -247,9 +247,10 @@ func (c *Catalog) deal(op Operation) []Owned {
 	if op.Target != 0 {
 		return []Owned{{Group: op.Target, Tenants: fresh}}
 	}
-	homes := c.smallestGroups(min(len(fresh), MaxCommandGroups))
+	expected := c.forecast()
+	homes := expected.smallestGroups(min(len(fresh), MaxCommandGroups))
 	// Groups that could not take an equal share are left out, as long as another is left.
-	for len(homes) > 1 && len(c.tenants[homes[len(homes)-1]])+(len(fresh)+len(homes)-1)/len(homes) > MaxGroupTenants {
+	for len(homes) > 1 && expected.size(homes[len(homes)-1])+(len(fresh)+len(homes)-1)/len(homes) > MaxGroupTenants {
 		homes = homes[:len(homes)-1]
 	}
 	shares := make([]Owned, len(homes))
@@ -258,20 +259,4 @@ func (c *Catalog) deal(op Operation) []Owned {
 		share.Group, share.Tenants = homes[i%len(homes)], append(share.Tenants, tenant)
 	}
 	return shares
-}
-
-// smallestGroups returns up to n groups, by size and then by ID.
-func (c *Catalog) smallestGroups(n int) (smallest []GroupID) {
-	bySize := map[int][]GroupID{}
-	for id := range c.Groups {
-		size := len(c.tenants[id])
-		bySize[size] = append(bySize[size], id)
-	}
-	for _, size := range slices.Sorted(maps.Keys(bySize)) {
-		if len(smallest) >= n {
-			break
-		}
-		smallest = append(smallest, sortedSet(bySize[size])...)
-	}
-	return smallest[:min(n, len(smallest))]
 }

@@ -11,6 +11,10 @@ const seeStatus = "`tso status` lists what there is"
 // needs: one a source. It changes nothing. Absent is a store member that is down, if one is.
 func (c *Catalog) Plan(op Operation, absent Address) ([]*Transfer, *Error) {
 	op = op.normalized()
+	return c.plan(op, c.needOffsets(op), absent)
+}
+
+func (c *Catalog) plan(op Operation, needs []need, absent Address) ([]*Transfer, *Error) {
 	transfers, err := c.planTransfers(op)
 	switch {
 	case err != nil:
@@ -18,10 +22,10 @@ func (c *Catalog) Plan(op Operation, absent Address) ([]*Transfer, *Error) {
 	case len(transfers) > MaxCommandGroups:
 		return nil, refuse("send it in parts", "the %s would change %d groups, and one command can change %d at most", op.Kind, len(transfers), MaxCommandGroups)
 	}
-	if err := c.checkOffsets(op, absent); err != nil {
+	if err := c.checkOffsets(op, needs, absent); err != nil {
 		return nil, err
 	}
-	if err := c.checkRoom(transfers...); err != nil {
+	if err := c.checkRoom(transfers); err != nil {
 		return nil, err
 	}
 	return transfers, nil
@@ -147,8 +151,9 @@ func (c *Catalog) planCreate(op Operation) ([]*Transfer, *Error) {
 	if total > MaxTenants {
 		return nil, refuse("delete some, or start another cluster", "a cluster has %d tenants at most", MaxTenants)
 	}
+	expected := c.forecast()
 	for _, share := range c.deal(op) {
-		if len(c.tenants[share.Group])+len(share.Tenants) > MaxGroupTenants {
+		if expected.size(share.Group)+len(share.Tenants) > MaxGroupTenants {
 			return nil, groupFull(share.Group)
 		}
 	}
@@ -157,25 +162,6 @@ func (c *Catalog) planCreate(op Operation) ([]*Transfer, *Error) {
 	}
 	op.Kind = Advance
 	return c.planAdvance(op), nil
-}
-
-// checkRoom reports whether carrying some transfers, all of one command, would make a group too large or the groups too many.
-func (c *Catalog) checkRoom(transfers ...*Transfer) *Error {
-	arriving := 0
-	for _, t := range transfers {
-		arriving += c.moving(t)
-		switch {
-		case t.Kind == Split && len(c.Groups) >= MaxGroups:
-			return refuse("merge some first", "a cluster has %d groups at most", MaxGroups)
-		case t.Target != 0 && len(c.tenants[t.Target])+arriving > MaxGroupTenants:
-			return groupFull(t.Target)
-		}
-	}
-	return nil
-}
-
-func groupFull(id GroupID) *Error {
-	return refuse("split it, or choose another", "group %d would have over %d tenants, which is the most that a group can have", id, MaxGroupTenants)
 }
 
 func (c *Catalog) checkAssign(op Operation) *Error {

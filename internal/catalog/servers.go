@@ -84,7 +84,7 @@ func (c *Catalog) claim(s *Server, claims []Claim) {
 		if g == nil || g.Epoch != claim.Epoch || g.Primary == s.Address || !slices.Contains(g.Members, s.Address) || handingOver[g.ID] {
 			continue
 		}
-		if len(c.Transfers)+len(handovers) >= maxTransfers+MaxCommandGroups {
+		if len(c.Transfers)+len(handovers) >= maxTransfers+maxClaims {
 			break // The standby will ask again.
 		}
 		// The primary looks well to the balancer, which would hand the group straight back.

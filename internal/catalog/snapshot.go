@@ -25,6 +25,9 @@ func Load(data []byte) (*Catalog, error) {
 	if err := codec.Decode(data, &s); err != nil {
 		return nil, fmt.Errorf("catalog snapshot: %w", err)
 	}
+	if !s.View.listsEachGroupOnce() {
+		return nil, errors.New("catalog snapshot: its lists of tenants are not those of its groups")
+	}
 	c.Follow(&s.View)
 	for _, owned := range s.View.Owners {
 		c.tenants[owned.Group] = owned.Tenants
@@ -35,18 +38,46 @@ func Load(data []byte) (*Catalog, error) {
 		}
 	}
 	for _, g := range c.Groups {
-		if len(g.Members) > 0 { // Or else Verify objects.
+		if len(g.Members) > 0 { // Or else verifyRecords objects.
 			c.list(g)
 		}
 	}
-	if err := c.Verify(); err != nil {
+	// Owners was made from the lists, so they agree unless their counts differ. To look up every tenant would add half to the time.
+	if err := c.verifyRecords(); err != nil {
 		return nil, fmt.Errorf("catalog snapshot: %w", err)
 	}
 	return c, nil
 }
 
+// listsEachGroupOnce reports whether a whole view has one list of tenants for each group, in order of ID.
+func (d *Delta) listsEachGroupOnce() bool {
+	var previous GroupID
+	for i, owned := range d.Owners {
+		if owned.Group <= previous || i >= len(d.Groups) || d.Groups[i].ID != owned.Group {
+			return false
+		}
+		previous = owned.Group
+	}
+	return len(d.Owners) == len(d.Groups) && len(d.RemovedGroups) == 0
+}
+
+// ApproximateBytes is about the size of a snapshot or a whole view, if IDs and names are of usual lengths.
+func (c *Catalog) ApproximateBytes() int { return 5*len(c.Owners) + 128*len(c.Groups) }
+
 // Verify checks the invariants that Apply keeps and relies on.
 func (c *Catalog) Verify() error {
+	if err := c.verifyRecords(); err != nil {
+		return err
+	}
+	for id, tenants := range c.tenants {
+		if slices.ContainsFunc(tenants, func(t TenantID) bool { return c.Owners[t] != id }) {
+			return fmt.Errorf("group %d lists another's tenant", id)
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) verifyRecords() error {
 	if c.Boots == nil {
 		return errors.New("a table is missing")
 	}
@@ -92,8 +123,8 @@ func (c *Catalog) verifyGroup(g *Group, sealed Revision) error {
 		return fmt.Errorf("it has %d tenants", len(tenants))
 	case g.Seal.Revision != sealed:
 		return errors.New("its seal is not its transfer's")
-	case !slices.IsSorted(tenants) || slices.ContainsFunc(tenants, func(t TenantID) bool { return c.Owners[t] != g.ID }):
-		return errors.New("its tenants are out of order, or are another's")
+	case !slices.IsSorted(tenants):
+		return errors.New("its tenants are out of order")
 	}
 	return nil
 }

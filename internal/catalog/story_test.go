@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -25,6 +26,9 @@ type story struct {
 	term     uint64
 	drawn    uint64 // The last incarnation or request ID.
 	outcomes map[RequestID][]Outcome
+
+	// apply, if set, takes the place of Apply and Verify. A large catalog is too slow to verify after every entry.
+	apply func(Position, *Command) Result
 }
 
 // formed returns a cluster with one server in each zone given, named s1, s2 and so on.
@@ -55,12 +59,22 @@ func (s *story) commit(cmd Command) Result {
 	if err := codec.Decode(codec.Encode(cmd), &logged); err != nil {
 		s.t.Fatal(err)
 	}
-	result := s.Apply(Position{Term: s.term, Revision: s.Applied.Revision + 1}, &logged)
-	if err := s.Verify(); err != nil {
-		s.t.Fatalf("after %s: %v", show(cmd), err)
+	apply := s.applyAndVerify
+	if s.apply != nil {
+		apply = s.apply
 	}
+	result := apply(Position{Term: s.term, Revision: s.Applied.Revision + 1}, &logged)
 	for _, outcome := range result.Outcomes {
 		s.outcomes[outcome.Request] = append(s.outcomes[outcome.Request], outcome)
+	}
+	return result
+}
+
+func (s *story) applyAndVerify(at Position, cmd *Command) Result {
+	s.t.Helper()
+	result := s.Apply(at, cmd)
+	if err := s.Verify(); err != nil {
+		s.t.Fatalf("after %s: %v", show(cmd), err)
 	}
 	return result
 }
@@ -125,8 +139,14 @@ func (s *story) settle() {
 	for before := (Position{}); (len(s.Transfers) > 0 || s.HasAnnouncements()) && before != s.Changed; {
 		before = s.Changed
 		s.allSave()
-		for _, server := range s.ServersWhere(nil) {
-			s.confirm(server.Address)
+		fencing := map[Address]bool{}
+		for _, t := range s.Transfers {
+			if t.Sealed != 0 {
+				fencing[s.Groups[t.Source].Primary] = true
+			}
+		}
+		for _, address := range slices.Sorted(maps.Keys(fencing)) {
+			s.confirm(address)
 		}
 	}
 }

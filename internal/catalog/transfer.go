@@ -122,18 +122,16 @@ func (c *Catalog) sealQueued() (moved bool) {
 	return moved
 }
 
-// moving returns how many tenants a transfer takes out of its source.
-func (c *Catalog) moving(t *Transfer) int {
-	if t.Kind == Merge {
-		return len(c.tenants[t.Source])
-	}
-	return len(t.Tenants)
-}
-
 // workOf estimates the work of carrying a transfer; see maxWork.
 func (c *Catalog) workOf(t *Transfer) int {
-	if moving := c.moving(t); moving > 0 {
-		return groupWork + moving + (len(c.tenants[t.Source])+len(c.tenants[t.Target]))/copiesPerWork
+	copying := (len(c.tenants[t.Source]) + len(c.tenants[t.Target])) / copiesPerWork
+	switch {
+	case t.Kind == Drain:
+		return groupWork + len(c.Servers) // Any of them may be the successor.
+	case t.Kind == Merge:
+		return groupWork + len(c.tenants[t.Source]) + copying
+	case len(t.Tenants) > 0:
+		return groupWork + len(t.Tenants) + copying
 	}
 	return groupWork
 }
@@ -177,10 +175,6 @@ func (c *Catalog) unseal(t *Transfer) {
 func (c *Catalog) carry(t *Transfer) {
 	assert.That(c.fenced(t), "carried from a source that can still issue")
 	c.unseal(t)
-	if err := c.checkRoom(t); err != nil { // Other transfers may have taken the room since this one was planned.
-		c.end(t, Outcome{Err: err})
-		return
-	}
 	source := c.Groups[t.Source]
 	target := source
 	switch t.Kind {
@@ -199,7 +193,7 @@ func (c *Catalog) carry(t *Transfer) {
 		c.promote(source, t.Server)
 	case Drain:
 		if source.Primary == t.Server {
-			c.promote(source, c.heir(source, c.anyServer()).Address)
+			c.promote(source, c.drainSuccessor(source).Address)
 		}
 	case Advance:
 		c.liftAbove(source, t.Tenants, t.To)
@@ -211,6 +205,14 @@ func (c *Catalog) carry(t *Transfer) {
 		source.Touched, target.Touched = c.Time, c.Time
 	}
 	c.end(t, Outcome{})
+}
+
+// drainSuccessor lists all servers, which is slow in a large fleet, only if no standby will do.
+func (c *Catalog) drainSuccessor(g *Group) *Server {
+	if standby := c.heir(g, membersOnly); standby.Available() {
+		return standby
+	}
+	return c.heir(g, c.anyServer())
 }
 
 func (c *Catalog) absorb(target, source *Group, tenants []TenantID) {

@@ -20,7 +20,7 @@ import (
 const (
 	magic = "tsoD"
 	// The version also rises when the catalog's rules change, since the same log would then replay differently.
-	version = 3
+	version = 4
 
 	versionAt   = 4
 	sizeAt      = 8

@@ -9,8 +9,8 @@ import (
 	"github.com/ledgerline/tso/internal/wire"
 )
 
-// maxServerBytes is room for a raise of every group there can be. Only members send snapshots.
-const maxServerBytes = 4 << 20
+// MaxServerBytes is room for a raise of every group there can be. Only members send snapshots.
+const MaxServerBytes = 4 << 20
 
 // senders says who may set each field of a wire.Message. Under TLS, nobody may set one that is not here.
 var senders = map[string]trust.Role{
@@ -28,8 +28,8 @@ var senders = map[string]trust.Role{
 // readMessage decodes a peer's message, unless it holds something that the peer's role has no business saying.
 // The cores see to the rest: that a server speaks only of its own incarnation and groups.
 func readMessage(from trust.Role, payload []byte) (*wire.Message, error) {
-	if from == trust.Server && len(payload) > maxServerBytes {
-		return nil, fmt.Errorf("a server's message of %d bytes is over the limit of %d", len(payload), maxServerBytes)
+	if from == trust.Server && len(payload) > MaxServerBytes {
+		return nil, fmt.Errorf("a server's message of %d bytes is over the limit of %d", len(payload), MaxServerBytes)
 	}
 	message := new(wire.Message)
 	if err := codec.Decode(payload, message); err != nil || from == trust.Unchecked.Role {

@@ -19,7 +19,7 @@ import (
 const (
 	acceptPause = 20 * time.Millisecond // After a failed accept, which mostly means no file descriptor is free.
 
-	maxArrivingBytes = 4 * maxPayloadBytes // In unfinished frames, over all streams.
+	maxArrivingBytes = 4 * MaxPayloadBytes // In unfinished frames, over all streams.
 	smallFrameBytes  = 16 << 10
 
 	http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
@@ -121,7 +121,7 @@ func (e *Endpoint) readPeer(conn *guest) error {
 	buffer := make([]byte, readStepBytes) // Larger frames get their own, so that an idle peer stays cheap.
 	for {
 		// Longer than the sender's idle timeout, so that it hangs up first and loses nothing.
-		if err := conn.SetReadDeadline(time.Now().Add(idleTimeout + timeToMove(maxPayloadBytes))); err != nil {
+		if err := conn.SetReadDeadline(time.Now().Add(idleTimeout + timeToMove(MaxPayloadBytes))); err != nil {
 			return err
 		}
 		frame, err := readFrame(stream, buffer)

@@ -121,7 +121,7 @@ func TestMessagesArriveInOrderAndASnapshotFits(t *testing.T) {
 	for i := range 5000 {
 		a.Send(b.Address(), []byte(strconv.Itoa(i)))
 	}
-	snapshot := bytes.Repeat([]byte("snapshot"), maxPayloadBytes/8)
+	snapshot := bytes.Repeat([]byte("snapshot"), MaxPayloadBytes/8)
 	a.Send(b.Address(), snapshot)
 	for i := range 5000 {
 		b.expect(t, a, strconv.Itoa(i))

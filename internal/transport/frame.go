@@ -16,7 +16,7 @@ import (
 // The checksum is a CRC32C of everything else.
 const (
 	kindPeer = 0xF5 // Begins no HTTP request, TLS record or UTF-8 text.
-	version  = 3    // It rises with the log's: members with different rules must not follow one leader.
+	version  = 4    // It rises with the log's: members with different rules must not follow one leader.
 
 	versionAt     = 1
 	senderSizeAt  = 2
@@ -25,7 +25,7 @@ const (
 	headerBytes   = 11
 
 	maxSenderBytes  = 255
-	maxPayloadBytes = 192 << 20 // Room for the largest snapshot, and the entries after it.
+	MaxPayloadBytes = 192 << 20 // Room for the largest snapshot, and the entries after it.
 	readStepBytes   = 4 << 10   // The most that a size field makes us allocate before its bytes arrive.
 )
 
@@ -64,8 +64,8 @@ func frameSize(data []byte) (int, error) {
 		return 0, fmt.Errorf("%w: it names no sender", errMalformed)
 	}
 	payloadBytes := binary.BigEndian.Uint32(data[payloadSizeAt:])
-	if payloadBytes > maxPayloadBytes {
-		return 0, fmt.Errorf("%w: a payload of %d bytes is over the limit of %d", errMalformed, payloadBytes, maxPayloadBytes)
+	if payloadBytes > MaxPayloadBytes {
+		return 0, fmt.Errorf("%w: a payload of %d bytes is over the limit of %d", errMalformed, payloadBytes, MaxPayloadBytes)
 	}
 	return headerBytes + int(data[senderSizeAt]) + int(payloadBytes), nil
 }

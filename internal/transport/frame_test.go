@@ -43,12 +43,12 @@ func TestANewerFrameIsRefusedByName(t *testing.T) {
 
 func TestAClaimedSizeAllocatesAlmostNothing(t *testing.T) {
 	lie := frameOf("liar:1", nil)
-	binary.BigEndian.PutUint32(lie[payloadSizeAt:], maxPayloadBytes)
+	binary.BigEndian.PutUint32(lie[payloadSizeAt:], MaxPayloadBytes)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	_, err := readFrame(bytes.NewReader(lie), nil)
 	runtime.ReadMemStats(&after)
-	if spent := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, errMalformed) || spent > maxPayloadBytes/16 {
+	if spent := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, errMalformed) || spent > MaxPayloadBytes/16 {
 		t.Fatalf("a header alone cost %d bytes, with error %v", spent, err)
 	}
 }

@@ -48,8 +48,8 @@ func (m message) cost() int { return len(m.payload) + overheadBytes }
 // Send queues payload for a peer's TCP link. It never blocks, may drop messages, and owns payload.
 // Messages arrive in order, except that the last of a broken connection may trail the first of the next.
 func (e *Endpoint) Send(to string, payload []byte) {
-	if len(payload) > maxPayloadBytes {
-		e.log.warn("dropped a message that is too large", "peer", to, "bytes", len(payload), "limit", maxPayloadBytes)
+	if len(payload) > MaxPayloadBytes {
+		e.log.warn("dropped a message that is too large", "peer", to, "bytes", len(payload), "limit", MaxPayloadBytes)
 		return
 	}
 	e.mu.Lock()
