@@ -76,3 +76,37 @@ func TestAFleetDoesNotAllFollowTheMemberThatAnsweredFirst(t *testing.T) {
 	s.Run(100 * ms)
 	s.expect(len(followers) <= 20, "%d of 30 servers follow the nearest member", len(followers))
 }
+
+func TestALargeLogThatIsSlowToArriveIsSentToANewcomerOnce(t *testing.T) {
+	s, copies := beforeInit(t), 0
+	s.do(s.initOperation())
+	newcomer := s.follower()
+	s.Disturb(s.Members, []*Machine{newcomer}, Noise{Stall: true, Only: func(m *wire.Message) bool {
+		admits := m != nil && m.Admit != nil
+		if admits {
+			copies++
+		}
+		return admits
+	}})
+	newcomer.Kill()
+	newcomer.Start()
+	s.until("a log is sent", func() bool { return copies > 0 })
+	s.Run(210 * ms) // The newcomer asks again, and asks the other member.
+	s.expect(copies == 1, "the members sent %d copies of the log", copies)
+}
+
+func TestARestoreOfAClusterThatHasGroupsPutsNoBackupInTheLog(t *testing.T) {
+	s, longest := beforeInit(t), 0
+	s.do(s.initOperation())
+	s.Disturb(s.Members, s.Members, Noise{Stall: true, Only: func(m *wire.Message) bool {
+		if m != nil && m.Raft != nil {
+			longest = max(longest, len(m.Raft.Data))
+		}
+		return false
+	}})
+	backup, _ := s.Catalog().Backup()
+	var refusal *catalog.Error
+	s.Submit(catalog.Operation{Kind: catalog.Restore, Backup: backup}, func(outcome catalog.Outcome) { refusal = outcome.Err })
+	s.until("the restore is refused", func() bool { return refusal != nil })
+	s.expect(longest < backup.Tenants(), "a message between members had %d bytes", longest)
+}

@@ -128,7 +128,7 @@ func (m *Member) renewed(from catalog.Address, renew *wire.Renew) {
 	}
 	c.round, c.completed, c.stopped = renew.Round, renew.Completed, c.stopped || renew.Stopped
 	c.view, c.follows = catalog.Later(c.view, renew.View), renew.Follow
-	transit := m.transitOf(m.lacking(c.view)...)
+	transit := m.transitFor(c)
 	m.observe(c, s, renew.Well, transit)
 	m.askClock(c)
 	if !m.serving() {

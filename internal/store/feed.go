@@ -45,12 +45,27 @@ func encode(d *catalog.Delta) encoded {
 }
 
 // transitOf is how long a server is given to take up some deltas, for their size.
-func (m *Member) transitOf(deltas ...encoded) (transit time.Duration) {
-	perByte := max(transitPerByte, time.Duration(len(m.catalog.Servers))*transitPerCopy)
+func (m *Member) transitOf(deltas ...encoded) time.Duration {
+	bytes := 0
 	for _, d := range deltas {
-		transit += time.Duration(d.bytes) * perByte
+		bytes += d.bytes
 	}
-	return min(transit, maxTransit)
+	return m.transitOfBytes(bytes)
+}
+
+func (m *Member) transitOfBytes(bytes int) time.Duration {
+	perByte := max(transitPerByte, time.Duration(len(m.catalog.Servers))*transitPerCopy)
+	return min(time.Duration(bytes)*perByte, maxTransit)
+}
+
+// transitFor is how long a server is given to take up all that it lacks. Only its source encodes a whole view
+// to find out: promises wait meanwhile, so if every member did, each new server would hold up every lease.
+func (m *Member) transitFor(c *contact) time.Duration {
+	_, hasDeltas := m.deltasAfter(c.view)
+	if !c.follows && !hasDeltas && c.view.Before(m.catalog.Changed) {
+		return m.transitOfBytes(m.catalog.ApproximateBytes())
+	}
+	return m.transitOf(m.lacking(c.view)...)
 }
 
 // publish sends a change to the servers that follow this member.

@@ -33,6 +33,7 @@ type peer struct {
 	strange bool          // It belongs to another cluster.
 
 	joining      catalog.Nonce // It waits for us to admit it.
+	admittedAt   clock.Instant // When it was last sent a log, by us or probably by another member.
 	snapshotSent clock.Instant
 }
 

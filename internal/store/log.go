@@ -180,16 +180,11 @@ func Replay(image disk.Image) (*catalog.Catalog, error) {
 	return c, nil
 }
 
-// load takes up an image: its log, and its catalog.
-func (m *Member) load(image disk.Image) error {
-	c, err := Replay(image)
-	if err != nil {
-		return err
-	}
+// load takes up an image: its log, and the catalog that Replay makes of it.
+func (m *Member) load(image disk.Image, c *catalog.Catalog) {
 	m.log.storage, m.log.hard, m.log.last = raft.NewMemoryStorage(), image.HardState, lastOf(image)
 	m.log.store(disk.Write(image))
 	m.adopt(c)
-	return nil
 }
 
 func commandOf(e *pb.Entry) (*catalog.Command, error) {
@@ -198,6 +193,14 @@ func commandOf(e *pb.Entry) (*catalog.Command, error) {
 		return command, nil // A new leader's first entry.
 	}
 	return command, codec.Decode(e.Data, command)
+}
+
+// savedTerm returns the term of the last entry that image would hold.
+func (m *Member) savedTerm() uint64 {
+	if last := assert.Must(m.log.storage.LastIndex()); last > uint64(m.catalog.Applied.Revision) {
+		return assert.Must(m.log.storage.Term(last))
+	}
+	return m.catalog.Applied.Term
 }
 
 // image returns the saved log as a snapshot of the catalog and the entries after it.

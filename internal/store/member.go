@@ -101,9 +101,11 @@ func New(config Config, now clock.Instant, image disk.Image) (*Member, error) {
 	if image.Snapshot == nil {
 		image = m.genesis()
 	}
-	if err := m.load(image); err != nil {
+	c, err := Replay(image)
+	if err != nil {
 		return nil, err
 	}
+	m.load(image, c)
 	if peers := m.catalog.Peers; peers != nil && !slices.Equal(peers, config.Peers) {
 		return nil, fmt.Errorf("the data directory belongs to a cluster whose members are %v, not %v; "+
 			"check --peers and --data", peers, config.Peers)

@@ -6,7 +6,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ledgerline/tso/internal/assert"
 	"github.com/ledgerline/tso/internal/catalog"
 	"github.com/ledgerline/tso/internal/clock"
 	"github.com/ledgerline/tso/internal/disk"
@@ -30,6 +29,8 @@ import (
 
 const (
 	joinInterval = 200 * time.Millisecond
+	// admitPerByte is about twice the time that it takes to encode, send, load and save one byte of a snapshot.
+	admitPerByte = 100 * time.Nanosecond
 
 	// eraGrain is the time that one era stands for. Members that go in one after another each take the
 	// next, so it must be short, or eras would outrun the clock and a lost one could be used again.
@@ -137,30 +138,43 @@ func (m *Member) join(p *peer, nonce catalog.Nonce) {
 	}
 }
 
+// joined answers a Join. A newcomer repeats its Join while a large log is on its way, and
+// promises wait while a log is encoded, so a repeat is ignored until the log must have been lost.
 func (m *Member) joined(p *peer, join *wire.Join) {
+	onItsWay := p.admittedAt.Within(time.Duration(m.catalog.ApproximateBytes())*admitPerByte, m.now)
 	switch {
 	case m.node == nil:
 	case join.Nonce == 0:
-		if image := m.image(); m.Leading() && lastOf(image).Term == m.log.hard.GetTerm() {
-			m.admit(p, image)
+		if m.Leading() && !onItsWay && m.savedTerm() == m.log.hard.GetTerm() {
+			m.admit(p)
 		}
 	case m.catalog.Boots[p.address] == join.Nonce:
-		m.admit(p, m.image())
+		if !onItsWay {
+			m.admit(p)
+		}
 	case m.serving():
 		p.joining = join.Nonce
 		m.forward(&catalog.Command{Boot: &catalog.Boot{Member: p.address, Nonce: join.Nonce}})
 	}
 }
 
+// admitBooted sends a newcomer the log if it asked this member. If it did not, the member that it asked is sending one now.
 func (m *Member) admitBooted(boot *catalog.Boot) {
-	if p := m.peerAt(boot.Member); p != nil && p.joining == boot.Nonce && m.catalog.Boots[p.address] == boot.Nonce {
+	p := m.peerAt(boot.Member)
+	if p == nil || m.catalog.Boots[p.address] != boot.Nonce {
+		return
+	}
+	p.admittedAt = m.now
+	if p.joining == boot.Nonce {
 		p.joining = 0
-		m.admit(p, m.image())
+		m.admit(p)
 	}
 }
 
-func (m *Member) admit(p *peer, image disk.Image) {
+func (m *Member) admit(p *peer) {
+	image := m.image()
 	image.HardState.Vote = nil // Ours, not the newcomer's.
+	p.admittedAt = m.now
 	m.sendPeer(p, &wire.Message{Admit: disk.Encode(disk.Write(image))})
 }
 
@@ -170,8 +184,11 @@ func (m *Member) admitted(from *peer, data []byte) {
 	}
 	var c *catalog.Catalog
 	image, _, err := disk.Decode(data)
+	if err == nil && m.node != nil && !m.fromLaterEra(image) {
+		return // A needless copy, which could take seconds to load.
+	}
 	if err == nil {
-		c, err = catalog.Load(image.Snapshot.GetData())
+		c, err = Replay(image)
 	}
 	if err != nil {
 		if m.start.warned.Due(5*time.Second, m.now) {
@@ -179,26 +196,30 @@ func (m *Member) admitted(from *peer, data []byte) {
 		}
 		return
 	}
-	term, ours := image.HardState.GetTerm(), m.log.hard.GetTerm()
 	switch {
-	case m.node == nil && c.Boots[m.self.address] == m.start.nonce:
-		m.config.Log.Info("admitted by the other members", "through", from.address, "revision", c.Applied.Revision)
-	case m.node != nil && term >= ours && catalog.EraOf(lastOf(image).Term) > catalog.EraOf(m.log.last.Term):
-		if term == ours {
+	case m.node != nil:
+		if image.HardState.GetTerm() == m.log.hard.GetTerm() {
 			image.HardState.Vote = m.log.hard.Vote
 		}
+	case c.Boots[m.self.address] == m.start.nonce:
+		m.config.Log.Info("admitted by the other members", "through", from.address, "revision", c.Applied.Revision)
 	default:
 		return
 	}
-	m.install(image)
+	m.install(image, c)
 }
 
-// install replaces the log, and takes part in Raft once the new one is saved.
-func (m *Member) install(image disk.Image) {
+// fromLaterEra reports whether another member's log must replace the one that we take part in Raft with.
+func (m *Member) fromLaterEra(image disk.Image) bool {
+	return image.HardState.GetTerm() >= m.log.hard.GetTerm() && catalog.EraOf(lastOf(image).Term) > catalog.EraOf(m.log.last.Term)
+}
+
+// install replaces the log and its catalog, and takes part in Raft once the new log is saved.
+func (m *Member) install(image disk.Image, c *catalog.Catalog) {
 	m.node, m.role, m.start.installing = nil, role{}, true
 	m.log.enqueue(new(disk.Write(image)), func() {
 		m.start.installing = false
-		assert.NoError(m.load(image))
+		m.load(image, c)
 		m.startRaft()
 	})
 }
@@ -235,7 +256,7 @@ func (m *Member) restart() {
 	}
 	image := m.image()
 	image.HardState.Term, image.HardState.Vote = new(era.FirstTerm()), nil
-	m.install(image)
+	m.install(image, m.catalog)
 }
 
 // manages reports whether the store works in our era, and has no need of members that are in a later one. Such

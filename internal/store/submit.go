@@ -31,7 +31,7 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if !m.Leading() || !m.serving() {
 		return m.NotLeader()
 	}
-	return m.submit(request, op)
+	return m.submit(request, m.catalog.Trim(op))
 }
 
 // caughtUp reports whether this member leads, and its catalog holds all that earlier leaders committed.
