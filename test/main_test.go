@@ -28,7 +28,7 @@ func TestMain(m *testing.M) {
 	if err == nil {
 		defer os.RemoveAll(dir)
 		binary = filepath.Join(dir, "tso")
-		err = buildBinary()
+		err = buildBinary(binary, raceDetector())
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "build tso:", err)
@@ -61,9 +61,8 @@ func raceDetector() bool {
 	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
-// buildBinary builds with the race detector if these tests run with it.
-func buildBinary() error {
-	cmd := exec.Command("go", "build", fmt.Sprintf("-race=%t", raceDetector()), "-o", binary, "../cmd/tso")
+func buildBinary(path string, race bool) error {
+	cmd := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-o", path, "../cmd/tso")
 	cmd.Stderr = os.Stderr
 	return cmd.Run()
 }

@@ -97,7 +97,7 @@ func startCluster(t *testing.T, config cluster.Config) *cluster.Cluster {
 }
 
 // evidenceDir is a temporary directory that is kept if the test fails.
-func evidenceDir(t *testing.T) string {
+func evidenceDir(t testing.TB) string {
 	dir, err := os.MkdirTemp("", "tso-evidence-")
 	if err != nil {
 		t.Fatal(err)
