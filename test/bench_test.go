@@ -59,6 +59,7 @@ func TestBenchTimesADrain(t *testing.T) {
 }
 
 func TestBenchMeasuresTheFloorAndWhatClientsCost(t *testing.T) {
+	longTest(t)
 	t.Parallel()
 	for command, wanted := range map[string]string{
 		"--echo":      "server_cpu_times_floor",

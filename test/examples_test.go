@@ -79,6 +79,7 @@ func TestBankStaysBalancedWhileServersDie(t *testing.T) {
 }
 
 func TestPythonClientKeepsThePromisesThroughFaults(t *testing.T) {
+	longTest(t)
 	python, err := exec.LookPath("python3")
 	if err != nil {
 		t.Skip("python3 is not installed, so examples/python goes untested")

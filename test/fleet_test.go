@@ -14,6 +14,7 @@ import (
 )
 
 func TestThreeGeneratorsShareALoadAndCheckMergesTheirReports(t *testing.T) {
+	longTest(t)
 	r := start(t, shape{Config: cluster.Config{Lease: 2 * time.Second}, idle: true})
 	const shares = 3
 	var peers, reports []string

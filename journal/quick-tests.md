@@ -1,0 +1,37 @@
+# Tests in five minutes
+
+**The problem.** A review found that `./test.sh` took 12 to 15 minutes on two cores with an empty build cache. We
+measured 799 s. The aim was 5 minutes, with no test made easier and nothing dropped from CI.
+
+**Where the time went.** Each figure is from one run at commit 2a711d3, on two cores of a 32-core machine whose other
+cores were busy, as an ordinary user. The build cache was empty, and the modules were already downloaded. Two
+packages are tested at once, so the rows overlap.
+
+| | with the race detector | without |
+|---|---|---|
+| vet, which compiles the product and its dependencies | 44 s | the same |
+| building and running staticcheck | 33 s | the same |
+| compiling everything again, until the first package has passed | 42 s | not needed |
+| `internal/sim` | 156 s | 17 s |
+| `test/`, the tests with real processes | 494 s, one at a time | 210 s, two at a time |
+| the modules for TiKV's client and the browser | 73 s | 49 s |
+
+**What we chose.** Most of the cost was the race detector, so only `./test.sh --long` uses it. That alone would
+have left about 400 s. So `--long` also took over the two separate modules and the slowest tests of `test/`: chaos, those
+that wait for the balancer or for certificates to expire, two of the three steps in the table of merge faults, and a
+few others. Those tests skip under Go's own `-short`, so plain `go test ./...` still runs them. `go test` no longer
+repeats vet's checks, which saved 6 s. The script then took 223 to 231 s in four runs.
+
+The price is that a data race shows only under `--long`, under `./test.sh -race`, or in CI.
+
+**What did not help.** We guessed that the compiler spent its time collecting garbage. With `GOGC=400`, vet took 42 s and
+staticcheck 31 s, which is within the noise.
+
+**What we only reasoned about.** A test with real processes mostly waits, and uses about 0.4 of a core, so four could
+run at once on two cores, or staticcheck could run beside them. But a machine half as fast would then starve the clusters,
+which is [a mistake that we had made before](process-tests.md). We kept one test to a core.
+
+**CI.** The stages that depend on no real clock now run side by side: the alerts, the models, the simulator and the
+bugs planted in cores. The models took 38 s on two cores and the full-size simulation 6 s on one, while every other core
+idled. Tests with real processes still have the machine to themselves. On two cores `.ci/run` passed in 1,106 s,
+before bugs were planted in shells. We did not time it on an idle machine with many cores.
