@@ -110,3 +110,25 @@ func TestARestoreOfAClusterThatHasGroupsPutsNoBackupInTheLog(t *testing.T) {
 	s.until("the restore is refused", func() bool { return refusal != nil })
 	s.expect(longest < backup.Tenants(), "a message between members had %d bytes", longest)
 }
+
+func TestARestoreThatIsRepeatedWhileUnderWayPutsItsBackupInTheLogOnce(t *testing.T) {
+	s, sent, done := beforeInit(t), 0, 0
+	backup := &catalog.Backup{Cluster: 1, Time: s.Catalog().Time, LastGroup: 1, Initial: catalog.Initial{Groups: 1}, Groups: []catalog.SavedGroup{{ID: 1}}}
+	for tenant := range catalog.TenantID(100_000) {
+		backup.Groups[0].Tenants = append(backup.Groups[0].Tenants, 1<<40+tenant) // Nine bytes each.
+	}
+	s.Disturb(s.Members, s.followers()[:1], Noise{Stall: true, Only: func(m *wire.Message) bool {
+		if m != nil && m.Raft != nil {
+			sent += len(m.Raft.Data)
+		}
+		return false
+	}})
+	for range 3 {
+		s.Submit(catalog.Operation{Kind: catalog.Restore, Backup: backup}, func(outcome catalog.Outcome) {
+			s.expect(outcome.Err == nil, "the restore failed: %v", outcome.Err)
+			done++
+		})
+	}
+	s.until("every copy has succeeded", func() bool { return done == 3 })
+	s.expect(sent < 2*9*backup.Tenants(), "a follower was sent %d bytes", sent)
+}

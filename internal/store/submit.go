@@ -31,7 +31,7 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if !m.Leading() || !m.serving() {
 		return m.NotLeader()
 	}
-	return m.submit(request, m.catalog.Trim(op))
+	return m.submit(request, op)
 }
 
 // caughtUp reports whether this member leads, and its catalog holds all that earlier leaders committed.
@@ -85,8 +85,12 @@ func (m *Member) submit(request catalog.RequestID, ops ...catalog.Operation) err
 func (m *Member) proposeWaiting() {
 	s := &m.role.duties.submissions
 	for len(s.waiting) > 0 && s.proposed < maxProposed {
-		s.waiting[0].Absent = m.absentMember()
-		if !m.propose(&catalog.Command{Submit: s.waiting[0]}) {
+		next := s.waiting[0]
+		next.Absent, next.Operations[0] = m.absentMember(), m.catalog.Trim(next.Operations[0])
+		if next.Operations[0].Kind == catalog.Restore && (s.proposed > 0 || !m.caughtUp()) {
+			return // The log may hold a copy of this restore already, and has room for only one whole backup.
+		}
+		if !m.propose(&catalog.Command{Submit: next}) {
 			return
 		}
 		s.waiting, s.proposed = s.waiting[1:], s.proposed+1
