@@ -31,3 +31,47 @@ Or the shell could send it in parts, but then it is no longer refused or started
 a command changes 4,096 groups at most, and a group has 250,000 tenants at most. Within a command, only a fixed amount of work is sealed at once.
 
 `--lease` allowed 5 s, which was never simulated, and missed the 10 s in 12 of a review's 2,000 seeds. Its limit is now 3 s, and seeds draw every length up to that.
+
+## At the limits
+
+Tests now build a catalog that has reached every limit at once, with the longest IDs and names. Its snapshot has 108 MB, or 147 MB with a
+restore behind it, and a frame holds 201 MB. Its backup has 39 MB of a possible 50, and its status 104 MB of 134. Six minutes of
+`FuzzLargestCommands` (only 435 inputs, since each copies that catalog) found nothing beyond what its seed had.
+
+A **bystander** is a tenant that a command does not name. These are its longest waits in milliseconds, from `BenchmarkBystander` in `test/`:
+three members, three servers, a 250 ms lease, and commands of 100,000 tenants or 4,096 groups (1,000 in the smallest cluster). The last
+column is from `BenchmarkLongestEntry`: the longest entry on the largest catalog, decoded and applied at a member, and followed at a server.
+**The machine was busy with other work** (32 cores, a load of about 20), and each figure is from one run, or the worst of three in the last column.
+
+| groups; tenants | 2,000; 40,000 | 100,000; 400,000 | 100,000; 4,000,000 | longest entry: member, server |
+|---|---|---|---|---|
+| idle for 15 s | 4 | 43 | 85 | |
+| create; with `--above` | 14; 11 | 29; 29 | 22; 91 | 148, 26; 183, 29 |
+| delete | 0 | 29 | 19 | 43, 0 |
+| move; split; merge | 1; 16; 1 | 36; 26; 18 | 25; 21; 24 | 40, 0; 40, 16; 53, 50 |
+| handover; drain; pin | 0; 6; 1 | 17; 57; 19 | 27; 29; 16 | 6, 0; 4, 0; 6, 5 |
+| dry run; status; backup | 0; 0; 0 | 18; 34; 26 | 17; 18; 18 | |
+| a repeated restore | 0 | 6 | 61 | |
+| a server restarts; a member restarts | 4; 5 | 71; 62 | 34; 117 | |
+| *until served, after killing every member* | 2.3 s | 7.0 s | 10.3 s | |
+| *until served, after a restore begins* | 0.3 s | 1.8 s | 5.4 s | |
+
+With the whole cluster of 400,000 tenants on two of those cores, a bystander of a create and a delete waited 429 ms.
+
+What the first runs found:
+
+| symptom | cause | change |
+|---|---|---|
+| A command was accepted, and failed half done | Room in a group was checked without the transfers in the queue | Room counts the queue (`room.go`), and a carry checks nothing |
+| At 100,000 groups a delete got a server revoked, and bystanders waited 1.8 s. A move took 21 to 31 s | A server went through all its groups for every delta | It looks at those that the delta names |
+| A drain among 8,192 servers took 15 s of CPU | Every server was sorted for each group | Only if no standby will do, and that counts as work |
+| An advance of 100,000 tenants held a member for 205 ms | Each tenant's shortfall was worked out up to four times | Once: 136 ms |
+| A new server held up bystanders for up to 159 ms | Every member encoded the whole view, to learn its size | Only the server's source does |
+| A member took 12 s to rejoin, and the store 20 s to restart | Each repeated Join got a new snapshot. Each was loaded twice, and a load looked up every tenant again | One snapshot, loaded once |
+| A restore took 6 to 12 s; four elections in one run | The client's repeats could each put the backup in the log again | One whole backup at most |
+
+We had guessed that `Apply` would be the trouble. The worst stall was in the servers, and no benchmark of the catalog would have shown it.
+
+**What is left.** A member still encodes its snapshot under its lock, for about 200 ms at 4,000,000 tenants. While another member is down,
+leases can lapse for that reason: one rejoin cost a bystander 354 ms. A member at that size takes several seconds to load its disk and replay
+its log before it answers at all, which is why the store's restart ends near 10 s; two other runs took 10.8 and 11.1 s, and one with a short log 5.9 s.
