@@ -31,8 +31,9 @@ go tool -modfile=tools/staticcheck/go.mod staticcheck ./...
 
 if ! $long; then
 	# Without the race detector, the tests reuse what vet has just compiled.
+	# ./test takes longest and mostly waits, so it starts first and the other packages run beside it.
 	echo "== tests, without the long ones"
-	exec go test -short -vet=off -count=1 ./... "$@"
+	exec go test -short -vet=off -count=1 ./test ./... "$@"
 fi
 
 echo "== tests"
