@@ -22,7 +22,21 @@ func TestWhatWasAcknowledgedSurvivesAPowerCutEverywhere(t *testing.T) {
 	r.expectIn(2, newcomer)
 }
 
+// A member that acknowledges a save too early does so only once, since that save then hangs. Now and then another
+// entry is saved just before the test's command and hides the bug, so the story is told on several clusters.
 func TestNothingIsAcknowledgedWhileMostDisksHang(t *testing.T) {
+	t.Parallel()
+	for i, name := range []string{"first", "second", "third", "fourth"} {
+		t.Run(name, func(t *testing.T) {
+			if i > 0 {
+				longTest(t)
+			}
+			createWhileMostDisksHang(t)
+		})
+	}
+}
+
+func createWhileMostDisksHang(t *testing.T) {
 	r := startFaulty(t, shape{})
 	followers := without(r.Members(), r.leader())
 
