@@ -22,13 +22,17 @@ that wait for the balancer or for certificates to expire, two of the three steps
 few others. Those tests skip under Go's own `-short`, so plain `go test ./...` still runs them. `go test` no longer
 repeats vet's checks, which saved 6 s. The script then took 223 to 231 s in four runs.
 
+New tests of clocks and disks then brought it to 289 s. `go test` takes packages in the order given, so `test/`
+had been running last and alone, with the cores more than half idle. It now starts first, and the other packages run
+beside it. The script then passed six runs of six, in 235 to 247 s.
+
 The price is that a data race shows only under `--long`, under `./test.sh -race`, or in CI.
 
 **What did not help.** We guessed that the compiler spent its time collecting garbage. With `GOGC=400`, vet took 42 s and
 staticcheck 31 s, which is within the noise.
 
 **What we only reasoned about.** A test with real processes mostly waits, and uses about 0.4 of a core, so four could
-run at once on two cores, or staticcheck could run beside them. But a machine half as fast would then starve the clusters,
+run at once on two cores. But a machine half as fast would then starve the clusters,
 which is [a mistake that we had made before](process-tests.md). We kept one test to a core.
 
 **CI.** The stages that depend on no real clock now run side by side: the alerts, the models, the simulator and the
