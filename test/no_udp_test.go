@@ -17,7 +17,7 @@ func TestClusterServesAndFailsOverWithNoUDPAnywhere(t *testing.T) {
 	for name, config := range map[string]cluster.Config{"plain": {Lease: longLease}, "secure": secure} {
 		t.Run(name, func(t *testing.T) {
 			config.Network = true
-			r := start(t, shape{Config: config})
+			r := start(t, shape{ahead: true, Config: config})
 			r.pushAhead(1)
 			everyone := r.Network().Others()
 

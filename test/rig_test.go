@@ -39,6 +39,7 @@ type shape struct {
 	groups   int  // 3 by default.
 	tenants  int  // tenantsPerGroup a group by default.
 	idle     bool // No load: tenants ask only when the test says so.
+	ahead    bool // Every group starts an hour ahead, so that no clock ever hides a dropped floor.
 	balanced bool // Groups are not pinned, so the balancer may move things too.
 }
 
@@ -59,7 +60,11 @@ func start(t *testing.T, s shape) *rig {
 	s.groups = cmp.Or(s.groups, 3)
 	s.tenants = cmp.Or(s.tenants, s.groups*tenantsPerGroup)
 	r := &rig{Cluster: startCluster(t, s.Config), t: t, tenants: upTo(s.tenants)}
-	r.run("init --groups %d --tenants %d", s.groups, s.tenants)
+	if s.ahead {
+		r.run(restoreCommand, backupAnHourAhead(t, s), "none")
+	} else {
+		r.run("init --groups %d --tenants %d", s.groups, s.tenants)
+	}
 	if !s.balanced {
 		r.run("group pin %s", join(upTo(s.groups), " "))
 	}

@@ -30,6 +30,9 @@ const hour = uint64(time.Hour/time.Millisecond) << 18
 func (r *rig) pushAhead(group uint64) {
 	r.t.Helper()
 	g := r.status().Group(group)
+	for range 8 { // In a group that is far ahead, each of these gains what a failover would.
+		r.run("tenant advance %d --to %d", g.Tenants[len(g.Tenants)-1], r.ceilingOf(g.Tenants[len(g.Tenants)-1]))
+	}
 	to, err := r.PushAhead(deadline(r.t, patience), g.Tenants[0])
 	r.must(err)
 	if got := r.get(g.Tenants[0]); got <= to {
@@ -90,7 +93,7 @@ func (r *rig) expectNoChange(during func()) {
 
 func startTransfers(t *testing.T, s shape) *rig {
 	t.Helper()
-	s.Lease = longLease
+	s.Lease, s.ahead = longLease, true
 	r := start(t, s)
 	r.pushAhead(groupA)
 	return r
