@@ -24,7 +24,11 @@ more. Only the *confirmation* needs them. So the catalog keeps no waiting comman
 and the repeat finds the offset in use and needs only an ordinary transfer.
 
 `--force` is required for a jump of over a day, and used to skip the wait too, so the largest advances were the least safe. It now
-skips only members that are down or failing.
+skips only members that are down or failing. A review then showed that a forced advance with every member up still went back, after a
+blackout and two restarts: the force outlived the restart. A restart now cancels it, and only a new command can force again.
+
+The same review found that `restore --advanced-to` did nothing for a tenant whose offset was larger already, though the guide also uses it to
+cover clocks that ran ahead. It is now added to every offset.
 
 ## The horizon needs no steps
 
@@ -45,6 +49,8 @@ carry the last entry's time, and not the highest time ever.
 Clocks that agree hide a dropped floor, and tests used an advance to get a group away from the clock. The simulator now biases each server's idea
 of the time, by an hour either way, so one issues just below its ceilings and the next just above its floors. It catches "a carry drops the
 floor" at seed 16, and "a successor starts from the old floor" at seed 6. Real processes get a group to its ceiling by an advance that needs
-no offset. That lasts for only two or three seconds, which is weaker than the hour that they had.
+no offset. That lasts for only two or three seconds: an independent check found that the tests of merges under faults now caught a dropped floor in 8
+of 19 cases, and not in all. Those tests, and the failover tests, therefore start from a backup that is an hour ahead, and catch it in all 19 again.
+`tso bench` and the tests of TiKV's client have only the short lead.
 
 Six planted bugs cover offsets. The rarest, a restart that uses an announced offset, took 2,906 seeds.

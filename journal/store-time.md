@@ -19,8 +19,8 @@ that any server vouches for. Other entries move to the faster clock only if most
 We first meant to put the server's clock in each renewal. But a renewal can arrive late, which reads as a slow clock, and slow is the unsafe
 direction. So a member asks, and counts only an answer to a recent question of its own.
 
-A review of the design pointed out that a server on a member's machine has that member's clock. Such servers now count only if no other has answered.
-If every server shares a machine with a member, the tie goes to safety, and a fast clock can drag a restart.
+A review of the design pointed out that a server on a member's machine has that member's clock. We first let such servers count if no other had answered, and a second review sent timestamps back with one reverted machine that ran both.
+They now vouch for nothing. If only they answer, a restart takes the faster clock: it is safe, but a fast clock can then drag it.
 
 **The second finding** was that a slow clock, put right at a reboot, left every tenant 64 s ahead, and a later restore 38 s too low. The horizon
 had counted the correction as time passing. It no longer takes any step of the wall clock for elapsed time ([offsets.md](offsets.md#the-horizon-needs-no-steps)).

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"encoding/json"
 	"path/filepath"
 	"testing"
 	"time"
@@ -33,9 +32,8 @@ func backupAnHourAhead(t *testing.T, s shape) string {
 }
 
 func (r *rig) ceilingOf(tenant uint64) uint64 {
-	var detail struct {
-		Ceiling uint64 `json:"ceiling,string"`
-	}
-	r.must(json.Unmarshal([]byte(r.run("tenant show %d --json", tenant)), &detail))
-	return detail.Ceiling
+	r.t.Helper()
+	ceiling, err := r.CeilingOf(deadline(r.t, patience), tenant)
+	r.must(err)
+	return ceiling
 }

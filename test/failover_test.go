@@ -11,7 +11,7 @@ import (
 
 func TestServerWith120PrimariesDies(t *testing.T) {
 	const primaries = 120
-	r := start(t, shape{Config: cluster.Config{Servers: 4}, groups: 4 * primaries, tenants: 4 * primaries})
+	r := start(t, shape{ahead: true, Config: cluster.Config{Servers: 4}, groups: 4 * primaries, tenants: 4 * primaries})
 	victim := r.primary(1)
 	r.pushAhead(1)
 	before := r.status()
@@ -66,7 +66,7 @@ func TestStalledPrimaryNeverAnswersFromItsOldWindow(t *testing.T) {
 }
 
 func TestLastOfAGroupsThreeMembersServes(t *testing.T) {
-	r := start(t, shape{})
+	r := start(t, shape{ahead: true})
 	r.pushAhead(1)
 	primary := r.primary(1)
 	standbys := without(r.Servers(), primary)
@@ -81,7 +81,7 @@ func TestLastOfAGroupsThreeMembersServes(t *testing.T) {
 }
 
 func TestServerRestartedAtOnceContinuesAboveItsPast(t *testing.T) {
-	r := start(t, shape{})
+	r := start(t, shape{ahead: true})
 	r.pushAhead(1)
 	primary := r.primary(1)
 
@@ -92,7 +92,7 @@ func TestServerRestartedAtOnceContinuesAboveItsPast(t *testing.T) {
 
 // Killing a server afterwards shows that the new leader does a leader's work.
 func TestStoreLeaderDiesAndThenAServer(t *testing.T) {
-	r := start(t, shape{})
+	r := start(t, shape{ahead: true})
 	r.pushAhead(1)
 	leader := r.leader()
 
@@ -109,7 +109,7 @@ func TestStoreLeaderDiesAndThenAServer(t *testing.T) {
 }
 
 func TestStoreLeaderAndAServerDieTogether(t *testing.T) {
-	r := start(t, shape{})
+	r := start(t, shape{ahead: true})
 	r.pushAhead(1)
 	leader, primary := r.leader(), r.primary(1)
 
@@ -119,7 +119,7 @@ func TestStoreLeaderAndAServerDieTogether(t *testing.T) {
 }
 
 func TestEveryProcessIsKilledAndRestarted(t *testing.T) {
-	r := start(t, shape{})
+	r := start(t, shape{ahead: true})
 	r.pushAhead(1)
 
 	r.outage(func() {
@@ -134,7 +134,7 @@ func TestEveryProcessIsKilledAndRestarted(t *testing.T) {
 }
 
 func TestWithoutAStoreMajorityThereAreOnlyRefusals(t *testing.T) {
-	r := start(t, shape{Config: cluster.Config{Lease: longLease}})
+	r := start(t, shape{ahead: true, Config: cluster.Config{Lease: longLease}})
 	r.pushAhead(1)
 	survivor := r.leader() // It has the most reason to think that it can go on.
 	dead := without(r.Members(), survivor)

@@ -48,6 +48,7 @@ type shape struct {
 // and no process crashed.
 type rig struct {
 	*cluster.Cluster
+	ahead bool // See shape.
 	*clients
 	t       *testing.T
 	tenants []uint64 // Those that exist and must be served.
@@ -59,7 +60,7 @@ func start(t *testing.T, s shape) *rig {
 	t.Parallel()
 	s.groups = cmp.Or(s.groups, 3)
 	s.tenants = cmp.Or(s.tenants, s.groups*tenantsPerGroup)
-	r := &rig{Cluster: startCluster(t, s.Config), t: t, tenants: upTo(s.tenants)}
+	r := &rig{Cluster: startCluster(t, s.Config), t: t, tenants: upTo(s.tenants), ahead: s.ahead}
 	if s.ahead {
 		r.run(restoreCommand, backupAnHourAhead(t, s), "none")
 	} else {

@@ -30,8 +30,10 @@ const hour = uint64(time.Hour/time.Millisecond) << 18
 func (r *rig) pushAhead(group uint64) {
 	r.t.Helper()
 	g := r.status().Group(group)
-	for range 8 { // In a group that is far ahead, each of these gains what a failover would.
-		r.run("tenant advance %d --to %d", g.Tenants[len(g.Tenants)-1], r.ceilingOf(g.Tenants[len(g.Tenants)-1]))
+	if r.ahead {
+		for range 8 { // In a group that is far ahead, each of these gains what a failover would.
+			r.run("tenant advance %d --to %d", g.Tenants[0], r.ceilingOf(g.Tenants[0]))
+		}
 	}
 	to, err := r.PushAhead(deadline(r.t, patience), g.Tenants[0])
 	r.must(err)
@@ -86,7 +88,7 @@ func (r *rig) expectNoChange(during func()) {
 			after.Groups[i].Ceiling = was // Ceilings follow the clock.
 		}
 	}
-	if !reflect.DeepEqual(before.Groups, after.Groups) || len(after.Transfers) > 0 {
+	if !reflect.DeepEqual(before.Groups, after.Groups) || !reflect.DeepEqual(before.Offsets, after.Offsets) || len(after.Transfers) > 0 {
 		r.t.Errorf("the cluster changed from\n%+v\nto\n%+v", before, after)
 	}
 }

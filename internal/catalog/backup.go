@@ -92,10 +92,10 @@ func (b *Backup) Floor(now stamp.Timestamp) stamp.Timestamp {
 	return b.Limit + now.Past(b.Time) + ClockSkew + MinReserve + RestoreSlack
 }
 
-// leastOffset is no lower than the offset of any tenant that was advanced after the backup, to advancedTo at most.
-// The operator does not say which tenants those were, so every tenant gets it.
-func (b *Backup) leastOffset(advancedTo stamp.Timestamp) stamp.Timestamp {
-	return max(b.LeastOffset, offsetFor(advancedTo, b.Time))
+// raise returns a saved offset, plus enough to cover any advance after the backup, to advancedTo at most. The operator does not say which
+// tenants those were, so every offset is raised. It is a sum, because advancedTo may also stand for group values that ran ahead.
+func (b *Backup) raise(offset, advancedTo stamp.Timestamp) stamp.Timestamp {
+	return offset + min(offsetFor(advancedTo, b.Time), stamp.Max+1-offset)
 }
 
 // valid reports whether a catalog could have given b. A checksum says only that it is as it was written.
@@ -141,7 +141,7 @@ func (c *Catalog) checkRestore(op Operation) *Error {
 	case b.Time > c.Time+RestoreSlack:
 		return refuse("set the clocks right, then retry", "the backup was taken at %s, which is after the store's time, %s",
 			b.Time.Time().UTC().Format(time.RFC3339), c.Time.Time().UTC().Format(time.RFC3339))
-	case b.leastOffset(op.To) > b.LeastOffset && b.Floor(c.Time)+b.leastOffset(op.To) > stamp.Max:
+	case op.To > b.Time && b.Floor(c.Time)+b.raise(b.LeastOffset, op.To) > stamp.Max:
 		return refuse("check --advanced-to", "every tenant would start above the highest timestamp, %d", stamp.Max)
 	}
 	return c.checkServers()
@@ -156,9 +156,9 @@ func (c *Catalog) restore(op Operation) {
 	c.Origin, c.Initial, c.BalancerPaused = originOf(op), b.Initial, b.BalancerPaused
 	c.Watermark = max(c.Watermark, b.Floor(c.Time))
 	c.Horizon.restore(c.Watermark, c.Time)
-	c.LeastOffset = b.leastOffset(op.To)
+	c.LeastOffset = b.raise(b.LeastOffset, op.To)
 	for _, saved := range b.Offsets {
-		c.setOffset(Offset{Tenant: saved.Tenant, InUse: saved.Offset})
+		c.setOffset(Offset{Tenant: saved.Tenant, InUse: b.raise(saved.Offset, op.To)})
 	}
 	c.layOut(b.Groups)
 	c.LastGroup = b.LastGroup

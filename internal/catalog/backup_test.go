@@ -143,3 +143,37 @@ func TestARestoreRefusesToTakeEveryTenantBeyondTheHighestTimestamp(t *testing.T)
 		t.Error("it was accepted")
 	}
 }
+
+// docs/recovery.md: to restore a file a second time, "give a timestamp that the successor issued as --advanced-to".
+func TestSecondRestoreByTheBookClearsAnAdvancedTenant(t *testing.T) {
+	old := small(t) // Tenant 1 is an hour ahead.
+	b := old.backup()
+	old.wait(20 * stamp.Second)
+	first := old.successor()
+	first.do(Operation{Kind: Restore, Backup: b})
+	issuedToOne, issuedToTwo := first.least(1)+1, first.least(2)+1
+	first.wait(8 * stamp.Second)
+	second := first.successor()
+	second.do(Operation{Kind: Restore, Backup: b, To: issuedToTwo})
+	if second.least(1) < issuedToOne {
+		t.Errorf("tenant 1 goes back by %d ms", (issuedToOne-second.least(1))/stamp.Millisecond)
+	}
+}
+
+// `tso restore` says that if the old store's clocks were ahead, "give the highest timestamp that they can have shown as --advanced-to".
+func TestRestoreAfterFastClocksByTheBookClearsAnAdvancedTenant(t *testing.T) {
+	old := small(t) // Tenant 1 is an hour ahead.
+	b, next := old.backup(), old.successor()
+	next.wait(RestoreSlack)
+	old.wait(600 * stamp.Second) // The old clocks jump ten minutes ahead.
+	old.countFlatOut(1)
+	offset, _ := old.OffsetOf(1)
+	issued := old.now + offset
+	next.do(Operation{Kind: Restore, Backup: b, To: old.now})
+	if next.least(2) < old.now {
+		t.Errorf("tenant 2 goes back")
+	}
+	if next.least(1) < issued {
+		t.Errorf("tenant 1 goes back by %d s", (issued-next.least(1))/stamp.Second)
+	}
+}

@@ -33,6 +33,7 @@ type Offset struct {
 	Announced   stamp.Timestamp `cbor:"3,keyasint,omitempty"`
 	AnnouncedAt Revision        `cbor:"4,keyasint,omitempty"`
 	Forced      bool            `cbor:"5,keyasint,omitempty"` // The operator will not wait for members that are down.
+	Command     uint64          `cbor:"7,keyasint,omitempty"` // The ID of the operation that announced it.
 	Suspended   bool            `cbor:"6,keyasint,omitempty"` // The store has restarted since, so nobody may serve the tenant.
 }
 
@@ -81,11 +82,21 @@ func (c *Catalog) needOffsets(op Operation) (needs []need) {
 	}
 	for _, tenant := range op.Tenants {
 		shortfall := c.shortfall(tenant, op.To)
-		if shortfall > 0 || op.Force && c.announced[tenant] {
+		if shortfall > 0 || c.forces(op, tenant) && c.announced[tenant] {
 			needs = append(needs, need{tenant, shortfall})
 		}
 	}
 	return needs
+}
+
+// forces reports whether op may put a tenant's offset in use without the members that are down. An operator who gave
+// --force only to allow a long jump has not chosen to end a suspension, so that takes a new command.
+func (c *Catalog) forces(op Operation, tenant TenantID) bool {
+	if !op.Force {
+		return false
+	}
+	record := c.Offsets[tenant]
+	return !record.Suspended || record.Command != op.ID || op.ID == 0
 }
 
 // checkOffsets reports why the offsets that op needs may not be announced. Absent is a store member that is down, if one is.
@@ -102,8 +113,11 @@ func (c *Catalog) checkOffsets(op Operation, needs []need, absent Address) *Erro
 		switch {
 		case records > MaxOffsets:
 			return refuse("use another cluster for this tenant", "a cluster can advance %d different tenants at most, deleted ones included", MaxOffsets)
-		case op.Force:
-		case need.shortfall > maxUnforcedJump && c.Owners[tenant] != 0:
+		case c.forces(op, tenant):
+		case op.Force && absent != "":
+			return refuse("bring it back, or repeat the command to go on without it",
+				"the store restarted during the advance of tenant %d, which is suspended until store member %s has saved it", tenant, absent)
+		case !op.Force && c.Owners[tenant] != 0 && need.shortfall > maxUnforcedJump:
 			return refuse("nothing can undo it, so check the value with `tso decode`, then add --force",
 				"%d is a jump of over a day for tenant %d, to %s", op.To, tenant, op.To.Time().UTC().Format("2006-01-02 15:04"))
 		case absent != "" && c.announced[tenant]:
@@ -123,9 +137,9 @@ func (c *Catalog) announce(op Operation, needs []need) {
 	for _, need := range needs {
 		record := c.Offsets[need.tenant]
 		next := record
-		next.Tenant, next.Forced = need.tenant, record.Forced || op.Force
+		next.Tenant, next.Forced = need.tenant, record.Forced || c.forces(op, need.tenant)
 		if need.shortfall > 0 && offset > record.Announced {
-			next.Announced, next.AnnouncedAt, next.Forced = offset, c.Applied.Revision, op.Force
+			next.Announced, next.AnnouncedAt, next.Command, next.Forced = offset, c.Applied.Revision, op.ID, c.forces(op, need.tenant)
 		}
 		if next != record {
 			c.setOffset(next)
@@ -176,7 +190,7 @@ func (c *Catalog) useSaved(saved *Saved) {
 
 func (c *Catalog) suspendAnnounced() {
 	for _, record := range c.Announcements() {
-		record.Suspended = true
+		record.Suspended, record.Forced = true, false
 		c.setOffset(record)
 	}
 }

@@ -83,25 +83,31 @@ func poll(ctx context.Context, try func() error) error {
 	}
 }
 
-// PushAhead makes it plain to a test if a tenant's next issuer starts too low. It lifts the floor of the tenant's group to its
-// ceiling, which no clock reaches for two seconds or more, and then advances the tenant by an hour. It returns the advance's target.
-func (c *Cluster) PushAhead(ctx context.Context, tenant uint64) (uint64, error) {
-	const hour = 3_600_000 << 18
-	id := strconv.FormatUint(tenant, 10)
-	shown, err := c.Run(ctx, "tenant", "show", id, "--json")
+// CeilingOf returns the highest timestamp that a tenant can have been given so far.
+func (c *Cluster) CeilingOf(ctx context.Context, tenant uint64) (uint64, error) {
+	shown, err := c.Run(ctx, "tenant", "show", fmt.Sprint(tenant), "--json")
 	if err != nil {
 		return 0, err
 	}
 	var detail struct {
 		Ceiling uint64 `json:"ceiling,string"`
 	}
-	if err := json.Unmarshal([]byte(shown), &detail); err != nil {
+	err = json.Unmarshal([]byte(shown), &detail)
+	return detail.Ceiling, err
+}
+
+// PushAhead makes it plain to a test if a tenant's next issuer starts too low. It lifts the floor of the tenant's group to its
+// ceiling, which no clock reaches for two seconds or more, and then advances the tenant by an hour. It returns the advance's target.
+func (c *Cluster) PushAhead(ctx context.Context, tenant uint64) (uint64, error) {
+	const hour = 3_600_000 << 18
+	ceiling, err := c.CeilingOf(ctx, tenant)
+	if err != nil {
 		return 0, err
 	}
-	for _, to := range []uint64{detail.Ceiling, detail.Ceiling + hour} {
-		if _, err := c.Run(ctx, "tenant", "advance", id, "--to", strconv.FormatUint(to, 10), "--force"); err != nil {
+	for _, to := range []uint64{ceiling, ceiling + hour} {
+		if _, err := c.Run(ctx, "tenant", "advance", fmt.Sprint(tenant), "--to", fmt.Sprint(to), "--force"); err != nil {
 			return 0, err
 		}
 	}
-	return detail.Ceiling + hour, nil
+	return ceiling + hour, nil
 }

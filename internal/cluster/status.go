@@ -18,6 +18,7 @@ type Status struct {
 	Servers   []Server   `json:"servers"`
 	Groups    []Group    `json:"groups"`
 	Transfers []Transfer `json:"transfers"`
+	Offsets   []Offset   `json:"offsets"`
 }
 
 // Member is a store member in a Status.
@@ -42,6 +43,13 @@ type Group struct {
 	Ceiling uint64   `json:"ceiling,string"`
 	Tenants []uint64 `json:"tenants"`
 	Epoch   uint64   `json:"epoch"`
+}
+
+// Offset is an advanced tenant's in a Status.
+type Offset struct {
+	Tenant    uint64 `json:"tenant"`
+	OffsetMS  uint64 `json:"offset_ms"`
+	Advancing bool   `json:"advancing"`
 }
 
 // Transfer is an unfinished move, merge, split or handover in a Status.

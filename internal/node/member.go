@@ -203,6 +203,9 @@ func sleep(ctx context.Context, d time.Duration) error {
 // Rebalance implements api.Store.
 func (n *memberNode) Rebalance(ctx context.Context, dryRun bool) (done []catalog.Operation, err error) {
 	if dryRun {
+		if err := n.ConfirmLead(); err != nil {
+			return nil, err
+		}
 		n.do(func(now clock.Instant) { done, err = n.member.Rebalance(now, 0, placement.Thorough) })
 		return done, err
 	}

@@ -83,3 +83,28 @@ func TestServerOnTheMachineOfAFastMemberDoesNotVouchForIt(t *testing.T) {
 	s.restartWith(s.Members[:2]...)
 	s.served()
 }
+
+// One virtual machine, which runs a member and a server, is reverted. Only one wall clock is wrong.
+// The other servers take 8 s longer to boot after the blackout.
+func TestServerOnTheRevertedMachineDoesNotVouchForItsSlowClock(t *testing.T) {
+	s := tell(t)
+	followers := s.followers()
+	down, reverted := followers[0], followers[1]
+	others := slices.Clone(s.Servers)
+	neighbour := s.addMachine(string(reverted.Address)+":2", startServer)
+	s.Servers = append(s.Servers, neighbour)
+	snapshot, taken := reverted.Backup(), s.now
+	down.PowerOff()
+	s.Run(time.Minute)
+	s.served()
+
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	s.Run(time.Second)
+	reverted.SwapDisk(snapshot)
+	reverted.SetWall(taken - s.now)
+	neighbour.SetWall(taken - s.now)
+	each([]*Machine{down, reverted, neighbour}, (*Machine).Start)
+	s.Run(8 * time.Second)
+	each(others, (*Machine).Start)
+	s.served()
+}

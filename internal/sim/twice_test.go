@@ -183,3 +183,27 @@ func (s story) restartInTurn(first, second, swapped *Machine, old []byte) {
 		s.get(s.Clients[0], 1)
 	}
 }
+
+// A jump of over a day must be forced. Every member is up when this one is given, and it is never confirmed.
+// It is TestAdvanceThatOneRestartFoundDoesNotSendTimestampsBackInTheNext with --force.
+func TestForcedAdvanceWithEveryMemberUpSurvivesTwoRestarts(t *testing.T) {
+	s := tellOfOrder(t)
+	leader, followers := s.Leader(), s.followers()
+	swapped := followers[0]
+	backup := swapped.Backup()
+	op := s.advance(2, 2*day)
+	op.Force, op.ID = true, 71
+	each(followers, (*Machine).HangDisk) // The blackout comes before they have synced the announcement.
+	s.begin(op)
+	s.Run(10 * ms)
+	each(s.Members, (*Machine).Kill)
+	each(followers, (*Machine).MendDisk)
+	s.restartWith(leader, swapped)
+	s.begin(op) // The operator's command repeats itself, now with a member down.
+	s.Run(time.Second)
+	s.servedBut(2)
+
+	swapped.SwapDisk(backup)
+	s.restartWith(followers...)
+	s.served()
+}

@@ -112,7 +112,7 @@ func (m *Member) narrateOffsets(d *catalog.Delta) {
 	advanced, suspended := 0, 0
 	for _, record := range d.Offsets {
 		switch {
-		case record.Suspended:
+		case record.Suspended && !record.Forced:
 			suspended++
 		case record.Announced == 0:
 			advanced++

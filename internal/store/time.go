@@ -22,7 +22,7 @@ import (
 //	                     They bound lost entries by the clock, so a time that is too early would send timestamps back.
 //
 // Servers only ever choose a time between two members' clocks. A server on a member's host shares
-// that member's clock, so it counts only if no other server has answered.
+// that member's clock, so it can vouch for nothing: if only such servers answer, a restart takes the faster clock.
 
 // wallTimeout is how long a reading of another machine's wall clock is extrapolated.
 const wallTimeout = 5 * time.Second
@@ -129,18 +129,22 @@ func (m *Member) tallyServerClocks() {
 	if !m.clocksDisagree() {
 		return
 	}
-	witnesses := slices.DeleteFunc(slices.Clone(m.contacts.all), m.sharesHost)
-	if !slices.ContainsFunc(witnesses, func(c *contact) bool { return c.clock.extrapolate(m.now) != 0 }) {
-		witnesses = m.contacts.all
-	}
 	var fastest stamp.Timestamp
 	var live []stamp.Timestamp // Zero for a server that has not answered.
-	for _, c := range witnesses {
+	anyAnswer := false
+	for _, c := range m.contacts.all {
 		wall := c.clock.extrapolate(m.now)
+		anyAnswer = anyAnswer || wall != 0
+		if m.sharesHost(c) {
+			continue
+		}
 		fastest = max(fastest, wall)
 		if s := m.catalog.Incarnation(c.address, c.incarnation); s != nil && s.State == catalog.Live {
 			live = append(live, wall)
 		}
+	}
+	if anyAnswer && fastest == 0 {
+		fastest = stamp.Max
 	}
 	m.serverClocks.fastest = wallReading{fastest, m.now}
 	if len(live) > 0 {

@@ -98,7 +98,7 @@ var bugs = []bug{
 	plant("a restart leaves an announced offset out", "catalog/horizon.go",
 		"c.suspendAnnounced()", ""),
 	plant("a restart uses an announced offset", "catalog/offsets.go",
-		"record.Suspended = true", "record = Offset{Tenant: record.Tenant, InUse: record.Announced}"),
+		"record.Suspended, record.Forced = true, false", "record = Offset{Tenant: record.Tenant, InUse: record.Announced}"),
 	plant("a deleted tenant's offset is forgotten", "catalog/transfer.go",
 		"c.reassign(t.Tenants, source.ID, 0)", "c.reassign(t.Tenants, source.ID, 0); c.setOffset(Offset{Tenant: t.Tenants[0]})"),
 	plant("an advance lifts no floor", "catalog/transfer.go",
