@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,7 +12,7 @@ import (
 )
 
 func (r *run) judge(e *Episode, calls []history.Call) {
-	e.violate(checkOrder(r.highest, slices.Concat(calls, e.advances)))
+	e.violate(checkOrder(r.highest, slices.Concat(calls, firstOfEach(e.advances))))
 	e.violate(e.checkErrors(calls))
 	e.violate(e.checkRecovery(calls, r.cluster.Store()))
 }
@@ -99,4 +100,12 @@ func lastingMembers(before, after cluster.Status) map[uint64][]string {
 		}
 	}
 	return members
+}
+
+// firstOfEach keeps the first confirmation of each advance. Two operators may advance a tenant to one target, which is no duplicate timestamp.
+func firstOfEach(advances []history.Call) []history.Call {
+	sorted := slices.SortedFunc(slices.Values(advances), func(a, b history.Call) int {
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.First, b.First), cmp.Compare(a.Received, b.Received))
+	})
+	return slices.CompactFunc(sorted, func(a, b history.Call) bool { return a.Tenant == b.Tenant && a.First == b.First })
 }
