@@ -9,22 +9,22 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerline/tso/internal/caller"
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/courier"
-	"github.com/ledgerline/tso/internal/entropy"
-	"github.com/ledgerline/tso/internal/trust"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/entropy"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/client"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/clientconn"
 )
 
 // Client gets timestamps for any number of tenants, from any number of goroutines.
 // It shares no socket, route or batch with another Client.
 type Client struct {
-	courier *courier.Courier
+	courier *clientconn.Conn
 
 	mu     sync.Mutex
-	core   *caller.Caller
+	core   *client.Core
 	timer  *time.Timer
 	armed  clock.Instant // The deadline that timer is set for.
 	stats  Stats
@@ -33,7 +33,7 @@ type Client struct {
 
 // waiter is a goroutine's place in the core.
 type waiter struct {
-	call caller.Call
+	call client.Call
 	done chan struct{}
 	next *waiter // To be woken by the same event.
 }
@@ -53,12 +53,12 @@ func Dial(ctx context.Context, store []string, options ...Option) (*Client, erro
 	if len(store) == 0 {
 		return nil, errors.New("tso: Dial needs the addresses of the store's members")
 	}
-	chosen := settings{core: caller.Config{Rand: entropy.NewRand()}}
+	chosen := settings{core: client.Config{Rand: entropy.NewRand()}}
 	for _, address := range store {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return nil, fmt.Errorf("tso: store address %q is not a host:port", address)
 		}
-		chosen.core.Store = append(chosen.core.Store, catalog.Address(address))
+		chosen.core.Store = append(chosen.core.Store, ids.Address(address))
 	}
 	for _, option := range options {
 		option(&chosen)
@@ -66,11 +66,11 @@ func Dial(ctx context.Context, store []string, options ...Option) (*Client, erro
 	if chosen.courier.Store = chosen.core.Store; chosen.err != nil {
 		return nil, fmt.Errorf("tso: %w", chosen.err)
 	}
-	c := &Client{core: caller.New(chosen.core), armed: clock.Never}
+	c := &Client{core: client.New(chosen.core), armed: clock.Never}
 	c.timer = time.AfterFunc(time.Hour, c.expired)
 	c.timer.Stop()
 	var err error
-	if c.courier, err = courier.New(chosen.courier, c.receive, c.broken); err != nil {
+	if c.courier, err = clientconn.New(chosen.courier, c.receive, c.broken); err != nil {
 		return nil, fmt.Errorf("tso: %w", err)
 	}
 	return c, nil
@@ -94,7 +94,7 @@ func (c *Client) Reserve(ctx context.Context, tenant TenantID, count int) (Times
 	}
 	w := waiters.Get().(*waiter)
 	defer waiters.Put(w)
-	w.call.Tenant, w.call.Count = catalog.TenantID(tenant), uint32(count)
+	w.call.Tenant, w.call.Count = ids.TenantID(tenant), uint32(count)
 
 	now := c.lock()
 	c.stats.Calls++
@@ -159,7 +159,7 @@ func (c *Client) unlock(now clock.Instant) {
 		core.Sends = nil
 	}
 	c.stats.Messages += uint64(len(core.Sends))
-	var few [2]caller.Send
+	var few [2]client.Send
 	sends := append(few[:0], core.Sends...)
 	var woken *waiter
 	for _, call := range slices.Backward(core.Done) {
@@ -203,7 +203,7 @@ func (c *Client) receive(reply wire.Reply, from trust.Role) {
 	c.unlock(now)
 }
 
-func (c *Client) broken(address catalog.Address) {
+func (c *Client) broken(address ids.Address) {
 	now := c.lock()
 	c.core.Unreachable(now, address)
 	c.unlock(now)

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso"
-	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
 func TestMain(m *testing.M) {

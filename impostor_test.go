@@ -4,9 +4,9 @@ import (
 	"net"
 	"testing"
 
-	"github.com/ledgerline/tso/internal/assert"
-	"github.com/ledgerline/tso/internal/trust"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // Even a server that has learnt the ID of a request to the store must not be able to answer it.

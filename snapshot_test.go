@@ -5,8 +5,8 @@ import (
 	"testing"
 	"testing/cryptotest"
 
-	"github.com/ledgerline/tso/internal/assert"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // A restore from a snapshot brings back all of a process's memory, and only the kernel's generator is new.

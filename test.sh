@@ -45,7 +45,7 @@ fi
 go test $race -vet=off -count=1 -timeout=15m ./... "$@"
 
 echo "== the catalog at its limits, which is too slow under the race detector"
-go test -vet=off -count=1 ./internal/catalog "$@"
+go test -vet=off -count=1 ./internal/core/catalog "$@"
 
 echo "== TiKV's client"
 go vet -C test/pdclient ./...

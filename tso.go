@@ -11,10 +11,10 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/ledgerline/tso/internal/caller"
-	"github.com/ledgerline/tso/internal/courier"
-	"github.com/ledgerline/tso/internal/stamp"
-	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/client"
+	"github.com/ledgerline/tso/internal/net/clientconn"
 )
 
 // TenantID names a tenant, from 1.
@@ -37,11 +37,11 @@ const MaxCount = stamp.MaxCount
 // only one other way: its context ends, and the error wraps the context's.
 var (
 	// ErrUnknownTenant means that the tenant did not exist at some moment during the call.
-	ErrUnknownTenant = caller.ErrUnknownTenant
+	ErrUnknownTenant = client.ErrUnknownTenant
 	// ErrWrongCluster means that another cluster now has the store's addresses. A new client would join it.
-	ErrWrongCluster = caller.ErrWrongCluster
+	ErrWrongCluster = client.ErrWrongCluster
 	// ErrForbidden means that the client's certificate is limited to other tenants.
-	ErrForbidden = caller.ErrForbidden
+	ErrForbidden = client.ErrForbidden
 	// ErrInvalidCount means that Reserve was asked for fewer than 1 or more than MaxCount.
 	ErrInvalidCount = errors.New("tso: count must be from 1 to 65536")
 	// ErrClosed means that the client was closed.
@@ -52,8 +52,8 @@ var (
 type Option func(*settings)
 
 type settings struct {
-	core    caller.Config
-	courier courier.Config
+	core    client.Config
+	courier clientconn.Config
 	err     error
 }
 

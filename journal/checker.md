@@ -1,6 +1,6 @@
 # Checking the checker
 
-**Problem.** Every test ends in `internal/history`, so a mistake there would hide every other. It was compared only with a
+**Problem.** Every test ends in `internal/lab/history`, so a mistake there would hide every other. It was compared only with a
 second reading of the promises by its own authors.
 
 **Choice.** Compare it with [Porcupine](https://github.com/anishathalye/porcupine), which searches for an order of the calls in which

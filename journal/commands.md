@@ -27,7 +27,7 @@ rest for the same fault, we found more: one entry could seal and carry any numbe
 splits that ran side by side could pass the limit on groups, after which a backup was refused; and a catalog at its limits did not fit in a message.
 
 **Options** (reasoned). A command could keep a cursor in the catalog and go on for many entries, which allows any size but makes the queue a scheduler.
-Or the shell could send it in parts, but then it is no longer refused or started whole. We chose plain limits (`internal/catalog/limits.go`):
+Or the shell could send it in parts, but then it is no longer refused or started whole. We chose plain limits (`internal/core/catalog/limits.go`):
 a command changes 4,096 groups at most, and a group has 250,000 tenants at most. Within a command, only a fixed amount of work is sealed at once.
 
 `--lease` allowed 5 s, which was never simulated, and missed the 10 s in 12 of a review's 2,000 seeds. Its limit is now 3 s, and seeds draw every length up to that.

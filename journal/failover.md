@@ -62,7 +62,7 @@ We expected the work to be in the 300 ms. It was here.
    before any fault. So the table uses 100,000/s, which keeps about 13 cores busy.
 2. **Retries.** After a 3 s cut of the store at 30,000/s, the cluster stayed down for 9 s more. Clients spared only a
    *silent* server, and these were refusing, so every waiting tenant retried five times a second, to up to three
-   processes. Now a client has a budget (`internal/caller/retry.go`), which retries that help refill fourfold ([since reworked](pace.md)).
+   processes. Now a client has a budget (`internal/core/client/retry.go`), which retries that help refill fourfold ([since reworked](pace.md)).
 
    | 3 s cut of the store | messages a request | unanswered | needless failovers | longest wait after its return |
    |---|---|---|---|---|

@@ -49,7 +49,7 @@ On real machines, 3 servers at 48,000 requests a second each, one was cut off fr
 waited for all of it. A relay's round trip was about 7 ms, so 128 could not carry the load. A request that found no room
 was never relayed, and each retry was another draw in a lottery.
 
-Now requests wait in line (`internal/server/line.go`). Tenants take turns, and one relay is for all of a tenant's requests
+Now requests wait in line (`internal/core/server/line.go`). Tenants take turns, and one relay is for all of a tenant's requests
 that arrived before it was sent. The cap is the same. A relay's 300 ms count from its sending, or a long line would
 pass for a silent primary and bring the claims back; that part is reasoned, and we did not repeat the overload on machines.
 

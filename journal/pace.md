@@ -13,7 +13,7 @@ We had been about to have servers slow their clients down when promises came lat
 
 ## A simulator that can be overloaded
 
-Its machines had been infinitely fast. Now one can have a capacity and a queue (`internal/sim/capacity.go`). With 30 servers, and 200
+Its machines had been infinitely fast. Now one can have a capacity and a queue (`internal/lab/sim/capacity.go`). With 30 servers, and 200
 clients that ask each about as often as at the peak, the old client collapsed at once, and for good. That happened even with the survivors
 of a zone at 90% on average. A simulated message takes a hundred times as long as a real one, so the model is the more easily tipped over.
 
@@ -82,7 +82,7 @@ Every client used to refresh its anchors 56 s after it began, all together. We f
 ## Machines differ
 
 At the peak, equal rates left some servers' VMs saturated and others 50% idle. So paced requests now say so, and a server that gets many is
-given less (`internal/placement/capacity.go`). In the simulator, a server with three quarters of the capacity that it needs is relieved within 20 s.
+given less (`internal/core/placement/capacity.go`). In the simulator, a server with three quarters of the capacity that it needs is relieved within 20 s.
 
 - First we added ballast for each report of strain. After a zone's return the survivors all had it, and the newcomers were overloaded in turn.
   A remembered *rate* stops mattering as soon as there is room.

@@ -12,7 +12,7 @@ packages are tested at once, so the rows overlap.
 | vet, which compiles the product and its dependencies | 44 s | the same |
 | building and running staticcheck | 33 s | the same |
 | compiling everything again, until the first package has passed | 42 s | not needed |
-| `internal/sim` | 156 s | 17 s |
+| `internal/lab/sim` | 156 s | 17 s |
 | `test/`, the tests with real processes | 494 s, one at a time | 210 s, two at a time |
 | the modules for TiKV's client and the browser | 73 s | 49 s |
 

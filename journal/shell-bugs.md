@@ -19,7 +19,7 @@ options. The reasons against the others are reasoning, not experiments.
 | an overlay on Go's `time` and `syscall` | Everything would be compiled again, and Go refuses to overlay a toolchain that it downloaded |
 | **an overlay on our own sources** | It knows calls by their spelling. But a sync that it misses is forgotten, and a clock that it misses does not freeze; tests fail on both |
 
-So `internal/faulty` parses the product, and redirects each `Sync`, `time.Now` and `clock_gettime`. The product did not change.
+So `internal/lab/faulty` parses the product, and redirects each `Sync`, `time.Now` and `clock_gettime`. The product did not change.
 A sync copies the file, or the directory's listing, aside, and a power cut rebuilds the disk from those copies. It does not model
 torn sectors, which the tests of the log's format and the simulator cover, nor a kernel that drops dirty pages after a failed sync.
 
@@ -71,4 +71,4 @@ about clocks or syncs. They were in plumbing that no fault reaches: a flag, a co
 
 ## Not done
 
-`tso chaos` has no clock faults or power cuts. It is part of the shipped binary, which must not hold `internal/faulty`.
+`tso chaos` has no clock faults or power cuts. It is part of the shipped binary, which must not hold `internal/lab/faulty`.

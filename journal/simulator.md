@@ -1,14 +1,14 @@
 # The simulator, and what it found
 
 **Problem.** The cores were new, the store had no test of its own, and timing, relays and restarts had only been
-argued. `internal/sim` runs them unchanged under seeded faults; its package comment says what is judged and owed.
+argued. `internal/lab/sim` runs them unchanged under seeded faults; its package comment says what is judged and owed.
 
 ## Choices
 
 - **Each seed draws its own mix** of faults, operations and sizes, and aims faults at elections, seals, revocations,
   admissions and restarts. We did not measure this against an even mix.
 - **Messages pass as pointers**, and through their encoding in one run of 32. Disks always hold the real bytes.
-- **Planted bugs are overlays** (`go run ./internal/sim/planted`), and they shaped the faults. Three of the first 27
+- **Planted bugs are overlays** (`go run ./internal/lab/planted`), and they shaped the faults. Three of the first 27
   survived 1,500 seeds, all in restarts: a forgotten promise, a restart that does not wait for the leases, and a
   strict restart that does not wait for members. Independent faults almost never line up for those, so there are now
   three compound ones (`ambush`, `blindside`, and a longer `rewind`).

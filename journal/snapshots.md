@@ -6,7 +6,7 @@ different requests under one AES-GCM nonce, which gives away the means to forge.
 
 **The rule.** Nothing in a process's memory decides a number that must not repeat. Each such number comes from the kernel
 when it is needed, because the kernel reseeds its generator on a restore. Cores already took a generator from their shell, so
-the shell now gives them one without state (`internal/entropy`), and the simulator still gives them a seeded one.
+the shell now gives them one without state (`internal/base/entropy`), and the simulator still gives them a seeded one.
 
 | option | cost | verdict |
 |---|---|---|

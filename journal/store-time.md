@@ -13,7 +13,7 @@ one, looks exactly like a member whose clock is ten minutes fast.
 2. Wait for the third member. Safe, but every tenant waits, though a majority and a server are up.
 3. Ask the servers. No tenant is served without one, so waiting for one costs nothing.
 
-We chose 3, in `internal/store/time.go`. The two mistakes are not equally bad, so there are two times. A restart or a restore takes the latest
+We chose 3, in `internal/core/store/time.go`. The two mistakes are not equally bad, so there are two times. A restart or a restore takes the latest
 that any server vouches for. Other entries move to the faster clock only if most servers agree. Nothing is sent while the members' clocks agree.
 
 We first meant to put the server's clock in each renewal. But a renewal can arrive late, which reads as a slow clock, and slow is the unsafe

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso"
-	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
 const century = 100 * 365 * 24 * hour

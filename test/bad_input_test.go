@@ -14,8 +14,8 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso"
-	"github.com/ledgerline/tso/internal/cluster"
-	"github.com/ledgerline/tso/internal/transport"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/net/transport"
 )
 
 func TestBadRequestGetsAClearErrorFromEveryProcess(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/lab/history"
 )
 
 const smallLoad = "--clients 5 --rate 500 --warmup 200ms --duration 1s --json"

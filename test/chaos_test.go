@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/chaos"
-	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/lab/chaos"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
-// TestChaos is a slice of `tso chaos`. A failure prints the command that draws the same faults.
+// TestChaos is a slice of `tso-lab chaos`. A failure prints the command that draws the same faults.
 func TestChaos(t *testing.T) { playChaos(t, false) }
 
 func TestChaosUnderTLS(t *testing.T) { playChaos(t, true) }

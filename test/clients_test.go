@@ -15,10 +15,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/tso"
-	"github.com/ledgerline/tso/internal/bench"
-	"github.com/ledgerline/tso/internal/cluster"
-	"github.com/ledgerline/tso/internal/history"
-	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/lab/bench"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/history"
 )
 
 const (

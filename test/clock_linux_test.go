@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/cluster"
-	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
 // In most of these tests a primary is cut off from the store, so nobody can tell it that it has a

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerline/tso/internal/bench"
-	"github.com/ledgerline/tso/internal/cluster"
-	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/lab/bench"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/history"
 )
 
 const exampleClient = 102

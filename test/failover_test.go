@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/ledgerline/tso/internal/cluster"
-	"github.com/ledgerline/tso/internal/faulty"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/faulty"
 )
 
 // These binaries have clocks and disks that a test can tamper with. Each is built when first needed.

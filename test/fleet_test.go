@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
 func TestThreeGeneratorsShareALoadAndCheckMergesTheirReports(t *testing.T) {

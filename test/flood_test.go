@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/cluster"
-	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/ledgerline/tso/internal/cluster"
-	"github.com/ledgerline/tso/internal/stream"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 

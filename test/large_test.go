@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso"
-	"github.com/ledgerline/tso/internal/admin"
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
 func TestAFailoverIsToldInTheLogTheStatusAndTheMetrics(t *testing.T) {

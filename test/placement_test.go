@@ -3,7 +3,7 @@ package test
 import (
 	"testing"
 
-	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
 func TestInitSpreadsGroupsEvenlyAndAcrossZones(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 var (
 	shellBlock = regexp.MustCompile("(?ms)^```sh\n(.*?)^```")
 	devLine    = regexp.MustCompile(`(?m)^go run \./cmd/tso dev\b([^#\n]*).*$`)
-	simCount   = regexp.MustCompile(`(tso sim .*--count) \d+`)
+	simCount   = regexp.MustCompile(`(tso-lab sim .*--count) \d+`)
 )
 
 // Every block marked "sh" is run, in order, beside the README's own `tso dev`; only the

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso"
-	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
 const restoreCommand = "restore %s --old-cluster-stopped --advanced-to %v"

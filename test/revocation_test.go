@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso"
-	"github.com/ledgerline/tso/internal/assert"
-	"github.com/ledgerline/tso/internal/cluster"
-	"github.com/ledgerline/tso/internal/ticket"
-	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
 // filesReloaded is longer than a process goes on using certificates that have been replaced.

@@ -19,10 +19,10 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/ledgerline/tso"
-	"github.com/ledgerline/tso/internal/assert"
-	"github.com/ledgerline/tso/internal/cluster"
-	"github.com/ledgerline/tso/internal/stream"
-	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/net/stream"
 	"github.com/ledgerline/tso/proto/pd/tsopb"
 )
 

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
 // With three groups, init puts tenant 1 in group A, 2 in B, 3 in C, 4 in A, and so on.

@@ -1,42 +1,6 @@
-// Command tso runs, operates and tests a timestamp oracle cluster.
+// Command tso runs, operates and measures a timestamp oracle cluster.
 package main
 
-import (
-	"context"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
+import "github.com/ledgerline/tso/cmd/internal/cli"
 
-	"github.com/spf13/cobra"
-)
-
-// root holds the subcommands; each adds itself from its own file.
-var root = &cobra.Command{
-	Use:   "tso",
-	Short: "A timestamp oracle: rising timestamps for every tenant, whatever fails",
-	Long: `A timestamp oracle: rising timestamps for every tenant, whatever fails.
-
-Every flag has an environment variable, which its help names: --store is TSO_STORE.
-The command line outranks it. "tso completion --help" sets up your shell.`,
-	Example: `  tso dev         # a whole cluster on this machine
-  tso get 1       # a timestamp for tenant 1
-  tso status      # what is wrong, if anything is`,
-	PersistentPreRunE: fromEnvironment,
-	SilenceUsage:      true,
-	SilenceErrors:     true,
-}
-
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// The first signal asks for an orderly stop; a second one ends the process.
-	context.AfterFunc(ctx, stop)
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return fmt.Errorf("%w\nsee `%s --help`", err, cmd.CommandPath())
-	})
-	finishHelp()
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "tso:", err)
-		os.Exit(1)
-	}
-}
+func main() { cli.Main() }

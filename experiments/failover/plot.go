@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/tso/internal/history"
+	"github.com/ledgerline/tso/internal/lab/history"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso"
-	"github.com/ledgerline/tso/internal/stream"
+	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 	"github.com/ledgerline/tso/proto/pd/tsopb"
 )

@@ -8,26 +8,26 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerline/tso/internal/bench"
-	"github.com/ledgerline/tso/internal/caller"
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/courier"
-	"github.com/ledgerline/tso/internal/entropy"
-	"github.com/ledgerline/tso/internal/history"
-	"github.com/ledgerline/tso/internal/trust"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/entropy"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/client"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/bench"
+	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/net/clientconn"
 )
 
-// client is the library's core in another shell. It reaches servers by frames. The
+// framedClient is the library's core in another shell. It reaches servers by frames. The
 // store's members have no loop, so it asks them the way as the library does.
-type client struct {
-	store   []catalog.Address
-	courier *courier.Courier
+type framedClient struct {
+	store   []ids.Address
+	courier *clientconn.Conn
 	links   sync.Map // By address.
 
 	mu       sync.Mutex
-	core     *caller.Caller
+	core     *client.Core
 	timer    *time.Timer
 	armed    clock.Instant
 	messages uint64
@@ -35,25 +35,25 @@ type client struct {
 
 func framed(store []string) bench.Dialer {
 	return func(context.Context) (_ bench.Client, err error) {
-		c := &client{armed: clock.Never}
+		c := &framedClient{armed: clock.Never}
 		for _, member := range store {
-			c.store = append(c.store, catalog.Address(member))
+			c.store = append(c.store, ids.Address(member))
 		}
-		c.core = caller.New(caller.Config{Store: c.store, Rand: entropy.NewRand()})
+		c.core = client.New(client.Config{Store: c.store, Rand: entropy.NewRand()})
 		c.timer = time.AfterFunc(time.Hour, func() {
 			c.do(func(now clock.Instant) { c.armed = 0; c.core.Tick(now) })
 		})
-		c.courier, err = courier.New(courier.Config{Store: c.store}, func(reply wire.Reply, _ trust.Role) { c.receive(reply) }, c.broken)
+		c.courier, err = clientconn.New(clientconn.Config{Store: c.store}, func(reply wire.Reply, _ trust.Role) { c.receive(reply) }, c.broken)
 		return c, err
 	}
 }
 
-var calls = sync.Pool{New: func() any { return &caller.Call{Count: 1, Owner: make(chan struct{}, 1)} }}
+var calls = sync.Pool{New: func() any { return &client.Call{Count: 1, Owner: make(chan struct{}, 1)} }}
 
-func (c *client) Next(ctx context.Context, tenant uint64) (uint64, history.Outcome, error) {
-	call := calls.Get().(*caller.Call)
+func (c *framedClient) Next(ctx context.Context, tenant uint64) (uint64, history.Outcome, error) {
+	call := calls.Get().(*client.Call)
 	defer calls.Put(call)
-	call.Tenant = catalog.TenantID(tenant)
+	call.Tenant = ids.TenantID(tenant)
 	c.do(func(now clock.Instant) { c.core.Begin(now, call) })
 	select {
 	case <-call.Owner.(chan struct{}):
@@ -70,20 +70,20 @@ func (c *client) Next(ctx context.Context, tenant uint64) (uint64, history.Outco
 	return uint64(call.First), history.Issued, nil
 }
 
-func (c *client) receive(reply wire.Reply) {
+func (c *framedClient) receive(reply wire.Reply) {
 	c.do(func(now clock.Instant) { c.core.Receive(now, &reply) })
 }
 
-func (c *client) broken(address catalog.Address) {
+func (c *framedClient) broken(address ids.Address) {
 	c.do(func(now clock.Instant) { c.core.Unreachable(now, address) })
 }
 
 // do runs one event and carries out its effects.
-func (c *client) do(event func(now clock.Instant)) {
+func (c *framedClient) do(event func(now clock.Instant)) {
 	c.mu.Lock()
 	now := clock.Now()
 	event(now)
-	sends := append(make([]caller.Send, 0, 2), c.core.Sends...)
+	sends := append(make([]client.Send, 0, 2), c.core.Sends...)
 	for _, call := range c.core.Done {
 		call.Owner.(chan struct{}) <- struct{}{}
 	}
@@ -106,7 +106,7 @@ func (c *client) do(event func(now clock.Instant)) {
 	}
 }
 
-func (c *client) link(to catalog.Address) *link {
+func (c *framedClient) link(to ids.Address) *link {
 	l, known := c.links.Load(to)
 	if !known {
 		l, _ = c.links.LoadOrStore(to, &link{address: framesAddress(string(to)), receive: c.receive, broken: func() { c.broken(to) }})
@@ -114,13 +114,13 @@ func (c *client) link(to catalog.Address) *link {
 	return l.(*link)
 }
 
-func (c *client) Messages() uint64 {
+func (c *framedClient) Messages() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.messages
 }
 
-func (c *client) Close() error {
+func (c *framedClient) Close() error {
 	c.timer.Stop()
 	c.courier.Close()
 	for _, l := range c.links.Range {

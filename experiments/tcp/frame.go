@@ -7,7 +7,7 @@ import (
 	"net"
 	"strconv"
 
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // These match what the library does with its gRPC streams.

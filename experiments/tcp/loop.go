@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/tso/internal/api"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 const (

@@ -23,10 +23,10 @@ import (
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/api"
-	"github.com/ledgerline/tso/internal/bench"
-	"github.com/ledgerline/tso/internal/catalog"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/node"
-	"github.com/ledgerline/tso/internal/server"
 )
 
 // settleTime lets the last clients make their connections before packets begin to vanish.
@@ -62,7 +62,7 @@ func serve(ctx context.Context) error {
 	loss := pflag.Float64("loss", 0, "share of arriving packets to drop")
 	pflag.Parse()
 	for _, member := range *store {
-		config.Store = append(config.Store, catalog.Address(member))
+		config.Store = append(config.Store, ids.Address(member))
 	}
 	cores := runtime.GOMAXPROCS(0)
 	return node.RunServer(ctx, network, config, func(oracle api.Oracle) {

@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
-	"github.com/ledgerline/tso/internal/ticket"
-	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
 )
 
 // callers may be given timestamps.

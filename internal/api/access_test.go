@@ -3,8 +3,8 @@ package api
 import (
 	"testing"
 
-	"github.com/ledgerline/tso/internal/pd"
-	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/api/pd"
+	"github.com/ledgerline/tso/internal/auth/trust"
 )
 
 func TestEveryGRPCMethodHasItsRoles(t *testing.T) {

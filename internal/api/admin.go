@@ -11,10 +11,11 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/convert"
-	"github.com/ledgerline/tso/internal/stamp"
-	"github.com/ledgerline/tso/internal/store"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -101,36 +102,36 @@ func adminError(err error) error {
 // operation returns the zero Operation if p holds none.
 func operation(p *tsov1.ChangeRequest) catalog.Operation {
 	type op = catalog.Operation
-	tenants := func(ids ...uint64) []catalog.TenantID { return convert.IDs[catalog.TenantID](ids) }
-	groups := func(ids ...uint64) []catalog.GroupID { return convert.IDs[catalog.GroupID](ids) }
+	tenants := func(numbers ...uint64) []ids.TenantID { return convert.IDs[ids.TenantID](numbers) }
+	groups := func(numbers ...uint64) []ids.GroupID { return convert.IDs[ids.GroupID](numbers) }
 
 	switch o := p.Operation.(type) {
 	case *tsov1.ChangeRequest_Init:
 		return op{Kind: catalog.Init, Initial: catalog.Initial{Groups: o.Init.Groups, Tenants: o.Init.Tenants}}
 	case *tsov1.ChangeRequest_CreateTenants:
 		create := o.CreateTenants
-		return op{Kind: catalog.Create, Tenants: tenants(create.Tenants...), Target: catalog.GroupID(create.Group), To: stamp.Timestamp(create.Above), Force: create.Force}
+		return op{Kind: catalog.Create, Tenants: tenants(create.Tenants...), Target: ids.GroupID(create.Group), To: stamp.Timestamp(create.Above), Force: create.Force}
 	case *tsov1.ChangeRequest_DeleteTenants:
 		return op{Kind: catalog.Delete, Tenants: tenants(o.DeleteTenants.Tenants...)}
 	case *tsov1.ChangeRequest_MoveTenants:
-		return op{Kind: catalog.Move, Tenants: tenants(o.MoveTenants.Tenants...), Target: catalog.GroupID(o.MoveTenants.To)}
+		return op{Kind: catalog.Move, Tenants: tenants(o.MoveTenants.Tenants...), Target: ids.GroupID(o.MoveTenants.To)}
 	case *tsov1.ChangeRequest_AdvanceTenant:
 		advance := o.AdvanceTenant
 		return op{Kind: catalog.Advance, Tenants: tenants(advance.Tenant), To: stamp.Timestamp(advance.To), Force: advance.Force}
 	case *tsov1.ChangeRequest_MergeGroups:
-		return op{Kind: catalog.Merge, Groups: groups(o.MergeGroups.Sources...), Target: catalog.GroupID(o.MergeGroups.Into)}
+		return op{Kind: catalog.Merge, Groups: groups(o.MergeGroups.Sources...), Target: ids.GroupID(o.MergeGroups.Into)}
 	case *tsov1.ChangeRequest_SplitGroup:
 		return op{Kind: catalog.Split, Groups: groups(o.SplitGroup.Group), Tenants: tenants(o.SplitGroup.Tenants...)}
 	case *tsov1.ChangeRequest_HandOverGroups:
-		return op{Kind: catalog.Handover, Groups: groups(o.HandOverGroups.Groups...), Server: catalog.Address(o.HandOverGroups.To)}
+		return op{Kind: catalog.Handover, Groups: groups(o.HandOverGroups.Groups...), Server: ids.Address(o.HandOverGroups.To)}
 	case *tsov1.ChangeRequest_PinGroups:
 		return op{Kind: catalog.Pin, Groups: groups(o.PinGroups.Groups...)}
 	case *tsov1.ChangeRequest_UnpinGroups:
 		return op{Kind: catalog.Unpin, Groups: groups(o.UnpinGroups.Groups...)}
 	case *tsov1.ChangeRequest_DrainServer:
-		return op{Kind: catalog.Drain, Server: catalog.Address(o.DrainServer.Address)}
+		return op{Kind: catalog.Drain, Server: ids.Address(o.DrainServer.Address)}
 	case *tsov1.ChangeRequest_UndrainServer:
-		return op{Kind: catalog.Undrain, Server: catalog.Address(o.UndrainServer.Address)}
+		return op{Kind: catalog.Undrain, Server: ids.Address(o.UndrainServer.Address)}
 	case *tsov1.ChangeRequest_PauseBalancer:
 		return op{Kind: catalog.Pause}
 	case *tsov1.ChangeRequest_ResumeBalancer:

@@ -4,8 +4,8 @@ import (
 	"context"
 	"testing"
 
-	"github.com/ledgerline/tso/internal/stamp"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // answering is an oracle that leaves each reply to a function.

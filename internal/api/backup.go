@@ -7,9 +7,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/ledgerline/tso/internal/backup"
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/api/backup"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 

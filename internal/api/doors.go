@@ -17,12 +17,12 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/pd"
-	"github.com/ledgerline/tso/internal/store"
-	"github.com/ledgerline/tso/internal/ticket"
-	"github.com/ledgerline/tso/internal/trust"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/api/pd"
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/core/wire"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 

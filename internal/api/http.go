@@ -11,8 +11,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 const (
@@ -90,7 +90,7 @@ func parseRequest(r *http.Request) (wire.Request, error) {
 	if cmp.Or(queryErr, tenantErr, countErr) != nil {
 		return wire.Request{}, errors.New(malformed)
 	}
-	req := wire.Request{Tenant: catalog.TenantID(tenant), Count: uint32(count), Quiet: query.Has("quiet")}
+	req := wire.Request{Tenant: ids.TenantID(tenant), Count: uint32(count), Quiet: query.Has("quiet")}
 	if query.Has("route") {
 		if _, err := fmt.Sscanf(query.Get("route"), routeFormat, &req.Group, &req.Seen.Term, &req.Seen.Revision); err != nil {
 			return wire.Request{}, errors.New("the route is not one that a redirect gave; leave it out")
@@ -115,7 +115,7 @@ func redirect(w http.ResponseWriter, secure bool, req wire.Request, reply wire.R
 }
 
 // location is undone by parseRequest, in the next process.
-func location(member catalog.Address, req wire.Request, route wire.Route) string {
+func location(member ids.Address, req wire.Request, route wire.Route) string {
 	return fmt.Sprintf("%s/v1/tenants/%d/timestamps?count=%d&route="+routeFormat,
 		member, req.Tenant, req.Count, route.Group, route.Seen.Term, route.Seen.Revision)
 }

@@ -10,17 +10,17 @@ import (
 
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/apitest"
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 var (
 	issued = wire.Reply{Verdict: wire.Issued, First: 471600000000000007}
-	seen   = catalog.Position{Term: 3, Revision: 812}
+	seen   = ids.Position{Term: 3, Revision: 812}
 )
 
 func redirectTo(primary string) wire.Reply {
-	return wire.Reply{Verdict: wire.Redirected, Route: wire.Route{Group: 5, Seen: seen, Members: []catalog.Address{catalog.Address(primary)}}}
+	return wire.Reply{Verdict: wire.Redirected, Route: wire.Route{Group: 5, Seen: seen, Members: []ids.Address{ids.Address(primary)}}}
 }
 
 // always is an oracle that gives every sound request the same reply.
@@ -111,7 +111,7 @@ func TestRedirectTellsTheNextProcessWhatTheLastOneKnew(t *testing.T) {
 
 func TestClientThatCannotReachThePrimaryIsToldOfAStandbyThatRelays(t *testing.T) {
 	standby, reply := apitest.NewOracle(), redirectTo("unreachable:1")
-	reply.Route.Members = append(reply.Route.Members, catalog.Address(serve(t, standby)))
+	reply.Route.Members = append(reply.Route.Members, ids.Address(serve(t, standby)))
 	stubborn := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	response, err := stubborn.Post("http://"+serve(t, always{reply: reply})+"/v1/tenants/42/timestamps", "", nil)
 	if err != nil {

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/protoadapt"
 
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/convert"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -28,7 +28,7 @@ type oracleService struct {
 func (s *oracleService) Reserve(ctx context.Context, p *tsov1.ReserveRequest) (*tsov1.ReserveResponse, error) {
 	route := convert.RouteFromProto(p.Route)
 	// A client that knows the primary, and yet asks a standby, has had no answer there. An old route is still redirected.
-	req := wire.Request{Tenant: catalog.TenantID(p.Tenant), Count: p.Count, Group: route.Group, Seen: route.Seen, Quiet: route.Group != 0}
+	req := wire.Request{Tenant: ids.TenantID(p.Tenant), Count: p.Count, Group: route.Group, Seen: route.Seen, Quiet: route.Group != 0}
 	reply, err := ask(ctx, s.oracle, req)
 	if err != nil {
 		return nil, status.FromContextError(err).Err()

@@ -16,9 +16,9 @@ import (
 
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/apitest"
-	"github.com/ledgerline/tso/internal/stream"
-	"github.com/ledgerline/tso/internal/trust"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 

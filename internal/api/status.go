@@ -3,10 +3,10 @@ package api
 import (
 	"math"
 
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/convert"
-	"github.com/ledgerline/tso/internal/stamp"
-	"github.com/ledgerline/tso/internal/store"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 

@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/ledgerline/tso/internal/ticket"
-	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
 )
 
 // ticketRoutes hand out what clients' datagrams are sealed with. They need no leader and no proof.

@@ -4,12 +4,13 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/shed"
-	"github.com/ledgerline/tso/internal/ticket"
-	"github.com/ledgerline/tso/internal/transport"
-	"github.com/ledgerline/tso/internal/udp"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/shed"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/transport"
+	"github.com/ledgerline/tso/internal/net/udp"
 )
 
 // lockTries take some tens of microseconds.
@@ -41,7 +42,7 @@ type reader struct {
 
 	requests [udp.BatchSize]wire.Request
 	senders  [udp.BatchSize]*sender
-	answers  []wire.Answer
+	answers  []msg.Answer
 	replies  udp.Batch
 	scratch  [wire.FullPadding]byte
 
@@ -142,7 +143,7 @@ func (r *reader) reply(reply *wire.Reply, to *sender) {
 }
 
 // deliver sends an answer by itself, the way that its request came.
-func deliver(a *wire.Answer) {
+func deliver(a *msg.Answer) {
 	switch to := a.Asker.(type) {
 	case *sender:
 		room := make([]byte, 2*to.limit)

@@ -7,16 +7,18 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/api"
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/disk"
-	"github.com/ledgerline/tso/internal/entropy"
-	"github.com/ledgerline/tso/internal/page"
-	"github.com/ledgerline/tso/internal/pd"
-	"github.com/ledgerline/tso/internal/placement"
-	"github.com/ledgerline/tso/internal/stamp"
-	"github.com/ledgerline/tso/internal/store"
-	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/api/page"
+	"github.com/ledgerline/tso/internal/api/pd"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/entropy"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/placement"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/node/disk"
 )
 
 const (
@@ -31,9 +33,9 @@ const (
 
 type memberNode struct {
 	shell
-	self   catalog.Address
+	self   ids.Address
 	member *store.Member
-	writes chan []disk.Write // The core gives out one batch at a time.
+	writes chan []raftlog.Write // The core gives out one batch at a time.
 	fail   context.CancelCauseFunc
 
 	submitted map[catalog.RequestID]chan<- submission // Guarded by the shell's lock.
@@ -57,13 +59,13 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	if err != nil {
 		return err
 	}
-	n := &memberNode{self: config.Self, writes: make(chan []disk.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
+	n := &memberNode{self: config.Self, writes: make(chan []raftlog.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
 	n.shell = shell{tick: n.tickMember, after: n.takeEffects, log: config.Log, registry: newRegistry()}
 	// Holding the port proves that our last life is over, so its promises are counted from after this.
 	if err := n.listen(network, 1); err != nil {
 		return err
 	}
-	tickets := n.keepTickets(trust.Store, slices.DeleteFunc(slices.Clone(config.Peers), func(a catalog.Address) bool { return a == config.Self }))
+	tickets := n.keepTickets(trust.Store, slices.DeleteFunc(slices.Clone(config.Peers), func(a ids.Address) bool { return a == config.Self }))
 	if n.member, err = store.New(config, clock.Now(), image); err != nil {
 		return err
 	}
@@ -133,7 +135,7 @@ func (n *memberNode) save(ctx context.Context, d *disk.Disk) {
 	defer d.Close()
 	var complained clock.Instant
 	for {
-		var writes []disk.Write
+		var writes []raftlog.Write
 		select {
 		case <-ctx.Done():
 			return
@@ -169,7 +171,7 @@ func (n *memberNode) Membership() (m pd.Membership, err error) {
 }
 
 // Hears implements pd.Member.
-func (n *memberNode) Hears(server catalog.Address) (heard bool) {
+func (n *memberNode) Hears(server ids.Address) (heard bool) {
 	n.do(func(now clock.Instant) { heard = n.member.Hears(now, server) })
 	return heard
 }

@@ -6,9 +6,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/server"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 var verdictLabels = map[wire.Verdict]string{

@@ -6,9 +6,9 @@ import (
 	"net"
 	"time"
 
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/ticket"
-	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
 )
 
 // Network says where a process listens.
@@ -22,7 +22,7 @@ type Network struct {
 }
 
 // self checks the settings of a process with a role, and returns its address.
-func (n Network) self(role trust.Role) (catalog.Address, error) {
+func (n Network) self(role trust.Role) (ids.Address, error) {
 	flag, address := "--advertise", n.Advertise
 	if address == "" {
 		flag, address = "--listen", n.Listen
@@ -31,9 +31,9 @@ func (n Network) self(role trust.Role) (catalog.Address, error) {
 		return "", fmt.Errorf("%s: %w", flag, err)
 	}
 	if n.Credentials == nil {
-		return catalog.Address(address), n.checkExposure()
+		return ids.Address(address), n.checkExposure()
 	}
-	return catalog.Address(address), n.checkCertificate(trust.Identity{Role: role, Name: address})
+	return ids.Address(address), n.checkCertificate(trust.Identity{Role: role, Name: address})
 }
 
 // checkCertificate says at the start what would otherwise show only in other processes' logs.

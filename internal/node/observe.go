@@ -8,8 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/ledgerline/tso/internal/admin"
 	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/api/admin"
 )
 
 // reportLife bounds what any number of browsers and scrapers can take of a member's lock.

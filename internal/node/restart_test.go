@@ -5,14 +5,14 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/ledgerline/tso/internal/assert"
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/lease"
-	"github.com/ledgerline/tso/internal/server"
-	"github.com/ledgerline/tso/internal/store"
-	"github.com/ledgerline/tso/internal/transport"
-	"github.com/ledgerline/tso/internal/trust"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/net/transport"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -21,11 +21,11 @@ var quiet = slog.New(slog.DiscardHandler)
 var anyPort = Network{Listen: "127.0.0.1:0", Advertise: "127.0.0.1:1"}
 
 // firstMessage runs a process until it has sent a wanted message to its peer.
-func firstMessage(t *testing.T, wanted func(*wire.Message) bool, run func(context.Context, catalog.Address) error) *wire.Message {
+func firstMessage(t *testing.T, wanted func(*msg.Message) bool, run func(context.Context, ids.Address) error) *msg.Message {
 	t.Helper()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	first := make(chan *wire.Message, 1)
+	first := make(chan *msg.Message, 1)
 	peer := assert.Must(transport.Listen(transport.Config{Listen: anyPort.Listen, Log: quiet, Receive: func(_ transport.Sender, payload []byte) {
 		if message := assert.Must(readMessage(trust.Unchecked.Role, payload)); wanted(message) {
 			select {
@@ -37,7 +37,7 @@ func firstMessage(t *testing.T, wanted func(*wire.Message) bool, run func(contex
 	}}))
 	defer peer.Close()
 	peer.Start()
-	if err := run(ctx, catalog.Address(peer.Address())); err != nil {
+	if err := run(ctx, ids.Address(peer.Address())); err != nil {
 		t.Fatal(err)
 	}
 	return <-first
@@ -46,16 +46,16 @@ func firstMessage(t *testing.T, wanted func(*wire.Message) bool, run func(contex
 // Two runs in this one process share a host name and a process ID, as two runs in a container do.
 // A run that repeated the last one's incarnation or nonce would be taken for it.
 func TestEveryRunOfAProcessHasANewIdentity(t *testing.T) {
-	incarnation := func() catalog.Incarnation {
-		isRenewal := func(m *wire.Message) bool { return m.Renew != nil }
-		return firstMessage(t, isRenewal, func(ctx context.Context, peer catalog.Address) error {
-			return RunServer(ctx, anyPort, server.Config{Store: []catalog.Address{peer}, Log: quiet})
+	incarnation := func() ids.Incarnation {
+		isRenewal := func(m *msg.Message) bool { return m.Renew != nil }
+		return firstMessage(t, isRenewal, func(ctx context.Context, peer ids.Address) error {
+			return RunServer(ctx, anyPort, server.Config{Store: []ids.Address{peer}, Log: quiet})
 		}).Renew.Incarnation
 	}
-	nonce := func() catalog.Nonce {
-		isHello := func(m *wire.Message) bool { return m.Hello != nil }
-		return firstMessage(t, isHello, func(ctx context.Context, peer catalog.Address) error {
-			peers := []catalog.Address{catalog.Address(anyPort.Advertise), "127.0.0.1:2", peer}
+	nonce := func() ids.Nonce {
+		isHello := func(m *msg.Message) bool { return m.Hello != nil }
+		return firstMessage(t, isHello, func(ctx context.Context, peer ids.Address) error {
+			peers := []ids.Address{ids.Address(anyPort.Advertise), "127.0.0.1:2", peer}
 			return RunMember(ctx, anyPort, t.TempDir(), store.Config{Peers: peers, Lease: lease.Default, Log: quiet})
 		}).Hello.Mark.Nonce
 	}

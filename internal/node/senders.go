@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"reflect"
 
-	"github.com/ledgerline/tso/internal/codec"
-	"github.com/ledgerline/tso/internal/trust"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/core/msg"
 )
 
 // MaxServerBytes is room for a raise of every group there can be. Only members send snapshots.
@@ -27,11 +27,11 @@ var senders = map[string]trust.Role{
 
 // readMessage decodes a peer's message, unless it holds something that the peer's role has no business saying.
 // The cores see to the rest: that a server speaks only of its own incarnation and groups.
-func readMessage(from trust.Role, payload []byte) (*wire.Message, error) {
+func readMessage(from trust.Role, payload []byte) (*msg.Message, error) {
 	if from == trust.Server && len(payload) > MaxServerBytes {
 		return nil, fmt.Errorf("a server's message of %d bytes is over the limit of %d", len(payload), MaxServerBytes)
 	}
-	message := new(wire.Message)
+	message := new(msg.Message)
 	if err := codec.Decode(payload, message); err != nil || from == trust.Unchecked.Role {
 		return message, err
 	}

@@ -4,14 +4,15 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/codec"
-	"github.com/ledgerline/tso/internal/trust"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 func TestEveryKindOfMessageHasItsSenders(t *testing.T) {
-	for field := range reflect.TypeFor[wire.Message]().Fields() {
+	for field := range reflect.TypeFor[msg.Message]().Fields() {
 		if field.IsExported() && senders[field.Name] == 0 {
 			t.Errorf("under TLS nobody could send a %s; give it a line in senders", field.Name)
 		}
@@ -20,16 +21,16 @@ func TestEveryKindOfMessageHasItsSenders(t *testing.T) {
 
 func TestARoleSendsOnlyItsOwnMessages(t *testing.T) {
 	for story, try := range map[string]struct {
-		message wire.Message
+		message msg.Message
 		senders trust.Role
 	}{
-		"a promise":                   {wire.Message{Promise: &wire.Promise{}}, trust.Store},
-		"a change of the view":        {wire.Message{Deltas: []catalog.Delta{{}}}, trust.Store},
-		"a ceiling":                   {wire.Message{Raised: &wire.Raised{}}, trust.Store},
-		"a command":                   {wire.Message{Forward: &catalog.Command{}}, trust.Store},
-		"a renewal":                   {wire.Message{Renew: &wire.Renew{}}, trust.Server},
-		"a relay":                     {wire.Message{Relay: &wire.Request{}}, trust.Server},
-		"a promise hidden in a relay": {wire.Message{Relay: &wire.Request{}, Promise: &wire.Promise{}}, 0},
+		"a promise":                   {msg.Message{Promise: &msg.Promise{}}, trust.Store},
+		"a change of the view":        {msg.Message{Deltas: []catalog.Delta{{}}}, trust.Store},
+		"a ceiling":                   {msg.Message{Raised: &msg.Raised{}}, trust.Store},
+		"a command":                   {msg.Message{Forward: &catalog.Command{}}, trust.Store},
+		"a renewal":                   {msg.Message{Renew: &msg.Renew{}}, trust.Server},
+		"a relay":                     {msg.Message{Relay: &wire.Request{}}, trust.Server},
+		"a promise hidden in a relay": {msg.Message{Relay: &wire.Request{}, Promise: &msg.Promise{}}, 0},
 	} {
 		for _, role := range []trust.Role{trust.Stranger, trust.Store, trust.Server, trust.Client, trust.Operator} {
 			if _, err := readMessage(role, codec.Encode(try.message)); (err == nil) != role.In(try.senders) {

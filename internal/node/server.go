@@ -8,11 +8,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ledgerline/tso/internal/api"
-	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/entropy"
-	"github.com/ledgerline/tso/internal/server"
-	"github.com/ledgerline/tso/internal/stamp"
-	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/entropy"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/server"
 )
 
 const (

@@ -12,13 +12,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ledgerline/tso/internal/api"
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/fallback"
-	"github.com/ledgerline/tso/internal/ticket"
-	"github.com/ledgerline/tso/internal/transport"
-	"github.com/ledgerline/tso/internal/trust"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/fallback"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/transport"
 )
 
 const (
@@ -34,15 +35,15 @@ const (
 
 // core is what a store member and a timestamp server have in common.
 type core interface {
-	Step(now clock.Instant, from catalog.Address, message *wire.Message)
-	Ask(now clock.Instant, request wire.Request, asker wire.Asker)
+	Step(now clock.Instant, from ids.Address, message *msg.Message)
+	Ask(now clock.Instant, request wire.Request, asker msg.Asker)
 	Deadline() clock.Instant
 }
 
 // shell feeds a core one event at a time, on whichever goroutine has the event.
 type shell struct {
 	core   core
-	outbox *wire.Outbox
+	outbox *msg.Outbox
 	tick   func(now clock.Instant)
 	after  func() // Takes the core's other effects, under the lock.
 
@@ -77,7 +78,7 @@ func (s *shell) listen(network Network, readers int) (err error) {
 }
 
 // keepTickets makes the process require tickets, if it has TLS, and keeps its secrets fresh for as long as its port is open.
-func (s *shell) keepTickets(role trust.Role, from []catalog.Address) *ticket.Ring {
+func (s *shell) keepTickets(role trust.Role, from []ids.Address) *ticket.Ring {
 	if s.network.Credentials == nil {
 		return nil
 	}
@@ -112,7 +113,7 @@ func (s *shell) close() {
 
 // do runs one event and carries out its effects.
 func (s *shell) do(event func(now clock.Instant)) {
-	var usual [1]wire.Answer
+	var usual [1]msg.Answer
 	s.mu.Lock()
 	if answers := s.step(usual[:0], event); len(answers) > maxInlineAnswers {
 		go deliverBacklog(slices.Clone(answers)) // Only the copy is on the heap.
@@ -121,7 +122,7 @@ func (s *shell) do(event func(now clock.Instant)) {
 	}
 }
 
-func deliverAll(answers []wire.Answer) {
+func deliverAll(answers []msg.Answer) {
 	for i := range answers {
 		deliver(&answers[i])
 	}
@@ -130,11 +131,11 @@ func deliverAll(answers []wire.Answer) {
 // step runs one event, sends its messages, and appends its answers for the caller to
 // deliver. The caller takes the lock, and step frees it. The clock is read under the lock,
 // which is after the event arrived and after any wait: the lease check depends on it.
-func (s *shell) step(answers []wire.Answer, event func(now clock.Instant)) []wire.Answer {
+func (s *shell) step(answers []msg.Answer, event func(now clock.Instant)) []msg.Answer {
 	now := clock.Now()
 	event(now)
 	s.after()
-	var datagrams []wire.Addressed
+	var datagrams []msg.Addressed
 	for _, m := range s.outbox.Messages {
 		if m.Message.Urgent() {
 			datagrams = append(datagrams, m)
@@ -162,14 +163,14 @@ func (s *shell) step(answers []wire.Answer, event func(now clock.Instant)) []wir
 }
 
 // send queues a message, if there is one, for a peer's link. The caller holds the lock, which keeps the order.
-func (s *shell) send(to catalog.Address, message *wire.Message) {
+func (s *shell) send(to ids.Address, message *msg.Message) {
 	if message != nil {
 		s.endpoint.Send(string(to), message.Encode())
 	}
 }
 
 // fallBack uses the link beside a datagram, where datagrams are not getting through.
-func (s *shell) fallBack(now clock.Instant, m wire.Addressed) {
+func (s *shell) fallBack(now clock.Instant, m msg.Addressed) {
 	copied, notice := s.paths.Posted(now, m.To)
 	if s.send(m.To, notice); copied {
 		s.send(m.To, m.Message)
@@ -184,7 +185,7 @@ func (s *shell) expired() {
 }
 
 func (s *shell) receive(sender transport.Sender, payload []byte) {
-	from := catalog.Address(sender.Address)
+	from := ids.Address(sender.Address)
 	message, err := readMessage(sender.Role, payload)
 	s.do(func(now clock.Instant) {
 		if sender.Datagram {

@@ -6,9 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/shed"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/shed"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 const (
@@ -58,7 +59,7 @@ func (s *shell) Ask(request wire.Request, reply func(wire.Reply)) {
 }
 
 // deliverBacklog gives way as it goes, since each answer may wake a goroutine.
-func deliverBacklog(answers []wire.Answer) {
+func deliverBacklog(answers []msg.Answer) {
 	for some := range slices.Chunk(answers, maxInlineAnswers) {
 		deliverAll(some)
 		runtime.Gosched()

@@ -4,22 +4,22 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/catalog"
-	"github.com/ledgerline/tso/internal/clock"
-	"github.com/ledgerline/tso/internal/entropy"
-	"github.com/ledgerline/tso/internal/server"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/entropy"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 func TestLongLineRefusesAFloodAndNotItsNeighbour(t *testing.T) {
 	const flood, neighbour, asks = 1, 2, 100
-	core, err := server.New(server.Config{Store: []catalog.Address{"member:1"}, Rand: entropy.NewRand()})
+	core, err := server.New(server.Config{Store: []ids.Address{"member:1"}, Rand: entropy.NewRand()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	s := &shell{core: core, outbox: &core.Outbox, after: func() {}}
 	// A count of zero has the core answer at once, though it knows no store.
-	refused := func(tenant catalog.TenantID, times int) (n int) {
+	refused := func(tenant ids.TenantID, times int) (n int) {
 		replies := make(chan wire.Reply, 1)
 		for range times {
 			s.Ask(wire.Request{Tenant: tenant}, func(reply wire.Reply) { replies <- reply })

@@ -9,7 +9,7 @@ import (
 
 	pd "github.com/tikv/pd/client"
 
-	"github.com/ledgerline/tso/internal/cluster"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
 // answerable are the client's calls to which the oracle has a true answer. The last two find nothing, and nothing can be put.

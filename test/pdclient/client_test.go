@@ -8,8 +8,8 @@ import (
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/opt"
 
-	"github.com/ledgerline/tso/internal/cluster"
-	"github.com/ledgerline/tso/internal/trust"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
 func TestTransfersCostTiKVsClientNotOneError(t *testing.T) {

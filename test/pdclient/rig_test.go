@@ -19,9 +19,9 @@ import (
 	pd "github.com/tikv/pd/client"
 	"go.uber.org/zap/zapcore"
 
-	"github.com/ledgerline/tso/internal/cluster"
-	"github.com/ledgerline/tso/internal/history"
-	"github.com/ledgerline/tso/internal/stamp"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/history"
 )
 
 const (

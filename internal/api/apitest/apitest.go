@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ledgerline/tso/internal/api"
-	"github.com/ledgerline/tso/internal/transport"
-	"github.com/ledgerline/tso/internal/wire"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/transport"
 )
 
 // AnyPort is an address to Serve at.

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/api/backup"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/node/disk"
+)
+
+func init() {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the groups and tenants, for tso restore",
+		Long: `Backup saves all that a new cluster needs in order to take this one's place. The
+cluster goes on serving, and an old backup is as safe as a new one; it only lacks
+the changes made since.
+
+With --from-data it reads the directory of a stopped store member instead. That
+is the way out when most of the store's disks are lost.`,
+		Example: `  tso backup tso.backup
+  tso backup tso.backup --from-data /var/lib/tso`,
+		Args: cobra.ExactArgs(1),
+	}
+	cmd.Flags().StringVar(&dir, "from-data", "", "read this stopped member's data directory, and not the live cluster")
+	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (_ result, err error) {
+		var file []byte
+		if dir != "" {
+			file, err = backupOfDirectory(dir)
+		} else {
+			file, err = store.Backup(ctx)
+		}
+		if err != nil {
+			return result{}, err
+		}
+		b, err := backup.Decode(file)
+		if err != nil {
+			return result{}, err
+		}
+		return result{fmt.Sprintf("saved %s, to %s", contents(b), args[0]), contentsJSON(b)}, backup.Save(args[0], file)
+	}))
+}
+
+func backupOfDirectory(dir string) ([]byte, error) {
+	image, err := disk.Read(dir)
+	if err != nil {
+		return nil, err
+	}
+	c, err := store.Replay(image)
+	if err != nil {
+		return nil, err
+	}
+	b, refusal := c.Backup()
+	if refusal != nil {
+		return nil, fmt.Errorf("%s holds no groups; try another member's directory", dir)
+	}
+	return backup.Encode(b), nil
+}
+
+func taken(b *catalog.Backup) string { return b.Time.Time().UTC().Format(time.RFC3339) }
+
+func contents(b *catalog.Backup) string {
+	return fmt.Sprintf("%s in %s, as of %s (cluster %016x, revision %d)",
+		admin.Count(b.Tenants(), "tenant"), admin.Count(len(b.Groups), "group"), taken(b), b.Cluster, b.Revision)
+}
+
+func contentsJSON(b *catalog.Backup) map[string]any {
+	return map[string]any{
+		"cluster": fmt.Sprintf("%016x", b.Cluster), "revision": b.Revision, "taken": taken(b), "groups": len(b.Groups), "tenants": b.Tenants(),
+	}
+}

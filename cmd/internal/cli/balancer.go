@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+func init() {
+	pause := change(&cobra.Command{
+		Use:   "pause",
+		Short: "Stop automatic placement; failovers and commands go on",
+		Long: `Pause stops all automatic placement, the replacing of lost standbys included.
+Failovers and commands go on, tso rebalance among them.`,
+		Example: `  tso balancer pause`,
+		Args:    cobra.NoArgs,
+	}, func(req *tsov1.ChangeRequest, _ []string) (string, error) {
+		req.Operation = &tsov1.ChangeRequest_PauseBalancer{PauseBalancer: &tsov1.PauseBalancer{}}
+		return "paused the balancer", nil
+	})
+	resume := change(&cobra.Command{
+		Use:     "resume",
+		Short:   "Start automatic placement again",
+		Example: `  tso balancer resume`,
+		Args:    cobra.NoArgs,
+	}, func(req *tsov1.ChangeRequest, _ []string) (string, error) {
+		req.Operation = &tsov1.ChangeRequest_ResumeBalancer{ResumeBalancer: &tsov1.ResumeBalancer{}}
+		return "resumed the balancer", nil
+	})
+	root.AddCommand(family("balancer", "Pause and resume automatic placement", pause, resume))
+}

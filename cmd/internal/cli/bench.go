@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/lab/bench"
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+const benchStatusTimeout = 10 * time.Second
+
+// Versions are compared through this command line. Add to it, but keep each
+// flag's name, meaning and default.
+type benchOptions struct {
+	bench.Config
+	tenants     int
+	historyPath string
+	asJSON      bool
+	share       shareOptions
+}
+
+func init() {
+	var options benchOptions
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Put a database's load on a cluster, time it, and check every answer",
+		Long: `Put a database's load on a cluster, time it, and check every answer.
+
+Many independent clients begin transactions at random moments, however slowly the
+earlier ones are answered. Each transaction asks for a start timestamp and then a
+commit timestamp. A wait counts from when its request was due; an unanswered
+request counts until its caller gives up.
+
+Without --store it starts a cluster of its own, and can make a server fail midway.
+Progress goes to stderr, and the figures to stdout, last, as "name value" lines.
+It exits 1 on a duplicate or backward timestamp, or on any error but a timeout.
+
+With --share it is one of many generators, each on its own machine, that offer one
+load to --store, or else to --echo-at. Give all the same flags. Each writes a report
+and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
+		Example: `  tso bench
+  tso bench --fault kill --servers 20 --victim-primaries 120
+  tso bench --fault pause --fault-for 4s --lease 3s | grep longest_wait
+  taskset -c 2-15 tso bench --servers 1 --server-cpus 0,1 --server-procs 2 --clients 8000 --rate 50000 --echo
+  tso bench --store 127.0.0.1:7001 --history run.hist
+  tso bench --store db1:7001 --seed 7 --share 0/2 --generators load1:7300,load2:7300 --start 1800000000 --report 0.report`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runBench(cmd, options) },
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	options.addLoadFlags(flags)
+	flags.StringVar(&options.historyPath, "history", "", "save every call in this file, for tso check")
+	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")
+	flags.StringSliceVar(&options.Rivals.EchoAt, "echo-at", nil, "afterwards put the same load on these running tso echo servers, and compare")
+	flags.StringVar(&options.Rivals.PD, "pd", "", "afterwards put the same load on the TiKV PD leader at this address, and compare")
+	flags.StringSliceVar(&options.Store, "store", nil, "load the running cluster with these store addresses, instead of starting one")
+	options.share.addFlags(cmd)
+	tlsFlag(flags, &options.Credentials)
+	options.clusterFlags().VisitAll(func(flag *pflag.Flag) {
+		flags.AddFlag(flag)
+		cmd.MarkFlagsMutuallyExclusive("share", flag.Name)
+		cmd.MarkFlagsMutuallyExclusive("store", flag.Name)
+	})
+	cmd.AddCommand(benchTransfersCommand(), benchLimitCommand(), benchSizeCommand())
+	root.AddCommand(cmd)
+}
+
+func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
+	w, usual := &o.Workload, bench.NewWorkload(0, 0, 0)
+	flags.Float64Var(&w.Rate, "rate", 10_000, "requests a second, from all clients together")
+	flags.DurationVar(&o.Duration, "duration", 10*time.Second, "how long the timed load lasts")
+	flags.DurationVar(&o.Warmup, "warmup", 2*time.Second, "load before that, which is checked but not timed")
+	flags.IntVar(&w.Clients, "clients", 500, "database nodes, each with a client of its own")
+	flags.IntVar(&o.tenants, "tenants", 40_000, "use tenants 1 to this; with --store, by default all that exist")
+	flags.Float64Var(&w.Skew, "skew", usual.Skew, "Zipf exponent of the tenants' popularity; 0 is even")
+	flags.IntVar(&w.WorkingSet, "working-set", usual.WorkingSet, "tenants drawn, by popularity, for each client")
+	flags.DurationVar(&w.Hold, "hold", usual.Hold, "time from a transaction's start to its commit")
+	flags.DurationVar(&w.Patience, "patience", usual.Patience, "how long a caller waits before it gives up")
+	flags.Uint64Var(&w.Seed, "seed", 0, "repeat the traffic of an earlier run (default: a fresh seed)")
+}
+
+// clusterFlags are those that need the cluster to be our own.
+func (o *benchOptions) clusterFlags() *pflag.FlagSet {
+	c, flags := &o.Cluster, pflag.NewFlagSet("cluster", pflag.ContinueOnError)
+	flags.SortFlags = false
+	flags.IntVar(&c.Members, "members", 3, "store members: 3 or 5")
+	flags.IntVar(&c.Servers, "servers", 6, "timestamp servers")
+	flags.IntVar(&c.Zones, "zones", 3, "zones to deal the servers into")
+	flags.IntVar(&o.Groups, "groups", 2000, "tenant groups")
+	flags.DurationVar(&c.Lease, "lease", 0, "length of a server's lease (default: that of tso store)")
+	flags.BoolVar(&c.Secure, "secure", false, SecureUsage)
+	flags.IntSliceVar(&c.ServerCPUs, "server-cpus", nil, "pin the servers to these CPUs, dealt out in turn")
+	flags.IntVar(&c.ServerProcs, "server-procs", 0, "cores that each server may use (default: one if pinned, else all)")
+	flags.StringVar(&c.Dir, "data", "", "a new directory for data and logs (default: a temporary one, removed at exit)")
+	flags.BoolVar(&o.Rivals.Echo, "echo", false, "afterwards put the same load on bare echoes in the servers' places, and compare")
+	flags.Float64Var(&o.Loss, "loss", 0, "share of the packets to and from clients that a proxy drops, such as 0.01")
+	flags.StringVar(&o.Fault.Name, "fault", "", "what goes wrong midway; the victim is the server with the most primaries: "+strings.Join(bench.FaultNames(), ", "))
+	flags.DurationVar(&o.Fault.Lasts, "fault-for", 4*time.Second, "how long a pause, a cut or an outage lasts")
+	flags.IntVar(&o.Fault.Trials, "trials", 1, "apply the fault so many times, mending the cluster in between")
+	flags.IntVar(&o.Fault.Primaries, "victim-primaries", 0, "first hand that server groups until it is primary of this many")
+	return flags
+}
+
+// complete fills in what the flags leave open.
+func (o *benchOptions) complete(cmd *cobra.Command) (err error) {
+	if err := validateSize(o.Cluster); err != nil {
+		return err
+	}
+	fresh := bench.NewWorkload(0, o.tenants, 0)
+	o.Workload.Tenants = fresh.Tenants
+	if len(o.Store) > 0 && !cmd.Flags().Changed("tenants") {
+		if o.Workload.Tenants, err = tenantsOf(cmd.Context(), admin.Client{Members: o.Store, Credentials: o.Credentials}); err != nil {
+			return err
+		}
+	}
+	if !cmd.Flags().Changed("seed") {
+		o.Workload.Seed = fresh.Seed
+	}
+	o.Progress = cmd.ErrOrStderr()
+	return nil
+}
+
+func (o *benchOptions) print(cmd *cobra.Command, figures bench.Figures) error {
+	if o.asJSON {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(figures)
+	}
+	_, err := fmt.Fprint(cmd.OutOrStdout(), figures)
+	return err
+}
+
+func runBench(cmd *cobra.Command, options benchOptions) error {
+	if options.share.share != "" {
+		return runShare(cmd, options)
+	}
+	if err := options.complete(cmd); err != nil {
+		return err
+	}
+	result, err := bench.Run(cmd.Context(), options.Config)
+	if err != nil {
+		return err
+	}
+	var saveErr error
+	if options.historyPath != "" {
+		saveErr = history.WriteFile(options.historyPath, result.Calls)
+	}
+	return errors.Join(result.Verdict, saveErr, options.print(cmd, result.Figures))
+}
+
+// tenantsOf lists a running cluster's tenants in order, so that a seed means the
+// same traffic wherever they are placed.
+func tenantsOf(ctx context.Context, store admin.Client) (tenants []uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, benchStatusTimeout)
+	defer cancel()
+	status, err := store.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range admin.NewReport(status).Groups {
+		tenants = append(tenants, group.Tenants...)
+	}
+	if len(tenants) == 0 {
+		return nil, errors.New("the cluster has no tenants to load; create some with `tso init`")
+	}
+	slices.Sort(tenants)
+	return tenants, nil
+}

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/lab/bench"
+)
+
+func benchLimitCommand() *cobra.Command {
+	var options benchOptions
+	cmd := &cobra.Command{
+		Use:   "limit NAME",
+		Short: "Measure a server at and beyond its capacity, and clients that are new, idle or very busy",
+		Long: `Measure a server at and beyond its capacity, and clients that are new, idle or very busy.
+
+  saturation    the most bare datagrams that one server answers a second, and an echo in its place
+  overload      twice that is offered for --duration, beside the ordinary load of --rate
+  flood         the same, but all for one tenant; the ordinary load is its neighbours'
+  busy-tenant   256 goroutines of each client ask for one tenant as fast as they can
+  first         one new client after another gets its first timestamp
+  stampede      all the clients do so at the same moment
+  idle          the clients learn their routes, and then ask nothing for --duration
+
+The first three need more cores for the load than for the server: pin them apart.
+It exits 1 on a duplicate or backward timestamp.`,
+		Example: `  taskset -c 2-15 tso bench limit flood --servers 1 --server-cpus 0,1 --server-procs 2 --duration 3s
+  tso bench limit busy-tenant --servers 1 --clients 32 --duration 2s
+  tso bench limit idle --clients 1000`,
+		ValidArgs: bench.LimitNames(),
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		RunE: func(cmd *cobra.Command, name []string) error {
+			if err := options.complete(cmd); err != nil {
+				return err
+			}
+			result, err := bench.RunLimit(cmd.Context(), name[0], options.Config)
+			if err != nil {
+				return err
+			}
+			return errors.Join(result.Verdict, options.print(cmd, result.Figures))
+		},
+	}
+	flags, cluster := cmd.Flags(), options.clusterFlags()
+	flags.SortFlags = false
+	options.addLoadFlags(flags)
+	for _, name := range []string{"members", "servers", "zones", "groups", "lease", "secure", "server-cpus", "server-procs"} {
+		flags.AddFlag(cluster.Lookup(name))
+	}
+	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")
+	return cmd
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/lab/bench"
+	"github.com/ledgerline/tso/internal/lab/fleet"
+)
+
+// shareOptions make tso bench one of many generators.
+type shareOptions struct {
+	fleet.Config
+	share, start, reportPath string
+	reportKiB                int
+}
+
+func (o *shareOptions) addFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&o.share, "share", "", "i/n: be generator i (from 0) of n that share --rate and --clients")
+	flags.StringSliceVar(&o.Peers, "generators", nil, "with --share: every generator's host:port (UDP), in the order of their shares")
+	flags.StringVar(&o.start, "start", "", "with --share: when timing begins, in Unix seconds or RFC 3339; all before it is warm-up")
+	flags.StringVar(&o.reportPath, "report", "", "with --share: write the report to this file, for tso check")
+	flags.IntVar(&o.reportKiB, "report-kib", 256, "with --share: the most that the report may take")
+	flags.DurationVar(&o.Slow, "slow", 200*time.Millisecond, "with --share: report a tenant's calls around any wait of this long")
+	flags.Float64Var(&o.Handoffs, "handoffs", 10, "with --share: timestamps to hand to the next generator each second")
+	cmd.MarkFlagsRequiredTogether("share", "generators", "start", "report")
+	for _, alone := range []string{"warmup", "history", "json"} {
+		cmd.MarkFlagsMutuallyExclusive("share", alone)
+	}
+}
+
+// shareConfig never asks the store for its tenants: a thousand generators would all ask at once.
+func (o benchOptions) shareConfig(cmd *cobra.Command) (c fleet.Config, err error) {
+	c = o.share.Config
+	c.Workload, c.Duration, c.ReportBytes, c.Progress = o.Workload, o.Duration, o.share.reportKiB<<10, cmd.ErrOrStderr()
+	c.Workload.Tenants = bench.NewWorkload(0, o.tenants, 0).Tenants
+	switch echoes := o.Rivals.EchoAt; {
+	case !cmd.Flags().Changed("seed"):
+		return c, errors.New("--share needs a --seed, the same for every generator")
+	case len(echoes) > 0:
+		c.Dial = bench.Echo(echoes)
+	case len(o.Store) > 0:
+		c.Dial = bench.Oracle(o.Store, o.Credentials)
+	default:
+		return c, errors.New("--share needs something to load: give --store or --echo-at")
+	}
+	if c.Workload.Share, err = bench.ParseShare(o.share.share); err != nil {
+		return c, err
+	}
+	c.Start, err = fleet.ParseMoment(o.share.start)
+	return c, err
+}
+
+func runShare(cmd *cobra.Command, options benchOptions) error {
+	config, err := options.shareConfig(cmd)
+	if err != nil {
+		return err
+	}
+	// Learn of a bad path now, rather than after a long run on many machines.
+	if err := os.MkdirAll(filepath.Dir(options.share.reportPath), 0o777); err != nil {
+		return err
+	}
+	report, err := fleet.Generate(cmd.Context(), config)
+	if err != nil {
+		return err
+	}
+	saveErr := os.WriteFile(options.share.reportPath, report.Encode(), 0o666)
+	_, err = fmt.Fprintln(cmd.OutOrStdout(), report)
+	return errors.Join(report.Verdict(), saveErr, err)
+}

@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/lab/bench"
+)
+
+func benchSizeCommand() *cobra.Command {
+	var options benchOptions
+	cmd := &cobra.Command{
+		Use:   "size",
+		Short: "Measure what a cluster of a given size costs, with no load",
+		Long: `Measure what a cluster of a given size costs, with no load.
+
+It starts a cluster, runs init, leaves it idle, and then kills one server. Cores are
+the mean of one process, and memory is the largest. A step is one event under a
+process's lock: renewals wait for it, so it must stay well below a lease.`,
+		Example: `  tso bench size --members 5 --servers 60
+  tso bench size --members 5 --servers 200 --groups 20000 --tenants 400000`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := validateSize(options.Cluster); err != nil {
+				return err
+			}
+			figures, err := bench.RunSize(cmd.Context(), bench.SizeConfig{
+				Cluster: options.Cluster, Groups: options.Groups, Tenants: options.tenants, Duration: options.Duration, Progress: cmd.ErrOrStderr(),
+			})
+			if err != nil {
+				return err
+			}
+			return options.print(cmd, figures)
+		},
+	}
+	flags, cluster := cmd.Flags(), options.clusterFlags()
+	flags.SortFlags = false
+	for _, name := range []string{"members", "servers", "zones", "groups", "lease", "secure", "server-procs"} {
+		flags.AddFlag(cluster.Lookup(name))
+	}
+	flags.IntVar(&options.tenants, "tenants", 40_000, "tenants")
+	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "how long it is left idle")
+	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")
+	return cmd
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+)
+
+type certOptions struct {
+	dir                                           string
+	members, aliases, servers, clients, operators []string
+	life                                          time.Duration
+}
+
+func init() {
+	var o certOptions
+	cmd := &cobra.Command{
+		Use:   "cert",
+		Short: "Make an authority, and certificates for processes, clients and operators",
+		Long: `Make certificates, each in a directory of its own to copy to its holder and name with --tls.
+
+The first run makes an authority too. Later runs use it again, to add holders or to renew
+them: a running process or client picks up the new files by itself. Keep the directory
+"authority" off the cluster's machines. docs/security.md says how to use another authority.`,
+		Example: `  tso cert --members 10.0.0.1:7001,10.0.0.2:7001,10.0.0.3:7001 --servers 10.0.1.1:7101,10.0.1.2:7101 --operator alice
+  tso cert --client billing=7,100-199 --client reports     # billing may ask only for those tenants
+  tso status --tls certs/operator-alice`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.dir, "dir", "certs", "where the authority is, and the certificates go")
+	flags.StringSliceVar(&o.members, "members", nil, "store members, by the addresses that they advertise")
+	flags.StringSliceVar(&o.aliases, "aliases", nil, "other host names that those members are reached by, such as a load balancer's")
+	flags.StringSliceVar(&o.servers, "servers", nil, "timestamp servers, by the addresses that they advertise")
+	flags.StringArrayVar(&o.clients, "client", nil, "a client's `NAME[=TENANTS]`; may be repeated")
+	flags.StringArrayVar(&o.operators, "operator", nil, "an operator's `NAME`; may be repeated")
+	flags.DurationVar(&o.life, "life", trust.DefaultLife, "how long the certificates last")
+	cmd.MarkFlagsOneRequired("members", "servers", "client", "operator")
+	root.AddCommand(cmd)
+}
+
+func (o certOptions) identities() (all []trust.Identity, err error) {
+	add := func(role trust.Role, names []string) {
+		for _, name := range names {
+			all = append(all, trust.Identity{Role: role, Name: name, Expires: time.Now().Add(o.life)})
+		}
+	}
+	add(trust.Store, o.members)
+	add(trust.Server, o.servers)
+	add(trust.Operator, o.operators)
+	for _, client := range o.clients {
+		name, tenants, limited := strings.Cut(client, "=")
+		if add(trust.Client, []string{name}); limited {
+			if all[len(all)-1].Tenants, err = trust.ParseTenants(tenants); err != nil {
+				return nil, fmt.Errorf("--client %s: %w", name, err)
+			}
+		}
+	}
+	return all, nil
+}
+
+func (o certOptions) run(cmd *cobra.Command) error {
+	if o.life <= 0 {
+		return fmt.Errorf("--life is %v, and must be more than 0", o.life)
+	}
+	identities, err := o.identities()
+	if err != nil {
+		return err
+	}
+	authority, err := trust.OpenAuthority(o.dir)
+	if err != nil {
+		return err
+	}
+	for _, id := range identities {
+		var aliases []string
+		if id.Role == trust.Store {
+			aliases = o.aliases
+		}
+		dir, err := authority.Issue(id, aliases...)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.OutOrStdout(), dir)
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "Give each holder its directory, and keep %s to yourself.\n", filepath.Join(o.dir, trust.AuthorityDir))
+	return nil
+}
+
+const SecureUsage = "use TLS and sealed datagrams, with certificates made for the occasion"
+
+// tlsFlag adds --tls, which loads credentials as it is parsed.
+func tlsFlag(flags *pflag.FlagSet, credentials **trust.Credentials) {
+	flags.Func("tls", "`DIR` with ca.crt, tls.crt and tls.key, as tso cert makes it", func(dir string) (err error) {
+		*credentials, err = trust.Load(dir, slog.Default())
+		return err
+	})
+}

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"syscall"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/lab/cluster"
+)
+
+const (
+	devMemberPort = 7001
+	devServerPort = 7101
+
+	devStartTimeout = time.Minute
+	// devRestartDelay leaves time to look at the cluster while a process is down.
+	devRestartDelay = 10 * time.Second
+)
+
+type devOptions struct {
+	cluster.Config
+	groups, tenants int
+}
+
+func init() {
+	var options devOptions
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a whole cluster on this machine, until Ctrl-C",
+		Long: `Run a whole cluster on this machine, until Ctrl-C.
+
+Every store member and server is a process of its own, with real sockets and
+disks. Kill any of them to watch a failover; it is started again a little later.`,
+		Example: `  tso dev
+  tso dev --servers 12 --groups 2000 --tenants 40000
+  tso dev --data ./dev-data     # keep the catalog and the logs between runs`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runDev(cmd.Context(), cmd.OutOrStdout(), options) },
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&options.Members, "members", 3, "store members: 3 or 5")
+	flags.IntVar(&options.Servers, "servers", 3, "timestamp servers")
+	flags.IntVar(&options.Zones, "zones", 3, "zones to deal the servers into")
+	flags.IntVar(&options.groups, "groups", 6, "tenant groups to create; 0 leaves tso init to you")
+	flags.IntVar(&options.tenants, "tenants", 120, "tenants to create")
+	flags.DurationVar(&options.Lease, "lease", 0, "length of a server's lease (default: that of tso store)")
+	flags.BoolVar(&options.Secure, "secure", false, SecureUsage)
+	flags.IntVar(&options.MemberPort, "store-port", devMemberPort, "first port of the store members; 0 picks free ones")
+	flags.IntVar(&options.ServerPort, "server-port", devServerPort, "first port of the servers; 0 picks free ones")
+	flags.StringVar(&options.Dir, "data", "", "directory for data and logs (default: a temporary one, removed at exit)")
+	root.AddCommand(cmd)
+}
+
+// validateSize checks the flags that size a local cluster.
+func validateSize(o cluster.Config) error {
+	switch {
+	case o.Members != 3 && o.Members != 5:
+		return fmt.Errorf("--members is %d; the store has 3 or 5", o.Members)
+	case o.Servers < 1:
+		return fmt.Errorf("--servers is %d; a cluster needs at least 1", o.Servers)
+	}
+	return nil
+}
+
+func runDev(ctx context.Context, out io.Writer, options devOptions) (err error) {
+	if err := validateSize(options.Config); err != nil {
+		return err
+	}
+	if options.Dir != "" && options.MemberPort == 0 {
+		return errors.New("--data needs a fixed --store-port: a store's members keep their addresses for life")
+	}
+	starting, cancel := context.WithTimeout(ctx, devStartTimeout)
+	defer cancel()
+	fmt.Fprintf(out, "Starting %d store members and %d servers...\n", options.Members, options.Servers)
+	c, err := cluster.Start(starting, options.Config)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return fmt.Errorf("%w\nis another `tso dev` running? Stop it, or pass --store-port and --server-port", err)
+	} else if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.Close()) }()
+
+	status, err := c.Status(starting)
+	if err == nil && len(status.Groups) == 0 && options.groups != 0 {
+		if err = c.Init(starting, options.groups, options.tenants); err == nil {
+			status, err = c.Status(starting)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	printDevProcesses(out, c)
+	printDevSuggestions(out, c, status, options)
+	c.Supervise(ctx, devRestartDelay, func(event string) { fmt.Fprintln(out, event) })
+	fmt.Fprintln(out, "\nStopping.")
+	return nil
+}
+
+func printDevProcesses(out io.Writer, c *cluster.Cluster) {
+	table := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
+	fmt.Fprintln(table, "\n  PROCESS\tADDRESS\tPID\tLOG")
+	for _, p := range c.Processes() {
+		fmt.Fprintf(table, "  %s\t%s\t%d\t%s\n", p.Name, p.Address, p.PID(), p.LogPath)
+	}
+	table.Flush()
+}
+
+func printDevSuggestions(out io.Writer, c *cluster.Cluster, status cluster.Status, options devOptions) {
+	fmt.Fprintf(out, "\nReady, with %d groups. In another terminal, try:\n\n", len(status.Groups))
+	if options.MemberPort != devMemberPort {
+		fmt.Fprintf(out, "  export TSO_STORE=%s\n", c.StoreFlag())
+	}
+	tso, curl, page := invokedAs(), "curl", c.Credentials().Scheme()+"://"+c.Store()[0]+"/"
+	if options.Secure {
+		fmt.Fprintf(out, "  export TSO_TLS=%s\n", c.Credentials().Dir())
+		curl += " --cacert $TSO_TLS/ca.crt --cert $TSO_TLS/tls.crt --key $TSO_TLS/tls.key"
+	}
+	if len(status.Groups) == 0 {
+		fmt.Fprintf(out, "  %s init --groups 6 --tenants 120\n", tso)
+	}
+	fmt.Fprintf(out, "  %s -L -X POST %sv1/tenants/1/timestamps\n", curl, page)
+	fmt.Fprintf(out, "  %s get 1\n  %[1]s status\n", tso)
+	if home := status.GroupOf(1).ID; home != 0 && status.GroupOf(2).ID != 0 {
+		fmt.Fprintf(out, "  %s tenant move 2 --to %d\n", tso, home)
+	}
+	if primary := c.Process(status.GroupOf(1).Primary); primary != nil {
+		fmt.Fprintf(out, "  kill -9 %d; %s get 1     # a standby takes over from %s\n", primary.PID(), tso, primary.Name)
+	}
+	fmt.Fprintf(out, "\nThe status page is at %s. Ctrl-C stops everything.\n", page)
+}
+
+// invokedAs is a command that runs this binary from another terminal.
+func invokedAs() string {
+	if strings.Contains(os.Args[0], "go-build") {
+		return "go run ./cmd/tso"
+	}
+	return os.Args[0]
+}

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+func init() {
+	var count uint32
+	cmd := &cobra.Command{
+		Use:   "get TENANT",
+		Short: "Get a timestamp for a tenant",
+		Long:  `Get reserves consecutive timestamps for a tenant, and prints the first in decimal.`,
+		Example: `  tso get 42
+  tso get 42 --count 100 --json`,
+		Args: cobra.ExactArgs(1),
+	}
+	cmd.Flags().Uint32Var(&count, "count", 1, "how many to reserve")
+	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
+		tenant, err := parseID("tenant", args[0])
+		if err != nil {
+			return result{}, err
+		}
+		if count == 0 || count > stamp.MaxCount {
+			return result{}, fmt.Errorf("--count is %d; it must be from 1 to %d", count, stamp.MaxCount)
+		}
+		first, err := reserve(ctx, store, tso.TenantID(tenant), count)
+		if errors.Is(err, tso.ErrUnknownTenant) {
+			err = fmt.Errorf("there is no tenant %d; make it with `tso tenant create %[1]d`", tenant)
+		}
+		decimal := fmt.Sprint(uint64(first))
+		return result{decimal, map[string]any{"first": decimal, "count": count}}, err
+	}))
+}
+
+func reserve(ctx context.Context, store admin.Client, tenant tso.TenantID, count uint32) (tso.Timestamp, error) {
+	var options []tso.Option
+	if store.Credentials != nil {
+		options = append(options, tso.WithCertificates(store.Credentials.Dir()))
+	}
+	client, err := tso.Dial(ctx, store.Members, options...)
+	if err != nil {
+		return 0, err
+	}
+	defer client.Close()
+	return client.Reserve(ctx, tenant, int(count))
+}

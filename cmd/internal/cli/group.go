@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+func init() {
+	group := family("group", "Show, merge, split, hand over and pin groups",
+		groupShow(), groupMerge(), groupSplit(), groupHandover(), groupPin(), groupUnpin())
+	for _, cmd := range group.Commands() {
+		cmd.ValidArgsFunction = completeGroups
+	}
+	root.AddCommand(group)
+}
+
+func groupMerge() *cobra.Command {
+	var into groupFlag
+	cmd := &cobra.Command{
+		Use:     "merge SOURCE... --into GROUP",
+		Short:   "Move all tenants of some groups into another, and remove them",
+		Example: `  tso group merge 5 6 --into 4`,
+		Args:    cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().Var(&into, "into", "the group that remains")
+	completeFlag(cmd, "into", completeGroups)
+	return change(require(cmd, "into"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		sources, err := parseIDs("group", args)
+		req.Operation = &tsov1.ChangeRequest_MergeGroups{MergeGroups: &tsov1.MergeGroups{Sources: sources, Into: uint64(into)}}
+		return fmt.Sprintf("merged %s into group %d", admin.Some("group", sources), into), err
+	})
+}
+
+func groupSplit() *cobra.Command {
+	var leaving []string
+	cmd := &cobra.Command{
+		Use:   "split GROUP --tenants TENANT,...",
+		Short: "Move some of a group's tenants to a new group",
+		Example: `  tso group split 1 --tenants 7,13
+  tso group split 1 --tenants 7,13 --json     # prints {"group": NEW}`,
+		Args: cobra.ExactArgs(1),
+	}
+	cmd.Flags().StringArrayVar(&leaving, "tenants", nil, "the `TENANTS` that leave, with commas between")
+	return change(require(cmd, "tenants"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		group, groupErr := parseID("group", args[0])
+		tenants, tenantsErr := parseIDs("tenant", leaving)
+		req.Operation = &tsov1.ChangeRequest_SplitGroup{SplitGroup: &tsov1.SplitGroup{Group: group, Tenants: tenants}}
+		return fmt.Sprintf("split %s of group %d into a new group", admin.Some("tenant", tenants), group), cmp.Or(groupErr, tenantsErr)
+	})
+}
+
+func groupHandover() *cobra.Command {
+	var to string
+	cmd := &cobra.Command{
+		Use:     "handover GROUP... --to SERVER",
+		Short:   "Make a server the primary of groups",
+		Long:    `Handover makes a server the primary of groups. It joins each of them if it must.`,
+		Example: `  tso group handover 1 2 --to 127.0.0.1:7103`,
+		Args:    cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().StringVar(&to, "to", "", "the address of the `SERVER`")
+	completeFlag(cmd, "to", completeServers)
+	return change(require(cmd, "to"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		groups, err := parseIDs("group", args)
+		req.Operation = &tsov1.ChangeRequest_HandOverGroups{HandOverGroups: &tsov1.HandOverGroups{Groups: groups, To: to}}
+		return fmt.Sprintf("handed %s over to %s", admin.Some("group", groups), to), err
+	})
+}
+
+func groupPin() *cobra.Command {
+	return change(&cobra.Command{
+		Use:     "pin GROUP...",
+		Short:   "Keep the balancer away from groups",
+		Long:    `Pin keeps the balancer away from groups. Failovers and commands still change them.`,
+		Example: `  tso group pin 1 2`,
+		Args:    cobra.MinimumNArgs(1),
+	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		groups, err := parseIDs("group", args)
+		req.Operation = &tsov1.ChangeRequest_PinGroups{PinGroups: &tsov1.PinGroups{Groups: groups}}
+		return "pinned " + admin.Some("group", groups), err
+	})
+}
+
+func groupUnpin() *cobra.Command {
+	return change(&cobra.Command{
+		Use:     "unpin GROUP...",
+		Short:   "Let the balancer change groups again",
+		Example: `  tso group unpin 1 2`,
+		Args:    cobra.MinimumNArgs(1),
+	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		groups, err := parseIDs("group", args)
+		req.Operation = &tsov1.ChangeRequest_UnpinGroups{UnpinGroups: &tsov1.UnpinGroups{Groups: groups}}
+		return "unpinned " + admin.Some("group", groups), err
+	})
+}

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// chapters arrange the commands in `tso --help`.
+var chapters = []struct {
+	title    string
+	commands []string
+}{
+	{"Run a cluster:", []string{"dev", "store", "serve", "init", "cert"}},
+	{"Look at one:", []string{"status", "get", "decode"}},
+	{"Change one:", []string{"tenant", "group", "server", "rebalance", "balancer", "backup", "restore"}},
+	{"Put it to the test:", []string{"bench", "check"}},
+}
+
+func addChapters() {
+	for _, chapter := range chapters {
+		root.AddGroup(&cobra.Group{ID: chapter.title, Title: chapter.title})
+		for _, cmd := range root.Commands() {
+			if slices.Contains(chapter.commands, cmd.Name()) {
+				cmd.GroupID = chapter.title
+			}
+		}
+	}
+}
+
+// finishHelp adds what can be said only once every command has added itself.
+func finishHelp() {
+	walk(root, func(cmd *cobra.Command) {
+		cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) { flag.Usage += " [$" + variable(cmd, flag) + "]" })
+		if cmd.Example == "" {
+			cmd.Example = firstExamples(cmd.Commands())
+		}
+	})
+}
+
+func firstExamples(commands []*cobra.Command) string {
+	var examples []string
+	for _, cmd := range commands {
+		first, _, _ := strings.Cut(cmd.Example, "\n")
+		examples = append(examples, first)
+	}
+	return strings.Join(examples, "\n")
+}
+
+func walk(cmd *cobra.Command, visit func(*cobra.Command)) {
+	visit(cmd)
+	for _, child := range cmd.Commands() {
+		walk(child, visit)
+	}
+}

@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+func init() {
+	var layout tsov1.Init
+	cmd := &cobra.Command{
+		Use:   "init --groups G --tenants T",
+		Short: "Make a new cluster's groups and tenants",
+		Long: `Init makes groups 1 to G, spread over the servers that have registered, and
+tenants 1 to T. Tenant t goes in group (t-1)%G+1. Start the servers first.`,
+		Example: `  tso init --groups 2000 --tenants 40000`,
+		Args:    cobra.NoArgs,
+	}
+	cmd.Flags().Uint64Var(&layout.Groups, "groups", 0, "groups to make")
+	cmd.Flags().Uint64Var(&layout.Tenants, "tenants", 0, "tenants to make")
+	root.AddCommand(change(require(cmd, "groups"), func(req *tsov1.ChangeRequest, _ []string) (string, error) {
+		req.Operation = &tsov1.ChangeRequest_Init{Init: &layout}
+		return fmt.Sprintf("initialised with %s in %s", admin.Count(int(layout.Tenants), "tenant"), admin.Count(int(layout.Groups), "group")), nil
+	}))
+}

@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+const (
+	// devStore is where `tso dev` puts the store.
+	devStore = "127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003"
+	// operatorTimeout outlasts the half minute that a transfer may wait for its destination.
+	operatorTimeout = 45 * time.Second
+)
+
+// operator holds the flags of every command that talks to a running cluster.
+type operator struct {
+	store       string
+	timeout     time.Duration
+	asJSON      bool
+	credentials *trust.Credentials
+}
+
+// operators lets the shell's completion of a command find its cluster.
+var operators = map[*cobra.Command]*operator{}
+
+// operate makes cmd such a command. Run gets a client of the store, and a context that ends at --timeout.
+func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Client, args []string) (result, error)) *cobra.Command {
+	o := new(operator)
+	operators[cmd] = o
+	cmd.Flags().StringVar(&o.store, "store", "", "the store's addresses, A,B,C (default: those of tso dev)")
+	tlsFlag(cmd.Flags(), &o.credentials)
+	cmd.Flags().DurationVar(&o.timeout, "timeout", operatorTimeout, "how long to keep trying")
+	cmd.Flags().BoolVar(&o.asJSON, "json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		store, err := o.client()
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
+		defer cancel()
+		stopProgress := showProgress(ctx, cmd.ErrOrStderr(), store)
+		r, err := run(ctx, store, args)
+		stopProgress()
+		if err != nil {
+			return o.advise(err)
+		}
+		return r.print(cmd, o.asJSON)
+	}
+	return cmd
+}
+
+func (o operator) client() (admin.Client, error) {
+	members := strings.Split(cmp.Or(o.store, devStore), ",")
+	for i := range members {
+		members[i] = strings.TrimSpace(members[i])
+		if _, _, err := net.SplitHostPort(members[i]); err != nil {
+			return admin.Client{}, fmt.Errorf("--store or TSO_STORE holds %q; it takes host:port addresses, with commas between", members[i])
+		}
+	}
+	return admin.Client{Members: members, Credentials: o.credentials}, nil
+}
+
+func (o operator) advise(err error) error {
+	switch {
+	case errors.Is(err, admin.ErrAbsent):
+		return fmt.Errorf("%w\nname the store with --store or TSO_STORE, or start a cluster with `tso dev`", err)
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		return fmt.Errorf("gave up waiting (--timeout is %v): %w\n`tso status` says what is wrong", o.timeout, err)
+	}
+	return err
+}
+
+// result is what a command prints, for people and for programs.
+type result struct {
+	text string
+	json any
+}
+
+func (r result) print(cmd *cobra.Command, asJSON bool) error {
+	if asJSON {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(r.json)
+	}
+	_, err := fmt.Fprintln(cmd.OutOrStdout(), r.text)
+	return err
+}
+
+// change makes cmd an operator's command that changes the cluster. Describe fills in
+// the request, and returns the sentence that will be true once it is complete.
+func change(cmd *cobra.Command, describe func(req *tsov1.ChangeRequest, args []string) (string, error)) *cobra.Command {
+	req := &tsov1.ChangeRequest{}
+	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "check the change and print its plan, but change nothing")
+	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
+		effect, err := describe(req, args)
+		if err != nil {
+			return result{}, err
+		}
+		done, err := store.Change(ctx, req)
+		switch {
+		case err != nil && ctx.Err() != nil:
+			return result{}, fmt.Errorf("%w\nthe change may still take effect, and is safe to repeat", err)
+		case err != nil:
+			return result{}, err
+		case req.DryRun:
+			return planned(effect, admin.Transfers(done.Plan)), nil
+		case done.Group != 0:
+			return result{fmt.Sprintf("%s: group %d", effect, done.Group), map[string]any{"group": done.Group}}, nil
+		}
+		return result{effect, map[string]any{"done": true}}, nil
+	})
+}
+
+func planned(effect string, plan []admin.Transfer) result {
+	var text strings.Builder
+	fmt.Fprintf(&text, "dry run: nothing has changed\nwould have: %s\nthat takes %s", effect, admin.Count(len(plan), "transfer"))
+	for _, t := range plan {
+		fmt.Fprintf(&text, "\n  %v", t)
+	}
+	return result{text.String(), map[string]any{"dry_run": true, "transfers": plan}}
+}
+
+// family returns a command that only holds others. Left to itself, cobra would
+// answer a mistyped one with help and exit 0.
+func family(use, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+// require marks flags that cmd cannot do without.
+func require(cmd *cobra.Command, flags ...string) *cobra.Command {
+	for _, flag := range flags {
+		cobra.CheckErr(cmd.MarkFlagRequired(flag))
+	}
+	return cmd
+}
+
+// parseID reads a tenant's or a group's ID. It is decimal even with a leading zero.
+func parseID(noun, word string) (uint64, error) {
+	id, err := strconv.ParseUint(strings.TrimSpace(word), 10, 64)
+	if err != nil || id == 0 {
+		return 0, fmt.Errorf("%q is no %s: an ID is a whole number, from 1", word, noun)
+	}
+	return id, nil
+}
+
+// parseIDs reads IDs that spaces or commas separate.
+func parseIDs(noun string, words []string) (ids []uint64, _ error) {
+	for word := range strings.SplitSeq(strings.Join(words, ","), ",") {
+		id, err := parseID(noun, word)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
+}
+
+// groupFlag is a flag that names a group.
+type groupFlag uint64
+
+func (g *groupFlag) Type() string   { return "GROUP" }
+func (g *groupFlag) String() string { return fmt.Sprint(uint64(*g)) }
+
+func (g *groupFlag) Set(word string) error {
+	id, err := parseID("group", word)
+	*g = groupFlag(id)
+	return err
+}

@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/node"
+)
+
+// networkFlags adds the flags that every long-running process has.
+func networkFlags(cmd *cobra.Command, network *node.Network) {
+	cmd.Flags().StringVar(&network.Listen, "listen", "", "host:port to listen on, for TCP and UDP alike")
+	cmd.Flags().StringVar(&network.Advertise, "advertise", "", "host:port that others know this process by (default: --listen)")
+	tlsFlag(cmd.Flags(), &network.Credentials)
+	cmd.Flags().BoolVar(&network.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can reach the port controls the cluster")
+	_ = cmd.MarkFlagRequired("listen")
+}
+
+func checkedAddresses(flag string, list []string) (addresses []ids.Address, err error) {
+	for _, address := range list {
+		if err := node.CheckAddress(address); err != nil {
+			return nil, fmt.Errorf("--%s: %w", flag, err)
+		}
+		addresses = append(addresses, ids.Address(address))
+	}
+	return addresses, nil
+}

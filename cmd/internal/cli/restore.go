@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/api/backup"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+// restoration is what the operator says of the time since the backup.
+type restoration struct {
+	stopped    bool
+	advancedTo string
+	dryRun     bool
+}
+
+func init() {
+	var r restoration
+	cmd := &cobra.Command{
+		Use:   "restore FILE --old-cluster-stopped --advanced-to none|TIMESTAMP",
+		Short: "Make a new cluster the successor of a lost one",
+		Long: `Restore takes the place of tso init. Start a new store on empty disks, and its
+servers, at any addresses; then restore a backup into it. Every tenant continues
+above anything that the old cluster can have issued, however long it served on.
+
+Two things cannot be learned from a backup, so you must state them. Run it
+without them to see what the file holds, and what is assumed.`,
+		Example: `  tso restore tso.backup
+  tso restore tso.backup --store A,B,C --old-cluster-stopped --advanced-to none`,
+		Args: cobra.ExactArgs(1),
+	}
+	cmd.Flags().BoolVar(&r.stopped, "old-cluster-stopped", false, "you vouch that all of the old cluster has stopped, and will never start again")
+	cmd.Flags().StringVar(&r.advancedTo, "advanced-to", "", `the highest "tenant advance --to" or "tenant create --above" since the backup, or "none"`)
+	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "check the file and look for the old cluster, but change nothing")
+	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
+		return r.run(ctx, store, args[0])
+	}))
+}
+
+func (r restoration) run(ctx context.Context, client admin.Client, path string) (result, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return result{}, err
+	}
+	b, err := backup.Decode(file)
+	if err != nil {
+		return result{}, fmt.Errorf("%s: %w", path, err)
+	}
+	advancedTo, err := r.stated(b)
+	if err != nil {
+		return result{}, err
+	}
+	if survivors := client.Survivors(ctx, b); len(survivors) > 0 {
+		return result{}, fmt.Errorf("the old cluster is still running, at %s; two clusters would issue the same timestamps\n"+
+			"stop all of it for good, then retry", strings.Join(survivors, ", "))
+	}
+	report := contentsJSON(b)
+	if r.dryRun {
+		report["dry_run"] = true
+		return result{"dry run: nothing has changed\nwould have restored " + contents(b), report}, nil
+	}
+	return result{fmt.Sprintf(restored, contents(b)), report}, client.Restore(ctx, file, advancedTo)
+}
+
+// stated returns the furthest advance, once the operator has answered both questions.
+func (r restoration) stated(b *catalog.Backup) (stamp.Timestamp, error) {
+	switch {
+	case !r.stopped || r.advancedTo == "":
+		return 0, fmt.Errorf(assumptions, contents(b), b.Peers, taken(b), catalog.RestoreSlack/stamp.Second)
+	case r.advancedTo == "none":
+		return 0, nil
+	}
+	to, err := strconv.ParseUint(r.advancedTo, 10, 63)
+	if err != nil {
+		return 0, fmt.Errorf(`--advanced-to is %q; it takes a timestamp in decimal, or "none"`, r.advancedTo)
+	}
+	return stamp.Timestamp(to), nil
+}
+
+const assumptions = `nothing was restored. The backup holds %s.
+A restore is safe only if all of this is so, and it will not guess:
+
+  1. The old store %v and its servers have stopped, and will never start again.
+     Say so with --old-cluster-stopped.
+  2. You know the furthest that any tenant was advanced, or created above, after %s.
+     Give it with --advanced-to TIMESTAMP, which advances every tenant, or say --advanced-to none.
+     If this backup was restored before, that counts: give the first timestamp that was issued then.
+  3. The old store's clocks were never more than %d s ahead of the new store's.
+     If they were, give the highest timestamp that they can have shown as --advanced-to`
+
+const restored = `restored %s
+next:
+  - make again any tenant created since; it will continue above its past
+  - delete again any tenant deleted since
+  - restart clients, which refuse a cluster with a new ID
+  - take a backup of this cluster`

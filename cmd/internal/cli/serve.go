@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/node"
+)
+
+func init() {
+	var (
+		network node.Network
+		config  server.Config
+		members []string
+	)
+	cmd := &cobra.Command{
+		Use:   "serve --listen S --store A,B,C",
+		Short: "Run a timestamp server",
+		Long: `Run a timestamp server. It needs no disk, and registers with the store by itself.
+On SIGTERM it hands its groups over before it exits.`,
+		Example: `  tso serve --listen 127.0.0.1:7101 --store 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003 --zone east`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if config.Store, err = checkedAddresses("store", members); err != nil {
+				return err
+			}
+			return node.RunServer(cmd.Context(), network, config)
+		},
+	}
+	networkFlags(cmd, &network)
+	cmd.Flags().StringSliceVar(&members, "store", nil, "addresses of the store's members")
+	cmd.Flags().StringVar(&config.Zone, "zone", "", "failure zone; a group's members are kept in different ones")
+	_ = cmd.MarkFlagRequired("store")
+	root.AddCommand(diagnosed(cmd, &config.Log))
+}

@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+func init() {
+	drain := change(&cobra.Command{
+		Use:   "drain SERVER",
+		Short: "Hand over all of a server's primaries, and keep new ones away",
+		Long: `Drain hands over all of a server's primaries, and keeps new ones away unless their other members fail.
+A plain restart does not need it: SIGTERM hands over too.`,
+		Example: `  tso server drain 127.0.0.1:7101`,
+		Args:    cobra.ExactArgs(1),
+	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		req.Operation = &tsov1.ChangeRequest_DrainServer{DrainServer: &tsov1.DrainServer{Address: args[0]}}
+		return "drained " + args[0], nil
+	})
+	undrain := change(&cobra.Command{
+		Use:     "undrain SERVER",
+		Short:   "Let a drained server be given primaries again",
+		Example: `  tso server undrain 127.0.0.1:7101`,
+		Args:    cobra.ExactArgs(1),
+	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		req.Operation = &tsov1.ChangeRequest_UndrainServer{UndrainServer: &tsov1.UndrainServer{Address: args[0]}}
+		return "undrained " + args[0], nil
+	})
+	server := family("server", "Show, drain and undrain timestamp servers", serverShow(), drain, undrain)
+	for _, cmd := range server.Commands() {
+		cmd.ValidArgsFunction = completeServers
+	}
+	root.AddCommand(server)
+}

@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+)
+
+func init() {
+	var all bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show what is wrong, then the store, the servers and the groups",
+		Long: `Status shows the cluster as the store's leader sees it. While there is no leader
+it shows what any member last knew, and says so. It exits 0 whenever a member answers.
+
+"tso tenant show", "tso group show" and "tso server show" go deeper, and every store
+member serves a live page at its own address.`,
+		Example: `  tso status
+  tso status --json | jq -e '.problems == []'     # exits 1 if anything is wrong`,
+		Args: cobra.NoArgs,
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "list every server, group, transfer and recent failover")
+	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+		report, err := store.Report(ctx)
+		return result{report.Text(all), report}, err
+	}))
+}

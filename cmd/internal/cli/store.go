@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/placement"
+	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/node"
+)
+
+func init() {
+	var (
+		network node.Network
+		config  store.Config
+		peers   []string
+		dir     string
+	)
+	cmd := &cobra.Command{
+		Use:   "store --listen A --peers A,B,C --data DIR",
+		Short: "Run a member of the metadata store",
+		Long: `Run one of the 3 or 5 members of the metadata store.
+
+The same command line starts a member the first time and every time after, whatever
+became of its disk. A cluster forms once all its members are up and empty.`,
+		Example: `  tso store --listen 127.0.0.1:7001 --peers 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003 --data /var/lib/tso`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if config.Peers, err = checkedAddresses("peers", peers); err != nil {
+				return err
+			}
+			return node.RunMember(cmd.Context(), network, dir, config)
+		},
+	}
+	networkFlags(cmd, &network)
+	flags := cmd.Flags()
+	flags.StringSliceVar(&peers, "peers", nil, "addresses of all members, this one included; fixed for the cluster's life")
+	flags.StringVar(&dir, "data", "", "data directory")
+	flags.DurationVar(&config.Lease, "lease", lease.Default, "length of the lease of servers that register from now on")
+	flags.BoolVar(&config.Strict, "strict", false, "after a blackout wait for every member, not just a majority")
+	flags.IntVar(&config.Placement.GroupSize, "group-size", placement.DefaultGroupSize,
+		"merge groups of under half this many tenants, up to this many; 0 merges none")
+	flags.DurationVar(&config.Placement.MergeAfter, "merge-after", placement.DefaultMergeAfter,
+		"how long a small group is spared after an operator made or changed it")
+	flags.DurationVar(&network.TicketLife, "ticket-life", ticket.DefaultLife, "with --tls, how long a client's keys last, up to 24h; it renews them halfway")
+	_ = cmd.MarkFlagRequired("peers")
+	_ = cmd.MarkFlagRequired("data")
+	root.AddCommand(diagnosed(cmd, &config.Log))
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+func init() {
+	root.AddCommand(family("tenant", "Show, create, delete, move and advance tenants",
+		tenantShow(), tenantCreate(), tenantDelete(), tenantMove(), tenantAdvance()))
+}
+
+func tenantCreate() *cobra.Command {
+	var group groupFlag
+	var above string
+	var force bool
+	cmd := &cobra.Command{
+		Use:   "create TENANT...",
+		Short: "Make tenants",
+		Long: `Create makes tenants. One that was deleted continues above every timestamp that it had.
+
+With --above their timestamps exceed a value, which is how a database moves here
+from another oracle: stop using that oracle, and give the highest timestamp that it
+can have issued. Nothing can undo it, so check the value with "tso decode" first.
+A tenant that exists already is advanced, as by "tso tenant advance".`,
+		Example: `  tso tenant create 121 122
+  tso tenant create 123 --group 2
+  tso tenant create 124 --above 471600000000000000`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().Var(&group, "group", "the group to put them in (default: the smallest)")
+	cmd.Flags().StringVar(&above, "above", "0", "a `TIMESTAMP` that all of theirs must exceed")
+	cmd.Flags().BoolVar(&force, "force", false, "allow an --above that lies in the future while a store member is down")
+	completeFlag(cmd, "group", completeGroups)
+	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		tenants, tenantsErr := parseIDs("tenant", args)
+		ts, aboveErr := parseTimestamp(above)
+		req.Operation = &tsov1.ChangeRequest_CreateTenants{CreateTenants: &tsov1.CreateTenants{
+			Tenants: tenants, Group: uint64(group), Above: uint64(ts), Force: force,
+		}}
+		effect := "created " + admin.Some("tenant", tenants)
+		if ts != 0 {
+			effect += fmt.Sprintf(" above %d (%s)", ts, ts.Time().UTC().Format(millisecondLayout))
+		}
+		return effect, cmp.Or(tenantsErr, aboveErr)
+	})
+}
+
+func tenantDelete() *cobra.Command {
+	return change(&cobra.Command{
+		Use:     "delete TENANT...",
+		Short:   "Stop serving tenants",
+		Example: `  tso tenant delete 121 122`,
+		Args:    cobra.MinimumNArgs(1),
+	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		tenants, err := parseIDs("tenant", args)
+		req.Operation = &tsov1.ChangeRequest_DeleteTenants{DeleteTenants: &tsov1.DeleteTenants{Tenants: tenants}}
+		return "deleted " + admin.Some("tenant", tenants), err
+	})
+}
+
+func tenantMove() *cobra.Command {
+	var to groupFlag
+	cmd := &cobra.Command{
+		Use:     "move TENANT... --to GROUP",
+		Short:   "Move tenants to another group",
+		Long:    `Move takes tenants to another group. They wait for a moment; other tenants do not.`,
+		Example: `  tso tenant move 1 7 --to 2`,
+		Args:    cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().Var(&to, "to", "the group to move them to")
+	completeFlag(cmd, "to", completeGroups)
+	return change(require(cmd, "to"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		tenants, err := parseIDs("tenant", args)
+		req.Operation = &tsov1.ChangeRequest_MoveTenants{MoveTenants: &tsov1.MoveTenants{Tenants: tenants, To: uint64(to)}}
+		return fmt.Sprintf("moved %s to group %d", admin.Some("tenant", tenants), to), err
+	})
+}
+
+func tenantAdvance() *cobra.Command {
+	var to string
+	var force bool
+	cmd := &cobra.Command{
+		Use:   "advance TENANT --to TIMESTAMP",
+		Short: "Make a tenant's later timestamps exceed a value",
+		Long: `Advance makes all later timestamps of a tenant exceed a value, as an import of its
+data needs. The tenant's time runs on from there, and no other tenant is affected.
+Nothing can undo it, so check the value with "tso decode" first.`,
+		Example: `  tso tenant advance 42 --to 471600000000000000`,
+		Args:    cobra.ExactArgs(1),
+	}
+	cmd.Flags().StringVar(&to, "to", "", "the `TIMESTAMP` to exceed")
+	cmd.Flags().BoolVar(&force, "force", false, "allow a jump of over a day, or one while a store member is down")
+	return change(require(cmd, "to"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		tenant, tenantErr := parseID("tenant", args[0])
+		ts, toErr := parseTimestamp(to)
+		req.Operation = &tsov1.ChangeRequest_AdvanceTenant{AdvanceTenant: &tsov1.AdvanceTenant{Tenant: tenant, To: uint64(ts), Force: force}}
+		return fmt.Sprintf("advanced tenant %d beyond %d (%s)", tenant, ts, ts.Time().UTC().Format(millisecondLayout)), cmp.Or(tenantErr, toErr)
+	})
+}

@@ -1,0 +1,141 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// Detail is the part of a Report that bears on one tenant, group or server.
+type Detail struct {
+	Summary string `json:"summary"`
+
+	// One of Tenant and Group, Group alone, or Server is the subject.
+	Tenant uint64  `json:"tenant,omitempty"`
+	Group  *Group  `json:"group,omitempty"`
+	Server *Server `json:"server,omitempty"`
+
+	OffsetMS uint64 `json:"offset_ms,omitempty"`      // Of the tenant.
+	Ceiling  uint64 `json:"ceiling,omitempty,string"` // The group's, plus that offset.
+
+	Members   []Server   `json:"members,omitempty"` // Of the group.
+	Leads     []Group    `json:"leads,omitempty"`   // The server's groups.
+	Transfers []Transfer `json:"transfers"`
+	Failovers []Failover `json:"failovers"`
+}
+
+// Tenant says where a tenant is, and whether it is served.
+func (r Report) Tenant(id uint64) (Detail, error) {
+	at := slices.IndexFunc(r.Groups, func(g Group) bool { return slices.Contains(g.Tenants, id) })
+	if at < 0 {
+		return Detail{}, r.lacks(fmt.Sprint("tenant ", id), fmt.Sprintf("make it with `tso tenant create %d`", id))
+	}
+	d := r.groupDetail(r.Groups[at])
+	d.Transfers = where(d.Transfers, func(t Transfer) bool {
+		return t.Source == d.Group.ID && (len(t.Tenants) == 0 || slices.Contains(t.Tenants, id))
+	})
+	d.Tenant, d.Summary = id, fmt.Sprintf("Tenant %d is in group %d, which %s.", id, d.Group.ID, d.Group.service())
+	if slices.ContainsFunc(d.Transfers, func(t Transfer) bool { return t.State == "sealed" }) {
+		d.Summary += " The tenant waits for a transfer to end."
+	}
+	offset := r.OffsetOf(id)
+	d.OffsetMS, d.Ceiling = offset.OffsetMS, r.CeilingOf(id)
+	if offset.OffsetMS != 0 {
+		d.Summary += fmt.Sprintf(" It has been advanced, and its ceiling is %d (%s UTC).", d.Ceiling, stamp.Timestamp(d.Ceiling).Time().UTC().Format(time.DateTime))
+	}
+	if offset.Suspended {
+		d.Summary += " The tenant is suspended until every store member has saved its advance."
+	}
+	return d, nil
+}
+
+// Group describes a group and its members.
+func (r Report) Group(id uint64) (Detail, error) {
+	at := slices.IndexFunc(r.Groups, func(g Group) bool { return g.ID == id })
+	if at < 0 {
+		return Detail{}, r.lacks(fmt.Sprint("group ", id), "it may have been merged; `tso status --all` lists them")
+	}
+	d := r.groupDetail(r.Groups[at])
+	d.Summary = fmt.Sprintf("Group %d %s.", id, d.Group.service())
+	return d, nil
+}
+
+// Server describes a server and the groups that it leads.
+func (r Report) Server(address string) (Detail, error) {
+	at := slices.IndexFunc(r.Servers, func(s Server) bool { return s.Address == address })
+	if at < 0 {
+		return Detail{}, r.lacks("server "+address, "`tso status --all` lists them")
+	}
+	d := Detail{Server: &r.Servers[at], Failovers: where(r.Failovers, func(f Failover) bool { return f.Server == address })}
+	d.Leads = WorstFirst(where(r.Groups, func(g Group) bool { return g.Primary == address }))
+	d.Transfers = where(r.Transfers, func(t Transfer) bool {
+		return t.Server == address || slices.ContainsFunc(d.Leads, t.touches)
+	})
+	standing := where(r.Groups, func(g Group) bool { return slices.Contains(g.Standbys(), address) })
+	d.Summary = fmt.Sprintf("Server %s is %s. It is primary of %s and a standby of %d, on a lease of %s.",
+		address, d.Server.State(), Count(len(d.Leads), "group"), len(standing), Brief(d.Server.LeaseMS))
+	return d, nil
+}
+
+func (r Report) groupDetail(g Group) Detail {
+	d := Detail{
+		Group:     &g,
+		Transfers: where(r.Transfers, func(t Transfer) bool { return t.touches(g) }),
+		Failovers: where(r.Failovers, func(f Failover) bool { return slices.Contains(g.Members, f.Server) }),
+	}
+	for _, member := range g.Members {
+		d.Members = append(d.Members, where(r.Servers, func(s Server) bool { return s.Address == member })...)
+	}
+	return d
+}
+
+// lacks never says "there is none" from a catalog that may be stale.
+func (r Report) lacks(thing, next string) error {
+	if r.Store.Leader == "" {
+		return fmt.Errorf("%s knows of no %s, but the store has no leader, so it may be behind", r.Store.Reporter, thing)
+	}
+	return fmt.Errorf("there is no %s; %s", thing, next)
+}
+
+func (t Transfer) touches(g Group) bool { return t.Source == g.ID || t.Target == g.ID }
+
+// service completes a sentence about a group.
+func (g Group) service() string {
+	switch {
+	case len(g.Risks) == 0:
+		return "is served by " + g.Primary
+	case g.Risks[0] == NoPrimary:
+		return "has no live primary: its tenants wait"
+	}
+	risks := list(g.Risks, func(risk Risk) string { return string(risk) })
+	return fmt.Sprintf("is served by %s (%s)", g.Primary, strings.Join(risks, "; "))
+}
+
+// Text is the detail for a person. Unless all is set, long lists are cut short.
+func (d Detail) Text(all bool) string {
+	return aligned(func(w io.Writer) {
+		fmt.Fprintln(w, d.Summary)
+		if g := d.Group; g != nil {
+			tenants := abridge(g.Tenants)
+			if all {
+				tenants = strings.Trim(fmt.Sprint(g.Tenants), "[]")
+			}
+			fmt.Fprintf(w, "\ngroup\t%d\nepoch\t%d\npinned\t%t\nrequests/s\t%d\nceiling\t%d (%s UTC, %s)\ntenants\t%s\n", g.ID, g.Epoch, g.Pinned, g.Rate,
+				g.Ceiling, stamp.Timestamp(g.Ceiling).Time().UTC().Format(time.DateTime), g.Headroom(), tenants)
+			table(w, serverHeader, d.Members, 0, Server.row)
+		} else {
+			table(w, serverHeader, []Server{*d.Server}, 0, Server.row)
+		}
+		table(w, failoverHeader, d.Failovers, limit(all, maxFailovers), Failover.row)
+		table(w, transferHeader, d.Transfers, limit(all, maxRows), Transfer.row)
+		table(w, groupHeader, d.Leads, limit(all, maxRows), Group.row)
+	})
+}
+
+func where[T any](items []T, match func(T) bool) []T {
+	return orEmpty(pick(items, func(item T) (T, bool) { return item, match(item) }))
+}

@@ -1,0 +1,191 @@
+// Package page is the live status page of a store member.
+//
+// It is one document, drawn here, that asks for nothing else. A few lines of script
+// fetch it again every second and swap it in; without them it still reads the same.
+package page
+
+import (
+	"bytes"
+	"cmp"
+	"embed"
+	"fmt"
+	"html/template"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+)
+
+// maxRows keeps the page the same size however much is wrong.
+const maxRows = 5
+
+//go:embed page.html page.css page.js
+var files embed.FS
+
+var document = template.Must(template.New("page.html").Funcs(template.FuncMap{
+	"brief": admin.Brief, "count": count, "compact": compact[uint64], "prose": prose,
+	"style":  func() (template.CSS, error) { return embedded[template.CSS]("page.css") },
+	"script": func() (template.JS, error) { return embedded[template.JS]("page.js") },
+}).ParseFS(files, "page.html"))
+
+func embedded[T ~string](name string) (T, error) {
+	data, err := files.ReadFile(name)
+	return T(data), err
+}
+
+// New returns the page. With ?tenant=N it also says where that tenant is.
+func New(report func() admin.Report) http.Handler {
+	// One at a time, so that no crowd of browsers can take more than one core from the leases.
+	var drawing sync.Mutex
+	draw := func(tenant string) []byte {
+		drawing.Lock()
+		defer drawing.Unlock()
+		var html bytes.Buffer
+		if err := document.Execute(&html, newView(report(), tenant)); err != nil {
+			return []byte("This page cannot be drawn; `tso status` says the same: " + template.HTMLEscapeString(err.Error()))
+		}
+		return html.Bytes()
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("Content-Security-Policy", "default-src 'none'; connect-src 'self'; img-src data:; style-src 'unsafe-inline'; script-src 'unsafe-inline'")
+		_, _ = w.Write(draw(r.URL.Query().Get("tenant"))) // It fails only if the browser has gone.
+	})
+}
+
+// view is what the template draws.
+type view struct {
+	admin.Report
+	Tone, Headline string // The tone is "good", "warn" or "bad".
+	Faults         []string
+	Tenants, Alive int
+
+	Rate, Wait chart
+	Zones      []zone
+	AtRisk     excerpt[admin.Group]
+	Moving     excerpt[admin.Transfer]
+	Failed     excerpt[admin.Failover]
+	Search     search
+}
+
+// excerpt is the first rows of a table.
+type excerpt[T any] struct {
+	Rows        []T
+	Total, Rest int
+}
+
+func first[T any](rows []T) excerpt[T] {
+	shown := min(len(rows), maxRows)
+	return excerpt[T]{rows[:shown], len(rows), len(rows) - shown}
+}
+
+func newView(r admin.Report, tenant string) view {
+	v := view{Report: r, Faults: r.Faults(), Moving: first(r.Transfers), Failed: first(r.Failovers), Search: find(r, tenant)}
+	v.Tenants, _ = r.Totals()
+	v.Rate, v.Wait = charts(r)
+	v.Zones = zones(r, v.Search.Primary)
+	for _, z := range v.Zones {
+		v.Alive += z.Alive
+	}
+	v.AtRisk = first(admin.WorstFirst(slices.DeleteFunc(slices.Clone(r.Groups), func(g admin.Group) bool { return len(g.Risks) == 0 })))
+	switch waiting := r.Waiting(); {
+	case r.Store.Leader == "":
+		v.Tone, v.Headline = "bad", "This member knows of no leader"
+	case waiting > 0:
+		v.Tone, v.Headline = "bad", count(waiting, "tenant")+" waiting for a primary"
+	case len(r.Groups) == 0:
+		v.Tone, v.Headline = "warn", "Nothing to serve yet"
+	case len(v.Faults) > 0:
+		v.Tone, v.Headline = "warn", "Serving, but needs attention"
+	default:
+		v.Tone, v.Headline = "good", "All is well"
+	}
+	return v
+}
+
+// search answers "where is tenant N?".
+type search struct {
+	Asked, Answer, Primary string
+	Group                  *admin.Group
+}
+
+func find(r admin.Report, asked string) search {
+	if asked = strings.TrimSpace(asked); asked == "" {
+		return search{}
+	}
+	id, err := strconv.ParseUint(asked, 10, 64)
+	if err != nil || id == 0 {
+		return search{Asked: asked, Answer: "A tenant's ID is a whole number, from 1."}
+	}
+	detail, err := r.Tenant(id)
+	if err != nil {
+		return search{Asked: asked, Answer: strings.ToUpper(err.Error()[:1]) + err.Error()[1:] + "."}
+	}
+	return search{asked, detail.Summary, detail.Group.Primary, detail.Group}
+}
+
+type zone struct {
+	Name    string
+	Servers []tile
+	Alive   int
+	Rate    uint64
+}
+
+type tile struct {
+	admin.Server
+	Load, Lease int  // Percentages: of the busiest server's load, and of its lease that is left.
+	Found       bool // It serves the tenant that was asked about.
+}
+
+func zones(r admin.Report, found string) []zone {
+	var busiest, most uint64
+	for _, s := range r.Servers {
+		busiest, most = max(busiest, s.Rate), max(most, uint64(s.Primaries))
+	}
+	byName := map[string]zone{}
+	for _, s := range r.Servers {
+		t := tile{Server: s, Found: s.Address == found, Load: int(100 * s.Rate / max(busiest, 1))}
+		if busiest == 0 {
+			t.Load = int(100 * uint64(s.Primaries) / max(most, 1))
+		}
+		z := byName[s.Zone]
+		if s.Alive {
+			t.Lease, z.Alive = int(100-100*s.SilenceMS/max(s.LeaseMS, 1)), z.Alive+1
+		}
+		z.Name, z.Servers, z.Rate = cmp.Or(s.Zone, "no zone"), append(z.Servers, t), z.Rate+s.Rate
+		byName[s.Zone] = z
+	}
+	return slices.SortedFunc(maps.Values(byName), func(a, b zone) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// count is admin.Count with commas: "40,000 tenants".
+func count(n int, noun string) string {
+	digits, noun, _ := strings.Cut(admin.Count(n, noun), " ")
+	for at := len(digits) - 3; at > 0; at -= 3 {
+		digits = digits[:at] + "," + digits[at:]
+	}
+	return digits + " " + noun
+}
+
+// compact gives three digits at most: "950", "49.7k", "3M".
+func compact[T uint64 | float64](n T) string {
+	value, units := float64(n), []string{"", "k", "M", "G"}
+	for value >= 999.5 && len(units) > 1 {
+		value, units = value/1000, units[1:]
+	}
+	return fmt.Sprintf("%.3g%s", value, units[0])
+}
+
+// prose sets what a sentence has between backquotes as code.
+func prose(sentence string) template.HTML {
+	parts := strings.Split(template.HTMLEscapeString(sentence), "`")
+	for i := 1; i < len(parts); i += 2 {
+		parts[i] = "<code>" + parts[i] + "</code>"
+	}
+	return template.HTML(strings.Join(parts, ""))
+}

@@ -1,0 +1,98 @@
+package pd
+
+import (
+	"context"
+	"strconv"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/proto/pd/keyspacepb"
+	"github.com/ledgerline/tso/proto/pd/meta_storagepb"
+	"github.com/ledgerline/tso/proto/pd/pdpb"
+)
+
+// discovery is a store member in the part of PD's leader. Any ready member can
+// route, so each names itself; and one that is cut off refuses, which sends the
+// client to the next.
+type discovery struct {
+	pdpb.UnimplementedPDServer
+	keyspacepb.UnimplementedKeyspaceServer
+	meta_storagepb.UnimplementedMetaStorageServer
+	member Member
+	ask    Ask
+}
+
+func (d *discovery) header() (Membership, *pdpb.ResponseHeader, error) {
+	m, err := d.member.Membership()
+	if err != nil {
+		return m, nil, elsewhere(err.Error())
+	}
+	return m, &pdpb.ResponseHeader{ClusterId: uint64(m.Cluster)}, nil
+}
+
+func (d *discovery) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
+	m, header, err := d.header()
+	if err != nil {
+		return nil, err
+	}
+	response := &pdpb.GetMembersResponse{Header: header}
+	for i, address := range m.Peers {
+		member := &pdpb.Member{Name: string(address), MemberId: uint64(i + 1), ClientUrls: []string{url(address)}}
+		response.Members = append(response.Members, member)
+		if address == m.Self {
+			response.Leader = member
+		}
+	}
+	return response, nil
+}
+
+// GetClusterInfo picks the mode in which requests name a keyspace. The client takes its
+// question about the keyspace to one of TsoUrls, and the one process known to be up is this.
+func (d *discovery) GetClusterInfo(context.Context, *pdpb.GetClusterInfoRequest) (*pdpb.GetClusterInfoResponse, error) {
+	m, header, err := d.header()
+	if err != nil {
+		return nil, err
+	}
+	return &pdpb.GetClusterInfoResponse{
+		Header: header, ServiceModes: []pdpb.ServiceMode{pdpb.ServiceMode_API_SVC_MODE}, TsoUrls: []string{url(m.Self)},
+	}, nil
+}
+
+// GetMinTS is refused, because tenants share no timeline. It cannot simply be left out: the client takes an error
+// with the word "Unimplemented" for a PD that has one timeline, and returns its own tenant's next value as the minimum.
+func (d *discovery) GetMinTS(context.Context, *pdpb.GetMinTSRequest) (*pdpb.GetMinTSResponse, error) {
+	return nil, status.Error(codes.FailedPrecondition, "there is no minimum timestamp, because each tenant has its own timeline; ask each tenant for a timestamp instead")
+}
+
+// LoadKeyspace serves clients that know their keyspace by name. Tenants have none but their IDs.
+func (d *discovery) LoadKeyspace(ctx context.Context, p *keyspacepb.LoadKeyspaceRequest) (*keyspacepb.LoadKeyspaceResponse, error) {
+	_, header, err := d.header()
+	if err != nil {
+		return nil, err
+	}
+	id, err := strconv.ParseUint(p.Name, 10, 32)
+	if err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "%q names no keyspace: the name is a tenant's ID, in decimal", p.Name)
+	}
+	req := wire.Request{Tenant: ids.TenantID(id), Count: 1}
+	reply, err := d.ask(ctx, req) // A member issues nothing, but redirects for a tenant that exists.
+	if err != nil {
+		return nil, err
+	}
+	if reply.Verdict != wire.Redirected {
+		return nil, refusal(req, reply)
+	}
+	return &keyspacepb.LoadKeyspaceResponse{Header: header, Keyspace: &keyspacepb.KeyspaceMeta{Id: uint32(id), Name: p.Name}}, nil
+}
+
+// Get finds nothing. Newer clients look here for PD's other services as they start, and retry an error.
+func (d *discovery) Get(context.Context, *meta_storagepb.GetRequest) (*meta_storagepb.GetResponse, error) {
+	_, header, err := d.header()
+	if err != nil {
+		return nil, err
+	}
+	return &meta_storagepb.GetResponse{Header: header}, nil
+}

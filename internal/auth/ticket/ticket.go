@@ -1,0 +1,88 @@
+// Package ticket authenticates clients' datagrams, in the manner of NTS (RFC 8915).
+//
+// Over TLS, a store member gives a client a ticket and two keys. The ticket is no secret, and goes
+// with every request. A process derives the key from it and from a secret that the client lacks, so
+// it needs no handshake or record for a client, and an altered ticket gives a key that nobody has.
+// Servers share one secret and store members another, so a server cannot answer as a member.
+//
+// docs/protocol.md specifies the bytes.
+package ticket
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// A ticket is: secret's ID (8) | serial (8) | expiry in Unix ms (8) | count of ranges (1) | ranges (16 each).
+const (
+	serialAt   = 8
+	expiresAt  = 16
+	rangesAt   = 24
+	fixedBytes = 25
+	rangeBytes = 16
+
+	maxTicketBytes = fixedBytes + trust.MaxRanges*rangeBytes
+	keyBytes       = sha256.Size
+)
+
+var be = binary.BigEndian
+
+// claims are what a ticket says.
+type claims struct {
+	secret  secretID
+	serial  uint64 // Random, so that no two clients share a key.
+	expires time.Time
+	tenants trust.Tenants
+}
+
+func (c claims) ticket() []byte {
+	b := be.AppendUint64(be.AppendUint64(nil, uint64(c.secret)), c.serial)
+	b = append(be.AppendUint64(b, uint64(c.expires.UnixMilli())), byte(len(c.tenants)))
+	for _, r := range c.tenants {
+		b = be.AppendUint64(be.AppendUint64(b, uint64(r.First)), uint64(r.Last))
+	}
+	return b
+}
+
+// cutTicket returns the ticket that b begins with, or nil.
+func cutTicket(b []byte) []byte {
+	if len(b) < fixedBytes {
+		return nil
+	}
+	size := fixedBytes + int(b[rangesAt])*rangeBytes
+	if size > min(len(b), maxTicketBytes) {
+		return nil
+	}
+	return b[:size]
+}
+
+// claimsOf reads what cutTicket returned.
+func claimsOf(ticket []byte) claims {
+	c := claims{
+		secret: secretID(be.Uint64(ticket)), serial: be.Uint64(ticket[serialAt:]),
+		expires: time.UnixMilli(int64(be.Uint64(ticket[expiresAt:]))),
+	}
+	for b := ticket[fixedBytes:]; len(b) > 0; b = b[rangeBytes:] {
+		c.tenants = append(c.tenants, trust.Range{First: ids.TenantID(be.Uint64(b)), Last: ids.TenantID(be.Uint64(b[8:]))})
+	}
+	return c
+}
+
+func deriveKey(secret, ticket []byte) []byte {
+	mac := hmac.New(sha256.New, secret)
+	mac.Write(ticket)
+	return mac.Sum(nil)
+}
+
+// Grant is a store member's answer to a client that asks for a ticket.
+type Grant struct {
+	Ticket     []byte `json:"ticket"`
+	ServersKey []byte `json:"servers_key"`
+	StoreKey   []byte `json:"store_key"`
+	LifeMillis int64  `json:"life_ms"` // So that the client need not trust its own wall clock.
+}

@@ -1,0 +1,291 @@
+package ticket
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"io"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+var (
+	request = (&wire.Request{ID: 7, Tenant: 42, Count: 1}).Datagram(nil, wire.UsualPadding)
+	reply   = (&wire.Reply{ID: 7, Verdict: wire.Issued, First: 99}).Datagram(nil, wire.UsualPadding)
+)
+
+// story is a store member, a server that has fetched its secrets, and a client limited to tenant 42.
+type story struct {
+	now            time.Time
+	member, server *Gate
+	client         *Wallet
+}
+
+func tell() *story {
+	s := &story{now: time.Now(), member: NewGate(NewRing(trust.Store, DefaultLife)), server: NewGate(NewRing(trust.Server, 0))}
+	s.client = s.newClient()
+	s.server.ring.learn(s.now, s.member.ring.Share(s.now, trust.Identity{Role: trust.Server})...)
+	return s
+}
+
+func (s *story) grant() Grant {
+	return s.member.ring.Issue(s.now, trust.Identity{Tenants: trust.Tenants{{First: 42, Last: 42}}, Expires: s.now.Add(trust.DefaultLife)})
+}
+
+func (s *story) newClient() *Wallet { return holding(s.grant()) }
+
+func holding(g Grant) *Wallet {
+	w := NewWallet(nil, nil)
+	w.put(newPass(g, time.Now()))
+	return w
+}
+
+// answer returns a gate's reply to an envelope, which is left as it was.
+func (s *story) answer(at *Gate, envelope []byte) ([]byte, error) {
+	_, session, err := at.Open(s.now, bytes.Clone(envelope))
+	if err != nil {
+		return nil, err
+	}
+	return session.Seal(nil, reply), nil
+}
+
+func TestOneTicketIsGoodAtEveryProcessAndCarriesItsLimits(t *testing.T) {
+	s := tell()
+	for gate, isStore := range map[*Gate]bool{s.member: true, s.server: false} {
+		envelope := s.client.Seal(nil, request, isStore)
+		got, session, err := gate.Open(s.now, envelope)
+		if err != nil || !bytes.Equal(got, request) || !session.Tenants.Allow(42) || session.Tenants.Allow(43) {
+			t.Fatalf("Open = %x, %+v, %v", got, session, err)
+		}
+		if largest := session.Seal(nil, request); len(largest) > len(envelope) {
+			t.Errorf("a reply can have %d bytes, and its request had %d", len(largest), len(envelope))
+		}
+		if got, byStore, err := s.client.Open(session.Seal(nil, reply)); err != nil || !bytes.Equal(got, reply) || byStore != isStore {
+			t.Errorf("the client opened %x, by the store %t, %v", got, byStore, err)
+		}
+	}
+}
+
+// The tenants are among the bits, so a client cannot widen its ticket.
+func TestNoAlteredOrShortenedDatagramIsOpened(t *testing.T) {
+	s := tell()
+	asked := s.client.Seal(nil, request, false)
+	answered := assert.Must(s.answer(s.server, asked))
+	for _, way := range []struct {
+		envelope []byte
+		open     func([]byte) error
+	}{
+		{asked, func(b []byte) error { _, err := s.answer(s.server, b); return err }},
+		{answered, func(b []byte) error { _, _, err := s.client.Open(b); return err }},
+	} {
+		for bit := range 8 * len(way.envelope) {
+			altered := bytes.Clone(way.envelope)
+			altered[bit/8] ^= 1 << (bit % 8)
+			if way.open(altered) == nil || way.open(bytes.Clone(way.envelope[:bit/8])) == nil {
+				t.Fatalf("damage at bit %d of %x went unnoticed", bit, way.envelope)
+			}
+		}
+	}
+}
+
+func TestPlainForeignAndReflectedDatagramsAreDropped(t *testing.T) {
+	s := tell()
+	asked := s.client.Seal(nil, request, false)
+	answered := assert.Must(s.answer(s.server, asked))
+	stolen := s.grant()
+	stolen.Ticket = s.client.current.Load().ticket
+	for what, envelope := range map[string][]byte{
+		"a plain request":          request,
+		"another cluster's ticket": tell().client.Seal(nil, request, false),
+		"an overheard ticket":      holding(stolen).Seal(nil, request, false),
+		"its own reply":            answered,
+		"its own reply, relabeled": append([]byte{kindRequest}, answered[1:]...),
+	} {
+		if _, err := s.answer(s.server, envelope); err == nil {
+			t.Errorf("the server answered %s", what)
+		}
+	}
+	ticketEnd := prefixBytes + len(stolen.Ticket)
+	for what, envelope := range map[string][]byte{
+		"a plain reply":              reply,
+		"its own request":            asked,
+		"its own request, relabeled": append(bytes.Clone(answered[:replyHeadBytes]), asked[ticketEnd:]...),
+	} {
+		if _, _, err := s.client.Open(bytes.Clone(envelope)); err == nil {
+			t.Errorf("the client took %s", what)
+		}
+	}
+}
+
+func TestAReplyFromBeforeAClientRestartedIsDropped(t *testing.T) {
+	s := tell()
+	recorded := assert.Must(s.answer(s.server, s.client.Seal(nil, request, false)))
+	restarted := s.newClient()
+	be.PutUint64(recorded[prefixBytes:], restarted.current.Load().serial)
+	if _, _, err := restarted.Open(recorded); !errors.Is(err, errForged) {
+		t.Errorf("Open: %v; want %v", err, errForged)
+	}
+}
+
+// A repeated nonce would give away the means to forge.
+func TestAReplayedRequestIsAnsweredUnderAFreshNonce(t *testing.T) {
+	s := tell()
+	asked, seen := s.client.Seal(nil, request, false), map[string]bool{}
+	for _, gate := range []*Gate{s.server, s.server, NewGate(s.server.ring)} {
+		seen[string(assert.Must(s.answer(gate, asked))[replyHeadBytes:][:nonceBytes])] = true
+	}
+	if len(seen) != 3 {
+		t.Errorf("3 replies had %d nonces", len(seen))
+	}
+}
+
+// A restore from a snapshot brings back all of a process's memory, and only the kernel's generator is new.
+func TestOnlyTheKernelDecidesANonce(t *testing.T) {
+	s := tell()
+	_, session, _ := s.server.Open(s.now, s.client.Seal(nil, request, false))
+	for what, seal := range map[string]func() []byte{
+		"request": func() []byte { return s.client.Seal(nil, request, false) },
+		"reply":   func() []byte { return session.Seal(nil, reply) },
+	} {
+		sealWith := func(kernelSeed uint64) []byte {
+			cryptotest.SetGlobalRandom(t, kernelSeed)
+			return seal()
+		}
+		if first := sealWith(1); bytes.Equal(first, sealWith(2)) || !bytes.Equal(first, sealWith(1)) {
+			t.Errorf("the nonce of a %s depends on the process's memory", what)
+		}
+	}
+}
+
+func TestAServerCanNeitherReadNorAnswerWhatIsForTheStore(t *testing.T) {
+	s := tell()
+	if secret := s.server.ring.secrets[0]; secret.Store != nil {
+		t.Fatal("the server was given the store's secret")
+	}
+	if _, err := s.answer(s.server, s.client.Seal(nil, request, true)); err == nil {
+		t.Error("the server opened a request to the store")
+	}
+	_, session, _ := s.server.Open(s.now, s.client.Seal(nil, request, false))
+	s.server.ring.role = trust.Store
+	if _, _, err := s.client.Open(session.Seal(nil, reply)); err == nil {
+		t.Error("the client took a server's reply for the store's")
+	}
+}
+
+func TestATicketEndsWithItsLifeOrItsCertificate(t *testing.T) {
+	s := tell()
+	brief := holding(s.member.ring.Issue(s.now, trust.Identity{Expires: s.now.Add(time.Minute)}))
+	for client, life := range map[*Wallet]time.Duration{brief: time.Minute, s.client: DefaultLife} {
+		envelope := client.Seal(nil, request, false)
+		if _, _, err := s.server.Open(s.now.Add(life-time.Second), bytes.Clone(envelope)); err != nil {
+			t.Errorf("just before %v: %v", life, err)
+		}
+		if _, _, err := s.server.Open(s.now.Add(life), envelope); !errors.Is(err, errExpired) {
+			t.Errorf("after %v: %v; want %v", life, err, errExpired)
+		}
+	}
+}
+
+func TestEverySecretSpreadsBeforeItIsUsedAndIsThenForgotten(t *testing.T) {
+	s := tell()
+	first := s.server.ring.secrets[0].ID
+	for range 40 {
+		s.now = s.now.Add(DefaultLife / 4)
+		s.member.ring.lasting(s.now, secretLives-1, "")
+		if _, err := s.answer(s.server, s.newClient().Seal(nil, request, false)); err != nil {
+			t.Fatalf("a server that last fetched secrets %v ago: %v", DefaultLife/4, err)
+		}
+		s.server.ring.learn(s.now, s.member.ring.Share(s.now, trust.Identity{Role: trust.Server})...)
+	}
+	if held := s.server.ring.secrets; len(held) > secretLives || held[0].ID == first {
+		t.Errorf("the server still holds %d secrets, from %x", len(held), held[0].ID)
+	}
+}
+
+func TestASecretThatWouldLastForYearsIsRefused(t *testing.T) {
+	s := tell()
+	planted := s.member.ring.secrets[0]
+	planted.ID, planted.Expires = planted.ID+1, s.now.AddDate(100, 0, 0)
+	for _, ring := range []*Ring{s.member.ring, s.server.ring} {
+		ring.learn(s.now, planted)
+		if _, held := ring.find(func(s Secret) bool { return s.ID == planted.ID }); held {
+			t.Errorf("a %v holds a secret until %v", ring.role, planted.Expires)
+		}
+	}
+}
+
+func TestAKnownTicketCostsNoAllocation(t *testing.T) {
+	s := tell()
+	in, out := make([]byte, 1200), make([]byte, 1200)
+	if n := testing.AllocsPerRun(100, func() {
+		_, session, _ := s.server.Open(s.now, s.client.Seal(in, request, false))
+		s.client.Open(session.Seal(out, reply))
+	}); n != 0 {
+		t.Errorf("%v allocations a request", n)
+	}
+}
+
+func BenchmarkServer(b *testing.B) {
+	s := tell()
+	var envelopes [8000][]byte
+	for i := range envelopes {
+		envelopes[i] = s.newClient().Seal(nil, request, false)
+	}
+	in, out := make([]byte, 1200), make([]byte, 1200)
+	for i := 0; b.Loop(); i++ {
+		_, session, _ := s.server.Open(s.now, append(in[:0], envelopes[i%len(envelopes)]...))
+		session.Seal(out, reply)
+	}
+}
+
+func TestTheDocumentedVectorsAreWhatIsSent(t *testing.T) {
+	doc, vectors := assert.Must(os.ReadFile("../../../docs/protocol.md")), map[string][]byte{}
+	for _, match := range regexp.MustCompile("(?s)```(\\w+-\\w+)\n(.*?)```").FindAllStringSubmatch(string(doc), -1) {
+		vectors[match[1]] = assert.Must(hex.DecodeString(strings.Join(strings.Fields(match[2]), "")))
+	}
+	secret := bytes.Repeat([]byte{0x5e}, keyBytes)
+	ticket := claims{secret: 0x51, serial: 0x0102030405060708, expires: time.UnixMilli(1_800_000_000_000), tenants: trust.Tenants{{First: 40, Last: 49}}}.ticket()
+	key := deriveKey(secret, ticket)
+	client, server := holding(Grant{ticket, key, key, 60_000}), NewGate(NewRing(trust.Server, 0))
+	defer func(kernel io.Reader) { rand.Reader = kernel }(rand.Reader)
+	rand.Reader = hex.NewDecoder(strings.NewReader("0000000c0000000000000001" + "000000050000000000000001")) // The two nonces.
+	session := &Session{serial: claimsOf(ticket).serial, key: newCipher(key), gate: server}
+	for name, got := range map[string][]byte{
+		"sealed-ticket":  ticket,
+		"sealed-key":     key,
+		"sealed-request": client.Seal(nil, vectors["vector-request"], false),
+		"sealed-issued":  session.Seal(nil, vectors["vector-issued"]),
+	} {
+		if !bytes.Equal(got, vectors[name]) {
+			t.Errorf("%s should be %x", name, got)
+		}
+	}
+}
+
+func FuzzEnvelope(f *testing.F) {
+	// A fixed secret, so that the seeds are good in every worker.
+	s := tell()
+	s.member.ring.secrets = []Secret{{1, s.now.Add(secretLives * DefaultLife), make([]byte, keyBytes), make([]byte, keyBytes), ""}}
+	s.client = s.newClient()
+	asked := s.client.Seal(nil, request, true)
+	f.Add(asked)
+	f.Add(assert.Must(s.answer(s.member, asked)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if got, _, err := s.member.Open(s.now, bytes.Clone(data)); err == nil && !bytes.Equal(got, request) {
+			t.Fatalf("forged the request %x", got)
+		}
+		if got, _, err := s.client.Open(bytes.Clone(data)); err == nil && !bytes.Equal(got, reply) {
+			t.Fatalf("forged the reply %x", got)
+		}
+		newPass(Grant{data, make([]byte, keyBytes), make([]byte, keyBytes), int64(len(data)) - 30}, s.now)
+	})
+}

@@ -1,0 +1,77 @@
+package trust
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/lifo"
+)
+
+const (
+	// dialTimeout is as long as a process gives a connection to finish its handshake.
+	dialTimeout = 5 * time.Second
+	// maxDialsEach is how many connections a Transport may be opening to one address.
+	maxDialsEach = 4
+)
+
+// Transport is an HTTP transport that begins TLS handshakes no faster than the other side finishes them.
+//
+// A dialer pays for half of a handshake before the other side has seen it. Left to itself, net/http begins one for
+// every request, and goes on with it after the request has timed out. Many requests that retry can then keep the
+// dialer's CPU busy for ever, with handshakes that all end too late. Here a request waits at no cost for its turn
+// to dial, the newest first (see package lifo), and its dial ends when it does.
+type Transport struct {
+	http.Transport
+
+	credentials *Credentials
+	roles       Role
+	dialing     sync.Map // From an address to its *lifo.Semaphore. The addresses are those of the cluster's processes.
+}
+
+// requestKey finds a request's context from its dial's context, which net/http gives the same values but no end.
+type requestKey struct{}
+
+// Transport returns an HTTP transport that reaches only processes with one of some roles.
+func (c *Credentials) Transport(roles Role) *Transport {
+	t := &Transport{credentials: c, roles: roles}
+	if c != nil {
+		t.DialTLSContext = t.dial
+	}
+	return t
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx := request.Context()
+	return t.Transport.RoundTrip(request.WithContext(context.WithValue(ctx, requestKey{}, ctx)))
+}
+
+func (t *Transport) dial(detached context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(detached.Value(requestKey{}).(context.Context), dialTimeout)
+	defer cancel()
+	entry, _ := t.dialing.LoadOrStore(address, lifo.New(maxDialsEach))
+	slots := entry.(*lifo.Semaphore)
+	if err := slots.Begin(ctx); err != nil {
+		return nil, err
+	}
+	defer slots.Release()
+
+	config := t.credentials.Dialing(address, t.roles)
+	if ofProcess(config) {
+		config.NextProtos = []string{"http/1.1", ProcessHint}
+	}
+	return (&tls.Dialer{Config: config}).DialContext(ctx, network, address)
+}
+
+// ofProcess reports whether a configuration shows the certificate of a store member or a server.
+func ofProcess(config *tls.Config) bool {
+	if len(config.Certificates) == 0 || config.Certificates[0].Leaf == nil {
+		return false
+	}
+	own, err := identify(config.Certificates[0].Leaf)
+	return err == nil && own.Role.In(Process)
+}

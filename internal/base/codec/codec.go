@@ -1,0 +1,47 @@
+// Package codec encodes everything off the request path: log entries, snapshots
+// and messages between processes. The format is a version byte and then CBOR.
+// Checksums are added by the layers that touch a disk or a network.
+package codec
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+)
+
+const (
+	version = 1
+
+	// maxElements bounds any one list or map; the largest is a group's tenants.
+	maxElements = 1 << 22
+)
+
+var (
+	encoder = assert.Must(cbor.CoreDetEncOptions().EncMode())
+	decoder = assert.Must(cbor.DecOptions{
+		MaxArrayElements: maxElements,
+		MaxMapPairs:      maxElements,
+		IndefLength:      cbor.IndefLengthForbidden,
+		TagsMd:           cbor.TagsForbidden,
+		UTF8:             cbor.UTF8DecodeInvalid, // Whatever we can encode, we can decode.
+	}.DecMode())
+)
+
+// Encode returns v's bytes. Equal values give equal bytes.
+func Encode(v any) []byte {
+	return append([]byte{version}, assert.Must(encoder.Marshal(v))...)
+}
+
+// Decode fills v from data, and keeps no reference to data.
+func Decode(data []byte, v any) error {
+	if len(data) == 0 {
+		return errors.New("empty record")
+	}
+	if data[0] != version {
+		return fmt.Errorf("record has format version %d, and this build reads only version %d", data[0], version)
+	}
+	return decoder.Unmarshal(data[1:], v)
+}

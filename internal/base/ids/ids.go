@@ -1,0 +1,76 @@
+// Package ids defines the names that clients, servers and the store use for things: tenants, groups, processes and log entries.
+package ids
+
+import (
+	"cmp"
+	"strings"
+)
+
+type (
+	// TenantID names a tenant, from 1.
+	TenantID uint64
+	// GroupID names a group, from 1. An ID is never reused.
+	GroupID uint64
+	// ClusterID is drawn at random when a cluster forms.
+	ClusterID uint64
+	// Address is the host and port that a process is known by.
+	Address string
+	// Incarnation is one registration of a server process. It is random and never reused.
+	Incarnation uint64
+	// Nonce is drawn at random each time a store member starts.
+	Nonce uint64
+	// Epoch counts a group's primaries.
+	Epoch uint64
+	// Revision is an index in the store's log.
+	Revision uint64
+	// Era is the high part of a Raft term. A new one begins whenever the store
+	// has to elect a leader from disks that nobody could prove.
+	Era uint64
+)
+
+// Host returns the address without its port.
+func (a Address) Host() string {
+	if colon := strings.LastIndexByte(string(a), ':'); colon >= 0 {
+		return string(a[:colon])
+	}
+	return string(a)
+}
+
+// eraShift leaves 16 million elections to an era. One more would only cost a needless restart.
+const eraShift = 24
+
+// EraOf returns the era that a Raft term lies in.
+func EraOf(term uint64) Era { return Era(term >> eraShift) }
+
+// FirstTerm returns the term that e begins with.
+func (e Era) FirstTerm() uint64 { return uint64(e) << eraShift }
+
+// Position names one entry of the log. Unlike a revision alone, it tells apart
+// two histories that a restart from old disks has separated.
+type Position struct {
+	_        struct{} `cbor:",toarray"`
+	Term     uint64
+	Revision Revision
+}
+
+// Before orders positions as Raft orders logs.
+func (p Position) Before(q Position) bool {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Revision, q.Revision)) < 0
+}
+
+// Later returns the later of two positions.
+func Later(p, q Position) Position {
+	if p.Before(q) {
+		return q
+	}
+	return p
+}
+
+// GroupSize is the number of members a group should have: a primary and two standbys.
+const GroupSize = 3
+
+// MaxNameBytes bounds an address and a zone, so that a route fits a datagram.
+const MaxNameBytes = 128
+
+// MaxServers bounds the servers of a cluster, counting those that have failed lately.
+const MaxServers = 8192

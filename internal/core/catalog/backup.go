@@ -1,0 +1,166 @@
+package catalog
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// RestoreSlack is how far the new store's clocks may be behind the old one's.
+const RestoreSlack = 10 * stamp.Second
+
+// Backup is what a new cluster needs in order to take an old one's place. It holds
+// no group's ceiling, since by now any tenant may have moved to any group.
+type Backup struct {
+	Cluster  ids.ClusterID `cbor:"1,keyasint"`
+	Peers    []ids.Address `cbor:"2,keyasint"`
+	Revision ids.Revision  `cbor:"3,keyasint"`
+
+	// Limit is the horizon at Time. It has moved no faster than the clock since.
+	Time  stamp.Timestamp `cbor:"4,keyasint"`
+	Limit stamp.Timestamp `cbor:"5,keyasint"`
+
+	Groups         []SavedGroup `cbor:"6,keyasint"`
+	LastGroup      ids.GroupID  `cbor:"7,keyasint"`
+	Initial        Initial      `cbor:"8,keyasint"`
+	BalancerPaused bool         `cbor:"9,keyasint,omitempty"`
+
+	// Offsets include those of deleted tenants, and those that were only announced.
+	Offsets     []SavedOffset   `cbor:"10,keyasint,omitempty"`
+	LeastOffset stamp.Timestamp `cbor:"11,keyasint,omitempty"`
+}
+
+// SavedOffset is one tenant's offset.
+type SavedOffset struct {
+	_      struct{} `cbor:",toarray"`
+	Tenant ids.TenantID
+	Offset stamp.Timestamp
+}
+
+// SavedGroup is a group without its servers.
+type SavedGroup struct {
+	ID      ids.GroupID    `cbor:"1,keyasint"`
+	Tenants []ids.TenantID `cbor:"2,keyasint"`
+	Pinned  bool           `cbor:"3,keyasint,omitempty"`
+}
+
+// Origin names the restore that made a cluster, so that a repeat of it is recognised.
+type Origin struct {
+	_          struct{} `cbor:",toarray"`
+	Cluster    ids.ClusterID
+	Revision   ids.Revision
+	AdvancedTo stamp.Timestamp
+}
+
+func originOf(op Operation) Origin {
+	return Origin{Cluster: op.Backup.Cluster, Revision: op.Backup.Revision, AdvancedTo: op.To}
+}
+
+// Backup returns the catalog's backup. Transfers under way are left out: their tenants stay at the source.
+func (c *Catalog) Backup() (*Backup, *Error) {
+	if len(c.Groups) == 0 {
+		return nil, refuse("run `tso init` first", "there is nothing to back up")
+	}
+	b := &Backup{
+		Cluster: c.Cluster, Peers: c.Peers, Revision: c.Applied.Revision,
+		Time: c.Time, Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset,
+		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused,
+	}
+	for _, g := range c.GroupsWhere(nil) {
+		b.Groups = append(b.Groups, SavedGroup{ID: g.ID, Tenants: c.tenants[g.ID], Pinned: g.Pinned})
+		b.Limit = max(b.Limit, g.Ceiling) // A restart leaves ceilings a little beyond the horizon.
+	}
+	for _, record := range c.sortedOffsets() {
+		b.Offsets = append(b.Offsets, SavedOffset{Tenant: record.Tenant, Offset: max(record.InUse, record.Announced)})
+	}
+	return b, nil
+}
+
+// Tenants counts the backup's tenants.
+func (b *Backup) Tenants() (n int) {
+	for _, g := range b.Groups {
+		n += len(g.Tenants)
+	}
+	return n
+}
+
+// Floor lies above every group value that the old cluster can have issued until now,
+// even if it served all the while, and restarted as often as it liked.
+func (b *Backup) Floor(now stamp.Timestamp) stamp.Timestamp {
+	return b.Limit + now.Past(b.Time) + ClockSkew + MinReserve + RestoreSlack
+}
+
+// raise returns a saved offset, plus enough to cover any advance after the backup, to advancedTo at most. The operator does not say which
+// tenants those were, so every offset is raised. It is a sum, because advancedTo may also stand for group values that ran ahead.
+func (b *Backup) raise(offset, advancedTo stamp.Timestamp) stamp.Timestamp {
+	return offset + min(offsetFor(advancedTo, b.Time), stamp.Max+1-offset)
+}
+
+// valid reports whether a catalog could have given b. A checksum says only that it is as it was written.
+func (b *Backup) valid() bool {
+	switch {
+	case len(b.Groups) == 0 || len(b.Groups) > MaxGroups || b.Tenants() > MaxTenants || len(b.Offsets) > MaxOffsets:
+		return false
+	case b.Initial.Groups == 0 || b.LastGroup > math.MaxInt64 || b.Limit > maxTime+maxTime/4 || !validOffset(b.LeastOffset):
+		return false
+	case slices.ContainsFunc(b.Offsets, func(saved SavedOffset) bool { return !validOffset(saved.Offset) }):
+		return false
+	}
+	var previous ids.GroupID
+	var tenants []ids.TenantID
+	for _, g := range b.Groups {
+		if g.ID <= previous || len(g.Tenants) > MaxGroupTenants || !slices.IsSorted(g.Tenants) {
+			return false
+		}
+		previous, tenants = g.ID, append(tenants, g.Tenants...)
+	}
+	return previous <= b.LastGroup && !slices.Contains(tenants, 0) && len(sortedSet(tenants)) == b.Tenants()
+}
+
+func validOffset(offset stamp.Timestamp) bool { return offset <= stamp.Max+1 && offset.Counter() == 0 }
+
+// Trim returns an operation with the same outcome as op, and without a backup's contents if this cluster has groups already.
+// Such a restore is a repeat or a mistake, and an entry of tens of megabytes would hold up every tenant.
+func (c *Catalog) Trim(op Operation) Operation {
+	if op.Backup != nil && c.Initial.Groups != 0 {
+		op.Backup = &Backup{Cluster: op.Backup.Cluster, Revision: op.Backup.Revision}
+	}
+	return op
+}
+
+func (c *Catalog) checkRestore(op Operation) *Error {
+	switch b := op.Backup; {
+	case b == nil || c.Initial.Groups == 0 && !b.valid():
+		return refuse("use another", "the backup makes no sense")
+	case c.Origin == originOf(op) && c.Origin != (Origin{}):
+		return nil
+	case c.Initial.Groups != 0:
+		return refuse("restore into a new store, on empty disks, in place of `tso init`", "this cluster has groups already")
+	case b.Time > c.Time+RestoreSlack:
+		return refuse("set the clocks right, then retry", "the backup was taken at %s, which is after the store's time, %s",
+			b.Time.Time().UTC().Format(time.RFC3339), c.Time.Time().UTC().Format(time.RFC3339))
+	case op.To > b.Time && b.Floor(c.Time)+b.raise(b.LeastOffset, op.To) > stamp.Max:
+		return refuse("check --advanced-to", "every tenant would start above the highest timestamp, %d", stamp.Max)
+	}
+	return c.checkServers()
+}
+
+// restore lifts the watermark too, so that a tenant made after the backup can be made again above its past.
+func (c *Catalog) restore(op Operation) {
+	if c.Origin == originOf(op) {
+		return
+	}
+	b := op.Backup
+	c.Origin, c.Initial, c.BalancerPaused = originOf(op), b.Initial, b.BalancerPaused
+	c.Watermark = max(c.Watermark, b.Floor(c.Time))
+	c.Horizon.restore(c.Watermark, c.Time)
+	c.LeastOffset = b.raise(b.LeastOffset, op.To)
+	for _, saved := range b.Offsets {
+		c.setOffset(Offset{Tenant: saved.Tenant, InUse: b.raise(saved.Offset, op.To)})
+	}
+	c.layOut(b.Groups)
+	c.LastGroup = b.LastGroup
+}

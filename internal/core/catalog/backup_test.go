@@ -1,0 +1,180 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+func (s *story) backup() *Backup {
+	s.t.Helper()
+	b, err := s.Backup()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return b
+}
+
+// successor returns an empty cluster whose clocks are as far behind s's as a restore allows.
+func (s *story) successor() *story {
+	next := formed(s.t, "", "")
+	next.now = s.now - RestoreSlack
+	next.wait(0)
+	return next
+}
+
+func TestARestoreStartsAboveAllThatFollowedTheBackup(t *testing.T) {
+	for name, c := range map[string]struct {
+		step       func(s *story, i int)
+		advancedTo stamp.Timestamp
+	}{
+		"a tenant is moved to and fro": {step: func(s *story, i int) { s.do(move(ids.GroupID(2-i%2), 1)) }},
+		"a group counts flat out":      {step: countFlatOut},
+		"the store keeps restarting":   {step: func(s *story, i int) { s.newEra() }},
+		"a tenant is advanced, and counts flat out": {advancedTo: dawn + 9*hour, step: func(s *story, i int) {
+			if i == 0 {
+				s.do(Operation{Kind: Advance, Tenants: []ids.TenantID{1}, To: dawn + 9*hour})
+			}
+			countFlatOut(s, i)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old := small(t)
+			b := old.backup()
+			for i := range 1000 {
+				old.wait(30 * stamp.Millisecond)
+				c.step(old, i)
+			}
+
+			s := old.successor()
+			s.do(Operation{Kind: Restore, Backup: b, To: c.advancedTo})
+			for tenant := range old.Owners {
+				offset, _ := old.OffsetOf(tenant)
+				if past := old.highest() + offset; s.least(tenant) < past || s.Watermark < old.highest() {
+					t.Fatalf("tenant %d starts at %d, and new tenants at %d; it can have reached %d", tenant, s.least(tenant), s.Watermark, past)
+				}
+			}
+		})
+	}
+}
+
+func countFlatOut(s *story, _ int) { s.countFlatOut(1) }
+
+func TestABackupHoldsTheOffsetsOfDeletedTenantsAndOfAdvancesUnderWay(t *testing.T) {
+	old := small(t)
+	old.do(remove(1))
+	old.ask(advance(2, dawn+9*hour))
+	s := old.successor()
+	s.do(Operation{Kind: Restore, Backup: old.backup()})
+	s.do(create(0, 1))
+	if s.least(1) < dawn+hour || s.least(2) < dawn+9*hour || s.least(3) > dawn+20*stamp.Second {
+		t.Errorf("tenants 1 to 3 start at %d, %d and %d", s.least(1), s.least(2), s.least(3))
+	}
+}
+
+func TestAdvancedToCoversTenantsMadeLaterAndOutlivesTheNextRestore(t *testing.T) {
+	old := small(t)
+	s := old.successor()
+	s.do(Operation{Kind: Restore, Backup: old.backup(), To: dawn + 9*hour})
+	next := s.successor()
+	next.do(Operation{Kind: Restore, Backup: s.backup()})
+	next.do(create(0, 99))
+	if next.least(99) < dawn+9*hour {
+		t.Errorf("a tenant that may have been created above %d starts at %d", dawn+9*hour, next.least(99))
+	}
+}
+
+func TestTheLargestAdvanceLeavesBackupsRestorable(t *testing.T) {
+	old := small(t)
+	old.do(forced(advance(1, stamp.Max)))
+	old.do(remove(1))
+	old.newEra()
+	s := old.successor()
+	s.do(Operation{Kind: Restore, Backup: old.backup()})
+	if s.least(2) > dawn+20*stamp.Second {
+		t.Errorf("tenant 2 starts at %d", s.least(2))
+	}
+}
+
+func TestARestoreKeepsTheLayoutAndIsSafeToRepeat(t *testing.T) {
+	old := small(t)
+	old.do(Operation{Kind: Merge, Groups: []ids.GroupID{2, 4}, Target: 1})
+	old.do(Operation{Kind: Pin, Groups: []ids.GroupID{3}})
+	restore := Operation{Kind: Restore, Backup: old.backup()}
+
+	s := old.successor()
+	s.do(restore)
+	if len(s.Groups) != 2 || !slices.Equal(s.Tenants(1), old.Tenants(1)) || !s.Groups[3].Pinned || s.LastGroup != 4 {
+		t.Errorf("restored %s", show(s.backup()))
+	}
+	floor := s.Groups[1].Floor
+	s.wait(hour)
+	if s.do(restore); s.Groups[1].Floor != floor {
+		t.Error("a repeated restore lifted a floor")
+	}
+	restore.To = dawn + 9*hour
+	if _, err := s.Plan(restore, ""); err == nil {
+		t.Error("a repeat with a further advance passed for done")
+	}
+}
+
+func TestARestoreRefusesToGuess(t *testing.T) {
+	for mention, spoil := range map[string]func(s *story, b *Backup){
+		"groups already": func(s *story, _ *Backup) { s.do(Operation{Kind: Init, Initial: Initial{Groups: 1}}) },
+		"set the clocks": func(_ *story, b *Backup) { b.Time += stamp.Second },
+		"makes no sense": func(_ *story, b *Backup) { b.Groups[1].Tenants = b.Groups[0].Tenants },
+		"use another":    func(_ *story, b *Backup) { b.Limit = stamp.Max },
+		"no server":      func(s *story, _ *Backup) { s.kill("s1", "s2") },
+	} {
+		old := small(t)
+		b, s := old.backup(), old.successor()
+		spoil(s, b)
+		if _, err := s.Plan(Operation{Kind: Restore, Backup: b}, ""); err == nil || !strings.Contains(err.Error(), mention) {
+			t.Errorf("Plan = %v; want a mention of %q", err, mention)
+		}
+	}
+}
+
+func TestARestoreRefusesToTakeEveryTenantBeyondTheHighestTimestamp(t *testing.T) {
+	old := small(t)
+	if _, err := old.successor().Plan(Operation{Kind: Restore, Backup: old.backup(), To: stamp.Max}, ""); err == nil {
+		t.Error("it was accepted")
+	}
+}
+
+// docs/recovery.md: to restore a file a second time, "give a timestamp that the successor issued as --advanced-to".
+func TestSecondRestoreByTheBookClearsAnAdvancedTenant(t *testing.T) {
+	old := small(t) // Tenant 1 is an hour ahead.
+	b := old.backup()
+	old.wait(20 * stamp.Second)
+	first := old.successor()
+	first.do(Operation{Kind: Restore, Backup: b})
+	issuedToOne, issuedToTwo := first.least(1)+1, first.least(2)+1
+	first.wait(8 * stamp.Second)
+	second := first.successor()
+	second.do(Operation{Kind: Restore, Backup: b, To: issuedToTwo})
+	if second.least(1) < issuedToOne {
+		t.Errorf("tenant 1 goes back by %d ms", (issuedToOne-second.least(1))/stamp.Millisecond)
+	}
+}
+
+// `tso restore` says that if the old store's clocks were ahead, "give the highest timestamp that they can have shown as --advanced-to".
+func TestRestoreAfterFastClocksByTheBookClearsAnAdvancedTenant(t *testing.T) {
+	old := small(t) // Tenant 1 is an hour ahead.
+	b, next := old.backup(), old.successor()
+	next.wait(RestoreSlack)
+	old.wait(600 * stamp.Second) // The old clocks jump ten minutes ahead.
+	old.countFlatOut(1)
+	offset, _ := old.OffsetOf(1)
+	issued := old.now + offset
+	next.do(Operation{Kind: Restore, Backup: b, To: old.now})
+	if next.least(2) < old.now {
+		t.Errorf("tenant 2 goes back")
+	}
+	if next.least(1) < issued {
+		t.Errorf("tenant 1 goes back by %d s", (issued-next.least(1))/stamp.Second)
+	}
+}

@@ -1,0 +1,123 @@
+package catalog_test
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/api/backup"
+	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/net/transport"
+	"github.com/ledgerline/tso/internal/node"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+func TestLargestCatalogFitsAllThatCarriesIt(t *testing.T) {
+	t.Parallel()
+	c := catalog.Largest(t)
+	saved, refusal := c.Backup()
+	if refusal != nil {
+		t.Fatal(refusal)
+	}
+	check := func(name string, test func(*testing.T)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t)
+		})
+	}
+
+	check("a member's log", func(t *testing.T) {
+		// The longest entry that can follow a snapshot is a restore.
+		restore := catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{{Kind: catalog.Restore, Backup: saved}}}}
+		snapshot, term, index := c.Snapshot(), c.Applied.Term, uint64(c.Applied.Revision)
+		file := raftlog.Encode(raftlog.Write{
+			Snapshot:  &pb.Snapshot{Data: snapshot, Metadata: &pb.SnapshotMetadata{Term: &term, Index: &index}},
+			Entries:   []*pb.Entry{{Term: &term, Index: new(index + 1), Data: codec.Encode(restore)}},
+			HardState: &pb.HardState{Term: &term, Commit: &index},
+		})
+		t.Logf("the snapshot has %d bytes", len(snapshot))
+		admit := carry(t, &msg.Message{Detour: &msg.Detour{Message: &msg.Message{Admit: file}}}, transport.MaxPayloadBytes)
+		image, _, err := raftlog.Decode(admit.Detour.Message.Admit)
+		if err != nil {
+			t.Fatal(err)
+		}
+		loaded, err := store.Replay(image)
+		if err != nil || !bytes.Equal(loaded.Snapshot(), snapshot) {
+			t.Fatalf("the catalog was not loaded as it was saved: %v", err)
+		}
+	})
+
+	check("a server's first view", func(t *testing.T) {
+		carry(t, &msg.Message{Deltas: []catalog.Delta{*c.Whole()}}, transport.MaxPayloadBytes)
+	})
+
+	check("a backup", func(t *testing.T) {
+		file := backup.Encode(saved)
+		fits(t, len(file), min(backup.MaxBytes, admin.MaxResponseBytes))
+		read, err := backup.Decode(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		restored := catalog.Restored(t, read)
+		if len(restored.Groups) != len(c.Groups) || len(restored.Offsets) != len(c.Offsets) || !maps.Equal(restored.Owners, c.Owners) {
+			t.Error("the restored catalog has other groups, offsets or tenants")
+		}
+	})
+
+	check("a status", func(t *testing.T) {
+		status := store.Status{Offsets: slices.Collect(maps.Values(c.Offsets))}
+		for _, g := range c.Groups {
+			status.Groups = append(status.Groups, store.GroupStatus{Group: *g, Tenants: c.Tenants(g.ID), Rate: math.MaxUint32})
+		}
+		for _, s := range c.Servers {
+			status.Servers = append(status.Servers, store.ServerStatus{Server: *s, Silence: math.MaxInt64, Rate: math.MaxUint32})
+		}
+		for _, transfer := range c.Transfers {
+			status.Transfers = append(status.Transfers, *transfer)
+		}
+		fits(t, proto.Size(api.StatusToProto(status)), admin.MaxResponseBytes)
+	})
+
+	check("the messages of a server that leads every group", func(t *testing.T) {
+		name := c.ServersWhere(nil)[0].Address
+		raise := catalog.Raise{Group: math.MaxUint64, Epoch: math.MaxUint64, Ceiling: math.MaxUint64}
+		load := msg.GroupLoad{Group: math.MaxUint64, Rate: math.MaxUint32, Hottest: math.MaxUint64, HottestRate: math.MaxUint32}
+		carry(t, &msg.Message{Petition: &catalog.Petition{Server: name, Raise: slices.Repeat([]catalog.Raise{raise}, catalog.MaxGroups)}}, node.MaxServerBytes)
+		carry(t, &msg.Message{Load: &msg.Load{Server: name, Groups: slices.Repeat([]msg.GroupLoad{load}, catalog.MaxGroups)}}, node.MaxServerBytes)
+	})
+
+	check("an operator's command", func(t *testing.T) {
+		create := &tsov1.CreateTenants{Tenants: slices.Repeat([]uint64{math.MaxUint64}, catalog.MaxCommandTenants), Group: math.MaxUint64, Above: math.MaxUint64}
+		fits(t, proto.Size(&tsov1.ChangeRequest{Id: math.MaxUint64, Operation: &tsov1.ChangeRequest_CreateTenants{CreateTenants: create}}), api.MaxOperationBytes)
+	})
+}
+
+// carry returns a message as its receiver decodes it.
+func carry(t *testing.T, message *msg.Message, limit int) (received msg.Message) {
+	t.Helper()
+	payload := message.Encode()
+	fits(t, len(payload), limit)
+	if err := codec.Decode(payload, &received); err != nil {
+		t.Fatal(err)
+	}
+	return received
+}
+
+func fits(t *testing.T, size, limit int) {
+	t.Helper()
+	t.Logf("%d bytes, of %d", size, limit)
+	if size > limit {
+		t.Error("it does not fit")
+	}
+}

@@ -1,0 +1,102 @@
+// Package catalog is the metadata store's replicated state machine: servers,
+// groups, tenants, ceilings and the transfers between them.
+//
+// Its part in the proof is the rule "fence, then carry". A tenant gets a new
+// issuer in only two places, promote and carry, and both lift the new issuer's
+// floor to the old ceiling as it stands at that entry.
+package catalog
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// Catalog is the state at one position of the log. Only Apply changes it.
+type Catalog struct {
+	View
+	Ledger
+
+	tenants   map[ids.GroupID][]ids.TenantID       // Sorted, and replaced rather than changed: the inverse of Owners.
+	led       map[ids.Address]map[ids.GroupID]bool // The groups that each server leads, or led last: the inverse of Members[0].
+	announced map[ids.TenantID]bool                // The tenants whose Offsets have an announcement.
+	change    change                               // What the entry being applied has done so far.
+}
+
+// Ledger is the part of the catalog that servers have no need of.
+type Ledger struct {
+	Applied ids.Position              `cbor:"1,keyasint"`
+	Time    stamp.Timestamp           `cbor:"2,keyasint"` // Of the last command. It steps with the store's clocks.
+	Era     ids.Era                   `cbor:"3,keyasint"` // Of the last Restart.
+	Boots   map[ids.Address]ids.Nonce `cbor:"5,keyasint"`
+
+	Initial   Initial     `cbor:"6,keyasint"`
+	Origin    Origin      `cbor:"14,keyasint,omitzero"`
+	LastGroup ids.GroupID `cbor:"7,keyasint"`
+	Transfers []*Transfer `cbor:"8,keyasint"`            // Oldest first.
+	Merges    []Merged    `cbor:"9,keyasint"`            // The latest maxMerges, so that a repeated merge is recognised.
+	Completed []uint64    `cbor:"15,keyasint,omitempty"` // The IDs of the latest maxCompleted operations.
+
+	// Watermark is a group value above every one that a deleted tenant has had. Every new tenant starts above it.
+	Watermark stamp.Timestamp `cbor:"11,keyasint"`
+	Horizon   Horizon         `cbor:"4,keyasint"`
+
+	Forgotten      ids.Revision `cbor:"12,keyasint"` // When a revoked server's record was last dropped.
+	BalancerPaused bool         `cbor:"13,keyasint"`
+}
+
+// New returns the catalog of a cluster that has not formed.
+func New() *Catalog {
+	return &Catalog{
+		View:      NewView(),
+		Ledger:    Ledger{Boots: map[ids.Address]ids.Nonce{}},
+		tenants:   map[ids.GroupID][]ids.TenantID{},
+		led:       map[ids.Address]map[ids.GroupID]bool{},
+		announced: map[ids.TenantID]bool{},
+	}
+}
+
+// Tenants returns a group's tenants in order. The caller must not change the slice.
+func (c *Catalog) Tenants(group ids.GroupID) []ids.TenantID { return c.tenants[group] }
+
+// Restarting reports whether the log has entered an era that no Restart has opened yet.
+// Until one does, the catalog may lack writes and nothing may be built on it.
+func (c *Catalog) Restarting() bool { return c.Cluster == 0 || ids.EraOf(c.Applied.Term) != c.Era }
+
+// Result is what others must learn from one entry.
+type Result struct {
+	Delta    *Delta    // Nil if the view did not change.
+	Raised   []Raise   // For the petitioner alone.
+	Outcomes []Outcome // Of submissions that ended.
+}
+
+// Apply takes the catalog to the next position. The zero Command only moves it there.
+func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
+	c.Applied = at
+	if c.Restarting() != (cmd.Restart != nil) || cmd.Time == 0 {
+		return Result{}
+	}
+	c.Time, c.change.shaky = min(cmd.Time, maxTime), cmd.Shaky
+	c.Horizon.moveTo(c.Time, min(cmd.Elapsed, maxTime.Past(c.Horizon.Limit)))
+	switch {
+	case cmd.Restart != nil:
+		c.restart(cmd.Restart)
+	case cmd.Boot != nil && slices.Contains(c.Peers, cmd.Boot.Member):
+		c.Boots[cmd.Boot.Member] = cmd.Boot.Nonce
+	case cmd.Revoking != nil:
+		c.beginRevoking(cmd.Revoking.Incarnations)
+	case cmd.Revoked != nil:
+		c.finishRevoking(cmd.Revoked.Incarnations)
+	case cmd.Adopt != nil:
+		c.elect(c.Vacant(), c.anyServer())
+	case cmd.Saved != nil:
+		c.useSaved(cmd.Saved)
+	case cmd.Petition != nil:
+		c.petition(cmd.Petition)
+	case cmd.Submit != nil:
+		c.submit(cmd.Submit)
+	}
+	c.advanceTransfers()
+	return c.finishChange()
+}

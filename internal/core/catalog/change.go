@@ -1,0 +1,112 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// change collects what one entry does, to become its Result.
+type change struct {
+	shaky    []ids.Incarnation // As its command says.
+	notable  bool              // Servers must hear of this entry, even if no record changed.
+	servers  []ids.Address
+	groups   []ids.GroupID
+	owners   []Owned
+	offsets  []Offset
+	raised   []Raise
+	outcomes []Outcome
+	work     int // Spent on transfers; see maxWork.
+}
+
+func (c *Catalog) changedServer(s *Server) {
+	s.Revision = c.Applied.Revision
+	c.change.servers = append(c.change.servers, s.Address)
+}
+
+func (c *Catalog) changedGroup(g *Group) {
+	g.Revision = c.Applied.Revision
+	c.change.groups = append(c.change.groups, g.ID)
+}
+
+// reassign moves sorted tenants between groups. Group zero is nowhere.
+func (c *Catalog) reassign(tenants []ids.TenantID, from, to ids.GroupID) {
+	if from != 0 {
+		c.tenants[from] = difference(c.tenants[from], tenants)
+	}
+	if to != 0 {
+		c.tenants[to] = union(c.tenants[to], tenants)
+	}
+	owned := Owned{Group: to, Tenants: tenants}
+	c.own(owned)
+	c.change.owners = append(c.change.owners, owned)
+}
+
+func (c *Catalog) finishChange() Result {
+	done := c.change
+	c.change = change{}
+	result := Result{Raised: done.raised, Outcomes: done.outcomes}
+	if !done.notable && len(done.servers)+len(done.groups)+len(done.offsets) == 0 {
+		return result
+	}
+	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Previous: c.Changed, Position: c.Applied, Time: c.Time}
+	d.Owners, d.Offsets, d.LeastOffset = done.owners, done.offsets, c.LeastOffset
+	for _, address := range sortedSet(done.servers) {
+		if s := c.Servers[address]; s != nil {
+			d.Servers = append(d.Servers, *s)
+		} else {
+			d.RemovedServers = append(d.RemovedServers, address)
+		}
+	}
+	for _, id := range sortedSet(done.groups) {
+		if g := c.Groups[id]; g != nil {
+			d.Groups = append(d.Groups, *g)
+		} else {
+			d.RemovedGroups = append(d.RemovedGroups, id)
+		}
+	}
+	c.Changed, result.Delta = c.Applied, d
+	return result
+}
+
+// Whole returns the entire view as one delta. It shares nothing that Apply changes.
+func (c *Catalog) Whole() *Delta {
+	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Position: c.Changed, Whole: true, Time: c.Time}
+	d.Offsets, d.LeastOffset = c.sortedOffsets(), c.LeastOffset
+	for _, s := range c.ServersWhere(nil) {
+		d.Servers = append(d.Servers, *s)
+	}
+	d.Groups, d.Owners = slices.Grow(d.Groups, len(c.Groups)), slices.Grow(d.Owners, len(c.Groups))
+	for _, g := range c.GroupsWhere(nil) {
+		d.Groups = append(d.Groups, *g)
+		d.Owners = append(d.Owners, Owned{Group: g.ID, Tenants: c.tenants[g.ID]})
+	}
+	return d
+}
+
+// union merges two sorted sets that have nothing in common. Sorting them afresh was most
+// of what it cost to merge hundreds of groups into one.
+func union(a, b []ids.TenantID) []ids.TenantID {
+	both := slices.Grow([]ids.TenantID(nil), len(a)+len(b))
+	for _, tenant := range b {
+		before, _ := slices.BinarySearch(a, tenant)
+		both, a = append(append(both, a[:before]...), tenant), a[before:]
+	}
+	return append(both, a...)
+}
+
+// difference returns a sorted set without a sorted subset of it. It returns nil if nothing is left, so that equal catalogs encode equally.
+func difference(all, subset []ids.TenantID) []ids.TenantID {
+	rest := slices.Grow([]ids.TenantID(nil), len(all)-len(subset))
+	for _, tenant := range subset {
+		at, _ := slices.BinarySearch(all, tenant)
+		rest, all = append(rest, all[:at]...), all[at+1:]
+	}
+	return append(rest, all...)
+}
+
+// sortedSet sorts s in place and drops repeats.
+func sortedSet[T ~uint64 | ~string](s []T) []T {
+	slices.Sort(s)
+	return slices.Compact(s)
+}

@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// A command is planned against the catalog as it stands, but a transfer takes effect later, and goes on
+// even if its operator gives up. An unfinished delete could then undo a create that was confirmed
+// after it. So a command is not accepted while a transfer that could change its result is unfinished.
+// That includes a second copy of the same command.
+
+// checkConflicts returns a Busy error if op must wait for a transfer.
+func (c *Catalog) checkConflicts(op Operation) *Error {
+	var homes map[ids.GroupID]bool // The groups of op's tenants. Only a merge needs them.
+	aboutServer := op.is(Drain, Undrain)
+	for _, t := range c.Transfers {
+		if t.Kind == Merge && homes == nil {
+			homes = c.homesOf(op.Tenants)
+		}
+		sameTenant := len(op.Tenants) > 0 && overlap(op.Tenants, t.Tenants)
+		sameGroup := len(t.Groups) > 0 && contains(op.Groups, t.Source)
+		sameServer := aboutServer && t.Server == op.Server
+		mergedAway := t.Kind == Merge && (homes[t.Source] || t.Source == op.Target)
+		if sameTenant || sameGroup || sameServer || mergedAway {
+			return busy("an earlier %s from group %d has not ended", t.Kind, t.Source)
+		}
+	}
+	return nil
+}
+
+// checkQueue returns a Busy error if the queue of transfers has no room for more.
+func (c *Catalog) checkQueue(more []*Transfer) *Error {
+	if len(more) == 0 {
+		return nil
+	}
+	tenants := 0
+	for _, list := range [][]*Transfer{c.Transfers, more} {
+		for _, t := range list {
+			tenants += len(t.Tenants)
+		}
+	}
+	if len(c.Transfers)+len(more) > maxTransfers || tenants > maxTransferTenants {
+		return busy("%d transfers are queued already", len(c.Transfers))
+	}
+	return nil
+}
+
+func busy(problem string, args ...any) *Error {
+	return &Error{Problem: fmt.Sprintf(problem, args...), Next: "repeat the command in a moment", Busy: true}
+}
+
+func (c *Catalog) homesOf(tenants []ids.TenantID) map[ids.GroupID]bool {
+	homes := map[ids.GroupID]bool{}
+	for _, tenant := range tenants {
+		homes[c.Owners[tenant]] = true
+	}
+	return homes
+}
+
+// overlap reports whether two sorted sets have a tenant in common.
+func overlap(a, b []ids.TenantID) bool {
+	if len(a) > len(b) {
+		a, b = b, a
+	}
+	return slices.ContainsFunc(a, func(tenant ids.TenantID) bool { return contains(b, tenant) })
+}

@@ -1,0 +1,132 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// candidates says who, beside its members, may inherit a group. Servers have no disks,
+// so any of them can; but clients know to look among the members.
+type candidates []*Server
+
+var membersOnly candidates
+
+func (c *Catalog) anyServer() candidates {
+	return c.ServersWhere(func(s *Server) bool { return s.State == Live })
+}
+
+// elect gives each vacant group a primary, if it can, and spreads them over the survivors.
+func (c *Catalog) elect(vacant []*Group, among candidates) {
+	for _, g := range vacant {
+		if heir := c.heir(g, among); heir != nil {
+			c.promote(g, heir.Address)
+		}
+	}
+}
+
+// heir returns the live server, other than its primary, that is fittest to lead g; or nil.
+func (c *Catalog) heir(g *Group, among candidates) *Server {
+	eligible := func(s *Server) bool { return s != nil && s.State == Live && s.Address != g.Primary }
+	var found []*Server
+	for _, member := range g.Members {
+		if s := c.Servers[member]; eligible(s) {
+			found = append(found, s)
+		}
+	}
+	if !slices.ContainsFunc(found, (*Server).Available) {
+		found = slices.DeleteFunc(append(found, among...), func(s *Server) bool { return !eligible(s) })
+	}
+	if len(found) == 0 {
+		return nil
+	}
+	// Whoever failed last is tried last, so a group comes to a healthy member before it returns to a failing
+	// one. In whole seconds, so that servers which failed together still share the groups.
+	failed := func(s *Server) stamp.Timestamp {
+		if s.Flaps == 0 || s.Steady(c.Time) {
+			return 0
+		}
+		return s.Since / stamp.Second
+	}
+	served := g.Primary != "" // Then this is a drain, and there is no outage to excuse undoing another.
+	shaky := func(s *Server) bool { return slices.Contains(c.change.shaky, s.Incarnation) }
+	return slices.MinFunc(found, func(a, b *Server) int {
+		return cmp.Or(
+			falseFirst(a.Draining && served, b.Draining && served),
+			falseFirst(shaky(a), shaky(b)),
+			cmp.Compare(failed(a), failed(b)),
+			falseFirst(a.Draining, b.Draining), // The balancer finishes a drain later.
+			cmp.Compare(len(c.led[a.Address]), len(c.led[b.Address])))
+	})
+}
+
+// promote begins a new epoch. The old primary must have been fenced or revoked.
+func (c *Catalog) promote(g *Group, heir ids.Address) {
+	assert.That(c.Servers[heir].State == Live, "promoted a server that is not live")
+	others := slices.DeleteFunc(slices.Clone(g.Members), func(a ids.Address) bool { return a == heir })
+	if len(others) == ids.GroupSize {
+		leaver := c.leastNeeded(others, c.Servers[heir].Zone)
+		others = slices.Delete(others, leaver, leaver+1)
+	}
+	c.unlist(g)
+	g.Members = append([]ids.Address{heir}, others...)
+	c.list(g)
+	g.Primary, g.Promoted = heir, c.Applied.Revision
+	g.Epoch++
+	c.lift(g, g.Ceiling)
+}
+
+func (c *Catalog) list(g *Group) {
+	if c.led[g.Members[0]] == nil {
+		c.led[g.Members[0]] = map[ids.GroupID]bool{}
+	}
+	c.led[g.Members[0]][g.ID] = true
+}
+
+func (c *Catalog) unlist(g *Group) {
+	if delete(c.led[g.Members[0]], g.ID); len(c.led[g.Members[0]]) == 0 {
+		delete(c.led, g.Members[0])
+	}
+}
+
+// Leads counts the groups that a server leads, or led last.
+func (c *Catalog) Leads(server ids.Address) int { return len(c.led[server]) }
+
+// ledBy returns the groups that some servers lead, or led last, by ID. It looks at
+// no others: hundreds of servers may register or leave in one batch of entries.
+func (c *Catalog) ledBy(servers ...*Server) (groups []*Group) {
+	for _, s := range servers {
+		for id := range c.led[s.Address] {
+			groups = append(groups, c.Groups[id])
+		}
+	}
+	slices.SortFunc(groups, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) })
+	return groups
+}
+
+// leastNeeded picks the member that makes room for a newcomer from a zone: one
+// that cannot serve, else one from the same zone, else the last.
+func (c *Catalog) leastNeeded(members []ids.Address, zone string) int {
+	if i := slices.IndexFunc(members, func(a ids.Address) bool { return !c.Servers[a].Available() }); i >= 0 {
+		return i
+	}
+	for i, member := range slices.Backward(members) {
+		if c.Servers[member].Zone == zone {
+			return i
+		}
+	}
+	return len(members) - 1
+}
+
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}

@@ -1,0 +1,96 @@
+package catalog
+
+import (
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+const (
+	// Lead is how far ahead of real time ceilings are kept.
+	Lead = 3 * stamp.Second
+
+	// MinReserve is the room to count in that a group is given: two million values. Every
+	// transfer between groups that are ahead of real time adds it to their lead, so it is small.
+	MinReserve = 8 * stamp.Millisecond
+	// lastReserve is the room that a group is given even at the horizon: too little to outrun a clock.
+	lastReserve = 1024
+
+	// burst is how far the horizon lies beyond Lead, for a group that briefly counts faster than the clock.
+	burst = 2 * stamp.Second
+
+	// ClockSkew is how far wall clocks may differ and still count as agreeing.
+	ClockSkew = stamp.Second
+
+	// MaxLead is the furthest that a group gets ahead of the store's clocks, unless those
+	// are set back or a backup is restored. A restart of the store takes groups this far.
+	MaxLead = Lead + burst + ClockSkew + MinReserve
+
+	// maxTime caps the store's time, in the year 2527, so that a group's value plus any offset fits in 64 bits.
+	maxTime = stamp.Max / 2
+)
+
+// Horizon is a limit on every ceiling that depends only on the clock. So a catalog that has lost its
+// latest entries can still tell how high they can have gone, however fast tenants counted or moved.
+// And two disks that know nothing of each other agree on the limit, with no protocol between them.
+//
+// The limit normally lies Lead+burst beyond the store's time. A restore, or clocks that are set back,
+// leave it further ahead. It then moves at half speed, so that groups can go on counting while the clock catches up.
+type Horizon struct {
+	_     struct{} `cbor:",toarray"`
+	Limit stamp.Timestamp
+	Time  stamp.Timestamp // The highest time that any entry has had.
+
+	// After a restore, the limit was RestoredLimit at RestoredAt.
+	RestoredLimit, RestoredAt stamp.Timestamp
+}
+
+// moveTo takes in the time of an entry, and the time that has surely elapsed since the entry before it.
+// Elapsed matters only while the clocks are set back. Their own steps are no measure of time then,
+// because a step forward may be a correction.
+func (h *Horizon) moveTo(now, elapsed stamp.Timestamp) {
+	h.Limit = max(now+Lead+burst, h.RestoredLimit+now.Past(h.RestoredAt)/2, h.Limit+elapsed/2)
+	h.Time = max(h.Time, now)
+}
+
+// restore makes room for groups that start at a floor far ahead of the clock.
+func (h *Horizon) restore(floor, now stamp.Timestamp) {
+	h.RestoredLimit, h.RestoredAt = floor+burst, now
+	h.moveTo(now, 0)
+}
+
+// raiseCeiling gives a group the ceiling that it wants, as far as the horizon allows, and at least its lead over real time.
+func (c *Catalog) raiseCeiling(g *Group, want stamp.Timestamp) {
+	g.Ceiling = max(g.Ceiling, min(want, c.Horizon.Limit), c.Time+Lead, g.Floor+lastReserve)
+}
+
+// lift raises a group's floor, and its ceiling with it so that it can serve at once.
+func (c *Catalog) lift(g *Group, floor stamp.Timestamp) {
+	g.Floor = max(g.Floor, floor)
+	c.raiseCeiling(g, g.Floor+MinReserve)
+	c.changedGroup(g)
+}
+
+// restart assumes the worst of the entries that old disks may have lost: that they took every
+// tenant to the horizon, and put every announced offset in use.
+//
+// It can revoke every incarnation at once: a majority stopped promising when it
+// entered the era, and the leader has waited out the longest lease since.
+func (c *Catalog) restart(r *Restart) {
+	c.Era, c.change.notable = ids.EraOf(c.Applied.Term), true
+	if c.Cluster == 0 {
+		c.Cluster, c.Peers = r.Cluster, r.Peers
+		return
+	}
+	for _, s := range c.ServersWhere(func(s *Server) bool { return s.State != Revoked }) {
+		c.revoke(s)
+	}
+	// The horizon itself stays where it is, or restarts would add up to a jump that no clock bounds.
+	floor := c.Horizon.Limit + ClockSkew
+	for _, g := range c.GroupsWhere(nil) {
+		g.Primary = ""
+		c.lift(g, max(g.Ceiling, floor))
+		g.Ceiling = max(g.Ceiling, g.Floor+MinReserve) // Room to count in until the horizon has caught up.
+	}
+	c.Watermark = max(c.Watermark, floor)
+	c.suspendAnnounced()
+}

@@ -1,0 +1,165 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"runtime/debug"
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// The large catalog has the longest IDs and names. Its groups are numbered from firstGroup:
+//
+//	0           is full
+//	1           has room for MaxCommandTenants, and no more
+//	2           is empty
+//	all others  have 36 or 37 tenants
+const (
+	firstGroup  ids.GroupID  = 1 << 62
+	firstTenant ids.TenantID = 1 << 63
+	newTenant                = firstTenant + MaxTenants // This ID and those above it are unused.
+
+	fullGroup, roomyGroup, emptyGroup, plainGroup = firstGroup, firstGroup + 1, firstGroup + 2, firstGroup + 3
+
+	// Only so many servers have groups, so that each has more than one command can drain.
+	busyServers = 16
+)
+
+func longName(n int) ids.Address { return ids.Address(fmt.Sprintf("%0*d", ids.MaxNameBytes, n)) }
+
+func span[ID ids.TenantID | ids.GroupID](first ID, count int) []ID {
+	ids := make([]ID, count)
+	for i := range ids {
+		ids[i] = first + ID(i)
+	}
+	return ids
+}
+
+// large returns a catalog with MaxServers, and with room for so many more groups and tenants.
+func large(t testing.TB, spareGroups, spareTenants int) *story {
+	build, _ := debug.ReadBuildInfo()
+	if testing.Short() || slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("a long test, which takes minutes under the race detector; ./test.sh --long runs it without")
+	}
+	s := formed(t)
+	s.apply, s.drawn, s.Applied.Revision = s.Apply, 1<<63, 1<<62
+	for n := range busyServers {
+		s.register(longName(n), string(longName(n%3)))
+	}
+	groups, next := make([]SavedGroup, MaxGroups-spareGroups), firstTenant
+	for i := range groups {
+		size := (MaxTenants - spareTenants - int(next-firstTenant)) / (len(groups) - i)
+		if i < 3 {
+			size = []int{MaxGroupTenants, MaxGroupTenants - MaxCommandTenants, 0}[i]
+		}
+		groups[i] = SavedGroup{ID: firstGroup + ids.GroupID(i), Tenants: span(next, size), Pinned: true}
+		next += ids.TenantID(size)
+	}
+	s.do(Operation{Kind: Restore, Backup: &Backup{
+		Cluster: 1, Time: dawn, Limit: dawn, Groups: groups, LastGroup: firstGroup + MaxGroups, Initial: Initial{Groups: 1},
+	}})
+	for n := busyServers; n < ids.MaxServers; n++ {
+		s.register(longName(n), string(longName(n%3)))
+	}
+	return s
+}
+
+// scattered returns up to count tenants, evenly from some groups.
+func (s *story) scattered(groups []ids.GroupID, count int) (tenants []ids.TenantID) {
+	for i := range count {
+		if own := s.Tenants(groups[i%len(groups)]); i/len(groups) < len(own) {
+			tenants = append(tenants, own[i/len(groups)])
+		}
+	}
+	return tenants
+}
+
+// fillQueue queues as many transfers, with as many tenants, as commands and claims can.
+func (s *story) fillQueue(first ids.GroupID) {
+	for _, from := range []ids.GroupID{first, first + MaxCommandGroups} {
+		s.ask(move(emptyGroup, s.scattered(span(from, MaxCommandGroups), MaxCommandTenants)...))
+	}
+	claims := map[ids.Address][]Claim{}
+	for _, id := range span(first+maxTransfers, maxClaims+1) {
+		g := s.Groups[id]
+		claims[g.Members[1]] = append(claims[g.Members[1]], Claim{Group: id, Epoch: g.Epoch})
+	}
+	for _, standby := range slices.Sorted(maps.Keys(claims)) {
+		s.from(standby, Petition{Claim: claims[standby]})
+	}
+}
+
+// Largest returns a catalog that has reached every limit at once. On the way it checks that each limit holds.
+func Largest(t testing.TB) *Catalog {
+	s := large(t, 0, 0)
+	s.do(merge(plainGroup, span(plainGroup+1, maxMerges)...))
+	var splits []Operation
+	for _, id := range span(plainGroup+1+maxMerges, maxMerges) {
+		splits = append(splits, split(id, s.Tenants(id)[0]))
+	}
+	s.ask(splits...)
+	s.settle()
+	for range maxCompleted + 1 {
+		s.ask(Operation{Kind: Pause, ID: s.drawn})
+	}
+	advanced := forced(Operation{Kind: Advance, Tenants: span(firstTenant, MaxOffsets), To: stamp.Max / 2})
+	s.do(advanced)
+
+	s.refuses(create(0, newTenant), "4000000 tenants at most")
+	s.refuses(split(fullGroup, firstTenant), "100000 groups at most")
+	s.refuses(move(fullGroup, s.Tenants(plainGroup)[0]), "over 250000 tenants")
+	s.refuses(forced(advance(firstTenant+MaxOffsets, dawn+hour)), "100000 different tenants at most")
+	s.refuses(remove(span(firstTenant, MaxCommandTenants+1)...), "100000 tenants or 4096 groups at most")
+	s.refuses(Operation{Kind: Unpin, Groups: span(firstGroup, MaxCommandGroups+1)}, "100000 tenants or 4096 groups at most")
+	s.refuses(remove(s.scattered(span(firstGroup+20_000, MaxCommandGroups+1), MaxCommandTenants)...), "would change 4097 groups")
+	s.register(longName(ids.MaxServers), "")
+
+	advanced.To = stamp.Max
+	s.ask(advanced) // An announcement makes an offset's record longer.
+	s.fillQueue(firstGroup + 20_000)
+	s.refuses(remove(s.Tenants(plainGroup)[0]), "queued already")
+
+	queued := 0
+	for _, transfer := range s.Transfers {
+		queued += len(transfer.Tenants)
+	}
+	got := []int{len(s.Groups), len(s.Owners), len(s.announced), len(s.Servers), len(s.Transfers), queued, len(s.Merges), len(s.Completed)}
+	want := []int{MaxGroups, MaxTenants, MaxOffsets, ids.MaxServers, maxTransfers + maxClaims, maxTransferTenants, maxMerges, maxCompleted}
+	if !slices.Equal(got, want) {
+		t.Fatalf("the catalog's tables have %v entries; want %v", got, want)
+	}
+	for _, g := range s.Groups {
+		g.Epoch, g.SplitFrom = math.MaxUint64, math.MaxUint64 // No test can run for long enough to make these so long.
+	}
+	return s.Catalog
+}
+
+// Restored returns the catalog of a new cluster that was restored from b.
+func Restored(t testing.TB, b *Backup) *Catalog {
+	s := formed(t, "", "", "")
+	s.apply = s.Apply
+	s.do(Operation{Kind: Restore, Backup: b})
+	return s.Catalog
+}
+
+// clone returns a story that shares nothing that Apply changes. It is faster than loading a snapshot.
+func (s *story) clone(t testing.TB) *story {
+	c, copied := *s.Catalog, *s
+	c.Owners, c.Offsets, c.tenants, c.announced = maps.Clone(c.Owners), maps.Clone(c.Offsets), maps.Clone(c.tenants), maps.Clone(c.announced)
+	c.Groups, c.Servers, c.led = maps.Clone(c.Groups), maps.Clone(c.Servers), maps.Clone(c.led)
+	for id, g := range c.Groups {
+		c.Groups[id] = new(*g)
+	}
+	for address, server := range c.Servers {
+		c.Servers[address] = new(*server)
+	}
+	for address, groups := range c.led {
+		c.led[address] = maps.Clone(groups)
+	}
+	copied.Catalog, copied.apply, copied.t, copied.outcomes = &c, c.Apply, t, map[RequestID][]Outcome{}
+	return &copied
+}

@@ -1,0 +1,216 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// A tenant's timestamp is its group's value plus the tenant's own offset, which is zero unless the
+// tenant has been advanced. So an advance moves no other tenant, and groups stay within the horizon.
+//
+// A restart of the store may lose entries, and the horizon makes up for lost ceilings but not for a
+// lost offset. So an offset is raised in two entries:
+//
+//	announce  fixes the new offset. Nothing calls an announcement off
+//	use       puts it in use, once every store member has saved the announcement
+//
+// Any restart therefore finds the announcement of an offset that was ever used. A restart that finds
+// only the announcement can neither use the offset, since a later restart from a missing member's
+// disk might not, nor leave it out, since a lost entry may have used it. It suspends that one tenant
+// until every member has saved the announcement. spec/ has a model.
+
+// maxUnforcedJump guards against a mistyped advance, which nothing can undo.
+const maxUnforcedJump = 24 * 3600 * stamp.Second
+
+// Offset is the record of a tenant that has been advanced. It outlives the tenant, who may be created again.
+type Offset struct {
+	Tenant ids.TenantID    `cbor:"1,keyasint"`
+	InUse  stamp.Timestamp `cbor:"2,keyasint,omitempty"` // Whole milliseconds. It is never lowered.
+
+	// The other fields are zero unless a higher offset has been announced, and is not in use yet.
+	Announced   stamp.Timestamp `cbor:"3,keyasint,omitempty"`
+	AnnouncedAt ids.Revision    `cbor:"4,keyasint,omitempty"`
+	Forced      bool            `cbor:"5,keyasint,omitempty"` // The operator will not wait for members that are down.
+	Command     uint64          `cbor:"7,keyasint,omitempty"` // The ID of the operation that announced it.
+	Suspended   bool            `cbor:"6,keyasint,omitempty"` // The store has restarted since, so nobody may serve the tenant.
+}
+
+// OffsetOf returns what must be added to a group's values for a tenant, and whether the tenant is suspended.
+func (v *View) OffsetOf(tenant ids.TenantID) (offset stamp.Timestamp, suspended bool) {
+	record := v.Offsets[tenant]
+	return max(v.LeastOffset, record.InUse), record.Suspended
+}
+
+// floorFor returns the group value above which a tenant's timestamps exceed a target, with the offset that is in use.
+func (c *Catalog) floorFor(tenant ids.TenantID, target stamp.Timestamp) stamp.Timestamp {
+	offset, _ := c.OffsetOf(tenant)
+	return target.Past(offset)
+}
+
+// liftAbove lifts a group's floor so that the timestamps of some tenants exceed a target.
+func (c *Catalog) liftAbove(g *Group, tenants []ids.TenantID, target stamp.Timestamp) {
+	var floor stamp.Timestamp
+	for _, tenant := range tenants {
+		floor = max(floor, c.floorFor(tenant, target))
+	}
+	c.lift(g, floor)
+}
+
+// shortfall returns how far a target lies beyond what a tenant can reach with a floor alone.
+// Lifting a floor that far moves the tenant's neighbours no more than a failover would.
+func (c *Catalog) shortfall(tenant ids.TenantID, target stamp.Timestamp) stamp.Timestamp {
+	reach := c.Horizon.Time + Lead
+	if g := c.GroupOf(tenant); g != nil {
+		reach = max(reach, g.Ceiling)
+	}
+	return c.floorFor(tenant, target).Past(reach)
+}
+
+// need is a tenant that must have a new offset in use, and its shortfall. That is zero if a forced operation only takes over an announcement.
+type need struct {
+	tenant    ids.TenantID
+	shortfall stamp.Timestamp
+}
+
+// needOffsets returns the tenants for which op must have a new offset in use before it can go on.
+// A forced operation also takes over any announcement that waits, which is how an operator ends a suspension.
+func (c *Catalog) needOffsets(op Operation) (needs []need) {
+	if !op.is(Advance, Create) || op.To == 0 && !op.Force {
+		return nil
+	}
+	for _, tenant := range op.Tenants {
+		shortfall := c.shortfall(tenant, op.To)
+		if shortfall > 0 || c.forces(op, tenant) && c.announced[tenant] {
+			needs = append(needs, need{tenant, shortfall})
+		}
+	}
+	return needs
+}
+
+// forces reports whether op may put a tenant's offset in use without the members that are down. An operator who gave
+// --force only to allow a long jump has not chosen to end a suspension, so that takes a new command.
+func (c *Catalog) forces(op Operation, tenant ids.TenantID) bool {
+	if !op.Force {
+		return false
+	}
+	record := c.Offsets[tenant]
+	return !record.Suspended || record.Command != op.ID || op.ID == 0
+}
+
+// checkOffsets reports why the offsets that op needs may not be announced. Absent is a store member that is down, if one is.
+func (c *Catalog) checkOffsets(op Operation, needs []need, absent ids.Address) *Error {
+	if op.To > stamp.Max {
+		return refuse("check the value with `tso decode`", "%d would leave too few timestamps before an overflow; the limit is %d", op.To, stamp.Max)
+	}
+	records := len(c.Offsets)
+	for _, need := range needs {
+		tenant := need.tenant
+		if _, recorded := c.Offsets[tenant]; !recorded {
+			records++
+		}
+		switch {
+		case records > MaxOffsets:
+			return refuse("use another cluster for this tenant", "a cluster can advance %d different tenants at most, deleted ones included", MaxOffsets)
+		case c.forces(op, tenant):
+		case op.Force && absent != "":
+			return refuse("bring it back, or repeat the command to go on without it",
+				"the store restarted during the advance of tenant %d, which is suspended until store member %s has saved it", tenant, absent)
+		case !op.Force && c.Owners[tenant] != 0 && need.shortfall > maxUnforcedJump:
+			return refuse("nothing can undo it, so check the value with `tso decode`, then add --force",
+				"%d is a jump of over a day for tenant %d, to %s", op.To, tenant, op.To.Time().UTC().Format("2006-01-02 15:04"))
+		case absent != "" && c.announced[tenant]:
+			return refuse("bring it back, or add --force",
+				"store member %s is down, and an advance of tenant %d will take effect only once that member has saved it", absent, tenant)
+		case absent != "":
+			return refuse("bring it back, or add --force",
+				"store member %s is down, and an advance that it misses could be lost with one more disk", absent)
+		}
+	}
+	return nil
+}
+
+// announce fixes the offsets that take some tenants to op.To, unless they are announced already.
+func (c *Catalog) announce(op Operation, needs []need) {
+	offset := offsetFor(op.To, c.Horizon.Time)
+	for _, need := range needs {
+		record := c.Offsets[need.tenant]
+		next := record
+		next.Tenant, next.Forced = need.tenant, record.Forced || c.forces(op, need.tenant)
+		if need.shortfall > 0 && offset > record.Announced {
+			next.Announced, next.AnnouncedAt, next.Command, next.Forced = offset, c.Applied.Revision, op.ID, c.forces(op, need.tenant)
+		}
+		if next != record {
+			c.setOffset(next)
+		}
+	}
+}
+
+// offsetFor returns the least offset that takes a group value to a target. It is in whole
+// milliseconds, so that a tenant's timestamps have the same counters as its group's values.
+func offsetFor(target, value stamp.Timestamp) stamp.Timestamp {
+	return (target.Past(value) + stamp.Millisecond - 1) / stamp.Millisecond * stamp.Millisecond
+}
+
+// covers reports whether the members that an announcement waits for have saved it.
+func (s *Saved) covers(record Offset) bool {
+	return record.AnnouncedAt <= s.ByAll || record.Forced && record.AnnouncedAt <= s.ByHealthy
+}
+
+// HasAnnouncements reports whether any offset is announced and not yet in use.
+func (c *Catalog) HasAnnouncements() bool { return len(c.announced) > 0 }
+
+// Awaits reports whether a Saved entry would put any offset in use.
+func (c *Catalog) Awaits(saved Saved) bool {
+	for tenant := range c.announced {
+		if saved.covers(c.Offsets[tenant]) {
+			return true
+		}
+	}
+	return false
+}
+
+// Announcements returns the offsets that are announced and not yet in use, by tenant.
+func (c *Catalog) Announcements() (records []Offset) {
+	for _, tenant := range slices.Sorted(maps.Keys(c.announced)) {
+		records = append(records, c.Offsets[tenant])
+	}
+	return records
+}
+
+// useSaved needs no fence. A tenant's one issuer starts to add more, and any later issuer has seen this entry.
+func (c *Catalog) useSaved(saved *Saved) {
+	for _, record := range c.Announcements() {
+		if saved.covers(record) {
+			c.setOffset(Offset{Tenant: record.Tenant, InUse: record.Announced})
+		}
+	}
+}
+
+func (c *Catalog) suspendAnnounced() {
+	for _, record := range c.Announcements() {
+		record.Suspended, record.Forced = true, false
+		c.setOffset(record)
+	}
+}
+
+func (c *Catalog) setOffset(record Offset) {
+	c.Offsets[record.Tenant] = record
+	if record.Announced != 0 {
+		c.announced[record.Tenant] = true
+	} else {
+		delete(c.announced, record.Tenant)
+	}
+	c.change.offsets = append(c.change.offsets, record)
+}
+
+// sortedOffsets returns every record, by tenant.
+func (c *Catalog) sortedOffsets() []Offset {
+	records := slices.Grow([]Offset(nil), len(c.Offsets))
+	for _, tenant := range slices.Sorted(maps.Keys(c.Offsets)) {
+		records = append(records, c.Offsets[tenant])
+	}
+	return records
+}

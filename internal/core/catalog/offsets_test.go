@@ -1,0 +1,120 @@
+package catalog
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+const century = 100 * 365 * 24 * hour
+
+func TestAdvanceMovesNoOtherTenantByMoreThanAFailover(t *testing.T) {
+	for _, ahead := range []stamp.Timestamp{stamp.Second, Lead, Lead + 1, hour, century, stamp.Max - dawn} {
+		s := small(t)
+		s.do(forced(advance(2, dawn+ahead)))
+		if s.least(2) < dawn+ahead || s.least(6) > dawn+Lead {
+			t.Fatalf("advanced by %d: tenant 2 is at %d, and its neighbour at %d", ahead, s.least(2), s.least(6))
+		}
+		s.do(merge(3, 2))
+		s.newEra()
+		for tenant := range ids.TenantID(10) {
+			if lead := s.least(tenant+3) - dawn; lead > MaxLead {
+				t.Fatalf("advanced by %d: after a merge and a restart, tenant %d is %d ms ahead", ahead, tenant+3, lead/stamp.Millisecond)
+			}
+		}
+	}
+}
+
+func TestOffsetIsUsedOnlyOnceEveryMemberHasSavedItsAnnouncement(t *testing.T) {
+	s := small(t)
+	s.ask(advance(2, dawn+hour))
+	first := s.Applied.Revision
+	s.commit(Command{Saved: &Saved{ByAll: first - 1, ByHealthy: first}})
+	s.ask(advance(2, dawn+2*hour))
+	s.commit(Command{Saved: &Saved{ByAll: first}})
+	if offset, _ := s.OffsetOf(2); offset != 0 {
+		t.Fatal("an offset is in use that a member's disk could still forget")
+	}
+	s.allSave()
+	if offset, _ := s.OffsetOf(2); offset != 2*hour {
+		t.Fatalf("the offset is %d ms", offset/stamp.Millisecond)
+	}
+}
+
+func TestNothingCallsAnAnnouncementOff(t *testing.T) {
+	s := small(t)
+	s.ask(advance(2, dawn+hour))
+	s.ask(remove(2))
+	s.confirm("s2")
+	s.wait(10 * transferPatience)
+	s.newEra()
+	if _, suspended := s.OffsetOf(2); !suspended {
+		t.Fatal("a restart forgot an advance that lost entries may have used")
+	}
+	if _, suspended := s.OffsetOf(1); suspended {
+		t.Fatal("a restart suspended a tenant whose offset is in use")
+	}
+	s.allSave()
+	if offset, suspended := s.OffsetOf(2); offset != hour || suspended {
+		t.Fatalf("the record is %s", show(s.Offsets[2]))
+	}
+}
+
+func TestAdvanceWhileAMemberIsDownNeedsForceUnlessAFloorWillDo(t *testing.T) {
+	s := small(t)
+	if _, err := s.Plan(advance(2, dawn+hour), "m3"); err == nil || !strings.Contains(err.Error(), "--force") {
+		t.Errorf("an advance that m3 would miss gave %v", err)
+	}
+	for _, op := range []Operation{forced(advance(2, dawn+hour)), advance(2, dawn+Lead), advance(1, dawn+hour)} {
+		if _, err := s.Plan(op, "m3"); err != nil {
+			t.Errorf("%s gave %v", show(op), err)
+		}
+	}
+}
+
+func TestTenantsAreCreatedAboveAnyValue(t *testing.T) {
+	for _, above := range []stamp.Timestamp{1, dawn + stamp.Second, dawn + hour + 5, dawn + century} {
+		s := small(t)
+		op := create(0, 50, 51)
+		op.To = above
+		s.do(op)
+		if least := min(s.least(50), s.least(51)); least < above || s.least(2) > dawn+Lead {
+			t.Errorf("created above %d: they start at %d, and a neighbour at %d", above, least, s.least(2))
+		}
+		if _, recorded := s.Offsets[50]; recorded != (above > dawn+Lead) {
+			t.Errorf("created above %d: has an offset: %t", above, recorded)
+		}
+		before := s.least(50)
+		s.wait(stamp.Second)
+		s.do(op)
+		if s.least(50) != before {
+			t.Errorf("created above %d: a repeat moved the tenant", above)
+		}
+	}
+}
+
+func TestCreateAboveAdvancesATenantThatExistsOnlyBehindAFence(t *testing.T) {
+	s := small(t)
+	op := create(0, 2, 50)
+	op.To = dawn + stamp.Second
+	request := s.ask(op)
+	s.sealedIn(2, 2)
+	s.settle()
+	s.succeeded(request)
+	op.To = dawn + century
+	if err := s.outcome(s.ask(op)).Err; s.least(2) < dawn+stamp.Second || err == nil || err.Busy {
+		t.Errorf("tenant 2 is at %d; and a century without --force gave %v", s.least(2), err)
+	}
+}
+
+func TestDeletedTenantKeepsItsOffset(t *testing.T) {
+	s := small(t)
+	past := s.Groups[1].Ceiling + hour
+	s.do(remove(1))
+	s.do(create(2, 1))
+	if s.least(1) < past || s.least(2) > dawn+MaxLead {
+		t.Errorf("tenant 1 starts at %d, below %d; or it dragged tenant 2 to %d", s.least(1), past, s.least(2))
+	}
+}

@@ -1,0 +1,263 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// Kind says what an operation does, and so which of its fields count.
+type Kind string
+
+// These take effect in the entry that submits them.
+const (
+	Init    Kind = "init"    // Initial.
+	Restore Kind = "restore" // Backup, in place of Init. To is the furthest advance since it was taken.
+	Create  Kind = "create"  // Tenants, in Target or else in the smallest groups, and beyond To.
+	Pin     Kind = "pin"     // Groups.
+	Unpin   Kind = "unpin"   // Groups.
+	Assign  Kind = "assign"  // Members become those of Groups[0]. The primary stays, and comes first.
+	Undrain Kind = "undrain" // Server.
+	Pause   Kind = "pause"   // The balancer.
+	Resume  Kind = "resume"  // The balancer.
+)
+
+// These are transfers.
+const (
+	Move     Kind = "move"     // Tenants to Target.
+	Split    Kind = "split"    // Tenants out of Groups[0], to a new group.
+	Merge    Kind = "merge"    // Groups into Target.
+	Handover Kind = "handover" // Groups to Server.
+	Drain    Kind = "drain"    // Server's groups to their heirs.
+	Advance  Kind = "advance"  // Tenants beyond To.
+	Delete   Kind = "delete"   // Tenants.
+)
+
+// Operation is a change that an operator or the balancer asks for. It describes
+// the state wanted, so one that has taken effect can be repeated freely.
+type Operation struct {
+	Kind    Kind            `cbor:"1,keyasint"`
+	Tenants []ids.TenantID  `cbor:"2,keyasint,omitempty"`
+	Groups  []ids.GroupID   `cbor:"3,keyasint,omitempty"`
+	Target  ids.GroupID     `cbor:"4,keyasint,omitempty"`
+	Server  ids.Address     `cbor:"5,keyasint,omitempty"`
+	Members []ids.Address   `cbor:"6,keyasint,omitempty"`
+	To      stamp.Timestamp `cbor:"7,keyasint,omitempty"`
+	Initial Initial         `cbor:"8,keyasint,omitzero"`
+	Backup  *Backup         `cbor:"11,keyasint,omitempty"`
+
+	Force     bool `cbor:"9,keyasint,omitempty"`
+	Automatic bool `cbor:"10,keyasint,omitempty"` // No operator asked for it.
+
+	// ID is the same in every copy that one command of an operator sends. It may be zero.
+	ID uint64 `cbor:"12,keyasint,omitempty"`
+}
+
+// Initial is the layout that Init makes.
+type Initial struct {
+	_       struct{} `cbor:",toarray"`
+	Groups  uint64
+	Tenants uint64
+}
+
+// Outcome ends a submission.
+type Outcome struct {
+	Request RequestID
+	Err     *Error
+	Group   ids.GroupID // The group that a split made.
+}
+
+// Error tells an operator what is wrong and what to do next.
+type Error struct {
+	Problem string
+	Next    string
+	// Busy says that the operation must only wait for something that is under way. Whoever submitted it repeats it.
+	Busy bool
+}
+
+func (e *Error) Error() string { return e.Problem + "; " + e.Next }
+
+func refuse(next, problem string, args ...any) *Error {
+	return &Error{Problem: fmt.Sprintf(problem, args...), Next: next}
+}
+
+// normalized returns op with sorted sets that it shares with nobody.
+func (op Operation) normalized() Operation {
+	op.Tenants, op.Groups = sortedSet(slices.Clone(op.Tenants)), sortedSet(slices.Clone(op.Groups))
+	return op
+}
+
+func (c *Catalog) submit(s *Submit) {
+	outcome := Outcome{Request: s.Request}
+	var id uint64
+	for _, op := range s.Operations {
+		id = op.ID
+		if err := c.start(s, op); err != nil {
+			outcome.Err = err
+		} else if op.Kind == Split {
+			outcome.Group = c.splitResult(op.normalized())
+		}
+	}
+	c.conclude(outcome, id)
+}
+
+// conclude gives a request its one outcome: a failure at once, or success when its last transfer has ended.
+func (c *Catalog) conclude(outcome Outcome, id uint64) {
+	if outcome.Request == 0 || outcome.Err == nil && c.unfinished(outcome.Request) {
+		return
+	}
+	c.change.outcomes = append(c.change.outcomes, outcome)
+	if outcome.Err == nil {
+		if id != 0 && !slices.Contains(c.Completed, id) {
+			c.Completed = append(c.Completed[max(0, len(c.Completed)+1-maxCompleted):], id)
+		}
+		return
+	}
+	for _, t := range c.Transfers {
+		if t.Request == outcome.Request {
+			t.Request = 0 // It goes on, but its success must not hide this failure.
+		}
+	}
+}
+
+// unfinished reports whether a request has a transfer that has not ended.
+func (c *Catalog) unfinished(request RequestID) bool {
+	return slices.ContainsFunc(c.Transfers, func(t *Transfer) bool { return t.Request == request && !t.ended })
+}
+
+// start does what op can do at once, and queues its transfers.
+func (c *Catalog) start(s *Submit, op Operation) *Error {
+	if op.ID != 0 && slices.Contains(c.Completed, op.ID) {
+		return nil // A late copy, which could undo what the operator has done since.
+	}
+	op = op.normalized()
+	if err := c.checkConflicts(op); err != nil {
+		return err
+	}
+	needs := c.needOffsets(op)
+	transfers, err := c.plan(op, needs, s.Absent)
+	if err != nil {
+		return err
+	}
+	if err := c.checkQueue(transfers); err != nil {
+		return err
+	}
+	if needs != nil {
+		c.announce(op, needs)
+		return busy("the store's members have not all saved the advance of tenant %d yet", needs[0].tenant)
+	}
+	for _, t := range transfers {
+		t.Request, t.Queued = s.Request, c.Time
+	}
+	c.Transfers = append(c.Transfers, transfers...)
+
+	switch op.Kind {
+	case Init:
+		c.initialize(op.Initial)
+	case Restore:
+		c.restore(op)
+	case Create:
+		c.create(op)
+	case Pin, Unpin:
+		for _, id := range op.Groups {
+			if g := c.Groups[id]; g.Pinned != (op.Kind == Pin) {
+				g.Pinned = !g.Pinned
+				c.changedGroup(g)
+			}
+		}
+	case Assign:
+		if g := c.Groups[op.Groups[0]]; !slices.Equal(g.Members, op.Members) {
+			g.Members = op.Members
+			c.changedGroup(g)
+		}
+	case Drain, Undrain:
+		if s := c.Servers[op.Server]; s.State == Live && s.Draining != (op.Kind == Drain) {
+			s.Draining = !s.Draining
+			c.changedServer(s)
+		}
+	case Pause, Resume:
+		c.BalancerPaused = op.Kind == Pause
+	}
+	return nil
+}
+
+func (c *Catalog) initialize(initial Initial) {
+	if c.Initial == initial {
+		return
+	}
+	c.Initial = initial
+	groups := make([]SavedGroup, initial.Groups)
+	for i := range groups {
+		groups[i].ID = ids.GroupID(i + 1)
+	}
+	for t := range initial.Tenants {
+		g := &groups[t%initial.Groups]
+		g.Tenants = append(g.Tenants, ids.TenantID(t+1))
+	}
+	c.layOut(groups)
+}
+
+// layOut makes a cluster's first groups, which come in order of ID, and deals them to its servers.
+func (c *Catalog) layOut(groups []SavedGroup) {
+	spread := NewSpread(&c.View, (*Server).Available)
+	c.Owners = ownersFor(groups, func(g SavedGroup) []ids.TenantID { return g.Tenants })
+	for i, saved := range groups {
+		primary := spread.servers[i%len(spread.servers)].Address
+		c.LastGroup = saved.ID - 1
+		g := c.newGroup(spread.Fill([]ids.Address{primary}), primary)
+		g.Touched, g.Pinned = c.Time, saved.Pinned
+		c.lift(g, c.Watermark)
+		c.reassign(saved.Tenants, 0, g.ID)
+	}
+}
+
+// newGroup makes an empty group. If primary is on its way out, another member leads it.
+func (c *Catalog) newGroup(members []ids.Address, primary ids.Address) *Group {
+	c.LastGroup++
+	g := &Group{ID: c.LastGroup, Members: members}
+	c.Groups[g.ID] = g
+	c.list(g)
+	if c.Servers[primary].Available() {
+		c.promote(g, primary)
+	} else {
+		c.elect([]*Group{g}, membersOnly)
+	}
+	return g
+}
+
+// create needs no fence: the tenants have no issuer, and they reach their group's
+// primary in the same delta as the floor that lies above their past.
+func (c *Catalog) create(op Operation) {
+	for _, share := range c.deal(op) {
+		g := c.Groups[share.Group]
+		g.Touched = c.Time
+		c.lift(g, c.Watermark)
+		c.liftAbove(g, share.Tenants, op.To)
+		c.reassign(share.Tenants, 0, g.ID)
+	}
+}
+
+// deal shares out the tenants of a Create that do not exist yet: to its target, or evenly to the smallest groups.
+func (c *Catalog) deal(op Operation) []Owned {
+	fresh := slices.DeleteFunc(slices.Clone(op.Tenants), func(t ids.TenantID) bool { return c.Owners[t] != 0 })
+	if len(fresh) == 0 {
+		return nil
+	}
+	if op.Target != 0 {
+		return []Owned{{Group: op.Target, Tenants: fresh}}
+	}
+	expected := c.forecast()
+	homes := expected.smallestGroups(min(len(fresh), MaxCommandGroups))
+	// Groups that could not take an equal share are left out, as long as another is left.
+	for len(homes) > 1 && expected.size(homes[len(homes)-1])+(len(fresh)+len(homes)-1)/len(homes) > MaxGroupTenants {
+		homes = homes[:len(homes)-1]
+	}
+	shares := make([]Owned, len(homes))
+	for i, tenant := range fresh {
+		share := &shares[i%len(homes)]
+		share.Group, share.Tenants = homes[i%len(homes)], append(share.Tenants, tenant)
+	}
+	return shares
+}

@@ -1,0 +1,293 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+const seeStatus = "`tso status` lists what there is"
+
+// Plan checks op against the catalog as it stands, and returns the transfers that it still
+// needs: one a source. It changes nothing. Absent is a store member that is down, if one is.
+func (c *Catalog) Plan(op Operation, absent ids.Address) ([]*Transfer, *Error) {
+	op = op.normalized()
+	return c.plan(op, c.needOffsets(op), absent)
+}
+
+func (c *Catalog) plan(op Operation, needs []need, absent ids.Address) ([]*Transfer, *Error) {
+	transfers, err := c.planTransfers(op)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(transfers) > MaxCommandGroups:
+		return nil, refuse("send it in parts", "the %s would change %d groups, and one command can change %d at most", op.Kind, len(transfers), MaxCommandGroups)
+	}
+	if err := c.checkOffsets(op, needs, absent); err != nil {
+		return nil, err
+	}
+	if err := c.checkRoom(transfers); err != nil {
+		return nil, err
+	}
+	return transfers, nil
+}
+
+func (c *Catalog) planTransfers(op Operation) ([]*Transfer, *Error) {
+	if err := c.checkOperands(op); err != nil {
+		return nil, err
+	}
+	switch op.Kind {
+	case Init:
+		return nil, c.checkInit(op.Initial)
+	case Restore:
+		return nil, c.checkRestore(op)
+	case Create:
+		return c.planCreate(op)
+	case Assign:
+		return nil, c.checkAssign(op)
+	case Pin, Unpin, Undrain, Pause, Resume:
+		return nil, nil
+	case Move, Delete:
+		return c.planMove(op), nil
+	case Split:
+		return c.planSplit(op)
+	case Merge:
+		return c.planMerge(op)
+	case Handover:
+		return c.planHandover(op)
+	case Drain:
+		return c.planDrain(op)
+	case Advance:
+		return c.planAdvance(op), nil
+	}
+	return nil, refuse("use a tso as new as the store's", "there is no operation %q", op.Kind)
+}
+
+func (op Operation) is(kinds ...Kind) bool { return slices.Contains(kinds, op.Kind) }
+
+// checkOperands makes sure that everything op names is there.
+func (c *Catalog) checkOperands(op Operation) *Error {
+	switch {
+	case len(op.Tenants) > MaxCommandTenants || len(op.Groups) > MaxCommandGroups:
+		return refuse("send them in parts", "one command can name %d tenants or %d groups at most", MaxCommandTenants, MaxCommandGroups)
+	case op.is(Create, Delete, Move, Split, Advance) && len(op.Tenants) == 0:
+		return refuse("name at least one", "%s needs tenants", op.Kind)
+	case op.is(Pin, Unpin, Assign, Split, Merge, Handover) && len(op.Groups) == 0:
+		return refuse("name at least one", "%s needs groups", op.Kind)
+	case op.is(Split, Assign) && len(op.Groups) > 1:
+		return refuse("send one for each", "%s works on one at a time", op.Kind)
+	case len(op.Tenants) > 0 && op.Tenants[0] == 0:
+		return refuse("tenant IDs start at 1", "there can be no tenant 0")
+	case (op.Target != 0 || op.is(Move, Merge)) && c.Groups[op.Target] == nil:
+		return c.noGroup(op.Target)
+	case op.is(Handover, Drain, Undrain) && c.Servers[op.Server] == nil:
+		return refuse(seeStatus, "there is no server %q", op.Server)
+	}
+	for _, id := range op.Groups {
+		if c.Groups[id] == nil && !(op.Kind == Merge && c.mergedInto(id) == op.Target) {
+			return c.noGroup(id)
+		}
+	}
+	for _, tenant := range op.Tenants {
+		if c.Owners[tenant] == 0 && !op.is(Create, Delete) {
+			return refuse("make it with `tso tenant create`", "there is no tenant %d", tenant)
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) noGroup(id ids.GroupID) *Error {
+	if into := c.mergedInto(id); into != 0 {
+		return refuse("name that one instead", "group %d was merged into group %d", id, into)
+	}
+	return refuse(seeStatus, "there is no group %d", id)
+}
+
+// mergedInto returns the group that took a merged group's tenants, through any later merges; or zero.
+func (c *Catalog) mergedInto(id ids.GroupID) (into ids.GroupID) {
+	for _, m := range c.Merges {
+		if m.Source == id {
+			id, into = m.Target, m.Target
+		}
+	}
+	return into
+}
+
+func (c *Catalog) checkInit(initial Initial) *Error {
+	switch {
+	case initial.Groups == 0 || initial.Groups > MaxGroups || initial.Tenants > MaxTenants:
+		return refuse("choose other sizes", "a cluster has 1 to %d groups, and %d tenants at most", MaxGroups, MaxTenants)
+	case initial.Tenants > initial.Groups*MaxGroupTenants:
+		return refuse("choose more groups", "a group has %d tenants at most", MaxGroupTenants)
+	case c.Initial == initial:
+		return nil
+	case c.Initial.Groups != 0:
+		return refuse("change it with `tso tenant create` and `tso group split`",
+			"the cluster was initialised already, with %d groups and %d tenants", c.Initial.Groups, c.Initial.Tenants)
+	}
+	return c.checkServers()
+}
+
+func (c *Catalog) checkServers() *Error {
+	if len(c.ServersWhere((*Server).Available)) == 0 {
+		return refuse("start some with `tso serve`, then retry", "no server is registered")
+	}
+	return nil
+}
+
+// planCreate needs transfers only for tenants that exist already and must lie beyond To: to them it is an advance.
+func (c *Catalog) planCreate(op Operation) ([]*Transfer, *Error) {
+	if len(c.Groups) == 0 {
+		return nil, refuse("run `tso init` first", "there is no group to create tenants in")
+	}
+	total := len(c.Owners)
+	for _, tenant := range op.Tenants {
+		switch owner := c.Owners[tenant]; {
+		case owner == 0:
+			total++
+		case op.Target != 0 && owner != op.Target:
+			return nil, refuse("use `tso tenant move`", "tenant %d exists already, in group %d", tenant, owner)
+		}
+	}
+	if total > MaxTenants {
+		return nil, refuse("delete some, or start another cluster", "a cluster has %d tenants at most", MaxTenants)
+	}
+	expected := c.forecast()
+	for _, share := range c.deal(op) {
+		if expected.size(share.Group)+len(share.Tenants) > MaxGroupTenants {
+			return nil, groupFull(share.Group)
+		}
+	}
+	if op.To == 0 {
+		return nil, nil
+	}
+	op.Kind = Advance
+	return c.planAdvance(op), nil
+}
+
+func (c *Catalog) checkAssign(op Operation) *Error {
+	g := c.Groups[op.Groups[0]]
+	distinct := len(sortedSet(slices.Clone(op.Members)))
+	if distinct == 0 || distinct != len(op.Members) || distinct > ids.GroupSize || op.Members[0] != g.Members[0] {
+		return refuse("use `tso group handover` to change the primary",
+			"group %d needs up to %d different members, %s first", g.ID, ids.GroupSize, g.Members[0])
+	}
+	for _, member := range op.Members {
+		if c.Servers[member] == nil {
+			return refuse(seeStatus, "there is no server %q", member)
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) planMove(op Operation) []*Transfer {
+	if op.Kind == Delete {
+		op.Target = 0
+	}
+	return c.bySource(op, Operation{Target: op.Target})
+}
+
+// planAdvance gives a transfer even if the floor is high enough already: the primary may not have seen that floor, or the offset.
+func (c *Catalog) planAdvance(op Operation) []*Transfer { return c.bySource(op, Operation{To: op.To}) }
+
+// bySource returns a transfer like part for each group that has some of op's tenants, other than part's target.
+func (c *Catalog) bySource(op, part Operation) (transfers []*Transfer) {
+	tenants := map[ids.GroupID][]ids.TenantID{}
+	for _, tenant := range op.Tenants {
+		if owner := c.Owners[tenant]; owner != 0 && owner != part.Target {
+			tenants[owner] = append(tenants[owner], tenant)
+		}
+	}
+	for _, source := range slices.Sorted(maps.Keys(tenants)) {
+		part.Tenants = tenants[source]
+		transfers = append(transfers, op.from(source, part))
+	}
+	return transfers
+}
+
+func (c *Catalog) planSplit(op Operation) ([]*Transfer, *Error) {
+	if c.splitResult(op) != 0 {
+		return nil, nil
+	}
+	source := op.Groups[0]
+	for _, tenant := range op.Tenants {
+		if owner := c.Owners[tenant]; owner != source {
+			return nil, refuse("leave it out, or split that group", "tenant %d is in group %d, not in group %d", tenant, owner, source)
+		}
+	}
+	return []*Transfer{op.from(source, Operation{Tenants: op.Tenants, Groups: op.Groups})}, nil
+}
+
+// splitResult returns the group that this very split has made, or zero.
+func (c *Catalog) splitResult(op Operation) ids.GroupID {
+	g := c.GroupOf(op.Tenants[0])
+	if g == nil || g.SplitFrom != op.Groups[0] || slices.ContainsFunc(op.Tenants, func(t ids.TenantID) bool { return c.Owners[t] != g.ID }) {
+		return 0
+	}
+	return g.ID
+}
+
+func (c *Catalog) planMerge(op Operation) (transfers []*Transfer, _ *Error) {
+	for _, source := range op.Groups {
+		if source == op.Target {
+			return nil, refuse("leave it out of the sources", "group %d cannot be merged into itself", source)
+		}
+		if c.Groups[source] != nil {
+			transfers = append(transfers, op.from(source, Operation{Groups: []ids.GroupID{source}, Target: op.Target}))
+		}
+	}
+	return transfers, nil
+}
+
+func (c *Catalog) planHandover(op Operation) (transfers []*Transfer, _ *Error) {
+	for _, id := range op.Groups {
+		if c.Groups[id].Primary != op.Server {
+			transfers = append(transfers, op.from(id, Operation{Groups: []ids.GroupID{id}, Server: op.Server}))
+		}
+	}
+	switch s := c.Servers[op.Server]; {
+	case s.State != Live:
+		return nil, refuse("start it, or choose another", "server %s is not alive", s.Address)
+	case op.shuns(s):
+		return nil, refuse("choose another", "server %s is drained", s.Address)
+	}
+	return transfers, nil
+}
+
+// shuns reports whether a handover to s would be the balancer undoing an operator's drain.
+func (op Operation) shuns(s *Server) bool { return s.Draining && op.Automatic && !op.Force }
+
+// planDrain plans for as many of a server's groups as one command may change. If that is not all, the drain ends Busy, and is repeated.
+func (c *Catalog) planDrain(op Operation) (transfers []*Transfer, _ *Error) {
+	groups := op.Groups
+	if len(groups) == 0 {
+		groups = slices.Sorted(maps.Keys(c.led[op.Server]))
+	}
+	for _, id := range groups[:min(len(groups), MaxCommandGroups)] {
+		if c.Groups[id].Primary == op.Server {
+			t := op.from(id, Operation{Groups: []ids.GroupID{id}, Server: op.Server})
+			t.Partial = len(groups) > MaxCommandGroups
+			transfers = append(transfers, t)
+		}
+	}
+	if len(transfers) > 0 && !c.anotherAvailable(op.Server) {
+		return nil, refuse("start another, or undrain one", "no server can take over from %s", op.Server)
+	}
+	return transfers, nil
+}
+
+func (c *Catalog) anotherAvailable(than ids.Address) bool {
+	for _, s := range c.Servers {
+		if s.Available() && s.Address != than {
+			return true
+		}
+	}
+	return false
+}
+
+// from returns the transfer that does one source's part of op.
+func (op Operation) from(source ids.GroupID, part Operation) *Transfer {
+	part.Kind, part.Force, part.Automatic, part.ID = op.Kind, op.Force, op.Automatic, op.ID
+	return &Transfer{Operation: part, Source: source}
+}

@@ -1,0 +1,281 @@
+package catalog
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+var seeds = flag.Uint64("seeds", 16, "how many random logs to try")
+
+func TestAnyLogKeepsEveryRule(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			a := &adversary{story: small(t), Rand: rand.New(rand.NewPCG(seed, 0))}
+			w := newWitness(a.story)
+			for range 400 {
+				w.commit(a.next())
+			}
+			w.everySubmissionEnds()
+		})
+	}
+}
+
+// adversary draws commands, sensible or not, and sends some of them late or again.
+type adversary struct {
+	*story
+	*rand.Rand
+	earlier []Command
+}
+
+func pick[T any](a *adversary, from []T) T { return from[a.IntN(len(from))] }
+
+func some[T any](a *adversary, draw func() T) (drawn []T) {
+	for range pick(a, []int{0, 1, 1, 1, 1, 1, 1, 2, 2, 3}) {
+		drawn = append(drawn, draw())
+	}
+	return drawn
+}
+
+func (a *adversary) address() ids.Address { return ids.Address(fmt.Sprint("s", 1+a.IntN(5))) }
+func (a *adversary) tenant() ids.TenantID { return ids.TenantID(1 + a.IntN(13)) }
+
+func (a *adversary) group() ids.GroupID {
+	if a.IntN(10) == 0 {
+		return ids.GroupID(a.Uint64N(uint64(a.LastGroup) + 2))
+	}
+	return pick(a, a.GroupsWhere(nil)).ID
+}
+
+func (a *adversary) incarnation(address ids.Address) ids.Incarnation {
+	if s := a.Servers[address]; s != nil {
+		return s.Incarnation
+	}
+	return 0
+}
+
+func (a *adversary) next() Command {
+	switch a.IntN(200) {
+	case 0:
+		a.now -= hour
+	case 1:
+		a.now += 2 * hour
+	case 2:
+		a.term = (a.Era + 1).FirstTerm()
+	default:
+		a.now += stamp.Timestamp(a.Uint64N(uint64(stamp.Second)))
+	}
+	if ids.EraOf(a.term) != a.Era && a.IntN(2) == 0 {
+		return Command{Restart: &Restart{}}
+	}
+	a.earlier = append(a.earlier, a.command())
+	cmd := a.earlier[len(a.earlier)-1]
+	if a.IntN(5) == 0 {
+		cmd = pick(a, a.earlier)
+	}
+	if cmd.Submit != nil {
+		a.drawn++
+		cmd.Submit = &Submit{Request: RequestID(a.drawn), Operations: cmd.Submit.Operations}
+	}
+	return cmd
+}
+
+func (a *adversary) command() Command {
+	victims := &Revocation{Incarnations: some(a, func() ids.Incarnation { return a.incarnation(a.address()) })}
+	switch n := a.IntN(100); {
+	case n < 2:
+		return Command{Revoking: victims}
+	case n < 12:
+		return Command{Revoked: victims}
+	case n < 15:
+		return Command{Adopt: &struct{}{}}
+	case n < 18:
+		return Command{Saved: &Saved{ByAll: a.Applied.Revision - ids.Revision(a.IntN(30)), ByHealthy: a.Applied.Revision}}
+	case n < 19:
+		return Command{Boot: &Boot{Member: "m1", Nonce: ids.Nonce(a.Uint64())}}
+	case n < 70:
+		return Command{Petition: a.petition()}
+	}
+	return Command{Submit: &Submit{Operations: some(a, a.operation)}}
+}
+
+func (a *adversary) petition() *Petition {
+	p := &Petition{Server: a.address()}
+	p.Incarnation = a.incarnation(p.Server)
+	if a.IntN(4) == 0 {
+		p.Incarnation, p.Register = ids.Incarnation(a.Uint64()), &Register{Zone: pick(a, zoned(1, 1, 1)), Seen: a.Changed}
+		return p
+	}
+	p.Leave = a.IntN(50) == 0
+	if a.IntN(2) == 0 {
+		p.Fenced = a.Applied.Revision - ids.Revision(a.IntN(3))
+	}
+	for _, g := range a.GroupsWhere(nil) {
+		if a.IntN(3) == 0 {
+			p.Raise = append(p.Raise, Raise{Group: g.ID, Epoch: g.Epoch - ids.Epoch(a.IntN(2)), Ceiling: g.Ceiling + stamp.Second})
+		}
+		if a.IntN(50) == 0 {
+			p.Claim = append(p.Claim, Claim{Group: g.ID, Epoch: g.Epoch})
+		}
+	}
+	return p
+}
+
+func (a *adversary) operation() Operation {
+	op := Operation{
+		Kind: pick(a, []Kind{Init, Create, Create, Pin, Unpin, Assign, Undrain, Undrain, Pause, Resume,
+			Move, Move, Move, Split, Split, Split, Merge, Merge, Handover, Handover, Drain, Advance, Advance, Delete}),
+		Tenants: some(a, a.tenant), Groups: some(a, a.group), Target: a.group(), Server: a.address(),
+		Members: some(a, a.address), To: pick(a, []stamp.Timestamp{0, a.now, a.now + hour}), Force: a.IntN(2) == 0, Automatic: a.IntN(4) == 0,
+	}
+	if op.Kind == Split && len(op.Tenants) > 0 {
+		op.Groups = []ids.GroupID{a.Owners[op.Tenants[0]]}
+	}
+	if op.is(Create, Drain) && a.IntN(2) == 0 {
+		op.Target, op.Groups = 0, nil
+	}
+	return op
+}
+
+// witness checks each entry from outside, knowing the rules but not how Apply keeps them.
+type witness struct {
+	*story
+	follower  View
+	issuers   map[ids.TenantID]issuer          // The last that any view allowed to serve.
+	past      map[ids.TenantID]stamp.Timestamp // The most that a tenant may have been given.
+	confirmed map[ids.Incarnation]ids.Revision
+	revoked   map[ids.Incarnation]bool
+	submitted []RequestID
+}
+
+// issuer is one allocator's right to serve a tenant, last shown at a revision.
+type issuer struct {
+	group       ids.GroupID
+	epoch       ids.Epoch
+	incarnation ids.Incarnation
+	shown       ids.Revision
+}
+
+func newWitness(s *story) *witness {
+	w := &witness{story: s, follower: NewView(), issuers: map[ids.TenantID]issuer{}, past: map[ids.TenantID]stamp.Timestamp{},
+		confirmed: map[ids.Incarnation]ids.Revision{}, revoked: map[ids.Incarnation]bool{}}
+	w.follower.Follow(s.Whole())
+	w.fenceThenCarry()
+	return w
+}
+
+func (w *witness) demand(ok bool, format string, args ...any) {
+	if !ok {
+		w.t.Helper()
+		w.t.Fatalf("at revision %d: %s", w.Applied.Revision, fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *witness) commit(cmd Command) {
+	twin, err := Load(w.Snapshot())
+	w.demand(err == nil, "the snapshot does not load: %v", err)
+	before := twin.Whole()
+
+	result := w.story.commit(cmd)
+	cmd.Time = w.now
+	twinResult := twin.Apply(w.Applied, &cmd)
+	w.demand(bytes.Equal(twin.Snapshot(), w.Snapshot()) && bytes.Equal(codec.Encode(twinResult), codec.Encode(result)),
+		"a member that loaded a snapshot parted from the others on %s", show(cmd))
+
+	if cmd.Submit != nil && !w.Restarting() {
+		w.submitted = append(w.submitted, cmd.Submit.Request)
+	}
+	if p := cmd.Petition; p != nil {
+		w.confirmed[p.Incarnation] = max(w.confirmed[p.Incarnation], p.Fenced)
+	}
+	for tenant, i := range w.issuers {
+		for _, raise := range result.Raised {
+			if raise.Group == i.group && raise.Epoch == i.epoch {
+				w.past[tenant] = max(w.past[tenant], raise.Ceiling+w.offset(tenant))
+			}
+		}
+	}
+	w.nothingGoesBack(before)
+	w.fenceThenCarry()
+	w.followerAgrees(result.Delta)
+}
+
+func (w *witness) offset(tenant ids.TenantID) stamp.Timestamp {
+	offset, _ := w.OffsetOf(tenant)
+	return offset
+}
+
+func (w *witness) nothingGoesBack(before *Delta) {
+	for _, old := range before.Offsets {
+		now := w.Offsets[old.Tenant]
+		w.demand(now.InUse >= old.InUse && max(now.InUse, now.Announced) >= old.Announced, "the offset of tenant %d went back", old.Tenant)
+	}
+	for _, old := range before.Groups {
+		g := w.Groups[old.ID]
+		w.demand(g == nil || g.Floor >= old.Floor && g.Ceiling >= old.Ceiling && g.Epoch >= old.Epoch, "group %d went back", old.ID)
+	}
+	for _, s := range w.Servers {
+		w.demand(s.State == Revoked || !w.revoked[s.Incarnation], "%s came back from being revoked", s.Address)
+		w.revoked[s.Incarnation] = s.State == Revoked
+	}
+}
+
+func (w *witness) fenceThenCarry() {
+	for tenant, old := range w.issuers {
+		if g := w.GroupOf(tenant); g == nil || g.ID != old.group || g.Epoch != old.epoch {
+			w.demand(w.revoked[old.incarnation] || w.confirmed[old.incarnation] > old.shown,
+				"tenant %d left group %d, whose primary may still serve it", tenant, old.group)
+			delete(w.issuers, tenant)
+		}
+	}
+	for tenant := range w.Owners {
+		g := w.GroupOf(tenant)
+		if g.Primary == "" || g.Seal.Covers(tenant) {
+			continue
+		}
+		_, same := w.issuers[tenant]
+		w.demand(same || w.least(tenant) >= w.past[tenant], "tenant %d could go backward in group %d", tenant, g.ID)
+		w.issuers[tenant] = issuer{g.ID, g.Epoch, w.Servers[g.Primary].Incarnation, w.Applied.Revision}
+		w.past[tenant] = max(w.past[tenant], g.Ceiling+w.offset(tenant))
+	}
+}
+
+func (w *witness) followerAgrees(d *Delta) {
+	if d != nil {
+		var sent Delta
+		w.demand(codec.Decode(codec.Encode(d), &sent) == nil && w.follower.Follow(&sent), "the delta does not follow the last")
+		w.demand(!w.follower.Follow(&sent), "a delta was followed twice")
+	}
+	whole := NewView()
+	whole.Follow(w.Whole())
+	for id, g := range w.follower.Groups {
+		if current := whole.Groups[id]; current != nil && g.Floor < g.Ceiling && g.Ceiling < current.Ceiling {
+			current.Ceiling = g.Ceiling // Routine raises are not sent.
+		}
+	}
+	w.demand(bytes.Equal(codec.Encode(w.follower), codec.Encode(whole)), "following deltas gave a view other than the whole")
+}
+
+func (w *witness) everySubmissionEnds() {
+	w.newEraIfBegun()
+	w.settle()
+	w.wait(10 * hour) // Longer than the clocks have been set back.
+	w.settle()
+	w.demand(len(w.Transfers) == 0, "transfers are stuck: %s", show(w.Transfers))
+	for _, request := range w.submitted {
+		w.outcome(request)
+	}
+}
+
+func (w *witness) newEraIfBegun() {
+	if ids.EraOf(w.term) != w.Era {
+		w.newEra()
+	}
+}

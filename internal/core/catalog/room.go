@@ -1,0 +1,83 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// A command is accepted only if there is room for it after every transfer in the queue. So no transfer
+// finds its room taken, which would leave a command of several transfers half done.
+
+// forecast is the most that the catalog can hold once some transfers have been carried. It does not
+// count tenants that leave a group, since their transfer may yet fail.
+type forecast struct {
+	catalog  *Catalog
+	groups   int
+	arriving map[ids.GroupID]int
+	merging  map[ids.GroupID]bool // The sources of merges. Their sizes have been counted, so they must not grow.
+}
+
+// forecast returns the forecast for the transfers in the queue.
+func (c *Catalog) forecast() *forecast {
+	f := &forecast{catalog: c, groups: len(c.Groups), arriving: map[ids.GroupID]int{}, merging: map[ids.GroupID]bool{}}
+	for _, t := range c.Transfers {
+		f.add(t)
+	}
+	return f
+}
+
+// add must be given transfers in the queue's order. Those into a merge's source come before that merge; see checkConflicts.
+func (f *forecast) add(t *Transfer) {
+	switch t.Kind {
+	case Split:
+		f.groups++
+	case Move:
+		f.arriving[t.Target] += len(t.Tenants)
+	case Merge:
+		f.arriving[t.Target] += f.size(t.Source)
+		f.merging[t.Source] = true
+	}
+}
+
+func (f *forecast) size(id ids.GroupID) int { return len(f.catalog.tenants[id]) + f.arriving[id] }
+
+// smallestGroups returns up to n groups that may be given new tenants, by size and then by ID.
+func (f *forecast) smallestGroups(n int) (smallest []ids.GroupID) {
+	bySize := map[int][]ids.GroupID{}
+	for id := range f.catalog.Groups {
+		if size := f.size(id); !f.merging[id] {
+			bySize[size] = append(bySize[size], id)
+		}
+	}
+	for _, size := range slices.Sorted(maps.Keys(bySize)) {
+		if len(smallest) >= n {
+			break
+		}
+		smallest = append(smallest, sortedSet(bySize[size])...)
+	}
+	return smallest[:min(n, len(smallest))]
+}
+
+// checkRoom refuses one command's transfers if they could make a group too large, or the groups too many.
+func (c *Catalog) checkRoom(transfers []*Transfer) *Error {
+	if len(transfers) == 0 || !transfers[0].is(Split, Move, Merge) {
+		return nil
+	}
+	expected := c.forecast()
+	for _, t := range transfers {
+		expected.add(t)
+	}
+	switch t := transfers[0]; {
+	case t.Kind == Split && expected.groups > MaxGroups:
+		return refuse("merge some first", "a cluster has %d groups at most", MaxGroups)
+	case expected.size(t.Target) > MaxGroupTenants:
+		return groupFull(t.Target)
+	}
+	return nil
+}
+
+func groupFull(id ids.GroupID) *Error {
+	return refuse("split it, or choose another", "group %d would have over %d tenants, which is the most that a group can have", id, MaxGroupTenants)
+}

@@ -1,0 +1,159 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// forgetAfter is how long a revoked server stays in the catalog, for operators to see.
+const forgetAfter = 3600 * stamp.Second
+
+func (c *Catalog) petition(p *Petition) {
+	if p.Register != nil {
+		c.register(p.Server, p.Incarnation, p.Register)
+		return
+	}
+	s := c.Incarnation(p.Server, p.Incarnation)
+	if s == nil || s.State == Revoked {
+		return
+	}
+	switch {
+	case p.Leave:
+		c.revoke(s)
+		c.failOver(c.anyServer(), s)
+	case p.Fenced != 0:
+		c.fence(s, p.Fenced)
+	}
+	c.raise(s, p.Raise)
+	c.claim(s, p.Claim)
+}
+
+// CanRegister reports whether Apply would accept a registration.
+func (c *Catalog) CanRegister(address ids.Address, incarnation ids.Incarnation, r *Register) bool {
+	if incarnation == 0 || address == "" || max(len(address), len(r.Zone)) > ids.MaxNameBytes || ids.EraOf(r.Seen.Term) != c.Era {
+		return false
+	}
+	if old := c.Servers[address]; old != nil {
+		return old.State == Revoked && old.Incarnation != incarnation && r.Seen.Revision >= old.Revision
+	}
+	return r.Seen.Revision >= c.Forgotten && len(c.Servers) < ids.MaxServers
+}
+
+func (c *Catalog) register(address ids.Address, incarnation ids.Incarnation, r *Register) {
+	if !c.CanRegister(address, incarnation, r) {
+		return
+	}
+	s := &Server{Address: address, Zone: r.Zone, Incarnation: incarnation, Lease: r.Lease, State: Live, Since: c.Time}
+	if old := c.Servers[address]; old != nil {
+		s.Flaps = old.Flaps
+	}
+	c.Servers[address] = s
+	c.changedServer(s)
+	// It takes back only its own groups. After a blackout, the first server up would otherwise take three shares.
+	for _, g := range c.ledBy(s) {
+		assert.That(g.Primary == "", "a revoked server was still a primary")
+		c.promote(g, address)
+	}
+}
+
+func (c *Catalog) raise(s *Server, wanted []Raise) {
+	for _, want := range wanted {
+		g := c.Groups[want.Group]
+		if g == nil || g.Primary != s.Address || g.Epoch != want.Epoch {
+			continue
+		}
+		c.raiseCeiling(g, min(want.Ceiling, g.Ceiling+Lead))
+		c.change.raised = append(c.change.raised, Raise{Group: g.ID, Epoch: g.Epoch, Ceiling: g.Ceiling})
+	}
+}
+
+// claim starts the handovers that a standby asks for. Their tenants are waiting, so they go to the front of the queue.
+func (c *Catalog) claim(s *Server, claims []Claim) {
+	if len(claims) == 0 || s.State != Live {
+		return
+	}
+	handingOver := map[ids.GroupID]bool{} // Only another handover makes a claim needless. Other transfers may wait for long.
+	for _, t := range c.Transfers {
+		handingOver[t.Source] = handingOver[t.Source] || t.Kind == Handover
+	}
+	var handovers []*Transfer
+	for _, claim := range claims {
+		g := c.Groups[claim.Group]
+		if g == nil || g.Epoch != claim.Epoch || g.Primary == s.Address || !slices.Contains(g.Members, s.Address) || handingOver[g.ID] {
+			continue
+		}
+		if len(c.Transfers)+len(handovers) >= maxTransfers+maxClaims {
+			break // The standby will ask again.
+		}
+		// The primary looks well to the balancer, which would hand the group straight back.
+		if primary := c.Servers[g.Primary]; primary != nil && (primary.Flaps == 0 || primary.Steady(c.Time)) {
+			c.flap(primary)
+		}
+		op := Operation{Kind: Handover, Groups: []ids.GroupID{g.ID}, Server: s.Address, Force: true, Automatic: true}
+		handovers, handingOver[g.ID] = append(handovers, &Transfer{Operation: op, Source: g.ID, Queued: c.Time}), true
+	}
+	c.Transfers = append(handovers, c.Transfers...)
+}
+
+func (c *Catalog) named(incarnations []ids.Incarnation, state ServerState) []*Server {
+	return c.ServersWhere(func(s *Server) bool { return s.State == state && slices.Contains(incarnations, s.Incarnation) })
+}
+
+func (c *Catalog) beginRevoking(incarnations []ids.Incarnation) {
+	for _, s := range c.named(incarnations, Live) {
+		s.State = Revoking
+		c.changedServer(s)
+	}
+}
+
+// finishRevoking trusts the leader, which has heard from a majority that their promises have run out.
+func (c *Catalog) finishRevoking(incarnations []ids.Incarnation) {
+	revoked := c.named(incarnations, Revoking)
+	for _, s := range revoked {
+		c.flap(s)
+		c.revoke(s)
+	}
+	c.failOver(membersOnly, revoked...)
+}
+
+// flap counts a failure against a server, which must now prove Steady again.
+func (c *Catalog) flap(s *Server) {
+	if c.Time.Past(s.Since) > flapsExpire {
+		s.Flaps = 0
+	}
+	s.Flaps, s.Since = min(s.Flaps+1, maxFlaps), c.Time
+	c.changedServer(s)
+}
+
+func (c *Catalog) revoke(s *Server) {
+	s.State, s.Since, s.Draining = Revoked, c.Time, false
+	c.changedServer(s)
+}
+
+// failOver replaces servers that have just been revoked, and drops the records of servers long gone.
+func (c *Catalog) failOver(among candidates, revoked ...*Server) {
+	orphans := slices.DeleteFunc(c.ledBy(revoked...), func(g *Group) bool { return g.Primary == "" })
+	for _, g := range orphans {
+		g.Primary = ""
+		c.changedGroup(g)
+	}
+	c.elect(orphans, among)
+	for _, s := range c.ServersWhere(func(s *Server) bool { return s.LongGone(c.Time) }) {
+		c.changedServer(s)
+		delete(c.Servers, s.Address)
+		c.Forgotten = c.Applied.Revision
+	}
+}
+
+// LongGone reports whether nobody need be told of the server any more.
+func (s *Server) LongGone(now stamp.Timestamp) bool {
+	return s.State == Revoked && now.Past(s.Since) > forgetAfter
+}
+
+// Vacant returns the groups that have no primary.
+func (c *Catalog) Vacant() []*Group {
+	return c.GroupsWhere(func(g *Group) bool { return g.Primary == "" })
+}

@@ -1,0 +1,275 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+const (
+	hour = 3600 * stamp.Second
+	dawn = 1_800_000_000 * stamp.Second // When every story begins.
+)
+
+// story is a catalog with a log in front of it, and the verbs to tell what happens.
+type story struct {
+	*Catalog
+	t        testing.TB
+	now      stamp.Timestamp
+	term     uint64
+	drawn    uint64 // The last incarnation or request ID.
+	outcomes map[RequestID][]Outcome
+
+	// apply, if set, takes the place of Apply and Verify. A large catalog is too slow to verify after every entry.
+	apply func(ids.Position, *Command) Result
+}
+
+// formed returns a cluster with one server in each zone given, named s1, s2 and so on.
+func formed(t testing.TB, zones ...string) *story {
+	s := &story{Catalog: New(), t: t, now: dawn, term: 1, outcomes: map[RequestID][]Outcome{}}
+	s.commit(Command{Restart: &Restart{Cluster: 7, Peers: []ids.Address{"m1", "m2", "m3"}}})
+	for i, zone := range zones {
+		s.register(ids.Address(fmt.Sprint("s", i+1)), zone)
+	}
+	return s
+}
+
+// small returns four servers and four groups. Group g has primary sg, and tenants g, g+4 and g+8.
+// Group 1's ceiling is at the horizon, since ceilings that agree would hide a dropped one. Tenant 1 is an hour ahead.
+func small(t testing.TB) *story {
+	s := formed(t, "", "", "", "")
+	s.do(Operation{Kind: Init, Initial: Initial{Groups: 4, Tenants: 12}})
+	s.do(Operation{Kind: Advance, Tenants: []ids.TenantID{1}, To: dawn + hour})
+	s.countFlatOut(1)
+	return s
+}
+
+// commit applies cmd as a store member would: after a trip through the log's encoding.
+func (s *story) commit(cmd Command) Result {
+	s.t.Helper()
+	cmd.Time = s.now
+	var logged Command
+	if err := codec.Decode(codec.Encode(cmd), &logged); err != nil {
+		s.t.Fatal(err)
+	}
+	apply := s.applyAndVerify
+	if s.apply != nil {
+		apply = s.apply
+	}
+	result := apply(ids.Position{Term: s.term, Revision: s.Applied.Revision + 1}, &logged)
+	for _, outcome := range result.Outcomes {
+		s.outcomes[outcome.Request] = append(s.outcomes[outcome.Request], outcome)
+	}
+	return result
+}
+
+func (s *story) applyAndVerify(at ids.Position, cmd *Command) Result {
+	s.t.Helper()
+	result := s.Apply(at, cmd)
+	if err := s.Verify(); err != nil {
+		s.t.Fatalf("after %s: %v", show(cmd), err)
+	}
+	return result
+}
+
+func (s *story) register(address ids.Address, zone string) {
+	s.drawn++
+	s.commit(Command{Petition: &Petition{Server: address, Incarnation: ids.Incarnation(s.drawn),
+		Register: &Register{Zone: zone, Seen: s.Changed, Lease: time.Second}}})
+}
+
+// from commits a petition of the incarnation that is now at an address.
+func (s *story) from(address ids.Address, p Petition) Result {
+	p.Server, p.Incarnation = address, s.Servers[address].Incarnation
+	return s.commit(Command{Petition: &p})
+}
+
+func (s *story) confirm(address ids.Address) { s.from(address, Petition{Fenced: s.Changed.Revision}) }
+
+func (s *story) revocation(addresses []ids.Address) *Revocation {
+	r := &Revocation{}
+	for _, address := range addresses {
+		r.Incarnations = append(r.Incarnations, s.Servers[address].Incarnation)
+	}
+	return r
+}
+
+func (s *story) suspect(addresses ...ids.Address) {
+	s.commit(Command{Revoking: s.revocation(addresses)})
+}
+
+func (s *story) kill(addresses ...ids.Address) {
+	s.suspect(addresses...)
+	s.commit(Command{Revoked: s.revocation(addresses)})
+}
+
+func (s *story) wait(d stamp.Timestamp) {
+	s.now += d
+	s.commit(Command{Elapsed: d})
+}
+
+func (s *story) newEra() {
+	s.term = (s.Era + 1).FirstTerm()
+	s.commit(Command{Restart: &Restart{}})
+}
+
+func (s *story) ask(ops ...Operation) RequestID {
+	s.drawn++
+	s.commit(Command{Submit: &Submit{Request: RequestID(s.drawn), Operations: ops}})
+	return RequestID(s.drawn)
+}
+
+// allSave says that every store member has saved all entries so far.
+func (s *story) allSave() { s.commit(Command{Saved: &Saved{ByAll: s.Applied.Revision}}) }
+
+// countFlatOut has a group's primary ask for the highest ceiling that it can get.
+func (s *story) countFlatOut(id ids.GroupID) {
+	if g := s.Groups[id]; g.Primary != "" {
+		s.from(g.Primary, Petition{Raise: []Raise{{Group: id, Epoch: g.Epoch, Ceiling: stamp.Max}}})
+	}
+}
+
+// settle plays a healthy cluster until no transfer moves.
+func (s *story) settle() {
+	for before := (ids.Position{}); (len(s.Transfers) > 0 || s.HasAnnouncements()) && before != s.Changed; {
+		before = s.Changed
+		s.allSave()
+		fencing := map[ids.Address]bool{}
+		for _, t := range s.Transfers {
+			if t.Sealed != 0 {
+				fencing[s.Groups[t.Source].Primary] = true
+			}
+		}
+		for _, address := range slices.Sorted(maps.Keys(fencing)) {
+			s.confirm(address)
+		}
+	}
+}
+
+func (s *story) outcome(request RequestID) Outcome {
+	s.t.Helper()
+	if len(s.outcomes[request]) != 1 {
+		s.t.Fatalf("the request had outcomes %s; want exactly one", show(s.outcomes[request]))
+	}
+	return s.outcomes[request][0]
+}
+
+func (s *story) succeeded(request RequestID) Outcome {
+	s.t.Helper()
+	outcome := s.outcome(request)
+	if outcome.Err != nil {
+		s.t.Fatalf("the request failed: %v", outcome.Err)
+	}
+	return outcome
+}
+
+// do sees one operation through.
+func (s *story) do(op Operation) Outcome {
+	s.t.Helper()
+	return s.succeeded(s.insist(op))
+}
+
+// insist repeats an operation for as long as it is Busy, as a member's shell does, and returns the last request.
+func (s *story) insist(op Operation) (request RequestID) {
+	s.t.Helper()
+	for range 100 {
+		request = s.ask(op)
+		s.settle()
+		if !s.isBusy(request) {
+			break
+		}
+	}
+	return request
+}
+
+func (s *story) isBusy(request RequestID) bool {
+	outcomes := s.outcomes[request]
+	return len(outcomes) == 1 && outcomes[0].Err != nil && outcomes[0].Err.Busy
+}
+
+// least returns the value that a tenant's next timestamp must exceed.
+func (s *story) least(tenant ids.TenantID) stamp.Timestamp {
+	offset, _ := s.OffsetOf(tenant)
+	return s.GroupOf(tenant).Floor + offset
+}
+
+// servedAbove demands that a tenant is being served by a group, and only above past.
+func (s *story) servedAbove(tenant ids.TenantID, group ids.GroupID, past stamp.Timestamp) {
+	s.t.Helper()
+	switch g := s.GroupOf(tenant); {
+	case g == nil || g.ID != group || g.Primary == "" || g.Seal.Covers(tenant):
+		s.t.Fatalf("tenant %d is in %s; want it served by group %d", tenant, show(g), group)
+	case g.Floor < past:
+		s.t.Fatalf("tenant %d could go backward: its floor is %d, and it may have had %d", tenant, g.Floor, past)
+	}
+}
+
+func (s *story) sealedIn(tenant ids.TenantID, group ids.GroupID) {
+	s.t.Helper()
+	if g := s.GroupOf(tenant); g.ID != group || !g.Seal.Covers(tenant) {
+		s.t.Fatalf("tenant %d is in %s; want it sealed in group %d", tenant, show(g), group)
+	}
+}
+
+// unchangedBy demands that act leaves all as it was, but for the position in the log.
+func (s *story) unchangedBy(what string, act func()) {
+	s.t.Helper()
+	before, at := s.Snapshot(), s.Applied
+	act()
+	after := *s.Catalog
+	after.Applied = at
+	if !bytes.Equal(before, after.Snapshot()) {
+		s.t.Fatalf("%s changed the catalog", what)
+	}
+}
+
+func move(to ids.GroupID, tenants ...ids.TenantID) Operation {
+	return Operation{Kind: Move, Tenants: tenants, Target: to}
+}
+
+func merge(into ids.GroupID, sources ...ids.GroupID) Operation {
+	return Operation{Kind: Merge, Groups: sources, Target: into}
+}
+
+func split(group ids.GroupID, tenants ...ids.TenantID) Operation {
+	return Operation{Kind: Split, Groups: []ids.GroupID{group}, Tenants: tenants}
+}
+
+func handover(to ids.Address, groups ...ids.GroupID) Operation {
+	return Operation{Kind: Handover, Groups: groups, Server: to}
+}
+
+func remove(tenants ...ids.TenantID) Operation { return Operation{Kind: Delete, Tenants: tenants} }
+
+func create(in ids.GroupID, tenants ...ids.TenantID) Operation {
+	return Operation{Kind: Create, Tenants: tenants, Target: in}
+}
+
+func forced(op Operation) Operation {
+	op.Force = true
+	return op
+}
+
+func advance(tenant ids.TenantID, to stamp.Timestamp) Operation {
+	return Operation{Kind: Advance, Tenants: []ids.TenantID{tenant}, To: to}
+}
+
+func zoned(counts ...int) (zones []string) {
+	for zone, count := range counts {
+		zones = append(zones, slices.Repeat([]string{fmt.Sprint("z", zone)}, count)...)
+	}
+	return zones
+}
+
+func show(v any) string {
+	text, _ := json.Marshal(v)
+	return string(text)
+}

@@ -1,0 +1,247 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// transferPatience is how long a transfer waits for its destination before it is dropped.
+const transferPatience = 30 * stamp.Second
+
+// Transfer gives tenants a new issuer, in three steps:
+//
+//	seal   the source must stop serving them, and so must any successor
+//	fence  its primary confirms that it has, or is revoked
+//	carry  one entry reassigns them, above the source's ceiling
+//
+// The catalog takes each step itself as soon as it can, so a transfer needs no
+// one's attention and outlives any leader.
+type Transfer struct {
+	Operation `cbor:"1,keyasint"` // Narrowed to this source.
+	Source    ids.GroupID         `cbor:"2,keyasint"`
+
+	Request RequestID       `cbor:"3,keyasint,omitempty"`
+	Queued  stamp.Timestamp `cbor:"5,keyasint"`
+	Sealed  ids.Revision    `cbor:"6,keyasint,omitempty"` // Zero while it is queued.
+	// Partial says that its command needs more transfers than it could queue at once.
+	Partial bool `cbor:"7,keyasint,omitempty"`
+
+	// These last only for the entry being applied.
+	confirmed, ended bool
+}
+
+// Merged remembers where a merged group went.
+type Merged struct {
+	_              struct{} `cbor:",toarray"`
+	Source, Target ids.GroupID
+}
+
+func (c *Catalog) fence(s *Server, upTo ids.Revision) {
+	for _, t := range c.Transfers {
+		if t.Sealed != 0 && t.Sealed <= upTo && c.Groups[t.Source].Primary == s.Address {
+			t.confirmed = true
+		}
+	}
+}
+
+// advanceTransfers takes every step that can be taken now.
+func (c *Catalog) advanceTransfers() {
+	for moved := len(c.Transfers) > 0; moved; {
+		c.carryFenced()
+		moved = c.sealQueued()
+	}
+}
+
+// fenced reports whether the source can no longer issue to the sealed tenants.
+// A primary named since the seal has never known the group without it.
+func (c *Catalog) fenced(t *Transfer) bool {
+	source := c.Groups[t.Source]
+	return t.confirmed || source.Primary == "" || source.Promoted >= t.Sealed
+}
+
+// welcome reports whether the transfer's tenants would be served where they are going.
+func (c *Catalog) welcome(t *Transfer) bool {
+	live := func(a ids.Address) bool { return c.Servers[a] != nil && c.Servers[a].State == Live }
+	switch t.Kind {
+	case Move, Merge:
+		return c.Groups[t.Target] != nil && live(c.Groups[t.Target].Primary)
+	case Handover:
+		return live(t.Server) && !t.shuns(c.Servers[t.Server])
+	case Drain:
+		return c.anotherAvailable(t.Server)
+	}
+	return true
+}
+
+func (c *Catalog) carryFenced() {
+	for _, t := range c.Transfers {
+		switch {
+		case t.Sealed == 0:
+		case !c.welcome(t):
+			c.unseal(t) // The source serves again while the transfer waits.
+		case c.fenced(t):
+			c.carry(t)
+		}
+	}
+	c.dropEnded()
+}
+
+// sealQueued seals the transfers whose turn has come, until maxWork is under way, and reports
+// whether any changed. A source has one transfer at a time; a target may have many.
+func (c *Catalog) sealQueued() (moved bool) {
+	sources, targets, sealedWork := map[ids.GroupID]bool{}, map[ids.GroupID]bool{}, 0
+	reserve := func(t *Transfer) { sources[t.Source], targets[t.Target] = true, true }
+	for _, t := range c.Transfers {
+		if t.Sealed != 0 {
+			reserve(t)
+			sealedWork += c.workOf(t)
+		}
+	}
+	for _, t := range c.Transfers {
+		if sealedWork+c.change.work >= maxWork {
+			break
+		}
+		switch {
+		case t.Sealed != 0:
+		case sources[t.Source] || targets[t.Source] || sources[t.Target]:
+			reserve(t) // It keeps its place in the queue.
+		case c.Groups[t.Target] != nil && !c.welcome(t) && c.Time.Past(t.Queued) <= transferPatience:
+			// Its target is between primaries. It lets other transfers go first.
+		default:
+			c.change.work += c.workOf(t)
+			c.begin(t)
+			if t.Sealed != 0 {
+				reserve(t)
+			}
+			moved = true
+		}
+	}
+	c.dropEnded()
+	return moved
+}
+
+// workOf estimates the work of carrying a transfer; see maxWork.
+func (c *Catalog) workOf(t *Transfer) int {
+	copying := (len(c.tenants[t.Source]) + len(c.tenants[t.Target])) / copiesPerWork
+	switch {
+	case t.Kind == Drain:
+		return groupWork + len(c.Servers) // Any of them may be the successor.
+	case t.Kind == Merge:
+		return groupWork + len(c.tenants[t.Source]) + copying
+	case len(t.Tenants) > 0:
+		return groupWork + len(t.Tenants) + copying
+	}
+	return groupWork
+}
+
+// begin seals a transfer whose turn has come. Other transfers may have overtaken it in the queue,
+// so it is planned again first, and may end, or go back to the queue with another source.
+func (c *Catalog) begin(t *Transfer) {
+	if t.Kind == Drain && c.Groups[t.Source] == nil {
+		c.end(t, Outcome{}) // The group was merged away, which serves as well.
+		return
+	}
+	needed, err := c.planTransfers(t.Operation)
+	// No other command can name its tenants, so they are still together: only a merge can have moved them.
+	assert.That(len(needed) <= 1, "a queued transfer's tenants were parted")
+	switch {
+	case len(needed) == 0:
+		c.end(t, Outcome{Err: err})
+	case !c.welcome(t):
+		c.end(t, Outcome{Err: refuse("check `tso status`, then retry", "the %s of group %d found no live server to go to", t.Kind, t.Source)})
+	case needed[0].Source != t.Source:
+		t.Source = needed[0].Source
+	default:
+		c.seal(t)
+	}
+}
+
+func (c *Catalog) seal(t *Transfer) {
+	source := c.Groups[t.Source]
+	assert.That(source.Seal.Revision == 0, "sealed a group twice")
+	t.Sealed = c.Applied.Revision
+	source.Seal = Seal{Revision: t.Sealed, Tenants: t.Tenants}
+	c.changedGroup(source)
+}
+
+func (c *Catalog) unseal(t *Transfer) {
+	source := c.Groups[t.Source]
+	t.Sealed, t.confirmed, source.Seal = 0, false, Seal{}
+	c.changedGroup(source)
+}
+
+func (c *Catalog) carry(t *Transfer) {
+	assert.That(c.fenced(t), "carried from a source that can still issue")
+	c.unseal(t)
+	source := c.Groups[t.Source]
+	target := source
+	switch t.Kind {
+	case Move:
+		target = c.Groups[t.Target]
+		c.absorb(target, source, t.Tenants)
+	case Merge:
+		target = c.Groups[t.Target]
+		c.absorb(target, source, c.tenants[source.ID])
+		c.remove(source, target)
+	case Split:
+		target = c.newGroup(source.Members, source.Primary)
+		target.SplitFrom = source.ID
+		c.absorb(target, source, t.Tenants)
+	case Handover:
+		c.promote(source, t.Server)
+	case Drain:
+		if source.Primary == t.Server {
+			c.promote(source, c.drainSuccessor(source).Address)
+		}
+	case Advance:
+		c.liftAbove(source, t.Tenants, t.To)
+	case Delete:
+		c.Watermark = max(c.Watermark, source.Ceiling)
+		c.reassign(t.Tenants, source.ID, 0)
+	}
+	if !t.Automatic {
+		source.Touched, target.Touched = c.Time, c.Time
+	}
+	c.end(t, Outcome{})
+}
+
+// drainSuccessor lists all servers, which is slow in a large fleet, only if no standby will do.
+func (c *Catalog) drainSuccessor(g *Group) *Server {
+	if standby := c.heir(g, membersOnly); standby.Available() {
+		return standby
+	}
+	return c.heir(g, c.anyServer())
+}
+
+func (c *Catalog) absorb(target, source *Group, tenants []ids.TenantID) {
+	c.lift(target, source.Ceiling)
+	c.reassign(tenants, source.ID, target.ID)
+}
+
+func (c *Catalog) remove(source, into *Group) {
+	c.unlist(source)
+	delete(c.Groups, source.ID)
+	delete(c.tenants, source.ID)
+	c.Merges = append(c.Merges[max(0, len(c.Merges)+1-maxMerges):], Merged{Source: source.ID, Target: into.ID})
+}
+
+func (c *Catalog) end(t *Transfer, outcome Outcome) {
+	t.ended, outcome.Request = true, t.Request
+	if t.Kind == Split && outcome.Err == nil {
+		outcome.Group = c.splitResult(t.Operation)
+	}
+	if t.Partial && outcome.Err == nil && !c.unfinished(t.Request) {
+		outcome.Err = busy("server %s still has groups", t.Server)
+	}
+	c.conclude(outcome, t.ID)
+}
+
+func (c *Catalog) dropEnded() {
+	c.Transfers = slices.DeleteFunc(c.Transfers, func(t *Transfer) bool { return t.ended })
+	if len(c.Transfers) == 0 {
+		c.Transfers = nil // So that equal catalogs encode equally.
+	}
+}

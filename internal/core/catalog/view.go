@@ -1,0 +1,155 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// View is the part of the catalog that says who owns what. Every server keeps
+// one, from deltas. Its ceilings may be stale, which is safe: they are too low.
+type View struct {
+	Cluster ids.ClusterID
+	Peers   []ids.Address // The store's members, sorted. Fixed when the cluster forms.
+	Changed ids.Position  // The last entry that changed the view.
+	Servers map[ids.Address]*Server
+	Groups  map[ids.GroupID]*Group
+	Owners  map[ids.TenantID]ids.GroupID
+
+	Offsets     map[ids.TenantID]Offset // Of the tenants that have been advanced; see offsets.go.
+	LeastOffset stamp.Timestamp         // Of every tenant. Only a restore sets it.
+}
+
+// NewView returns a view of nothing.
+func NewView() View {
+	return View{
+		Servers: map[ids.Address]*Server{},
+		Groups:  map[ids.GroupID]*Group{},
+		Owners:  map[ids.TenantID]ids.GroupID{},
+		Offsets: map[ids.TenantID]Offset{},
+	}
+}
+
+// GroupOf returns the group that owns a tenant, or nil.
+func (v *View) GroupOf(tenant ids.TenantID) *Group { return v.Groups[v.Owners[tenant]] }
+
+// Incarnation returns the record of one incarnation, or nil if another has its address.
+func (v *View) Incarnation(address ids.Address, incarnation ids.Incarnation) *Server {
+	if s := v.Servers[address]; s != nil && s.Incarnation == incarnation {
+		return s
+	}
+	return nil
+}
+
+// GroupsWhere returns the groups that match, by ID. A nil match takes all.
+func (v *View) GroupsWhere(match func(*Group) bool) []*Group {
+	return sortedWhere(v.Groups, match, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// ServersWhere returns the servers that match, by address. A nil match takes all.
+func (v *View) ServersWhere(match func(*Server) bool) []*Server {
+	return sortedWhere(v.Servers, match, func(a, b *Server) int { return cmp.Compare(a.Address, b.Address) })
+}
+
+// sortedWhere keeps map order from deciding anything.
+func sortedWhere[K comparable, V any](all map[K]V, match func(V) bool, order func(a, b V) int) []V {
+	var found []V
+	for _, v := range all {
+		if match == nil || match(v) {
+			found = append(found, v)
+		}
+	}
+	slices.SortFunc(found, order)
+	return found
+}
+
+// Primaries counts the groups that each server is primary of.
+func (v *View) Primaries() map[ids.Address]int {
+	counts := map[ids.Address]int{}
+	for _, g := range v.Groups {
+		counts[g.Primary]++
+	}
+	return counts
+}
+
+// Delta is all that one entry changed in the view, as whole records. It is
+// state and not events, so a delta and a whole view cannot disagree.
+type Delta struct {
+	Cluster  ids.ClusterID   `cbor:"1,keyasint"`
+	Previous ids.Position    `cbor:"2,keyasint"`
+	Position ids.Position    `cbor:"3,keyasint"`
+	Whole    bool            `cbor:"4,keyasint,omitempty"` // It replaces the view instead of following Previous.
+	Time     stamp.Timestamp `cbor:"5,keyasint"`
+
+	Servers        []Server      `cbor:"6,keyasint,omitempty"`
+	Groups         []Group       `cbor:"7,keyasint,omitempty"`
+	Owners         []Owned       `cbor:"8,keyasint,omitempty"` // In order: a later one wins.
+	RemovedServers []ids.Address `cbor:"9,keyasint,omitempty"`
+	RemovedGroups  []ids.GroupID `cbor:"10,keyasint,omitempty"`
+	Peers          []ids.Address `cbor:"11,keyasint"`
+
+	Offsets     []Offset        `cbor:"12,keyasint,omitempty"`
+	LeastOffset stamp.Timestamp `cbor:"13,keyasint,omitempty"`
+}
+
+// Owned gives tenants to a group. Group zero deletes them.
+type Owned struct {
+	_       struct{} `cbor:",toarray"`
+	Group   ids.GroupID
+	Tenants []ids.TenantID
+}
+
+// Follow applies d in one step, if it is the view's next change or a later
+// whole view, and reports whether it did.
+func (v *View) Follow(d *Delta) bool {
+	switch {
+	case d.Whole && v.Changed.Before(d.Position):
+		*v = NewView()
+	case d.Whole || d.Previous != v.Changed:
+		return false
+	}
+	v.Cluster, v.Peers, v.Changed, v.LeastOffset = d.Cluster, d.Peers, d.Position, d.LeastOffset
+	for _, s := range d.Servers {
+		v.Servers[s.Address] = &s
+	}
+	for _, g := range d.Groups {
+		v.Groups[g.ID] = &g
+	}
+	if len(v.Owners) == 0 {
+		v.Owners = ownersFor(d.Owners, func(owned Owned) []ids.TenantID { return owned.Tenants })
+	}
+	for _, owned := range d.Owners {
+		v.own(owned)
+	}
+	for _, record := range d.Offsets {
+		v.Offsets[record.Tenant] = record
+	}
+	for _, address := range d.RemovedServers {
+		delete(v.Servers, address)
+	}
+	for _, id := range d.RemovedGroups {
+		delete(v.Groups, id)
+	}
+	return true
+}
+
+// ownersFor returns a map that is large enough already. Growing one would double the time that a first view takes.
+func ownersFor[T any](lists []T, tenants func(T) []ids.TenantID) map[ids.TenantID]ids.GroupID {
+	count := 0
+	for _, list := range lists {
+		count += len(tenants(list))
+	}
+	return make(map[ids.TenantID]ids.GroupID, count)
+}
+
+func (v *View) own(owned Owned) {
+	for _, tenant := range owned.Tenants {
+		if owned.Group == 0 {
+			delete(v.Owners, tenant)
+		} else {
+			v.Owners[tenant] = owned.Group
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// driftDivisor says how fast ordinary clocks drift apart: one part in 5,000, or 200 ppm.
+const driftDivisor = 5000
+
+const spreadSteps = 256
+
+// anchor pairs a reading of our clock with one of a server's, from a confirmed reply.
+//
+// A hypervisor can freeze a primary's clock, so that it wakes still believing in its
+// lease. Our clock did not freeze, so since the anchor it has run further than the
+// primary's. We read ours at sending and the primary reads its own after arrival,
+// so if the two have kept pace, the request was sent while the lease truly held.
+//
+// Our own clock can lose time too, when our machine is paused or restored from a snapshot.
+// That would hide a later freeze of the primary, so it also ends the anchor.
+type anchor struct {
+	incarnation  ids.Incarnation
+	ours, theirs clock.Instant
+	tolerance    time.Duration
+	request      wire.RequestID // The request that set it. IDs are random.
+}
+
+// life is how long it takes drift alone to use up the tolerance.
+func (a *anchor) life() time.Duration { return a.tolerance * driftDivisor }
+
+func (a *anchor) usable(now clock.Instant) bool { return a.ours.Within(a.life(), now) }
+
+// ageing begins from a quarter to three quarters of the way through its life, by chance, so that a fleet's refreshes do not come together.
+func (a *anchor) ageing(now clock.Instant) bool {
+	return !a.ours.Within(a.life()/4+a.life()/2/spreadSteps*time.Duration(a.request%spreadSteps), now)
+}
+
+// keptPace reports whether the server's clock, as read for a reply, fits between our sending the request and receiving the reply.
+func (a *anchor) keptPace(sent, received, theirs clock.Instant) bool {
+	elapsed := theirs.Sub(a.theirs)
+	theyLost, weLost := sent.Sub(a.ours)-elapsed, elapsed-received.Sub(a.ours)
+	return theyLost <= a.tolerance && weLost <= a.tolerance
+}
+
+// trust reports whether the values in a reply may be used. It keeps the peer's anchor up to date.
+func (p *peer) trust(now clock.Instant, f flight, reply *wire.Reply) bool {
+	a := &p.anchor
+	switch {
+	case reply.Relayed:
+		return true
+	case !f.leased:
+		if f.sent > a.ours {
+			*a = anchor{incarnation: reply.Incarnation, ours: f.sent, theirs: reply.Clock, tolerance: reply.Tolerance, request: f.id}
+		}
+		return true
+	case reply.Incarnation == a.incarnation && a.usable(f.sent) && a.keptPace(f.sent, now, reply.Clock):
+		return true
+	}
+	*a = anchor{}
+	return false
+}

@@ -1,0 +1,57 @@
+package placement
+
+import (
+	"math"
+
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+const (
+	// So many reports of strain on end show that a server is at its limit. They also outlast the last relief.
+	strainedReports = 3
+	// relieved is the share of that rate that it is then trusted with.
+	relieved = 0.75
+	// Each other report adds a little, so that within a minute or two it is tried with as much again.
+	recovered = 1.004
+	// maxBallast leaves every server some load, or nothing would show that it had recovered.
+	maxBallast = 0.8
+)
+
+// capacity is what a server has shown that it can carry. Machines differ, so equal rates need not be equal loads.
+type capacity struct {
+	rate     float64 // Zero until it has been strained.
+	strained int     // Reports on end.
+}
+
+func (p *Planner) learnCapacity(c *catalog.Catalog, report *msg.Load) {
+	known := p.capacities[report.Server]
+	if !report.Strained {
+		known = capacity{rate: min(known.rate*recovered, math.MaxUint32)}
+	} else if known.strained++; known.strained%strainedReports == 0 && !p.widelyStrained(c) {
+		known.rate = 0
+		for _, g := range report.Groups {
+			known.rate += relieved * float64(g.Rate)
+		}
+	}
+	p.capacities[report.Server] = known
+}
+
+// widelyStrained reports whether over a third of the live servers are. Then nobody has room, and their rates show only who was unlucky.
+func (p *Planner) widelyStrained(c *catalog.Catalog) bool {
+	live, strained := 0, 0
+	for address, known := range p.capacities {
+		if c.Servers[address].Available() {
+			live, strained = live+1, strained+min(known.strained, 1)
+		}
+	}
+	return 3*strained > live
+}
+
+// ballast is the weight that a server is counted as having already, so that evening leaves it what it can carry.
+func (c capacity) ballast(level float64) float64 {
+	if c.rate == 0 {
+		return 0
+	}
+	return min(max(level-c.rate, 0), maxBallast*level)
+}

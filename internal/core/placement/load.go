@@ -1,0 +1,145 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+const (
+	// A rate is a moving average over about this many reports, and is trusted after minReports.
+	averagedReports = 8
+	minReports      = 4
+	// MeasureTime is how long it takes to learn the load of a new group.
+	MeasureTime = (minReports + 2) * time.Second
+
+	// quietRate is the requests a second below which a server's load is mostly chance.
+	quietRate = 100
+	// minIdleShare keeps idle groups from piling up on one server of a busy cluster.
+	minIdleShare = 0.05
+)
+
+// average is a number of requests a second, as reported lately.
+type average struct {
+	reports int
+	rate    float64
+}
+
+// add lets the second report replace the first, which may straddle the split or merge that began the count.
+func (a *average) add(rate uint32) {
+	a.rate += (float64(rate) - a.rate) / float64(min(max(a.reports, 1), averagedReports))
+	a.reports++
+}
+
+func (a *average) measured() bool { return a.reports >= minReports }
+
+// load is what a group's primaries have reported. It follows the group from server to server.
+type load struct {
+	average
+	hottest     ids.TenantID
+	hottestLoad average
+}
+
+// Report takes in a server's measurements.
+func (p *Planner) Report(c *catalog.Catalog, report *msg.Load) {
+	p.discover(c)
+	if c.Servers[report.Server] != nil {
+		p.learnCapacity(c, report)
+	}
+	for _, measured := range report.Groups {
+		g := p.byID[measured.Group]
+		if record := c.Groups[measured.Group]; g == nil || record == nil || record.Primary != report.Server {
+			continue
+		}
+		if g.hottest != measured.Hottest {
+			g.hottest, g.hottestLoad = measured.Hottest, average{}
+		}
+		g.add(measured.Rate)
+		g.hottestLoad.add(measured.HottestRate)
+	}
+}
+
+// Rate returns a group's requests a second.
+func (p *Planner) Rate(id ids.GroupID) float64 {
+	if g := p.byID[id]; g != nil {
+		return g.rate
+	}
+	return 0
+}
+
+// weigh gives each group a weight: its rate, plus a padding that is the same for all
+// and grows as the cluster falls quiet. So one rule evens out load where there is
+// some and counts where there is none, and there is no switch between two to flap.
+func (r *round) weigh() {
+	var groups, others []*group
+	for _, s := range r.servers {
+		switch {
+		case s.fit && (s.measured || r.eager()):
+			r.weighed, r.givers, groups = append(r.weighed, s), append(r.givers, s), append(groups, s.leads...)
+		case s.measured && s.Available() && r.WellFor(s.Server) > 0:
+			// A server that has lately failed is given nothing, but that is no reason to leave it too much.
+			r.givers, others = append(r.givers, s), append(others, s.leads...)
+		}
+	}
+	if len(groups) == 0 {
+		groups, others = others, nil
+	}
+	if len(groups) == 0 || len(r.weighed) == 0 {
+		return
+	}
+	r.rate = estimate(groups)
+	estimate(others)
+	level := fairShare(groups, len(r.weighed))
+	idle := max(quietRate-level, minIdleShare*level)
+	r.level = level + idle
+	for _, s := range r.weighed {
+		s.ballast = s.capacity.ballast(level)
+		r.level += s.ballast / float64(len(r.weighed))
+	}
+	for _, g := range slices.Concat(groups, others) {
+		g.weight += idle * float64(len(r.weighed)) / float64(len(groups))
+	}
+}
+
+// estimate sets each group's weight to its rate, and returns their sum. Only an eager round has groups
+// that are not measured yet. They count as average ones: a report or two may be all burst.
+func estimate(groups []*group) float64 {
+	var sum, measured float64
+	for _, g := range groups {
+		if g.measured() {
+			sum, measured = sum+g.rate, measured+1
+		}
+	}
+	mean := sum / max(measured, 1)
+	for _, g := range groups {
+		if g.weight = mean; g.measured() {
+			g.weight = g.rate
+		}
+	}
+	return mean * float64(len(groups))
+}
+
+// fairShare returns the weight that each server would have if all were even, apart
+// from those that one group fills by itself.
+func fairShare(groups []*group, servers int) float64 {
+	for limit := math.Inf(1); ; {
+		rest, others := 0.0, servers
+		for _, g := range groups {
+			if g.weight > limit {
+				others--
+			} else {
+				rest += g.weight
+			}
+		}
+		// Leaving a server out lowers the share, and then another group may be above it.
+		share := rest / float64(max(others, 1))
+		if max(share, quietRate) >= limit {
+			return share
+		}
+		limit = max(share, quietRate)
+	}
+}

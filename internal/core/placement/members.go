@@ -1,0 +1,161 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+const (
+	// goneAfter is how long a revoked server keeps its places, so that a restart changes nothing.
+	goneAfter = 10 * stamp.Second
+	// membershipSlack is the difference in memberships that is put up with, as a share of the mean.
+	membershipSlack = 0.1
+)
+
+// repair gives each group three members that can serve, in as many zones as there are.
+// It does not wait for a group to rest: no tenant feels a change of standbys.
+func (r *round) repair() {
+	var spread *catalog.Spread // Costly, and seldom needed.
+	for _, g := range r.groups {
+		if g.taken || !r.affords(catalog.Assign, maxAssigns) {
+			continue
+		}
+		var room [2][ids.GroupSize]*server
+		kept, spare := r.sift(g, room[0][:0], room[1][:0])
+		if len(kept) == ids.GroupSize {
+			continue
+		}
+		if spread == nil {
+			spread = catalog.NewSpread(&r.Catalog.View, r.fit)
+		}
+		// A poor member is better than none.
+		members := spread.Fill(addresses(kept))
+		for _, s := range spare {
+			if len(members) < ids.GroupSize && !slices.Contains(members, s.Address) {
+				members = append(members, s.Address)
+			}
+		}
+		if len(members) < len(g.Members) || slices.ContainsFunc(members, g.lacks) {
+			r.start(g, catalog.Operation{Kind: catalog.Assign, Members: members})
+		}
+	}
+}
+
+func (g *group) lacks(member ids.Address) bool { return !slices.Contains(g.Members, member) }
+
+// sift parts the members that a group should keep from those that it would rather replace.
+func (r *round) sift(g *group, kept, spare []*server) (_, _ []*server) {
+	kept = append(kept, g.members[0])
+	for _, s := range g.members[1:] {
+		switch {
+		case s == nil:
+		case s.Draining, s.State == catalog.Revoked && (r.eager() || r.Now.Past(s.Since) >= goneAfter):
+			spare = append(spare, s)
+		case inZone(kept, s.Zone) && r.missesZone(g):
+			spare = append(spare, s)
+		default:
+			kept = append(kept, s)
+		}
+	}
+	return kept, spare
+}
+
+// missesZone reports whether there is a fit server in a zone where the group has no member.
+func (r *round) missesZone(g *group) bool {
+	for zone := range r.zones {
+		if !inZone(g.members[:], zone) {
+			return true
+		}
+	}
+	return false
+}
+
+func inZone(servers []*server, zone string) bool {
+	return slices.ContainsFunc(servers, func(s *server) bool { return s != nil && s.Zone == zone })
+}
+
+func addresses(servers []*server) (found []ids.Address) {
+	for _, s := range servers {
+		found = append(found, s.Address)
+	}
+	return found
+}
+
+// evenMemberships moves standbys to the servers that have fewest, so that a new one takes
+// its share of any failover. It waits for a round that changes nothing else: its counts would be off.
+//
+// Each zone is evened by itself as well, since zones of different sizes cannot be even with each other.
+func (r *round) evenMemberships() {
+	if len(r.plan.Operations) > 0 {
+		return
+	}
+	all, zones := new(pool), map[string]*pool{}
+	for zone := range r.zones {
+		zones[zone] = new(pool)
+	}
+	for _, s := range r.servers {
+		if s.fit {
+			all.add(s)
+			zones[s.Zone].add(s)
+		}
+	}
+	for _, g := range r.groups {
+		for i, from := range g.members {
+			if i == 0 || from == nil || !from.fit || !r.movable(g) {
+				continue
+			}
+			to := all.relief(g, from)
+			if to == nil {
+				to = zones[from.Zone].relief(g, from)
+			}
+			if to == nil || !r.affords(catalog.Assign, maxAssigns) {
+				continue
+			}
+			members := slices.Clone(g.Members)
+			members[i] = to.Address
+			r.start(g, catalog.Operation{Kind: catalog.Assign, Members: members})
+			from.memberships--
+			to.memberships++
+			all.recount()
+			zones[from.Zone].recount()
+			zones[to.Zone].recount()
+		}
+	}
+}
+
+// pool is servers that should have as many memberships as each other.
+type pool struct {
+	servers     []*server
+	memberships int
+	emptiest    *server
+}
+
+func (p *pool) add(s *server) {
+	p.servers, p.memberships = append(p.servers, s), p.memberships+s.memberships
+	if p.emptiest == nil || s.memberships < p.emptiest.memberships {
+		p.emptiest = s
+	}
+}
+
+func (p *pool) recount() {
+	servers := p.servers
+	*p = pool{servers: servers[:0]}
+	for _, s := range servers {
+		p.add(s)
+	}
+}
+
+// relief returns the server that should take a standby's place in a group, or nil.
+func (p *pool) relief(g *group, from *server) *server {
+	to, mean := p.emptiest, float64(p.memberships)/float64(len(p.servers))
+	if float64(from.memberships) <= mean || float64(from.memberships-to.memberships) <= max(1, membershipSlack*mean) {
+		return nil
+	}
+	if !g.lacks(to.Address) || to.Zone != from.Zone && inZone(g.members[:], to.Zone) {
+		return nil
+	}
+	return to
+}

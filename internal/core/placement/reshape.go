@@ -1,0 +1,65 @@
+package placement
+
+import (
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+const (
+	// A tenant is very busy if it has busyShare of what the mean server has, and
+	// busyTenants times what the mean tenant has, and minBusyRate requests a second.
+	busyShare   = 0.5
+	busyTenants = 10
+	minBusyRate = 2 * quietRate
+
+	// Merging leaves this many groups a server, and none above maxMergedShare of
+	// the level, so that there is still something to balance with.
+	minGroupsPerServer = 8
+	maxMergedShare     = 0.25
+)
+
+// splitBusy gives a very busy tenant a group of its own, so that its neighbours can be moved away.
+func (r *round) splitBusy() {
+	c := r.Catalog
+	if r.rate == 0 || len(c.Owners) == 0 {
+		return
+	}
+	busy := max(busyShare*r.rate/float64(len(r.weighed)), busyTenants*r.rate/float64(len(c.Owners)), minBusyRate)
+	for _, s := range r.weighed {
+		for _, g := range s.leads {
+			if g.hottestLoad.rate < busy || !g.hottestLoad.measured() || !r.movable(g) {
+				continue
+			}
+			if c.Owners[g.hottest] == g.id && len(c.Tenants(g.id)) > 1 && r.affords(catalog.Split, maxSplits) {
+				r.start(g, catalog.Operation{Kind: catalog.Split, Tenants: []ids.TenantID{g.hottest}})
+			}
+		}
+	}
+}
+
+// mergeSmall gathers small, quiet groups. What a split has parted it never joins again.
+func (r *round) mergeSmall(config Config) {
+	surplus := len(r.groups) - minGroupsPerServer*len(r.servers)
+	var (
+		target  *group
+		tenants int
+		rate    float64
+	)
+	for _, g := range r.groups {
+		if surplus <= 0 || !r.affords(catalog.Merge, maxMerges) {
+			return
+		}
+		if g.taken || g.weight == 0 || !g.measured() || g.rate > maxMergedShare*r.level/2 || r.Now.Past(g.Touched) < stamp.Span(config.MergeAfter) {
+			continue
+		}
+		switch size := len(r.Catalog.Tenants(g.id)); {
+		case 2*size >= config.GroupSize, g.SplitFrom != 0 && size > 0:
+		case target == nil || tenants+size > config.GroupSize || rate+g.rate > maxMergedShare*r.level:
+			target, tenants, rate = g, size, g.rate
+		default:
+			r.start(g, catalog.Operation{Kind: catalog.Merge, Target: target.id})
+			target.taken, tenants, rate, surplus = true, tenants+size, rate+g.rate, surplus-1
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package placement
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// story is a real catalog with a planner in charge of it, and servers that report and confirm at once.
+type story struct {
+	*catalog.Catalog
+	t       testing.TB
+	planner *Planner
+	now     stamp.Timestamp
+	drawn   uint64
+
+	unheard map[ids.Address]bool
+	rates   map[ids.TenantID]float64 // The true ones.
+	noise   float64                  // The deviation of a report, as a share, on top of chance.
+	rand    *rand.Rand
+
+	done []catalog.Operation // By the planner.
+}
+
+// begin deals servers s1, s2 and so on into zones, and initialises the cluster.
+func begin(t testing.TB, servers, zones int, groups, tenants uint64) *story {
+	s := &story{
+		Catalog: catalog.New(), t: t, planner: New(Config{GroupSize: DefaultGroupSize, MergeAfter: DefaultMergeAfter}),
+		now: 1_800_000_000 * stamp.Second, rand: rand.New(rand.NewPCG(1, 2)),
+		unheard: map[ids.Address]bool{}, rates: map[ids.TenantID]float64{},
+	}
+	s.commit(catalog.Command{Restart: &catalog.Restart{Cluster: 7, Peers: []ids.Address{"m1", "m2", "m3"}}})
+	for i := range servers {
+		s.start(ids.Address(fmt.Sprint("s", i+1)), fmt.Sprint("z", i%zones+1))
+	}
+	s.do(catalog.Operation{Kind: catalog.Init, Initial: catalog.Initial{Groups: groups, Tenants: tenants}})
+	return s
+}
+
+func (s *story) commit(cmd catalog.Command) {
+	s.t.Helper()
+	cmd.Time = s.now
+	for _, outcome := range s.Apply(ids.Position{Term: 1, Revision: s.Applied.Revision + 1}, &cmd).Outcomes {
+		if outcome.Err != nil {
+			s.t.Fatal(outcome.Err)
+		}
+	}
+}
+
+func (s *story) start(address ids.Address, zone string) {
+	s.drawn++
+	s.commit(catalog.Command{Petition: &catalog.Petition{Server: address, Incarnation: ids.Incarnation(s.drawn),
+		Register: &catalog.Register{Zone: zone, Seen: s.Changed, Lease: time.Second}}})
+}
+
+func (s *story) kill(address ids.Address) {
+	dead := &catalog.Revocation{Incarnations: []ids.Incarnation{s.Servers[address].Incarnation}}
+	s.commit(catalog.Command{Revoking: dead})
+	s.commit(catalog.Command{Revoked: dead})
+}
+
+// do sees operations through.
+func (s *story) do(ops ...catalog.Operation) {
+	s.t.Helper()
+	s.commit(catalog.Command{Submit: &catalog.Submit{Request: 1, Operations: ops}})
+	for len(s.Transfers) > 0 {
+		source := s.Servers[s.Groups[s.Transfers[0].Source].Primary]
+		s.commit(catalog.Command{Petition: &catalog.Petition{Server: source.Address, Incarnation: source.Incarnation, Fenced: s.Changed.Revision}})
+	}
+}
+
+func (s *story) plan(mode Mode) Plan {
+	return s.planner.Plan(Input{Catalog: s.Catalog, Now: s.now, Mode: mode, WellFor: func(server *catalog.Server) time.Duration {
+		if s.unheard[server.Address] {
+			return 0
+		}
+		return time.Hour
+	}})
+}
+
+// round returns the number of operations that it took.
+func (s *story) round(mode Mode) int {
+	plan := s.plan(mode)
+	s.planner.Started(plan, s.now)
+	s.do(plan.Operations...)
+	s.done = append(s.done, plan.Operations...)
+	return len(plan.Operations)
+}
+
+// pass lets seconds go by, and returns the number of operations in them.
+func (s *story) pass(seconds int) (ops int) {
+	for range seconds {
+		s.now += stamp.Second
+		s.report()
+		ops += s.round(Routine)
+	}
+	return ops
+}
+
+func (s *story) report() {
+	for _, g := range s.GroupsWhere(nil) {
+		var rate, most float64
+		load := msg.GroupLoad{Group: g.ID}
+		for _, tenant := range s.Tenants(g.ID) {
+			if rate += s.rates[tenant]; s.rates[tenant] > most {
+				load.Hottest, most = tenant, s.rates[tenant]
+			}
+		}
+		if rate > 0 {
+			off := max(0, 1+s.rand.NormFloat64()*(s.noise+1/math.Sqrt(rate)))
+			load.Rate, load.HottestRate = uint32(math.Round(rate*off)), uint32(most*off)
+		}
+		s.planner.Report(s.Catalog, &msg.Load{Server: g.Primary, Groups: []msg.GroupLoad{load}})
+	}
+}
+
+// zipf spreads a rate over the tenants in a random order, with exponent 1.
+func (s *story) zipf(total float64) {
+	var sum float64
+	for rank := range len(s.Owners) {
+		sum += 1 / float64(rank+1)
+	}
+	for i, rank := range s.rand.Perm(len(s.Owners)) {
+		s.rates[ids.TenantID(i+1)] = total / sum / float64(rank+1)
+	}
+}
+
+// skew is the busiest server's true load over the mean. It leaves out, but counts
+// in the mean, any server that has nine tenths of its load from one tenant.
+func (s *story) skew() (skew float64) {
+	loads, hottest, total := map[ids.Address]float64{}, map[ids.Address]float64{}, 0.0
+	for tenant, rate := range s.rates {
+		at := s.GroupOf(tenant).Primary
+		loads[at], hottest[at], total = loads[at]+rate, max(hottest[at], rate), total+rate
+	}
+	for at, load := range loads {
+		if hottest[at] < 0.9*load {
+			skew = max(skew, load*float64(len(s.Servers))/total)
+		}
+	}
+	return skew
+}
+
+func (s *story) memberships(address ids.Address) int {
+	return len(s.GroupsWhere(func(g *catalog.Group) bool { return slices.Contains(g.Members, address) }))
+}
+
+// wantWhole demands three live members of every group, in so many zones.
+func (s *story) wantWhole(zones int) {
+	s.t.Helper()
+	for _, g := range s.GroupsWhere(nil) {
+		live, in := 0, map[string]bool{}
+		for _, member := range g.Members {
+			if server := s.Servers[member]; server.Available() {
+				live, in[server.Zone] = live+1, true
+			}
+		}
+		if live != ids.GroupSize || len(in) != zones {
+			s.t.Fatalf("group %d has members %v: %d available, in %d zones; want 3 in %d", g.ID, g.Members, live, len(in), zones)
+		}
+	}
+}
+
+func (s *story) wantStill(seconds int, why string) {
+	s.t.Helper()
+	if ops := s.pass(seconds); ops > 0 {
+		s.t.Fatalf("%s, but the planner started %d operations, the last %+v", why, ops, s.done[len(s.done)-1])
+	}
+}
+
+func (s *story) wantPrimaries(address ids.Address, least, most int) {
+	s.t.Helper()
+	if got := s.Primaries()[address]; got < least || got > most {
+		s.t.Fatalf("%s has %d primaries; want %d to %d", address, got, least, most)
+	}
+}

@@ -1,0 +1,139 @@
+// Package raftlog is the format of a store member's Raft snapshot, log and vote. Package disk keeps it in a file.
+package raftlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A file is a run of records, one for each Write. All numbers are big-endian.
+//
+//	magic (4) | version (4) | body size (8) | body checksum (4) | header checksum (4) | body
+//
+// Every version must keep this header: its own checksum is what tells a newer format from a flipped bit.
+// The body is the protobuf message in which Raft itself describes a write to storage.
+const (
+	magic = "tsoD"
+	// The version also rises when the catalog's rules change, since the same log would then replay differently.
+	Version = 4
+
+	VersionAt   = 4
+	sizeAt      = 8
+	bodySumAt   = 16
+	headerSumAt = 20
+	HeaderBytes = 24
+)
+
+var (
+	// ErrDamaged means that the file has lost something that was synced, or holds a log that makes no sense.
+	ErrDamaged = errors.New("damaged log")
+	// ErrVersion means that the file is intact, but in a format that this release does not know.
+	ErrVersion = errors.New("unknown log format")
+
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Encode returns w's record. A file is the record of a Write with a Snapshot, followed by those of later Writes.
+func Encode(w Write) []byte {
+	body := &pb.Message{Snapshot: w.Snapshot, Entries: w.Entries}
+	if state := w.HardState; state != nil {
+		body.Term, body.Vote, body.Commit = new(state.GetTerm()), new(state.GetVote()), new(state.GetCommit())
+	}
+	record, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(make([]byte, HeaderBytes), body)
+	if err != nil {
+		panic(fmt.Sprintf("disk: cannot encode a write: %v", err))
+	}
+	WriteHeader(record, Version)
+	return record
+}
+
+// WriteHeader fills in the header of a record whose body is in place.
+func WriteHeader(record []byte, version uint32) {
+	body := record[HeaderBytes:]
+	copy(record, magic)
+	binary.BigEndian.PutUint32(record[VersionAt:], version)
+	binary.BigEndian.PutUint64(record[sizeAt:], uint64(len(body)))
+	binary.BigEndian.PutUint32(record[bodySumAt:], crc32.Checksum(body, castagnoli))
+	binary.BigEndian.PutUint32(record[headerSumAt:], crc32.Checksum(record[:headerSumAt], castagnoli))
+}
+
+// Decode replays a file. Its first valid bytes hold the image, and the rest is a torn tail.
+// Any error wraps ErrDamaged or ErrVersion.
+//
+// Damage to the last record alone cannot be told from a tear, and yields the image from before that record.
+func Decode(file []byte) (image Image, valid int, err error) {
+	if len(file) == 0 {
+		return Image{}, 0, nil
+	}
+	var sum Write
+	for valid < len(file) {
+		w, size, err := decodeRecord(file[valid:])
+		// The first record arrives by rename, and any other is synced before the next is begun.
+		if errors.Is(err, errBroken) && valid > 0 && !holdsHeader(file[valid+size:]) {
+			break
+		}
+		if err == nil && w.Snapshot == nil && w.HardState != nil && w.HardState.GetTerm() < sum.HardState.GetTerm() {
+			err = fmt.Errorf("%w: the member's term falls from %d to %d", ErrDamaged, sum.HardState.GetTerm(), w.HardState.GetTerm())
+		}
+		if err != nil {
+			return Image{}, 0, fmt.Errorf("at byte %d: %w", valid, err)
+		}
+		sum.absorb(w)
+		valid += size
+	}
+	if image, err = imageOf(sum); err != nil {
+		return Image{}, 0, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return image, valid, nil
+}
+
+// errBroken is damage of the kind that a write cut short by a crash also leaves.
+var errBroken = fmt.Errorf("%w: a record is incomplete or fails its checksum", ErrDamaged)
+
+// decodeRecord reads the record at the start of data. Even for a broken one, size covers the bytes known to be its own.
+func decodeRecord(data []byte) (w Write, size int, err error) {
+	if !startsWithHeader(data) {
+		return Write{}, 0, errBroken
+	}
+	if found := binary.BigEndian.Uint32(data[VersionAt:]); found != Version {
+		return Write{}, 0, fmt.Errorf("%w: version %d, but this release reads version %d", ErrVersion, found, Version)
+	}
+	bodyBytes := binary.BigEndian.Uint64(data[sizeAt:])
+	if bodyBytes > uint64(len(data)-HeaderBytes) {
+		return Write{}, len(data), errBroken
+	}
+	size = HeaderBytes + int(bodyBytes)
+	if crc32.Checksum(data[HeaderBytes:size], castagnoli) != binary.BigEndian.Uint32(data[bodySumAt:]) {
+		return Write{}, size, errBroken
+	}
+	var body pb.Message
+	if err := proto.Unmarshal(data[HeaderBytes:size], &body); err != nil {
+		return Write{}, size, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	w = Write{Snapshot: body.Snapshot, Entries: body.Entries}
+	if body.Term != nil {
+		w.HardState = &pb.HardState{Term: body.Term, Vote: body.Vote, Commit: body.Commit}
+	}
+	return w, size, nil
+}
+
+func startsWithHeader(data []byte) bool {
+	return len(data) >= HeaderBytes && bytes.HasPrefix(data, []byte(magic)) &&
+		crc32.Checksum(data[:headerSumAt], castagnoli) == binary.BigEndian.Uint32(data[headerSumAt:])
+}
+
+// holdsHeader reports whether a record begins anywhere in data.
+func holdsHeader(data []byte) bool {
+	for i := range data {
+		if startsWithHeader(data[i:]) {
+			return true
+		}
+	}
+	return false
+}

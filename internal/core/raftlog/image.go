@@ -1,0 +1,78 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Write is one atomic, synced step. With a Snapshot it replaces everything on the disk; without,
+// Entries overwrite the log from their first index on. A nil HardState keeps the old one.
+type Write struct {
+	Snapshot  *pb.Snapshot
+	Entries   []*pb.Entry
+	HardState *pb.HardState
+}
+
+// Image is what a disk holds. Snapshot is nil on an empty disk; the first Write always has one.
+type Image struct {
+	Snapshot  *pb.Snapshot
+	Entries   []*pb.Entry // Consecutive, from the index after the snapshot's.
+	HardState *pb.HardState
+}
+
+// Sum returns the one write that has the effect of all these, in order.
+func Sum(writes ...Write) (sum Write) {
+	for _, w := range writes {
+		sum.absorb(w)
+	}
+	return sum
+}
+
+// absorb extends w so that it has the effect of w followed by next.
+// Start from a zero Write: w must own its slice of entries.
+func (w *Write) absorb(next Write) {
+	if next.Snapshot != nil {
+		w.Snapshot, w.Entries = next.Snapshot, nil
+	}
+	if len(next.Entries) > 0 {
+		kept := len(w.Entries)
+		for kept > 0 && w.Entries[kept-1].GetIndex() >= next.Entries[0].GetIndex() {
+			kept--
+		}
+		w.Entries = append(w.Entries[:kept], next.Entries...)
+	}
+	if next.HardState != nil {
+		w.HardState = next.HardState
+	}
+}
+
+// imageOf turns the sum of a file's writes into a log that Raft can start from, or says why it is none.
+func imageOf(sum Write) (Image, error) {
+	if sum.Snapshot == nil {
+		return Image{}, errors.New("the log does not start from a snapshot")
+	}
+	base := sum.Snapshot.GetMetadata()
+	for len(sum.Entries) > 0 && sum.Entries[0].GetIndex() <= base.GetIndex() {
+		sum.Entries = sum.Entries[1:]
+	}
+	index, term := base.GetIndex(), base.GetTerm()
+	for _, entry := range sum.Entries {
+		if entry.GetIndex() != index+1 {
+			return Image{}, fmt.Errorf("entry %d follows entry %d", entry.GetIndex(), index)
+		}
+		if entry.GetTerm() < term {
+			return Image{}, fmt.Errorf("the term falls from %d to %d at entry %d", term, entry.GetTerm(), index+1)
+		}
+		index, term = entry.GetIndex(), entry.GetTerm()
+	}
+	if commit := sum.HardState.GetCommit(); commit > index {
+		return Image{}, fmt.Errorf("entry %d is committed, but the log ends at %d", commit, index)
+	}
+	if sum.HardState != nil && sum.HardState.GetCommit() < base.GetIndex() {
+		// A snapshot holds only what is committed, and Raft panics if told otherwise.
+		sum.HardState.Commit = new(base.GetIndex())
+	}
+	return Image(sum), nil
+}

@@ -1,0 +1,30 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+func TestMeterFindsTheHottestTenantAndThenCountsIt(t *testing.T) {
+	now := clock.Instant(1)
+	m := meter{since: now}
+	twoSeconds := func() msg.GroupLoad {
+		for other := range ids.TenantID(100) {
+			m.count(7)
+			m.count(7)
+			m.count(100 + other)
+		}
+		now = now.Add(2 * time.Second)
+		return m.read(1, now)
+	}
+	if got, want := twoSeconds(), (msg.GroupLoad{Group: 1, Rate: 150}); got != want {
+		t.Errorf("the first report is %+v; want %+v", got, want)
+	}
+	if got, want := twoSeconds(), (msg.GroupLoad{Group: 1, Rate: 150, Hottest: 7, HottestRate: 100}); got != want {
+		t.Errorf("the second report is %+v; want %+v", got, want)
+	}
+}

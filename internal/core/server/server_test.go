@@ -1,0 +1,206 @@
+package server
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+const leaseLength = 3 * time.Second
+
+var members = []ids.Address{"a", "b", "c"}
+
+// story is a server that holds its lease and leads group 1, with tenants 1 and 3.
+// Another server, "other", leads group 2. The test plays the store, on a real catalog.
+type story struct {
+	testing.TB
+	*Server
+	catalog *catalog.Catalog
+	at      clock.Instant
+	renewal msg.Renew // The latest, kept because tests empty the Outbox.
+}
+
+func begin(t testing.TB) *story {
+	core, err := New(Config{Self: "me", Store: members, Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &story{TB: t, Server: core, catalog: catalog.New(), at: clock.Instant(time.Hour)}
+	s.commit(catalog.Command{Restart: &catalog.Restart{Cluster: 1, Peers: members}})
+	for address, incarnation := range map[ids.Address]ids.Incarnation{"me": s.life.incarnation, "other": 2} {
+		register := &catalog.Register{Seen: s.catalog.Changed, Lease: leaseLength}
+		s.commit(catalog.Command{Petition: &catalog.Petition{Server: address, Incarnation: incarnation, Register: register}})
+	}
+	s.submit(catalog.Operation{Kind: catalog.Init, Initial: catalog.Initial{Groups: 2, Tenants: 4}})
+	s.promise(members...)
+	s.Outbox.Reset()
+	return s
+}
+
+func (s *story) commit(command catalog.Command) {
+	command.Time = 1000 * stamp.Second
+	next := ids.Position{Term: 1, Revision: s.catalog.Applied.Revision + 1}
+	if d := s.catalog.Apply(next, &command).Delta; d != nil {
+		s.Step(s.at, "a", &msg.Message{Deltas: []catalog.Delta{*d}})
+	}
+}
+
+func (s *story) submit(op catalog.Operation) {
+	s.commit(catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{op}}})
+}
+
+func (s *story) revoke(address ids.Address) {
+	named := &catalog.Revocation{Incarnations: []ids.Incarnation{s.catalog.Servers[address].Incarnation}}
+	s.commit(catalog.Command{Revoking: named})
+	s.commit(catalog.Command{Revoked: named})
+}
+
+func (s *story) noteRenewal() {
+	for _, m := range s.Outbox.Messages {
+		if m.Message.Renew != nil {
+			s.renewal = *m.Message.Renew
+		}
+	}
+}
+
+// promise answers the latest round.
+func (s *story) promise(from ...ids.Address) {
+	s.noteRenewal()
+	promise := &msg.Promise{Incarnation: s.life.incarnation, Round: s.renewal.Round, Nonce: s.renewal.Nonce, Led: true}
+	for _, member := range from {
+		s.Step(s.at, member, &msg.Message{Promise: promise})
+	}
+}
+
+func (s *story) pass(d time.Duration) {
+	s.at = s.at.Add(d)
+	s.Tick(s.at, 0)
+}
+
+func (s *story) ask(request wire.Request) {
+	request.Count = 1
+	s.Ask(s.at, request, nil)
+}
+
+// expect takes the one answer that is waiting, or makes sure that there is none if want is zero.
+func (s *story) expect(want wire.Verdict) (reply wire.Reply) {
+	s.Helper()
+	for _, answer := range s.Outbox.Answers {
+		reply = answer.Reply
+	}
+	if reply.Verdict != want || len(s.Outbox.Answers) > 1 {
+		s.Fatalf("answers are %+v; want verdict %d", s.Outbox.Answers, want)
+	}
+	s.Outbox.Answers = s.Outbox.Answers[:0]
+	return reply
+}
+
+func TestStalledPrimaryIssuesNothingDespiteItsWindow(t *testing.T) {
+	s := begin(t)
+	s.ask(wire.Request{Tenant: 1, Leased: true})
+	s.expect(wire.Issued)
+
+	s.at = s.at.Add(4 * time.Second)
+	s.ask(wire.Request{Tenant: 1, Leased: true})
+	s.expect(0)
+	s.revoke("me")
+	s.expect(wire.Redirected)
+}
+
+func TestLapsedLeaseResumesIfNobodyRevokedIt(t *testing.T) {
+	s := begin(t)
+	s.pass(4 * time.Second)
+	s.ask(wire.Request{Tenant: 1, Leased: true})
+	s.promise("a", "a")
+	s.expect(0)
+	s.promise("b")
+	s.expect(wire.Issued)
+}
+
+func TestConfirmedRequestNeedsARoundThatBeganAfterIt(t *testing.T) {
+	s := begin(t)
+	s.pass(time.Second) // A round is now on its way, and the next may not begin yet.
+	s.ask(wire.Request{Tenant: 1})
+	s.promise(members...)
+	s.expect(0)
+	s.pass(minRoundGap)
+	s.promise(members...)
+	s.expect(wire.Issued)
+}
+
+func TestConfirmedRequestsDoNotPileRoundsOnASlowStore(t *testing.T) {
+	s := begin(t)
+	s.pass(time.Second)
+	before := s.life.holder.Next()
+	for range 50 {
+		s.ask(wire.Request{Tenant: 1})
+		s.pass(minRoundGap)
+	}
+	if more := s.life.holder.Next() - before; more > 0 {
+		t.Errorf("began %d more rounds while the last was unanswered", more)
+	}
+}
+
+func TestSealStopsARequestThatWasAlreadyWaiting(t *testing.T) {
+	s := begin(t)
+	s.pass(time.Second)
+	s.ask(wire.Request{Tenant: 1})
+	s.submit(catalog.Operation{Kind: catalog.Move, Tenants: []ids.TenantID{1}, Target: 2})
+	s.promise(members...)
+	s.expect(0)
+
+	s.ask(wire.Request{Tenant: 3, Leased: true})
+	s.expect(wire.Issued) // Its neighbour stays, and does not pause.
+	s.pass(blockedLimit)
+	if reply := s.expect(wire.Refused); reply.Reason != wire.Sealed {
+		t.Errorf("refused because %v", reply.Reason)
+	}
+}
+
+func TestStandbyAnswersAHeldRequestTheMomentItIsPromoted(t *testing.T) {
+	s := begin(t)
+	oldCeiling := s.catalog.Groups[2].Ceiling
+	s.ask(wire.Request{Tenant: 2, Leased: true, Quiet: true, Group: 2, Seen: s.catalog.Changed})
+	s.expect(0)
+	s.revoke("other")
+	if reply := s.expect(wire.Issued); reply.First <= oldCeiling || reply.Route.Members[0] != "me" {
+		t.Errorf("answered %+v; want a value above %d, and the new route", reply, oldCeiling)
+	}
+}
+
+func TestOnlyTheStoreMaySayThatATenantIsUnknown(t *testing.T) {
+	s := begin(t)
+	s.ask(wire.Request{Tenant: 99})
+	s.expect(0)
+	relay := s.Outbox.Messages[0]
+	s.Step(s.at, relay.To, &msg.Message{Relayed: &wire.Reply{ID: relay.Message.Relay.ID, Verdict: wire.UnknownTenant}})
+	s.expect(wire.UnknownTenant)
+}
+
+func TestServerStopsIssuingBeforeItSaysThatItLeaves(t *testing.T) {
+	s := begin(t)
+	s.Leave(s.at)
+	s.ask(wire.Request{Tenant: 1, Leased: true})
+	s.expect(0)
+	s.commit(catalog.Command{Petition: s.Outbox.Messages[0].Message.Petition})
+	s.expect(wire.Redirected)
+	if !s.Left() {
+		t.Error("the server does not know that it has left")
+	}
+}
+
+func TestWarmRequestAllocatesNothing(t *testing.T) {
+	s := begin(t)
+	request := wire.Request{Tenant: 1, Count: 1, Leased: true, Group: 1, Seen: s.catalog.Changed}
+	if n := testing.AllocsPerRun(1000, func() { s.Ask(s.at, request, nil); s.Outbox.Reset() }); n != 0 {
+		t.Errorf("a request makes %v allocations", n)
+	}
+}

@@ -1,0 +1,44 @@
+package server
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// snapshot returns a server, and the same server restored from a snapshot. They have the same memory,
+// since a core is deterministic, but the kernel has given the second one new random numbers.
+func snapshot(t *testing.T) (original, restored *story) {
+	original, restored = begin(t), begin(t)
+	*restored.config.Rand = *rand.New(rand.NewPCG(3, 4))
+	return original, restored
+}
+
+func TestRestoredStandbyPassesOnNoRecordedReply(t *testing.T) {
+	original, restored := snapshot(t)
+	request := wire.Request{Tenant: 2, Quiet: true, Group: 2, Seen: original.catalog.Changed}
+	original.ask(request)
+	recorded := &msg.Message{Relayed: &wire.Reply{ID: original.sent(isRelay).Relay.ID, Verdict: wire.Issued, First: 1}}
+	original.Step(original.at, "other", recorded)
+	original.expect(wire.Issued)
+
+	restored.ask(request)
+	restored.Step(restored.at, "other", recorded)
+	restored.expect(0)
+}
+
+func TestRestoredPrimaryConfirmsNothingOnRecordedPromises(t *testing.T) {
+	original, restored := snapshot(t)
+	for _, s := range []*story{original, restored} {
+		s.ask(wire.Request{Tenant: 1})
+		s.pass(s.interval())
+	}
+	original.promise(members...)
+	original.expect(wire.Issued)
+
+	restored.Outbox.Messages = original.Outbox.Messages // So that the promises are for the original's round.
+	restored.promise(members...)
+	restored.expect(0)
+}

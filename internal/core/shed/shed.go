@@ -1,0 +1,117 @@
+// Package shed decides which requests an overloaded process gives up on.
+//
+// Left alone the kernel would drop packets blindly, so that one tenant's flood cost
+// its neighbours as much as itself, after a long wait in the queue. But reading a
+// request costs far less than answering it. So an overloaded reader keeps its queue
+// empty by reading everything, and answers each tenant only up to an equal share.
+package shed
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+const (
+	// interval is how long a queue must stand before it means overload, and not a burst.
+	interval = 5 * time.Millisecond
+	// grace is how many intervals in a row it must stand before shedding begins. A
+	// reader that was merely stalled does better to work through its backlog.
+	grace = 4
+
+	bucketBits = 10
+
+	// The share shrinks while the queue stands, and grows back once it has emptied.
+	shrink = 0.8
+	grow   = 1.1
+	// minShare leaves an overload that is spread evenly to the kernel. Its blind drops
+	// are then as fair as ours, and unlike ours they cost the reader nothing.
+	minShare = 3
+	// leastServed is the part of its capacity that a reader keeps for answering. If reading alone
+	// cannot empty the queue, shedding more would only end with nobody served.
+	leastServed = 0.4
+
+	// A refusal costs as much as an answer, so only one in this many is sent. The
+	// other clients' timers make them back off just as well.
+	refuseEvery = 64
+)
+
+// Verdict is what to do with a request.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Serve Verdict = iota
+	Refuse
+	Drop
+)
+
+// Shedder watches one socket. The zero value sheds nothing.
+type Shedder struct {
+	began    clock.Instant // This interval.
+	emptied  bool          // The queue, in this interval.
+	standing int           // Intervals in a row in which it did not.
+
+	share   float64 // Requests that a bucket may have served in an interval. Zero is no limit.
+	asked   [1 << bucketBits]uint32
+	busiest uint32
+	salt    uint64 // Changes each interval, so that no tenant shares a flood's bucket for long.
+	shed    uint
+
+	served   int // In this interval.
+	capacity int // The most that an interval served while the queue stood, before shedding began.
+}
+
+// Read notes a read of the socket, and whether it left packets behind.
+func (s *Shedder) Read(now clock.Instant, backlog bool) {
+	s.emptied = s.emptied || !backlog
+	if !s.began.Due(interval, now) {
+		return
+	}
+	if s.standing++; s.emptied {
+		s.standing = 0
+	}
+	busiest := float64(s.busiest)
+	if s.share == 0 {
+		s.capacity = max(s.capacity*min(s.standing, 1), s.served)
+	}
+	switch {
+	case s.share != 0 && s.standing > 0 && float64(s.served) >= leastServed*float64(s.capacity):
+		s.share = max(min(s.share, busiest)*shrink, minShare)
+	case s.share == 0 && s.standing >= grace:
+		s.share = max(busiest*shrink, minShare)
+	case s.share*grow > 2*busiest:
+		s.share = 0
+	default:
+		s.share *= grow
+	}
+	if s.busiest > 0 {
+		clear(s.asked[:])
+	}
+	s.emptied, s.busiest, s.served, s.salt = false, 0, 0, uint64(now)
+}
+
+// Judge decides about one request.
+func (s *Shedder) Judge(tenant ids.TenantID) Verdict {
+	if s.share == 0 && s.standing == 0 {
+		return Serve
+	}
+	asked := &s.asked[mix(uint64(tenant)^s.salt)>>(64-bucketBits)]
+	*asked++
+	s.busiest = max(s.busiest, *asked)
+	if s.share == 0 || float64(*asked) <= s.share {
+		s.served++
+		return Serve
+	}
+	if s.shed++; s.shed%refuseEvery == 1 {
+		return Refuse
+	}
+	return Drop
+}
+
+func mix(x uint64) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	x *= odd
+	return (x ^ x>>32) * odd
+}

@@ -1,0 +1,246 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+)
+
+const (
+	// The log is compacted once it outgrows both CompactBytes and a multiple of its snapshot.
+	defaultCompactBytes = 2 << 20
+	compactRatio        = 4
+	compactStagger      = 16 // Each member compacts this fraction sooner than the one before.
+	entryOverheadBytes  = 128
+
+	// keptEntries stay in memory behind a snapshot, so that a slightly slow member needs none.
+	keptEntries = 256
+	// maxQueuedSteps bounds what a hung disk can pile up. Beyond it, appends are dropped.
+	maxQueuedSteps = 1024
+)
+
+// log is the Raft log on its way to the disk. Saving never blocks the core, so a
+// slow or hung disk delays commits but no lease.
+type log struct {
+	storage *raft.MemoryStorage // What the disk holds.
+	hard    *pb.HardState       // The latest, saved or not.
+	last    ids.Position        // The latest, saved or not.
+
+	queued, saving []step
+	savingSince    clock.Instant
+	saveTime       time.Duration // Of the last batch.
+
+	grownBytes, snapshotBytes int
+}
+
+// step is a write, if there is anything to save, and what must wait until it is saved.
+type step struct {
+	write *raftlog.Write
+	then  func()
+}
+
+func (l *log) idle() bool { return len(l.queued)+len(l.saving) == 0 }
+
+// syncTime is how long the last batch took to save, or the present one has taken if that is longer.
+func (l *log) syncTime(now clock.Instant) time.Duration {
+	if len(l.saving) == 0 {
+		return l.saveTime
+	}
+	return max(l.saveTime, now.Sub(l.savingSince))
+}
+
+// enqueue notes a write as the latest state of the log.
+func (l *log) enqueue(w *raftlog.Write, then func()) {
+	l.queued = append(l.queued, step{w, then})
+	if w == nil {
+		return
+	}
+	l.hard = w.HardState
+	if w.Snapshot != nil || len(w.Entries) > 0 {
+		l.last = lastOf(raftlog.Image(*w))
+	}
+}
+
+func lastOf(image raftlog.Image) ids.Position {
+	if n := len(image.Entries); n > 0 {
+		return positionOf(image.Entries[n-1])
+	}
+	return positionOf(image.Snapshot.GetMetadata())
+}
+
+func positionOf(e interface {
+	GetTerm() uint64
+	GetIndex() uint64
+}) ids.Position {
+	return ids.Position{Term: e.GetTerm(), Revision: ids.Revision(e.GetIndex())}
+}
+
+// Writes returns the next batch to save, in order, or nil. The shell calls Saved
+// once it is synced, and gets no other batch until then.
+func (m *Member) Writes() (writes []raftlog.Write) {
+	l := &m.log
+	if len(l.saving) > 0 || len(l.queued) == 0 {
+		return nil
+	}
+	if l.grownBytes > m.compactAt() {
+		writes = m.compact()
+	}
+	l.saving, l.queued, l.savingSince = l.queued, nil, m.now
+	for _, s := range l.saving {
+		if s.write != nil {
+			writes = append(writes, *s.write)
+		}
+	}
+	return writes
+}
+
+// compactAt differs between members, whose logs grow alike. Promises wait while a
+// snapshot is encoded, which no lease feels unless a majority do it at once.
+func (m *Member) compactAt() int {
+	bytes := max(cmp.Or(m.config.CompactBytes, defaultCompactBytes), compactRatio*m.log.snapshotBytes)
+	return bytes - int(m.self.id-1)*(bytes/compactStagger)
+}
+
+// Saved says that the last batch from Writes is on the disk.
+func (m *Member) Saved(now clock.Instant) {
+	m.now = now
+	saved := m.log.saving
+	m.log.saving, m.log.saveTime = nil, now.Sub(m.log.savingSince)
+	for _, s := range saved {
+		s.then()
+	}
+	m.settle()
+}
+
+// persist queues one of Raft's own writes. A new commit index alone is not worth a sync.
+func (m *Member) persist(request *pb.Message) {
+	hard := m.log.hard
+	if request.Term != nil {
+		hard = &pb.HardState{Term: request.Term, Vote: request.Vote, Commit: request.Commit}
+	}
+	var w *raftlog.Write
+	if request.Snapshot != nil || len(request.Entries) > 0 ||
+		hard.GetTerm() != m.log.hard.GetTerm() || hard.GetVote() != m.log.hard.GetVote() {
+		w = &raftlog.Write{Snapshot: request.Snapshot, Entries: request.Entries, HardState: hard}
+	}
+	m.log.hard = hard
+	node := m.node
+	m.log.enqueue(w, func() {
+		if m.node != node {
+			return // The log is being replaced.
+		}
+		if w != nil {
+			m.log.store(*w)
+		}
+		if request.Snapshot != nil {
+			m.adopt(assert.Must(catalog.Load(request.Snapshot.Data)))
+		}
+		m.deliver(request.Responses)
+	})
+}
+
+// store mirrors a saved write in memory.
+func (l *log) store(w raftlog.Write) {
+	if w.Snapshot != nil {
+		assert.NoError(l.storage.ApplySnapshot(w.Snapshot))
+		l.grownBytes, l.snapshotBytes = 0, len(w.Snapshot.Data)
+	}
+	assert.NoError(l.storage.Append(w.Entries))
+	assert.NoError(l.storage.SetHardState(w.HardState))
+	for _, e := range w.Entries {
+		l.grownBytes += len(e.Data) + entryOverheadBytes
+	}
+}
+
+// Replay returns the catalog as of an image's commit index.
+func Replay(image raftlog.Image) (*catalog.Catalog, error) {
+	c, err := catalog.Load(image.Snapshot.Data)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range image.Entries {
+		if e.GetIndex() > image.HardState.GetCommit() {
+			break
+		}
+		command, err := commandOf(e)
+		if err != nil {
+			return nil, err
+		}
+		c.Apply(positionOf(e), command)
+	}
+	return c, nil
+}
+
+// load takes up an image: its log, and the catalog that Replay makes of it.
+func (m *Member) load(image raftlog.Image, c *catalog.Catalog) {
+	m.log.storage, m.log.hard, m.log.last = raft.NewMemoryStorage(), image.HardState, lastOf(image)
+	m.log.store(raftlog.Write(image))
+	m.adopt(c)
+}
+
+func commandOf(e *pb.Entry) (*catalog.Command, error) {
+	command := new(catalog.Command)
+	if len(e.Data) == 0 {
+		return command, nil // A new leader's first entry.
+	}
+	return command, codec.Decode(e.Data, command)
+}
+
+// savedTerm returns the term of the last entry that image would hold.
+func (m *Member) savedTerm() uint64 {
+	if last := assert.Must(m.log.storage.LastIndex()); last > uint64(m.catalog.Applied.Revision) {
+		return assert.Must(m.log.storage.Term(last))
+	}
+	return m.catalog.Applied.Term
+}
+
+// image returns the saved log as a snapshot of the catalog and the entries after it.
+func (m *Member) image() raftlog.Image {
+	applied := uint64(m.catalog.Applied.Revision)
+	saved, _, err := m.log.storage.InitialState()
+	assert.NoError(err)
+	image := raftlog.Image{
+		Snapshot:  m.snapshotOf(m.catalog),
+		HardState: &pb.HardState{Term: saved.Term, Vote: saved.Vote, Commit: &applied},
+	}
+	if last := assert.Must(m.log.storage.LastIndex()); last > applied {
+		image.Entries = assert.Must(m.log.storage.Entries(applied+1, last+1, math.MaxUint64))
+	}
+	return image
+}
+
+func (m *Member) snapshotOf(c *catalog.Catalog) *pb.Snapshot {
+	members := new(pb.ConfState)
+	for _, p := range m.peers {
+		members.Voters = append(members.Voters, p.id)
+	}
+	return &pb.Snapshot{
+		Data:     c.Snapshot(),
+		Metadata: &pb.SnapshotMetadata{ConfState: members, Term: new(c.Applied.Term), Index: new(uint64(c.Applied.Revision))},
+	}
+}
+
+// compact drops the applied entries from memory, and returns the write that drops them from the disk.
+func (m *Member) compact() []raftlog.Write {
+	l, applied := &m.log, uint64(m.catalog.Applied.Revision)
+	if m.node == nil || applied <= assert.Must(l.storage.Snapshot()).GetMetadata().GetIndex() {
+		return nil
+	}
+	image := m.image()
+	assert.Must(l.storage.CreateSnapshot(applied, image.Snapshot.Metadata.ConfState, image.Snapshot.Data))
+	if applied > assert.Must(l.storage.FirstIndex())+keptEntries {
+		assert.NoError(l.storage.Compact(applied - keptEntries))
+	}
+	l.grownBytes, l.snapshotBytes = 0, len(image.Snapshot.Data)
+	return []raftlog.Write{raftlog.Write(image)}
+}

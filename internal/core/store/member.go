@@ -1,0 +1,199 @@
+// Package store is the core of a metadata store member. It keeps the catalog on
+// Raft, grants leases, feeds servers their deltas, and rejoins after any start.
+//
+// Like every core it does no I/O. Its shell hands it one event at a time, with the
+// time, and then sends its Outbox and saves its Writes.
+package store
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/placement"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// tickInterval is the grain of every timer here but a promise's end, which tenants wait for.
+const tickInterval = 10 * time.Millisecond
+
+// Config is the same on every member, apart from Self.
+type Config struct {
+	Self  ids.Address
+	Peers []ids.Address // All members, Self included.
+	Lease time.Duration
+	// Strict makes a restart with no leader wait for every member, not just a majority.
+	Strict    bool
+	Placement placement.Config
+
+	// CompactBytes is about the least that the log grows by between snapshots. Zero is the default.
+	CompactBytes int
+
+	// Rand decides nonces and the tokens of reads. Outside tests it must come from package entropy.
+	Rand *rand.Rand
+	Log  *slog.Logger
+}
+
+// Validate names the setting that is wrong, if one is.
+func (c *Config) Validate() error {
+	switch {
+	case len(c.Peers) != 3 && len(c.Peers) != 5:
+		return fmt.Errorf("--peers lists %d members; a store has 3 or 5", len(c.Peers))
+	case len(slices.Compact(slices.Sorted(slices.Values(c.Peers)))) != len(c.Peers):
+		return fmt.Errorf("--peers %v lists an address twice", c.Peers)
+	case !slices.Contains(c.Peers, c.Self):
+		return fmt.Errorf("--peers %v does not list this member, %s; set --advertise to its entry there", c.Peers, c.Self)
+	case c.Lease < lease.Min || c.Lease > lease.Max:
+		return fmt.Errorf("--lease %v is outside %v to %v", c.Lease, lease.Min, lease.Max)
+	}
+	return c.Placement.Validate()
+}
+
+// Member is one start of one store member.
+type Member struct {
+	Outbox   msg.Outbox
+	Outcomes []catalog.Outcome // Of submissions, at any member. The shell empties it.
+
+	config  Config
+	now     clock.Instant // Of the event in hand.
+	ticked  clock.Instant
+	tickAt  clock.Instant
+	failure error
+
+	catalog *catalog.Catalog
+	node    *raft.RawNode // Nil until this member may take part in Raft.
+	log     log
+	role    role
+	peers   []*peer // In the order of config.Peers; see hello.go.
+	self    *peer
+	start   start // See rejoin.go.
+
+	grantor      *lease.Grantor
+	contacts     contacts
+	serverClocks serverClocks // See time.go.
+	feed         feed
+	reads        reads
+	chronicle    chronicle
+}
+
+// New returns a member that has just started, with whatever its disk holds.
+func New(config Config, now clock.Instant, image raftlog.Image) (*Member, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	config.Peers = slices.Sorted(slices.Values(config.Peers))
+	m := &Member{config: config, now: now, grantor: lease.NewGrantor(now)}
+	m.start = start{nonce: m.newNonce()}
+	m.contacts.byIncarnation = map[ids.Incarnation]*contact{}
+	for i, address := range config.Peers {
+		m.peers = append(m.peers, &peer{address: address, id: uint64(i + 1)})
+	}
+	m.self = m.peerAt(config.Self)
+	if image.Snapshot == nil {
+		image = m.genesis()
+	}
+	c, err := Replay(image)
+	if err != nil {
+		return nil, err
+	}
+	m.load(image, c)
+	if peers := m.catalog.Peers; peers != nil && !slices.Equal(peers, config.Peers) {
+		return nil, fmt.Errorf("the data directory belongs to a cluster whose members are %v, not %v; "+
+			"check --peers and --data", peers, config.Peers)
+	}
+	return m, nil
+}
+
+// Step handles a message from another process.
+func (m *Member) Step(now clock.Instant, from ids.Address, message *msg.Message) {
+	m.now = now
+	if p := m.peerAt(from); p != nil && p != m.self {
+		m.stepPeer(p, message)
+		m.noteDirect(p, message)
+	} else {
+		m.stepServer(from, message)
+	}
+	m.settle()
+}
+
+func (m *Member) stepPeer(p *peer, message *msg.Message) {
+	switch {
+	case wire.Foreign(message.Cluster, m.catalog.Cluster):
+		m.stranger(p, fmt.Sprintf("it belongs to cluster %x, and this data directory to cluster %x", message.Cluster, m.catalog.Cluster))
+	case message.Detour != nil:
+		m.detoured(p, message.Detour)
+	case message.Hello != nil:
+		m.greeted(p, message.Cluster, message.Hello)
+	case message.Raft != nil:
+		m.stepRaft(p, message.Raft)
+	case message.Join != nil:
+		m.joined(p, message.Join)
+	case message.Admit != nil:
+		m.admitted(p, message.Admit)
+	case message.Forward != nil && m.Leading():
+		m.propose(&catalog.Command{Boot: message.Forward.Boot, Petition: message.Forward.Petition})
+	}
+}
+
+func (m *Member) stepServer(from ids.Address, message *msg.Message) {
+	switch {
+	case m.catalog.Cluster == 0:
+	case wire.Foreign(message.Cluster, m.catalog.Cluster):
+		m.send(from, &msg.Message{Promise: &msg.Promise{}}) // Our ID tells it what is wrong.
+	case message.Renew != nil:
+		m.renewed(from, message.Renew)
+	case message.Petition != nil && message.Petition.Server == from && m.serving():
+		m.petitioned(*message.Petition)
+	case message.Load != nil && message.Load.Server == from:
+		m.reported(message.Load)
+	case message.ClockAnswer != nil:
+		m.clockAnswered(from, message.ClockAnswer)
+	case message.Relay != nil:
+		m.ask(*message.Relay, msg.Relayer(from))
+	}
+}
+
+// Deadline is when Tick should next be called.
+func (m *Member) Deadline() clock.Instant { return m.tickAt }
+
+// Tick runs the timers. Wall is this machine's wall clock.
+func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
+	m.now, m.ticked, m.tickAt = now, now, now.Add(tickInterval)
+	m.self.hello.Wall, m.self.heard = wall, now
+	m.tallyServerClocks()
+	m.tickRejoin()
+	m.tickRaft()
+	m.tickHello()
+	m.finishReads()
+	m.lead()
+	m.sample()
+	m.settle()
+}
+
+// Err is non-nil once this member must stop, because it was started in the wrong cluster.
+func (m *Member) Err() error { return m.failure }
+
+// Catalog returns the member's catalog, to be read before the next event.
+func (m *Member) Catalog() *catalog.Catalog { return m.catalog }
+
+// serving reports whether this member may act on its catalog: it is proven, and
+// no restart has begun that the catalog does not show yet.
+func (m *Member) serving() bool {
+	return m.start.proven && !m.catalog.Restarting() && ids.EraOf(m.log.hard.GetTerm()) == m.catalog.Era
+}
+
+func (m *Member) send(to ids.Address, message *msg.Message) {
+	message.Cluster = m.catalog.Cluster
+	m.Outbox.Send(to, message)
+}

@@ -1,0 +1,345 @@
+package store
+
+import (
+	"io"
+	stdlog "log"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/placement"
+)
+
+const (
+	heartbeatInterval = 30 * time.Millisecond
+	// electionTimeout is the least silence that starts an election; the most is twice that.
+	// It can be short, because an election interrupts no lease.
+	electionTimeout = 200 * time.Millisecond
+	// quorumHeartbeats is how many a leader sends unanswered before it steps down.
+	quorumHeartbeats = 20
+
+	// stallLimit is how long entries may wait before the leader no longer counts as one.
+	stallLimit = 1500 * time.Millisecond
+	// lateLimit is how far a message may lag its sender's Hellos.
+	lateLimit = time.Second
+	// snapshotTimeout is how long a snapshot may be on its way before it counts as lost.
+	snapshotTimeout = time.Second
+
+	maxAppendBytes      = 1 << 20
+	maxAppendsInFlight  = 256
+	maxUncommittedBytes = 16 << 20
+)
+
+// role is this member's place in the present term.
+type role struct {
+	leader *peer // Nil if there is none, or it has gone quiet.
+
+	quietSince clock.Instant // When a leader was last heard, or an election last moved.
+	jitter     time.Duration
+	heartbeat  clock.Instant
+	progress   clock.Instant // When an entry was last applied, or none was waiting.
+
+	duties duties // A leader's; see lead.go.
+}
+
+// startRaft lets this member take part, with the log that it has loaded.
+func (m *Member) startRaft() {
+	m.node = assert.Must(raft.NewRawNode(&raft.Config{
+		ID:      m.self.id,
+		Storage: m.log.storage,
+		Applied: uint64(m.catalog.Applied.Revision),
+
+		HeartbeatTick: 1,
+		ElectionTick:  quorumHeartbeats,
+		CheckQuorum:   true,
+		PreVote:       true,
+
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxInflightMsgs:           maxAppendsInFlight,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
+
+		// We tell the story in our own words. The library's panics still carry their text.
+		Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
+	}))
+	m.role = role{progress: m.now}
+	m.resetElection()
+}
+
+// Leading reports whether this member is the store's leader, as far as it knows.
+func (m *Member) Leading() bool { return m.role.leader == m.self }
+
+// led reports whether this member can get entries committed. A leader needs a majority in Raft. A follower needs
+// a way to the leader, and the leader's own word, since its count starts afresh each time that it finds the leader again.
+func (m *Member) led() bool {
+	switch leader := m.role.leader; {
+	case leader == nil || !m.role.progress.Within(stallLimit, m.now):
+		return false
+	case leader == m.self:
+		return m.count(func(p *peer) bool { return m.reachable(p) && inRaft(p) }) >= m.majority()
+	default:
+		return leader.hello.Led && m.nextHop(leader) != nil
+	}
+}
+
+func (m *Member) resetElection() {
+	m.role.quietSince = m.now
+	m.role.jitter = time.Duration(m.config.Rand.Int64N(int64(electionTimeout)))
+}
+
+// tickRaft ticks the library only in a leader. Elections are timed here, where the
+// jitter comes from a seed and the timeout can allow for slow disks.
+func (m *Member) tickRaft() {
+	if m.node == nil {
+		return
+	}
+	if m.log.last.Revision == m.catalog.Applied.Revision {
+		m.role.progress = m.now
+	}
+	if m.Leading() {
+		m.tickLeader()
+		return
+	}
+	quiet := m.now.Sub(m.role.quietSince)
+	if quiet >= electionTimeout && m.role.leader != nil {
+		_ = m.node.ForgetLeader() // From here on it will vote for another.
+	}
+	var slack time.Duration
+	if m.log.hard.GetTerm() > m.log.last.Term { // An election is under way, and a vote takes two syncs in a row.
+		slack = 3 * min(m.log.saveTime, time.Second)
+	}
+	// A member whose disk is busy or hung would only be in the way.
+	if quiet >= electionTimeout+m.role.jitter+slack && m.log.idle() {
+		m.resetElection()
+		if m.electable(m.log.hard.GetTerm(), m.log.last) {
+			_ = m.node.Campaign()
+		}
+	}
+}
+
+func (m *Member) tickLeader() {
+	if !m.role.heartbeat.Due(heartbeatInterval, m.now) {
+		return
+	}
+	m.node.Tick()
+	for _, p := range m.peers {
+		if p.snapshotSent != 0 && !p.snapshotSent.Within(snapshotTimeout, m.now) {
+			p.snapshotSent = 0
+			m.node.ReportSnapshot(p.id, raft.SnapshotFailure) // Ignored if it did arrive.
+		}
+	}
+}
+
+// hung reports whether a leader's own disk has stalled the store. It then falls silent, so
+// that it is replaced even where the others are not sound enough to shun it.
+func (m *Member) hung() bool {
+	return !m.role.progress.Within(stallLimit, m.now) && m.log.syncTime(m.now) >= stallLimit
+}
+
+// Resign asks a leader to hand over to the member that is furthest along.
+func (m *Member) Resign(now clock.Instant) {
+	m.now = now
+	defer m.settle()
+	if !m.Leading() {
+		return
+	}
+	var heir *peer
+	progress := m.node.Status().Progress
+	for _, p := range m.peers {
+		if p != m.self && m.voter(p) && (heir == nil || progress[p.id].Match > progress[heir.id].Match) {
+			heir = p
+		}
+	}
+	if heir != nil {
+		m.node.TransferLeader(heir.id)
+	}
+}
+
+func (m *Member) stepRaft(from *peer, sent *msg.Raft) {
+	message := new(pb.Message)
+	if m.node == nil || proto.Unmarshal(sent.Data, message) != nil || message.GetFrom() != from.id || message.GetTo() != m.self.id {
+		return
+	}
+	// The late messages of a leader that is gone would put off both an election and a restart.
+	limit := lateLimit
+	if message.GetType() == pb.MsgSnap {
+		limit = math.MaxInt64 // It may be large.
+	}
+	if !m.timely(from, sent.Mark, limit) {
+		return
+	}
+	if ids.EraOf(message.GetTerm()) > m.catalog.Era && m.manages() {
+		return // Its sender will withdraw.
+	}
+	switch message.GetType() {
+	case pb.MsgVote, pb.MsgPreVote:
+		if m.shuns(from) || !m.electable(message.GetTerm(), ids.Position{Term: message.GetLogTerm(), Revision: ids.Revision(message.GetIndex())}) {
+			return
+		}
+	case pb.MsgApp, pb.MsgSnap, pb.MsgHeartbeat:
+		if m.shuns(from) {
+			return
+		}
+		if message.GetTerm() >= m.log.hard.GetTerm() && !m.follow(from, message) {
+			return
+		}
+	}
+	_ = m.node.Step(message) // It refuses only what no member should have sent.
+}
+
+// follow notes a message from the leader, and reports whether Raft may see it.
+func (m *Member) follow(leader *peer, message *pb.Message) bool {
+	m.role.quietSince = m.now
+	if ids.EraOf(message.GetTerm()) > ids.EraOf(m.log.last.Term) {
+		// The new era may have lost entries that we hold as committed, and Raft
+		// would never notice. So we take the leader's whole log in place of ours.
+		m.join(leader, 0)
+		return false
+	}
+	switch message.GetType() {
+	case pb.MsgApp:
+		return len(m.log.queued) < maxQueuedSteps
+	case pb.MsgSnap:
+		return m.log.idle()
+	}
+	return true
+}
+
+// settle carries out all that Raft is ready for.
+func (m *Member) settle() {
+	for {
+		switch l := &m.log; {
+		case m.node != nil && m.node.HasReady():
+			m.handle(m.node.Ready())
+		case len(l.saving) == 0 && len(l.queued) > 0 && l.queued[0].write == nil:
+			then := l.queued[0].then
+			l.queued = l.queued[1:]
+			then()
+		default:
+			return
+		}
+	}
+}
+
+func (m *Member) handle(ready raft.Ready) {
+	if ready.SoftState != nil {
+		m.setLeader(ready.Lead)
+	}
+	if ready.HardState != nil && ready.GetVote() != m.log.hard.GetVote() {
+		m.resetElection() // Give the candidate time.
+	}
+	m.deliver(ready.Messages)
+	m.resolveReads(ready.ReadStates)
+}
+
+func (m *Member) setLeader(id uint64) {
+	var leader *peer
+	if id != raft.None && id <= uint64(len(m.peers)) {
+		leader = m.peers[id-1]
+	}
+	if leader == m.role.leader {
+		return
+	}
+	if m.Leading() {
+		m.resetElection()
+	}
+	m.role.leader, m.role.progress = leader, m.now
+	m.role.duties = duties{}
+	m.role.duties.balancer.planner = placement.New(m.config.Placement)
+	if leader != nil {
+		m.config.Log.Info("the store has a leader", "leader", leader.address)
+	}
+}
+
+// deliver takes each of Raft's messages to its place: the disk, the catalog, Raft itself or a peer.
+func (m *Member) deliver(messages []*pb.Message) {
+	for _, message := range messages {
+		switch to := message.GetTo(); to {
+		case raft.LocalAppendThread:
+			m.persist(message)
+		case raft.LocalApplyThread:
+			for _, e := range message.Entries {
+				m.apply(e)
+			}
+			m.deliver(message.Responses)
+		case m.self.id:
+			assert.NoError(m.node.Step(message))
+		default:
+			if m.Leading() && m.hung() {
+				continue
+			}
+			p := m.peers[to-1]
+			if message.GetType() == pb.MsgSnap {
+				p.snapshotSent = m.now
+			}
+			m.sendPeer(p, &msg.Message{Raft: &msg.Raft{Mark: m.mark(), Data: assert.Must(proto.Marshal(message))}})
+		}
+	}
+}
+
+func (m *Member) apply(e *pb.Entry) {
+	command := assert.Must(commandOf(e))
+	result := m.catalog.Apply(positionOf(e), command)
+	m.role.progress = m.now
+	m.role.duties.applied(command)
+	m.Outcomes = append(m.Outcomes, result.Outcomes...)
+	m.checkProven()
+	if result.Delta != nil {
+		m.publish(result.Delta)
+	}
+	switch {
+	case command.Boot != nil:
+		m.admitBooted(command.Boot)
+	case command.Petition != nil && command.Petition.Raise != nil:
+		m.tellRaised(command.Petition.Incarnation, result.Raised)
+	}
+}
+
+// adopt replaces the catalog with one that did not come from applying entries to it.
+func (m *Member) adopt(c *catalog.Catalog) {
+	m.catalog, m.feed = c, feed{}
+	for _, s := range c.ServersWhere(nil) {
+		m.expect(s)
+	}
+	m.checkProven()
+}
+
+// forward takes a command to the leader. Its sender repeats it if nothing comes of it.
+func (m *Member) forward(command *catalog.Command) {
+	switch {
+	case m.Leading():
+		m.propose(command)
+	case m.role.leader != nil:
+		m.sendPeer(m.role.leader, &msg.Message{Forward: command})
+	}
+}
+
+// propose stamps a command and appends it to the leader's log, and reports whether it could.
+func (m *Member) propose(command *catalog.Command) bool {
+	stamped := *command
+	if !m.stampTime(&stamped) {
+		return false
+	}
+	if command.NamesHeirs() {
+		stamped.Shaky = m.shaky()
+	}
+	if p := command.Petition; p != nil && p.Register != nil {
+		if !m.catalog.CanRegister(p.Server, p.Incarnation, p.Register) {
+			return false
+		}
+		register := *p.Register
+		register.Lease = m.config.Lease
+		stamped.Petition = &catalog.Petition{Server: p.Server, Incarnation: p.Incarnation, Register: &register}
+	}
+	return m.node.Propose(codec.Encode(&stamped)) == nil
+}

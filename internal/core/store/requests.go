@@ -1,0 +1,116 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+const (
+	maxReads    = 1024
+	readTimeout = 500 * time.Millisecond
+)
+
+// reads are questions that a stale catalog could answer wrongly, such as whether a tenant exists. Each
+// waits until our catalog has reached whatever was committed when it was asked: Raft's ReadIndex.
+type reads struct {
+	waiting []*read
+}
+
+type read struct {
+	done    func(current bool)
+	arrived clock.Instant
+	token   []byte
+	index   ids.Revision // Zero until the leader has confirmed one.
+}
+
+// Ask handles a client's request. The store issues nothing, but it knows who does.
+func (m *Member) Ask(now clock.Instant, request wire.Request, asker msg.Asker) {
+	m.now = now
+	m.ask(request, asker)
+	m.settle()
+}
+
+func (m *Member) ask(request wire.Request, asker msg.Asker) {
+	switch verdict := request.Vet(m.catalog.Cluster); {
+	case verdict != 0:
+		m.answer(request, asker, wire.Reply{Verdict: verdict})
+	case !m.serving():
+		m.refuse(request, asker, wire.NoStore)
+	case m.catalog.GroupOf(request.Tenant) != nil:
+		m.direct(request, asker)
+	case m.role.leader == nil:
+		m.refuse(request, asker, wire.NoStore)
+	case len(m.reads.waiting) >= maxReads:
+		m.refuse(request, asker, wire.Overloaded)
+	default:
+		m.read(func(current bool) {
+			if current {
+				m.direct(request, asker)
+			} else {
+				m.refuse(request, asker, wire.NoStore)
+			}
+		})
+	}
+}
+
+// read calls done once the catalog is current, or once it has waited too long for that.
+func (m *Member) read(done func(current bool)) {
+	token := binary.BigEndian.AppendUint64(nil, m.config.Rand.Uint64()) // Random, so that no answer to an earlier read can match.
+	m.reads.waiting = append(m.reads.waiting, &read{done: done, arrived: m.now, token: token})
+	m.node.ReadIndex(token)
+}
+
+// direct answers from the catalog as it stands. A stale route costs the client only a hop.
+func (m *Member) direct(request wire.Request, asker msg.Asker) {
+	switch g := m.catalog.GroupOf(request.Tenant); {
+	case g == nil:
+		m.answer(request, asker, wire.Reply{Verdict: wire.UnknownTenant})
+	case g.Primary == "":
+		m.refuse(request, asker, wire.NoPrimary)
+	default:
+		m.answer(request, asker, wire.Reply{Verdict: wire.Redirected, Route: msg.RouteTo(&m.catalog.View, g)})
+	}
+}
+
+func (m *Member) refuse(request wire.Request, asker msg.Asker, reason wire.Reason) {
+	m.answer(request, asker, wire.Reply{Verdict: wire.Refused, Reason: reason})
+}
+
+func (m *Member) answer(request wire.Request, asker msg.Asker, reply wire.Reply) {
+	reply.ID, reply.Cluster = request.ID, m.catalog.Cluster
+	m.Outbox.Answer(asker, reply)
+}
+
+func (m *Member) resolveReads(confirmed []raft.ReadState) {
+	for _, state := range confirmed {
+		for _, r := range m.reads.waiting {
+			if bytes.Equal(r.token, state.RequestCtx) {
+				r.index = ids.Revision(state.Index)
+			}
+		}
+	}
+	m.finishReads()
+}
+
+func (m *Member) finishReads() {
+	m.reads.waiting = slices.DeleteFunc(m.reads.waiting, func(r *read) bool {
+		switch {
+		case !m.serving() || !r.arrived.Within(readTimeout, m.now):
+			r.done(false)
+		case r.index != 0 && m.catalog.Applied.Revision >= r.index:
+			r.done(true)
+		default:
+			return false
+		}
+		return true
+	})
+}

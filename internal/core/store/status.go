@@ -1,0 +1,147 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+// Status is the cluster as one member sees it. It shares nothing that changes.
+type Status struct {
+	Cluster  ids.ClusterID
+	Self     ids.Address
+	Leader   ids.Address // Empty while there is none.
+	Members  []MemberStatus
+	Revision ids.Revision
+	Lease    time.Duration
+
+	Time        stamp.Timestamp // By a majority of the members' clocks, if we hear from one.
+	ClockOffset time.Duration   // Of our own wall clock from that.
+	SaveTime    time.Duration   // Of our disk's last write, or of the one under way if that is longer.
+
+	Servers        []ServerStatus
+	Groups         []GroupStatus
+	Transfers      []catalog.Transfer
+	Offsets        []catalog.Offset
+	LeastOffset    stamp.Timestamp
+	BalancerPaused bool
+
+	Samples       []Sample
+	Failovers     []Failover
+	FailoverCount uint64
+}
+
+// MemberStatus is one member of the store.
+type MemberStatus struct {
+	Address   ids.Address
+	Reachable bool
+	Voter     bool // Reachable and proven.
+}
+
+// ServerStatus is one timestamp server.
+type ServerStatus struct {
+	catalog.Server
+	Alive     bool          // Live, and heard from lately.
+	Well      bool          // It can serve, by its own account and ours.
+	Silence   time.Duration // Since its last renewal.
+	Primaries int
+	Rate      float64 // Of the groups that it leads.
+}
+
+// GroupStatus is one group.
+type GroupStatus struct {
+	catalog.Group
+	Tenants []ids.TenantID
+	Rate    float64 // Requests a second.
+}
+
+// NotLeaderError refuses an operation at a member that cannot propose it now.
+// The operation may or may not have begun; repeating it does no harm.
+type NotLeaderError struct {
+	Leader ids.Address // Empty if this member knows of no other.
+}
+
+func (e *NotLeaderError) Error() string {
+	if e.Leader == "" {
+		return "the store has no leader"
+	}
+	return "the store's leader is " + string(e.Leader)
+}
+
+// Ready returns nil if this member does its share, or else why it does not.
+func (m *Member) Ready() error {
+	switch {
+	case !m.serving() && m.clocksDisagree() && m.latestTime() == 0:
+		return errors.New("the store must restart, a member is missing, and the others' clocks disagree: it waits for a server's clock to decide")
+	case !m.start.proven:
+		return errors.New("this member is not proven yet: it waits for the others to admit it")
+	case !m.serving():
+		return errors.New("the store is restarting")
+	case m.role.leader == nil:
+		return errors.New("the store has no leader")
+	}
+	return nil
+}
+
+// Status describes the cluster. Promises wait while it runs, so it only copies; finish
+// does the sorting and the sums, and may be called beside the member's later events.
+func (m *Member) Status(now clock.Instant) (finish func() Status) {
+	m.now = now
+	c, past := m.catalog, &m.chronicle
+	status := Status{
+		Cluster: c.Cluster, Self: m.self.address, Revision: c.Applied.Revision, Lease: m.config.Lease, BalancerPaused: c.BalancerPaused,
+		Time: m.bestTime(), ClockOffset: m.self.hello.Wall.Time().Add(now.Sub(m.ticked)).Sub(m.bestTime().Time()), SaveTime: m.log.syncTime(now),
+		Samples: slices.Clone(past.samples), Failovers: slices.Clone(past.failovers), FailoverCount: past.failoverCount,
+		Groups:  make([]GroupStatus, 0, len(c.Groups)),
+		Offsets: slices.Collect(maps.Values(c.Offsets)), LeastOffset: c.LeastOffset,
+	}
+	if m.role.leader != nil && m.serving() {
+		status.Leader = m.role.leader.address
+	}
+	for _, p := range m.peers {
+		status.Members = append(status.Members, MemberStatus{Address: p.address, Reachable: m.reachable(p), Voter: m.voter(p)})
+	}
+	for _, g := range c.Groups {
+		status.Groups = append(status.Groups, GroupStatus{Group: *g, Tenants: c.Tenants(g.ID), Rate: m.rate(g.ID)})
+	}
+	for _, s := range c.Servers {
+		if !s.LongGone(status.Time) {
+			status.Servers = append(status.Servers, m.serverStatus(s))
+		}
+	}
+	for _, t := range c.Transfers {
+		status.Transfers = append(status.Transfers, *t)
+	}
+	return status.arranged
+}
+
+func (s Status) arranged() Status {
+	slices.SortFunc(s.Groups, func(a, b GroupStatus) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(s.Servers, func(a, b ServerStatus) int { return cmp.Compare(a.Address, b.Address) })
+	slices.SortFunc(s.Offsets, func(a, b catalog.Offset) int { return cmp.Compare(a.Tenant, b.Tenant) })
+	primaries, rates := map[ids.Address]int{}, map[ids.Address]float64{}
+	for _, g := range s.Groups {
+		primaries[g.Primary]++
+		rates[g.Primary] += g.Rate
+	}
+	for i, server := range s.Servers {
+		s.Servers[i].Primaries, s.Servers[i].Rate = primaries[server.Address], rates[server.Address]
+	}
+	return s
+}
+
+func (m *Member) serverStatus(s *catalog.Server) ServerStatus {
+	c := m.contacts.byIncarnation[s.Incarnation]
+	if c == nil {
+		return ServerStatus{Server: *s, Silence: m.bestTime().Time().Sub(s.Since.Time())}
+	}
+	alive := s.State == catalog.Live && c.heard.Within(s.Lease, m.now)
+	return ServerStatus{Server: *s, Alive: alive, Well: alive && c.well, Silence: m.now.Sub(c.heard)}
+}

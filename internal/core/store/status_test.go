@@ -1,0 +1,85 @@
+package store
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/placement"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+)
+
+// fullSized returns a member that knows of 60 servers, 2,000 groups and 40,000 tenants.
+func fullSized(t testing.TB) *Member {
+	peers := []ids.Address{"a:1", "b:1", "c:1"}
+	config := Config{Self: peers[0], Peers: peers, Lease: time.Second, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
+	m, err := New(config, 1, raftlog.Image{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := catalog.New()
+	apply := func(command catalog.Command) {
+		command.Time = stamp.Second
+		c.Apply(ids.Position{Term: 1, Revision: c.Applied.Revision + 1}, &command)
+	}
+	apply(catalog.Command{Restart: &catalog.Restart{Cluster: 1, Peers: peers}})
+	for i := range ids.Incarnation(60) {
+		register := &catalog.Register{Lease: time.Second, Seen: c.Changed}
+		apply(catalog.Command{Petition: &catalog.Petition{Server: ids.Address(fmt.Sprint("s:", i)), Incarnation: i + 1, Register: register}})
+	}
+	layout := catalog.Operation{Kind: catalog.Init, Initial: catalog.Initial{Groups: 2000, Tenants: 40_000}}
+	apply(catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{layout}}})
+	m.adopt(c)
+	m.role.duties.balancer.planner = placement.New(placement.Config{})
+	return m
+}
+
+func TestAFollowerKeepsTheLastMinutesOfLoadAndForgetsASilentServer(t *testing.T) {
+	m, now := fullSized(t), clock.Instant(1)
+	second := func(servers ...ids.Address) {
+		now = now.Add(time.Second)
+		for _, s := range servers {
+			m.Step(now, s, &msg.Message{Load: &msg.Load{Server: s, Groups: []msg.GroupLoad{{Group: 1, Rate: 100}}, Traffic: msg.Traffic{Refused: 1}}})
+		}
+		m.sample()
+	}
+	for range 2 * maxSamples {
+		second("s:0", "s:1")
+	}
+	second("s:0")
+	second("s:0")
+
+	status := m.Status(now)()
+	if len(status.Samples) != maxSamples {
+		t.Fatalf("%d samples are kept; want %d", len(status.Samples), maxSamples)
+	}
+	if first, last := status.Samples[0], status.Samples[maxSamples-1]; first.Rate != 200 || first.Refused != 2 || last.Rate != 100 || last.Refused != 1 {
+		t.Errorf("the samples run from %+v to %+v; want two servers' load, and then one's", first, last)
+	}
+	if rate := status.Groups[0].Rate; rate != 100 {
+		t.Errorf("group 1 has a rate of %v; want its primary's 100", rate)
+	}
+}
+
+// Promises wait for as long as "locked" takes.
+func BenchmarkStatus(b *testing.B) {
+	m := fullSized(b)
+	m.role.duties.balancer.planner.Refresh(m.catalog)
+	b.Run("locked", func(b *testing.B) {
+		for b.Loop() {
+			m.Status(1)
+		}
+	})
+	b.Run("whole", func(b *testing.B) {
+		for b.Loop() {
+			m.Status(1)()
+		}
+	})
+}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+const (
+	// maxProposed is how many operators' submissions may be in the log and not yet applied. A fence
+	// queues behind them all, and its tenants wait meanwhile; before their seal they do not.
+	maxProposed = 16
+	maxWaiting  = 8192
+)
+
+// submissions are operators' commands that the leader has taken, and the catalog does not show yet.
+type submissions struct {
+	waiting  []*catalog.Submit
+	proposed int
+}
+
+func (s *submissions) any() bool { return len(s.waiting)+s.proposed > 0 }
+
+// Submit proposes an operator's operation. Its outcome appears in Outcomes, unless
+// this member stops leading first; then the operator repeats it elsewhere.
+// An operation whose outcome is Busy must be repeated too.
+func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog.Operation) error {
+	m.now = now
+	defer m.settle()
+	if !m.Leading() || !m.serving() {
+		return m.NotLeader()
+	}
+	return m.submit(request, op)
+}
+
+// caughtUp reports whether this member leads, and its catalog holds all that earlier leaders committed.
+func (m *Member) caughtUp() bool {
+	return m.Leading() && m.serving() && m.catalog.Applied.Term == m.log.hard.GetTerm()
+}
+
+// Plan returns the transfers that an operation would start, and changes nothing. Call ConfirmLead first.
+func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error) {
+	return m.catalog.Plan(op, m.absentMember())
+}
+
+// ConfirmLead finds out whether this member still leads: a deposed leader believes that it does for
+// a while, and its catalog lacks what its successor has committed. Done is called during this or a
+// later event. If its error is nil, the catalog then holds all that was committed before this call.
+func (m *Member) ConfirmLead(now clock.Instant, done func(error)) {
+	m.now = now
+	defer m.settle()
+	if !m.caughtUp() || len(m.reads.waiting) >= maxReads {
+		done(m.NotLeader())
+		return
+	}
+	m.read(func(current bool) {
+		if current {
+			done(nil)
+		} else {
+			done(m.NotLeader())
+		}
+	})
+}
+
+// NotLeader is the error that sends an operator to the leader.
+func (m *Member) NotLeader() error {
+	if m.role.leader == nil || m.Leading() {
+		return &NotLeaderError{}
+	}
+	return &NotLeaderError{Leader: m.role.leader.address}
+}
+
+// submit takes an operator's command into the log, as soon as it is its turn.
+func (m *Member) submit(request catalog.RequestID, ops ...catalog.Operation) error {
+	s := &m.role.duties.submissions
+	if len(s.waiting) >= maxWaiting {
+		return &catalog.Error{Problem: fmt.Sprintf("%d commands are waiting already", maxWaiting), Next: "retry in a moment"}
+	}
+	s.waiting = append(s.waiting, &catalog.Submit{Request: request, Operations: ops})
+	m.proposeWaiting()
+	return nil
+}
+
+func (m *Member) proposeWaiting() {
+	s := &m.role.duties.submissions
+	for len(s.waiting) > 0 && s.proposed < maxProposed {
+		next := s.waiting[0]
+		next.Absent, next.Operations[0] = m.absentMember(), m.catalog.Trim(next.Operations[0])
+		if next.Operations[0].Kind == catalog.Restore && (s.proposed > 0 || !m.caughtUp()) {
+			return // The log may hold a copy of this restore already, and has room for only one whole backup.
+		}
+		if !m.propose(&catalog.Command{Submit: next}) {
+			return
+		}
+		s.waiting, s.proposed = s.waiting[1:], s.proposed+1
+	}
+}

@@ -1,0 +1,134 @@
+// Package wire defines the requests of clients and the replies to them, and their encoding as datagrams.
+// Any of them may be lost, repeated, reordered, or delivered long after its sender died.
+package wire
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// RequestID is echoed in the reply. The sender draws each one at random, so that no reply to an
+// earlier request can match it, even after a restart or a restore from a snapshot.
+type RequestID uint64
+
+// Request asks any process for timestamps. Tenant and Count are all that it needs.
+type Request struct {
+	ID      RequestID     `cbor:"1,keyasint"`
+	Cluster ids.ClusterID `cbor:"2,keyasint"` // Zero accepts any.
+	Tenant  ids.TenantID  `cbor:"3,keyasint"`
+	Count   uint32        `cbor:"4,keyasint"`
+
+	// Group and Seen say which route the sender followed. A process that knows
+	// less waits to catch up, instead of sending the client back where it came from.
+	Group ids.GroupID  `cbor:"5,keyasint"`
+	Seen  ids.Position `cbor:"6,keyasint"`
+
+	// Leased opts out of confirmation: the sender checks the server's clock itself.
+	Leased bool `cbor:"7,keyasint,omitempty"`
+	// Patient lets a confirmed request wait for the next routine renewal.
+	Patient bool `cbor:"8,keyasint,omitempty"`
+	// Quiet tells a standby that the primary does not answer the sender.
+	Quiet bool `cbor:"9,keyasint,omitempty"`
+	// Paced tells a primary that the sender finds a queue on the way to it.
+	Paced bool `cbor:"10,keyasint,omitempty"`
+}
+
+// Verdict is the kind of a reply.
+type Verdict uint8
+
+// Only Redirected and Refused are worth retrying.
+const (
+	Issued        Verdict = iota + 1
+	Redirected            // Ask the route's primary.
+	Refused               // It is unsafe to answer now; see Reason.
+	UnknownTenant         // Said only from a catalog known to be current.
+	Malformed             // Tenant 0, or a count outside 1 to stamp.MaxCount.
+	WrongCluster
+	Forbidden // The sender's certificate does not cover the tenant.
+)
+
+// Reason says why a request was refused, for people and metrics. Clients treat all alike.
+type Reason uint8
+
+// The reasons, as String words them.
+const (
+	NoLease Reason = iota + 1
+	NoPrimary
+	Sealed
+	CeilingReached
+	Behind
+	NoStore
+	Overloaded
+	Suspended
+)
+
+func (r Reason) String() string {
+	switch r {
+	case NoLease:
+		return "the primary holds no lease"
+	case NoPrimary:
+		return "the group is between primaries"
+	case Sealed:
+		return "the tenant is being transferred"
+	case CeilingReached:
+		return "the group has reached its ceiling"
+	case Behind:
+		return "this process is catching up"
+	case NoStore:
+		return "the store cannot be consulted"
+	case Overloaded:
+		return "this process is overloaded"
+	case Suspended:
+		return "the tenant's advance was interrupted, and it waits for every store member"
+	}
+	return "no reason given"
+}
+
+// Reply answers one request.
+type Reply struct {
+	ID      RequestID     `cbor:"1,keyasint"`
+	Cluster ids.ClusterID `cbor:"2,keyasint"`
+	Verdict Verdict       `cbor:"3,keyasint"`
+	Reason  Reason        `cbor:"4,keyasint,omitempty"`
+
+	// First is the first of the values issued; there are as many as were asked for.
+	First stamp.Timestamp `cbor:"5,keyasint,omitempty"`
+	// Relayed says that a standby fetched them from the primary, with a confirmed request.
+	Relayed bool `cbor:"6,keyasint,omitempty"`
+
+	// These let the client check the issuer's clock. Clock is the reading at a confirmed
+	// request's arrival; for a leased one, the very reading that was held against the lease.
+	Incarnation ids.Incarnation `cbor:"7,keyasint,omitempty"`
+	Clock       clock.Instant   `cbor:"8,keyasint,omitempty"`
+	Tolerance   time.Duration   `cbor:"9,keyasint,omitempty"`
+
+	// Route comes with a redirect, and with values if the request's route was out of date.
+	Route Route `cbor:"10,keyasint,omitzero"`
+
+	// Held is how long the request waited in the server. The rest of its round trip was spent on the way.
+	Held time.Duration `cbor:"11,keyasint,omitempty"`
+}
+
+// Route says where a tenant is served. The zero Route says nothing.
+type Route struct {
+	Group   ids.GroupID   `cbor:"1,keyasint"`
+	Seen    ids.Position  `cbor:"2,keyasint"` // The view that it was read from.
+	Members []ids.Address `cbor:"3,keyasint"` // The primary, then the standbys. Shared: never change it.
+}
+
+// Vet returns the verdict on a request that no process of a cluster may serve, or zero.
+func (r *Request) Vet(cluster ids.ClusterID) Verdict {
+	switch {
+	case r.Tenant == 0 || r.Count == 0 || r.Count > stamp.MaxCount:
+		return Malformed
+	case Foreign(r.Cluster, cluster):
+		return WrongCluster
+	}
+	return 0
+}
+
+// Foreign reports whether two cluster IDs are both known, and differ.
+func Foreign(a, b ids.ClusterID) bool { return a != 0 && b != 0 && a != b }

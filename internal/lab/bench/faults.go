@@ -1,0 +1,194 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+)
+
+// fault is one way to go wrong. Its act returns once the fault is over; processes that it ends stay down.
+type fault struct {
+	act     func(ctx context.Context, s *scene) error
+	network bool // It needs the cluster's proxies, which cost every packet a hop.
+}
+
+var faults = map[string]fault{
+	"kill":  {act: func(_ context.Context, s *scene) error { return s.kill(s.victim) }},
+	"pause": {act: func(ctx context.Context, s *scene) error { return s.pause(ctx, s.hit(s.victim)) }},
+	"term":  {act: func(ctx context.Context, s *scene) error { return terminate(ctx, s.hit(s.victim)) }},
+	"cut": {network: true, act: func(ctx context.Context, s *scene) error {
+		return s.until(ctx, s.cluster.Network().Isolate(s.hit(s.victim).Address))
+	}},
+	"cut-clients": {network: true, act: func(ctx context.Context, s *scene) error {
+		return s.until(ctx, s.cluster.Network().Cut([]string{s.hit(s.victim).Address}, []string{cluster.Clients}))
+	}},
+	"kill-heir": {act: killHeir},
+
+	"kill-leader":      {act: func(_ context.Context, s *scene) error { return s.kill(s.leader) }},
+	"pause-leader":     {act: func(ctx context.Context, s *scene) error { return s.pause(ctx, s.leader) }},
+	"stop-leader-disk": {act: stopLeaderDisk},
+	"kill-with-leader": {act: func(_ context.Context, s *scene) error { return s.kill(s.victim, s.leader) }},
+	"kill-zone":        {act: killZone},
+
+	"kill-store": {act: killStore},
+	"cut-store": {network: true, act: func(ctx context.Context, s *scene) error {
+		defer s.restored()
+		return s.until(ctx, s.cluster.Network().Isolate(addresses(s.storeShare(len(s.cluster.Members())/2+1))...))
+	}},
+
+	"rolling-restart": {act: rollingRestart},
+	"stampede":        {act: stampede},
+	"noise":           {network: true, act: noise},
+}
+
+// FaultNames lists the faults that a run can apply.
+func FaultNames() []string { return slices.Sorted(maps.Keys(faults)) }
+
+// scene is what a fault has to work with, and where it notes what it did.
+type scene struct {
+	cluster        *cluster.Cluster
+	status         cluster.Status
+	workload       Workload
+	victim, leader *cluster.Process
+	lasts          time.Duration
+
+	victims    map[string]bool // The processes whose tenants may expect to wait.
+	restoredAt time.Duration   // When the store's majority came back, if it went.
+}
+
+func (s *scene) hit(p *cluster.Process) *cluster.Process {
+	s.victims[p.Address] = true
+	return p
+}
+
+func (s *scene) restored() { s.restoredAt = Now() }
+
+// kill pauses them all first, because that is quicker: they fail at the same moment.
+func (s *scene) kill(processes ...*cluster.Process) error {
+	for _, p := range processes {
+		s.hit(p).Pause()
+	}
+	for _, p := range processes {
+		p.Kill()
+	}
+	return nil
+}
+
+func (s *scene) pause(ctx context.Context, p *cluster.Process) error {
+	p.Pause()
+	return s.until(ctx, p.Resume)
+}
+
+// until lets a fault last, and then ends it.
+func (s *scene) until(ctx context.Context, end func()) error {
+	defer end()
+	return sleep(ctx, s.lasts)
+}
+
+// storeShare returns so many members of the store, the leader among them.
+func (s *scene) storeShare(n int) []*cluster.Process {
+	others := slices.DeleteFunc(s.cluster.Members(), func(p *cluster.Process) bool { return p == s.leader })
+	return append(others[:n-1], s.leader)
+}
+
+func addresses(processes []*cluster.Process) (all []string) {
+	for _, p := range processes {
+		all = append(all, p.Address)
+	}
+	return all
+}
+
+func terminate(ctx context.Context, p *cluster.Process) error {
+	_, err := p.Terminate(ctx)
+	return err
+}
+
+// killHeir kills the standby of most of the victim's groups, when the victim's
+// lease has ended: too late for the store to notice before it promotes it.
+func killHeir(ctx context.Context, s *scene) error {
+	standing, heir := map[string]int{}, ""
+	for _, g := range s.status.Groups {
+		for _, member := range g.Members {
+			if g.Primary == s.victim.Address && member != g.Primary {
+				if standing[member]++; standing[member] > standing[heir] {
+					heir = member
+				}
+			}
+		}
+	}
+	if heir == "" {
+		return errors.New("the victim has no standby")
+	}
+	length := time.Duration(s.status.Store.LeaseMS) * time.Millisecond
+	return errors.Join(s.kill(s.victim), sleep(ctx, lease.Outlast(length)-lease.Interval(length)), s.kill(s.cluster.Process(heir)))
+}
+
+// killZone kills the victim's zone, and as much of the store as the largest of three zones would hold.
+func killZone(_ context.Context, s *scene) error {
+	zone := s.storeShare((len(s.cluster.Members()) + 2) / 3)
+	for _, server := range s.status.Servers {
+		if server.Zone == s.status.Server(s.victim.Address).Zone {
+			zone = append(zone, s.cluster.Process(server.Address))
+		}
+	}
+	return s.kill(zone...)
+}
+
+func stopLeaderDisk(ctx context.Context, s *scene) error {
+	free, err := s.leader.FillDisk()
+	if err != nil {
+		return err
+	}
+	return errors.Join(sleep(ctx, s.lasts), free())
+}
+
+func killStore(ctx context.Context, s *scene) error {
+	majority := s.storeShare(len(s.cluster.Members())/2 + 1)
+	err := errors.Join(s.kill(majority...), sleep(ctx, s.lasts))
+	for _, p := range s.cluster.Servers() {
+		s.hit(p) // A restart of the store revokes them all.
+	}
+	s.restored()
+	for _, p := range majority {
+		err = errors.Join(err, p.Start())
+	}
+	return err
+}
+
+func rollingRestart(ctx context.Context, s *scene) error {
+	for _, p := range s.cluster.Processes() {
+		if err := errors.Join(terminate(ctx, s.hit(p)), p.Start(), p.WaitReady(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stampede starts half as many clients again, all at once, and has each fetch every route it needs.
+func stampede(ctx context.Context, s *scene) error {
+	w := s.workload
+	w.Clients, w.Rate, w.Seed = max(w.Clients/2, 1), 1, w.Seed+uint64(Now())
+	load, err := start(ctx, Oracle(s.cluster.Store(), s.cluster.Credentials()), w, w.Clients)
+	if err == nil {
+		load.Stop()
+	}
+	return err
+}
+
+// noise is a bad day on which nothing fails: loss and jitter on every path, and a busy loop on every core.
+func noise(ctx context.Context, s *scene) error {
+	stop, err := cluster.Hog(runtime.NumCPU())
+	if err != nil {
+		return err
+	}
+	defer stop()
+	network := s.cluster.Network()
+	everyone := network.Others()
+	return s.until(ctx, network.Impair(everyone, everyone, cluster.Condition{Loss: 0.01, Jitter: 20 * time.Millisecond}))
+}

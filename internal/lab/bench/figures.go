@@ -1,0 +1,182 @@
+package bench
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+// Figures are a run's named numbers, in the order they are printed. Versions are
+// compared through these names: add to them, but never rename or redefine one.
+type Figures []Figure
+
+// Figure is a number whose name ends in its unit.
+type Figure struct {
+	Name  string
+	Value json.Number
+}
+
+// String gives a "name value" line for each figure.
+func (f Figures) String() string {
+	var lines strings.Builder
+	for _, figure := range f {
+		fmt.Fprintln(&lines, figure.Name, figure.Value)
+	}
+	return lines.String()
+}
+
+// MarshalJSON gives one object, with the same names.
+func (f Figures) MarshalJSON() ([]byte, error) {
+	object := map[string]json.Number{}
+	for _, figure := range f {
+		object[figure.Name] = figure.Value
+	}
+	return json.Marshal(object)
+}
+
+// Value returns the figure with a name, or 0 if there is none.
+func (f Figures) Value(name string) float64 {
+	for _, figure := range f {
+		if figure.Name == name {
+			value, _ := figure.Value.Float64() // We wrote it ourselves.
+			return value
+		}
+	}
+	return 0
+}
+
+func (f *Figures) add(name string, integer any) {
+	*f = append(*f, Figure{name, json.Number(fmt.Sprint(integer))})
+}
+
+func (f *Figures) addDecimal(name string, value float64) {
+	*f = append(*f, Figure{name, json.Number(strconv.FormatFloat(value, 'f', 3, 64))})
+}
+
+func (f *Figures) addWait(name string, wait time.Duration) {
+	f.addDecimal(name+"_ms", wait.Seconds()*1000)
+}
+
+// addCosts leaves out what could not be seen.
+func (f *Figures) addCosts(before, after usage, requests float64) {
+	f.addDecimal("messages_per_request", float64(after.messages-before.messages)/requests)
+	f.addCost("client", before.client, after.client, requests)
+	if after.server.cpu > 0 {
+		f.addCost("server", before.server, after.server, requests)
+	}
+	if after.allocations > before.allocations {
+		f.addDecimal("server_allocations_per_request", (after.allocations-before.allocations)/requests)
+	}
+	if after.store.cpu > 0 {
+		f.addCost("store", before.store, after.store, requests)
+	}
+}
+
+func (f *Figures) addCost(kind string, before, after footprint, requests float64) {
+	f.addDecimal(kind+"_cpu_us_per_request", (after.cpu-before.cpu).Seconds()*1e6/requests)
+	f.add(kind+"_rss_mib", after.rss>>20)
+}
+
+func (r *run) figures(calls []history.Call) (f Figures) {
+	timed := filter(calls, func(c history.Call) bool { return c.Due >= r.begin })
+	s := summarize(timed)
+	requests := float64(max(len(timed), 1))
+
+	f.add("seed", r.Workload.Seed)
+	f.add("requests", len(timed))
+	f.add("unanswered", s.unanswered)
+	f.add("answered_per_s", int(float64(len(timed)-s.unanswered)/(r.end-r.begin).Seconds()))
+	f.addWait("wait_p50", percentile(s.waits, 0.5))
+	f.addWait("wait_p99", percentile(s.waits, 0.99))
+	f.addWait("wait_p999", percentile(s.waits, 0.999))
+	f.addWait("wait_max", percentile(s.waits, 1))
+	f.addWait("send_lag_p50", percentile(s.lags, 0.5))
+	f.addWait("send_lag_p99", percentile(s.lags, 0.99))
+	f.add("client_collections", r.after.collections-r.before.collections)
+	f.addCosts(r.before, r.after, requests)
+	if r.strikes != nil {
+		f = append(f, strikeFigures(r.strikes, timed)...)
+	}
+	return f
+}
+
+// felt is the longest waits around one strike.
+type felt struct{ steady, victim, others, recovery time.Duration }
+
+func (s *strike) felt(calls []history.Call) (w felt) {
+	for _, c := range calls {
+		longest := &w.others
+		switch {
+		case c.Due < s.calm || c.Due >= s.until:
+			continue
+		case c.Received < s.at:
+			longest = &w.steady
+		case s.tenants[c.Tenant]:
+			longest = &w.victim
+		}
+		*longest = max(*longest, c.Wait())
+		if s.restoredAt != 0 {
+			w.recovery = max(w.recovery, c.Received-max(c.Due, s.restoredAt))
+		}
+	}
+	return w
+}
+
+// backlog is the time from the first answer to one of the victim's waiting calls until the last.
+// It passes over calls that were due as the strike began, since the victim may yet have answered those.
+func (s *strike) backlog(calls []history.Call) time.Duration {
+	const strikeTakes = 20 * time.Millisecond
+	first, last := never, time.Duration(0)
+	for _, c := range calls {
+		if c.Due >= s.at+strikeTakes && c.Received-s.at < first && s.tenants[c.Tenant] {
+			first = c.Received - s.at
+		}
+	}
+	for _, c := range calls {
+		if c.Due >= s.at && c.Due-s.at <= first && s.tenants[c.Tenant] {
+			last = max(last, c.Received-s.at)
+		}
+	}
+	return max(last-first, 0)
+}
+
+// strikeFigures sets the waits that the fault could have touched against those
+// before it. Each is the longest of a trial: in the worst trial, and in the median one.
+func strikeFigures(strikes []*strike, timed []history.Call) (f Figures) {
+	trials, needless := map[string][]time.Duration{}, 0
+	for _, s := range strikes {
+		w := s.felt(timed)
+		for name, wait := range map[string]time.Duration{"steady": w.steady, "victim": w.victim, "others": w.others, "restored": w.recovery} {
+			trials[name] = append(trials[name], wait)
+		}
+		trials["backlog"] = append(trials["backlog"], s.backlog(timed))
+		needless += s.needless
+	}
+	f.add("victim_primaries", strikes[0].primaries)
+	f.add("victim_tenants", len(strikes[0].tenants))
+	names := []string{"steady", "victim", "others"}
+	if len(strikes) > 1 {
+		names = append(names, "backlog")
+	}
+	if strikes[0].restoredAt != 0 {
+		names = append(names, "restored") // Counted from the store's return.
+	}
+	for _, name := range names {
+		slices.Sort(trials[name])
+		f.addWait(name+"_longest_wait", percentile(trials[name], 1))
+		if len(strikes) > 1 {
+			f.addWait(name+"_median_trial", percentile(trials[name], 0.5))
+		}
+	}
+	f.add("needless_failovers", needless)
+	return f
+}
+
+func filter(calls []history.Call, keep func(history.Call) bool) []history.Call {
+	return slices.DeleteFunc(slices.Clone(calls), func(c history.Call) bool { return !keep(c) })
+}

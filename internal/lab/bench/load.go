@@ -1,0 +1,261 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+const (
+	// maxConnecting is how many clients set themselves up at a time.
+	maxConnecting = 64
+	// deadlineStep is how much longer than its patience a caller may wait.
+	deadlineStep = 10 * time.Millisecond
+	// callsPerPage bounds the copying, and so the pause, when a node's record grows.
+	callsPerPage = 4096
+)
+
+// Client is one database node's way to the service under load.
+type Client interface {
+	// Next gets one timestamp. The outcome is Issued exactly if the error is nil.
+	Next(ctx context.Context, tenant uint64) (uint64, history.Outcome, error)
+	// Messages counts the messages sent so far, retries included.
+	Messages() uint64
+	Close() error
+}
+
+// Dialer makes a Client that shares nothing with any other.
+type Dialer func(ctx context.Context) (Client, error)
+
+// Load is a Workload being offered:
+//
+//	load, err := bench.Start(ctx, bench.Oracle(store, nil), bench.NewWorkload(20, 400, 2000))
+//	... break things ...
+//	calls := load.Stop()
+type Load struct {
+	workload Workload
+	nodes    []*node
+	users    map[uint64]*node // For each tenant, a node that has it in its working set.
+	ctx      context.Context  // Ends when the load is abandoned.
+	running  sync.WaitGroup   // The pacer and every call.
+	end      atomic.Int64     // Nothing that is due from this reading of Now on is sent.
+	deadline atomic.Pointer[deadline]
+
+	inFlight atomic.Int64
+	answered atomic.Int64
+	worst    atomic.Int64 // The longest wait since the last Progress.
+	failure  atomic.Pointer[error]
+	watcher  atomic.Pointer[func(history.Call)]
+}
+
+// node is a simulated database node. It keeps a record of its own, so that
+// calls of different nodes do not contend for one.
+type node struct {
+	id     uint32
+	client Client
+	closed bool
+
+	mu    sync.Mutex
+	pages [][]history.Call // Full ones.
+	calls []history.Call
+}
+
+func (n *node) record(call history.Call) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.calls) == callsPerPage {
+		n.pages, n.calls = append(n.pages, n.calls), make([]history.Call, 0, callsPerPage)
+	}
+	n.calls = append(n.calls, call)
+}
+
+// Start connects the clients, has each ask once for every tenant it will use, so
+// that its routes are warm, and then offers the workload until Stop. If ctx ends
+// first, calls in flight give up.
+func Start(ctx context.Context, dial Dialer, w Workload) (*Load, error) {
+	return start(ctx, dial, w, maxConnecting)
+}
+
+func start(ctx context.Context, dial Dialer, w Workload, atOnce int) (*Load, error) {
+	if err := w.validate(); err != nil {
+		return nil, err
+	}
+	arrivals := newSchedule(w)
+	l := &Load{workload: w, nodes: make([]*node, len(arrivals.workingSets)), users: map[uint64]*node{}, ctx: ctx}
+	l.end.Store(math.MaxInt64)
+	if err := l.connectAll(dial, arrivals.workingSets, atOnce); err != nil {
+		l.Stop()
+		return nil, err
+	}
+	for _, part := range arrivals.split(pacerRate) {
+		timer, err := newTimer()
+		if err != nil {
+			l.Stop()
+			return nil, err
+		}
+		l.running.Go(func() { l.pace(part, timer) })
+	}
+	return l, nil
+}
+
+func (l *Load) connectAll(dial Dialer, workingSets [][]uint64, atOnce int) error {
+	group, ctx := errgroup.WithContext(l.ctx)
+	group.SetLimit(atOnce)
+	first, _ := l.workload.Share.clients(l.workload.Clients)
+	for i := range l.nodes {
+		n := &node{id: uint32(first + i)}
+		l.nodes[i] = n
+		for _, tenant := range workingSets[i] {
+			l.users[tenant] = n
+		}
+		group.Go(func() error {
+			if err := l.connect(ctx, dial, n, workingSets[i]); err != nil {
+				return fmt.Errorf("client %d of %d: %w", i+1, len(l.nodes), err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (l *Load) connect(ctx context.Context, dial Dialer, n *node, workingSet []uint64) (err error) {
+	dialCtx, cancel := context.WithTimeout(ctx, l.workload.Patience)
+	defer cancel()
+	if n.client, err = dial(dialCtx); err != nil {
+		return err
+	}
+	for _, tenant := range slices.Compact(slices.Sorted(slices.Values(workingSet))) {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		call, err := l.call(n, tenant, Now())
+		if call.Outcome == history.GaveUp && l.workload.Share.Of > 1 {
+			return nil // The other shares will not wait, and cold routes are better than no load.
+		}
+		if err != nil {
+			return fmt.Errorf("first request for tenant %d: %w", tenant, err)
+		}
+	}
+	return nil
+}
+
+// call makes one request, and records it.
+func (l *Load) call(n *node, tenant uint64, due time.Duration) (call history.Call, err error) {
+	ctx := l.patientFrom(due)
+	l.inFlight.Add(1)
+	call, err = ask(ctx, n.client, tenant, due)
+	call.Client = n.id
+	l.inFlight.Add(-1)
+
+	if watch := l.watcher.Load(); watch != nil {
+		(*watch)(call)
+	}
+	n.record(call)
+	l.tally(call, err)
+	return call, err
+}
+
+// Watch has every call shown to watch as soon as it ends, on the caller's goroutine.
+func (l *Load) Watch(watch func(history.Call)) { l.watcher.Store(&watch) }
+
+// Ask makes one extra request now, from a client that already uses the tenant,
+// and reports whether it was answered. It must return before Stop is called.
+func (l *Load) Ask(tenant uint64) (history.Call, bool) {
+	n := l.users[tenant]
+	if n == nil {
+		return history.Call{}, false
+	}
+	call, err := l.call(n, tenant, Now())
+	return call, err == nil
+}
+
+// deadline is a context that many calls share. A context and a timer for each
+// call would be the generator's largest cost.
+type deadline struct {
+	ctx    context.Context
+	cancel context.CancelFunc // Never needed: ctx ends by itself, soon enough.
+	covers time.Duration      // It is patient enough for calls due until then.
+}
+
+func (l *Load) patientFrom(due time.Duration) context.Context {
+	d := l.deadline.Load()
+	if d == nil || due > d.covers {
+		d = &deadline{covers: due + deadlineStep}
+		d.ctx, d.cancel = context.WithTimeout(l.ctx, d.covers+l.workload.Patience-Now())
+		l.deadline.Store(d)
+	}
+	return d.ctx
+}
+
+func (l *Load) tally(call history.Call, err error) {
+	switch call.Outcome {
+	case history.Issued:
+		l.answered.Add(1)
+	case history.Unknown, history.Failed:
+		failure := fmt.Errorf("client %d, tenant %d: %w", call.Client, call.Tenant, err)
+		l.failure.CompareAndSwap(nil, &failure)
+	}
+	for wait := int64(call.Wait()); ; {
+		if worst := l.worst.Load(); wait <= worst || l.worst.CompareAndSwap(worst, wait) {
+			return
+		}
+	}
+}
+
+// Progress is what a Load has done since the last look at it.
+type Progress struct {
+	Answered int64
+	Worst    time.Duration // The longest wait of a call that ended.
+	InFlight int64         // Right now.
+}
+
+// Progress returns the counts since it was last called, and starts them afresh.
+func (l *Load) Progress() Progress {
+	return Progress{l.answered.Swap(0), time.Duration(l.worst.Swap(0)), l.inFlight.Load()}
+}
+
+// Err returns the first error that a call got, other than running out of patience.
+func (l *Load) Err() error {
+	if failure := l.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// Messages counts what all clients have sent.
+func (l *Load) Messages() (total uint64) {
+	for _, n := range l.nodes {
+		total += n.client.Messages()
+	}
+	return total
+}
+
+// Drain stops offering load, and waits until every request that was already due
+// has been answered or has run out of patience. It returns when the load ended.
+func (l *Load) Drain() (end time.Duration) {
+	l.end.CompareAndSwap(math.MaxInt64, int64(Now()))
+	l.running.Wait()
+	return time.Duration(l.end.Load())
+}
+
+// Stop drains the load, closes its clients, and returns every call they made,
+// in no particular order. It may be repeated.
+func (l *Load) Stop() []history.Call {
+	l.Drain()
+	var records [][]history.Call
+	for _, n := range l.nodes {
+		if n.client != nil && !n.closed {
+			n.client.Close()
+		}
+		n.closed, records = true, append(append(records, n.pages...), n.calls)
+	}
+	return slices.Concat(records...)
+}

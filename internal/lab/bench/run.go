@@ -1,0 +1,201 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+const (
+	// setupTimeout bounds starting a cluster and arranging its groups.
+	setupTimeout = 2 * time.Minute
+	// aftermath is how long the load outlasts a fault, even beyond its Duration:
+	// a primary is most dangerous just after it wakes.
+	aftermath = time.Second
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// Config describes one run of the benchmark.
+type Config struct {
+	Workload Workload
+	Warmup   time.Duration // Checked, but not timed.
+	Duration time.Duration
+	Progress io.Writer // Gets a line a second.
+	Rivals   Rivals
+	Scrape   string // A server that is not ours, but tells its usage over HTTP.
+	// Dial makes the clients' Dialer from the store's addresses. By default they are the library's.
+	Dial func(store []string) Dialer
+
+	// Store names a running cluster. If it is empty, the run starts its own, with
+	// tenants 1..len(Workload.Tenants), and the fields below apply.
+	Store       []string
+	Credentials *trust.Credentials
+	Cluster     cluster.Config
+	Groups      int
+	Fault       Fault
+	Loss        float64 // The share of packets to and from clients that vanish.
+}
+
+func (c Config) validate() error {
+	own, fault := len(c.Store) == 0, c.Fault.Name
+	return errors.Join(
+		c.Workload.validate(),
+		require(c.Warmup >= 0, "warmup", c.Warmup, "0 or more"),
+		require(c.Duration > 0, "duration", c.Duration, "more than 0"),
+		require(!own || c.Groups > 0, "groups", c.Groups, "at least 1"),
+		require(fault == "" || faults[fault].act != nil, "fault", fault, fmt.Sprint("one of ", FaultNames())),
+		require(fault == "" || own, "fault", fault, "left out when loading a cluster that is already running"),
+		require(!c.Rivals.Echo || own, "echo", true, "replaced by --echo-at when loading a cluster that is already running"),
+		require(c.Loss >= 0 && c.Loss < 1, "loss", c.Loss, "from 0 to below 1"),
+		require(c.Fault.Primaries <= c.Groups, "victim-primaries", c.Fault.Primaries, "at most the number of groups"),
+	)
+}
+
+// Result is what a run saw.
+type Result struct {
+	Calls   []history.Call // All of them, the warm-up's too.
+	Figures Figures
+	// Verdict is nil if the history is clean and no call got an error other than
+	// running out of patience. Otherwise the figures should not be believed.
+	Verdict error
+}
+
+// run is a benchmark in progress.
+type run struct {
+	Config
+	log     logger
+	cluster *cluster.Cluster // Nil if it is not ours.
+
+	begin, end    time.Duration // Requests that were due between these are timed.
+	before, after usage
+	clientRSS     int64 // Once connected; later it would be mostly history and garbage.
+	strikes       []*strike
+}
+
+// Run runs the benchmark, and leaves no process behind.
+func Run(ctx context.Context, config Config) (*Result, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	r := &run{Config: config, log: logger{config.Progress, Now()}}
+	if len(r.Store) == 0 {
+		if err := r.startCluster(ctx); err != nil {
+			return nil, err
+		}
+		defer r.cluster.Close()
+	}
+	result, err := r.offer(ctx, r.dialer())
+	if err != nil {
+		return nil, err
+	}
+	return result, r.measureRivals(ctx, result)
+}
+
+func (r *run) dialer() Dialer {
+	if r.Dial == nil {
+		return Oracle(r.Store, r.Credentials)
+	}
+	return r.Dial(r.Store)
+}
+
+// offer puts the load on one service, and judges its answers.
+func (r *run) offer(ctx context.Context, dial Dialer) (*Result, error) {
+	ctx, abandon := context.WithCancel(ctx)
+	defer abandon()
+	r.log.printf("connecting %d clients; seed %d", r.Workload.Clients, r.Workload.Seed)
+	load, err := Start(ctx, dial, r.Workload)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.measure(ctx, load); err != nil {
+		abandon()
+		load.Stop()
+		return nil, err
+	}
+	calls := load.Stop()
+	return r.judge(calls, r.figures(calls), load.Err()), nil
+}
+
+func (r *run) startCluster(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	r.log.printf("starting %d store members and %d servers", r.Cluster.Members, r.Cluster.Servers)
+	r.Cluster.Network = r.Cluster.Network || faults[r.Fault.Name].network
+	r.Cluster.Network = r.Cluster.Network || r.Loss > 0
+	if r.cluster, err = cluster.Start(ctx, r.Cluster); err != nil {
+		return err
+	}
+	r.Store, r.Credentials = r.cluster.Store(), r.cluster.Credentials()
+	defer r.losePackets()
+	if err = r.cluster.Init(ctx, r.Groups, len(r.Workload.Tenants)); err == nil {
+		err = r.Fault.prepare(ctx, r.cluster)
+	}
+	if err != nil {
+		r.cluster.Close()
+	}
+	return err
+}
+
+func (r *run) losePackets() {
+	if network := r.cluster.Network(); r.Loss > 0 {
+		clients, others := []string{cluster.Clients}, network.Others(cluster.Clients)
+		network.Impair(clients, others, cluster.Condition{Loss: r.Loss})
+		network.Impair(others, clients, cluster.Condition{Loss: r.Loss})
+	}
+}
+
+// measure lets the load warm up, times it, and drains it.
+func (r *run) measure(ctx context.Context, load *Load) error {
+	defer deferCollection()()
+	_, r.clientRSS = cluster.OwnUsage()
+	defer r.log.follow(load)()
+	r.log.printf("warming up for %v", r.Warmup)
+	if err := sleep(ctx, r.Warmup); err != nil {
+		return err
+	}
+	r.log.printf("timing for %v", r.Duration)
+	r.before = r.readUsage(load)
+	r.begin = Now()
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return sleep(groupCtx, r.Duration) })
+	if r.Fault.Name != "" {
+		group.Go(func() error { return r.strikeMidway(groupCtx) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	r.end = load.Drain()
+	r.after = r.readUsage(load)
+	return context.Cause(ctx)
+}
+
+func (r *run) judge(calls []history.Call, figures Figures, failure error) *Result {
+	r.log.printf("checking %d calls", len(calls))
+	result := &Result{Calls: calls, Figures: figures, Verdict: failure}
+	violations := 0
+	if violation := history.Check(calls); violation != nil {
+		violations, result.Verdict = 1, errors.Join(violation, failure)
+	}
+	result.Figures.add("calls_checked", len(calls))
+	result.Figures.add("violations", violations)
+	return result
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

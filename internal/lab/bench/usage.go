@@ -1,0 +1,46 @@
+package bench
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/lab/cluster"
+)
+
+// usage is what a run has consumed up to some moment.
+type usage struct {
+	messages              uint64
+	collections           int64 // Of garbage, in this process.
+	client, server, store footprint
+	allocations           float64 // By the servers.
+}
+
+// footprint is the consumption of all processes of one kind.
+type footprint struct {
+	cpu time.Duration // Summed.
+	rss int64         // Of the largest, in bytes.
+}
+
+func (r *run) readUsage(load *Load) usage {
+	u := usage{messages: load.Messages(), collections: collections()}
+	u.client.cpu, _ = cluster.OwnUsage()
+	u.client.rss = r.clientRSS
+	if r.Scrape != "" {
+		u.server, u.allocations = scrape(r.Scrape)
+	}
+	if r.cluster != nil {
+		for _, p := range r.cluster.Servers() {
+			_, allocations := scrape(p.Address)
+			u.allocations += allocations
+		}
+		u.server, u.store = footprintOf(r.cluster.Servers()), footprintOf(r.cluster.Members())
+	}
+	return u
+}
+
+func footprintOf(processes []*cluster.Process) (f footprint) {
+	for _, p := range processes {
+		f.cpu += p.CPUTime()
+		f.rss = max(f.rss, p.RSS())
+	}
+	return f
+}

@@ -1,0 +1,200 @@
+// Package chaos breaks a local cluster of real processes under load, and judges it
+// only by what its clients sent and received.
+//
+// A run is a series of episodes. Each begins with a sound cluster, overlaps a few
+// faults and many transfers, mends the faults, and waits for every call to end. So
+// each can be judged by itself, and only a tenant's highest answer is carried on.
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/lab/bench"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+const (
+	// promise is how soon a tenant must be served once a store majority and a member of its group are reachable.
+	promise = 10 * time.Second
+	// patience outlasts the longest episode and the promise, so that no call gives up on a broken promise.
+	patience = 40 * time.Second
+	// groupSize is a primary and two standbys.
+	groupSize = 3
+)
+
+// Config describes a run. A seed fixes the faults and their times; which process
+// is the leader or a primary by then is up to the cluster.
+type Config struct {
+	Seed     uint64
+	Duration time.Duration // No episode begins after this.
+	Only     []string      // Kinds of fault to draw from; none means all of Kinds.
+
+	Binary           string   // By default, the running one.
+	Env              []string // Added to that of every process.
+	Dir              string   // For data and logs; by default, a temporary one.
+	Members, Servers int
+	Groups, Tenants  int
+	Lease            time.Duration
+	Strict, Secure   bool
+
+	Clients int
+	Rate    float64 // Requests a second.
+
+	Progress func(*Episode) // Told of each episode as it ends.
+}
+
+// DefaultConfig is a small cluster under a load that two cores can carry.
+func DefaultConfig() Config {
+	return Config{
+		Duration: 2 * time.Minute,
+		Members:  3, Servers: 5, Groups: 12, Tenants: 60, Lease: 3 * time.Second,
+		Clients: 8, Rate: 1000,
+	}
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.Servers < groupSize:
+		return fmt.Errorf("--servers is %d, and a group needs %d", c.Servers, groupSize)
+	case c.Groups < 2 || c.Tenants < c.Groups:
+		return fmt.Errorf("%d groups and %d tenants leave nothing to transfer; give at least 2 groups, and a tenant for each", c.Groups, c.Tenants)
+	case c.Duration <= 0:
+		return fmt.Errorf("--duration is %v, and must be more than 0", c.Duration)
+	}
+	return nil
+}
+
+// run is the state that outlives an episode.
+type run struct {
+	Config
+	cluster  *cluster.Cluster
+	admin    admin.Client
+	clients  *clients
+	deck     *deck
+	oldDisks map[*cluster.Process][]byte
+	highest  map[uint64]history.Call // By tenant.
+	began    time.Duration
+}
+
+// Run returns an error only if it could not run. The verdict is the Result's Err.
+func Run(ctx context.Context, config Config) (*Result, error) {
+	deck, err := newDeck(config.Only)
+	if err = errors.Join(err, config.validate()); err != nil {
+		return nil, err
+	}
+	c, err := startCluster(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	r := &run{
+		Config: config, cluster: c, admin: admin.Client{Members: c.Store(), Credentials: c.Credentials()},
+		clients: newClients(c.Store(), c.Credentials()), deck: deck,
+		oldDisks: map[*cluster.Process][]byte{}, highest: map[uint64]history.Call{}, began: bench.Now(),
+	}
+	defer r.clients.close()
+
+	result := newResult(config, c, r.began)
+	for number := 1; bench.Now()-r.began < config.Duration && len(result.Violations) == 0; number++ {
+		e, calls := r.play(ctx, number)
+		if ctx.Err() != nil {
+			break // An episode that was cut short proves nothing.
+		}
+		r.judge(e, calls)
+		result.add(e, calls)
+		if config.Progress != nil {
+			config.Progress(e)
+		}
+	}
+	return result, nil
+}
+
+func startCluster(ctx context.Context, config Config) (*cluster.Cluster, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	layout := cluster.Config{
+		Binary: config.Binary, Env: config.Env, Dir: config.Dir, Network: true, Secure: config.Secure,
+		Members: config.Members, Servers: config.Servers, Lease: config.Lease,
+	}
+	if config.Strict {
+		layout.MemberFlags = []string{"--strict"}
+	}
+	c, err := cluster.Start(ctx, layout)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Init(ctx, config.Groups, config.Tenants); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// play runs one episode, and returns every call that was made in it.
+func (r *run) play(ctx context.Context, number int) (*Episode, []history.Call) {
+	e := &Episode{Number: number, span: span{Start: bench.Now()}}
+	defer func() { e.End = bench.Now() }()
+	random := rand.New(rand.NewPCG(r.Seed, uint64(number)))
+	before, err := r.settle(ctx)
+	if err != nil {
+		e.violate(err)
+		return e, nil
+	}
+	stage := r.newStage(random, before)
+	e.Faults = r.deck.deal(stage)
+	stop, err := r.clients.offer(ctx, r.Config, random.Uint64())
+	if err != nil {
+		e.violate(fmt.Errorf("with every fault mended, a tenant is not served: %w", err))
+		return e, nil
+	}
+
+	var faults, operators sync.WaitGroup
+	for _, f := range e.Faults {
+		faults.Go(func() { e.violate(f.play(ctx)) })
+	}
+	working, endWork := context.WithCancel(ctx)
+	for i := range stage.operators {
+		o := &operator{run: r, episode: e, random: rand.New(rand.NewPCG(random.Uint64(), 0)), doomed: uint64(i + 1)}
+		operators.Go(func() { o.work(ctx, working.Done()) })
+	}
+	faults.Wait()
+	endWork()
+	operators.Wait()
+
+	after, err := r.settle(ctx)
+	e.violate(err)
+	if stage.operators == 0 {
+		e.members = lastingMembers(before, after)
+	}
+	calls, err := stop()
+	e.firstError = err
+	return e, calls
+}
+
+// settle waits for a cluster whose faults are all mended to be whole again.
+func (r *run) settle(ctx context.Context) (cluster.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, promise)
+	defer cancel()
+	if err := r.cluster.WaitReady(ctx); err != nil {
+		return cluster.Status{}, fmt.Errorf("with every fault mended, the cluster is not whole: %w", err)
+	}
+	return r.cluster.WaitStatus(ctx, func(s cluster.Status) error {
+		if s.Store.Leader == "" {
+			return errors.New("with every fault mended, the store has no leader")
+		}
+		return nil
+	})
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

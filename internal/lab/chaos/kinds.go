@@ -1,0 +1,81 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/lab/cluster"
+)
+
+// kind is a way to go wrong.
+type kind struct {
+	name, family string
+	outage       bool                // Nobody is owed service during it, so there is no point in a long one.
+	stage        func(*stage) *Fault // Nil if the episode has no room for it.
+}
+
+var (
+	clientsOnly = []string{cluster.Clients}
+	lossy       = cluster.Condition{Loss: 0.05, Jitter: 5 * time.Millisecond}
+	slow        = cluster.Condition{Delay: 10 * time.Millisecond, Jitter: 20 * time.Millisecond}
+	wretched    = cluster.Condition{Loss: 0.4, Delay: 50 * time.Millisecond, Jitter: 2 * time.Second}
+)
+
+var kinds = []kind{
+	{"kill-primary", "kill", false, func(s *stage) *Fault { return s.kill(s.primary()) }},
+	{"kill-two-servers", "kill", false, func(s *stage) *Fault { return s.kill(s.group()[:2]) }},
+	{"kill-leader", "kill", false, func(s *stage) *Fault { return s.kill(s.leader()) }},
+	{"kill-minority", "kill", false, func(s *stage) *Fault { return s.kill(s.minority()) }},
+	{"kill-group", "kill", true, func(s *stage) *Fault { return s.kill(s.group()) }},
+	{"kill-majority", "kill", true, func(s *stage) *Fault { return s.kill(s.majority()) }},
+	{"kill-store", "kill", true, func(s *stage) *Fault { return s.kill(s.members) }},
+	{"kill-all", "kill", true, func(s *stage) *Fault { return s.kill(s.processes()) }},
+	{"term-primary", "kill", false, func(s *stage) *Fault { return s.terminate(s.primary()) }},
+	{"term-leader", "kill", false, func(s *stage) *Fault { return s.terminate(s.leader()) }},
+	{"term-all", "kill", true, func(s *stage) *Fault { return s.terminate(s.processes()) }},
+
+	{"pause-primary", "pause", false, func(s *stage) *Fault { return s.pause(s.primary()) }},
+	{"pause-leader", "pause", false, func(s *stage) *Fault { return s.pause(s.leader()) }},
+	{"pause-both", "pause", false, func(s *stage) *Fault { return s.pause(append(s.leader(), s.primary()...)) }},
+	{"pause-store", "pause", true, func(s *stage) *Fault { return s.pause(s.members) }},
+
+	{"isolate-primary", "cut", false, func(s *stage) *Fault { return s.cut(s.primary(), s.everyone()) }},
+	{"isolate-leader", "cut", false, func(s *stage) *Fault { return s.cut(s.leader(), s.everyone()) }},
+	{"cut-primary-from-store", "cut", false, func(s *stage) *Fault { return s.cut(s.primary(), s.members) }},
+	{"cut-primary-from-majority", "cut", false, func(s *stage) *Fault { return s.cut(s.primary(), s.majority()) }},
+	{"cut-primary-from-leader", "cut", false, func(s *stage) *Fault { return s.cut(s.primary(), s.leader()) }},
+	{"cut-primary-from-clients", "cut", false, func(s *stage) *Fault { return s.cut(s.primary(), clientsOnly) }},
+	{"cut-primary-but-store", "cut", false, func(s *stage) *Fault { return s.cut(s.primary(), without(s.everyone(), s.members)) }},
+	{"cut-leader-from-store", "cut", false, func(s *stage) *Fault { return s.cut(s.leader(), s.members) }},
+	{"cut-leader-from-one", "cut", false, func(s *stage) *Fault { return s.cut(s.leader(), s.some(1, without(s.members, s.leader()))) }},
+	{"cut-leader-from-servers", "cut", false, func(s *stage) *Fault { return s.cut(s.leader(), s.servers) }},
+	{"cut-store-apart", "cut", true, func(s *stage) *Fault { return s.cut(s.members, s.members) }},
+	{"cut-at-random", "cut", false, func(s *stage) *Fault {
+		return s.cut(append(s.minority(), s.group()[:2]...), s.some(len(s.processes())/2, s.everyone()))
+	}},
+	{"split-brain", "cut", false, func(s *stage) *Fault {
+		side := append(s.leader(), s.primary()...)
+		return s.cut(side, without(s.processes(), side))
+	}},
+	{"clients-reach-one-member", "cut", false, func(s *stage) *Fault { return s.cut(s.allButOneMember(), clientsOnly) }},
+	{"all-but-one-member", "cut", false, func(s *stage) *Fault { return s.cut(s.allButOneMember(), s.everyone()) }},
+
+	{"mute-primary", "cut", false, func(s *stage) *Fault { return s.mute(s.primary(), s.audience()) }},
+	{"deafen-primary", "cut", false, func(s *stage) *Fault { return s.deafen(s.primary(), s.audience()) }},
+	{"mute-leader", "cut", false, func(s *stage) *Fault { return s.mute(s.leader(), s.audience()) }},
+	{"deafen-leader", "cut", false, func(s *stage) *Fault { return s.deafen(s.leader(), s.audience()) }},
+
+	{"lossy-network", "noise", false, func(s *stage) *Fault { return s.degradeAll(lossy) }},
+	{"slow-network", "noise", false, func(s *stage) *Fault { return s.degradeAll(slow) }},
+	{"flaky-primary", "noise", false, func(s *stage) *Fault { return s.degrade(s.primary(), s.audience(), wretched) }},
+	{"flaky-leader", "noise", false, func(s *stage) *Fault { return s.degrade(s.leader(), s.audience(), wretched) }},
+
+	{"empty-disk", "disk", false, func(s *stage) *Fault { return s.swapDisk(emptyDisk) }},
+	{"old-disk", "disk", false, func(s *stage) *Fault { return s.swapDisk(oldDisk) }},
+	{"torn-disk", "disk", false, func(s *stage) *Fault { return s.swapDisk(tornDisk) }},
+	{"corrupt-disk", "disk", false, func(s *stage) *Fault { return s.swapDisk(corruptDisk) }},
+}
+
+func without(all, some []string) []string {
+	return slices.DeleteFunc(slices.Clone(all), func(party string) bool { return slices.Contains(some, party) })
+}

@@ -1,0 +1,134 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/lab/bench"
+	"github.com/ledgerline/tso/internal/lab/history"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+const (
+	maxOperatorPause = 400 * time.Millisecond
+	// operatorPatience is short, so that commands pile up behind one that is stuck.
+	operatorPatience = 2 * time.Second
+	// A source is pushed this far ahead, so that a floor that was not carried shows at once.
+	push = 3600 * stamp.Second
+)
+
+// operator makes one transfer after another, whatever state the cluster is in.
+type operator struct {
+	*run
+	episode *Episode
+	random  *rand.Rand
+	doomed  uint64 // The tenant that it deletes and creates again.
+}
+
+func (o *operator) work(ctx context.Context, stop <-chan struct{}) {
+	for {
+		select {
+		case <-stop:
+			return
+		case <-time.After(upTo(o.random, maxOperatorPause)):
+		}
+		briefly, cancel := context.WithTimeout(ctx, operatorPatience)
+		status, err := o.admin.Status(briefly)
+		cancel()
+		if err == nil && len(status.Groups) > 0 {
+			o.transfer(ctx, status)
+		}
+	}
+}
+
+func (o *operator) transfer(ctx context.Context, status *tsov1.StatusResponse) {
+	source, target := pick(o.random, status.Groups), pick(o.random, status.Groups)
+	if source.Ceiling < target.Ceiling {
+		source, target = target, source
+	}
+	some := shuffled(o.random, source.Tenants)[:(len(source.Tenants)+1)/2]
+	server := pick(o.random, o.cluster.Servers()).Address
+	switch n := o.random.IntN(10); {
+	case n < 3 && len(some) > 0:
+		o.pushAhead(ctx, status, source)
+		o.try(ctx, "move", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_MoveTenants{
+			MoveTenants: &tsov1.MoveTenants{Tenants: some, To: target.Id}}})
+	case n < 6 && len(status.Groups) <= o.Groups && len(some) > 0:
+		o.pushAhead(ctx, status, source)
+		o.try(ctx, "split", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_SplitGroup{
+			SplitGroup: &tsov1.SplitGroup{Group: source.Id, Tenants: some}}})
+	case n < 6 && len(status.Groups) >= o.Groups && source != target:
+		o.pushAhead(ctx, status, source)
+		o.try(ctx, "merge", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_MergeGroups{
+			MergeGroups: &tsov1.MergeGroups{Sources: []uint64{source.Id}, Into: target.Id}}})
+	case n < 8:
+		o.try(ctx, "handover", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_HandOverGroups{
+			HandOverGroups: &tsov1.HandOverGroups{Groups: []uint64{source.Id, target.Id}, To: server}}})
+	case n < 9:
+		o.try(ctx, "drain", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_DrainServer{
+			DrainServer: &tsov1.DrainServer{Address: server}}})
+		o.insist(ctx, "undrain", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_UndrainServer{
+			UndrainServer: &tsov1.UndrainServer{Address: server}}})
+	default:
+		o.deleteAndCreate(ctx, status)
+	}
+}
+
+// pushAhead advances one of a group's tenants twice: to its ceiling, which takes the whole group seconds ahead of real time, so
+// that a dropped floor would show; and an hour further, so that a dropped offset would. The first quarter of a run has neither.
+func (o *operator) pushAhead(ctx context.Context, status *tsov1.StatusResponse, g *tsov1.Group) {
+	if len(g.Tenants) == 0 || bench.Now()-o.began < o.Duration/4 {
+		return
+	}
+	tenant := pick(o.random, g.Tenants)
+	ceiling := admin.NewReport(status).CeilingOf(tenant)
+	for _, to := range []uint64{ceiling, ceiling + uint64(push) + o.random.Uint64N(uint64(stamp.Second))} {
+		if o.try(ctx, "advance", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AdvanceTenant{
+			AdvanceTenant: &tsov1.AdvanceTenant{Tenant: tenant, To: to}}}) {
+			record(o.episode, &o.episode.advances, history.Call{Client: operatorID, Tenant: tenant, First: to, Count: 1, Received: bench.Now()})
+		}
+	}
+}
+
+func (o *operator) deleteAndCreate(ctx context.Context, status *tsov1.StatusResponse) {
+	if i := slices.IndexFunc(status.Groups, func(g *tsov1.Group) bool { return slices.Contains(g.Tenants, o.doomed) }); i >= 0 {
+		o.pushAhead(ctx, status, status.Groups[i])
+	}
+	tenants, start := []uint64{o.doomed}, bench.Now()
+	o.insist(ctx, "delete", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_DeleteTenants{
+		DeleteTenants: &tsov1.DeleteTenants{Tenants: tenants}}})
+	o.insist(ctx, "create", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_CreateTenants{
+		CreateTenants: &tsov1.CreateTenants{Tenants: tenants}}})
+	record(o.episode, &o.episode.absences, absence{span{start, bench.Now()}, o.doomed})
+}
+
+// try makes a change that may be refused, or be left to finish by itself.
+func (o *operator) try(ctx context.Context, kind string, request *tsov1.ChangeRequest) (done bool) {
+	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
+	defer cancel()
+	return o.change(ctx, kind, request) == nil
+}
+
+// insist makes a change that nothing but an outage can stand in the way of.
+func (o *operator) insist(ctx context.Context, kind string, request *tsov1.ChangeRequest) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for err := o.change(ctx, kind, request); err != nil; err = o.change(ctx, kind, request) {
+		if sleep(ctx, maxOperatorPause); ctx.Err() != nil {
+			o.episode.violate(fmt.Errorf("an operator's %s was not done in %v: %w", kind, patience, err))
+			return
+		}
+	}
+}
+
+func (o *operator) change(ctx context.Context, kind string, request *tsov1.ChangeRequest) error {
+	start := bench.Now()
+	_, err := o.admin.Change(ctx, request)
+	record(o.episode, &o.episode.Transfers, Transfer{span{start, bench.Now()}, kind, err == nil})
+	return err
+}

@@ -1,0 +1,80 @@
+package fleet
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+// lagCoarseness is how much less finely lags are kept than waits.
+const lagCoarseness = 4
+
+// span is what became of the requests that fell due in some stretch of time, on
+// one machine or many. A timeline is a span for each second of the run.
+type span struct {
+	_           struct{}  `cbor:",toarray"`
+	Waits, Lags histogram // An unanswered request counts until its caller gave up.
+	Unanswered  int64
+	Longest     time.Duration
+	Tenant      uint64 // Who waited longest.
+
+	// These go by when they happened, not by when their request was due.
+	Answers, Messages int64
+}
+
+func (s *span) merge(other span, step int) {
+	s.Waits.merge(other.Waits, step)
+	s.Lags.merge(other.Lags, step*lagCoarseness)
+	s.Unanswered += other.Unanswered
+	s.Answers += other.Answers
+	s.Messages += other.Messages
+	if other.Longest > s.Longest {
+		s.Longest, s.Tenant = other.Longest, other.Tenant
+	}
+}
+
+func (s span) wait(fraction float64) time.Duration {
+	return min(s.Waits.percentile(fraction), s.Longest)
+}
+
+func sum(spans []span) (total span) {
+	for _, s := range spans {
+		total.merge(s, 1)
+	}
+	return total
+}
+
+// newTimeline sorts calls, timed from the run's start, into its seconds.
+func newTimeline(calls []history.Call, messages []int64) []span {
+	timeline := make([]span, len(messages))
+	for i, count := range messages {
+		timeline[i].Messages = count
+	}
+	for _, call := range calls {
+		if second := int(call.Received / time.Second); call.Outcome == history.Issued && call.Received >= 0 && second < len(timeline) {
+			timeline[second].Answers++
+		}
+		if call.Due < 0 {
+			continue
+		}
+		// A commit falls due after the end if its start was answered that late.
+		s := &timeline[min(int(call.Due/time.Second), len(timeline)-1)]
+		s.Waits.record(call.Wait())
+		s.Lags.record(call.Sent - call.Due)
+		if call.Outcome != history.Issued {
+			s.Unanswered++
+		}
+		if call.Wait() > s.Longest {
+			s.Longest, s.Tenant = call.Wait(), call.Tenant
+		}
+	}
+	return timeline
+}
+
+func coarsened(timeline []span, step int) []span {
+	coarse := make([]span, len(timeline))
+	for i, s := range timeline {
+		coarse[i].merge(s, step)
+	}
+	return coarse
+}

@@ -1,0 +1,110 @@
+package main
+
+// bug breaks one rule of the design.
+type bug struct {
+	name  string
+	edits []edit
+	tests []test // Each must fail with the bug. If there are none, a seed of the simulator must.
+}
+
+// edit replaces text that occurs exactly once in a file, whose path is relative to internal/.
+type edit struct{ file, old, new string }
+
+func plant(name, file, old, new string) bug { return bug{name: name, edits: []edit{{file, old, new}}} }
+
+func (b bug) and(file, old, new string) bug {
+	b.edits = append(b.edits, edit{file, old, new})
+	return b
+}
+
+var bugs = []bug{
+	// Between floor and ceiling.
+	plant("a ceiling is used before it is saved", "core/server/groups.go",
+		"Ceiling: p.Want()}", "Ceiling: p.Want()}; p.Lift(0, max(wanted[i].Ceiling, s.realTime()+catalog.Lead))"),
+	plant("a successor starts from the old floor, not the old ceiling", "core/catalog/heirs.go",
+		"c.lift(g, g.Ceiling)", "c.lift(g, g.Floor)"),
+	plant("a primary ignores a floor that rises under it", "core/server/groups.go",
+		"p.Lift(g.Floor, g.Ceiling)", "p.Lift(0, g.Ceiling)"),
+	plant("time is taken from the fastest clock", "core/store/time.go",
+		"walls[len(walls)-m.majority()], walls[m.majority()-1]", "walls[len(walls)-1], walls[len(walls)-1]"),
+	plant("a restart of a bare majority takes the slower clock", "core/store/time.go",
+		"if command.BoundsThePast() {", "if false {"),
+	plant("a restart of a bare majority takes the faster clock", "core/store/time.go",
+		"return min(max(least, fastest), most)", "return max(least, most)"),
+
+	// Under the lease.
+	plant("no lease check", "core/server/ask.go",
+		"case !holder.Holds(s.now):", "case false:"),
+	plant("a lease is counted from the reply", "core/server/renew.go",
+		"promise.Nonce) {", "promise.Nonce) { h.Stretch(s.now)").
+		and("core/lease/holder.go", "// Length is", "func (h *Holder) Stretch(now clock.Instant) { h.end = now.Add(h.length) }\n// Length is"),
+	plant("one member's promise is a lease", "core/lease/holder.go",
+		"majority: Majority(members)", "majority: 1"),
+	plant("a server is revoked before its promises run out", "core/store/contacts.go",
+		"c.stopped || m.now >= m.grantor.Release(s)", "true"),
+	plant("a restarted member forgets that it may have promised", "core/lease/grantor.go",
+		"max(g.promised[s.Incarnation], g.started)", "g.promised[s.Incarnation]"),
+	plant("a confirmed request waits for no round", "core/server/ask.go",
+		"case !p.Leased && !holder.Confirmed(p.round):", "case false:"),
+	plant("a client does not check the primary's clock", "core/client/anchor.go",
+		" && a.keptPace(f.sent, now, reply.Clock)", ""),
+	plant("a server goes on issuing after it says that it has stopped", "core/server/server.go",
+		"clear(s.life.primaries)", ""),
+
+	// Fence, then carry.
+	plant("a primary ignores the seal", "core/server/ask.go",
+		"case g.Seal.Covers(p.Tenant):", "case false:"),
+	plant("a carry without a fence", "core/catalog/transfer.go",
+		"return t.confirmed ||", "return true ||"),
+	plant("a carry drops the floor", "core/catalog/transfer.go",
+		"c.lift(target, source.Ceiling)", "c.lift(target, 0)"),
+	plant("a deleted tenant's ceiling is forgotten", "core/catalog/transfer.go",
+		"c.Watermark = max(c.Watermark, source.Ceiling)", ""),
+	plant("a command overtakes an unfinished one on the same tenant", "core/catalog/conflicts.go",
+		"return busy(\"an earlier %s from group %d has not ended\", t.Kind, t.Source)", "if op.Kind != Create { return busy(\"\") }"),
+	plant("a stale catalog says that a tenant is unknown", "core/store/requests.go",
+		"case m.catalog.GroupOf(request.Tenant) != nil:", "case true:"),
+
+	// Ask after the call.
+	plant("a caller joins a request in flight", "core/client/client.go",
+		"l.find(f.firstCall), l.find(f.lastCall+1)", "l.find(f.firstCall), len(l.calls)"),
+	plant("the requests of one relay get the same values", "core/server/relay.go",
+		"reply.First += stamp.Timestamp(p.Count)", "reply.First += stamp.Timestamp(0)"),
+	plant("a restarted client reuses request IDs", "core/client/lane.go",
+		"id := wire.RequestID(c.config.Rand.Uint64())", "c.lastID++; id := c.lastID").
+		and("core/client/client.go", "lastCall uint64", "lastCall uint64; lastID wire.RequestID"),
+
+	// Disks.
+	plant("a member acknowledges what it has not synced", "core/store/log.go",
+		"\tnode := m.node\n", "\tnode := m.node\nfor _, r := range request.Responses { if r.GetTo() != m.self.id { m.deliver([]*pb.Message{r}) } }\n"),
+	plant("a member votes before it has caught up", "core/store/member.go",
+		"\treturn m, nil\n", "\tif m.catalog.Cluster != 0 { m.start.proven = true; m.startRaft() }\n\treturn m, nil\n"),
+	plant("an empty disk counts toward a restart", "core/store/rejoin.go",
+		"m.log.last != genesis && disks >= m.majority()", "max(disks, m.count(m.reachable)) >= m.majority()"),
+	plant("a strict restart does not wait for every member", "core/store/member.go",
+		"\tm := &Member{", "\tconfig.Strict = false\n\tm := &Member{"),
+	plant("a restart does not wait for the leases", "core/store/lead.go",
+		"p.hello.Unpromised >= wait", "wait > 0"),
+	plant("a restart does not make up for lost entries", "core/catalog/horizon.go",
+		"c.lift(g, max(g.Ceiling, floor))", "c.lift(g, g.Ceiling)"),
+	plant("the horizon of a restored cluster stands still while the store is down", "core/catalog/horizon.go",
+		"h.RestoredLimit+now.Past(h.RestoredAt)/2", "h.RestoredLimit"),
+
+	// Offsets.
+	plant("a primary adds no offset", "core/server/ask.go",
+		"First: first + offset,", "First: first + offset*0,"),
+	plant("an offset is used before every member has saved it", "core/catalog/offsets.go",
+		"record.Forced && record.AnnouncedAt <= s.ByHealthy", "record.AnnouncedAt <= s.ByHealthy"),
+	plant("a restart leaves an announced offset out", "core/catalog/horizon.go",
+		"c.suspendAnnounced()", ""),
+	plant("a restart uses an announced offset", "core/catalog/offsets.go",
+		"record.Suspended, record.Forced = true, false", "record = Offset{Tenant: record.Tenant, InUse: record.Announced}"),
+	plant("a deleted tenant's offset is forgotten", "core/catalog/transfer.go",
+		"c.reassign(t.Tenants, source.ID, 0)", "c.reassign(t.Tenants, source.ID, 0); c.setOffset(Offset{Tenant: t.Tenants[0]})"),
+	plant("an advance lifts no floor", "core/catalog/transfer.go",
+		"c.liftAbove(source, t.Tenants, t.To)", ""),
+
+	// Service within 10 s.
+	plant("a standby neither relays nor claims", "core/client/route.go",
+		"hedge.Quiet, hedge.Paced = quiet || unlucky, request.Paced && !unlucky", ""),
+}

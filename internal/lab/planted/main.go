@@ -1,0 +1,202 @@
+// Planted shows that the project's checks can fail. It builds the product with one bug at a
+// time, in a core or in a shell. A bug may name the tests that must catch it; for any other,
+// planted searches the simulator's seeds until a promise breaks. Either way, what fails with the
+// bug must pass without it. The bugs reach the compiler as an overlay, so the product holds no
+// switch for them.
+//
+//	go run ./internal/lab/planted             every bug
+//	go run ./internal/lab/planted lease seal  those with such a word in their names
+//	go run ./internal/lab/planted -by tests   those that name tests; real processes need a quiet machine
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/tso/internal/lab/sim"
+)
+
+const (
+	module = "github.com/ledgerline/tso"
+	self   = module + "/internal/lab/planted"
+	// workersPerBug keeps a rare bug from being searched for on one core after the rest are done.
+	workersPerBug = 4
+)
+
+var (
+	first = flag.Uint64("seed", 1, "the first seed")
+	count = flag.Int("count", 30_000, "how many seeds a bug may survive")
+	hunt  = flag.Bool("hunt", false, "search with the cores as they were built, and print the first failure")
+
+	by      = flag.String("by", "", `plant only the bugs that "seeds" must catch, or only those that "tests" must`)
+	verbose = flag.Bool("v", false, "print what each test says as it catches its bug")
+)
+
+// catch is what a hunt prints.
+type catch struct {
+	Seed    uint64
+	Failure string
+}
+
+func main() {
+	flag.Parse()
+	debug.SetGCPercent(800)
+	run := plantAll
+	if *hunt {
+		run = huntOne
+	}
+	if err := run(); err != nil {
+		fmt.Fprintln(os.Stderr, "planted:", err)
+		os.Exit(1)
+	}
+}
+
+func huntOne() error {
+	var found catch
+	sim.Search(*first, *count, runtime.GOMAXPROCS(0), sim.Size{}, func(r sim.Result) bool {
+		if r.Err != nil {
+			found = catch{r.Seed, r.Err.Error()}
+		}
+		return r.Err == nil
+	})
+	return json.NewEncoder(os.Stdout).Encode(found)
+}
+
+func allBugs() []bug { return slices.Concat(bugs, testedBugs) }
+
+func plantAll() error {
+	chosen := slices.DeleteFunc(allBugs(), func(b bug) bool {
+		named := flag.NArg() == 0 || slices.ContainsFunc(flag.Args(), func(word string) bool { return strings.Contains(b.name, word) })
+		return !named || *by != "" && *by != b.catcher()
+	})
+	if len(chosen) == 0 {
+		return fmt.Errorf("no bug matches %q", os.Args[1:])
+	}
+	var group errgroup.Group
+	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/workersPerBug))
+	group.Go(func() error { return passWithoutBugs(chosen) })
+	failures := make([]error, len(chosen))
+	for i, b := range chosen {
+		group.Go(func() error {
+			how, err := b.try()
+			if err != nil {
+				failures[i] = fmt.Errorf("%s: %w", b.name, err)
+				return nil
+			}
+			fmt.Printf("caught  %-62s %s\n", b.name, how)
+			return nil
+		})
+	}
+	if err := errors.Join(group.Wait(), errors.Join(failures...)); err != nil {
+		return err
+	}
+	fmt.Printf("all %d planted bugs were caught\n", len(chosen))
+	return nil
+}
+
+func (b bug) catcher() string {
+	if len(b.tests) > 0 {
+		return "tests"
+	}
+	return "seeds"
+}
+
+// try plants the bug, and says how it was caught.
+func (b bug) try() (how string, err error) {
+	dir, err := os.MkdirTemp("", "planted")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(dir)
+	overlay, err := b.overlay(dir)
+	if err != nil {
+		return "", err
+	}
+	if len(b.tests) > 0 {
+		return failTests(b.tests, overlay)
+	}
+	return searchSeeds(overlay)
+}
+
+// searchSeeds builds this very program with an overlay, and has that hunt.
+func searchSeeds(overlay string) (how string, err error) {
+	hunter := filepath.Join(filepath.Dir(overlay), "hunter")
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", hunter, self).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("it does not build: %w\n%s", err, out)
+	}
+	search := exec.Command(hunter, "-hunt", fmt.Sprint("-seed=", *first), fmt.Sprint("-count=", *count))
+	search.Stderr = os.Stderr
+	var found catch
+	out, err := search.Output()
+	if err == nil {
+		err = json.Unmarshal(out, &found)
+	}
+	if err != nil {
+		return "", err
+	}
+	if found.Failure == "" {
+		return "", fmt.Errorf("NOT CAUGHT in %d seeds", *count)
+	}
+	if clean := sim.Run(found.Seed, sim.Size{}, nil); clean.Err != nil {
+		return "", fmt.Errorf("its seed fails without it too; try %s", clean.Replay())
+	}
+	kind, _, _ := strings.Cut(found.Failure, ":")
+	return fmt.Sprintf("seed %-6d %s", found.Seed, kind), nil
+}
+
+// overlay writes the edited files into dir, and returns the file that tells the compiler of them.
+func (b bug) overlay(dir string) (string, error) {
+	edited, err := b.apply()
+	if err != nil {
+		return "", err
+	}
+	replace := map[string]string{}
+	for path, source := range edited {
+		copied := filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
+		if err := os.WriteFile(copied, []byte(source), 0o600); err != nil {
+			return "", err
+		}
+		replace[path] = copied
+	}
+	data, err := json.Marshal(map[string]any{"Replace": replace})
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(dir, "overlay.json")
+	return path, os.WriteFile(path, data, 0o600)
+}
+
+// apply returns the sources that the bug changes, by path.
+func (b bug) apply() (map[string]string, error) {
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	if err != nil {
+		return nil, fmt.Errorf("cannot find the source; run this inside the repository: %w", err)
+	}
+	edited := map[string]string{}
+	for _, e := range b.edits {
+		path := filepath.Join(strings.TrimSpace(string(root)), "internal", e.file)
+		if edited[path] == "" {
+			source, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			edited[path] = string(source)
+		}
+		if n := strings.Count(edited[path], e.old); n != 1 {
+			return nil, fmt.Errorf("%s holds %q %d times instead of once; bring the edit in internal/lab/planted up to date", e.file, e.old, n)
+		}
+		edited[path] = strings.Replace(edited[path], e.old, e.new, 1)
+	}
+	return edited, nil
+}

@@ -1,0 +1,117 @@
+package main
+
+// The tests that catch more than one bug.
+const (
+	everySync       = "TestAPowerCutAtAnySyncLeavesTheLastSaveOrTheNext"
+	killedMidSave   = "TestWhatOpenReturnsAfterAKillSurvivesAPowerCut"
+	failedSync      = "TestAFailedSyncFailsTheSaveWhichCanBeRepeated"
+	backupSyncs     = "TestAPowerCutLeavesTheOldBackupOrTheNew"
+	frozenPrimary   = "TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow"
+	sleepingPrimary = "TestPrimaryThatSleptThroughItsLeaseKnowsIt"
+)
+
+// testedBugs are those that the simulator's seeds cannot catch: most are in shells, which it replaces.
+var testedBugs = []bug{
+	// Disks.
+	plant("no write to the log is synced", "node/disk/disk.go",
+		"\treturn file.Sync()\n", "\treturn nil\n").
+		caughtBy("internal/node/disk", everySync).caughtBy("test", "TestWhatWasAcknowledgedSurvivesAPowerCutEverywhere"),
+	plant("a new log's name is not synced", "node/disk/disk.go",
+		"\treturn syncDir(d.dir)\n", "\treturn nil\n").caughtBy("internal/node/disk", everySync),
+	plant("a new data directory's name is not synced", "node/disk/disk.go",
+		"return syncDir(parent)", "return nil").caughtBy("internal/node/disk", everySync),
+	plant("a killed member's last write is used but not synced", "node/disk/disk.go",
+		"d.file.Truncate(d.size), d.file.Sync(),", "d.file.Truncate(d.size),").caughtBy("internal/node/disk", killedMidSave),
+	plant("a killed member's last rename is used but not synced", "node/disk/disk.go",
+		"d.file.Sync(), syncDir(d.dir))", "d.file.Sync())").caughtBy("internal/node/disk", killedMidSave),
+	plant("a failed sync counts as a save", "node/disk/disk.go",
+		"\treturn file.Sync()\n", "\tfile.Sync()\n\treturn nil\n").caughtBy("internal/node/disk", failedSync),
+	plant("a backup is not synced", "api/backup/backup.go",
+		"next.Sync(), ", "").caughtBy("internal/api/backup", backupSyncs),
+	plant("a backup's name is not synced", "api/backup/backup.go",
+		"dir.Sync(), ", "").caughtBy("internal/api/backup", backupSyncs),
+	plant("a member's shell reports a save before it makes it", "node/member.go",
+		"\t\t}\n\t\tn.do(n.member.Saved)\n\t}\n", "\t\t}\n\t}\n").
+		and("node/member.go", "\t\tfor err := d.Save(", "\t\tn.do(n.member.Saved)\n\t\tfor err := d.Save(").
+		caughtBy("test", "TestNothingIsAcknowledgedWhileMostDisksHang"),
+
+	// Leases and clocks.
+	plant("a member's shell says that it started long ago", "node/member.go",
+		"store.New(config, clock.Now(), image)", "store.New(config, 1, image)").
+		caughtBy("test", "TestRestartedStoreHonoursTheLeaseThatItForgot"),
+	plant("a restart waits out only the lease that is configured now", "core/store/lead.go",
+		"longest = max(longest, s.Lease)", "longest = max(longest, 0)").
+		caughtBy("test", "TestStoreRestartedWithAShorterLeaseHonoursTheLongerOne"),
+	plant("leases are timed by a clock that stops in sleep", "base/clock/now_linux.go",
+		"unix.CLOCK_BOOTTIME", "unix.CLOCK_MONOTONIC").caughtBy("test", sleepingPrimary),
+	plant("leases are timed by the wall clock", "base/clock/now_linux.go",
+		"unix.CLOCK_BOOTTIME", "unix.CLOCK_REALTIME").caughtBy("test", "TestLeaseEndsOnTimeThoughWallClocksAreStepped"),
+
+	// Confirmation.
+	plant("datagrams are never confirmed", "node/datagrams.go",
+		"r.shell.core.Ask(now,", "r.requests[i].Leased = true; r.shell.core.Ask(now,").caughtBy("test", frozenPrimary),
+	plant("requests on connections are never confirmed", "node/turnstile.go",
+		"s.core.Ask(now, request, reply)", "request.Leased = true; s.core.Ask(now, request, reply)").caughtBy("test", frozenPrimary),
+	plant("WithConfirmedRequests is ignored", "../client.go",
+		"\tc := &Client{core:", "\tchosen.core.Confirmed = false\n\tc := &Client{core:").caughtBy("test", frozenPrimary),
+	plant("a relay is not confirmed", "core/server/server.go",
+		"request.Leased, request.Quiet = false, false", "request.Quiet = false").caughtBy("test", frozenPrimary),
+	plant("a request is confirmed by a round from before it arrived", "core/server/ask.go",
+		"p.round = s.life.holder.Next()\n", "p.round = s.life.holder.Next() - 1\n").caughtBy("test", frozenPrimary),
+
+	// Values.
+	plant("a deposed leader hands out a backup", "core/store/submit.go",
+		"\tm.read(func(current bool) {", "\tfunc(f func(bool)) { f(true) }(func(current bool) {").
+		caughtBy("test", "TestBackupFromADeposedLeaderCannotLackAConfirmedAdvance"),
+	plant("a range for TiKV's client crosses a millisecond", "api/pd/timestamps.go",
+		" && last.Counter() >= reply.First.Counter():", ":").caughtBy("internal/api/pd", "TestARangeNeverCrossesAMillisecond"),
+	plant("a tenant created again starts below the watermark", "core/catalog/operation.go",
+		"c.lift(g, c.Watermark)\n\t\tc.liftAbove", "c.liftAbove").caughtBy("internal/core/catalog", "TestTenantCreatedAgainContinuesAboveItsPast"),
+	plant("an old fence confirms a new seal", "core/catalog/transfer.go",
+		" && t.Sealed <= upTo", "").caughtBy("internal/core/catalog", "TestNothingIsCarriedUntilThePrimaryStopsOrIsRevoked"),
+
+	// These were written by someone who had not seen the tests. journal/shell-bugs.md says how the tests fared.
+	plant("a cancelled call leaves its wake-up to the next", "../client.go",
+		"\t\t<-w.done\n\t}\n", "\t\tselect {\ncase <-w.done:\ndefault:\n}\n\t}\n").
+		caughtBy(".", "TestCallThatIsCancelledAsItFinishesTakesItsOwnWakeUp"),
+	plant("a request that waits for a ticket takes a later one's ID", "net/clientconn/tickets.go",
+		"\tif len(c.held) >= maxHeld {\n",
+		"for i := range c.held { if h := &c.held[i]; h.to == to && h.request.Tenant == request.Tenant { h.request.ID = request.ID; return } }\n"+
+			"\tif len(c.held) >= maxHeld {\n").
+		caughtBy("internal/net/clientconn", "TestRequestsThatWaitedForATicketAreSentAsTheyWere"),
+	plant("callers share reply channels", "api/ask.go",
+		"replies := make(chan wire.Reply, 1)", "replies := channels.Get().(chan wire.Reply); defer channels.Put(replies)").
+		and("api/ask.go", "import (", `import ("sync"`).
+		and("api/ask.go", "\nfunc askFor(", "\nvar channels = sync.Pool{New: func() any { return make(chan wire.Reply, 1) }}\nfunc askFor(").
+		caughtBy("internal/api", "TestTheReplyToACallerThatGaveUpReachesNoOther"),
+	plant("a server without a store says that a tenant is unknown", "api/oracle.go",
+		"\tcase wire.UnknownTenant:\n",
+		"case wire.Refused: if reply.Reason == wire.NoStore { return nil, status.Error(codes.NotFound, explain(req, reply)) }\n\tcase wire.UnknownTenant:\n").
+		caughtBy("internal/api", "TestARefusalIsRetryableWhateverItsReason"),
+	plant("TiKV's client gets 16 bits of the counter", "api/pd/timestamps.go",
+		"Logical: int64(last.Counter())", "Logical: int64(uint16(last))").caughtBy("internal/api/pd", "TestEveryBitOfATimestampReachesTheClient"),
+	plant("a stream's reply loses its cluster", "net/convert/convert.go",
+		"Cluster: ids.ClusterID(p.Cluster), Verdict: verdict,", "Verdict: verdict,").caughtBy("internal/net/convert", "TestEveryFieldSurvivesTheRoundTrip"),
+	plant("a failed append moves the end of the log", "node/disk/disk.go",
+		"if err := writeSynced(d.file, record, d.size); err != nil {", "if err := writeSynced(d.file, record, d.size); err != nil { d.size += int64(len(record))").
+		caughtBy("internal/node/disk", "TestASaveAfterAFullDiskLeavesNoGapInTheLog"),
+	plant("the directory is synced before the rename", "node/disk/disk.go",
+		"err = writeSynced(next, record, 0);", "err = errors.Join(writeSynced(next, record, 0), syncDir(d.dir));").
+		and("node/disk/disk.go", "\treturn syncDir(d.dir)\n", "\treturn nil\n").caughtBy("internal/node/disk", everySync),
+	plant("a deposed leader confirms the commands that it holds", "node/member.go",
+		"n.conclude(request, submission{err: m.NotLeader()})", "n.conclude(request, submission{err: m.Err()})").
+		caughtBy("test", "TestCommandThatADeposedLeaderTookIsConfirmedOnlyOnceDone"),
+	plant("incarnations are drawn from the process ID", "base/entropy/entropy.go",
+		"rand.New(source{})", "rand.New(rand.NewPCG(0, uint64(os.Getpid())))").and("base/entropy/entropy.go", "import (", `import ("os"`).
+		caughtBy("internal/node", "TestEveryRunOfAProcessHasANewIdentity"),
+	plant("a backup of an old disk is dated now", "../cmd/internal/cli/backup.go",
+		"return backup.Encode(b), nil", "b.Time = stamp.At(time.Now()); return backup.Encode(b), nil").
+		and("../cmd/internal/cli/backup.go", "import (", `import ("`+module+`/internal/base/stamp"`).
+		caughtBy("test", "TestBackupOfAStoppedMembersDiskIsTheSameWheneverItIsTaken"),
+	plant("a backup that was cut short replaces the last", "api/backup/backup.go",
+		"_, err = next.Write(file)", "next.Write(file)").caughtBy("internal/api/backup", "TestAFullDiskFailsTheBackupAndLeavesTheOldOne"),
+	plant("--strict does not reach the core", "../cmd/internal/cli/store.go",
+		"return node.RunMember(", "config.Strict = false; return node.RunMember(").caughtBy("test", "TestStrictStoreRestartsOnlyWithEveryMember"),
+	plant("a server's certificate is good at any port of its host", "auth/trust/credentials.go",
+		"alias := id.Role == Store && ", "alias := id.Role.In(Process) && ").caughtBy("internal/auth/trust", "TestADialerChecksTheRoleAndTheWholeAddress"),
+}

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// A server with a certificate may say anything at all.
+func FuzzStepFromServer(f *testing.F) {
+	fuzzStep(f, func(w *World) *Machine { return w.Primary(1) }, func(*msg.Message) {})
+}
+
+// A member is believed about the log and the view, which it could falsify without breaking any
+// rule. Their decoders have targets of their own; this one covers all else that it can say.
+func FuzzStepFromMember(f *testing.F) {
+	fuzzStep(f, func(w *World) *Machine { return where(w.Members, func(m *Machine) bool { return m != w.Leader() })[0] },
+		withoutLog)
+}
+
+func withoutLog(m *msg.Message) {
+	if m.Raft, m.Admit, m.Deltas = nil, nil, nil; m.Detour != nil && m.Detour.Message != nil {
+		withoutLog(m.Detour.Message)
+	}
+}
+
+// fuzzStep has one process of a busy cluster send a message to all the others. None may panic.
+func fuzzStep(f *testing.F, speaker func(*World) *Machine, censor func(*msg.Message)) {
+	for _, message := range overheard(speaker) {
+		f.Add(codec.Encode(message))
+	}
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		message := new(msg.Message)
+		if codec.Decode(data, message) != nil {
+			return
+		}
+		censor(message)
+		w := smallWorld()
+		from := speaker(w)
+		stir(w)
+		for range 2 {
+			for _, to := range w.Others(from, w.Clients[0]) {
+				to.do(func(now clock.Instant) { to.process.(core).Step(now, from.Address, message) })
+			}
+			w.Run(200 * ms)
+		}
+	})
+}
+
+// smallWorld is the same every time, so that what was overheard in one is current in the next.
+func smallWorld() *World {
+	w := NewWorld(Setup{
+		Size: Size{Servers: 3, Groups: 3, Tenants: 6, Clients: 1},
+		Seed: 1, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms,
+	})
+	w.Form()
+	return w
+}
+
+func stir(w *World) {
+	w.Submit(move(2, 1), func(catalog.Outcome) {})
+	for tenant := range ids.TenantID(8) {
+		w.Clients[0].Call(tenant+1, 1, time.Second)
+	}
+}
+
+// overheard returns one of each kind of message that a process sends, and of the rarer petitions.
+func overheard(speaker func(*World) *Machine) (messages []*msg.Message) {
+	w := smallWorld()
+	server := w.Catalog().Servers[w.Primary(1).Address]
+	group := w.Catalog().GroupOf(2)
+	for _, p := range []catalog.Petition{
+		{Leave: true}, {Fenced: 99}, {Register: &catalog.Register{Zone: "z"}}, {Claim: []catalog.Claim{{Group: group.ID, Epoch: group.Epoch}}},
+	} {
+		p.Server, p.Incarnation = server.Address, server.Incarnation
+		messages = append(messages, &msg.Message{Petition: &p}, &msg.Message{Forward: &catalog.Command{Petition: &p}})
+	}
+	messages = append(messages,
+		&msg.Message{Relay: &wire.Request{Tenant: 2, Count: 1}}, &msg.Message{Relayed: &wire.Reply{Verdict: wire.Issued}},
+		&msg.Message{Detour: &msg.Detour{From: w.store[0], To: w.store[1], Message: &msg.Message{Join: &msg.Join{}}}},
+		&msg.Message{Join: &msg.Join{Nonce: 7}}, &msg.Message{Forward: &catalog.Command{Boot: &catalog.Boot{Member: w.store[0], Nonce: 7}}})
+	heard := map[string]bool{}
+	w.Disturb([]*Machine{speaker(w)}, w.machines, Noise{Only: func(m *msg.Message) bool {
+		if m == nil {
+			return false
+		}
+		for field, value := range reflect.ValueOf(m).Elem().Fields() {
+			if !value.IsZero() && !heard[field.Name] {
+				heard[field.Name], messages = true, append(messages, m)
+			}
+		}
+		return false
+	}})
+	stir(w)
+	w.Run(2 * time.Second)
+	return messages
+}

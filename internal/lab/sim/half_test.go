@@ -1,0 +1,192 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// These stories are of machines that are only half broken; see journal/half-broken.md.
+// Under a 3 s lease the 10 s must hold a restart and a failover, so neither may dawdle.
+
+func reboot(m *Machine) {
+	m.Kill()
+	m.Start()
+}
+
+func TestLossyLeaderMakesWayDuringARestart(t *testing.T) {
+	s := tell(t, withLease(3*time.Second))
+	each(s.Members, reboot)
+	s.until("one is elected", func() bool { return s.Leader() != nil })
+	leader := s.Leader()
+	s.disturb(leader, Noise{Loss: 0.5})
+	s.Run(2 * time.Second)
+	s.expect(!leader.member().Leading(), "it still leads")
+	s.served()
+}
+
+func TestLeaderWithASlowDiskDoesNotPutOffARestart(t *testing.T) {
+	s := tell(t, withLease(3*time.Second), func(s *Setup) { s.Members = 5 })
+	leader, followers := s.Leader(), s.followers()
+	s.Cut([]*Machine{leader}, followers[1:])
+	s.begin(move(2, 1))
+	s.Run(10 * ms) // Only one follower has the entry, so only that one can be elected without a restart.
+	leader.PowerOff()
+	followers[0].SlowDisk(2 * time.Second)
+	reboot(followers[1])
+	s.Run(4500 * ms)
+	s.expect(followers[1].member().Ready() == nil, "it is still waiting")
+	s.served()
+}
+
+func TestLeaderWhoseFollowersHaveAllStartedAnewDoesNotPutOffARestart(t *testing.T) {
+	s := tell(t)
+	era := s.Catalog().Era
+	each(s.followers(), reboot)
+	s.Run(1500 * ms)
+	s.expect(s.Catalog().Era != era, "the store is still waiting")
+	s.served()
+}
+
+func TestMemberWhoseDiskWasOnceSlowStandsAtOnce(t *testing.T) {
+	s := tell(t)
+	leader, followers := s.Leader(), s.followers()
+	each(followers, (*Machine).HangDisk)
+	s.begin(move(2, 1))
+	s.Run(10 * ms)
+	leader.Pause()
+	s.Run(time.Second)
+	each(followers, (*Machine).MendDisk)
+	s.Run(time.Second)
+	s.expect(s.Leader() != nil, "nobody has stood")
+	s.served()
+}
+
+func TestStragglerDoesNotBringItsEraToAStoreThatHasRestarted(t *testing.T) {
+	s := tell(t, withLease(3*time.Second))
+	straggler, era := s.Members[0], s.Catalog().Era
+	each(s.Members, reboot)
+	mend := s.disturb(straggler, Noise{Loss: 1, Only: connections})
+	s.Run(450 * ms)
+	straggler.Pause() // So it goes in last, with the latest era.
+	s.After(200*ms, straggler.Resume)
+	s.Run(2 * time.Second)
+	s.Disturb(s.Members, []*Machine{straggler}, Noise{Loss: 1, Only: func(m *msg.Message) bool {
+		return m.Detour != nil || m.Hello != nil && m.Hello.Proven && m.Hello.Led // It never learns that it is not needed.
+	}})
+	s.until("the others have restarted", func() bool { return s.Catalog().Era != era })
+	era = s.Catalog().Era
+	mend()
+	s.Run(5 * time.Second)
+	s.expect(s.Catalog().Era == era, "the store has restarted a second time")
+	s.served()
+}
+
+func TestGroupGoesToADrainedMemberRatherThanBackToOneThatKeepsCrashing(t *testing.T) {
+	s := tell(t, func(s *Setup) { s.Servers = 3 })
+	members := s.group(1).Members
+	first, second, drained := s.at[members[0]], s.at[members[1]], s.at[members[2]]
+	s.do(catalog.Operation{Kind: catalog.Drain, Server: drained.Address})
+	reboot(first)
+	s.failOver(1, first)
+	s.Run(time.Second)
+	reboot(second)
+	s.failOver(1, second)
+	s.expect(s.Primary(1) == drained, "the group went back to the server that had just crashed")
+	s.served()
+}
+
+func TestGroupGoesToTheMemberThatFailedLongestAgo(t *testing.T) {
+	s := tell(t, func(s *Setup) { s.Servers = 3 })
+	members := s.group(1).Members
+	first, second, mended := s.at[members[0]], s.at[members[1]], s.at[members[2]]
+	for _, m := range []*Machine{mended, mended, mended, second} {
+		reboot(m)
+		s.Run(1500 * ms)
+	}
+	first.Kill()
+	s.failOver(1, first)
+	s.expect(s.Primary(1) == mended, "the group went to the server that failed last")
+}
+
+func TestGroupDoesNotGoToAStandbyThatHasFallenSilentToo(t *testing.T) {
+	for _, standby := range []int{1, 2} {
+		t.Run(fmt.Sprint("standby ", standby), func(t *testing.T) {
+			s := tell(t, withLease(3*time.Second))
+			primary, silent := s.Primary(1), s.at[s.group(1).Members[standby]]
+			primary.PowerOff()
+			s.Run(2500 * ms)
+			silent.PowerOff()
+			s.failOver(1, primary)
+			s.expect(s.Primary(1) != silent, "the group must wait out a second lease")
+			s.served()
+		})
+	}
+}
+
+func TestPrimaryThatGetsALeaseOnlyNowAndThenIsReplaced(t *testing.T) {
+	s := tell(t, withLease(500*ms))
+	primary := s.Primary(1)
+	for i, m := range s.Members { // It hears them all, and is never unwell for a whole second.
+		s.Disturb([]*Machine{m}, []*Machine{primary}, Noise{Loss: 1, Only: func(m *msg.Message) bool {
+			return m.Promise != nil && int(m.Promise.Round)%len(s.Members) != i && s.now%(1300*ms) > 90*ms
+		}})
+	}
+	s.failOver(1, primary)
+	s.served()
+}
+
+func TestMemberThatHasNeverHeardAPrimaryDoesNotHoldBackAClaim(t *testing.T) {
+	s := tell(t, withLease(3*time.Second), func(s *Setup) { s.Servers, s.Groups = 2, 1 })
+	primary, standby, deaf := s.Primary(1), s.standby(1), s.follower()
+	s.Cut([]*Machine{primary}, []*Machine{deaf})
+	reboot(deaf)
+	s.until("it has rejoined", func() bool { return deaf.member().Ready() == nil })
+	s.Run(200 * ms)
+	mend := s.Cut([]*Machine{standby}, where(s.Members, func(m *Machine) bool { return m != deaf }))
+	s.Run(500 * ms) // The standby now sends its petitions to that member.
+	mend()
+	s.Cut([]*Machine{primary}, slices.Concat(s.Clients, s.Servers))
+	s.Run(1800 * ms)
+	s.expect(s.Primary(1) == standby, "nobody has claimed its group")
+	s.served()
+}
+
+func TestOnlyAPrimaryThatLosesMoreRenewalsThanTheRestMakesWay(t *testing.T) {
+	s := tell(t, withLease(3*time.Second))
+	before := s.Catalog().Changed
+	mend := s.Disturb(s.Servers, s.Members, Noise{Loss: 0.25, Only: func(m *msg.Message) bool { return m.Renew != nil }})
+	s.Run(20 * time.Second)
+	s.expect(s.Catalog().Changed == before, "a server was deposed for a loss that all shared")
+	mend()
+	s.Run(5 * time.Second)
+	primary := s.Primary(1)
+	s.disturb(primary, Noise{Loss: 0.35})
+	s.failOver(1, primary)
+}
+
+func TestLateCopiesOfRaisesDoNotKeepAPrimaryThatCannotSave(t *testing.T) {
+	s := tell(t)
+	primary := s.Primary(1)
+	raised := func(m *msg.Message) bool { return m != nil && m.Raised != nil }
+	for range 200 {
+		s.Disturb(s.Members, []*Machine{primary}, Noise{Repeat: 1, Delay: 10 * time.Minute, Only: raised})
+	}
+	s.Run(20 * time.Second)
+	s.Mend()
+	s.disturb(primary, Noise{Loss: 1, Only: petitions})
+	s.failOver(1, primary)
+	s.served()
+}
+
+// Such loss deposes a server needlessly in about one run in four. That may cost time, but not the promise.
+func TestEveryoneIsServedWhileAllRenewalsAndPromisesAreLossy(t *testing.T) {
+	s := tell(t, withLease(3*time.Second))
+	s.disturbBoth(s.Servers, s.Members, Noise{Loss: 0.15})
+	s.Run(20 * time.Second)
+	s.served()
+}

@@ -1,0 +1,252 @@
+package sim
+
+import (
+	"hash/crc32"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+
+	// maxDrag is how far a timestamp may lie ahead of true time: a restart of the store takes groups 6 s
+	// ahead, by a clock that may be a second fast and still count as right.
+	maxDrag = 7500 * time.Millisecond
+	// restoreDrag is what a restore adds to that, beyond the lead of its backup.
+	restoreDrag = 9 * time.Second
+	// recordsPerComparison keeps a large catalog from being encoded at every entry.
+	recordsPerComparison = 100
+)
+
+// judge holds the evidence. Timestamps are judged only by what clients sent and
+// received; the catalogs are read to learn which tenants existed, and to compare them.
+type judge struct {
+	calls []history.Call
+
+	// latest is the catalog that has applied the most. Its member changes it in place.
+	latest *catalog.Catalog
+	seen   struct {
+		applied, changed ids.Position
+	}
+	checksums map[ids.Position]uint32
+	terms     map[ids.Revision]uint64
+	// excused is true once the store has restarted from disks that may have lost committed entries.
+	excused bool
+
+	initial  absence // Of the tenants that only Init has named.
+	absences map[ids.TenantID]*absence
+	wanted   map[ids.TenantID]wanted
+	advances map[ids.TenantID]advances
+
+	wallsAhead time.Duration // The furthest ahead that two machines' wall clocks have been at once.
+}
+
+// wanted is the last create or delete that was submitted for a tenant. Once it is confirmed, it must stay done.
+type wanted struct {
+	request           catalog.RequestID
+	exists, confirmed bool
+}
+
+// absence is the latest spell in which a tenant did not exist.
+type absence struct{ from, until time.Duration }
+
+func (a *absence) update(exists bool, now time.Duration) {
+	switch {
+	case exists && a.until == never:
+		a.until = now
+	case !exists && a.until != never:
+		a.from, a.until = now, never
+	}
+}
+
+type confirmedAdvance struct {
+	confirmed time.Duration
+	to        stamp.Timestamp
+}
+
+func newJudge() judge {
+	return judge{
+		latest:    catalog.New(),
+		checksums: map[ids.Position]uint32{},
+		terms:     map[ids.Revision]uint64{},
+		initial:   absence{until: never},
+		absences:  map[ids.TenantID]*absence{},
+		wanted:    map[ids.TenantID]wanted{},
+		advances:  map[ids.TenantID]advances{},
+	}
+}
+
+// Catalog returns the catalog that has applied the most, to be read before time passes.
+func (w *World) Catalog() *catalog.Catalog { return w.judge.latest }
+
+// Verdict returns the first promise that was broken, or nil.
+func (w *World) Verdict() error {
+	if violation := history.Check(w.judge.calls); violation != nil {
+		return violation
+	}
+	return w.failure
+}
+
+func (w *World) absenceOf(tenant ids.TenantID) absence {
+	if a := w.judge.absences[tenant]; a != nil {
+		return *a
+	}
+	if int(tenant) <= w.setup.Tenants {
+		return w.judge.initial
+	}
+	return absence{until: never}
+}
+
+// noteBegun notes an operator's command, however many times it is then submitted.
+func (w *World) noteBegun(op catalog.Operation) {
+	if op.To == 0 {
+		return
+	}
+	for _, tenant := range op.Tenants {
+		a := w.judge.advances[tenant]
+		a.begun++
+		w.judge.advances[tenant] = a
+	}
+}
+
+// noteSubmitted follows the tenants that an operation is about to create, delete or advance.
+func (w *World) noteSubmitted(request catalog.RequestID, op catalog.Operation) {
+	j := &w.judge
+	for _, tenant := range op.Tenants {
+		if op.Kind == catalog.Create || op.Kind == catalog.Delete {
+			j.absences[tenant] = new(w.absenceOf(tenant))
+			j.wanted[tenant] = wanted{request: request, exists: op.Kind == catalog.Create}
+		}
+		if op.To != 0 {
+			a, storeTime := j.advances[tenant], min(stamp.At(origin.Add(w.now)), w.Catalog().Horizon.Time)
+			a.ahead = max(a.ahead, op.To.Time().Sub(storeTime.Time()))
+			j.advances[tenant] = a
+		}
+	}
+}
+
+func (w *World) noteConfirmed(request catalog.RequestID, op catalog.Operation) {
+	j := &w.judge
+	for _, tenant := range op.Tenants {
+		if want := j.wanted[tenant]; want.request == request {
+			want.confirmed = true
+			j.wanted[tenant] = want
+		}
+		if op.To != 0 {
+			a := j.advances[tenant]
+			a.confirmed = append(a.confirmed, confirmedAdvance{w.now, op.To})
+			j.advances[tenant] = a
+		}
+	}
+}
+
+// record judges what can be judged of one call alone.
+func (w *World) record(call history.Call) {
+	j, tenant, first := &w.judge, ids.TenantID(call.Tenant), stamp.Timestamp(call.First)
+	j.calls = append(j.calls, call)
+	w.absorb(call.First)
+	if w.setup.Trace != nil {
+		w.tracef("    %v: tenant %d, after %v: %v %d (%v)", w.machines[call.Client], tenant, call.Wait(), call.Outcome, first, first.Time().Sub(origin))
+	}
+	absent := w.absenceOf(tenant)
+	if call.Outcome == history.Unknown && absent.until < call.Sent {
+		w.failf("false unknown: the tenant has existed since %v\n  %v", absent.until, call)
+	}
+	if call.Outcome != history.Issued {
+		return
+	}
+	if absent.until == never && absent.from < call.Sent {
+		w.failf("ghost tenant: it has not existed since %v\n  %v", absent.from, call)
+	}
+	for _, a := range j.advances[tenant].confirmed {
+		if a.confirmed < call.Sent && first <= a.to {
+			w.failf("lost advance: one to %d was confirmed at %v\n  %v", a.to, a.confirmed, call)
+		}
+	}
+	allowed := maxDrag + j.wallsAhead + j.advances[tenant].ahead
+	if w.setup.Restored != 0 {
+		allowed += w.setup.Restored + restoreDrag
+	}
+	if lead := first.Time().Sub(origin) - w.now; lead > allowed {
+		w.failf("dragged timestamp: it is %v ahead, and may be %v\n  %v", lead, allowed, call)
+	}
+}
+
+// noteWalls finds the second fastest clock. One fast clock must drag nothing along, and nor must any number of servers' alone.
+func (w *World) noteWalls() {
+	leads := []time.Duration{0}
+	for _, m := range w.Servers {
+		leads[0] = max(leads[0], m.wallError)
+	}
+	for _, m := range w.Members {
+		leads = append(leads, m.wallError)
+	}
+	slices.Sort(leads)
+	w.judge.wallsAhead = max(w.judge.wallsAhead, leads[len(leads)-2])
+}
+
+func (w *World) majority() int { return lease.Majority(len(w.Members)) }
+
+// inspect judges a member's catalog after it has moved.
+func (w *World) inspect(m *Machine, c *catalog.Catalog) {
+	j := &w.judge
+	if j.seen.applied.Before(c.Applied) {
+		w.advanceTo(m, c)
+	}
+	if term, known := j.terms[c.Applied.Revision]; known && term != c.Applied.Term && !j.excused {
+		w.failf("lost entry: %v has applied entry %d of term %d, and another had that of term %d", m, c.Applied.Revision, c.Applied.Term, term)
+	}
+	j.terms[c.Applied.Revision] = c.Applied.Term
+	if stride := 1 + (w.setup.Groups+w.setup.Tenants)/recordsPerComparison; int(c.Applied.Revision)%stride != 0 {
+		return
+	}
+	if err := c.Verify(); err != nil {
+		w.failf("broken catalog: %v at %v: %v", m, c.Applied, err)
+	}
+	sum := crc32.ChecksumIEEE(c.Snapshot())
+	if other, known := j.checksums[c.Applied]; known && other != sum {
+		w.failf("replicas differ: %v and another at %v", m, c.Applied)
+	}
+	j.checksums[c.Applied] = sum
+}
+
+// advanceTo takes a catalog as the latest.
+func (w *World) advanceTo(m *Machine, c *catalog.Catalog) {
+	j, before := &w.judge, w.judge.seen
+	j.latest, j.seen.applied, j.seen.changed = c, c.Applied, c.Changed
+	if ids.EraOf(c.Applied.Term) != ids.EraOf(before.applied.Term) {
+		j.excused = j.excused || w.mayHaveLostEntries()
+		w.notice(restarting, m)
+	}
+	if c.Changed == before.changed {
+		return
+	}
+	j.initial.update(c.Initial.Groups != 0, w.now)
+	for tenant, a := range j.absences {
+		if c.Applied.Revision != before.applied.Revision+1 {
+			a.update(false, w.now) // It may have gone and come back within the entries that we did not see.
+		}
+		a.update(c.Owners[tenant] != 0, w.now)
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(j.wanted)) {
+		if want := j.wanted[tenant]; want.confirmed && want.exists != (c.Owners[tenant] != 0) && !j.excused {
+			w.failf("undone operation: operation %d on tenant %d was confirmed, and no other has been submitted since", want.request, tenant)
+		}
+	}
+	w.noticeChanges(c, before.applied.Revision)
+}
+
+// mayHaveLostEntries reports whether a restart of the store at this moment is allowed to lose what was committed.
+func (w *World) mayHaveLostEntries() bool {
+	forgot := where(w.Members, func(m *Machine) bool { return m.drive.forgot })
+	old := slices.ContainsFunc(forgot, func(m *Machine) bool { return m.drive.old })
+	return old && (!w.setup.Strict || len(forgot) >= w.majority())
+}

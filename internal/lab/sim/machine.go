@@ -1,0 +1,212 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// origin is what a true wall clock reads when a world begins.
+var origin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// process is one start of a core, in the simulator's shell.
+type process interface {
+	Deadline() clock.Instant
+	tick(now clock.Instant)
+	flush(now clock.Instant) // Carries out the effects of an event.
+	terminate()              // Begins an orderly exit.
+}
+
+// Machine is an address, two clocks, perhaps a disk, and at most one process.
+type Machine struct {
+	Address ids.Address
+
+	world   *World
+	index   int
+	launch  func(*Machine) process
+	process process // Nil while none runs.
+	off     bool    // It has no power, so it does not even refuse connections.
+	leaving bool    // It has had SIGTERM.
+	drive   *drive  // A store member's.
+
+	throttle throttle
+
+	// The monotonic clock read base at the true time since, and has run at rate unless frozen.
+	base      clock.Instant
+	since     time.Duration
+	rate      float64
+	frozen    bool
+	wallError time.Duration
+	timeBias  time.Duration // See BiasTime.
+
+	paused  bool
+	backlog []func(clock.Instant) // What has arrived during the pause.
+	armed   clock.Instant         // The deadline that the timer is set for.
+	timer   int                   // Counts its settings; only the last fires.
+}
+
+func (w *World) addMachine(name string, launch func(*Machine) process) *Machine {
+	m := &Machine{Address: ids.Address(name), world: w, index: len(w.machines), launch: launch, off: true}
+	m.rate = 1 + w.setup.Skew*pick(w.rand, -1, 1, 2*w.rand.Float64()-1)
+	w.machines, w.at[m.Address] = append(w.machines, m), m
+	return m
+}
+
+func (m *Machine) String() string { return string(m.Address) }
+
+func (m *Machine) clock() clock.Instant {
+	if m.frozen {
+		return m.base
+	}
+	return m.base.Add(time.Duration(float64(m.world.now-m.since) * m.rate))
+}
+
+func (m *Machine) wall() stamp.Timestamp { return stamp.At(origin.Add(m.world.now + m.wallError)) }
+
+// do runs one event in the process, as soon as that is not paused.
+func (m *Machine) do(event func(now clock.Instant)) {
+	switch p := m.process; {
+	case p == nil:
+	case m.paused:
+		m.backlog = append(m.backlog, event)
+	default:
+		now := m.clock()
+		m.world.working(m, true)
+		event(now)
+		m.world.working(m, false)
+		p.flush(now)
+		m.arm(now)
+	}
+}
+
+// after runs an event later, unless the process has ended by then.
+func (m *Machine) after(d time.Duration, event func(now clock.Instant)) {
+	p := m.process
+	m.world.After(d, func() {
+		if m.process == p {
+			m.do(event)
+		}
+	})
+}
+
+func (m *Machine) arm(now clock.Instant) {
+	if m.process == nil || m.process.Deadline() >= m.armed {
+		return
+	}
+	m.armed = m.process.Deadline()
+	m.timer++
+	timer := m.timer
+	late := m.world.about(50 * time.Microsecond)
+	m.world.After(time.Duration(float64(max(m.armed.Sub(now), 0))/m.rate)+late, func() {
+		if m.timer == timer {
+			m.do(m.expired)
+		}
+	})
+}
+
+func (m *Machine) expired(now clock.Instant) {
+	m.armed = clock.Never
+	m.process.tick(now)
+}
+
+// Start starts the machine's process, unless it runs already. After a loss of power the clock starts anywhere.
+func (m *Machine) Start() {
+	if m.process != nil {
+		return
+	}
+	m.world.tracef("start %v", m)
+	if m.off {
+		m.off, m.base, m.since = false, clock.Instant(m.world.between(time.Second, 1000*time.Hour)), m.world.now
+	}
+	m.process, m.armed = m.launch(m), clock.Never
+	m.arm(m.clock())
+}
+
+// Kill ends the process at once. A write that it had begun may still reach the disk.
+func (m *Machine) Kill() {
+	if m.process == nil {
+		return
+	}
+	m.world.tracef("kill %v", m)
+	m.thaw()
+	if m.drive != nil {
+		m.drive.interrupt()
+	}
+	m.process, m.paused, m.leaving, m.backlog = nil, false, false, nil
+	m.timer++
+}
+
+// PowerOff is like Kill, but the machine falls silent and its clock is lost.
+func (m *Machine) PowerOff() {
+	m.Kill()
+	m.off = true
+}
+
+// Terminate is SIGTERM: the process hands over, and then exits.
+func (m *Machine) Terminate() {
+	m.world.tracef("terminate %v", m)
+	m.leaving = m.process != nil
+	m.do(func(clock.Instant) { m.process.terminate() })
+}
+
+// exitWhen polls until done or for limit, lingers, and ends the process.
+func (m *Machine) exitWhen(done func() bool, limit, linger time.Duration) {
+	const poll = 10 * time.Millisecond
+	if done() || limit <= 0 {
+		m.after(linger, func(clock.Instant) { m.Kill() })
+		return
+	}
+	m.after(poll, func(clock.Instant) { m.exitWhen(done, limit-poll, linger) })
+}
+
+// Pause stops the process while its clock runs on.
+func (m *Machine) Pause() {
+	m.world.tracef("pause %v", m)
+	m.paused = m.process != nil
+}
+
+// Freeze stops the process and its monotonic clock, as a hypervisor can.
+func (m *Machine) Freeze() {
+	m.world.tracef("freeze %v", m)
+	m.paused = m.process != nil
+	m.base, m.since, m.frozen = m.clock(), m.world.now, m.paused
+}
+
+func (m *Machine) thaw() { m.base, m.since, m.frozen = m.clock(), m.world.now, false }
+
+// Resume ends a pause or a freeze. What has piled up is handled in any order, as goroutines would.
+func (m *Machine) Resume() {
+	if !m.paused {
+		return
+	}
+	w, backlog := m.world, m.backlog
+	w.tracef("resume %v", m)
+	m.thaw()
+	m.paused, m.backlog = false, nil
+	if w.chance(0.5) {
+		backlog = shuffled(w.rand, backlog)
+	}
+	for _, event := range backlog {
+		m.do(event)
+	}
+	w.notice(woke, m)
+}
+
+// SetWall puts the machine's wall clock so far ahead of true time.
+func (m *Machine) SetWall(ahead time.Duration) {
+	m.world.tracef("set the wall clock of %v %v ahead", m, ahead)
+	m.wallError = ahead
+	m.world.noteWalls()
+}
+
+// BiasTime makes a server take the store's time for so much later than it is. Order must not depend on
+// that time, but servers that agree on it hide a dropped floor: each starts at about the value where the
+// last one stopped. A server biased forward issues just below its ceilings, and one biased back just above its floors.
+func (m *Machine) BiasTime(bias time.Duration) {
+	m.world.tracef("bias the time of %v by %v", m, bias)
+	m.timeBias = bias
+}
+
+func (m *Machine) running() bool { return m.process != nil && !m.paused }

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/placement"
+)
+
+const ms, us = time.Millisecond, time.Microsecond
+
+// drawLease draws any length that --lease accepts, and most often the default and the two extremes.
+func drawLease(r *rand.Rand) time.Duration {
+	spread := float64(lease.Max) / float64(lease.Min)
+	anyLength := time.Duration(float64(lease.Min) * math.Pow(spread, r.Float64()))
+	return pick(r, lease.Min, lease.Default, lease.Default, lease.Default, anyLength, anyLength, lease.Max)
+}
+
+// mix is what happens in one run. Each seed leaves out most kinds of fault and
+// operation, since a few repeated often reach states that an even mix never would.
+type mix struct {
+	length   time.Duration // Of the faults.
+	early    bool          // They begin before the cluster has formed.
+	faults   []fault
+	faultGap time.Duration
+	longest  time.Duration // That one fault lasts.
+	aim      [moments]float64
+
+	kinds        []catalog.Kind
+	operationGap time.Duration
+	advances     bool    // Operators advance tenants.
+	headStart    bool    // One is advanced before the faults begin.
+	biased       bool    // Servers disagree about the time; see BiasTime.
+	bulk, chain  float64 // The chances that a call asks for many values, and that another follows it.
+
+	limits
+}
+
+// limits keep a run within the conditions in the package comment.
+type limits struct {
+	freezes      bool
+	maxForgetful int  // How many disks may have forgotten something at once.
+	oldDisks     bool // They may forget silently.
+	losesEntries bool // So a restart of the store may lose committed entries,
+	losesCopies  bool // or even every copy of one.
+}
+
+func drawSetup(seed uint64, size Size) Setup {
+	r := rand.New(rand.NewPCG(seed, 2))
+	s := Setup{
+		Seed:         seed,
+		Members:      pick(r, 3, 3, 5),
+		Strict:       r.IntN(5) == 0,
+		Lease:        drawLease(r),
+		CompactBytes: pick(r, 1, 1, 16<<10, 0),
+		Placement: placement.Config{
+			GroupSize:  pick(r, 0, 0, 1, 6, placement.DefaultGroupSize, math.MaxInt),
+			MergeAfter: pick(r, 0, time.Second, time.Second, placement.DefaultMergeAfter, math.MaxInt64),
+		},
+		Zones:     pick(r, 0, 1, 2, 3, 3, 3),
+		Restored:  pick(r, 0, 0, 0, 0, 0, 0, 5*time.Second, time.Hour),
+		Confirmed: r.IntN(6) == 0,
+		Latency:   pick(r, 100*us, 250*us, 1*ms, 4*ms),
+		Sync:      pick(r, 200*us, 1*ms, 5*ms, 20*ms),
+		Skew:      pick(r, ordinarySkew, wideSkew),
+		Encode:    r.IntN(32) == 0,
+	}
+	s.Servers = cmp.Or(size.Servers, 2+r.IntN(4))
+	s.Groups = cmp.Or(size.Groups, 1+r.IntN(4))
+	s.Tenants = cmp.Or(size.Tenants, s.Groups+r.IntN(4))
+	if size.Tenants == 0 && r.IntN(32) == 0 {
+		s.Tenants = 2 * tenantsPerClient // More than a client may retry at once.
+	}
+	s.Clients = cmp.Or(size.Clients, 3+r.IntN(4))
+	return s
+}
+
+func (r *run) drawMix() mix {
+	s := r.setup
+	m := mix{
+		length:    r.between(2*time.Second, 10*time.Second) + 2*s.Lease,
+		early:     r.chance(0.05) && s.Restored == 0,
+		faultGap:  r.between(150*time.Millisecond, 2*time.Second),
+		longest:   pick(r.rand, 2*s.Lease, 4*s.Lease+time.Second, 6*time.Second),
+		headStart: r.chance(0.5),
+		biased:    r.chance(0.6),
+		bulk:      pick(r.rand, 0, 0.1, 0.9),
+		chain:     pick(r.rand, 0.2, 0.5),
+	}
+	m.limits = limits{
+		freezes:      s.Skew <= ordinarySkew || s.Confirmed,
+		maxForgetful: pick(r.rand, r.majority()-1, r.majority()-1, s.Members-1),
+		oldDisks:     r.chance(0.5),
+	}
+	m.losesCopies = m.oldDisks && m.maxForgetful >= r.majority()
+	m.losesEntries = m.losesCopies || m.oldDisks && !s.Strict
+	m.faults = shuffled(r.rand, faults)[:1+r.rand.IntN(len(faults)/2)]
+	for moment := range m.aim {
+		m.aim[moment] = pick(r.rand, 0, 0, 0.1, 0.5)
+	}
+	m.kinds = append(some(r.rand, kinds), catalog.Move)
+	m.advances = !m.losesCopies
+	if !m.advances {
+		m.headStart, m.kinds = false, where(m.kinds, func(k catalog.Kind) bool { return k != catalog.Advance })
+	}
+	if m.early || r.chance(0.85) {
+		m.operationGap = r.between(30*time.Millisecond, time.Second)
+	}
+	return m
+}

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+const (
+	// repeatInterval is how long an operator waits for an outcome before repeating an operation, or giving up.
+	repeatInterval = 250 * time.Millisecond
+	firstBusyPause = 5 * time.Millisecond // As in package node.
+)
+
+// Submit gives an operation to a member that believes it leads, if there is one. Its outcome goes to
+// then, unless that member stops leading first. While the outcome is Busy, the operation is repeated for a time.
+func (w *World) Submit(op catalog.Operation, then func(catalog.Outcome)) {
+	w.noteBegun(op)
+	w.attempt(op, firstBusyPause, then)
+}
+
+func (w *World) attempt(op catalog.Operation, pause time.Duration, then func(catalog.Outcome)) {
+	m := w.Leader()
+	if m == nil {
+		return
+	}
+	w.requests++
+	request := w.requests
+	traced := op
+	traced.Backup = nil // Its address differs from run to run.
+	w.tracef("operation %d at %v: %+v", request, m, traced)
+	w.noteSubmitted(request, op)
+	m.do(func(now clock.Instant) {
+		p := m.member()
+		if err := p.Submit(now, request, op); err != nil {
+			w.tracef("operation %d: %v", request, err)
+			return
+		}
+		p.submitted[request] = func(outcome catalog.Outcome) {
+			w.tracef("operation %d: error %v", request, outcome.Err)
+			switch {
+			case outcome.Err == nil:
+				w.noteConfirmed(request, op)
+			case outcome.Err.Busy && pause < repeatInterval/2:
+				w.After(pause, func() { w.attempt(op, 2*pause, then) })
+				return
+			}
+			then(outcome)
+		}
+	})
+}
+
+// Do repeats an operation until it succeeds, and reports whether that was within limit.
+func (w *World) Do(limit time.Duration, op catalog.Operation) (outcome catalog.Outcome, ok bool) {
+	w.requests++
+	op.ID = uint64(w.requests)
+	w.noteBegun(op)
+	for end := w.now + limit; !ok && w.now < end && w.failure == nil; {
+		w.After(0, func() {
+			w.attempt(op, firstBusyPause, func(o catalog.Outcome) { outcome, ok = o, ok || o.Err == nil })
+		})
+		w.Await(repeatInterval, func() bool { return ok })
+	}
+	return outcome, ok
+}
+
+// Leader returns a running member that believes it leads the store, or nil.
+func (w *World) Leader() *Machine {
+	leaders := where(w.Members, func(m *Machine) bool { return m.running() && m.member().Leading() })
+	if len(leaders) == 0 {
+		return nil
+	}
+	return pick(w.rand, leaders...)
+}
+
+// Primary returns the primary of a tenant's group, or nil.
+func (w *World) Primary(tenant ids.TenantID) *Machine {
+	if g := w.Catalog().GroupOf(tenant); g != nil {
+		return w.at[g.Primary]
+	}
+	return nil
+}
+
+// initOperation makes the first groups and tenants: by Init, or by a Restore that gives the same layout.
+func (w *World) initOperation() catalog.Operation {
+	initial := catalog.Initial{Groups: uint64(w.setup.Groups), Tenants: uint64(w.setup.Tenants)}
+	if w.setup.Restored == 0 {
+		return catalog.Operation{Kind: catalog.Init, Initial: initial}
+	}
+	b := &catalog.Backup{
+		Cluster: 1, Time: stamp.At(origin), Limit: stamp.At(origin.Add(w.setup.Restored)),
+		Initial: initial, LastGroup: ids.GroupID(initial.Groups), Groups: make([]catalog.SavedGroup, initial.Groups),
+	}
+	for i := range b.Groups {
+		b.Groups[i].ID = ids.GroupID(i + 1)
+	}
+	for t := range w.setup.Tenants {
+		g := &b.Groups[t%len(b.Groups)]
+		g.Tenants = append(g.Tenants, ids.TenantID(t+1))
+	}
+	return catalog.Operation{Kind: catalog.Restore, Backup: b}
+}
+
+// Form waits for every server to register, and then makes the groups and tenants.
+func (w *World) Form() {
+	w.Await(recoveryLimit, func() bool { return len(w.Catalog().Servers) == len(w.Servers) })
+	if _, ok := w.Do(recoveryLimit, w.initOperation()); !ok {
+		w.failf("no cluster: it did not form")
+	}
+}

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/core/store"
+)
+
+// These are as in package node.
+const (
+	resignTimeout = time.Second
+	leaveTimeout  = 3 * time.Second
+	linger        = 200 * time.Millisecond
+)
+
+// member is a store member's shell.
+type member struct {
+	*store.Member
+	machine   *Machine
+	submitted map[catalog.RequestID]func(catalog.Outcome)
+
+	// As last seen.
+	applied ids.Position
+	leading bool
+}
+
+func startMember(m *Machine) process {
+	w := m.world
+	core := assert.Must(store.New(store.Config{
+		Self: m.Address, Peers: w.store, Lease: w.setup.Lease, Strict: w.setup.Strict,
+		CompactBytes: w.setup.CompactBytes, Placement: w.setup.Placement, Rand: w.newRand(), Log: m.logger(),
+	}, m.clock(), m.drive.open()))
+	return &member{Member: core, machine: m, submitted: map[catalog.RequestID]func(catalog.Outcome){}}
+}
+
+// member returns the machine's store member, or nil.
+func (m *Machine) member() *member {
+	p, _ := m.process.(*member)
+	return p
+}
+
+func (p *member) tick(now clock.Instant) { p.Tick(now, p.machine.wall()) }
+
+func (p *member) flush(clock.Instant) {
+	m, w := p.machine, p.machine.world
+	w.working(m, true)
+	writes := p.Writes() // It may take a snapshot.
+	w.working(m, false)
+	if writes != nil {
+		formed := p.Catalog().Cluster != 0
+		m.drive.save(writes, func(now clock.Instant) {
+			m.drive.formed = m.drive.formed || formed
+			p.Saved(now)
+		})
+	}
+	m.post(&p.Outbox)
+	if c := p.Catalog(); c.Applied != p.applied {
+		p.applied = c.Applied
+		w.inspect(m, c)
+	}
+	if m.drive.forgot && p.Ready() == nil {
+		m.drive.forgot, m.drive.old = false, false
+	}
+	for _, outcome := range p.Outcomes {
+		if conclude := p.submitted[outcome.Request]; conclude != nil {
+			delete(p.submitted, outcome.Request)
+			conclude(outcome)
+		}
+	}
+	p.Outcomes = nil
+	if p.Leading() != p.leading {
+		if p.leading = !p.leading; p.leading {
+			w.notice(elected, m)
+		}
+		clear(p.submitted)
+	}
+	if err := p.Err(); err != nil {
+		w.failf("member stopped: %v: %v", m, err)
+	}
+}
+
+func (p *member) terminate() {
+	p.Resign(p.machine.clock())
+	p.machine.exitWhen(func() bool { return !p.Leading() }, resignTimeout, 0)
+}
+
+// timestampServer is a timestamp server's shell.
+type timestampServer struct {
+	*server.Server
+	machine *Machine
+}
+
+func startServer(m *Machine) process {
+	w := m.world
+	var zone string
+	if w.setup.Zones > 0 {
+		zone = fmt.Sprint("zone", m.index%w.setup.Zones)
+	}
+	return &timestampServer{machine: m, Server: assert.Must(server.New(server.Config{
+		Self: m.Address, Zone: zone, Store: w.store, Rand: w.newRand(), Log: m.logger(),
+	}))}
+}
+
+// Step gives the server the store's time as its machine is set to mishear it.
+func (p *timestampServer) Step(now clock.Instant, from ids.Address, message *msg.Message) {
+	if bias := p.machine.timeBias; bias != 0 && message.Promise != nil && message.Promise.Time != 0 {
+		promise := *message.Promise
+		promise.Time = stamp.At(promise.Time.Time().Add(bias))
+		message = &msg.Message{Cluster: message.Cluster, Promise: &promise}
+	}
+	p.Server.Step(now, from, message)
+}
+
+func (p *timestampServer) tick(now clock.Instant) { p.Tick(now, p.machine.wall()) }
+
+func (p *timestampServer) flush(clock.Instant) { p.machine.post(&p.Outbox) }
+
+func (p *timestampServer) terminate() {
+	p.Leave(p.machine.clock())
+	p.machine.exitWhen(p.Left, leaveTimeout, linger)
+}

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+// Result is how one run went.
+type Result struct {
+	Seed uint64
+	Size Size  // As it was asked for.
+	Err  error // The first promise that was broken.
+
+	Digest    uint64 // Equal for runs that went exactly alike.
+	Simulated time.Duration
+	Events    int
+	Faults    int
+	Issued    int  // Calls that got timestamps.
+	Owed      bool // Service was owed at the end, and was demanded.
+	Excused   bool // The store restarted from disks that were allowed to lose entries.
+	Suspended bool // A restart found a tenant's advance unfinished, so that tenant's 10 s ran from a missing member's return.
+}
+
+// Replay returns the command that repeats the run.
+func (r Result) Replay() string {
+	command := fmt.Sprintf("tso-lab sim --seed %d --trace", r.Seed)
+	if s := r.Size; s != (Size{}) {
+		command += fmt.Sprintf(" --servers %d --groups %d --tenants %d --clients %d", s.Servers, s.Groups, s.Tenants, s.Clients)
+	}
+	return command
+}
+
+// run is a world in the hands of a seed.
+type run struct {
+	*World
+	mix      mix
+	calm     bool // The faults have ended.
+	owed     bool
+	flaky    bool // A server has been left lossy or flapping.
+	flapping bool // One has been left flapping.
+
+	suspensions suspensions
+	suspended   bool
+
+	commonWallError time.Duration // By which every machine's wall clock has been stepped for good.
+
+	hot                 []ids.TenantID
+	lastTenant, created ids.TenantID // Tenants beyond the last are created once, and never deleted.
+
+	backups  map[*Machine][]diskCopy
+	end      time.Duration // Of the faults.
+	hush     time.Duration // No fault begins before it.
+	aimed    time.Duration // When a fault was last aimed.
+	lingered bool
+	faults   int
+}
+
+// Run draws a cluster, a workload and faults from a seed, and judges what comes of
+// them. The seed also draws each part of size that is zero. Trace may be nil.
+func Run(seed uint64, size Size, trace io.Writer) Result {
+	setup := drawSetup(seed, size)
+	if trace != nil {
+		fmt.Fprintf(trace, "%+v\n", setup)
+	}
+	setup.Trace = trace
+	r := &run{World: NewWorld(setup), backups: map[*Machine][]diskCopy{}}
+	r.guard(r.play)
+	result := Result{
+		Seed: seed, Size: size, Err: r.Verdict(),
+		Digest: r.digest, Simulated: r.now, Events: r.events, Faults: r.faults, Owed: r.owed, Excused: r.judge.excused, Suspended: r.suspended,
+	}
+	for _, call := range r.judge.calls {
+		if call.Outcome == history.Issued {
+			result.Issued++
+		}
+	}
+	return result
+}
+
+func (r *run) play() {
+	r.mix = r.drawMix()
+	r.tracef("%+v", r.mix.limits)
+	if r.mix.biased {
+		for _, m := range r.Servers {
+			m.BiasTime(pick(r.rand, time.Hour, -time.Hour, 0))
+		}
+	}
+	r.startWorkload()
+	if !r.mix.early {
+		r.Form()
+		if r.setup.Restored != 0 {
+			r.Run(200 * ms) // Every disk saves the restore. To repeat a lost one, an operator would need --advanced-to.
+		}
+		r.backUp()
+		if r.mix.headStart {
+			r.Do(time.Second, r.advance(r.tenant()))
+		}
+	}
+	r.startFaults()
+	for r.end = r.now + r.mix.length; r.now < r.end && r.failure == nil; {
+		r.Run(r.end - r.now)
+	}
+	if r.failure == nil {
+		r.recover()
+	}
+}
+
+// Search runs count seeds from the first on, several at once. It gives each result
+// to report, one at a time, and ends early if that returns false.
+func Search(first uint64, count, workers int, size Size, report func(Result) bool) {
+	var (
+		taken   atomic.Int64
+		mu      sync.Mutex
+		stopped bool
+		wg      sync.WaitGroup
+	)
+	for range workers {
+		wg.Go(func() {
+			for going := true; going; {
+				i := taken.Add(1) - 1
+				if i >= int64(count) {
+					return
+				}
+				result := Run(first+uint64(i), size, nil)
+				mu.Lock()
+				stopped = stopped || !report(result)
+				going = !stopped
+				mu.Unlock()
+			}
+		})
+	}
+	wg.Wait()
+}

@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// beforeInit returns a cluster whose first view will be about 2 MB.
+func beforeInit(t *testing.T) story {
+	t.Parallel()
+	s := story{NewWorld(Setup{Size: Size{Servers: 4, Groups: 10_000, Tenants: 200_000}, Seed: 1, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
+	s.until("every server has registered", func() bool { return len(s.Catalog().Servers) == len(s.Servers) })
+	s.Run(500 * ms)
+	return s
+}
+
+func TestALargeDeltaThatIsSlowToArriveIsSentOnce(t *testing.T) {
+	s, copies := beforeInit(t), 0
+	s.Disturb(s.Members, s.Servers[:1], Noise{Stall: true, Only: func(m *msg.Message) bool {
+		if deltas(m) {
+			copies++
+		}
+		return deltas(m)
+	}})
+	s.do(s.initOperation())
+	s.Run(500 * ms)
+	s.expect(copies == 1, "the store sent %d copies of the first view to one server", copies)
+}
+
+func TestAServerThatIsSlowToTakeUpTheFirstGroupsKeepsThem(t *testing.T) {
+	s := beforeInit(t)
+	slow := s.Servers[0]
+	s.do(s.initOperation())
+	slow.Pause()
+	s.Run(500 * ms)
+	s.expect(s.Catalog().Servers[slow.Address].State == catalog.Live, "%v was revoked while it read the first view", slow)
+	s.until("it is revoked after all", func() bool { return s.Catalog().Servers[slow.Address].State == catalog.Revoked })
+}
+
+func TestAServerKeepsToASourceWhosePromisesWaitBehindALargeDelta(t *testing.T) {
+	s, copies := beforeInit(t), 0
+	for _, member := range s.Members {
+		clogged := false
+		s.Disturb([]*Machine{member}, s.Servers[:1], Noise{Stall: true, Only: func(m *msg.Message) bool {
+			if deltas(m) {
+				copies, clogged = copies+1, true
+			}
+			return clogged
+		}})
+	}
+	s.do(s.initOperation())
+	s.Run(500 * ms)
+	s.expect(copies == 1, "the store sent %d copies of the first view to one server", copies)
+}
+
+func TestAFleetDoesNotAllFollowTheMemberThatAnsweredFirst(t *testing.T) {
+	s := tell(t, func(setup *Setup) { setup.Servers, setup.Members, setup.Lease = 30, 3, 250*ms })
+	for _, m := range s.Servers {
+		m.Kill()
+	}
+	s.Disturb(s.Servers, s.Members[1:], Noise{Late: 1, Delay: 10 * ms})
+	s.Run(500 * ms)
+	for _, m := range s.Servers {
+		m.Start()
+	}
+	s.Run(3000 * ms)
+	followers := map[ids.Incarnation]bool{}
+	s.Disturb(s.Servers, s.Members[:1], Noise{Only: func(m *msg.Message) bool {
+		if m != nil && m.Renew != nil && m.Renew.Follow {
+			followers[m.Renew.Incarnation] = true
+		}
+		return false
+	}})
+	s.Run(100 * ms)
+	s.expect(len(followers) <= 20, "%d of 30 servers follow the nearest member", len(followers))
+}
+
+func TestALargeLogThatIsSlowToArriveIsSentToANewcomerOnce(t *testing.T) {
+	s, copies := beforeInit(t), 0
+	s.do(s.initOperation())
+	newcomer := s.follower()
+	s.Disturb(s.Members, []*Machine{newcomer}, Noise{Stall: true, Only: func(m *msg.Message) bool {
+		admits := m != nil && m.Admit != nil
+		if admits {
+			copies++
+		}
+		return admits
+	}})
+	newcomer.Kill()
+	newcomer.Start()
+	s.until("a log is sent", func() bool { return copies > 0 })
+	s.Run(210 * ms) // The newcomer asks again, and asks the other member.
+	s.expect(copies == 1, "the members sent %d copies of the log", copies)
+}
+
+func TestARestoreOfAClusterThatHasGroupsPutsNoBackupInTheLog(t *testing.T) {
+	s, longest := beforeInit(t), 0
+	s.do(s.initOperation())
+	s.Disturb(s.Members, s.Members, Noise{Stall: true, Only: func(m *msg.Message) bool {
+		if m != nil && m.Raft != nil {
+			longest = max(longest, len(m.Raft.Data))
+		}
+		return false
+	}})
+	backup, _ := s.Catalog().Backup()
+	var refusal *catalog.Error
+	s.Submit(catalog.Operation{Kind: catalog.Restore, Backup: backup}, func(outcome catalog.Outcome) { refusal = outcome.Err })
+	s.until("the restore is refused", func() bool { return refusal != nil })
+	s.expect(longest < backup.Tenants(), "a message between members had %d bytes", longest)
+}
+
+func TestARestoreThatIsRepeatedWhileUnderWayPutsItsBackupInTheLogOnce(t *testing.T) {
+	s, sent, done := beforeInit(t), 0, 0
+	backup := &catalog.Backup{Cluster: 1, Time: s.Catalog().Time, LastGroup: 1, Initial: catalog.Initial{Groups: 1}, Groups: []catalog.SavedGroup{{ID: 1}}}
+	for tenant := range ids.TenantID(100_000) {
+		backup.Groups[0].Tenants = append(backup.Groups[0].Tenants, 1<<40+tenant) // Nine bytes each.
+	}
+	s.Disturb(s.Members, s.followers()[:1], Noise{Stall: true, Only: func(m *msg.Message) bool {
+		if m != nil && m.Raft != nil {
+			sent += len(m.Raft.Data)
+		}
+		return false
+	}})
+	for range 3 {
+		s.Submit(catalog.Operation{Kind: catalog.Restore, Backup: backup}, func(outcome catalog.Outcome) {
+			s.expect(outcome.Err == nil, "the restore failed: %v", outcome.Err)
+			done++
+		})
+	}
+	s.until("every copy has succeeded", func() bool { return done == 3 })
+	s.expect(sent < 2*9*backup.Tenants(), "a follower was sent %d bytes", sent)
+}

@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// A restart that finds an advance announced and not in use suspends its tenant until every store member
+// has saved the announcement. That is the one case in which the judge lets a tenant wait for over 10 s.
+
+const suspensionPoll = 100 * ms
+
+// suspensions is what the judge has seen of that state since the healing.
+type suspensions struct {
+	tenants map[ids.TenantID]bool
+	missing []*Machine // The store members that were not healed.
+	undo    []func()   // Of what was done to them.
+}
+
+// watchSuspensions notes the tenants that are suspended while an unhealed member may be unable to save the log.
+func (r *run) watchSuspensions() {
+	c, s := r.Catalog(), &r.suspensions
+	lagging := func(m *Machine) bool {
+		return !m.running() || r.troubled(m, r.Members) || m.drive.last().Before(c.Applied)
+	}
+	for _, record := range c.Announcements() {
+		if !record.Suspended || !slices.ContainsFunc(s.missing, lagging) {
+			continue
+		}
+		// The catalog's word is not enough. An operator must have begun an advance that may not have finished.
+		if !r.judge.advances[record.Tenant].unconfirmed() && !r.judge.excused {
+			r.failf("needless suspension: every advance of tenant %d was confirmed", record.Tenant)
+		}
+		s.tenants[record.Tenant] = true
+	}
+	r.After(suspensionPoll, r.watchSuspensions)
+}
+
+// endSuspensions heals the missing members, and demands service for the tenants that waited for them.
+func (r *run) endSuspensions(servers []*Machine) {
+	s := &r.suspensions
+	if len(s.tenants) == 0 || r.failure != nil {
+		return
+	}
+	tenants := slices.Sorted(maps.Keys(s.tenants))
+	r.tracef("tenants %v were suspended", tenants)
+	for _, undo := range s.undo {
+		undo()
+	}
+	r.heal(s.missing)
+	r.suspended, s.missing = true, nil
+	clear(s.tenants)
+	r.demand(recoveryLimit, tenants, []*Machine{r.NewClient()}, nil, servers)
+}
+
+// advances is what operators have asked for one tenant, by `advance` or by `create --above`.
+type advances struct {
+	ahead     time.Duration // The furthest beyond the store's time.
+	begun     int
+	confirmed []confirmedAdvance
+}
+
+func (a advances) unconfirmed() bool { return a.begun > len(a.confirmed) }

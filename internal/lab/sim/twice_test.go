@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+// In these stories the store restarts twice, and the second restart knows nothing of the first; see journal/horizon.md.
+
+// restartWith cuts the power to the store and the servers, so that no witness is left, and starts some members again.
+func (s story) restartWith(members ...*Machine) {
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	s.Run(10 * ms) // Not even a message in flight.
+	each(slices.Concat(members, s.Servers), (*Machine).Start)
+	s.Run(4 * time.Second)
+}
+
+// loseBetweenSteps advances tenant 2 by a day. One member saves the announcement, and hears nothing after it.
+func (s story) loseBetweenSteps(lost *Machine) (mend func()) {
+	s.begin(s.advance(2, day))
+	s.until("it has saved the announcement", func() bool { return lost.drive.catalog().HasAnnouncements() })
+	mend = s.Disturb(s.Others(lost), []*Machine{lost}, Noise{Loss: 1})
+	s.Run(30 * ms)
+	lost.PowerOff()
+	return mend
+}
+
+// servedBut demands service within 10 s for every tenant but one, and that this one gets none.
+func (s story) servedBut(suspended ids.TenantID) {
+	s.t.Helper()
+	call, began := s.Clients[0].Call(suspended, 1, time.Second), s.now
+	for tenant := range ids.TenantID(s.setup.Tenants) {
+		if tenant+1 != suspended {
+			s.get(s.Clients[0], tenant+1)
+		}
+	}
+	s.expect(s.now-began <= recoveryLimit, "service took %v", s.now-began)
+	s.until("the suspended tenant's call ends", func() bool { return call.Ended })
+	s.expect(call.Outcome == history.GaveUp, "tenant %d was not suspended: %v", suspended, call.Call)
+}
+
+func TestAdvanceThatOneRestartFoundDoesNotSendTimestampsBackInTheNext(t *testing.T) {
+	s := tellOfOrder(t)
+	leader, followers := s.Leader(), s.followers()
+	swapped := followers[0]
+	backup := swapped.Backup()
+	each(followers, (*Machine).PowerOff)
+	s.begin(s.advance(2, day)) // Only the leader saves it.
+	s.Run(10 * ms)
+	s.restartWith(leader, swapped)
+	s.servedBut(2)
+
+	swapped.SwapDisk(backup)
+	s.restartWith(followers...)
+	s.served()
+}
+
+func TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack(t *testing.T) {
+	for _, members := range []int{3, 5} {
+		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
+			s := tellOfOrder(t, func(s *Setup) { s.Members = members })
+			leader, followers := s.Leader(), s.followers()
+			lost, swapped := followers[0], followers[1:s.majority()]
+			var backups [][]byte
+			each(swapped, func(m *Machine) { backups = append(backups, m.Backup()) })
+			s.loseBetweenSteps(lost)()
+			s.restartWith(append(slices.Clone(followers[1:]), leader)...)
+			s.Run(3 * time.Second) // Clients ask throughout. Whatever they get now, the next restart must exceed.
+
+			for i, m := range swapped {
+				m.SwapDisk(backups[i])
+			}
+			s.restartWith(followers[:s.majority()]...)
+			s.servedBut(2) // The only disk that is not old has the announcement, and cannot tell that it was used.
+			each(s.Members, (*Machine).Start)
+			s.served()
+		})
+	}
+}
+
+// interruptAdvance restarts the store without a member that has missed the announcement of tenant 2's advance.
+func (s story) interruptAdvance() (missing *Machine) {
+	leader, followers := s.Leader(), s.followers()
+	followers[0].PowerOff() // The leader takes half a second to notice.
+	s.begin(s.advance(2, day))
+	s.Run(100 * ms)
+	s.restartWith(leader, followers[1])
+	return followers[0]
+}
+
+func TestRestartDuringAnAdvanceSuspendsThatTenantAloneUntilTheMemberIsBack(t *testing.T) {
+	for name, returns := range map[string]func(*Machine){
+		"with its disk":      func(*Machine) {},
+		"with an empty disk": func(m *Machine) { m.SwapDisk(nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := tellOfOrder(t, withLease(3*time.Second))
+			missing := s.interruptAdvance()
+			s.servedBut(2)
+			s.do(move(3, 2))
+			s.do(catalog.Operation{Kind: catalog.Delete, Tenants: []ids.TenantID{2}})
+			s.do(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{2}})
+			s.Run(time.Minute)
+			s.servedBut(2)
+			returns(missing)
+			missing.Start()
+			s.served()
+		})
+	}
+}
+
+func TestForcedAdvanceEndsASuspension(t *testing.T) {
+	s := tellOfOrder(t)
+	s.interruptAdvance()
+	op := s.advance(2, 0)
+	op.Force = true
+	s.do(op)
+	s.served()
+}
+
+func TestAdvanceThatEveryMemberSavedDoesNotHoldUpALaterRestart(t *testing.T) {
+	s := tellOfOrder(t)
+	leader, followers := s.Leader(), s.followers()
+	s.loseBetweenSteps(followers[0])()
+	s.Run(time.Second)
+	s.restartWith(leader, followers[1])
+	s.served()
+}
+
+// A jump of over a day needs --force, which must not cost safety while every member is up.
+func TestForcedAdvanceWaitsForAMemberThatIsUp(t *testing.T) {
+	s := tellOfOrder(t)
+	leader, followers := s.Leader(), s.followers()
+	slow, swapped := followers[0], followers[1]
+	backup := swapped.Backup()
+	slow.SlowDisk(100 * ms)
+	op := s.advance(2, 100*365*day)
+	op.Force = true
+	s.do(op)
+	s.served()
+	swapped.SwapDisk(backup)
+	s.restartWith(slow, swapped)
+	leader.Start()
+	s.served()
+}
+
+func TestAdvanceOfATenantThatIsBeingDeletedDoesNotSendTimestampsBack(t *testing.T) {
+	s := tellOfOrder(t)
+	leader, followers := s.Leader(), s.followers()
+	laggard, swapped := followers[0], followers[1]
+	backup := swapped.Backup()
+	s.Cut([]*Machine{s.Primary(2)}, s.Members) // So tenant 2 is not deleted yet, and its advance waits for that.
+	s.begin(catalog.Operation{Kind: catalog.Delete, Tenants: []ids.TenantID{2}})
+	s.begin(s.advance(2, day))
+	s.Run(100 * ms)
+	laggard.PowerOff()
+	s.until("the tenant is deleted", func() bool { return len(s.Catalog().Transfers) == 0 })
+	s.Mend()
+	s.judge.absences[2] = &absence{} // Its deletion is about to be lost, as it may be.
+	s.restartInTurn(laggard, leader, swapped, backup)
+}
+
+func TestRestartFromAStaleLogDoesNotOvershootOneFromALaterLog(t *testing.T) {
+	s := tellOfOrder(t, func(s *Setup) { s.Restored = time.Hour })
+	leader, followers := s.Leader(), s.followers()
+	laggard, swapped := followers[0], followers[1]
+	backup := swapped.Backup()
+	laggard.PowerOff()
+	s.Run(time.Minute) // A restored cluster is an hour ahead and all but stands still, which the laggard cannot know.
+	s.restartInTurn(laggard, leader, swapped, backup)
+}
+
+// restartInTurn restarts the store from one member and then from another, each time with the same old disk.
+func (s story) restartInTurn(first, second, swapped *Machine, old []byte) {
+	for _, m := range []*Machine{first, second} {
+		swapped.SwapDisk(old)
+		s.restartWith(m, swapped)
+		s.get(s.Clients[0], 1)
+	}
+}
+
+// A jump of over a day must be forced. Every member is up when this one is given, and it is never confirmed.
+// It is TestAdvanceThatOneRestartFoundDoesNotSendTimestampsBackInTheNext with --force.
+func TestForcedAdvanceWithEveryMemberUpSurvivesTwoRestarts(t *testing.T) {
+	s := tellOfOrder(t)
+	leader, followers := s.Leader(), s.followers()
+	swapped := followers[0]
+	backup := swapped.Backup()
+	op := s.advance(2, 2*day)
+	op.Force, op.ID = true, 71
+	each(followers, (*Machine).HangDisk) // The blackout comes before they have synced the announcement.
+	s.begin(op)
+	s.Run(10 * ms)
+	each(s.Members, (*Machine).Kill)
+	each(followers, (*Machine).MendDisk)
+	s.restartWith(leader, swapped)
+	s.begin(op) // The operator's command repeats itself, now with a member down.
+	s.Run(time.Second)
+	s.servedBut(2)
+
+	swapped.SwapDisk(backup)
+	s.restartWith(followers...)
+	s.served()
+}

@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/placement"
+)
+
+// maxEvents bounds the events that wait at once. Only a storm of messages comes near it.
+const maxEvents = 8 << 20
+
+// Size is how large a cluster is.
+type Size struct{ Servers, Groups, Tenants, Clients int }
+
+// Setup is all that stays fixed through a run.
+type Setup struct {
+	Size
+	Seed         uint64
+	Members      int
+	Strict       bool
+	Lease        time.Duration
+	CompactBytes int
+	Placement    placement.Config
+	Zones        int // That servers are dealt to. Zero gives them none.
+	// Restored forms the cluster from a backup whose horizon is so far ahead of true time, unless it is zero.
+	Restored  time.Duration
+	Confirmed bool // Every client asks for confirmed replies.
+
+	Latency time.Duration // One way, when the network is well.
+	Sync    time.Duration // Of a disk that is well.
+	Skew    float64       // How far the rate of each clock may be from true.
+	Encode  bool          // Messages pass through their encoding, which is slow.
+
+	Trace io.Writer // Receives faults, operations, calls and every process's log.
+}
+
+// World is a cluster, its clients, and everything between them.
+type World struct {
+	Members, Servers, Clients []*Machine
+
+	setup    Setup
+	rand     *rand.Rand
+	now      time.Duration // True time, which no process can read.
+	queue    queue
+	machines []*Machine
+	at       map[ids.Address]*Machine
+	store    []ids.Address
+
+	network  network
+	judge    judge
+	requests catalog.RequestID
+	// notice is told of each moment at which a fault would be well aimed.
+	notice func(moment, *Machine)
+	// working is told when a core begins to work, and when it stops. Only benchmarks listen.
+	working func(_ *Machine, begins bool)
+
+	events  int
+	digest  uint64 // Of when every event happened, and of every value issued.
+	failure error
+}
+
+// NewWorld returns a world whose machines have all just started.
+func NewWorld(setup Setup) *World {
+	w := &World{
+		setup:   setup,
+		rand:    rand.New(rand.NewPCG(setup.Seed, 1)),
+		at:      map[ids.Address]*Machine{},
+		judge:   newJudge(),
+		notice:  func(moment, *Machine) {},
+		working: func(*Machine, bool) {},
+	}
+	for i := range setup.Members {
+		m := w.addMachine(fmt.Sprintf("store%d", i+1), startMember)
+		m.drive = &drive{machine: m}
+		w.Members, w.store = append(w.Members, m), append(w.store, m.Address)
+	}
+	for i := range setup.Servers {
+		w.Servers = append(w.Servers, w.addMachine(fmt.Sprintf("server%d", i+1), startServer))
+	}
+	for _, m := range w.machines {
+		m.Start()
+	}
+	for range setup.Clients {
+		w.NewClient()
+	}
+	return w
+}
+
+// NewClient starts a client that knows only the store's addresses.
+func (w *World) NewClient() *Machine {
+	m := w.addMachine(fmt.Sprintf("client%d", len(w.Clients)+1), startClient)
+	w.Clients = append(w.Clients, m)
+	m.Start()
+	return m
+}
+
+// Now is the true time since the world began.
+func (w *World) Now() time.Duration { return w.now }
+
+// After schedules an event.
+func (w *World) After(d time.Duration, do func()) { w.queue.push(w.now+d, do) }
+
+// Run lets time pass.
+func (w *World) Run(d time.Duration) { w.Await(d, func() bool { return false }) }
+
+// Await lets time pass until done, and reports whether that was within limit. A failure stops time.
+func (w *World) Await(limit time.Duration, done func() bool) bool {
+	end := w.now + limit
+	for w.failure == nil && !done() {
+		if len(w.queue.events) == 0 || w.queue.events[0].at > end {
+			w.now = max(w.now, end)
+			return false
+		}
+		if len(w.queue.events) > maxEvents {
+			w.failf("storm: over %d messages are in flight", maxEvents)
+		}
+		e := w.queue.pop()
+		w.now = max(w.now+1, e.at) // No two events tie, so the history orders them all.
+		w.events++
+		w.absorb(uint64(w.now))
+		e.do()
+	}
+	return w.failure == nil
+}
+
+// guard turns a panic, in a core or in the library under it, into a failure.
+func (w *World) guard(play func()) {
+	defer func() {
+		if r := recover(); r != nil {
+			w.failf("panic: %v\n%s", r, debug.Stack())
+		}
+	}()
+	play()
+}
+
+func (w *World) absorb(x uint64) { w.digest = (w.digest ^ x) * 0x100000001b3 }
+
+// failf records the first broken promise. Its text begins with the kind of failure and a colon.
+func (w *World) failf(format string, args ...any) {
+	if w.failure == nil {
+		w.failure = fmt.Errorf(format, args...)
+		w.tracef("FAILED %v", w.failure)
+	}
+}
+
+func (w *World) tracef(format string, args ...any) {
+	if w.setup.Trace != nil {
+		fmt.Fprintf(w.setup.Trace, "%10.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// logger returns a machine's log, which goes to the trace.
+func (m *Machine) logger() *slog.Logger {
+	if m.world.setup.Trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(logWriter{m}, &slog.HandlerOptions{
+		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey || a.Key == slog.LevelKey {
+				return slog.Attr{}
+			}
+			return a
+		},
+	}))
+}
+
+type logWriter struct{ *Machine }
+
+func (l logWriter) Write(line []byte) (int, error) {
+	l.world.tracef("  %v %s", l.Machine, line[:len(line)-1])
+	return len(line), nil
+}
+
+func (w *World) newRand() *rand.Rand { return rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())) }
+
+func (w *World) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
+
+// between draws a duration whose every order of magnitude is as likely as the next.
+func (w *World) between(least, most time.Duration) time.Duration {
+	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), w.rand.Float64()))
+}
+
+// about draws a duration from half of d to one and a half times it.
+func (w *World) about(d time.Duration) time.Duration {
+	return d/2 + time.Duration(w.rand.Int64N(int64(d)+1))
+}
+
+func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
+
+func shuffled[T any](r *rand.Rand, all []T) []T {
+	all = slices.Clone(all)
+	r.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
+}
+
+// some draws at least one of all, which must not be empty.
+func some[T any](r *rand.Rand, all []T) []T { return shuffled(r, all)[:1+r.IntN(len(all))] }
+
+func where[T any](all []T, match func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(x T) bool { return !match(x) })
+}

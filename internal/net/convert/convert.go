@@ -1,0 +1,101 @@
+// Package convert translates requests and replies between package wire and the public API.
+package convert
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/wire"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+// RequestToProto is undone by RequestFromProto.
+func RequestToProto(r wire.Request) *tsov1.ReserveStreamRequest {
+	return &tsov1.ReserveStreamRequest{
+		Id: uint64(r.ID), Cluster: uint64(r.Cluster), Tenant: uint64(r.Tenant), Count: r.Count,
+		Group: uint64(r.Group), Seen: positionToProto(r.Seen),
+		Leased: r.Leased, Patient: r.Patient, Quiet: r.Quiet, Paced: r.Paced,
+	}
+}
+
+// RequestFromProto vets nothing; cores do.
+func RequestFromProto(p *tsov1.ReserveStreamRequest) wire.Request {
+	return wire.Request{
+		ID: wire.RequestID(p.Id), Cluster: ids.ClusterID(p.Cluster), Tenant: ids.TenantID(p.Tenant), Count: p.Count,
+		Group: ids.GroupID(p.Group), Seen: positionFromProto(p.Seen),
+		Leased: p.Leased, Patient: p.Patient, Quiet: p.Quiet, Paced: p.Paced,
+	}
+}
+
+// ReplyToProto is undone by ReplyFromProto. Verdicts and reasons have the same numbers on both sides.
+func ReplyToProto(r wire.Reply) *tsov1.ReserveStreamResponse {
+	return &tsov1.ReserveStreamResponse{
+		Id: uint64(r.ID), Cluster: uint64(r.Cluster), Verdict: tsov1.Verdict(r.Verdict), Reason: tsov1.Reason(r.Reason),
+		First: uint64(r.First), Relayed: r.Relayed, Route: RouteToProto(r.Route),
+		Incarnation: uint64(r.Incarnation), ClockNs: int64(r.Clock), ToleranceNs: int64(r.Tolerance), HeldNs: int64(r.Held),
+	}
+}
+
+// ReplyFromProto takes a verdict that it does not know for a refusal, which is always safe.
+func ReplyFromProto(p *tsov1.ReserveStreamResponse) wire.Reply {
+	verdict := wire.Refused
+	if p.Verdict >= tsov1.Verdict_VERDICT_ISSUED && p.Verdict <= tsov1.Verdict_VERDICT_FORBIDDEN {
+		verdict = wire.Verdict(p.Verdict)
+	}
+	return wire.Reply{
+		ID: wire.RequestID(p.Id), Cluster: ids.ClusterID(p.Cluster), Verdict: verdict, Reason: wire.Reason(p.Reason),
+		First: stamp.Timestamp(p.First), Relayed: p.Relayed, Route: RouteFromProto(p.Route),
+		Incarnation: ids.Incarnation(p.Incarnation), Clock: clock.Instant(p.ClockNs), Tolerance: time.Duration(p.ToleranceNs),
+		Held: time.Duration(p.HeldNs),
+	}
+}
+
+// RouteToProto returns nil for a route that says nothing.
+func RouteToProto(r wire.Route) *tsov1.Route {
+	if r.Group == 0 && r.Seen == (ids.Position{}) && len(r.Members) == 0 {
+		return nil
+	}
+	return &tsov1.Route{Group: uint64(r.Group), Seen: positionToProto(r.Seen), Members: Strings[string](r.Members)}
+}
+
+// RouteFromProto accepts nil.
+func RouteFromProto(p *tsov1.Route) wire.Route {
+	return wire.Route{
+		Group: ids.GroupID(p.GetGroup()), Seen: positionFromProto(p.GetSeen()), Members: Strings[ids.Address](p.GetMembers()),
+	}
+}
+
+func positionToProto(p ids.Position) *tsov1.Position {
+	if p == (ids.Position{}) {
+		return nil
+	}
+	return &tsov1.Position{Term: p.Term, Revision: uint64(p.Revision)}
+}
+
+func positionFromProto(p *tsov1.Position) ids.Position {
+	return ids.Position{Term: p.GetTerm(), Revision: ids.Revision(p.GetRevision())}
+}
+
+// Strings changes the type of a list of addresses.
+func Strings[To, From ~string](from []From) []To {
+	return Each(from, func(s From) To { return To(s) })
+}
+
+// IDs changes the type of a list of tenants or groups.
+func IDs[To, From ~uint64](from []From) []To {
+	return Each(from, func(id From) To { return To(id) })
+}
+
+// Each converts every item of a list. An empty list becomes nil.
+func Each[To, From any](from []From, convert func(From) To) []To {
+	if len(from) == 0 {
+		return nil
+	}
+	to := make([]To, len(from))
+	for i, item := range from {
+		to[i] = convert(item)
+	}
+	return to
+}

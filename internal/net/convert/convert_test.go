@@ -1,0 +1,89 @@
+package convert
+
+import (
+	"reflect"
+	"testing"
+	"testing/quick"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+// filled returns a T with a different value in every field, so that a field added later is tested too.
+func filled[T any]() (value T) {
+	next := 0
+	var fill func(v reflect.Value)
+	fill = func(v reflect.Value) {
+		switch next++; {
+		case !v.CanSet():
+		case v.CanUint():
+			v.SetUint(uint64(next))
+		case v.CanInt():
+			v.SetInt(int64(next))
+		case v.Kind() == reflect.Bool:
+			v.SetBool(true)
+		case v.Kind() == reflect.Slice:
+			v.Set(reflect.ValueOf([]ids.Address{"a:1", "b:2"}))
+		default:
+			for i := range v.NumField() {
+				fill(v.Field(i))
+			}
+		}
+	}
+	fill(reflect.ValueOf(&value).Elem())
+	return value
+}
+
+func TestEveryFieldSurvivesTheRoundTrip(t *testing.T) {
+	keepsRequest := func(leased, patient, quiet bool) bool {
+		req := filled[wire.Request]()
+		req.Leased, req.Patient, req.Quiet = leased, patient, quiet
+		return RequestFromProto(RequestToProto(req)) == req
+	}
+	if err := quick.Check(keepsRequest, nil); err != nil {
+		t.Error(err)
+	}
+	for _, reply := range []wire.Reply{filled[wire.Reply](), {Verdict: wire.Issued}} {
+		if got := ReplyFromProto(ReplyToProto(reply)); !reflect.DeepEqual(got, reply) {
+			t.Errorf("%+v came back as %+v", reply, got)
+		}
+	}
+}
+
+func TestVerdictsAndReasonsHaveThePublishedNumbers(t *testing.T) {
+	for verdict, want := range map[wire.Verdict]tsov1.Verdict{
+		wire.Issued:        tsov1.Verdict_VERDICT_ISSUED,
+		wire.Redirected:    tsov1.Verdict_VERDICT_REDIRECTED,
+		wire.Refused:       tsov1.Verdict_VERDICT_REFUSED,
+		wire.UnknownTenant: tsov1.Verdict_VERDICT_UNKNOWN_TENANT,
+		wire.Malformed:     tsov1.Verdict_VERDICT_MALFORMED,
+		wire.WrongCluster:  tsov1.Verdict_VERDICT_WRONG_CLUSTER,
+	} {
+		if got := ReplyToProto(wire.Reply{Verdict: verdict}).Verdict; got != want {
+			t.Errorf("%v is sent as %v", want, got)
+		}
+	}
+	for reason, want := range map[wire.Reason]tsov1.Reason{
+		wire.NoLease:        tsov1.Reason_REASON_NO_LEASE,
+		wire.NoPrimary:      tsov1.Reason_REASON_NO_PRIMARY,
+		wire.Sealed:         tsov1.Reason_REASON_SEALED,
+		wire.CeilingReached: tsov1.Reason_REASON_CEILING_REACHED,
+		wire.Behind:         tsov1.Reason_REASON_BEHIND,
+		wire.NoStore:        tsov1.Reason_REASON_NO_STORE,
+		wire.Overloaded:     tsov1.Reason_REASON_OVERLOADED,
+	} {
+		if got := ReplyToProto(wire.Reply{Reason: reason}).Reason; got != want {
+			t.Errorf("%v is sent as %v", want, got)
+		}
+	}
+}
+
+func TestUnknownVerdictIsNeverTakenForTimestamps(t *testing.T) {
+	const issuedIfCutToAByte = 257
+	for _, verdict := range []tsov1.Verdict{0, -1, issuedIfCutToAByte} {
+		if got := ReplyFromProto(&tsov1.ReserveStreamResponse{Verdict: verdict}).Verdict; got != wire.Refused {
+			t.Errorf("verdict %d was read as %d; want a refusal", verdict, got)
+		}
+	}
+}

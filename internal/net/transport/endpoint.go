@@ -1,0 +1,213 @@
+// Package transport gives a process one port for everything it speaks: messages between peers, over TCP
+// and UDP, and HTTP and gRPC. It moves opaque bytes and knows no messages.
+//
+// The protocols above tolerate loss but not stalls, so nothing here waits for a peer or insists on
+// delivery. What cannot leave soon is dropped, and a link that stops moving is replaced.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/net/resolve"
+	"github.com/ledgerline/tso/internal/net/udp"
+)
+
+const (
+	closeGrace   = 200 * time.Millisecond // For queued messages to leave.
+	maxBindTries = 16                     // To find a port that is free for both TCP and UDP.
+	maxPeers     = 8192
+)
+
+// Config describes an Endpoint.
+type Config struct {
+	Listen    string // host:port to bind. Port 0 picks a free one.
+	Advertise string // host:port at which peers reach this process. By default, the bound address.
+
+	// Credentials put every stream under TLS, and seal peers' datagrams.
+	Credentials *trust.Credentials
+
+	// Receive is given each message from a peer. It is called concurrently, and payload is only valid during the call.
+	Receive func(from Sender, payload []byte)
+
+	// Requests returns the handler of clients' datagrams for one of Readers sockets. Without it they are dropped.
+	Requests func(*udp.Socket) Requests
+	Readers  int
+
+	// Admit, if set, holds HTTP and gRPC back. A new connection waits for it to return, and so does whatever one reads.
+	Admit func()
+
+	Log *slog.Logger
+}
+
+// Sender is whom a message came from, and how.
+type Sender struct {
+	Address  string // As it advertises it.
+	Role     trust.Role
+	Datagram bool
+}
+
+// Endpoint is a process's port. It is safe for concurrent use.
+type Endpoint struct {
+	advertise  string
+	receive    func(from Sender, payload []byte)
+	log        *throttledLog
+	tcp        *net.TCPListener
+	udp        []*udp.Socket // The first is for peers.
+	requests   func(*udp.Socket) Requests
+	admit      func()
+	http, grpc *door
+	names      *resolve.Resolver
+	dialer     net.Dialer
+
+	credentials *trust.Credentials
+	keys        *keys
+	handshakes  handshakeSlots
+
+	lobby         lobby
+	arrivingBytes atomic.Int64 // See meter.
+
+	senders sync.WaitGroup  // Goroutines with something to flush on Close.
+	closing chan struct{}   // Closed when Close begins.
+	life    context.Context // Ends once the grace is over.
+	end     context.CancelFunc
+
+	mu    sync.Mutex       // Guards links and their queues.
+	links map[string]*link // Nil once closing.
+}
+
+// Listen binds the port for TCP and UDP. Nothing is delivered until Start.
+func Listen(config Config) (*Endpoint, error) {
+	if config.Advertise != "" {
+		if _, _, err := net.SplitHostPort(config.Advertise); err != nil || len(config.Advertise) > maxSenderBytes {
+			return nil, fmt.Errorf("cannot advertise %q: give a host:port of at most %d bytes", config.Advertise, maxSenderBytes)
+		}
+	}
+	tcp, sockets, err := bind(config.Listen, max(config.Readers, 1))
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen on %s: %w", config.Listen, err)
+	}
+	local := tcp.Addr().(*net.TCPAddr)
+	e := &Endpoint{
+		advertise: cmp.Or(config.Advertise, local.String()),
+		receive:   config.Receive,
+		log:       &throttledLog{log: cmp.Or(config.Log, slog.Default()), recent: map[string]repeats{}},
+		tcp:       tcp,
+		udp:       sockets,
+		requests:  config.Requests,
+		admit:     config.Admit,
+		dialer:    dialerFrom(local),
+		closing:   make(chan struct{}),
+		links:     map[string]*link{},
+
+		lobby:       lobby{sources: map[netip.Addr]int{}},
+		credentials: config.Credentials,
+		keys:        newKeys(),
+		handshakes:  newHandshakeSlots(),
+	}
+	e.life, e.end = context.WithCancel(context.Background())
+	e.http, e.grpc = newDoor(e.life, local), newDoor(e.life, local)
+	e.names = resolve.New(e.life, local.IP, func(peer string, err error) {
+		e.log.warn("cannot resolve a peer's address", "peer", peer, "reason", err)
+	})
+	return e, nil
+}
+
+// bind takes the TCP port first. That one cannot be shared, so it keeps a second process off the UDP port too.
+func bind(address string, readers int) (*net.TCPListener, []*udp.Socket, error) {
+	wanted, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	for try := 1; ; try++ {
+		tcp, err := net.ListenTCP("tcp", wanted)
+		if err != nil {
+			return nil, nil, err
+		}
+		sockets, err := udp.Listen(&net.UDPAddr{IP: wanted.IP, Zone: wanted.Zone, Port: tcp.Addr().(*net.TCPAddr).Port}, kindPeer, readers)
+		if err == nil {
+			return tcp, sockets, nil
+		}
+		tcp.Close()
+		if wanted.Port != 0 || try == maxBindTries {
+			return nil, nil, err
+		}
+	}
+}
+
+// Start begins to deliver messages and connections. Call it once.
+func (e *Endpoint) Start() {
+	go e.acceptStreams()
+	for _, socket := range e.udp {
+		go e.readDatagrams(socket)
+	}
+}
+
+// Address returns the address that this endpoint advertises.
+func (e *Endpoint) Address() string { return e.advertise }
+
+// Life ends when the endpoint has closed.
+func (e *Endpoint) Life() context.Context { return e.life }
+
+// GRPC yields the connections that opened with the HTTP/2 preface. Like HTTP's, they have an Identity method.
+func (e *Endpoint) GRPC() net.Listener { return e.grpc }
+
+// HTTP yields the connections that are neither gRPC nor a peer's.
+func (e *Endpoint) HTTP() net.Listener { return e.http }
+
+// Close gives queued messages a brief chance to leave, then frees the port. It does not wait for calls of
+// Receive that are under way. Connections taken from HTTP and GRPC are for their servers to close.
+func (e *Endpoint) Close() error {
+	e.mu.Lock()
+	closed := e.links == nil
+	e.links = nil
+	e.mu.Unlock()
+	if closed {
+		return nil
+	}
+	close(e.closing)
+	go func() {
+		e.senders.Wait()
+		e.end()
+	}()
+	sleep(e.life, closeGrace)
+	e.end()
+	var err error
+	for _, socket := range e.udp {
+		err = errors.Join(err, socket.Close())
+	}
+	return errors.Join(err, e.tcp.Close())
+}
+
+var errImpostor = errors.New("impostor")
+
+// deliver passes a frame on, unless it is malformed or names another sender than its certificate does.
+func (e *Endpoint) deliver(frame []byte, from trust.Identity, datagram bool) error {
+	sender, payload, err := decodeFrame(frame)
+	if err == nil && e.credentials != nil && sender != from.Name {
+		return fmt.Errorf("%w: %v spoke as %q", errImpostor, from, sender)
+	}
+	if err == nil && e.life.Err() == nil {
+		e.receive(Sender{sender, from.Role, datagram}, payload)
+	}
+	return err
+}
+
+// sleep reports whether it slept for all of d before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,190 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/net/udp"
+)
+
+// certified returns a running peer with a certificate for its address, or for a name if one is given.
+func certified(t *testing.T, by *trust.Authority, address string, role trust.Role, name string) *peer {
+	p := listen(t, address)
+	if name == "" {
+		name = p.Address()
+	}
+	dir := assert.Must(by.Issue(trust.Identity{Role: role, Name: name, Expires: time.Now().Add(time.Hour)}))
+	p.credentials = assert.Must(trust.Load(dir, slog.New(slog.DiscardHandler)))
+	p.Start()
+	return p
+}
+
+// acquainted returns a server that has a key for a member.
+func acquainted(t *testing.T) (authority *trust.Authority, server, member *peer) {
+	authority = assert.Must(trust.OpenAuthority(t.TempDir()))
+	server, member = certified(t, authority, anyPort, trust.Server, ""), certified(t, authority, anyPort, trust.Store, "")
+	server.Post(member.Address(), []byte("hello"))
+	if got := next(t, member.inbox); got != server.Address()+" hello" {
+		t.Fatalf("got %q", got)
+	}
+	return authority, server, member
+}
+
+// hears hands p a datagram, and reports whether it was delivered.
+func (p *peer) hears(datagram []byte) bool {
+	p.deliverDatagram(udp.Packet{Data: bytes.Clone(datagram)})
+	select {
+	case <-p.inbox:
+		return true
+	default:
+		return false
+	}
+}
+
+func TestAPeersDatagramCountsOnceAndOnlyAsItWasSealed(t *testing.T) {
+	_, server, member := acquainted(t)
+	key, frame := server.keys.to(member.Address()), frameOf(server.Address(), []byte("renew"))
+	early, sealed := key.seal(frame), key.seal(frame)
+	for bit := 8; bit < 8*len(sealed); bit++ {
+		altered := bytes.Clone(sealed)
+		if altered[bit/8] ^= 1 << (bit % 8); member.hears(altered) || member.hears(sealed[:bit/8]) {
+			t.Fatalf("damage at bit %d went unnoticed", bit)
+		}
+	}
+	for _, try := range []struct {
+		story    string
+		to       *peer
+		datagram []byte
+		heard    bool
+	}{
+		{"plain", member, frame, false},
+		{"reflected", server, sealed, false},
+		{"in another's name", member, key.seal(frameOf("127.0.0.1:1", []byte("renew"))), false},
+		{"as it was sent", member, sealed, true},
+		{"replayed", member, sealed, false},
+		{"overtaken", member, early, true},
+		{"overtaken and replayed", member, early, false},
+	} {
+		if try.to.hears(try.datagram) != try.heard {
+			t.Errorf("%s: heard = %t", try.story, !try.heard)
+		}
+	}
+	for range 2 * replayWindow {
+		member.hears(key.seal(frame))
+	}
+	if member.hears(sealed) {
+		t.Error("heard a replay from long ago")
+	}
+}
+
+// Under one nonce, equal frames would have equal ciphertexts, and different frames would give away the means to forge.
+func TestAPeerRestoredFromASnapshotRepeatsNoNonce(t *testing.T) {
+	material, frame := bytes.Repeat([]byte{7}, 40), frameOf("a:1", []byte("renew"))
+	original, restored := keyFrom(material, trust.Identity{}), keyFrom(material, trust.Identity{})
+	if bytes.Equal(original.seal(frame), restored.seal(frame)) {
+		t.Error("two copies of a key sealed under the same nonce")
+	}
+}
+
+func TestALinkSpeaksOnlyForTheAddressInItsCertificate(t *testing.T) {
+	authority, server, member := acquainted(t)
+	// The first is a server on the same host, and the second a client that has been given the right name.
+	for _, impostor := range []*peer{certified(t, authority, anyPort, trust.Server, server.Address()), certified(t, authority, anyPort, trust.Client, "")} {
+		dialing := impostor.credentials.Dialing(member.Address(), trust.Store)
+		conn := assert.Must(tls.Dial("tcp", member.Address(), dialing))
+		conn.Write(frameOf(impostor.Address(), []byte("petition")))
+		expectHangUp(t, conn)
+	}
+	plain := assert.Must(net.Dial("tcp", member.Address()))
+	plain.Write(frameOf(server.Address(), []byte("petition")))
+	expectHangUp(t, plain)
+	if len(member.inbox) > 0 {
+		t.Errorf("delivered %q", <-member.inbox)
+	}
+}
+
+func expectHangUp(t *testing.T, conn net.Conn) {
+	t.Helper()
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(patience))
+	if _, err := conn.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("read: %v; want the connection closed", err)
+	}
+}
+
+func TestKeysOutliveTheirLink(t *testing.T) {
+	_, server, member := acquainted(t)
+	server.mu.Lock()
+	delete(server.links, member.Address())
+	server.mu.Unlock()
+	server.dialer.Control = func(string, string, syscall.RawConn) error { return errors.New("TCP is cut") }
+	server.Post(member.Address(), []byte("renew"))
+	if got := next(t, member.inbox); !strings.HasSuffix(got, "renew") {
+		t.Errorf("got %q", got)
+	}
+}
+
+// untilHeard posts as a server renews.
+func untilHeard(t *testing.T, from, to *peer, so func() bool) {
+	for began := time.Now(); len(to.inbox) == 0 || !so(); time.Sleep(time.Millisecond) {
+		if from.Post(to.Address(), []byte("renew")); time.Since(began) > patience {
+			t.Fatal("never heard")
+		}
+	}
+}
+
+func TestARestartedPeerGetsANewKeyWithoutAskingForOne(t *testing.T) {
+	authority, server, member := acquainted(t)
+	must(t, member.Close())
+	restarted, began := certified(t, authority, member.Address(), trust.Store, ""), time.Now()
+	untilHeard(t, server, restarted, func() bool { return true })
+	t.Log("heard after", time.Since(began))
+}
+
+func TestAnAgeingKeyIsReplacedWhileStillInUse(t *testing.T) {
+	_, server, member := acquainted(t)
+	old := server.keys.to(member.Address())
+	old.sent.Store(maxCount)
+	untilHeard(t, server, member, func() bool { return server.keys.to(member.Address()) != old })
+	if _, _, err := member.keys.open(old.seal(nil)); err != nil {
+		t.Errorf("a late datagram under the old key: %v", err)
+	}
+}
+
+func TestAFloodOfStrangersKeepsNoPeerOut(t *testing.T) {
+	_, server, member := acquainted(t)
+	flood := func() *guest { return member.lobby.enter(new(net.TCPConn), netip.MustParseAddr("192.0.2.1")) }
+	for range maxStrangers {
+		defer flood().Close() // They need no file descriptors.
+	}
+	if flood() != nil {
+		t.Error("the flood could turn someone out")
+	}
+	old := server.keys.to(member.Address())
+	server.rekey(member.Address())
+	untilHeard(t, server, member, func() bool { return server.keys.to(member.Address()) != old })
+}
+
+func FuzzSealedDatagram(f *testing.F) {
+	material, frame := bytes.Repeat([]byte{7}, 40), frameOf("a:1", []byte("renew"))
+	from := trust.Identity{Name: "a:1", Expires: time.Now().Add(time.Hour)}
+	f.Add(keyFrom(material, from).seal(frame))
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		ks := newKeys()
+		ks.accept(keyFrom(material, from))
+		if got, _, err := ks.open(bytes.Clone(datagram)); err == nil && !bytes.Equal(got, frame) {
+			t.Fatalf("forged %x", got)
+		}
+	})
+}

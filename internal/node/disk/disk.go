@@ -1,0 +1,237 @@
+// Package disk keeps a store member's Raft snapshot, log and vote in one checksummed, append-only file.
+//
+// Saving a snapshot starts a new file, which is all the compaction there is. The format is a pair of
+// pure functions, Encode and Decode, so that the simulator can tear and corrupt the real bytes.
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerline/tso/internal/core/raftlog"
+)
+
+// The files of a data directory.
+const (
+	lockName    = "lock"
+	logName     = "raft.log"
+	nextName    = "raft.log.next"    // A replacement that is still being written.
+	damagedName = "raft.log.damaged" // The latest log that was set aside, for a post-mortem.
+)
+
+// Disk is an open data directory. It is not safe for concurrent use.
+type Disk struct {
+	dir       string
+	lock      *os.File
+	file      *os.File      // Nil while the disk is empty.
+	size      int64         // Of the file's whole records.
+	hardState *pb.HardState // The latest saved, to carry into a replacement.
+	unsettled bool          // A save failed, and may have left part of itself behind.
+}
+
+// Open locks dir, creating it if need be, and returns what it holds. A torn tail is cut off.
+// A damaged log is set aside and the disk opens empty: the other members have what it held.
+func Open(dir string, log *slog.Logger) (*Disk, raftlog.Image, error) {
+	lock, err := lockDir(dir)
+	if err != nil {
+		return nil, raftlog.Image{}, err
+	}
+	d := &Disk{dir: dir, lock: lock}
+	image, err := d.load(cmp.Or(log, slog.Default()))
+	if err != nil {
+		return nil, raftlog.Image{}, errors.Join(fmt.Errorf("cannot open data directory %s: %w", dir, err), d.Close())
+	}
+	return d, image, nil
+}
+
+// Read returns what a stopped member's directory holds. Unlike Open, it repairs nothing.
+func Read(dir string) (raftlog.Image, error) {
+	path := filepath.Join(dir, logName)
+	if _, err := os.Stat(path); err != nil {
+		return raftlog.Image{}, fmt.Errorf("%s is not a store member's data directory, or is empty: %w", dir, err)
+	}
+	// A failing disk may be read-only. Then no member can be using it.
+	if lock, err := lockDir(dir); err == nil {
+		defer lock.Close()
+	} else if !errors.Is(err, syscall.EROFS) {
+		return raftlog.Image{}, err
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return raftlog.Image{}, err
+	}
+	image, _, err := raftlog.Decode(data)
+	if err == nil && image.Snapshot == nil {
+		err = errors.New("it is empty")
+	}
+	if err != nil {
+		return raftlog.Image{}, fmt.Errorf("cannot read %s: %w", path, err)
+	}
+	return image, nil
+}
+
+// lockDir takes a lock that the kernel releases when the process dies, so that none is ever stale.
+func lockDir(dir string) (*os.File, error) {
+	if err := makeDir(dir); err != nil {
+		return nil, fmt.Errorf("cannot create data directory: %w", err)
+	}
+	lock, err := os.OpenFile(filepath.Join(dir, lockName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("cannot use data directory: %w", err)
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		lock.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("data directory %s is in use by another store member: stop that one, or give this one a directory of its own", dir)
+		}
+		return nil, fmt.Errorf("cannot lock data directory %s: %w", dir, err)
+	}
+	return lock, nil
+}
+
+func (d *Disk) load(log *slog.Logger) (raftlog.Image, error) {
+	if err := os.Remove(d.path(nextName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return raftlog.Image{}, err
+	}
+	data, err := os.ReadFile(d.path(logName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return raftlog.Image{}, err
+	}
+	image, valid, err := raftlog.Decode(data)
+	switch {
+	case errors.Is(err, raftlog.ErrVersion):
+		return raftlog.Image{}, fmt.Errorf("%w; run the release that wrote it, and move to this one by backup and restore", err)
+	case err != nil:
+		log.Error("setting a damaged log aside and starting empty", "reason", err, "copy", d.path(damagedName))
+		return raftlog.Image{}, os.Rename(d.path(logName), d.path(damagedName))
+	case image.Snapshot == nil:
+		return raftlog.Image{}, nil
+	case valid < len(data):
+		log.Warn("cutting a torn write off the log", "file", d.path(logName), "bytes", len(data)-valid)
+	}
+	if d.file, err = os.OpenFile(d.path(logName), os.O_WRONLY, 0); err != nil {
+		return raftlog.Image{}, err
+	}
+	d.size, d.hardState = int64(valid), proto.CloneOf(image.HardState)
+	// A process that was killed may have written what we just read without syncing it.
+	return image, d.settle()
+}
+
+// Save makes writes durable, all or none, with one sync of the file.
+// After an error, such as a full disk, it is safe to call again with the same writes.
+func (d *Disk) Save(writes ...raftlog.Write) error {
+	// One record for the batch: a power cut could keep the second of two and lose the first, which looks like damage.
+	sum := raftlog.Sum(writes...)
+	var err error
+	switch {
+	case sum.Snapshot != nil:
+		sum.HardState = cmp.Or(sum.HardState, d.hardState)
+		err = d.replace(raftlog.Encode(sum))
+	case len(sum.Entries) > 0 || sum.HardState != nil:
+		err = d.append(raftlog.Encode(sum))
+	}
+	if err != nil {
+		d.unsettled = true
+		return fmt.Errorf("cannot save to data directory %s: %w", d.dir, err)
+	}
+	if sum.HardState != nil {
+		d.hardState = proto.CloneOf(sum.HardState)
+	}
+	return nil
+}
+
+func (d *Disk) append(record []byte) error {
+	if d.file == nil {
+		return errors.New("the first write to an empty disk must have a snapshot")
+	}
+	if d.unsettled {
+		if err := d.settle(); err != nil {
+			return err
+		}
+	}
+	if err := writeSynced(d.file, record, d.size); err != nil {
+		return err
+	}
+	d.size += int64(len(record))
+	return nil
+}
+
+// replace swaps in a file that holds only record. A crash leaves the old file or the new one.
+func (d *Disk) replace(record []byte) error {
+	next, err := os.OpenFile(d.path(nextName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = writeSynced(next, record, 0); err == nil {
+		err = os.Rename(next.Name(), d.path(logName))
+	}
+	if err != nil {
+		next.Close()
+		os.Remove(next.Name()) // A full disk needs the room back.
+		return err
+	}
+	if d.file != nil {
+		d.file.Close()
+	}
+	d.file, d.size = next, int64(len(record))
+	return syncDir(d.dir)
+}
+
+// settle makes the file durable as exactly its whole records. A failed sync is never merely repeated:
+// the kernel may have dropped the data and would then report success, so it is cut off and written anew.
+func (d *Disk) settle() error {
+	err := errors.Join(d.file.Truncate(d.size), d.file.Sync(), syncDir(d.dir))
+	d.unsettled = err != nil
+	return err
+}
+
+// Close releases the directory.
+func (d *Disk) Close() error {
+	var err error
+	if d.file != nil {
+		err = d.file.Close()
+	}
+	return errors.Join(err, d.lock.Close())
+}
+
+func (d *Disk) path(name string) string { return filepath.Join(d.dir, name) }
+
+func writeSynced(file *os.File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// makeDir is os.MkdirAll, made to survive a power cut.
+func makeDir(dir string) error {
+	parent := filepath.Dir(filepath.Clean(dir))
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := makeDir(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDir(parent)
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
