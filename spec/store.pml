@@ -2,16 +2,16 @@
  * The model that includes this gives MEMBERS (1 or 3), LEASE and MARGIN in ticks, and moves the clocks. */
 
 mtype = {
-	majority_promises, /* One member's promise is not a lease. */
+	majority_grants, /* One member's grant is not a lease. */
 	majority_reports,  /* One member's report is not a release. */
 	count_from_send,   /* A lease is counted from when its round was sent. */
-	margin,            /* A promise outlasts the lease. */
-	latest_promise,    /* A member keeps the latest expiry. */
-	stop_promising,    /* A member that has applied Revoking promises no more. */
+	margin,            /* A grant outlasts the lease. */
+	latest_grant,    /* A member keeps the latest expiry. */
+	stop_granting,    /* A member that has applied Revoking grants no more. */
 	apply_then_report, /* It reports only once it has applied Revoking. */
-	wait_for_promises, /* And only once its promises have run out. */
-	wait_after_start,  /* A restarted member assumes that it had just promised. */
-	proven_first       /* It promises nothing until it has caught up. */
+	wait_for_grants, /* And only once its grants have run out. */
+	wait_after_start,  /* A restarted member assumes that it had just granted. */
+	proven_first       /* It grants nothing until it has caught up. */
 };
 
 #define OUTLAST (LEASE + (kept(margin) -> MARGIN : 0))
@@ -23,51 +23,51 @@ mtype = {
 
 byte committed = LIVE; /* The incarnation's state in the log. */
 byte applied;          /* The members that have applied Revoking. */
-byte reported;         /* Those that have ever said "my promises have run out". */
-byte promise[3];       /* Ticks until a member's promises run out. */
+byte reported;         /* Those that have ever said "my grants have run out". */
+byte grant[3];       /* Ticks until a member's grants run out. */
 
 /* The holder. Both spans are in ticks of the primary's clock. */
 byte lease;    /* Left of its lease. */
 byte round;    /* Left of the lease that its open round would give; zero if none is open. */
-byte promised; /* The members that have promised that round. */
+byte granted; /* The members that have granted that round. */
 
 #define CEILING 3
 byte last; /* The primary's allocator. */
 
 inline members_tick() {
-	promise[0] = max(promise[0] - 1, 0);
-	promise[1] = max(promise[1] - 1, 0);
-	promise[2] = max(promise[2] - 1, 0)
+	grant[0] = max(grant[0] - 1, 0);
+	grant[1] = max(grant[1] - 1, 0);
+	grant[2] = max(grant[2] - 1, 0)
 }
 
 inline holder_ticks(n) {
 	lease = max(lease - n, 0);
 	round = (kept(count_from_send) -> max(round - n, 0) : round);
-	promised = (round > 0 -> promised : 0)
+	granted = (round > 0 -> granted : 0)
 }
 
-inline begin_round() { round = LEASE; promised = 0 }
+inline begin_round() { round = LEASE; granted = 0 }
 
-/* The promises may reach the holder at any time after they are made, or never. */
-#define round_won (round > 0 && (majority(promised) || !kept(majority_promises) && promised))
-inline take_lease() { lease = round; round = 0; promised = 0 }
+/* The grants may reach the holder at any time after they are made, or never. */
+#define round_won (round > 0 && (majority(granted) || !kept(majority_grants) && granted))
+inline take_lease() { lease = round; round = 0; granted = 0 }
 
 /* A renewal may reach a member at any time after it is sent, again, or never. */
 inline member(m) {
 	if
 	:: d_step {
-		round > 0 && !(has(applied, m) && kept(stop_promising)) ->
-		promise[m] = (kept(latest_promise) || promise[m] == 0 -> OUTLAST : promise[m]);
-		promised = promised | 1 << m
+		round > 0 && !(has(applied, m) && kept(stop_granting)) ->
+		grant[m] = (kept(latest_grant) || grant[m] == 0 -> OUTLAST : grant[m]);
+		granted = granted | 1 << m
 	}
 	:: d_step { committed != LIVE -> applied = applied | 1 << m }
 	:: d_step {
-		(has(applied, m) || !kept(apply_then_report)) && (promise[m] == 0 || !kept(wait_for_promises)) ->
+		(has(applied, m) || !kept(apply_then_report)) && (grant[m] == 0 || !kept(wait_for_grants)) ->
 		reported = reported | 1 << m
 	}
 	:: d_step {
 		/* It restarts. Its boot nonce comes after all that is committed now, so once proven it has applied that. */
-		promise[m] = (kept(wait_after_start) -> OUTLAST : 0);
+		grant[m] = (kept(wait_after_start) -> OUTLAST : 0);
 		applied = applied & ~(1 << m) | (committed != LIVE && kept(proven_first)) << m
 	}
 	fi

@@ -85,13 +85,13 @@ inline lift(lifted, to) {
 	ceiling[lifted] = max(ceiling[lifted], floor[lifted] + 1)
 }
 
-inline promote(g, heir) {
-	primary[g] = heir; promoted[g] = true; epoch[g]++;
+inline promote(g, successor) {
+	primary[g] = successor; promoted[g] = true; epoch[g]++;
 	lift(g, ceiling[g] * kept(promote_lifts));
 	first_floor[g] = (kept(floor_is_state) -> (first_floor[g]) : floor[g])
 }
 
-/* Any live server may be the heir, or for now none. */
+/* Any live server may be the successor, or for now none. */
 inline fail_over(orphan) {
 	if
 	:: primary[orphan] == NONE || has(revoked, primary[orphan]) ->

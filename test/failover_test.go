@@ -26,9 +26,9 @@ func TestServerWith120PrimariesDies(t *testing.T) {
 	if entries := after.Store.Revision - before.Store.Revision; entries >= primaries {
 		t.Errorf("the death cost %d log entries; it must not cost one a group", entries)
 	}
-	for _, heir := range without(r.Servers(), victim) {
-		if after.Server(heir.Address).Primaries <= primaries {
-			t.Errorf("%v inherited no group; they should be spread over all survivors", heir)
+	for _, successor := range without(r.Servers(), victim) {
+		if after.Server(successor.Address).Primaries <= primaries {
+			t.Errorf("%v inherited no group; they should be spread over all survivors", successor)
 		}
 	}
 }

@@ -22,13 +22,13 @@ func TestAFailoverIsToldInTheLogTheStatusAndTheMetrics(t *testing.T) {
 
 	victim.Kill()
 	r.servesAll()
-	heir := r.primary(1)
+	successor := r.primary(1)
 	eventually(t, "the store's logs tell of it, in two lines", func() bool {
 		return slices.Equal(r.failoverStory(victim), []string{"failover begins", "failover done"})
 	})
 
 	r.says("status", "! Down: server "+victim.Address)
-	r.says("group show 1", "Group 1 is served by "+heir.Address+" (one live standby).")
+	r.says("group show 1", "Group 1 is served by "+successor.Address+" (one live standby).")
 	r.says("server show "+victim.Address, "Server "+victim.Address+" is down.")
 	rejects(t, r.Cluster, "tenant show 999", "tso tenant create 999")
 	eventually(t, "the failover is timed", func() bool {

@@ -21,7 +21,7 @@ awk '/longest_wait|median_trial|needless|unanswered|violations|messages_per|stor
 	$2 == "strike" { struck = ms; n++ }
 	$2 == "begins" { began = ms; part["until_revoking", n] = ms - struck }
 	$2 == "done" { done = ms; part["until_revoked", n] = ms - began }
-	$2 == "became" && n && ms - done < 100 { part["until_last_heir_knows", n] = ms - done }
+	$2 == "became" && n && ms - done < 100 { part["until_last_successor_knows", n] = ms - done }
 	END { for (key in part) { split(key, k, SUBSEP); printf "%s %.0f\n", k[1], part[key] } }' |
 	sort -k1,1 -k2n | awk '{ all[$1, ++n[$1]] = $2 } END { for (name in n) printf "%s=%s ", name, all[name, int((n[name] + 1) / 2)] }'
 [ "$fault" = kill ] && sed -n 's/.*failover done.*took=//p' "$dir"/data/*.log | sort -n |

@@ -82,13 +82,13 @@ type Config struct {
 	Member pd.Member // For PD's clients. Nil on a timestamp server.
 
 	Credentials *trust.Credentials // Nil without TLS.
-	Tickets     *ticket.Ring       // Only on a store member, under TLS.
+	Tickets     *ticket.Keyring    // Only on a store member, under TLS.
 	// LocalName is set to the advertised address where loopback is all that protects the process.
 	LocalName string
 }
 
-// Doors are a running HTTP server and a running gRPC server.
-type Doors struct {
+// Server are a running HTTP server and a running gRPC server.
+type Server struct {
 	http         *http.Server
 	grpc         *grpc.Server
 	beginClosing context.CancelFunc
@@ -96,9 +96,9 @@ type Doors struct {
 }
 
 // Serve opens the doors, and returns at once.
-func Serve(httpListener, grpcListener net.Listener, c Config) *Doors {
+func Serve(httpListener, grpcListener net.Listener, c Config) *Server {
 	open, beginClosing := context.WithCancel(context.Background())
-	d := &Doors{http: newHTTPServer(c), grpc: newGRPCServer(c, open.Done()), beginClosing: beginClosing}
+	d := &Server{http: newHTTPServer(c), grpc: newGRPCServer(c, open.Done()), beginClosing: beginClosing}
 	serve := func(protocol string, err error) {
 		if open.Err() == nil && !errors.Is(err, net.ErrClosed) {
 			c.Log.Error("stopped serving", "protocol", protocol, "reason", err)
@@ -110,7 +110,7 @@ func Serve(httpListener, grpcListener net.Listener, c Config) *Doors {
 }
 
 // Close ends streams, gives calls in progress a moment to finish, and closes the listeners.
-func (d *Doors) Close() {
+func (d *Server) Close() {
 	d.beginClosing()
 	patience, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()

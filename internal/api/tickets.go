@@ -9,7 +9,7 @@ import (
 )
 
 // ticketRoutes hand out what clients' datagrams are sealed with. They need no leader and no proof.
-func ticketRoutes(mux *http.ServeMux, ring *ticket.Ring, credentials *trust.Credentials) {
+func ticketRoutes(mux *http.ServeMux, ring *ticket.Keyring, credentials *trust.Credentials) {
 	handle := func(path string, answer func(to trust.Identity) any) {
 		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 			who := identityOf(r.Context())

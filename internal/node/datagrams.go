@@ -99,7 +99,7 @@ func (r *reader) take(packets []udp.Packet) (taken, shedding, forbidden int) {
 		request := &r.requests[taken]
 		from, err := r.read(wall, p, request)
 		if err != nil {
-			if r.complained.Due(complaintInterval, r.now+1) {
+			if r.complained.TryReset(complaintInterval, r.now+1) {
 				r.shell.log.Warn("dropped a datagram", "source", p.Peer, "reason", err)
 			}
 			continue

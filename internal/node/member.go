@@ -61,7 +61,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	}
 	n := &memberNode{self: config.Self, writes: make(chan []raftlog.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
 	n.shell = shell{tick: n.tickMember, after: n.takeEffects, log: config.Log, registry: newRegistry()}
-	// Holding the port proves that our last life is over, so its promises are counted from after this.
+	// Holding the port proves that our last life is over, so its grants are counted from after this.
 	if err := n.listen(network, 1); err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (n *memberNode) save(ctx context.Context, d *disk.Disk) {
 		case writes = <-n.writes:
 		}
 		for err := d.Save(writes...); err != nil; err = d.Save(writes...) {
-			if complained.Due(10*time.Second, clock.Now()) {
+			if complained.TryReset(10*time.Second, clock.Now()) {
 				n.log.Error("cannot save to the data directory; is the disk full? This member will keep trying", "error", err)
 			}
 			select {

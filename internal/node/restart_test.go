@@ -53,11 +53,11 @@ func TestEveryRunOfAProcessHasANewIdentity(t *testing.T) {
 		}).Renew.Incarnation
 	}
 	nonce := func() ids.Nonce {
-		isHello := func(m *msg.Message) bool { return m.Hello != nil }
-		return firstMessage(t, isHello, func(ctx context.Context, peer ids.Address) error {
+		isHeartbeat := func(m *msg.Message) bool { return m.Heartbeat != nil }
+		return firstMessage(t, isHeartbeat, func(ctx context.Context, peer ids.Address) error {
 			peers := []ids.Address{ids.Address(anyPort.Advertise), "127.0.0.1:2", peer}
 			return RunMember(ctx, anyPort, t.TempDir(), store.Config{Peers: peers, Lease: lease.Default, Log: quiet})
-		}).Hello.Mark.Nonce
+		}).Heartbeat.Mark.Nonce
 	}
 	if first, second := incarnation(), incarnation(); first == second {
 		t.Errorf("a server started twice as incarnation %d", first)

@@ -16,11 +16,11 @@ const MaxServerBytes = 4 << 20
 var senders = map[string]trust.Role{
 	"Cluster": trust.Process,
 
-	"Raft": trust.Store, "Hello": trust.Store, "Join": trust.Store, "Admit": trust.Store, "Forward": trust.Store,
-	"Probe": trust.Store, "Detour": trust.Store, "Promise": trust.Store, "Deltas": trust.Store, "Raised": trust.Store,
+	"Raft": trust.Store, "Heartbeat": trust.Store, "Join": trust.Store, "Admit": trust.Store, "Forward": trust.Store,
+	"Probe": trust.Store, "Detour": trust.Store, "Grant": trust.Store, "Deltas": trust.Store, "Raised": trust.Store,
 	"ClockQuery": trust.Store,
 
-	"Renew": trust.Server, "Petition": trust.Server, "Relay": trust.Server, "ClockAnswer": trust.Server,
+	"Renew": trust.Server, "Proposal": trust.Server, "Relay": trust.Server, "ClockAnswer": trust.Server,
 
 	"Relayed": trust.Process, "Load": trust.Process, "Unheard": trust.Process,
 }

@@ -49,8 +49,8 @@ func RunServer(ctx context.Context, network Network, config server.Config, doors
 	n.gauge("tso_server_ready", "1 while this server is registered and holds its lease.",
 		func(now clock.Instant) float64 { return oneIf(core.Ready(now) == nil) })
 	n.registry.MustRegister(prometheus.NewCounterFunc(
-		prometheus.CounterOpts{Name: "tso_server_paced_total", Help: "Requests served to clients that find a queue on the way here, and let calls gather."},
-		n.locked(func(clock.Instant) float64 { return float64(core.Paced()) })))
+		prometheus.CounterOpts{Name: "tso_server_throttled_total", Help: "Requests served to clients that find a queue on the way here, and let calls gather."},
+		n.locked(func(clock.Instant) float64 { return float64(core.Throttled()) })))
 	n.exportHolds()
 	n.start(api.Config{Oracle: n})
 	defer n.close()

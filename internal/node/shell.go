@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// maxInlineAnswers keeps a backlog that one promise or delta has freed from delaying the next.
+	// maxInlineAnswers keeps a backlog that one grant or delta has freed from delaying the next.
 	maxInlineAnswers  = 16
 	complaintInterval = 5 * time.Second
 
@@ -50,9 +50,9 @@ type shell struct {
 	log      *slog.Logger
 	registry *prometheus.Registry
 	endpoint *transport.Endpoint
-	doors    *api.Doors
+	doors    *api.Server
 	network  Network
-	gate     *ticket.Gate // Nil without TLS.
+	gate     *ticket.Verifier // Nil without TLS.
 
 	turnstile turnstile
 
@@ -78,12 +78,12 @@ func (s *shell) listen(network Network, readers int) (err error) {
 }
 
 // keepTickets makes the process require tickets, if it has TLS, and keeps its secrets fresh for as long as its port is open.
-func (s *shell) keepTickets(role trust.Role, from []ids.Address) *ticket.Ring {
+func (s *shell) keepTickets(role trust.Role, from []ids.Address) *ticket.Keyring {
 	if s.network.Credentials == nil {
 		return nil
 	}
-	ring := ticket.NewRing(role, s.network.TicketLife)
-	s.gate = ticket.NewGate(ring)
+	ring := ticket.NewKeyring(role, s.network.TicketLife)
+	s.gate = ticket.NewVerifier(ring)
 	go ring.Sync(s.endpoint.Life(), s.network.Credentials, from)
 	return ring
 }
@@ -193,7 +193,7 @@ func (s *shell) receive(sender transport.Sender, payload []byte) {
 		}
 		switch {
 		case err != nil:
-			if s.garbled.Due(complaintInterval, now) {
+			if s.garbled.TryReset(complaintInterval, now) {
 				s.log.Warn("dropped a message", "from", from, "error", err)
 			}
 		case message.Unheard != nil:

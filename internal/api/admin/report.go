@@ -59,7 +59,7 @@ type Server struct {
 	Primaries uint32 `json:"primaries"`
 	Draining  bool   `json:"draining"`
 	Rate      uint64 `json:"rate"` // Requests a second.
-	Well      bool   `json:"well"`
+	Ready     bool   `json:"well"`
 	SilenceMS int64  `json:"silence_ms"` // Since its last renewal.
 	LeaseMS   int64  `json:"lease_ms"`
 }
@@ -201,7 +201,7 @@ func (s Server) State() string {
 	switch {
 	case !s.Alive:
 		return "down"
-	case !s.Well:
+	case !s.Ready:
 		return "unwell"
 	case s.Draining:
 		return "drained"

@@ -52,7 +52,7 @@ func fetch(ctx context.Context, via http.RoundTripper, member ids.Address, path 
 }
 
 // Sync keeps the ring filled from the store's members until ctx ends, and a member's ring turning.
-func (r *Ring) Sync(ctx context.Context, credentials *trust.Credentials, members []ids.Address) {
+func (r *Keyring) Sync(ctx context.Context, credentials *trust.Credentials, members []ids.Address) {
 	var followers sync.WaitGroup
 	defer followers.Wait()
 	var nudges []chan struct{}
@@ -79,7 +79,7 @@ func (r *Ring) Sync(ctx context.Context, credentials *trust.Credentials, members
 }
 
 // syncInterval is a small part of a secret's time to spread, which a server has to infer.
-func (r *Ring) syncInterval(now time.Time) time.Duration {
+func (r *Keyring) syncInterval(now time.Time) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.secrets) == 0 {
@@ -89,7 +89,7 @@ func (r *Ring) syncInterval(now time.Time) time.Duration {
 }
 
 // follow fetches one member's secrets at the start, and at every nudge.
-func (r *Ring) follow(ctx context.Context, credentials *trust.Credentials, member ids.Address, nudge <-chan struct{}) {
+func (r *Keyring) follow(ctx context.Context, credentials *trust.Credentials, member ids.Address, nudge <-chan struct{}) {
 	via := credentials.Transport(trust.Store)
 	defer via.CloseIdleConnections()
 	var checked trust.Fingerprint // The authorities that the member's certificate was checked against.

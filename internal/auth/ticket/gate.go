@@ -21,10 +21,10 @@ var (
 	errExpired       = errors.New("its ticket has expired; if that is common, compare the machines' clocks")
 )
 
-// Gate opens the requests that reach a process. It is safe for concurrent use, and takes no lock
+// Verifier opens the requests that reach a process. It is safe for concurrent use, and takes no lock
 // and no memory for a ticket that it has seen lately. Forgetting one costs only deriving its key again.
-type Gate struct {
-	ring  *Ring
+type Verifier struct {
+	ring  *Keyring
 	cache [cacheSets][cacheWays]atomic.Pointer[Session]
 }
 
@@ -36,14 +36,14 @@ type Session struct {
 	expiresMillis int64
 	ticket        []byte
 	key           cipher.AEAD
-	gate          *Gate
+	gate          *Verifier
 }
 
-// NewGate returns a gate that honours the tickets of a ring's secrets.
-func NewGate(ring *Ring) *Gate { return &Gate{ring: ring} }
+// NewVerifier returns a gate that honours the tickets of a ring's secrets.
+func NewVerifier(ring *Keyring) *Verifier { return &Verifier{ring: ring} }
 
 // Open returns the datagram in a request's envelope, which it overwrites, and whom it is from.
-func (g *Gate) Open(now time.Time, envelope []byte) (datagram []byte, from *Session, err error) {
+func (g *Verifier) Open(now time.Time, envelope []byte) (datagram []byte, from *Session, err error) {
 	if len(envelope) < prefixBytes || envelope[0] != kindRequest || envelope[1] != version {
 		return nil, nil, errNoEnvelope
 	}
@@ -70,7 +70,7 @@ func (g *Gate) Open(now time.Time, envelope []byte) (datagram []byte, from *Sess
 	return datagram, from, nil
 }
 
-func (g *Gate) recall(ticket []byte) *Session {
+func (g *Verifier) recall(ticket []byte) *Session {
 	serial := be.Uint64(ticket[serialAt:])
 	set := &g.cache[serial%cacheSets]
 	for way := range set {
@@ -82,14 +82,14 @@ func (g *Gate) recall(ticket []byte) *Session {
 }
 
 // remember puts a session first in its set, where it is found soonest, and drops the oldest.
-func (g *Gate) remember(s *Session) {
+func (g *Verifier) remember(s *Session) {
 	set := &g.cache[s.serial%cacheSets]
 	for way := 0; way < cacheWays && s != nil; way++ {
 		s = set[way].Swap(s)
 	}
 }
 
-func (g *Gate) derive(ticket []byte) (*Session, error) {
+func (g *Verifier) derive(ticket []byte) (*Session, error) {
 	c := claimsOf(ticket)
 	secret, found := g.ring.find(func(s Secret) bool { return s.ID == c.secret })
 	if !found {

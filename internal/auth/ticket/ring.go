@@ -39,13 +39,13 @@ type Secret struct {
 	Authorities trust.Fingerprint `json:"authorities"`
 }
 
-// Ring is the secrets that a process knows. Any store member may make one, and members
+// Keyring is the secrets that a process knows. Any store member may make one, and members
 // pass on all that they know, so they need not agree, and one's death loses nothing.
 //
 // A secret must not outlive the removal of an authority by being passed from process to process as they restart in
 // turn. So a member shares a secret, issues tickets from it, or learns it, only over a connection that was checked
 // against the very authorities that the secret was made under. A server learns whatever members tell it, and tells nobody.
-type Ring struct {
+type Keyring struct {
 	role   trust.Role
 	life   time.Duration // Of the tickets that it issues. Zero in a server.
 	wanted chan struct{} // Holds a token once a ticket has named a secret that it lacks.
@@ -54,13 +54,13 @@ type Ring struct {
 	secrets []Secret // The first to expire comes first.
 }
 
-// NewRing returns an empty ring for a store member or a server.
-func NewRing(role trust.Role, life time.Duration) *Ring {
-	return &Ring{role: role, life: life, wanted: make(chan struct{}, 1)}
+// NewKeyring returns an empty ring for a store member or a server.
+func NewKeyring(role trust.Role, life time.Duration) *Keyring {
+	return &Keyring{role: role, life: life, wanted: make(chan struct{}, 1)}
 }
 
 // learn adds secrets, and drops those that have expired.
-func (r *Ring) learn(now time.Time, news ...Secret) {
+func (r *Keyring) learn(now time.Time, news ...Secret) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range news {
@@ -75,14 +75,14 @@ func (r *Ring) learn(now time.Time, news ...Secret) {
 }
 
 // half is the part of a secret that this process answers with.
-func (r *Ring) half(s Secret) []byte {
+func (r *Keyring) half(s Secret) []byte {
 	if r.role == trust.Store {
 		return s.Store
 	}
 	return s.Servers
 }
 
-func (r *Ring) find(match func(Secret) bool) (Secret, bool) {
+func (r *Keyring) find(match func(Secret) bool) (Secret, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if i := slices.IndexFunc(r.secrets, match); i >= 0 {
@@ -93,7 +93,7 @@ func (r *Ring) find(match func(Secret) bool) (Secret, bool) {
 
 // lasting returns the oldest secret, and so the most widely known, that was made under some authorities
 // and will outlast some lives of a ticket. It makes one if there is none.
-func (r *Ring) lasting(now time.Time, lives time.Duration, under trust.Fingerprint) Secret {
+func (r *Keyring) lasting(now time.Time, lives time.Duration, under trust.Fingerprint) Secret {
 	s, found := r.find(func(s Secret) bool { return s.Authorities == under && s.Expires.Sub(now) >= lives*r.life })
 	if !found {
 		s = Secret{secretID(entropy.Uint64()), now.Add(secretLives * r.life).Round(0), make([]byte, keyBytes), make([]byte, keyBytes), under}
@@ -105,14 +105,14 @@ func (r *Ring) lasting(now time.Time, lives time.Duration, under trust.Fingerpri
 }
 
 // Issue grants a ticket that holds a client's limits, and does not outlive its certificate.
-func (r *Ring) Issue(now time.Time, to trust.Identity) Grant {
+func (r *Keyring) Issue(now time.Time, to trust.Identity) Grant {
 	s, life := r.lasting(now, 1, to.Authorities), min(r.life, to.Expires.Sub(now))
 	ticket := claims{secret: s.ID, serial: entropy.Uint64(), expires: now.Add(life), tenants: to.Tenants}.ticket()
 	return Grant{Ticket: ticket, ServersKey: deriveKey(s.Servers, ticket), StoreKey: deriveKey(s.Store, ticket), LifeMillis: life.Milliseconds()}
 }
 
 // Share returns the secrets, less what a process must not know.
-func (r *Ring) Share(now time.Time, with trust.Identity) []Secret {
+func (r *Keyring) Share(now time.Time, with trust.Identity) []Secret {
 	r.learn(now)
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -26,12 +26,12 @@ var (
 // story is a store member, a server that has fetched its secrets, and a client limited to tenant 42.
 type story struct {
 	now            time.Time
-	member, server *Gate
-	client         *Wallet
+	member, server *Verifier
+	client         *Cache
 }
 
 func tell() *story {
-	s := &story{now: time.Now(), member: NewGate(NewRing(trust.Store, DefaultLife)), server: NewGate(NewRing(trust.Server, 0))}
+	s := &story{now: time.Now(), member: NewVerifier(NewKeyring(trust.Store, DefaultLife)), server: NewVerifier(NewKeyring(trust.Server, 0))}
 	s.client = s.newClient()
 	s.server.ring.learn(s.now, s.member.ring.Share(s.now, trust.Identity{Role: trust.Server})...)
 	return s
@@ -41,16 +41,16 @@ func (s *story) grant() Grant {
 	return s.member.ring.Issue(s.now, trust.Identity{Tenants: trust.Tenants{{First: 42, Last: 42}}, Expires: s.now.Add(trust.DefaultLife)})
 }
 
-func (s *story) newClient() *Wallet { return holding(s.grant()) }
+func (s *story) newClient() *Cache { return holding(s.grant()) }
 
-func holding(g Grant) *Wallet {
-	w := NewWallet(nil, nil)
+func holding(g Grant) *Cache {
+	w := NewCache(nil, nil)
 	w.put(newPass(g, time.Now()))
 	return w
 }
 
 // answer returns a gate's reply to an envelope, which is left as it was.
-func (s *story) answer(at *Gate, envelope []byte) ([]byte, error) {
+func (s *story) answer(at *Verifier, envelope []byte) ([]byte, error) {
 	_, session, err := at.Open(s.now, bytes.Clone(envelope))
 	if err != nil {
 		return nil, err
@@ -60,7 +60,7 @@ func (s *story) answer(at *Gate, envelope []byte) ([]byte, error) {
 
 func TestOneTicketIsGoodAtEveryProcessAndCarriesItsLimits(t *testing.T) {
 	s := tell()
-	for gate, isStore := range map[*Gate]bool{s.member: true, s.server: false} {
+	for gate, isStore := range map[*Verifier]bool{s.member: true, s.server: false} {
 		envelope := s.client.Seal(nil, request, isStore)
 		got, session, err := gate.Open(s.now, envelope)
 		if err != nil || !bytes.Equal(got, request) || !session.Tenants.Allow(42) || session.Tenants.Allow(43) {
@@ -140,7 +140,7 @@ func TestAReplyFromBeforeAClientRestartedIsDropped(t *testing.T) {
 func TestAReplayedRequestIsAnsweredUnderAFreshNonce(t *testing.T) {
 	s := tell()
 	asked, seen := s.client.Seal(nil, request, false), map[string]bool{}
-	for _, gate := range []*Gate{s.server, s.server, NewGate(s.server.ring)} {
+	for _, gate := range []*Verifier{s.server, s.server, NewVerifier(s.server.ring)} {
 		seen[string(assert.Must(s.answer(gate, asked))[replyHeadBytes:][:nonceBytes])] = true
 	}
 	if len(seen) != 3 {
@@ -184,7 +184,7 @@ func TestAServerCanNeitherReadNorAnswerWhatIsForTheStore(t *testing.T) {
 func TestATicketEndsWithItsLifeOrItsCertificate(t *testing.T) {
 	s := tell()
 	brief := holding(s.member.ring.Issue(s.now, trust.Identity{Expires: s.now.Add(time.Minute)}))
-	for client, life := range map[*Wallet]time.Duration{brief: time.Minute, s.client: DefaultLife} {
+	for client, life := range map[*Cache]time.Duration{brief: time.Minute, s.client: DefaultLife} {
 		envelope := client.Seal(nil, request, false)
 		if _, _, err := s.server.Open(s.now.Add(life-time.Second), bytes.Clone(envelope)); err != nil {
 			t.Errorf("just before %v: %v", life, err)
@@ -215,7 +215,7 @@ func TestASecretThatWouldLastForYearsIsRefused(t *testing.T) {
 	s := tell()
 	planted := s.member.ring.secrets[0]
 	planted.ID, planted.Expires = planted.ID+1, s.now.AddDate(100, 0, 0)
-	for _, ring := range []*Ring{s.member.ring, s.server.ring} {
+	for _, ring := range []*Keyring{s.member.ring, s.server.ring} {
 		ring.learn(s.now, planted)
 		if _, held := ring.find(func(s Secret) bool { return s.ID == planted.ID }); held {
 			t.Errorf("a %v holds a secret until %v", ring.role, planted.Expires)
@@ -255,7 +255,7 @@ func TestTheDocumentedVectorsAreWhatIsSent(t *testing.T) {
 	secret := bytes.Repeat([]byte{0x5e}, keyBytes)
 	ticket := claims{secret: 0x51, serial: 0x0102030405060708, expires: time.UnixMilli(1_800_000_000_000), tenants: trust.Tenants{{First: 40, Last: 49}}}.ticket()
 	key := deriveKey(secret, ticket)
-	client, server := holding(Grant{ticket, key, key, 60_000}), NewGate(NewRing(trust.Server, 0))
+	client, server := holding(Grant{ticket, key, key, 60_000}), NewVerifier(NewKeyring(trust.Server, 0))
 	defer func(kernel io.Reader) { rand.Reader = kernel }(rand.Reader)
 	rand.Reader = hex.NewDecoder(strings.NewReader("0000000c0000000000000001" + "000000050000000000000001")) // The two nonces.
 	session := &Session{serial: claimsOf(ticket).serial, key: newCipher(key), gate: server}

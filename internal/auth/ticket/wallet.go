@@ -52,8 +52,8 @@ func newPass(g Grant, asked time.Time) (*pass, error) {
 	}, nil
 }
 
-// Wallet holds a client's ticket, and fetches the next while that one is still in use. It is safe for concurrent use.
-type Wallet struct {
+// Cache holds a client's ticket, and fetches the next while that one is still in use. It is safe for concurrent use.
+type Cache struct {
 	credentials *trust.Credentials
 	members     []ids.Address
 	current     atomic.Pointer[pass]
@@ -64,16 +64,16 @@ type Wallet struct {
 	trouble  error
 }
 
-// NewWallet returns an empty wallet. It asks for nothing until it is used.
-func NewWallet(credentials *trust.Credentials, members []ids.Address) *Wallet {
-	return &Wallet{credentials: credentials, members: members, wanted: make(chan struct{}, 1), doubtGap: minDoubtGap}
+// NewCache returns an empty wallet. It asks for nothing until it is used.
+func NewCache(credentials *trust.Credentials, members []ids.Address) *Cache {
+	return &Cache{credentials: credentials, members: members, wanted: make(chan struct{}, 1), doubtGap: minDoubtGap}
 }
 
 // Ready reports whether there is a ticket to use.
-func (w *Wallet) Ready() bool { return w.usable() != nil }
+func (w *Cache) Ready() bool { return w.usable() != nil }
 
 // usable returns the ticket unless it has run out, and sends for the next if that is due.
-func (w *Wallet) usable() *pass {
+func (w *Cache) usable() *pass {
 	p := w.current.Load()
 	if p == nil || time.Until(p.renewAt) <= 0 {
 		if signal(w.wanted); p == nil || time.Until(p.ends) <= 0 {
@@ -84,7 +84,7 @@ func (w *Wallet) usable() *pass {
 }
 
 // Seal writes a request's envelope in buffer. It returns nil while there is no ticket.
-func (w *Wallet) Seal(buffer, datagram []byte, toStore bool) []byte {
+func (w *Cache) Seal(buffer, datagram []byte, toStore bool) []byte {
 	p := w.usable()
 	if p == nil {
 		return nil
@@ -100,7 +100,7 @@ func (p *pass) key(ofStore bool) cipher.AEAD {
 }
 
 // Open returns the datagram in a reply's envelope, which it overwrites, and whether a store member sealed it.
-func (w *Wallet) Open(envelope []byte) (datagram []byte, byStore bool, err error) {
+func (w *Cache) Open(envelope []byte) (datagram []byte, byStore bool, err error) {
 	if len(envelope) < replyHeadBytes || envelope[0] != kindServerReply && envelope[0] != kindStoreReply || envelope[1] != version {
 		return nil, false, errNoEnvelope
 	}
@@ -115,7 +115,7 @@ func (w *Wallet) Open(envelope []byte) (datagram []byte, byStore bool, err error
 
 // Doubt says that the store answers no datagram. It may lack the ticket's secret,
 // as it does once all its members have restarted together.
-func (w *Wallet) Doubt() {
+func (w *Cache) Doubt() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if p := w.current.Load(); p != nil && time.Since(p.got) >= w.doubtGap {
@@ -124,14 +124,14 @@ func (w *Wallet) Doubt() {
 }
 
 // Trouble returns why the last attempt to get a ticket failed, if it did.
-func (w *Wallet) Trouble() error {
+func (w *Cache) Trouble() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.trouble
 }
 
 // Keep fetches tickets as they are wanted, until ctx ends. It calls filled after each.
-func (w *Wallet) Keep(ctx context.Context, filled func()) {
+func (w *Cache) Keep(ctx context.Context, filled func()) {
 	for pause := minPause; await(ctx, w.wanted); {
 		p, err := w.canvass(ctx)
 		w.put(p, err)
@@ -147,7 +147,7 @@ func (w *Wallet) Keep(ctx context.Context, filled func()) {
 	}
 }
 
-func (w *Wallet) put(p *pass, trouble error) {
+func (w *Cache) put(p *pass, trouble error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.trouble = trouble; trouble != nil {
@@ -167,7 +167,7 @@ func (w *Wallet) put(p *pass, trouble error) {
 }
 
 // canvass asks one member after another, and returns the first ticket.
-func (w *Wallet) canvass(ctx context.Context) (*pass, error) {
+func (w *Cache) canvass(ctx context.Context) (*pass, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	via := w.credentials.Transport(trust.Store)

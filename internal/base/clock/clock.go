@@ -23,8 +23,8 @@ func (t Instant) Sub(u Instant) time.Duration { return time.Duration(t - u) }
 // Within reports whether t has happened, and less than d before now.
 func (t Instant) Within(d time.Duration, now Instant) bool { return t != 0 && now.Sub(t) < d }
 
-// Due reports whether interval has passed since *t, or *t never happened; and if so moves *t to now.
-func (t *Instant) Due(interval time.Duration, now Instant) bool {
+// TryReset reports whether interval has passed since *t, or *t never happened; and if so moves *t to now.
+func (t *Instant) TryReset(interval time.Duration, now Instant) bool {
 	if t.Within(interval, now) {
 		return false
 	}

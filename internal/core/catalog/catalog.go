@@ -67,7 +67,7 @@ func (c *Catalog) Restarting() bool { return c.Cluster == 0 || ids.EraOf(c.Appli
 // Result is what others must learn from one entry.
 type Result struct {
 	Delta    *Delta    // Nil if the view did not change.
-	Raised   []Raise   // For the petitioner alone.
+	Raised   []Raise   // For the proposer alone.
 	Outcomes []Outcome // Of submissions that ended.
 }
 
@@ -77,7 +77,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	if c.Restarting() != (cmd.Restart != nil) || cmd.Time == 0 {
 		return Result{}
 	}
-	c.Time, c.change.shaky = min(cmd.Time, maxTime), cmd.Shaky
+	c.Time, c.change.degraded = min(cmd.Time, maxTime), cmd.Degraded
 	c.Horizon.moveTo(c.Time, min(cmd.Elapsed, maxTime.Past(c.Horizon.Limit)))
 	switch {
 	case cmd.Restart != nil:
@@ -92,8 +92,8 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.elect(c.Vacant(), c.anyServer())
 	case cmd.Saved != nil:
 		c.useSaved(cmd.Saved)
-	case cmd.Petition != nil:
-		c.petition(cmd.Petition)
+	case cmd.Proposal != nil:
+		c.proposal(cmd.Proposal)
 	case cmd.Submit != nil:
 		c.submit(cmd.Submit)
 	}

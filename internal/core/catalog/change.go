@@ -8,7 +8,7 @@ import (
 
 // change collects what one entry does, to become its Result.
 type change struct {
-	shaky    []ids.Incarnation // As its command says.
+	degraded []ids.Incarnation // As its command says.
 	notable  bool              // Servers must hear of this entry, even if no record changed.
 	servers  []ids.Address
 	groups   []ids.GroupID

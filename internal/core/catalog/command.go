@@ -15,8 +15,8 @@ type Command struct {
 	Time stamp.Timestamp `cbor:"1,keyasint,omitempty"`
 	// Elapsed is time that has surely passed since this leader's previous command, by its monotonic clock.
 	Elapsed stamp.Timestamp `cbor:"11,keyasint,omitempty"`
-	// Shaky are live servers that the leader would rather not see inherit a group through this command.
-	Shaky []ids.Incarnation `cbor:"10,keyasint,omitempty"`
+	// Degraded are live servers that the leader would rather not see inherit a group through this command.
+	Degraded []ids.Incarnation `cbor:"10,keyasint,omitempty"`
 
 	// From store members.
 	Restart  *Restart    `cbor:"2,keyasint,omitempty"`
@@ -27,15 +27,15 @@ type Command struct {
 	Saved    *Saved      `cbor:"7,keyasint,omitempty"`
 
 	// From a timestamp server.
-	Petition *Petition `cbor:"8,keyasint,omitempty"`
+	Proposal *Proposal `cbor:"8,keyasint,omitempty"`
 
 	// From an operator or the balancer.
 	Submit *Submit `cbor:"9,keyasint,omitempty"`
 }
 
-// NamesHeirs reports whether the command is one that finds new primaries for groups that have lost theirs.
-func (c *Command) NamesHeirs() bool {
-	return c.Revoked != nil || c.Adopt != nil || c.Petition != nil && c.Petition.Leave
+// NamesSuccessors reports whether the command is one that finds new primaries for groups that have lost theirs.
+func (c *Command) NamesSuccessors() bool {
+	return c.Revoked != nil || c.Adopt != nil || c.Proposal != nil && c.Proposal.Leave
 }
 
 // BoundsThePast reports whether the command works out from its Time how high timestamps can have gone
@@ -68,8 +68,8 @@ type Saved struct {
 	ByHealthy ids.Revision `cbor:"2,keyasint"` // Leaves out the members that are down or failing.
 }
 
-// Petition is what a server asks of the store for itself. One request in it is set.
-type Petition struct {
+// Proposal is what a server asks of the store for itself. One request in it is set.
+type Proposal struct {
 	Server      ids.Address     `cbor:"1,keyasint"`
 	Incarnation ids.Incarnation `cbor:"2,keyasint"`
 

@@ -73,7 +73,7 @@ func (c *Catalog) lift(g *Group, floor stamp.Timestamp) {
 // restart assumes the worst of the entries that old disks may have lost: that they took every
 // tenant to the horizon, and put every announced offset in use.
 //
-// It can revoke every incarnation at once: a majority stopped promising when it
+// It can revoke every incarnation at once: a majority stopped granting when it
 // entered the era, and the leader has waited out the longest lease since.
 func (c *Catalog) restart(r *Restart) {
 	c.Era, c.change.notable = ids.EraOf(c.Applied.Term), true

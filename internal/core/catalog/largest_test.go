@@ -89,7 +89,7 @@ func (s *story) fillQueue(first ids.GroupID) {
 		claims[g.Members[1]] = append(claims[g.Members[1]], Claim{Group: id, Epoch: g.Epoch})
 	}
 	for _, standby := range slices.Sorted(maps.Keys(claims)) {
-		s.from(standby, Petition{Claim: claims[standby]})
+		s.from(standby, Proposal{Claim: claims[standby]})
 	}
 }
 

@@ -30,7 +30,7 @@ const (
 	Split    Kind = "split"    // Tenants out of Groups[0], to a new group.
 	Merge    Kind = "merge"    // Groups into Target.
 	Handover Kind = "handover" // Groups to Server.
-	Drain    Kind = "drain"    // Server's groups to their heirs.
+	Drain    Kind = "drain"    // Server's groups to their successors.
 	Advance  Kind = "advance"  // Tenants beyond To.
 	Delete   Kind = "delete"   // Tenants.
 )

@@ -101,13 +101,13 @@ func (a *adversary) command() Command {
 	case n < 19:
 		return Command{Boot: &Boot{Member: "m1", Nonce: ids.Nonce(a.Uint64())}}
 	case n < 70:
-		return Command{Petition: a.petition()}
+		return Command{Proposal: a.proposal()}
 	}
 	return Command{Submit: &Submit{Operations: some(a, a.operation)}}
 }
 
-func (a *adversary) petition() *Petition {
-	p := &Petition{Server: a.address()}
+func (a *adversary) proposal() *Proposal {
+	p := &Proposal{Server: a.address()}
 	p.Incarnation = a.incarnation(p.Server)
 	if a.IntN(4) == 0 {
 		p.Incarnation, p.Register = ids.Incarnation(a.Uint64()), &Register{Zone: pick(a, zoned(1, 1, 1)), Seen: a.Changed}
@@ -192,7 +192,7 @@ func (w *witness) commit(cmd Command) {
 	if cmd.Submit != nil && !w.Restarting() {
 		w.submitted = append(w.submitted, cmd.Submit.Request)
 	}
-	if p := cmd.Petition; p != nil {
+	if p := cmd.Proposal; p != nil {
 		w.confirmed[p.Incarnation] = max(w.confirmed[p.Incarnation], p.Fenced)
 	}
 	for tenant, i := range w.issuers {

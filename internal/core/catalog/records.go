@@ -12,9 +12,9 @@ import (
 type ServerState uint8
 
 const (
-	// Live incarnations are promised leases.
+	// Live incarnations are granted leases.
 	Live ServerState = iota + 1
-	// Revoking incarnations get no more promises, but may still hold a lease.
+	// Revoking incarnations get no more grants, but may still hold a lease.
 	Revoking
 	// Revoked incarnations will never issue again.
 	Revoked

@@ -11,7 +11,7 @@ import (
 // forgetAfter is how long a revoked server stays in the catalog, for operators to see.
 const forgetAfter = 3600 * stamp.Second
 
-func (c *Catalog) petition(p *Petition) {
+func (c *Catalog) proposal(p *Proposal) {
 	if p.Register != nil {
 		c.register(p.Server, p.Incarnation, p.Register)
 		return
@@ -109,7 +109,7 @@ func (c *Catalog) beginRevoking(incarnations []ids.Incarnation) {
 	}
 }
 
-// finishRevoking trusts the leader, which has heard from a majority that their promises have run out.
+// finishRevoking trusts the leader, which has heard from a majority that their grants have run out.
 func (c *Catalog) finishRevoking(incarnations []ids.Incarnation) {
 	revoked := c.named(incarnations, Revoking)
 	for _, s := range revoked {

@@ -16,11 +16,11 @@ func TestSuccessorStartsAboveTheCeilingAndOnlyAfterRevoking(t *testing.T) {
 	if g.Primary != "s1" {
 		t.Fatal("replaced a primary that may hold a lease")
 	}
-	raised := s.from("s1", Petition{Raise: []Raise{{Group: 1, Epoch: g.Epoch, Ceiling: g.Ceiling + stamp.Second}}}).Raised
+	raised := s.from("s1", Proposal{Raise: []Raise{{Group: 1, Epoch: g.Epoch, Ceiling: g.Ceiling + stamp.Second}}}).Raised
 	s.kill("s1")
 	s.servedAbove(1, 1, raised[0].Ceiling)
-	if heir := s.Groups[1].Primary; !slices.Contains(g.Members[1:], heir) {
-		t.Fatalf("the heir is %s; want one of the standbys of %v", heir, g.Members)
+	if successor := s.Groups[1].Primary; !slices.Contains(g.Members[1:], successor) {
+		t.Fatalf("the successor is %s; want one of the standbys of %v", successor, g.Members)
 	}
 }
 
@@ -32,8 +32,8 @@ func TestOnlyTheCurrentPrimaryRaisesACeiling(t *testing.T) {
 	s.do(handover("s1", 1))
 	raise := []Raise{{Group: 1, Epoch: s.Groups[1].Epoch, Ceiling: dawn + 2*hour}}
 	s.unchangedBy("a raise by another", func() {
-		s.from("s2", Petition{Raise: raise})
-		s.commit(Command{Petition: &Petition{Server: "s1", Incarnation: old, Raise: raise}})
+		s.from("s2", Proposal{Raise: raise})
+		s.commit(Command{Proposal: &Proposal{Server: "s1", Incarnation: old, Raise: raise}})
 	})
 }
 
@@ -41,7 +41,7 @@ func TestRaiseIsBoundedAndTellsOnlyItsWriter(t *testing.T) {
 	s := small(t)
 	s.Horizon.Limit += hour // As after a restore. Otherwise the horizon would be the tighter bound.
 	g := *s.Groups[2]
-	result := s.from("s2", Petition{Raise: []Raise{{Group: 2, Epoch: g.Epoch, Ceiling: stamp.Max}}})
+	result := s.from("s2", Proposal{Raise: []Raise{{Group: 2, Epoch: g.Epoch, Ceiling: stamp.Max}}})
 	if result.Delta != nil || result.Raised[0].Ceiling != g.Ceiling+Lead {
 		t.Fatalf("a wild raise from %d gave %s; want one lead more, and no delta", g.Ceiling, show(result))
 	}
@@ -49,7 +49,7 @@ func TestRaiseIsBoundedAndTellsOnlyItsWriter(t *testing.T) {
 
 func TestLateRegistrationCannotReviveTheRevoked(t *testing.T) {
 	s := small(t)
-	late := Command{Petition: &Petition{Server: "s5", Incarnation: 555, Register: &Register{Seen: s.Changed}}}
+	late := Command{Proposal: &Proposal{Server: "s5", Incarnation: 555, Register: &Register{Seen: s.Changed}}}
 	again := func() { s.commit(late) }
 	again()
 	s.unchangedBy("a repeat while it is live", again)
@@ -69,7 +69,7 @@ func TestLateRegistrationCannotReviveTheRevoked(t *testing.T) {
 func TestServerThatLeavesIsReplacedAtOnce(t *testing.T) {
 	s := small(t)
 	past := s.Groups[1].Ceiling
-	s.from("s1", Petition{Leave: true})
+	s.from("s1", Proposal{Leave: true})
 	s.servedAbove(1, 1, past)
 }
 

@@ -68,16 +68,16 @@ func TestDeadServersGroupsScatterOverTheSurvivors(t *testing.T) {
 			whole.kill(dead)
 			standbys := len(whole.Servers) * 2 / 3 // Those in other zones.
 			share := before[dead]/standbys + 1
-			for heir, count := range whole.Primaries() {
-				if got := count - before[heir]; heir == "" || got > share+1 {
-					t.Errorf("zones %v: %q took %d of %s's %d groups", sizes, heir, got, dead, before[dead])
+			for successor, count := range whole.Primaries() {
+				if got := count - before[successor]; successor == "" || got > share+1 {
+					t.Errorf("zones %v: %q took %d of %s's %d groups", sizes, successor, got, dead, before[dead])
 				}
 			}
 		}
 	}
 }
 
-func TestHeirIsNeitherDrainedNorFlappingIfThereIsAChoice(t *testing.T) {
+func TestSuccessorIsNeitherDrainedNorFlappingIfThereIsAChoice(t *testing.T) {
 	for name, spoil := range map[string]func(*story, ids.Address){
 		"drained":  func(s *story, a ids.Address) { s.do(Operation{Kind: Drain, Server: a}) },
 		"flapping": func(s *story, a ids.Address) { s.kill(a); s.register(a, "") },
@@ -86,8 +86,8 @@ func TestHeirIsNeitherDrainedNorFlappingIfThereIsAChoice(t *testing.T) {
 		members := s.Groups[1].Members
 		spoil(s, members[1]) // It now has the fewest primaries.
 		s.kill("s1")
-		if heir := s.Groups[1].Primary; heir != members[2] {
-			t.Errorf("with %s %s, the heir is %s", members[1], name, heir)
+		if successor := s.Groups[1].Primary; successor != members[2] {
+			t.Errorf("with %s %s, the successor is %s", members[1], name, successor)
 		}
 	}
 }

@@ -82,17 +82,17 @@ func (s *story) applyAndVerify(at ids.Position, cmd *Command) Result {
 
 func (s *story) register(address ids.Address, zone string) {
 	s.drawn++
-	s.commit(Command{Petition: &Petition{Server: address, Incarnation: ids.Incarnation(s.drawn),
+	s.commit(Command{Proposal: &Proposal{Server: address, Incarnation: ids.Incarnation(s.drawn),
 		Register: &Register{Zone: zone, Seen: s.Changed, Lease: time.Second}}})
 }
 
-// from commits a petition of the incarnation that is now at an address.
-func (s *story) from(address ids.Address, p Petition) Result {
+// from commits a proposal of the incarnation that is now at an address.
+func (s *story) from(address ids.Address, p Proposal) Result {
 	p.Server, p.Incarnation = address, s.Servers[address].Incarnation
-	return s.commit(Command{Petition: &p})
+	return s.commit(Command{Proposal: &p})
 }
 
-func (s *story) confirm(address ids.Address) { s.from(address, Petition{Fenced: s.Changed.Revision}) }
+func (s *story) confirm(address ids.Address) { s.from(address, Proposal{Fenced: s.Changed.Revision}) }
 
 func (s *story) revocation(addresses []ids.Address) *Revocation {
 	r := &Revocation{}
@@ -133,7 +133,7 @@ func (s *story) allSave() { s.commit(Command{Saved: &Saved{ByAll: s.Applied.Revi
 // countFlatOut has a group's primary ask for the highest ceiling that it can get.
 func (s *story) countFlatOut(id ids.GroupID) {
 	if g := s.Groups[id]; g.Primary != "" {
-		s.from(g.Primary, Petition{Raise: []Raise{{Group: id, Epoch: g.Epoch, Ceiling: stamp.Max}}})
+		s.from(g.Primary, Proposal{Raise: []Raise{{Group: id, Epoch: g.Epoch, Ceiling: stamp.Max}}})
 	}
 }
 

@@ -210,10 +210,10 @@ func (c *Catalog) carry(t *Transfer) {
 
 // drainSuccessor lists all servers, which is slow in a large fleet, only if no standby will do.
 func (c *Catalog) drainSuccessor(g *Group) *Server {
-	if standby := c.heir(g, membersOnly); standby.Available() {
+	if standby := c.successor(g, membersOnly); standby.Available() {
 		return standby
 	}
-	return c.heir(g, c.anyServer())
+	return c.successor(g, c.anyServer())
 }
 
 func (c *Catalog) absorb(target, source *Group, tenants []ids.TenantID) {

@@ -33,7 +33,7 @@ func TestCarryTakesTheCeilingAsItStandsNotAsItWasSealed(t *testing.T) {
 		s.wait(stamp.Second)
 		g := s.Groups[1]
 		raised := g.Ceiling + stamp.Second
-		s.from("s1", Petition{Raise: []Raise{{Group: 1, Epoch: g.Epoch, Ceiling: raised}}})
+		s.from("s1", Proposal{Raise: []Raise{{Group: 1, Epoch: g.Epoch, Ceiling: raised}}})
 		s.confirm("s1")
 		s.succeeded(request)
 		s.servedAbove(1, to, raised)
@@ -43,9 +43,9 @@ func TestCarryTakesTheCeilingAsItStandsNotAsItWasSealed(t *testing.T) {
 func TestNothingIsCarriedUntilThePrimaryStopsOrIsRevoked(t *testing.T) {
 	eachLeaving(t, func(s *story, request RequestID, to ids.GroupID) {
 		past := s.Groups[1].Ceiling
-		s.from("s1", Petition{Fenced: s.Groups[1].Seal.Revision - 1})
+		s.from("s1", Proposal{Fenced: s.Groups[1].Seal.Revision - 1})
 		s.confirm("s2")
-		s.commit(Command{Petition: &Petition{Server: "s1", Incarnation: 999, Fenced: s.Changed.Revision}})
+		s.commit(Command{Proposal: &Proposal{Server: "s1", Incarnation: 999, Fenced: s.Changed.Revision}})
 		s.suspect("s1") // It may hold a lease still.
 		s.wait(2 * transferPatience)
 		s.sealedIn(1, 1)
@@ -85,7 +85,7 @@ func TestMergeWhileTheTargetFailsOverNeverGoesBackward(t *testing.T) {
 	s.servedAbove(1, 1, 0) // Undone, so that nobody waits for the target.
 
 	s.kill("s2")
-	s.from("s1", Petition{Fenced: firstSeal}) // Late: the source has served since.
+	s.from("s1", Proposal{Fenced: firstSeal}) // Late: the source has served since.
 	s.sealedIn(1, 1)
 
 	past := s.Groups[1].Ceiling
@@ -165,7 +165,7 @@ func TestHandoverThereAndBackFencesTheFirstEpoch(t *testing.T) {
 	s.do(handover("s1", 1))
 	s.servedAbove(1, 1, past)
 	s.unchangedBy("a raise from the first epoch", func() {
-		s.from("s1", Petition{Raise: []Raise{{Group: 1, Epoch: first, Ceiling: dawn + 2*hour}}})
+		s.from("s1", Proposal{Raise: []Raise{{Group: 1, Epoch: first, Ceiling: dawn + 2*hour}}})
 	})
 }
 
@@ -187,8 +187,8 @@ func TestDrainDoesNotUndoAnother(t *testing.T) {
 	s.register(members[1], "")
 	s.do(Operation{Kind: Drain, Server: members[2]})
 	s.do(Operation{Kind: Drain, Server: members[0]})
-	if heir := s.Groups[1].Primary; heir != members[1] {
-		t.Fatalf("the group went to %s; want %s, which has failed lately but is not drained", heir, members[1])
+	if successor := s.Groups[1].Primary; successor != members[1] {
+		t.Fatalf("the group went to %s; want %s, which has failed lately but is not drained", successor, members[1])
 	}
 }
 
@@ -233,7 +233,7 @@ func TestWaitingMoveFollowsATenantWhoseGroupIsMergedAway(t *testing.T) {
 	s.servedAbove(1, 2, past)
 }
 
-// The promise of service within 10 s cannot wait for a transfer's patience to end.
+// The grant of service within 10 s cannot wait for a transfer's patience to end.
 func TestStandbysClaimIsNotHeldUpByAWaitingTransfer(t *testing.T) {
 	s := small(t)
 	g := *s.Groups[1]
@@ -241,7 +241,7 @@ func TestStandbysClaimIsNotHeldUpByAWaitingTransfer(t *testing.T) {
 	s.suspect(g.Members[2])
 	s.ask(move(4, 1)) // Its target has no live primary, so it waits.
 	for range 3 {
-		s.from(g.Members[1], Petition{Claim: []Claim{{Group: 1, Epoch: g.Epoch}}})
+		s.from(g.Members[1], Proposal{Claim: []Claim{{Group: 1, Epoch: g.Epoch}}})
 	}
 	if len(s.Transfers) != 2 {
 		t.Fatalf("transfers = %s; want the move and one handover", show(s.Transfers))
@@ -252,6 +252,6 @@ func TestStandbysClaimIsNotHeldUpByAWaitingTransfer(t *testing.T) {
 		t.Fatalf("the primary is %s; want the claimant, %s", got, g.Members[1])
 	}
 	s.unchangedBy("a claim against an earlier primary", func() {
-		s.from("s1", Petition{Claim: []Claim{{Group: 1, Epoch: g.Epoch}}})
+		s.from("s1", Proposal{Claim: []Claim{{Group: 1, Epoch: g.Epoch}}})
 	})
 }

@@ -22,7 +22,7 @@ import (
 )
 
 // A Tick goes through every waiting tenant, and each has its own timer. Resting so long for each keeps that to a sliver of a core.
-const restPerLane = time.Microsecond
+const restPerQueue = time.Microsecond
 
 // The errors that no retry can mend.
 var (
@@ -72,10 +72,10 @@ type Core struct {
 
 	lastCall uint64
 
-	lanes    map[ids.TenantID]*lane
-	waiting  []*lane       // Those with calls.
-	deadline clock.Instant // No lane has anything to send before it.
-	rested   clock.Instant // No Tick is due before it.
+	queues   map[ids.TenantID]*tenantQueue
+	waiting  []*tenantQueue // Those with calls.
+	deadline clock.Instant  // No lane has anything to send before it.
+	rested   clock.Instant  // No Tick is due before it.
 	flights  map[wire.RequestID]flight
 
 	routes map[ids.GroupID]*route
@@ -89,7 +89,7 @@ type Core struct {
 func New(config Config) *Core {
 	c := &Core{
 		config:   config,
-		lanes:    map[ids.TenantID]*lane{},
+		queues:   map[ids.TenantID]*tenantQueue{},
 		deadline: clock.Never,
 		flights:  map[wire.RequestID]flight{},
 		routes:   map[ids.GroupID]*route{},
@@ -107,7 +107,7 @@ func (c *Core) Begin(now clock.Instant, call *Call) {
 	c.now = now
 	c.lastCall++
 	call.number, call.began, call.First, call.Err = c.lastCall, now, 0, nil
-	l := c.lane(call.Tenant)
+	l := c.queueOf(call.Tenant)
 	if len(l.calls) == 0 {
 		l.place, l.since = len(c.waiting), now
 		c.waiting = append(c.waiting, l)
@@ -123,7 +123,7 @@ func (c *Core) Cancel(now clock.Instant, call *Call) (waiting bool, refused wire
 		return false, 0
 	}
 	c.now = now
-	l := c.lanes[call.Tenant]
+	l := c.queues[call.Tenant]
 	refused = l.refused
 	at := l.find(call.number)
 	l.calls, call.number = slices.Delete(l.calls, at, at+1), 0
@@ -155,8 +155,8 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply) {
 	c.land(f)
 	if reply.Verdict == wire.WrongCluster || wire.Foreign(reply.Cluster, c.cluster) {
 		// Another cluster's server may have taken over an address. Only the store's word is final.
-		if f.lane != nil && slices.Contains(c.config.Store, f.peer.address) {
-			c.finish(f.lane, 0, len(f.lane.calls), 0, ErrWrongCluster)
+		if f.queue != nil && slices.Contains(c.config.Store, f.peer.address) {
+			c.finish(f.queue, 0, len(f.queue.calls), 0, ErrWrongCluster)
 		}
 		return
 	}
@@ -165,7 +165,7 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply) {
 		c.cluster, f.peer.owedSince = max(c.cluster, reply.Cluster), 0
 	}
 	trusted := reply.Verdict == wire.Issued && f.peer.trust(now, f, reply)
-	if f.lane != nil {
+	if f.queue != nil {
 		c.receive(f, reply, trusted)
 	}
 	if back {
@@ -174,7 +174,7 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply) {
 }
 
 func (c *Core) receive(f flight, reply *wire.Reply, trusted bool) {
-	l := f.lane
+	l := f.queue
 	c.measure(f, reply)
 	before := l.primary()
 	promoted := c.learn(l, reply.Route)
@@ -236,7 +236,7 @@ func (c *Core) Deadline() clock.Instant { return c.deadline }
 // Tick sends what has waited out its gap, and retries what has gone unanswered for too long.
 func (c *Core) Tick(now clock.Instant) {
 	c.now, c.deadline, c.budget.short = now, clock.Never, false
-	c.rested = now.Add(time.Duration(len(c.waiting)) * restPerLane)
+	c.rested = now.Add(time.Duration(len(c.waiting)) * restPerQueue)
 	start := c.config.Rand.IntN(len(c.waiting) + 1) // So that no tenant is always last in line for the budget.
 	for i := range c.waiting {
 		l := c.waiting[(start+i)%len(c.waiting)]

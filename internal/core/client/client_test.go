@@ -186,10 +186,10 @@ func TestQuietPrimaryBringsInAStandbyWithOneRequestATenant(t *testing.T) {
 func TestStaleRedirectIsNotFollowed(t *testing.T) {
 	s := begin(t)
 	s.call()
-	s.redirect(s.sentTo("primary"), 20, "heir")
-	s.redirect(s.sentTo("heir"), 15, "primary")
+	s.redirect(s.sentTo("primary"), 20, "successor")
+	s.redirect(s.sentTo("successor"), 15, "primary")
 	s.pass(firstTimeout)
-	s.sentTo("heir")
+	s.sentTo("successor")
 }
 
 func TestIdleClientHasNoTimer(t *testing.T) {
@@ -242,7 +242,7 @@ func TestBusyTenantDoesNotKeepItsNeighbourFromTheStandbyThatHelps(t *testing.T) 
 		}
 	}
 	live(500*time.Millisecond, 2)
-	if live(2*time.Second, 0); len(s.lanes[2].calls) > 0 {
+	if live(2*time.Second, 0); len(s.queues[2].calls) > 0 {
 		t.Error("the neighbour is still waiting")
 	}
 }
@@ -250,7 +250,7 @@ func TestBusyTenantDoesNotKeepItsNeighbourFromTheStandbyThatHelps(t *testing.T) 
 func TestClientOfAnOverloadedPrimaryLeavesTheStoreAlone(t *testing.T) {
 	s := begin(t)
 	s.call() // Every request for it is shed, while another tenant's get through.
-	s.lane(2).route = s.lane(1).route
+	s.queueOf(2).route = s.queueOf(1).route
 	for i := range 10 {
 		s.pass(lostAfter / 4)
 		for _, send := range s.Sends {
@@ -330,7 +330,7 @@ func (s *story) serveAfter(roundTrip, held time.Duration) (gathered time.Duratio
 	request := s.sentTo("primary")
 	s.pass(roundTrip)
 	s.Receive(s.at, &wire.Reply{
-		ID: request.ID, Verdict: wire.Issued, First: 200, Incarnation: 7, Clock: s.at, Tolerance: tolerance, Held: held,
+		ID: request.ID, Verdict: wire.Issued, First: 200, Incarnation: 7, Clock: s.at, Tolerance: tolerance, Parked: held,
 	})
 	s.expect(call, 200)
 	return gathered
@@ -366,7 +366,7 @@ func TestCallsGatherOnlyWhileRequestsStandInAQueue(t *testing.T) {
 func TestRequestIsNotRepeatedWhileThoseBeforeItAreBeingAnswered(t *testing.T) {
 	s := begin(t)
 	for tenant := range ids.TenantID(20) {
-		s.lane(2 + tenant).route = s.lane(1).route
+		s.queueOf(2 + tenant).route = s.queueOf(1).route
 		s.Begin(s.at, &Call{Tenant: 2 + tenant, Count: 1})
 		s.pass(time.Microsecond)
 	}

@@ -16,12 +16,12 @@ const (
 	maxBatches = 4
 	// maxFlights is how many of a tenant's requests are remembered, retries included: a late reply is still good.
 	maxFlights = 32
-	// maxLanes bounds the cache of tenants. Forgetting one costs a redirect.
-	maxLanes = 1 << 16
+	// maxQueues bounds the cache of tenants. Forgetting one costs a redirect.
+	maxQueues = 1 << 16
 )
 
-// lane is one tenant's route and waiting calls.
-type lane struct {
+// tenantQueue is one tenant's route and waiting calls.
+type tenantQueue struct {
 	tenant ids.TenantID
 	route  *route
 	seen   ids.Position // Of the view that put the tenant in its route's group.
@@ -43,7 +43,7 @@ type lane struct {
 // waiting, within a range of numbers, when it was sent; no later call can join it.
 type flight struct {
 	id                  wire.RequestID
-	lane                *lane // Nil if it only refreshes an anchor.
+	queue               *tenantQueue // Nil if it only refreshes an anchor.
 	firstCall, lastCall uint64
 	peer                *peer
 	sent                clock.Instant
@@ -52,36 +52,36 @@ type flight struct {
 	direct              bool // To the primary, which seldom holds a request, so its round trip tells of the way there.
 }
 
-func (c *Core) lane(tenant ids.TenantID) *lane {
-	l := c.lanes[tenant]
+func (c *Core) queueOf(tenant ids.TenantID) *tenantQueue {
+	l := c.queues[tenant]
 	if l == nil {
-		if len(c.lanes) >= maxLanes+len(c.waiting) {
+		if len(c.queues) >= maxQueues+len(c.waiting) {
 			c.forget()
 		}
-		l = &lane{tenant: tenant}
-		c.lanes[tenant] = l
+		l = &tenantQueue{tenant: tenant}
+		c.queues[tenant] = l
 	}
 	return l
 }
 
 // forget drops all that idle tenants have taught us.
 func (c *Core) forget() {
-	clear(c.lanes)
+	clear(c.queues)
 	clear(c.routes)
 	for _, l := range c.waiting {
-		c.lanes[l.tenant] = l
+		c.queues[l.tenant] = l
 	}
 }
 
 // find returns the place of the first call whose number is at least this.
-func (l *lane) find(number uint64) int {
+func (l *tenantQueue) find(number uint64) int {
 	at, _ := slices.BinarySearchFunc(l.calls, number, func(call *Call, n uint64) int { return cmp.Compare(call.number, n) })
 	return at
 }
 
 // pump asks for calls that nobody has asked for. While a tenant's requests go
 // unanswered, new calls wait for the next retry instead, so recovery is no stampede.
-func (c *Core) pump(l *lane) {
+func (c *Core) pump(l *tenantQueue) {
 	if p := l.primary(); p != nil {
 		p.fade(c.now)
 	}
@@ -100,7 +100,7 @@ func (c *Core) pump(l *lane) {
 }
 
 // overflows reports whether the calls that have not been asked for are too many for one request. Gathering then saves nothing.
-func (l *lane) overflows() bool {
+func (l *tenantQueue) overflows() bool {
 	var count uint32
 	for _, call := range l.calls[l.find(l.asked+1):] {
 		if count += call.Count; count > stamp.MaxCount {
@@ -111,7 +111,7 @@ func (l *lane) overflows() bool {
 }
 
 // askAgain sends one request for all the waiting calls, and starts the timer afresh.
-func (c *Core) askAgain(l *lane) {
+func (c *Core) askAgain(l *tenantQueue) {
 	if len(l.calls) > 0 {
 		l.asked, l.retryAt = 0, 0
 		c.ask(l)
@@ -119,9 +119,9 @@ func (c *Core) askAgain(l *lane) {
 }
 
 // ask sends for the next calls that have not been asked for, as many as fit one request.
-func (c *Core) ask(l *lane) {
+func (c *Core) ask(l *tenantQueue) {
 	calls := l.calls[l.find(l.asked+1):]
-	f := flight{lane: l, firstCall: calls[0].number, retry: l.attempts > 0}
+	f := flight{queue: l, firstCall: calls[0].number, retry: l.attempts > 0}
 	request := wire.Request{Tenant: l.tenant}
 	for _, call := range calls {
 		if request.Count+call.Count > stamp.MaxCount {
@@ -138,7 +138,7 @@ func (c *Core) ask(l *lane) {
 }
 
 // time sets a lane's timer for a request.
-func (c *Core) time(l *lane, sent clock.Instant, timeout time.Duration) {
+func (c *Core) time(l *tenantQueue, sent clock.Instant, timeout time.Duration) {
 	l.sent, l.retryAt = sent, sent.Add(timeout)
 	c.wake(l.retryAt)
 }
@@ -149,7 +149,7 @@ func (c *Core) launch(f flight, to *peer, request wire.Request) wire.RequestID {
 	f.id, f.peer, f.sent, f.leased = request.ID, to, c.now, request.Leased
 	c.flights[f.id] = f
 	c.Sends = append(c.Sends, Send{to.address, request})
-	if l := f.lane; l != nil {
+	if l := f.queue; l != nil {
 		if len(l.flights) >= maxFlights {
 			c.land(c.flights[l.flights[0]])
 		}
@@ -175,14 +175,14 @@ func (c *Core) newID() wire.RequestID {
 // land forgets a flight, so that no further reply to it counts.
 func (c *Core) land(f flight) {
 	delete(c.flights, f.id)
-	if l := f.lane; l != nil {
+	if l := f.queue; l != nil {
 		at := slices.Index(l.flights, f.id)
 		l.flights = slices.Delete(l.flights, at, at+1)
 	}
 }
 
 // finish ends a run of calls, with consecutive values from first or with an error.
-func (c *Core) finish(l *lane, from, to int, first stamp.Timestamp, err error) {
+func (c *Core) finish(l *tenantQueue, from, to int, first stamp.Timestamp, err error) {
 	for _, call := range l.calls[from:to] {
 		call.number, call.Err = 0, err
 		if err == nil {
@@ -196,7 +196,7 @@ func (c *Core) finish(l *lane, from, to int, first stamp.Timestamp, err error) {
 }
 
 // tidy drops the flights that no call needs any more, and carries on with the calls that remain.
-func (c *Core) tidy(l *lane) {
+func (c *Core) tidy(l *tenantQueue) {
 	l.flights = slices.DeleteFunc(l.flights, func(id wire.RequestID) bool {
 		f := c.flights[id]
 		useless := l.find(f.firstCall) == l.find(f.lastCall+1)
@@ -219,7 +219,7 @@ func (c *Core) tidy(l *lane) {
 	c.pump(l)
 }
 
-func (c *Core) rest(l *lane) {
+func (c *Core) rest(l *tenantQueue) {
 	last := c.waiting[len(c.waiting)-1]
 	c.waiting[l.place], last.place = last, l.place
 	c.waiting = c.waiting[:len(c.waiting)-1]

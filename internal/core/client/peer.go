@@ -55,7 +55,7 @@ func (p *peer) fade(now clock.Instant) {
 
 // measure learns from a reply how busy the way to a server is.
 func (c *Core) measure(f flight, reply *wire.Reply) {
-	l, p, held := f.lane, f.peer, reply.Held
+	l, p, held := f.queue, f.peer, reply.Parked
 	p.answered, p.reached = c.now, max(p.reached, f.sent)
 	if reply.Relayed && l.route != nil {
 		p, held = l.primary(), 0 // Our standby held it while it was on its way there.

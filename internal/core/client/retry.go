@@ -48,7 +48,7 @@ func (b *budget) allows(limit float64, now clock.Instant) bool {
 }
 
 // retry asks again for a lane's calls if it is time to, and otherwise sets the deadline.
-func (c *Core) retry(l *lane) {
+func (c *Core) retry(l *tenantQueue) {
 	switch due, early := l.due(c.now), l.sent.Within(maxBackoff, c.now); {
 	case c.now < due:
 		c.wake(min(due, c.now.Add(maxBackoff))) // A reply to another may show that it was lost.
@@ -69,13 +69,13 @@ func (c *Core) retry(l *lane) {
 }
 
 // spared reports whether a lane's retry is so likely to help that it costs nothing.
-func (c *Core) spared(l *lane) bool {
+func (c *Core) spared(l *tenantQueue) bool {
 	anyServing := c.guides.server != nil && c.guides.server.serving(c.now)
 	return l.served(c.now) || l.attempts < freeRetries && anyServing
 }
 
 // due is when a lane's request counts as lost. Where there are signs of a queue, that is later than its timer says.
-func (l *lane) due(now clock.Instant) clock.Instant {
+func (l *tenantQueue) due(now clock.Instant) clock.Instant {
 	due, p := l.retryAt, l.primary()
 	if p == nil {
 		return due

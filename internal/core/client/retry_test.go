@@ -25,8 +25,8 @@ func (s *story) live(d time.Duration, network func(Send)) (sent int) {
 
 // neighbour begins a call for another tenant, which is known to be in the same group.
 func (s *story) neighbour(tenant ids.TenantID) *Call {
-	l, call := s.lane(tenant), &Call{Tenant: tenant, Count: 1}
-	l.route, l.seen = s.lane(1).route, s.lane(1).seen
+	l, call := s.queueOf(tenant), &Call{Tenant: tenant, Count: 1}
+	l.route, l.seen = s.queueOf(1).route, s.queueOf(1).seen
 	s.Begin(s.at, call)
 	return call
 }
@@ -49,7 +49,7 @@ func TestRefusedCallIsNotPutOffByLaterCallsThatSucceed(t *testing.T) {
 	s.refuse(s.sentTo("primary"), wire.Overloaded)
 	s.call()
 	s.live(maxBackoff, func(send Send) {
-		if len(s.lane(1).flights) == 1 {
+		if len(s.queueOf(1).flights) == 1 {
 			s.call()
 		}
 		s.issue(send.Request, 200)
@@ -142,7 +142,7 @@ func TestTenantThatLeftADeadGroupIsFoundAmongHundredsThatStayed(t *testing.T) {
 			s.redirect(r, 11, "primary", "standby")
 		}
 	}
-	if s.live(3*longestWithheld, network); len(s.lane(moved).calls) > 0 {
+	if s.live(3*longestWithheld, network); len(s.queueOf(moved).calls) > 0 {
 		t.Error("the tenant that moved still waits")
 	}
 	asked = 0

@@ -61,7 +61,7 @@ func (c *Core) peer(address ids.Address) *peer {
 
 // dispatch sends a request to the primary, and to whoever else might help if that has gone silent.
 func (c *Core) dispatch(f flight, request wire.Request) {
-	l, r := f.lane, f.lane.route
+	l, r := f.queue, f.queue.route
 	if r == nil {
 		c.askTheWay(f, l.attempts, request)
 		return
@@ -69,7 +69,7 @@ func (c *Core) dispatch(f flight, request wire.Request) {
 	l.primary().fade(c.now)
 	request.Group, request.Seen = r.group, ids.Later(r.seen, l.seen)
 	// A primary that has since gone silent, or been heard only through a standby, may be hidden, and need relays.
-	request.Paced = l.gap() > 0 && l.primary().serving(c.now) && l.primary().answered >= r.relayed
+	request.Throttled = l.gap() > 0 && l.primary().serving(c.now) && l.primary().answered >= r.relayed
 	primary, standbys := r.members[0], r.members[1:]
 	if !f.retry {
 		l.standby = r.standby
@@ -85,7 +85,7 @@ func (c *Core) dispatch(f flight, request wire.Request) {
 	f.direct = false
 	if late || quiet || unlucky {
 		hedge := request
-		hedge.Quiet, hedge.Paced = quiet || unlucky, request.Paced && !unlucky
+		hedge.Quiet, hedge.Throttled = quiet || unlucky, request.Throttled && !unlucky
 		c.sendInTurn(f, standbys, l.standby+l.attempts, hedge)
 	}
 	if f.retry && !l.since.Within(lostAfter, c.now) && !primary.serving(c.now) { // If it serves, others know no better way.
@@ -94,19 +94,19 @@ func (c *Core) dispatch(f flight, request wire.Request) {
 }
 
 // unlucky reports whether a tenant has long waited on a primary that serves others, as one that loses most messages does.
-func (l *lane) unlucky(now clock.Instant) bool {
+func (l *tenantQueue) unlucky(now clock.Instant) bool {
 	p := l.primary()
 	return l.attempts >= freeRetries && p.serving(now) && !max(l.since, p.resumed).Within(lostAfter, now)
 }
 
 // checkTheWay asks others whether a route that is of no use still holds.
 func (c *Core) checkTheWay(f flight, request wire.Request) {
-	l, r, g := f.lane, f.lane.route, &c.guides
+	l, r, g := f.queue, f.queue.route, &c.guides
 	if g.server != nil && !slices.Contains(r.members, g.server) {
 		c.send(f, g.server, request)
 	}
 	// The store's word on one tenant does for its group, unless it shows a change, which may have moved any of the others.
-	if l.seen.Before(r.seen) && r.heard > l.since || g.askedStore.Due(storeInterval, c.now) {
+	if l.seen.Before(r.seen) && r.heard > l.since || g.askedStore.TryReset(storeInterval, c.now) {
 		g.turn++
 		c.sendInTurn(f, g.store, g.turn, request)
 	}
@@ -139,12 +139,12 @@ func (c *Core) sendInTurn(f flight, peers []*peer, turn int, request wire.Reques
 func (c *Core) send(f flight, to *peer, request wire.Request) {
 	if to.muteSince == 0 {
 		to.muteSince = c.now
-	} else if to.silent(c.now) && !to.probed.Due(probeInterval, c.now) {
+	} else if to.silent(c.now) && !to.probed.TryReset(probeInterval, c.now) {
 		return
 	}
 	request.Leased = !c.config.Confirmed && to.anchor.usable(c.now)
 	c.launch(f, to, request)
-	if request.Leased && to.anchor.ageing(c.now) && to.refreshed.Due(time.Second, c.now) {
+	if request.Leased && to.anchor.ageing(c.now) && to.refreshed.TryReset(time.Second, c.now) {
 		delete(c.flights, to.refresh)
 		request.Count, request.Leased, request.Quiet, request.Patient = 1, false, false, true
 		to.refresh = c.launch(flight{}, to, request)
@@ -152,7 +152,7 @@ func (c *Core) send(f flight, to *peer, request wire.Request) {
 }
 
 // learn takes in a route unless ours is from a later view, and returns it if it has changed primary.
-func (c *Core) learn(l *lane, news wire.Route) (promoted *route) {
+func (c *Core) learn(l *tenantQueue, news wire.Route) (promoted *route) {
 	if len(news.Members) == 0 {
 		return nil
 	}
@@ -176,28 +176,28 @@ func (c *Core) learn(l *lane, news wire.Route) (promoted *route) {
 	return promoted
 }
 
-func (l *lane) primary() *peer {
+func (l *tenantQueue) primary() *peer {
 	if l.route == nil {
 		return nil
 	}
 	return l.route.members[0]
 }
 
-func (l *lane) timing() timing {
+func (l *tenantQueue) timing() timing {
 	if l.route == nil {
 		return timing{}
 	}
 	return l.primary().timing
 }
 
-func (l *lane) gap() time.Duration {
+func (l *tenantQueue) gap() time.Duration {
 	if l.route == nil {
 		return 0
 	}
 	return l.primary().pace.gap
 }
 
-func (l *lane) served(now clock.Instant) bool {
+func (l *tenantQueue) served(now clock.Instant) bool {
 	return l.route != nil && (l.primary().serving(now) || l.route.relayed.Within(lostAfter, now))
 }
 

@@ -44,7 +44,7 @@ func (ps *Paths) Posted(now clock.Instant, to ids.Address) (copied bool, notice 
 	if p.awaited == 0 {
 		p.awaited = now
 	}
-	if !p.awaited.Within(silenceLimit, now) && p.told.Due(silenceLimit, now) {
+	if !p.awaited.Within(silenceLimit, now) && p.told.TryReset(silenceLimit, now) {
 		notice = &msg.Message{Unheard: &msg.Unheard{}}
 	}
 	return p.missed.Within(copyTime, now), notice
@@ -61,7 +61,7 @@ func (ps *Paths) Heard(now clock.Instant, from ids.Address) {
 func (ps *Paths) Told(now clock.Instant, from ids.Address, notice *msg.Unheard) *msg.Message {
 	p := ps.path(now, from)
 	p.missed = now
-	if notice.Either || p.heard.Within(silenceLimit, now) || !p.told.Due(silenceLimit, now) {
+	if notice.Either || p.heard.Within(silenceLimit, now) || !p.told.TryReset(silenceLimit, now) {
 		return nil
 	}
 	return &msg.Message{Unheard: &msg.Unheard{Either: true}}
@@ -84,7 +84,7 @@ func (ps *Paths) path(now clock.Instant, peer ids.Address) *path {
 	if ps.peers == nil {
 		ps.peers = map[ids.Address]*path{}
 	}
-	if ps.swept.Due(forgetTime, now) {
+	if ps.swept.TryReset(forgetTime, now) {
 		maps.DeleteFunc(ps.peers, func(_ ids.Address, p *path) bool {
 			return !max(p.heard, p.awaited, p.told, p.missed).Within(forgetTime, now)
 		})

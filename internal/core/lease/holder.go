@@ -10,8 +10,8 @@ import (
 // Round numbers one incarnation's renewals, from 1.
 type Round uint64
 
-// Nonce is drawn at random for each round, and a promise must repeat it. A server that is restored from a
-// snapshot counts the same rounds a second time, and must not take the promises that were made the first time.
+// Nonce is drawn at random for each round, and a grant must repeat it. A server that is restored from a
+// snapshot counts the same rounds a second time, and must not take the grants that were made the first time.
 type Nonce uint64
 
 // Holder is one incarnation's side of its lease.
@@ -20,15 +20,15 @@ type Holder struct {
 	majority int
 
 	end       clock.Instant // Counted from sending a round, so a slow reply cannot stretch it.
-	confirmed Round         // The latest round that a majority promised.
+	confirmed Round         // The latest round that a majority granted.
 	next      Round
 	open      []round // The rounds just before next that could still extend the lease.
 }
 
 type round struct {
-	sent     clock.Instant
-	nonce    Nonce
-	promised uint // One bit a member, so that a repeated promise counts once.
+	sent    clock.Instant
+	nonce   Nonce
+	granted uint // One bit a member, so that a repeated grant counts once.
 }
 
 // NewHolder returns a holder with no lease yet, for a store of so many members.
@@ -46,15 +46,15 @@ func (h *Holder) Begin(now clock.Instant, nonce Nonce) Round {
 	return h.next - 1
 }
 
-// Promised counts one member's promise, and reports whether it completed its round.
-func (h *Holder) Promised(member int, r Round, nonce Nonce) bool {
+// Granted counts one member's grant, and reports whether it completed its round.
+func (h *Holder) Granted(member int, r Round, nonce Nonce) bool {
 	oldest := h.next - Round(len(h.open))
 	if r < oldest || r >= h.next || h.open[r-oldest].nonce != nonce {
 		return false
 	}
 	round := &h.open[r-oldest]
-	round.promised |= 1 << member
-	if bits.OnesCount(round.promised) < h.majority {
+	round.granted |= 1 << member
+	if bits.OnesCount(round.granted) < h.majority {
 		return false
 	}
 	h.end, h.confirmed = round.sent.Add(h.length), r
@@ -69,11 +69,11 @@ func (h *Holder) Holds(now clock.Instant) bool { return now < h.end }
 // Next is the first round that will begin after this call.
 func (h *Holder) Next() Round { return h.next }
 
-// Confirmed reports whether a majority has promised r or a later round. If so, the
+// Confirmed reports whether a majority has granted r or a later round. If so, the
 // incarnation had no successor when r began, whatever this machine's clock did.
 func (h *Holder) Confirmed(r Round) bool { return h.confirmed >= r }
 
-// Completed is the latest round that a majority has promised, or zero.
+// Completed is the latest round that a majority has granted, or zero.
 func (h *Holder) Completed() Round { return h.confirmed }
 
 // Length is the lease's length.

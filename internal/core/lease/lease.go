@@ -1,8 +1,8 @@
-// Package lease is a server's right to issue timestamps: promises, from a
+// Package lease is a server's right to issue timestamps: grants, from a
 // majority of the store's members, not to release its incarnation yet.
 //
 // The holder counts from before it asked, and each grantor from after it was
-// asked, for longer. So a lease always ends before the promises behind it do.
+// asked, for longer. So a lease always ends before the grants behind it do.
 // Nothing here is saved or replicated: a lease needs neither a disk nor a leader.
 package lease
 
@@ -11,7 +11,7 @@ import "time"
 const (
 	// Default is the length of a lease unless the store is told otherwise.
 	Default = 250 * time.Millisecond
-	// Min and Max bound the setting. A longer lease would break the promise of service within 10 s.
+	// Min and Max bound the setting. A longer lease would break the grant of service within 10 s.
 	Min = 100 * time.Millisecond
 	Max = 3 * time.Second
 
@@ -20,14 +20,14 @@ const (
 	maxInterval = 100 * time.Millisecond
 )
 
-// Margin is how much longer a promise lasts than the lease it backs. Half covers
+// Margin is how much longer a grant lasts than the lease it backs. Half covers
 // clocks that run at different rates, and half is the clients' Tolerance.
 func Margin(length time.Duration) time.Duration { return length/10 + 20*time.Millisecond }
 
 // Tolerance is how far a server's clock may fall behind a client's before the client stops trusting its lease.
 func Tolerance(length time.Duration) time.Duration { return Margin(length) / 2 }
 
-// Outlast is how long a promise lasts.
+// Outlast is how long a grant lasts.
 func Outlast(length time.Duration) time.Duration { return length + Margin(length) }
 
 // Interval is the time between renewals.

@@ -15,19 +15,19 @@ const (
 
 func at(d time.Duration) clock.Instant { return clock.Instant(time.Hour + d) }
 
-func promise(h *Holder, r Round, members ...int) {
+func grant(h *Holder, r Round, members ...int) {
 	for _, member := range members {
-		h.Promised(member, r, nonce)
+		h.Granted(member, r, nonce)
 	}
 }
 
 func TestStalledPrimaryWakesWithoutItsLease(t *testing.T) {
 	h := NewHolder(length, 3)
-	promise(h, h.Begin(at(0), nonce), 0, 2) // However late they come, the lease is counted from the sending.
+	grant(h, h.Begin(at(0), nonce), 0, 2) // However late they come, the lease is counted from the sending.
 	if !h.Holds(at(length-1)) || h.Holds(at(length)) {
 		t.Fatal("the lease does not end one length after its round was sent")
 	}
-	promise(h, h.Begin(at(4*time.Second), nonce), 0, 1)
+	grant(h, h.Begin(at(4*time.Second), nonce), 0, 1)
 	if !h.Holds(at(4 * time.Second)) {
 		t.Fatal("a lease that lapsed and was not revoked did not resume")
 	}
@@ -36,23 +36,23 @@ func TestStalledPrimaryWakesWithoutItsLease(t *testing.T) {
 func TestOnlyAMajorityInOneRoundIsALease(t *testing.T) {
 	h := NewHolder(length, 5)
 	first, second := h.Begin(at(0), nonce), h.Begin(at(1), nonce)
-	promise(h, first, 0, 1, 1, 0)
-	promise(h, second, 2, 3)
-	promise(h, 0, 0, 1, 2)
-	promise(h, h.Next(), 0, 1, 2)
+	grant(h, first, 0, 1, 1, 0)
+	grant(h, second, 2, 3)
+	grant(h, 0, 0, 1, 2)
+	grant(h, h.Next(), 0, 1, 2)
 	if h.Holds(at(2)) || h.Confirmed(first) {
 		t.Fatal("repeats, separate rounds or rounds never sent added up to a lease")
 	}
-	if !h.Promised(4, first, nonce) || !h.Holds(at(2)) {
+	if !h.Granted(4, first, nonce) || !h.Holds(at(2)) {
 		t.Fatal("three of five gave no lease")
 	}
 }
 
-func TestLatePromisesCannotShortenTheLease(t *testing.T) {
+func TestLateGrantsCannotShortenTheLease(t *testing.T) {
 	h := NewHolder(length, 3)
 	first, second := h.Begin(at(0), nonce), h.Begin(at(time.Second), nonce)
-	promise(h, second, 0, 1)
-	promise(h, first, 0, 1)
+	grant(h, second, 0, 1)
+	grant(h, first, 0, 1)
 	if !h.Holds(at(length)) || !h.Confirmed(second) {
 		t.Fatal("an earlier round undid a later one")
 	}
@@ -62,12 +62,12 @@ func TestConfirmationNeedsARoundBegunAfterTheRequest(t *testing.T) {
 	h := NewHolder(length, 3)
 	inFlight := h.Begin(at(0), nonce)
 	needed := h.Next()
-	promise(h, inFlight, 0, 1, 2)
+	grant(h, inFlight, 0, 1, 2)
 	if h.Confirmed(needed) {
-		t.Fatal("confirmed by promises that may be older than a successor")
+		t.Fatal("confirmed by grants that may be older than a successor")
 	}
 	h.Begin(at(0), nonce) // Lost, and the clock is frozen.
-	promise(h, h.Begin(at(0), nonce), 1, 2)
+	grant(h, h.Begin(at(0), nonce), 1, 2)
 	if !h.Confirmed(needed) {
 		t.Fatal("a later round did not confirm")
 	}
@@ -83,39 +83,39 @@ func TestUnansweredRoundsDoNotPileUp(t *testing.T) {
 	}
 }
 
-func TestMemberReleasesOnlyAfterItsLatestPromise(t *testing.T) {
+func TestMemberReleasesOnlyAfterItsLatestGrant(t *testing.T) {
 	g := NewGrantor(at(0))
 	s := &catalog.Server{Incarnation: 1, Lease: Max, State: catalog.Live}
-	g.Promise(at(time.Minute), s)
-	g.Promise(at(time.Second), s)
+	g.Grant(at(time.Minute), s)
+	g.Grant(at(time.Second), s)
 	if g.Release(s) != clock.Never {
 		t.Fatal("would release a live incarnation")
 	}
 	s.State = catalog.Revoking
-	if g.Promise(at(2*time.Minute), s) || g.Promise(at(2*time.Minute), nil) {
-		t.Fatal("promised an incarnation that is not live")
+	if g.Grant(at(2*time.Minute), s) || g.Grant(at(2*time.Minute), nil) {
+		t.Fatal("granted an incarnation that is not live")
 	}
 	end := at(time.Minute + Outlast(Max))
 	g.Sweep(end - 1)
 	if got := g.Release(s); got != end {
 		t.Fatalf("Release = %d; want %d", got, end)
 	}
-	if g.Sweep(end + 1); len(g.promised) != 0 {
-		t.Fatal("kept a promise that had run out")
+	if g.Sweep(end + 1); len(g.granted) != 0 {
+		t.Fatal("kept a grant that had run out")
 	}
 }
 
-func TestRestartedMemberAssumesThatItHadJustPromised(t *testing.T) {
+func TestRestartedMemberAssumesThatItHadJustGranted(t *testing.T) {
 	s := &catalog.Server{Incarnation: 1, Lease: length, State: catalog.Revoking}
 	if got, want := NewGrantor(at(0)).Release(s), at(Outlast(length)); got != want {
 		t.Fatalf("Release = %d; want %d", got, want)
 	}
 }
 
-func TestPromiseOutlastsLeaseAndToleranceWithClocksFivePercentApart(t *testing.T) {
+func TestGrantOutlastsLeaseAndToleranceWithClocksFivePercentApart(t *testing.T) {
 	for _, length := range []time.Duration{Min, 300 * time.Millisecond, Default, Max} {
 		if trusted := length*105/100 + Tolerance(length); trusted > Outlast(length) {
-			t.Errorf("a lease of %v is trusted for %v, and promised for %v", length, trusted, Outlast(length))
+			t.Errorf("a lease of %v is trusted for %v, and granted for %v", length, trusted, Outlast(length))
 		}
 	}
 }

@@ -20,22 +20,22 @@ type Message struct {
 	Cluster ids.ClusterID `cbor:"1,keyasint"` // Zero until the sender knows it.
 
 	// Between store members.
-	Raft    *Raft            `cbor:"2,keyasint,omitempty"`
-	Hello   *Hello           `cbor:"3,keyasint,omitempty"`
-	Probe   *Mark            `cbor:"16,keyasint,omitempty"` // A Hello's mark again, to show that the connection works.
-	Join    *Join            `cbor:"4,keyasint,omitempty"`
-	Admit   []byte           `cbor:"5,keyasint,omitempty"` // All of the sender's log, as a disk would hold it.
-	Forward *catalog.Command `cbor:"6,keyasint,omitempty"` // For the leader to propose.
-	Detour  *Detour          `cbor:"15,keyasint,omitempty"`
+	Raft      *Raft            `cbor:"2,keyasint,omitempty"`
+	Heartbeat *Heartbeat       `cbor:"3,keyasint,omitempty"`
+	Probe     *Mark            `cbor:"16,keyasint,omitempty"` // A Heartbeat's mark again, to show that the connection works.
+	Join      *Join            `cbor:"4,keyasint,omitempty"`
+	Admit     []byte           `cbor:"5,keyasint,omitempty"` // All of the sender's log, as a disk would hold it.
+	Forward   *catalog.Command `cbor:"6,keyasint,omitempty"` // For the leader to propose.
+	Detour    *Detour          `cbor:"15,keyasint,omitempty"`
 
 	// From a server to a store member.
 	Renew       *Renew            `cbor:"7,keyasint,omitempty"`
-	Petition    *catalog.Petition `cbor:"8,keyasint,omitempty"`
+	Proposal    *catalog.Proposal `cbor:"8,keyasint,omitempty"`
 	ClockAnswer *ClockAnswer      `cbor:"18,keyasint,omitempty"`
 
 	// From a store member to a server.
 	ClockQuery *Mark           `cbor:"17,keyasint,omitempty"` // Asks for its wall clock.
-	Promise    *Promise        `cbor:"9,keyasint,omitempty"`
+	Grant      *Grant          `cbor:"9,keyasint,omitempty"`
 	Deltas     []catalog.Delta `cbor:"10,keyasint,omitempty"`
 	Raised     *Raised         `cbor:"11,keyasint,omitempty"`
 
@@ -72,7 +72,7 @@ func (m *Message) Urgent() bool {
 	if m.Detour != nil && m.Detour.Message != nil {
 		return m.Detour.Message.Urgent()
 	}
-	return m.Hello != nil || m.Renew != nil || m.Promise != nil || m.Relay != nil || m.Relayed != nil || m.ClockQuery != nil || m.ClockAnswer != nil
+	return m.Heartbeat != nil || m.Renew != nil || m.Grant != nil || m.Relay != nil || m.Relayed != nil || m.ClockQuery != nil || m.ClockAnswer != nil
 }
 
 // Unheard says that none of the receiver's datagrams has arrived lately.
@@ -95,8 +95,8 @@ type Raft struct {
 	Data []byte
 }
 
-// Hello is what each store member keeps telling the others, outside Raft.
-type Hello struct {
+// Heartbeat is what each store member keeps telling the others, outside Raft.
+type Heartbeat struct {
 	Mark  Mark          `cbor:"1,keyasint"`
 	Peers []ids.Address `cbor:"2,keyasint"`
 	// Hears repeats the marks that the sender has had from the others. Finding a recent one
@@ -114,17 +114,17 @@ type Hello struct {
 
 	// Suspects are the live incarnations that it would revoke.
 	Suspects []ids.Incarnation `cbor:"10,keyasint,omitempty"`
-	// Released are those that it knows to be Revoking, and whose promises have run out or been given back.
+	// Released are those that it knows to be Revoking, and whose grants have run out or been given back.
 	Released []ids.Incarnation `cbor:"11,keyasint,omitempty"`
-	// Unpromised is how long it is sure to have promised no lease to anyone.
-	Unpromised time.Duration `cbor:"12,keyasint,omitempty"`
-	// Direct lists the members whose Hellos and probes reach it with no detour.
+	// SinceLastGrant is how long it is sure to have granted no lease to anyone.
+	SinceLastGrant time.Duration `cbor:"12,keyasint,omitempty"`
+	// Direct lists the members whose Heartbeats and probes reach it with no detour.
 	Direct []ids.Address `cbor:"13,keyasint,omitempty"`
 	// Steady lists those that have done so for a while without a break.
 	Steady []ids.Address `cbor:"14,keyasint,omitempty"`
-	// Sound says that its disk keeps up, and that it has steady links to a majority.
-	Sound  bool `cbor:"15,keyasint,omitempty"`
-	InRaft bool `cbor:"16,keyasint,omitempty"` // It has been admitted, or has gone in with a restart.
+	// Healthy says that its disk keeps up, and that it has steady links to a majority.
+	Healthy bool `cbor:"15,keyasint,omitempty"`
+	InRaft  bool `cbor:"16,keyasint,omitempty"` // It has been admitted, or has gone in with a restart.
 }
 
 // Mark says which start of a member sent a message, and when by its own clock.
@@ -145,7 +145,7 @@ type Renew struct {
 	Incarnation ids.Incarnation `cbor:"1,keyasint"`
 	Round       lease.Round     `cbor:"2,keyasint"` // Zero until the sender has seen itself registered.
 	Nonce       lease.Nonce     `cbor:"9,keyasint"`
-	// Completed is the latest round that a majority has promised. It goes back only if the sender's memory does.
+	// Completed is the latest round that a majority has granted. It goes back only if the sender's memory does.
 	Completed lease.Round `cbor:"10,keyasint"`
 
 	// View is how far the sender has followed the catalog. It confirms every seal up to there.
@@ -153,28 +153,28 @@ type Renew struct {
 	// Committed is the latest entry that it has heard of. No leader may lack it.
 	Committed ids.Position `cbor:"4,keyasint"`
 
-	Well   bool `cbor:"5,keyasint,omitempty"` // Nothing that it knows of keeps it from serving.
+	Ready  bool `cbor:"5,keyasint,omitempty"` // Nothing that it knows of keeps it from serving.
 	Follow bool `cbor:"6,keyasint,omitempty"` // It wants its deltas from this member.
-	// Adrift says that it hears no majority. A promise would be of no use to it, and would put off a successor.
-	Adrift bool `cbor:"7,keyasint,omitempty"`
-	// Stopped says that this incarnation will never issue again, which releases the member from its promises.
+	// Isolated says that it hears no majority. A grant would be of no use to it, and would put off a successor.
+	Isolated bool `cbor:"7,keyasint,omitempty"`
+	// Stopped says that this incarnation will never issue again, which releases the member from its grants.
 	Stopped bool `cbor:"8,keyasint,omitempty"`
 }
 
-// Promise answers a Renew.
-type Promise struct {
+// Grant answers a Renew.
+type Grant struct {
 	Incarnation ids.Incarnation `cbor:"1,keyasint"`
-	Round       lease.Round     `cbor:"2,keyasint"` // Zero if the member promises nothing.
+	Round       lease.Round     `cbor:"2,keyasint"` // Zero if the member grants nothing.
 	Nonce       lease.Nonce     `cbor:"8,keyasint"` // The round's.
 
 	// Completed is set, with Incarnation alone, if an earlier Renew named a later completed round. It is that round.
 	Completed lease.Round `cbor:"9,keyasint,omitempty"`
 
 	Changed ids.Position    `cbor:"3,keyasint"`           // How far the member's view goes.
-	Led     bool            `cbor:"4,keyasint,omitempty"` // As in Hello.
+	Led     bool            `cbor:"4,keyasint,omitempty"` // As in Heartbeat.
 	Time    stamp.Timestamp `cbor:"5,keyasint,omitempty"` // By a majority of the store's clocks.
 
-	// Revoking says that the incarnation will get no more promises.
+	// Revoking says that the incarnation will get no more grants.
 	Revoking bool `cbor:"7,keyasint,omitempty"`
 	// Transit is how long the changes that the server lacks may take to reach it, for their size alone.
 	Transit time.Duration `cbor:"6,keyasint,omitempty"`
@@ -200,14 +200,14 @@ type Load struct {
 	Server  ids.Address `cbor:"1,keyasint"`
 	Groups  []GroupLoad `cbor:"2,keyasint"`
 	Traffic Traffic     `cbor:"3,keyasint,omitzero"`
-	// Strained means that many of its clients find a queue on the way to it.
-	Strained bool `cbor:"4,keyasint,omitempty"`
+	// Congested means that many of its clients find a queue on the way to it.
+	Congested bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Traffic is what befell the requests that were not served at once.
 type Traffic struct {
-	Refused     uint64        `cbor:"1,keyasint,omitempty"`
-	LongestHold time.Duration `cbor:"2,keyasint,omitempty"`
+	Refused       uint64        `cbor:"1,keyasint,omitempty"`
+	LongestParked time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
 // GroupLoad is one group's part of a Load. Rates are requests a second.

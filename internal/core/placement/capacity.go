@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// So many reports of strain on end show that a server is at its limit. They also outlast the last relief.
-	strainedReports = 3
+	// So many reports of congestion on end show that a server is at its limit. They also outlast the last relief.
+	congestedReports = 3
 	// relieved is the share of that rate that it is then trusted with.
 	relieved = 0.75
 	// Each other report adds a little, so that within a minute or two it is tried with as much again.
@@ -20,15 +20,15 @@ const (
 
 // capacity is what a server has shown that it can carry. Machines differ, so equal rates need not be equal loads.
 type capacity struct {
-	rate     float64 // Zero until it has been strained.
-	strained int     // Reports on end.
+	rate      float64 // Zero until it has been congested.
+	congested int     // Reports on end.
 }
 
 func (p *Planner) learnCapacity(c *catalog.Catalog, report *msg.Load) {
 	known := p.capacities[report.Server]
-	if !report.Strained {
+	if !report.Congested {
 		known = capacity{rate: min(known.rate*recovered, math.MaxUint32)}
-	} else if known.strained++; known.strained%strainedReports == 0 && !p.widelyStrained(c) {
+	} else if known.congested++; known.congested%congestedReports == 0 && !p.widelyCongested(c) {
 		known.rate = 0
 		for _, g := range report.Groups {
 			known.rate += relieved * float64(g.Rate)
@@ -37,15 +37,15 @@ func (p *Planner) learnCapacity(c *catalog.Catalog, report *msg.Load) {
 	p.capacities[report.Server] = known
 }
 
-// widelyStrained reports whether over a third of the live servers are. Then nobody has room, and their rates show only who was unlucky.
-func (p *Planner) widelyStrained(c *catalog.Catalog) bool {
-	live, strained := 0, 0
+// widelyCongested reports whether over a third of the live servers are. Then nobody has room, and their rates show only who was unlucky.
+func (p *Planner) widelyCongested(c *catalog.Catalog) bool {
+	live, congested := 0, 0
 	for address, known := range p.capacities {
 		if c.Servers[address].Available() {
-			live, strained = live+1, strained+min(known.strained, 1)
+			live, congested = live+1, congested+min(known.congested, 1)
 		}
 	}
-	return 3*strained > live
+	return 3*congested > live
 }
 
 // ballast is the weight that a server is counted as having already, so that evening leaves it what it can carry.

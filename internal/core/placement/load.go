@@ -80,7 +80,7 @@ func (r *round) weigh() {
 		switch {
 		case s.fit && (s.measured || r.eager()):
 			r.weighed, r.givers, groups = append(r.weighed, s), append(r.givers, s), append(groups, s.leads...)
-		case s.measured && s.Available() && r.WellFor(s.Server) > 0:
+		case s.measured && s.Available() && r.ReadyFor(s.Server) > 0:
 			// A server that has lately failed is given nothing, but that is no reason to leave it too much.
 			r.givers, others = append(r.givers, s), append(others, s.leads...)
 		}

@@ -67,8 +67,8 @@ type Input struct {
 	Catalog *catalog.Catalog
 	Now     stamp.Timestamp
 	Mode    Mode
-	// WellFor says how long the leader has steadily heard that a server can serve. Zero if it has not.
-	WellFor func(*catalog.Server) time.Duration
+	// ReadyFor says how long the leader has steadily heard that a server can serve. Zero if it has not.
+	ReadyFor func(*catalog.Server) time.Duration
 }
 
 // Plan is one round's operations. No two name the same source.

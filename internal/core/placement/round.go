@@ -97,8 +97,8 @@ func (p *Planner) survey(in Input) *round {
 			}
 		}
 		primary := g.members[0]
-		if heir, ok := bound[g.id]; ok {
-			primary = at[heir]
+		if successor, ok := bound[g.id]; ok {
+			primary = at[successor]
 		}
 		if primary != nil && g.Primary != "" {
 			primary.leads, primary.measured = append(primary.leads, g), primary.measured && g.measured()
@@ -125,9 +125,9 @@ func (r *round) eager() bool { return r.Mode >= Eager }
 
 func (r *round) fit(s *catalog.Server) bool {
 	if r.eager() {
-		return s.Available() && r.WellFor(s) > 0
+		return s.Available() && r.ReadyFor(s) > 0
 	}
-	return s.Available() && r.WellFor(s) >= minWell && s.Steady(r.Now)
+	return s.Available() && r.ReadyFor(s) >= minWell && s.Steady(r.Now)
 }
 
 // movable reports whether a group may be changed for no better reason than balance.

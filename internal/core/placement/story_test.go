@@ -57,7 +57,7 @@ func (s *story) commit(cmd catalog.Command) {
 
 func (s *story) start(address ids.Address, zone string) {
 	s.drawn++
-	s.commit(catalog.Command{Petition: &catalog.Petition{Server: address, Incarnation: ids.Incarnation(s.drawn),
+	s.commit(catalog.Command{Proposal: &catalog.Proposal{Server: address, Incarnation: ids.Incarnation(s.drawn),
 		Register: &catalog.Register{Zone: zone, Seen: s.Changed, Lease: time.Second}}})
 }
 
@@ -73,12 +73,12 @@ func (s *story) do(ops ...catalog.Operation) {
 	s.commit(catalog.Command{Submit: &catalog.Submit{Request: 1, Operations: ops}})
 	for len(s.Transfers) > 0 {
 		source := s.Servers[s.Groups[s.Transfers[0].Source].Primary]
-		s.commit(catalog.Command{Petition: &catalog.Petition{Server: source.Address, Incarnation: source.Incarnation, Fenced: s.Changed.Revision}})
+		s.commit(catalog.Command{Proposal: &catalog.Proposal{Server: source.Address, Incarnation: source.Incarnation, Fenced: s.Changed.Revision}})
 	}
 }
 
 func (s *story) plan(mode Mode) Plan {
-	return s.planner.Plan(Input{Catalog: s.Catalog, Now: s.now, Mode: mode, WellFor: func(server *catalog.Server) time.Duration {
+	return s.planner.Plan(Input{Catalog: s.Catalog, Now: s.now, Mode: mode, ReadyFor: func(server *catalog.Server) time.Duration {
 		if s.unheard[server.Address] {
 			return 0
 		}

@@ -103,7 +103,7 @@ func (s *Server) consider(p *pending) next {
 	case g.Primary == "" || g.Primary == s.config.Self:
 		return p.wait(wire.NoPrimary, awaitChange)
 	case p.Quiet && p.Group == g.ID && p.Seen.Revision >= g.Promoted:
-		if p.Paced {
+		if p.Throttled {
 			return p.wait(wire.NoPrimary, awaitChange) // It is busy, not hidden, and a relay would make it busier.
 		}
 		return p.wait(wire.NoPrimary, askPrimary)
@@ -129,15 +129,15 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) next {
 		return p.wait(wire.NoLease, awaitRound)
 	}
 	first, ok := primary.Issue(s.realTime(), p.Count)
-	if primary.Low() && primary.urged.Due(petitionInterval, s.now) {
+	if primary.Low() && primary.urged.TryReset(proposalInterval, s.now) {
 		s.raise(g.ID)
 	}
 	if !ok {
 		return p.wait(wire.CeilingReached, awaitChange)
 	}
 	primary.meter.count(p.Tenant)
-	if s.strain.count(p.Paced); p.Paced {
-		s.traffic.paced++
+	if s.congestion.count(p.Throttled); p.Throttled {
+		s.traffic.throttled++
 	}
 	reply := wire.Reply{
 		Verdict: wire.Issued, First: first + offset,
@@ -158,11 +158,11 @@ func (p *pending) wait(reason wire.Reason, next next) next {
 }
 
 func (s *Server) answer(p *pending, reply wire.Reply) next {
-	reply.ID, reply.Cluster, reply.Held = p.ID, s.view.Cluster, s.now.Sub(p.arrived)
+	reply.ID, reply.Cluster, reply.Parked = p.ID, s.view.Cluster, s.now.Sub(p.arrived)
 	s.Outbox.Answer(p.asker, reply)
 	p.answered = true
 	if p.reason != 0 {
-		s.traffic.ended(p, reply.Verdict, reply.Held)
+		s.traffic.ended(p, reply.Verdict, reply.Parked)
 	}
 	if p.relay != nil {
 		s.relays.end(p.relay)
@@ -185,7 +185,7 @@ func (s *Server) hold(p *pending, next next) {
 // unblock reconsiders the blocked requests: now, or else at the next tick.
 func (s *Server) unblock() {
 	h := &s.held
-	if h.stale = len(h.blocked) > longBacklog && !h.swept.Due(sweepInterval, s.now); !h.stale {
+	if h.stale = len(h.blocked) > longBacklog && !h.swept.TryReset(sweepInterval, s.now); !h.stale {
 		s.reconsider(&h.blocked)
 	}
 }

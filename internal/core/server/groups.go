@@ -116,7 +116,7 @@ func (s *Server) raiseAll() {
 	case s.life.holder == nil:
 	case len(s.life.primaries) == 0:
 		s.life.owedSince = 0
-	case s.life.raised.Due(raiseInterval, s.now):
+	case s.life.raised.TryReset(raiseInterval, s.now):
 		s.raise(slices.Sorted(maps.Keys(s.life.primaries))...)
 	}
 }
@@ -128,7 +128,7 @@ func (s *Server) raise(groups ...ids.GroupID) {
 		wanted[i] = catalog.Raise{Group: id, Epoch: p.epoch, Ceiling: p.Want()}
 	}
 	s.life.owedSince = cmp.Or(s.life.owedSince, s.now)
-	s.petition(catalog.Petition{Raise: wanted})
+	s.proposal(catalog.Proposal{Raise: wanted})
 }
 
 func (s *Server) raised(raised *msg.Raised) {

@@ -5,7 +5,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-// maxRelays is how many may be out to one process. Relays share a socket with its lease's promises,
+// maxRelays is how many may be out to one process. Relays share a socket with its lease's grants,
 // and are not shed, so an overloaded primary's clients must not be able to flood it through us.
 const maxRelays = 128
 

@@ -13,10 +13,10 @@ import (
 const (
 	reportInterval = time.Second
 
-	// A server is strained while over one request in so many is paced.
-	strainedShare = 10
-	// leastStrain is more requests than a few badly connected clients make, and fewer than trouble any server.
-	leastStrain = 1000
+	// A server is congested while over one request in so many is throttled.
+	congestedShare = 10
+	// leastCongestion is more requests than a few badly connected clients make, and fewer than trouble any server.
+	leastCongestion = 1000
 )
 
 // meter measures one group's load for the balancer, in a few words whatever the number of tenants.
@@ -58,34 +58,34 @@ func (m *meter) read(group ids.GroupID, now clock.Instant) msg.GroupLoad {
 	return load
 }
 
-// strain counts the requests served since the last report.
-type strain struct {
-	served, paced int
-	reported      bool // The last report told of strain.
+// congestion counts the requests served since the last report.
+type congestion struct {
+	served, throttled int
+	reported          bool // The last report told of congestion.
 }
 
-func (s *strain) count(paced bool) {
-	if s.served++; paced {
-		s.paced++
+func (s *congestion) count(throttled bool) {
+	if s.served++; throttled {
+		s.throttled++
 	}
 }
 
-func (s *strain) high() bool { return s.paced*strainedShare > max(s.served, leastStrain) }
+func (s *congestion) high() bool { return s.throttled*congestedShare > max(s.served, leastCongestion) }
 
-func (s *strain) lately() bool { return s.reported || s.high() }
+func (s *congestion) lately() bool { return s.reported || s.high() }
 
-// read reports whether over one in strainedShare were paced, and starts afresh.
-func (s *strain) read() bool {
-	*s = strain{reported: s.high()}
+// read reports whether over one in congestedShare were throttled, and starts afresh.
+func (s *congestion) read() bool {
+	*s = congestion{reported: s.high()}
 	return s.reported
 }
 
 // reportLoad tells the store how busy our groups are: the leader balances by it, and every member shows it.
 func (s *Server) reportLoad() {
-	if s.life.holder == nil || !s.life.reported.Due(reportInterval, s.now) {
+	if s.life.holder == nil || !s.life.reported.TryReset(reportInterval, s.now) {
 		return
 	}
-	report := &msg.Load{Server: s.config.Self, Traffic: s.traffic.recent, Strained: s.strain.read()}
+	report := &msg.Load{Server: s.config.Self, Traffic: s.traffic.recent, Congested: s.congestion.read()}
 	s.traffic.recent = msg.Traffic{}
 	for _, id := range slices.Sorted(maps.Keys(s.life.primaries)) {
 		// A group that has only just come would give a wild rate.

@@ -30,14 +30,14 @@ func isRelay(m *msg.Message) bool { return m.Relay != nil }
 func (s *story) live(d time.Duration, answering ...ids.Address) {
 	for end := s.at.Add(d); s.at < end; {
 		s.pass(s.interval())
-		s.promise(answering...)
+		s.grant(answering...)
 	}
 }
 
 func TestServerThatReachesOnlyAMinorityComplainsBeforeItsLeaseLapses(t *testing.T) {
 	s := begin(t)
 	s.live(leaseLength/2, "a")
-	if s.sent(func(m *msg.Message) bool { return m.Renew != nil }).Renew.Well {
+	if s.sent(func(m *msg.Message) bool { return m.Renew != nil }).Renew.Ready {
 		t.Error("it calls itself well, with no round confirmed for half a lease")
 	}
 	s.ask(wire.Request{Tenant: 1, Leased: true})
@@ -46,7 +46,7 @@ func TestServerThatReachesOnlyAMinorityComplainsBeforeItsLeaseLapses(t *testing.
 
 func TestRevokedServerTakesNoGroupsBackUntilItCouldHoldALease(t *testing.T) {
 	s := begin(t)
-	registration := func(m *msg.Message) bool { return m.Petition != nil && m.Petition.Register != nil }
+	registration := func(m *msg.Message) bool { return m.Proposal != nil && m.Proposal.Register != nil }
 	s.live(leaseLength, "a")
 	s.revoke("me")
 	if s.live(time.Second, "a"); s.sent(registration) != nil {
@@ -76,7 +76,7 @@ func TestStandbyClaimsAGroupWhoseRelaysAreOfNoUse(t *testing.T) {
 				s.Step(s.at, "other", &msg.Message{Relayed: &wire.Reply{ID: relay.ID, Verdict: wire.Issued, First: 1}})
 			}
 			s.live(c.gap, members...)
-			claimed = s.sent(func(m *msg.Message) bool { return m.Petition != nil && m.Petition.Claim != nil }) != nil || claimed
+			claimed = s.sent(func(m *msg.Message) bool { return m.Proposal != nil && m.Proposal.Claim != nil }) != nil || claimed
 			s.life.owedSince = 0 // As if the store had answered our raises.
 		}
 		if claimed != c.want {
@@ -166,7 +166,7 @@ func TestStandbyDoesNotClaimFromAPrimaryThatDidNothingWrong(t *testing.T) {
 			s.Outbox.Reset()
 			meanwhile(s)
 			s.live(time.Second, members...)
-			if s.sent(func(m *msg.Message) bool { return m.Petition != nil && m.Petition.Claim != nil }) != nil {
+			if s.sent(func(m *msg.Message) bool { return m.Proposal != nil && m.Proposal.Claim != nil }) != nil {
 				t.Errorf("it claimed the group, though %s", name)
 			}
 		}
@@ -182,22 +182,22 @@ func TestPrimaryThatStalledOnceKeepsItsGroupByAnsweringTheNextRelay(t *testing.T
 	s.live(s.interval(), members...)
 	s.Step(s.at, "other", &msg.Message{Relayed: &wire.Reply{ID: s.sent(isRelay).Relay.ID, Verdict: wire.Issued, First: 1}})
 	s.live(time.Second, members...)
-	if s.sent(func(m *msg.Message) bool { return m.Petition != nil && m.Petition.Claim != nil }) != nil {
+	if s.sent(func(m *msg.Message) bool { return m.Proposal != nil && m.Proposal.Claim != nil }) != nil {
 		t.Error("the standby claimed the group of a primary that answers")
 	}
 }
 
-func TestStrainedStandbyIsSlowerToClaimButDoes(t *testing.T) {
+func TestCongestedStandbyIsSlowerToClaimButDoes(t *testing.T) {
 	const step = 100 * time.Millisecond
 	s := begin(t)
 	for waited := time.Duration(0); waited < busyClaimWait+time.Second; waited += step {
-		for range leastStrain {
-			s.strain.count(true)
+		for range leastCongestion {
+			s.congestion.count(true)
 		}
 		s.ask(wire.Request{Tenant: 2, Quiet: true, Group: 2, Seen: s.catalog.Changed})
 		s.live(step, members...)
 		s.life.owedSince = 0 // As if the store had answered our raises.
-		if s.sent(func(m *msg.Message) bool { return m.Petition != nil && m.Petition.Claim != nil }) != nil {
+		if s.sent(func(m *msg.Message) bool { return m.Proposal != nil && m.Proposal.Claim != nil }) != nil {
 			if waited < busyClaimWait {
 				t.Errorf("after only %v it claimed from a primary that may just be busy", waited)
 			}

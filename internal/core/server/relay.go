@@ -164,7 +164,7 @@ func (s *Server) noteRelay(g *catalog.Group) {
 // claimPatience is longer while our own clients queue. Then the primary is more likely busy than cut
 // off, and to take its groups would put it on probation just when its capacity is needed.
 func (s *Server) claimPatience() time.Duration {
-	if s.strain.lately() {
+	if s.congestion.lately() {
 		return busyClaimWait
 	}
 	return claimWait
@@ -185,7 +185,7 @@ func (s *Server) claim() {
 		}
 	}
 	if claims != nil {
-		s.petition(catalog.Petition{Claim: claims})
+		s.proposal(catalog.Proposal{Claim: claims})
 	}
 }
 

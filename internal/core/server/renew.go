@@ -24,7 +24,7 @@ const (
 )
 
 // storeLink is a server's dealings with the store. It renews with every member,
-// and takes its deltas from one, the source, which also carries its petitions.
+// and takes its deltas from one, the source, which also carries its proposals.
 type storeLink struct {
 	members []*member // Once there is a view, its Peers in order.
 	source  *member
@@ -32,7 +32,7 @@ type storeLink struct {
 
 	renewed     clock.Instant
 	hurry       bool          // A confirmed request waits for a round that has not begun.
-	adrift      bool          // The last round asked for no promises.
+	isolated    bool          // The last round asked for no grants.
 	behindSince clock.Instant // Since when a member has known of a change that we lack.
 	committed   ids.Position
 
@@ -47,7 +47,7 @@ type member struct {
 	address ids.Address
 	heard   clock.Instant
 	led     bool
-	transit time.Duration // See wire.Promise.
+	transit time.Duration // See wire.Grant.
 
 	clockQuery *msg.Mark // To be answered at the next tick, which brings a fresh reading of the wall clock.
 }
@@ -116,10 +116,10 @@ func (s *Server) renewIfHurried() {
 }
 
 func (s *Server) renew() {
-	s.store.renewed, s.store.hurry, s.store.adrift = s.now, false, !s.hearsMajority()
+	s.store.renewed, s.store.hurry, s.store.isolated = s.now, false, !s.hearsMajority()
 	renew := msg.Renew{
 		Incarnation: s.life.incarnation, View: s.view.Changed, Committed: s.store.committed,
-		Well: s.well(), Adrift: s.store.adrift, Stopped: s.life.stopped,
+		Ready: s.well(), Isolated: s.store.isolated, Stopped: s.life.stopped,
 	}
 	if h := s.life.holder; h != nil {
 		renew.Nonce, renew.Completed = lease.Nonce(s.config.Rand.Uint64()), h.Completed()
@@ -144,28 +144,28 @@ func (s *Server) well() bool {
 	return renewing && (s.life.owedSince == 0 || s.life.owedSince.Within(raiseTimeout, s.now))
 }
 
-func (s *Server) promised(from ids.Address, promise *msg.Promise) {
+func (s *Server) granted(from ids.Address, grant *msg.Grant) {
 	m := s.store.member(from)
 	if m == nil && s.view.Cluster == 0 && len(s.store.members) < maxSeeds {
 		m = &member{address: from} // We were given another of its names.
 		s.store.members = append(s.store.members, m)
 	}
-	if m == nil || promise.Incarnation != s.life.incarnation {
+	if m == nil || grant.Incarnation != s.life.incarnation {
 		return
 	}
-	if promise.Completed != 0 {
-		s.reincarnateIfRestored(promise.Completed)
+	if grant.Completed != 0 {
+		s.reincarnateIfRestored(grant.Completed)
 		return
 	}
-	m.heard, m.led, m.transit = s.now, promise.Led, promise.Transit
-	if promise.Revoking {
+	m.heard, m.led, m.transit = s.now, grant.Led, grant.Transit
+	if grant.Revoking {
 		s.stop() // There is no way back, and our successors are waiting.
 	}
-	if promise.Time != 0 {
-		s.store.time, s.store.timeAt = min(promise.Time, stamp.Max), s.now
+	if grant.Time != 0 {
+		s.store.time, s.store.timeAt = min(grant.Time, stamp.Max), s.now
 	}
-	s.store.committed = ids.Later(s.store.committed, promise.Changed)
-	if s.store.behindSince == 0 && s.view.Changed.Before(promise.Changed) {
+	s.store.committed = ids.Later(s.store.committed, grant.Changed)
+	if s.store.behindSince == 0 && s.view.Changed.Before(grant.Changed) {
 		s.store.behindSince = s.now
 	}
 	if s.store.source == nil {
@@ -174,14 +174,14 @@ func (s *Server) promised(from ids.Address, promise *msg.Promise) {
 	}
 	if h := s.life.holder; h != nil {
 		lapsed := !h.Holds(s.now)
-		if h.Promised(slices.Index(s.store.members, m), promise.Round, promise.Nonce) {
+		if h.Granted(slices.Index(s.store.members, m), grant.Round, grant.Nonce) {
 			s.reconsider(&s.held.unconfirmed)
 			if lapsed {
 				s.unblock()
 			}
 		}
 	}
-	if s.store.adrift && s.hearsMajority() {
+	if s.store.isolated && s.hearsMajority() {
 		s.renew()
 	}
 }
@@ -220,7 +220,7 @@ func (s *Server) checkSource() {
 		s.life.owedSince = 0 // Not our fault.
 	}
 	// Leaving a source in the middle of a large delta would only have every member send it.
-	// Its promises may be waiting behind that delta, so any member's word on the size will do.
+	// Its grants may be waiting behind that delta, so any member's word on the size will do.
 	var transit time.Duration
 	for _, m := range l.members {
 		transit = max(transit, m.transit)
@@ -258,10 +258,10 @@ func (s *Server) sourceAfter(at int) {
 	}
 }
 
-func (s *Server) petition(p catalog.Petition) {
+func (s *Server) proposal(p catalog.Proposal) {
 	if source := s.store.source; source != nil {
 		p.Server, p.Incarnation = s.config.Self, s.life.incarnation
-		s.send(source.address, &msg.Message{Petition: &p})
+		s.send(source.address, &msg.Message{Proposal: &p})
 	}
 }
 
@@ -270,7 +270,7 @@ func (s *Server) foreign(from ids.Address, message *msg.Message) {
 		return
 	}
 	s.store.foreign = s.now
-	if s.store.warned.Due(10*time.Second, s.now) {
+	if s.store.warned.TryReset(10*time.Second, s.now) {
 		s.config.Log.Error("the store belongs to another cluster; restart this server if it should join that one",
 			"member", from, "its_cluster", message.Cluster, "our_cluster", s.view.Cluster)
 	}

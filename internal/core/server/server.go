@@ -22,8 +22,8 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// petitionInterval spaces the repeats of a petition that has had no effect.
-const petitionInterval = 100 * time.Millisecond
+// proposalInterval spaces the repeats of a proposal that has had no effect.
+const proposalInterval = 100 * time.Millisecond
 
 // Config describes one server.
 type Config struct {
@@ -60,10 +60,10 @@ type Server struct {
 	life  life
 	leave departure
 
-	held    heldRequests // See ask.go.
-	relays  relays
-	traffic traffic
-	strain  strain
+	held       heldRequests // See ask.go.
+	relays     relays
+	traffic    traffic
+	congestion congestion
 }
 
 // life is all that belongs to one incarnation. None of it outlives a revocation.
@@ -75,10 +75,10 @@ type life struct {
 
 	saved ids.Position // Of the last raise that the store confirmed.
 
-	petitioned clock.Instant
-	raised     clock.Instant // When the last routine raise was sent.
-	reported   clock.Instant // When the load was last reported.
-	owedSince  clock.Instant // Since when a raise or a registration has gone unanswered by a store that could answer.
+	proposed  clock.Instant
+	raised    clock.Instant // When the last routine raise was sent.
+	reported  clock.Instant // When the load was last reported.
+	owedSince clock.Instant // Since when a raise or a registration has gone unanswered by a store that could answer.
 }
 
 // departure is how far a server has got with leaving.
@@ -113,8 +113,8 @@ func (s *Server) Step(now clock.Instant, from ids.Address, message *msg.Message)
 	switch {
 	case wire.Foreign(message.Cluster, s.view.Cluster):
 		s.foreign(from, message)
-	case message.Promise != nil:
-		s.promised(from, message.Promise)
+	case message.Grant != nil:
+		s.granted(from, message.Grant)
 	case message.Deltas != nil && s.store.member(from) != nil:
 		s.follow(message.Deltas)
 	case message.Raised != nil && s.store.member(from) != nil:
@@ -143,7 +143,7 @@ func (s *Server) Deadline() clock.Instant {
 func (s *Server) Tick(now clock.Instant, wall stamp.Timestamp) {
 	s.now = now
 	s.answerClockQueries(wall)
-	if !s.ticked.Due(s.interval(), s.now) {
+	if !s.ticked.TryReset(s.interval(), s.now) {
 		s.renewIfHurried()
 		return
 	}
@@ -170,9 +170,9 @@ func (s *Server) register() {
 	if s.life.holder != nil || s.leave != staying || s.view.Cluster == 0 || old != nil && old.State != catalog.Revoked {
 		return
 	}
-	if s.hearsMajority() && s.life.petitioned.Due(petitionInterval, s.now) {
+	if s.hearsMajority() && s.life.proposed.TryReset(proposalInterval, s.now) {
 		s.life.owedSince = cmp.Or(s.life.owedSince, s.now)
-		s.petition(catalog.Petition{Register: &catalog.Register{Zone: s.config.Zone, Seen: s.view.Changed}})
+		s.proposal(catalog.Proposal{Register: &catalog.Register{Zone: s.config.Zone, Seen: s.view.Changed}})
 	}
 }
 
@@ -193,11 +193,11 @@ func (s *Server) depart() {
 	case s.life.holder == nil:
 		s.leave = left
 	case s.leave == leaving && s.store.source != nil && s.store.source.led:
-		s.leave, s.life.petitioned = stopped, 0
+		s.leave, s.life.proposed = stopped, 0
 		s.stop()
 	}
-	if s.leave == stopped && s.life.petitioned.Due(petitionInterval, s.now) {
-		s.petition(catalog.Petition{Leave: true})
+	if s.leave == stopped && s.life.proposed.TryReset(proposalInterval, s.now) {
+		s.proposal(catalog.Proposal{Leave: true})
 	}
 }
 

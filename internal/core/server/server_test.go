@@ -37,10 +37,10 @@ func begin(t testing.TB) *story {
 	s.commit(catalog.Command{Restart: &catalog.Restart{Cluster: 1, Peers: members}})
 	for address, incarnation := range map[ids.Address]ids.Incarnation{"me": s.life.incarnation, "other": 2} {
 		register := &catalog.Register{Seen: s.catalog.Changed, Lease: leaseLength}
-		s.commit(catalog.Command{Petition: &catalog.Petition{Server: address, Incarnation: incarnation, Register: register}})
+		s.commit(catalog.Command{Proposal: &catalog.Proposal{Server: address, Incarnation: incarnation, Register: register}})
 	}
 	s.submit(catalog.Operation{Kind: catalog.Init, Initial: catalog.Initial{Groups: 2, Tenants: 4}})
-	s.promise(members...)
+	s.grant(members...)
 	s.Outbox.Reset()
 	return s
 }
@@ -71,12 +71,12 @@ func (s *story) noteRenewal() {
 	}
 }
 
-// promise answers the latest round.
-func (s *story) promise(from ...ids.Address) {
+// grant answers the latest round.
+func (s *story) grant(from ...ids.Address) {
 	s.noteRenewal()
-	promise := &msg.Promise{Incarnation: s.life.incarnation, Round: s.renewal.Round, Nonce: s.renewal.Nonce, Led: true}
+	grant := &msg.Grant{Incarnation: s.life.incarnation, Round: s.renewal.Round, Nonce: s.renewal.Nonce, Led: true}
 	for _, member := range from {
-		s.Step(s.at, member, &msg.Message{Promise: promise})
+		s.Step(s.at, member, &msg.Message{Grant: grant})
 	}
 }
 
@@ -119,9 +119,9 @@ func TestLapsedLeaseResumesIfNobodyRevokedIt(t *testing.T) {
 	s := begin(t)
 	s.pass(4 * time.Second)
 	s.ask(wire.Request{Tenant: 1, Leased: true})
-	s.promise("a", "a")
+	s.grant("a", "a")
 	s.expect(0)
-	s.promise("b")
+	s.grant("b")
 	s.expect(wire.Issued)
 }
 
@@ -129,10 +129,10 @@ func TestConfirmedRequestNeedsARoundThatBeganAfterIt(t *testing.T) {
 	s := begin(t)
 	s.pass(time.Second) // A round is now on its way, and the next may not begin yet.
 	s.ask(wire.Request{Tenant: 1})
-	s.promise(members...)
+	s.grant(members...)
 	s.expect(0)
 	s.pass(minRoundGap)
-	s.promise(members...)
+	s.grant(members...)
 	s.expect(wire.Issued)
 }
 
@@ -154,7 +154,7 @@ func TestSealStopsARequestThatWasAlreadyWaiting(t *testing.T) {
 	s.pass(time.Second)
 	s.ask(wire.Request{Tenant: 1})
 	s.submit(catalog.Operation{Kind: catalog.Move, Tenants: []ids.TenantID{1}, Target: 2})
-	s.promise(members...)
+	s.grant(members...)
 	s.expect(0)
 
 	s.ask(wire.Request{Tenant: 3, Leased: true})
@@ -190,7 +190,7 @@ func TestServerStopsIssuingBeforeItSaysThatItLeaves(t *testing.T) {
 	s.Leave(s.at)
 	s.ask(wire.Request{Tenant: 1, Leased: true})
 	s.expect(0)
-	s.commit(catalog.Command{Petition: s.Outbox.Messages[0].Message.Petition})
+	s.commit(catalog.Command{Proposal: s.Outbox.Messages[0].Message.Proposal})
 	s.expect(wire.Redirected)
 	if !s.Left() {
 		t.Error("the server does not know that it has left")

@@ -29,16 +29,16 @@ func TestRestoredStandbyPassesOnNoRecordedReply(t *testing.T) {
 	restored.expect(0)
 }
 
-func TestRestoredPrimaryConfirmsNothingOnRecordedPromises(t *testing.T) {
+func TestRestoredPrimaryConfirmsNothingOnRecordedGrants(t *testing.T) {
 	original, restored := snapshot(t)
 	for _, s := range []*story{original, restored} {
 		s.ask(wire.Request{Tenant: 1})
 		s.pass(s.interval())
 	}
-	original.promise(members...)
+	original.grant(members...)
 	original.expect(wire.Issued)
 
-	restored.Outbox.Messages = original.Outbox.Messages // So that the promises are for the original's round.
-	restored.promise(members...)
+	restored.Outbox.Messages = original.Outbox.Messages // So that the grants are for the original's round.
+	restored.grant(members...)
 	restored.expect(0)
 }

@@ -20,11 +20,11 @@ type Holds struct {
 	Within [len(HoldBounds)]uint64 // Cumulative.
 }
 
-// traffic is what the server tells of its work. A request that is served at once, and is not paced, touches none of it.
+// traffic is what the server tells of its work. A request that is served at once, and is not throttled, touches none of it.
 type traffic struct {
-	holds  Holds
-	paced  uint64
-	recent msg.Traffic // Since the last report.
+	holds     Holds
+	throttled uint64
+	recent    msg.Traffic // Since the last report.
 
 	leased bool          // At the last tick.
 	lapsed clock.Instant // When the lease was found to have run out, until it resumes.
@@ -33,8 +33,8 @@ type traffic struct {
 // Holds returns the counts since the server started.
 func (s *Server) Holds() Holds { return s.traffic.holds }
 
-// Paced counts the paced requests that it has served since it started.
-func (s *Server) Paced() uint64 { return s.traffic.paced }
+// Throttled counts the throttled requests that it has served since it started.
+func (s *Server) Throttled() uint64 { return s.traffic.throttled }
 
 // ended notes the end of a request that was held or refused.
 func (t *traffic) ended(p *pending, verdict wire.Verdict, wait time.Duration) {
@@ -44,7 +44,7 @@ func (t *traffic) ended(p *pending, verdict wire.Verdict, wait time.Duration) {
 	if p.Patient {
 		return // No caller waits for it.
 	}
-	t.recent.LongestHold = max(t.recent.LongestHold, wait)
+	t.recent.LongestParked = max(t.recent.LongestParked, wait)
 	t.holds.Count, t.holds.Sum = t.holds.Count+1, t.holds.Sum+wait
 	for i, bound := range HoldBounds {
 		if wait <= bound {

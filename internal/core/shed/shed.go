@@ -66,7 +66,7 @@ type Shedder struct {
 // Read notes a read of the socket, and whether it left packets behind.
 func (s *Shedder) Read(now clock.Instant, backlog bool) {
 	s.emptied = s.emptied || !backlog
-	if !s.began.Due(interval, now) {
+	if !s.began.TryReset(interval, now) {
 		return
 	}
 	if s.standing++; s.emptied {

@@ -20,7 +20,7 @@ type balancer struct {
 // balance runs a routine round. It takes one log entry, or none if all is well.
 func (m *Member) balance() {
 	d := &m.role.duties
-	if m.catalog.BalancerPaused || d.round || m.time() == 0 || !d.balancer.planned.Due(balanceInterval, m.now) {
+	if m.catalog.BalancerPaused || d.round || m.time() == 0 || !d.balancer.planned.TryReset(balanceInterval, m.now) {
 		return
 	}
 	mode := placement.Routine
@@ -57,7 +57,7 @@ func (m *Member) Rebalance(now clock.Instant, request catalog.RequestID, mode pl
 }
 
 func (m *Member) planRound(mode placement.Mode) placement.Plan {
-	return m.role.duties.balancer.planner.Plan(placement.Input{Catalog: m.catalog, Now: m.time(), Mode: mode, WellFor: m.wellFor})
+	return m.role.duties.balancer.planner.Plan(placement.Input{Catalog: m.catalog, Now: m.time(), Mode: mode, ReadyFor: m.wellFor})
 }
 
 func (m *Member) startedRound(plan placement.Plan) {

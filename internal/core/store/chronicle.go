@@ -66,12 +66,12 @@ func (m *Member) reported(load *msg.Load) {
 		c.rate += uint64(g.Rate)
 	}
 	recent.Refused += load.Traffic.Refused
-	recent.LongestHold = max(recent.LongestHold, load.Traffic.LongestHold)
+	recent.LongestParked = max(recent.LongestParked, load.Traffic.LongestParked)
 }
 
 func (m *Member) sample() {
 	past := &m.chronicle
-	if !past.sampled.Due(sampleInterval, m.now) {
+	if !past.sampled.TryReset(sampleInterval, m.now) {
 		return
 	}
 	sample := Sample{Time: m.bestTime(), Traffic: past.recent}
@@ -167,7 +167,7 @@ func (m *Member) tell() *slog.Logger {
 }
 
 // bestTime is the store's time or, without a majority, our own clock's.
-func (m *Member) bestTime() stamp.Timestamp { return cmp.Or(m.time(), m.self.hello.Wall) }
+func (m *Member) bestTime() stamp.Timestamp { return cmp.Or(m.time(), m.self.heartbeat.Wall) }
 
 func appendBounded[T any](list []T, item T, limit int) []T {
 	return append(slices.Delete(list, 0, max(len(list)+1-limit, 0)), item)

@@ -54,7 +54,7 @@ type contact struct {
 	stopped    bool          // It has said that it will never issue again.
 
 	round     lease.Round // The latest that it has sent.
-	completed lease.Round // The latest that it has said a majority promised.
+	completed lease.Round // The latest that it has said a majority granted.
 	loss      loss
 	heard     clock.Instant
 	well      bool
@@ -63,7 +63,7 @@ type contact struct {
 	// unwell is how long it had been so when last heard, less the time that it was well in between.
 	// A server that loses half its messages is never unwell for long on end.
 	unwell   time.Duration
-	faltered clock.Instant // See heirs.go.
+	faltered clock.Instant // See successors.go.
 
 	view     ids.Position // What it says it has seen.
 	owed     ids.Position // What it must reach to count as keeping up.
@@ -85,7 +85,7 @@ type contact struct {
 }
 
 // silenceLimit is the silence after which an incarnation is suspected. It is just
-// short of the lease, so that Revoking is in the log by the time promises run out.
+// short of the lease, so that Revoking is in the log by the time grants run out.
 func silenceLimit(length time.Duration) time.Duration { return length * 9 / 10 }
 
 // patienceWith is how long a server with a lease of some length may be unwell.
@@ -118,7 +118,7 @@ func (m *Member) renewed(from ids.Address, renew *msg.Renew) {
 	c, s := m.contact(from, renew.Incarnation), m.catalog.Incarnation(from, renew.Incarnation)
 	if renew.Completed < c.completed {
 		// Either this renewal is late, or the server was restored from a snapshot and must never have its lease again. It knows which.
-		m.send(from, &msg.Message{Promise: &msg.Promise{Incarnation: renew.Incarnation, Completed: c.completed}})
+		m.send(from, &msg.Message{Grant: &msg.Grant{Incarnation: renew.Incarnation, Completed: c.completed}})
 		return
 	}
 	if c.round != 0 && renew.Round <= c.round {
@@ -130,19 +130,19 @@ func (m *Member) renewed(from ids.Address, renew *msg.Renew) {
 	c.round, c.completed, c.stopped = renew.Round, renew.Completed, c.stopped || renew.Stopped
 	c.view, c.follows = ids.Later(c.view, renew.View), renew.Follow
 	transit := m.transitFor(c)
-	m.observe(c, s, renew.Well, transit)
+	m.observe(c, s, renew.Ready, transit)
 	m.askClock(c)
 	if !m.serving() {
 		return
 	}
-	promise := &msg.Promise{
+	grant := &msg.Grant{
 		Incarnation: renew.Incarnation, Revoking: s != nil && s.State == catalog.Revoking,
 		Changed: m.catalog.Changed, Led: m.led(), Time: m.time(), Transit: transit,
 	}
-	if !renew.Adrift && !m.putsOffRestart(m.leaseOf(s)) && m.grantor.Promise(m.now, s) {
-		promise.Round, promise.Nonce = renew.Round, renew.Nonce
+	if !renew.Isolated && !m.putsOffRestart(m.leaseOf(s)) && m.grantor.Grant(m.now, s) {
+		grant.Round, grant.Nonce = renew.Round, renew.Nonce
 	}
-	m.send(from, &msg.Message{Promise: promise})
+	m.send(from, &msg.Message{Grant: grant})
 	if c.follows {
 		m.catchUp(c)
 		m.passFence(c)
@@ -179,9 +179,9 @@ func (m *Member) steadilyHeard(c *contact, s *catalog.Server) bool {
 	return c.heard.Within(silenceLimit(m.leaseOf(s))/2, m.now)
 }
 
-// petitioned passes a petition on, less any claim against a primary that has just gone
+// proposed passes a proposal on, less any claim against a primary that has just gone
 // silent here too: that one is dead or paused, and its lease decides what becomes of it.
-func (m *Member) petitioned(p catalog.Petition) {
+func (m *Member) proposed(p catalog.Proposal) {
 	if p.Claim != nil {
 		p.Claim = slices.DeleteFunc(slices.Clone(p.Claim), func(claim catalog.Claim) bool {
 			g := m.catalog.Groups[claim.Group]
@@ -191,7 +191,7 @@ func (m *Member) petitioned(p catalog.Petition) {
 			return
 		}
 	}
-	m.forward(&catalog.Command{Petition: &p})
+	m.forward(&catalog.Command{Proposal: &p})
 }
 
 // fallingSilent reports whether a server has missed two renewals, but could not have been revoked for it yet.
@@ -212,7 +212,7 @@ func (m *Member) passFence(c *contact) {
 	})
 	if waiting {
 		c.fenced, c.fencedAt = seen, m.now
-		m.forward(&catalog.Command{Petition: &catalog.Petition{Server: c.address, Incarnation: c.incarnation, Fenced: seen}})
+		m.forward(&catalog.Command{Proposal: &catalog.Proposal{Server: c.address, Incarnation: c.incarnation, Fenced: seen}})
 	}
 }
 
@@ -272,7 +272,7 @@ func (m *Member) ill(c *contact, s *catalog.Server, longestWell time.Duration, i
 }
 
 func (m *Member) sweepContacts() {
-	if !m.contacts.swept.Due(time.Second, m.now) {
+	if !m.contacts.swept.TryReset(time.Second, m.now) {
 		return
 	}
 	m.grantor.Sweep(m.now)

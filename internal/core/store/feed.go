@@ -60,7 +60,7 @@ func (m *Member) transitOfBytes(bytes int) time.Duration {
 }
 
 // transitFor is how long a server is given to take up all that it lacks. Only its source encodes a whole view
-// to find out: promises wait meanwhile, so if every member did, each new server would hold up every lease.
+// to find out: grants wait meanwhile, so if every member did, each new server would hold up every lease.
 func (m *Member) transitFor(c *contact) time.Duration {
 	_, hasDeltas := m.deltasAfter(c.view)
 	if !c.follows && !hasDeltas && c.view.Before(m.catalog.Changed) {

@@ -59,13 +59,13 @@ func (m *Member) proposeOnce(pending *bool, command *catalog.Command) {
 	}
 }
 
-// openEra proposes the Restart. A member stops promising when it enters the era; once
-// the promises of a majority that has done so have run out, no server holds a lease,
+// openEra proposes the Restart. A member stops granting when it enters the era; once
+// the grants of a majority that has done so have run out, no server holds a lease,
 // not even one that only lost entries knew of.
 func (m *Member) openEra() {
 	d := &m.role.duties
 	era, wait := ids.EraOf(m.catalog.Applied.Term), lease.Outlast(m.longestLease())
-	released := func(p *peer) bool { return ids.EraOf(p.hello.Term) == era && p.hello.Unpromised >= wait }
+	released := func(p *peer) bool { return ids.EraOf(p.heartbeat.Term) == era && p.heartbeat.SinceLastGrant >= wait }
 	restart := &catalog.Restart{}
 	if m.catalog.Cluster == 0 {
 		restart.Cluster, restart.Peers = ids.ClusterID(m.config.Rand.Uint64()|1), m.config.Peers
@@ -87,18 +87,18 @@ func (m *Member) longestLease() time.Duration {
 
 // revoke takes each step of a revocation once a majority agrees to it. For the
 // first step that spares needless failovers. For the second it is what makes them
-// safe: any majority of promises includes one member of this majority.
+// safe: any majority of grants includes one member of this majority.
 func (m *Member) revoke() {
 	suspects := m.agreed(catalog.Live, func(p *peer) []ids.Incarnation {
 		if !m.heardLately(p) {
 			return nil
 		}
-		return p.hello.Suspects
+		return p.heartbeat.Suspects
 	})
 	if suspects != nil {
 		m.proposeOnce(&m.role.duties.revoking, &catalog.Command{Revoking: suspects})
 	}
-	released := m.agreed(catalog.Revoking, func(p *peer) []ids.Incarnation { return p.hello.Released })
+	released := m.agreed(catalog.Revoking, func(p *peer) []ids.Incarnation { return p.heartbeat.Released })
 	if released != nil {
 		m.proposeOnce(&m.role.duties.revoked, &catalog.Command{Revoked: released})
 	}

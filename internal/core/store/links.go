@@ -7,19 +7,19 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// A leader can keep its majority while it is cut off from a member whose promises
+// A leader can keep its majority while it is cut off from a member whose grants
 // some server depends on. That member could neither follow it nor replace it. So
 // members pass on each other's messages. One hop is enough: any two majorities meet.
 //
 // A firewall, or a path that drops large packets, can stop connections and let datagrams
-// pass. So a probe goes on the connection with each Hello, and a link works only if both arrive.
+// pass. So a probe goes on the connection with each Heartbeat, and a link works only if both arrive.
 
 // directTimeout is the silence after which a link counts as broken.
-const directTimeout = 4 * helloInterval
+const directTimeout = 4 * heartbeatInterval
 
 // hears reports whether p has lately said that the link from another member to itself works.
 func (m *Member) hears(p, from *peer) bool {
-	return m.reachable(p) && slices.Contains(p.hello.Direct, from.address)
+	return m.reachable(p) && slices.Contains(p.heartbeat.Direct, from.address)
 }
 
 // nextHop returns p, or a member through which it can be reached, or nil if no way is known to work.
@@ -44,16 +44,16 @@ func (m *Member) sendPeer(p *peer, message *msg.Message) {
 	}
 }
 
-// greet sends a Hello by every way that might work, which is how members learn the ways that do.
-func (m *Member) greet(p *peer, hello *msg.Hello) {
-	m.send(p.address, &msg.Message{Hello: hello})
-	m.send(p.address, &msg.Message{Probe: &hello.Mark})
+// greet sends a Heartbeat by every way that might work, which is how members learn the ways that do.
+func (m *Member) greet(p *peer, heartbeat *msg.Heartbeat) {
+	m.send(p.address, &msg.Message{Heartbeat: heartbeat})
+	m.send(p.address, &msg.Message{Probe: &heartbeat.Mark})
 	if m.hears(p, m.self) {
 		return
 	}
 	for _, via := range m.peers {
 		if via != m.self && via != p && m.hears(via, m.self) {
-			m.detour(via, p, &msg.Message{Hello: hello})
+			m.detour(via, p, &msg.Message{Heartbeat: heartbeat})
 		}
 	}
 }
@@ -80,7 +80,7 @@ func (m *Member) noteDirect(p *peer, message *msg.Message) {
 		p.broken = m.now
 	}
 	switch {
-	case message.Hello != nil && message.Hello.Mark == p.hello.Mark:
+	case message.Heartbeat != nil && message.Heartbeat.Mark == p.heartbeat.Mark:
 		p.direct = m.now
 	case message.Probe != nil && m.timely(p, *message.Probe, directTimeout):
 		p.probed = m.now

@@ -104,7 +104,7 @@ func (m *Member) Writes() (writes []raftlog.Write) {
 	return writes
 }
 
-// compactAt differs between members, whose logs grow alike. Promises wait while a
+// compactAt differs between members, whose logs grow alike. Grants wait while a
 // snapshot is encoded, which no lease feels unless a majority do it at once.
 func (m *Member) compactAt() int {
 	bytes := max(cmp.Or(m.config.CompactBytes, defaultCompactBytes), compactRatio*m.log.snapshotBytes)

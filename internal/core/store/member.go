@@ -25,7 +25,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// tickInterval is the grain of every timer here but a promise's end, which tenants wait for.
+// tickInterval is the grain of every timer here but a grant's end, which tenants wait for.
 const tickInterval = 10 * time.Millisecond
 
 // Config is the same on every member, apart from Self.
@@ -75,7 +75,7 @@ type Member struct {
 	node    *raft.RawNode // Nil until this member may take part in Raft.
 	log     log
 	role    role
-	peers   []*peer // In the order of config.Peers; see hello.go.
+	peers   []*peer // In the order of config.Peers; see heartbeat.go.
 	self    *peer
 	start   start // See rejoin.go.
 
@@ -133,8 +133,8 @@ func (m *Member) stepPeer(p *peer, message *msg.Message) {
 		m.stranger(p, fmt.Sprintf("it belongs to cluster %x, and this data directory to cluster %x", message.Cluster, m.catalog.Cluster))
 	case message.Detour != nil:
 		m.detoured(p, message.Detour)
-	case message.Hello != nil:
-		m.greeted(p, message.Cluster, message.Hello)
+	case message.Heartbeat != nil:
+		m.greeted(p, message.Cluster, message.Heartbeat)
 	case message.Raft != nil:
 		m.stepRaft(p, message.Raft)
 	case message.Join != nil:
@@ -142,7 +142,7 @@ func (m *Member) stepPeer(p *peer, message *msg.Message) {
 	case message.Admit != nil:
 		m.admitted(p, message.Admit)
 	case message.Forward != nil && m.Leading():
-		m.propose(&catalog.Command{Boot: message.Forward.Boot, Petition: message.Forward.Petition})
+		m.propose(&catalog.Command{Boot: message.Forward.Boot, Proposal: message.Forward.Proposal})
 	}
 }
 
@@ -150,11 +150,11 @@ func (m *Member) stepServer(from ids.Address, message *msg.Message) {
 	switch {
 	case m.catalog.Cluster == 0:
 	case wire.Foreign(message.Cluster, m.catalog.Cluster):
-		m.send(from, &msg.Message{Promise: &msg.Promise{}}) // Our ID tells it what is wrong.
+		m.send(from, &msg.Message{Grant: &msg.Grant{}}) // Our ID tells it what is wrong.
 	case message.Renew != nil:
 		m.renewed(from, message.Renew)
-	case message.Petition != nil && message.Petition.Server == from && m.serving():
-		m.petitioned(*message.Petition)
+	case message.Proposal != nil && message.Proposal.Server == from && m.serving():
+		m.proposed(*message.Proposal)
 	case message.Load != nil && message.Load.Server == from:
 		m.reported(message.Load)
 	case message.ClockAnswer != nil:
@@ -170,11 +170,11 @@ func (m *Member) Deadline() clock.Instant { return m.tickAt }
 // Tick runs the timers. Wall is this machine's wall clock.
 func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
 	m.now, m.ticked, m.tickAt = now, now, now.Add(tickInterval)
-	m.self.hello.Wall, m.self.heard = wall, now
+	m.self.heartbeat.Wall, m.self.heard = wall, now
 	m.tallyServerClocks()
 	m.tickRejoin()
 	m.tickRaft()
-	m.tickHello()
+	m.tickHeartbeat()
 	m.finishReads()
 	m.lead()
 	m.sample()

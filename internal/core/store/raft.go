@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	heartbeatInterval = 30 * time.Millisecond
+	raftHeartbeatInterval = 30 * time.Millisecond
 	// electionTimeout is the least silence that starts an election; the most is twice that.
 	// It can be short, because an election interrupts no lease.
 	electionTimeout = 200 * time.Millisecond
@@ -29,7 +29,7 @@ const (
 
 	// stallLimit is how long entries may wait before the leader no longer counts as one.
 	stallLimit = 1500 * time.Millisecond
-	// lateLimit is how far a message may lag its sender's Hellos.
+	// lateLimit is how far a message may lag its sender's Heartbeats.
 	lateLimit = time.Second
 	// snapshotTimeout is how long a snapshot may be on its way before it counts as lost.
 	snapshotTimeout = time.Second
@@ -43,10 +43,10 @@ const (
 type role struct {
 	leader *peer // Nil if there is none, or it has gone quiet.
 
-	quietSince clock.Instant // When a leader was last heard, or an election last moved.
-	jitter     time.Duration
-	heartbeat  clock.Instant
-	progress   clock.Instant // When an entry was last applied, or none was waiting.
+	quietSince    clock.Instant // When a leader was last heard, or an election last moved.
+	jitter        time.Duration
+	raftHeartbeat clock.Instant
+	progress      clock.Instant // When an entry was last applied, or none was waiting.
 
 	duties duties // A leader's; see lead.go.
 }
@@ -88,7 +88,7 @@ func (m *Member) led() bool {
 	case leader == m.self:
 		return m.count(func(p *peer) bool { return m.reachable(p) && inRaft(p) }) >= m.majority()
 	default:
-		return leader.hello.Led && m.nextHop(leader) != nil
+		return leader.heartbeat.Led && m.nextHop(leader) != nil
 	}
 }
 
@@ -128,7 +128,7 @@ func (m *Member) tickRaft() {
 }
 
 func (m *Member) tickLeader() {
-	if !m.role.heartbeat.Due(heartbeatInterval, m.now) {
+	if !m.role.raftHeartbeat.TryReset(raftHeartbeatInterval, m.now) {
 		return
 	}
 	m.node.Tick()
@@ -141,7 +141,7 @@ func (m *Member) tickLeader() {
 }
 
 // hung reports whether a leader's own disk has stalled the store. It then falls silent, so
-// that it is replaced even where the others are not sound enough to shun it.
+// that it is replaced even where the others are not healthy enough to shun it.
 func (m *Member) hung() bool {
 	return !m.role.progress.Within(stallLimit, m.now) && m.log.syncTime(m.now) >= stallLimit
 }
@@ -153,15 +153,15 @@ func (m *Member) Resign(now clock.Instant) {
 	if !m.Leading() {
 		return
 	}
-	var heir *peer
+	var successor *peer
 	progress := m.node.Status().Progress
 	for _, p := range m.peers {
-		if p != m.self && m.voter(p) && (heir == nil || progress[p.id].Match > progress[heir.id].Match) {
-			heir = p
+		if p != m.self && m.voter(p) && (successor == nil || progress[p.id].Match > progress[successor.id].Match) {
+			successor = p
 		}
 	}
-	if heir != nil {
-		m.node.TransferLeader(heir.id)
+	if successor != nil {
+		m.node.TransferLeader(successor.id)
 	}
 }
 
@@ -300,8 +300,8 @@ func (m *Member) apply(e *pb.Entry) {
 	switch {
 	case command.Boot != nil:
 		m.admitBooted(command.Boot)
-	case command.Petition != nil && command.Petition.Raise != nil:
-		m.tellRaised(command.Petition.Incarnation, result.Raised)
+	case command.Proposal != nil && command.Proposal.Raise != nil:
+		m.tellRaised(command.Proposal.Incarnation, result.Raised)
 	}
 }
 
@@ -330,16 +330,16 @@ func (m *Member) propose(command *catalog.Command) bool {
 	if !m.stampTime(&stamped) {
 		return false
 	}
-	if command.NamesHeirs() {
-		stamped.Shaky = m.shaky()
+	if command.NamesSuccessors() {
+		stamped.Degraded = m.degraded()
 	}
-	if p := command.Petition; p != nil && p.Register != nil {
+	if p := command.Proposal; p != nil && p.Register != nil {
 		if !m.catalog.CanRegister(p.Server, p.Incarnation, p.Register) {
 			return false
 		}
 		register := *p.Register
 		register.Lease = m.config.Lease
-		stamped.Petition = &catalog.Petition{Server: p.Server, Incarnation: p.Incarnation, Register: &register}
+		stamped.Proposal = &catalog.Proposal{Server: p.Server, Incarnation: p.Incarnation, Register: &register}
 	}
 	return m.node.Propose(codec.Encode(&stamped)) == nil
 }

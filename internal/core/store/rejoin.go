@@ -99,9 +99,9 @@ func (m *Member) tickRejoin() {
 	if len(led) > 0 {
 		m.join(led[m.start.joins%len(led)], m.start.nonce)
 	}
-	// A leader that depends on an unsound member comes and goes, so it does not start the wait afresh.
+	// A leader that depends on an unhealthy member comes and goes, so it does not start the wait afresh.
 	switch wait, possible := m.restartWait(); {
-	case !possible || len(led) > 0 && m.soundMajority(inRaft):
+	case !possible || len(led) > 0 && m.healthyMajority(inRaft):
 		m.start.stuckSince = 0
 	case m.start.stuckSince == 0:
 		m.start.stuckSince = m.now
@@ -110,37 +110,37 @@ func (m *Member) tickRejoin() {
 	}
 }
 
-// needsNewcomers reports whether the store has no leader, or has a sound majority only with members that are not in yet.
+// needsNewcomers reports whether the store has no leader, or has a healthy majority only with members that are not in yet.
 func (m *Member) needsNewcomers(in func(*peer) bool) bool {
-	return !m.led() && len(m.ledPeers()) == 0 || m.soundMajority(anyone) && !m.soundMajority(in)
+	return !m.led() && len(m.ledPeers()) == 0 || m.healthyMajority(anyone) && !m.healthyMajority(in)
 }
 
 // ledPeers returns the other members that could have a newcomer admitted.
 func (m *Member) ledPeers() (led []*peer) {
 	for _, p := range m.peers {
-		if p != m.self && m.reachable(p) && p.hello.Led {
+		if p != m.self && m.reachable(p) && p.heartbeat.Led {
 			led = append(led, p)
 		}
 	}
 	return led
 }
 
-// putsOffRestart reports whether a member is waiting to restart the store, and a new promise would outlast
-// that wait. Only a long lease does; if a leader is found after all, the old promises have carried it so far.
+// putsOffRestart reports whether a member is waiting to restart the store, and a new grant would outlast
+// that wait. Only a long lease does; if a leader is found after all, the old grants have carried it so far.
 func (m *Member) putsOffRestart(length time.Duration) bool {
-	waiting := func(p *peer) bool { return m.reachable(p) && !p.hello.Proven }
+	waiting := func(p *peer) bool { return m.reachable(p) && !p.heartbeat.Proven }
 	return length > absentWait && m.count(waiting) > 0 && m.needsNewcomers(proven)
 }
 
 func (m *Member) join(p *peer, nonce ids.Nonce) {
-	if m.start.joined.Due(joinInterval, m.now) {
+	if m.start.joined.TryReset(joinInterval, m.now) {
 		m.start.joins++
 		m.sendPeer(p, &msg.Message{Join: &msg.Join{Nonce: nonce}})
 	}
 }
 
 // joined answers a Join. A newcomer repeats its Join while a large log is on its way, and
-// promises wait while a log is encoded, so a repeat is ignored until the log must have been lost.
+// grants wait while a log is encoded, so a repeat is ignored until the log must have been lost.
 func (m *Member) joined(p *peer, join *msg.Join) {
 	onItsWay := p.admittedAt.Within(time.Duration(m.catalog.ApproximateBytes())*admitPerByte, m.now)
 	switch {
@@ -192,7 +192,7 @@ func (m *Member) admitted(from *peer, data []byte) {
 		c, err = Replay(image)
 	}
 	if err != nil {
-		if m.start.warned.Due(5*time.Second, m.now) {
+		if m.start.warned.TryReset(5*time.Second, m.now) {
 			m.config.Log.Error("cannot read the log that another member sent", "member", from.address, "reason", err)
 		}
 		return
@@ -234,7 +234,7 @@ func (m *Member) restartWait() (wait time.Duration, possible bool) {
 		return 0, true
 	}
 	everyone := m.all(m.reachable)
-	disks := m.count(func(p *peer) bool { return m.reachable(p) && p.hello.Last != genesis })
+	disks := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.Last != genesis })
 	// Disks from before the cluster formed would form another, so they too must wait for everyone.
 	formed := m.count(func(p *peer) bool { return m.reachable(p) && p.cluster != 0 }) > 0
 	possible = m.log.last != genesis && disks >= m.majority() && (everyone || formed && !m.config.Strict)
@@ -248,7 +248,7 @@ func (m *Member) restart() {
 	// Lost entries may have had terms that nobody here has seen. The clock is above those too.
 	era := ids.Era(m.latestTime() / eraGrain)
 	for _, p := range m.peers {
-		era = max(era, ids.EraOf(p.hello.Term)+1)
+		era = max(era, ids.EraOf(p.heartbeat.Term)+1)
 	}
 	m.start.era, m.start.eraSince = era, m.now
 	if m.catalog.Cluster != 0 {
@@ -262,20 +262,20 @@ func (m *Member) restart() {
 
 // manages reports whether the store works in our era, and has no need of members that are in a later one. Such
 // an era, which a straggler brings from the same restart, would only cost every server its lease again. This goes
-// by what we know ourselves: just after a restart, Hellos do not yet show anyone as proven, or as sound.
+// by what we know ourselves: just after a restart, Heartbeats do not yet show anyone as proven, or as healthy.
 func (m *Member) manages() bool {
 	return m.serving() && m.led() && !m.needsNewcomers(func(p *peer) bool {
-		return inRaft(p) && ids.EraOf(p.hello.Term) == m.catalog.Era
+		return inRaft(p) && ids.EraOf(p.heartbeat.Term) == m.catalog.Era
 	})
 }
 
-// needless reports whether we are in a restart that has come to nothing, while a sound majority commits entries in an earlier era.
+// needless reports whether we are in a restart that has come to nothing, while a healthy majority commits entries in an earlier era.
 func (m *Member) needless() bool {
 	return slices.ContainsFunc(m.peers, func(p *peer) bool {
-		era := ids.EraOf(p.hello.Term)
-		return era < ids.EraOf(m.log.hard.GetTerm()) && m.soundMajority(func(q *peer) bool {
-			// Our own Hello is a tick old, and may be from before we entered this era.
-			return q != m.self && q.hello.Proven && q.hello.Led && ids.EraOf(q.hello.Term) == era
+		era := ids.EraOf(p.heartbeat.Term)
+		return era < ids.EraOf(m.log.hard.GetTerm()) && m.healthyMajority(func(q *peer) bool {
+			// Our own Heartbeat is a tick old, and may be from before we entered this era.
+			return q != m.self && q.heartbeat.Proven && q.heartbeat.Led && ids.EraOf(q.heartbeat.Term) == era
 		})
 	})
 }
@@ -297,7 +297,7 @@ func (m *Member) electable(term uint64, last ids.Position) bool {
 		return true
 	}
 	if last.Before(m.start.witnessed) {
-		if m.start.warned.Due(5*time.Second, m.now) {
+		if m.start.warned.TryReset(5*time.Second, m.now) {
 			m.config.Log.Warn("a log lacks entries that were committed; waiting for a member that has them",
 				"has", last.Revision, "committed", m.start.witnessed.Revision)
 		}
@@ -307,11 +307,11 @@ func (m *Member) electable(term uint64, last ids.Position) bool {
 		return m.all(m.reachable) && m.noLogAfter(last)
 	}
 	better := func(p *peer) bool {
-		return m.reachable(p) && last.Before(p.hello.Last) && (m.sound(p) || !m.soundMajority(inRaft))
+		return m.reachable(p) && last.Before(p.heartbeat.Last) && (m.healthy(p) || !m.healthyMajority(inRaft))
 	}
 	return !m.start.eraSince.Within(bestLogWait, m.now) || m.count(better) == 0
 }
 
 func (m *Member) noLogAfter(last ids.Position) bool {
-	return m.count(func(p *peer) bool { return m.reachable(p) && last.Before(p.hello.Last) }) == 0
+	return m.count(func(p *peer) bool { return m.reachable(p) && last.Before(p.heartbeat.Last) }) == 0
 }

@@ -49,7 +49,7 @@ type MemberStatus struct {
 type ServerStatus struct {
 	catalog.Server
 	Alive     bool          // Live, and heard from lately.
-	Well      bool          // It can serve, by its own account and ours.
+	Ready     bool          // It can serve, by its own account and ours.
 	Silence   time.Duration // Since its last renewal.
 	Primaries int
 	Rate      float64 // Of the groups that it leads.
@@ -90,14 +90,14 @@ func (m *Member) Ready() error {
 	return nil
 }
 
-// Status describes the cluster. Promises wait while it runs, so it only copies; finish
+// Status describes the cluster. Grants wait while it runs, so it only copies; finish
 // does the sorting and the sums, and may be called beside the member's later events.
 func (m *Member) Status(now clock.Instant) (finish func() Status) {
 	m.now = now
 	c, past := m.catalog, &m.chronicle
 	status := Status{
 		Cluster: c.Cluster, Self: m.self.address, Revision: c.Applied.Revision, Lease: m.config.Lease, BalancerPaused: c.BalancerPaused,
-		Time: m.bestTime(), ClockOffset: m.self.hello.Wall.Time().Add(now.Sub(m.ticked)).Sub(m.bestTime().Time()), SaveTime: m.log.syncTime(now),
+		Time: m.bestTime(), ClockOffset: m.self.heartbeat.Wall.Time().Add(now.Sub(m.ticked)).Sub(m.bestTime().Time()), SaveTime: m.log.syncTime(now),
 		Samples: slices.Clone(past.samples), Failovers: slices.Clone(past.failovers), FailoverCount: past.failoverCount,
 		Groups:  make([]GroupStatus, 0, len(c.Groups)),
 		Offsets: slices.Collect(maps.Values(c.Offsets)), LeastOffset: c.LeastOffset,
@@ -143,5 +143,5 @@ func (m *Member) serverStatus(s *catalog.Server) ServerStatus {
 		return ServerStatus{Server: *s, Silence: m.bestTime().Time().Sub(s.Since.Time())}
 	}
 	alive := s.State == catalog.Live && c.heard.Within(s.Lease, m.now)
-	return ServerStatus{Server: *s, Alive: alive, Well: alive && c.well, Silence: m.now.Sub(c.heard)}
+	return ServerStatus{Server: *s, Alive: alive, Ready: alive && c.well, Silence: m.now.Sub(c.heard)}
 }

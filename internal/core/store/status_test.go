@@ -32,7 +32,7 @@ func fullSized(t testing.TB) *Member {
 	apply(catalog.Command{Restart: &catalog.Restart{Cluster: 1, Peers: peers}})
 	for i := range ids.Incarnation(60) {
 		register := &catalog.Register{Lease: time.Second, Seen: c.Changed}
-		apply(catalog.Command{Petition: &catalog.Petition{Server: ids.Address(fmt.Sprint("s:", i)), Incarnation: i + 1, Register: register}})
+		apply(catalog.Command{Proposal: &catalog.Proposal{Server: ids.Address(fmt.Sprint("s:", i)), Incarnation: i + 1, Register: register}})
 	}
 	layout := catalog.Operation{Kind: catalog.Init, Initial: catalog.Initial{Groups: 2000, Tenants: 40_000}}
 	apply(catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{layout}}})
@@ -68,7 +68,7 @@ func TestAFollowerKeepsTheLastMinutesOfLoadAndForgetsASilentServer(t *testing.T)
 	}
 }
 
-// Promises wait for as long as "locked" takes.
+// Grants wait for as long as "locked" takes.
 func BenchmarkStatus(b *testing.B) {
 	m := fullSized(b)
 	m.role.duties.balancer.planner.Refresh(m.catalog)

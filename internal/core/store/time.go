@@ -53,7 +53,7 @@ type serverClocks struct {
 func (m *Member) medianBounds() (least, most stamp.Timestamp) {
 	walls := make([]stamp.Timestamp, 0, 5)
 	for _, p := range m.peers {
-		if wall := (wallReading{p.hello.Wall, p.heard}).extrapolate(m.now); wall != 0 {
+		if wall := (wallReading{p.heartbeat.Wall, p.heard}).extrapolate(m.now); wall != 0 {
 			walls = append(walls, wall)
 		}
 	}
@@ -83,7 +83,7 @@ func (m *Member) latestTime() stamp.Timestamp {
 	}
 	var fastest stamp.Timestamp
 	for _, p := range m.peers {
-		fastest = max(fastest, wallReading{p.hello.ServerWall, p.heard}.extrapolate(m.now))
+		fastest = max(fastest, wallReading{p.heartbeat.ServerWall, p.heard}.extrapolate(m.now))
 	}
 	if fastest == 0 {
 		return 0

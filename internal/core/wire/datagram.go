@@ -34,7 +34,7 @@ const (
 	flagLeased = 1 << iota
 	flagPatient
 	flagQuiet
-	flagPaced
+	flagThrottled
 )
 
 const (
@@ -54,7 +54,7 @@ var (
 
 // Datagram writes the request, padded to a size of at most FullPadding, in buffer.
 func (r *Request) Datagram(buffer []byte, size int) []byte {
-	flags := flagIf(r.Leased, flagLeased) | flagIf(r.Patient, flagPatient) | flagIf(r.Quiet, flagQuiet) | flagIf(r.Paced, flagPaced)
+	flags := flagIf(r.Leased, flagLeased) | flagIf(r.Patient, flagPatient) | flagIf(r.Quiet, flagQuiet) | flagIf(r.Throttled, flagThrottled)
 	b := be.AppendUint32(append(buffer[:0], kindRequest, version, flags, 0), r.Count)
 	b = appendWords(b, uint64(r.ID), uint64(r.Cluster), uint64(r.Tenant), uint64(r.Group), r.Seen.Term, uint64(r.Seen.Revision))
 	return finish(append(b, zeros[:max(size-requestBytes-checksumBytes, 0)]...))
@@ -67,7 +67,7 @@ func (r *Request) Parse(datagram []byte) error {
 		return err
 	}
 	*r = Request{
-		Leased: b[2]&flagLeased != 0, Patient: b[2]&flagPatient != 0, Quiet: b[2]&flagQuiet != 0, Paced: b[2]&flagPaced != 0,
+		Leased: b[2]&flagLeased != 0, Patient: b[2]&flagPatient != 0, Quiet: b[2]&flagQuiet != 0, Throttled: b[2]&flagThrottled != 0,
 		Count:   be.Uint32(b[4:]),
 		ID:      RequestID(be.Uint64(b[8:])),
 		Cluster: ids.ClusterID(be.Uint64(b[16:])),
@@ -81,7 +81,7 @@ func (r *Request) Parse(datagram []byte) error {
 // Datagram writes the reply in buffer. It leaves out a route that would take it beyond limit, and says so.
 func (r *Reply) Datagram(buffer []byte, limit int) []byte {
 	members, size := r.Route.Members, replyBytes+routeBytes+checksumBytes
-	held := uint32(r.Held / time.Microsecond)
+	held := uint32(r.Parked / time.Microsecond)
 	if held != 0 {
 		size += heldBytes
 	}
@@ -130,7 +130,7 @@ func (r *Reply) Parse(datagram []byte) (cramped bool, err error) {
 		rest, err = r.Route.parse(rest, members)
 	}
 	if len(rest) >= heldBytes {
-		r.Held = time.Duration(be.Uint32(rest)) * time.Microsecond
+		r.Parked = time.Duration(be.Uint32(rest)) * time.Microsecond
 	}
 	return b[2]&flagCramped != 0, err
 }

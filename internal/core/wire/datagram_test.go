@@ -70,7 +70,7 @@ func TestANewerDatagramIsRefusedByName(t *testing.T) {
 func TestNoReplyIsLargerThanItsRequest(t *testing.T) {
 	long := ids.Address(strings.Repeat("x", ids.MaxNameBytes))
 	reply := issued
-	reply.Route, reply.Held = Route{Group: 7, Members: []ids.Address{long, long, long}}, time.Second
+	reply.Route, reply.Parked = Route{Group: 7, Members: []ids.Address{long, long, long}}, time.Second
 	for size := range FullPadding + 1 {
 		limit := len(request.Datagram(nil, size))
 		datagram := reply.Datagram(nil, limit)

@@ -32,8 +32,8 @@ type Request struct {
 	Patient bool `cbor:"8,keyasint,omitempty"`
 	// Quiet tells a standby that the primary does not answer the sender.
 	Quiet bool `cbor:"9,keyasint,omitempty"`
-	// Paced tells a primary that the sender finds a queue on the way to it.
-	Paced bool `cbor:"10,keyasint,omitempty"`
+	// Throttled tells a primary that the sender finds a queue on the way to it.
+	Throttled bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Verdict is the kind of a reply.
@@ -108,8 +108,8 @@ type Reply struct {
 	// Route comes with a redirect, and with values if the request's route was out of date.
 	Route Route `cbor:"10,keyasint,omitzero"`
 
-	// Held is how long the request waited in the server. The rest of its round trip was spent on the way.
-	Held time.Duration `cbor:"11,keyasint,omitempty"`
+	// Parked is how long the request waited in the server. The rest of its round trip was spent on the way.
+	Parked time.Duration `cbor:"11,keyasint,omitempty"`
 }
 
 // Route says where a tenant is served. The zero Route says nothing.

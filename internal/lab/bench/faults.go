@@ -28,7 +28,7 @@ var faults = map[string]fault{
 	"cut-clients": {network: true, act: func(ctx context.Context, s *scene) error {
 		return s.until(ctx, s.cluster.Network().Cut([]string{s.hit(s.victim).Address}, []string{cluster.Clients}))
 	}},
-	"kill-heir": {act: killHeir},
+	"kill-successor": {act: killSuccessor},
 
 	"kill-leader":      {act: func(_ context.Context, s *scene) error { return s.kill(s.leader) }},
 	"pause-leader":     {act: func(ctx context.Context, s *scene) error { return s.pause(ctx, s.leader) }},
@@ -109,24 +109,24 @@ func terminate(ctx context.Context, p *cluster.Process) error {
 	return err
 }
 
-// killHeir kills the standby of most of the victim's groups, when the victim's
+// killSuccessor kills the standby of most of the victim's groups, when the victim's
 // lease has ended: too late for the store to notice before it promotes it.
-func killHeir(ctx context.Context, s *scene) error {
-	standing, heir := map[string]int{}, ""
+func killSuccessor(ctx context.Context, s *scene) error {
+	standing, successor := map[string]int{}, ""
 	for _, g := range s.status.Groups {
 		for _, member := range g.Members {
 			if g.Primary == s.victim.Address && member != g.Primary {
-				if standing[member]++; standing[member] > standing[heir] {
-					heir = member
+				if standing[member]++; standing[member] > standing[successor] {
+					successor = member
 				}
 			}
 		}
 	}
-	if heir == "" {
+	if successor == "" {
 		return errors.New("the victim has no standby")
 	}
 	length := time.Duration(s.status.Store.LeaseMS) * time.Millisecond
-	return errors.Join(s.kill(s.victim), sleep(ctx, lease.Outlast(length)-lease.Interval(length)), s.kill(s.cluster.Process(heir)))
+	return errors.Join(s.kill(s.victim), sleep(ctx, lease.Outlast(length)-lease.Interval(length)), s.kill(s.cluster.Process(successor)))
 }
 
 // killZone kills the victim's zone, and as much of the store as the largest of three zones would hold.

@@ -36,11 +36,11 @@ type hose struct {
 	server   netip.AddrPort
 	requests []wire.Request // Drawn from evenly.
 	echo     bool           // The server is one.
-	wallet   *ticket.Wallet // Nil without TLS.
+	wallet   *ticket.Cache  // Nil without TLS.
 }
 
 // newHose aims at a server's tenants, with the routes that a warm client would have.
-func newHose(server string, groups map[uint64]uint64, wallet *ticket.Wallet) (*hose, error) {
+func newHose(server string, groups map[uint64]uint64, wallet *ticket.Cache) (*hose, error) {
 	h := &hose{server: netip.MustParseAddrPort(server), wallet: wallet}
 	for tenant, group := range groups {
 		h.requests = append(h.requests, wire.Request{Tenant: ids.TenantID(tenant), Group: ids.GroupID(group), Count: 1, Leased: true})
@@ -196,11 +196,11 @@ func (h *hose) decode(packet []byte) (id, value uint64, ok bool) {
 }
 
 // fillWallet returns a wallet with one ticket, which outlasts any run. Without credentials it returns nil.
-func fillWallet(ctx context.Context, store []string, credentials *trust.Credentials) (*ticket.Wallet, error) {
+func fillWallet(ctx context.Context, store []string, credentials *trust.Credentials) (*ticket.Cache, error) {
 	if credentials == nil {
 		return nil, nil
 	}
-	wallet := ticket.NewWallet(credentials, convert.Strings[ids.Address](store))
+	wallet := ticket.NewCache(credentials, convert.Strings[ids.Address](store))
 	wallet.Ready() // Which makes it want one.
 	ctx, filled := context.WithTimeout(ctx, setupTimeout)
 	wallet.Keep(ctx, filled)

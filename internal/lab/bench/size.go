@@ -154,7 +154,7 @@ func (s *sizing) countEntries() {
 		count := 0
 		for _, e := range image.Entries {
 			var command catalog.Command
-			routine := codec.Decode(e.Data, &command) == nil && command.Petition != nil && command.Petition.Raise != nil
+			routine := codec.Decode(e.Data, &command) == nil && command.Proposal != nil && command.Proposal.Raise != nil
 			if e.GetIndex() > s.killedAfter && !routine {
 				count++
 			}

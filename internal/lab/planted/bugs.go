@@ -21,7 +21,7 @@ var bugs = []bug{
 	// Between floor and ceiling.
 	plant("a ceiling is used before it is saved", "core/server/groups.go",
 		"Ceiling: p.Want()}", "Ceiling: p.Want()}; p.Lift(0, max(wanted[i].Ceiling, s.realTime()+catalog.Lead))"),
-	plant("a successor starts from the old floor, not the old ceiling", "core/catalog/heirs.go",
+	plant("a successor starts from the old floor, not the old ceiling", "core/catalog/successors.go",
 		"c.lift(g, g.Ceiling)", "c.lift(g, g.Floor)"),
 	plant("a primary ignores a floor that rises under it", "core/server/groups.go",
 		"p.Lift(g.Floor, g.Ceiling)", "p.Lift(0, g.Ceiling)"),
@@ -36,14 +36,14 @@ var bugs = []bug{
 	plant("no lease check", "core/server/ask.go",
 		"case !holder.Holds(s.now):", "case false:"),
 	plant("a lease is counted from the reply", "core/server/renew.go",
-		"promise.Nonce) {", "promise.Nonce) { h.Stretch(s.now)").
+		"grant.Nonce) {", "grant.Nonce) { h.Stretch(s.now)").
 		and("core/lease/holder.go", "// Length is", "func (h *Holder) Stretch(now clock.Instant) { h.end = now.Add(h.length) }\n// Length is"),
 	plant("one member's promise is a lease", "core/lease/holder.go",
 		"majority: Majority(members)", "majority: 1"),
 	plant("a server is revoked before its promises run out", "core/store/contacts.go",
 		"c.stopped || m.now >= m.grantor.Release(s)", "true"),
 	plant("a restarted member forgets that it may have promised", "core/lease/grantor.go",
-		"max(g.promised[s.Incarnation], g.started)", "g.promised[s.Incarnation]"),
+		"max(g.granted[s.Incarnation], g.started)", "g.granted[s.Incarnation]"),
 	plant("a confirmed request waits for no round", "core/server/ask.go",
 		"case !p.Leased && !holder.Confirmed(p.round):", "case false:"),
 	plant("a client does not check the primary's clock", "core/client/anchor.go",
@@ -84,7 +84,7 @@ var bugs = []bug{
 	plant("a strict restart does not wait for every member", "core/store/member.go",
 		"\tm := &Member{", "\tconfig.Strict = false\n\tm := &Member{"),
 	plant("a restart does not wait for the leases", "core/store/lead.go",
-		"p.hello.Unpromised >= wait", "wait > 0"),
+		"p.heartbeat.SinceLastGrant >= wait", "wait > 0"),
 	plant("a restart does not make up for lost entries", "core/catalog/horizon.go",
 		"c.lift(g, max(g.Ceiling, floor))", "c.lift(g, g.Ceiling)"),
 	plant("the horizon of a restored cluster stands still while the store is down", "core/catalog/horizon.go",
@@ -106,5 +106,5 @@ var bugs = []bug{
 
 	// Service within 10 s.
 	plant("a standby neither relays nor claims", "core/client/route.go",
-		"hedge.Quiet, hedge.Paced = quiet || unlucky, request.Paced && !unlucky", ""),
+		"hedge.Quiet, hedge.Throttled = quiet || unlucky, request.Throttled && !unlucky", ""),
 }

@@ -33,7 +33,7 @@ func (t *throttle) turn(now time.Duration, message *msg.Message) time.Duration {
 		return 0
 	}
 	// A simulated server has a sliver of a real one's requests, and all of its renewals. So those wait, but take no time.
-	if t.idleAt = max(t.idleAt, now); message == nil || message.Renew == nil && message.Promise == nil {
+	if t.idleAt = max(t.idleAt, now); message == nil || message.Renew == nil && message.Grant == nil {
 		t.idleAt += time.Second / time.Duration(t.Messages)
 	}
 	return t.idleAt - now

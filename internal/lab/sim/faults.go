@@ -152,7 +152,7 @@ func (r *run) ambush(m *Machine) func() {
 // blindside keeps all news from a primary, which is revoked for that in mid-lease while the members restart in turn.
 func (r *run) blindside(m *Machine) func() {
 	news := func(m *msg.Message) bool {
-		return connections(m) || m != nil && m.Promise != nil && m.Promise.Revoking
+		return connections(m) || m != nil && m.Grant != nil && m.Grant.Revoking
 	}
 	r.later(5*time.Second, r.Disturb(r.Members, []*Machine{m}, Noise{Loss: 1, Only: news}))
 	r.later(5*time.Second, r.Cut(some(r.rand, r.Clients), []*Machine{m})) // These will find its successor.
@@ -241,8 +241,8 @@ var selections = []func(*msg.Message) bool{
 	func(m *msg.Message) bool { return m != nil && m.Forward != nil },
 	func(m *msg.Message) bool { return m != nil && m.Raft != nil },
 	func(m *msg.Message) bool { return m != nil && m.Deltas != nil },
-	func(m *msg.Message) bool { return m != nil && m.Promise != nil },
-	func(m *msg.Message) bool { return m != nil && m.Petition != nil },
+	func(m *msg.Message) bool { return m != nil && m.Grant != nil },
+	func(m *msg.Message) bool { return m != nil && m.Proposal != nil },
 	func(m *msg.Message) bool { return m != nil && (m.Join != nil || m.Admit != nil) },
 }
 

@@ -88,7 +88,7 @@ func TestMemberThatCannotReachItsLeaderDoesNotSwallowAClaim(t *testing.T) {
 	s := tell(t, func(s *Setup) { s.Servers, s.Groups = 2, 1 })
 	primary, standby, mute := s.Primary(1), s.standby(1), s.follower()
 	mend := s.Cut([]*Machine{standby}, where(s.Members, func(m *Machine) bool { return m != mute }))
-	s.Run(200 * ms) // The standby now takes its deltas from the one member, and sends it its petitions.
+	s.Run(200 * ms) // The standby now takes its deltas from the one member, and sends it its proposals.
 	mend()
 	s.Run(time.Second)
 	s.Disturb([]*Machine{mute}, s.Members, Noise{Loss: 1, Only: connections})
@@ -169,20 +169,20 @@ func TestLateRelayedRefusalsDoNotPutOffAClaim(t *testing.T) {
 	s.served()
 }
 
-func TestHeirThatCannotGetALeaseIsNotWaitedOut(t *testing.T) {
+func TestSuccessorThatCannotGetALeaseIsNotWaitedOut(t *testing.T) {
 	s := tell(t, withLease(3*time.Second), func(s *Setup) { s.Servers = 2 })
-	heir := s.standby(1)
+	successor := s.standby(1)
 	// Enough promises reach it to keep it asking for more, but never two for one round.
 	for i, m := range s.Members {
-		s.Disturb([]*Machine{m}, []*Machine{heir}, Noise{Loss: 1, Only: func(m *msg.Message) bool {
-			return m.Promise != nil && m.Promise.Round != 0 && int(m.Promise.Round)%len(s.Members) != i
+		s.Disturb([]*Machine{m}, []*Machine{successor}, Noise{Loss: 1, Only: func(m *msg.Message) bool {
+			return m.Grant != nil && m.Grant.Round != 0 && int(m.Grant.Round)%len(s.Members) != i
 		}})
 	}
-	heir.Terminate()
-	s.until("it has gone", func() bool { return !heir.running() })
-	heir.Start()
-	s.until("it has registered", func() bool { return s.Catalog().Servers[heir.Address].State == catalog.Live })
-	s.do(handover(1, heir))
+	successor.Terminate()
+	s.until("it has gone", func() bool { return !successor.running() })
+	successor.Start()
+	s.until("it has registered", func() bool { return s.Catalog().Servers[successor.Address].State == catalog.Live })
+	s.do(handover(1, successor))
 	began := s.now
 	s.get(s.Clients[0], 1)
 	s.expect(s.now-began < s.setup.Lease, "the group waited out a lease that nobody held")
@@ -225,7 +225,7 @@ func TestBalancerDoesNotHandAGroupBackToAServerThatClientsCannotReach(t *testing
 
 // A deaf server goes on renewing. If members went on promising until it was found out,
 // each of these failovers would take two leases.
-func TestPrimaryAndThenItsHeirGoDeaf(t *testing.T) {
+func TestPrimaryAndThenItsSuccessorGoDeaf(t *testing.T) {
 	s := tell(t, withLease(3*time.Second))
 	began := s.now
 	for range 2 {
@@ -398,24 +398,24 @@ func TestServerIsNotBlamedForTheTimeBeforeItRegistered(t *testing.T) {
 	s.undisturbed(time.Second, 100*ms)
 }
 
-func TestServerThatLearnsOfItsRevocationDoesNotMakeItsHeirWaitOutItsLease(t *testing.T) {
+func TestServerThatLearnsOfItsRevocationDoesNotMakeItsSuccessorWaitOutItsLease(t *testing.T) {
 	s := tell(t, withLease(3*time.Second))
 	primary := s.Primary(1)
 	s.disturb(primary, Noise{Loss: 1, Only: connections})
 	s.until("it is suspected", func() bool { return s.Catalog().Servers[primary.Address].State == catalog.Revoking })
 	s.Run(time.Second)
-	s.expect(s.Primary(1) != primary, "its heir is still waiting")
+	s.expect(s.Primary(1) != primary, "its successor is still waiting")
 	s.served()
 }
 
-func TestLeaderWhoseDiskHangsGivesWayThoughItsHeirCannotStand(t *testing.T) {
+func TestLeaderWhoseDiskHangsGivesWayThoughItsSuccessorCannotStand(t *testing.T) {
 	s := tell(t, func(s *Setup) { s.Members = 5 })
-	leader, heir := s.Leader(), s.follower()
+	leader, successor := s.Leader(), s.follower()
 	leader.HangDisk()
 	s.begin(move(2, 1))
-	s.Run(10 * ms) // All the followers have the entry, so the first is as good an heir as any.
-	s.Disturb([]*Machine{heir}, s.Members, Noise{Loss: 1, Only: connections})
-	s.Disturb(s.Servers, s.Members, Noise{Loss: 1, Only: petitions}) // No later entry shows it up.
+	s.Run(10 * ms) // All the followers have the entry, so the first is as good a successor as any.
+	s.Disturb([]*Machine{successor}, s.Members, Noise{Loss: 1, Only: connections})
+	s.Disturb(s.Servers, s.Members, Noise{Loss: 1, Only: proposals}) // No later entry shows it up.
 	s.until("another leads", func() bool { return !leader.member().Leading() })
 	s.Mend()
 	s.served()
@@ -424,16 +424,16 @@ func TestLeaderWhoseDiskHangsGivesWayThoughItsHeirCannotStand(t *testing.T) {
 func TestGroupDoesNotPassBetweenTwoCrashingServersWhileAThirdHasRecovered(t *testing.T) {
 	s := tell(t, func(s *Setup) { s.Servers = 3 })
 	members := s.group(1).Members
-	first, second, sound := s.at[members[0]], s.at[members[1]], s.at[members[2]]
-	for _, m := range []*Machine{sound, second} {
+	first, second, healthy := s.at[members[0]], s.at[members[1]], s.at[members[2]]
+	for _, m := range []*Machine{healthy, second} {
 		m.Kill()
 		m.Start()
 		s.Run(2 * time.Second)
 	}
-	s.do(handover(3, sound)) // So that it is not chosen for having fewer groups.
+	s.do(handover(3, healthy)) // So that it is not chosen for having fewer groups.
 	first.Kill()
 	s.failOver(1, first)
-	s.expect(s.Primary(1) == sound, "the group went to the server that failed last")
+	s.expect(s.Primary(1) == healthy, "the group went to the server that failed last")
 }
 
 func TestServerThatSawLostEntriesIsGivenTheNewErasView(t *testing.T) {

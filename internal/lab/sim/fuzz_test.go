@@ -71,16 +71,16 @@ func stir(w *World) {
 	}
 }
 
-// overheard returns one of each kind of message that a process sends, and of the rarer petitions.
+// overheard returns one of each kind of message that a process sends, and of the rarer proposals.
 func overheard(speaker func(*World) *Machine) (messages []*msg.Message) {
 	w := smallWorld()
 	server := w.Catalog().Servers[w.Primary(1).Address]
 	group := w.Catalog().GroupOf(2)
-	for _, p := range []catalog.Petition{
+	for _, p := range []catalog.Proposal{
 		{Leave: true}, {Fenced: 99}, {Register: &catalog.Register{Zone: "z"}}, {Claim: []catalog.Claim{{Group: group.ID, Epoch: group.Epoch}}},
 	} {
 		p.Server, p.Incarnation = server.Address, server.Incarnation
-		messages = append(messages, &msg.Message{Petition: &p}, &msg.Message{Forward: &catalog.Command{Petition: &p}})
+		messages = append(messages, &msg.Message{Proposal: &p}, &msg.Message{Forward: &catalog.Command{Proposal: &p}})
 	}
 	messages = append(messages,
 		&msg.Message{Relay: &wire.Request{Tenant: 2, Count: 1}}, &msg.Message{Relayed: &wire.Reply{Verdict: wire.Issued}},

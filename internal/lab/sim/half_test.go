@@ -76,7 +76,7 @@ func TestStragglerDoesNotBringItsEraToAStoreThatHasRestarted(t *testing.T) {
 	s.After(200*ms, straggler.Resume)
 	s.Run(2 * time.Second)
 	s.Disturb(s.Members, []*Machine{straggler}, Noise{Loss: 1, Only: func(m *msg.Message) bool {
-		return m.Detour != nil || m.Hello != nil && m.Hello.Proven && m.Hello.Led // It never learns that it is not needed.
+		return m.Detour != nil || m.Heartbeat != nil && m.Heartbeat.Proven && m.Heartbeat.Led // It never learns that it is not needed.
 	}})
 	s.until("the others have restarted", func() bool { return s.Catalog().Era != era })
 	era = s.Catalog().Era
@@ -133,7 +133,7 @@ func TestPrimaryThatGetsALeaseOnlyNowAndThenIsReplaced(t *testing.T) {
 	primary := s.Primary(1)
 	for i, m := range s.Members { // It hears them all, and is never unwell for a whole second.
 		s.Disturb([]*Machine{m}, []*Machine{primary}, Noise{Loss: 1, Only: func(m *msg.Message) bool {
-			return m.Promise != nil && int(m.Promise.Round)%len(s.Members) != i && s.now%(1300*ms) > 90*ms
+			return m.Grant != nil && int(m.Grant.Round)%len(s.Members) != i && s.now%(1300*ms) > 90*ms
 		}})
 	}
 	s.failOver(1, primary)
@@ -148,7 +148,7 @@ func TestMemberThatHasNeverHeardAPrimaryDoesNotHoldBackAClaim(t *testing.T) {
 	s.until("it has rejoined", func() bool { return deaf.member().Ready() == nil })
 	s.Run(200 * ms)
 	mend := s.Cut([]*Machine{standby}, where(s.Members, func(m *Machine) bool { return m != deaf }))
-	s.Run(500 * ms) // The standby now sends its petitions to that member.
+	s.Run(500 * ms) // The standby now sends its proposals to that member.
 	mend()
 	s.Cut([]*Machine{primary}, slices.Concat(s.Clients, s.Servers))
 	s.Run(1800 * ms)
@@ -178,7 +178,7 @@ func TestLateCopiesOfRaisesDoNotKeepAPrimaryThatCannotSave(t *testing.T) {
 	}
 	s.Run(20 * time.Second)
 	s.Mend()
-	s.disturb(primary, Noise{Loss: 1, Only: petitions})
+	s.disturb(primary, Noise{Loss: 1, Only: proposals})
 	s.failOver(1, primary)
 	s.served()
 }

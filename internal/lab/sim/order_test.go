@@ -100,7 +100,7 @@ func TestAdvanceIsNotConfirmedBehindThePrimarysBack(t *testing.T) {
 func TestOldPrimarysWritesAndFarewellArriveAfterItsSuccessorsSuccessor(t *testing.T) {
 	s := tellOfOrder(t)
 	old := s.Primary(1)
-	mend := s.Disturb([]*Machine{old}, s.Members, Noise{Stall: true, Only: petitions})
+	mend := s.Disturb([]*Machine{old}, s.Members, Noise{Stall: true, Only: proposals})
 	s.Run(1500 * ms) // It asks for a raise,
 	old.Terminate()  // and says that it leaves.
 	s.failOver(1, old)
@@ -155,26 +155,26 @@ func TestServerLeavesAtEveryStepOfATransfer(t *testing.T) {
 	}
 }
 
-func TestHeirFailsAtEveryStepOfItsPromotionAndLeadsLater(t *testing.T) {
+func TestSuccessorFailsAtEveryStepOfItsPromotionAndLeadsLater(t *testing.T) {
 	s := tellOfOrder(t)
 	for step := range 24 {
-		heir := s.standby(1)
-		s.begin(handover(1, heir))
+		successor := s.standby(1)
+		s.begin(handover(1, successor))
 		s.Run(time.Duration(step) * ms / 4)
-		heir.Pause()
+		successor.Pause()
 		s.Run(time.Second)
-		heir.Resume()
+		successor.Resume()
 		s.Run(200 * ms)
-		s.do(handover(1, heir))
+		s.do(handover(1, successor))
 		s.served()
 	}
 }
 
 func TestLeaseAloneDoesNotMakeAPrimary(t *testing.T) {
 	s := tellOfOrder(t)
-	heir, client := s.standby(1), s.NewClient()
-	mend := s.disturb(heir, Noise{Stall: true, Only: deltas})
-	s.do(handover(1, heir))
+	successor, client := s.standby(1), s.NewClient()
+	mend := s.disturb(successor, Noise{Stall: true, Only: deltas})
+	s.do(handover(1, successor))
 	call := client.Call(1, 1, recoveryLimit)
 	s.Run(time.Second)
 	s.expect(!call.Ended, "it answered before it had heard of its floor: %v", call.Call)

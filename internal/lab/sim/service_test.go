@@ -24,7 +24,7 @@ func TestLeadersDiskHangsWhileItsNetworkWorks(t *testing.T) {
 func TestPrimaryThatRenewsButCannotSaveLosesItsGroups(t *testing.T) {
 	s := tell(t)
 	primary := s.Primary(1)
-	s.disturb(primary, Noise{Loss: 1, Only: petitions})
+	s.disturb(primary, Noise{Loss: 1, Only: proposals})
 	s.disturbBoth([]*Machine{s.follower()}, s.Members, Noise{Loss: 0.8}) // One member with no leader is no excuse.
 	s.failOver(1, primary)
 	s.served()
@@ -98,7 +98,7 @@ func TestConstantTransfersWearNothingOut(t *testing.T) {
 
 func TestRenewalThatIsSlowButInTimeCounts(t *testing.T) {
 	s := tell(t, withLease(3*time.Second))
-	promises := func(m *msg.Message) bool { return m != nil && m.Promise != nil }
+	promises := func(m *msg.Message) bool { return m != nil && m.Grant != nil }
 	s.Disturb(s.Members, s.Servers, Noise{Late: 1, Delay: 2500 * ms, Only: promises})
 	s.undisturbed(20*time.Second, time.Second)
 }
@@ -149,9 +149,9 @@ func TestHandoverToItselfToTheDeadAndDuringAFailover(t *testing.T) {
 	s.begin(handover(1, s.Primary(1)))
 	s.undisturbed(time.Second, 100*ms)
 	for _, dies := range []func(ids.TenantID) *Machine{s.standby, s.Primary} {
-		dead, heir := dies(1), s.standby(1)
+		dead, successor := dies(1), s.standby(1)
 		dead.PowerOff()
-		s.begin(handover(1, heir))
+		s.begin(handover(1, successor))
 		s.Run(10 * ms)
 		s.served()
 		dead.Start()

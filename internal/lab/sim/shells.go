@@ -111,10 +111,10 @@ func startServer(m *Machine) process {
 
 // Step gives the server the store's time as its machine is set to mishear it.
 func (p *timestampServer) Step(now clock.Instant, from ids.Address, message *msg.Message) {
-	if bias := p.machine.timeBias; bias != 0 && message.Promise != nil && message.Promise.Time != 0 {
-		promise := *message.Promise
+	if bias := p.machine.timeBias; bias != 0 && message.Grant != nil && message.Grant.Time != 0 {
+		promise := *message.Grant
 		promise.Time = stamp.At(promise.Time.Time().Add(bias))
-		message = &msg.Message{Cluster: message.Cluster, Promise: &promise}
+		message = &msg.Message{Cluster: message.Cluster, Grant: &promise}
 	}
 	p.Server.Step(now, from, message)
 }

@@ -180,4 +180,4 @@ func each(machines []*Machine, do func(*Machine)) {
 
 func deltas(m *msg.Message) bool { return m != nil && m.Deltas != nil }
 
-func petitions(m *msg.Message) bool { return m != nil && m.Petition != nil }
+func proposals(m *msg.Message) bool { return m != nil && m.Proposal != nil }

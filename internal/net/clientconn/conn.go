@@ -47,8 +47,8 @@ type Config struct {
 type Conn struct {
 	receive            func(wire.Reply, trust.Role)
 	store              []ids.Address
-	wallet             *ticket.Wallet // Nil without TLS, or without a socket.
-	socket             *net.UDPConn   // Nil if only streams are used.
+	wallet             *ticket.Cache // Nil without TLS, or without a socket.
+	socket             *net.UDPConn  // Nil if only streams are used.
 	toStore, toServers *stream.Pool
 	names              *resolve.Resolver
 	end                context.CancelFunc
@@ -110,7 +110,7 @@ func New(config Config, receive func(wire.Reply, trust.Role), broken func(ids.Ad
 		return nil, err
 	}
 	if config.Credentials != nil {
-		c.wallet = ticket.NewWallet(config.Credentials, config.Store)
+		c.wallet = ticket.NewCache(config.Credentials, config.Store)
 		c.reading.Go(func() { c.wallet.Keep(life, c.release) })
 	}
 	c.reading.Go(c.read)
@@ -186,7 +186,7 @@ func (c *Conn) worthAStream(now clock.Instant, p *path) bool {
 	if max(c.streamedAt, p.streamed).Within(retrialInterval, now) {
 		return true
 	}
-	if p.tried.Within(retrialInterval, now) || !c.triedAt.Due(trialInterval, now) {
+	if p.tried.Within(retrialInterval, now) || !c.triedAt.TryReset(trialInterval, now) {
 		return false
 	}
 	p.tried = now

@@ -55,7 +55,7 @@ func TestOutageMakesAClientTryOneStreamAtATimeAndEachPeerInTurn(t *testing.T) {
 	for now := start; now.Sub(start) < fallbackAfter+retrialInterval; now = now.Add(100 * time.Millisecond) {
 		for _, to := range peers {
 			if _, _, stream := c.choose(now, to); stream {
-				if dialled = append(dialled, to); !last.Due(time.Second/2, now) {
+				if dialled = append(dialled, to); !last.TryReset(time.Second/2, now) {
 					t.Errorf("dialled %v only %v after another", to, now.Sub(last))
 				}
 			}

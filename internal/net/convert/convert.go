@@ -16,7 +16,7 @@ func RequestToProto(r wire.Request) *tsov1.ReserveStreamRequest {
 	return &tsov1.ReserveStreamRequest{
 		Id: uint64(r.ID), Cluster: uint64(r.Cluster), Tenant: uint64(r.Tenant), Count: r.Count,
 		Group: uint64(r.Group), Seen: positionToProto(r.Seen),
-		Leased: r.Leased, Patient: r.Patient, Quiet: r.Quiet, Paced: r.Paced,
+		Leased: r.Leased, Patient: r.Patient, Quiet: r.Quiet, Throttled: r.Throttled,
 	}
 }
 
@@ -25,7 +25,7 @@ func RequestFromProto(p *tsov1.ReserveStreamRequest) wire.Request {
 	return wire.Request{
 		ID: wire.RequestID(p.Id), Cluster: ids.ClusterID(p.Cluster), Tenant: ids.TenantID(p.Tenant), Count: p.Count,
 		Group: ids.GroupID(p.Group), Seen: positionFromProto(p.Seen),
-		Leased: p.Leased, Patient: p.Patient, Quiet: p.Quiet, Paced: p.Paced,
+		Leased: p.Leased, Patient: p.Patient, Quiet: p.Quiet, Throttled: p.Throttled,
 	}
 }
 
@@ -34,7 +34,7 @@ func ReplyToProto(r wire.Reply) *tsov1.ReserveStreamResponse {
 	return &tsov1.ReserveStreamResponse{
 		Id: uint64(r.ID), Cluster: uint64(r.Cluster), Verdict: tsov1.Verdict(r.Verdict), Reason: tsov1.Reason(r.Reason),
 		First: uint64(r.First), Relayed: r.Relayed, Route: RouteToProto(r.Route),
-		Incarnation: uint64(r.Incarnation), ClockNs: int64(r.Clock), ToleranceNs: int64(r.Tolerance), HeldNs: int64(r.Held),
+		Incarnation: uint64(r.Incarnation), ClockNs: int64(r.Clock), ToleranceNs: int64(r.Tolerance), HeldNs: int64(r.Parked),
 	}
 }
 
@@ -48,7 +48,7 @@ func ReplyFromProto(p *tsov1.ReserveStreamResponse) wire.Reply {
 		ID: wire.RequestID(p.Id), Cluster: ids.ClusterID(p.Cluster), Verdict: verdict, Reason: wire.Reason(p.Reason),
 		First: stamp.Timestamp(p.First), Relayed: p.Relayed, Route: RouteFromProto(p.Route),
 		Incarnation: ids.Incarnation(p.Incarnation), Clock: clock.Instant(p.ClockNs), Tolerance: time.Duration(p.ToleranceNs),
-		Held: time.Duration(p.HeldNs),
+		Parked: time.Duration(p.HeldNs),
 	}
 }
 

@@ -103,11 +103,11 @@ func TestALinkSpeaksOnlyForTheAddressInItsCertificate(t *testing.T) {
 	for _, impostor := range []*peer{certified(t, authority, anyPort, trust.Server, server.Address()), certified(t, authority, anyPort, trust.Client, "")} {
 		dialing := impostor.credentials.Dialing(member.Address(), trust.Store)
 		conn := assert.Must(tls.Dial("tcp", member.Address(), dialing))
-		conn.Write(frameOf(impostor.Address(), []byte("petition")))
+		conn.Write(frameOf(impostor.Address(), []byte("proposal")))
 		expectHangUp(t, conn)
 	}
 	plain := assert.Must(net.Dial("tcp", member.Address()))
-	plain.Write(frameOf(server.Address(), []byte("petition")))
+	plain.Write(frameOf(server.Address(), []byte("proposal")))
 	expectHangUp(t, plain)
 	if len(member.inbox) > 0 {
 		t.Errorf("delivered %q", <-member.inbox)

@@ -309,7 +309,7 @@ type ReserveStreamRequest struct {
 	// answers if it is promoted, or asks the primary on the client's behalf.
 	Quiet bool `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	// The client finds a queue on the way to this primary. If many do, it is given less to carry.
-	Paced         bool `protobuf:"varint,10,opt,name=paced,proto3" json:"paced,omitempty"`
+	Throttled     bool `protobuf:"varint,10,opt,name=throttled,proto3" json:"throttled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,9 +407,9 @@ func (x *ReserveStreamRequest) GetQuiet() bool {
 	return false
 }
 
-func (x *ReserveStreamRequest) GetPaced() bool {
+func (x *ReserveStreamRequest) GetThrottled() bool {
 	if x != nil {
-		return x.Paced
+		return x.Throttled
 	}
 	return false
 }
@@ -681,7 +681,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x05route\x18\x03 \x01(\v2\x18.ledgerline.tso.v1.RouteR\x05route\"=\n" +
 	"\x0fReserveResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\x93\x02\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\x9b\x02\n" +
 	"\x14ReserveStreamRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x0e\n" +
@@ -691,9 +691,9 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x04seen\x18\x06 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12\x16\n" +
 	"\x06leased\x18\a \x01(\bR\x06leased\x12\x18\n" +
 	"\apatient\x18\b \x01(\bR\apatient\x12\x14\n" +
-	"\x05quiet\x18\t \x01(\bR\x05quiet\x12\x14\n" +
-	"\x05paced\x18\n" +
-	" \x01(\bR\x05paced\"\x83\x03\n" +
+	"\x05quiet\x18\t \x01(\bR\x05quiet\x12\x1c\n" +
+	"\tthrottled\x18\n" +
+	" \x01(\bR\tthrottled\"\x83\x03\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +

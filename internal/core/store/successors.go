@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 )
 
-// The catalog names a group's heir, but it learns of a server's trouble only a lease later. A group
+// The catalog names a group's successor, but it learns of a server's trouble only a lease later. A group
 // that went to such a server would wait out a second lease. So the leader adds what it has heard.
 
 const (
@@ -25,9 +25,9 @@ func (m *Member) faltering(c *contact, s *catalog.Server) bool {
 	return s != nil && (lasted(c.heard) || lasted(c.keptUp) || !c.well && lasted(c.since))
 }
 
-// shaky returns the live servers that falter, or have within a lease. That is what a wrong choice
+// degraded returns the live servers that falter, or have within a lease. That is what a wrong choice
 // would cost; a longer memory would let every hiccup of a busy fleet skew the spread of a failover.
-func (m *Member) shaky() (found []ids.Incarnation) {
+func (m *Member) degraded() (found []ids.Incarnation) {
 	for _, c := range m.contacts.all {
 		s := m.catalog.Incarnation(c.address, c.incarnation)
 		if s != nil && s.State == catalog.Live && (m.faltering(c, s) || c.faltered.Within(s.Lease, m.now)) {
@@ -39,7 +39,7 @@ func (m *Member) shaky() (found []ids.Incarnation) {
 
 func (m *Member) adoptVacant() {
 	d := &m.role.duties
-	if !d.vacantLooked.Due(adoptInterval, m.now) {
+	if !d.vacantLooked.TryReset(adoptInterval, m.now) {
 		return
 	}
 	live := func(s *catalog.Server) bool { return s.State == catalog.Live }

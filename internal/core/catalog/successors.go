@@ -22,14 +22,14 @@ func (c *Catalog) anyServer() candidates {
 // elect gives each vacant group a primary, if it can, and spreads them over the survivors.
 func (c *Catalog) elect(vacant []*Group, among candidates) {
 	for _, g := range vacant {
-		if heir := c.heir(g, among); heir != nil {
-			c.promote(g, heir.Address)
+		if successor := c.successor(g, among); successor != nil {
+			c.promote(g, successor.Address)
 		}
 	}
 }
 
-// heir returns the live server, other than its primary, that is fittest to lead g; or nil.
-func (c *Catalog) heir(g *Group, among candidates) *Server {
+// successor returns the live server, other than its primary, that is fittest to lead g; or nil.
+func (c *Catalog) successor(g *Group, among candidates) *Server {
 	eligible := func(s *Server) bool { return s != nil && s.State == Live && s.Address != g.Primary }
 	var found []*Server
 	for _, member := range g.Members {
@@ -52,11 +52,11 @@ func (c *Catalog) heir(g *Group, among candidates) *Server {
 		return s.Since / stamp.Second
 	}
 	served := g.Primary != "" // Then this is a drain, and there is no outage to excuse undoing another.
-	shaky := func(s *Server) bool { return slices.Contains(c.change.shaky, s.Incarnation) }
+	degraded := func(s *Server) bool { return slices.Contains(c.change.degraded, s.Incarnation) }
 	return slices.MinFunc(found, func(a, b *Server) int {
 		return cmp.Or(
 			falseFirst(a.Draining && served, b.Draining && served),
-			falseFirst(shaky(a), shaky(b)),
+			falseFirst(degraded(a), degraded(b)),
 			cmp.Compare(failed(a), failed(b)),
 			falseFirst(a.Draining, b.Draining), // The balancer finishes a drain later.
 			cmp.Compare(len(c.led[a.Address]), len(c.led[b.Address])))
@@ -64,17 +64,17 @@ func (c *Catalog) heir(g *Group, among candidates) *Server {
 }
 
 // promote begins a new epoch. The old primary must have been fenced or revoked.
-func (c *Catalog) promote(g *Group, heir ids.Address) {
-	assert.That(c.Servers[heir].State == Live, "promoted a server that is not live")
-	others := slices.DeleteFunc(slices.Clone(g.Members), func(a ids.Address) bool { return a == heir })
+func (c *Catalog) promote(g *Group, successor ids.Address) {
+	assert.That(c.Servers[successor].State == Live, "promoted a server that is not live")
+	others := slices.DeleteFunc(slices.Clone(g.Members), func(a ids.Address) bool { return a == successor })
 	if len(others) == ids.GroupSize {
-		leaver := c.leastNeeded(others, c.Servers[heir].Zone)
+		leaver := c.leastNeeded(others, c.Servers[successor].Zone)
 		others = slices.Delete(others, leaver, leaver+1)
 	}
 	c.unlist(g)
-	g.Members = append([]ids.Address{heir}, others...)
+	g.Members = append([]ids.Address{successor}, others...)
 	c.list(g)
-	g.Primary, g.Promoted = heir, c.Applied.Revision
+	g.Primary, g.Promoted = successor, c.Applied.Revision
 	g.Epoch++
 	c.lift(g, g.Ceiling)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	helloInterval = 50 * time.Millisecond
+	heartbeatInterval = 50 * time.Millisecond
 	// reachTimeout is the silence after which a member counts as unreachable.
 	reachTimeout = 500 * time.Millisecond
 )
@@ -22,15 +22,15 @@ type peer struct {
 	address ids.Address
 	id      uint64 // In Raft. It never changes: see rejoin.go for why that is safe.
 
-	hello   msg.Hello // Its latest that was fresh.
-	mark    msg.Mark  // To repeat to it.
-	cluster ids.ClusterID
-	heard   clock.Instant
-	direct  clock.Instant // When it was last heard with no detour,
-	probed  clock.Instant // and on its connection.
-	broken  clock.Instant // When one of those was last found overdue.
-	greeted clock.Instant // When we last sent a Hello; kept on our own entry.
-	strange bool          // It belongs to another cluster.
+	heartbeat msg.Heartbeat // Its latest that was fresh.
+	mark      msg.Mark      // To repeat to it.
+	cluster   ids.ClusterID
+	heard     clock.Instant
+	direct    clock.Instant // When it was last heard with no detour,
+	probed    clock.Instant // and on its connection.
+	broken    clock.Instant // When one of those was last found overdue.
+	greeted   clock.Instant // When we last sent a Heartbeat; kept on our own entry.
+	strange   bool          // It belongs to another cluster.
 
 	joining      ids.Nonce     // It waits for us to admit it.
 	admittedAt   clock.Instant // When it was last sent a log, by us or probably by another member.
@@ -57,77 +57,77 @@ func (m *Member) count(match func(*peer) bool) (n int) {
 
 func (m *Member) all(match func(*peer) bool) bool { return m.count(match) == len(m.peers) }
 
-// reachable reports whether we and p hear each other. If so, its Hello was sent after we started.
+// reachable reports whether we and p hear each other. If so, its Heartbeat was sent after we started.
 func (m *Member) reachable(p *peer) bool {
 	return p == m.self || p.heard.Within(reachTimeout, m.now)
 }
 
-func (m *Member) voter(p *peer) bool { return m.reachable(p) && p.hello.Proven }
+func (m *Member) voter(p *peer) bool { return m.reachable(p) && p.heartbeat.Proven }
 
 func (m *Member) mark() msg.Mark { return msg.Mark{Nonce: m.start.nonce, Sent: m.now} }
 
-// tickHello brings our own Hello up to date, and sends it if it is due or has news that others wait for.
-func (m *Member) tickHello() {
-	old := m.self.hello
-	hello := msg.Hello{
+// tickHeartbeat brings our own Heartbeat up to date, and sends it if it is due or has news that others wait for.
+func (m *Member) tickHeartbeat() {
+	old := m.self.heartbeat
+	heartbeat := msg.Heartbeat{
 		Mark: m.mark(), Peers: m.config.Peers, Wall: old.Wall, ServerWall: m.serverClocks.fastest.wall,
-		Direct: m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Sound: m.feelsSound(),
-		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, Led: m.led(), Unpromised: m.grantor.Unpromised(m.now),
+		Direct: m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Healthy: m.feelsHealthy(),
+		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, Led: m.led(), SinceLastGrant: m.grantor.SinceLastGrant(m.now),
 		Term: m.log.hard.GetTerm(), Last: m.log.last, Committed: m.catalog.Applied,
 	}
 	for _, p := range m.peers {
 		if p != m.self {
-			hello.Hears = append(hello.Hears, p.mark)
+			heartbeat.Hears = append(heartbeat.Hears, p.mark)
 		}
 	}
 	if m.serving() {
-		hello.Suspects, hello.Released = m.judge()
+		heartbeat.Suspects, heartbeat.Released = m.judge()
 	}
-	m.self.hello, m.self.cluster = hello, m.catalog.Cluster
-	if hello.Proven != old.Proven || hello.Led != old.Led ||
-		!slices.Equal(hello.Suspects, old.Suspects) || !slices.Equal(hello.Released, old.Released) {
+	m.self.heartbeat, m.self.cluster = heartbeat, m.catalog.Cluster
+	if heartbeat.Proven != old.Proven || heartbeat.Led != old.Led ||
+		!slices.Equal(heartbeat.Suspects, old.Suspects) || !slices.Equal(heartbeat.Released, old.Released) {
 		m.self.greeted = 0
 	}
-	if !m.self.greeted.Due(helloInterval, m.now) {
+	if !m.self.greeted.TryReset(heartbeatInterval, m.now) {
 		return
 	}
 	for _, p := range m.peers {
 		if p != m.self {
-			m.greet(p, &hello)
+			m.greet(p, &heartbeat)
 		}
 	}
 }
 
-func (m *Member) greeted(p *peer, cluster ids.ClusterID, hello *msg.Hello) {
-	if !slices.Equal(hello.Peers, m.config.Peers) {
-		m.stranger(p, fmt.Sprintf("its --peers are %v, and ours are %v", hello.Peers, m.config.Peers))
+func (m *Member) greeted(p *peer, cluster ids.ClusterID, heartbeat *msg.Heartbeat) {
+	if !slices.Equal(heartbeat.Peers, m.config.Peers) {
+		m.stranger(p, fmt.Sprintf("its --peers are %v, and ours are %v", heartbeat.Peers, m.config.Peers))
 		return
 	}
-	m.witness(hello.Committed)
-	if !m.fresh(p, hello) {
+	m.witness(heartbeat.Committed)
+	if !m.fresh(p, heartbeat) {
 		if !m.reachable(p) {
-			p.mark = hello.Mark // So that its next one can be fresh.
+			p.mark = heartbeat.Mark // So that its next one can be fresh.
 		}
 		return
 	}
-	p.hello, p.mark, p.cluster, p.heard, p.strange = *hello, hello.Mark, cluster, m.now, false
-	if len(hello.Suspects)+len(hello.Released) > 0 {
+	p.heartbeat, p.mark, p.cluster, p.heard, p.strange = *heartbeat, heartbeat.Mark, cluster, m.now, false
+	if len(heartbeat.Suspects)+len(heartbeat.Released) > 0 {
 		m.lead()
 	}
 }
 
-// fresh reports whether a Hello is news. A late one would pass a dead member off as
+// fresh reports whether a Heartbeat is news. A late one would pass a dead member off as
 // alive, an old log as its latest, and a past time as the present.
-func (m *Member) fresh(p *peer, hello *msg.Hello) bool {
-	overtaken := hello.Mark.Nonce == p.hello.Mark.Nonce && hello.Mark.Sent <= p.hello.Mark.Sent
-	return !overtaken && slices.ContainsFunc(hello.Hears, func(ours msg.Mark) bool {
+func (m *Member) fresh(p *peer, heartbeat *msg.Heartbeat) bool {
+	overtaken := heartbeat.Mark.Nonce == p.heartbeat.Mark.Nonce && heartbeat.Mark.Sent <= p.heartbeat.Mark.Sent
+	return !overtaken && slices.ContainsFunc(heartbeat.Hears, func(ours msg.Mark) bool {
 		return ours.Nonce == m.start.nonce && ours.Sent.Within(reachTimeout, m.now)
 	})
 }
 
-// timely reports whether a message is from a member's present life, and lags its Hellos by less than a limit.
+// timely reports whether a message is from a member's present life, and lags its Heartbeats by less than a limit.
 func (m *Member) timely(p *peer, sent msg.Mark, limit time.Duration) bool {
-	latest := p.hello.Mark
+	latest := p.heartbeat.Mark
 	return m.reachable(p) && sent.Nonce == latest.Nonce && sent.Sent.Within(limit, latest.Sent)
 }
 
