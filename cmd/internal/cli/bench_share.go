@@ -40,6 +40,7 @@ func (o benchOptions) shareConfig(cmd *cobra.Command) (c fleet.Config, err error
 	c = o.share.Config
 	c.Workload, c.Duration, c.ReportBytes, c.Progress = o.Workload, o.Duration, o.share.reportKiB<<10, cmd.ErrOrStderr()
 	c.Workload.Tenants = bench.NewWorkload(0, o.tenants, 0).Tenants
+	c.ThinEcho, c.Busiest = o.ThinEcho, o.Busiest
 	switch echoes := o.Rivals.EchoAt; {
 	case !cmd.Flags().Changed("seed"):
 		return c, errors.New("--share needs a --seed, the same for every generator")

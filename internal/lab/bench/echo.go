@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 
@@ -26,6 +28,32 @@ func Echo(addresses []string) Dialer {
 		}
 		return c, nil
 	}
+}
+
+// ThinEcho is a light load on `tso echo` servers, which a generator offers while
+// it loads the oracle. A delay that the echoes share is the machines' or the network's.
+type ThinEcho struct {
+	Addresses []string // With none, there is no thin echo.
+	Rate      float64  // Requests a second, from all clients together; 0 means defaultThinPart of the oracle's.
+}
+
+const defaultThinPart = 0.02
+
+// Start offers the thin echo from as many clients as the oracle's workload has,
+// evenly to all addresses. The function stop returns its calls, and may be repeated.
+func (t ThinEcho) Start(ctx context.Context, oracle Workload) (stop func() []history.Call, err error) {
+	if len(t.Addresses) == 0 {
+		return func() []history.Call { return nil }, nil
+	}
+	w := oracle
+	w.Tenants = NewWorkload(0, len(t.Addresses), 0).Tenants // Echo deals one to each address.
+	w.Skew, w.WorkingSet = 0, len(t.Addresses)
+	w.Rate = cmp.Or(t.Rate, max(oracle.Rate*defaultThinPart, 1))
+	load, err := Start(ctx, Echo(t.Addresses), w)
+	if err != nil {
+		return nil, fmt.Errorf("thin echo: %w", err)
+	}
+	return load.Stop, nil
 }
 
 type echoClient struct {

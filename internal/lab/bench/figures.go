@@ -105,6 +105,17 @@ func (r *run) figures(calls []history.Call) (f Figures) {
 	return f
 }
 
+func (r *run) partFigures(part Part) (f Figures) {
+	s := summarize(filter(part.Calls, func(c history.Call) bool { return c.Due >= r.begin }))
+	f.add(part.Name+"_requests", len(s.waits))
+	f.add(part.Name+"_unanswered", s.unanswered)
+	f.addWait(part.Name+"_wait_p50", percentile(s.waits, 0.5))
+	f.addWait(part.Name+"_wait_p99", percentile(s.waits, 0.99))
+	f.addWait(part.Name+"_wait_p999", percentile(s.waits, 0.999))
+	f.addWait(part.Name+"_wait_max", percentile(s.waits, 1))
+	return f
+}
+
 // felt is the longest waits around one strike.
 type felt struct{ steady, victim, others, recovery time.Duration }
 

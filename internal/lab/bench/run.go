@@ -32,6 +32,8 @@ type Config struct {
 	Duration time.Duration
 	Progress io.Writer // Gets a line a second.
 	Rivals   Rivals
+	ThinEcho ThinEcho
+	Busiest  int    // The waits of so many of the most popular tenants are also given apart from the rest.
 	Scrape   string // A server that is not ours, but tells its usage over HTTP.
 	// Dial makes the clients' Dialer from the store's addresses. By default they are the library's.
 	Dial func(store []string) Dialer
@@ -113,6 +115,11 @@ func (r *run) offer(ctx context.Context, dial Dialer) (*Result, error) {
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
 	r.log.printf("connecting %d clients; seed %d", r.Workload.Clients, r.Workload.Seed)
+	stopThin, err := r.ThinEcho.Start(ctx, r.Workload)
+	if err != nil {
+		return nil, err
+	}
+	defer stopThin()
 	load, err := Start(ctx, dial, r.Workload)
 	if err != nil {
 		return nil, err
@@ -122,8 +129,12 @@ func (r *run) offer(ctx context.Context, dial Dialer) (*Result, error) {
 		load.Stop()
 		return nil, err
 	}
-	calls := load.Stop()
-	return r.judge(calls, r.figures(calls), load.Err()), nil
+	thinCalls, calls := stopThin(), load.Stop()
+	figures := r.figures(calls)
+	for _, part := range r.Workload.Parts(calls, r.Busiest, thinCalls) {
+		figures = append(figures, r.partFigures(part)...)
+	}
+	return r.judge(calls, figures, load.Err()), nil
 }
 
 func (r *run) startCluster(ctx context.Context) (err error) {

@@ -29,6 +29,36 @@ func summarize(calls []history.Call) summary {
 	return s
 }
 
+// Part is some of a run's calls, whose waits are also given on their own.
+type Part struct {
+	Name  string // The prefix of its figures.
+	Calls []history.Call
+}
+
+// Parts returns the calls for so many of the most popular tenants, those for the other
+// tenants, and the thin echo's. It reorders calls.
+func (w Workload) Parts(calls []history.Call, busiest int, thinCalls []history.Call) (parts []Part) {
+	if busiest > 0 {
+		ranked, _ := w.rank()
+		isBusy := map[uint64]bool{}
+		for _, tenant := range ranked[:min(busiest, len(ranked))] {
+			isBusy[tenant] = true
+		}
+		busyCalls := 0
+		for i, call := range calls {
+			if isBusy[call.Tenant] {
+				calls[i], calls[busyCalls] = calls[busyCalls], call
+				busyCalls++
+			}
+		}
+		parts = []Part{{"busiest", calls[:busyCalls]}, {"rest", calls[busyCalls:]}}
+	}
+	if len(thinCalls) > 0 {
+		parts = append(parts, Part{"thin", thinCalls})
+	}
+	return parts
+}
+
 // percentile returns the least value that a fraction of sorted is at or below.
 func percentile(sorted []time.Duration, fraction float64) time.Duration {
 	if len(sorted) == 0 {

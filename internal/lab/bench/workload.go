@@ -83,10 +83,16 @@ type schedule struct {
 	clock       float64 // Nanoseconds; a Duration would round every gap down.
 }
 
-func newSchedule(w Workload) *schedule {
+// rank returns the tenants from the most popular down, and the generator that goes on to draw the schedule.
+func (w Workload) rank() ([]uint64, *rand.Rand) {
 	random := rand.New(rand.NewPCG(w.Seed, 0))
 	ranked := slices.Clone(w.Tenants)
 	shuffle(random, ranked)
+	return ranked, random
+}
+
+func newSchedule(w Workload) *schedule {
+	ranked, random := w.rank()
 	draws := drawByPopularity(ranked, w.Skew, w.Clients*w.WorkingSet, random.Float64())
 	shuffle(random, draws)
 	from, to := w.Share.clients(w.Clients)

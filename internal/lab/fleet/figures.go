@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -44,10 +45,10 @@ func (run *Run) Summary(windows []Window) Summary {
 	s := Summary{Longest: run.longest(), Gaps: run.Gaps()}
 	s.Figures = slices.Concat(
 		bench.Figures{whole("seed", run.Plan.Seed), whole("generators", len(run.reports)), whole("generators_missing", len(run.missing))},
-		spanFigures(run.timeline), run.generatorFigures(), run.verdictFigures())
+		run.waitFigures(0, len(run.timeline)), run.generatorFigures(), run.verdictFigures())
 	for _, w := range windows {
 		ends := bench.Figures{whole("from_s", w.From), whole("to_s", w.To)}
-		s.Windows = append(s.Windows, Row{w.Name, append(ends, spanFigures(run.timeline[w.From:w.To])...)})
+		s.Windows = append(s.Windows, Row{w.Name, append(ends, run.waitFigures(w.From, w.To)...)})
 	}
 	return s
 }
@@ -58,6 +59,22 @@ func whole(name string, integer any) bench.Figure {
 
 func decimal(name string, value float64) bench.Figure {
 	return whole(name, fmt.Sprintf("%.3f", value))
+}
+
+// waitFigures returns the figures of some seconds of the run: those of all calls, and then each part's.
+func (run *Run) waitFigures(from, to int) bench.Figures {
+	figures := spanFigures(run.timeline[from:to])
+	for _, name := range slices.Sorted(maps.Keys(run.parts)) {
+		s := sum(run.parts[name][from:to])
+		figures = append(figures,
+			whole(name+"_requests", s.Waits.total()),
+			whole(name+"_unanswered", s.Unanswered),
+			decimal(name+"_wait_p50_ms", millis(s.wait(0.5))),
+			decimal(name+"_wait_p99_ms", millis(s.wait(0.99))),
+			decimal(name+"_wait_p999_ms", millis(s.wait(0.999))),
+			decimal(name+"_wait_max_ms", millis(s.Longest)))
+	}
+	return figures
 }
 
 func spanFigures(seconds []span) bench.Figures {

@@ -29,6 +29,8 @@ const (
 type Config struct {
 	Workload bench.Workload
 	Dial     bench.Dialer
+	ThinEcho bench.ThinEcho
+	Busiest  int // The waits of so many of the most popular tenants are also given apart from the rest.
 
 	Peers    []string  // Every generator's UDP address, in the order of their shares.
 	Start    time.Time // The load begins at once, and is timed from here.
@@ -63,11 +65,12 @@ type Plan struct {
 	Seconds, Shares  int
 	Clients, Tenants int
 	Rate             float64
+	Busiest          int
 }
 
 func (c Config) plan() Plan {
 	w := c.Workload
-	return Plan{w.Seed, c.Start.UnixMilli(), int(c.Duration / time.Second), w.Share.Of, w.Clients, len(w.Tenants), w.Rate}
+	return Plan{w.Seed, c.Start.UnixMilli(), int(c.Duration / time.Second), w.Share.Of, w.Clients, len(w.Tenants), w.Rate, c.Busiest}
 }
 
 func (p Plan) id() uint64 {
@@ -82,6 +85,8 @@ type generator struct {
 	start  time.Duration // A reading of bench.Now. The wall clock is not read again, so it may be stepped.
 	report Report
 	chains atomic.Pointer[chains] // Nil until the clients are ready.
+
+	thinCalls []history.Call
 }
 
 func (g *generator) now() time.Duration { return bench.Now() - g.start }
@@ -98,6 +103,11 @@ func Generate(ctx context.Context, config Config) (*Report, error) {
 	}
 	g := &generator{Config: config, start: bench.Now() + time.Until(config.Start)}
 	g.report = Report{Plan: config.plan(), Index: config.Workload.Share.Index}
+	stopThin, err := g.ThinEcho.Start(ctx, g.Workload)
+	if err != nil {
+		return nil, err
+	}
+	defer stopThin()
 	peers, err := meetPeers(g.Peers, g.report.Index, g.report.Plan.id(), g.now)
 	if err != nil {
 		return nil, err
@@ -118,7 +128,10 @@ func Generate(ctx context.Context, config Config) (*Report, error) {
 	g.chains.Store(c)
 	load.Watch(c.offer)
 	messages := g.measure(ctx, load)
+	thinStopped := make(chan []history.Call)
+	go func() { thinStopped <- stopThin() }() // Neither load may go on while the other waits for its last answers.
 	calls := g.finish(load)
+	g.thinCalls = g.sinceStart(<-thinStopped)
 	sleep(ctx, linger)
 	g.judge(calls, messages, stopTalking())
 	return &g.report, nil
@@ -160,6 +173,11 @@ func (g *generator) finish(load *bench.Load) []history.Call {
 	if err := load.Err(); err != nil {
 		g.report.Failure = err.Error()
 	}
+	return g.sinceStart(calls)
+}
+
+// sinceStart rewrites the calls' times to count from the run's start.
+func (g *generator) sinceStart(calls []history.Call) []history.Call {
 	for i := range calls {
 		calls[i].Due -= g.start
 		calls[i].Sent -= g.start
@@ -170,6 +188,9 @@ func (g *generator) finish(load *bench.Load) []history.Call {
 
 func (g *generator) judge(calls []history.Call, messages []int64, clock *offsets) {
 	r, timeline := &g.report, newTimeline(calls, messages)
+	for _, p := range g.Workload.Parts(calls, g.Busiest, g.thinCalls) {
+		r.Parts = append(r.Parts, newPart(p.Name, p.Calls, len(timeline)))
+	}
 	r.Clock = clock.summary(r.Plan.Seconds)
 	g.logf("checking %d calls", len(calls))
 	r.Calls = len(calls)

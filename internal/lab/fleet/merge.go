@@ -22,6 +22,7 @@ type Run struct {
 	reports  []*Report
 	missing  []int // Shares.
 	timeline []span
+	parts    map[string][]span // Timelines, by the name of their part.
 	kept     []history.Call
 	keepers  map[uint64]int     // How many reports kept calls of each tenant.
 	crossed  *history.Violation // Between machines.
@@ -33,7 +34,7 @@ func Merge(reports []*Report) (*Run, error) {
 		return nil, errors.New("there are no reports to merge")
 	}
 	plan := reports[0].Plan
-	run := &Run{Plan: plan, reports: reports, timeline: make([]span, plan.Seconds), keepers: map[uint64]int{}}
+	run := &Run{Plan: plan, reports: reports, timeline: make([]span, plan.Seconds), parts: map[string][]span{}, keepers: map[uint64]int{}}
 	seen := map[int]bool{}
 	for _, r := range reports {
 		if r.Plan != plan {
@@ -56,12 +57,27 @@ func Merge(reports []*Report) (*Run, error) {
 	return run, nil
 }
 
-func (run *Run) add(r *Report) error {
-	if len(r.Timeline) != len(run.timeline) {
-		return fmt.Errorf("its timeline has %d of %d seconds", len(r.Timeline), len(run.timeline))
+func addTimeline(total, timeline []span) error {
+	if len(timeline) != len(total) {
+		return fmt.Errorf("its timeline has %d of %d seconds", len(timeline), len(total))
 	}
-	for second, s := range r.Timeline {
-		run.timeline[second].merge(s, 1)
+	for second, s := range timeline {
+		total[second].merge(s, 1)
+	}
+	return nil
+}
+
+func (run *Run) add(r *Report) error {
+	if err := addTimeline(run.timeline, r.Timeline); err != nil {
+		return err
+	}
+	for _, p := range r.Parts {
+		if run.parts[p.Name] == nil {
+			run.parts[p.Name] = make([]span, len(run.timeline))
+		}
+		if err := addTimeline(run.parts[p.Name], p.Timeline); err != nil {
+			return err
+		}
 	}
 	calls, err := history.Read(bytes.NewReader(r.Kept))
 	run.kept = append(run.kept, calls...)

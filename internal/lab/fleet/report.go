@@ -40,7 +40,8 @@ type Report struct {
 	CPU   time.Duration
 
 	Timeline []span
-	Step     int // The timeline's waits are rounded up to every Step-th bucket.
+	Parts    []part
+	Step     int // The timelines' waits are rounded up to every Step-th bucket.
 
 	// The generator's own verdict, on all its calls and on the handoffs it took up.
 	Calls, Handoffs int
@@ -56,6 +57,9 @@ type Report struct {
 func (r *Report) fill(timeline []span, s sampler, clock *offsets, budget int) {
 	for r.Step = 1; ; r.Step *= 2 {
 		r.Timeline = coarsened(timeline, r.Step)
+		for i, p := range r.Parts {
+			r.Parts[i].Timeline = coarsened(p.Timeline, r.Step)
+		}
 		if len(r.Encode()) <= budget/2 || r.Step == bucketsPerDoubling {
 			break
 		}

@@ -71,6 +71,20 @@ func newTimeline(calls []history.Call, messages []int64) []span {
 	return timeline
 }
 
+// part is the timeline of a bench.Part.
+type part struct {
+	Name     string
+	Timeline []span
+}
+
+func newPart(name string, calls []history.Call, seconds int) part {
+	timeline := newTimeline(calls, make([]int64, seconds))
+	for i := range timeline {
+		timeline[i].Lags = histogram{} // No figure shows them, and room in a report is scarce.
+	}
+	return part{name, timeline}
+}
+
 func coarsened(timeline []span, step int) []span {
 	coarse := make([]span, len(timeline))
 	for i, s := range timeline {
