@@ -33,7 +33,7 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 		t.Fatal("the README does not say `go run ./cmd/tso dev`")
 	}
 	_, addresses, dir := startDev(t, strings.Fields(dev[1])...)
-	here := strings.NewReplacer(append(movedPorts(t, addresses), "go run ./cmd/tso", binary)...)
+	here := strings.NewReplacer(append(movedPorts(t, addresses), "go run ./cmd/tso ", binary+" ")...)
 
 	// Left to itself, curl takes an error page for success.
 	if err := os.WriteFile(filepath.Join(dir, ".curlrc"), []byte("fail\nsilent\nshow-error\n"), 0o644); err != nil {
