@@ -57,7 +57,7 @@ func TestEveryRunOfAProcessHasANewIdentity(t *testing.T) {
 		return firstMessage(t, isHeartbeat, func(ctx context.Context, peer ids.Address) error {
 			peers := []ids.Address{ids.Address(anyPort.Advertise), "127.0.0.1:2", peer}
 			return RunMember(ctx, anyPort, t.TempDir(), store.Config{Peers: peers, Lease: lease.Default, Log: quiet})
-		}).Heartbeat.Mark.Nonce
+		}).Heartbeat.Origin.Nonce
 	}
 	if first, second := incarnation(), incarnation(); first == second {
 		t.Errorf("a server started twice as incarnation %d", first)

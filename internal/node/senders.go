@@ -16,7 +16,7 @@ const MaxServerBytes = 4 << 20
 var senders = map[string]trust.Role{
 	"Cluster": trust.Process,
 
-	"Raft": trust.Store, "Heartbeat": trust.Store, "Join": trust.Store, "Admit": trust.Store, "Forward": trust.Store,
+	"Raft": trust.Store, "Heartbeat": trust.Store, "Join": trust.Store, "JoinReply": trust.Store, "Forward": trust.Store,
 	"Probe": trust.Store, "Detour": trust.Store, "Grant": trust.Store, "Deltas": trust.Store, "Raised": trust.Store,
 	"ClockQuery": trust.Store,
 

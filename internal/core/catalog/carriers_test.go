@@ -47,8 +47,8 @@ func TestLargestCatalogFitsAllThatCarriesIt(t *testing.T) {
 			HardState: &pb.HardState{Term: &term, Commit: &index},
 		})
 		t.Logf("the snapshot has %d bytes", len(snapshot))
-		admit := carry(t, &msg.Message{Detour: &msg.Detour{Message: &msg.Message{Admit: file}}}, transport.MaxPayloadBytes)
-		image, _, err := raftlog.Decode(admit.Detour.Message.Admit)
+		admit := carry(t, &msg.Message{Detour: &msg.Detour{Message: &msg.Message{JoinReply: file}}}, transport.MaxPayloadBytes)
+		image, _, err := raftlog.Decode(admit.Detour.Message.JoinReply)
 		if err != nil {
 			t.Fatal(err)
 		}

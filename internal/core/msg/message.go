@@ -22,9 +22,9 @@ type Message struct {
 	// Between store members.
 	Raft      *Raft            `cbor:"2,keyasint,omitempty"`
 	Heartbeat *Heartbeat       `cbor:"3,keyasint,omitempty"`
-	Probe     *Mark            `cbor:"16,keyasint,omitempty"` // A Heartbeat's mark again, to show that the connection works.
+	Probe     *Origin          `cbor:"16,keyasint,omitempty"` // A Heartbeat's mark again, to show that the connection works.
 	Join      *Join            `cbor:"4,keyasint,omitempty"`
-	Admit     []byte           `cbor:"5,keyasint,omitempty"` // All of the sender's log, as a disk would hold it.
+	JoinReply []byte           `cbor:"5,keyasint,omitempty"` // All of the sender's log, as a disk would hold it.
 	Forward   *catalog.Command `cbor:"6,keyasint,omitempty"` // For the leader to propose.
 	Detour    *Detour          `cbor:"15,keyasint,omitempty"`
 
@@ -34,7 +34,7 @@ type Message struct {
 	ClockAnswer *ClockAnswer      `cbor:"18,keyasint,omitempty"`
 
 	// From a store member to a server.
-	ClockQuery *Mark           `cbor:"17,keyasint,omitempty"` // Asks for its wall clock.
+	ClockQuery *Origin         `cbor:"17,keyasint,omitempty"` // Asks for its wall clock.
 	Grant      *Grant          `cbor:"9,keyasint,omitempty"`
 	Deltas     []catalog.Delta `cbor:"10,keyasint,omitempty"`
 	Raised     *Raised         `cbor:"11,keyasint,omitempty"`
@@ -90,24 +90,24 @@ type Detour struct {
 
 // Raft is a raftpb.Message, and the mark by which a late one is known.
 type Raft struct {
-	_    struct{} `cbor:",toarray"`
-	Mark Mark
-	Data []byte
+	_      struct{} `cbor:",toarray"`
+	Origin Origin
+	Data   []byte
 }
 
 // Heartbeat is what each store member keeps telling the others, outside Raft.
 type Heartbeat struct {
-	Mark  Mark          `cbor:"1,keyasint"`
-	Peers []ids.Address `cbor:"2,keyasint"`
-	// Hears repeats the marks that the sender has had from the others. Finding a recent one
+	Origin Origin        `cbor:"1,keyasint"`
+	Peers  []ids.Address `cbor:"2,keyasint"`
+	// Echoes repeats the marks that the sender has had from the others. Finding a recent one
 	// of its own here, the receiver knows that the link works both ways and the news is fresh.
-	Hears []Mark          `cbor:"3,keyasint,omitempty"`
-	Wall  stamp.Timestamp `cbor:"4,keyasint"`
+	Echoes []Origin        `cbor:"3,keyasint,omitempty"`
+	Wall   stamp.Timestamp `cbor:"4,keyasint"`
 	// ServerWall is the fastest server's wall clock. It is zero unless the members' clocks disagree.
 	ServerWall stamp.Timestamp `cbor:"17,keyasint,omitempty"`
 
 	Proven    bool         `cbor:"5,keyasint,omitempty"`
-	Led       bool         `cbor:"6,keyasint,omitempty"` // It has a leader, and entries are being committed.
+	CanCommit bool         `cbor:"6,keyasint,omitempty"` // It has a leader, and entries are being committed.
 	Term      uint64       `cbor:"7,keyasint"`
 	Last      ids.Position `cbor:"8,keyasint"`
 	Committed ids.Position `cbor:"9,keyasint"`
@@ -127,8 +127,8 @@ type Heartbeat struct {
 	InRaft  bool `cbor:"16,keyasint,omitempty"` // It has been admitted, or has gone in with a restart.
 }
 
-// Mark says which start of a member sent a message, and when by its own clock.
-type Mark struct {
+// Origin says which start of a member sent a message, and when by its own clock.
+type Origin struct {
 	_     struct{} `cbor:",toarray"`
 	Nonce ids.Nonce
 	Sent  clock.Instant
@@ -170,9 +170,9 @@ type Grant struct {
 	// Completed is set, with Incarnation alone, if an earlier Renew named a later completed round. It is that round.
 	Completed lease.Round `cbor:"9,keyasint,omitempty"`
 
-	Changed ids.Position    `cbor:"3,keyasint"`           // How far the member's view goes.
-	Led     bool            `cbor:"4,keyasint,omitempty"` // As in Heartbeat.
-	Time    stamp.Timestamp `cbor:"5,keyasint,omitempty"` // By a majority of the store's clocks.
+	Changed   ids.Position    `cbor:"3,keyasint"`           // How far the member's view goes.
+	CanCommit bool            `cbor:"4,keyasint,omitempty"` // As in Heartbeat.
+	Time      stamp.Timestamp `cbor:"5,keyasint,omitempty"` // By a majority of the store's clocks.
 
 	// Revoking says that the incarnation will get no more grants.
 	Revoking bool `cbor:"7,keyasint,omitempty"`
@@ -184,7 +184,7 @@ type Grant struct {
 type ClockAnswer struct {
 	_           struct{} `cbor:",toarray"`
 	Incarnation ids.Incarnation
-	Query       Mark
+	Query       Origin
 	Wall        stamp.Timestamp
 }
 

@@ -49,7 +49,7 @@ type member struct {
 	led     bool
 	transit time.Duration // See wire.Grant.
 
-	clockQuery *msg.Mark // To be answered at the next tick, which brings a fresh reading of the wall clock.
+	clockQuery *msg.Origin // To be answered at the next tick, which brings a fresh reading of the wall clock.
 }
 
 func (l *storeLink) member(address ids.Address) *member {
@@ -157,7 +157,7 @@ func (s *Server) granted(from ids.Address, grant *msg.Grant) {
 		s.reincarnateIfRestored(grant.Completed)
 		return
 	}
-	m.heard, m.led, m.transit = s.now, grant.Led, grant.Transit
+	m.heard, m.led, m.transit = s.now, grant.CanCommit, grant.Transit
 	if grant.Revoking {
 		s.stop() // There is no way back, and our successors are waiting.
 	}

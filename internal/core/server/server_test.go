@@ -74,7 +74,7 @@ func (s *story) noteRenewal() {
 // grant answers the latest round.
 func (s *story) grant(from ...ids.Address) {
 	s.noteRenewal()
-	grant := &msg.Grant{Incarnation: s.life.incarnation, Round: s.renewal.Round, Nonce: s.renewal.Nonce, Led: true}
+	grant := &msg.Grant{Incarnation: s.life.incarnation, Round: s.renewal.Round, Nonce: s.renewal.Nonce, CanCommit: true}
 	for _, member := range from {
 		s.Step(s.at, member, &msg.Message{Grant: grant})
 	}

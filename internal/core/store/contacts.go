@@ -137,7 +137,7 @@ func (m *Member) renewed(from ids.Address, renew *msg.Renew) {
 	}
 	grant := &msg.Grant{
 		Incarnation: renew.Incarnation, Revoking: s != nil && s.State == catalog.Revoking,
-		Changed: m.catalog.Changed, Led: m.led(), Time: m.time(), Transit: transit,
+		Changed: m.catalog.Changed, CanCommit: m.led(), Time: m.time(), Transit: transit,
 	}
 	if !renew.Isolated && !m.putsOffRestart(m.leaseOf(s)) && m.grantor.Grant(m.now, s) {
 		grant.Round, grant.Nonce = renew.Round, renew.Nonce

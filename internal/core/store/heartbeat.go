@@ -23,7 +23,7 @@ type peer struct {
 	id      uint64 // In Raft. It never changes: see rejoin.go for why that is safe.
 
 	heartbeat msg.Heartbeat // Its latest that was fresh.
-	mark      msg.Mark      // To repeat to it.
+	mark      msg.Origin    // To repeat to it.
 	cluster   ids.ClusterID
 	heard     clock.Instant
 	direct    clock.Instant // When it was last heard with no detour,
@@ -64,27 +64,27 @@ func (m *Member) reachable(p *peer) bool {
 
 func (m *Member) voter(p *peer) bool { return m.reachable(p) && p.heartbeat.Proven }
 
-func (m *Member) mark() msg.Mark { return msg.Mark{Nonce: m.start.nonce, Sent: m.now} }
+func (m *Member) mark() msg.Origin { return msg.Origin{Nonce: m.start.nonce, Sent: m.now} }
 
 // tickHeartbeat brings our own Heartbeat up to date, and sends it if it is due or has news that others wait for.
 func (m *Member) tickHeartbeat() {
 	old := m.self.heartbeat
 	heartbeat := msg.Heartbeat{
-		Mark: m.mark(), Peers: m.config.Peers, Wall: old.Wall, ServerWall: m.serverClocks.fastest.wall,
+		Origin: m.mark(), Peers: m.config.Peers, Wall: old.Wall, ServerWall: m.serverClocks.fastest.wall,
 		Direct: m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Healthy: m.feelsHealthy(),
-		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, Led: m.led(), SinceLastGrant: m.grantor.SinceLastGrant(m.now),
+		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, CanCommit: m.led(), SinceLastGrant: m.grantor.SinceLastGrant(m.now),
 		Term: m.log.hard.GetTerm(), Last: m.log.last, Committed: m.catalog.Applied,
 	}
 	for _, p := range m.peers {
 		if p != m.self {
-			heartbeat.Hears = append(heartbeat.Hears, p.mark)
+			heartbeat.Echoes = append(heartbeat.Echoes, p.mark)
 		}
 	}
 	if m.serving() {
 		heartbeat.Suspects, heartbeat.Released = m.judge()
 	}
 	m.self.heartbeat, m.self.cluster = heartbeat, m.catalog.Cluster
-	if heartbeat.Proven != old.Proven || heartbeat.Led != old.Led ||
+	if heartbeat.Proven != old.Proven || heartbeat.CanCommit != old.CanCommit ||
 		!slices.Equal(heartbeat.Suspects, old.Suspects) || !slices.Equal(heartbeat.Released, old.Released) {
 		m.self.greeted = 0
 	}
@@ -106,11 +106,11 @@ func (m *Member) greeted(p *peer, cluster ids.ClusterID, heartbeat *msg.Heartbea
 	m.witness(heartbeat.Committed)
 	if !m.fresh(p, heartbeat) {
 		if !m.reachable(p) {
-			p.mark = heartbeat.Mark // So that its next one can be fresh.
+			p.mark = heartbeat.Origin // So that its next one can be fresh.
 		}
 		return
 	}
-	p.heartbeat, p.mark, p.cluster, p.heard, p.strange = *heartbeat, heartbeat.Mark, cluster, m.now, false
+	p.heartbeat, p.mark, p.cluster, p.heard, p.strange = *heartbeat, heartbeat.Origin, cluster, m.now, false
 	if len(heartbeat.Suspects)+len(heartbeat.Released) > 0 {
 		m.lead()
 	}
@@ -119,15 +119,15 @@ func (m *Member) greeted(p *peer, cluster ids.ClusterID, heartbeat *msg.Heartbea
 // fresh reports whether a Heartbeat is news. A late one would pass a dead member off as
 // alive, an old log as its latest, and a past time as the present.
 func (m *Member) fresh(p *peer, heartbeat *msg.Heartbeat) bool {
-	overtaken := heartbeat.Mark.Nonce == p.heartbeat.Mark.Nonce && heartbeat.Mark.Sent <= p.heartbeat.Mark.Sent
-	return !overtaken && slices.ContainsFunc(heartbeat.Hears, func(ours msg.Mark) bool {
+	overtaken := heartbeat.Origin.Nonce == p.heartbeat.Origin.Nonce && heartbeat.Origin.Sent <= p.heartbeat.Origin.Sent
+	return !overtaken && slices.ContainsFunc(heartbeat.Echoes, func(ours msg.Origin) bool {
 		return ours.Nonce == m.start.nonce && ours.Sent.Within(reachTimeout, m.now)
 	})
 }
 
 // timely reports whether a message is from a member's present life, and lags its Heartbeats by less than a limit.
-func (m *Member) timely(p *peer, sent msg.Mark, limit time.Duration) bool {
-	latest := p.heartbeat.Mark
+func (m *Member) timely(p *peer, sent msg.Origin, limit time.Duration) bool {
+	latest := p.heartbeat.Origin
 	return m.reachable(p) && sent.Nonce == latest.Nonce && sent.Sent.Within(limit, latest.Sent)
 }
 

@@ -47,7 +47,7 @@ func (m *Member) sendPeer(p *peer, message *msg.Message) {
 // greet sends a Heartbeat by every way that might work, which is how members learn the ways that do.
 func (m *Member) greet(p *peer, heartbeat *msg.Heartbeat) {
 	m.send(p.address, &msg.Message{Heartbeat: heartbeat})
-	m.send(p.address, &msg.Message{Probe: &heartbeat.Mark})
+	m.send(p.address, &msg.Message{Probe: &heartbeat.Origin})
 	if m.hears(p, m.self) {
 		return
 	}
@@ -80,7 +80,7 @@ func (m *Member) noteDirect(p *peer, message *msg.Message) {
 		p.broken = m.now
 	}
 	switch {
-	case message.Heartbeat != nil && message.Heartbeat.Mark == p.heartbeat.Mark:
+	case message.Heartbeat != nil && message.Heartbeat.Origin == p.heartbeat.Origin:
 		p.direct = m.now
 	case message.Probe != nil && m.timely(p, *message.Probe, directTimeout):
 		p.probed = m.now

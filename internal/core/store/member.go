@@ -139,8 +139,8 @@ func (m *Member) stepPeer(p *peer, message *msg.Message) {
 		m.stepRaft(p, message.Raft)
 	case message.Join != nil:
 		m.joined(p, message.Join)
-	case message.Admit != nil:
-		m.admitted(p, message.Admit)
+	case message.JoinReply != nil:
+		m.admitted(p, message.JoinReply)
 	case message.Forward != nil && m.Leading():
 		m.propose(&catalog.Command{Boot: message.Forward.Boot, Proposal: message.Forward.Proposal})
 	}

@@ -88,7 +88,7 @@ func (m *Member) led() bool {
 	case leader == m.self:
 		return m.count(func(p *peer) bool { return m.reachable(p) && inRaft(p) }) >= m.majority()
 	default:
-		return leader.heartbeat.Led && m.nextHop(leader) != nil
+		return leader.heartbeat.CanCommit && m.nextHop(leader) != nil
 	}
 }
 
@@ -175,7 +175,7 @@ func (m *Member) stepRaft(from *peer, sent *msg.Raft) {
 	if message.GetType() == pb.MsgSnap {
 		limit = math.MaxInt64 // It may be large.
 	}
-	if !m.timely(from, sent.Mark, limit) {
+	if !m.timely(from, sent.Origin, limit) {
 		return
 	}
 	if ids.EraOf(message.GetTerm()) > m.catalog.Era && m.manages() {
@@ -282,7 +282,7 @@ func (m *Member) deliver(messages []*pb.Message) {
 			if message.GetType() == pb.MsgSnap {
 				p.snapshotSent = m.now
 			}
-			m.sendPeer(p, &msg.Message{Raft: &msg.Raft{Mark: m.mark(), Data: assert.Must(proto.Marshal(message))}})
+			m.sendPeer(p, &msg.Message{Raft: &msg.Raft{Origin: m.mark(), Data: assert.Must(proto.Marshal(message))}})
 		}
 	}
 }

@@ -118,7 +118,7 @@ func (m *Member) needsNewcomers(in func(*peer) bool) bool {
 // ledPeers returns the other members that could have a newcomer admitted.
 func (m *Member) ledPeers() (led []*peer) {
 	for _, p := range m.peers {
-		if p != m.self && m.reachable(p) && p.heartbeat.Led {
+		if p != m.self && m.reachable(p) && p.heartbeat.CanCommit {
 			led = append(led, p)
 		}
 	}
@@ -176,7 +176,7 @@ func (m *Member) admit(p *peer) {
 	image := m.image()
 	image.HardState.Vote = nil // Ours, not the newcomer's.
 	p.admittedAt = m.now
-	m.sendPeer(p, &msg.Message{Admit: raftlog.Encode(raftlog.Write(image))})
+	m.sendPeer(p, &msg.Message{JoinReply: raftlog.Encode(raftlog.Write(image))})
 }
 
 func (m *Member) admitted(from *peer, data []byte) {
@@ -275,7 +275,7 @@ func (m *Member) needless() bool {
 		era := ids.EraOf(p.heartbeat.Term)
 		return era < ids.EraOf(m.log.hard.GetTerm()) && m.healthyMajority(func(q *peer) bool {
 			// Our own Heartbeat is a tick old, and may be from before we entered this era.
-			return q != m.self && q.heartbeat.Proven && q.heartbeat.Led && ids.EraOf(q.heartbeat.Term) == era
+			return q != m.self && q.heartbeat.Proven && q.heartbeat.CanCommit && ids.EraOf(q.heartbeat.Term) == era
 		})
 	})
 }

@@ -243,7 +243,7 @@ var selections = []func(*msg.Message) bool{
 	func(m *msg.Message) bool { return m != nil && m.Deltas != nil },
 	func(m *msg.Message) bool { return m != nil && m.Grant != nil },
 	func(m *msg.Message) bool { return m != nil && m.Proposal != nil },
-	func(m *msg.Message) bool { return m != nil && (m.Join != nil || m.Admit != nil) },
+	func(m *msg.Message) bool { return m != nil && (m.Join != nil || m.JoinReply != nil) },
 }
 
 // muffle stops one sort of message, as when a connection is stuck while datagrams pass.

@@ -318,7 +318,7 @@ func TestLeaderWhoseDiskHangsDuringARestartGivesWayToAnUnprovenMember(t *testing
 	each(s.Members, (*Machine).Start)
 	s.until("one is elected", func() bool { return s.Leader() != nil })
 	first := s.Leader()
-	mend := s.disturb(s.follower(), Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Admit != nil }})
+	mend := s.disturb(s.follower(), Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.JoinReply != nil }})
 	s.until("one follower has the new era's log", func() bool { return s.Catalog().Restarting() })
 	s.Run(100 * ms)
 	first.Pause()

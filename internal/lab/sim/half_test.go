@@ -76,7 +76,7 @@ func TestStragglerDoesNotBringItsEraToAStoreThatHasRestarted(t *testing.T) {
 	s.After(200*ms, straggler.Resume)
 	s.Run(2 * time.Second)
 	s.Disturb(s.Members, []*Machine{straggler}, Noise{Loss: 1, Only: func(m *msg.Message) bool {
-		return m.Detour != nil || m.Heartbeat != nil && m.Heartbeat.Proven && m.Heartbeat.Led // It never learns that it is not needed.
+		return m.Detour != nil || m.Heartbeat != nil && m.Heartbeat.Proven && m.Heartbeat.CanCommit // It never learns that it is not needed.
 	}})
 	s.until("the others have restarted", func() bool { return s.Catalog().Era != era })
 	era = s.Catalog().Era

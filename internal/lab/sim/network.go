@@ -149,7 +149,7 @@ func (m *Machine) post(outbox *msg.Outbox) {
 			message = new(msg.Message)
 			assert.NoError(codec.Decode(codec.Encode(out.Message), message))
 		}
-		if message.Admit != nil {
+		if message.JoinReply != nil {
 			w.notice(admitting, to)
 		}
 		w.transmit(m, to, message, func(now clock.Instant) { to.process.(core).Step(now, m.Address, message) })

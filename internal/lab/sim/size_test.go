@@ -83,7 +83,7 @@ func TestALargeLogThatIsSlowToArriveIsSentToANewcomerOnce(t *testing.T) {
 	s.do(s.initOperation())
 	newcomer := s.follower()
 	s.Disturb(s.Members, []*Machine{newcomer}, Noise{Stall: true, Only: func(m *msg.Message) bool {
-		admits := m != nil && m.Admit != nil
+		admits := m != nil && m.JoinReply != nil
 		if admits {
 			copies++
 		}
