@@ -20,11 +20,11 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 )
 
-// callers may be given timestamps.
-const callers = trust.Client | trust.Operator
+// timestampRoles are the roles that may request timestamps.
+const timestampRoles = trust.Client | trust.Operator
 
-// access says who may make each call: a gRPC method, or a pattern of the HTTP routes.
-// Under TLS, a call that is not here is refused to everyone.
+// access lists the roles that may make each call. A key is a gRPC method or the pattern of an HTTP route. Under TLS,
+// a call that is not listed is refused to everyone.
 var access = map[string]trust.Role{
 	"GET /healthz":                 trust.Anyone,
 	"GET /readyz":                  trust.Anyone,
@@ -38,18 +38,18 @@ var access = map[string]trust.Role{
 
 	"POST " + ticket.SecretsPath: trust.Process,
 
-	"POST " + ticket.GrantPath:                callers,
-	"/v1/tenants/{id}/timestamps":             callers,
-	"/ledgerline.tso.v1.Oracle/Reserve":       callers,
-	"/ledgerline.tso.v1.Oracle/ReserveStream": callers,
-	"/pdpb.PD/GetMembers":                     callers,
-	"/pdpb.PD/GetClusterInfo":                 callers,
-	"/pdpb.PD/GetMinTS":                       callers,
-	"/pdpb.PD/Tso":                            callers,
-	"/keyspacepb.Keyspace/LoadKeyspace":       callers,
-	"/meta_storagepb.MetaStorage/Get":         callers,
-	"/tsopb.TSO/FindGroupByKeyspaceID":        callers,
-	"/tsopb.TSO/Tso":                          callers,
+	"POST " + ticket.GrantPath:                timestampRoles,
+	"/v1/tenants/{id}/timestamps":             timestampRoles,
+	"/ledgerline.tso.v1.Oracle/Reserve":       timestampRoles,
+	"/ledgerline.tso.v1.Oracle/ReserveStream": timestampRoles,
+	"/pdpb.PD/GetMembers":                     timestampRoles,
+	"/pdpb.PD/GetClusterInfo":                 timestampRoles,
+	"/pdpb.PD/GetMinTS":                       timestampRoles,
+	"/pdpb.PD/Tso":                            timestampRoles,
+	"/keyspacepb.Keyspace/LoadKeyspace":       timestampRoles,
+	"/meta_storagepb.MetaStorage/Get":         timestampRoles,
+	"/tsopb.TSO/FindGroupByKeyspaceID":        timestampRoles,
+	"/tsopb.TSO/Tso":                          timestampRoles,
 
 	"GET /{$}":                         trust.Operator,
 	"/ledgerline.tso.v1.Admin/Status":  trust.Operator,
@@ -58,8 +58,8 @@ var access = map[string]trust.Role{
 	"/ledgerline.tso.v1.Admin/Restore": trust.Operator,
 }
 
-// permit returns why someone may not make a call, or nil.
-func permit(who trust.Identity, call string) error {
+// authorize returns nil if who may make the call, and otherwise an error that gives the reason.
+func authorize(who trust.Identity, call string) error {
 	switch allowed := access[call]; {
 	case who.Role == trust.Unchecked.Role || who.Role.In(allowed):
 		return nil
@@ -70,57 +70,62 @@ func permit(who trust.Identity, call string) error {
 	}
 }
 
-// visitor is who made a connection, as its calls' contexts carry it.
-type visitor struct {
+// peerInfo identifies the other end of a connection. The context of every call on the connection carries the
+// peerInfo.
+type peerInfo struct {
 	trust.Identity
-	calls chan struct{} // Holds a token for each gRPC call under way. Only a stranger has it.
+	calls chan struct{} // A semaphore for the gRPC calls in progress. Nil unless the peer is unauthenticated.
 }
 
-func (visitor) AuthType() string { return "tso" }
+func (peerInfo) AuthType() string { return "tso" }
 
-// visitorOn takes the word of the port, where TLS ended. Any other connection is a stranger's.
-func visitorOn(conn net.Conn) visitor {
+// peerOfConn returns the identity that the listener established in the TLS handshake. A connection that carries no
+// identity is treated as unauthenticated.
+func peerOfConn(conn net.Conn) peerInfo {
 	if known, ok := conn.(interface{ Identity() trust.Identity }); ok && known.Identity().Role != trust.Stranger {
-		return visitor{Identity: known.Identity()}
+		return peerInfo{Identity: known.Identity()}
 	}
-	return newStranger()
+	return newUnauthenticatedPeer()
 }
 
-func newStranger() visitor {
-	return visitor{trust.Identity{Role: trust.Stranger}, make(chan struct{}, maxStrangerCalls)}
+func newUnauthenticatedPeer() peerInfo {
+	return peerInfo{trust.Identity{Role: trust.Stranger}, make(chan struct{}, maxUnauthenticatedCalls)}
 }
 
-// visitorOf returns who is making a call, by HTTP or by gRPC.
-func visitorOf(ctx context.Context) visitor {
+// peerOfCall returns the peer that is making an HTTP or gRPC call.
+func peerOfCall(ctx context.Context) peerInfo {
 	if from, ok := peer.FromContext(ctx); ok {
-		if v, ok := from.AuthInfo.(visitor); ok {
+		if v, ok := from.AuthInfo.(peerInfo); ok {
 			return v
 		}
 	}
-	return newStranger()
+	return newUnauthenticatedPeer()
 }
 
-func identityOf(ctx context.Context) trust.Identity { return visitorOf(ctx).Identity }
+func identityOf(ctx context.Context) trust.Identity { return peerOfCall(ctx).Identity }
 
+// httpContext attaches the peer's identity to the context of an HTTP connection.
 func httpContext(ctx context.Context, conn net.Conn) context.Context {
-	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), AuthInfo: visitorOn(conn)})
+	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), AuthInfo: peerOfConn(conn)})
 }
 
-// grpcVisitors does for gRPC what httpContext does for HTTP.
-type grpcVisitors struct {
+// grpcIdentity attaches the peer's identity to a gRPC connection. It performs no handshake, because the listener has
+// already terminated TLS.
+type grpcIdentity struct {
 	credentials.TransportCredentials
 }
 
-func newGRPCVisitors() grpcVisitors { return grpcVisitors{insecure.NewCredentials()} }
+func newGRPCIdentity() grpcIdentity { return grpcIdentity{insecure.NewCredentials()} }
 
-func (grpcVisitors) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return conn, visitorOn(conn), nil
+func (grpcIdentity) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return conn, peerOfConn(conn), nil
 }
 
-// guardGRPC runs before a call is given a goroutine or a buffer.
+// guardGRPC authorizes a gRPC call, and limits the concurrent calls of an unauthenticated peer. gRPC runs this check
+// before allocating a goroutine or a buffer for the call.
 func guardGRPC(ctx context.Context, call *tap.Info) (context.Context, error) {
-	who := visitorOf(ctx)
-	if err := permit(who.Identity, call.FullMethodName); err != nil {
+	who := peerOfCall(ctx)
+	if err := authorize(who.Identity, call.FullMethodName); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
 	if who.Role != trust.Stranger {
@@ -131,20 +136,21 @@ func guardGRPC(ctx context.Context, call *tap.Info) (context.Context, error) {
 		context.AfterFunc(ctx, func() { <-who.calls })
 		return ctx, nil
 	default:
-		return nil, status.Errorf(codes.ResourceExhausted, "a connection without a certificate may have %d calls under way", maxStrangerCalls)
+		return nil, status.Errorf(codes.ResourceExhausted, "a connection without a certificate may have %d calls under way", maxUnauthenticatedCalls)
 	}
 }
 
-// guardHTTP checks roles, and keeps out the pages that an operator's browser may have open.
+// guardHTTP authorizes each HTTP request. It also rejects cross-origin requests, so that a web page open in an
+// operator's browser cannot call the process.
 func guardHTTP(routes *http.ServeMux, c Config) http.Handler {
 	origins := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who := identityOf(r.Context())
 		if who.Role == trust.Stranger {
-			w.Header().Set("Connection", "close") // The port would hang up soon anyway.
+			w.Header().Set("Connection", "close") // The connection limiter would soon close the connection anyway.
 		}
 		_, pattern := routes.Handler(r)
-		if err := cmp.Or(permit(who, pattern), origins.Check(r), checkHost(r.Host, c.LocalName)); err != nil {
+		if err := cmp.Or(authorize(who, pattern), origins.Check(r), checkHost(r.Host, c.LocalName)); err != nil {
 			writeError(w, http.StatusForbidden, err.Error())
 			return
 		}
@@ -152,7 +158,7 @@ func guardHTTP(routes *http.ServeMux, c Config) http.Handler {
 	})
 }
 
-// checkHost foils DNS rebinding, by which a page makes its own site's name lead to loopback.
+// checkHost prevents DNS rebinding, an attack in which a web page makes its own host name resolve to loopback.
 func checkHost(asked, localName string) error {
 	host := (&url.URL{Host: asked}).Hostname()
 	if localName == "" || host == "" || host == "localhost" || net.ParseIP(host) != nil || strings.EqualFold(asked, localName) {

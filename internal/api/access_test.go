@@ -19,7 +19,7 @@ func TestEveryGRPCMethodHasItsRoles(t *testing.T) {
 }
 
 func TestACallThatNobodyThoughtOfIsRefused(t *testing.T) {
-	if permit(trust.Identity{Role: trust.Operator}, "/ledgerline.tso.v1.Admin/Erase") == nil {
+	if authorize(trust.Identity{Role: trust.Operator}, "/ledgerline.tso.v1.Admin/Erase") == nil {
 		t.Error("it was permitted")
 	}
 }

@@ -19,9 +19,10 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-// maxLoggedBytes cuts short the log line of a command that names thousands of tenants.
+// maxLoggedBytes truncates the log line of a command that names thousands of tenants.
 const maxLoggedBytes = 512
 
+// adminService implements the gRPC service that operators' commands call on a store member.
 type adminService struct {
 	tsov1.UnimplementedAdminServer
 	store Store
@@ -45,7 +46,8 @@ func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tso
 	if op.Kind == "" {
 		return nil, status.Error(codes.InvalidArgument, "the request holds no operation that this store knows")
 	}
-	if op.ID = p.Id; p.DryRun {
+	op.ID = p.Id
+	if p.DryRun {
 		plan, err := s.store.Plan(op)
 		if err != nil {
 			return nil, adminError(err)
@@ -54,7 +56,7 @@ func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tso
 	}
 	began := time.Now()
 	outcome, err := s.store.Submit(ctx, op)
-	s.record(ctx, p, time.Since(began), err)
+	s.audit(ctx, p, time.Since(began), err)
 	if err != nil {
 		return nil, adminError(err)
 	}
@@ -64,7 +66,7 @@ func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tso
 func (s *adminService) rebalance(ctx context.Context, p *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
 	began := time.Now()
 	ops, err := s.store.Rebalance(ctx, p.DryRun)
-	s.record(ctx, p, time.Since(began), err)
+	s.audit(ctx, p, time.Since(began), err)
 	if err != nil {
 		return nil, adminError(err)
 	}
@@ -73,14 +75,14 @@ func (s *adminService) rebalance(ctx context.Context, p *tsov1.ChangeRequest) (*
 	})}, nil
 }
 
-// record logs who asked for what. An operator's client keeps asking every member, so
-// being turned away is not news.
-func (s *adminService) record(ctx context.Context, p *tsov1.ChangeRequest, took time.Duration, err error) {
+// audit logs an operator's command, its sender and its result. A refusal by a member that is not the leader is logged
+// only at debug level, because an operator's client routinely tries every member.
+func (s *adminService) audit(ctx context.Context, p *tsov1.ChangeRequest, took time.Duration, err error) {
 	level, result := slog.LevelInfo, "done"
 	if err != nil {
 		result = err.Error()
 	}
-	if _, elsewhere := errors.AsType[*store.NotLeaderError](err); elsewhere {
+	if _, notLeader := errors.AsType[*store.NotLeaderError](err); notLeader {
 		level = slog.LevelDebug
 	}
 	if from, ok := peer.FromContext(ctx); ok && s.log.Enabled(ctx, level) {
@@ -89,9 +91,10 @@ func (s *adminService) record(ctx context.Context, p *tsov1.ChangeRequest, took 
 	}
 }
 
+// adminError converts an error from the Store to a gRPC status.
 func adminError(err error) error {
-	if elsewhere, ok := errors.AsType[*store.NotLeaderError](err); ok {
-		return detailed(codes.Unavailable, err.Error(), &tsov1.NotLeader{Leader: string(elsewhere.Leader)})
+	if notLeader, ok := errors.AsType[*store.NotLeaderError](err); ok {
+		return errorWithDetail(codes.Unavailable, err.Error(), &tsov1.NotLeader{Leader: string(notLeader.Leader)})
 	}
 	if _, impossible := errors.AsType[*catalog.Error](err); impossible {
 		return status.Error(codes.FailedPrecondition, err.Error())
@@ -99,7 +102,7 @@ func adminError(err error) error {
 	return status.FromContextError(err).Err()
 }
 
-// operation returns the zero Operation if p holds none.
+// operation converts a request to a catalog operation. The result is the zero Operation if the request holds none.
 func operation(p *tsov1.ChangeRequest) catalog.Operation {
 	type op = catalog.Operation
 	tenants := func(numbers ...uint64) []ids.TenantID { return convert.IDs[ids.TenantID](numbers) }

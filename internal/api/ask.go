@@ -9,11 +9,11 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// ask makes a single request, for HTTP and unary calls. It is always confirmed:
-// their clients keep no anchor to check the primary's clock with.
+// ask makes one request and waits for the reply, on behalf of an HTTP request or a unary gRPC call. The request is
+// always confirmed, because these clients keep no anchor against which to check the primary's clock.
 func ask(ctx context.Context, oracle Oracle, req wire.Request) (wire.Reply, error) {
 	replies := make(chan wire.Reply, 1)
-	askFor(identityOf(ctx), oracle, req, func(reply wire.Reply) { replies <- reply })
+	askAs(identityOf(ctx), oracle, req, func(reply wire.Reply) { replies <- reply })
 	select {
 	case reply := <-replies:
 		if reply.Verdict == wire.Redirected && len(reply.Route.Members) == 0 {
@@ -25,8 +25,9 @@ func ask(ctx context.Context, oracle Oracle, req wire.Request) (wire.Reply, erro
 	}
 }
 
-// askFor is the way from every door to the oracle. A request that gets past it may be relayed with no further check.
-func askFor(who trust.Identity, oracle Oracle, req wire.Request, reply func(wire.Reply)) {
+// askAs checks that who may use the tenant, and passes the request to the oracle. HTTP, gRPC and PD requests all come
+// through here. No later step checks the tenant again, even if the request is relayed to another server.
+func askAs(who trust.Identity, oracle Oracle, req wire.Request, reply func(wire.Reply)) {
 	if !who.Tenants.Allow(req.Tenant) {
 		reply(wire.Reply{ID: req.ID, Verdict: wire.Forbidden})
 		return
@@ -36,7 +37,7 @@ func askFor(who trust.Identity, oracle Oracle, req wire.Request, reply func(wire
 
 var malformed = fmt.Sprintf("the tenant must be a number from 1, and the count a number from 1 to %d", stamp.MaxCount)
 
-// explain words a reply that holds no timestamps.
+// explain returns the error message for a reply that holds no timestamps.
 func explain(req wire.Request, reply wire.Reply) string {
 	switch reply.Verdict {
 	case wire.Redirected:

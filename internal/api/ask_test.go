@@ -15,7 +15,7 @@ func (a answering) Ask(_ wire.Request, reply func(wire.Reply)) { a(reply) }
 
 func (answering) Ready() error { return nil }
 
-// The story is told many times, because whatever recycles memory between calls may not do so every time.
+// The scenario is repeated many times, because a pool that recycles memory between calls may not do so every time.
 func TestTheReplyToACallerThatGaveUpReachesNoOther(t *testing.T) {
 	gaveUp, cancel := context.WithCancel(t.Context())
 	cancel()

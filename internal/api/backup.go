@@ -35,6 +35,7 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	return stream.SendAndClose(&tsov1.RestoreResponse{})
 }
 
+// receiveRestore reads a backup file, which arrives in parts, and returns the operation that restores the backup.
 func receiveRestore(stream tsov1.Admin_RestoreServer) (op catalog.Operation, err error) {
 	op.Kind = catalog.Restore
 	var file []byte
@@ -42,12 +43,14 @@ func receiveRestore(stream tsov1.Admin_RestoreServer) (op catalog.Operation, err
 		if err != nil {
 			return op, err
 		}
-		file, op.To = append(file, p.Part...), max(op.To, stamp.Timestamp(p.AdvancedTo))
+		file = append(file, p.Part...)
+		op.To = max(op.To, stamp.Timestamp(p.AdvancedTo))
 		if len(file) > backup.MaxBytes {
 			return op, status.Error(codes.InvalidArgument, "the file is larger than any backup")
 		}
 	}
-	if op.Backup, err = backup.Decode(file); err != nil {
+	op.Backup, err = backup.Decode(file)
+	if err != nil {
 		return op, status.Error(codes.InvalidArgument, err.Error())
 	}
 	return op, nil

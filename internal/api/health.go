@@ -12,7 +12,8 @@ import (
 
 const watchInterval = 250 * time.Millisecond
 
-// healthService says what /readyz says, of the process and of each of its services.
+// healthService implements gRPC health checking. The process and each of its services report the same state as
+// /readyz.
 type healthService struct {
 	health.UnimplementedHealthServer
 	oracle  Oracle
@@ -21,7 +22,8 @@ type healthService struct {
 }
 
 func (h *healthService) state(service string) health.HealthCheckResponse_ServingStatus {
-	switch _, offered := h.server.GetServiceInfo()[service]; {
+	_, offered := h.server.GetServiceInfo()[service]
+	switch {
 	case service != "" && !offered:
 		return health.HealthCheckResponse_SERVICE_UNKNOWN
 	case h.oracle.Ready() != nil:
@@ -33,16 +35,18 @@ func (h *healthService) state(service string) health.HealthCheckResponse_Serving
 func (h *healthService) Check(_ context.Context, p *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
 	state := h.state(p.Service)
 	if state == health.HealthCheckResponse_SERVICE_UNKNOWN {
-		return nil, status.Error(codes.NotFound, "this process offers no such service") // Quoting the name would multiply its size.
+		// The message omits the name, which the peer chose, because quoting could multiply the name's size.
+		return nil, status.Error(codes.NotFound, "this process offers no such service")
 	}
 	return &health.HealthCheckResponse{Status: state}, nil
 }
 
 func (h *healthService) Watch(p *health.HealthCheckRequest, stream health.Health_WatchServer) error {
 	ticks := time.Tick(watchInterval)
-	for told := health.HealthCheckResponse_UNKNOWN; ; {
-		if state := h.state(p.Service); state != told {
-			told = state
+	lastSent := health.HealthCheckResponse_UNKNOWN
+	for {
+		if state := h.state(p.Service); state != lastSent {
+			lastSent = state
 			if err := stream.Send(&health.HealthCheckResponse{Status: state}); err != nil {
 				return err
 			}

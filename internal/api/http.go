@@ -18,8 +18,8 @@ import (
 const (
 	maxScrapes = 8
 
-	// routeFormat is the query parameter that a redirect carries its route in: the group,
-	// and the term and revision that it was seen at.
+	// routeFormat is the format of the "route" query parameter in a redirect: the group, then the store's term and
+	// revision at which the route was read.
 	routeFormat = "%d.%d.%d"
 )
 
@@ -45,7 +45,7 @@ func routes(c Config) *http.ServeMux {
 }
 
 func serveTimestamps(w http.ResponseWriter, r *http.Request, c Config) {
-	// Only POST will do: a cache that repeated an answer would repeat a timestamp.
+	// Only POST is allowed, because a cache that repeated the answer to a GET would repeat a timestamp.
 	if r.Method != http.MethodPost {
 		w.Header().Set("Allow", http.MethodPost)
 		writeError(w, http.StatusMethodNotAllowed, "timestamps are taken with POST")
@@ -58,7 +58,8 @@ func serveTimestamps(w http.ResponseWriter, r *http.Request, c Config) {
 	}
 	reply, err := ask(r.Context(), c.Oracle, req)
 	if err != nil {
-		reply.Verdict = wire.Refused // A client that only closed its own half is still listening.
+		// The context was cancelled, but a client that only half-closed the connection still reads the response.
+		reply.Verdict = wire.Refused
 	}
 	switch reply.Verdict {
 	case wire.Issued:
@@ -99,8 +100,9 @@ func parseRequest(r *http.Request) (wire.Request, error) {
 	return req, nil
 }
 
-// redirect names the primary, and where to ask if that is silent: it may keep its lease
-// while this client cannot reach it, and then only a standby can help.
+// redirect answers 307 with the primary's URL, and lists the standbys in the body. The client needs the standbys
+// because a primary that this client cannot reach may still keep its lease, and then only a standby can relay the
+// request.
 func redirect(w http.ResponseWriter, secure bool, req wire.Request, reply wire.Reply) {
 	scheme := "http://"
 	if secure {
@@ -114,7 +116,7 @@ func redirect(w http.ResponseWriter, secure bool, req wire.Request, reply wire.R
 	writeJSON(w, http.StatusTemporaryRedirect, map[string]any{"error": explain(req, reply), "standbys": standbys})
 }
 
-// location is undone by parseRequest, in the next process.
+// location returns the URL, without a scheme, at which to ask member. That member decodes the URL with parseRequest.
 func location(member ids.Address, req wire.Request, route wire.Route) string {
 	return fmt.Sprintf("%s/v1/tenants/%d/timestamps?count=%d&route="+routeFormat,
 		member, req.Tenant, req.Count, route.Group, route.Seen.Term, route.Seen.Revision)
@@ -129,6 +131,6 @@ func writeJSON(w http.ResponseWriter, code int, body any) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(code)
 	encoder := json.NewEncoder(w)
-	encoder.SetEscapeHTML(false) // So that a URL can be copied as it stands.
-	encoder.Encode(body)         // It fails only if the client has gone.
+	encoder.SetEscapeHTML(false) // Leaves "&" unescaped, so that a URL can be copied from the body.
+	encoder.Encode(body)         // Encoding fails only if the client has disconnected.
 }

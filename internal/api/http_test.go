@@ -23,7 +23,7 @@ func redirectTo(primary string) wire.Reply {
 	return wire.Reply{Verdict: wire.Redirected, Route: wire.Route{Group: 5, Seen: seen, Members: []ids.Address{ids.Address(primary)}}}
 }
 
-// always is an oracle that gives every sound request the same reply.
+// always is an oracle that gives every well-formed request the same reply.
 type always struct {
 	reply   wire.Reply
 	unready error

@@ -19,6 +19,7 @@ const maxOutstanding = 1024
 
 var errClosing = status.Error(codes.Unavailable, "this process is stopping; ask another")
 
+// oracleService implements the gRPC service that gives out timestamps.
 type oracleService struct {
 	tsov1.UnimplementedOracleServer
 	oracle  Oracle
@@ -27,7 +28,8 @@ type oracleService struct {
 
 func (s *oracleService) Reserve(ctx context.Context, p *tsov1.ReserveRequest) (*tsov1.ReserveResponse, error) {
 	route := convert.RouteFromProto(p.Route)
-	// A client that knows the primary, and yet asks a standby, has had no answer there. An old route is still redirected.
+	// A client that sends a route knows the primary. If such a client asks a standby, the primary has not answered,
+	// so the request asks the standby to relay. A request with an outdated route is still redirected.
 	req := wire.Request{Tenant: ids.TenantID(p.Tenant), Count: p.Count, Group: route.Group, Seen: route.Seen, Quiet: route.Group != 0}
 	reply, err := ask(ctx, s.oracle, req)
 	if err != nil {
@@ -37,7 +39,7 @@ func (s *oracleService) Reserve(ctx context.Context, p *tsov1.ReserveRequest) (*
 	case wire.Issued:
 		return &tsov1.ReserveResponse{First: uint64(reply.First), Count: req.Count}, nil
 	case wire.Redirected:
-		return nil, detailed(codes.FailedPrecondition, explain(req, reply), convert.RouteToProto(reply.Route))
+		return nil, errorWithDetail(codes.FailedPrecondition, explain(req, reply), convert.RouteToProto(reply.Route))
 	case wire.UnknownTenant:
 		return nil, status.Error(codes.NotFound, explain(req, reply))
 	case wire.Forbidden:
@@ -48,9 +50,10 @@ func (s *oracleService) Reserve(ctx context.Context, p *tsov1.ReserveRequest) (*
 	return nil, status.Error(codes.Unavailable, explain(req, reply))
 }
 
-// ReserveStream sends replies until no more requests will come and all have been answered.
+// ReserveStream answers a stream of requests, in any order. It returns once no more requests can arrive and every
+// request has been answered.
 func (s *oracleService) ReserveStream(stream tsov1.Oracle_ReserveStreamServer) error {
-	// A request holds a slot until its reply is sent, so replies always has room.
+	// A request occupies a slot until the reply is sent, so a send on the replies channel never blocks.
 	slots := make(chan struct{}, maxOutstanding)
 	replies := make(chan *wire.Reply, maxOutstanding)
 	ended := make(chan error, 1)
@@ -77,16 +80,17 @@ func (s *oracleService) ReserveStream(stream tsov1.Oracle_ReserveStreamServer) e
 	return end
 }
 
-// read passes requests to the oracle, and returns why it stopped.
+// read passes the stream's requests to the oracle, and returns the error that ended the reading.
 func (s *oracleService) read(stream tsov1.Oracle_ReserveStreamServer, slots chan<- struct{}, reply func(wire.Reply)) error {
-	for who := identityOf(stream.Context()); ; {
+	who := identityOf(stream.Context())
+	for {
 		p, err := stream.Recv()
 		if err != nil {
 			return err
 		}
 		select {
 		case slots <- struct{}{}:
-			askFor(who, s.oracle, convert.RequestFromProto(p), reply)
+			askAs(who, s.oracle, convert.RequestFromProto(p), reply)
 		case <-s.closing:
 			return errClosing
 		case <-stream.Context().Done():
@@ -95,8 +99,8 @@ func (s *oracleService) read(stream tsov1.Oracle_ReserveStreamServer, slots chan
 	}
 }
 
-// detailed returns a gRPC error that holds a detail for programs beside its message for people.
-func detailed(code codes.Code, message string, detail protoadapt.MessageV1) error {
+// errorWithDetail returns a gRPC error with a message for people and a structured detail for programs.
+func errorWithDetail(code codes.Code, message string, detail protoadapt.MessageV1) error {
 	s, err := status.New(code, message).WithDetails(detail)
 	if err != nil {
 		return status.Error(code, message)

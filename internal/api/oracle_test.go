@@ -88,7 +88,7 @@ func TestUnaryCallAtTheWrongProcessSaysWhereToGo(t *testing.T) {
 	asked.Answer(issued)
 }
 
-func TestHeldRequestDelaysNoOtherAndOutlivesAHalfClose(t *testing.T) {
+func TestParkedRequestDelaysNoOtherAndOutlivesAHalfClose(t *testing.T) {
 	oracle := apitest.NewOracle()
 	s := send(t, serve(t, oracle), 2)
 	s.CloseSend()
@@ -162,7 +162,7 @@ func TestHealthFollowsReadiness(t *testing.T) {
 	}
 }
 
-func TestStrangerCanLearnTheAPIByReflection(t *testing.T) {
+func TestUnfamiliarClientCanLearnTheAPIByReflection(t *testing.T) {
 	s, err := reflection.NewServerReflectionClient(connect(t, serve(t, always{}))).ServerReflectionInfo(t.Context())
 	if err != nil {
 		t.Fatal(err)

@@ -10,7 +10,7 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-// StatusToProto returns a status as the Admin service gives it.
+// StatusToProto converts a store's status to the Admin service's response.
 func StatusToProto(s store.Status) *tsov1.StatusResponse {
 	return &tsov1.StatusResponse{
 		Store: &tsov1.Store{

@@ -8,8 +8,9 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 )
 
-// ticketRoutes hand out what clients' datagrams are sealed with. They need no leader and no proof.
-func ticketRoutes(mux *http.ServeMux, ring *ticket.Keyring, credentials *trust.Credentials) {
+// ticketRoutes adds the routes that hand out tickets to clients and ticket secrets to servers. Tickets authenticate
+// clients' datagrams. Any member answers, even one that is not proven or knows no leader.
+func ticketRoutes(mux *http.ServeMux, keyring *ticket.Keyring, credentials *trust.Credentials) {
 	handle := func(path string, answer func(to trust.Identity) any) {
 		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 			who := identityOf(r.Context())
@@ -21,6 +22,6 @@ func ticketRoutes(mux *http.ServeMux, ring *ticket.Keyring, credentials *trust.C
 			writeJSON(w, http.StatusOK, answer(who))
 		})
 	}
-	handle(ticket.GrantPath, func(to trust.Identity) any { return ring.Issue(time.Now(), to) })
-	handle(ticket.SecretsPath, func(to trust.Identity) any { return ring.Share(time.Now(), to) })
+	handle(ticket.GrantPath, func(to trust.Identity) any { return keyring.Issue(time.Now(), to) })
+	handle(ticket.SecretsPath, func(to trust.Identity) any { return keyring.Share(time.Now(), to) })
 }

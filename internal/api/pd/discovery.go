@@ -14,9 +14,8 @@ import (
 	"github.com/ledgerline/tso/proto/pd/pdpb"
 )
 
-// discovery is a store member in the part of PD's leader. Any ready member can
-// route, so each names itself; and one that is cut off refuses, which sends the
-// client to the next.
+// discovery implements the calls that a PD client sends to PD's leader. Any ready store member can route, so each
+// member names itself as the leader. A member that is cut off refuses, and the client then tries the next member.
 type discovery struct {
 	pdpb.UnimplementedPDServer
 	keyspacepb.UnimplementedKeyspaceServer
@@ -28,7 +27,7 @@ type discovery struct {
 func (d *discovery) header() (Membership, *pdpb.ResponseHeader, error) {
 	m, err := d.member.Membership()
 	if err != nil {
-		return m, nil, elsewhere(err.Error())
+		return m, nil, notPrimary(err.Error())
 	}
 	return m, &pdpb.ResponseHeader{ClusterId: uint64(m.Cluster)}, nil
 }
@@ -49,8 +48,8 @@ func (d *discovery) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.
 	return response, nil
 }
 
-// GetClusterInfo picks the mode in which requests name a keyspace. The client takes its
-// question about the keyspace to one of TsoUrls, and the one process known to be up is this.
+// GetClusterInfo selects the service mode in which requests name a keyspace. The client then asks one of TsoUrls
+// where its keyspace is served. The member lists only itself, as the one process that is certainly up.
 func (d *discovery) GetClusterInfo(context.Context, *pdpb.GetClusterInfoRequest) (*pdpb.GetClusterInfoResponse, error) {
 	m, header, err := d.header()
 	if err != nil {
@@ -61,13 +60,14 @@ func (d *discovery) GetClusterInfo(context.Context, *pdpb.GetClusterInfoRequest)
 	}, nil
 }
 
-// GetMinTS is refused, because tenants share no timeline. It cannot simply be left out: the client takes an error
-// with the word "Unimplemented" for a PD that has one timeline, and returns its own tenant's next value as the minimum.
+// GetMinTS always fails, because tenants share no timeline. The method cannot be left out: on an error that contains
+// "Unimplemented", the client assumes a PD with one timeline, and returns its own tenant's next timestamp as the
+// minimum.
 func (d *discovery) GetMinTS(context.Context, *pdpb.GetMinTSRequest) (*pdpb.GetMinTSResponse, error) {
 	return nil, status.Error(codes.FailedPrecondition, "there is no minimum timestamp, because each tenant has its own timeline; ask each tenant for a timestamp instead")
 }
 
-// LoadKeyspace serves clients that know their keyspace by name. Tenants have none but their IDs.
+// LoadKeyspace serves clients that know their keyspace by name. A tenant's name is its ID in decimal.
 func (d *discovery) LoadKeyspace(ctx context.Context, p *keyspacepb.LoadKeyspaceRequest) (*keyspacepb.LoadKeyspaceResponse, error) {
 	_, header, err := d.header()
 	if err != nil {
@@ -88,7 +88,8 @@ func (d *discovery) LoadKeyspace(ctx context.Context, p *keyspacepb.LoadKeyspace
 	return &keyspacepb.LoadKeyspaceResponse{Header: header, Keyspace: &keyspacepb.KeyspaceMeta{Id: uint32(id), Name: p.Name}}, nil
 }
 
-// Get finds nothing. Newer clients look here for PD's other services as they start, and retry an error.
+// Get always returns an empty result. Newer clients call Get at startup to look for PD's other services, and would
+// keep retrying an error.
 func (d *discovery) Get(context.Context, *meta_storagepb.GetRequest) (*meta_storagepb.GetResponse, error) {
 	_, header, err := d.header()
 	if err != nil {

@@ -1,8 +1,8 @@
-// Package pd lets TiKV's unmodified PD client use the oracle. A keyspace is a tenant.
+// Package pd lets TiKV's unmodified PD (Placement Driver) client use the oracle. A PD keyspace is a tenant.
 //
-// To that client the store's members are PD, and the timestamp servers are PD's
-// timestamp service. Like the other doors it only translates: every value comes
-// from a confirmed request, since this client keeps no anchor.
+// The PD client sees the store's members as PD (discovery.go), and the timestamp servers as PD's timestamp service
+// (timestamps.go). The package only translates. Every timestamp comes from a confirmed request, because the PD client
+// keeps no anchor. Start reading at Register.
 package pd
 
 import (
@@ -21,7 +21,7 @@ import (
 	"github.com/ledgerline/tso/proto/pd/tsopb"
 )
 
-// noKeyspace is what a client sends if it was made without one.
+// noKeyspace is the keyspace ID sent by a client that was created without a keyspace.
 const noKeyspace = math.MaxUint32
 
 // Ask makes one request of this process, and waits for the reply.
@@ -34,15 +34,15 @@ type Membership struct {
 	Peers   []ids.Address
 }
 
-// Member is a store member.
+// Member is the part of a store member that the PD services use.
 type Member interface {
 	// Membership fails while the member is not ready.
 	Membership() (Membership, error)
-	// Hears reports whether a timestamp server has been heard from just now.
+	// Hears reports whether the member has recently had a heartbeat from the timestamp server.
 	Hears(server ids.Address) bool
 }
 
-// Config is what stands behind the adapter.
+// Config holds the parts of the process that the PD services call.
 type Config struct {
 	Ask     Ask
 	Member  Member // Nil on a timestamp server.
@@ -60,19 +60,19 @@ func Register(server grpc.ServiceRegistrar, c Config) {
 	}
 }
 
-// elsewhere is every refusal that is worth retrying. The client ignores status
-// codes; it is the words "not primary" that make it look for another server.
-func elsewhere(why string) error {
+// notPrimary returns the error for any refusal that is worth retrying. The PD client ignores status codes, and looks
+// for another server only if the message contains "not primary".
+func notPrimary(why string) error {
 	return status.Error(codes.Unavailable, "not primary: "+why)
 }
 
-// refusal words a reply that holds no timestamps.
+// refusal returns the error for a reply that holds no timestamps.
 func refusal(req wire.Request, reply wire.Reply) error {
 	switch {
 	case reply.Verdict == wire.Refused:
-		return elsewhere(reply.Reason.String())
+		return notPrimary(reply.Reason.String())
 	case reply.Verdict == wire.Redirected:
-		return elsewhere("another process serves this keyspace")
+		return notPrimary("another process serves this keyspace")
 	case reply.Verdict == wire.Forbidden:
 		return status.Errorf(codes.PermissionDenied, "this certificate is limited to other tenants than %d", req.Tenant)
 	case reply.Verdict == wire.WrongCluster:
@@ -85,5 +85,6 @@ func refusal(req wire.Request, reply wire.Reply) error {
 	return status.Errorf(codes.InvalidArgument, "cannot reserve %d timestamps at once", req.Count)
 }
 
-// url is an address as the client wants it. It uses TLS or not by its own settings, whatever the scheme.
+// url formats an address for the PD client. The scheme is always http, because the client's own settings decide
+// whether to use TLS.
 func url(address ids.Address) string { return "http://" + string(address) }

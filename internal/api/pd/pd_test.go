@@ -15,7 +15,7 @@ import (
 	"github.com/ledgerline/tso/proto/pd/tsopb"
 )
 
-// open returns a stream to a server's doors, on which a request for count values has been sent.
+// open returns a stream to a server, on which a request for count values has been sent.
 func open(t *testing.T, keyspace, count uint32) (oracle apitest.Oracle, stream tsopb.TSO_TsoClient, stop func()) {
 	t.Helper()
 	oracle = apitest.NewOracle()

@@ -14,20 +14,22 @@ import (
 )
 
 const (
-	// patience is how long a request is retried here, because a refusal fails the client's whole
-	// batch. With one more attempt it stays within the 3 s after which the client gives up.
-	patience = 1500 * time.Millisecond
-	// retryPause spaces attempts that were refused at once. Most are held before they are.
+	// retryBudget is how long the server retries a request itself, because a refusal fails the PD client's whole
+	// batch. The budget plus one last attempt stays within the client's 3 s timeout.
+	retryBudget = 1500 * time.Millisecond
+	// retryPause is the wait after a refusal. The pause matters only for immediate refusals: most requests are parked
+	// for a while before being refused.
 	retryPause = 10 * time.Millisecond
 )
 
+// timestamps implements PD's timestamp service.
 type timestamps struct {
 	tsopb.UnimplementedTSOServer
 	Config
 }
 
-// FindGroupByKeyspaceID names the tenant's primary. If that has fallen silent, it names
-// a standby instead, so that the client is already waiting there when the lease runs out.
+// FindGroupByKeyspaceID names the tenant's primary. If the primary's heartbeats have stopped, the response names a
+// standby instead, so that the client is already waiting at the standby when the lease expires.
 func (t *timestamps) FindGroupByKeyspaceID(ctx context.Context, p *tsopb.FindGroupByKeyspaceIDRequest) (*tsopb.FindGroupByKeyspaceIDResponse, error) {
 	req := wire.Request{Cluster: ids.ClusterID(p.GetHeader().GetClusterId()), Tenant: ids.TenantID(p.KeyspaceId), Count: 1}
 	reply, err := t.Ask(ctx, req)
@@ -41,14 +43,15 @@ func (t *timestamps) FindGroupByKeyspaceID(ctx context.Context, p *tsopb.FindGro
 	if t.Member != nil {
 		chosen = max(0, slices.IndexFunc(reply.Route.Members, t.Member.Hears))
 	}
-	group := &tsopb.KeyspaceGroup{Id: uint32(reply.Route.Group)} // The client only logs it.
+	group := &tsopb.KeyspaceGroup{Id: uint32(reply.Route.Group)} // The client only logs the ID, so truncation is harmless.
 	for i, address := range reply.Route.Members {
 		group.Members = append(group.Members, &tsopb.KeyspaceGroupMember{Address: url(address), IsPrimary: i == chosen})
 	}
 	return &tsopb.FindGroupByKeyspaceIDResponse{Header: &tsopb.ResponseHeader{ClusterId: uint64(reply.Cluster)}, KeyspaceGroup: group}, nil
 }
 
-// Tso answers one request at a time: replies carry no ID, so their order is all that matches them.
+// Tso answers one request at a time, because PD's replies carry no ID and the client matches them to requests by
+// order.
 func (t *timestamps) Tso(stream tsopb.TSO_TsoServer) error {
 	requests, ended := make(chan *tsopb.TsoRequest), make(chan error, 1)
 	go func() { ended <- receive(stream, requests) }()
@@ -65,7 +68,7 @@ func (t *timestamps) Tso(stream tsopb.TSO_TsoServer) error {
 		case err := <-ended:
 			return err
 		case <-t.Closing:
-			return elsewhere("this process is stopping")
+			return notPrimary("this process is stopping")
 		}
 	}
 }
@@ -101,22 +104,25 @@ func (t *timestamps) answer(ctx context.Context, p *tsopb.TsoRequest) (*tsopb.Ts
 	}, nil
 }
 
-// reserve returns the last of a range that lies within one millisecond.
+// reserve obtains a range of timestamps that lies within one millisecond, and returns the last timestamp of the
+// range.
 //
-// The client cannot be redirected, so a server whose tenant has gone elsewhere
-// relays for it, as a standby would, until the client's own refresh finds the primary.
-// A refusal is retried only where that can help: not under overload, nor at a store member, which never issues.
+// The PD client cannot follow a redirect. A server that is no longer the tenant's primary therefore relays the
+// request, as a standby would, until the client's periodic refresh finds the new primary. A refusal is retried only
+// where a retry can help: not under overload, and not at a store member, which never issues.
 func (t *timestamps) reserve(ctx context.Context, req wire.Request) (stamp.Timestamp, error) {
-	for began := time.Now(); ; {
+	began := time.Now()
+	for {
 		reply, err := t.Ask(ctx, req)
 		if err != nil {
 			return 0, err
 		}
-		switch last := reply.First + stamp.Timestamp(req.Count) - 1; {
+		last := reply.First + stamp.Timestamp(req.Count) - 1
+		switch {
 		case reply.Verdict == wire.Issued && last.Counter() >= reply.First.Counter():
 			return last, nil
-		case reply.Verdict == wire.Issued: // It crossed into the next millisecond. Skipping values is harmless.
-		case time.Since(began) > patience:
+		case reply.Verdict == wire.Issued: // The range spans two milliseconds. Ask again: skipping values is harmless.
+		case time.Since(began) > retryBudget:
 			return 0, refusal(req, reply)
 		case reply.Verdict == wire.Redirected && t.Member == nil:
 			req.Quiet, req.Group, req.Seen = true, reply.Route.Group, reply.Route.Seen

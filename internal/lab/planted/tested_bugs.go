@@ -82,7 +82,7 @@ var testedBugs = []bug{
 	plant("callers share reply channels", "api/ask.go",
 		"replies := make(chan wire.Reply, 1)", "replies := channels.Get().(chan wire.Reply); defer channels.Put(replies)").
 		and("api/ask.go", "import (", `import ("sync"`).
-		and("api/ask.go", "\nfunc askFor(", "\nvar channels = sync.Pool{New: func() any { return make(chan wire.Reply, 1) }}\nfunc askFor(").
+		and("api/ask.go", "\nfunc askAs(", "\nvar channels = sync.Pool{New: func() any { return make(chan wire.Reply, 1) }}\nfunc askAs(").
 		caughtBy("internal/api", "TestTheReplyToACallerThatGaveUpReachesNoOther"),
 	plant("a server without a store says that a tenant is unknown", "api/oracle.go",
 		"\tcase wire.UnknownTenant:\n",

@@ -1,5 +1,8 @@
-// Package api holds the front doors of a process: HTTP and gRPC. They translate,
-// and bound what a client can cost. Every decision is made behind them.
+// Package api serves a process's HTTP and gRPC endpoints. The handlers check the client's role, limit the resources
+// that a client can use, and translate each call for the Oracle or the Store, which make every decision.
+//
+// Start reading at Serve. Every request for timestamps, in any protocol, passes through askAs in ask.go. The roles
+// that may make each call are listed in access.go.
 package api
 
 import (
@@ -30,52 +33,55 @@ const (
 	openingTimeout  = 5 * time.Second  // For an HTTP request or a gRPC handshake to arrive.
 	responseTimeout = 30 * time.Second // For an HTTP response to be read.
 	idleTimeout     = 2 * time.Minute
-	closeTimeout    = 1500 * time.Millisecond // A little longer than the oracle may hold a request.
+	closeTimeout    = 1500 * time.Millisecond // A little longer than a server may park a request.
 
 	maxHeaderBytes    = 16 << 10
 	maxRequestBytes   = 16 << 10
 	MaxOperationBytes = maxRequestBytes + 10*catalog.MaxCommandTenants // An ID takes 10 bytes at most.
 	maxCallsPerConn   = 1024
-	// maxStrangerCalls takes its place on a connection with no certificate. A few bytes begin a call, and each call has a goroutine.
-	maxStrangerCalls = 4
+	// maxUnauthenticatedCalls replaces maxCallsPerConn on a connection with no certificate. The limit is low because
+	// a peer can start a call with a few bytes, and each call costs the server a goroutine.
+	maxUnauthenticatedCalls = 4
 
-	// Thousands of clients each say little, so a connection's buffers are small.
+	// bufferBytes is the size of a gRPC connection's read buffer and of its write buffer. The buffers are small
+	// because a process has thousands of connections, and their messages are short.
 	bufferBytes = 4 << 10
-	// A fixed window spares the pings with which gRPC would measure the link after every quiet spell.
+	// windowBytes is gRPC's flow-control window. With a fixed window, gRPC sends no pings to estimate the
+	// bandwidth-delay product after each idle period.
 	windowBytes = 256 << 10
 )
 
 // Oracle answers requests for timestamps.
 type Oracle interface {
-	// Ask never blocks. It calls reply exactly once, within about a second, from any
-	// goroutine and perhaps before it returns. Reply must not block either.
+	// Ask submits a request without blocking. Ask calls reply exactly once, within about a second, from any goroutine
+	// and perhaps before Ask returns. The reply function must not block either.
 	Ask(req wire.Request, reply func(wire.Reply))
-	// Ready returns nil if the process is fit for traffic, and otherwise why not.
+	// Ready returns nil if the process can take traffic, and otherwise the reason why not.
 	Ready() error
 }
 
-// Store is what a store member offers to operators. Its errors are a *catalog.Error
-// for an impossible operation, a *store.NotLeaderError, or the context's.
+// Store is the interface that a store member offers to operators. A method fails with a *catalog.Error for an
+// impossible operation, a *store.NotLeaderError, or the context's error.
 type Store interface {
 	// Submit waits until op is complete.
 	Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error)
 	// Plan returns the transfers that op needs, and changes nothing.
 	Plan(op catalog.Operation) ([]*catalog.Transfer, error)
-	// Rebalance runs the balancer until it has nothing left to do, and returns what it did.
-	// A dry run returns the first round, and changes nothing.
+	// Rebalance runs the balancer until no move remains, and returns the operations performed. A dry run returns the
+	// first round of operations, and changes nothing.
 	Rebalance(ctx context.Context, dryRun bool) ([]catalog.Operation, error)
 	// Backup returns a backup that holds every operation confirmed before the call.
 	Backup() (*catalog.Backup, error)
-	// ConfirmLead returns nil if this member leads the store, and its catalog holds all that was committed before the call.
+	// ConfirmLead returns nil if this member leads the store and has applied every entry committed before the call.
 	ConfirmLead() error
 	Status() store.Status
 }
 
-// Config is what stands behind the doors.
+// Config holds the parts of the process that the handlers call.
 type Config struct {
 	Oracle  Oracle
 	Store   Store        // Nil on a timestamp server.
-	Page    http.Handler // The status page. Nil there too.
+	Page    http.Handler // The status page. Nil on a timestamp server.
 	Metrics *prometheus.Registry
 	Log     *slog.Logger
 
@@ -83,11 +89,12 @@ type Config struct {
 
 	Credentials *trust.Credentials // Nil without TLS.
 	Tickets     *ticket.Keyring    // Only on a store member, under TLS.
-	// LocalName is set to the advertised address where loopback is all that protects the process.
+	// LocalName is the advertised address of a process that runs on loopback without TLS, and is otherwise empty.
+	// When LocalName is set, checkHost restricts the Host header of HTTP requests.
 	LocalName string
 }
 
-// Server are a running HTTP server and a running gRPC server.
+// Server is a running HTTP server together with a running gRPC server.
 type Server struct {
 	http         *http.Server
 	grpc         *grpc.Server
@@ -95,31 +102,31 @@ type Server struct {
 	serving      sync.WaitGroup
 }
 
-// Serve opens the doors, and returns at once.
+// Serve starts serving HTTP and gRPC on the two listeners, and returns at once.
 func Serve(httpListener, grpcListener net.Listener, c Config) *Server {
 	open, beginClosing := context.WithCancel(context.Background())
-	d := &Server{http: newHTTPServer(c), grpc: newGRPCServer(c, open.Done()), beginClosing: beginClosing}
-	serve := func(protocol string, err error) {
+	s := &Server{http: newHTTPServer(c), grpc: newGRPCServer(c, open.Done()), beginClosing: beginClosing}
+	logExit := func(protocol string, err error) {
 		if open.Err() == nil && !errors.Is(err, net.ErrClosed) {
 			c.Log.Error("stopped serving", "protocol", protocol, "reason", err)
 		}
 	}
-	d.serving.Go(func() { serve("HTTP", d.http.Serve(httpListener)) })
-	d.serving.Go(func() { serve("gRPC", d.grpc.Serve(grpcListener)) })
-	return d
+	s.serving.Go(func() { logExit("HTTP", s.http.Serve(httpListener)) })
+	s.serving.Go(func() { logExit("gRPC", s.grpc.Serve(grpcListener)) })
+	return s
 }
 
 // Close ends streams, gives calls in progress a moment to finish, and closes the listeners.
-func (d *Server) Close() {
-	d.beginClosing()
-	patience, cancel := context.WithTimeout(context.Background(), closeTimeout)
+func (s *Server) Close() {
+	s.beginClosing()
+	grace, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
-	context.AfterFunc(patience, d.grpc.Stop)
-	d.serving.Go(d.grpc.GracefulStop)
-	if d.http.Shutdown(patience) != nil {
-		d.http.Close()
+	context.AfterFunc(grace, s.grpc.Stop)
+	s.serving.Go(s.grpc.GracefulStop)
+	if s.http.Shutdown(grace) != nil {
+		s.http.Close()
 	}
-	d.serving.Wait()
+	s.serving.Wait()
 }
 
 func newHTTPServer(c Config) *http.Server {
@@ -140,7 +147,7 @@ func newGRPCServer(c Config, closing <-chan struct{}) *grpc.Server {
 		maxMessageBytes = MaxOperationBytes
 	}
 	server := grpc.NewServer(
-		grpc.Creds(newGRPCVisitors()),
+		grpc.Creds(newGRPCIdentity()),
 		grpc.InTapHandle(guardGRPC),
 		grpc.ConnectionTimeout(openingTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: idleTimeout}),
