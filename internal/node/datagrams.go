@@ -13,28 +13,29 @@ import (
 	"github.com/ledgerline/tso/internal/net/udp"
 )
 
-// lockTries take some tens of microseconds.
+// lockTries is how often a reader tries the core's lock before it sleeps. The tries take tens of microseconds in
+// all.
 const lockTries = 100_000
 
-// sender is the Asker of a request that came as a datagram.
+// sender is the client that sent a request as a datagram. The core keeps it as the request's msg.Asker.
 type sender struct {
 	socket   *udp.Socket
 	peer     netip.AddrPort
 	session  *ticket.Session // Nil without TLS.
-	limit    int             // The size of the plain request, and so the most that the reply may have.
-	answered bool            // By the reader that it came through. Otherwise the core has kept it.
+	limit    int             // The request's size, decrypted. The reply may be no larger, to prevent amplification.
+	answered bool            // The request's own reader sent the reply, and may reuse this struct. Until then the core may hold it.
 }
 
-// datagram writes a reply to the sender in buffer. Scratch is for one that has to be sealed.
-func (to *sender) datagram(reply *wire.Reply, buffer, scratch []byte) []byte {
+// encodeReply writes a reply's datagram in buffer. Under TLS, scratch holds the reply until it is encrypted.
+func (to *sender) encodeReply(reply *wire.Reply, buffer, scratch []byte) []byte {
 	if to.session == nil {
 		return reply.Datagram(buffer, to.limit)
 	}
 	return to.session.Seal(buffer, reply.Datagram(scratch, to.limit))
 }
 
-// reader is the main job: datagrams in, timestamps out, with one lock and one clock
-// reading a batch and no allocation. Each socket has one.
+// reader answers the requests that arrive on one UDP socket, and is the hot path of a server. Each batch of
+// datagrams takes the core's lock once, and allocates nothing unless the core parks a request.
 type reader struct {
 	shell   *shell
 	socket  *udp.Socket
@@ -46,8 +47,8 @@ type reader struct {
 	replies  udp.Batch
 	scratch  [wire.FullPadding]byte
 
-	now        clock.Instant // Of the last batch, which is recent enough for shedding.
-	complained clock.Instant
+	now      clock.Instant // When the last batch ran, which is recent enough for shedding and for spacing warnings.
+	warnedAt clock.Instant
 }
 
 func (s *shell) newReader(socket *udp.Socket) transport.Requests {
@@ -55,12 +56,13 @@ func (s *shell) newReader(socket *udp.Socket) transport.Requests {
 	return r.handle
 }
 
+// handle answers one batch of datagrams. backlog says that the socket has more waiting.
 func (r *reader) handle(packets []udp.Packet, backlog bool) {
-	taken, shedding, forbidden := r.take(packets)
+	taken, shedCount, forbidden := r.parseBatch(packets)
 	r.lock()
 	r.answers = r.shell.step(r.answers[:0], func(now clock.Instant) {
 		r.now = now
-		r.shell.counts.shed += uint64(shedding)
+		r.shell.counts.shed += uint64(shedCount)
 		r.shell.counts.replies[wire.Forbidden] += uint64(forbidden)
 		for i := range taken {
 			r.shell.core.Ask(now, r.requests[i], r.senders[i])
@@ -79,7 +81,8 @@ func (r *reader) handle(packets []udp.Packet, backlog bool) {
 	r.shedder.Read(r.now, backlog)
 }
 
-// lock waits out another reader's batch without sleeping, since waking again would take longer than the batch.
+// lock takes the core's lock. It spins at first, because sleeping and waking would take longer than another reader's
+// batch.
 func (r *reader) lock() {
 	for range lockTries {
 		if r.shell.mu.TryLock() {
@@ -89,17 +92,18 @@ func (r *reader) lock() {
 	r.shell.mu.Lock()
 }
 
-// take fills requests and senders, and returns how many it took, shed and forbade.
-func (r *reader) take(packets []udp.Packet) (taken, shedding, forbidden int) {
+// parseBatch fills r.requests and r.senders with the requests that the core should see. It returns how many requests
+// it took, how many it shed, and how many named a tenant that the client's ticket does not allow.
+func (r *reader) parseBatch(packets []udp.Packet) (taken, shedCount, forbidden int) {
 	var wall time.Time
-	if r.shell.gate != nil {
+	if r.shell.verifier != nil {
 		wall = time.Now()
 	}
 	for _, p := range packets {
 		request := &r.requests[taken]
-		from, err := r.read(wall, p, request)
+		from, err := r.parse(wall, p, request)
 		if err != nil {
-			if r.complained.TryReset(complaintInterval, r.now+1) {
+			if r.warnedAt.TryReset(warnInterval, r.now+1) {
 				r.shell.log.Warn("dropped a datagram", "source", p.Peer, "reason", err)
 			}
 			continue
@@ -110,7 +114,8 @@ func (r *reader) take(packets []udp.Packet) (taken, shedding, forbidden int) {
 			continue
 		}
 		if verdict := r.shedder.Judge(request.Tenant); verdict != shed.Serve {
-			if shedding++; verdict == shed.Refuse {
+			shedCount++
+			if verdict == shed.Refuse {
 				r.reply(&wire.Reply{ID: request.ID, Verdict: wire.Refused, Reason: wire.Overloaded}, &from)
 			}
 			continue
@@ -121,13 +126,13 @@ func (r *reader) take(packets []udp.Packet) (taken, shedding, forbidden int) {
 		*r.senders[taken] = from
 		taken++
 	}
-	return taken, shedding, forbidden
+	return taken, shedCount, forbidden
 }
 
-// read fills request from a packet, which under TLS must be sealed.
-func (r *reader) read(wall time.Time, p udp.Packet, request *wire.Request) (from sender, err error) {
-	if gate := r.shell.gate; gate != nil {
-		if p.Data, from.session, err = gate.Open(wall, p.Data); err != nil {
+// parse fills request from a packet. Under TLS the packet is first authenticated and decrypted.
+func (r *reader) parse(wall time.Time, p udp.Packet, request *wire.Request) (from sender, err error) {
+	if verifier := r.shell.verifier; verifier != nil {
+		if p.Data, from.session, err = verifier.Open(wall, p.Data); err != nil {
 			return from, err
 		}
 	}
@@ -139,15 +144,16 @@ func (r *reader) reply(reply *wire.Reply, to *sender) {
 	if r.replies.Full() {
 		r.socket.Write(&r.replies)
 	}
-	r.replies.Add(to.datagram(reply, r.replies.Room(), r.scratch[:]), to.peer)
+	r.replies.Add(to.encodeReply(reply, r.replies.Room(), r.scratch[:]), to.peer)
 }
 
-// deliver sends an answer by itself, the way that its request came.
+// deliver sends one answer, outside any batch, by the path on which its request arrived.
 func deliver(a *msg.Answer) {
 	switch to := a.Asker.(type) {
 	case *sender:
 		room := make([]byte, 2*to.limit)
-		_ = to.socket.WriteTo(to.datagram(&a.Reply, room[:0:to.limit], room[to.limit:]), to.peer) // The client will ask again.
+		// If the reply is lost, the client asks again.
+		_ = to.socket.WriteTo(to.encodeReply(&a.Reply, room[:0:to.limit], room[to.limit:]), to.peer)
 	case func(wire.Reply):
 		to(a.Reply)
 	}

@@ -22,33 +22,38 @@ import (
 )
 
 const (
+	// resignTimeout bounds the wait, at shutdown, for another member to take over as leader.
 	resignTimeout = time.Second
-	// saveRetry spaces attempts on a disk that is full or failing.
+	// saveRetry is the pause between attempts to write to a disk that is full or failing.
 	saveRetry = 500 * time.Millisecond
 
-	// A command that must wait is repeated after a pause that doubles between these. Most waits are for one log entry.
+	// A command that finds the catalog busy is repeated after a pause, which doubles from firstBusyPause up to
+	// longestBusyPause. The first pause is short because most waits are for a single log entry.
 	firstBusyPause   = 5 * time.Millisecond
 	longestBusyPause = 500 * time.Millisecond
 )
 
+// memberNode is a store member's core with its shell and its disk.
 type memberNode struct {
 	shell
 	self   ids.Address
 	member *store.Member
-	writes chan []raftlog.Write // The core gives out one batch at a time.
-	fail   context.CancelCauseFunc
+	// To the goroutine that saves. Sending never blocks: the core has one batch outstanding at most.
+	writes chan []raftlog.Write
+	fail   context.CancelCauseFunc // Makes RunMember return an error.
 
-	submitted map[catalog.RequestID]chan<- submission // Guarded by the shell's lock.
+	submitted map[catalog.RequestID]chan<- submission // Commands that await their outcomes. Guarded by the core's lock.
 }
 
+// submission is the result of submitting a command: the catalog's outcome, or the reason that there is none.
 type submission struct {
 	outcome catalog.Outcome
 	err     error
 }
 
-// RunMember runs a store member on a data directory until ctx ends, and then gives up the lead if it has it.
+// RunMember runs a store member on a data directory until ctx ends. A member that is the leader then resigns.
 func RunMember(ctx context.Context, network Network, dir string, config store.Config) (err error) {
-	if config.Self, err = network.self(trust.Store); err != nil {
+	if config.Self, err = network.checkedAddress(trust.Store); err != nil {
 		return err
 	}
 	config.Rand = entropy.NewRand()
@@ -61,11 +66,13 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	}
 	n := &memberNode{self: config.Self, writes: make(chan []raftlog.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
 	n.shell = shell{tick: n.tickMember, after: n.takeEffects, log: config.Log, registry: newRegistry()}
-	// Holding the port proves that our last life is over, so its grants are counted from after this.
+	// Bind the port before reading the clock for store.New. Holding the port proves that the member's previous run
+	// has ended, so every lease grant of that run was made before the reading.
 	if err := n.listen(network, 1); err != nil {
 		return err
 	}
-	tickets := n.keepTickets(trust.Store, slices.DeleteFunc(slices.Clone(config.Peers), func(a ids.Address) bool { return a == config.Self }))
+	others := slices.DeleteFunc(slices.Clone(config.Peers), func(a ids.Address) bool { return a == config.Self })
+	tickets := n.requireTickets(trust.Store, others)
 	if n.member, err = store.New(config, clock.Now(), image); err != nil {
 		return err
 	}
@@ -103,6 +110,8 @@ func (n *memberNode) exportGauges() {
 
 func (n *memberNode) tickMember(now clock.Instant) { n.member.Tick(now, stamp.At(time.Now())) }
 
+// takeEffects runs after every event. It passes the core's writes to the disk, and outcomes to the commands that
+// await them.
 func (n *memberNode) takeEffects() {
 	m := n.member
 	if writes := m.Writes(); writes != nil {
@@ -122,6 +131,7 @@ func (n *memberNode) takeEffects() {
 	}
 }
 
+// conclude gives a result to the goroutine that submitted a request, if that goroutine is still waiting.
 func (n *memberNode) conclude(request catalog.RequestID, result submission) {
 	if waiter := n.submitted[request]; waiter != nil {
 		delete(n.submitted, request)
@@ -129,11 +139,11 @@ func (n *memberNode) conclude(request catalog.RequestID, result submission) {
 	}
 }
 
-// save owns the disk. A failing one is treated like a slow one: the member goes on
-// granting leases, acknowledges nothing, and catches up when the disk recovers.
+// save is the goroutine that owns the disk. A failing disk is treated like a slow one: the member goes on granting
+// leases, acknowledges no log entry, and catches up when the disk recovers.
 func (n *memberNode) save(ctx context.Context, d *disk.Disk) {
 	defer d.Close()
-	var complained clock.Instant
+	var warnedAt clock.Instant
 	for {
 		var writes []raftlog.Write
 		select {
@@ -142,7 +152,7 @@ func (n *memberNode) save(ctx context.Context, d *disk.Disk) {
 		case writes = <-n.writes:
 		}
 		for err := d.Save(writes...); err != nil; err = d.Save(writes...) {
-			if complained.TryReset(10*time.Second, clock.Now()) {
+			if warnedAt.TryReset(10*time.Second, clock.Now()) {
 				n.log.Error("cannot save to the data directory; is the disk full? This member will keep trying", "error", err)
 			}
 			select {
@@ -176,7 +186,7 @@ func (n *memberNode) Hears(server ids.Address) (heard bool) {
 	return heard
 }
 
-// Submit implements api.Store. It repeats an operation that the catalog is too busy for, until the operator gives up.
+// Submit implements api.Store. While the catalog refuses the operation as busy, Submit repeats it until ctx ends.
 func (n *memberNode) Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error) {
 	for pause := firstBusyPause; ; pause = min(2*pause, longestBusyPause) {
 		outcome, err := n.submit(ctx, func(now clock.Instant, request catalog.RequestID) error { return n.member.Submit(now, request, op) })
@@ -211,21 +221,24 @@ func (n *memberNode) Rebalance(ctx context.Context, dryRun bool) (done []catalog
 		n.do(func(now clock.Instant) { done, err = n.member.Rebalance(now, 0, placement.Thorough) })
 		return done, err
 	}
-	// Only the first round is thorough, or it would chase a noisy load for ever.
+	// Only the first round is thorough. Measured load is noisy, so thorough rounds would find something to move for
+	// ever.
 	for mode := placement.Thorough; ; mode = placement.Eager {
 		var ops []catalog.Operation
 		_, err := n.submit(ctx, func(now clock.Instant, request catalog.RequestID) (err error) {
-			if ops, err = n.member.Rebalance(now, request, mode); err == nil && len(ops) == 0 {
+			ops, err = n.member.Rebalance(now, request, mode)
+			if err == nil && len(ops) == 0 {
 				n.conclude(request, submission{})
 			}
 			return err
 		})
 		done = append(done, ops...)
-		if err != nil && !isBusy(err) || len(ops) == 0 {
+		if (err != nil && !isBusy(err)) || len(ops) == 0 {
 			return done, err
 		}
 		if slices.ContainsFunc(ops, func(op catalog.Operation) bool { return op.Kind == catalog.Split }) {
-			// Until the busy tenant's new group is measured, its server would pass for a quiet one.
+			// Wait until the load of the new group has been measured. Before then, the group's server would look
+			// idle.
 			if err := sleep(ctx, placement.MeasureTime); err != nil {
 				return done, err
 			}
@@ -233,7 +246,7 @@ func (n *memberNode) Rebalance(ctx context.Context, dryRun bool) (done []catalog
 	}
 }
 
-// submit waits for the outcome of what start submits.
+// submit calls start under the core's lock with a new request ID, and waits for the outcome of that request.
 func (n *memberNode) submit(ctx context.Context, start func(clock.Instant, catalog.RequestID) error) (catalog.Outcome, error) {
 	request, done := catalog.RequestID(entropy.Uint64()|1), make(chan submission, 1)
 	n.do(func(now clock.Instant) {

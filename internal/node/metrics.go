@@ -22,7 +22,7 @@ var reasonLabels = map[wire.Reason]string{
 	wire.Behind: "behind", wire.NoStore: "no_store", wire.Overloaded: "overloaded", wire.Suspended: "suspended",
 }
 
-// counts are kept under the shell's lock, where they cost a request no atomic operation.
+// counts holds the shell's counters. The core's lock guards them, so counting a request needs no atomic operation.
 type counts struct {
 	replies  [1 << 8]uint64 // By verdict.
 	refusals [1 << 8]uint64 // By reason.
@@ -32,7 +32,8 @@ type counts struct {
 }
 
 func (c *counts) add(reply *wire.Reply) {
-	if c.replies[reply.Verdict]++; reply.Verdict == wire.Refused {
+	c.replies[reply.Verdict]++
+	if reply.Verdict == wire.Refused {
 		c.refusals[reply.Reason]++
 	}
 }
@@ -54,8 +55,8 @@ func (s *shell) exportCounts() {
 			Name: "tso_refusals_total", Help: "Replies that were refusals. Clients ask again.", ConstLabels: prometheus.Labels{"reason": label},
 		}, &s.counts.refusals[reason])
 	}
-	s.counter(prometheus.CounterOpts{Name: "tso_shed_total", Help: "Requests given up on because of overload."}, &s.counts.shed)
-	s.gauge("tso_peers_without_datagrams", "Peers that get none of this process's datagrams, and are sent them over TCP too.",
+	s.counter(prometheus.CounterOpts{Name: "tso_shed_total", Help: "Requests dropped or refused because of overload."}, &s.counts.shed)
+	s.gauge("tso_peers_without_datagrams", "Peers that get none of this process's datagrams, and so are sent copies over TCP.",
 		func(now clock.Instant) float64 { return float64(s.paths.Copying(now)) })
 	s.gauge("tso_longest_step_seconds", "The longest that one event has kept all others waiting, since the process started.",
 		func(clock.Instant) float64 { return s.counts.longestStep.Seconds() })
@@ -84,6 +85,7 @@ func (s *shell) gauge(name, help string, read func(now clock.Instant) float64) {
 	s.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, s.locked(read)))
 }
 
+// locked returns a function that calls read under the core's lock.
 func (s *shell) locked(read func(now clock.Instant) float64) func() float64 {
 	return func() (value float64) {
 		s.do(func(now clock.Instant) { value = read(now) })

@@ -11,18 +11,18 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
-// Network says where a process listens.
+// Network holds a process's addresses and security settings.
 type Network struct {
 	Listen    string
-	Advertise string // The address it is known by. Empty means Listen.
-	Insecure  bool   // It may listen beyond loopback without TLS.
+	Advertise string // The address that others know the process by. Empty means Listen.
+	Insecure  bool   // Allows listening beyond loopback without TLS.
 
 	Credentials *trust.Credentials
-	TicketLife  time.Duration // Of those that a store member issues.
+	TicketLife  time.Duration // How long the tickets that a store member issues are valid.
 }
 
-// self checks the settings of a process with a role, and returns its address.
-func (n Network) self(role trust.Role) (ids.Address, error) {
+// checkedAddress checks the settings for a process with the given role, and returns the process's address.
+func (n Network) checkedAddress(role trust.Role) (ids.Address, error) {
 	flag, address := "--advertise", n.Advertise
 	if address == "" {
 		flag, address = "--listen", n.Listen
@@ -36,9 +36,11 @@ func (n Network) self(role trust.Role) (ids.Address, error) {
 	return ids.Address(address), n.checkCertificate(trust.Identity{Role: role, Name: address})
 }
 
-// checkCertificate says at the start what would otherwise show only in other processes' logs.
+// checkCertificate reports a wrong certificate at startup. Otherwise the mistake would show only in other processes'
+// logs.
 func (n Network) checkCertificate(want trust.Identity) error {
-	switch id, err := n.Credentials.Self(); {
+	id, err := n.Credentials.Self()
+	switch {
 	case n.Insecure:
 		return errors.New("--tls and --insecure contradict each other; drop one")
 	case err != nil:
@@ -51,7 +53,7 @@ func (n Network) checkCertificate(want trust.Identity) error {
 	return nil
 }
 
-// checkExposure refuses to let in whoever can reach the machine, unless that was asked for.
+// checkExposure refuses to listen beyond loopback without TLS, unless the operator passed --insecure.
 func (n Network) checkExposure() error {
 	bound, err := net.ResolveTCPAddr("tcp", n.Listen)
 	if err != nil {
@@ -64,7 +66,7 @@ func (n Network) checkExposure() error {
 		"make certificates with `tso cert` and pass --tls, or pass --insecure if you trust the whole network", n.Listen)
 }
 
-// CheckAddress reports why others could not reach a process at address, if they could not.
+// CheckAddress returns an error unless address is a host and port that other processes could dial.
 func CheckAddress(address string) error {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {

@@ -12,10 +12,11 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 )
 
-// reportLife bounds what any number of browsers and scrapers can take of a member's lock.
-const reportLife = 250 * time.Millisecond
+// reportMaxAge is how long a report is reused. Reuse bounds the time for which browsers and scrapers, however many,
+// hold a member's lock.
+const reportMaxAge = 250 * time.Millisecond
 
-// observer is a store member's diagnosis of the cluster, for its page and its metrics.
+// observer caches a store member's report on the cluster, for the status page and the metrics.
 type observer struct {
 	store api.Store
 
@@ -24,11 +25,11 @@ type observer struct {
 	taken  time.Time
 }
 
-// report returns a Report that others share: never change it.
+// report returns a recent Report. Callers share the Report, and must not change it.
 func (o *observer) report() admin.Report {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if time.Since(o.taken) > reportLife {
+	if time.Since(o.taken) > reportMaxAge {
 		o.latest, o.taken = admin.NewReport(api.StatusToProto(o.store.Status())), time.Now()
 	}
 	return o.latest
@@ -39,7 +40,8 @@ var riskLabels = map[admin.Risk]string{
 	admin.FarAhead: "far_ahead", admin.OneStandby: "one_standby",
 }
 
-// Describe implements prometheus.Collector. Saying nothing lets the metrics come and go with the lead.
+// Describe implements prometheus.Collector. Describing no metric makes this an unchecked collector, whose set of
+// metrics may change as the member gains and loses the leadership.
 func (*observer) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector. No label names a tenant, a group or a server.
@@ -51,7 +53,7 @@ func (o *observer) Collect(out chan<- prometheus.Metric) {
 	if len(r.Failovers) > 0 {
 		to.gauge("tso_last_failover_seconds", "From the last failed server's last renewal until its standbys were promoted.", float64(r.Failovers[0].TookMS)/1000)
 	}
-	// Every member tells of the ceilings, because they run out just when there is no leader.
+	// Every member exports the ceilings, because it is while the store has no leader that ceilings run out.
 	if len(r.Groups) > 0 {
 		byLead := func(a, b admin.Group) int { return cmp.Compare(a.LeadMS, b.LeadMS) }
 		to.gauge("tso_ceiling_lead_min_seconds", "How far the lowest ceiling is ahead of real time.", slices.MinFunc(r.Groups, byLead).Lead().Seconds())
@@ -62,7 +64,8 @@ func (o *observer) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-// collectCluster is for the leader alone, so that a query need not choose between views.
+// collectCluster exports the metrics of the whole cluster. Only the leader does so, so that a query need not choose
+// between members that disagree.
 func collectCluster(to scrape, r admin.Report) {
 	tenants, _ := r.Totals()
 	to.gauge("tso_tenants", "Tenants.", float64(tenants))
@@ -89,13 +92,14 @@ func collectCluster(to scrape, r admin.Report) {
 		oldest = max(oldest, t.Age())
 	}
 	to.gauge("tso_transfers", "Transfers that have not ended.", float64(len(r.Transfers)))
-	to.gauge("tso_oldest_transfer_seconds", "The age of the oldest of them.", oldest.Seconds())
+	to.gauge("tso_oldest_transfer_seconds", "The age of the oldest transfer that has not ended.", oldest.Seconds())
 	to.gauge("tso_balancer_paused", "1 while the balancer is paused.", oneIf(r.BalancerPaused))
 }
 
-// scrape takes the metrics of one collection. A label is a name and then a value.
+// scrape receives the metrics of one collection.
 type scrape chan<- prometheus.Metric
 
+// gauge exports one value. label is either empty, or a label's name followed by its value.
 func (s scrape) gauge(name, help string, value float64, label ...string) {
 	half := len(label) / 2
 	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, label[:half], nil), prometheus.GaugeValue, value, label[half:]...)

@@ -17,7 +17,7 @@ import (
 
 var quiet = slog.New(slog.DiscardHandler)
 
-// anyPort is a process that only talks, so nobody needs to find it at its address.
+// anyPort suits a process that only sends: nothing needs to reach it at its advertised address.
 var anyPort = Network{Listen: "127.0.0.1:0", Advertise: "127.0.0.1:1"}
 
 // firstMessage runs a process until it has sent a wanted message to its peer.
@@ -44,7 +44,7 @@ func firstMessage(t *testing.T, wanted func(*msg.Message) bool, run func(context
 }
 
 // Two runs in this one process share a host name and a process ID, as two runs in a container do.
-// A run that repeated the last one's incarnation or nonce would be taken for it.
+// A run that repeated the previous run's incarnation or nonce would be mistaken for the previous run.
 func TestEveryRunOfAProcessHasANewIdentity(t *testing.T) {
 	incarnation := func() ids.Incarnation {
 		isRenewal := func(m *msg.Message) bool { return m.Renew != nil }

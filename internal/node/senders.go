@@ -9,10 +9,12 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// MaxServerBytes is room for a raise of every group there can be. Only members send snapshots.
+// MaxServerBytes limits the size of a message from a timestamp server. It has room for a proposal that raises the
+// ceiling of every possible group. Snapshots are larger, but only store members send those.
 const MaxServerBytes = 4 << 20
 
-// senders says who may set each field of a wire.Message. Under TLS, nobody may set one that is not here.
+// senders says which roles may set each field of a msg.Message. Under TLS, a field that is not listed is refused
+// from everyone.
 var senders = map[string]trust.Role{
 	"Cluster": trust.Process,
 
@@ -25,8 +27,8 @@ var senders = map[string]trust.Role{
 	"Relayed": trust.Process, "Load": trust.Process, "Unheard": trust.Process,
 }
 
-// readMessage decodes a peer's message, unless it holds something that the peer's role has no business saying.
-// The cores see to the rest: that a server speaks only of its own incarnation and groups.
+// readMessage decodes a peer's message, and refuses a message that the peer's role may not send. The cores check the
+// rest: that a server speaks only of its own incarnation and groups.
 func readMessage(from trust.Role, payload []byte) (*msg.Message, error) {
 	if from == trust.Server && len(payload) > MaxServerBytes {
 		return nil, fmt.Errorf("a server's message of %d bytes is over the limit of %d", len(payload), MaxServerBytes)

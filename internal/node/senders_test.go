@@ -20,7 +20,7 @@ func TestEveryKindOfMessageHasItsSenders(t *testing.T) {
 }
 
 func TestARoleSendsOnlyItsOwnMessages(t *testing.T) {
-	for story, try := range map[string]struct {
+	for name, try := range map[string]struct {
 		message msg.Message
 		senders trust.Role
 	}{
@@ -34,7 +34,7 @@ func TestARoleSendsOnlyItsOwnMessages(t *testing.T) {
 	} {
 		for _, role := range []trust.Role{trust.Stranger, trust.Store, trust.Server, trust.Client, trust.Operator} {
 			if _, err := readMessage(role, codec.Encode(try.message)); (err == nil) != role.In(try.senders) {
-				t.Errorf("%s from a %v: %v", story, role, err)
+				t.Errorf("%s from a %v: %v", name, role, err)
 			}
 		}
 	}

@@ -16,21 +16,24 @@ import (
 )
 
 const (
-	// leaveTimeout bounds a handover. Without one, the lease runs out as after a crash.
+	// leaveTimeout bounds the handover at shutdown. If the handover fails, standbys take over when the lease
+	// expires, as after a crash.
 	leaveTimeout = 3 * time.Second
-	// linger keeps a server that has left redirecting, until its busy clients have their new routes.
+	// linger is how long a server keeps running after its handover, so that busy clients learn their new routes from
+	// it.
 	linger = 200 * time.Millisecond
 )
 
+// serverNode is a timestamp server's core with its shell.
 type serverNode struct {
 	shell
 	server *server.Server
 }
 
-// RunServer runs a timestamp server until ctx ends, and then hands its groups over.
-// Each of doors is given the server once it runs, to let requests in by a way of its own.
-func RunServer(ctx context.Context, network Network, config server.Config, doors ...func(api.Oracle)) (err error) {
-	if config.Self, err = network.self(trust.Server); err != nil {
+// RunServer runs a timestamp server until ctx ends, and then hands its groups over. Each function in protocols is
+// called once the server runs, and may serve an extra protocol; experiments use this.
+func RunServer(ctx context.Context, network Network, config server.Config, protocols ...func(api.Oracle)) (err error) {
+	if config.Self, err = network.checkedAddress(trust.Server); err != nil {
 		return err
 	}
 	config.Rand = entropy.NewRand()
@@ -43,19 +46,19 @@ func RunServer(ctx context.Context, network Network, config server.Config, doors
 	if err := n.listen(network, min(runtime.GOMAXPROCS(0), maxReaders)); err != nil {
 		return err
 	}
-	n.keepTickets(trust.Server, config.Store)
+	n.requireTickets(trust.Server, config.Store)
 	n.gauge("tso_server_primaries", "Groups that this server leads.",
 		func(clock.Instant) float64 { return float64(core.Primaries()) })
 	n.gauge("tso_server_ready", "1 while this server is registered and holds its lease.",
 		func(now clock.Instant) float64 { return oneIf(core.Ready(now) == nil) })
 	n.registry.MustRegister(prometheus.NewCounterFunc(
-		prometheus.CounterOpts{Name: "tso_server_throttled_total", Help: "Requests served to clients that find a queue on the way here, and let calls gather."},
+		prometheus.CounterOpts{Name: "tso_server_throttled_total", Help: "Requests served to clients that are throttling themselves because the path to this server is congested."},
 		n.locked(func(clock.Instant) float64 { return float64(core.Throttled()) })))
 	n.exportHolds()
 	n.start(api.Config{Oracle: n})
 	defer n.close()
-	for _, open := range doors {
-		open(n)
+	for _, serve := range protocols {
+		serve(n)
 	}
 	n.log.Info("timestamp server started", "address", config.Self)
 

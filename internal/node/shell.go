@@ -1,5 +1,9 @@
-// Package node runs a core as a real process: it gives it a port, a clock and a disk,
-// and keeps clients' requests from crowding out its peers' messages.
+// Package node runs a core as a real process. A core is the state machine of a timestamp server or of a store
+// member, and does no I/O. This package gives the core a port, a clock and a disk, and keeps clients' requests from
+// delaying the messages between processes.
+//
+// Start with shell.step, through which every event passes. RunServer and RunMember are the entry points.
+// datagrams.go has the path of a request that arrives by UDP, and admission.go that of a request on a connection.
 package node
 
 import (
@@ -23,11 +27,13 @@ import (
 )
 
 const (
-	// maxInlineAnswers keeps a backlog that one grant or delta has freed from delaying the next.
-	maxInlineAnswers  = 16
-	complaintInterval = 5 * time.Second
+	// maxInlineAnswers is the most answers that an event's own goroutine delivers. One grant or delta can release
+	// thousands of parked requests, and delivering those inline would delay the peer's next message.
+	maxInlineAnswers = 16
+	// warnInterval is the least time between two warnings about bad input.
+	warnInterval = 5 * time.Second
 
-	// maxReaders is where the core's one lock would begin to tell.
+	// maxReaders limits the goroutines that read clients' datagrams. More would only contend for the core's lock.
 	maxReaders = 16
 	// spareThreads let timers and peers' messages run while every reader is busy or in the kernel.
 	spareThreads = 2
@@ -40,35 +46,38 @@ type core interface {
 	Deadline() clock.Instant
 }
 
-// shell feeds a core one event at a time, on whichever goroutine has the event.
+// shell connects a core to the outside world. The shell has no event loop: the goroutine that has an event takes the
+// lock and runs the core, so the core sees one event at a time.
 type shell struct {
 	core   core
 	outbox *msg.Outbox
 	tick   func(now clock.Instant)
-	after  func() // Takes the core's other effects, under the lock.
+	after  func() // Collects the effects that are not in the outbox. Called under the lock after every event.
 
-	log      *slog.Logger
-	registry *prometheus.Registry
-	endpoint *transport.Endpoint
-	doors    *api.Server
-	network  Network
-	gate     *ticket.Verifier // Nil without TLS.
+	log       *slog.Logger
+	registry  *prometheus.Registry
+	endpoint  *transport.Endpoint
+	apiServer *api.Server
+	network   Network
+	verifier  *ticket.Verifier // Nil without TLS.
 
-	turnstile turnstile
+	admission admission
 
-	mu      sync.Mutex
-	timer   *time.Timer
-	armed   clock.Instant // The deadline that timer is set for.
-	garbled clock.Instant // When an unreadable message was last logged.
-	paths   fallback.Paths
-	counts  counts
-	closed  bool
+	mu       sync.Mutex // The core's lock. It also guards the fields below.
+	timer    *time.Timer
+	armed    clock.Instant // The deadline that timer is set for.
+	warnedAt clock.Instant // When an unreadable message was last logged.
+	paths    fallback.Paths
+	counts   counts
+	closed   bool
 }
 
+// listen binds the process's port, with the given number of readers for clients' datagrams. Nothing is served until
+// start.
 func (s *shell) listen(network Network, readers int) (err error) {
-	cores := runtime.GOMAXPROCS(0)
-	s.turnstile.line = make(chan struct{}, passingPerCore*cores)
-	runtime.GOMAXPROCS(max(cores, 1+readers+spareThreads))
+	cpus := runtime.GOMAXPROCS(0)
+	s.admission.slots = make(chan struct{}, slotsPerCPU*cpus)
+	runtime.GOMAXPROCS(max(cpus, 1+readers+spareThreads))
 	s.network = network
 	s.endpoint, err = transport.Listen(transport.Config{
 		Listen: network.Listen, Advertise: network.Advertise, Receive: s.receive, Requests: s.newReader, Readers: readers, Log: s.log,
@@ -77,20 +86,23 @@ func (s *shell) listen(network Network, readers int) (err error) {
 	return err
 }
 
-// keepTickets makes the process require tickets, if it has TLS, and keeps its secrets fresh for as long as its port is open.
-func (s *shell) keepTickets(role trust.Role, from []ids.Address) *ticket.Keyring {
+// requireTickets makes a process with TLS accept only those clients' datagrams that carry a ticket. The keyring that
+// checks tickets is kept up to date from the given store members until the port closes. Without TLS, requireTickets
+// does nothing and returns nil.
+func (s *shell) requireTickets(role trust.Role, from []ids.Address) *ticket.Keyring {
 	if s.network.Credentials == nil {
 		return nil
 	}
-	ring := ticket.NewKeyring(role, s.network.TicketLife)
-	s.gate = ticket.NewVerifier(ring)
-	go ring.Sync(s.endpoint.Life(), s.network.Credentials, from)
-	return ring
+	keyring := ticket.NewKeyring(role, s.network.TicketLife)
+	s.verifier = ticket.NewVerifier(keyring)
+	go keyring.Sync(s.endpoint.Life(), s.network.Credentials, from)
+	return keyring
 }
 
+// start begins to run the core's timer and to serve the port.
 func (s *shell) start(config api.Config) {
 	s.mu.Lock()
-	s.timer = time.AfterFunc(0, s.expired)
+	s.timer = time.AfterFunc(0, s.onTimer)
 	s.mu.Unlock()
 	s.exportCounts()
 	config.Log, config.Metrics = s.log, s.registry
@@ -98,17 +110,17 @@ func (s *shell) start(config api.Config) {
 	if config.Credentials == nil && !s.network.Insecure {
 		config.LocalName = s.endpoint.Address()
 	}
-	s.doors = api.Serve(s.endpoint.HTTP(), s.endpoint.GRPC(), config)
+	s.apiServer = api.Serve(s.endpoint.HTTP(), s.endpoint.GRPC(), config)
 	s.endpoint.Start()
 }
 
 func (s *shell) close() {
-	s.doors.Close()
+	s.apiServer.Close()
 	s.mu.Lock()
 	s.closed = true
 	s.timer.Stop()
 	s.mu.Unlock()
-	_ = s.endpoint.Close() // Nothing can be done about it on the way out.
+	_ = s.endpoint.Close() // The process is exiting, and can do nothing about an error.
 }
 
 // do runs one event and carries out its effects.
@@ -116,7 +128,7 @@ func (s *shell) do(event func(now clock.Instant)) {
 	var usual [1]msg.Answer
 	s.mu.Lock()
 	if answers := s.step(usual[:0], event); len(answers) > maxInlineAnswers {
-		go deliverBacklog(slices.Clone(answers)) // Only the copy is on the heap.
+		go deliverBacklog(slices.Clone(answers)) // Cloning lets the array stay on the stack.
 	} else {
 		deliverAll(answers)
 	}
@@ -128,9 +140,11 @@ func deliverAll(answers []msg.Answer) {
 	}
 }
 
-// step runs one event, sends its messages, and appends its answers for the caller to
-// deliver. The caller takes the lock, and step frees it. The clock is read under the lock,
-// which is after the event arrived and after any wait: the lease check depends on it.
+// step runs one event, sends the core's messages to peers, and appends the core's answers for the caller to deliver.
+// The caller must hold the lock, and step releases it.
+//
+// The clock is read under the lock, and so after the event arrived and after any wait. The lease check depends on
+// this order: an earlier reading could predate a stall during which the lease expired.
 func (s *shell) step(answers []msg.Answer, event func(now clock.Instant)) []msg.Answer {
 	now := clock.Now()
 	event(now)
@@ -162,28 +176,33 @@ func (s *shell) step(answers []msg.Answer, event func(now clock.Instant)) []msg.
 	return answers
 }
 
-// send queues a message, if there is one, for a peer's link. The caller holds the lock, which keeps the order.
+// send queues a message on the TCP link to a peer, and ignores a nil message. The caller must hold the lock, so that
+// messages are queued in the order in which the core produced them.
 func (s *shell) send(to ids.Address, message *msg.Message) {
 	if message != nil {
 		s.endpoint.Send(string(to), message.Encode())
 	}
 }
 
-// fallBack uses the link beside a datagram, where datagrams are not getting through.
+// fallBack is called for each message that goes to a peer as a datagram. If the peer has reported that our datagrams
+// do not arrive, the message is copied to the TCP link. If the peer's datagrams do not arrive here, the peer is told
+// so.
 func (s *shell) fallBack(now clock.Instant, m msg.Addressed) {
 	copied, notice := s.paths.Posted(now, m.To)
-	if s.send(m.To, notice); copied {
+	s.send(m.To, notice)
+	if copied {
 		s.send(m.To, m.Message)
 	}
 }
 
-func (s *shell) expired() {
+func (s *shell) onTimer() {
 	s.do(func(now clock.Instant) {
 		s.armed = clock.Never
 		s.tick(now)
 	})
 }
 
+// receive handles a message from a peer, whether it came on a link or as a datagram.
 func (s *shell) receive(sender transport.Sender, payload []byte) {
 	from := ids.Address(sender.Address)
 	message, err := readMessage(sender.Role, payload)
@@ -193,7 +212,7 @@ func (s *shell) receive(sender transport.Sender, payload []byte) {
 		}
 		switch {
 		case err != nil:
-			if s.garbled.TryReset(complaintInterval, now) {
+			if s.warnedAt.TryReset(warnInterval, now) {
 				s.log.Warn("dropped a message", "from", from, "error", err)
 			}
 		case message.Unheard != nil:
@@ -204,7 +223,7 @@ func (s *shell) receive(sender transport.Sender, payload []byte) {
 	})
 }
 
-// await polls the core until done, and reports whether that was within limit.
+// await polls done under the core's lock, and reports whether done returned true within limit.
 func (s *shell) await(limit time.Duration, done func(now clock.Instant) bool) (ok bool) {
 	for end := time.Now().Add(limit); ; time.Sleep(2 * time.Millisecond) {
 		s.do(func(now clock.Instant) { ok = done(now) })

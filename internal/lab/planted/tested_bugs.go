@@ -50,7 +50,7 @@ var testedBugs = []bug{
 	// Confirmation.
 	plant("datagrams are never confirmed", "node/datagrams.go",
 		"r.shell.core.Ask(now,", "r.requests[i].Leased = true; r.shell.core.Ask(now,").caughtBy("test", frozenPrimary),
-	plant("requests on connections are never confirmed", "node/turnstile.go",
+	plant("requests on connections are never confirmed", "node/admission.go",
 		"s.core.Ask(now, request, reply)", "request.Leased = true; s.core.Ask(now, request, reply)").caughtBy("test", frozenPrimary),
 	plant("WithConfirmedRequests is ignored", "../client.go",
 		"\tc := &Client{core:", "\tchosen.core.Confirmed = false\n\tc := &Client{core:").caughtBy("test", frozenPrimary),
@@ -96,7 +96,7 @@ var testedBugs = []bug{
 		"if err := writeSynced(d.file, record, d.size); err != nil {", "if err := writeSynced(d.file, record, d.size); err != nil { d.size += int64(len(record))").
 		caughtBy("internal/node/disk", "TestASaveAfterAFullDiskLeavesNoGapInTheLog"),
 	plant("the directory is synced before the rename", "node/disk/disk.go",
-		"err = writeSynced(next, record, 0);", "err = errors.Join(writeSynced(next, record, 0), syncDir(d.dir));").
+		"err = writeSynced(next, record, 0)", "err = errors.Join(writeSynced(next, record, 0), syncDir(d.dir))").
 		and("node/disk/disk.go", "\treturn syncDir(d.dir)\n", "\treturn nil\n").caughtBy("internal/node/disk", everySync),
 	plant("a deposed leader confirms the commands that it holds", "node/member.go",
 		"n.conclude(request, submission{err: m.NotLeader()})", "n.conclude(request, submission{err: m.Err()})").

@@ -1,7 +1,8 @@
 // Package disk keeps a store member's Raft snapshot, log and vote in one checksummed, append-only file.
 //
-// Saving a snapshot starts a new file, which is all the compaction there is. The format is a pair of
-// pure functions, Encode and Decode, so that the simulator can tear and corrupt the real bytes.
+// Saving a snapshot starts a new file; there is no other compaction. The format belongs to package raftlog, whose
+// Encode and Decode are pure functions, so that the simulator can tear and corrupt the real bytes. Start with Open
+// and Disk.Save.
 package disk
 
 import (
@@ -33,13 +34,13 @@ type Disk struct {
 	dir       string
 	lock      *os.File
 	file      *os.File      // Nil while the disk is empty.
-	size      int64         // Of the file's whole records.
-	hardState *pb.HardState // The latest saved, to carry into a replacement.
-	unsettled bool          // A save failed, and may have left part of itself behind.
+	size      int64         // The length of the file's complete records, and so the offset of the next.
+	hardState *pb.HardState // The latest saved vote, term and commit index, to copy into a replacement file.
+	dirty     bool          // A save failed, and may have left part of a record in the file.
 }
 
-// Open locks dir, creating it if need be, and returns what it holds. A torn tail is cut off.
-// A damaged log is set aside and the disk opens empty: the other members have what it held.
+// Open locks dir, creating it if need be, and returns its contents. A partly written last record is cut off. A
+// damaged log is set aside and the disk opens empty, because the member can recover the data from the other members.
 func Open(dir string, log *slog.Logger) (*Disk, raftlog.Image, error) {
 	lock, err := lockDir(dir)
 	if err != nil {
@@ -59,7 +60,7 @@ func Read(dir string) (raftlog.Image, error) {
 	if _, err := os.Stat(path); err != nil {
 		return raftlog.Image{}, fmt.Errorf("%s is not a store member's data directory, or is empty: %w", dir, err)
 	}
-	// A failing disk may be read-only. Then no member can be using it.
+	// A failing disk may have become read-only. No member can be running on such a disk, so no lock is needed.
 	if lock, err := lockDir(dir); err == nil {
 		defer lock.Close()
 	} else if !errors.Is(err, syscall.EROFS) {
@@ -79,7 +80,7 @@ func Read(dir string) (raftlog.Image, error) {
 	return image, nil
 }
 
-// lockDir takes a lock that the kernel releases when the process dies, so that none is ever stale.
+// lockDir locks a directory. The kernel releases the lock when the process dies, so a lock is never stale.
 func lockDir(dir string) (*os.File, error) {
 	if err := makeDir(dir); err != nil {
 		return nil, fmt.Errorf("cannot create data directory: %w", err)
@@ -98,6 +99,7 @@ func lockDir(dir string) (*os.File, error) {
 	return lock, nil
 }
 
+// load reads the log, repairs it as Open describes, and opens it for appending.
 func (d *Disk) load(log *slog.Logger) (raftlog.Image, error) {
 	if err := os.Remove(d.path(nextName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return raftlog.Image{}, err
@@ -123,13 +125,14 @@ func (d *Disk) load(log *slog.Logger) (raftlog.Image, error) {
 	}
 	d.size, d.hardState = int64(valid), proto.CloneOf(image.HardState)
 	// A process that was killed may have written what we just read without syncing it.
-	return image, d.settle()
+	return image, d.truncateAndSync()
 }
 
 // Save makes writes durable, all or none, with one sync of the file.
 // After an error, such as a full disk, it is safe to call again with the same writes.
 func (d *Disk) Save(writes ...raftlog.Write) error {
-	// One record for the batch: a power cut could keep the second of two and lose the first, which looks like damage.
+	// The whole batch becomes one record. With two records, a power cut could keep the second and lose the first,
+	// and the log would look damaged.
 	sum := raftlog.Sum(writes...)
 	var err error
 	switch {
@@ -140,7 +143,7 @@ func (d *Disk) Save(writes ...raftlog.Write) error {
 		err = d.append(raftlog.Encode(sum))
 	}
 	if err != nil {
-		d.unsettled = true
+		d.dirty = true
 		return fmt.Errorf("cannot save to data directory %s: %w", d.dir, err)
 	}
 	if sum.HardState != nil {
@@ -153,8 +156,8 @@ func (d *Disk) append(record []byte) error {
 	if d.file == nil {
 		return errors.New("the first write to an empty disk must have a snapshot")
 	}
-	if d.unsettled {
-		if err := d.settle(); err != nil {
+	if d.dirty {
+		if err := d.truncateAndSync(); err != nil {
 			return err
 		}
 	}
@@ -171,12 +174,13 @@ func (d *Disk) replace(record []byte) error {
 	if err != nil {
 		return err
 	}
-	if err = writeSynced(next, record, 0); err == nil {
+	err = writeSynced(next, record, 0)
+	if err == nil {
 		err = os.Rename(next.Name(), d.path(logName))
 	}
 	if err != nil {
 		next.Close()
-		os.Remove(next.Name()) // A full disk needs the room back.
+		os.Remove(next.Name()) // If the disk is full, it needs the space back.
 		return err
 	}
 	if d.file != nil {
@@ -186,11 +190,12 @@ func (d *Disk) replace(record []byte) error {
 	return syncDir(d.dir)
 }
 
-// settle makes the file durable as exactly its whole records. A failed sync is never merely repeated:
-// the kernel may have dropped the data and would then report success, so it is cut off and written anew.
-func (d *Disk) settle() error {
+// truncateAndSync cuts the file back to its complete records, and makes the file durable. Merely repeating a failed
+// sync would be unsafe: the kernel may have dropped the data, and would then report success. So the failed record is
+// cut off here, and the caller writes it again.
+func (d *Disk) truncateAndSync() error {
 	err := errors.Join(d.file.Truncate(d.size), d.file.Sync(), syncDir(d.dir))
-	d.unsettled = err != nil
+	d.dirty = err != nil
 	return err
 }
 
@@ -212,7 +217,7 @@ func writeSynced(file *os.File, data []byte, offset int64) error {
 	return file.Sync()
 }
 
-// makeDir is os.MkdirAll, made to survive a power cut.
+// makeDir is like os.MkdirAll, but syncs each new directory's parent so that the directory survives a power cut.
 func makeDir(dir string) error {
 	parent := filepath.Dir(filepath.Clean(dir))
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {

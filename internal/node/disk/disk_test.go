@@ -142,7 +142,8 @@ func TestAFullDiskLosesNothingAndTheSaveCanBeRepeated(t *testing.T) {
 	}
 }
 
-// The failed save leaves part of its record behind. Its bytes are not zeros, or a gap would read as the rest of it.
+// The failed save leaves part of its record in the file. The record's data is not zeros, because a gap in a file
+// reads as zeros and would then look like the rest of the record.
 func TestASaveAfterAFullDiskLeavesNoGapInTheLog(t *testing.T) {
 	const room = 1 << 20
 	large := entries(8, 2)

@@ -110,7 +110,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(fileOf(story...)[:100])
 	f.Add(raftlog.Encode(raftlog.Write{Snapshot: snapshot(1, 1), Entries: entries(1, 1, 2), HardState: state(2, 1, 0)})[raftlog.HeaderBytes:])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		// The fuzzer cannot guess checksums, so also try its bytes as the body of a sound record.
+		// The fuzzer cannot guess checksums, so also try its bytes as the body of a valid record.
 		sealed := append(make([]byte, raftlog.HeaderBytes), data...)
 		raftlog.WriteHeader(sealed, raftlog.Version)
 		for _, file := range [][]byte{data, sealed, append(fileOf(story...), sealed...)} {

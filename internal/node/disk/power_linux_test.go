@@ -12,7 +12,8 @@ import (
 	"github.com/ledgerline/tso/internal/lab/faulty"
 )
 
-// saves take every path to the disk: a first file, entries, a vote alone, a replacement, and more after it.
+// saves exercises every kind of write: a first file, entries, a vote alone, a replacement file, and an append to the
+// replacement.
 var saves = append(slices.Clone(story), raftlog.Write{Snapshot: snapshot(20, 2)}, raftlog.Write{Entries: entries(21, 2)}, raftlog.Write{HardState: state(3, 1, 21)})
 
 // after describes a disk that has made the first n saves.
@@ -52,13 +53,14 @@ func TestAPowerCutAtAnySyncLeavesTheLastSaveOrTheNext(t *testing.T) {
 	}
 }
 
-// atEachSync tells the story of saves once for each sync in it, and has fault take the place of that sync.
-// It then gives check the disk, the index of the save that met the fault, and that save's error.
+// atEachSync replays saves once for each sync that they make, and calls fault in place of that sync. It then gives
+// check the disk, the index of the save that met the fault, and that save's error.
 func atEachSync(t *testing.T, m *faulty.Machine, fault func() error, check func(d *Disk, save int, err error)) {
 	for target := 1; ; target++ {
 		dir, err := os.MkdirTemp(m.Disk(), "")
 		must(t, err)
-		must(t, os.Remove(dir)) // Open must make it, since only then does Open answer for its name.
+		// Open must create the directory, because Open syncs the name only of a directory that it creates.
+		must(t, os.Remove(dir))
 		d, syncs := open(t, dir, "empty"), 0
 		m.BeforeSync = func() error {
 			if syncs++; syncs == target {

@@ -11,14 +11,14 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-func TestLongLineRefusesAFloodAndNotItsNeighbour(t *testing.T) {
+func TestOverloadRefusesAFloodAndNotItsNeighbour(t *testing.T) {
 	const flood, neighbour, asks = 1, 2, 100
 	core, err := server.New(server.Config{Store: []ids.Address{"member:1"}, Rand: entropy.NewRand()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	s := &shell{core: core, outbox: &core.Outbox, after: func() {}}
-	// A count of zero has the core answer at once, though it knows no store.
+	// The requests have a count of zero, which the core answers at once even though it has not reached the store.
 	refused := func(tenant ids.TenantID, times int) (n int) {
 		replies := make(chan wire.Reply, 1)
 		for range times {
@@ -30,10 +30,10 @@ func TestLongLineRefusesAFloodAndNotItsNeighbour(t *testing.T) {
 		return n
 	}
 	var now clock.Instant
-	lineFor := func(rounds int, long bool) (floodRefused int) {
+	runFor := func(rounds int, overloaded bool) (floodRefused int) {
 		for range rounds {
 			now = now.Add(10 * time.Millisecond)
-			s.turnstile.shedder.Read(now, long)
+			s.admission.shedder.Read(now, overloaded)
 			floodRefused = refused(flood, asks)
 			if refused(neighbour, 1) > 0 {
 				t.Fatal("a tenant that asked once was refused")
@@ -42,13 +42,13 @@ func TestLongLineRefusesAFloodAndNotItsNeighbour(t *testing.T) {
 		return floodRefused
 	}
 
-	if n := lineFor(20, false); n > 0 {
-		t.Errorf("with a short line, %d of %d requests were refused", n, asks)
+	if n := runFor(20, false); n > 0 {
+		t.Errorf("without overload, %d of %d requests were refused", n, asks)
 	}
-	if n := lineFor(20, true); n == 0 || n == asks {
-		t.Errorf("with a long line, %d of the flood's %d requests were refused; want some", n, asks)
+	if n := runFor(20, true); n == 0 || n == asks {
+		t.Errorf("under overload, %d of the flood's %d requests were refused; want some", n, asks)
 	}
-	if n := lineFor(50, false); n > 0 {
-		t.Errorf("after the line had gone, %d of %d requests were still refused", n, asks)
+	if n := runFor(50, false); n > 0 {
+		t.Errorf("after the overload ended, %d of %d requests were still refused", n, asks)
 	}
 }

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/shed"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+const (
+	// slotsPerCPU is how many connections, for each CPU, may be in admit at once. Fewer would leave CPUs idle, and
+	// more would lengthen a lease renewal's wait.
+	slotsPerCPU = 2
+	// overloadWait is the wait for a slot that counts as overload. Clients expect an answer within about this time.
+	overloadWait = time.Second
+)
+
+// admission is the admission control for clients' connections, of every protocol. It keeps a crowd of clients from
+// delaying lease renewals.
+//
+// A renewal waits in two queues: the Go scheduler's run queue, and the queue for the core's lock. Neither has
+// priorities, so both must be kept short. After each read, a client's connection therefore takes one of a few slots,
+// waits its own way through both queues, and only then gives up the slot and uses what it read. The longer the
+// queues are, the more slowly the slots turn over, and the less new work is admitted. Excess connections wait for a
+// slot, where they delay no renewal, and TCP's flow control holds back their clients.
+type admission struct {
+	slots    chan struct{} // A semaphore. A channel serves its waiters in order of arrival.
+	clientMu sync.Mutex    // Taken before the core's lock, so that a renewal finds one client ahead of it at most.
+	shedder  shed.Shedder  // Guarded by the core's lock.
+}
+
+// admit blocks a client's connection until it may use the bytes that it has just read.
+func (s *shell) admit() {
+	arrived := clock.Now()
+	s.admission.slots <- struct{}{}
+	s.doForClient(func(now clock.Instant) { s.admission.shedder.Read(now, !arrived.Within(overloadWait, now)) })
+	runtime.Gosched()
+	<-s.admission.slots
+}
+
+func (s *shell) doForClient(event func(now clock.Instant)) {
+	s.admission.clientMu.Lock()
+	defer s.admission.clientMu.Unlock()
+	s.do(event)
+}
+
+// Ask implements api.Oracle. Under overload, a request that would be dropped if it were a datagram is refused
+// instead, because every request on a connection must have a reply.
+func (s *shell) Ask(request wire.Request, reply func(wire.Reply)) {
+	s.doForClient(func(now clock.Instant) {
+		if s.admission.shedder.Judge(request.Tenant) == shed.Serve {
+			s.core.Ask(now, request, reply)
+			return
+		}
+		s.counts.shed++
+		s.outbox.Answer(reply, wire.Reply{ID: request.ID, Verdict: wire.Refused, Reason: wire.Overloaded})
+	})
+}
+
+// deliverBacklog delivers many answers. Each answer may wake a goroutine, so deliverBacklog yields after every few
+// to keep the scheduler's run queue short.
+func deliverBacklog(answers []msg.Answer) {
+	for some := range slices.Chunk(answers, maxInlineAnswers) {
+		deliverAll(some)
+		runtime.Gosched()
+	}
+}
