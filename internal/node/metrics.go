@@ -62,17 +62,17 @@ func (s *shell) exportCounts() {
 		func(clock.Instant) float64 { return s.counts.longestStep.Seconds() })
 }
 
-// exportHolds exports the core's own histogram, which needs no atomic operation.
-func (n *serverNode) exportHolds() {
-	desc := prometheus.NewDesc("tso_server_hold_seconds", "The waits of requests that could not be answered at once.", nil, nil)
+// exportParked exports the core's own histogram, which needs no atomic operation.
+func (n *serverNode) exportParked() {
+	desc := prometheus.NewDesc("tso_server_parked_seconds", "The waits of requests that could not be answered at once.", nil, nil)
 	n.registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
-		var holds server.Holds
-		n.do(func(clock.Instant) { holds = n.server.Holds() })
+		var parked server.ParkedHistogram
+		n.do(func(clock.Instant) { parked = n.server.Parked() })
 		buckets := map[float64]uint64{}
-		for i, bound := range server.HoldBounds {
-			buckets[bound.Seconds()] = holds.Within[i]
+		for i, bound := range server.ParkedBounds {
+			buckets[bound.Seconds()] = parked.Within[i]
 		}
-		out <- prometheus.MustNewConstHistogram(desc, holds.Count, holds.Sum.Seconds(), buckets)
+		out <- prometheus.MustNewConstHistogram(desc, parked.Count, parked.Sum.Seconds(), buckets)
 	}))
 }
 

@@ -54,7 +54,7 @@ func RunServer(ctx context.Context, network Network, config server.Config, proto
 	n.registry.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "tso_server_throttled_total", Help: "Requests served to clients that are throttling themselves because the path to this server is congested."},
 		n.locked(func(clock.Instant) float64 { return float64(core.Throttled()) })))
-	n.exportHolds()
+	n.exportParked()
 	n.start(api.Config{Oracle: n})
 	defer n.close()
 	for _, serve := range protocols {

@@ -12,42 +12,44 @@ import (
 )
 
 const (
-	// A request that cannot be answered yet is held, since most causes pass within
-	// milliseconds. The limit is longer than a client's longest pause between retries.
+	// A request that cannot be answered yet is parked, since most causes pass within milliseconds. blockedLimit is how
+	// long a request may wait for a lease, a ceiling or a change of the view. The limit is longer than a client's
+	// longest pause between retries.
 	blockedLimit = 300 * time.Millisecond
-	// unconfirmedLimit allows for a store that is far away.
+	// unconfirmedLimit is how long a request may wait for a renewal round. The limit allows for a distant store.
 	unconfirmedLimit = time.Second
-	maxHeld          = 1 << 16
+	maxParked        = 1 << 16
 
-	// A backlog longer than this is gone through no more often than this. In a storm of
-	// failovers, doing so at every change would leave no time to renew the lease.
+	// When more than longBacklog requests are blocked, they are retried at most once per sweepInterval. In a storm of
+	// failovers, retrying them at every change would leave no time to renew the lease.
 	longBacklog   = 2048
 	sweepInterval = 20 * time.Millisecond
 )
 
-// pending is a request in hand.
+// pending is a request that the server has received, with its progress towards an answer.
 type pending struct {
 	wire.Request
 	asker   msg.Asker
 	arrived clock.Instant
-	round   lease.Round // The first that began after it arrived.
+	round   lease.Round // The first renewal round to begin after the request arrived.
 
-	reason   wire.Reason // Why it waits.
-	lined    bool        // It has been put in line for a relay.
-	relay    *relay      // Once its turn has come.
+	reason   wire.Reason // Why the request waits.
+	lined    bool        // The request has been queued for a relay.
+	relay    *relay      // The relay that carries the request, once one has been sent.
 	answered bool
 }
 
-type heldRequests struct {
+// parkedRequests are the requests that could not be answered on arrival.
+type parkedRequests struct {
 	unconfirmed []*pending // Waiting only for a renewal round.
 	blocked     []*pending // Waiting for a lease, a ceiling or a change of the view.
 
-	swept clock.Instant // When a long list of those was last gone through.
-	stale bool          // Something has changed since.
+	swept    clock.Instant // When a long backlog of blocked requests was last retried.
+	sweepDue bool          // A retry of that backlog was put off until the next tick.
 }
 
-// forgetRounds starts the count again for a new incarnation, all of whose rounds are still to come.
-func (h *heldRequests) forgetRounds() {
+// forgetRounds makes every parked request wait for round 1, because a new incarnation numbers its rounds afresh.
+func (h *parkedRequests) forgetRounds() {
 	for _, list := range [][]*pending{h.unconfirmed, h.blocked} {
 		for _, p := range list {
 			p.round = 1
@@ -55,43 +57,45 @@ func (h *heldRequests) forgetRounds() {
 	}
 }
 
-// next is what to do about a request that cannot be answered now.
-type next uint8
+// nextStep is what remains to be done for a request.
+type nextStep uint8
 
 const (
-	answered next = iota
-	awaitRound
-	awaitChange
-	askPrimary // And await a change meanwhile.
-	askStore   // Likewise.
+	answered    nextStep = iota
+	awaitRound           // Park the request until a majority grants its renewal round.
+	awaitChange          // Park the request until the lease, a ceiling or the view changes.
+	askPrimary           // As awaitChange, and also relay the request to its primary.
+	askStore             // As awaitChange, and also ask the store whether the tenant exists.
 )
 
-// Ask handles a client's request.
+// Ask handles a client's request. The reply goes to the Outbox, now or after a later event.
 func (s *Server) Ask(now clock.Instant, request wire.Request, asker msg.Asker) {
 	s.now = now
 	p := pending{Request: request, asker: asker, arrived: now, round: 1}
-	if s.life.holder != nil {
-		p.round = s.life.holder.Next()
+	if s.current.holder != nil {
+		p.round = s.current.holder.Next()
 	}
 	if verdict := request.Vet(s.view.Cluster); verdict != 0 {
 		s.answer(&p, wire.Reply{Verdict: verdict})
 		return
 	}
-	switch next := s.consider(&p); {
+	next := s.tryAnswer(&p)
+	switch {
 	case next == answered:
-	case len(s.held.unconfirmed)+len(s.held.blocked) >= maxHeld:
+	case len(s.parked.unconfirmed)+len(s.parked.blocked) >= maxParked:
 		s.answer(&p, wire.Reply{Verdict: wire.Refused, Reason: wire.Overloaded})
 	default:
-		s.hold(new(p), next) // Only a request that waits is worth a place on the heap.
-		s.renewIfHurried()
+		s.park(new(p), next) // Only a parked request is copied to the heap.
+		s.renewEarlyIfNeeded()
 	}
 }
 
-// consider answers a request if it can.
-func (s *Server) consider(p *pending) next {
+// tryAnswer issues timestamps if this server is the tenant's primary, and otherwise redirects the client. If neither
+// is possible yet, tryAnswer returns what the request must wait for.
+func (s *Server) tryAnswer(p *pending) nextStep {
 	g := s.view.GroupOf(p.Tenant)
 	if g != nil {
-		if primary := s.life.primaries[g.ID]; primary != nil {
+		if primary := s.current.primaries[g.ID]; primary != nil {
 			return s.issue(p, g, primary)
 		}
 	}
@@ -103,8 +107,10 @@ func (s *Server) consider(p *pending) next {
 	case g.Primary == "" || g.Primary == s.config.Self:
 		return p.wait(wire.NoPrimary, awaitChange)
 	case p.Quiet && p.Group == g.ID && p.Seen.Revision >= g.Promoted:
+		// The client has already tried the current primary and got no answer, so a redirect would not help.
 		if p.Throttled {
-			return p.wait(wire.NoPrimary, awaitChange) // It is busy, not hidden, and a relay would make it busier.
+			// The primary is overloaded, not unreachable, and a relay would add to its load.
+			return p.wait(wire.NoPrimary, awaitChange)
 		}
 		return p.wait(wire.NoPrimary, askPrimary)
 	case s.view.Servers[g.Primary].State != catalog.Live:
@@ -115,8 +121,8 @@ func (s *Server) consider(p *pending) next {
 
 // issue is the one place where timestamps are handed out. Ownership, seal, lease
 // and ceiling are all checked in this step, after any wait.
-func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) next {
-	holder := s.life.holder
+func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) nextStep {
+	holder := s.current.holder
 	offset, suspended := s.view.OffsetOf(p.Tenant)
 	switch {
 	case suspended:
@@ -129,40 +135,43 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) next {
 		return p.wait(wire.NoLease, awaitRound)
 	}
 	first, ok := primary.Issue(s.realTime(), p.Count)
-	if primary.Low() && primary.urged.TryReset(proposalInterval, s.now) {
-		s.raise(g.ID)
+	if primary.Low() {
+		s.raiseEarly(g.ID, primary)
 	}
 	if !ok {
 		return p.wait(wire.CeilingReached, awaitChange)
 	}
 	primary.meter.count(p.Tenant)
-	if s.congestion.count(p.Throttled); p.Throttled {
+	s.congestion.count(p.Throttled)
+	if p.Throttled {
 		s.traffic.throttled++
 	}
 	reply := wire.Reply{
 		Verdict: wire.Issued, First: first + offset,
-		Incarnation: s.life.incarnation, Clock: s.now, Tolerance: lease.Tolerance(holder.Length()),
+		Incarnation: s.current.incarnation, Clock: s.now, Tolerance: lease.Tolerance(holder.Length()),
 	}
 	if !p.Leased {
 		reply.Clock = p.arrived
 	}
+	// A client whose route is out of date gets the current route with its timestamps.
 	if p.Group != g.ID || p.Seen.Revision < g.Revision || ids.EraOf(p.Seen.Term) < ids.EraOf(s.view.Changed.Term) {
 		reply.Route = msg.RouteTo(&s.view, g)
 	}
 	return s.answer(p, reply)
 }
 
-func (p *pending) wait(reason wire.Reason, next next) next {
+// wait records why the request waits, for the refusal that is sent if the request expires.
+func (p *pending) wait(reason wire.Reason, next nextStep) nextStep {
 	p.reason = reason
 	return next
 }
 
-func (s *Server) answer(p *pending, reply wire.Reply) next {
+func (s *Server) answer(p *pending, reply wire.Reply) nextStep {
 	reply.ID, reply.Cluster, reply.Parked = p.ID, s.view.Cluster, s.now.Sub(p.arrived)
 	s.Outbox.Answer(p.asker, reply)
 	p.answered = true
 	if p.reason != 0 {
-		s.traffic.ended(p, reply.Verdict, reply.Parked)
+		s.traffic.recordEnd(p, reply.Verdict, reply.Parked)
 	}
 	if p.relay != nil {
 		s.relays.end(p.relay)
@@ -170,58 +179,69 @@ func (s *Server) answer(p *pending, reply wire.Reply) next {
 	return answered
 }
 
-func (s *Server) hold(p *pending, next next) {
+// park stores a request in the list for what it awaits, and starts a relay if next calls for one.
+func (s *Server) park(p *pending, next nextStep) {
 	if next == awaitRound {
-		s.held.unconfirmed = append(s.held.unconfirmed, p)
-		s.store.hurry = s.store.hurry || !p.Patient && p.round == s.life.holder.Next()
+		s.parked.unconfirmed = append(s.parked.unconfirmed, p)
+		if !p.Patient && p.round == s.current.holder.Next() {
+			s.store.roundWanted = true
+		}
 		return
 	}
-	s.held.blocked = append(s.held.blocked, p)
+	s.parked.blocked = append(s.parked.blocked, p)
 	if next != awaitChange {
 		s.relay(p, next)
 	}
 }
 
-// unblock reconsiders the blocked requests: now, or else at the next tick.
-func (s *Server) unblock() {
-	h := &s.held
-	if h.stale = len(h.blocked) > longBacklog && !h.swept.TryReset(sweepInterval, s.now); !h.stale {
-		s.reconsider(&h.blocked)
+// retryBlocked retries the blocked requests. A long backlog that was retried recently waits for the next tick.
+func (s *Server) retryBlocked() {
+	parked := &s.parked
+	if len(parked.blocked) > longBacklog {
+		if parked.swept.Within(sweepInterval, s.now) {
+			parked.sweepDue = true
+			return
+		}
+		parked.swept = s.now
 	}
+	parked.sweepDue = false
+	s.retryParked(&parked.blocked)
 }
 
-// reconsider goes through one list of held requests, after something that they may have waited for.
-func (s *Server) reconsider(list *[]*pending) {
+// retryParked tries to answer every request in list, and parks again those that must still wait.
+func (s *Server) retryParked(list *[]*pending) {
 	waiting := *list
-	*list = waiting[:0] // Refilled no faster than it is read.
+	*list = waiting[:0] // Reusing the array is safe: park appends at most one request for each that is read.
 	for _, p := range waiting {
 		if p.answered {
 			continue
 		}
-		if next := s.consider(p); next != answered {
-			s.hold(p, next)
+		if next := s.tryAnswer(p); next != answered {
+			s.park(p, next)
 		}
 	}
 	clear(waiting[len(*list):])
-	s.renewIfHurried()
+	s.renewEarlyIfNeeded()
 }
 
-func (s *Server) expireHeld() {
-	s.expire(&s.held.unconfirmed, unconfirmedLimit)
-	s.expire(&s.held.blocked, blockedLimit)
+func (s *Server) expireParked() {
+	s.expire(&s.parked.unconfirmed, unconfirmedLimit)
+	s.expire(&s.parked.blocked, blockedLimit)
 }
 
+// expire refuses the requests in list that have waited longer than limit.
 func (s *Server) expire(list *[]*pending, limit time.Duration) {
 	var kept []*pending
 	for _, p := range *list {
 		limit := limit
 		if _, relayed := p.asker.(msg.Relayer); relayed {
-			limit = blockedLimit // Or its standby would take us for gone.
+			limit = blockedLimit // A standby that waited longer for its relay would conclude that this primary is unreachable.
 		}
 		switch {
 		case p.answered:
 		case p.arrived.Within(limit, s.now), p.relay != nil && !p.relay.refused && p.relay.sent.Within(relayLimit, s.now):
-			// A relay has its whole time, or the wait in our line would pass for the primary's silence.
+			// A relayed request stays parked for the whole of relayLimit. Otherwise the time spent in this server's
+			// relay queue would be mistaken for silence of the primary.
 			kept = append(kept, p)
 		default:
 			s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: p.reason})

@@ -15,137 +15,155 @@ import (
 )
 
 const (
-	// raiseInterval is a third of catalog.Lead, so a lost raise goes unnoticed.
+	// raiseInterval is the time between routine raises of the ceilings. At a third of catalog.Lead, one lost raise
+	// does not affect clients.
 	raiseInterval = time.Second
-	// raiseTimeout is how long a server may fail to get its ceilings raised and still call itself well.
-	// Being believed, and then revoked, takes over 5 s more under a 3 s lease, and all must fit in 10 s.
+	// raiseTimeout is how long a server's raises may go unanswered before the server reports itself unready. Under a 3
+	// s lease the store needs over 5 s more to act on that report and revoke the server, and service must resume
+	// within 10 s.
 	raiseTimeout = 3 * time.Second
 )
 
 // primary is one epoch of a group that this server leads.
 type primary struct {
 	*allocator.Allocator
-	epoch ids.Epoch
-	urged clock.Instant // When it last asked for a raise out of turn.
-	meter meter
+	epoch          ids.Epoch
+	lastEarlyRaise clock.Instant // When the group last asked for a raise ahead of the routine one.
+	meter          meter
 }
 
-// follow applies deltas. Each is one step with its effect on the allocators, so
-// no request ever sees a tenant without the floor that came with it.
+// follow applies deltas to the view. Each delta changes the view and the allocators in the same step, so no request
+// ever sees a tenant without the floor that came with the tenant.
 func (s *Server) follow(deltas []catalog.Delta) {
-	before, led, news := s.view.Changed, len(s.life.primaries), false
+	before, groupsBefore := s.view.Changed, len(s.current.primaries)
+	renewNow := false
 	for i := range deltas {
-		if d := &deltas[i]; s.view.Follow(d) {
-			news = s.followed(d) || news
+		d := &deltas[i]
+		if !s.view.Follow(d) {
+			continue
+		}
+		if s.applyDelta(d) {
+			renewNow = true
 		}
 	}
 	if s.view.Changed == before {
 		return
 	}
-	if gained := len(s.life.primaries) - led; gained > 0 {
-		s.config.Log.Info("became primary", "groups_gained", gained, "groups", len(s.life.primaries))
+	if gained := len(s.current.primaries) - groupsBefore; gained > 0 {
+		s.config.Log.Info("became primary", "groups_gained", gained, "groups", len(s.current.primaries))
 	}
-	s.store.behindSince, s.store.committed = 0, ids.Later(s.store.committed, s.view.Changed)
-	if news {
-		s.renew() // A transfer or a first lease waits for it.
+	s.store.behindSince = 0
+	s.store.committed = ids.Later(s.store.committed, s.view.Changed)
+	if renewNow {
+		s.renew() // A transfer, or this incarnation's first lease, is waiting for a renewal.
 	}
 	s.register()
 	s.depart()
-	s.reconsider(&s.held.unconfirmed)
-	s.unblock()
+	s.retryParked(&s.parked.unconfirmed)
+	s.retryBlocked()
 }
 
-// followed brings our own state in line with the view, and reports whether the store should hear at once.
-func (s *Server) followed(d *catalog.Delta) (news bool) {
+// applyDelta updates the incarnation and the allocators after the view has taken in d. The result says whether the
+// server should renew at once, because the store is waiting to hear from it.
+func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
 	if d.Whole {
 		s.store.setMembers(s.view.Peers)
 	}
-	switch self := s.view.Incarnation(s.config.Self, s.life.incarnation); {
-	case self == nil && s.life.holder == nil:
+	switch self := s.view.Incarnation(s.config.Self, s.current.incarnation); {
+	case self == nil && s.current.holder == nil:
 		return false
 	case self == nil || self.State == catalog.Revoked:
 		if s.leave == staying {
-			s.config.Log.Warn("this server was revoked; registering anew", "groups_lost", len(s.life.primaries))
+			s.config.Log.Warn("this server was revoked; registering anew", "groups_lost", len(s.current.primaries))
 		}
 		s.reincarnate()
 		return true
-	case s.life.holder == nil:
+	case s.current.holder == nil:
 		s.config.Log.Info("registered", "lease", self.Lease, "revision", self.Revision)
-		s.life.holder, news = lease.NewHolder(self.Lease, len(s.view.Peers)), true
-		s.life.owedSince = 0
-		s.drawSource()
-		// Servers that start together should not raise together.
-		s.life.raised = max(s.now.Add(-time.Duration(s.config.Rand.Int64N(int64(raiseInterval)))), 1)
+		s.current.holder, renewNow = lease.NewHolder(self.Lease, len(s.view.Peers)), true
+		s.current.unansweredSince = 0
+		s.chooseRandomUpstream()
+		// A random phase keeps servers that start together from raising together.
+		s.current.lastRaise = max(s.now.Add(-time.Duration(s.config.Rand.Int64N(int64(raiseInterval)))), 1)
 	}
 	s.dropLostGroups(d)
 	for _, g := range d.Groups {
-		if g.Primary != s.config.Self || s.life.stopped {
+		if g.Primary != s.config.Self || s.current.stopped {
 			continue
 		}
-		if p := s.life.primaries[g.ID]; p != nil {
+		if p := s.current.primaries[g.ID]; p != nil {
 			p.Lift(g.Floor, g.Ceiling)
 		} else {
-			s.life.primaries[g.ID] = &primary{Allocator: allocator.New(g.Floor, g.Ceiling), epoch: g.Epoch, meter: meter{since: s.now}}
+			s.current.primaries[g.ID] = &primary{Allocator: allocator.New(g.Floor, g.Ceiling), epoch: g.Epoch, meter: meter{since: s.now}}
 		}
-		news = news || g.Seal.Revision != 0
+		renewNow = renewNow || g.Seal.Revision != 0
 	}
-	return news
+	return renewNow
 }
 
-// dropLostGroups drops the allocators of the epochs that a delta has ended. It looks only at
-// the groups that the delta names, since one command can make thousands of deltas.
+// dropLostGroups drops the allocators of the epochs that a delta has ended. Only the groups that the delta names are
+// checked, since one command can make thousands of deltas.
 func (s *Server) dropLostGroups(d *catalog.Delta) {
 	named := slices.Clone(d.RemovedGroups)
-	if d.Whole { // It does not name the groups that are gone.
-		named = slices.Collect(maps.Keys(s.life.primaries))
+	if d.Whole { // A whole view does not list removed groups, so check every group.
+		named = slices.Collect(maps.Keys(s.current.primaries))
 	}
 	for i := range d.Groups {
 		named = append(named, d.Groups[i].ID)
 	}
 	for _, id := range named {
-		g, p := s.view.Groups[id], s.life.primaries[id]
+		g, p := s.view.Groups[id], s.current.primaries[id]
 		if p != nil && (g == nil || g.Primary != s.config.Self || g.Epoch != p.epoch) {
-			delete(s.life.primaries, id)
+			delete(s.current.primaries, id)
 		}
 	}
 }
 
-// raiseAll asks for all our ceilings in one log entry.
+// raiseAll asks the store, once per raiseInterval, to raise the ceilings of all this server's groups in one log entry.
 func (s *Server) raiseAll() {
 	switch {
-	case s.life.holder == nil:
-	case len(s.life.primaries) == 0:
-		s.life.owedSince = 0
-	case s.life.raised.TryReset(raiseInterval, s.now):
-		s.raise(slices.Sorted(maps.Keys(s.life.primaries))...)
+	case s.current.holder == nil:
+	case len(s.current.primaries) == 0:
+		s.current.unansweredSince = 0
+	case !s.current.lastRaise.Within(raiseInterval, s.now):
+		s.current.lastRaise = s.now
+		s.raise(slices.Sorted(maps.Keys(s.current.primaries))...)
+	}
+}
+
+// raiseEarly asks for a raise ahead of the routine one, for a group that is running out of values.
+func (s *Server) raiseEarly(id ids.GroupID, p *primary) {
+	if p.lastEarlyRaise.TryReset(proposalInterval, s.now) {
+		s.raise(id)
 	}
 }
 
 func (s *Server) raise(groups ...ids.GroupID) {
 	wanted := make([]catalog.Raise, len(groups))
 	for i, id := range groups {
-		p := s.life.primaries[id]
+		p := s.current.primaries[id]
 		wanted[i] = catalog.Raise{Group: id, Epoch: p.epoch, Ceiling: p.Want()}
 	}
-	s.life.owedSince = cmp.Or(s.life.owedSince, s.now)
-	s.proposal(catalog.Proposal{Raise: wanted})
+	s.current.unansweredSince = cmp.Or(s.current.unansweredSince, s.now)
+	s.propose(catalog.Proposal{Raise: wanted})
 }
 
-func (s *Server) raised(raised *msg.Raised) {
-	if raised.Incarnation != s.life.incarnation {
+// handleRaised lets the allocators use the ceilings that the store has saved.
+func (s *Server) handleRaised(raised *msg.Raised) {
+	if raised.Incarnation != s.current.incarnation {
 		return
 	}
-	if s.life.saved.Before(raised.Position) { // A late copy does not show that the store still hears us.
-		s.life.saved, s.life.owedSince = raised.Position, 0
+	if s.current.saved.Before(raised.Position) { // A delayed duplicate does not prove that the store still hears this server.
+		s.current.saved, s.current.unansweredSince = raised.Position, 0
 	}
 	s.store.committed = ids.Later(s.store.committed, raised.Position)
 	for _, saved := range raised.Ceilings {
-		if p := s.life.primaries[saved.Group]; p != nil && p.epoch == saved.Epoch {
+		if p := s.current.primaries[saved.Group]; p != nil && p.epoch == saved.Epoch {
 			p.Lift(0, saved.Ceiling)
-			if !p.Low() { // Otherwise it has met the horizon, and only time will help.
-				p.urged = 0
+			if !p.Low() { // A group that is still low has reached the horizon, so an immediate raise would not help.
+				p.lastEarlyRaise = 0
 			}
 		}
 	}
-	s.unblock()
+	s.retryBlocked()
 }

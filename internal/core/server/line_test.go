@@ -23,7 +23,7 @@ func TestARelayCostsNoMoreFromALongLineThanFromAShortOne(t *testing.T) {
 			}
 		})
 	}
-	if short, long := allocations(2*relays), allocations(maxHeld); long > short {
-		t.Errorf("a relay makes %v allocations from a line of %d, and %v from one of %d", long, maxHeld, short, 2*relays)
+	if short, long := allocations(2*relays), allocations(maxParked); long > short {
+		t.Errorf("a relay makes %v allocations from a line of %d, and %v from one of %d", long, maxParked, short, 2*relays)
 	}
 }

@@ -13,17 +13,18 @@ import (
 const (
 	reportInterval = time.Second
 
-	// A server is congested while over one request in so many is throttled.
+	// A server is congested while more than one request in congestedShare comes from a throttled client.
 	congestedShare = 10
-	// leastCongestion is more requests than a few badly connected clients make, and fewer than trouble any server.
+	// leastCongestion is the least number of requests against which that share is measured. The number is more than a
+	// few badly connected clients send, and too few to trouble any server.
 	leastCongestion = 1000
 )
 
-// meter measures one group's load for the balancer, in a few words whatever the number of tenants.
+// meter measures one group's load for the balancer, in constant memory whatever the number of tenants.
 //
-// It finds the hottest tenant by Boyer and Moore's majority vote, which is sure of a tenant
-// with over half the requests and likely to pick a busy one otherwise. The vote gives no
-// count, so each interval counts the winner of the one before.
+// The hottest tenant is found by the Boyer-Moore majority vote, which always finds a tenant with over half the
+// requests, and is likely to pick a busy tenant otherwise. The vote gives no count, so each interval counts the
+// requests of the previous interval's winner.
 type meter struct {
 	since    clock.Instant
 	requests uint64
@@ -50,8 +51,8 @@ func (m *meter) count(tenant ids.TenantID) {
 	}
 }
 
-// read ends an interval and begins the next.
-func (m *meter) read(group ids.GroupID, now clock.Instant) msg.GroupLoad {
+// endInterval returns the load since the last call, and begins a new interval.
+func (m *meter) endInterval(group ids.GroupID, now clock.Instant) msg.GroupLoad {
 	rate := func(requests uint64) uint32 { return uint32(float64(requests)/now.Sub(m.since).Seconds() + 0.5) }
 	load := msg.GroupLoad{Group: group, Rate: rate(m.requests), Hottest: m.hottest, HottestRate: rate(m.hottestRequests)}
 	*m = meter{since: now, hottest: m.candidate}
@@ -65,32 +66,38 @@ type congestion struct {
 }
 
 func (s *congestion) count(throttled bool) {
-	if s.served++; throttled {
+	s.served++
+	if throttled {
 		s.throttled++
 	}
 }
 
 func (s *congestion) high() bool { return s.throttled*congestedShare > max(s.served, leastCongestion) }
 
-func (s *congestion) lately() bool { return s.reported || s.high() }
+func (s *congestion) recentlyHigh() bool { return s.reported || s.high() }
 
-// read reports whether over one in congestedShare were throttled, and starts afresh.
-func (s *congestion) read() bool {
+// endInterval returns whether the server was congested since the last call, and resets the counts.
+func (s *congestion) endInterval() bool {
 	*s = congestion{reported: s.high()}
 	return s.reported
 }
 
-// reportLoad tells the store how busy our groups are: the leader balances by it, and every member shows it.
+// reportLoad tells the store how busy this server's groups are. The leader balances by the reports, and every member
+// shows them to operators.
 func (s *Server) reportLoad() {
-	if s.life.holder == nil || !s.life.reported.TryReset(reportInterval, s.now) {
+	if s.current.holder == nil {
 		return
 	}
-	report := &msg.Load{Server: s.config.Self, Traffic: s.traffic.recent, Congested: s.congestion.read()}
+	if !s.current.lastReport.TryReset(reportInterval, s.now) {
+		return
+	}
+	congested := s.congestion.endInterval()
+	report := &msg.Load{Server: s.config.Self, Traffic: s.traffic.recent, Congested: congested}
 	s.traffic.recent = msg.Traffic{}
-	for _, id := range slices.Sorted(maps.Keys(s.life.primaries)) {
-		// A group that has only just come would give a wild rate.
-		if m := &s.life.primaries[id].meter; !m.since.Within(reportInterval/2, s.now) {
-			report.Groups = append(report.Groups, m.read(id, s.now))
+	for _, id := range slices.Sorted(maps.Keys(s.current.primaries)) {
+		// Skip a group that has only just arrived, because so short an interval gives an unreliable rate.
+		if m := &s.current.primaries[id].meter; !m.since.Within(reportInterval/2, s.now) {
+			report.Groups = append(report.Groups, m.endInterval(id, s.now))
 		}
 	}
 	for _, m := range s.store.members {

@@ -19,7 +19,7 @@ func TestMeterFindsTheHottestTenantAndThenCountsIt(t *testing.T) {
 			m.count(100 + other)
 		}
 		now = now.Add(2 * time.Second)
-		return m.read(1, now)
+		return m.endInterval(1, now)
 	}
 	if got, want := twoSeconds(), (msg.GroupLoad{Group: 1, Rate: 150}); got != want {
 		t.Errorf("the first report is %+v; want %+v", got, want)

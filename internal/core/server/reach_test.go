@@ -13,7 +13,7 @@ import (
 )
 
 // sent takes the messages so far, and returns the last that matches, or nil.
-func (s *story) sent(match func(*msg.Message) bool) *msg.Message {
+func (s *fixture) sent(match func(*msg.Message) bool) *msg.Message {
 	s.noteRenewal()
 	defer s.Outbox.Reset()
 	for _, m := range slices.Backward(s.Outbox.Messages) {
@@ -27,7 +27,7 @@ func (s *story) sent(match func(*msg.Message) bool) *msg.Message {
 func isRelay(m *msg.Message) bool { return m.Relay != nil }
 
 // live lets time pass while only some members answer.
-func (s *story) live(d time.Duration, answering ...ids.Address) {
+func (s *fixture) live(d time.Duration, answering ...ids.Address) {
 	for end := s.at.Add(d); s.at < end; {
 		s.pass(s.interval())
 		s.grant(answering...)
@@ -77,7 +77,7 @@ func TestStandbyClaimsAGroupWhoseRelaysAreOfNoUse(t *testing.T) {
 			}
 			s.live(c.gap, members...)
 			claimed = s.sent(func(m *msg.Message) bool { return m.Proposal != nil && m.Proposal.Claim != nil }) != nil || claimed
-			s.life.owedSince = 0 // As if the store had answered our raises.
+			s.current.unansweredSince = 0 // As if the store had answered our raises.
 		}
 		if claimed != c.want {
 			t.Errorf("relays are %s: claimed is %v", name, claimed)
@@ -152,13 +152,13 @@ func TestOnlyTheServerThatWasAskedMayAnswerARelay(t *testing.T) {
 
 func TestStandbyDoesNotClaimFromAPrimaryThatDidNothingWrong(t *testing.T) {
 	relay := func(m *msg.Message) bool { return m.Relay != nil }
-	for name, meanwhile := range map[string]func(*story){
-		"one relay was lost": func(s *story) {
+	for name, meanwhile := range map[string]func(*fixture){
+		"one relay was lost": func(s *fixture) {
 			s.live(2*s.interval(), members...)
 			s.Step(s.at, "other", &msg.Message{Relayed: &wire.Reply{ID: s.sent(relay).Relay.ID, Verdict: wire.Issued, First: 1}})
 		},
-		"the whole network stalled":                func(s *story) { s.live(leaseLength / 2) },
-		"it has restarted, and has its group back": func(s *story) { s.view.Servers["other"].Incarnation++ },
+		"the whole network stalled":                func(s *fixture) { s.live(leaseLength / 2) },
+		"it has restarted, and has its group back": func(s *fixture) { s.view.Servers["other"].Incarnation++ },
 	} {
 		s := begin(t)
 		for range 2 {
@@ -196,7 +196,7 @@ func TestCongestedStandbyIsSlowerToClaimButDoes(t *testing.T) {
 		}
 		s.ask(wire.Request{Tenant: 2, Quiet: true, Group: 2, Seen: s.catalog.Changed})
 		s.live(step, members...)
-		s.life.owedSince = 0 // As if the store had answered our raises.
+		s.current.unansweredSince = 0 // As if the store had answered our raises.
 		if s.sent(func(m *msg.Message) bool { return m.Proposal != nil && m.Proposal.Claim != nil }) != nil {
 			if waited < busyClaimWait {
 				t.Errorf("after only %v it claimed from a primary that may just be busy", waited)

@@ -69,11 +69,11 @@ func newRelays() relays {
 }
 
 // relay passes a held request on, once. It stays held: we may yet be able to answer it ourselves.
-func (s *Server) relay(p *pending, whom next) {
-	if _, relayed := p.asker.(msg.Relayer); relayed || p.lined || s.store.source == nil {
+func (s *Server) relay(p *pending, whom nextStep) {
+	if _, relayed := p.asker.(msg.Relayer); relayed || p.lined || s.store.upstream == nil {
 		return
 	}
-	to := s.store.source.address
+	to := s.store.upstream.address
 	if whom == askPrimary {
 		g := s.view.GroupOf(p.Tenant)
 		if to = g.Primary; s.view.Servers[to].State != catalog.Live {
@@ -164,7 +164,7 @@ func (s *Server) noteRelay(g *catalog.Group) {
 // claimPatience is longer while our own clients queue. Then the primary is more likely busy than cut
 // off, and to take its groups would put it on probation just when its capacity is needed.
 func (s *Server) claimPatience() time.Duration {
-	if s.congestion.lately() {
+	if s.congestion.recentlyHigh() {
 		return busyClaimWait
 	}
 	return claimWait
@@ -172,7 +172,7 @@ func (s *Server) claimPatience() time.Duration {
 
 func (s *Server) claim() {
 	maps.DeleteFunc(s.relays.silent, func(_ ids.Address, spell silence) bool { return !spell.latest.Within(silenceTimeout, s.now) })
-	if s.life.holder == nil || !s.well() {
+	if s.current.holder == nil || !s.readyToServe() {
 		// The trouble may be ours, or everyone's, so nobody's silence counts.
 		clear(s.relays.silent)
 		clear(s.relays.claims)
@@ -185,7 +185,7 @@ func (s *Server) claim() {
 		}
 	}
 	if claims != nil {
-		s.proposal(catalog.Proposal{Claim: claims})
+		s.propose(catalog.Proposal{Claim: claims})
 	}
 }
 

@@ -13,41 +13,45 @@ import (
 )
 
 const (
-	// Confirmed requests start rounds of their own, this far apart at least. The gap
-	// grows with the fleet, so that no store member gets over 10,000 renewals a second.
+	// A confirmed request starts a renewal round early, but at least minRoundGap after the last round. The gap grows
+	// with the fleet, so that no store member gets over 10,000 renewals a second.
 	minRoundGap       = time.Millisecond
 	roundGapPerServer = 100 * time.Microsecond
 
-	// firstViewTimeout allows for the source having to connect first.
+	// firstViewTimeout is how long the upstream has to send the first view. The upstream must connect first.
 	firstViewTimeout = time.Second
-	maxSeeds         = 16
+	// maxSeeds limits how many store addresses a server collects before the first view lists the real members.
+	maxSeeds = 16
 )
 
-// storeLink is a server's dealings with the store. It renews with every member,
-// and takes its deltas from one, the source, which also carries its proposals.
+// storeLink is what a server knows of the store. The server renews its lease with every member. One member, the
+// upstream, sends the server deltas and forwards the server's proposals to the leader.
 type storeLink struct {
-	members []*member // Once there is a view, its Peers in order.
-	source  *member
-	chosen  clock.Instant
+	members       []*member // The configured addresses at first, and then the view's Peers, in order.
+	upstream      *member
+	upstreamSince clock.Instant
 
-	renewed     clock.Instant
-	hurry       bool          // A confirmed request waits for a round that has not begun.
+	renewed     clock.Instant // When the last renewal round began.
+	roundWanted bool          // A confirmed request waits for a round that has not begun.
 	isolated    bool          // The last round asked for no grants.
-	behindSince clock.Instant // Since when a member has known of a change that we lack.
-	committed   ids.Position
+	behindSince clock.Instant // Since when a member has known of a change that the view lacks.
+	committed   ids.Position  // The latest log entry that this server has heard of.
 
-	// The store's time, and when we heard it. Timestamps follow that, and never our own wall clock.
+	// The store's time, and when this server received it. Timestamps follow the store's time, never this machine's
+	// wall clock.
 	time   stamp.Timestamp
 	timeAt clock.Instant
 
-	foreign, warned clock.Instant
+	lastForeign    clock.Instant // When a member last sent a message with another cluster's ID.
+	lastForeignLog clock.Instant // When such a message was last logged.
 }
 
+// member is what a server knows of one store member.
 type member struct {
-	address ids.Address
-	heard   clock.Instant
-	led     bool
-	transit time.Duration // See wire.Grant.
+	address   ids.Address
+	heard     clock.Instant
+	canCommit bool
+	transit   time.Duration // See msg.Grant.Transit.
 
 	clockQuery *msg.Origin // To be answered at the next tick, which brings a fresh reading of the wall clock.
 }
@@ -70,11 +74,13 @@ func (l *storeLink) setMembers(addresses []ids.Address) {
 		}
 		members = append(members, m)
 	}
-	if l.members = members; !slices.Contains(members, l.source) {
-		l.source = nil
+	l.members = members
+	if !slices.Contains(members, l.upstream) {
+		l.upstream = nil
 	}
 }
 
+// realTime estimates the store's time now. The result is zero until a grant has carried the time.
 func (s *Server) realTime() stamp.Timestamp {
 	if s.store.time == 0 {
 		return 0
@@ -85,81 +91,87 @@ func (s *Server) realTime() stamp.Timestamp {
 func (s *Server) answerClockQueries(wall stamp.Timestamp) {
 	for _, m := range s.store.members {
 		if m.clockQuery != nil {
-			s.send(m.address, &msg.Message{ClockAnswer: &msg.ClockAnswer{Incarnation: s.life.incarnation, Query: *m.clockQuery, Wall: wall}})
+			s.send(m.address, &msg.Message{ClockAnswer: &msg.ClockAnswer{Incarnation: s.current.incarnation, Query: *m.clockQuery, Wall: wall}})
 			m.clockQuery = nil
 		}
 	}
 }
 
+// interval is the time between routine renewals, and so between ticks.
 func (s *Server) interval() time.Duration {
-	if s.life.holder == nil {
-		return lease.Interval(lease.Min) * 2 // Often enough to count as steady under any lease.
+	if s.current.holder == nil {
+		return lease.Interval(lease.Min) * 2 // Often enough that the store counts the renewals as regular under any lease length.
 	}
-	return lease.Interval(s.life.holder.Length())
+	return lease.Interval(s.current.holder.Length())
 }
 
 func (s *Server) roundGap() time.Duration {
 	return max(minRoundGap, time.Duration(len(s.view.Servers))*roundGapPerServer)
 }
 
-// hurried reports whether a round should begin ahead of the routine. None does while the
-// last is unanswered: a store that is slow would only get slower, until leases lapsed.
-func (s *Server) hurried() bool {
-	h := s.life.holder
-	return s.store.hurry && h != nil && h.Confirmed(h.Next()-1)
+// needsEarlyRound reports whether a renewal round should begin before the next routine one. No early round begins
+// while the last round is unanswered: more rounds would make a slow store slower, until leases lapsed.
+func (s *Server) needsEarlyRound() bool {
+	h := s.current.holder
+	return s.store.roundWanted && h != nil && h.Confirmed(h.Next()-1)
 }
 
-func (s *Server) renewIfHurried() {
-	if s.hurried() && !s.store.renewed.Within(s.roundGap(), s.now) {
+func (s *Server) renewEarlyIfNeeded() {
+	if s.needsEarlyRound() && !s.store.renewed.Within(s.roundGap(), s.now) {
 		s.renew()
 	}
 }
 
+// renew begins a renewal round by sending a Renew to every member of the store.
 func (s *Server) renew() {
-	s.store.renewed, s.store.hurry, s.store.isolated = s.now, false, !s.hearsMajority()
+	s.store.renewed = s.now
+	s.store.roundWanted = false
+	s.store.isolated = !s.hearsMajority()
 	renew := msg.Renew{
-		Incarnation: s.life.incarnation, View: s.view.Changed, Committed: s.store.committed,
-		Ready: s.well(), Isolated: s.store.isolated, Stopped: s.life.stopped,
+		Incarnation: s.current.incarnation, View: s.view.Changed, Committed: s.store.committed,
+		Ready: s.readyToServe(), Isolated: s.store.isolated, Stopped: s.current.stopped,
 	}
-	if h := s.life.holder; h != nil {
+	if h := s.current.holder; h != nil {
 		renew.Nonce, renew.Completed = lease.Nonce(s.config.Rand.Uint64()), h.Completed()
 		renew.Round = h.Begin(s.now, renew.Nonce)
 	}
 	for _, m := range s.store.members {
-		renew.Follow = m == s.store.source
+		renew.Follow = m == s.store.upstream
 		s.send(m.address, &msg.Message{Renew: new(renew)})
 	}
 }
 
-// well reports whether we could serve. A lease must not outlive the ability to use it.
-func (s *Server) well() bool {
+// readyToServe reports whether this server could serve requests. Every renewal carries the answer, so that the store
+// can revoke a server that keeps its lease but cannot use it.
+func (s *Server) readyToServe() bool {
 	switch {
-	case s.leave != staying || s.life.stopped:
+	case s.leave != staying || s.current.stopped:
 		return false
-	case s.life.holder == nil:
+	case s.current.holder == nil:
 		return s.hearsMajority()
 	}
-	// Under a long lease, complain early enough to be believed by the time that it ends.
-	renewing := s.life.holder.Holds(s.now.Add(max(s.life.holder.Length()-unconfirmedLimit, 0)))
-	return renewing && (s.life.owedSince == 0 || s.life.owedSince.Within(raiseTimeout, s.now))
+	// Under a long lease, report missed renewals early, so that the store has acted by the time the lease ends.
+	renewing := s.current.holder.Holds(s.now.Add(max(s.current.holder.Length()-unconfirmedLimit, 0)))
+	return renewing && (s.current.unansweredSince == 0 || s.current.unansweredSince.Within(raiseTimeout, s.now))
 }
 
-func (s *Server) granted(from ids.Address, grant *msg.Grant) {
+// handleGrant handles a member's answer to a renewal.
+func (s *Server) handleGrant(from ids.Address, grant *msg.Grant) {
 	m := s.store.member(from)
 	if m == nil && s.view.Cluster == 0 && len(s.store.members) < maxSeeds {
-		m = &member{address: from} // We were given another of its names.
+		m = &member{address: from} // The configuration names this member by a different address.
 		s.store.members = append(s.store.members, m)
 	}
-	if m == nil || grant.Incarnation != s.life.incarnation {
+	if m == nil || grant.Incarnation != s.current.incarnation {
 		return
 	}
 	if grant.Completed != 0 {
 		s.reincarnateIfRestored(grant.Completed)
 		return
 	}
-	m.heard, m.led, m.transit = s.now, grant.CanCommit, grant.Transit
+	m.heard, m.canCommit, m.transit = s.now, grant.CanCommit, grant.Transit
 	if grant.Revoking {
-		s.stop() // There is no way back, and our successors are waiting.
+		s.stop() // A revocation is final, and stopping now spares the successors a wait for the lease to run out.
 	}
 	if grant.Time != 0 {
 		s.store.time, s.store.timeAt = min(grant.Time, stamp.Max), s.now
@@ -168,16 +180,16 @@ func (s *Server) granted(from ids.Address, grant *msg.Grant) {
 	if s.store.behindSince == 0 && s.view.Changed.Before(grant.Changed) {
 		s.store.behindSince = s.now
 	}
-	if s.store.source == nil {
-		s.nextSource()
+	if s.store.upstream == nil {
+		s.nextUpstream()
 		s.renew()
 	}
-	if h := s.life.holder; h != nil {
+	if h := s.current.holder; h != nil {
 		lapsed := !h.Holds(s.now)
 		if h.Granted(slices.Index(s.store.members, m), grant.Round, grant.Nonce) {
-			s.reconsider(&s.held.unconfirmed)
+			s.retryParked(&s.parked.unconfirmed)
 			if lapsed {
-				s.unblock()
+				s.retryBlocked()
 			}
 		}
 	}
@@ -186,46 +198,47 @@ func (s *Server) granted(from ids.Address, grant *msg.Grant) {
 	}
 }
 
-// reincarnateIfRestored is told of a round that this incarnation has reported as completed. If the server
-// does not remember that, it has been restored from a snapshot, and has also forgotten values that it issued.
-// It then starts again as a new process would, so that its groups continue above their saved ceilings.
+// reincarnateIfRestored checks a round that, according to a store member, this incarnation has reported as completed.
+// A server that does not remember the round has been restored from a snapshot, and has also forgotten values that it
+// issued. The server then starts again as a new process would, so that its groups continue above their saved ceilings.
 func (s *Server) reincarnateIfRestored(completed lease.Round) {
-	if s.life.holder == nil || !s.life.holder.Confirmed(completed) {
+	if s.current.holder == nil || !s.current.holder.Confirmed(completed) {
 		s.config.Log.Warn("this server's memory has gone back in time, as after a restore from a snapshot; registering anew",
-			"groups_lost", len(s.life.primaries))
+			"groups_lost", len(s.current.primaries))
 		s.reincarnate()
 	}
 }
 
-// audible allows for two lost rounds.
-func (s *Server) audible(m *member) bool { return m.heard.Within(3*s.interval(), s.now) }
+// heardRecently reports whether m has answered lately, allowing for two lost rounds.
+func (s *Server) heardRecently(m *member) bool { return m.heard.Within(3*s.interval(), s.now) }
 
 func (s *Server) hearsMajority() bool {
 	heard := 0
 	for _, m := range s.store.members {
-		if s.audible(m) {
+		if s.heardRecently(m) {
 			heard++
 		}
 	}
 	return heard >= lease.Majority(len(s.store.members))
 }
 
-// checkSource leaves a source that is silent, cut off from its leader, or not passing things on.
-func (s *Server) checkSource() {
+// checkUpstream changes to another upstream if the current one is silent, has no leader, or fails to deliver deltas or
+// proposals.
+func (s *Server) checkUpstream() {
 	l := &s.store
-	if l.source == nil {
+	if l.upstream == nil {
 		return
 	}
-	if !slices.ContainsFunc(l.members, func(m *member) bool { return m.led && s.audible(m) }) {
-		s.life.owedSince = 0 // Not our fault.
+	if !slices.ContainsFunc(l.members, func(m *member) bool { return m.canCommit && s.heardRecently(m) }) {
+		s.current.unansweredSince = 0 // With no leader in reach, an unanswered proposal is no sign that this server is unready.
 	}
-	// Leaving a source in the middle of a large delta would only have every member send it.
-	// Its grants may be waiting behind that delta, so any member's word on the size will do.
+	// Changing upstream in the middle of a large delta would make each member in turn send the same delta. The
+	// upstream's own grants may be queued behind the delta, so any member's estimate of the transit time counts.
 	var transit time.Duration
 	for _, m := range l.members {
 		transit = max(transit, m.transit)
 	}
-	if l.behindSince != 0 && max(l.behindSince, l.chosen).Within(transit, s.now) {
+	if l.behindSince != 0 && max(l.behindSince, l.upstreamSince).Within(transit, s.now) {
 		return
 	}
 	patience := s.interval() + transit
@@ -233,44 +246,51 @@ func (s *Server) checkSource() {
 		patience = max(patience, firstViewTimeout)
 	}
 	overdue := func(since clock.Instant, limit time.Duration) bool {
-		return since != 0 && !max(since, l.chosen).Within(limit, s.now)
+		return since != 0 && !max(since, l.upstreamSince).Within(limit, s.now)
 	}
-	if !s.audible(l.source) || !l.source.led || overdue(l.behindSince, patience) || overdue(s.life.owedSince, raiseInterval) {
-		s.nextSource()
+	if !s.heardRecently(l.upstream) || !l.upstream.canCommit || overdue(l.behindSince, patience) || overdue(s.current.unansweredSince, raiseInterval) {
+		s.nextUpstream()
 	}
 }
 
-func (s *Server) nextSource() { s.sourceAfter(slices.Index(s.store.members, s.store.source)) }
+func (s *Server) nextUpstream() {
+	s.chooseUpstreamAfter(slices.Index(s.store.members, s.store.upstream))
+}
 
-// drawSource spreads the fleet over the members. A first source is whichever answered first, and that is the same for all.
-func (s *Server) drawSource() { s.sourceAfter(s.config.Rand.IntN(len(s.store.members))) }
+// chooseRandomUpstream spreads the fleet over the members. A server's first upstream is the member that answered
+// first, which tends to be the same member for every server.
+func (s *Server) chooseRandomUpstream() {
+	s.chooseUpstreamAfter(s.config.Rand.IntN(len(s.store.members)))
+}
 
-// sourceAfter takes the next member in turn that is any use.
-func (s *Server) sourceAfter(at int) {
+// chooseUpstreamAfter takes the first member after index at that has answered recently, preferring one with a leader.
+func (s *Server) chooseUpstreamAfter(at int) {
 	l := &s.store
-	for _, wantLed := range []bool{true, false} {
+	for _, needCommit := range []bool{true, false} {
 		for i := range l.members {
-			if m := l.members[(at+1+i)%len(l.members)]; s.audible(m) && (m.led || !wantLed) {
-				l.source, l.chosen = m, s.now
+			if m := l.members[(at+1+i)%len(l.members)]; s.heardRecently(m) && (m.canCommit || !needCommit) {
+				l.upstream, l.upstreamSince = m, s.now
 				return
 			}
 		}
 	}
 }
 
-func (s *Server) proposal(p catalog.Proposal) {
-	if source := s.store.source; source != nil {
-		p.Server, p.Incarnation = s.config.Self, s.life.incarnation
-		s.send(source.address, &msg.Message{Proposal: &p})
+// propose sends a proposal to the store through the upstream. The proposal may be lost, so callers repeat it.
+func (s *Server) propose(p catalog.Proposal) {
+	if upstream := s.store.upstream; upstream != nil {
+		p.Server, p.Incarnation = s.config.Self, s.current.incarnation
+		s.send(upstream.address, &msg.Message{Proposal: &p})
 	}
 }
 
-func (s *Server) foreign(from ids.Address, message *msg.Message) {
+// handleForeign records a message from a store that belongs to another cluster.
+func (s *Server) handleForeign(from ids.Address, message *msg.Message) {
 	if s.store.member(from) == nil {
 		return
 	}
-	s.store.foreign = s.now
-	if s.store.warned.TryReset(10*time.Second, s.now) {
+	s.store.lastForeign = s.now
+	if s.store.lastForeignLog.TryReset(10*time.Second, s.now) {
 		s.config.Log.Error("the store belongs to another cluster; restart this server if it should join that one",
 			"member", from, "its_cluster", message.Cluster, "our_cluster", s.view.Cluster)
 	}

@@ -1,8 +1,11 @@
-// Package server is the core of a timestamp server. It has no disk: it follows the
-// catalog, holds one lease, and keeps an allocator for each group that it leads.
+// Package server is the core of a timestamp server. A server has no disk: it follows the catalog, holds one lease, and
+// keeps an allocator for each group of which it is the primary.
 //
-// Like every core it does no I/O. Its shell hands it one event at a time, with a
-// clock reading taken after that event arrived, and then sends its Outbox.
+// Like every core, the package does no I/O. The shell passes in one event at a time (Ask, Step or Tick), with a clock
+// reading taken after the event arrived, and then sends the contents of Outbox.
+//
+// Start with ask.go, which answers requests. renew.go keeps the lease, groups.go follows the catalog and raises
+// ceilings, and relay.go forwards requests for clients that cannot reach their primary.
 package server
 
 import (
@@ -29,7 +32,7 @@ const proposalInterval = 100 * time.Millisecond
 type Config struct {
 	Self  ids.Address
 	Zone  string
-	Store []ids.Address // Any of the store's members; it learns of the rest.
+	Store []ids.Address // One or more of the store's members. The server learns the rest from them.
 
 	// Rand decides incarnations, relay IDs and the nonces of renewals. Outside tests it must come from package entropy.
 	Rand *rand.Rand
@@ -52,33 +55,33 @@ type Server struct {
 	Outbox msg.Outbox
 
 	config Config
-	now    clock.Instant // Of the event in hand.
+	now    clock.Instant // The time of the event being handled.
 	ticked clock.Instant
 
-	view  catalog.View
-	store storeLink // See renew.go.
-	life  life
-	leave departure
+	view    catalog.View
+	store   storeLink // See renew.go.
+	current incarnationState
+	leave   departure
 
-	held       heldRequests // See ask.go.
+	parked     parkedRequests // See ask.go.
 	relays     relays
 	traffic    traffic
 	congestion congestion
 }
 
-// life is all that belongs to one incarnation. None of it outlives a revocation.
-type life struct {
+// incarnationState is the state that belongs to one incarnation. A revocation discards all of it.
+type incarnationState struct {
 	incarnation ids.Incarnation
 	holder      *lease.Holder // Nil until the view shows this incarnation.
 	primaries   map[ids.GroupID]*primary
-	stopped     bool
+	stopped     bool // This incarnation will never issue again.
 
-	saved ids.Position // Of the last raise that the store confirmed.
+	saved ids.Position // The log position of the last raise that the store confirmed.
 
-	proposed  clock.Instant
-	raised    clock.Instant // When the last routine raise was sent.
-	reported  clock.Instant // When the load was last reported.
-	owedSince clock.Instant // Since when a raise or a registration has gone unanswered by a store that could answer.
+	lastProposal    clock.Instant // When the server last proposed to register or to leave.
+	lastRaise       clock.Instant // When the last routine raise was sent.
+	lastReport      clock.Instant // When the load was last reported.
+	unansweredSince clock.Instant // Since when a raise or a registration has gone unanswered although the store has a leader.
 }
 
 // departure is how far a server has got with leaving.
@@ -86,9 +89,9 @@ type departure uint8
 
 const (
 	staying departure = iota
-	leaving           // Still serving, until there is a store to hand over to.
-	stopped           // It waits for the store to take its word for that.
-	left              // Its groups have other primaries.
+	leaving           // Still serving, until the store has a leader that can hand the groups over.
+	stopped           // No longer issuing, and waiting for the store to record the departure.
+	left              // The server's groups have other primaries.
 )
 
 // New returns a server that knows nothing yet.
@@ -102,9 +105,10 @@ func New(config Config) (*Server, error) {
 	return s, nil
 }
 
+// reincarnate starts a new incarnation, with no lease and no groups.
 func (s *Server) reincarnate() {
-	s.life = life{incarnation: ids.Incarnation(s.config.Rand.Uint64() | 1), primaries: map[ids.GroupID]*primary{}}
-	s.held.forgetRounds()
+	s.current = incarnationState{incarnation: ids.Incarnation(s.config.Rand.Uint64() | 1), primaries: map[ids.GroupID]*primary{}}
+	s.parked.forgetRounds()
 }
 
 // Step handles a message from another process.
@@ -112,18 +116,20 @@ func (s *Server) Step(now clock.Instant, from ids.Address, message *msg.Message)
 	s.now = now
 	switch {
 	case wire.Foreign(message.Cluster, s.view.Cluster):
-		s.foreign(from, message)
+		s.handleForeign(from, message)
 	case message.Grant != nil:
-		s.granted(from, message.Grant)
+		s.handleGrant(from, message.Grant)
 	case message.Deltas != nil && s.store.member(from) != nil:
 		s.follow(message.Deltas)
 	case message.Raised != nil && s.store.member(from) != nil:
-		s.raised(message.Raised)
+		s.handleRaised(message.Raised)
 	case message.ClockQuery != nil && s.store.member(from) != nil:
 		s.store.member(from).clockQuery = message.ClockQuery
 	case message.Relay != nil:
 		request := *message.Relay
-		request.Leased, request.Quiet = false, false // Nobody would check our clock, and one hop is enough.
+		// A relayed request is always confirmed, because a standby does not check the primary's clock as a client
+		// does. Clearing Quiet keeps the request from being relayed a second time.
+		request.Leased, request.Quiet = false, false
 		s.Ask(now, request, msg.Relayer(from))
 	case message.Relayed != nil:
 		s.relayed(from, message.Relayed)
@@ -133,7 +139,7 @@ func (s *Server) Step(now clock.Instant, from ids.Address, message *msg.Message)
 // Deadline is when Tick should next be called.
 func (s *Server) Deadline() clock.Instant {
 	deadline := s.ticked.Add(s.interval())
-	if s.hurried() {
+	if s.needsEarlyRound() {
 		deadline = min(deadline, s.store.renewed.Add(s.roundGap()))
 	}
 	return deadline
@@ -144,10 +150,10 @@ func (s *Server) Tick(now clock.Instant, wall stamp.Timestamp) {
 	s.now = now
 	s.answerClockQueries(wall)
 	if !s.ticked.TryReset(s.interval(), s.now) {
-		s.renewIfHurried()
+		s.renewEarlyIfNeeded()
 		return
 	}
-	s.checkSource()
+	s.checkUpstream()
 	s.renew()
 	s.register()
 	s.raiseAll()
@@ -156,28 +162,30 @@ func (s *Server) Tick(now clock.Instant, wall stamp.Timestamp) {
 	s.repeatRelays()
 	s.claim()
 	s.depart()
-	if s.held.stale {
-		s.unblock()
+	if s.parked.sweepDue {
+		s.retryBlocked()
 	}
-	s.expireHeld()
+	s.expireParked()
 	s.advanceAll()
 }
 
-// register asks to become the incarnation at our address, once any earlier one is revoked.
-// Without a majority we could get groups but no lease, and they would wait for our revocation.
+// register asks the store to record this incarnation at the server's address, once any earlier incarnation there is
+// revoked. A server that hears no majority does not register: it could be given groups but no lease, and the groups
+// would be unavailable until the server was revoked.
 func (s *Server) register() {
 	old := s.view.Servers[s.config.Self]
-	if s.life.holder != nil || s.leave != staying || s.view.Cluster == 0 || old != nil && old.State != catalog.Revoked {
+	addressTaken := old != nil && old.State != catalog.Revoked
+	if s.current.holder != nil || s.leave != staying || s.view.Cluster == 0 || addressTaken || !s.hearsMajority() {
 		return
 	}
-	if s.hearsMajority() && s.life.proposed.TryReset(proposalInterval, s.now) {
-		s.life.owedSince = cmp.Or(s.life.owedSince, s.now)
-		s.proposal(catalog.Proposal{Register: &catalog.Register{Zone: s.config.Zone, Seen: s.view.Changed}})
+	if s.current.lastProposal.TryReset(proposalInterval, s.now) {
+		s.current.unansweredSince = cmp.Or(s.current.unansweredSince, s.now)
+		s.propose(catalog.Proposal{Register: &catalog.Register{Zone: s.config.Zone, Seen: s.view.Changed}})
 	}
 }
 
-// Leave begins an orderly exit. A holder's own word ends a lease at once, so its
-// groups pause for one log entry instead of for the lease.
+// Leave begins an orderly exit. A server that reports that it has stopped gives up its lease at once, so its groups
+// pause for one log entry instead of for the length of the lease.
 func (s *Server) Leave(now clock.Instant) {
 	s.now, s.leave = now, max(s.leave, leaving)
 	s.depart()
@@ -186,25 +194,30 @@ func (s *Server) Leave(now clock.Instant) {
 // Left reports whether the server has nothing more to hand over.
 func (s *Server) Left() bool { return s.leave == left }
 
+// depart takes the next step of an orderly exit, if Leave has begun one.
 func (s *Server) depart() {
 	switch {
 	case s.leave == staying:
 		return
-	case s.life.holder == nil:
+	case s.current.holder == nil:
 		s.leave = left
-	case s.leave == leaving && s.store.source != nil && s.store.source.led:
-		s.leave, s.life.proposed = stopped, 0
+	case s.leave == leaving && s.store.upstream != nil && s.store.upstream.canCommit:
+		s.leave, s.current.lastProposal = stopped, 0
 		s.stop()
 	}
-	if s.leave == stopped && s.life.proposed.TryReset(proposalInterval, s.now) {
-		s.proposal(catalog.Proposal{Leave: true})
+	if s.leave != stopped {
+		return
+	}
+	if s.current.lastProposal.TryReset(proposalInterval, s.now) {
+		s.propose(catalog.Proposal{Leave: true})
 	}
 }
 
-// stop ends this incarnation's issuing for good. Once it says so, nobody need wait out its lease.
+// stop ends this incarnation's issuing for good. Once the server has told the store, no successor needs to wait for
+// the lease to run out.
 func (s *Server) stop() {
-	s.life.stopped = true
-	clear(s.life.primaries)
+	s.current.stopped = true
+	clear(s.current.primaries)
 }
 
 // Ready returns nil if the server can be given groups and serve them, or else why not.
@@ -212,18 +225,18 @@ func (s *Server) Ready(now clock.Instant) error {
 	switch {
 	case s.leave != staying:
 		return errors.New("this server is shutting down")
-	case s.store.foreign.Within(time.Second, now):
+	case s.store.lastForeign.Within(time.Second, now):
 		return errors.New("the store belongs to another cluster than the one this server joined; restart it to join that one")
-	case s.life.holder == nil:
+	case s.current.holder == nil:
 		return errors.New("this server is not registered with the store yet")
-	case !s.life.holder.Holds(now):
+	case !s.current.holder.Holds(now):
 		return errors.New("this server holds no lease: it cannot reach a majority of the store")
 	}
 	return nil
 }
 
 // Primaries is the number of groups that the server leads.
-func (s *Server) Primaries() int { return len(s.life.primaries) }
+func (s *Server) Primaries() int { return len(s.current.primaries) }
 
 func (s *Server) send(to ids.Address, message *msg.Message) {
 	message.Cluster = s.view.Cluster

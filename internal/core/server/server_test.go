@@ -18,9 +18,9 @@ const leaseLength = 3 * time.Second
 
 var members = []ids.Address{"a", "b", "c"}
 
-// story is a server that holds its lease and leads group 1, with tenants 1 and 3.
-// Another server, "other", leads group 2. The test plays the store, on a real catalog.
-type story struct {
+// fixture is a server that holds its lease and leads group 1, with tenants 1 and 3. Another server, "other", leads
+// group 2. The test plays the store, on a real catalog.
+type fixture struct {
 	testing.TB
 	*Server
 	catalog *catalog.Catalog
@@ -28,14 +28,14 @@ type story struct {
 	renewal msg.Renew // The latest, kept because tests empty the Outbox.
 }
 
-func begin(t testing.TB) *story {
+func begin(t testing.TB) *fixture {
 	core, err := New(Config{Self: "me", Store: members, Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &story{TB: t, Server: core, catalog: catalog.New(), at: clock.Instant(time.Hour)}
+	s := &fixture{TB: t, Server: core, catalog: catalog.New(), at: clock.Instant(time.Hour)}
 	s.commit(catalog.Command{Restart: &catalog.Restart{Cluster: 1, Peers: members}})
-	for address, incarnation := range map[ids.Address]ids.Incarnation{"me": s.life.incarnation, "other": 2} {
+	for address, incarnation := range map[ids.Address]ids.Incarnation{"me": s.current.incarnation, "other": 2} {
 		register := &catalog.Register{Seen: s.catalog.Changed, Lease: leaseLength}
 		s.commit(catalog.Command{Proposal: &catalog.Proposal{Server: address, Incarnation: incarnation, Register: register}})
 	}
@@ -45,7 +45,7 @@ func begin(t testing.TB) *story {
 	return s
 }
 
-func (s *story) commit(command catalog.Command) {
+func (s *fixture) commit(command catalog.Command) {
 	command.Time = 1000 * stamp.Second
 	next := ids.Position{Term: 1, Revision: s.catalog.Applied.Revision + 1}
 	if d := s.catalog.Apply(next, &command).Delta; d != nil {
@@ -53,17 +53,17 @@ func (s *story) commit(command catalog.Command) {
 	}
 }
 
-func (s *story) submit(op catalog.Operation) {
+func (s *fixture) submit(op catalog.Operation) {
 	s.commit(catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{op}}})
 }
 
-func (s *story) revoke(address ids.Address) {
+func (s *fixture) revoke(address ids.Address) {
 	named := &catalog.Revocation{Incarnations: []ids.Incarnation{s.catalog.Servers[address].Incarnation}}
 	s.commit(catalog.Command{Revoking: named})
 	s.commit(catalog.Command{Revoked: named})
 }
 
-func (s *story) noteRenewal() {
+func (s *fixture) noteRenewal() {
 	for _, m := range s.Outbox.Messages {
 		if m.Message.Renew != nil {
 			s.renewal = *m.Message.Renew
@@ -72,26 +72,26 @@ func (s *story) noteRenewal() {
 }
 
 // grant answers the latest round.
-func (s *story) grant(from ...ids.Address) {
+func (s *fixture) grant(from ...ids.Address) {
 	s.noteRenewal()
-	grant := &msg.Grant{Incarnation: s.life.incarnation, Round: s.renewal.Round, Nonce: s.renewal.Nonce, CanCommit: true}
+	grant := &msg.Grant{Incarnation: s.current.incarnation, Round: s.renewal.Round, Nonce: s.renewal.Nonce, CanCommit: true}
 	for _, member := range from {
 		s.Step(s.at, member, &msg.Message{Grant: grant})
 	}
 }
 
-func (s *story) pass(d time.Duration) {
+func (s *fixture) pass(d time.Duration) {
 	s.at = s.at.Add(d)
 	s.Tick(s.at, 0)
 }
 
-func (s *story) ask(request wire.Request) {
+func (s *fixture) ask(request wire.Request) {
 	request.Count = 1
 	s.Ask(s.at, request, nil)
 }
 
 // expect takes the one answer that is waiting, or makes sure that there is none if want is zero.
-func (s *story) expect(want wire.Verdict) (reply wire.Reply) {
+func (s *fixture) expect(want wire.Verdict) (reply wire.Reply) {
 	s.Helper()
 	for _, answer := range s.Outbox.Answers {
 		reply = answer.Reply
@@ -139,12 +139,12 @@ func TestConfirmedRequestNeedsARoundThatBeganAfterIt(t *testing.T) {
 func TestConfirmedRequestsDoNotPileRoundsOnASlowStore(t *testing.T) {
 	s := begin(t)
 	s.pass(time.Second)
-	before := s.life.holder.Next()
+	before := s.current.holder.Next()
 	for range 50 {
 		s.ask(wire.Request{Tenant: 1})
 		s.pass(minRoundGap)
 	}
-	if more := s.life.holder.Next() - before; more > 0 {
+	if more := s.current.holder.Next() - before; more > 0 {
 		t.Errorf("began %d more rounds while the last was unanswered", more)
 	}
 }
@@ -158,14 +158,14 @@ func TestSealStopsARequestThatWasAlreadyWaiting(t *testing.T) {
 	s.expect(0)
 
 	s.ask(wire.Request{Tenant: 3, Leased: true})
-	s.expect(wire.Issued) // Its neighbour stays, and does not pause.
+	s.expect(wire.Issued) // Tenant 3 stays in the group, and does not pause.
 	s.pass(blockedLimit)
 	if reply := s.expect(wire.Refused); reply.Reason != wire.Sealed {
 		t.Errorf("refused because %v", reply.Reason)
 	}
 }
 
-func TestStandbyAnswersAHeldRequestTheMomentItIsPromoted(t *testing.T) {
+func TestStandbyAnswersAParkedRequestTheMomentItIsPromoted(t *testing.T) {
 	s := begin(t)
 	oldCeiling := s.catalog.Groups[2].Ceiling
 	s.ask(wire.Request{Tenant: 2, Leased: true, Quiet: true, Group: 2, Seen: s.catalog.Changed})

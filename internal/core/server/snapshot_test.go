@@ -10,7 +10,7 @@ import (
 
 // snapshot returns a server, and the same server restored from a snapshot. They have the same memory,
 // since a core is deterministic, but the kernel has given the second one new random numbers.
-func snapshot(t *testing.T) (original, restored *story) {
+func snapshot(t *testing.T) (original, restored *fixture) {
 	original, restored = begin(t), begin(t)
 	*restored.config.Rand = *rand.New(rand.NewPCG(3, 4))
 	return original, restored
@@ -31,7 +31,7 @@ func TestRestoredStandbyPassesOnNoRecordedReply(t *testing.T) {
 
 func TestRestoredPrimaryConfirmsNothingOnRecordedGrants(t *testing.T) {
 	original, restored := snapshot(t)
-	for _, s := range []*story{original, restored} {
+	for _, s := range []*fixture{original, restored} {
 		s.ask(wire.Request{Tenant: 1})
 		s.pass(s.interval())
 	}

@@ -8,58 +8,60 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// HoldBounds are the upper bounds of the buckets of Holds.
-var HoldBounds = [...]time.Duration{
+// ParkedBounds are the upper bounds of the buckets of ParkedHistogram.
+var ParkedBounds = [...]time.Duration{
 	time.Millisecond, 5 * time.Millisecond, 25 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond, time.Second,
 }
 
-// Holds counts the requests that could not be answered at once, by how long they waited.
-type Holds struct {
+// ParkedHistogram counts the requests that could not be answered at once, by how long they waited.
+type ParkedHistogram struct {
 	Count  uint64
 	Sum    time.Duration
-	Within [len(HoldBounds)]uint64 // Cumulative.
+	Within [len(ParkedBounds)]uint64 // Cumulative.
 }
 
-// traffic is what the server tells of its work. A request that is served at once, and is not throttled, touches none of it.
+// traffic holds the server's statistics. A request that is answered at once, and is not throttled, changes none of
+// them.
 type traffic struct {
-	holds     Holds
+	parked    ParkedHistogram
 	throttled uint64
 	recent    msg.Traffic // Since the last report.
 
-	leased bool          // At the last tick.
-	lapsed clock.Instant // When the lease was found to have run out, until it resumes.
+	leased bool          // Whether the server held its lease at the last tick.
+	lapsed clock.Instant // When the lease was found to have run out. Zero while the lease is held.
 }
 
-// Holds returns the counts since the server started.
-func (s *Server) Holds() Holds { return s.traffic.holds }
+// Parked returns the waits of parked requests since the server started.
+func (s *Server) Parked() ParkedHistogram { return s.traffic.parked }
 
-// Throttled counts the throttled requests that it has served since it started.
+// Throttled returns how many throttled requests the server has served since it started.
 func (s *Server) Throttled() uint64 { return s.traffic.throttled }
 
-// ended notes the end of a request that was held or refused.
-func (t *traffic) ended(p *pending, verdict wire.Verdict, wait time.Duration) {
+// recordEnd counts a request that has been answered after it was parked, or has been refused.
+func (t *traffic) recordEnd(p *pending, verdict wire.Verdict, wait time.Duration) {
 	if verdict == wire.Refused {
 		t.recent.Refused++
 	}
 	if p.Patient {
-		return // No caller waits for it.
+		return // No caller waits for a patient request, so its wait is not counted.
 	}
 	t.recent.LongestParked = max(t.recent.LongestParked, wait)
-	t.holds.Count, t.holds.Sum = t.holds.Count+1, t.holds.Sum+wait
-	for i, bound := range HoldBounds {
+	t.parked.Count++
+	t.parked.Sum += wait
+	for i, bound := range ParkedBounds {
 		if wait <= bound {
-			t.holds.Within[i]++
+			t.parked.Within[i]++
 		}
 	}
 }
 
-// noteLapse logs a gap in the lease. If it is revoked meanwhile, the next one ends the gap.
+// noteLapse logs when the lease runs out, and when the server holds a lease again, perhaps as a new incarnation.
 func (s *Server) noteLapse() {
-	t, leased := &s.traffic, s.life.holder != nil && s.life.holder.Holds(s.now)
+	t, leased := &s.traffic, s.current.holder != nil && s.current.holder.Holds(s.now)
 	switch {
 	case t.leased && !leased && s.leave == staying:
 		t.lapsed = s.now
-		s.config.Log.Warn("the lease ran out: no majority of the store renewed it in time", "groups", len(s.life.primaries))
+		s.config.Log.Warn("the lease ran out: no majority of the store renewed it in time", "groups", len(s.current.primaries))
 	case leased && t.lapsed != 0:
 		s.config.Log.Info("holding a lease again", "after", s.now.Sub(t.lapsed))
 		t.lapsed = 0

@@ -49,7 +49,7 @@ var bugs = []bug{
 	plant("a client does not check the primary's clock", "core/client/anchor.go",
 		" && a.keptPace(f.sent, now, reply.Clock)", ""),
 	plant("a server goes on issuing after it says that it has stopped", "core/server/server.go",
-		"clear(s.life.primaries)", ""),
+		"clear(s.current.primaries)", ""),
 
 	// Fence, then carry.
 	plant("a primary ignores the seal", "core/server/ask.go",

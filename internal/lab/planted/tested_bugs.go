@@ -57,7 +57,7 @@ var testedBugs = []bug{
 	plant("a relay is not confirmed", "core/server/server.go",
 		"request.Leased, request.Quiet = false, false", "request.Quiet = false").caughtBy("test", frozenPrimary),
 	plant("a request is confirmed by a round from before it arrived", "core/server/ask.go",
-		"p.round = s.life.holder.Next()\n", "p.round = s.life.holder.Next() - 1\n").caughtBy("test", frozenPrimary),
+		"p.round = s.current.holder.Next()\n", "p.round = s.current.holder.Next() - 1\n").caughtBy("test", frozenPrimary),
 
 	// Values.
 	plant("a deposed leader hands out a backup", "core/store/submit.go",
