@@ -41,7 +41,7 @@ within 10 s. A broken promise is printed with the command that replays it, and e
 				seed = rand.Uint64N(1e15)
 			}
 			out, began := cmd.OutOrStdout(), time.Now()
-			var tally sim.Tally
+			var tally sim.Totals
 			report := func(result sim.Result) bool {
 				if tally.Add(result); result.Err != nil {
 					fmt.Fprintf(out, "seed %d: %v\n  replay: %s\n", result.Seed, result.Err, result.Replay())

@@ -8,17 +8,17 @@ import (
 
 // Capacity is how fast a machine moves messages. The zero Capacity has no limit.
 //
-// It stands for all that lies between the wire and a socket, where a process can neither
-// shed requests nor put promises first: every message takes its turn in one queue.
+// Capacity models the network card and the kernel, where a process can neither shed requests nor give priority to
+// lease grants: every message waits in one queue.
 type Capacity struct {
-	Messages int           // A second, in and out together.
-	Queue    time.Duration // A message that arrives to a longer wait is lost.
+	Messages int           // Messages per second, sent and received together.
+	Queue    time.Duration // A message that would have to wait longer than this is dropped.
 }
 
-// throttle is a machine's Capacity, and what is left of it.
+// throttle is the queue that enforces a machine's Capacity.
 type throttle struct {
 	Capacity
-	idleAt time.Duration
+	idleAt time.Duration // When the queue will be empty.
 }
 
 // Limit sets a machine's capacity.
@@ -27,24 +27,27 @@ func (m *Machine) Limit(c Capacity) {
 	m.throttle.Capacity = c
 }
 
-// turn takes a place in the queue, and returns how long the message will be there.
-func (t *throttle) turn(now time.Duration, message *msg.Message) time.Duration {
+// enqueue adds a message to the queue, and returns how long the message will wait there.
+func (t *throttle) enqueue(now time.Duration, message *msg.Message) time.Duration {
 	if t.Messages == 0 {
 		return 0
 	}
-	// A simulated server has a sliver of a real one's requests, and all of its renewals. So those wait, but take no time.
-	if t.idleAt = max(t.idleAt, now); message == nil || message.Renew == nil && message.Grant == nil {
+	// A simulated server gets a small fraction of a real server's requests, but all of its lease traffic. To keep the
+	// proportions, renewals and grants wait in the queue but use up no capacity.
+	t.idleAt = max(t.idleAt, now)
+	if message == nil || message.Renew == nil && message.Grant == nil {
 		t.idleAt += time.Second / time.Duration(t.Messages)
 	}
 	return t.idleAt - now
 }
 
-// admit runs arrive once a message has passed through the queue, if there was room.
-func (m *Machine) admit(message *msg.Message, arrive func()) {
+// receiveThroughQueue calls arrive once a message has passed through the machine's queue. If the queue is full,
+// the message is dropped.
+func (m *Machine) receiveThroughQueue(message *msg.Message, arrive func()) {
 	switch w, t := m.world, &m.throttle; {
 	case t.Messages == 0:
 		arrive()
 	case t.idleAt-w.now <= t.Queue:
-		w.After(t.turn(w.now, message), arrive)
+		w.After(t.enqueue(w.now, message), arrive)
 	}
 }

@@ -10,14 +10,14 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// clientShell is the client library's shell.
+// clientShell runs the client library's core on a simulated machine.
 type clientShell struct {
 	*client.Core
 	machine *Machine
 	waiting int
 }
 
-// Call is one call of the client library. Its record is complete once it has Ended.
+// Call is one call of the client library. The embedded record is complete once Ended is true.
 type Call struct {
 	history.Call
 	Ended bool
@@ -31,8 +31,8 @@ func startClient(m *Machine) process {
 	return &clientShell{machine: m, Core: client.New(client.Config{Store: w.store, Confirmed: w.setup.Confirmed, Rand: w.newRand()})}
 }
 
-// Call makes a client ask for a tenant's timestamps, and give up after patience.
-func (m *Machine) Call(tenant ids.TenantID, count uint32, patience time.Duration) *Call {
+// Call makes a client ask for a tenant's timestamps, and give up after timeout.
+func (m *Machine) Call(tenant ids.TenantID, count uint32, timeout time.Duration) *Call {
 	call := &Call{core: client.Call{Tenant: tenant, Count: count}}
 	call.core.Owner = call
 	call.Call = history.Call{Tenant: uint64(tenant), Count: count, Client: uint32(m.index), Due: m.world.now, Outcome: history.GaveUp}
@@ -42,7 +42,7 @@ func (m *Machine) Call(tenant ids.TenantID, count uint32, patience time.Duration
 		call.Sent = m.world.now
 		p.Begin(now, &call.core)
 	})
-	m.after(patience, func(now clock.Instant) {
+	m.doAfter(timeout, func(now clock.Instant) {
 		p := m.process.(*clientShell)
 		if waiting, _ := p.Cancel(now, &call.core); waiting {
 			p.end(call)

@@ -10,13 +10,13 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
-// In these stories a store member is missing, so one wrong wall clock is not outvoted by the other
-// members; see journal/store-time.md. The judge fails any story whose timestamps get 7.5 s ahead.
+// In these scenarios a store member is missing, so one wrong wall clock is not outvoted by the other
+// members; see journal/store-time.md. The judge fails any scenario whose timestamps get 7.5 s ahead.
 
 func TestMachineRevertedWithItsDiskAndItsClockSendsNoTimestampBack(t *testing.T) {
 	for _, members := range []int{3, 5} {
 		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
-			s := tell(t, func(s *Setup) { s.Members = members })
+			s := newScenario(t, func(s *Setup) { s.Members = members })
 			followers := s.followers()
 			down, reverted := followers[:s.majority()-1], followers[s.majority()-1]
 			snapshot, taken := reverted.Backup(), s.now
@@ -38,7 +38,7 @@ func TestMachineRevertedWithItsDiskAndItsClockSendsNoTimestampBack(t *testing.T)
 func TestRestartOfABareMajorityWithOneWrongClockKeepsToRealTime(t *testing.T) {
 	for _, wrongBy := range []time.Duration{day, -day} {
 		t.Run(wrongBy.String(), func(t *testing.T) {
-			s := tell(t)
+			s := newScenario(t)
 			s.Members[0].SetWall(wrongBy)
 			s.restartWith(s.Members[:2]...)
 			s.served()
@@ -54,7 +54,7 @@ func TestRestartOfABareMajorityWithOneWrongClockKeepsToRealTime(t *testing.T) {
 func TestSlowClocksPutRightAtARebootDragNothingAndKeepTheBackupsBound(t *testing.T) {
 	for name, slowOnes := range map[string]int{"one of two": 1, "both": 2} {
 		t.Run(name, func(t *testing.T) {
-			s := tell(t)
+			s := newScenario(t)
 			backup, _ := s.Catalog().Backup()
 			leader, followers := s.Leader(), s.followers()
 			followers[0].PowerOff()
@@ -75,7 +75,7 @@ func TestSlowClocksPutRightAtARebootDragNothingAndKeepTheBackupsBound(t *testing
 }
 
 func TestServerOnTheMachineOfAFastMemberDoesNotVouchForIt(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	neighbour := s.addMachine(string(s.Members[0].Address)+":2", startServer)
 	s.Servers = append(s.Servers, neighbour)
 	s.Members[0].SetWall(day)
@@ -87,7 +87,7 @@ func TestServerOnTheMachineOfAFastMemberDoesNotVouchForIt(t *testing.T) {
 // One virtual machine, which runs a member and a server, is reverted. Only one wall clock is wrong.
 // The other servers take 8 s longer to boot after the blackout.
 func TestServerOnTheRevertedMachineDoesNotVouchForItsSlowClock(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	followers := s.followers()
 	down, reverted := followers[0], followers[1]
 	others := slices.Clone(s.Servers)

@@ -13,7 +13,7 @@ import (
 func TestNobodyStarvesWhenABusyPrimaryIsCutOffFromItsClients(t *testing.T) {
 	t.Parallel()
 	size := Size{Servers: 3, Groups: 1, Tenants: 200, Clients: 800}
-	s := story{NewWorld(Setup{Size: size, Seed: 1, Members: 3, Zones: 3, Lease: 250 * ms, Latency: 4 * ms, Sync: ms}), t}
+	s := scenario{NewWorld(Setup{Size: size, Seed: 1, Members: 3, Zones: 3, Lease: 250 * ms, Latency: 4 * ms, Sync: ms}), t}
 	s.Form()
 	s.do(catalog.Operation{Kind: catalog.Pause})
 	ask := func(d time.Duration) {

@@ -1,9 +1,12 @@
 // Package sim runs the product's own cores, unchanged, on a simulated network, disks
-// and clocks. It is a second shell beside package node. Nothing in it reads a real
-// clock or shared randomness, so a seed replays exactly and seeds run side by side.
+// and clocks. A core is a state machine without I/O, and a shell is the code that feeds it
+// events and carries out its effects: package node in production, and this package in tests.
+// Nothing here reads a real clock or shared randomness, so a seed replays exactly and seeds
+// can run in parallel.
 //
-// A World can be driven by hand, as the stories in this package's tests are. Run
-// gives one to a seed, which draws a cluster, a workload, operators and faults.
+// A World can be driven by hand, as the scenarios in this package's tests are. [Run]
+// instead draws a cluster, a workload, operators' commands and faults from a seed. Start reading
+// at world.go for the event loop, and at sim.go for the course of a seeded run.
 //
 // # What is judged
 //
@@ -17,17 +20,17 @@
 //   - Catalogs are equal at equal positions and pass Verify, and nothing panics.
 //   - Service returns within 10 s, as set out below.
 //
-// # When right answers are owed
+// # When answers must be right
 //
 // Always: whatever is lost, repeated, reordered, delayed, cut, paused, killed or switched
-// off, and whatever the wall clocks read. The seeds keep to these conditions only.
+// off, and whatever the wall clocks read. Seeded runs assume only the following.
 //
 //  1. Monotonic clocks run within 4% of each other. One may freeze during a pause if all
 //     run within 200 ppm, or if clients ask for confirmed replies. A client's own clock
 //     freezes only if it asks for confirmed replies.
-//  2. A disk has forgotten from when it is emptied, damaged or swapped for an older one
+//  2. A disk counts as "forgotten" from when it is emptied, damaged or swapped for an older one
 //     until its member is proven again. At least one disk has not forgotten.
-//  3. A disk is old if it has forgotten but still reads as a log, which damage to its last
+//  3. A disk is "old" if it has forgotten but still reads as a log, which damage to its last
 //     record also causes. A restart of the store may lose committed entries if a disk is old,
 //     and the store is not strict or a majority of disks have forgotten. Timestamps still do
 //     not go back, provided that no more than one machine's wall clock is set back,
@@ -37,6 +40,7 @@
 //
 // # When service is owed
 //
+// Service is "owed" when the product guarantees an answer within 10 s.
 // When the faults end, only some machines are healed: they run, have working disks, and
 // reach one another and the clients. They are one member of each group, and as few store
 // members as meet these conditions.
@@ -59,7 +63,8 @@
 //
 // # What is left out
 //
-// Sockets, doors, load shedding, the fallback on TCP and the file system: the tests in test/ run
-// those for real. Events take no time here, so a machine is overloaded only if a story gives it a
-// [Capacity]. A full disk is a hung one.
+// Sockets, the HTTP, gRPC and PD protocols, load shedding, the fallback on TCP and the file system
+// are not simulated: the tests in test/ run them for real.
+// Events take no time here, so a machine is overloaded only if a scenario gives it a
+// [Capacity]. A full disk is modelled as a hung one.
 package sim

@@ -15,22 +15,23 @@ import (
 // drive is a store member's disk. It holds the very bytes that package disk would write.
 type drive struct {
 	machine *Machine
-	file    []byte // What has been synced. Only ever appended to or replaced, so backups can share it.
+	file    []byte // The synced bytes. They are only ever appended to or replaced, so backups can share the slice.
 	saving  *save
 
 	slow time.Duration // Added to each sync.
-	hung bool          // Or full: to a member, a save that keeps failing is one that never ends.
+	hung bool          // Saves never finish. This also models a full disk, whose saves are retried for ever.
 
-	formed bool // It has held the cluster's ID. Until then it is as good as empty.
+	formed bool // The drive has held the cluster's ID. Until then it counts as empty.
 	// forgot is true from when the drive loses something that was synced until its member is proven again.
 	forgot bool
-	old    bool // What it forgot, it forgot silently: it still looks like a log.
+	old    bool // The loss cannot be detected: the drive still holds a valid log.
 }
 
+// save is a write that has begun and is not yet synced.
 type save struct {
 	record   []byte
 	replaces bool
-	waiting  bool // It would be done, but for the hang.
+	waiting  bool // The save's time has passed, and only a hung drive keeps it from finishing.
 	saved    func(clock.Instant)
 }
 
@@ -49,7 +50,8 @@ func (d *drive) save(writes []raftlog.Write, saved func(clock.Instant)) {
 	s := &save{record: raftlog.Encode(sum), replaces: sum.Snapshot != nil, saved: saved}
 	d.saving = s
 	w.After(w.about(w.setup.Sync+d.slow), func() {
-		if s.waiting = true; d.saving == s && !d.hung {
+		s.waiting = true
+		if d.saving == s && !d.hung {
 			d.finish()
 		}
 	})
@@ -61,7 +63,8 @@ func (d *drive) finish() {
 	d.machine.do(s.saved)
 }
 
-// write ends the save in hand after so many of its bytes. A replacement is renamed into place whole, or not at all.
+// write ends the current save after the given number of bytes. A save that replaces the file is renamed into place
+// whole, or not at all.
 func (d *drive) write(bytes int) {
 	switch s := d.saving; {
 	case !s.replaces:
@@ -72,7 +75,8 @@ func (d *drive) write(bytes int) {
 	d.saving = nil
 }
 
-// interrupt leaves none of an unsynced write, all of it, its beginning, or all but a hole.
+// interrupt models a crash during a save. The drive keeps none of the write, all of it, or a prefix, possibly with
+// a zeroed hole.
 func (d *drive) interrupt() {
 	if d.saving == nil {
 		return
@@ -91,19 +95,20 @@ func (m *Machine) HangDisk() {
 	m.drive.hung = true
 }
 
-// SlowDisk adds about so much to each of a store member's saves.
+// SlowDisk delays each of a store member's saves by about the given time.
 func (m *Machine) SlowDisk(by time.Duration) {
 	m.world.tracef("slow the disk of %v by %v", m, by)
 	m.drive.slow = by
 }
 
-// MendDisk ends a hang or a slowness.
-func (m *Machine) MendDisk() {
+// RepairDisk undoes HangDisk and SlowDisk.
+func (m *Machine) RepairDisk() {
 	d := m.drive
 	if d.hung || d.slow != 0 {
-		m.world.tracef("mend the disk of %v", m)
+		m.world.tracef("heal the disk of %v", m)
 	}
-	if d.hung, d.slow = false, 0; d.saving != nil && d.saving.waiting {
+	d.hung, d.slow = false, 0
+	if d.saving != nil && d.saving.waiting {
 		d.finish()
 	}
 }
@@ -120,13 +125,15 @@ func (m *Machine) SwapDisk(file []byte) {
 	m.drive.old = m.drive.old || image.Snapshot != nil
 }
 
-// last returns the last entry on the drive. Before the cluster has formed, that has a term in no era.
+// last returns the position of the last entry on the drive. Before the cluster has formed, the position's era is
+// zero.
 func (d *drive) last() ids.Position {
 	image, _, _ := raftlog.Decode(d.file)
 	return lastOf(image)
 }
 
-// catalog returns what a restart from the drive would begin with: all its entries, committed or not. It is nil if there are none.
+// catalog returns the catalog that a restart of the store from this drive would begin with, by applying all
+// entries, committed or not. It returns nil for an empty drive.
 func (d *drive) catalog() *catalog.Catalog {
 	image, _, _ := raftlog.Decode(d.file)
 	if image.Snapshot == nil {

@@ -15,44 +15,47 @@ const (
 	wideSkew     = 0.02
 
 	day = 24 * time.Hour
-	// aimGap keeps aimed faults, which cause further moments to aim at, from feeding on themselves.
+	// aimGap is the least time between two aimed faults. An aimed fault causes further moments to aim at, so without a
+	// gap the faults would multiply.
 	aimGap = 20 * time.Millisecond
 )
 
-// fault does harm to a victim, or around it, and returns what undoes that; or nil.
+// fault injects a failure at or around a victim, and returns a function that undoes the failure. It returns nil if
+// the fault does not apply to this run.
 type fault func(r *run, victim *Machine) (undo func())
 
 var faults = []fault{
-	(*run).crash, (*run).bounce, (*run).terminate, (*run).blackout, (*run).storeBlackout, (*run).ambush, (*run).blindside,
+	(*run).crash, (*run).bounce, (*run).terminate, (*run).blackout, (*run).storeBlackout, (*run).strandAndRestartStore, (*run).hideRevocation,
 	(*run).pause, (*run).freeze,
-	(*run).isolate, (*run).strand, (*run).partition, (*run).cutLinks, (*run).firewall, (*run).hide,
-	(*run).muffle, (*run).noise, (*run).echo,
-	(*run).slowDisk, (*run).hangDisk, (*run).swapDisk, (*run).swapDisk, (*run).revert, (*run).rewind, (*run).relapse,
+	(*run).isolate, (*run).strand, (*run).partition, (*run).cutLinks, (*run).firewall, (*run).cutFromClients,
+	(*run).blockMessageKind, (*run).noise, (*run).replayLate,
+	(*run).slowDisk, (*run).hangDisk, (*run).swapDisk, (*run).swapDisk, (*run).revertToSnapshot, (*run).loseEntries, (*run).restartTwice,
 	(*run).stepWall, (*run).stepWalls, (*run).changeLease,
 }
 
-// moment is a step of the protocol at which a fault is most likely to find a mistake.
+// moment is a step of the protocol at which a fault is most likely to expose a bug. A fault injected just after a
+// moment is called "aimed".
 type moment int
 
 const (
-	elected moment = iota
-	admitting
-	restarting
-	sealed
-	revoking
-	promoted
-	woke
-	moments
+	elected    moment = iota // A store member has become leader.
+	rejoining                // A store member is being admitted back into the store.
+	restarting               // The store has begun a new era.
+	sealed                   // A transfer has sealed tenants in their group.
+	revoking                 // The store has begun to revoke a server's lease.
+	promoted                 // A group has a new primary.
+	woke                     // A paused process has resumed.
+	moments                  // The number of moments.
 )
 
 func (r *run) startFaults() {
-	r.notice = r.aimAt
-	r.every(r.mix.faultGap, func() { r.inflict(r.victim()) })
+	r.onMoment = r.aimAt
+	r.every(r.mix.faultGap, func() { r.inject(r.drawVictim()) })
 	r.every(time.Second, r.backUp)
 }
 
-func (r *run) victim() *Machine {
-	m := pick(r.rand, r.Leader(), r.Primary(r.tenant()), r.Primary(r.tenant()),
+func (r *run) drawVictim() *Machine {
+	m := pick(r.rand, r.Leader(), r.Primary(r.drawTenant()), r.Primary(r.drawTenant()),
 		pick(r.rand, r.Members...), pick(r.rand, r.Servers...), pick(r.rand, r.machines...))
 	if m == nil {
 		return pick(r.rand, r.Members...)
@@ -60,58 +63,60 @@ func (r *run) victim() *Machine {
 	return m
 }
 
-func (r *run) inflict(victim *Machine) {
-	if r.now < r.hush {
+func (r *run) inject(victim *Machine) {
+	if r.now < r.quietUntil {
 		return
 	}
 	if undo := pick(r.rand, r.mix.faults...)(r, victim); undo != nil {
 		r.faults++
-		r.later(r.outage(), undo)
+		r.later(r.drawDuration(), undo)
 	}
 }
 
-// linger gives one long fault a run the time to play out, and perhaps the stage to itself.
-func (r *run) linger(d time.Duration) {
-	if !r.lingered {
-		r.lingered, r.end, r.hush = true, max(r.end, r.now+d), r.now+pick(r.rand, 0, d)
+// extendForLongFault makes the fault phase last at least d longer, and half the time holds off other faults
+// meanwhile. Only the first call of a run has any effect.
+func (r *run) extendForLongFault(d time.Duration) {
+	if !r.extended {
+		r.extended, r.end, r.quietUntil = true, max(r.end, r.now+d), r.now+pick(r.rand, 0, d)
 	}
 }
 
-// outage draws how long a fault lasts. Many end just as a lease does, or just after a failover.
-func (r *run) outage() time.Duration {
+// drawDuration draws how long a fault lasts. Many faults end just as a lease does, or just after a failover.
+func (r *run) drawDuration() time.Duration {
 	if r.chance(0.3) {
 		return r.between(r.setup.Lease*8/10, 2*r.setup.Lease)
 	}
 	return r.between(r.mix.longest/30, r.mix.longest)
 }
 
-// noticeChanges finds the moments in what a catalog has applied after a revision.
+// noticeChanges reports the moments in the changes that a catalog has applied since a revision.
 func (w *World) noticeChanges(c *catalog.Catalog, after ids.Revision) {
 	for _, s := range c.ServersWhere(func(s *catalog.Server) bool { return s.Revision > after && s.State == catalog.Revoking }) {
-		w.notice(revoking, w.at[s.Address])
+		w.onMoment(revoking, w.at[s.Address])
 	}
 	for _, g := range c.GroupsWhere(func(g *catalog.Group) bool { return g.Revision > after && g.Primary != "" }) {
 		w.tracef("  catalog %d: group %d has members %v, epoch %d, seal %v, tenants %v",
 			g.Revision, g.ID, g.Members, g.Epoch, g.Seal, c.Tenants(g.ID))
 		if g.Seal.Revision > after {
-			w.notice(sealed, w.at[g.Primary])
+			w.onMoment(sealed, w.at[g.Primary])
 		}
 		if g.Promoted > after {
-			w.notice(promoted, w.at[g.Primary])
+			w.onMoment(promoted, w.at[g.Primary])
 		}
 	}
 }
 
+// aimAt may inject a fault just after a moment, most often at the machine that the moment concerns.
 func (r *run) aimAt(moment moment, subject *Machine) {
 	if moment == promoted || moment == woke {
-		r.probe(r.tenant())
+		r.probe(r.drawTenant())
 	}
-	if r.now < r.aimed+aimGap || !r.chance(r.mix.aim[moment]) {
+	if r.now < r.lastAimed+aimGap || !r.chance(r.mix.aim[moment]) {
 		return
 	}
-	r.aimed = r.now
+	r.lastAimed = r.now
 	r.later(r.between(r.setup.Latency/10, 3*(r.setup.Latency+r.setup.Sync)), func() {
-		r.inflict(pick(r.rand, subject, subject, r.victim()))
+		r.inject(pick(r.rand, subject, subject, r.drawVictim()))
 	})
 }
 
@@ -120,6 +125,7 @@ func (r *run) crash(m *Machine) func() {
 	return m.Start
 }
 
+// bounce crashes a machine and restarts it within 100 ms.
 func (r *run) bounce(m *Machine) func() {
 	r.later(r.between(time.Millisecond, 100*time.Millisecond), r.crash(m))
 	return m.Start
@@ -139,8 +145,9 @@ func (r *run) storeBlackout(*Machine) func() {
 	return r.powerOff(pick(r.rand, r.Members, some(r.rand, r.Members)))
 }
 
-// ambush restarts store members, who forget their promises, just as a primary is stranded with its lease.
-func (r *run) ambush(m *Machine) func() {
+// strandAndRestartStore cuts off a primary that still holds its lease, and at once restarts store members, which
+// forget the grants that they made.
+func (r *run) strandAndRestartStore(m *Machine) func() {
 	side := append(some(r.rand, r.Clients), m)
 	r.later(2*r.setup.Lease, r.Cut(side, r.Others(side...)))
 	for _, member := range pick(r.rand, r.Members, some(r.rand, r.Members)) {
@@ -149,21 +156,23 @@ func (r *run) ambush(m *Machine) func() {
 	return func() {}
 }
 
-// blindside keeps all news from a primary, which is revoked for that in mid-lease while the members restart in turn.
-func (r *run) blindside(m *Machine) func() {
+// hideRevocation keeps catalog updates and news of revocation from a primary. The store revokes the primary in
+// mid-lease for falling behind, while the members restart one after another.
+func (r *run) hideRevocation(m *Machine) func() {
 	news := func(m *msg.Message) bool {
 		return connections(m) || m != nil && m.Grant != nil && m.Grant.Revoking
 	}
 	r.later(5*time.Second, r.Disturb(r.Members, []*Machine{m}, Noise{Loss: 1, Only: news}))
-	r.later(5*time.Second, r.Cut(some(r.rand, r.Clients), []*Machine{m})) // These will find its successor.
+	r.later(5*time.Second, r.Cut(some(r.rand, r.Clients), []*Machine{m})) // These clients will find the successor.
 	r.operate()
-	r.linger(6 * time.Second)
+	r.extendForLongFault(6 * time.Second)
 	for i, member := range shuffled(r.rand, r.Members) {
 		r.later(2*time.Second+time.Duration(i)*300*ms+r.about(100*ms), func() { r.bounce(member) })
 	}
 	return func() {}
 }
 
+// powerOff switches machines off together. The returned function starts them at different times.
 func (r *run) powerOff(machines []*Machine) func() {
 	for _, m := range machines {
 		m.PowerOff()
@@ -189,7 +198,7 @@ func (r *run) freeze(m *Machine) func() {
 	return m.Resume
 }
 
-// sever cuts two sides apart: both ways or one, losing messages or holding them up.
+// sever cuts two sides apart, in one direction or both, and either drops or stalls their messages.
 func (r *run) sever(a, b []*Machine) func() { return r.severOnly(nil, a, b) }
 
 func (r *run) severOnly(only func(*msg.Message) bool, a, b []*Machine) func() {
@@ -226,8 +235,8 @@ func (r *run) firewall(m *Machine) func() {
 	return r.severOnly(pick(r.rand, connections, connections, datagrams), []*Machine{m}, some(r.rand, r.Members))
 }
 
-// hide lets a primary keep its lease while its clients, and perhaps its standbys, cannot reach it.
-func (r *run) hide(m *Machine) func() {
+// cutFromClients lets a primary keep its lease while its clients, and perhaps its standbys, cannot reach it.
+func (r *run) cutFromClients(m *Machine) func() {
 	return r.sever([]*Machine{m}, pick(r.rand, r.Clients, slices.Concat(r.Clients, r.Servers)))
 }
 
@@ -235,7 +244,8 @@ func datagrams(m *msg.Message) bool { return m != nil && m.Urgent() }
 
 func connections(m *msg.Message) bool { return m != nil && !m.Urgent() }
 
-// No network tells the rest apart, so no service is owed while it does; but it must do no harm.
+// selections are the kinds of message that blockMessageKind can block. A real network can tell only datagrams from
+// connections, so no service is owed while another kind is blocked, but answers must still be right.
 var selections = []func(*msg.Message) bool{
 	datagrams, connections,
 	func(m *msg.Message) bool { return m != nil && m.Forward != nil },
@@ -246,8 +256,9 @@ var selections = []func(*msg.Message) bool{
 	func(m *msg.Message) bool { return m != nil && (m.Join != nil || m.JoinReply != nil) },
 }
 
-// muffle stops one sort of message, as when a connection is stuck while datagrams pass.
-func (r *run) muffle(m *Machine) func() {
+// blockMessageKind blocks one kind of message to and from a machine, as when a connection is stuck while datagrams
+// pass.
+func (r *run) blockMessageKind(m *Machine) func() {
 	noise := Noise{Loss: 1, Stall: r.chance(0.5), Only: pick(r.rand, selections...)}
 	return r.disturbBoth([]*Machine{m}, r.Others(m), noise)
 }
@@ -263,11 +274,12 @@ func (r *run) noise(m *Machine) func() {
 	return r.disturbBoth([]*Machine{m}, r.Others(m), noise)
 }
 
-// echo makes copies of a machine's messages turn up long afterwards.
-func (r *run) echo(m *Machine) func() {
+// replayLate delivers duplicates of a machine's messages up to 20 s late.
+func (r *run) replayLate(m *Machine) func() {
 	return r.disturbBoth([]*Machine{m}, r.Others(m), Noise{Repeat: 0.5, Delay: 20 * time.Second})
 }
 
+// memberNear returns m if m is a store member, and otherwise a random store member.
 func (r *run) memberNear(m *Machine) *Machine {
 	if m.drive == nil {
 		return pick(r.rand, r.Members...)
@@ -278,13 +290,13 @@ func (r *run) memberNear(m *Machine) *Machine {
 func (r *run) slowDisk(m *Machine) func() {
 	m = r.memberNear(m)
 	m.SlowDisk(r.between(10*time.Millisecond, time.Second))
-	return m.MendDisk
+	return m.RepairDisk
 }
 
 func (r *run) hangDisk(m *Machine) func() {
 	m = r.memberNear(m)
 	m.HangDisk()
-	return m.MendDisk
+	return m.RepairDisk
 }
 
 // diskCopy is what a store member's disk held at some moment.
@@ -301,6 +313,7 @@ func (r *run) backUp() {
 	}
 }
 
+// mayForget reports whether m's disk can lose data without exceeding this run's limit on such disks.
 func (r *run) mayForget(m *Machine) bool {
 	forgetful := where(r.Members, func(other *Machine) bool { return other == m || other.drive.forgot || !other.drive.formed })
 	return len(forgetful) <= r.mix.maxForgetful
@@ -325,8 +338,9 @@ func (r *run) swapDisk(m *Machine) func() {
 	return m.Start
 }
 
-// revert puts a store member's machine back to a snapshot: its disk and its wall clock are old together.
-func (r *run) revert(*Machine) func() {
+// revertToSnapshot restores a store member's virtual machine from a snapshot, so that its disk and its wall clock
+// both go back.
+func (r *run) revertToSnapshot(*Machine) func() {
 	m := r.wrongClock()
 	if m.drive == nil || len(r.backups[m]) == 0 || !r.mix.oldDisks || !r.mayForget(m) {
 		return nil
@@ -335,7 +349,8 @@ func (r *run) revert(*Machine) func() {
 	return m.Start
 }
 
-// putBack gives a member an old disk; and an old wall clock with it, if this is the machine whose clock may be wrong.
+// putBack gives a member an old disk. If the member's wall clock is the one that may be wrong, the clock goes back
+// too.
 func (r *run) putBack(m *Machine, old diskCopy) {
 	m.SwapDisk(old.file)
 	if m == r.wrongClock() {
@@ -343,14 +358,14 @@ func (r *run) putBack(m *Machine, old diskCopy) {
 	}
 }
 
-// rewind tries to make the store lose entries. A minority misses them; then the
-// rest lose power, with or without the servers, and one comes back with another disk.
-func (r *run) rewind(*Machine) func() {
+// loseEntries tries to make the store lose committed entries. First a minority of members misses some entries.
+// Then the other members lose power, with or without the servers, and one comes back with an old or empty disk.
+func (r *run) loseEntries(*Machine) func() {
 	members := shuffled(r.rand, r.Members)
 	laggards, swapped, holders := members[:r.majority()-1], members[r.majority()-1], members[r.majority():]
 	backup := r.copyDisk(swapped)
-	r.linger(7 * time.Second) // The restart waits seconds for the holders.
-	mend := r.Cut(laggards, r.Others(laggards...))
+	r.extendForLongFault(7 * time.Second) // The restart waits seconds for the holders.
+	heal := r.Cut(laggards, r.Others(laggards...))
 	for _, write := range []func(){r.operate, r.moveAhead, r.moveAhead} {
 		r.later(r.between(time.Millisecond, 500*time.Millisecond), write)
 	}
@@ -365,14 +380,15 @@ func (r *run) rewind(*Machine) func() {
 			r.swapDisk(swapped)
 		}
 		swapped.Start()
-		mend()
+		heal()
 	}
 }
 
-// relapse tries for two restarts, of which the second knows nothing of the first. A minority is lost,
-// often in the midst of an advance. One restart is made from it and one from the rest, each with the same old disk.
-func (r *run) relapse(*Machine) func() {
-	if r.lingered || r.mix.losesCopies {
+// restartTwice tries to cause two restarts of the store, the second of which knows nothing of the first. A
+// minority of members is cut off, often during an advance. The store then restarts once from that minority and
+// once from the other members, each time with the same old disk to complete the majority.
+func (r *run) restartTwice(*Machine) func() {
+	if r.extended || r.mix.losesCopies {
 		return nil
 	}
 	members := shuffled(r.rand, r.Members)
@@ -390,9 +406,10 @@ func (r *run) relapse(*Machine) func() {
 		first, sides = r.about(8*time.Second), shuffled(r.rand, sides)
 	}
 	second := first + 3500*ms + r.setup.Lease
-	r.linger(second + 4*time.Second)
-	r.Submit(r.advance(r.tenant()), func(catalog.Outcome) {})
-	r.later(2*r.setup.Latency+r.between(r.setup.Latency/10, 20*ms), func() { // They can still acknowledge what they are saving.
+	r.extendForLongFault(second + 4*time.Second)
+	r.Submit(r.advance(r.drawTenant()), func(catalog.Outcome) {})
+	// The block is one-way, so the laggards can still acknowledge what they are saving.
+	r.later(2*r.setup.Latency+r.between(r.setup.Latency/10, 20*ms), func() {
 		r.later(first, r.Disturb(r.Others(laggards...), laggards, Noise{Loss: 1}))
 	})
 	r.later(first, func() { restartWith(sides[0]) })
@@ -410,29 +427,31 @@ func (r *run) changeLease(m *Machine) func() {
 	return r.bounce(r.memberNear(m))
 }
 
-func (r *run) wallStep() time.Duration {
+func (r *run) drawWallStep() time.Duration {
 	return pick(r.rand, time.Millisecond/2, time.Second, time.Minute, day, day) * pick[time.Duration](r.rand, 1, -1)
 }
 
 // wrongClock returns the one machine of this run whose wall clock may be wrong by itself: a store member, or a server.
 func (r *run) wrongClock() *Machine { return r.machines[r.setup.Seed%uint64(len(r.Members)+1)] }
 
-// stepWall sets that machine's clock wrong, either way. It is put right at once, or at a reboot.
+// stepWall steps the wall clock of wrongClock's machine, forward or back. The undo corrects the clock, sometimes
+// during a reboot.
 func (r *run) stepWall(*Machine) func() {
 	m := r.wrongClock()
-	m.SetWall(m.wallError + r.wallStep())
+	m.SetWall(m.wallError + r.drawWallStep())
 	return func() {
 		if r.chance(0.3) {
 			m.PowerOff()
-			r.later(r.outage(), m.Start)
+			r.later(r.drawDuration(), m.Start)
 		}
 		m.SetWall(r.commonWallError)
 	}
 }
 
-// stepWalls sets many clocks wrong together. Where a restart may lose entries, all go forward, and stay there.
+// stepWalls steps many wall clocks together. In a run whose restarts may lose entries, only one clock may ever go
+// back, so all clocks step forward and stay there.
 func (r *run) stepWalls(*Machine) func() {
-	step, machines := r.wallStep(), slices.Concat(r.Members, r.Servers)
+	step, machines := r.drawWallStep(), slices.Concat(r.Members, r.Servers)
 	if r.mix.losesEntries {
 		step = step.Abs()
 		r.commonWallError += step

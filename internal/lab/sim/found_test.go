@@ -11,25 +11,25 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// These stories retell what seeds have found; see journal/simulator.md.
+// These scenarios retell what seeds have found; see journal/simulator.md.
 
-// haunt lets some seconds pass, and copies of what a machine sends in them keep turning up for a minute.
-func (s story) haunt(m *Machine) {
-	var mends []func()
+// replayLate lets some seconds pass, and copies of what a machine sends in them keep turning up for a minute.
+func (s scenario) replayLate(m *Machine) {
+	var heals []func()
 	for range 30 {
-		mends = append(mends, s.Disturb([]*Machine{m}, s.Others(m), Noise{Repeat: 1, Delay: time.Minute}))
+		heals = append(heals, s.Disturb([]*Machine{m}, s.Others(m), Noise{Repeat: 1, Delay: time.Minute}))
 	}
 	s.Run(5 * time.Second)
-	for _, mend := range mends {
-		mend()
+	for _, heal := range heals {
+		heal()
 	}
 }
 
 func TestLateMessagesDoNotKeepADeadLeaderOrServerAlive(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	leader, primary := s.Leader(), s.Primary(1)
-	s.haunt(leader)
-	s.haunt(primary)
+	s.replayLate(leader)
+	s.replayLate(primary)
 	leader.PowerOff()
 	primary.PowerOff()
 	s.Run(2 * time.Second)
@@ -37,10 +37,10 @@ func TestLateMessagesDoNotKeepADeadLeaderOrServerAlive(t *testing.T) {
 	s.served()
 }
 
-func TestLateMessagesOfItsEarlierLifeDoNotKeepAMemberOut(t *testing.T) {
-	s := tell(t)
+func TestLateMessagesOfItsEarlierIncarnationDoNotKeepAMemberOut(t *testing.T) {
+	s := newScenario(t)
 	leader, follower := s.Leader(), s.follower()
-	s.haunt(leader)
+	s.replayLate(leader)
 	follower.PowerOff()
 	leader.Kill()
 	leader.Start()
@@ -48,24 +48,24 @@ func TestLateMessagesOfItsEarlierLifeDoNotKeepAMemberOut(t *testing.T) {
 	s.served()
 }
 
-func TestLatePromisesOfADeadMemberDoNotPutOffARestart(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
+func TestLateGrantsOfADeadMemberDoNotPutOffARestart(t *testing.T) {
+	s := newScenario(t, withLease(3*time.Second))
 	dead, restarted := s.Members[0], s.Members[1]
 	era := s.Catalog().Era
-	s.haunt(dead)
+	s.replayLate(dead)
 	dead.PowerOff()
 	restarted.Kill()
 	restarted.Start()
-	s.Run(4500 * ms) // Servers that hear no majority ask for no promises, so the last ones run out meanwhile.
+	s.Run(4500 * ms) // Servers that hear no majority ask for no grants, so the last ones run out meanwhile.
 	s.expect(s.Catalog().Era != era, "the store is still waiting")
 	s.served()
 }
 
 func TestLeaderOutsideTheReachableMajorityIsCutOffFromPartOfIt(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	leader, follower := s.Leader(), s.follower()
 	s.Cut([]*Machine{leader}, append(slices.Concat(s.Servers, s.Clients), follower))
-	each(s.Servers, (*Machine).Kill) // Their new incarnations need a promise from the follower.
+	each(s.Servers, (*Machine).Kill) // Their new incarnations need a grant from the follower.
 	each(s.Servers, (*Machine).Start)
 	s.served()
 }
@@ -73,7 +73,7 @@ func TestLeaderOutsideTheReachableMajorityIsCutOffFromPartOfIt(t *testing.T) {
 func TestFirewallStopsOneKindOfMessageBetweenTheLeaderAndOneMember(t *testing.T) {
 	for name, only := range map[string]func(*msg.Message) bool{"connections": connections, "datagrams": datagrams} {
 		t.Run(name, func(t *testing.T) {
-			s := tell(t)
+			s := newScenario(t)
 			leader := s.Leader()
 			s.disturbBoth([]*Machine{leader}, []*Machine{s.follower()}, Noise{Loss: 1, Only: only})
 			s.Cut([]*Machine{leader}, slices.Concat(s.Servers, s.Clients))
@@ -85,11 +85,11 @@ func TestFirewallStopsOneKindOfMessageBetweenTheLeaderAndOneMember(t *testing.T)
 }
 
 func TestMemberThatCannotReachItsLeaderDoesNotSwallowAClaim(t *testing.T) {
-	s := tell(t, func(s *Setup) { s.Servers, s.Groups = 2, 1 })
+	s := newScenario(t, func(s *Setup) { s.Servers, s.Groups = 2, 1 })
 	primary, standby, mute := s.Primary(1), s.standby(1), s.follower()
-	mend := s.Cut([]*Machine{standby}, where(s.Members, func(m *Machine) bool { return m != mute }))
+	heal := s.Cut([]*Machine{standby}, where(s.Members, func(m *Machine) bool { return m != mute }))
 	s.Run(200 * ms) // The standby now takes its deltas from the one member, and sends it its proposals.
-	mend()
+	heal()
 	s.Run(time.Second)
 	s.Disturb([]*Machine{mute}, s.Members, Noise{Loss: 1, Only: connections})
 	s.Cut([]*Machine{primary}, slices.Concat(s.Clients, s.Servers))
@@ -97,7 +97,7 @@ func TestMemberThatCannotReachItsLeaderDoesNotSwallowAClaim(t *testing.T) {
 }
 
 func TestLeaderThatLosesMostMessagesMakesWay(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	leader := s.Leader()
 	s.disturb(leader, Noise{Loss: 0.5})
 	s.Run(3 * time.Second)
@@ -107,7 +107,7 @@ func TestLeaderThatLosesMostMessagesMakesWay(t *testing.T) {
 }
 
 func TestFollowerThatKeepsFindingAStalledLeaderDoesNotPutOffARestart(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	followers := s.followers()
 	followers[0].HangDisk()
 	for i := range 50 {
@@ -122,7 +122,7 @@ func TestFollowerThatKeepsFindingAStalledLeaderDoesNotPutOffARestart(t *testing.
 }
 
 func TestDetourAvoidsAMemberWhoseConnectionsAreStuck(t *testing.T) {
-	s := tell(t, func(s *Setup) { s.Members = 5 })
+	s := newScenario(t, func(s *Setup) { s.Members = 5 })
 	leader := s.Leader()
 	followers := s.followers()
 	s.disturb(followers[0], Noise{Loss: 1, Only: connections})
@@ -134,7 +134,7 @@ func TestDetourAvoidsAMemberWhoseConnectionsAreStuck(t *testing.T) {
 }
 
 func TestPrimaryStuckAtItsCeilingIsReplacedInTimeUnderALongLease(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
+	s := newScenario(t, withLease(3*time.Second))
 	primary := s.Primary(1)
 	s.disturb(primary, Noise{Loss: 1, Only: connections})
 	s.failOver(1, primary)
@@ -142,10 +142,10 @@ func TestPrimaryStuckAtItsCeilingIsReplacedInTimeUnderALongLease(t *testing.T) {
 }
 
 func TestLateRelayedRepliesDoNotPutOffAClaim(t *testing.T) {
-	s := tell(t, func(s *Setup) { s.Servers = 2 })
+	s := newScenario(t, func(s *Setup) { s.Servers = 2 })
 	primary := s.Primary(1)
 	s.Cut([]*Machine{primary}, s.Clients)
-	s.haunt(primary)
+	s.replayLate(primary)
 	s.Cut([]*Machine{primary}, s.Servers)
 	s.Run(1500 * ms)
 	s.expect(s.Primary(1) != primary, "nobody has claimed its group")
@@ -153,16 +153,16 @@ func TestLateRelayedRepliesDoNotPutOffAClaim(t *testing.T) {
 }
 
 func TestLateRelayedRefusalsDoNotPutOffAClaim(t *testing.T) {
-	s := tell(t, func(s *Setup) { s.Servers = 2 })
+	s := newScenario(t, func(s *Setup) { s.Servers = 2 })
 	primary := s.Primary(1)
 	s.Cut([]*Machine{primary}, s.Clients)
 	s.begin(move(2, 1))
 	s.until("tenant 1 is sealed", func() bool { return s.group(1).Seal.Covers(1) })
 	each(s.Members, (*Machine).HangDisk) // It stays sealed, so what is relayed for it is refused.
-	s.haunt(primary)
-	each(s.Members, (*Machine).MendDisk)
+	s.replayLate(primary)
+	each(s.Members, (*Machine).RepairDisk)
 	s.served()
-	s.expect(s.Primary(4) == primary, "it has lost its group already, so the story has missed its point")
+	s.expect(s.Primary(4) == primary, "it has lost its group already, so the scenario has missed its point")
 	s.Cut([]*Machine{primary}, s.Servers)
 	s.Run(1500 * ms)
 	s.expect(s.Primary(4) != primary, "nobody has claimed its group")
@@ -170,9 +170,9 @@ func TestLateRelayedRefusalsDoNotPutOffAClaim(t *testing.T) {
 }
 
 func TestSuccessorThatCannotGetALeaseIsNotWaitedOut(t *testing.T) {
-	s := tell(t, withLease(3*time.Second), func(s *Setup) { s.Servers = 2 })
+	s := newScenario(t, withLease(3*time.Second), func(s *Setup) { s.Servers = 2 })
 	successor := s.standby(1)
-	// Enough promises reach it to keep it asking for more, but never two for one round.
+	// Enough grants reach the successor to keep it asking for more, but never two for one round.
 	for i, m := range s.Members {
 		s.Disturb([]*Machine{m}, []*Machine{successor}, Noise{Loss: 1, Only: func(m *msg.Message) bool {
 			return m.Grant != nil && m.Grant.Round != 0 && int(m.Grant.Round)%len(s.Members) != i
@@ -189,21 +189,21 @@ func TestSuccessorThatCannotGetALeaseIsNotWaitedOut(t *testing.T) {
 }
 
 func TestBacklogForADeletedTenantEndsInTime(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	client := s.NewClient()
 	s.do(catalog.Operation{Kind: catalog.Delete, Tenants: []ids.TenantID{1}})
-	mend := s.Cut([]*Machine{client}, s.Others(client))
+	heal := s.Cut([]*Machine{client}, s.Others(client))
 	var last *Call
 	for range 100 {
 		last = client.Call(1, stamp.MaxCount, time.Minute) // Each needs a request of its own.
 	}
 	s.Run(5 * time.Second)
-	mend()
+	heal()
 	s.until("the last call has ended", func() bool { return last.Ended })
 }
 
-func TestRestartCountsItsWaitFromTheLastPromise(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
+func TestRestartCountsItsWaitFromTheLastGrant(t *testing.T) {
+	s := newScenario(t, withLease(3*time.Second))
 	era := s.Catalog().Era
 	each(s.Members, (*Machine).PowerOff)
 	each(s.Members[:2], (*Machine).Start)
@@ -213,7 +213,7 @@ func TestRestartCountsItsWaitFromTheLastPromise(t *testing.T) {
 }
 
 func TestBalancerDoesNotHandAGroupBackToAServerThatClientsCannotReach(t *testing.T) {
-	s := tell(t, withLease(3*time.Second), func(s *Setup) { s.Groups, s.Tenants = 12, 12 })
+	s := newScenario(t, withLease(3*time.Second), func(s *Setup) { s.Groups, s.Tenants = 12, 12 })
 	s.do(catalog.Operation{Kind: catalog.Resume})
 	s.Run(30 * time.Second)
 	hidden := s.Primary(1)
@@ -223,10 +223,10 @@ func TestBalancerDoesNotHandAGroupBackToAServerThatClientsCannotReach(t *testing
 	s.expect(!s.Await(8*time.Second, leads), "it leads groups again")
 }
 
-// A deaf server goes on renewing. If members went on promising until it was found out,
+// A deaf server goes on renewing. If members went on granting until it was found out,
 // each of these failovers would take two leases.
 func TestPrimaryAndThenItsSuccessorGoDeaf(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
+	s := newScenario(t, withLease(3*time.Second))
 	began := s.now
 	for range 2 {
 		primary := s.Primary(1)
@@ -257,8 +257,8 @@ func TestRestartUnderFastClocksBeforeInitLeavesRoomToCount(t *testing.T) {
 // Two histories in one era would give different entries the same positions, and
 // a server that had followed the first would take its view for one of the second.
 func TestEraOfALostHistoryIsNotUsedAgain(t *testing.T) {
-	s := tell(t, func(s *Setup) { s.Members = 5 })
-	each(s.Servers, (*Machine).PowerOff) // They would be witnesses.
+	s := newScenario(t, func(s *Setup) { s.Members = 5 })
+	each(s.Servers, (*Machine).PowerOff) // They would remember the lost entries.
 	var backups [][]byte
 	each(s.Members, func(m *Machine) { backups = append(backups, m.Backup()) })
 	restart := func() ids.Era {
@@ -287,7 +287,7 @@ func TestEraOfALostHistoryIsNotUsedAgain(t *testing.T) {
 }
 
 func TestServerThatStaysBehindIsSuspectedAsSoonAsItsTimeIsUp(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
+	s := newScenario(t, withLease(3*time.Second))
 	primary := s.Primary(1)
 	s.disturb(primary, Noise{Loss: 1, Only: deltas})
 	s.begin(move(2, 1))
@@ -297,42 +297,42 @@ func TestServerThatStaysBehindIsSuspectedAsSoonAsItsTimeIsUp(t *testing.T) {
 }
 
 func TestUnprovenMemberWithTheBestLogStandsInAStrictRestart(t *testing.T) {
-	s := tell(t, func(s *Setup) { s.Strict = true })
+	s := newScenario(t, func(s *Setup) { s.Strict = true })
 	best, era := s.Leader(), s.Catalog().Era
 	s.Cut(s.Members, s.Members)
 	s.begin(move(2, 1))
 	s.Run(10 * ms)
 	best.Kill()
-	s.Mend()
-	mend := s.Disturb(s.Members, s.Members, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m.Raft != nil }})
+	s.HealNetwork()
+	heal := s.Disturb(s.Members, s.Members, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m.Raft != nil }})
 	best.Start()
 	s.Run(3 * time.Second) // The other two stay proven, but can elect nobody, so it restarts the store.
-	mend()
+	heal()
 	s.until("the store has restarted", func() bool { return s.Catalog().Era != era })
 	s.served()
 }
 
 func TestLeaderWhoseDiskHangsDuringARestartGivesWayToAnUnprovenMember(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
+	s := newScenario(t, withLease(3*time.Second))
 	each(s.Members, (*Machine).PowerOff)
 	each(s.Members, (*Machine).Start)
 	s.until("one is elected", func() bool { return s.Leader() != nil })
 	first := s.Leader()
-	mend := s.disturb(s.follower(), Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.JoinReply != nil }})
+	heal := s.disturb(s.follower(), Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.JoinReply != nil }})
 	s.until("one follower has the new era's log", func() bool { return s.Catalog().Restarting() })
 	s.Run(100 * ms)
 	first.Pause()
 	s.until("another is elected", func() bool { return s.Leader() != nil })
 	s.Leader().HangDisk()
 	first.Resume()
-	mend()
+	heal()
 	s.until("the store has restarted", func() bool { return !s.Catalog().Restarting() })
 	s.served()
 }
 
 // Two whole leases and a stall must fit in the 10 s.
 func TestStallAndRestartUnderALongLeaseLeaveTimeForAFailover(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
+	s := newScenario(t, withLease(3*time.Second))
 	followers := s.followers()
 	primary, began, era := s.Primary(1), s.now, s.Catalog().Era
 	followers[0].HangDisk()
@@ -347,24 +347,24 @@ func TestStallAndRestartUnderALongLeaseLeaveTimeForAFailover(t *testing.T) {
 }
 
 // Each direction between two members is a connection of its own. With nothing in the log to
-// acknowledge, a follower whose own has failed still looks well led.
-func TestServerRegistersThoughItsSourceCannotReachTheLeader(t *testing.T) {
-	s := tell(t)
+// acknowledge, a follower whose own has failed still seems to have a working leader.
+func TestServerRegistersThoughItsUpstreamCannotReachTheLeader(t *testing.T) {
+	s := newScenario(t)
 	for _, m := range s.Servers {
 		m.Terminate()
 	}
 	s.Run(5 * time.Second)
 	s.Disturb([]*Machine{s.follower()}, []*Machine{s.Leader()}, Noise{Loss: 1, Only: connections})
 	server := s.Servers[0]
-	mend := s.Cut([]*Machine{server}, s.Others(s.follower())) // So that it takes that one as its source.
+	heal := s.Cut([]*Machine{server}, s.Others(s.follower())) // So that it takes that one as its source.
 	server.Start()
 	s.Run(time.Second)
-	mend()
+	heal()
 	s.served()
 }
 
 func TestMemberWithASlowDiskDoesNotRestartTheStoreASecondTime(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	slow, era := s.Members[0], s.Catalog().Era
 	each(s.Members, (*Machine).PowerOff)
 	each(s.Members, (*Machine).Start)
@@ -375,7 +375,7 @@ func TestMemberWithASlowDiskDoesNotRestartTheStoreASecondTime(t *testing.T) {
 	s.until("the others have restarted", func() bool { return s.Catalog().Era != era })
 	era, restarted := s.Catalog().Era, s.Catalog().Applied.Revision
 	s.served()
-	slow.MendDisk()
+	slow.RepairDisk()
 	s.allRegister(restarted)
 	s.undisturbed(3*time.Second, 100*ms)
 	s.expect(s.Catalog().Era == era, "the store has restarted a second time")
@@ -383,23 +383,23 @@ func TestMemberWithASlowDiskDoesNotRestartTheStoreASecondTime(t *testing.T) {
 }
 
 func TestServerIsNotBlamedForTheTimeBeforeItRegistered(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	late := s.Primary(1)
 	late.Kill()
 	s.failOver(1, late)
-	mend := s.disturb(late, Noise{Stall: true, Only: deltas})
+	heal := s.disturb(late, Noise{Stall: true, Only: deltas})
 	late.Start()
 	s.Run(3 * time.Second)
 	s.Disturb([]*Machine{late}, s.Members, Noise{Loss: 1, Only: func(m *msg.Message) bool {
 		return m.Renew != nil && m.Renew.Round == 1 // It would have said that it has caught up.
 	}})
-	mend()
+	heal()
 	s.until("it has registered", func() bool { return s.Catalog().Servers[late.Address].State == catalog.Live })
 	s.undisturbed(time.Second, 100*ms)
 }
 
 func TestServerThatLearnsOfItsRevocationDoesNotMakeItsSuccessorWaitOutItsLease(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
+	s := newScenario(t, withLease(3*time.Second))
 	primary := s.Primary(1)
 	s.disturb(primary, Noise{Loss: 1, Only: connections})
 	s.until("it is suspected", func() bool { return s.Catalog().Servers[primary.Address].State == catalog.Revoking })
@@ -409,7 +409,7 @@ func TestServerThatLearnsOfItsRevocationDoesNotMakeItsSuccessorWaitOutItsLease(t
 }
 
 func TestLeaderWhoseDiskHangsGivesWayThoughItsSuccessorCannotStand(t *testing.T) {
-	s := tell(t, func(s *Setup) { s.Members = 5 })
+	s := newScenario(t, func(s *Setup) { s.Members = 5 })
 	leader, successor := s.Leader(), s.follower()
 	leader.HangDisk()
 	s.begin(move(2, 1))
@@ -417,12 +417,12 @@ func TestLeaderWhoseDiskHangsGivesWayThoughItsSuccessorCannotStand(t *testing.T)
 	s.Disturb([]*Machine{successor}, s.Members, Noise{Loss: 1, Only: connections})
 	s.Disturb(s.Servers, s.Members, Noise{Loss: 1, Only: proposals}) // No later entry shows it up.
 	s.until("another leads", func() bool { return !leader.member().Leading() })
-	s.Mend()
+	s.HealNetwork()
 	s.served()
 }
 
 func TestGroupDoesNotPassBetweenTwoCrashingServersWhileAThirdHasRecovered(t *testing.T) {
-	s := tell(t, func(s *Setup) { s.Servers = 3 })
+	s := newScenario(t, func(s *Setup) { s.Servers = 3 })
 	members := s.group(1).Members
 	first, second, healthy := s.at[members[0]], s.at[members[1]], s.at[members[2]]
 	for _, m := range []*Machine{healthy, second} {
@@ -437,15 +437,15 @@ func TestGroupDoesNotPassBetweenTwoCrashingServersWhileAThirdHasRecovered(t *tes
 }
 
 func TestServerThatSawLostEntriesIsGivenTheNewErasView(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	var backups [][]byte
 	each(s.Members, func(m *Machine) { backups = append(backups, m.Backup()) })
 	s.do(move(2, 1))
 	s.Run(100 * ms)
-	witness, fresh, era := s.Servers[0], s.Servers[1], s.Catalog().Era
-	witness.Pause()
-	each(s.Others(witness), (*Machine).PowerOff)
-	s.Run(10 * ms) // A message still in flight would be a witness too.
+	survivor, fresh, era := s.Servers[0], s.Servers[1], s.Catalog().Era
+	survivor.Pause()
+	each(s.Others(survivor), (*Machine).PowerOff)
+	s.Run(10 * ms) // A message still in flight would reveal the lost entries too.
 	for i, m := range s.Members {
 		m.SwapDisk(backups[i])
 	}
@@ -453,6 +453,6 @@ func TestServerThatSawLostEntriesIsGivenTheNewErasView(t *testing.T) {
 	fresh.Start() // It asks for a whole view while the members have only the old disks' to give.
 	s.until("the store has restarted", func() bool { return s.Catalog().Era != era })
 	s.Run(time.Second)
-	witness.Resume()
-	s.until("it has registered again", func() bool { return s.Catalog().Servers[witness.Address].State == catalog.Live })
+	survivor.Resume()
+	s.until("it has registered again", func() bool { return s.Catalog().Servers[survivor.Address].State == catalog.Live })
 }

@@ -26,7 +26,8 @@ func FuzzStepFromMember(f *testing.F) {
 }
 
 func withoutLog(m *msg.Message) {
-	if m.Raft, m.JoinReply, m.Deltas = nil, nil, nil; m.Detour != nil && m.Detour.Message != nil {
+	m.Raft, m.JoinReply, m.Deltas = nil, nil, nil
+	if m.Detour != nil && m.Detour.Message != nil {
 		withoutLog(m.Detour.Message)
 	}
 }

@@ -17,21 +17,22 @@ import (
 const (
 	never = time.Duration(math.MaxInt64)
 
-	// maxDrag is how far a timestamp may lie ahead of true time: a restart of the store takes groups 6 s
-	// ahead, by a clock that may be a second fast and still count as right.
-	maxDrag = 7500 * time.Millisecond
-	// restoreDrag is what a restore adds to that, beyond the lead of its backup.
-	restoreDrag = 9 * time.Second
-	// recordsPerComparison keeps a large catalog from being encoded at every entry.
+	// maxLead is how far a timestamp may lie ahead of true time. A restart of the store takes groups 6 s ahead, by a
+	// clock that may be a second fast and still count as right.
+	maxLead = 7500 * time.Millisecond
+	// restoreLead is what a restore adds to maxLead, beyond the lead of the backup itself.
+	restoreLead = 9 * time.Second
+	// Catalogs are compared once every so many entries: one more entry for each recordsPerComparison groups and
+	// tenants. Encoding a large catalog at every entry would be too slow.
 	recordsPerComparison = 100
 )
 
-// judge holds the evidence. Timestamps are judged only by what clients sent and
-// received; the catalogs are read to learn which tenants existed, and to compare them.
+// judge holds what a run is checked against. Timestamps are judged only by what clients sent and received. The
+// judge reads catalogs only to learn which tenants existed, and to compare replicas.
 type judge struct {
 	calls []history.Call
 
-	// latest is the catalog that has applied the most. Its member changes it in place.
+	// latest is the catalog that has applied the most entries. The member that owns the catalog changes it in place.
 	latest *catalog.Catalog
 	seen   struct {
 		applied, changed ids.Position
@@ -41,7 +42,7 @@ type judge struct {
 	// excused is true once the store has restarted from disks that may have lost committed entries.
 	excused bool
 
-	initial  absence // Of the tenants that only Init has named.
+	initial  absence // Shared by the tenants that no operation but Init has named.
 	absences map[ids.TenantID]*absence
 	wanted   map[ids.TenantID]wanted
 	advances map[ids.TenantID]advances
@@ -55,7 +56,7 @@ type wanted struct {
 	exists, confirmed bool
 }
 
-// absence is the latest spell in which a tenant did not exist.
+// absence is the latest period in which a tenant did not exist.
 type absence struct{ from, until time.Duration }
 
 func (a *absence) update(exists bool, now time.Duration) {
@@ -84,7 +85,8 @@ func newJudge() judge {
 	}
 }
 
-// Catalog returns the catalog that has applied the most, to be read before time passes.
+// Catalog returns the catalog that has applied the most entries. The catalog changes as simulated time passes, so
+// read it at once.
 func (w *World) Catalog() *catalog.Catalog { return w.judge.latest }
 
 // Verdict returns the first promise that was broken, or nil.
@@ -105,7 +107,8 @@ func (w *World) absenceOf(tenant ids.TenantID) absence {
 	return absence{until: never}
 }
 
-// noteBegun notes an operator's command, however many times it is then submitted.
+// noteBegun counts the advances in an operator's command. It is called once for each command, however often the
+// command is retried.
 func (w *World) noteBegun(op catalog.Operation) {
 	if op.To == 0 {
 		return
@@ -117,7 +120,7 @@ func (w *World) noteBegun(op catalog.Operation) {
 	}
 }
 
-// noteSubmitted follows the tenants that an operation is about to create, delete or advance.
+// noteSubmitted starts to track the tenants that an operation is about to create, delete or advance.
 func (w *World) noteSubmitted(request catalog.RequestID, op catalog.Operation) {
 	j := &w.judge
 	for _, tenant := range op.Tenants {
@@ -148,11 +151,11 @@ func (w *World) noteConfirmed(request catalog.RequestID, op catalog.Operation) {
 	}
 }
 
-// record judges what can be judged of one call alone.
+// record adds a call to the history, and runs the checks that need no other call.
 func (w *World) record(call history.Call) {
 	j, tenant, first := &w.judge, ids.TenantID(call.Tenant), stamp.Timestamp(call.First)
 	j.calls = append(j.calls, call)
-	w.absorb(call.First)
+	w.addToDigest(call.First)
 	if w.setup.Trace != nil {
 		w.tracef("    %v: tenant %d, after %v: %v %d (%v)", w.machines[call.Client], tenant, call.Wait(), call.Outcome, first, first.Time().Sub(origin))
 	}
@@ -171,17 +174,18 @@ func (w *World) record(call history.Call) {
 			w.failf("lost advance: one to %d was confirmed at %v\n  %v", a.to, a.confirmed, call)
 		}
 	}
-	allowed := maxDrag + j.wallsAhead + j.advances[tenant].ahead
+	allowed := maxLead + j.wallsAhead + j.advances[tenant].ahead
 	if w.setup.Restored != 0 {
-		allowed += w.setup.Restored + restoreDrag
+		allowed += w.setup.Restored + restoreLead
 	}
 	if lead := first.Time().Sub(origin) - w.now; lead > allowed {
 		w.failf("dragged timestamp: it is %v ahead, and may be %v\n  %v", lead, allowed, call)
 	}
 }
 
-// noteWalls finds the second fastest clock. One fast clock must drag nothing along, and nor must any number of servers' alone.
-func (w *World) noteWalls() {
+// noteWallClocks records the lead of the second fastest wall clock, which timestamps are allowed to follow. One
+// fast clock must not move timestamps ahead. Nor may servers' clocks alone, so all servers count as one clock.
+func (w *World) noteWallClocks() {
 	leads := []time.Duration{0}
 	for _, m := range w.Servers {
 		leads[0] = max(leads[0], m.wallError)
@@ -195,11 +199,11 @@ func (w *World) noteWalls() {
 
 func (w *World) majority() int { return lease.Majority(len(w.Members)) }
 
-// inspect judges a member's catalog after it has moved.
+// inspect checks a member's catalog after the member has applied entries.
 func (w *World) inspect(m *Machine, c *catalog.Catalog) {
 	j := &w.judge
 	if j.seen.applied.Before(c.Applied) {
-		w.advanceTo(m, c)
+		w.adoptLatest(m, c)
 	}
 	if term, known := j.terms[c.Applied.Revision]; known && term != c.Applied.Term && !j.excused {
 		w.failf("lost entry: %v has applied entry %d of term %d, and another had that of term %d", m, c.Applied.Revision, c.Applied.Term, term)
@@ -218,13 +222,14 @@ func (w *World) inspect(m *Machine, c *catalog.Catalog) {
 	j.checksums[c.Applied] = sum
 }
 
-// advanceTo takes a catalog as the latest.
-func (w *World) advanceTo(m *Machine, c *catalog.Catalog) {
+// adoptLatest makes c the latest catalog, and checks that c undoes no confirmed operation.
+func (w *World) adoptLatest(m *Machine, c *catalog.Catalog) {
 	j, before := &w.judge, w.judge.seen
-	j.latest, j.seen.applied, j.seen.changed = c, c.Applied, c.Changed
+	j.latest = c
+	j.seen.applied, j.seen.changed = c.Applied, c.Changed
 	if ids.EraOf(c.Applied.Term) != ids.EraOf(before.applied.Term) {
 		j.excused = j.excused || w.mayHaveLostEntries()
-		w.notice(restarting, m)
+		w.onMoment(restarting, m)
 	}
 	if c.Changed == before.changed {
 		return
@@ -232,7 +237,7 @@ func (w *World) advanceTo(m *Machine, c *catalog.Catalog) {
 	j.initial.update(c.Initial.Groups != 0, w.now)
 	for tenant, a := range j.absences {
 		if c.Applied.Revision != before.applied.Revision+1 {
-			a.update(false, w.now) // It may have gone and come back within the entries that we did not see.
+			a.update(false, w.now) // The tenant may have been deleted and created again in the entries that the judge did not see.
 		}
 		a.update(c.Owners[tenant] != 0, w.now)
 	}

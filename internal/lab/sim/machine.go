@@ -11,7 +11,7 @@ import (
 // origin is what a true wall clock reads when a world begins.
 var origin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// process is one start of a core, in the simulator's shell.
+// process is a core together with the simulator's shell for it, from one start until it exits or is killed.
 type process interface {
 	Deadline() clock.Instant
 	tick(now clock.Instant)
@@ -27,13 +27,14 @@ type Machine struct {
 	index   int
 	launch  func(*Machine) process
 	process process // Nil while none runs.
-	off     bool    // It has no power, so it does not even refuse connections.
-	leaving bool    // It has had SIGTERM.
-	drive   *drive  // A store member's.
+	off     bool    // The machine has no power, so it does not even refuse connections.
+	leaving bool    // The process has received SIGTERM.
+	drive   *drive  // Nil unless the machine is a store member.
 
 	throttle throttle
 
-	// The monotonic clock read base at the true time since, and has run at rate unless frozen.
+	// The monotonic clock. It read `base` at the true time `since`, and has run at `rate` from then on, unless it is
+	// frozen.
 	base      clock.Instant
 	since     time.Duration
 	rate      float64
@@ -44,7 +45,7 @@ type Machine struct {
 	paused  bool
 	backlog []func(clock.Instant) // What has arrived during the pause.
 	armed   clock.Instant         // The deadline that the timer is set for.
-	timer   int                   // Counts its settings; only the last fires.
+	timer   int                   // Counts how often the timer has been set. Only the latest setting fires.
 }
 
 func (w *World) addMachine(name string, launch func(*Machine) process) *Machine {
@@ -65,7 +66,7 @@ func (m *Machine) clock() clock.Instant {
 
 func (m *Machine) wall() stamp.Timestamp { return stamp.At(origin.Add(m.world.now + m.wallError)) }
 
-// do runs one event in the process, as soon as that is not paused.
+// do runs one event in the machine's process. A paused process runs the event when it resumes.
 func (m *Machine) do(event func(now clock.Instant)) {
 	switch p := m.process; {
 	case p == nil:
@@ -73,16 +74,16 @@ func (m *Machine) do(event func(now clock.Instant)) {
 		m.backlog = append(m.backlog, event)
 	default:
 		now := m.clock()
-		m.world.working(m, true)
+		m.world.onWork(m, true)
 		event(now)
-		m.world.working(m, false)
+		m.world.onWork(m, false)
 		p.flush(now)
 		m.arm(now)
 	}
 }
 
-// after runs an event later, unless the process has ended by then.
-func (m *Machine) after(d time.Duration, event func(now clock.Instant)) {
+// doAfter runs an event after d, unless the process has ended by then.
+func (m *Machine) doAfter(d time.Duration, event func(now clock.Instant)) {
 	p := m.process
 	m.world.After(d, func() {
 		if m.process == p {
@@ -91,6 +92,7 @@ func (m *Machine) after(d time.Duration, event func(now clock.Instant)) {
 	})
 }
 
+// arm sets the machine's timer, if the process's deadline is earlier than the timer's.
 func (m *Machine) arm(now clock.Instant) {
 	if m.process == nil || m.process.Deadline() >= m.armed {
 		return
@@ -101,12 +103,12 @@ func (m *Machine) arm(now clock.Instant) {
 	late := m.world.about(50 * time.Microsecond)
 	m.world.After(time.Duration(float64(max(m.armed.Sub(now), 0))/m.rate)+late, func() {
 		if m.timer == timer {
-			m.do(m.expired)
+			m.do(m.timerFired)
 		}
 	})
 }
 
-func (m *Machine) expired(now clock.Instant) {
+func (m *Machine) timerFired(now clock.Instant) {
 	m.armed = clock.Never
 	m.process.tick(now)
 }
@@ -118,7 +120,8 @@ func (m *Machine) Start() {
 	}
 	m.world.tracef("start %v", m)
 	if m.off {
-		m.off, m.base, m.since = false, clock.Instant(m.world.between(time.Second, 1000*time.Hour)), m.world.now
+		m.off = false
+		m.base, m.since = clock.Instant(m.world.between(time.Second, 1000*time.Hour)), m.world.now
 	}
 	m.process, m.armed = m.launch(m), clock.Never
 	m.arm(m.clock())
@@ -134,7 +137,8 @@ func (m *Machine) Kill() {
 	if m.drive != nil {
 		m.drive.interrupt()
 	}
-	m.process, m.paused, m.leaving, m.backlog = nil, false, false, nil
+	m.process, m.backlog = nil, nil
+	m.paused, m.leaving = false, false
 	m.timer++
 }
 
@@ -151,14 +155,14 @@ func (m *Machine) Terminate() {
 	m.do(func(clock.Instant) { m.process.terminate() })
 }
 
-// exitWhen polls until done or for limit, lingers, and ends the process.
+// exitWhen waits until done reports true or limit has passed, then waits for linger, and then ends the process.
 func (m *Machine) exitWhen(done func() bool, limit, linger time.Duration) {
 	const poll = 10 * time.Millisecond
 	if done() || limit <= 0 {
-		m.after(linger, func(clock.Instant) { m.Kill() })
+		m.doAfter(linger, func(clock.Instant) { m.Kill() })
 		return
 	}
-	m.after(poll, func(clock.Instant) { m.exitWhen(done, limit-poll, linger) })
+	m.doAfter(poll, func(clock.Instant) { m.exitWhen(done, limit-poll, linger) })
 }
 
 // Pause stops the process while its clock runs on.
@@ -176,7 +180,8 @@ func (m *Machine) Freeze() {
 
 func (m *Machine) thaw() { m.base, m.since, m.frozen = m.clock(), m.world.now, false }
 
-// Resume ends a pause or a freeze. What has piled up is handled in any order, as goroutines would.
+// Resume ends a pause or a freeze. The events that arrived meanwhile may run in any order, as they would in
+// goroutines.
 func (m *Machine) Resume() {
 	if !m.paused {
 		return
@@ -191,19 +196,19 @@ func (m *Machine) Resume() {
 	for _, event := range backlog {
 		m.do(event)
 	}
-	w.notice(woke, m)
+	w.onMoment(woke, m)
 }
 
-// SetWall puts the machine's wall clock so far ahead of true time.
+// SetWall sets how far the machine's wall clock is ahead of true time.
 func (m *Machine) SetWall(ahead time.Duration) {
 	m.world.tracef("set the wall clock of %v %v ahead", m, ahead)
 	m.wallError = ahead
-	m.world.noteWalls()
+	m.world.noteWallClocks()
 }
 
-// BiasTime makes a server take the store's time for so much later than it is. Order must not depend on
-// that time, but servers that agree on it hide a dropped floor: each starts at about the value where the
-// last one stopped. A server biased forward issues just below its ceilings, and one biased back just above its floors.
+// BiasTime adds a bias to the store's time as a server hears it. Order must not depend on that time. But servers
+// that agree on the time would hide a lost floor, because each starts at about the value where its predecessor
+// stopped. A server biased forward issues just below its ceilings, and one biased back just above its floors.
 func (m *Machine) BiasTime(bias time.Duration) {
 	m.world.tracef("bias the time of %v by %v", m, bias)
 	m.timeBias = bias

@@ -20,22 +20,22 @@ func drawLease(r *rand.Rand) time.Duration {
 	return pick(r, lease.Min, lease.Default, lease.Default, lease.Default, anyLength, anyLength, lease.Max)
 }
 
-// mix is what happens in one run. Each seed leaves out most kinds of fault and
-// operation, since a few repeated often reach states that an even mix never would.
+// mix is the choice of faults and operations for one run. Each seed leaves out most kinds, since a few kinds
+// repeated often reach states that an even mix never would (swarm testing).
 type mix struct {
-	length   time.Duration // Of the faults.
-	early    bool          // They begin before the cluster has formed.
+	length   time.Duration // How long the fault phase lasts.
+	early    bool          // Faults begin before the cluster has formed.
 	faults   []fault
 	faultGap time.Duration
-	longest  time.Duration // That one fault lasts.
-	aim      [moments]float64
+	longest  time.Duration    // The longest that one fault lasts.
+	aim      [moments]float64 // For each moment, the chance that a fault is aimed at it.
 
 	kinds        []catalog.Kind
 	operationGap time.Duration
 	advances     bool    // Operators advance tenants.
-	headStart    bool    // One is advanced before the faults begin.
+	headStart    bool    // One tenant is advanced before the faults begin.
 	biased       bool    // Servers disagree about the time; see BiasTime.
-	bulk, chain  float64 // The chances that a call asks for many values, and that another follows it.
+	bulk, chain  float64 // The chances that a call asks for many values, and that another call follows it at once.
 
 	limits
 }
@@ -44,9 +44,9 @@ type mix struct {
 type limits struct {
 	freezes      bool
 	maxForgetful int  // How many disks may have forgotten something at once.
-	oldDisks     bool // They may forget silently.
-	losesEntries bool // So a restart of the store may lose committed entries,
-	losesCopies  bool // or even every copy of one.
+	oldDisks     bool // A disk may be swapped for an older copy, not only for an empty one.
+	losesEntries bool // A restart of the store may lose committed entries.
+	losesCopies  bool // Every copy of a committed entry may be lost.
 }
 
 func drawSetup(seed uint64, size Size) Setup {

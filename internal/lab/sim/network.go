@@ -13,32 +13,33 @@ import (
 )
 
 const (
-	// maxBacklog is what the sockets of a paused process hold, and maxStalled what a stalled link does.
+	// maxBacklog is how many messages the sockets of a paused process hold, and maxStalled how many a stalled link
+	// holds.
 	maxBacklog = 2048
 	maxStalled = 4096
 )
 
 // Noise is what a bad link does to each message. The zero Noise does nothing.
 type Noise struct {
-	Loss, Repeat float64       // The chances that it vanishes, and that it arrives twice.
-	Late         float64       // The chance that it is held up,
-	Delay        time.Duration // and for how long at most.
-	Stall        bool          // It waits until the link is mended, as on a TCP connection.
-	// Only limits the noise to some messages. It is given nil for a client's request or reply.
+	Loss, Repeat float64       // The chances that a message is dropped, and that it arrives twice.
+	Late         float64       // The chance that a message is delayed.
+	Delay        time.Duration // The longest such delay.
+	Stall        bool          // Messages wait until the link is healed, as on a TCP connection.
+	// Only, if set, selects the messages that the noise affects. Its argument is nil for a client's request or reply.
 	Only func(*msg.Message) bool
 }
 
-// trouble is noise on the links from some machines to others.
-type trouble struct {
+// linkFault is noise on the links from some machines to others.
+type linkFault struct {
 	Noise
 	world    *World
 	from, to set
 	stalled  []func()
 }
 
-type network struct{ troubles []*trouble }
+type network struct{ faults []*linkFault }
 
-// set is machines, by index.
+// set is a set of machines, indexed by Machine.index.
 type set []bool
 
 func (w *World) setOf(machines []*Machine) set {
@@ -57,63 +58,65 @@ func (w *World) Others(than ...*Machine) []*Machine {
 	return where(w.machines, func(m *Machine) bool { return !s.has(m) })
 }
 
-// Disturb puts noise on what some machines send to others, until mend is called.
-func (w *World) Disturb(from, to []*Machine, noise Noise) (mend func()) {
+// Disturb puts noise on what some machines send to others, until heal is called.
+func (w *World) Disturb(from, to []*Machine, noise Noise) (heal func()) {
 	w.tracef("disturb %v -> %v: loss %.2f, repeat %.2f, late %.2f by %v, stall %t, selective %t",
 		from, to, noise.Loss, noise.Repeat, noise.Late, noise.Delay, noise.Stall, noise.Only != nil)
-	t := &trouble{Noise: noise, world: w, from: w.setOf(from), to: w.setOf(to)}
-	w.network.troubles = append(w.network.troubles, t)
+	t := &linkFault{Noise: noise, world: w, from: w.setOf(from), to: w.setOf(to)}
+	w.network.faults = append(w.network.faults, t)
 	return func() {
-		w.tracef("mend %v -> %v", from, to)
-		t.mend()
+		w.tracef("heal %v -> %v", from, to)
+		t.heal()
 	}
 }
 
-// Cut loses all that passes between two sides, both ways, until mend is called.
-func (w *World) Cut(a, b []*Machine) (mend func()) { return w.disturbBoth(a, b, Noise{Loss: 1}) }
+// Cut drops all messages between two sides, in both directions, until heal is called.
+func (w *World) Cut(a, b []*Machine) (heal func()) { return w.disturbBoth(a, b, Noise{Loss: 1}) }
 
-func (w *World) disturbBoth(a, b []*Machine, noise Noise) (mend func()) {
+func (w *World) disturbBoth(a, b []*Machine, noise Noise) (heal func()) {
 	there, back := w.Disturb(a, b, noise), w.Disturb(b, a, noise)
 	return func() { there(); back() }
 }
 
-// troubled reports whether there is noise, either way, between a machine and any of some others.
-func (w *World) troubled(m *Machine, others []*Machine) bool {
-	return slices.ContainsFunc(w.network.troubles, func(t *trouble) bool {
+// hasLinkFault reports whether there is noise, in either direction, between a machine and any of the others.
+func (w *World) hasLinkFault(m *Machine, others []*Machine) bool {
+	return slices.ContainsFunc(w.network.faults, func(t *linkFault) bool {
 		return slices.ContainsFunc(others, func(o *Machine) bool {
 			return o != m && (t.from.has(m) && t.to.has(o) || t.from.has(o) && t.to.has(m))
 		})
 	})
 }
 
-// Mend ends all noise and every cut.
-func (w *World) Mend() {
-	w.tracef("mend the network")
-	for len(w.network.troubles) > 0 {
-		w.network.troubles[0].mend()
+// HealNetwork ends all noise and every cut.
+func (w *World) HealNetwork() {
+	w.tracef("heal the network")
+	for len(w.network.faults) > 0 {
+		w.network.faults[0].heal()
 	}
 }
 
-func (t *trouble) mend() {
+func (t *linkFault) heal() {
 	w := t.world
-	w.network.troubles = slices.DeleteFunc(w.network.troubles, func(other *trouble) bool { return other == t })
+	w.network.faults = slices.DeleteFunc(w.network.faults, func(other *linkFault) bool { return other == t })
 	for i, arrive := range t.stalled {
 		w.After(w.setup.Latency+time.Duration(i), arrive)
 	}
 	t.stalled = nil
 }
 
-// transmit carries something to whichever process has an address when it arrives, whatever became of its sender.
+// transmit sends a message over the simulated network. The receive function runs in whichever process is on the
+// destination machine when the message arrives, even if the sender has died. The message is nil for a client's
+// request or reply.
 func (w *World) transmit(from, to *Machine, message *msg.Message, receive func(clock.Instant)) {
 	arrive := func() {
-		to.admit(message, func() {
+		to.receiveThroughQueue(message, func() {
 			if len(to.backlog) < maxBacklog {
 				to.do(receive)
 			}
 		})
 	}
-	delay := from.throttle.turn(w.now, message) + w.about(w.setup.Latency)
-	for _, t := range w.network.troubles {
+	delay := from.throttle.enqueue(w.now, message) + w.about(w.setup.Latency)
+	for _, t := range w.network.faults {
 		if !t.from.has(from) || !t.to.has(to) || t.Only != nil && !t.Only(message) {
 			continue
 		}
@@ -150,7 +153,7 @@ func (m *Machine) post(outbox *msg.Outbox) {
 			assert.NoError(codec.Decode(codec.Encode(out.Message), message))
 		}
 		if message.JoinReply != nil {
-			w.notice(admitting, to)
+			w.onMoment(rejoining, to)
 		}
 		w.transmit(m, to, message, func(now clock.Instant) { to.process.(core).Step(now, m.Address, message) })
 	}

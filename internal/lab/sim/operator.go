@@ -15,8 +15,8 @@ const (
 	firstBusyPause = 5 * time.Millisecond // As in package node.
 )
 
-// Submit gives an operation to a member that believes it leads, if there is one. Its outcome goes to
-// then, unless that member stops leading first. While the outcome is Busy, the operation is repeated for a time.
+// Submit gives an operation to a member that believes it leads, if there is one. It calls then with the outcome,
+// unless the member stops leading first. While the outcome is Busy, Submit retries for a short time.
 func (w *World) Submit(op catalog.Operation, then func(catalog.Outcome)) {
 	w.noteBegun(op)
 	w.attempt(op, firstBusyPause, then)
@@ -30,7 +30,7 @@ func (w *World) attempt(op catalog.Operation, pause time.Duration, then func(cat
 	w.requests++
 	request := w.requests
 	traced := op
-	traced.Backup = nil // Its address differs from run to run.
+	traced.Backup = nil // The pointer would make the trace differ from run to run.
 	w.tracef("operation %d at %v: %+v", request, m, traced)
 	w.noteSubmitted(request, op)
 	m.do(func(now clock.Instant) {

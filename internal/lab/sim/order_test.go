@@ -10,10 +10,10 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// These stories try for a duplicate or backward timestamp. Every story is judged for those as it ends.
+// These scenarios try for a duplicate or backward timestamp. Every scenario is judged for those as it ends.
 
 func TestBlackoutNeverSendsATenantToALowerGroup(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	for _, order := range [][][]*Machine{{s.Servers, s.Members}, {s.Members, s.Servers}} {
 		each(s.Members, (*Machine).PowerOff)
 		each(s.Servers, (*Machine).PowerOff)
@@ -26,7 +26,7 @@ func TestBlackoutNeverSendsATenantToALowerGroup(t *testing.T) {
 }
 
 func TestServerWithAFrozenViewNeverGuessesAnOwner(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	stale, client := s.Primary(3), s.NewClient()
 	s.get(client, 3) // From now on the client asks this server the way.
 	s.disturb(stale, Noise{Loss: 1, Only: deltas})
@@ -37,7 +37,7 @@ func TestServerWithAFrozenViewNeverGuessesAnOwner(t *testing.T) {
 }
 
 func TestChangesOfOwnerArriveInAnyOrder(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	s.Disturb(s.Members, s.Servers, Noise{Repeat: 0.5, Late: 0.5, Delay: 200 * ms, Only: deltas})
 	for i := range 30 {
 		s.do(move(ids.GroupID(1+i%3), 1, 2))
@@ -46,7 +46,7 @@ func TestChangesOfOwnerArriveInAnyOrder(t *testing.T) {
 }
 
 func TestEveryServerExpiresAndOneComesBack(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	each(s.Servers, (*Machine).Pause)
 	s.Run(5 * time.Second)
 	s.NewClient()
@@ -57,7 +57,7 @@ func TestEveryServerExpiresAndOneComesBack(t *testing.T) {
 }
 
 func TestTenantsListedInAnyOrderEndUpWhereAFreshLoadHasThem(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	s.do(move(3, 5, 1, 4, 1, 2))
 	s.served()
 	for _, m := range []*Machine{s.follower(), s.Primary(1)} {
@@ -69,7 +69,7 @@ func TestTenantsListedInAnyOrderEndUpWhereAFreshLoadHasThem(t *testing.T) {
 }
 
 func TestNewClientsVeryFirstCallIsRight(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	for i := range 10 {
 		s.begin(move(ids.GroupID(1+i%3), 1))
 		s.get(s.NewClient(), 1)
@@ -77,7 +77,7 @@ func TestNewClientsVeryFirstCallIsRight(t *testing.T) {
 }
 
 func TestTwoProcessesUnderOneAddressNeverBothIssue(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	first := s.Primary(1)
 	twins := []*Machine{first, s.addMachine(string(first.Address), startServer)}
 	twins[1].Start()
@@ -90,7 +90,7 @@ func TestTwoProcessesUnderOneAddressNeverBothIssue(t *testing.T) {
 }
 
 func TestAdvanceIsNotConfirmedBehindThePrimarysBack(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	s.disturb(s.Primary(2), Noise{Loss: 1, Only: deltas})
 	op := s.advance(2, 2*time.Hour)
 	s.do(op)
@@ -98,14 +98,14 @@ func TestAdvanceIsNotConfirmedBehindThePrimarysBack(t *testing.T) {
 }
 
 func TestOldPrimarysWritesAndFarewellArriveAfterItsSuccessorsSuccessor(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	old := s.Primary(1)
-	mend := s.Disturb([]*Machine{old}, s.Members, Noise{Stall: true, Only: proposals})
+	heal := s.Disturb([]*Machine{old}, s.Members, Noise{Stall: true, Only: proposals})
 	s.Run(1500 * ms) // It asks for a raise,
 	old.Terminate()  // and says that it leaves.
 	s.failOver(1, old)
 	old.Kill()
-	s.After(ms, mend)
+	s.After(ms, heal)
 	old.Start()
 	s.do(handover(1, old))
 	s.undisturbed(2*time.Second, time.Second)
@@ -114,7 +114,7 @@ func TestOldPrimarysWritesAndFarewellArriveAfterItsSuccessorsSuccessor(t *testin
 func TestPrimaryPausedPastItsLeaseWakesToQueuedRequests(t *testing.T) {
 	for name, stop := range map[string]func(*Machine){"its clock runs": (*Machine).Pause, "its clock freezes": (*Machine).Freeze} {
 		t.Run(name, func(t *testing.T) {
-			s := tellOfOrder(t, withLease(3*time.Second))
+			s := newOrderScenario(t, withLease(3*time.Second))
 			old, loyal := s.Primary(1), s.NewClient()
 			s.get(loyal, 1)
 			stop(old)
@@ -131,7 +131,7 @@ func TestPrimaryPausedPastItsLeaseWakesToQueuedRequests(t *testing.T) {
 }
 
 func TestHandoverThereAndBackWithLateMessagesAndSlowDisks(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	a, b := s.Primary(1), s.standby(1)
 	each(s.Members, func(m *Machine) { m.SlowDisk(40 * ms) })
 	s.disturb(a, Noise{Repeat: 0.5, Late: 0.2, Delay: 2 * time.Second})
@@ -143,7 +143,7 @@ func TestHandoverThereAndBackWithLateMessagesAndSlowDisks(t *testing.T) {
 }
 
 func TestServerLeavesAtEveryStepOfATransfer(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	for step := range 24 {
 		leaver := s.Primary(1)
 		s.begin(move(s.group(1).ID%3+1, 1))
@@ -156,7 +156,7 @@ func TestServerLeavesAtEveryStepOfATransfer(t *testing.T) {
 }
 
 func TestSuccessorFailsAtEveryStepOfItsPromotionAndLeadsLater(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	for step := range 24 {
 		successor := s.standby(1)
 		s.begin(handover(1, successor))
@@ -171,19 +171,19 @@ func TestSuccessorFailsAtEveryStepOfItsPromotionAndLeadsLater(t *testing.T) {
 }
 
 func TestLeaseAloneDoesNotMakeAPrimary(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	successor, client := s.standby(1), s.NewClient()
-	mend := s.disturb(successor, Noise{Stall: true, Only: deltas})
+	heal := s.disturb(successor, Noise{Stall: true, Only: deltas})
 	s.do(handover(1, successor))
 	call := client.Call(1, 1, recoveryLimit)
 	s.Run(time.Second)
 	s.expect(!call.Ended, "it answered before it had heard of its floor: %v", call.Call)
-	mend()
+	heal()
 	s.served()
 }
 
 func TestAdvanceDuringFailoversAndElections(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	for i := range 8 {
 		victim, op := pick(s.rand, s.Leader(), s.Primary(2)), s.advance(2, time.Duration(i+2)*time.Hour)
 		s.begin(op)
@@ -197,7 +197,7 @@ func TestAdvanceDuringFailoversAndElections(t *testing.T) {
 }
 
 func TestEveryWallClockStepsEitherWayAndByLessThanAMillisecond(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	for _, ahead := range []time.Duration{ms / 3, -ms / 3, -time.Hour, time.Minute, 0, -day} {
 		each(s.Members, func(m *Machine) { m.SetWall(ahead) })
 		s.Run(2 * time.Second)
@@ -209,7 +209,7 @@ func TestEveryWallClockStepsEitherWayAndByLessThanAMillisecond(t *testing.T) {
 }
 
 func TestMixedCountsThroughARelayShareNoValue(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	s.Cut([]*Machine{s.Primary(1)}, s.Clients)
 	s.undisturbed(5*time.Second, time.Second)
 }
@@ -217,7 +217,7 @@ func TestMixedCountsThroughARelayShareNoValue(t *testing.T) {
 func TestOneWrongClockDragsNoTimestampAlong(t *testing.T) {
 	for name, ahead := range map[string]time.Duration{"a day ahead": day, "a day behind": -day} {
 		t.Run(name, func(t *testing.T) {
-			s := tellOfOrder(t)
+			s := newOrderScenario(t)
 			s.Members[0].SetWall(ahead)
 			s.Run(3 * time.Second)
 			s.Members[2].PowerOff() // Now the wrong clock is one of a bare majority.
@@ -231,7 +231,7 @@ func TestOneWrongClockDragsNoTimestampAlong(t *testing.T) {
 }
 
 func TestDisksFromBeforeTheClusterFormedDoNotFormAnother(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	young := NewWorld(s.setup) // The same world again, up to its first entry.
 	young.Await(recoveryLimit, func() bool {
 		return len(where(young.Members, func(m *Machine) bool { return m.drive.last().Revision == 2 })) == len(young.Members)
@@ -248,8 +248,8 @@ func TestDisksFromBeforeTheClusterFormedDoNotFormAnother(t *testing.T) {
 }
 
 // The store may lose entries here, as nobody who is up has seen them. It must still not go back.
-func TestOldDiskCompletesAMajorityAndEveryWitnessIsGone(t *testing.T) {
-	s := tellOfOrder(t)
+func TestOldDiskCompletesAMajorityAndEveryoneWhoSawTheEntriesIsGone(t *testing.T) {
+	s := newOrderScenario(t)
 	laggard, swapped := s.Members[0], s.Members[1]
 	laggard.PowerOff()
 	backup := swapped.Backup()
@@ -262,11 +262,11 @@ func TestOldDiskCompletesAMajorityAndEveryWitnessIsGone(t *testing.T) {
 	each(append([]*Machine{laggard, swapped}, s.Servers...), (*Machine).Start)
 	s.Run(4 * time.Second)
 	s.served()
-	s.expect(s.group(2).ID == 2, "the move was not lost, so the story has missed its point")
+	s.expect(s.group(2).ID == 2, "the move was not lost, so the scenario has missed its point")
 }
 
 func TestDeposedLeaderCannotConfirmThatItsCatalogIsCurrent(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	deposed := s.Leader()
 	s.Cut([]*Machine{deposed}, s.followers())
 	var answers []error

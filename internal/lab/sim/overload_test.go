@@ -12,7 +12,7 @@ import (
 // peak is a cluster whose servers have a limited capacity, under a database's load. Each client asks each
 // server about as often, and for about as many tenants, as at the real peak; there are just fewer of both.
 type peak struct {
-	story
+	scenario
 	tenants [][]ids.TenantID // By client.
 }
 
@@ -24,7 +24,7 @@ const (
 func atPeak(t *testing.T, busy float64, queue time.Duration) peak {
 	t.Parallel()
 	size := Size{Servers: peakServers, Groups: 300, Tenants: 6000, Clients: peakClients}
-	p := peak{story: story{NewWorld(Setup{Size: size, Seed: 1, Members: 5, Zones: 3, Lease: 250 * ms, Latency: ms, Sync: ms}), t}}
+	p := peak{scenario: scenario{NewWorld(Setup{Size: size, Seed: 1, Members: 5, Zones: 3, Lease: 250 * ms, Latency: ms, Sync: ms}), t}}
 	p.Form()
 	p.Run(20 * time.Second) // New groups are not moved at first.
 	for _, client := range p.Clients {

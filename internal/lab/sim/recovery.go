@@ -12,18 +12,20 @@ import (
 )
 
 const (
-	// recoveryLimit is the promise.
+	// recoveryLimit is the time within which the product guarantees service after faults end.
 	recoveryLimit = 10 * time.Second
 	// tenantsPerClient is how many tenants one client is made to ask for at once.
 	tenantsPerClient = 200
-	// vigilPause is the time between a tenant's calls in a vigil, and so all of an outage that it can miss.
-	vigilPause = 100 * time.Millisecond
+	// monitorPause is the time between monitorOutages' calls for a tenant, and so the most by which an outage is
+	// underestimated.
+	monitorPause = 100 * time.Millisecond
 )
 
-// recover heals as little as the promise of service requires, and demands that service.
+// recover ends the faults, heals as few machines as the guarantee of service requires, and checks that service
+// returns.
 func (r *run) recover() {
-	r.calm = true
-	r.Mend()
+	r.faultsEnded = true
+	r.HealNetwork()
 	members := r.chooseMembers()
 	if members == nil {
 		r.tracef("no service is owed: too many disks have forgotten")
@@ -38,7 +40,7 @@ func (r *run) recover() {
 		members = r.Members
 	}
 	tenants := slices.Sorted(maps.Keys(r.Catalog().Owners))
-	veterans := slices.Clone(r.Clients)
+	oldClients := slices.Clone(r.Clients)
 	newcomers := r.newClients(len(tenants))
 	servers := r.chooseServers()
 	r.tracef("service is owed through %v and %v", members, servers)
@@ -47,13 +49,13 @@ func (r *run) recover() {
 	s := &r.suspensions
 	s.tenants = map[ids.TenantID]bool{}
 	for _, m := range r.Others(healthy...) {
-		undo := r.abandon(m, servers)
+		undo := r.leaveFaulty(m, servers)
 		if m.drive != nil {
 			s.missing, s.undo = append(s.missing, m), append(s.undo, undo)
 		}
 	}
 	r.watchSuspensions()
-	r.demandAll(tenants, newcomers, veterans, servers)
+	r.demandAll(tenants, newcomers, oldClients, servers)
 	r.endSuspensions(servers)
 }
 
@@ -65,32 +67,35 @@ func (r *run) newClients(tenants int) (clients []*Machine) {
 	return clients
 }
 
-// demandAll demands all that is owed within 10 s from now.
-func (r *run) demandAll(tenants []ids.TenantID, newcomers, veterans, servers []*Machine) {
-	began, endVigil := r.now, func() {}
+// demandAll checks that every tenant is served within 10 s from now, and that the store then commits an operation.
+func (r *run) demandAll(tenants []ids.TenantID, newcomers, oldClients, servers []*Machine) {
+	began, stopMonitor := r.now, func() {}
 	if r.flaky {
-		endVigil = r.vigil(tenants[:min(len(tenants), tenantsPerClient)], servers)
+		stopMonitor = r.monitorOutages(tenants[:min(len(tenants), tenantsPerClient)], servers)
 	}
 	// The second round shows that the first was not served from a lease that was about to end.
 	for round, from := range []time.Duration{0, 2 * lease.Outlast(r.setup.Lease)} {
 		r.Run(max(began+from-r.now, 0))
 		clients := newcomers[round*len(newcomers)/2:][:len(newcomers)/2]
 		if r.flapping {
-			began = r.now // Such a server may have failed afresh just now, and its lease must run out again. The vigil times that.
+			// A flapping server may have failed again just now, and its lease must run out once more. monitorOutages times
+			// that outage.
+			began = r.now
 		}
-		r.demand(began+recoveryLimit-r.now, tenants, clients, veterans, servers)
+		r.demand(began+recoveryLimit-r.now, tenants, clients, oldClients, servers)
 	}
-	endVigil()
+	stopMonitor()
 	op := catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{r.newTenant()}}
 	if r.judge.excused && r.Catalog().Initial.Groups == 0 {
-		op = r.initOperation() // A restart from old disks has lost it, and there is no group to create a tenant in.
+		op = r.initOperation() // A restart from old disks has lost the Init, so there is no group to create a tenant in.
 	}
 	if _, ok := r.Do(recoveryLimit, op); !ok {
 		r.failf("no store: it accepted no operation within %v", recoveryLimit)
 	}
 }
 
-// chooseMembers returns as few members as service can be demanded of, or nil if even all are not enough.
+// chooseMembers returns the fewest store members with which service is owed, or nil if even all are not enough.
+// The package comment lists the conditions.
 func (r *run) chooseMembers() []*Machine {
 	committed := r.judge.seen.applied
 	if r.Catalog().Cluster == 0 {
@@ -121,7 +126,7 @@ func (r *run) chooseServers() (servers []*Machine) {
 	return servers
 }
 
-// heal makes machines run well. One that was on its way out is started again when it has gone.
+// heal ends the process and disk faults of machines. A process that was shutting down is killed and started again.
 func (r *run) heal(machines []*Machine) {
 	for _, m := range machines {
 		m.Resume()
@@ -129,20 +134,21 @@ func (r *run) heal(machines []*Machine) {
 			m.Kill()
 		}
 		if m.drive != nil {
-			m.MendDisk()
+			m.RepairDisk()
 		}
 		m.Start()
 	}
 }
 
-// abandon leaves a machine that the promise does not need in some state that is no help. Undo ends what heal does not.
-func (r *run) abandon(m *Machine, servers []*Machine) (undo func()) {
+// leaveFaulty puts a machine that the guarantee does not need into a random faulty state. The returned function
+// ends the part of that state that heal does not: network faults and flapping.
+func (r *run) leaveFaulty(m *Machine, servers []*Machine) (undo func()) {
 	self := []*Machine{m}
-	const lossy, flapping, fates = 11, 12, 14
-	fate := r.rand.IntN(fates)
-	r.flaky = r.flaky || m.drive == nil && (fate == lossy || fate == flapping)
-	r.flapping = r.flapping || m.drive == nil && fate == flapping
-	switch fate {
+	const lossy, flapping, states = 11, 12, 14
+	state := r.rand.IntN(states)
+	r.flaky = r.flaky || m.drive == nil && (state == lossy || state == flapping)
+	r.flapping = r.flapping || m.drive == nil && state == flapping
+	switch state {
 	case 0:
 		m.Kill()
 	case 1:
@@ -197,8 +203,9 @@ func (r *run) flap(m *Machine, f fault, period time.Duration) (stop func()) {
 	return func() { stopped = true; flip() }
 }
 
-// demand has each tenant asked for by a new client, and as many as they can by the old ones.
-func (r *run) demand(limit time.Duration, tenants []ids.TenantID, newcomers, veterans, servers []*Machine) {
+// demand asks for every tenant from a new client, and for as many tenants as they can take from the old clients.
+// The run fails if a call that is owed an answer gets none within limit.
+func (r *run) demand(limit time.Duration, tenants []ids.TenantID, newcomers, oldClients, servers []*Machine) {
 	var calls []*Call
 	waiting := 0
 	ask := func(m *Machine, tenant ids.TenantID) {
@@ -211,14 +218,21 @@ func (r *run) demand(limit time.Duration, tenants []ids.TenantID, newcomers, vet
 	}
 	for i, tenant := range tenants {
 		ask(newcomers[i%len(newcomers)], tenant)
-		if i < len(veterans)*tenantsPerClient {
-			ask(veterans[i%len(veterans)], tenant)
+		if i < len(oldClients)*tenantsPerClient {
+			ask(oldClients[i%len(oldClients)], tenant)
 		}
 	}
 	unserved := func(call *Call) bool { return call.Outcome == history.GaveUp }
 	group := func(call *Call) *catalog.Group { return r.Catalog().GroupOf(ids.TenantID(call.Tenant)) }
-	for end := r.now + limit; !r.Await(min(end-r.now, time.Second/4), func() bool { return waiting == 0 }) && r.failure == nil; {
-		if calls = where(calls, func(call *Call) bool { return unserved(call) && r.owes(ids.TenantID(call.Tenant), servers) }); r.now >= end || len(calls) == 0 {
+	stillOwed := func(call *Call) bool { return unserved(call) && r.owes(ids.TenantID(call.Tenant), servers) }
+	end := r.now + limit
+	for {
+		allEnded := r.Await(min(end-r.now, time.Second/4), func() bool { return waiting == 0 })
+		if allEnded || r.failure != nil {
+			break
+		}
+		calls = where(calls, stillOwed)
+		if r.now >= end || len(calls) == 0 {
 			break
 		}
 	}
@@ -230,9 +244,9 @@ func (r *run) demand(limit time.Duration, tenants []ids.TenantID, newcomers, vet
 	}
 }
 
-// vigil asks for tenants again and again, until end is called. An outage that begins
-// between two rounds of demands is then timed from its start, not from the second round.
-func (r *run) vigil(tenants []ids.TenantID, servers []*Machine) (end func()) {
+// monitorOutages asks for tenants again and again, until end is called. An outage that begins between two rounds
+// of demands is then timed from its start, not from the second round.
+func (r *run) monitorOutages(tenants []ids.TenantID, servers []*Machine) (end func()) {
 	watcher, ended := r.NewClient(), false
 	var ask func(tenant ids.TenantID)
 	ask = func(tenant ids.TenantID) {
@@ -242,7 +256,7 @@ func (r *run) vigil(tenants []ids.TenantID, servers []*Machine) (end func()) {
 			case call.Outcome == history.GaveUp:
 				r.failf("no service: tenant %d got no answer for %v on end; its group is %+v", tenant, recoveryLimit, g)
 			default:
-				r.After(vigilPause, func() { ask(tenant) })
+				r.After(monitorPause, func() { ask(tenant) })
 			}
 		}
 	}

@@ -11,10 +11,10 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// These stories try for an outage.
+// These scenarios try for an outage.
 
 func TestLeadersDiskHangsWhileItsNetworkWorks(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	s.Leader().HangDisk()
 	s.undisturbed(5*time.Second, 100*ms)
 	s.Primary(1).PowerOff()
@@ -22,7 +22,7 @@ func TestLeadersDiskHangsWhileItsNetworkWorks(t *testing.T) {
 }
 
 func TestPrimaryThatRenewsButCannotSaveLosesItsGroups(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	primary := s.Primary(1)
 	s.disturb(primary, Noise{Loss: 1, Only: proposals})
 	s.disturbBoth([]*Machine{s.follower()}, s.Members, Noise{Loss: 0.8}) // One member with no leader is no excuse.
@@ -31,7 +31,7 @@ func TestPrimaryThatRenewsButCannotSaveLosesItsGroups(t *testing.T) {
 }
 
 func TestEveryMemberIsReplacedWithoutAWord(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	for _, m := range s.Members {
 		m.PowerOff()
 		m.SwapDisk(nil)
@@ -48,7 +48,7 @@ func TestSlowAndSilentFailuresEndWithinThePromise(t *testing.T) {
 		"lost": {Loss: 1}, "mostly lost": {Loss: 0.8}, "stalled": {Stall: true}, "slow": {Late: 1, Delay: 15 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := tell(t)
+			s := newScenario(t)
 			s.NewClient()
 			s.disturb(s.Leader(), noise)
 			s.disturb(s.Primary(1), noise)
@@ -58,7 +58,7 @@ func TestSlowAndSilentFailuresEndWithinThePromise(t *testing.T) {
 }
 
 func TestRecoveryIsNoSlowerAfterALongOutage(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	each(s.Members, (*Machine).PowerOff)
 	each(s.Clients, (*Machine).Pause)
 	s.Run(10 * time.Minute)
@@ -68,7 +68,7 @@ func TestRecoveryIsNoSlowerAfterALongOutage(t *testing.T) {
 }
 
 func TestClientsFindServersThatWereAllReplacedAtTheirAddresses(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	before := s.Catalog().Applied.Revision
 	each(s.Servers, (*Machine).PowerOff)
 	each(s.Servers, (*Machine).Start)
@@ -78,17 +78,17 @@ func TestClientsFindServersThatWereAllReplacedAtTheirAddresses(t *testing.T) {
 }
 
 func TestEveryDiskStallsAndThenTheStoreGoesOn(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	each(s.Members, (*Machine).HangDisk)
 	s.undisturbed(time.Second, 100*ms)
 	s.Run(4 * time.Second)
-	each(s.Members, (*Machine).MendDisk)
+	each(s.Members, (*Machine).RepairDisk)
 	s.do(move(2, 1))
 	s.served()
 }
 
 func TestConstantTransfersWearNothingOut(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	for i := range 300 {
 		s.do(handover(s.group(1).ID, s.Servers[i%4]))
 		s.do(move(ids.GroupID(1+i%3), 1))
@@ -97,14 +97,14 @@ func TestConstantTransfersWearNothingOut(t *testing.T) {
 }
 
 func TestRenewalThatIsSlowButInTimeCounts(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
-	promises := func(m *msg.Message) bool { return m != nil && m.Grant != nil }
-	s.Disturb(s.Members, s.Servers, Noise{Late: 1, Delay: 2500 * ms, Only: promises})
+	s := newScenario(t, withLease(3*time.Second))
+	grants := func(m *msg.Message) bool { return m != nil && m.Grant != nil }
+	s.Disturb(s.Members, s.Servers, Noise{Late: 1, Delay: 2500 * ms, Only: grants})
 	s.undisturbed(20*time.Second, time.Second)
 }
 
 func TestFlappingServerLosesItsTurn(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	s.do(catalog.Operation{Kind: catalog.Resume})
 	flapper := s.Primary(1)
 	for range 10 {
@@ -117,7 +117,7 @@ func TestFlappingServerLosesItsTurn(t *testing.T) {
 }
 
 func TestShortStallsAndSlowDisksCauseNoFailover(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	each(s.Members, func(m *Machine) { m.SlowDisk(200 * ms) })
 	for i := range 100 {
 		m := pick(s.rand, slices.Concat(s.Members, s.Servers)...)
@@ -128,7 +128,7 @@ func TestShortStallsAndSlowDisksCauseNoFailover(t *testing.T) {
 }
 
 func TestIdleStoreWritesByServersNotByGroups(t *testing.T) {
-	s := tell(t, func(s *Setup) { s.Groups = 500 })
+	s := newScenario(t, func(s *Setup) { s.Groups = 500 })
 	before := s.Catalog().Applied.Revision
 	s.undisturbed(10*time.Second, 100*ms)
 	entries := int(s.Catalog().Applied.Revision - before)
@@ -136,7 +136,7 @@ func TestIdleStoreWritesByServersNotByGroups(t *testing.T) {
 }
 
 func TestSplitAndMergeWithTheFirstMemberDown(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	s.Members[0].PowerOff()
 	split := s.do(catalog.Operation{Kind: catalog.Split, Groups: []ids.GroupID{1}, Tenants: []ids.TenantID{1}})
 	s.do(catalog.Operation{Kind: catalog.Merge, Groups: []ids.GroupID{split.Group}, Target: 2})
@@ -145,7 +145,7 @@ func TestSplitAndMergeWithTheFirstMemberDown(t *testing.T) {
 }
 
 func TestHandoverToItselfToTheDeadAndDuringAFailover(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	s.begin(handover(1, s.Primary(1)))
 	s.undisturbed(time.Second, 100*ms)
 	for _, dies := range []func(ids.TenantID) *Machine{s.standby, s.Primary} {
@@ -160,21 +160,21 @@ func TestHandoverToItselfToTheDeadAndDuringAFailover(t *testing.T) {
 }
 
 func TestCallEndsAtItsDeadlineWhateverIsDown(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	s.Disturb(s.Clients, s.machines, Noise{Stall: true})
 	call := s.Clients[0].Call(1, 1, time.Second)
 	s.Run(time.Second + ms)
 	s.expect(call.Ended && call.Outcome == history.GaveUp, "the call goes on")
-	s.Mend()
+	s.HealNetwork()
 	s.served()
 }
 
 func TestCrowdOfServersThatLoseTheirLeasesIsNotDeposedOneAfterAnother(t *testing.T) {
-	s := tell(t, func(setup *Setup) { setup.Servers, setup.Lease = 8, 250*ms })
+	s := newScenario(t, func(setup *Setup) { setup.Servers, setup.Lease = 8, 250*ms })
 	before := s.Catalog().Changed
-	mend := s.Disturb(s.Members, s.Servers[:4], Noise{Loss: 1})
+	heal := s.Disturb(s.Members, s.Servers[:4], Noise{Loss: 1})
 	s.Run(1500 * ms)
-	mend()
+	heal()
 	s.served()
 	s.expect(s.Catalog().Changed == before, "servers were deposed for a trouble that they shared, and that passed")
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/store"
 )
 
-// These are as in package node.
+// The timeouts of an orderly exit, copied from package node.
 const (
 	resignTimeout = time.Second
 	leaveTimeout  = 3 * time.Second
@@ -27,7 +27,7 @@ type member struct {
 	machine   *Machine
 	submitted map[catalog.RequestID]func(catalog.Outcome)
 
-	// As last seen.
+	// The core's state at the end of the previous event.
 	applied ids.Position
 	leading bool
 }
@@ -51,9 +51,9 @@ func (p *member) tick(now clock.Instant) { p.Tick(now, p.machine.wall()) }
 
 func (p *member) flush(clock.Instant) {
 	m, w := p.machine, p.machine.world
-	w.working(m, true)
-	writes := p.Writes() // It may take a snapshot.
-	w.working(m, false)
+	w.onWork(m, true)
+	writes := p.Writes() // Writes may take a snapshot, so it counts as the core's work.
+	w.onWork(m, false)
 	if writes != nil {
 		formed := p.Catalog().Cluster != 0
 		m.drive.save(writes, func(now clock.Instant) {
@@ -77,8 +77,9 @@ func (p *member) flush(clock.Instant) {
 	}
 	p.Outcomes = nil
 	if p.Leading() != p.leading {
-		if p.leading = !p.leading; p.leading {
-			w.notice(elected, m)
+		p.leading = !p.leading
+		if p.leading {
+			w.onMoment(elected, m)
 		}
 		clear(p.submitted)
 	}
@@ -109,12 +110,12 @@ func startServer(m *Machine) process {
 	}))}
 }
 
-// Step gives the server the store's time as its machine is set to mishear it.
+// Step delivers a message to the server, after adding the machine's time bias to the store's time in a grant.
 func (p *timestampServer) Step(now clock.Instant, from ids.Address, message *msg.Message) {
 	if bias := p.machine.timeBias; bias != 0 && message.Grant != nil && message.Grant.Time != 0 {
-		promise := *message.Grant
-		promise.Time = stamp.At(promise.Time.Time().Add(bias))
-		message = &msg.Message{Cluster: message.Cluster, Grant: &promise}
+		grant := *message.Grant
+		grant.Time = stamp.At(grant.Time.Time().Add(bias))
+		message = &msg.Message{Cluster: message.Cluster, Grant: &grant}
 	}
 	p.Server.Step(now, from, message)
 }

@@ -14,7 +14,7 @@ import (
 // Result is how one run went.
 type Result struct {
 	Seed uint64
-	Size Size  // As it was asked for.
+	Size Size  // The size that was passed to Run.
 	Err  error // The first promise that was broken.
 
 	Digest    uint64 // Equal for runs that went exactly alike.
@@ -36,33 +36,33 @@ func (r Result) Replay() string {
 	return command
 }
 
-// run is a world in the hands of a seed.
+// run is a World whose workload and faults are drawn from a seed.
 type run struct {
 	*World
-	mix      mix
-	calm     bool // The faults have ended.
-	owed     bool
-	flaky    bool // A server has been left lossy or flapping.
-	flapping bool // One has been left flapping.
+	mix         mix
+	faultsEnded bool // The faults have ended.
+	owed        bool
+	flaky       bool // A server has been left lossy or flapping.
+	flapping    bool // A server has been left flapping.
 
 	suspensions suspensions
 	suspended   bool
 
-	commonWallError time.Duration // By which every machine's wall clock has been stepped for good.
+	commonWallError time.Duration // How far every machine's wall clock has been stepped permanently.
 
 	hot                 []ids.TenantID
-	lastTenant, created ids.TenantID // Tenants beyond the last are created once, and never deleted.
+	lastTenant, created ids.TenantID // Tenants above lastTenant are created once and never deleted. created counts them.
 
-	backups  map[*Machine][]diskCopy
-	end      time.Duration // Of the faults.
-	hush     time.Duration // No fault begins before it.
-	aimed    time.Duration // When a fault was last aimed.
-	lingered bool
-	faults   int
+	backups    map[*Machine][]diskCopy
+	end        time.Duration // When the fault phase ends.
+	quietUntil time.Duration // No fault begins before this time.
+	lastAimed  time.Duration // When a fault was last aimed.
+	extended   bool
+	faults     int
 }
 
-// Run draws a cluster, a workload and faults from a seed, and judges what comes of
-// them. The seed also draws each part of size that is zero. Trace may be nil.
+// Run draws a cluster, a workload and faults from a seed, runs them, and judges the result. The seed also draws
+// each field of size that is zero. The trace may be nil.
 func Run(seed uint64, size Size, trace io.Writer) Result {
 	setup := drawSetup(seed, size)
 	if trace != nil {
@@ -99,7 +99,7 @@ func (r *run) play() {
 		}
 		r.backUp()
 		if r.mix.headStart {
-			r.Do(time.Second, r.advance(r.tenant()))
+			r.Do(time.Second, r.advance(r.drawTenant()))
 		}
 	}
 	r.startFaults()
@@ -111,8 +111,8 @@ func (r *run) play() {
 	}
 }
 
-// Search runs count seeds from the first on, several at once. It gives each result
-// to report, one at a time, and ends early if that returns false.
+// Search runs count consecutive seeds on several goroutines. It passes each result to report, one at a time, and
+// ends early if report returns false.
 func Search(first uint64, count, workers int, size Size, report func(Result) bool) {
 	var (
 		taken   atomic.Int64
@@ -129,7 +129,9 @@ func Search(first uint64, count, workers int, size Size, report func(Result) boo
 				}
 				result := Run(first+uint64(i), size, nil)
 				mu.Lock()
-				stopped = stopped || !report(result)
+				if !stopped {
+					stopped = !report(result)
+				}
 				going = !stopped
 				mu.Unlock()
 			}

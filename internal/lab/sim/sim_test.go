@@ -17,7 +17,7 @@ func mustPass(t *testing.T, r Result) bool {
 
 // A slice that is quick under the race detector. CI runs thousands more with `tso-lab sim`.
 func TestPromisesHoldUnderSeededFaults(t *testing.T) {
-	var tally Tally
+	var tally Totals
 	Search(1, 60, runtime.GOMAXPROCS(0), Size{}, func(r Result) bool {
 		tally.Add(r)
 		return mustPass(t, r)

@@ -9,9 +9,9 @@ import (
 )
 
 // beforeInit returns a cluster whose first view will be about 2 MB.
-func beforeInit(t *testing.T) story {
+func beforeInit(t *testing.T) scenario {
 	t.Parallel()
-	s := story{NewWorld(Setup{Size: Size{Servers: 4, Groups: 10_000, Tenants: 200_000}, Seed: 1, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
+	s := scenario{NewWorld(Setup{Size: Size{Servers: 4, Groups: 10_000, Tenants: 200_000}, Seed: 1, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
 	s.until("every server has registered", func() bool { return len(s.Catalog().Servers) == len(s.Servers) })
 	s.Run(500 * ms)
 	return s
@@ -40,7 +40,7 @@ func TestAServerThatIsSlowToTakeUpTheFirstGroupsKeepsThem(t *testing.T) {
 	s.until("it is revoked after all", func() bool { return s.Catalog().Servers[slow.Address].State == catalog.Revoked })
 }
 
-func TestAServerKeepsToASourceWhosePromisesWaitBehindALargeDelta(t *testing.T) {
+func TestAServerKeepsToAnUpstreamWhoseGrantsWaitBehindALargeDelta(t *testing.T) {
 	s, copies := beforeInit(t), 0
 	for _, member := range s.Members {
 		clogged := false
@@ -57,7 +57,7 @@ func TestAServerKeepsToASourceWhosePromisesWaitBehindALargeDelta(t *testing.T) {
 }
 
 func TestAFleetDoesNotAllFollowTheMemberThatAnsweredFirst(t *testing.T) {
-	s := tell(t, func(setup *Setup) { setup.Servers, setup.Members, setup.Lease = 30, 3, 250*ms })
+	s := newScenario(t, func(setup *Setup) { setup.Servers, setup.Members, setup.Lease = 30, 3, 250*ms })
 	for _, m := range s.Servers {
 		m.Kill()
 	}

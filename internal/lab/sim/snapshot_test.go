@@ -64,12 +64,12 @@ func (p *restorable) restore(clockToo bool) {
 	m.arm(m.clock())
 }
 
-// No server is well enough to take another's place, so the store revokes none, and would renew their old leases.
+// No server is ready to take another's place, so the store revokes none, and would renew their old leases.
 func TestFleetRestoredFromSnapshotsRepeatsNothingThatItIssuedSince(t *testing.T) {
 	for _, age := range []time.Duration{300 * ms, 2 * time.Second, time.Minute} {
 		for _, clockToo := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%v old, clock too: %t", age, clockToo), func(t *testing.T) {
-				s := tell(t)
+				s := newScenario(t)
 				before := s.Catalog().Applied.Revision
 				for _, m := range s.Servers {
 					m.Kill()

@@ -8,29 +8,31 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
-// A restart that finds an advance announced and not in use suspends its tenant until every store member
-// has saved the announcement. That is the one case in which the judge lets a tenant wait for over 10 s.
+// An advance is first announced in the log and then put to use. A restart of the store that finds an advance
+// between the two steps suspends the tenant until every store member has saved the announcement. That is the one
+// case in which the judge lets a tenant wait for over 10 s.
 
 const suspensionPoll = 100 * ms
 
-// suspensions is what the judge has seen of that state since the healing.
+// suspensions tracks the tenants that have been suspended since the healing.
 type suspensions struct {
 	tenants map[ids.TenantID]bool
 	missing []*Machine // The store members that were not healed.
-	undo    []func()   // Of what was done to them.
+	undo    []func()   // The functions that end the missing members' faults.
 }
 
 // watchSuspensions notes the tenants that are suspended while an unhealed member may be unable to save the log.
 func (r *run) watchSuspensions() {
 	c, s := r.Catalog(), &r.suspensions
 	lagging := func(m *Machine) bool {
-		return !m.running() || r.troubled(m, r.Members) || m.drive.last().Before(c.Applied)
+		return !m.running() || r.hasLinkFault(m, r.Members) || m.drive.last().Before(c.Applied)
 	}
 	for _, record := range c.Announcements() {
 		if !record.Suspended || !slices.ContainsFunc(s.missing, lagging) {
 			continue
 		}
-		// The catalog's word is not enough. An operator must have begun an advance that may not have finished.
+		// The judge does not trust the catalog here: an operator must really have begun an advance that may not have
+		// finished.
 		if !r.judge.advances[record.Tenant].unconfirmed() && !r.judge.excused {
 			r.failf("needless suspension: every advance of tenant %d was confirmed", record.Tenant)
 		}
@@ -58,7 +60,7 @@ func (r *run) endSuspensions(servers []*Machine) {
 
 // advances is what operators have asked for one tenant, by `advance` or by `create --above`.
 type advances struct {
-	ahead     time.Duration // The furthest beyond the store's time.
+	ahead     time.Duration // The furthest that any advance reached beyond the store's time.
 	begun     int
 	confirmed []confirmedAdvance
 }

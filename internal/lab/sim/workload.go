@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// hotTenants get most calls and most operations, so that the two meet even in a large cluster.
+	// hotTenants is how many tenants get most calls and most operations, so that calls and operations collide even in
+	// a large cluster.
 	hotTenants = 12
 	// spareTenants are created and deleted over and over.
 	spareTenants = 2
@@ -38,14 +39,14 @@ func (r *run) startWorkload() {
 	}
 	for _, m := range r.Clients {
 		// A client that seldom asks is the one with a stale route.
-		r.every(r.between(15*time.Millisecond, 1500*time.Millisecond), func() { r.call(m, r.tenant()) })
+		r.every(r.between(15*time.Millisecond, 1500*time.Millisecond), func() { r.call(m, r.drawTenant()) })
 	}
 	if r.mix.operationGap != 0 {
 		r.every(r.mix.operationGap, r.operate)
 	}
 }
 
-// every repeats something at random, so far apart on average, until the faults end.
+// every calls do at random intervals whose mean is gap, until the faults end.
 func (r *run) every(gap time.Duration, do func()) {
 	r.later(time.Duration(r.rand.ExpFloat64()*float64(gap)), func() {
 		do()
@@ -53,15 +54,16 @@ func (r *run) every(gap time.Duration, do func()) {
 	})
 }
 
+// later calls do after d, unless the faults have ended by then.
 func (r *run) later(d time.Duration, do func()) {
 	r.After(d, func() {
-		if !r.calm {
+		if !r.faultsEnded {
 			do()
 		}
 	})
 }
 
-func (r *run) tenant() ids.TenantID {
+func (r *run) drawTenant() ids.TenantID {
 	if r.chance(0.1) {
 		return ids.TenantID(1 + r.rand.IntN(int(r.lastTenant)))
 	}
@@ -104,7 +106,7 @@ func (r *run) operate() {
 		request := r.requests
 		m.do(func(now clock.Instant) { _, _ = m.member().Rebalance(now, request, placement.Thorough) })
 	}
-	op := r.operation(pick(r.rand, r.mix.kinds...))
+	op := r.drawOperation(pick(r.rand, r.mix.kinds...))
 	if op.Kind == catalog.Create && r.chance(0.3) {
 		op.Tenants = []ids.TenantID{r.newTenant()}
 	}
@@ -115,9 +117,10 @@ func (r *run) operate() {
 	})
 }
 
-// moveAhead moves a tenant to the group that is furthest ahead: the entry whose loss would show most.
+// moveAhead moves a tenant to the group that is furthest ahead. If the store lost this move, the tenant's
+// timestamps would go back the most.
 func (r *run) moveAhead() {
-	groups, tenant := r.Catalog().GroupsWhere(nil), r.tenant()
+	groups, tenant := r.Catalog().GroupsWhere(nil), r.drawTenant()
 	if len(groups) == 0 {
 		return
 	}
@@ -132,9 +135,10 @@ func (r *run) newTenant() ids.TenantID {
 	return r.lastTenant + r.created
 }
 
-// operation draws one that is likely to be accepted, though others may overtake it.
-func (r *run) operation(kind catalog.Kind) catalog.Operation {
-	c, tenant := r.Catalog(), r.tenant()
+// drawOperation draws an operation of a kind. The store is likely to accept it, unless another operation gets
+// there first.
+func (r *run) drawOperation(kind catalog.Kind) catalog.Operation {
+	c, tenant := r.Catalog(), r.drawTenant()
 	group := func(t ids.TenantID) ids.GroupID {
 		if c.Owners[t] == 0 || r.chance(0.2) {
 			return ids.GroupID(1 + r.rand.IntN(int(c.LastGroup)))
@@ -144,13 +148,13 @@ func (r *run) operation(kind catalog.Kind) catalog.Operation {
 	op := catalog.Operation{Kind: kind}
 	tenants, groups, server := []ids.TenantID{tenant}, []ids.GroupID{group(tenant)}, pick(r.rand, r.Servers...).Address
 	if r.chance(0.3) && kind != catalog.Advance && kind != catalog.Split && kind != catalog.Assign {
-		tenants, groups = append(tenants, r.tenant()), append(groups, group(r.tenant()))
+		tenants, groups = append(tenants, r.drawTenant()), append(groups, group(r.drawTenant()))
 	}
 	switch kind {
 	case catalog.Init:
 		return r.initOperation()
 	case catalog.Create:
-		op.Tenants, op.Target = tenants, pick(r.rand, 0, group(r.tenant()))
+		op.Tenants, op.Target = tenants, pick(r.rand, 0, group(r.drawTenant()))
 		if r.mix.advances && r.chance(0.3) {
 			above := r.advance(tenant)
 			op.To, op.Force = above.To, above.Force
@@ -158,11 +162,11 @@ func (r *run) operation(kind catalog.Kind) catalog.Operation {
 	case catalog.Delete:
 		op.Tenants = tenants
 	case catalog.Move:
-		op.Tenants, op.Target = tenants, group(r.tenant())
+		op.Tenants, op.Target = tenants, group(r.drawTenant())
 	case catalog.Split:
 		op.Tenants, op.Groups = tenants, groups
 	case catalog.Merge:
-		op.Groups, op.Target = groups, group(r.tenant())
+		op.Groups, op.Target = groups, group(r.drawTenant())
 	case catalog.Pin, catalog.Unpin:
 		op.Groups = groups
 	case catalog.Handover:

@@ -30,13 +30,13 @@ type Setup struct {
 	Lease        time.Duration
 	CompactBytes int
 	Placement    placement.Config
-	Zones        int // That servers are dealt to. Zero gives them none.
-	// Restored forms the cluster from a backup whose horizon is so far ahead of true time, unless it is zero.
+	Zones        int // How many zones the servers are spread over. With zero, servers have no zone.
+	// Restored, unless zero, makes the cluster form from a backup whose horizon is this far ahead of true time.
 	Restored  time.Duration
 	Confirmed bool // Every client asks for confirmed replies.
 
-	Latency time.Duration // One way, when the network is well.
-	Sync    time.Duration // Of a disk that is well.
+	Latency time.Duration // The one-way delay of a healthy network.
+	Sync    time.Duration // How long a healthy disk takes to sync.
 	Skew    float64       // How far the rate of each clock may be from true.
 	Encode  bool          // Messages pass through their encoding, which is slow.
 
@@ -58,25 +58,25 @@ type World struct {
 	network  network
 	judge    judge
 	requests catalog.RequestID
-	// notice is told of each moment at which a fault would be well aimed.
-	notice func(moment, *Machine)
-	// working is told when a core begins to work, and when it stops. Only benchmarks listen.
-	working func(_ *Machine, begins bool)
+	// onMoment is called at each moment at which a fault could be aimed.
+	onMoment func(moment, *Machine)
+	// onWork is called when a core begins to handle an event, and when it finishes. Only benchmarks set it.
+	onWork func(_ *Machine, begins bool)
 
 	events  int
-	digest  uint64 // Of when every event happened, and of every value issued.
+	digest  uint64 // A hash of the time of every event, and of every value issued.
 	failure error
 }
 
 // NewWorld returns a world whose machines have all just started.
 func NewWorld(setup Setup) *World {
 	w := &World{
-		setup:   setup,
-		rand:    rand.New(rand.NewPCG(setup.Seed, 1)),
-		at:      map[ids.Address]*Machine{},
-		judge:   newJudge(),
-		notice:  func(moment, *Machine) {},
-		working: func(*Machine, bool) {},
+		setup:    setup,
+		rand:     rand.New(rand.NewPCG(setup.Seed, 1)),
+		at:       map[ids.Address]*Machine{},
+		judge:    newJudge(),
+		onMoment: func(moment, *Machine) {},
+		onWork:   func(*Machine, bool) {},
 	}
 	for i := range setup.Members {
 		m := w.addMachine(fmt.Sprintf("store%d", i+1), startMember)
@@ -126,7 +126,7 @@ func (w *World) Await(limit time.Duration, done func() bool) bool {
 		e := w.queue.pop()
 		w.now = max(w.now+1, e.at) // No two events tie, so the history orders them all.
 		w.events++
-		w.absorb(uint64(w.now))
+		w.addToDigest(uint64(w.now))
 		e.do()
 	}
 	return w.failure == nil
@@ -142,9 +142,9 @@ func (w *World) guard(play func()) {
 	play()
 }
 
-func (w *World) absorb(x uint64) { w.digest = (w.digest ^ x) * 0x100000001b3 }
+func (w *World) addToDigest(x uint64) { w.digest = (w.digest ^ x) * 0x100000001b3 }
 
-// failf records the first broken promise. Its text begins with the kind of failure and a colon.
+// failf records the first broken promise. The text must begin with the kind of failure and a colon.
 func (w *World) failf(format string, args ...any) {
 	if w.failure == nil {
 		w.failure = fmt.Errorf(format, args...)
@@ -184,7 +184,7 @@ func (w *World) newRand() *rand.Rand { return rand.New(rand.NewPCG(w.rand.Uint64
 
 func (w *World) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
 
-// between draws a duration whose every order of magnitude is as likely as the next.
+// between draws a duration from a log-uniform distribution: every order of magnitude is equally likely.
 func (w *World) between(least, most time.Duration) time.Duration {
 	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), w.rand.Float64()))
 }
@@ -202,7 +202,7 @@ func shuffled[T any](r *rand.Rand, all []T) []T {
 	return all
 }
 
-// some draws at least one of all, which must not be empty.
+// some draws a non-empty random subset of all, which must not be empty.
 func some[T any](r *rand.Rand, all []T) []T { return shuffled(r, all)[:1+r.IntN(len(all))] }
 
 func where[T any](all []T, match func(T) bool) []T {

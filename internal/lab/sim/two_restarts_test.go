@@ -11,10 +11,10 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// In these stories the store restarts twice, and the second restart knows nothing of the first; see journal/horizon.md.
+// In these scenarios the store restarts twice, and the second restart knows nothing of the first; see journal/horizon.md.
 
-// restartWith cuts the power to the store and the servers, so that no witness is left, and starts some members again.
-func (s story) restartWith(members ...*Machine) {
+// restartWith cuts the power to the store and the servers, so that no process remembers the log, and starts some members again.
+func (s scenario) restartWith(members ...*Machine) {
 	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
 	s.Run(10 * ms) // Not even a message in flight.
 	each(slices.Concat(members, s.Servers), (*Machine).Start)
@@ -22,17 +22,17 @@ func (s story) restartWith(members ...*Machine) {
 }
 
 // loseBetweenSteps advances tenant 2 by a day. One member saves the announcement, and hears nothing after it.
-func (s story) loseBetweenSteps(lost *Machine) (mend func()) {
+func (s scenario) loseBetweenSteps(lost *Machine) (heal func()) {
 	s.begin(s.advance(2, day))
 	s.until("it has saved the announcement", func() bool { return lost.drive.catalog().HasAnnouncements() })
-	mend = s.Disturb(s.Others(lost), []*Machine{lost}, Noise{Loss: 1})
+	heal = s.Disturb(s.Others(lost), []*Machine{lost}, Noise{Loss: 1})
 	s.Run(30 * ms)
 	lost.PowerOff()
-	return mend
+	return heal
 }
 
 // servedBut demands service within 10 s for every tenant but one, and that this one gets none.
-func (s story) servedBut(suspended ids.TenantID) {
+func (s scenario) servedBut(suspended ids.TenantID) {
 	s.t.Helper()
 	call, began := s.Clients[0].Call(suspended, 1, time.Second), s.now
 	for tenant := range ids.TenantID(s.setup.Tenants) {
@@ -46,7 +46,7 @@ func (s story) servedBut(suspended ids.TenantID) {
 }
 
 func TestAdvanceThatOneRestartFoundDoesNotSendTimestampsBackInTheNext(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	leader, followers := s.Leader(), s.followers()
 	swapped := followers[0]
 	backup := swapped.Backup()
@@ -64,7 +64,7 @@ func TestAdvanceThatOneRestartFoundDoesNotSendTimestampsBackInTheNext(t *testing
 func TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack(t *testing.T) {
 	for _, members := range []int{3, 5} {
 		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
-			s := tellOfOrder(t, func(s *Setup) { s.Members = members })
+			s := newOrderScenario(t, func(s *Setup) { s.Members = members })
 			leader, followers := s.Leader(), s.followers()
 			lost, swapped := followers[0], followers[1:s.majority()]
 			var backups [][]byte
@@ -85,7 +85,7 @@ func TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack(t *testing.T)
 }
 
 // interruptAdvance restarts the store without a member that has missed the announcement of tenant 2's advance.
-func (s story) interruptAdvance() (missing *Machine) {
+func (s scenario) interruptAdvance() (missing *Machine) {
 	leader, followers := s.Leader(), s.followers()
 	followers[0].PowerOff() // The leader takes half a second to notice.
 	s.begin(s.advance(2, day))
@@ -100,7 +100,7 @@ func TestRestartDuringAnAdvanceSuspendsThatTenantAloneUntilTheMemberIsBack(t *te
 		"with an empty disk": func(m *Machine) { m.SwapDisk(nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := tellOfOrder(t, withLease(3*time.Second))
+			s := newOrderScenario(t, withLease(3*time.Second))
 			missing := s.interruptAdvance()
 			s.servedBut(2)
 			s.do(move(3, 2))
@@ -116,7 +116,7 @@ func TestRestartDuringAnAdvanceSuspendsThatTenantAloneUntilTheMemberIsBack(t *te
 }
 
 func TestForcedAdvanceEndsASuspension(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	s.interruptAdvance()
 	op := s.advance(2, 0)
 	op.Force = true
@@ -125,7 +125,7 @@ func TestForcedAdvanceEndsASuspension(t *testing.T) {
 }
 
 func TestAdvanceThatEveryMemberSavedDoesNotHoldUpALaterRestart(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	leader, followers := s.Leader(), s.followers()
 	s.loseBetweenSteps(followers[0])()
 	s.Run(time.Second)
@@ -135,7 +135,7 @@ func TestAdvanceThatEveryMemberSavedDoesNotHoldUpALaterRestart(t *testing.T) {
 
 // A jump of over a day needs --force, which must not cost safety while every member is up.
 func TestForcedAdvanceWaitsForAMemberThatIsUp(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	leader, followers := s.Leader(), s.followers()
 	slow, swapped := followers[0], followers[1]
 	backup := swapped.Backup()
@@ -151,7 +151,7 @@ func TestForcedAdvanceWaitsForAMemberThatIsUp(t *testing.T) {
 }
 
 func TestAdvanceOfATenantThatIsBeingDeletedDoesNotSendTimestampsBack(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	leader, followers := s.Leader(), s.followers()
 	laggard, swapped := followers[0], followers[1]
 	backup := swapped.Backup()
@@ -161,13 +161,13 @@ func TestAdvanceOfATenantThatIsBeingDeletedDoesNotSendTimestampsBack(t *testing.
 	s.Run(100 * ms)
 	laggard.PowerOff()
 	s.until("the tenant is deleted", func() bool { return len(s.Catalog().Transfers) == 0 })
-	s.Mend()
+	s.HealNetwork()
 	s.judge.absences[2] = &absence{} // Its deletion is about to be lost, as it may be.
 	s.restartInTurn(laggard, leader, swapped, backup)
 }
 
 func TestRestartFromAStaleLogDoesNotOvershootOneFromALaterLog(t *testing.T) {
-	s := tellOfOrder(t, func(s *Setup) { s.Restored = time.Hour })
+	s := newOrderScenario(t, func(s *Setup) { s.Restored = time.Hour })
 	leader, followers := s.Leader(), s.followers()
 	laggard, swapped := followers[0], followers[1]
 	backup := swapped.Backup()
@@ -177,7 +177,7 @@ func TestRestartFromAStaleLogDoesNotOvershootOneFromALaterLog(t *testing.T) {
 }
 
 // restartInTurn restarts the store from one member and then from another, each time with the same old disk.
-func (s story) restartInTurn(first, second, swapped *Machine, old []byte) {
+func (s scenario) restartInTurn(first, second, swapped *Machine, old []byte) {
 	for _, m := range []*Machine{first, second} {
 		swapped.SwapDisk(old)
 		s.restartWith(m, swapped)
@@ -188,7 +188,7 @@ func (s story) restartInTurn(first, second, swapped *Machine, old []byte) {
 // A jump of over a day must be forced. Every member is up when this one is given, and it is never confirmed.
 // It is TestAdvanceThatOneRestartFoundDoesNotSendTimestampsBackInTheNext with --force.
 func TestForcedAdvanceWithEveryMemberUpSurvivesTwoRestarts(t *testing.T) {
-	s := tellOfOrder(t)
+	s := newOrderScenario(t)
 	leader, followers := s.Leader(), s.followers()
 	swapped := followers[0]
 	backup := swapped.Backup()
@@ -198,7 +198,7 @@ func TestForcedAdvanceWithEveryMemberUpSurvivesTwoRestarts(t *testing.T) {
 	s.begin(op)
 	s.Run(10 * ms)
 	each(s.Members, (*Machine).Kill)
-	each(followers, (*Machine).MendDisk)
+	each(followers, (*Machine).RepairDisk)
 	s.restartWith(leader, swapped)
 	s.begin(op) // The operator's command repeats itself, now with a member down.
 	s.Run(time.Second)

@@ -5,15 +5,15 @@ import (
 	"time"
 )
 
-// Tally sums up many runs.
-type Tally struct {
+// Totals sums the results of many runs.
+type Totals struct {
 	Runs, Failures, Owed, Excused, Suspended int
 	Events, Faults, Issued                   int
 	Simulated                                time.Duration
 }
 
 // Add counts one run.
-func (t *Tally) Add(r Result) {
+func (t *Totals) Add(r Result) {
 	count := func(n *int, counts bool) {
 		if counts {
 			*n++
@@ -24,11 +24,13 @@ func (t *Tally) Add(r Result) {
 	count(&t.Owed, r.Owed)
 	count(&t.Excused, r.Excused)
 	count(&t.Suspended, r.Suspended)
-	t.Events, t.Faults, t.Issued = t.Events+r.Events, t.Faults+r.Faults, t.Issued+r.Issued
+	t.Events += r.Events
+	t.Faults += r.Faults
+	t.Issued += r.Issued
 	t.Simulated += r.Simulated
 }
 
-func (t Tally) String() string {
+func (t Totals) String() string {
 	return fmt.Sprintf("%d runs, %d failed; %v simulated, %d events, %d faults, %d calls served; "+
 		"service was owed at the end of %d, %d restarted the store from an old disk, and %d suspended a tenant during its advance",
 		t.Runs, t.Failures, t.Simulated.Round(time.Second), t.Events, t.Faults, t.Issued, t.Owed, t.Excused, t.Suspended)

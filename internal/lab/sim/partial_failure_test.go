@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// These stories are of machines that are only half broken; see journal/half-broken.md.
+// These scenarios are of machines that are only half broken; see journal/half-broken.md.
 // Under a 3 s lease the 10 s must hold a restart and a failover, so neither may dawdle.
 
 func reboot(m *Machine) {
@@ -19,7 +19,7 @@ func reboot(m *Machine) {
 }
 
 func TestLossyLeaderMakesWayDuringARestart(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
+	s := newScenario(t, withLease(3*time.Second))
 	each(s.Members, reboot)
 	s.until("one is elected", func() bool { return s.Leader() != nil })
 	leader := s.Leader()
@@ -30,7 +30,7 @@ func TestLossyLeaderMakesWayDuringARestart(t *testing.T) {
 }
 
 func TestLeaderWithASlowDiskDoesNotPutOffARestart(t *testing.T) {
-	s := tell(t, withLease(3*time.Second), func(s *Setup) { s.Members = 5 })
+	s := newScenario(t, withLease(3*time.Second), func(s *Setup) { s.Members = 5 })
 	leader, followers := s.Leader(), s.followers()
 	s.Cut([]*Machine{leader}, followers[1:])
 	s.begin(move(2, 1))
@@ -44,7 +44,7 @@ func TestLeaderWithASlowDiskDoesNotPutOffARestart(t *testing.T) {
 }
 
 func TestLeaderWhoseFollowersHaveAllStartedAnewDoesNotPutOffARestart(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	era := s.Catalog().Era
 	each(s.followers(), reboot)
 	s.Run(1500 * ms)
@@ -53,24 +53,24 @@ func TestLeaderWhoseFollowersHaveAllStartedAnewDoesNotPutOffARestart(t *testing.
 }
 
 func TestMemberWhoseDiskWasOnceSlowStandsAtOnce(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	leader, followers := s.Leader(), s.followers()
 	each(followers, (*Machine).HangDisk)
 	s.begin(move(2, 1))
 	s.Run(10 * ms)
 	leader.Pause()
 	s.Run(time.Second)
-	each(followers, (*Machine).MendDisk)
+	each(followers, (*Machine).RepairDisk)
 	s.Run(time.Second)
 	s.expect(s.Leader() != nil, "nobody has stood")
 	s.served()
 }
 
 func TestStragglerDoesNotBringItsEraToAStoreThatHasRestarted(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
+	s := newScenario(t, withLease(3*time.Second))
 	straggler, era := s.Members[0], s.Catalog().Era
 	each(s.Members, reboot)
-	mend := s.disturb(straggler, Noise{Loss: 1, Only: connections})
+	heal := s.disturb(straggler, Noise{Loss: 1, Only: connections})
 	s.Run(450 * ms)
 	straggler.Pause() // So it goes in last, with the latest era.
 	s.After(200*ms, straggler.Resume)
@@ -80,14 +80,14 @@ func TestStragglerDoesNotBringItsEraToAStoreThatHasRestarted(t *testing.T) {
 	}})
 	s.until("the others have restarted", func() bool { return s.Catalog().Era != era })
 	era = s.Catalog().Era
-	mend()
+	heal()
 	s.Run(5 * time.Second)
 	s.expect(s.Catalog().Era == era, "the store has restarted a second time")
 	s.served()
 }
 
 func TestGroupGoesToADrainedMemberRatherThanBackToOneThatKeepsCrashing(t *testing.T) {
-	s := tell(t, func(s *Setup) { s.Servers = 3 })
+	s := newScenario(t, func(s *Setup) { s.Servers = 3 })
 	members := s.group(1).Members
 	first, second, drained := s.at[members[0]], s.at[members[1]], s.at[members[2]]
 	s.do(catalog.Operation{Kind: catalog.Drain, Server: drained.Address})
@@ -101,22 +101,22 @@ func TestGroupGoesToADrainedMemberRatherThanBackToOneThatKeepsCrashing(t *testin
 }
 
 func TestGroupGoesToTheMemberThatFailedLongestAgo(t *testing.T) {
-	s := tell(t, func(s *Setup) { s.Servers = 3 })
+	s := newScenario(t, func(s *Setup) { s.Servers = 3 })
 	members := s.group(1).Members
-	first, second, mended := s.at[members[0]], s.at[members[1]], s.at[members[2]]
-	for _, m := range []*Machine{mended, mended, mended, second} {
+	first, second, recovered := s.at[members[0]], s.at[members[1]], s.at[members[2]]
+	for _, m := range []*Machine{recovered, recovered, recovered, second} {
 		reboot(m)
 		s.Run(1500 * ms)
 	}
 	first.Kill()
 	s.failOver(1, first)
-	s.expect(s.Primary(1) == mended, "the group went to the server that failed last")
+	s.expect(s.Primary(1) == recovered, "the group went to the server that failed last")
 }
 
 func TestGroupDoesNotGoToAStandbyThatHasFallenSilentToo(t *testing.T) {
 	for _, standby := range []int{1, 2} {
 		t.Run(fmt.Sprint("standby ", standby), func(t *testing.T) {
-			s := tell(t, withLease(3*time.Second))
+			s := newScenario(t, withLease(3*time.Second))
 			primary, silent := s.Primary(1), s.at[s.group(1).Members[standby]]
 			primary.PowerOff()
 			s.Run(2500 * ms)
@@ -129,7 +129,7 @@ func TestGroupDoesNotGoToAStandbyThatHasFallenSilentToo(t *testing.T) {
 }
 
 func TestPrimaryThatGetsALeaseOnlyNowAndThenIsReplaced(t *testing.T) {
-	s := tell(t, withLease(500*ms))
+	s := newScenario(t, withLease(500*ms))
 	primary := s.Primary(1)
 	for i, m := range s.Members { // It hears them all, and is never unwell for a whole second.
 		s.Disturb([]*Machine{m}, []*Machine{primary}, Noise{Loss: 1, Only: func(m *msg.Message) bool {
@@ -141,15 +141,15 @@ func TestPrimaryThatGetsALeaseOnlyNowAndThenIsReplaced(t *testing.T) {
 }
 
 func TestMemberThatHasNeverHeardAPrimaryDoesNotHoldBackAClaim(t *testing.T) {
-	s := tell(t, withLease(3*time.Second), func(s *Setup) { s.Servers, s.Groups = 2, 1 })
+	s := newScenario(t, withLease(3*time.Second), func(s *Setup) { s.Servers, s.Groups = 2, 1 })
 	primary, standby, deaf := s.Primary(1), s.standby(1), s.follower()
 	s.Cut([]*Machine{primary}, []*Machine{deaf})
 	reboot(deaf)
 	s.until("it has rejoined", func() bool { return deaf.member().Ready() == nil })
 	s.Run(200 * ms)
-	mend := s.Cut([]*Machine{standby}, where(s.Members, func(m *Machine) bool { return m != deaf }))
+	heal := s.Cut([]*Machine{standby}, where(s.Members, func(m *Machine) bool { return m != deaf }))
 	s.Run(500 * ms) // The standby now sends its proposals to that member.
-	mend()
+	heal()
 	s.Cut([]*Machine{primary}, slices.Concat(s.Clients, s.Servers))
 	s.Run(1800 * ms)
 	s.expect(s.Primary(1) == standby, "nobody has claimed its group")
@@ -157,12 +157,12 @@ func TestMemberThatHasNeverHeardAPrimaryDoesNotHoldBackAClaim(t *testing.T) {
 }
 
 func TestOnlyAPrimaryThatLosesMoreRenewalsThanTheRestMakesWay(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
+	s := newScenario(t, withLease(3*time.Second))
 	before := s.Catalog().Changed
-	mend := s.Disturb(s.Servers, s.Members, Noise{Loss: 0.25, Only: func(m *msg.Message) bool { return m.Renew != nil }})
+	heal := s.Disturb(s.Servers, s.Members, Noise{Loss: 0.25, Only: func(m *msg.Message) bool { return m.Renew != nil }})
 	s.Run(20 * time.Second)
 	s.expect(s.Catalog().Changed == before, "a server was deposed for a loss that all shared")
-	mend()
+	heal()
 	s.Run(5 * time.Second)
 	primary := s.Primary(1)
 	s.disturb(primary, Noise{Loss: 0.35})
@@ -170,22 +170,22 @@ func TestOnlyAPrimaryThatLosesMoreRenewalsThanTheRestMakesWay(t *testing.T) {
 }
 
 func TestLateCopiesOfRaisesDoNotKeepAPrimaryThatCannotSave(t *testing.T) {
-	s := tell(t)
+	s := newScenario(t)
 	primary := s.Primary(1)
 	raised := func(m *msg.Message) bool { return m != nil && m.Raised != nil }
 	for range 200 {
 		s.Disturb(s.Members, []*Machine{primary}, Noise{Repeat: 1, Delay: 10 * time.Minute, Only: raised})
 	}
 	s.Run(20 * time.Second)
-	s.Mend()
+	s.HealNetwork()
 	s.disturb(primary, Noise{Loss: 1, Only: proposals})
 	s.failOver(1, primary)
 	s.served()
 }
 
 // Such loss deposes a server needlessly in about one run in four. That may cost time, but not the promise.
-func TestEveryoneIsServedWhileAllRenewalsAndPromisesAreLossy(t *testing.T) {
-	s := tell(t, withLease(3*time.Second))
+func TestEveryoneIsServedWhileAllRenewalsAndGrantsAreLossy(t *testing.T) {
+	s := newScenario(t, withLease(3*time.Second))
 	s.disturbBoth(s.Servers, s.Members, Noise{Loss: 0.15})
 	s.Run(20 * time.Second)
 	s.served()

@@ -14,24 +14,24 @@ import (
 )
 
 var (
-	tracing   = flag.Bool("sim.trace", false, "print all that happens in each story")
-	storySeed = flag.Uint64("sim.seed", 1, "the seed of each story, which should hold under any")
+	tracing      = flag.Bool("sim.trace", false, "print all that happens in each scenario")
+	scenarioSeed = flag.Uint64("sim.seed", 1, "the seed of each scenario, which should hold under any")
 )
 
-// story is a world that a test drives by hand. It has three groups, with tenants 1 and 4
+// scenario is a world that a test drives by hand. It has three groups, with tenants 1 and 4
 // in the first, and so on. Tenant 1 has been advanced by an hour, so that losing its offset would show;
 // and its first primary issues just below its ceilings, so that losing a floor would show.
-// Clients ask throughout, and all that they get is judged when the story ends.
-type story struct {
+// Clients ask throughout, and all that they get is judged when the scenario ends.
+type scenario struct {
 	*World
 	t *testing.T
 }
 
-func tell(t *testing.T, changes ...func(*Setup)) story {
+func newScenario(t *testing.T, changes ...func(*Setup)) scenario {
 	t.Parallel()
 	setup := Setup{
 		Size: Size{Servers: 4, Groups: 3, Tenants: 6, Clients: 3},
-		Seed: *storySeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, CompactBytes: 1,
+		Seed: *scenarioSeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, CompactBytes: 1,
 	}
 	for _, change := range changes {
 		change(&setup)
@@ -39,7 +39,7 @@ func tell(t *testing.T, changes ...func(*Setup)) story {
 	if *tracing {
 		setup.Trace = os.Stdout
 	}
-	s := story{NewWorld(setup), t}
+	s := scenario{NewWorld(setup), t}
 	t.Cleanup(func() {
 		if err := s.Verdict(); err != nil {
 			t.Error(err)
@@ -56,16 +56,16 @@ func tell(t *testing.T, changes ...func(*Setup)) story {
 	return s
 }
 
-// tellOfOrder is tell with no help from the clock: all servers but that first primary count up from their floors.
-func tellOfOrder(t *testing.T, changes ...func(*Setup)) story {
-	s := tell(t, changes...)
+// newOrderScenario is tell with no help from the clock: all servers but that first primary count up from their floors.
+func newOrderScenario(t *testing.T, changes ...func(*Setup)) scenario {
+	s := newScenario(t, changes...)
 	each(where(s.Servers, func(m *Machine) bool { return m.timeBias == 0 }), func(m *Machine) { m.BiasTime(-time.Hour) })
 	return s
 }
 
 func withLease(d time.Duration) func(*Setup) { return func(s *Setup) { s.Lease = d } }
 
-func (s story) keepAsking(m *Machine) {
+func (s scenario) keepAsking(m *Machine) {
 	s.After(s.about(30*ms), func() {
 		if m.running() {
 			m.Call(ids.TenantID(1+s.rand.IntN(s.setup.Tenants)), pick[uint32](s.rand, 1, 1, 7, stamp.MaxCount), 2*recoveryLimit)
@@ -74,7 +74,7 @@ func (s story) keepAsking(m *Machine) {
 	})
 }
 
-func (s story) expect(ok bool, complaint string, args ...any) {
+func (s scenario) expect(ok bool, complaint string, args ...any) {
 	s.t.Helper()
 	if !ok {
 		s.t.Fatalf("at %v: "+complaint, append([]any{s.now}, args...)...)
@@ -82,12 +82,12 @@ func (s story) expect(ok bool, complaint string, args ...any) {
 }
 
 // until lets time pass until something has happened, which it must within 10 s.
-func (s story) until(what string, happened func() bool) {
+func (s scenario) until(what string, happened func() bool) {
 	s.t.Helper()
 	s.expect(s.Await(recoveryLimit, happened), "still waiting until %s", what)
 }
 
-func (s story) do(op catalog.Operation) catalog.Outcome {
+func (s scenario) do(op catalog.Operation) catalog.Outcome {
 	s.t.Helper()
 	outcome, ok := s.Do(recoveryLimit, op)
 	s.expect(ok, "%s did not succeed: %v", op.Kind, outcome.Err)
@@ -95,10 +95,10 @@ func (s story) do(op catalog.Operation) catalog.Outcome {
 }
 
 // begin submits an operation, and does not wait for it.
-func (s story) begin(op catalog.Operation) { s.Submit(op, func(catalog.Outcome) {}) }
+func (s scenario) begin(op catalog.Operation) { s.Submit(op, func(catalog.Outcome) {}) }
 
 // get has one client ask for a tenant, which must be served within 10 s.
-func (s story) get(client *Machine, tenant ids.TenantID) stamp.Timestamp {
+func (s scenario) get(client *Machine, tenant ids.TenantID) stamp.Timestamp {
 	s.t.Helper()
 	s.Run(1)
 	call := client.Call(tenant, 1, recoveryLimit)
@@ -108,7 +108,7 @@ func (s story) get(client *Machine, tenant ids.TenantID) stamp.Timestamp {
 }
 
 // served demands that each client get a timestamp for each tenant, all within 10 s.
-func (s story) served() {
+func (s scenario) served() {
 	s.t.Helper()
 	began := s.now
 	for _, client := range s.Clients {
@@ -120,7 +120,7 @@ func (s story) served() {
 }
 
 // undisturbed lets time pass, in which no server may lose its groups and no caller wait for long.
-func (s story) undisturbed(d, longestWait time.Duration) {
+func (s scenario) undisturbed(d, longestWait time.Duration) {
 	s.t.Helper()
 	changed, calls := s.Catalog().Changed, len(s.judge.calls)
 	s.Run(d)
@@ -131,36 +131,36 @@ func (s story) undisturbed(d, longestWait time.Duration) {
 }
 
 // allRegister waits until every server has registered after a revision. One that leads no group may do so just after service is back.
-func (s story) allRegister(after ids.Revision) {
+func (s scenario) allRegister(after ids.Revision) {
 	s.t.Helper()
 	anew := func(r *catalog.Server) bool { return r.State == catalog.Live && r.Revision > after }
 	all := func() bool { return len(s.Catalog().ServersWhere(anew)) == len(s.Servers) }
 	s.expect(s.Await(500*ms, all), "a server has still not registered")
 }
 
-func (s story) group(tenant ids.TenantID) *catalog.Group { return s.Catalog().GroupOf(tenant) }
+func (s scenario) group(tenant ids.TenantID) *catalog.Group { return s.Catalog().GroupOf(tenant) }
 
-func (s story) standby(tenant ids.TenantID) *Machine { return s.at[s.group(tenant).Members[1]] }
+func (s scenario) standby(tenant ids.TenantID) *Machine { return s.at[s.group(tenant).Members[1]] }
 
-func (s story) followers() []*Machine {
+func (s scenario) followers() []*Machine {
 	leader := s.Leader()
 	return where(s.Members, func(m *Machine) bool { return m != leader })
 }
 
-func (s story) follower() *Machine { return s.followers()[0] }
+func (s scenario) follower() *Machine { return s.followers()[0] }
 
 // failOver waits until a tenant's primary is another than it was.
-func (s story) failOver(tenant ids.TenantID, from *Machine) {
+func (s scenario) failOver(tenant ids.TenantID, from *Machine) {
 	s.t.Helper()
 	s.until("a successor is named", func() bool { return s.Primary(tenant) != nil && s.Primary(tenant) != from })
 }
 
 // disturb puts noise on all that a machine sends and receives.
-func (s story) disturb(m *Machine, noise Noise) (mend func()) {
+func (s scenario) disturb(m *Machine, noise Noise) (heal func()) {
 	return s.disturbBoth([]*Machine{m}, s.Others(m), noise)
 }
 
-func (s story) advance(tenant ids.TenantID, ahead time.Duration) catalog.Operation {
+func (s scenario) advance(tenant ids.TenantID, ahead time.Duration) catalog.Operation {
 	return catalog.Operation{Kind: catalog.Advance, Tenants: []ids.TenantID{tenant}, To: stamp.At(origin.Add(s.now + ahead))}
 }
 
