@@ -5,12 +5,38 @@ may supersede an earlier one. [docs/](../docs) says what is true now.
 
 | on | read |
 |---|---|
-| leases and failover | [who decides that a server is dead](leases.md), [half a second, not ten](failover.md), [half-broken members and failing heirs](half-broken.md) |
+| leases and failover | [who decides that a server is dead](leases.md), [half a second, not ten](failover.md), [half-broken members and failing successors](half-broken.md) |
 | the store | [how a member comes back](rejoining.md), [the horizon](horizon.md), [the disk](disk.md), [restoring](restore.md), [whose clock to believe](store-time.md) |
 | moving tenants | [transfers](transfers.md), [what they cost](transfer-figures.md), [placing groups](placement.md), [an advance belongs to its tenant](offsets.md), [commands in order, and bounded](commands.md) |
 | a request | [datagrams](datagrams.md), [a reader keeps its processor](sysmon.md), [the public API](doors.md), [TiKV's client](pd-adapter.md), [security](security.md), [three attacks](attacks.md), [restored machines](snapshots.md) |
 | between processes | [links](transport.md), [encoding](encoding.md), [where only TCP passes](fallback.md) |
-| overload | [shedding](overload.md), [a fleet that starts at once](crowds.md), [a storm of handshakes](handshakes.md), [renewals before crowds](admission.md), [pacing](pace.md) |
+| overload | [shedding](overload.md), [a fleet that starts at once](crowds.md), [a storm of handshakes](handshakes.md), [renewals before crowds](admission.md), [throttling](pace.md) |
 | size | [the peak](peak.md), [ten times the size](scale.md) |
 | checking | [the simulator](simulator.md), [chaos](chaos.md), [real processes](process-tests.md), [tests in five minutes](quick-tests.md), [bugs in shells](shell-bugs.md), [models](models.md), [checking the checker](checker.md), [an audit from outside](audit.md) |
 | measuring | [the baseline](baseline.md), [generating load](load.md), [many machines](many-machines.md), [watching a cluster](observing.md) |
+
+## Words that have changed
+
+Older entries use words that the code and the documents have since replaced with the field's own.
+
+| older entries say | now |
+|---|---|
+| promise (of a lease) | grant; a promise is now only a guarantee |
+| Hello | heartbeat |
+| heir | successor |
+| petition | proposal |
+| sound, unsound (a store member) | healthy, unhealthy |
+| well, unwell (a server) | ready, unready |
+| shaky, faltering | degraded |
+| paced, strained | throttled, congested |
+| held (a request in a server) | parked |
+| source (the member that a server follows) | upstream |
+| door | listener (a socket), or protocol (HTTP, gRPC, PD) |
+| usher, turnstile | dispatch, admission control |
+| lobby, guest, stranger | connection limiter, connection, unauthenticated peer |
+| caller, courier, lane | client, connection, tenant queue |
+| canvass | hedged call |
+| sealed (a datagram) | encrypted; only a transfer seals now |
+| wallet, ring, gate | ticket cache, keyring, verifier |
+| crew, chronicle, hose | reader pool, stats, flood generator |
+| `tso sim`, `tso chaos` | `tso-lab sim`, `tso-lab chaos` |

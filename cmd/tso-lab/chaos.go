@@ -60,8 +60,8 @@ The faults are: ` + strings.Join(chaos.Kinds(), ", ") + ".",
 	flags.DurationVar(&config.Lease, "lease", config.Lease, "the servers' lease")
 	flags.BoolVar(&config.Strict, "strict", false, "run the store with --strict")
 	flags.BoolVar(&config.Secure, "secure", false, cli.SecureUsage)
-	flags.IntVar(&config.Clients, "clients", config.Clients, "lasting clients of the library")
-	flags.Float64Var(&config.Rate, "rate", config.Rate, "their requests a second, together")
+	flags.IntVar(&config.Clients, "clients", config.Clients, "long-lived clients that use the Go library")
+	flags.Float64Var(&config.Rate, "rate", config.Rate, "requests a second, from all --clients together")
 	flags.StringVar(&config.Dir, "dir", "", "a new directory to keep the processes' logs and data in")
 	flags.StringVar(&reportPath, "report", "chaos.html", "where to write the report")
 	return cmd

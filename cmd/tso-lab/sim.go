@@ -43,7 +43,8 @@ within 10 s. A broken promise is printed with the command that replays it, and e
 			out, began := cmd.OutOrStdout(), time.Now()
 			var tally sim.Totals
 			report := func(result sim.Result) bool {
-				if tally.Add(result); result.Err != nil {
+				tally.Add(result)
+				if result.Err != nil {
 					fmt.Fprintf(out, "seed %d: %v\n  replay: %s\n", result.Seed, result.Err, result.Replay())
 				}
 				return tally.Failures < maxFailures && cmd.Context().Err() == nil
@@ -67,8 +68,8 @@ within 10 s. A broken promise is printed with the command that replays it, and e
 	flags.IntVar(&maxFailures, "max-failures", 1, "stop after so many failures")
 	flags.BoolVar(&trace, "trace", false, "print every fault, operation, call and log line")
 	flags.IntVar(&size.Servers, "servers", 0, "timestamp servers (default: a few, by seed)")
-	flags.IntVar(&size.Groups, "groups", 0, "groups (likewise)")
-	flags.IntVar(&size.Tenants, "tenants", 0, "tenants (likewise)")
-	flags.IntVar(&size.Clients, "clients", 0, "clients (likewise)")
+	flags.IntVar(&size.Groups, "groups", 0, "groups (default: a few, by seed)")
+	flags.IntVar(&size.Tenants, "tenants", 0, "tenants (default: a few, by seed)")
+	flags.IntVar(&size.Clients, "clients", 0, "clients (default: a few, by seed)")
 	return cmd
 }

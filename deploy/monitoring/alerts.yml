@@ -99,7 +99,7 @@ groups:
           runbook: docs/operations.md#tsotimestampsfarahead
 
       - alert: TsoServerDown
-        expr: max by (job) (tso_servers{state=~"down|unwell"}) > 0
+        expr: max by (job) (tso_servers{state=~"down|unready"}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -11,13 +11,13 @@ import (
 
 var errConflict = errors.New("another transaction got there first")
 
-// clock is one database node's way to the oracle.
+// clock fetches a timestamp from the oracle, through one database node's client.
 type clock func(context.Context) (tso.Timestamp, error)
 
 // account keeps every balance that it has had. Accounts know nothing of each other,
 // as if each lay on its own machine: only timestamps make a snapshot of them consistent.
 type account struct {
-	lock     sync.Mutex // Held from before a commit timestamp is asked for until its version is in.
+	lock     sync.Mutex // Held from before a commit timestamp is requested until the new version has been appended.
 	versions []version  // In order of commit.
 }
 
@@ -26,8 +26,9 @@ type version struct {
 	balance   int
 }
 
-// at returns the balance in the snapshot at ts. It waits for a commit under way, which
-// may fall before ts. One that begins later asks later, so the oracle puts it after ts.
+// at returns the balance in the snapshot at ts. The lock makes the read wait for a commit in progress, whose
+// timestamp may be below ts. A commit that locks the account afterwards requests its timestamp after ts was received,
+// so the oracle gives that commit a larger timestamp.
 func (a *account) at(ts tso.Timestamp) int {
 	a.lock.Lock()
 	defer a.lock.Unlock()

@@ -54,15 +54,15 @@ func main() {
 	}
 	node(b.audit)
 	for range tellers {
-		node(b.tell)
+		node(b.transferAtRandom)
 	}
 	if err := nodes.Wait(); !errors.Is(err, context.Canceled) {
 		log.Fatal(err)
 	}
 }
 
-// runNode repeats work with a client of its own, as a separate machine would. It has
-// no code for failovers: Next simply takes longer.
+// runNode repeats work with a client of its own, as a separate machine would. Failovers need no code here: during a
+// failover, Next simply takes longer.
 func runNode(ctx context.Context, store []string, tenant tso.TenantID, work func(context.Context, clock) error) error {
 	client, err := tso.Dial(ctx, store)
 	if err != nil {
@@ -70,13 +70,14 @@ func runNode(ctx context.Context, store []string, tenant tso.TenantID, work func
 	}
 	defer client.Close()
 	now := func(ctx context.Context) (tso.Timestamp, error) { return client.Next(ctx, tenant) }
-	for ; err == nil; time.Sleep(pause) {
+	for err == nil {
 		err = work(ctx, now)
+		time.Sleep(pause)
 	}
 	return err
 }
 
-func (b *bank) tell(ctx context.Context, now clock) error {
+func (b *bank) transferAtRandom(ctx context.Context, now clock) error {
 	pick := rand.Perm(accountCount)
 	err := transfer(ctx, now, &b.accounts[pick[0]], &b.accounts[pick[1]], 1+rand.IntN(openingBalance))
 	if err == nil {
@@ -95,7 +96,8 @@ func (b *bank) audit(ctx context.Context, now clock) error {
 	if sum != accountCount*openingBalance {
 		return fmt.Errorf("the accounts hold %d, not %d", sum, accountCount*openingBalance)
 	}
-	if b.audits++; time.Since(b.reported) > reportInterval {
+	b.audits++
+	if time.Since(b.reported) > reportInterval {
 		b.reported = time.Now()
 		fmt.Printf("%d transfers, %d audits: the accounts still hold %d\n", b.transfers.Load(), b.audits, sum)
 	}

@@ -44,7 +44,7 @@ func failoverToProto(f store.Failover) *tsov1.Failover {
 }
 
 func sampleToProto(s store.Sample) *tsov1.Sample {
-	return &tsov1.Sample{UnixMs: s.Time.Time().UnixMilli(), Rate: s.Rate, Refused: s.Refused, LongestHoldUs: s.LongestParked.Microseconds()}
+	return &tsov1.Sample{UnixMs: s.Time.Time().UnixMilli(), Rate: s.Rate, Refused: s.Refused, LongestParkedUs: s.LongestParked.Microseconds()}
 }
 
 func memberToProto(m store.MemberStatus) *tsov1.Member {
@@ -54,7 +54,7 @@ func memberToProto(m store.MemberStatus) *tsov1.Member {
 func serverToProto(s store.ServerStatus) *tsov1.Server {
 	return &tsov1.Server{
 		Address: string(s.Address), Zone: s.Zone, Alive: s.Alive, Primaries: uint32(s.Primaries), Draining: s.Draining,
-		Rate: uint64(math.Round(s.Rate)), Well: s.Ready, SilenceMs: s.Silence.Milliseconds(), LeaseMs: s.Lease.Milliseconds(),
+		Rate: uint64(math.Round(s.Rate)), Ready: s.Ready, SilenceMs: s.Silence.Milliseconds(), LeaseMs: s.Lease.Milliseconds(),
 	}
 }
 

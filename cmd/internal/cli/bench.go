@@ -19,8 +19,8 @@ import (
 
 const benchStatusTimeout = 10 * time.Second
 
-// Versions are compared through this command line. Add to it, but keep each
-// flag's name, meaning and default.
+// benchOptions holds the flags of `tso bench`. Benchmarks compare releases by running the same command line on each,
+// so an existing flag must keep its name, meaning and default.
 type benchOptions struct {
 	bench.Config
 	tenants     int
@@ -83,7 +83,7 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	w, usual := &o.Workload, bench.NewWorkload(0, 0, 0)
 	flags.Float64Var(&w.Rate, "rate", 10_000, "requests a second, from all clients together")
 	flags.DurationVar(&o.Duration, "duration", 10*time.Second, "how long the timed load lasts")
-	flags.DurationVar(&o.Warmup, "warmup", 2*time.Second, "load before that, which is checked but not timed")
+	flags.DurationVar(&o.Warmup, "warmup", 2*time.Second, "load before the timed load, which is checked but not timed")
 	flags.IntVar(&w.Clients, "clients", 500, "database nodes, each with a client of its own")
 	flags.IntVar(&o.tenants, "tenants", 40_000, "use tenants 1 to this; with --store, by default all that exist")
 	flags.Float64Var(&w.Skew, "skew", usual.Skew, "Zipf exponent of the tenants' popularity; 0 is even")
@@ -93,13 +93,13 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&w.Seed, "seed", 0, "repeat the traffic of an earlier run (default: a fresh seed)")
 }
 
-// clusterFlags are those that need the cluster to be our own.
+// clusterFlags returns the flags that apply only when the benchmark starts a cluster of its own.
 func (o *benchOptions) clusterFlags() *pflag.FlagSet {
 	c, flags := &o.Cluster, pflag.NewFlagSet("cluster", pflag.ContinueOnError)
 	flags.SortFlags = false
 	flags.IntVar(&c.Members, "members", 3, "store members: 3 or 5")
 	flags.IntVar(&c.Servers, "servers", 6, "timestamp servers")
-	flags.IntVar(&c.Zones, "zones", 3, "zones to deal the servers into")
+	flags.IntVar(&c.Zones, "zones", 3, "zones to spread the servers over")
 	flags.IntVar(&o.Groups, "groups", 2000, "tenant groups")
 	flags.DurationVar(&c.Lease, "lease", 0, "length of a server's lease (default: that of tso store)")
 	flags.BoolVar(&c.Secure, "secure", false, SecureUsage)
@@ -110,12 +110,12 @@ func (o *benchOptions) clusterFlags() *pflag.FlagSet {
 	flags.Float64Var(&o.Loss, "loss", 0, "share of the packets to and from clients that a proxy drops, such as 0.01")
 	flags.StringVar(&o.Fault.Name, "fault", "", "what goes wrong midway; the victim is the server with the most primaries: "+strings.Join(bench.FaultNames(), ", "))
 	flags.DurationVar(&o.Fault.Lasts, "fault-for", 4*time.Second, "how long a pause, a cut or an outage lasts")
-	flags.IntVar(&o.Fault.Trials, "trials", 1, "apply the fault so many times, mending the cluster in between")
+	flags.IntVar(&o.Fault.Trials, "trials", 1, "apply the fault so many times, repairing the cluster in between")
 	flags.IntVar(&o.Fault.Primaries, "victim-primaries", 0, "first hand that server groups until it is primary of this many")
 	return flags
 }
 
-// complete fills in what the flags leave open.
+// complete validates the options, and chooses the tenants and the seed if no flag did.
 func (o *benchOptions) complete(cmd *cobra.Command) (err error) {
 	if err := validateSize(o.Cluster); err != nil {
 		return err
@@ -160,8 +160,8 @@ func runBench(cmd *cobra.Command, options benchOptions) error {
 	return errors.Join(result.Verdict, saveErr, options.print(cmd, result.Figures))
 }
 
-// tenantsOf lists a running cluster's tenants in order, so that a seed means the
-// same traffic wherever they are placed.
+// tenantsOf lists a running cluster's tenants in order of ID, so that a seed gives the same traffic however the
+// tenants are grouped.
 func tenantsOf(ctx context.Context, store admin.Client) (tenants []uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, benchStatusTimeout)
 	defer cancel()

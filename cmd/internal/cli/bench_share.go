@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/fleet"
 )
 
-// shareOptions make tso bench one of many generators.
+// shareOptions holds the flags that make `tso bench` one of many load generators.
 type shareOptions struct {
 	fleet.Config
 	share, start, reportPath string
@@ -35,10 +35,14 @@ func (o *shareOptions) addFlags(cmd *cobra.Command) {
 	}
 }
 
-// shareConfig never asks the store for its tenants: a thousand generators would all ask at once.
+// shareConfig builds this generator's configuration. The tenants come from --tenants and never from the store,
+// because a thousand generators would all query the store at once.
 func (o benchOptions) shareConfig(cmd *cobra.Command) (c fleet.Config, err error) {
 	c = o.share.Config
-	c.Workload, c.Duration, c.ReportBytes, c.Progress = o.Workload, o.Duration, o.share.reportKiB<<10, cmd.ErrOrStderr()
+	c.Workload = o.Workload
+	c.Duration = o.Duration
+	c.ReportBytes = o.share.reportKiB << 10
+	c.Progress = cmd.ErrOrStderr()
 	c.Workload.Tenants = bench.NewWorkload(0, o.tenants, 0).Tenants
 	c.ThinEcho, c.Busiest = o.ThinEcho, o.Busiest
 	switch echoes := o.Rivals.EchoAt; {
@@ -51,7 +55,8 @@ func (o benchOptions) shareConfig(cmd *cobra.Command) (c fleet.Config, err error
 	default:
 		return c, errors.New("--share needs something to load: give --store or --echo-at")
 	}
-	if c.Workload.Share, err = bench.ParseShare(o.share.share); err != nil {
+	c.Workload.Share, err = bench.ParseShare(o.share.share)
+	if err != nil {
 		return c, err
 	}
 	c.Start, err = fleet.ParseMoment(o.share.start)

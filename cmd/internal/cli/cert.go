@@ -58,7 +58,8 @@ func (o certOptions) identities() (all []trust.Identity, err error) {
 	add(trust.Operator, o.operators)
 	for _, client := range o.clients {
 		name, tenants, limited := strings.Cut(client, "=")
-		if add(trust.Client, []string{name}); limited {
+		add(trust.Client, []string{name})
+		if limited {
 			if all[len(all)-1].Tenants, err = trust.ParseTenants(tenants); err != nil {
 				return nil, fmt.Errorf("--client %s: %w", name, err)
 			}
@@ -94,9 +95,10 @@ func (o certOptions) run(cmd *cobra.Command) error {
 	return nil
 }
 
-const SecureUsage = "use TLS and sealed datagrams, with certificates made for the occasion"
+// SecureUsage is the help text of --secure, in every command that starts a cluster of its own.
+const SecureUsage = "use TLS and encrypted datagrams, with certificates generated for this run"
 
-// tlsFlag adds --tls, which loads credentials as it is parsed.
+// tlsFlag adds the --tls flag. Parsing the flag loads the credentials.
 func tlsFlag(flags *pflag.FlagSet, credentials **trust.Credentials) {
 	flags.Func("tls", "`DIR` with ca.crt, tls.crt and tls.key, as tso cert makes it", func(dir string) (err error) {
 		*credentials, err = trust.Load(dir, slog.Default())

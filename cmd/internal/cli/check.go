@@ -104,7 +104,8 @@ func (o checkOptions) checkReports(cmd *cobra.Command, paths []string) (err erro
 			return err
 		}
 	}
-	if summary := run.Summary(windows); o.asJSON {
+	summary := run.Summary(windows)
+	if o.asJSON {
 		err = json.NewEncoder(cmd.OutOrStdout()).Encode(summary)
 	} else {
 		_, err = fmt.Fprint(cmd.OutOrStdout(), summary)

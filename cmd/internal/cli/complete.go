@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 )
 
-// completionTimeout is as long as anyone will wait after pressing Tab.
+// completionTimeout bounds the wait for the cluster after a user presses Tab.
 const completionTimeout = time.Second
 
 var completeServers = completeFrom(func(r admin.Report) (words []string) {
@@ -27,12 +27,13 @@ var completeGroups = completeFrom(func(r admin.Report) (words []string) {
 	return words
 })
 
-// completeFrom completes an operator's command from the running cluster, or else not at all.
+// completeFrom returns a shell completion whose choices come from the running cluster. If the cluster does not
+// answer, there are no choices.
 func completeFrom(choices func(admin.Report) []string) cobra.CompletionFunc {
 	return func(cmd *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {
 		ctx, cancel := context.WithTimeout(cmd.Context(), completionTimeout)
 		defer cancel()
-		_ = fromEnvironment(cmd, nil) // The command itself will complain.
+		_ = fromEnvironment(cmd, nil) // The command reports any error when it runs.
 		var report admin.Report
 		if store, err := operators[cmd].client(); err == nil {
 			report, _ = store.Report(ctx)
@@ -41,7 +42,7 @@ func completeFrom(choices func(admin.Report) []string) cobra.CompletionFunc {
 	}
 }
 
-// completeFlag has the shell complete one of cmd's flags.
+// completeFlag registers a shell completion for one of cmd's flags.
 func completeFlag(cmd *cobra.Command, flag string, complete cobra.CompletionFunc) {
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, complete))
 }

@@ -48,7 +48,7 @@ disks. Kill any of them to watch a failover; it is started again a little later.
 	flags := cmd.Flags()
 	flags.IntVar(&options.Members, "members", 3, "store members: 3 or 5")
 	flags.IntVar(&options.Servers, "servers", 3, "timestamp servers")
-	flags.IntVar(&options.Zones, "zones", 3, "zones to deal the servers into")
+	flags.IntVar(&options.Zones, "zones", 3, "zones to spread the servers over")
 	flags.IntVar(&options.groups, "groups", 6, "tenant groups to create; 0 leaves tso init to you")
 	flags.IntVar(&options.tenants, "tenants", 120, "tenants to create")
 	flags.DurationVar(&options.Lease, "lease", 0, "length of a server's lease (default: that of tso store)")
@@ -90,7 +90,8 @@ func runDev(ctx context.Context, out io.Writer, options devOptions) (err error) 
 
 	status, err := c.Status(starting)
 	if err == nil && len(status.Groups) == 0 && options.groups != 0 {
-		if err = c.Init(starting, options.groups, options.tenants); err == nil {
+		err = c.Init(starting, options.groups, options.tenants)
+		if err == nil {
 			status, err = c.Status(starting)
 		}
 	}
@@ -137,7 +138,7 @@ func printDevSuggestions(out io.Writer, c *cluster.Cluster, status cluster.Statu
 	fmt.Fprintf(out, "\nThe status page is at %s. Ctrl-C stops everything.\n", page)
 }
 
-// invokedAs is a command that runs this binary from another terminal.
+// invokedAs returns a command that runs this binary from another terminal.
 func invokedAs() string {
 	if strings.Contains(os.Args[0], "go-build") {
 		return "go run ./cmd/tso"

@@ -15,8 +15,9 @@ import (
 	"github.com/ledgerline/tso/internal/base/logs"
 )
 
-// diagnosed gives a long-running process its log, which it puts in *log before cmd runs, and its profiler.
-func diagnosed(cmd *cobra.Command, log **slog.Logger) *cobra.Command {
+// withDiagnostics adds the logging and profiling flags to a long-running command. The logger is opened and stored in
+// *log before the command runs.
+func withDiagnostics(cmd *cobra.Command, log **slog.Logger) *cobra.Command {
 	var config logs.Config
 	var profileAt string
 	flags := cmd.Flags()
@@ -25,14 +26,14 @@ func diagnosed(cmd *cobra.Command, log **slog.Logger) *cobra.Command {
 	flags.StringVar(&profileAt, "pprof", "", "serve /debug/pprof/ at this loopback `host:port`")
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		signal.Ignore(syscall.SIGPIPE) // Or the process would die with the reader of its log.
+		signal.Ignore(syscall.SIGPIPE) // Otherwise the process would die when its log's reader exits.
 		opened, flush, err := logs.Open(os.Stderr, config)
 		if err != nil {
 			return err
 		}
 		defer flush()
 		*log = opened
-		slog.SetDefault(opened) // So that no library writes past the queue.
+		slog.SetDefault(opened) // Libraries then log through the same non-blocking queue.
 		if profileAt != "" {
 			if err := serveProfiles(profileAt, opened); err != nil {
 				return fmt.Errorf("--pprof: %w", err)
@@ -43,7 +44,8 @@ func diagnosed(cmd *cobra.Command, log **slog.Logger) *cobra.Command {
 	return cmd
 }
 
-// serveProfiles keeps to loopback, because it asks nobody who they are.
+// serveProfiles serves Go's profiler. Only a loopback address is accepted, because the profiler has no
+// authentication.
 func serveProfiles(address string, log *slog.Logger) error {
 	at, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil || !at.IP.IsLoopback() {
@@ -58,6 +60,6 @@ func serveProfiles(address string, log *slog.Logger) error {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	log.Info("serving profiles", "url", fmt.Sprintf("http://%s/debug/pprof/", listener.Addr()))
-	go http.Serve(listener, mux) // Until the process ends.
+	go http.Serve(listener, mux) // Runs until the process exits.
 	return nil
 }

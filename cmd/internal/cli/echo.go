@@ -21,7 +21,9 @@ It shows what a request costs on this machine and network with no oracle behind 
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			readers = max(readers, 1)
-			runtime.GOMAXPROCS(readers + 2) // Or the scheduler keeps taking threads' places while they wait in the kernel.
+			// Without spare processors, Go's scheduler keeps taking a reader's processor while the reader blocks in
+			// the kernel.
+			runtime.GOMAXPROCS(readers + 2)
 			return echo.Serve(cmd.Context(), listen, readers)
 		},
 	}

@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// selfContained are the commands that make a cluster of their own. Their variables bear
-// their names, so that TSO_STORE or TSO_DATA cannot turn one loose on a real cluster.
+// selfContained lists the commands that start a cluster of their own. Their environment variables include the
+// command's name, as in TSO_BENCH_RATE, so that TSO_STORE or TSO_DATA cannot point them at a real cluster.
 var selfContained = []string{"bench", "chaos", "dev", "sim"}
 
-// variable names the environment variable of one of cmd's flags.
+// variable returns the name of the environment variable for one of cmd's flags.
 func variable(cmd *cobra.Command, flag *pflag.Flag) string {
 	name := flag.Name
 	if path := strings.Fields(cmd.CommandPath()); len(path) > 1 && slices.Contains(selfContained, path[1]) {
@@ -23,12 +23,13 @@ func variable(cmd *cobra.Command, flag *pflag.Flag) string {
 	return "TSO_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
 }
 
-// fromEnvironment sets the flags that the command line left out.
+// fromEnvironment sets each flag that the command line left out from the flag's environment variable.
 func fromEnvironment(cmd *cobra.Command, _ []string) (err error) {
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		name := variable(cmd, flag)
 		if value := os.Getenv(name); value != "" && !flag.Changed && flag.Name != "help" && err == nil {
-			if err = cmd.Flags().Set(flag.Name, value); err != nil {
+			err = cmd.Flags().Set(flag.Name, value)
+			if err != nil {
 				err = fmt.Errorf("%s: %w", name, err)
 			}
 		}

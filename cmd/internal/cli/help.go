@@ -30,7 +30,8 @@ func addChapters() {
 	}
 }
 
-// finishHelp adds what can be said only once every command has added itself.
+// finishHelp appends each flag's environment variable to the flag's help, and gives a command without examples the
+// first example of each subcommand. Call it after every command has been registered.
 func finishHelp() {
 	walk(root, func(cmd *cobra.Command) {
 		cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) { flag.Usage += " [$" + variable(cmd, flag) + "]" })

@@ -1,4 +1,5 @@
-// Package cli holds the commands of tso, one to a file. It parses flags and wires; the work is done in internal/.
+// Package cli defines the commands of tso, one to a file. A command parses its flags and calls the packages under
+// internal/, which do the work. Start reading at Main; operator.go has what the operators' commands share.
 package cli
 
 import (
@@ -11,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// root holds the subcommands; each adds itself from its own file.
+// root is the top-level command. Each subcommand registers itself in its own file's init function.
 var root = &cobra.Command{
 	Use:   "tso",
 	Short: "A timestamp oracle: rising timestamps for every tenant, whatever fails",
@@ -27,19 +28,22 @@ The command line outranks it. "tso completion --help" sets up your shell.`,
 	SilenceErrors:     true,
 }
 
-// Main runs the tso command, and does not return if that fails.
+// Main runs the tso command. If the command fails, Main exits the process.
 func Main() {
 	addChapters()
 	execute()
 }
 
-// LabMain runs the tso-lab command, which offers the commands given. It also has all of tso's, hidden,
-// so that it can start a cluster from its own executable.
+// LabMain runs the tso-lab command with the given subcommands. The subcommands of tso remain available but hidden, so
+// that tso-lab can start a cluster from its own executable.
 func LabMain(commands ...*cobra.Command) {
 	for _, cmd := range root.Commands() {
 		cmd.Hidden = true
 	}
-	root.Use, root.Short, root.Long, root.Example = "tso-lab", "Try to break the timestamp oracle", "", firstExamples(commands)
+	root.Use = "tso-lab"
+	root.Short = "Try to break the timestamp oracle"
+	root.Long = ""
+	root.Example = firstExamples(commands)
 	root.AddCommand(commands...)
 	execute()
 }

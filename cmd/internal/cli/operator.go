@@ -33,10 +33,11 @@ type operator struct {
 	credentials *trust.Credentials
 }
 
-// operators lets the shell's completion of a command find its cluster.
+// operators maps each operator's command to its flags, so that shell completion can find the command's cluster.
 var operators = map[*cobra.Command]*operator{}
 
-// operate makes cmd such a command. Run gets a client of the store, and a context that ends at --timeout.
+// operate makes cmd a command that talks to a running cluster. The run function gets a client of the store, and a
+// context that ends after --timeout.
 func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Client, args []string) (result, error)) *cobra.Command {
 	o := new(operator)
 	operators[cmd] = o
@@ -73,9 +74,10 @@ func (o operator) client() (admin.Client, error) {
 	return admin.Client{Members: members, Credentials: o.credentials}, nil
 }
 
+// advise adds a suggested next step to the errors that have one.
 func (o operator) advise(err error) error {
 	switch {
-	case errors.Is(err, admin.ErrAbsent):
+	case errors.Is(err, admin.ErrUnreachable):
 		return fmt.Errorf("%w\nname the store with --store or TSO_STORE, or start a cluster with `tso dev`", err)
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return fmt.Errorf("gave up waiting (--timeout is %v): %w\n`tso status` says what is wrong", o.timeout, err)
@@ -97,8 +99,8 @@ func (r result) print(cmd *cobra.Command, asJSON bool) error {
 	return err
 }
 
-// change makes cmd an operator's command that changes the cluster. Describe fills in
-// the request, and returns the sentence that will be true once it is complete.
+// change makes cmd an operator's command that changes the cluster. The describe function fills in the request, and
+// returns the sentence to print once the change is complete.
 func change(cmd *cobra.Command, describe func(req *tsov1.ChangeRequest, args []string) (string, error)) *cobra.Command {
 	req := &tsov1.ChangeRequest{}
 	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "check the change and print its plan, but change nothing")
@@ -122,6 +124,7 @@ func change(cmd *cobra.Command, describe func(req *tsov1.ChangeRequest, args []s
 	})
 }
 
+// planned returns the output of a dry run.
 func planned(effect string, plan []admin.Transfer) result {
 	var text strings.Builder
 	fmt.Fprintf(&text, "dry run: nothing has changed\nwould have: %s\nthat takes %s", effect, admin.Count(len(plan), "transfer"))
@@ -131,8 +134,8 @@ func planned(effect string, plan []admin.Transfer) result {
 	return result{text.String(), map[string]any{"dry_run": true, "transfers": plan}}
 }
 
-// family returns a command that only holds others. Left to itself, cobra would
-// answer a mistyped one with help and exit 0.
+// family returns a command that only groups subcommands. The command rejects arguments, because cobra would otherwise
+// answer a mistyped subcommand with help and exit 0.
 func family(use, short string, commands ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
@@ -140,7 +143,7 @@ func family(use, short string, commands ...*cobra.Command) *cobra.Command {
 	return cmd
 }
 
-// require marks flags that cmd cannot do without.
+// require marks some of cmd's flags as mandatory.
 func require(cmd *cobra.Command, flags ...string) *cobra.Command {
 	for _, flag := range flags {
 		cobra.CheckErr(cmd.MarkFlagRequired(flag))
@@ -148,7 +151,7 @@ func require(cmd *cobra.Command, flags ...string) *cobra.Command {
 	return cmd
 }
 
-// parseID reads a tenant's or a group's ID. It is decimal even with a leading zero.
+// parseID parses a tenant's or a group's ID. An ID is decimal, even with a leading zero.
 func parseID(noun, word string) (uint64, error) {
 	id, err := strconv.ParseUint(strings.TrimSpace(word), 10, 64)
 	if err != nil || id == 0 {
@@ -157,7 +160,7 @@ func parseID(noun, word string) (uint64, error) {
 	return id, nil
 }
 
-// parseIDs reads IDs that spaces or commas separate.
+// parseIDs parses a list of arguments, each of which holds one ID or several separated by commas.
 func parseIDs(noun string, words []string) (ids []uint64, _ error) {
 	for word := range strings.SplitSeq(strings.Join(words, ","), ",") {
 		id, err := parseID(noun, word)

@@ -13,18 +13,21 @@ import (
 
 const progressInterval = 2 * time.Second
 
-// showProgress says what a slow command is waiting for, until stop. A quick one prints nothing.
+// showProgress periodically prints what a command is waiting for, until stop is called. A command that finishes
+// within progressInterval prints nothing.
 func showProgress(ctx context.Context, out io.Writer, store admin.Client) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
 	watching.Go(func() {
-		for began, ticks := time.Now(), time.Tick(progressInterval); ; {
+		began, ticks := time.Now(), time.Tick(progressInterval)
+		for {
 			select {
 			case <-ctx.Done():
 				return
 			case <-ticks:
 			}
-			if news := holdUp(ctx, store); ctx.Err() == nil {
+			news := describeDelay(ctx, store)
+			if ctx.Err() == nil {
 				fmt.Fprintf(out, "waiting for %v. %s\n", time.Since(began).Round(time.Second), news)
 			}
 		}
@@ -35,7 +38,8 @@ func showProgress(ctx context.Context, out io.Writer, store admin.Client) (stop 
 	}
 }
 
-func holdUp(ctx context.Context, store admin.Client) string {
+// describeDelay fetches the cluster's status, and returns the first problem and the number of unfinished transfers.
+func describeDelay(ctx context.Context, store admin.Client) string {
 	ctx, cancel := context.WithTimeout(ctx, progressInterval/2)
 	defer cancel()
 	report, err := store.Report(ctx)

@@ -15,7 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
-// restoration is what the operator says of the time since the backup.
+// restoration holds the flags of `tso restore`, in which the operator states what has happened since the backup.
 type restoration struct {
 	stopped    bool
 	advancedTo string
@@ -70,7 +70,8 @@ func (r restoration) run(ctx context.Context, client admin.Client, path string) 
 	return result{fmt.Sprintf(restored, contents(b)), report}, client.Restore(ctx, file, advancedTo)
 }
 
-// stated returns the furthest advance, once the operator has answered both questions.
+// stated returns the value of --advanced-to. It fails unless the operator gave both that flag and
+// --old-cluster-stopped.
 func (r restoration) stated(b *catalog.Backup) (stamp.Timestamp, error) {
 	switch {
 	case !r.stopped || r.advancedTo == "":

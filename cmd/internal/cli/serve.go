@@ -31,5 +31,5 @@ On SIGTERM it hands its groups over before it exits.`,
 	cmd.Flags().StringSliceVar(&members, "store", nil, "addresses of the store's members")
 	cmd.Flags().StringVar(&config.Zone, "zone", "", "failure zone; a group's members are kept in different ones")
 	_ = cmd.MarkFlagRequired("store")
-	root.AddCommand(diagnosed(cmd, &config.Log))
+	root.AddCommand(withDiagnostics(cmd, &config.Log))
 }

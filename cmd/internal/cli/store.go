@@ -46,5 +46,5 @@ became of its disk. A cluster forms once all its members are up and empty.`,
 	flags.DurationVar(&network.TicketLife, "ticket-life", ticket.DefaultLife, "with --tls, how long a client's keys last, up to 24h; it renews them halfway")
 	_ = cmd.MarkFlagRequired("peers")
 	_ = cmd.MarkFlagRequired("data")
-	root.AddCommand(diagnosed(cmd, &config.Log))
+	root.AddCommand(withDiagnostics(cmd, &config.Log))
 }

@@ -16,13 +16,13 @@ import (
 
 const (
 	partBytes = 256 << 10
-	// survivorPatience is how long the old cluster's members get to show that they still run.
-	survivorPatience = 2 * time.Second
+	// survivorTimeout is how long Survivors waits for the old cluster's members to answer.
+	survivorTimeout = 2 * time.Second
 )
 
 // Backup returns a backup file of the cluster.
 func (c Client) Backup(ctx context.Context) ([]byte, error) {
-	response, err := canvass(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.BackupResponse, error) {
+	response, err := hedgedCall(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.BackupResponse, error) {
 		return member.Backup(ctx, &tsov1.BackupRequest{}, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
 	})
 	return response.GetFile(), err
@@ -30,14 +30,14 @@ func (c Client) Backup(ctx context.Context) ([]byte, error) {
 
 // Restore gives a new cluster the groups and tenants of a backup file.
 func (c Client) Restore(ctx context.Context, file []byte, advancedTo stamp.Timestamp) error {
-	_, err := canvass(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.RestoreResponse, error) {
+	_, err := hedgedCall(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.RestoreResponse, error) {
 		stream, err := member.Restore(ctx)
 		if err != nil {
 			return nil, err
 		}
 		for part := range slices.Chunk(file, partBytes) {
 			if stream.Send(&tsov1.RestoreRequest{Part: part, AdvancedTo: uint64(advancedTo)}) != nil {
-				break // CloseAndRecv says why.
+				break // CloseAndRecv returns the stream's error.
 			}
 		}
 		return stream.CloseAndRecv()
@@ -45,9 +45,10 @@ func (c Client) Restore(ctx context.Context, file []byte, advancedTo stamp.Times
 	return err
 }
 
-// Survivors returns the members of a backup's cluster that still answer. Silence proves nothing.
+// Survivors returns the members of the backup's cluster that still answer. An empty result does not prove that the
+// old cluster has stopped, because a member may merely be unreachable.
 func (c Client) Survivors(ctx context.Context, b *catalog.Backup) []string {
-	ctx, cancel := context.WithTimeout(ctx, survivorPatience)
+	ctx, cancel := context.WithTimeout(ctx, survivorTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
 	survivors := make([]string, len(b.Peers))

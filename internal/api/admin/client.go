@@ -1,8 +1,11 @@
-// Package admin is an operator's client of the store.
+// Package admin is the client that operators' commands use to call the store, and the report that describes a
+// cluster's state.
 //
-// It asks all members at once, and keeps asking until one gives a definite answer.
-// Only the leader does, and every operation is safe to repeat. So a member that is
-// paused, or dies halfway, costs nothing, and no timeout has to guess at it.
+// The client sends each call to all members at once, and retries until one gives a definite answer (hedged.go). Only
+// the leader gives one, and every operation is safe to repeat. A member that is paused or dies during a call
+// therefore adds no delay, and no timeout is needed to detect the failure.
+//
+// Start reading at Client.Change for commands, and at NewReport for `tso status`.
 package admin
 
 import (
@@ -18,10 +21,10 @@ import (
 )
 
 const (
-	// leaderPatience is how long Status holds out for the leader's answer.
-	leaderPatience = time.Second
+	// leaderTimeout is how long Status waits for the leader's answer before accepting any member's.
+	leaderTimeout = time.Second
 
-	MaxResponseBytes = 128 << 20 // The status of the largest catalog.
+	MaxResponseBytes = 128 << 20 // Room for the status of the largest catalog.
 )
 
 // Client holds the addresses of the store's members. Each call makes its own connections.
@@ -30,16 +33,16 @@ type Client struct {
 	Credentials *trust.Credentials
 }
 
-// Change returns once the operation is complete. If ctx ends first, it may still take effect.
+// Change returns once the operation is complete. If ctx ends first, the operation may still take effect.
 func (c Client) Change(ctx context.Context, req *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
 	req = proto.CloneOf(req)
 	req.Id = entropy.Uint64() | 1
-	return canvass(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.ChangeResponse, error) {
+	return hedgedCall(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.ChangeResponse, error) {
 		return member.Change(ctx, req, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
 	})
 }
 
-// Report returns a Status with its diagnosis.
+// Report fetches the cluster's status and diagnoses any problems.
 func (c Client) Report(ctx context.Context) (Report, error) {
 	seen, err := c.Status(ctx)
 	if err != nil {
@@ -48,20 +51,20 @@ func (c Client) Report(ctx context.Context) (Report, error) {
 	return NewReport(seen), nil
 }
 
-// Status returns the leader's view of the cluster or, failing that, any member's.
+// Status returns the leader's status of the cluster. If no leader answers, Status returns any member's.
 func (c Client) Status(ctx context.Context) (*tsov1.StatusResponse, error) {
 	ask := func(ctx context.Context, req *tsov1.StatusRequest) (*tsov1.StatusResponse, error) {
-		return canvass(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.StatusResponse, error) {
+		return hedgedCall(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.StatusResponse, error) {
 			return member.Status(ctx, req, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
 		})
 	}
-	patience := leaderPatience
+	timeout := leaderTimeout
 	if deadline, ok := ctx.Deadline(); ok {
-		patience = min(patience, time.Until(deadline)/2)
+		timeout = min(timeout, time.Until(deadline)/2)
 	}
-	briefly, cancel := context.WithTimeout(ctx, patience)
+	leaderCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if seen, err := ask(briefly, &tsov1.StatusRequest{LeaderOnly: true}); err == nil {
+	if seen, err := ask(leaderCtx, &tsov1.StatusRequest{LeaderOnly: true}); err == nil {
 		return seen, nil
 	}
 	return ask(ctx, &tsov1.StatusRequest{})

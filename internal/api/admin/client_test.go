@@ -21,7 +21,7 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-// member stands behind real doors. The test tells it who leads, and how each submission ends.
+// member is a scripted store behind a real gRPC server. The test sets the leader, and the result of each submission.
 type member struct {
 	address   string
 	leader    atomic.Pointer[member]
@@ -83,7 +83,8 @@ func (m *member) Submit(ctx context.Context, op catalog.Operation) (catalog.Outc
 	}
 }
 
-// paused returns an address where the kernel accepts, and nobody reads.
+// paused returns an address that behaves like a paused process: the kernel accepts connections, and nothing reads
+// them.
 func paused(t *testing.T) string {
 	listener, err := net.Listen("tcp", apitest.AnyPort)
 	if err != nil {
@@ -183,7 +184,7 @@ func TestGivingUpSaysWhatEachMemberSaid(t *testing.T) {
 	t.Parallel()
 	server, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: apitest.NewOracle()})
 	_, err := client(dead, server).Change(t.Context(), request(t, `pause_balancer {}`))
-	if !errors.Is(err, admin.ErrAbsent) || !strings.Contains(err.Error(), dead+": connection refused") ||
+	if !errors.Is(err, admin.ErrUnreachable) || !strings.Contains(err.Error(), dead+": connection refused") ||
 		!strings.Contains(err.Error(), server+": not a store member") {
 		t.Errorf("Change at wrong addresses: %v", err)
 	}

@@ -10,35 +10,35 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-// Detail is the part of a Report that bears on one tenant, group or server.
+// Detail is the part of a Report that concerns one tenant, group or server.
 type Detail struct {
 	Summary string `json:"summary"`
 
-	// One of Tenant and Group, Group alone, or Server is the subject.
+	// The subject. A tenant's detail sets Tenant and Group, a group's sets Group, and a server's sets Server.
 	Tenant uint64  `json:"tenant,omitempty"`
 	Group  *Group  `json:"group,omitempty"`
 	Server *Server `json:"server,omitempty"`
 
-	OffsetMS uint64 `json:"offset_ms,omitempty"`      // Of the tenant.
-	Ceiling  uint64 `json:"ceiling,omitempty,string"` // The group's, plus that offset.
+	OffsetMS uint64 `json:"offset_ms,omitempty"`      // The tenant's offset.
+	Ceiling  uint64 `json:"ceiling,omitempty,string"` // The group's ceiling plus the tenant's offset.
 
-	Members   []Server   `json:"members,omitempty"` // Of the group.
-	Leads     []Group    `json:"leads,omitempty"`   // The server's groups.
+	Members   []Server   `json:"members,omitempty"` // The group's members.
+	Leads     []Group    `json:"leads,omitempty"`   // The groups that the server is primary of.
 	Transfers []Transfer `json:"transfers"`
 	Failovers []Failover `json:"failovers"`
 }
 
-// Tenant says where a tenant is, and whether it is served.
+// Tenant describes where a tenant is, and whether the tenant is being served.
 func (r Report) Tenant(id uint64) (Detail, error) {
 	at := slices.IndexFunc(r.Groups, func(g Group) bool { return slices.Contains(g.Tenants, id) })
 	if at < 0 {
-		return Detail{}, r.lacks(fmt.Sprint("tenant ", id), fmt.Sprintf("make it with `tso tenant create %d`", id))
+		return Detail{}, r.notFound(fmt.Sprint("tenant ", id), fmt.Sprintf("make it with `tso tenant create %d`", id))
 	}
 	d := r.groupDetail(r.Groups[at])
 	d.Transfers = where(d.Transfers, func(t Transfer) bool {
 		return t.Source == d.Group.ID && (len(t.Tenants) == 0 || slices.Contains(t.Tenants, id))
 	})
-	d.Tenant, d.Summary = id, fmt.Sprintf("Tenant %d is in group %d, which %s.", id, d.Group.ID, d.Group.service())
+	d.Tenant, d.Summary = id, fmt.Sprintf("Tenant %d is in group %d, which %s.", id, d.Group.ID, d.Group.servingPhrase())
 	if slices.ContainsFunc(d.Transfers, func(t Transfer) bool { return t.State == "sealed" }) {
 		d.Summary += " The tenant waits for a transfer to end."
 	}
@@ -57,10 +57,10 @@ func (r Report) Tenant(id uint64) (Detail, error) {
 func (r Report) Group(id uint64) (Detail, error) {
 	at := slices.IndexFunc(r.Groups, func(g Group) bool { return g.ID == id })
 	if at < 0 {
-		return Detail{}, r.lacks(fmt.Sprint("group ", id), "it may have been merged; `tso status --all` lists them")
+		return Detail{}, r.notFound(fmt.Sprint("group ", id), "it may have been merged; `tso status --all` lists them")
 	}
 	d := r.groupDetail(r.Groups[at])
-	d.Summary = fmt.Sprintf("Group %d %s.", id, d.Group.service())
+	d.Summary = fmt.Sprintf("Group %d %s.", id, d.Group.servingPhrase())
 	return d, nil
 }
 
@@ -68,16 +68,16 @@ func (r Report) Group(id uint64) (Detail, error) {
 func (r Report) Server(address string) (Detail, error) {
 	at := slices.IndexFunc(r.Servers, func(s Server) bool { return s.Address == address })
 	if at < 0 {
-		return Detail{}, r.lacks("server "+address, "`tso status --all` lists them")
+		return Detail{}, r.notFound("server "+address, "`tso status --all` lists them")
 	}
 	d := Detail{Server: &r.Servers[at], Failovers: where(r.Failovers, func(f Failover) bool { return f.Server == address })}
 	d.Leads = WorstFirst(where(r.Groups, func(g Group) bool { return g.Primary == address }))
 	d.Transfers = where(r.Transfers, func(t Transfer) bool {
 		return t.Server == address || slices.ContainsFunc(d.Leads, t.touches)
 	})
-	standing := where(r.Groups, func(g Group) bool { return slices.Contains(g.Standbys(), address) })
+	standbyOf := where(r.Groups, func(g Group) bool { return slices.Contains(g.Standbys(), address) })
 	d.Summary = fmt.Sprintf("Server %s is %s. It is primary of %s and a standby of %d, on a lease of %s.",
-		address, d.Server.State(), Count(len(d.Leads), "group"), len(standing), Brief(d.Server.LeaseMS))
+		address, d.Server.State(), Count(len(d.Leads), "group"), len(standbyOf), Brief(d.Server.LeaseMS))
 	return d, nil
 }
 
@@ -93,8 +93,9 @@ func (r Report) groupDetail(g Group) Detail {
 	return d
 }
 
-// lacks never says "there is none" from a catalog that may be stale.
-func (r Report) lacks(thing, next string) error {
+// notFound returns the error for a tenant, group or server that the report does not list. Without a leader the report
+// may be stale, so the error then does not claim that the thing does not exist.
+func (r Report) notFound(thing, next string) error {
 	if r.Store.Leader == "" {
 		return fmt.Errorf("%s knows of no %s, but the store has no leader, so it may be behind", r.Store.Reporter, thing)
 	}
@@ -103,8 +104,8 @@ func (r Report) lacks(thing, next string) error {
 
 func (t Transfer) touches(g Group) bool { return t.Source == g.ID || t.Target == g.ID }
 
-// service completes a sentence about a group.
-func (g Group) service() string {
+// servingPhrase returns the predicate of a sentence about the group, such as "is served by S".
+func (g Group) servingPhrase() string {
 	switch {
 	case len(g.Risks) == 0:
 		return "is served by " + g.Primary
@@ -115,7 +116,7 @@ func (g Group) service() string {
 	return fmt.Sprintf("is served by %s (%s)", g.Primary, strings.Join(risks, "; "))
 }
 
-// Text is the detail for a person. Unless all is set, long lists are cut short.
+// Text formats the detail for a person. Unless all is set, long lists are truncated.
 func (d Detail) Text(all bool) string {
 	return aligned(func(w io.Writer) {
 		fmt.Fprintln(w, d.Summary)

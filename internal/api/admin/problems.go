@@ -6,11 +6,11 @@ import (
 	"time"
 )
 
-// These are the limits of the alerts in deploy/monitoring too.
+// The alerts in deploy/monitoring use the same thresholds.
 const (
-	// StuckAfter is thousands of times what a transfer takes.
+	// StuckAfter is the age at which a transfer counts as stuck: thousands of times a transfer's usual duration.
 	StuckAfter = 10 * time.Second
-	// A ceiling is kept two to three seconds ahead of real time.
+	// A ceiling normally leads real time by two to three seconds. A lead below lowLead or above farLead is a risk.
 	lowLead = 500 * time.Millisecond
 	farLead = time.Minute
 )
@@ -24,10 +24,10 @@ const (
 	LowCeiling Risk = "ceiling running out"
 	NoStandby  Risk = "no live standby"
 	FarAhead   Risk = "far ahead of real time"
-	OneStandby Risk = "one live standby" // It is only worth a mention: the next failover is still covered.
+	OneStandby Risk = "one live standby" // Not a fault, because the group can still survive a failover.
 )
 
-// Risks lists them all, worst first.
+// Risks lists every risk, worst first.
 var Risks = []Risk{NoPrimary, LowCeiling, NoStandby, FarAhead, OneStandby}
 
 // assess returns a group's risks, worst first.
@@ -56,8 +56,8 @@ func (r Report) Waiting() (tenants int) {
 	return tenants
 }
 
-// Faults are sentences that say what is wrong and what to do about it. What tenants
-// feel comes first, unless a store without a leader casts doubt on all the rest.
+// Faults returns sentences that say what is wrong and what to do about it. Faults that affect tenants come first,
+// except that a missing leader precedes them, because the rest of the report may then be stale.
 func (r Report) Faults() []string {
 	var p []string
 	if r.Store.Leader == "" {
@@ -83,7 +83,7 @@ func (r Report) Faults() []string {
 	note(&p, "Ceiling running out: %s. The store is not saving; check its members' disks.", "group", r.AtRisk(LowCeiling))
 	note(&p, "Stuck in a transfer: %s. It waits for a server that is down.", "group", stuck)
 	note(&p, "Down: %s. Restart with `tso serve`.", "server", servers("down"))
-	note(&p, "Running but unable to serve: %s. Check the network to the store, and the log there.", "server", servers("unwell"))
+	note(&p, "Running but unable to serve: %s. Check the network to the store, and the log there.", "server", servers("unready"))
 	note(&p, "Unreachable: %s. Restart with the same command line.", "store member", members("unreachable"))
 	if len(members("unreachable")) > 0 {
 		note(&p, "Advance unfinished: %s. It takes effect when every store member is up.", "tenant", advancing)
@@ -100,13 +100,14 @@ func (r Report) Faults() []string {
 	return p
 }
 
-// note adds a sentence about some things, if there are any. They fill the format's one verb.
+// note appends a sentence about things, unless things is empty. The format has one verb, for the list of things.
 func note[T any](sentences *[]string, format, noun string, things []T) {
 	if len(things) > 0 {
 		*sentences = append(*sentences, fmt.Sprintf(format, Some(noun, things)))
 	}
 }
 
+// pick filters and maps a slice: it returns each value for which the function also returns true.
 func pick[From, To any](from []From, each func(From) (To, bool)) (picked []To) {
 	for _, item := range from {
 		if to, ok := each(item); ok {

@@ -11,8 +11,8 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-// Report is a status with its diagnosis: what `tso status`, the status page and the
-// metrics all show. In JSON, IDs are numbers, timestamps are decimal strings, and a list is never null.
+// Report is a cluster's status together with a diagnosis of its problems. `tso status`, the status page and the
+// metrics all show a Report. In JSON, IDs are numbers, timestamps are decimal strings, and a list is never null.
 type Report struct {
 	Problems       []string   `json:"problems"`
 	Store          Store      `json:"store"`
@@ -31,14 +31,14 @@ type Report struct {
 // Store is the metadata store in a Report.
 type Store struct {
 	Cluster  string    `json:"cluster"`
-	Reporter string    `json:"reporter"` // The member whose view this is.
+	Reporter string    `json:"reporter"` // The member that produced the status.
 	Leader   string    `json:"leader"`
 	Members  []Member  `json:"members"`
 	Revision uint64    `json:"revision"`
 	LeaseMS  int64     `json:"lease_ms"`
 	Time     time.Time `json:"time"`
 
-	// Of the reporter alone.
+	// The reporter's own clock offset and latest disk write time.
 	ClockOffset time.Duration `json:"-"`
 	SaveTime    time.Duration `json:"-"`
 }
@@ -59,8 +59,8 @@ type Server struct {
 	Primaries uint32 `json:"primaries"`
 	Draining  bool   `json:"draining"`
 	Rate      uint64 `json:"rate"` // Requests a second.
-	Ready     bool   `json:"well"`
-	SilenceMS int64  `json:"silence_ms"` // Since its last renewal.
+	Ready     bool   `json:"ready"`
+	SilenceMS int64  `json:"silence_ms"` // The time since the server's last lease renewal.
 	LeaseMS   int64  `json:"lease_ms"`
 }
 
@@ -74,16 +74,16 @@ type Group struct {
 	Epoch   uint64   `json:"epoch"`
 	Pinned  bool     `json:"pinned"`
 	Rate    uint64   `json:"rate"`
-	LeadMS  int64    `json:"lead_ms"` // Of the ceiling over real time.
+	LeadMS  int64    `json:"lead_ms"` // How far the ceiling is ahead of real time.
 	Risks   []Risk   `json:"risks"`
 }
 
-// Offset says in a Report how far an advanced tenant's timestamps lie ahead of its group's values.
+// Offset is an advanced tenant in a Report. The tenant's timestamps are its group's values plus the offset.
 type Offset struct {
 	Tenant    uint64 `json:"tenant"`
 	OffsetMS  uint64 `json:"offset_ms"`
 	Advancing bool   `json:"advancing"` // A further advance waits for every store member.
-	Suspended bool   `json:"suspended"` // The tenant is not served meanwhile.
+	Suspended bool   `json:"suspended"` // The tenant is not served until that advance completes.
 }
 
 // Transfer is an unfinished transfer in a Report, or a planned one.
@@ -129,7 +129,7 @@ func NewReport(p *tsov1.StatusResponse) Report {
 	r.Offsets = list(p.Offsets, func(o *tsov1.Offset) Offset { return Offset{o.Tenant, o.OffsetMs, o.Advancing, o.Suspended} })
 	r.Servers = list(p.Servers, func(s *tsov1.Server) Server {
 		alive[s.Address] = s.Alive
-		return Server{s.Address, s.Zone, s.Alive, s.Primaries, s.Draining, s.Rate, s.Well, s.SilenceMs, s.LeaseMs}
+		return Server{s.Address, s.Zone, s.Alive, s.Primaries, s.Draining, s.Rate, s.Ready, s.SilenceMs, s.LeaseMs}
 	})
 	r.Groups = list(p.Groups, func(g *tsov1.Group) Group {
 		lead := stamp.Timestamp(g.Ceiling).Time().UnixMilli() - now
@@ -169,7 +169,8 @@ func memberState(m *tsov1.Member, leader string) string {
 // Totals returns the number of tenants, and their requests a second.
 func (r Report) Totals() (tenants int, rate uint64) {
 	for _, g := range r.Groups {
-		tenants, rate = tenants+len(g.Tenants), rate+g.Rate
+		tenants += len(g.Tenants)
+		rate += g.Rate
 	}
 	return tenants, rate
 }
@@ -194,15 +195,15 @@ func (r Report) CeilingOf(tenant uint64) uint64 {
 }
 
 // ServerStates are the values of Server.State, worst first.
-var ServerStates = []string{"down", "unwell", "drained", "alive"}
+var ServerStates = []string{"down", "unready", "drained", "alive"}
 
-// State says in a word how a server is.
+// State returns one of ServerStates.
 func (s Server) State() string {
 	switch {
 	case !s.Alive:
 		return "down"
 	case !s.Ready:
-		return "unwell"
+		return "unready"
 	case s.Draining:
 		return "drained"
 	}
@@ -214,7 +215,8 @@ func (g Group) Standbys() []string {
 	return slices.DeleteFunc(slices.Clone(g.Members), func(m string) bool { return m == g.Primary })
 }
 
-// Lead is how far the ceiling lies ahead of real time. A wrong clock can outrun a Duration, so it stops at a century.
+// Lead returns how far the ceiling is ahead of real time. The result is capped at a century, because a wrong clock
+// could otherwise overflow a Duration.
 func (g Group) Lead() time.Duration {
 	return time.Duration(min(g.LeadMS, (100*365*24*time.Hour).Milliseconds())) * time.Millisecond
 }
@@ -230,7 +232,7 @@ func WorstFirst(groups []Group) []Group {
 	return slices.SortedStableFunc(slices.Values(groups), func(a, b Group) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
-// Transfers returns transfers as they are printed.
+// Transfers converts the Admin service's transfers to a Report's.
 func Transfers(transfers []*tsov1.Transfer) []Transfer {
 	return list(transfers, func(t *tsov1.Transfer) Transfer {
 		state := "queued"
@@ -262,10 +264,12 @@ func (t Transfer) String() string {
 	return t.Kind + " " + what
 }
 
+// list maps a slice, and never returns nil.
 func list[To, From any](from []From, each func(From) To) []To {
 	return orEmpty(convert.Each(from, each))
 }
 
+// orEmpty replaces a nil slice with an empty one, which JSON encodes as [] instead of null.
 func orEmpty[T any](items []T) []T {
 	if items == nil {
 		return []T{}

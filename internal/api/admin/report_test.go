@@ -10,14 +10,14 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-// troubled has lost a store member and a server.
+// troubled describes a cluster that has lost a store member and a server.
 func troubled() admin.Report {
 	const now = 1799011228000
 	return admin.NewReport(&tsov1.StatusResponse{
 		Store: &tsov1.Store{Cluster: 0xc1, Reporter: "a:1", Leader: "a:1", Revision: 812, LeaseMs: 3000, UnixMs: now, Members: []*tsov1.Member{
 			{Address: "a:1", Reachable: true, Voter: true}, {Address: "b:1", Reachable: true, Voter: true}, {Address: "c:1"},
 		}},
-		Servers: []*tsov1.Server{{Address: "s:1", Zone: "east", Alive: true, Primaries: 1, Rate: 250, Well: true, SilenceMs: 40, LeaseMs: 3000}, {Address: "s:2", SilenceMs: 14300}},
+		Servers: []*tsov1.Server{{Address: "s:1", Zone: "east", Alive: true, Primaries: 1, Rate: 250, Ready: true, SilenceMs: 40, LeaseMs: 3000}, {Address: "s:2", SilenceMs: 14300}},
 		Groups: []*tsov1.Group{
 			{Id: 1, Primary: "s:1", Members: []string{"s:1", "s:2"}, Ceiling: 4716e14, Tenants: []uint64{1, 3, 5, 7, 9, 11, 13}, Pinned: true, Rate: 250},
 			{Id: 2, Members: []string{"s:2"}, Ceiling: 4716e14, Tenants: []uint64{2, 4}},
@@ -102,7 +102,7 @@ func ExampleReport_Server() {
 func TestLargeClusterFitsAScreenOrTwo(t *testing.T) {
 	status := &tsov1.StatusResponse{}
 	for i := range 60 {
-		status.Servers = append(status.Servers, &tsov1.Server{Address: fmt.Sprint("s:", i), Alive: i != 59, Well: i != 59})
+		status.Servers = append(status.Servers, &tsov1.Server{Address: fmt.Sprint("s:", i), Alive: i != 59, Ready: i != 59})
 	}
 	for id := range uint64(2000) {
 		status.Groups = append(status.Groups, &tsov1.Group{Id: id, Tenants: make([]uint64, 20)})

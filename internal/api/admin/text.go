@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	maxNamed     = 5  // Things in one phrase.
-	maxRows      = 10 // Rows in one table, unless all are asked for.
+	maxNamed     = 5  // The most items that one phrase names.
+	maxRows      = 10 // The most rows in a table, unless --all is given.
 	maxFailovers = 3
 
 	serverHeader   = "SERVER\tZONE\tSTATE\tLAST RENEWAL\tPRIMARIES\tREQUESTS/S"
@@ -21,8 +21,8 @@ const (
 	failoverHeader = "FAILOVER OF\tWHEN (UTC)\tGROUPS\tTOOK"
 )
 
-// Text is the report for a person, what is wrong first. Unless all is set, it
-// fits on a screen or two however large the cluster is.
+// Text formats the report for a person, with the problems first. Unless all is set, the text fits on a screen or two
+// however large the cluster is.
 func (r Report) Text(all bool) string {
 	return aligned(func(w io.Writer) {
 		if len(r.Problems) == 0 {
@@ -38,7 +38,7 @@ func (r Report) Text(all bool) string {
 		if r.BalancerPaused {
 			fmt.Fprintln(w, "The balancer is paused; `tso balancer resume` starts it again.")
 		}
-		// What needs attention comes first, so that a short table shows it.
+		// Servers that need attention come first, so that a truncated table still shows them.
 		servers := slices.SortedStableFunc(slices.Values(r.Servers), func(a, b Server) int {
 			return slices.Index(ServerStates, a.State()) - slices.Index(ServerStates, b.State())
 		})
@@ -58,7 +58,7 @@ func aligned(write func(io.Writer)) string {
 	return strings.TrimSuffix(text.String(), "\n")
 }
 
-// limit returns the rows that a table may have. Zero is no limit.
+// limit returns the most rows that a table may have. Zero means no limit.
 func limit(all bool, rows int) int {
 	if all {
 		return 0
@@ -102,7 +102,7 @@ func (g Group) State() string {
 	return string(g.Risks[0])
 }
 
-// Headroom says where the ceiling lies from real time: "2.6s ahead".
+// Headroom formats the ceiling's distance from real time: "2.6s ahead".
 func (g Group) Headroom() string {
 	if g.LeadMS < 0 {
 		return Brief(-g.LeadMS) + " behind"
@@ -116,7 +116,7 @@ func (f Failover) row() string {
 	return fmt.Sprintf("%s\t%s\t%s\t%s", f.Server, f.Began.Format(time.DateTime), f.Reach(), Brief(f.TookMS))
 }
 
-// Reach says how many groups a failover touched.
+// Reach formats the number of groups that a failover affected.
 func (f Failover) Reach() string {
 	if f.Vacant > 0 {
 		return fmt.Sprintf("%d (%d had no standby)", f.Groups, f.Vacant)
@@ -124,7 +124,7 @@ func (f Failover) Reach() string {
 	return fmt.Sprint(f.Groups)
 }
 
-// Brief gives milliseconds to the precision that a person wants: "312ms", "2.6s", "4m10s".
+// Brief formats milliseconds as a rounded duration: "312ms", "2.6s", "4m10s".
 func Brief(ms int64) string {
 	switch d := time.Duration(ms) * time.Millisecond; {
 	case d < time.Second:
@@ -136,10 +136,10 @@ func Brief(ms int64) string {
 	}
 }
 
-// Count says how many there are of something: "1 group", "3 groups".
+// Count formats a number with its noun: "1 group", "3 groups".
 func Count(n int, noun string) string { return fmt.Sprint(n, " ", plural(noun, n)) }
 
-// Some names things, however many: "group 7", "groups 1, 2, 3, 4, 5 and 95 more".
+// Some lists things after their noun, and truncates a long list: "group 7", "groups 1, 2, 3, 4, 5 and 95 more".
 func Some[T any](noun string, things []T) string {
 	return plural(noun, len(things)) + " " + abridge(things)
 }

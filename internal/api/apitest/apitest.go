@@ -1,4 +1,5 @@
-// Package apitest opens real doors on a real port, for tests that script what stands behind them.
+// Package apitest serves the real HTTP and gRPC endpoints on a real port, for tests that script the oracle or the
+// store behind the endpoints. Start reading at Serve.
 package apitest
 
 import (
@@ -14,10 +15,10 @@ import (
 	"github.com/ledgerline/tso/internal/net/transport"
 )
 
-// AnyPort is an address to Serve at.
+// AnyPort makes Serve pick a free loopback port.
 const AnyPort = "127.0.0.1:0"
 
-// Serve returns the address that it bound. The doors close at stop, or else when the test ends.
+// Serve starts a server and returns its address. The server runs until stop is called or the test ends.
 func Serve(t *testing.T, listen string, c api.Config) (address string, stop func()) {
 	t.Helper()
 	c.Metrics, c.Log = prometheus.NewRegistry(), cmp.Or(c.Log, slog.New(slog.DiscardHandler))
@@ -26,16 +27,16 @@ func Serve(t *testing.T, listen string, c api.Config) (address string, stop func
 		t.Fatal(err)
 	}
 	endpoint.Start()
-	doors := api.Serve(endpoint.HTTP(), endpoint.GRPC(), c)
+	server := api.Serve(endpoint.HTTP(), endpoint.GRPC(), c)
 	stop = sync.OnceFunc(func() {
-		doors.Close()
+		server.Close()
 		endpoint.Close()
 	})
 	t.Cleanup(stop)
 	return endpoint.Address(), stop
 }
 
-// Oracle hands every request to the test, which answers when and how it likes.
+// Oracle passes every request to the test, which chooses the reply and when to send it.
 type Oracle chan Asked
 
 // Asked is a request that waits for its reply.

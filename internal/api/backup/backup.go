@@ -1,8 +1,8 @@
-// Package backup is the file that holds a catalog's backup:
+// Package backup encodes, decodes and saves the file that holds a catalog's backup. The layout is:
 //
-//	magic (4) | version (1) | body | SHA-256 of all that (32)
+//	magic (4) | version (1) | body | SHA-256 of the preceding bytes (32)
 //
-// Every version must keep this frame: the checksum is what tells a newer format from a flipped bit.
+// Every version must keep this layout, because the checksum distinguishes a newer format from a corrupted file.
 package backup
 
 import (
@@ -27,10 +27,11 @@ const (
 	MaxBytes = 48 << 20
 )
 
-// Encode returns b's file.
-func Encode(b *catalog.Backup) []byte { return seal(version, codec.Encode(b)) }
+// Encode returns the contents of a backup file for b.
+func Encode(b *catalog.Backup) []byte { return frame(version, codec.Encode(b)) }
 
-func seal(version byte, body []byte) []byte {
+// frame puts the header before body and the checksum after it.
+func frame(version byte, body []byte) []byte {
 	file := append(append([]byte(magic), version), body...)
 	sum := sha256.Sum256(file)
 	return append(file, sum[:]...)
@@ -55,7 +56,7 @@ func Decode(file []byte) (*catalog.Backup, error) {
 	return b, nil
 }
 
-// Save puts a file at path durably. A failure leaves any earlier backup there whole.
+// Save writes a file to path atomically and durably. After a failure, any earlier backup at path is intact.
 func Save(path string, file []byte) error {
 	next, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
 	if err != nil {

@@ -32,7 +32,7 @@ func TestOnlyAWholeFileIsRead(t *testing.T) {
 }
 
 func TestANewerFormatIsRefusedByName(t *testing.T) {
-	if _, err := Decode(seal(version+1, codec.Encode(sample))); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", version+1)) {
+	if _, err := Decode(frame(version+1, codec.Encode(sample))); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format version ", version+1)) {
 		t.Errorf("Decode = %v; want it to name the version", err)
 	}
 }
@@ -41,7 +41,7 @@ func FuzzDecodeBackup(f *testing.F) {
 	f.Add(codec.Encode(sample))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		Decode(body)
-		if b, err := Decode(seal(version, body)); err == nil {
+		if b, err := Decode(frame(version, body)); err == nil {
 			if again, err := Decode(Encode(b)); err != nil || again.Tenants() != b.Tenants() {
 				t.Fatalf("%+v came back as %+v, %v", b, again, err)
 			}

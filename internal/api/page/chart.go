@@ -14,26 +14,26 @@ const (
 	// A chart is drawn in a box of this size, and stretched to fit.
 	chartWidth, chartHeight = 1000, 100
 
-	// It spans whole minutes, as many as there are samples for.
+	// maxMinutes limits a chart's time axis, which spans as many whole minutes as the samples cover.
 	maxMinutes = 5
 )
 
 // chart is one figure over the last few minutes.
 type chart struct {
 	Title, Note string
-	Now, Top    string // The latest value, and that of the top edge.
+	Now, Top    string // The latest value, and the value at the chart's top edge.
 	Minutes     int64
 	Line, Area  string // SVG paths.
-	Failovers   []mark
+	Failovers   []band
 }
 
-// mark is the stretch of a chart that a failover took.
-type mark struct{ X, Width float64 }
+// band is the horizontal range of a chart during which a failover was in progress.
+type band struct{ X, Width float64 }
 
 func charts(r admin.Report) (rate, wait chart) {
 	rate = plot(r, func(s *tsov1.Sample) float64 { return float64(s.Rate) }, compact[float64])
 	rate.Title = "Requests a second"
-	wait = plot(r, func(s *tsov1.Sample) float64 { return float64(s.LongestHoldUs) / 1000 }, milliseconds)
+	wait = plot(r, func(s *tsov1.Sample) float64 { return float64(s.LongestParkedUs) / 1000 }, milliseconds)
 	wait.Title, wait.Note = "Longest wait inside a server", "none refused"
 	var refused uint64
 	for _, s := range r.Samples {
@@ -76,7 +76,7 @@ func plot(r admin.Report, value func(*tsov1.Sample) float64, label func(float64)
 	c.Area = fmt.Sprintf("%s V%d H%.1f Z", c.Line, chartHeight, x(oldest.UnixMs))
 	for _, f := range r.Failovers {
 		began := x(f.Began.UnixMilli())
-		c.Failovers = append(c.Failovers, mark{math.Round(began), math.Ceil(max(x(f.Began.UnixMilli()+f.TookMS)-began, 3))})
+		c.Failovers = append(c.Failovers, band{math.Round(began), math.Ceil(max(x(f.Began.UnixMilli()+f.TookMS)-began, 3))})
 	}
 	return c
 }

@@ -1,7 +1,8 @@
-// Package page is the live status page of a store member.
+// Package page serves the live status page of a store member. Start reading at New.
 //
-// It is one document, drawn here, that asks for nothing else. A few lines of script
-// fetch it again every second and swap it in; without them it still reads the same.
+// The page is one HTML document, rendered on the server, that loads no other resource. A short script fetches the
+// document again every second and swaps it in. Without the script, the page shows the same content but does not
+// refresh.
 package page
 
 import (
@@ -37,15 +38,15 @@ func embedded[T ~string](name string) (T, error) {
 	return T(data), err
 }
 
-// New returns the page. With ?tenant=N it also says where that tenant is.
+// New returns the page's handler. With ?tenant=N the page also shows where that tenant is served.
 func New(report func() admin.Report) http.Handler {
-	// One at a time, so that no crowd of browsers can take more than one core from the leases.
+	// Pages are rendered one at a time, so that any number of browsers take at most one core from lease renewals.
 	var drawing sync.Mutex
 	draw := func(tenant string) []byte {
 		drawing.Lock()
 		defer drawing.Unlock()
 		var html bytes.Buffer
-		if err := document.Execute(&html, newView(report(), tenant)); err != nil {
+		if err := document.Execute(&html, newTemplateData(report(), tenant)); err != nil {
 			return []byte("This page cannot be drawn; `tso status` says the same: " + template.HTMLEscapeString(err.Error()))
 		}
 		return html.Bytes()
@@ -54,12 +55,12 @@ func New(report func() admin.Report) http.Handler {
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("Content-Security-Policy", "default-src 'none'; connect-src 'self'; img-src data:; style-src 'unsafe-inline'; script-src 'unsafe-inline'")
-		_, _ = w.Write(draw(r.URL.Query().Get("tenant"))) // It fails only if the browser has gone.
+		_, _ = w.Write(draw(r.URL.Query().Get("tenant"))) // Writing fails only if the browser has disconnected.
 	})
 }
 
-// view is what the template draws.
-type view struct {
+// templateData is everything that the template renders.
+type templateData struct {
 	admin.Report
 	Tone, Headline string // The tone is "good", "warn" or "bad".
 	Faults         []string
@@ -84,8 +85,8 @@ func first[T any](rows []T) excerpt[T] {
 	return excerpt[T]{rows[:shown], len(rows), len(rows) - shown}
 }
 
-func newView(r admin.Report, tenant string) view {
-	v := view{Report: r, Faults: r.Faults(), Moving: first(r.Transfers), Failed: first(r.Failovers), Search: find(r, tenant)}
+func newTemplateData(r admin.Report, tenant string) templateData {
+	v := templateData{Report: r, Faults: r.Faults(), Moving: first(r.Transfers), Failed: first(r.Failovers), Search: find(r, tenant)}
 	v.Tenants, _ = r.Totals()
 	v.Rate, v.Wait = charts(r)
 	v.Zones = zones(r, v.Search.Primary)
@@ -115,7 +116,8 @@ type search struct {
 }
 
 func find(r admin.Report, asked string) search {
-	if asked = strings.TrimSpace(asked); asked == "" {
+	asked = strings.TrimSpace(asked)
+	if asked == "" {
 		return search{}
 	}
 	id, err := strconv.ParseUint(asked, 10, 64)
@@ -136,10 +138,12 @@ type zone struct {
 	Rate    uint64
 }
 
+// tile is one server's box on the page.
 type tile struct {
 	admin.Server
-	Load, Lease int  // Percentages: of the busiest server's load, and of its lease that is left.
-	Found       bool // It serves the tenant that was asked about.
+	Load  int  // The server's load, as a percentage of the busiest server's.
+	Lease int  // The percentage of the server's lease that remains.
+	Found bool // The server is the primary of the tenant that was searched for.
 }
 
 func zones(r admin.Report, found string) []zone {
@@ -155,9 +159,12 @@ func zones(r admin.Report, found string) []zone {
 		}
 		z := byName[s.Zone]
 		if s.Alive {
-			t.Lease, z.Alive = int(100-100*s.SilenceMS/max(s.LeaseMS, 1)), z.Alive+1
+			t.Lease = int(100 - 100*s.SilenceMS/max(s.LeaseMS, 1))
+			z.Alive++
 		}
-		z.Name, z.Servers, z.Rate = cmp.Or(s.Zone, "no zone"), append(z.Servers, t), z.Rate+s.Rate
+		z.Name = cmp.Or(s.Zone, "no zone")
+		z.Servers = append(z.Servers, t)
+		z.Rate += s.Rate
 		byName[s.Zone] = z
 	}
 	return slices.SortedFunc(maps.Values(byName), func(a, b zone) int { return cmp.Compare(a.Name, b.Name) })
@@ -172,7 +179,7 @@ func count(n int, noun string) string {
 	return digits + " " + noun
 }
 
-// compact gives three digits at most: "950", "49.7k", "3M".
+// compact formats a number with at most three digits: "950", "49.7k", "3M".
 func compact[T uint64 | float64](n T) string {
 	value, units := float64(n), []string{"", "k", "M", "G"}
 	for value >= 999.5 && len(units) > 1 {
@@ -181,7 +188,7 @@ func compact[T uint64 | float64](n T) string {
 	return fmt.Sprintf("%.3g%s", value, units[0])
 }
 
-// prose sets what a sentence has between backquotes as code.
+// prose escapes a sentence for HTML, and renders the text between backquotes as code.
 func prose(sentence string) template.HTML {
 	parts := strings.Split(template.HTMLEscapeString(sentence), "`")
 	for i := 1; i < len(parts); i += 2 {

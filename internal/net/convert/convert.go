@@ -34,7 +34,7 @@ func ReplyToProto(r wire.Reply) *tsov1.ReserveStreamResponse {
 	return &tsov1.ReserveStreamResponse{
 		Id: uint64(r.ID), Cluster: uint64(r.Cluster), Verdict: tsov1.Verdict(r.Verdict), Reason: tsov1.Reason(r.Reason),
 		First: uint64(r.First), Relayed: r.Relayed, Route: RouteToProto(r.Route),
-		Incarnation: uint64(r.Incarnation), ClockNs: int64(r.Clock), ToleranceNs: int64(r.Tolerance), HeldNs: int64(r.Parked),
+		Incarnation: uint64(r.Incarnation), ClockNs: int64(r.Clock), ToleranceNs: int64(r.Tolerance), ParkedNs: int64(r.Parked),
 	}
 }
 
@@ -48,7 +48,7 @@ func ReplyFromProto(p *tsov1.ReserveStreamResponse) wire.Reply {
 		ID: wire.RequestID(p.Id), Cluster: ids.ClusterID(p.Cluster), Verdict: verdict, Reason: wire.Reason(p.Reason),
 		First: stamp.Timestamp(p.First), Relayed: p.Relayed, Route: RouteFromProto(p.Route),
 		Incarnation: ids.Incarnation(p.Incarnation), Clock: clock.Instant(p.ClockNs), Tolerance: time.Duration(p.ToleranceNs),
-		Parked: time.Duration(p.HeldNs),
+		Parked: time.Duration(p.ParkedNs),
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 // NotLeader is the detail of a refusal that only the store's leader could avoid.
 type NotLeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty if the member knows of none.
+	// The leader's address. Empty if the member knows of no leader.
 	Leader        string `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -71,8 +71,8 @@ type ChangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Check the operation and return its plan, but change nothing.
 	DryRun bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// Random, and the same in every attempt at one change. Once that is complete, a copy that
-	// the network delivers late does nothing, and so cannot undo a later change. Zero forgoes that.
+	// An idempotency key: random, and the same in every attempt at one change. Once the change is complete, a late
+	// duplicate does nothing, and so cannot undo a later change. Zero disables this protection.
 	Id uint64 `protobuf:"fixed64,17,opt,name=id,proto3" json:"id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
@@ -380,8 +380,8 @@ type ChangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The group that a split made.
 	Group uint64 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	// Of a dry run: the transfers that the operation needs. There are none if it has
-	// taken effect already, or gives no tenant a new issuer. Of a Rebalance: what it did.
+	// For a dry run, the transfers that the operation needs: none if the operation has already taken effect, or gives
+	// no tenant a new issuer. For a Rebalance, the transfers that were made.
 	Plan          []*Transfer `protobuf:"bytes,2,rep,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -489,9 +489,9 @@ func (x *Init) GetTenants() uint64 {
 type CreateTenants struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tenants []uint64               `protobuf:"varint,1,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
-	// Zero deals them into the smallest groups.
+	// The group to create the tenants in. Zero spreads them over the smallest groups.
 	Group uint64 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	// Their timestamps will exceed this value. A tenant that exists already is advanced to it.
+	// The tenants' timestamps will exceed this value. A tenant that exists already is advanced to it.
 	Above uint64 `protobuf:"varint,3,opt,name=above,proto3" json:"above,omitempty"`
 	// As in AdvanceTenant. A new tenant needs it only while a store member is down.
 	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
@@ -824,7 +824,7 @@ func (x *SplitGroup) GetTenants() []uint64 {
 	return nil
 }
 
-// HandOverGroups makes a server their primary. It joins each group if it must.
+// HandOverGroups makes a server the primary of the groups. The server first joins any group that it is not in.
 type HandOverGroups struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Groups []uint64               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
@@ -878,7 +878,7 @@ func (x *HandOverGroups) GetTo() string {
 	return ""
 }
 
-// PinGroups keeps the balancer away from groups. Failovers and operators heed no pin.
+// PinGroups keeps the balancer away from groups. Failovers and operators ignore pins.
 type PinGroups struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Groups        []uint64               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
@@ -1133,7 +1133,7 @@ func (*ResumeBalancer) Descriptor() ([]byte, []int) {
 }
 
 // Rebalance runs the balancer until it has nothing left to do, even while it is paused,
-// and without its grace periods. It heeds pins. A dry run returns its first round.
+// and without its grace periods. Pinned groups are left alone. A dry run returns the first round.
 type Rebalance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1172,7 +1172,7 @@ func (*Rebalance) Descriptor() ([]byte, []int) {
 
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Refuse unless a majority confirms that this member leads the store. Any other may lag behind.
+	// Refuse unless a majority confirms that this member leads the store. Any other member may lag behind.
 	LeaderOnly    bool `protobuf:"varint,1,opt,name=leader_only,json=leaderOnly,proto3" json:"leader_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1220,16 +1220,16 @@ type StatusResponse struct {
 	Store   *Store                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
 	Servers []*Server              `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
 	Groups  []*Group               `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	// Those that have not ended, oldest first.
+	// The transfers that have not ended, oldest first.
 	Transfers      []*Transfer `protobuf:"bytes,4,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	BalancerPaused bool        `protobuf:"varint,5,opt,name=balancer_paused,json=balancerPaused,proto3" json:"balancer_paused,omitempty"`
-	// The latest that this member has seen since it started, oldest first.
+	// The latest failovers that this member has seen since it started, oldest first.
 	Failovers []*Failover `protobuf:"bytes,6,rep,name=failovers,proto3" json:"failovers,omitempty"`
-	// All that it has seen since it started.
+	// The number of failovers that this member has seen since it started.
 	FailoverCount uint64 `protobuf:"varint,7,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
-	// The last few minutes, oldest first.
+	// Samples of the last few minutes, oldest first.
 	Samples []*Sample `protobuf:"bytes,8,rep,name=samples,proto3" json:"samples,omitempty"`
-	// Of the tenants that have been advanced, deleted ones included, by tenant.
+	// The offsets of the tenants that have been advanced, deleted ones included, by tenant.
 	Offsets []*Offset `protobuf:"bytes,9,rep,name=offsets,proto3" json:"offsets,omitempty"`
 	// The offset of every other tenant. Only a restore sets it.
 	LeastOffsetMs uint64 `protobuf:"varint,10,opt,name=least_offset_ms,json=leastOffsetMs,proto3" json:"least_offset_ms,omitempty"`
@@ -1344,7 +1344,7 @@ type Offset struct {
 	OffsetMs uint64                 `protobuf:"varint,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
 	// A further advance takes effect once every store member has saved it.
 	Advancing bool `protobuf:"varint,3,opt,name=advancing,proto3" json:"advancing,omitempty"`
-	// The store has restarted since that advance began, so the tenant is not served until then.
+	// The store has restarted since the advance began, so the tenant is not served until the advance takes effect.
 	Suspended     bool `protobuf:"varint,4,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1408,17 +1408,17 @@ func (x *Offset) GetSuspended() bool {
 	return false
 }
 
-// Failover is the end of a server that did not leave of its own accord.
+// Failover records the loss of a server that did not hand over its groups.
 type Failover struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Server string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
-	// The number of groups that it led.
+	// The number of groups that the server was primary of.
 	Groups uint32 `protobuf:"varint,2,opt,name=groups,proto3" json:"groups,omitempty"`
-	// Those of them that had no live standby, and so waited longer.
+	// The number of those groups that had no live standby, and so waited longer.
 	Vacant uint32 `protobuf:"varint,3,opt,name=vacant,proto3" json:"vacant,omitempty"`
-	// When it was last known to be well.
+	// When the server was last known to be ready.
 	BeganUnixMs int64 `protobuf:"varint,4,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
-	// From then until its standbys were promoted.
+	// The time from began_unix_ms until the standbys were promoted.
 	TookMs        int64 `protobuf:"varint,5,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1489,18 +1489,18 @@ func (x *Failover) GetTookMs() int64 {
 	return 0
 }
 
-// Sample is about a second of all servers' work.
+// Sample summarises the work of all servers over about one second.
 type Sample struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	UnixMs int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Requests served a second.
 	Rate uint64 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
-	// Requests that were held, and in the end refused.
+	// Requests that were parked in a server, and in the end refused.
 	Refused uint64 `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
-	// The longest that a server held a request.
-	LongestHoldUs int64 `protobuf:"varint,4,opt,name=longest_hold_us,json=longestHoldUs,proto3" json:"longest_hold_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The longest that a request was parked in a server.
+	LongestParkedUs int64 `protobuf:"varint,4,opt,name=longest_parked_us,json=longestParkedUs,proto3" json:"longest_parked_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Sample) Reset() {
@@ -1554,9 +1554,9 @@ func (x *Sample) GetRefused() uint64 {
 	return 0
 }
 
-func (x *Sample) GetLongestHoldUs() int64 {
+func (x *Sample) GetLongestParkedUs() int64 {
 	if x != nil {
-		return x.LongestHoldUs
+		return x.LongestParkedUs
 	}
 	return 0
 }
@@ -1568,7 +1568,7 @@ type Store struct {
 	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The member that answered.
 	Reporter string `protobuf:"bytes,2,opt,name=reporter,proto3" json:"reporter,omitempty"`
-	// Empty while there is none.
+	// Empty while the store has no leader.
 	Leader  string    `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	Members []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	// Counts the entries committed to the store's log.
@@ -1577,7 +1577,7 @@ type Store struct {
 	LeaseMs int64 `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// The time by a majority of the members' clocks or, without one, by the reporter's.
 	UnixMs int64 `protobuf:"varint,7,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// How far the reporter's clock is ahead of that.
+	// How far the reporter's clock is ahead of unix_ms.
 	ClockOffsetMs int64 `protobuf:"varint,8,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
 	// How long the reporter's last write to its disk took, or the present one has taken.
 	SaveUs        int64 `protobuf:"varint,9,opt,name=save_us,json=saveUs,proto3" json:"save_us,omitempty"`
@@ -1683,7 +1683,7 @@ type Member struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Address   string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Reachable bool                   `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
-	// It is reachable, and has proven since it started that its disk forgot nothing.
+	// The member is reachable, and has proven since it started that its disk lost no entry.
 	Voter         bool `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1745,18 +1745,18 @@ type Server struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
-	// It may hold a lease, and was heard from lately.
+	// The server may hold a lease, and has sent a heartbeat recently.
 	Alive bool `protobuf:"varint,3,opt,name=alive,proto3" json:"alive,omitempty"`
-	// The number of groups that it is primary of.
+	// The number of groups that the server is primary of.
 	Primaries uint32 `protobuf:"varint,4,opt,name=primaries,proto3" json:"primaries,omitempty"`
 	Draining  bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
-	// Requests a second to the groups that it leads.
+	// Requests a second to the groups that the server is primary of.
 	Rate uint64 `protobuf:"varint,6,opt,name=rate,proto3" json:"rate,omitempty"`
-	// It is alive, holds its lease, and keeps up with the catalog.
-	Well bool `protobuf:"varint,7,opt,name=well,proto3" json:"well,omitempty"`
-	// Since its last renewal.
+	// The server is alive, holds its lease, and keeps up with the catalog.
+	Ready bool `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`
+	// The time since the server's last lease renewal.
 	SilenceMs int64 `protobuf:"varint,8,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
-	// The length of its own lease.
+	// The length of the server's lease.
 	LeaseMs       int64 `protobuf:"varint,9,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1834,9 +1834,9 @@ func (x *Server) GetRate() uint64 {
 	return 0
 }
 
-func (x *Server) GetWell() bool {
+func (x *Server) GetReady() bool {
 	if x != nil {
-		return x.Well
+		return x.Ready
 	}
 	return false
 }
@@ -1859,7 +1859,7 @@ func (x *Server) GetLeaseMs() int64 {
 type Group struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Empty while there is none.
+	// Empty while the group has no primary.
 	Primary string `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
 	// The primary and the standbys.
 	Members []string `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
@@ -1971,7 +1971,7 @@ type Transfer struct {
 	Source uint64 `protobuf:"varint,2,opt,name=source,proto3" json:"source,omitempty"`
 	// The group that a move or a merge takes them to.
 	Target uint64 `protobuf:"varint,3,opt,name=target,proto3" json:"target,omitempty"`
-	// None means all of the source's.
+	// The tenants to transfer. Empty means all the tenants of the source.
 	Tenants []uint64 `protobuf:"varint,4,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
 	// The server that a handover goes to, or that a drain empties.
 	Server string `protobuf:"bytes,5,opt,name=server,proto3" json:"server,omitempty"`
@@ -1979,7 +1979,7 @@ type Transfer struct {
 	Sealed bool `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// The members that an "assign" gives the group.
 	Members []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
-	// When it was asked for. Zero in a plan.
+	// When the transfer was requested. Zero in a plan.
 	QueuedUnixMs  int64 `protobuf:"varint,8,opt,name=queued_unix_ms,json=queuedUnixMs,proto3" json:"queued_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2336,12 +2336,12 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x06groups\x18\x02 \x01(\rR\x06groups\x12\x16\n" +
 	"\x06vacant\x18\x03 \x01(\rR\x06vacant\x12\"\n" +
 	"\rbegan_unix_ms\x18\x04 \x01(\x03R\vbeganUnixMs\x12\x17\n" +
-	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs\"w\n" +
+	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs\"{\n" +
 	"\x06Sample\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x04R\x04rate\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\x04R\arefused\x12&\n" +
-	"\x0flongest_hold_us\x18\x04 \x01(\x03R\rlongestHoldUs\"\x9b\x02\n" +
+	"\arefused\x18\x03 \x01(\x04R\arefused\x12*\n" +
+	"\x11longest_parked_us\x18\x04 \x01(\x03R\x0flongestParkedUs\"\x9b\x02\n" +
 	"\x05Store\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breporter\x18\x02 \x01(\tR\breporter\x12\x16\n" +
@@ -2355,15 +2355,15 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x06Member\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\"\xe8\x01\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\"\xea\x01\n" +
 	"\x06Server\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05alive\x18\x03 \x01(\bR\x05alive\x12\x1c\n" +
 	"\tprimaries\x18\x04 \x01(\rR\tprimaries\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x12\n" +
-	"\x04rate\x18\x06 \x01(\x04R\x04rate\x12\x12\n" +
-	"\x04well\x18\a \x01(\bR\x04well\x12\x1d\n" +
+	"\x04rate\x18\x06 \x01(\x04R\x04rate\x12\x14\n" +
+	"\x05ready\x18\a \x01(\bR\x05ready\x12\x1d\n" +
 	"\n" +
 	"silence_ms\x18\b \x01(\x03R\tsilenceMs\x12\x19\n" +
 	"\blease_ms\x18\t \x01(\x03R\aleaseMs\"\xc1\x01\n" +

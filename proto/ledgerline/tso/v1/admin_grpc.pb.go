@@ -38,19 +38,19 @@ type AdminClient interface {
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	// Change returns once the operation is complete.
 	//
-	// An operation describes the state that is wanted, so one that has taken effect
-	// can be repeated freely. After a failure that leaves doubt (UNAVAILABLE, a deadline,
-	// a lost connection) send it again. Once begun, it goes on without the caller.
-	// It does not begin until any earlier operation on the same tenants or groups has ended.
+	// An operation describes a desired state, so repeating an operation that has taken effect is harmless. After a
+	// failure that leaves the outcome unknown (UNAVAILABLE, a deadline, a lost connection), send the request again. An
+	// operation that has begun continues even if the caller disconnects. An operation waits for earlier operations on
+	// the same tenants or groups.
 	//
-	// An impossible one fails with FAILED_PRECONDITION, and a message that says what
-	// is wrong and what to do next.
+	// An impossible operation fails with FAILED_PRECONDITION, and a message that says what is wrong and what to do
+	// next.
 	Change(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*ChangeResponse, error)
 	// Backup returns what Restore needs.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (*BackupResponse, error)
-	// Restore takes the place of Init in a new cluster. It is like Change, but the file
-	// may be large, so it comes in parts. The caller vouches that the old cluster has
-	// stopped for good: see docs/recovery.md.
+	// Restore takes the place of Init in a new cluster. Restore behaves like Change, except that the backup file may be
+	// large and is therefore sent in parts. The caller must make sure that the old cluster has stopped for good: see
+	// docs/recovery.md.
 	Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreRequest, RestoreResponse], error)
 }
 
@@ -118,19 +118,19 @@ type AdminServer interface {
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	// Change returns once the operation is complete.
 	//
-	// An operation describes the state that is wanted, so one that has taken effect
-	// can be repeated freely. After a failure that leaves doubt (UNAVAILABLE, a deadline,
-	// a lost connection) send it again. Once begun, it goes on without the caller.
-	// It does not begin until any earlier operation on the same tenants or groups has ended.
+	// An operation describes a desired state, so repeating an operation that has taken effect is harmless. After a
+	// failure that leaves the outcome unknown (UNAVAILABLE, a deadline, a lost connection), send the request again. An
+	// operation that has begun continues even if the caller disconnects. An operation waits for earlier operations on
+	// the same tenants or groups.
 	//
-	// An impossible one fails with FAILED_PRECONDITION, and a message that says what
-	// is wrong and what to do next.
+	// An impossible operation fails with FAILED_PRECONDITION, and a message that says what is wrong and what to do
+	// next.
 	Change(context.Context, *ChangeRequest) (*ChangeResponse, error)
 	// Backup returns what Restore needs.
 	Backup(context.Context, *BackupRequest) (*BackupResponse, error)
-	// Restore takes the place of Init in a new cluster. It is like Change, but the file
-	// may be large, so it comes in parts. The caller vouches that the old cluster has
-	// stopped for good: see docs/recovery.md.
+	// Restore takes the place of Init in a new cluster. Restore behaves like Change, except that the backup file may be
+	// large and is therefore sent in parts. The caller must make sure that the old cluster has stopped for good: see
+	// docs/recovery.md.
 	Restore(grpc.ClientStreamingServer[RestoreRequest, RestoreResponse]) error
 	mustEmbedUnimplementedAdminServer()
 }

@@ -31,7 +31,7 @@ const (
 	Verdict_VERDICT_REDIRECTED Verdict = 2
 	// It is unsafe to answer now. Retry shortly.
 	Verdict_VERDICT_REFUSED Verdict = 3
-	// There is no such tenant. This is never said from stale knowledge.
+	// There is no such tenant. A process whose catalog may be stale never gives this verdict.
 	Verdict_VERDICT_UNKNOWN_TENANT Verdict = 4
 	// The tenant or the count is out of range.
 	Verdict_VERDICT_MALFORMED Verdict = 5
@@ -92,7 +92,7 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{0}
 }
 
-// Reason says why a request was refused. It is for people: clients treat all alike.
+// Reason says why a request was refused. The reason is for diagnosis: clients treat all refusals alike.
 type Reason int32
 
 const (
@@ -308,7 +308,8 @@ type ReserveStreamRequest struct {
 	// Tells a standby that the primary does not answer this client. The standby then
 	// answers if it is promoted, or asks the primary on the client's behalf.
 	Quiet bool `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
-	// The client finds a queue on the way to this primary. If many do, it is given less to carry.
+	// The client is throttling itself because the path to this primary is congested. If many
+	// clients report this, the balancer moves load off the server.
 	Throttled     bool `protobuf:"varint,10,opt,name=throttled,proto3" json:"throttled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -428,11 +429,11 @@ type ReserveStreamResponse struct {
 	Cluster uint64 `protobuf:"fixed64,6,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// A standby fetched the values from the primary, with a confirmed request.
 	Relayed bool `protobuf:"varint,7,opt,name=relayed,proto3" json:"relayed,omitempty"`
-	// The run of the server process that issued the values. Clocks of different
-	// incarnations cannot be compared.
+	// The incarnation (one run of the process) of the server that issued the values. Clocks of different incarnations
+	// cannot be compared.
 	Incarnation uint64 `protobuf:"fixed64,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The issuer's monotonic clock: at the arrival of a confirmed request, or as it was
-	// held against the lease for a leased one.
+	// compared with the lease's end for a leased one.
 	//
 	// A client that sends leased requests keeps an anchor from a confirmed response: s0,
 	// this field, and c0, its own clock when it sent that request. With s and c the same
@@ -441,8 +442,8 @@ type ReserveStreamResponse struct {
 	// clocks to have drifted by the tolerance. Otherwise it asks again, confirmed.
 	ClockNs     int64 `protobuf:"varint,9,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	ToleranceNs int64 `protobuf:"varint,10,opt,name=tolerance_ns,json=toleranceNs,proto3" json:"tolerance_ns,omitempty"`
-	// How long the request waited in the server. The rest of its round trip was spent on the way.
-	HeldNs        int64 `protobuf:"varint,11,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`
+	// How long the request was parked in the server. The rest of the round trip was spent in the network and in queues.
+	ParkedNs      int64 `protobuf:"varint,11,opt,name=parked_ns,json=parkedNs,proto3" json:"parked_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,14 +548,14 @@ func (x *ReserveStreamResponse) GetToleranceNs() int64 {
 	return 0
 }
 
-func (x *ReserveStreamResponse) GetHeldNs() int64 {
+func (x *ReserveStreamResponse) GetParkedNs() int64 {
 	if x != nil {
-		return x.HeldNs
+		return x.ParkedNs
 	}
 	return 0
 }
 
-// Route says where a tenant is served. Keep it: a stale one costs a hop, never a wrong answer.
+// Route says where a tenant is served. Clients should cache routes: a stale route costs a hop, never a wrong answer.
 type Route struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -693,7 +694,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\apatient\x18\b \x01(\bR\apatient\x12\x14\n" +
 	"\x05quiet\x18\t \x01(\bR\x05quiet\x12\x1c\n" +
 	"\tthrottled\x18\n" +
-	" \x01(\bR\tthrottled\"\x83\x03\n" +
+	" \x01(\bR\tthrottled\"\x87\x03\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +
@@ -705,8 +706,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\vincarnation\x18\b \x01(\x06R\vincarnation\x12\x19\n" +
 	"\bclock_ns\x18\t \x01(\x03R\aclockNs\x12!\n" +
 	"\ftolerance_ns\x18\n" +
-	" \x01(\x03R\vtoleranceNs\x12\x17\n" +
-	"\aheld_ns\x18\v \x01(\x03R\x06heldNs\"h\n" +
+	" \x01(\x03R\vtoleranceNs\x12\x1b\n" +
+	"\tparked_ns\x18\v \x01(\x03R\bparkedNs\"h\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12/\n" +
 	"\x04seen\x18\x02 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12\x18\n" +

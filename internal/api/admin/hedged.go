@@ -1,0 +1,141 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/net/stream"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+const (
+	retryPause = 50 * time.Millisecond
+	// unreachableAfter is when a call gives up if every address has failed and none has answered as a store member. A
+	// mistyped address then costs a few seconds instead of the whole timeout.
+	unreachableAfter = 3 * time.Second
+)
+
+// answer is the result of one call to one member.
+type answer[T any] struct {
+	from  string
+	value T
+	err   error
+}
+
+// hedgedCall makes a call at every member at once, and at any leader that a member names. It returns the first
+// success or permanent error, and retries every other failure until ctx ends.
+func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context, tsov1.AdminClient) (T, error)) (none T, _ error) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	answers := make(chan answer[T])
+	failures := lastErrors{}
+	include := func(member string) {
+		if _, asked := failures[member]; !asked && member != "" {
+			failures[member] = nil
+			asking.Go(func() { keepAsking(ctx, c.Credentials, member, call, answers) })
+		}
+	}
+	for _, member := range c.Members {
+		include(member)
+	}
+	began := time.Now()
+	reached := false // Whether any address has answered as a store member.
+	for {
+		select {
+		case <-ctx.Done():
+			return none, failures.explain(ctx.Err())
+		case a := <-answers:
+			switch s := status.Convert(a.err); s.Code() {
+			case codes.OK:
+				return a.value, nil
+			case codes.FailedPrecondition, codes.InvalidArgument, codes.ResourceExhausted, codes.PermissionDenied:
+				return none, errors.New(s.Message())
+			case codes.DeadlineExceeded: // The deadline is ctx's own, and the member noticed it first.
+			default:
+				failures[a.from] = s
+				if hint := notLeader(s); hint != nil {
+					reached = true
+					include(hint.Leader)
+				}
+			}
+			if !reached && time.Since(began) > unreachableAfter && failures.allFailed() {
+				return none, failures.explain(ErrUnreachable)
+			}
+		}
+	}
+}
+
+// keepAsking repeats a call at one member until ctx ends, and sends each result to answers.
+func keepAsking[T any](ctx context.Context, own *trust.Credentials, member string, call func(context.Context, tsov1.AdminClient) (T, error), answers chan<- answer[T]) {
+	a := answer[T]{from: member}
+	conn, err := stream.Connect(member, own, trust.Store)
+	a.err = err
+	if err == nil {
+		defer conn.Close()
+	}
+	for {
+		if conn != nil {
+			a.value, a.err = call(ctx, tsov1.NewAdminClient(conn))
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		select {
+		case answers <- a:
+		case <-ctx.Done():
+		}
+		select {
+		case <-time.After(retryPause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// notLeader returns the NotLeader detail of a status, or nil if the status has none.
+func notLeader(s *status.Status) *tsov1.NotLeader {
+	for _, detail := range s.Details() {
+		if hint, ok := detail.(*tsov1.NotLeader); ok {
+			return hint
+		}
+	}
+	return nil
+}
+
+// ErrUnreachable means that the call failed at every address, and no address answered as a store member.
+var ErrUnreachable = errors.New("no store member can be reached")
+
+// lastErrors holds each member's latest error, or nil for a member that has not answered yet.
+type lastErrors map[string]*status.Status
+
+func (e lastErrors) allFailed() bool { return !slices.Contains(slices.Collect(maps.Values(e)), nil) }
+
+// explain wraps cause, and appends a line with each member's latest error.
+func (e lastErrors) explain(cause error) error {
+	var lines strings.Builder
+	for _, member := range slices.Sorted(maps.Keys(e)) {
+		said := e[member].Message()
+		switch {
+		case e[member] == nil:
+			said = "no answer yet"
+		case e[member].Code() == codes.Unimplemented:
+			said = "not a store member"
+		case strings.HasPrefix(said, "connection error"): // gRPC nests the reason in several layers.
+			said = strings.TrimSuffix(said[strings.LastIndex(said, ": ")+2:], `"`)
+		}
+		fmt.Fprintf(&lines, "\n  %s: %s", member, said)
+	}
+	return fmt.Errorf("%w%s", cause, lines.String())
+}
