@@ -72,7 +72,7 @@ func tryGRPC(t *testing.T, as *trust.Credentials, address, method string) codes.
 
 func TestEachRoleMakesItsOwnCallsAndNoOthers(t *testing.T) {
 	r := start(t, shape{Config: secure})
-	as := map[trust.Role]*trust.Credentials{trust.Stranger: nil}
+	as := map[trust.Role]*trust.Credentials{trust.Unauthenticated: nil}
 	for _, role := range []trust.Role{trust.Store, trust.Server, trust.Client, trust.Operator} {
 		as[role] = load(r.Certify(trust.Identity{Role: role, Name: "127.0.0.1:1"}))
 	}

@@ -38,7 +38,7 @@ var access = map[string]trust.Role{
 
 	"POST " + ticket.SecretsPath: trust.Process,
 
-	"POST " + ticket.GrantPath:                timestampRoles,
+	"POST " + ticket.TicketsPath:              timestampRoles,
 	"/v1/tenants/{id}/timestamps":             timestampRoles,
 	"/ledgerline.tso.v1.Oracle/Reserve":       timestampRoles,
 	"/ledgerline.tso.v1.Oracle/ReserveStream": timestampRoles,
@@ -82,14 +82,14 @@ func (peerInfo) AuthType() string { return "tso" }
 // peerOfConn returns the identity that the listener established in the TLS handshake. A connection that carries no
 // identity is treated as unauthenticated.
 func peerOfConn(conn net.Conn) peerInfo {
-	if known, ok := conn.(interface{ Identity() trust.Identity }); ok && known.Identity().Role != trust.Stranger {
+	if known, ok := conn.(interface{ Identity() trust.Identity }); ok && known.Identity().Role != trust.Unauthenticated {
 		return peerInfo{Identity: known.Identity()}
 	}
 	return newUnauthenticatedPeer()
 }
 
 func newUnauthenticatedPeer() peerInfo {
-	return peerInfo{trust.Identity{Role: trust.Stranger}, make(chan struct{}, maxUnauthenticatedCalls)}
+	return peerInfo{trust.Identity{Role: trust.Unauthenticated}, make(chan struct{}, maxUnauthenticatedCalls)}
 }
 
 // peerOfCall returns the peer that is making an HTTP or gRPC call.
@@ -128,7 +128,7 @@ func guardGRPC(ctx context.Context, call *tap.Info) (context.Context, error) {
 	if err := authorize(who.Identity, call.FullMethodName); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
-	if who.Role != trust.Stranger {
+	if who.Role != trust.Unauthenticated {
 		return ctx, nil
 	}
 	select {
@@ -146,7 +146,7 @@ func guardHTTP(routes *http.ServeMux, c Config) http.Handler {
 	origins := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who := identityOf(r.Context())
-		if who.Role == trust.Stranger {
+		if who.Role == trust.Unauthenticated {
 			w.Header().Set("Connection", "close") // The connection limiter would soon close the connection anyway.
 		}
 		_, pattern := routes.Handler(r)

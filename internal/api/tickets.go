@@ -22,6 +22,6 @@ func ticketRoutes(mux *http.ServeMux, keyring *ticket.Keyring, credentials *trus
 			writeJSON(w, http.StatusOK, answer(who))
 		})
 	}
-	handle(ticket.GrantPath, func(to trust.Identity) any { return keyring.Issue(time.Now(), to) })
+	handle(ticket.TicketsPath, func(to trust.Identity) any { return keyring.Issue(time.Now(), to) })
 	handle(ticket.SecretsPath, func(to trust.Identity) any { return keyring.Share(time.Now(), to) })
 }

@@ -32,7 +32,7 @@ func TestARoleSendsOnlyItsOwnMessages(t *testing.T) {
 		"a relay":                   {msg.Message{Relay: &wire.Request{}}, trust.Server},
 		"a grant hidden in a relay": {msg.Message{Relay: &wire.Request{}, Grant: &msg.Grant{}}, 0},
 	} {
-		for _, role := range []trust.Role{trust.Stranger, trust.Store, trust.Server, trust.Client, trust.Operator} {
+		for _, role := range []trust.Role{trust.Unauthenticated, trust.Store, trust.Server, trust.Client, trust.Operator} {
 			if _, err := readMessage(role, codec.Encode(try.message)); (err == nil) != role.In(try.senders) {
 				t.Errorf("%s from a %v: %v", name, role, err)
 			}

@@ -16,7 +16,7 @@ import (
 
 // Where a store member hands out tickets to clients, and secrets to processes.
 const (
-	GrantPath   = "/v1/tickets"
+	TicketsPath = "/v1/tickets"
 	SecretsPath = "/v1/secrets"
 )
 

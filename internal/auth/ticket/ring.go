@@ -105,10 +105,10 @@ func (r *Keyring) lasting(now time.Time, lives time.Duration, under trust.Finger
 }
 
 // Issue grants a ticket that holds a client's limits, and does not outlive its certificate.
-func (r *Keyring) Issue(now time.Time, to trust.Identity) Grant {
+func (r *Keyring) Issue(now time.Time, to trust.Identity) Issued {
 	s, life := r.lasting(now, 1, to.Authorities), min(r.life, to.Expires.Sub(now))
 	ticket := claims{secret: s.ID, serial: entropy.Uint64(), expires: now.Add(life), tenants: to.Tenants}.ticket()
-	return Grant{Ticket: ticket, ServersKey: deriveKey(s.Servers, ticket), StoreKey: deriveKey(s.Store, ticket), LifeMillis: life.Milliseconds()}
+	return Issued{Ticket: ticket, ServersKey: deriveKey(s.Servers, ticket), StoreKey: deriveKey(s.Store, ticket), LifeMillis: life.Milliseconds()}
 }
 
 // Share returns the secrets, less what a process must not know.

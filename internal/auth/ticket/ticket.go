@@ -79,8 +79,8 @@ func deriveKey(secret, ticket []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// Grant is a store member's answer to a client that asks for a ticket.
-type Grant struct {
+// Issued is a store member's answer to a client that asks for a ticket.
+type Issued struct {
 	Ticket     []byte `json:"ticket"`
 	ServersKey []byte `json:"servers_key"`
 	StoreKey   []byte `json:"store_key"`

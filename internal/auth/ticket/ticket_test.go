@@ -37,13 +37,13 @@ func tell() *story {
 	return s
 }
 
-func (s *story) grant() Grant {
+func (s *story) grant() Issued {
 	return s.member.ring.Issue(s.now, trust.Identity{Tenants: trust.Tenants{{First: 42, Last: 42}}, Expires: s.now.Add(trust.DefaultLife)})
 }
 
 func (s *story) newClient() *Cache { return holding(s.grant()) }
 
-func holding(g Grant) *Cache {
+func holding(g Issued) *Cache {
 	w := NewCache(nil, nil)
 	w.put(newPass(g, time.Now()))
 	return w
@@ -255,7 +255,7 @@ func TestTheDocumentedVectorsAreWhatIsSent(t *testing.T) {
 	secret := bytes.Repeat([]byte{0x5e}, keyBytes)
 	ticket := claims{secret: 0x51, serial: 0x0102030405060708, expires: time.UnixMilli(1_800_000_000_000), tenants: trust.Tenants{{First: 40, Last: 49}}}.ticket()
 	key := deriveKey(secret, ticket)
-	client, server := holding(Grant{ticket, key, key, 60_000}), NewVerifier(NewKeyring(trust.Server, 0))
+	client, server := holding(Issued{ticket, key, key, 60_000}), NewVerifier(NewKeyring(trust.Server, 0))
 	defer func(kernel io.Reader) { rand.Reader = kernel }(rand.Reader)
 	rand.Reader = hex.NewDecoder(strings.NewReader("0000000c0000000000000001" + "000000050000000000000001")) // The two nonces.
 	session := &Session{serial: claimsOf(ticket).serial, key: newCipher(key), gate: server}
@@ -286,6 +286,6 @@ func FuzzEnvelope(f *testing.F) {
 		if got, _, err := s.client.Open(bytes.Clone(data)); err == nil && !bytes.Equal(got, reply) {
 			t.Fatalf("forged the reply %x", got)
 		}
-		newPass(Grant{data, make([]byte, keyBytes), make([]byte, keyBytes), int64(len(data)) - 30}, s.now)
+		newPass(Issued{data, make([]byte, keyBytes), make([]byte, keyBytes), int64(len(data)) - 30}, s.now)
 	})
 }

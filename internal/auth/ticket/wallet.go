@@ -40,7 +40,7 @@ type pass struct {
 	previous       atomic.Pointer[pass] // Replies may still be on their way under it.
 }
 
-func newPass(g Grant, asked time.Time) (*pass, error) {
+func newPass(g Issued, asked time.Time) (*pass, error) {
 	if len(g.Ticket) == 0 || len(cutTicket(g.Ticket)) != len(g.Ticket) || len(g.ServersKey) != keyBytes || len(g.StoreKey) != keyBytes {
 		return nil, errBadGrant
 	}
@@ -220,8 +220,8 @@ func ask(ctx context.Context, via http.RoundTripper, member ids.Address, turn ch
 		}
 	}}
 	asked := time.Now()
-	var grant Grant
-	if err := fetch(httptrace.WithClientTrace(ctx, reached), via, member, GrantPath, &grant); err != nil {
+	var grant Issued
+	if err := fetch(httptrace.WithClientTrace(ctx, reached), via, member, TicketsPath, &grant); err != nil {
 		return nil, err
 	}
 	return newPass(grant, asked)

@@ -198,7 +198,7 @@ func (c *Credentials) Dialing(address string, roles Role) *tls.Config {
 // Peer returns who is at the other end of a connection made with Accepting or Dialing.
 func Peer(state tls.ConnectionState) (Identity, error) {
 	if len(state.PeerCertificates) == 0 {
-		return Identity{Role: Stranger}, nil
+		return Identity{Role: Unauthenticated}, nil
 	}
 	return identify(state.PeerCertificates[0])
 }

@@ -17,7 +17,7 @@ type Role uint8
 
 // The roles.
 const (
-	Stranger Role = 1 << iota // Showed no certificate.
+	Unauthenticated Role = 1 << iota // Showed no certificate.
 	Store
 	Server
 	Client
@@ -25,14 +25,14 @@ const (
 
 	Process   = Store | Server
 	Certified = Process | Client | Operator
-	Anyone    = Certified | Stranger
+	Anyone    = Certified | Unauthenticated
 )
 
-var roleNames = map[Role]string{Stranger: "stranger", Store: "store", Server: "server", Client: "client", Operator: "operator"}
+var roleNames = map[Role]string{Unauthenticated: "unauthenticated", Store: "store", Server: "server", Client: "client", Operator: "operator"}
 
 func (r Role) String() string {
 	var names []string
-	for one := Stranger; one <= Operator; one <<= 1 {
+	for one := Unauthenticated; one <= Operator; one <<= 1 {
 		if r.In(one) {
 			names = append(names, roleNames[one])
 		}
@@ -64,7 +64,7 @@ type Identity struct {
 var Unchecked = Identity{Role: Anyone, Name: "unchecked"}
 
 func (id Identity) String() string {
-	if id.Role == Anyone || id.Role == Stranger {
+	if id.Role == Anyone || id.Role == Unauthenticated {
 		return "someone with no certificate"
 	}
 	return id.Role.String() + " " + id.Name

@@ -53,8 +53,8 @@ func TestOnlyACurrentCertificateOfOurAuthorityIsAnyone(t *testing.T) {
 		id.String() != "client billing" || !reflect.DeepEqual(id.Tenants, limited) {
 		t.Errorf("a good certificate: %+v, %v", id, err)
 	}
-	if id, err := meet(t, &tls.Config{InsecureSkipVerify: true}, member); err != nil || id.Role != Stranger {
-		t.Errorf("no certificate: %+v, %v; want a stranger", id, err)
+	if id, err := meet(t, &tls.Config{InsecureSkipVerify: true}, member); err != nil || id.Role != Unauthenticated {
+		t.Errorf("no certificate: %+v, %v; want an unauthenticated peer", id, err)
 	}
 	for mention, bad := range map[string]*Credentials{
 		"unknown authority": issue(theirs, Identity{Role: Operator, Name: "eve"}),
@@ -109,7 +109,7 @@ func TestReplacedFilesAreUsedAndBrokenOnesAreNot(t *testing.T) {
 
 func TestANameThatIsNotUnderstoodGrantsNothing(t *testing.T) {
 	for _, bad := range []string{
-		"tso://root/eve", "tso://stranger/eve", "tso://client/", "tso://server/no-port", "tso://operator/a?tenants=1",
+		"tso://root/eve", "tso://unauthenticated/eve", "tso://client/", "tso://server/no-port", "tso://operator/a?tenants=1",
 		"tso://client/a?tenant=1", "tso://client/a?tenants=", "tso://client/a?tenants=9-1", "tso://client/a?tenants=1&tenants=2",
 		"tso://client/a/tenants=1", "tso://client/a#tenants=1", "tso://client/a%3Ftenants=1",
 	} {

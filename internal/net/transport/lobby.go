@@ -86,7 +86,7 @@ func (l *lobby) enter(socket *net.TCPConn, source netip.Addr) *guest {
 		l.unlist(oldest)
 		oldest.socket.Close() // Whoever reads it will call Close.
 	}
-	g := &guest{limited: limitedConn{socket, maxStrangerBytes}, socket: socket, identity: trust.Identity{Role: trust.Stranger}, lobby: l, source: source}
+	g := &guest{limited: limitedConn{socket, maxStrangerBytes}, socket: socket, identity: trust.Identity{Role: trust.Unauthenticated}, lobby: l, source: source}
 	g.Conn = &g.limited
 	g.place, g.expiry = l.strangers.PushBack(g), time.AfterFunc(strangerLife, func() { socket.Close() })
 	l.open++
@@ -108,7 +108,7 @@ func (l *lobby) unlist(g *guest) {
 
 // welcome lets a guest stay for as long as its certificate lasts, and send as much as it likes.
 func (g *guest) welcome(identity trust.Identity) {
-	if g.identity = identity; identity.Role == trust.Stranger {
+	if g.identity = identity; identity.Role == trust.Unauthenticated {
 		return
 	}
 	g.limited.allowance = math.MaxInt64
