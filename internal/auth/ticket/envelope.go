@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 )
 
-// An envelope holds one plain datagram under AES-256-GCM, with all before the nonce as associated data:
+// An envelope holds one plain datagram, encrypted with AES-256-GCM. Everything before the nonce is associated data:
 //
 //	kind (1) | version (1) | ticket, or in a reply its serial (8) | nonce (12) | datagram | tag (16)
 const (
@@ -29,7 +29,7 @@ const (
 )
 
 var (
-	errNoEnvelope = errors.New("not a sealed datagram; does its sender have a certificate?")
+	errNoEnvelope = errors.New("not an encrypted datagram; does its sender have a certificate?")
 	errForged     = errors.New("forged or altered")
 )
 
@@ -37,23 +37,23 @@ func newCipher(key []byte) cipher.AEAD {
 	return assert.Must(cipher.NewGCM(assert.Must(aes.NewCipher(key))))
 }
 
-// seal appends a nonce and the sealed datagram to head.
+// encrypt appends a nonce and the encrypted datagram to head.
 //
 // Each nonce is 96 bits from the kernel. A counter would repeat after a restore from a snapshot (see
 // package entropy). Nor can a reply reuse its request's nonce, because a replayed request is answered anew.
-func seal(key cipher.AEAD, head, datagram []byte) []byte {
+func encrypt(key cipher.AEAD, head, datagram []byte) []byte {
 	b := slices.Grow(head, nonceBytes)[:len(head)+nonceBytes]
 	rand.Read(b[len(head):])
 	return key.Seal(b, b[len(head):], datagram, b[:len(head)])
 }
 
-// open undoes seal in place. It spoils an envelope that it refuses.
-func open(key cipher.AEAD, envelope []byte, headBytes int) ([]byte, error) {
+// decrypt authenticates and decrypts an envelope in place. The envelope is overwritten even if it is refused.
+func decrypt(key cipher.AEAD, envelope []byte, headBytes int) ([]byte, error) {
 	if len(envelope) < headBytes+nonceBytes+tagBytes {
 		return nil, errNoEnvelope
 	}
-	sealed := envelope[headBytes+nonceBytes:]
-	datagram, err := key.Open(sealed[:0], envelope[headBytes:headBytes+nonceBytes], sealed, envelope[:headBytes])
+	ciphertext := envelope[headBytes+nonceBytes:]
+	datagram, err := key.Open(ciphertext[:0], envelope[headBytes:headBytes+nonceBytes], ciphertext, envelope[:headBytes])
 	if err != nil {
 		return nil, errForged
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
-// Where a store member hands out tickets to clients, and secrets to processes.
+// The HTTP paths at which a store member gives tickets to clients, and secrets to processes.
 const (
 	TicketsPath = "/v1/tickets"
 	SecretsPath = "/v1/secrets"
@@ -24,12 +24,13 @@ const (
 	fetchTimeout  = 5 * time.Second
 	maxFetchBytes = 64 << 10
 
-	// wantedGap keeps forged tickets from turning a process on the store.
-	wantedGap = 250 * time.Millisecond
-	// maxSyncInterval is below the time after which a member hangs up on an idle connection.
+	// minFetchInterval is the least time between two fetches of a member's secrets. A ticket that names an unknown
+	// secret causes a fetch, so without this limit forged tickets could make a process flood the store.
+	minFetchInterval = 250 * time.Millisecond
+	// maxSyncInterval is shorter than a member's idle timeout, so that the connection stays open between fetches.
 	maxSyncInterval = time.Minute
-	// mintDelay lets a member that has restarted hear of the secrets in use, before it thinks of making one.
-	mintDelay = 100 * time.Millisecond
+	// firstSecretDelay gives a restarted member time to learn the secrets in use before it would create a new one.
+	firstSecretDelay = 100 * time.Millisecond
 )
 
 func fetch(ctx context.Context, via http.RoundTripper, member ids.Address, path string, answer any) error {
@@ -51,7 +52,8 @@ func fetch(ctx context.Context, via http.RoundTripper, member ids.Address, path 
 	return json.Unmarshal(body, answer)
 }
 
-// Sync keeps the ring filled from the store's members until ctx ends, and a member's ring turning.
+// Sync fetches secrets from the given store members until ctx ends: periodically, and whenever a ticket names an
+// unknown secret. On a store member, Sync also creates each new secret ahead of its use.
 func (r *Keyring) Sync(ctx context.Context, credentials *trust.Credentials, members []ids.Address) {
 	var followers sync.WaitGroup
 	defer followers.Wait()
@@ -61,13 +63,13 @@ func (r *Keyring) Sync(ctx context.Context, credentials *trust.Credentials, memb
 		nudges = append(nudges, nudge)
 		followers.Go(func() { r.follow(ctx, credentials, member, nudge) })
 	}
-	for due := time.After(mintDelay); ; {
+	for due := time.After(firstSecretDelay); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-due:
 			if r.role == trust.Store {
-				r.lasting(time.Now(), secretLives-1, credentials.Authorities())
+				r.getOrCreateSecret(time.Now(), secretLives-1, credentials.Authorities())
 			}
 			due = time.After(r.syncInterval(time.Now()))
 		case <-r.wanted:
@@ -78,14 +80,16 @@ func (r *Keyring) Sync(ctx context.Context, credentials *trust.Credentials, memb
 	}
 }
 
-// syncInterval is a small part of a secret's time to spread, which a server has to infer.
+// syncInterval returns the time until the next periodic fetch, which must be a small part of the time that a new
+// secret has to spread. A server does not know the tickets' life, so the interval is inferred from the newest
+// secret's expiry.
 func (r *Keyring) syncInterval(now time.Time) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.secrets) == 0 {
-		return wantedGap
+		return minFetchInterval
 	}
-	return min(max(r.secrets[len(r.secrets)-1].Expires.Sub(now)/(8*secretLives), mintDelay), maxSyncInterval)
+	return min(max(r.secrets[len(r.secrets)-1].Expires.Sub(now)/(8*secretLives), firstSecretDelay), maxSyncInterval)
 }
 
 // follow fetches one member's secrets at the start, and at every nudge.
@@ -94,18 +98,19 @@ func (r *Keyring) follow(ctx context.Context, credentials *trust.Credentials, me
 	defer via.CloseIdleConnections()
 	var checked trust.Fingerprint // The authorities that the member's certificate was checked against.
 	for {
-		if believed := credentials.Authorities(); believed != checked {
+		if trusted := credentials.Authorities(); trusted != checked {
 			via.CloseIdleConnections()
-			checked = believed
+			checked = trusted
 		}
 		var secrets []Secret
-		if err := fetch(ctx, via, member, SecretsPath, &secrets); err == nil { // If it is down or refuses us, the peer link says so.
+		// An error is not logged: if the member is down or refuses us, the link to the member logs that.
+		if err := fetch(ctx, via, member, SecretsPath, &secrets); err == nil {
 			if r.role == trust.Store {
 				secrets = madeUnder(checked, secrets)
 			}
 			r.learn(time.Now(), secrets...)
 		}
-		if !await(ctx, time.After(wantedGap)) || !await(ctx, nudge) {
+		if !await(ctx, time.After(minFetchInterval)) || !await(ctx, nudge) {
 			return
 		}
 	}

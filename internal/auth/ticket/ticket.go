@@ -1,11 +1,13 @@
 // Package ticket authenticates clients' datagrams, in the manner of NTS (RFC 8915).
 //
-// Over TLS, a store member gives a client a ticket and two keys. The ticket is no secret, and goes
-// with every request. A process derives the key from it and from a secret that the client lacks, so
-// it needs no handshake or record for a client, and an altered ticket gives a key that nobody has.
-// Servers share one secret and store members another, so a server cannot answer as a member.
+// Over TLS, a store member gives a client a ticket and two keys: one for servers and one for store members. The
+// ticket is public, and goes with every request. The receiving process derives the key from the ticket and from a
+// secret that clients do not know. A process therefore needs no handshake with a client and no state for it, and an
+// altered ticket yields a key that nobody has. Servers share one secret and store members another, so a server
+// cannot answer as a member.
 //
-// docs/protocol.md specifies the bytes.
+// A process keeps its secrets in a Keyring, and checks requests with a Verifier. A client keeps its ticket in a
+// Cache. Start with Keyring.Issue and Verifier.Open. docs/protocol.md specifies the bytes.
 package ticket
 
 import (
@@ -61,7 +63,7 @@ func cutTicket(b []byte) []byte {
 	return b[:size]
 }
 
-// claimsOf reads what cutTicket returned.
+// claimsOf decodes a ticket that cutTicket returned.
 func claimsOf(ticket []byte) claims {
 	c := claims{
 		secret: secretID(be.Uint64(ticket)), serial: be.Uint64(ticket[serialAt:]),
@@ -84,5 +86,5 @@ type Issued struct {
 	Ticket     []byte `json:"ticket"`
 	ServersKey []byte `json:"servers_key"`
 	StoreKey   []byte `json:"store_key"`
-	LifeMillis int64  `json:"life_ms"` // So that the client need not trust its own wall clock.
+	LifeMillis int64  `json:"life_ms"` // A duration and not a time, so that the client need not trust its own wall clock.
 }

@@ -23,34 +23,34 @@ var (
 	reply   = (&wire.Reply{ID: 7, Verdict: wire.Issued, First: 99}).Datagram(nil, wire.UsualPadding)
 )
 
-// story is a store member, a server that has fetched its secrets, and a client limited to tenant 42.
-type story struct {
+// fixture is a store member, a server that has fetched its secrets, and a client limited to tenant 42.
+type fixture struct {
 	now            time.Time
 	member, server *Verifier
 	client         *Cache
 }
 
-func tell() *story {
-	s := &story{now: time.Now(), member: NewVerifier(NewKeyring(trust.Store, DefaultLife)), server: NewVerifier(NewKeyring(trust.Server, 0))}
+func newFixture() *fixture {
+	s := &fixture{now: time.Now(), member: NewVerifier(NewKeyring(trust.Store, DefaultLife)), server: NewVerifier(NewKeyring(trust.Server, 0))}
 	s.client = s.newClient()
-	s.server.ring.learn(s.now, s.member.ring.Share(s.now, trust.Identity{Role: trust.Server})...)
+	s.server.keyring.learn(s.now, s.member.keyring.Share(s.now, trust.Identity{Role: trust.Server})...)
 	return s
 }
 
-func (s *story) grant() Issued {
-	return s.member.ring.Issue(s.now, trust.Identity{Tenants: trust.Tenants{{First: 42, Last: 42}}, Expires: s.now.Add(trust.DefaultLife)})
+func (s *fixture) issue() Issued {
+	return s.member.keyring.Issue(s.now, trust.Identity{Tenants: trust.Tenants{{First: 42, Last: 42}}, Expires: s.now.Add(trust.DefaultLife)})
 }
 
-func (s *story) newClient() *Cache { return holding(s.grant()) }
+func (s *fixture) newClient() *Cache { return holding(s.issue()) }
 
 func holding(g Issued) *Cache {
 	w := NewCache(nil, nil)
-	w.put(newPass(g, time.Now()))
+	w.put(newClientTicket(g, time.Now()))
 	return w
 }
 
-// answer returns a gate's reply to an envelope, which is left as it was.
-func (s *story) answer(at *Verifier, envelope []byte) ([]byte, error) {
+// answer returns a verifier's reply to an envelope, which is left as it was.
+func (s *fixture) answer(at *Verifier, envelope []byte) ([]byte, error) {
 	_, session, err := at.Open(s.now, bytes.Clone(envelope))
 	if err != nil {
 		return nil, err
@@ -59,10 +59,10 @@ func (s *story) answer(at *Verifier, envelope []byte) ([]byte, error) {
 }
 
 func TestOneTicketIsGoodAtEveryProcessAndCarriesItsLimits(t *testing.T) {
-	s := tell()
-	for gate, isStore := range map[*Verifier]bool{s.member: true, s.server: false} {
+	s := newFixture()
+	for verifier, isStore := range map[*Verifier]bool{s.member: true, s.server: false} {
 		envelope := s.client.Seal(nil, request, isStore)
-		got, session, err := gate.Open(s.now, envelope)
+		got, session, err := verifier.Open(s.now, envelope)
 		if err != nil || !bytes.Equal(got, request) || !session.Tenants.Allow(42) || session.Tenants.Allow(43) {
 			t.Fatalf("Open = %x, %+v, %v", got, session, err)
 		}
@@ -77,7 +77,7 @@ func TestOneTicketIsGoodAtEveryProcessAndCarriesItsLimits(t *testing.T) {
 
 // The tenants are among the bits, so a client cannot widen its ticket.
 func TestNoAlteredOrShortenedDatagramIsOpened(t *testing.T) {
-	s := tell()
+	s := newFixture()
 	asked := s.client.Seal(nil, request, false)
 	answered := assert.Must(s.answer(s.server, asked))
 	for _, way := range []struct {
@@ -98,14 +98,14 @@ func TestNoAlteredOrShortenedDatagramIsOpened(t *testing.T) {
 }
 
 func TestPlainForeignAndReflectedDatagramsAreDropped(t *testing.T) {
-	s := tell()
+	s := newFixture()
 	asked := s.client.Seal(nil, request, false)
 	answered := assert.Must(s.answer(s.server, asked))
-	stolen := s.grant()
+	stolen := s.issue()
 	stolen.Ticket = s.client.current.Load().ticket
 	for what, envelope := range map[string][]byte{
 		"a plain request":          request,
-		"another cluster's ticket": tell().client.Seal(nil, request, false),
+		"another cluster's ticket": newFixture().client.Seal(nil, request, false),
 		"an overheard ticket":      holding(stolen).Seal(nil, request, false),
 		"its own reply":            answered,
 		"its own reply, relabeled": append([]byte{kindRequest}, answered[1:]...),
@@ -127,7 +127,7 @@ func TestPlainForeignAndReflectedDatagramsAreDropped(t *testing.T) {
 }
 
 func TestAReplyFromBeforeAClientRestartedIsDropped(t *testing.T) {
-	s := tell()
+	s := newFixture()
 	recorded := assert.Must(s.answer(s.server, s.client.Seal(nil, request, false)))
 	restarted := s.newClient()
 	be.PutUint64(recorded[prefixBytes:], restarted.current.Load().serial)
@@ -138,10 +138,10 @@ func TestAReplyFromBeforeAClientRestartedIsDropped(t *testing.T) {
 
 // A repeated nonce would give away the means to forge.
 func TestAReplayedRequestIsAnsweredUnderAFreshNonce(t *testing.T) {
-	s := tell()
+	s := newFixture()
 	asked, seen := s.client.Seal(nil, request, false), map[string]bool{}
-	for _, gate := range []*Verifier{s.server, s.server, NewVerifier(s.server.ring)} {
-		seen[string(assert.Must(s.answer(gate, asked))[replyHeadBytes:][:nonceBytes])] = true
+	for _, verifier := range []*Verifier{s.server, s.server, NewVerifier(s.server.keyring)} {
+		seen[string(assert.Must(s.answer(verifier, asked))[replyHeadBytes:][:nonceBytes])] = true
 	}
 	if len(seen) != 3 {
 		t.Errorf("3 replies had %d nonces", len(seen))
@@ -150,40 +150,40 @@ func TestAReplayedRequestIsAnsweredUnderAFreshNonce(t *testing.T) {
 
 // A restore from a snapshot brings back all of a process's memory, and only the kernel's generator is new.
 func TestOnlyTheKernelDecidesANonce(t *testing.T) {
-	s := tell()
+	s := newFixture()
 	_, session, _ := s.server.Open(s.now, s.client.Seal(nil, request, false))
-	for what, seal := range map[string]func() []byte{
+	for what, encrypt := range map[string]func() []byte{
 		"request": func() []byte { return s.client.Seal(nil, request, false) },
 		"reply":   func() []byte { return session.Seal(nil, reply) },
 	} {
-		sealWith := func(kernelSeed uint64) []byte {
+		encryptWith := func(kernelSeed uint64) []byte {
 			cryptotest.SetGlobalRandom(t, kernelSeed)
-			return seal()
+			return encrypt()
 		}
-		if first := sealWith(1); bytes.Equal(first, sealWith(2)) || !bytes.Equal(first, sealWith(1)) {
+		if first := encryptWith(1); bytes.Equal(first, encryptWith(2)) || !bytes.Equal(first, encryptWith(1)) {
 			t.Errorf("the nonce of a %s depends on the process's memory", what)
 		}
 	}
 }
 
 func TestAServerCanNeitherReadNorAnswerWhatIsForTheStore(t *testing.T) {
-	s := tell()
-	if secret := s.server.ring.secrets[0]; secret.Store != nil {
+	s := newFixture()
+	if secret := s.server.keyring.secrets[0]; secret.Store != nil {
 		t.Fatal("the server was given the store's secret")
 	}
 	if _, err := s.answer(s.server, s.client.Seal(nil, request, true)); err == nil {
 		t.Error("the server opened a request to the store")
 	}
 	_, session, _ := s.server.Open(s.now, s.client.Seal(nil, request, false))
-	s.server.ring.role = trust.Store
+	s.server.keyring.role = trust.Store
 	if _, _, err := s.client.Open(session.Seal(nil, reply)); err == nil {
 		t.Error("the client took a server's reply for the store's")
 	}
 }
 
 func TestATicketEndsWithItsLifeOrItsCertificate(t *testing.T) {
-	s := tell()
-	brief := holding(s.member.ring.Issue(s.now, trust.Identity{Expires: s.now.Add(time.Minute)}))
+	s := newFixture()
+	brief := holding(s.member.keyring.Issue(s.now, trust.Identity{Expires: s.now.Add(time.Minute)}))
 	for client, life := range map[*Cache]time.Duration{brief: time.Minute, s.client: DefaultLife} {
 		envelope := client.Seal(nil, request, false)
 		if _, _, err := s.server.Open(s.now.Add(life-time.Second), bytes.Clone(envelope)); err != nil {
@@ -196,35 +196,35 @@ func TestATicketEndsWithItsLifeOrItsCertificate(t *testing.T) {
 }
 
 func TestEverySecretSpreadsBeforeItIsUsedAndIsThenForgotten(t *testing.T) {
-	s := tell()
-	first := s.server.ring.secrets[0].ID
+	s := newFixture()
+	first := s.server.keyring.secrets[0].ID
 	for range 40 {
 		s.now = s.now.Add(DefaultLife / 4)
-		s.member.ring.lasting(s.now, secretLives-1, "")
+		s.member.keyring.getOrCreateSecret(s.now, secretLives-1, "")
 		if _, err := s.answer(s.server, s.newClient().Seal(nil, request, false)); err != nil {
 			t.Fatalf("a server that last fetched secrets %v ago: %v", DefaultLife/4, err)
 		}
-		s.server.ring.learn(s.now, s.member.ring.Share(s.now, trust.Identity{Role: trust.Server})...)
+		s.server.keyring.learn(s.now, s.member.keyring.Share(s.now, trust.Identity{Role: trust.Server})...)
 	}
-	if held := s.server.ring.secrets; len(held) > secretLives || held[0].ID == first {
+	if held := s.server.keyring.secrets; len(held) > secretLives || held[0].ID == first {
 		t.Errorf("the server still holds %d secrets, from %x", len(held), held[0].ID)
 	}
 }
 
 func TestASecretThatWouldLastForYearsIsRefused(t *testing.T) {
-	s := tell()
-	planted := s.member.ring.secrets[0]
+	s := newFixture()
+	planted := s.member.keyring.secrets[0]
 	planted.ID, planted.Expires = planted.ID+1, s.now.AddDate(100, 0, 0)
-	for _, ring := range []*Keyring{s.member.ring, s.server.ring} {
-		ring.learn(s.now, planted)
-		if _, held := ring.find(func(s Secret) bool { return s.ID == planted.ID }); held {
-			t.Errorf("a %v holds a secret until %v", ring.role, planted.Expires)
+	for _, keyring := range []*Keyring{s.member.keyring, s.server.keyring} {
+		keyring.learn(s.now, planted)
+		if _, held := keyring.find(func(s Secret) bool { return s.ID == planted.ID }); held {
+			t.Errorf("a %v holds a secret until %v", keyring.role, planted.Expires)
 		}
 	}
 }
 
 func TestAKnownTicketCostsNoAllocation(t *testing.T) {
-	s := tell()
+	s := newFixture()
 	in, out := make([]byte, 1200), make([]byte, 1200)
 	if n := testing.AllocsPerRun(100, func() {
 		_, session, _ := s.server.Open(s.now, s.client.Seal(in, request, false))
@@ -235,7 +235,7 @@ func TestAKnownTicketCostsNoAllocation(t *testing.T) {
 }
 
 func BenchmarkServer(b *testing.B) {
-	s := tell()
+	s := newFixture()
 	var envelopes [8000][]byte
 	for i := range envelopes {
 		envelopes[i] = s.newClient().Seal(nil, request, false)
@@ -258,7 +258,7 @@ func TestTheDocumentedVectorsAreWhatIsSent(t *testing.T) {
 	client, server := holding(Issued{ticket, key, key, 60_000}), NewVerifier(NewKeyring(trust.Server, 0))
 	defer func(kernel io.Reader) { rand.Reader = kernel }(rand.Reader)
 	rand.Reader = hex.NewDecoder(strings.NewReader("0000000c0000000000000001" + "000000050000000000000001")) // The two nonces.
-	session := &Session{serial: claimsOf(ticket).serial, key: newCipher(key), gate: server}
+	session := &Session{serial: claimsOf(ticket).serial, key: newCipher(key), verifier: server}
 	for name, got := range map[string][]byte{
 		"sealed-ticket":  ticket,
 		"sealed-key":     key,
@@ -273,8 +273,8 @@ func TestTheDocumentedVectorsAreWhatIsSent(t *testing.T) {
 
 func FuzzEnvelope(f *testing.F) {
 	// A fixed secret, so that the seeds are good in every worker.
-	s := tell()
-	s.member.ring.secrets = []Secret{{1, s.now.Add(secretLives * DefaultLife), make([]byte, keyBytes), make([]byte, keyBytes), ""}}
+	s := newFixture()
+	s.member.keyring.secrets = []Secret{{1, s.now.Add(secretLives * DefaultLife), make([]byte, keyBytes), make([]byte, keyBytes), ""}}
 	s.client = s.newClient()
 	asked := s.client.Seal(nil, request, true)
 	f.Add(asked)
@@ -286,6 +286,6 @@ func FuzzEnvelope(f *testing.F) {
 		if got, _, err := s.client.Open(bytes.Clone(data)); err == nil && !bytes.Equal(got, reply) {
 			t.Fatalf("forged the reply %x", got)
 		}
-		newPass(Issued{data, make([]byte, keyBytes), make([]byte, keyBytes), int64(len(data)) - 30}, s.now)
+		newClientTicket(Issued{data, make([]byte, keyBytes), make([]byte, keyBytes), int64(len(data)) - 30}, s.now)
 	})
 }

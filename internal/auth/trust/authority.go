@@ -21,23 +21,24 @@ import (
 )
 
 const (
-	// AuthorityDir is where an authority keeps its own key, among the directories that it issues.
+	// AuthorityDir is the subdirectory that holds an authority's own key, beside the directories of the credentials
+	// that it issues.
 	AuthorityDir = "authority"
 
 	authorityLife = 20 * 365 * 24 * time.Hour
 	// DefaultLife is how long a certificate lasts, unless its maker says otherwise.
 	DefaultLife = 365 * 24 * time.Hour
-	// backdate allows for clocks that are behind.
+	// backdate is how long before its issue a certificate becomes valid, to allow for clocks that are behind.
 	backdate = 24 * time.Hour
 )
 
-// Authority issues credentials, each to a directory of its own.
+// Authority is a certificate authority. It writes each set of credentials to a directory of its own.
 type Authority struct {
 	dir  string
 	root tls.Certificate
 }
 
-// OpenAuthority returns the authority in dir, which it makes if there is none.
+// OpenAuthority returns the authority in dir, and creates one if there is none.
 func OpenAuthority(dir string) (a *Authority, err error) {
 	home := filepath.Join(dir, AuthorityDir)
 	if _, err := os.Stat(filepath.Join(home, CertificateFile)); errors.Is(err, fs.ErrNotExist) {
@@ -82,7 +83,7 @@ func (a *Authority) Issue(id Identity, aliases ...string) (dir string, err error
 	if err := certify(dir, template, a.root.Leaf, a.root.PrivateKey); err != nil {
 		return "", err
 	}
-	// One that is there already may list other authorities too, while one replaces another.
+	// Append to an existing file: while one authority replaces another, the file lists both.
 	authorities, _ := os.ReadFile(filepath.Join(dir, AuthorityFile))
 	if own := encode("CERTIFICATE", a.root.Leaf.Raw); !bytes.Contains(authorities, own) {
 		err = replace(dir, AuthorityFile, append(authorities, own...), 0o644)
@@ -90,7 +91,7 @@ func (a *Authority) Issue(id Identity, aliases ...string) (dir string, err error
 	return dir, err
 }
 
-// certify writes a new key and its certificate. With no signer, the key signs for itself.
+// certify writes a new key and its certificate. With no signer, the certificate is self-signed.
 func certify(dir string, template, parent *x509.Certificate, signer crypto.PrivateKey) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
@@ -115,7 +116,7 @@ func encode(kind string, der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
 }
 
-// replace never lets a process that is reloading see half a file.
+// replace writes a file atomically, so that a process that is reloading never sees half of it.
 func replace(dir, name string, data []byte, mode fs.FileMode) error {
 	path := filepath.Join(dir, name)
 	if err := os.WriteFile(path+".new", data, mode); err != nil {

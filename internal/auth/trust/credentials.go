@@ -19,7 +19,7 @@ import (
 	"time"
 )
 
-// The files of a directory of credentials. A Kubernetes TLS secret has the same.
+// The files of a directory of credentials. A Kubernetes TLS secret uses the same names.
 const (
 	AuthorityFile   = "ca.crt" // It may hold several authorities, while one replaces another.
 	CertificateFile = "tls.crt"
@@ -29,12 +29,12 @@ const (
 // reloadInterval is the longest that a handshake goes on using files that have been replaced.
 const reloadInterval = time.Second
 
-// ProcessHint is offered in ALPN by the cluster's own processes, and is never chosen. It proves nothing.
-// It only keeps their handshakes from queueing behind those of clients.
+// ProcessHint is an ALPN name that the cluster's own processes offer, and that is never negotiated. It authenticates
+// nothing. It only keeps their handshakes from queueing behind those of clients.
 const ProcessHint = "tso-process"
 
-// Credentials are one's own certificate, and the authorities that one believes.
-// Wherever they are asked for, nil means a cluster without TLS.
+// Credentials are a party's own certificate, and the certificate authorities that it trusts. Wherever a *Credentials
+// is expected, nil means a cluster without TLS.
 type Credentials struct {
 	current atomic.Pointer[contents]
 
@@ -44,7 +44,7 @@ type Credentials struct {
 	loaded    time.Time
 }
 
-// contents are the credentials as they stand at one time.
+// contents is an immutable snapshot of the credentials.
 type contents struct {
 	config      *tls.Config
 	authorities Fingerprint
@@ -53,7 +53,7 @@ type contents struct {
 // Fingerprint names a set of authorities. It changes whenever one is added or removed.
 type Fingerprint string
 
-// fingerprint ignores the order of the certificates in a PEM file, repeats, and any text between them.
+// fingerprint hashes the certificates in a PEM file. It ignores their order, repeats, and any text between them.
 func fingerprint(authorities []byte) Fingerprint {
 	var certificates []string
 	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
@@ -64,9 +64,9 @@ func fingerprint(authorities []byte) Fingerprint {
 	return Fingerprint(hex.EncodeToString(sum[:]))
 }
 
-// FromConfig uses a configuration's certificate and RootCAs.
+// FromConfig returns credentials with a configuration's certificate and RootCAs. They are never reloaded.
 func FromConfig(config *tls.Config) (*Credentials, error) {
-	if config == nil || config.RootCAs == nil || len(config.Certificates) == 0 && config.GetClientCertificate == nil {
+	if config == nil || config.RootCAs == nil || (len(config.Certificates) == 0 && config.GetClientCertificate == nil) {
 		return nil, errors.New("the TLS configuration needs RootCAs, and Certificates or GetClientCertificate")
 	}
 	c := new(Credentials)
@@ -74,7 +74,7 @@ func FromConfig(config *tls.Config) (*Credentials, error) {
 	return c, nil
 }
 
-// Load reads a directory of credentials, and again as its files change.
+// Load reads a directory of credentials. The credentials are reloaded when the files change.
 func Load(dir string, log *slog.Logger) (*Credentials, error) {
 	files, err := read(dir)
 	if err != nil {
@@ -101,16 +101,20 @@ func read(dir string) (*contents, error) {
 	if !roots.AppendCertsFromPEM(authorities) {
 		return nil, fmt.Errorf("%s holds no certificate", AuthorityFile)
 	}
-	// Left to itself, crypto/tls would withhold a certificate that the other side will
-	// not like, and its holder would be told that it has none.
+	// By default, crypto/tls withholds a certificate whose authority the other side does not list. The holder would
+	// then be told that it has no certificate, which is misleading, so always send it.
 	show := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &own, nil }
 	config := &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}, GetClientCertificate: show}
 	return &contents{config, fingerprint(authorities)}, nil
 }
 
-// reload reads the files again if that is due, and returns what is in use. Files that are half replaced leave the old ones in use.
+// reload reads the files again if reloadInterval has passed, and returns the current contents. If the files cannot
+// be used, as when they are half replaced, the old contents stay in use.
 func (c *Credentials) reload() *contents {
-	if c.dir != "" && c.reloading.TryLock() { // A hung disk holds up one handshake, not all.
+	if c.dir == "" {
+		return c.current.Load()
+	}
+	if c.reloading.TryLock() { // With TryLock, a hung disk delays one handshake and not all of them.
 		if time.Since(c.loaded) >= reloadInterval {
 			c.loaded = time.Now()
 			if files, err := read(c.dir); err == nil {
@@ -124,7 +128,7 @@ func (c *Credentials) reload() *contents {
 	return c.current.Load()
 }
 
-// Authorities returns the fingerprint of the authorities that are believed now. It is empty for credentials made by FromConfig.
+// Authorities returns the fingerprint of the authorities that are trusted now. It is empty for credentials made by FromConfig.
 func (c *Credentials) Authorities() Fingerprint { return c.reload().authorities }
 
 // config returns a configuration for one handshake.
@@ -134,7 +138,7 @@ func (c *Credentials) config() *tls.Config {
 	return config
 }
 
-// Self verifies a process's own certificate as others will, and returns whom it names.
+// Self verifies a process's own certificate as others will, and returns the identity in it.
 func (c *Credentials) Self() (Identity, error) {
 	config := c.config()
 	var chain []*x509.Certificate
@@ -159,8 +163,8 @@ func verify(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUs
 	return identify(chain[0])
 }
 
-// Accepting returns the configuration for one incoming connection. It lets a stranger in, as a
-// health probe is, but no certificate that is foreign or has expired.
+// Accepting returns the configuration for one incoming connection. It accepts a peer with no certificate, such as a
+// health probe, but refuses a certificate that has expired or is from an unknown authority.
 func (c *Credentials) Accepting() *tls.Config {
 	config := c.config()
 	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, config.RootCAs
@@ -171,21 +175,22 @@ func (c *Credentials) Accepting() *tls.Config {
 	return config
 }
 
-// Dialing returns the configuration for one connection to the process at an address, which must have one of some roles.
+// Dialing returns the configuration for one connection to the process at an address, which must have one of the given roles.
 //
 // Processes can share a host, so the usual check of a host name is not enough: the certificate must
-// name the very address. Only a store member may be reached by another name, such as a load balancer's.
+// name the exact address. Only a store member may be reached by another name, such as a load balancer's.
 func (c *Credentials) Dialing(address string, roles Role) *tls.Config {
 	config := c.config()
-	host, _, _ := net.SplitHostPort(address) // If it has none, nothing can match.
+	host, _, _ := net.SplitHostPort(address) // If the address is malformed, host is empty and no certificate matches.
 	config.ServerName, config.InsecureSkipVerify, config.NextProtos = host, true, nil
 	further := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		id, err := verify(state.PeerCertificates, config.RootCAs, x509.ExtKeyUsageServerAuth)
-		switch alias := id.Role == Store && state.PeerCertificates[0].VerifyHostname(host) == nil; {
+		alias := id.Role == Store && state.PeerCertificates[0].VerifyHostname(host) == nil
+		switch {
 		case err != nil:
 			return err
-		case !id.Role.In(roles&Process) || id.Name != address && !alias:
+		case !id.Role.In(roles&Process) || (id.Name != address && !alias):
 			return fmt.Errorf("expected the %v at %s, but found the certificate of %v", roles, address, id)
 		case further != nil:
 			return further(state)
@@ -203,7 +208,7 @@ func Peer(state tls.ConnectionState) (Identity, error) {
 	return identify(state.PeerCertificates[0])
 }
 
-// Dir returns the directory that the credentials were loaded from, if they were.
+// Dir returns the directory that the credentials were loaded from, or "" if there is none.
 func (c *Credentials) Dir() string {
 	if c == nil {
 		return ""
@@ -211,7 +216,7 @@ func (c *Credentials) Dir() string {
 	return c.dir
 }
 
-// Scheme is how the cluster's URLs begin.
+// Scheme returns the scheme of the cluster's URLs.
 func (c *Credentials) Scheme() string {
 	if c == nil {
 		return "http"

@@ -1,5 +1,6 @@
-// Package trust says who is at the other end of a connection: it makes certificates,
-// reads roles out of them, and keeps them fresh. docs/security.md has the threat model.
+// Package trust establishes who is at the other end of a TLS connection. It issues certificates (Authority), loads
+// and reloads them (Credentials), and reads a role and a name out of them (Identity). Start with Identity.
+// docs/security.md has the threat model.
 package trust
 
 import (
@@ -12,7 +13,7 @@ import (
 	"time"
 )
 
-// Role is what a certificate's holder is. Roles can be or-ed into a set.
+// Role is the kind of party that holds a certificate. Roles are bits, and can be or-ed into a set.
 type Role uint8
 
 // The roles.
@@ -49,18 +50,19 @@ func (r Role) In(set Role) bool { return r&set != 0 }
 //	tso://server/10.0.0.9:7101   tso://operator/alice
 const scheme = "tso"
 
-// Identity is what an authority has said of someone.
+// Identity is what a certificate says about its holder.
 type Identity struct {
 	Role    Role
-	Name    string  // Of a process, the address that it advertises.
-	Tenants Tenants // Only a client is ever limited.
+	Name    string  // For a process, its advertised address.
+	Tenants Tenants // The tenants that a client may ask for. Other roles are never limited.
 	Expires time.Time
 
-	// Authorities are those that were believed when the certificate was checked. Only an incoming connection has them.
+	// Authorities are the certificate authorities that were trusted when the certificate was checked. The field is
+	// set only for incoming connections.
 	Authorities Fingerprint
 }
 
-// Unchecked is everyone, in a cluster without TLS.
+// Unchecked is the identity of every peer in a cluster without TLS. It has every role.
 var Unchecked = Identity{Role: Anyone, Name: "unchecked"}
 
 func (id Identity) String() string {
@@ -78,7 +80,7 @@ func (id Identity) uri() *url.URL {
 	return uri
 }
 
-// identify reads a certificate, which the caller verifies.
+// identify reads the identity in a certificate. The caller must verify the certificate.
 func identify(certificate *x509.Certificate) (Identity, error) {
 	var ours []*url.URL
 	for _, uri := range certificate.URIs {
@@ -97,7 +99,8 @@ func identify(certificate *x509.Certificate) (Identity, error) {
 	return id, nil
 }
 
-// parseIdentity refuses what it does not know: a mistyped limit must not mean no limit.
+// parseIdentity parses an identity's URI. It refuses anything that it does not understand, so that a mistyped limit
+// cannot mean no limit.
 func parseIdentity(uri *url.URL) (id Identity, err error) {
 	id.Name = strings.TrimPrefix(uri.Path, "/")
 	for role, name := range roleNames {
@@ -105,7 +108,8 @@ func parseIdentity(uri *url.URL) (id Identity, err error) {
 			id.Role = role
 		}
 	}
-	switch tenants, limited := strings.CutPrefix(uri.RawQuery, "tenants="); {
+	tenants, limited := strings.CutPrefix(uri.RawQuery, "tenants=")
+	switch {
 	case id.Role == 0:
 		return id, fmt.Errorf("a role is %v", Certified)
 	case id.Name == "" || strings.ContainsAny(id.Name, "/?=") || uri.Fragment != "":

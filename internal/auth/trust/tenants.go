@@ -13,10 +13,10 @@ import (
 // MaxRanges keeps a client's limits small enough to travel in each of its datagrams.
 const MaxRanges = 32
 
-// Tenants are those that a client may ask for. Nil means all.
+// Tenants is the set of tenants that a client may ask for. Nil means all.
 type Tenants []Range
 
-// Range includes both its ends.
+// Range is a range of tenant IDs that includes both ends.
 type Range struct{ First, Last ids.TenantID }
 
 // Allow reports whether a tenant is among t.
@@ -36,7 +36,8 @@ func ParseTenants(list string) (t Tenants, _ error) {
 		if cmp.Or(firstErr, lastErr) != nil || first == 0 || last < first {
 			return nil, fmt.Errorf("%q is neither a tenant nor a range such as 100-199", item)
 		}
-		if t = append(t, Range{ids.TenantID(first), ids.TenantID(last)}); len(t) > MaxRanges {
+		t = append(t, Range{ids.TenantID(first), ids.TenantID(last)})
+		if len(t) > MaxRanges {
 			return nil, fmt.Errorf("a client can be limited to %d tenants or ranges at most", MaxRanges)
 		}
 	}
@@ -46,7 +47,8 @@ func ParseTenants(list string) (t Tenants, _ error) {
 func (t Tenants) String() string {
 	items := make([]string, len(t))
 	for i, r := range t {
-		if items[i] = fmt.Sprint(r.First); r.Last != r.First {
+		items[i] = fmt.Sprint(r.First)
+		if r.Last != r.First {
 			items[i] += fmt.Sprint("-", r.Last)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// dialTimeout is as long as a process gives a connection to finish its handshake.
+	// dialTimeout equals the time that the accepting process gives a connection to finish its handshake.
 	dialTimeout = 5 * time.Second
 	// maxDialsEach is how many connections a Transport may be opening to one address.
 	maxDialsEach = 4
@@ -20,10 +20,10 @@ const (
 
 // Transport is an HTTP transport that begins TLS handshakes no faster than the other side finishes them.
 //
-// A dialer pays for half of a handshake before the other side has seen it. Left to itself, net/http begins one for
-// every request, and goes on with it after the request has timed out. Many requests that retry can then keep the
-// dialer's CPU busy for ever, with handshakes that all end too late. Here a request waits at no cost for its turn
-// to dial, the newest first (see package lifo), and its dial ends when it does.
+// A dialer does half of a handshake's computation before the other side has seen any of it. By default, net/http
+// begins a handshake for every request, and continues it after the request has timed out. Many retrying requests can
+// then keep the dialer's CPU busy for ever, with handshakes that all finish too late. With this Transport, a request
+// waits for its turn to dial, the newest first (see package lifo), and the dial is cancelled when the request ends.
 type Transport struct {
 	http.Transport
 
@@ -32,10 +32,11 @@ type Transport struct {
 	dialing     sync.Map // From an address to its *lifo.Semaphore. The addresses are those of the cluster's processes.
 }
 
-// requestKey finds a request's context from its dial's context, which net/http gives the same values but no end.
+// requestKey is the context key under which a dial finds its request's context. net/http gives a dial the request's
+// values, but not its cancellation.
 type requestKey struct{}
 
-// Transport returns an HTTP transport that reaches only processes with one of some roles.
+// Transport returns an HTTP transport that reaches only processes with one of the given roles.
 func (c *Credentials) Transport(roles Role) *Transport {
 	t := &Transport{credentials: c, roles: roles}
 	if c != nil {

@@ -71,10 +71,10 @@ func TestADialerChecksTheRoleAndTheWholeAddress(t *testing.T) {
 	client, server := issue(a, Identity{Role: Client, Name: "c"}), issue(a, Identity{Role: Server, Name: serverAt})
 	member := issue(a, Identity{Role: Store, Name: memberAt}, "tso.example")
 	for _, try := range []struct {
-		story, address string
-		roles          Role
-		finds          *Credentials
-		ok             bool
+		name, address string
+		roles         Role
+		finds         *Credentials
+		ok            bool
 	}{
 		{"the server itself", serverAt, Server, server, true},
 		{"a member behind a load balancer", "tso.example:443", Store, member, true},
@@ -85,7 +85,7 @@ func TestADialerChecksTheRoleAndTheWholeAddress(t *testing.T) {
 		{"another cluster's server", serverAt, Server, issue(assert.Must(OpenAuthority(t.TempDir())), Identity{Role: Server, Name: serverAt}), false},
 	} {
 		if _, err := meet(t, client.Dialing(try.address, try.roles), try.finds); (err == nil) != try.ok {
-			t.Errorf("%s: %v", try.story, err)
+			t.Errorf("%s: %v", try.name, err)
 		}
 	}
 }

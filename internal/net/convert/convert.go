@@ -1,4 +1,5 @@
-// Package convert translates requests and replies between package wire and the public API.
+// Package convert translates requests and replies between the cores' types (package wire) and the protobuf messages
+// of the public gRPC API. Each ToProto function has a FromProto inverse.
 package convert
 
 import (
@@ -11,7 +12,7 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-// RequestToProto is undone by RequestFromProto.
+// RequestToProto converts a request for sending on a gRPC stream.
 func RequestToProto(r wire.Request) *tsov1.ReserveStreamRequest {
 	return &tsov1.ReserveStreamRequest{
 		Id: uint64(r.ID), Cluster: uint64(r.Cluster), Tenant: uint64(r.Tenant), Count: r.Count,
@@ -20,7 +21,7 @@ func RequestToProto(r wire.Request) *tsov1.ReserveStreamRequest {
 	}
 }
 
-// RequestFromProto vets nothing; cores do.
+// RequestFromProto converts a request without validating it. The cores validate requests.
 func RequestFromProto(p *tsov1.ReserveStreamRequest) wire.Request {
 	return wire.Request{
 		ID: wire.RequestID(p.Id), Cluster: ids.ClusterID(p.Cluster), Tenant: ids.TenantID(p.Tenant), Count: p.Count,
@@ -29,7 +30,8 @@ func RequestFromProto(p *tsov1.ReserveStreamRequest) wire.Request {
 	}
 }
 
-// ReplyToProto is undone by ReplyFromProto. Verdicts and reasons have the same numbers on both sides.
+// ReplyToProto converts a reply for sending on a gRPC stream. Verdicts and reasons have the same numbers in both
+// forms.
 func ReplyToProto(r wire.Reply) *tsov1.ReserveStreamResponse {
 	return &tsov1.ReserveStreamResponse{
 		Id: uint64(r.ID), Cluster: uint64(r.Cluster), Verdict: tsov1.Verdict(r.Verdict), Reason: tsov1.Reason(r.Reason),
@@ -38,7 +40,7 @@ func ReplyToProto(r wire.Reply) *tsov1.ReserveStreamResponse {
 	}
 }
 
-// ReplyFromProto takes a verdict that it does not know for a refusal, which is always safe.
+// ReplyFromProto converts a reply. An unknown verdict becomes a refusal, which is always safe.
 func ReplyFromProto(p *tsov1.ReserveStreamResponse) wire.Reply {
 	verdict := wire.Refused
 	if p.Verdict >= tsov1.Verdict_VERDICT_ISSUED && p.Verdict <= tsov1.Verdict_VERDICT_FORBIDDEN {
@@ -52,7 +54,7 @@ func ReplyFromProto(p *tsov1.ReserveStreamResponse) wire.Reply {
 	}
 }
 
-// RouteToProto returns nil for a route that says nothing.
+// RouteToProto converts a route. An empty route becomes nil.
 func RouteToProto(r wire.Route) *tsov1.Route {
 	if r.Group == 0 && r.Seen == (ids.Position{}) && len(r.Members) == 0 {
 		return nil
@@ -60,7 +62,7 @@ func RouteToProto(r wire.Route) *tsov1.Route {
 	return &tsov1.Route{Group: uint64(r.Group), Seen: positionToProto(r.Seen), Members: Strings[string](r.Members)}
 }
 
-// RouteFromProto accepts nil.
+// RouteFromProto converts a route. Nil becomes an empty route.
 func RouteFromProto(p *tsov1.Route) wire.Route {
 	return wire.Route{
 		Group: ids.GroupID(p.GetGroup()), Seen: positionFromProto(p.GetSeen()), Members: Strings[ids.Address](p.GetMembers()),

@@ -1,4 +1,5 @@
-// Package resolve looks host names up for those who must not wait.
+// Package resolve resolves host names in the background, for callers that must not block on DNS. Start with
+// Resolver.Address.
 package resolve
 
 import (
@@ -15,12 +16,12 @@ const (
 	nameLifetime  = time.Second // A name in use is looked up this often: a restarted peer may have moved.
 	lookupTimeout = 10 * time.Second
 	maxNames      = 8192
-	idleLifetime  = time.Minute // Before a name may make room for another.
-	maxWaiting    = 64          // For one lookup.
+	idleLifetime  = time.Minute // How long a name must be unused before it may be evicted.
+	maxWaiting    = 64          // The most callbacks that may wait for one lookup.
 )
 
-// Resolver turns peers' host names into addresses without ever making its caller wait.
-// An old answer serves until there is a new one, so an outage of DNS cuts no link.
+// Resolver turns peers' host names into addresses without ever making its caller wait. The last answer stays in use
+// until there is a new one, so an outage of DNS breaks no link.
 type Resolver struct {
 	life    context.Context
 	network string // The IP versions that our own address can reach.
@@ -34,10 +35,11 @@ type answer struct {
 	address netip.AddrPort // Invalid until a lookup succeeds.
 	at      time.Time
 	pending bool
-	waiting []func() // See Then.
+	waiting []func() // Callbacks registered by Then.
 }
 
-// New returns a resolver for a socket bound to local. It tells failed of each lookup that fails, until life ends.
+// New returns a resolver for a socket bound to local. Until life ends, the resolver calls failed for each lookup
+// that fails.
 func New(life context.Context, local net.IP, failed func(peer string, err error)) *Resolver {
 	r := &Resolver{life: life, network: "ip6", failed: failed, names: map[string]*answer{}}
 	if local.To4() != nil {
@@ -48,7 +50,8 @@ func New(life context.Context, local net.IP, failed func(peer string, err error)
 	return r
 }
 
-// Address returns what is known of peer now, and starts a lookup if one is due.
+// Address returns the last known address of peer, and starts a lookup in the background if the answer is missing or
+// old.
 func (r *Resolver) Address(peer string) (address netip.AddrPort, known bool) {
 	if literal, err := netip.ParseAddrPort(peer); err == nil {
 		return literal, true
@@ -73,7 +76,8 @@ func (r *Resolver) Address(peer string) (address netip.AddrPort, known bool) {
 	return last.address, last.address.IsValid()
 }
 
-// Then calls do as soon as a peer that Address did not know is known, unless the present lookup fails.
+// Then calls do, on a new goroutine, once the peer's address is known. Use it after Address has returned false. do
+// is never called if the lookup in progress fails, or already has maxWaiting callbacks.
 func (r *Resolver) Then(peer string, do func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -17,10 +17,12 @@ import (
 )
 
 const (
-	acceptPause = 20 * time.Millisecond // After a failed accept, which mostly means no file descriptor is free.
+	// The pause after a failed accept. The usual cause is that no file descriptor is free.
+	acceptPause = 20 * time.Millisecond
 
-	maxArrivingBytes = 4 * MaxPayloadBytes // In unfinished frames, over all streams.
-	smallFrameBytes  = 16 << 10
+	maxArrivingBytes = 4 * MaxPayloadBytes // The most memory in partly received frames, over all streams.
+	// smallFrameBytes is the size up to which a frame is exempt from maxArrivingBytes.
+	smallFrameBytes = 16 << 10
 
 	http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 )
@@ -36,9 +38,10 @@ func (e *Endpoint) acceptStreams() {
 			sleep(e.life, acceptPause)
 			continue
 		}
-		if g := e.lobby.enter(conn, conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()); g != nil {
-			go e.route(g)
-			runtime.Gosched() // Or the kernel's whole backlog would become goroutines at once.
+		c := e.limiter.add(conn, conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
+		if c != nil {
+			go e.route(c)
+			runtime.Gosched() // Without yielding, the kernel's whole backlog would become goroutines at once.
 		} else {
 			e.log.warn("refused a connection: too many are open", "source", conn.RemoteAddr())
 			conn.Close()
@@ -47,80 +50,89 @@ func (e *Endpoint) acceptStreams() {
 }
 
 // route is the one place that tells the protocols on the port apart.
-func (e *Endpoint) route(g *guest) {
-	defer context.AfterFunc(e.life, func() { g.Close() })()
-	switch err := e.greet(g); {
+func (e *Endpoint) route(c *inboundConn) {
+	defer context.AfterFunc(e.life, func() { c.Close() })()
+	err := e.identify(c)
+	switch {
 	case err != nil:
-		g.Close()
-	case g.opening[0] == kindPeer:
-		if err := e.readPeer(g); (errors.Is(err, errMalformed) || errors.Is(err, errImpostor)) && e.life.Err() == nil {
-			e.log.warn("dropped a connection", "source", g.RemoteAddr(), "reason", err)
+		c.Close()
+	case c.opening[0] == kindPeer:
+		err := e.readPeer(c)
+		if (errors.Is(err, errMalformed) || errors.Is(err, errImpostor)) && e.life.Err() == nil {
+			e.log.warn("dropped a connection", "source", c.RemoteAddr(), "reason", err)
 		}
-		g.Close()
-	case bytes.Equal(g.opening, []byte(http2Preface)):
-		e.usher(g, e.grpc)
+		c.Close()
+	case bytes.Equal(c.opening, []byte(http2Preface)):
+		e.dispatch(c, e.grpc)
 	default:
-		e.usher(g, e.http)
+		e.dispatch(c, e.http)
 	}
 }
 
-// usher takes a client to its door, when its turn has come.
-func (e *Endpoint) usher(g *guest, to *door) {
-	if g.admit = e.admit; g.admit != nil {
-		g.admit()
+// dispatch puts a client's connection under admission control, and hands it to its protocol's listener.
+func (e *Endpoint) dispatch(c *inboundConn, to *protocolListener) {
+	c.admit = e.admit
+	if c.admit != nil {
+		c.admit()
 	}
-	to.admit(g)
+	to.offer(c)
 }
 
-// greet finds out who a guest is, and how its protocol opens. Under TLS, one that does not use it stays a stranger.
-func (e *Endpoint) greet(g *guest) error {
-	switch err := g.sniff(); {
+// identify finds out who is at the other end of a connection, and reads the first bytes of its protocol. If this
+// process has TLS, a connection that does not use TLS stays unauthenticated.
+func (e *Endpoint) identify(c *inboundConn) error {
+	err := c.sniff()
+	switch {
 	case err != nil:
 		return err
-	case e.credentials == nil && g.opening[0] == kindTLS:
-		e.log.warn("refused a TLS connection: this process was started without --tls", "source", g.RemoteAddr())
+	case e.credentials == nil && c.opening[0] == kindTLS:
+		e.log.warn("refused a TLS connection: this process was started without --tls", "source", c.RemoteAddr())
 		return errMalformed
 	case e.credentials == nil:
-		g.welcome(trust.Unchecked)
-	case g.opening[0] == kindTLS:
-		if err := e.acceptTLS(g); err != nil {
-			e.log.warn("a TLS handshake failed", "source", g.RemoteAddr(), "reason", err)
+		c.setIdentity(trust.Unchecked)
+	case c.opening[0] == kindTLS:
+		if err := e.acceptTLS(c); err != nil {
+			e.log.warn("a TLS handshake failed", "source", c.RemoteAddr(), "reason", err)
 			return err
 		}
-		return g.sniff()
+		return c.sniff()
 	}
 	return nil
 }
 
-// sniff reads until it has the HTTP/2 preface, or bytes that cannot become it.
-func (g *guest) sniff() error {
-	// A link may be made only for its key, and then falls idle before it has said anything.
-	if err := g.SetReadDeadline(time.Now().Add(2 * idleTimeout)); err != nil {
+// sniff reads a connection's first bytes into c.opening. It stops once they are the HTTP/2 preface, or cannot become
+// it.
+func (c *inboundConn) sniff() error {
+	// The deadline is long because a peer may connect only to get a key for its datagrams, and then send nothing
+	// until its idle timeout.
+	if err := c.SetReadDeadline(time.Now().Add(2 * idleTimeout)); err != nil {
 		return err
 	}
 	opening, size := make([]byte, len(http2Preface)), 0
 	for size < len(opening) && strings.HasPrefix(http2Preface, string(opening[:size])) {
-		n, err := g.Conn.Read(opening[size:])
+		n, err := c.Conn.Read(opening[size:])
 		if err != nil {
 			return err
 		}
 		size += n
 	}
-	g.opening = opening[:size]
-	return g.SetReadDeadline(time.Time{})
+	c.opening = opening[:size]
+	return c.SetReadDeadline(time.Time{})
 }
 
-// readPeer delivers frames until the stream ends. A malformed one ends it too: its size cannot be trusted,
-// so there is no telling where the next begins.
-func (e *Endpoint) readPeer(conn *guest) error {
+// readPeer delivers a peer's frames until the stream ends. A malformed frame ends the stream too, because its size
+// cannot be trusted, and so the next frame cannot be found.
+func (e *Endpoint) readPeer(conn *inboundConn) error {
 	if !conn.identity.Role.In(trust.Process) {
 		return fmt.Errorf("%w: %v may not send peers' messages", errImpostor, conn.identity)
 	}
 	stream := &meter{stream: bufio.NewReaderSize(conn, readStepBytes), total: &e.arrivingBytes}
 	defer stream.release()
-	buffer := make([]byte, readStepBytes) // Larger frames get their own, so that an idle peer stays cheap.
+	// A larger frame gets a buffer of its own, so that an idle peer costs little memory.
+	buffer := make([]byte, readStepBytes)
 	for {
-		// Longer than the sender's idle timeout, so that it hangs up first and loses nothing.
+		// The deadline is longer than the sender's idle timeout, so that the sender closes first and loses no
+		// message.
 		if err := conn.SetReadDeadline(time.Now().Add(idleTimeout + timeToMove(MaxPayloadBytes))); err != nil {
 			return err
 		}
@@ -137,25 +149,25 @@ func (e *Endpoint) readPeer(conn *guest) error {
 
 var errFlooded = errors.New("too many large frames are arriving at once")
 
-// meter counts a stream's current frame toward maxArrivingBytes. Small frames always pass,
-// so that those who hoard the allowance cannot silence a renewal or a heartbeat.
+// meter counts the frame that a stream is receiving toward maxArrivingBytes. Small frames always pass, so that peers
+// that use up the limit cannot block a renewal or a heartbeat.
 type meter struct {
-	stream io.Reader
-	total  *atomic.Int64
-	held   int64
+	stream     io.Reader
+	total      *atomic.Int64
+	frameBytes int64
 }
 
 func (m *meter) Read(p []byte) (int, error) {
-	if m.held > smallFrameBytes && m.total.Load() > maxArrivingBytes {
+	if m.frameBytes > smallFrameBytes && m.total.Load() > maxArrivingBytes {
 		return 0, errFlooded
 	}
 	n, err := m.stream.Read(p)
-	m.held += int64(n)
+	m.frameBytes += int64(n)
 	m.total.Add(int64(n))
 	return n, err
 }
 
 func (m *meter) release() {
-	m.total.Add(-m.held)
-	m.held = 0
+	m.total.Add(-m.frameBytes)
+	m.frameBytes = 0
 }

@@ -9,27 +9,28 @@ import (
 	"github.com/ledgerline/tso/internal/net/udp"
 )
 
-// Requests handles the datagrams that are not a peer's, for one socket. Backlog says
-// that more may be waiting behind them. The packets are only valid during the call.
+// Requests handles the clients' datagrams that arrive on one socket. backlog says that more may be waiting. The
+// packets are only valid during the call.
 type Requests func(packets []udp.Packet, backlog bool)
 
-// Post sends payload as one datagram, which waits behind nothing, if it fits in one; otherwise it is Send.
-// It never blocks, may drop or reorder messages, and owns payload.
+// Post sends payload as one datagram, so that it does not queue behind other messages. If a datagram cannot be used,
+// Post falls back to Send. Post never blocks, may drop or reorder messages, and takes ownership of payload.
 func (e *Endpoint) Post(to string, payload []byte) {
 	size := headerBytes + len(e.advertise) + len(payload)
 	address, known := e.names.Address(to)
 	key := e.keys.to(to)
 	if key != nil {
-		size += sealedOverhead
+		size += encryptionOverhead
 	}
-	// A link can hold the message while a name is looked up, and gets a key as it connects.
-	if !known || size > udp.MaxPacketBytes || key == nil && e.credentials != nil {
+	// A link can queue the message while the peer's name is resolved, and gets a missing key as it connects.
+	if !known || size > udp.MaxPacketBytes || (key == nil && e.credentials != nil) {
 		e.Send(to, payload)
 		return
 	}
 	frame := append(appendHead(make([]byte, 0, size), e.advertise, payload), payload...)
 	if key != nil {
-		if frame = key.seal(frame); key.ageing() {
+		frame = key.encrypt(frame)
+		if key.needsRenewal() {
 			e.rekey(to)
 		}
 	}
@@ -38,6 +39,7 @@ func (e *Endpoint) Post(to string, payload []byte) {
 	}
 }
 
+// readDatagrams reads one socket until it closes. It delivers peers' datagrams one by one, and clients' in batches.
 func (e *Endpoint) readDatagrams(socket *udp.Socket) {
 	batch := new(udp.Batch)
 	var requests Requests
@@ -60,24 +62,26 @@ func (e *Endpoint) readDatagrams(socket *udp.Socket) {
 	}
 }
 
+// deliverDatagram handles a datagram from a peer. keys.go describes its forms under TLS.
 func (e *Endpoint) deliverDatagram(p udp.Packet) error {
 	if e.credentials == nil {
 		return e.deliver(p.Data, trust.Unchecked, true)
 	}
-	if len(p.Data) == countAt && p.Data[versionAt] == formPuzzled {
-		if peer, found := e.keys.user(keyID(binary.BigEndian.Uint64(p.Data[keyIDAt:]))); found {
+	if len(p.Data) == countAt && p.Data[versionAt] == formUnknownKey {
+		if peer, found := e.keys.addressOf(keyID(binary.BigEndian.Uint64(p.Data[keyIDAt:]))); found {
 			e.rekey(peer)
 		}
 		return nil
 	}
-	switch frame, from, err := e.keys.open(p.Data); err {
+	frame, from, err := e.keys.decrypt(p.Data)
+	switch err {
 	case nil:
 		return e.deliver(frame, from, true)
 	case errUnknownKey:
-		p.Data[versionAt] = formPuzzled
-		_ = e.udp[0].WriteTo(p.Data[:countAt], p.Peer) // The next datagram will puzzle us again.
+		p.Data[versionAt] = formUnknownKey
+		_ = e.udp[0].WriteTo(p.Data[:countAt], p.Peer) // If this is lost, the peer's next datagram gets the same answer.
 		return nil
-	case errReplayed: // Networks do that too.
+	case errReplayed: // Networks duplicate packets too, so a replay is not worth a warning.
 		return nil
 	default:
 		return err

@@ -9,14 +9,15 @@ import (
 )
 
 const (
-	minDialPause = 20 * time.Millisecond // From the start of one dial to the next; it doubles while they fail.
+	minDialPause = 20 * time.Millisecond // The time from the start of one dial to the next. It doubles while dials fail.
 	maxDialPause = 160 * time.Millisecond
 
-	quickDialTimeout   = 200 * time.Millisecond
-	patientDialTimeout = 3 * time.Second
+	quickDialTimeout = 200 * time.Millisecond
+	longDialTimeout  = 3 * time.Second
 )
 
-// dialerFrom dials from the listening IP, if there is just one, so that a firewall sees one address a process.
+// dialerFrom returns a dialer that dials from the listening IP, if there is just one, so that a firewall sees one
+// address for each process.
 func dialerFrom(local *net.TCPAddr) net.Dialer {
 	dialer := net.Dialer{
 		KeepAlive: -1, // Idle links are closed, not probed.
@@ -30,12 +31,12 @@ func dialerFrom(local *net.TCPAddr) net.Dialer {
 	return dialer
 }
 
-// dial returns the first outcome of one patient attempt and a series of quick ones.
+// dial is a hedged connect: it races one attempt with a long timeout against a series with short timeouts.
 //
-// The kernel waits a second or more to repeat a lost SYN, so the patient attempt alone would be slow to notice
-// that a partition has healed. The quick ones alone would never cross a network with a long round trip.
+// The kernel waits a second or more to repeat a lost SYN, so the long attempt alone would be slow to notice that a
+// partition has healed. The short attempts alone would never succeed on a network with a long round trip.
 func (e *Endpoint) dial(address netip.AddrPort) (*net.TCPConn, error) {
-	ctx, cancel := context.WithTimeout(e.life, patientDialTimeout)
+	ctx, cancel := context.WithTimeout(e.life, longDialTimeout)
 	defer cancel()
 	connect := func(ctx context.Context) (*net.TCPConn, error) {
 		conn, err := e.dialer.DialContext(ctx, "tcp", address.String())
@@ -46,11 +47,11 @@ func (e *Endpoint) dial(address netip.AddrPort) (*net.TCPConn, error) {
 	quick := make(chan *net.TCPConn, 1)
 	go func() {
 		defer close(quick)
-		for pace := time.Tick(quickDialTimeout); ; {
+		for ticks := time.Tick(quickDialTimeout); ; {
 			select {
 			case <-ctx.Done():
 				return
-			case <-pace:
+			case <-ticks:
 			}
 			attempt, stop := context.WithTimeout(ctx, quickDialTimeout)
 			conn, err := connect(attempt)
@@ -74,8 +75,8 @@ func (e *Endpoint) dial(address netip.AddrPort) (*net.TCPConn, error) {
 	return conn, err
 }
 
-// broken reports whether a link's connection has ended, which a write would find out only by losing its message.
-// Peers never write on a link, so anything to read is bad news.
+// broken reports whether a link's connection has ended, which a write would find out only by losing its message. The
+// accepting side writes nothing after the handshake, so readable data also means that the connection has failed.
 func broken(conn *net.TCPConn) bool {
 	readable, ended := peek(conn)
 	return readable || ended

@@ -1,8 +1,12 @@
-// Package transport gives a process one port for everything it speaks: messages between peers, over TCP
-// and UDP, and HTTP and gRPC. It moves opaque bytes and knows no messages.
+// Package transport gives a process one port for all its protocols: messages between peers, over TCP and UDP,
+// clients' datagrams, HTTP and gRPC. A peer is another store member or timestamp server. The package moves opaque
+// bytes, and does not know what messages mean.
 //
-// The protocols above tolerate loss but not stalls, so nothing here waits for a peer or insists on
-// delivery. What cannot leave soon is dropped, and a link that stops moving is replaced.
+// The protocols above this package tolerate loss but not stalls, so nothing here waits for a peer or guarantees
+// delivery. A message that cannot be sent soon is dropped, and a connection that stops moving is replaced.
+//
+// Start with Endpoint. Endpoint.Send (link.go) sends over TCP, Endpoint.Post (datagram.go) sends over UDP, and
+// Endpoint.route (accept.go) handles each incoming connection.
 package transport
 
 import (
@@ -23,8 +27,8 @@ import (
 )
 
 const (
-	closeGrace   = 200 * time.Millisecond // For queued messages to leave.
-	maxBindTries = 16                     // To find a port that is free for both TCP and UDP.
+	closeGrace   = 200 * time.Millisecond // How long Close waits for queued messages to be sent.
+	maxBindTries = 16                     // Attempts to find a port that is free for both TCP and UDP.
 	maxPeers     = 8192
 )
 
@@ -33,25 +37,27 @@ type Config struct {
 	Listen    string // host:port to bind. Port 0 picks a free one.
 	Advertise string // host:port at which peers reach this process. By default, the bound address.
 
-	// Credentials put every stream under TLS, and seal peers' datagrams.
+	// Credentials, if set, put every connection under TLS, and encrypt peers' datagrams.
 	Credentials *trust.Credentials
 
 	// Receive is given each message from a peer. It is called concurrently, and payload is only valid during the call.
 	Receive func(from Sender, payload []byte)
 
-	// Requests returns the handler of clients' datagrams for one of Readers sockets. Without it they are dropped.
+	// Requests returns the handler of clients' datagrams for one socket, and Readers is the number of such sockets.
+	// If Requests is nil, clients' datagrams are dropped.
 	Requests func(*udp.Socket) Requests
 	Readers  int
 
-	// Admit, if set, holds HTTP and gRPC back. A new connection waits for it to return, and so does whatever one reads.
+	// Admit, if set, is the admission control for HTTP and gRPC. It is called for each new connection and after each
+	// read, and blocks until the connection may go on.
 	Admit func()
 
 	Log *slog.Logger
 }
 
-// Sender is whom a message came from, and how.
+// Sender says which peer a message came from, and whether it came as a datagram.
 type Sender struct {
-	Address  string // As it advertises it.
+	Address  string // The peer's advertised address.
 	Role     trust.Role
 	Datagram bool
 }
@@ -60,12 +66,12 @@ type Sender struct {
 type Endpoint struct {
 	advertise  string
 	receive    func(from Sender, payload []byte)
-	log        *throttledLog
+	log        *rateLimitedLog
 	tcp        *net.TCPListener
-	udp        []*udp.Socket // The first is for peers.
+	udp        []*udp.Socket // The first socket is for peers, and the others are for clients.
 	requests   func(*udp.Socket) Requests
 	admit      func()
-	http, grpc *door
+	http, grpc *protocolListener
 	names      *resolve.Resolver
 	dialer     net.Dialer
 
@@ -73,12 +79,12 @@ type Endpoint struct {
 	keys        *keys
 	handshakes  handshakeSlots
 
-	lobby         lobby
+	limiter       connLimiter
 	arrivingBytes atomic.Int64 // See meter.
 
 	senders sync.WaitGroup  // Goroutines with something to flush on Close.
 	closing chan struct{}   // Closed when Close begins.
-	life    context.Context // Ends once the grace is over.
+	life    context.Context // Ends during Close, once the queued messages are sent or closeGrace is over.
 	end     context.CancelFunc
 
 	mu    sync.Mutex       // Guards links and their queues.
@@ -100,7 +106,7 @@ func Listen(config Config) (*Endpoint, error) {
 	e := &Endpoint{
 		advertise: cmp.Or(config.Advertise, local.String()),
 		receive:   config.Receive,
-		log:       &throttledLog{log: cmp.Or(config.Log, slog.Default()), recent: map[string]repeats{}},
+		log:       &rateLimitedLog{log: cmp.Or(config.Log, slog.Default()), recent: map[string]repeats{}},
 		tcp:       tcp,
 		udp:       sockets,
 		requests:  config.Requests,
@@ -109,20 +115,21 @@ func Listen(config Config) (*Endpoint, error) {
 		closing:   make(chan struct{}),
 		links:     map[string]*link{},
 
-		lobby:       lobby{sources: map[netip.Addr]int{}},
+		limiter:     connLimiter{sources: map[netip.Addr]int{}},
 		credentials: config.Credentials,
 		keys:        newKeys(),
 		handshakes:  newHandshakeSlots(),
 	}
 	e.life, e.end = context.WithCancel(context.Background())
-	e.http, e.grpc = newDoor(e.life, local), newDoor(e.life, local)
+	e.http, e.grpc = newProtocolListener(e.life, local), newProtocolListener(e.life, local)
 	e.names = resolve.New(e.life, local.IP, func(peer string, err error) {
 		e.log.warn("cannot resolve a peer's address", "peer", peer, "reason", err)
 	})
 	return e, nil
 }
 
-// bind takes the TCP port first. That one cannot be shared, so it keeps a second process off the UDP port too.
+// bind binds the TCP port and then the UDP sockets. Unlike the UDP port, the TCP port cannot be shared, so binding
+// it first keeps a second process off both.
 func bind(address string, readers int) (*net.TCPListener, []*udp.Socket, error) {
 	wanted, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
@@ -155,13 +162,14 @@ func (e *Endpoint) Start() {
 // Address returns the address that this endpoint advertises.
 func (e *Endpoint) Address() string { return e.advertise }
 
-// Life ends when the endpoint has closed.
+// Life returns a context that ends when the endpoint has closed.
 func (e *Endpoint) Life() context.Context { return e.life }
 
-// GRPC yields the connections that opened with the HTTP/2 preface. Like HTTP's, they have an Identity method.
+// GRPC returns the listener for connections that open with the HTTP/2 preface. The connections from both GRPC and
+// HTTP have an Identity method, which says who is at the other end.
 func (e *Endpoint) GRPC() net.Listener { return e.grpc }
 
-// HTTP yields the connections that are neither gRPC nor a peer's.
+// HTTP returns the listener for connections that are neither gRPC nor from a peer.
 func (e *Endpoint) HTTP() net.Listener { return e.http }
 
 // Close gives queued messages a brief chance to leave, then frees the port. It does not wait for calls of
@@ -190,7 +198,8 @@ func (e *Endpoint) Close() error {
 
 var errImpostor = errors.New("impostor")
 
-// deliver passes a frame on, unless it is malformed or names another sender than its certificate does.
+// deliver passes a frame's payload to Config.Receive. It refuses a frame that is malformed, or whose sender is not
+// the process named in the certificate.
 func (e *Endpoint) deliver(frame []byte, from trust.Identity, datagram bool) error {
 	sender, payload, err := decodeFrame(frame)
 	if err == nil && e.credentials != nil && sender != from.Name {

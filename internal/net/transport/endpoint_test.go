@@ -211,8 +211,8 @@ func TestGarbageIsLoggedOnceAndHarmsNobody(t *testing.T) {
 		}
 		b.awaitLog(t, "wrong checksum")
 	}
-	a.Post(b.Address(), []byte("sound"))
-	b.expect(t, a, "sound")
+	a.Post(b.Address(), []byte("valid"))
+	b.expect(t, a, "valid")
 	if len(b.lines) > 0 {
 		t.Fatalf("also logged %s", <-b.lines)
 	}

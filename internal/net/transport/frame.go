@@ -15,8 +15,8 @@ import (
 //
 // The checksum is a CRC32C of everything else.
 const (
-	kindPeer = 0xF5 // Begins no HTTP request, TLS record or UTF-8 text.
-	version  = 4    // It rises with the log's: members with different rules must not follow one leader.
+	kindPeer = 0xF5 // No HTTP request, TLS record or UTF-8 text begins with this byte.
+	version  = 4    // Raise it whenever the Raft log's version rises: members with different rules must not follow one leader.
 
 	versionAt     = 1
 	senderSizeAt  = 2
@@ -35,7 +35,7 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// appendHead appends all of a frame but its payload, which a stream sends without copying.
+// appendHead appends all of a frame except the payload, so that a link can send the payload without copying.
 func appendHead(to []byte, sender string, payload []byte) []byte {
 	start := len(to)
 	to = append(to, kindPeer, version, byte(len(sender)))
@@ -70,7 +70,7 @@ func frameSize(data []byte) (int, error) {
 	return headerBytes + int(data[senderSizeAt]) + int(payloadBytes), nil
 }
 
-// decodeFrame checks exactly one frame. The payload points into it.
+// decodeFrame checks and decodes exactly one frame. The payload is a slice of frame, not a copy.
 func decodeFrame(frame []byte) (sender string, payload []byte, err error) {
 	size, err := frameSize(frame)
 	if err != nil {
@@ -86,8 +86,8 @@ func decodeFrame(frame []byte) (sender string, payload []byte, err error) {
 	return string(frame[headerBytes:payloadAt]), frame[payloadAt:], nil
 }
 
-// readFrame takes the next frame from a stream, into buffer if it fits, for decodeFrame to check.
-// Memory grows with the bytes that have arrived, not with those that are claimed.
+// readFrame reads the next frame from a stream, into buffer if it fits. The caller checks the frame with
+// decodeFrame. Memory grows with the bytes that have arrived, not with the size that the header claims.
 func readFrame(stream io.Reader, buffer []byte) ([]byte, error) {
 	frame := buffer[:0]
 	for size := headerBytes; len(frame) < size; {

@@ -17,11 +17,11 @@ func frameOf(sender string, payload []byte) []byte {
 }
 
 func TestEveryFlippedBitAndEveryTruncationIsRefused(t *testing.T) {
-	sound := frameOf("store-1:7000", []byte("promise"))
-	for bit := range 8 * len(sound) {
-		flipped := bytes.Clone(sound)
+	valid := frameOf("store-1:7000", []byte("grant"))
+	for bit := range 8 * len(valid) {
+		flipped := bytes.Clone(valid)
 		flipped[bit/8] ^= 1 << (bit % 8)
-		for _, frame := range [][]byte{flipped, sound[:bit/8]} {
+		for _, frame := range [][]byte{flipped, valid[:bit/8]} {
 			if _, _, err := decodeFrame(frame); !errors.Is(err, errMalformed) {
 				t.Fatalf("decodeFrame(%q) = %v; want %v", frame, err, errMalformed)
 			}
@@ -30,7 +30,7 @@ func TestEveryFlippedBitAndEveryTruncationIsRefused(t *testing.T) {
 }
 
 func TestANewerFrameIsRefusedByName(t *testing.T) {
-	newer := frameOf("store-1:7000", []byte("promise"))
+	newer := frameOf("store-1:7000", []byte("grant"))
 	newer[versionAt]++
 	_, _, asDatagram := decodeFrame(newer)
 	_, asStream := readFrame(bytes.NewReader(newer), nil)

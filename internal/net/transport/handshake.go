@@ -15,14 +15,16 @@ import (
 )
 
 const (
-	kindTLS = 0x16 // Begins a handshake.
-	// peerProtocol is what a link calls itself in ALPN. Its acceptor answers with one byte, once it has the link's key.
+	kindTLS = 0x16 // The first byte of a TLS handshake.
+	// peerProtocol is the ALPN name of a link between peers. The accepting side writes one byte once it has
+	// installed the link's datagram key.
 	peerProtocol = "tso-peer"
 
-	// maxClientSlots is small even on a large machine, whose cores may be busy with other work.
+	// maxClientSlots limits the clients' handshakes that compute at once. It is small even on a large machine, whose
+	// CPUs may be busy with other work.
 	maxClientSlots = 4
-	// maxSlotWait turns a handshake away before it has cost anything, so that one which
-	// is begun has most of strangerLife left to finish in.
+	// maxSlotWait is how long a handshake waits for a slot before it is refused, at no cost in CPU. A handshake that
+	// does begin therefore has most of unauthenticatedTimeout left in which to finish.
 	maxSlotWait = 2 * time.Second
 )
 
@@ -30,18 +32,20 @@ const (
 var protocols = []string{peerProtocol, "http/1.1", "h2"}
 
 var (
-	errCrowded   = errors.New("too many handshakes are waiting")
-	errAbandoned = errors.New("the other side hung up before the handshake's turn came")
+	errHandshakeBacklog = errors.New("too many handshakes are waiting")
+	errAbandoned        = errors.New("the other side hung up before the handshake's turn came")
 )
 
 // handshakeSlots limit how many handshakes compute at once. Anyone can start a handshake, and thousands of them
 // in the scheduler's queues would delay the timer that renews a lease.
 //
-// The slots are fewer than the scheduler's threads. That leaves a thread to accept connections, so a backlog
-// forms here, where the newest goes first (see package lifo), and not in the kernel, where the oldest does.
+// There are fewer slots than the scheduler has threads, which leaves a thread to accept connections. A backlog
+// therefore forms here, where the newest handshake goes first (see package lifo), and not in the kernel, where the
+// oldest does.
 type handshakeSlots struct {
-	// The cluster's own processes have a slot to themselves, so that a crowd of clients cannot keep a
-	// restarted process out. Nothing is proven when a slot is chosen: a liar gains only a place in another queue.
+	// The cluster's own processes have a slot to themselves, so that a crowd of clients cannot keep a restarted
+	// process out. The slot is chosen before authentication, but a client that poses as a process gains only a place
+	// in the other queue.
 	processes, others *lifo.Semaphore
 }
 
@@ -56,11 +60,12 @@ func (s handshakeSlots) choose(hello *tls.ClientHelloInfo) *lifo.Semaphore {
 	return s.others
 }
 
-// acceptTLS puts a guest under TLS, and finds out who it is.
-func (e *Endpoint) acceptTLS(g *guest) error {
-	// Read before the configuration is. If the files change in between, the connection only looks older than it is.
+// acceptTLS runs the TLS handshake of an incoming connection, and records the peer's identity.
+func (e *Endpoint) acceptTLS(c *inboundConn) error {
+	// Read the authorities before the TLS configuration. If the files change in between, the connection is recorded
+	// as checked against the older authorities, which is the safe mistake.
 	authorities := e.credentials.Authorities()
-	h := &handshake{Conn: g.Conn, socket: g.socket, opening: g.opening, life: e.life}
+	h := &handshake{Conn: c.Conn, socket: c.socket, opening: c.opening, life: e.life}
 	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := h.begin(e.handshakes.choose(hello)); err != nil {
 			return nil, err
@@ -74,40 +79,42 @@ func (e *Endpoint) acceptTLS(g *guest) error {
 	if err != nil {
 		return err
 	}
-	h.over = true
+	h.finished = true
 	state := secured.ConnectionState()
 	identity, err := trust.Peer(state)
 	if err != nil {
 		return err
 	}
 	identity.Authorities = authorities
-	g.Conn, g.opening = secured, nil
-	g.welcome(identity)
+	c.Conn, c.opening = secured, nil
+	c.setIdentity(identity)
 	if state.NegotiatedProtocol == peerProtocol && identity.Role.In(trust.Process) {
-		e.keys.accept(newKey(state, identity))
-		_, err = g.Write([]byte{kindPeer})
+		e.keys.addIncoming(newKey(state, identity))
+		_, err = c.Write([]byte{kindPeer})
 	}
 	return err
 }
 
-// handshake is a socket under TLS. It holds a slot only while it computes, never while it waits for the other side.
+// handshake is the net.Conn beneath an incoming TLS connection. It releases its slot for every read and write, so a
+// handshake holds a slot only while it computes, and never while it waits for the other side.
 type handshake struct {
 	net.Conn
-	socket  *net.TCPConn    // Under Conn.
-	life    context.Context // The endpoint's.
-	opening []byte
+	socket  *net.TCPConn    // The socket that Conn wraps.
+	life    context.Context // Ends when the endpoint closes.
+	opening []byte          // The bytes that sniff consumed. Read returns them first.
 
-	slots   *lifo.Semaphore // Nil until the hello has been read.
-	holding bool            // It has one of those slots.
-	over    bool
+	slots    *lifo.Semaphore // Nil until the ClientHello has been read.
+	holding  bool            // Whether the handshake holds a slot now.
+	finished bool
 }
 
-// begin waits for a slot in which to answer the hello. It fails if nobody is left to read the answer.
+// begin waits for a slot in which to answer the ClientHello. It fails if the wait is too long, or if the other side
+// has closed the connection meanwhile.
 func (h *handshake) begin(slots *lifo.Semaphore) error {
 	ctx, cancel := context.WithTimeout(h.life, maxSlotWait)
 	defer cancel()
 	if err := slots.Begin(ctx); err != nil {
-		return errCrowded
+		return errHandshakeBacklog
 	}
 	h.slots, h.holding = slots, true
 	if _, ended := peek(h.socket); ended {
@@ -129,7 +136,7 @@ func (h *handshake) Read(p []byte) (n int, err error) {
 		n = copy(p, h.opening)
 		h.opening = h.opening[n:]
 		return n, nil
-	case h.over:
+	case h.finished:
 		return h.Conn.Read(p)
 	}
 	h.release()
@@ -149,14 +156,15 @@ func (h *handshake) Write(p []byte) (int, error) {
 	return h.Conn.Write(p)
 }
 
-// dialTLS puts a link under TLS, and takes from it the key of the datagrams that go the same way.
+// dialTLS runs the TLS handshake of an outgoing link, and derives from it the key for datagrams to the same peer.
 func (l *link) dialTLS(socket *net.TCPConn) (*tls.Conn, error) {
 	defer context.AfterFunc(l.life, func() { socket.Close() })()
 	config := l.credentials.Dialing(l.peer, trust.Process)
 	config.NextProtos = []string{peerProtocol, trust.ProcessHint}
 	secured := tls.Client(socket, config)
-	// To give up sooner than the acceptor does would throw its work away, only to ask for the same again.
-	if err := socket.SetDeadline(time.Now().Add(strangerLife)); err != nil {
+	// Wait as long as the accepting side does. Giving up sooner would waste that side's work, only to ask for the
+	// same work again.
+	if err := socket.SetDeadline(time.Now().Add(unauthenticatedTimeout)); err != nil {
 		return nil, err
 	}
 	if _, err := io.ReadFull(secured, make([]byte, 1)); err != nil {
@@ -167,6 +175,6 @@ func (l *link) dialTLS(socket *net.TCPConn) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.keys.adopt(l.peer, newKey(state, identity))
+	l.keys.setOutgoing(l.peer, newKey(state, identity))
 	return secured, socket.SetDeadline(time.Time{})
 }

@@ -47,8 +47,8 @@ func shakeHands(ctx context.Context, with *peer, timeout time.Duration) error {
 	return conn.Close()
 }
 
-// The callers retry faster than the member can shake hands. Were it to take them in order of
-// arrival, it would work only for those who had given up, for ever.
+// The callers retry faster than the member can complete handshakes. A member that took handshakes in order of
+// arrival would for ever work only for callers that had already given up.
 func TestImpatientCallersAreAllServedOnceStarvationEnds(t *testing.T) {
 	const (
 		callers    = 60

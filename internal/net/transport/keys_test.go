@@ -52,38 +52,38 @@ func (p *peer) hears(datagram []byte) bool {
 	}
 }
 
-func TestAPeersDatagramCountsOnceAndOnlyAsItWasSealed(t *testing.T) {
+func TestAPeersDatagramCountsOnceAndOnlyAsItWasSent(t *testing.T) {
 	_, server, member := acquainted(t)
 	key, frame := server.keys.to(member.Address()), frameOf(server.Address(), []byte("renew"))
-	early, sealed := key.seal(frame), key.seal(frame)
-	for bit := 8; bit < 8*len(sealed); bit++ {
-		altered := bytes.Clone(sealed)
-		if altered[bit/8] ^= 1 << (bit % 8); member.hears(altered) || member.hears(sealed[:bit/8]) {
+	early, encrypted := key.encrypt(frame), key.encrypt(frame)
+	for bit := 8; bit < 8*len(encrypted); bit++ {
+		altered := bytes.Clone(encrypted)
+		if altered[bit/8] ^= 1 << (bit % 8); member.hears(altered) || member.hears(encrypted[:bit/8]) {
 			t.Fatalf("damage at bit %d went unnoticed", bit)
 		}
 	}
 	for _, try := range []struct {
-		story    string
+		name     string
 		to       *peer
 		datagram []byte
 		heard    bool
 	}{
 		{"plain", member, frame, false},
-		{"reflected", server, sealed, false},
-		{"in another's name", member, key.seal(frameOf("127.0.0.1:1", []byte("renew"))), false},
-		{"as it was sent", member, sealed, true},
-		{"replayed", member, sealed, false},
+		{"reflected", server, encrypted, false},
+		{"in another's name", member, key.encrypt(frameOf("127.0.0.1:1", []byte("renew"))), false},
+		{"as it was sent", member, encrypted, true},
+		{"replayed", member, encrypted, false},
 		{"overtaken", member, early, true},
 		{"overtaken and replayed", member, early, false},
 	} {
 		if try.to.hears(try.datagram) != try.heard {
-			t.Errorf("%s: heard = %t", try.story, !try.heard)
+			t.Errorf("%s: heard = %t", try.name, !try.heard)
 		}
 	}
 	for range 2 * replayWindow {
-		member.hears(key.seal(frame))
+		member.hears(key.encrypt(frame))
 	}
-	if member.hears(sealed) {
+	if member.hears(encrypted) {
 		t.Error("heard a replay from long ago")
 	}
 }
@@ -92,8 +92,8 @@ func TestAPeersDatagramCountsOnceAndOnlyAsItWasSealed(t *testing.T) {
 func TestAPeerRestoredFromASnapshotRepeatsNoNonce(t *testing.T) {
 	material, frame := bytes.Repeat([]byte{7}, 40), frameOf("a:1", []byte("renew"))
 	original, restored := keyFrom(material, trust.Identity{}), keyFrom(material, trust.Identity{})
-	if bytes.Equal(original.seal(frame), restored.seal(frame)) {
-		t.Error("two copies of a key sealed under the same nonce")
+	if bytes.Equal(original.encrypt(frame), restored.encrypt(frame)) {
+		t.Error("two copies of a key encrypted under the same nonce")
 	}
 }
 
@@ -135,7 +135,8 @@ func TestKeysOutliveTheirLink(t *testing.T) {
 	}
 }
 
-// untilHeard posts as a server renews.
+// untilHeard posts datagrams repeatedly, as a server does with renewals, until one is delivered and the condition
+// holds.
 func untilHeard(t *testing.T, from, to *peer, so func() bool) {
 	for began := time.Now(); len(to.inbox) == 0 || !so(); time.Sleep(time.Millisecond) {
 		if from.Post(to.Address(), []byte("renew")); time.Since(began) > patience {
@@ -157,16 +158,16 @@ func TestAnAgeingKeyIsReplacedWhileStillInUse(t *testing.T) {
 	old := server.keys.to(member.Address())
 	old.sent.Store(maxCount)
 	untilHeard(t, server, member, func() bool { return server.keys.to(member.Address()) != old })
-	if _, _, err := member.keys.open(old.seal(nil)); err != nil {
+	if _, _, err := member.keys.decrypt(old.encrypt(nil)); err != nil {
 		t.Errorf("a late datagram under the old key: %v", err)
 	}
 }
 
-func TestAFloodOfStrangersKeepsNoPeerOut(t *testing.T) {
+func TestAFloodOfUnauthenticatedConnectionsKeepsNoPeerOut(t *testing.T) {
 	_, server, member := acquainted(t)
-	flood := func() *guest { return member.lobby.enter(new(net.TCPConn), netip.MustParseAddr("192.0.2.1")) }
-	for range maxStrangers {
-		defer flood().Close() // They need no file descriptors.
+	flood := func() *inboundConn { return member.limiter.add(new(net.TCPConn), netip.MustParseAddr("192.0.2.1")) }
+	for range maxUnauthenticated {
+		defer flood().Close() // These connections have no file descriptors.
 	}
 	if flood() != nil {
 		t.Error("the flood could turn someone out")
@@ -176,14 +177,14 @@ func TestAFloodOfStrangersKeepsNoPeerOut(t *testing.T) {
 	untilHeard(t, server, member, func() bool { return server.keys.to(member.Address()) != old })
 }
 
-func FuzzSealedDatagram(f *testing.F) {
+func FuzzEncryptedDatagram(f *testing.F) {
 	material, frame := bytes.Repeat([]byte{7}, 40), frameOf("a:1", []byte("renew"))
 	from := trust.Identity{Name: "a:1", Expires: time.Now().Add(time.Hour)}
-	f.Add(keyFrom(material, from).seal(frame))
+	f.Add(keyFrom(material, from).encrypt(frame))
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		ks := newKeys()
-		ks.accept(keyFrom(material, from))
-		if got, _, err := ks.open(bytes.Clone(datagram)); err == nil && !bytes.Equal(got, frame) {
+		ks.addIncoming(keyFrom(material, from))
+		if got, _, err := ks.decrypt(bytes.Clone(datagram)); err == nil && !bytes.Equal(got, frame) {
 			t.Fatalf("forged %x", got)
 		}
 	})

@@ -10,30 +10,33 @@ import (
 )
 
 const (
-	maxQueuedBytes = 8 << 20     // A peer's queue takes no more once it holds this much.
-	overheadBytes  = 64          // Charged for each message, so that empty ones fill a queue too.
-	maxQueuedAge   = time.Second // While a peer is unreachable or its queue full. The sender has newer things to say by then.
-	idleTimeout    = 30 * time.Second
+	maxQueuedBytes = 8 << 20 // A peer's queue takes no more once it holds this much.
+	overheadBytes  = 64      // Charged for each message, so that empty ones fill a queue too.
+	// The age at which a message is dropped, if its peer is unreachable or its queue is full. By then the sender has
+	// newer messages.
+	maxQueuedAge = time.Second
+	idleTimeout  = 30 * time.Second
 
-	// A stream is given up if it is slower than this: stallTimeout, plus timePerMiB for each MiB.
+	// A connection is closed if a write takes longer than stallTimeout, plus timePerMiB for each MiB.
 	stallTimeout = 2 * time.Second
 	timePerMiB   = time.Second
 )
 
-// link carries messages one way, to one peer. Its goroutine owns all but the queue.
+// link carries messages one way, to one peer, over TCP, and reconnects as needed. The link's goroutine (see run)
+// owns every field except the queue.
 type link struct {
 	*Endpoint
-	peer string
-	wake chan struct{}
-	urge chan struct{} // Holds a token when the peer needs a new key.
+	peer        string
+	wake        chan struct{} // Holds a token when a message has been queued.
+	rekeyWanted chan struct{} // Holds a token when the peer needs a new key.
 
 	queue       []message // Guarded by Endpoint.mu.
-	queuedBytes int       // Likewise.
+	queuedBytes int       // Guarded by Endpoint.mu.
 
 	conn     *net.TCPConn // Nil between connections.
 	secured  *tls.Conn    // Over conn, if there are credentials.
 	dialed   time.Time
-	unwatch  func() bool // Cancels the closing of conn at the endpoint's end.
+	unwatch  func() bool // Cancels the callback that closes conn when the endpoint closes.
 	nextDial time.Time
 	pause    time.Duration // Between the last dial and nextDial.
 }
@@ -54,7 +57,7 @@ func (e *Endpoint) Send(to string, payload []byte) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	l := e.linkTo(to)
+	l := e.getOrCreateLink(to)
 	if l == nil {
 		return
 	}
@@ -71,12 +74,13 @@ func (e *Endpoint) Send(to string, payload []byte) {
 	signal(l.wake)
 }
 
-// rekey has the link to a peer connect afresh.
+// rekey makes the link to a peer reconnect, which gives it a new datagram key.
 func (e *Endpoint) rekey(peer string) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if l := e.linkTo(peer); l != nil {
-		signal(l.urge)
+	l := e.getOrCreateLink(peer)
+	if l != nil {
+		signal(l.rekeyWanted)
 	}
 }
 
@@ -87,8 +91,9 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// linkTo returns nil if there can be no link. The caller holds e.mu.
-func (e *Endpoint) linkTo(peer string) *link {
+// getOrCreateLink returns the link to a peer, or nil if the endpoint is closing or has too many links. The caller
+// holds e.mu.
+func (e *Endpoint) getOrCreateLink(peer string) *link {
 	if l := e.links[peer]; l != nil || e.links == nil {
 		return l
 	}
@@ -96,27 +101,27 @@ func (e *Endpoint) linkTo(peer string) *link {
 		e.log.warn("dropped a message: too many peers", "peer", peer, "limit", maxPeers)
 		return nil
 	}
-	l := &link{Endpoint: e, peer: peer, wake: make(chan struct{}, 1), urge: make(chan struct{}, 1)}
+	l := &link{Endpoint: e, peer: peer, wake: make(chan struct{}, 1), rekeyWanted: make(chan struct{}, 1)}
 	e.links[peer] = l
 	e.senders.Go(l.run)
 	return l
 }
 
 func (l *link) run() {
-	defer l.hangUp()
+	defer l.disconnect()
 	idle := time.NewTimer(idleTimeout)
 	defer idle.Stop()
 	for {
 		select {
 		case <-l.wake:
 			l.flush()
-		case <-l.urge:
+		case <-l.rekeyWanted:
 			l.reconnect()
 		case <-l.closing:
 			l.flush()
 			return
 		case <-idle.C:
-			if l.retire() {
+			if l.tryRetire() {
 				return
 			}
 		}
@@ -124,8 +129,8 @@ func (l *link) run() {
 	}
 }
 
-// retire makes the endpoint forget the link, unless a message has just come in.
-func (l *link) retire() bool {
+// tryRetire removes an idle link from the endpoint. It returns false if a message has just been queued.
+func (l *link) tryRetire() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.queue) > 0 {
@@ -135,19 +140,24 @@ func (l *link) retire() bool {
 	return true
 }
 
-// flush writes out the queue, or tries to connect until all of it is stale.
+// flush writes out the queue, connecting first if necessary. It stops trying to connect once every queued message is
+// stale.
 func (l *link) flush() {
-	if l.conn != nil && (broken(l.conn) || l.secured != nil && l.keys.to(l.peer) == nil) {
-		l.hangUp()
+	if l.conn != nil {
+		keyExpired := l.secured != nil && l.keys.to(l.peer) == nil
+		if keyExpired || broken(l.conn) {
+			l.disconnect()
+		}
 	}
 	for l.conn == nil {
-		if l.prune() == 0 {
+		remaining := l.prune()
+		if remaining == 0 {
 			return
 		}
 		select {
 		case <-time.After(time.Until(l.nextDial)):
 			l.connect()
-		case <-l.urge: // Most likely the peer is back.
+		case <-l.rekeyWanted: // The peer has probably restarted, so do not wait out the backoff.
 			l.reconnect()
 		case <-l.life.Done():
 			return
@@ -155,20 +165,22 @@ func (l *link) flush() {
 	}
 	if err := l.write(l.take()); err != nil {
 		l.log.warn("lost the link to a peer", "peer", l.peer, "reason", err)
-		_ = l.conn.SetLinger(0) // Or the kernel would go on trying to deliver its backlog.
-		l.hangUp()
+		_ = l.conn.SetLinger(0) // Otherwise the kernel would go on trying to deliver the unsent data.
+		l.disconnect()
 	}
 }
 
-// reconnect does not back off, as a lease may depend on it, but a flood of forged puzzlement cannot hurry it.
+// reconnect replaces the connection to get a new key. It skips the backoff, because a lease may depend on the key.
+// It does wait for minDialPause, so that a flood of forged formUnknownKey datagrams cannot cause a flood of
+// handshakes.
 func (l *link) reconnect() {
 	if !sleep(l.life, time.Until(l.dialed.Add(minDialPause))) {
 		return
 	}
-	l.hangUp()
+	l.disconnect()
 	l.connect()
 	select {
-	case <-l.urge: // It was about the last key.
+	case <-l.rekeyWanted: // A request made during the handshake was about the old key.
 	default:
 	}
 }
@@ -184,7 +196,8 @@ func (l *link) connect() {
 	}
 	conn, err := l.dial(address)
 	if err == nil && l.credentials != nil {
-		if l.secured, err = l.dialTLS(conn); err != nil {
+		l.secured, err = l.dialTLS(conn)
+		if err != nil {
 			conn.Close()
 		}
 	}
@@ -197,7 +210,7 @@ func (l *link) connect() {
 	l.prune()
 }
 
-func (l *link) hangUp() {
+func (l *link) disconnect() {
 	if l.conn != nil {
 		l.unwatch()
 		l.conn.Close()
@@ -205,7 +218,7 @@ func (l *link) hangUp() {
 	}
 }
 
-// prune drops what is stale, and returns how many messages remain.
+// prune drops stale messages, and returns how many messages remain.
 func (l *link) prune() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -213,7 +226,7 @@ func (l *link) prune() int {
 	return len(l.queue)
 }
 
-// dropStale is for callers that hold l.mu.
+// dropStale drops the messages that are older than maxQueuedAge. The caller holds l.mu.
 func (l *link) dropStale() {
 	stale, cutoff := 0, time.Now().Add(-maxQueuedAge)
 	for ; stale < len(l.queue) && l.queue[stale].queued.Before(cutoff); stale++ {
@@ -247,7 +260,8 @@ func (l *link) write(batch []message, bytes int) error {
 		_, err := parts.WriteTo(l.conn)
 		return err
 	}
-	records := bufio.NewWriterSize(l.secured, min(bytes+len(heads), smallFrameBytes)) // Or each part would be a system call.
+	// Without the buffer, each part would cost a TLS record and a system call.
+	records := bufio.NewWriterSize(l.secured, min(bytes+len(heads), smallFrameBytes))
 	_, err := parts.WriteTo(records)
 	return cmp.Or(err, records.Flush())
 }

@@ -8,13 +8,13 @@ import (
 
 const logInterval = 5 * time.Second
 
-// throttledLog writes each message at most once an interval, so that neither a flood of garbage nor
+// rateLimitedLog writes each message at most once an interval, so that neither a flood of garbage nor
 // a dead rack can fill a disk.
-type throttledLog struct {
+type rateLimitedLog struct {
 	log *slog.Logger
 
 	mu     sync.Mutex
-	recent map[string]repeats // By message, of which there are a fixed few.
+	recent map[string]repeats // Keyed by message. Messages are constants, so the map stays small.
 }
 
 type repeats struct {
@@ -22,20 +22,23 @@ type repeats struct {
 	suppressed int
 }
 
-func (t *throttledLog) warn(message string, attrs ...any) {
-	if suppressed, due := t.count(message); due {
-		t.log.Warn(message, append(attrs, "suppressed", suppressed)...)
+func (r *rateLimitedLog) warn(message string, attrs ...any) {
+	suppressed, due := r.record(message)
+	if due {
+		r.log.Warn(message, append(attrs, "suppressed", suppressed)...)
 	}
 }
 
-func (t *throttledLog) count(message string) (suppressed int, due bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	last := t.recent[message]
+// record notes one occurrence of a message. It returns whether to write the message now and, if so, how many
+// occurrences were suppressed since the last write.
+func (r *rateLimitedLog) record(message string) (suppressed int, due bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last := r.recent[message]
 	if time.Since(last.written) < logInterval {
-		t.recent[message] = repeats{last.written, last.suppressed + 1}
+		r.recent[message] = repeats{last.written, last.suppressed + 1}
 		return 0, false
 	}
-	t.recent[message] = repeats{written: time.Now()}
+	r.recent[message] = repeats{written: time.Now()}
 	return last.suppressed, true
 }

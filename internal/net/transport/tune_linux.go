@@ -2,11 +2,12 @@ package transport
 
 import "golang.org/x/sys/unix"
 
-// unacknowledgedMillis ends a connection whose data goes unacknowledged for this long.
-// Left alone, TCP doubles its wait after every loss, and sleeps on long after a partition has healed.
+// unacknowledgedMillis ends a connection whose data goes unacknowledged for this long. Otherwise TCP would double
+// its retransmission timeout after every loss, and stay silent long after a partition had healed.
 const unacknowledgedMillis = 1000
 
-// tuneLink ignores errors: a kernel without these options recovers more slowly, but still works.
+// tuneLink sets a link's socket options. It ignores errors: a kernel without these options recovers more slowly, but
+// still works.
 func tuneLink(fd int) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, unacknowledgedMillis)
 	// Binding the source IP must not use up a port for every link.

@@ -17,26 +17,27 @@ import (
 )
 
 const (
-	// idleInterruptions is how many of Go's signals, with no packet between, make a socket idle.
+	// idleInterruptions is how many times in a row a read may be interrupted by the Go runtime's preemption signal,
+	// with no packet arriving, before the socket counts as idle. See receive.
 	idleInterruptions = 12
 	readTimeout       = 10 * time.Second
 )
 
-// Socket is read by one goroutine, and written by any.
+// Socket is a UDP socket. One goroutine may read it, and any may write.
 //
-// It blocks in the kernel and not in Go's poller: with one request a wake-up, the
-// poller's two extra system calls would be a quarter of the whole cost. So GOMAXPROCS must
-// leave the process some processors beyond one for each socket.
+// A read blocks in the kernel and not in Go's network poller. When each wake-up brings one request, the poller's two
+// extra system calls would be a quarter of the whole cost. A blocked reader keeps its processor (the Go scheduler's
+// P), so GOMAXPROCS must exceed the number of sockets.
 type Socket struct {
 	fd     int
 	ipv6   bool
-	crew   *crew // Nil unless it shares packets with others.
+	pool   *readerPool // Nil unless the socket belongs to a reader pool.
 	closed atomic.Bool
 	inUse  sync.RWMutex // Keeps Close from freeing fd under a system call.
 }
 
-// Listen binds one socket for packets that begin with the byte first, and as many
-// more as asked for that share the rest. So a flood of the rest cannot crowd them out.
+// Listen binds 1+more sockets to one port. The first socket receives the packets that begin with the byte first, and
+// the others share all remaining packets. A flood of those therefore cannot fill the first socket's buffer.
 func Listen(address *net.UDPAddr, first byte, more int) (sockets []*Socket, err error) {
 	for range 1 + more {
 		s, err := listen(address, net.ListenConfig{Control: sharePort})
@@ -48,10 +49,10 @@ func Listen(address *net.UDPAddr, first byte, more int) (sockets []*Socket, err 
 		}
 		sockets = append(sockets, s)
 	}
-	c := &crew{first: first, size: more}
-	c.resize(sockets[0], 1)
+	pool := &readerPool{first: first, size: more}
+	pool.resize(sockets[0], 1)
 	for _, s := range sockets[1:] {
-		s.crew = c
+		s.pool = pool
 	}
 	return sockets, nil
 }
@@ -86,16 +87,18 @@ func listen(address *net.UDPAddr, config net.ListenConfig) (*Socket, error) {
 			_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, ordinary, bufferBytes)
 		}
 	}
-	// With any timeout, a signal ends a read instead of restarting it. The collector depends on that.
+	// When a socket has a timeout, a signal ends a read instead of restarting it. The garbage collector depends on
+	// this to stop a reader that is blocked in a raw system call.
 	timeout := unix.NsecToTimeval(readTimeout.Nanoseconds())
 	return s, errors.Join(unix.SetsockoptTimeval(s.fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &timeout), unix.SetNonblock(s.fd, false))
 }
 
+// systemBatch holds the arguments of recvmmsg and sendmmsg.
 type systemBatch struct {
 	headers [BatchSize]mmsghdr
 	vectors [BatchSize]unix.Iovec
 	peers   [BatchSize]unix.RawSockaddrInet6 // Large enough for either family.
-	spent   int                              // How many headers the last read left needing to be set again.
+	used    int                              // How many headers the last read overwrote. The next read resets them.
 }
 
 type mmsghdr struct {
@@ -103,7 +106,7 @@ type mmsghdr struct {
 	size uint32
 }
 
-func (b *systemBatch) point(i int, data []byte) {
+func (b *systemBatch) setBuffer(i int, data []byte) {
 	b.vectors[i].Base = unsafe.SliceData(data)
 	b.vectors[i].SetLen(len(data))
 	b.headers[i].Msghdr = unix.Msghdr{
@@ -111,14 +114,14 @@ func (b *systemBatch) point(i int, data []byte) {
 	}
 }
 
-// Read waits for a packet, and fills b with it and those behind it. It fails only once the socket is closed.
+// Read waits for a packet, and fills b with all that are queued, up to BatchSize. It fails only once the socket is closed.
 func (s *Socket) Read(b *Batch) error {
 	sys := &b.system
 	if sys.headers[0].Iov == nil {
-		sys.spent = BatchSize
+		sys.used = BatchSize
 	}
-	for i := range sys.spent {
-		sys.point(i, b.buffers[i][:])
+	for i := range sys.used {
+		sys.setBuffer(i, b.buffers[i][:])
 	}
 	s.inUse.RLock()
 	defer s.inUse.RUnlock()
@@ -127,23 +130,24 @@ func (s *Socket) Read(b *Batch) error {
 		if errno != 0 || s.closed.Load() {
 			continue
 		}
-		sys.spent, b.Packets = int(n), b.packets[:n]
+		sys.used, b.Packets = int(n), b.packets[:n]
 		for i := range b.Packets {
 			b.Packets[i] = Packet{b.buffers[i][:sys.headers[i].size], peerOf(&sys.peers[i])}
 		}
-		if s.crew != nil {
-			s.crew.noteRead(s, b)
+		if s.pool != nil {
+			s.pool.noteRead(s, b)
 		}
 		return nil
 	}
 	return net.ErrClosed
 }
 
-// receive keeps its processor while it waits, unless the socket has fallen idle.
+// receive calls recvmmsg. Unless the socket is idle, it uses a raw system call, which the Go scheduler does not know
+// about, so the goroutine keeps its processor while it waits.
 //
-// Go takes the processor from a goroutine that sits in a system call, and each time it
-// does, its monitor goes back to polling every 20 µs: 7% of a core, at any load. From a
-// goroutine that seems to be running it only asks a pause, by a signal, every 10 ms or so.
+// The runtime takes the processor away from a goroutine that blocks in an ordinary system call. Each time it does,
+// its monitor thread (sysmon) goes back to polling every 20 µs, which costs 7% of a CPU at any load. A goroutine in
+// a raw system call seems to be running, and only gets a preemption signal every 10 ms or so.
 //
 //go:noinline
 func (s *Socket) receive(sys *systemBatch, idle bool) (n uintptr, errno unix.Errno) {
@@ -159,15 +163,15 @@ func (s *Socket) receive(sys *systemBatch, idle bool) (n uintptr, errno unix.Err
 func (s *Socket) Write(b *Batch) {
 	sys := &b.system
 	for i, p := range b.Packets {
-		sys.point(i, p.Data)
-		s.address(&sys.peers[i], p.Peer)
+		sys.setBuffer(i, p.Data)
+		s.encodeAddress(&sys.peers[i], p.Peer)
 	}
 	s.inUse.RLock()
 	defer s.inUse.RUnlock()
 	for sent := 0; sent < len(b.Packets) && !s.closed.Load(); {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&sys.headers[sent])), uintptr(len(b.Packets)-sent), unix.MSG_DONTWAIT, 0, 0)
 		if errno != 0 {
-			n = 1 // One peer's trouble must not cost the others their packets.
+			n = 1 // Skip the packet that failed, and send the rest.
 		}
 		sent += int(n)
 	}
@@ -177,7 +181,7 @@ func (s *Socket) Write(b *Batch) {
 // WriteTo sends one packet, or says why not. It never waits.
 func (s *Socket) WriteTo(data []byte, peer netip.AddrPort) error {
 	var raw unix.RawSockaddrInet6
-	s.address(&raw, peer)
+	s.encodeAddress(&raw, peer)
 	s.inUse.RLock()
 	defer s.inUse.RUnlock()
 	if s.closed.Load() {
@@ -196,7 +200,7 @@ func (s *Socket) Close() error {
 	if s.closed.Swap(true) {
 		return nil
 	}
-	_ = unix.Shutdown(s.fd, unix.SHUT_RD) // It complains that there is no connection, but wakes the reader.
+	_ = unix.Shutdown(s.fd, unix.SHUT_RD) // This fails with ENOTCONN, but still wakes the reader.
 	s.inUse.Lock()
 	defer s.inUse.Unlock()
 	return unix.Close(s.fd)
@@ -210,7 +214,7 @@ func peerOf(raw *unix.RawSockaddrInet6) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom16(raw.Addr).Unmap(), swapped(raw.Port))
 }
 
-func (s *Socket) address(raw *unix.RawSockaddrInet6, peer netip.AddrPort) {
+func (s *Socket) encodeAddress(raw *unix.RawSockaddrInet6, peer netip.AddrPort) {
 	if ip := peer.Addr().Unmap(); !s.ipv6 && ip.Is4() {
 		*(*unix.RawSockaddrInet4)(unsafe.Pointer(raw)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Port: swapped(peer.Port()), Addr: ip.As4()}
 		return

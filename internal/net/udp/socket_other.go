@@ -8,7 +8,8 @@ import (
 	"net/netip"
 )
 
-// Socket is read by one goroutine, and written by any. Here it moves one packet a system call.
+// Socket is a UDP socket. One goroutine may read it, and any may write. This portable version moves one packet in
+// each system call.
 type Socket struct{ conn *net.UDPConn }
 
 type systemBatch struct{}

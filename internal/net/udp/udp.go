@@ -1,20 +1,22 @@
-// Package udp is a server's datagram sockets. On Linux they move many packets a
-// system call, and share one port so that each core can have its own.
+// Package udp provides UDP sockets that are cheap for each packet. On Linux they move a batch of packets in one
+// system call, and several sockets share one port so that each reader has its own. Other systems get a plain
+// fallback. Start with Listen and Socket.Read.
 package udp
 
 import "net/netip"
 
 const (
-	// MaxPacketBytes crosses any ordinary network without being fragmented.
+	// MaxPacketBytes is the largest packet. It crosses any ordinary network without being fragmented.
 	MaxPacketBytes = 1200
 	// BatchSize is the most packets that one call reads or writes.
 	BatchSize = 64
 
-	// bufferBytes holds a few thousand packets: a stall of tens of milliseconds. The kernel may grant less.
+	// bufferBytes is the size of a socket's kernel buffers. They hold a few thousand packets, enough for a stall of
+	// tens of milliseconds. The kernel may allow less.
 	bufferBytes = 2 << 20
 )
 
-// Packet is a datagram, and whom it is from or for.
+// Packet is a datagram, with the address of its sender or its destination.
 type Packet struct {
 	Data []byte
 	Peer netip.AddrPort

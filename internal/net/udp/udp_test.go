@@ -88,9 +88,9 @@ func TestOneReaderTakesAllUntilItFallsBehind(t *testing.T) {
 	}
 	sockets, client := listenAnywhere(t, net.IPv4(127, 0, 0, 1))
 	batch := new(Batch)
-	for _, mark := range []string{"early", "late"} {
+	for _, label := range []string{"early", "late"} {
 		for range BatchSize {
-			client.Write([]byte(mark))
+			client.Write([]byte(label))
 		}
 		sockets[1].Read(batch)
 	}

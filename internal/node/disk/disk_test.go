@@ -54,16 +54,16 @@ func wantFile(t *testing.T, dir, name string, want []byte) {
 }
 
 func TestSavedWritesSurviveARestartHoweverTheyWereBatched(t *testing.T) {
-	for split := range len(story) + 1 {
+	for split := range len(earlierWrites) + 1 {
 		d := open(t, filepath.Join(t.TempDir(), "new", "member"), "empty")
-		must(t, d.Save(story[:split]...))
-		must(t, d.Save(story[split:]...))
+		must(t, d.Save(earlierWrites[:split]...))
+		must(t, d.Save(earlierWrites[split:]...))
 		restart(t, d, ending)
 	}
 }
 
 func TestASnapshotReplacesTheLogButKeepsTheVote(t *testing.T) {
-	d := open(t, plant(t, t.TempDir(), fileOf(story...)), ending)
+	d := open(t, plant(t, t.TempDir(), fileOf(earlierWrites...)), ending)
 	must(t, d.Save(raftlog.Write{Snapshot: snapshot(20, 2)}))
 	wantFile(t, d.dir, logName, raftlog.Encode(raftlog.Write{Snapshot: snapshot(20, 2), HardState: state(2, 3, 6)}))
 	must(t, d.Save(raftlog.Write{Entries: entries(21, 2)}))
@@ -71,29 +71,29 @@ func TestASnapshotReplacesTheLogButKeepsTheVote(t *testing.T) {
 }
 
 func TestATornTailIsCutOffAndTheLogGoesOn(t *testing.T) {
-	file := fileOf(story...)
+	file := fileOf(earlierWrites...)
 	d := open(t, plant(t, t.TempDir(), file[:len(file)-1]), beforeEnding)
-	wantFile(t, d.dir, logName, fileOf(story[:3]...))
-	must(t, d.Save(story[3]))
+	wantFile(t, d.dir, logName, fileOf(earlierWrites[:3]...))
+	must(t, d.Save(earlierWrites[3]))
 	restart(t, d, ending)
 }
 
 func TestOnlyTheLatestDamagedLogIsKept(t *testing.T) {
 	dir := t.TempDir()
 	for _, at := range []int{raftlog.VersionAt + 3, raftlog.HeaderBytes + 1} {
-		file := fileOf(story...)
+		file := fileOf(earlierWrites...)
 		file[at] ^= 2
 		d := open(t, plant(t, dir, file), "empty")
 		wantFile(t, dir, damagedName, file)
-		must(t, d.Save(story...))
+		must(t, d.Save(earlierWrites...))
 		must(t, restart(t, d, ending).Close())
 	}
 }
 
 func TestANewerFormatIsRefusedAndLeftAlone(t *testing.T) {
-	newer := raftlog.Encode(story[1])
+	newer := raftlog.Encode(earlierWrites[1])
 	raftlog.WriteHeader(newer, raftlog.Version+1)
-	for _, file := range [][]byte{newer, append(raftlog.Encode(story[0]), newer...)} {
+	for _, file := range [][]byte{newer, append(raftlog.Encode(earlierWrites[0]), newer...)} {
 		dir := plant(t, t.TempDir(), file)
 		if _, _, err := Open(dir, quiet); !errors.Is(err, raftlog.ErrVersion) {
 			t.Fatalf("Open = %v; want %v", err, raftlog.ErrVersion)
@@ -128,7 +128,7 @@ func TestAFullDiskLosesNothingAndTheSaveCanBeRepeated(t *testing.T) {
 		"catalog@5/1 6/1 7/2 8/2 term=2 vote=3 commit=6": {Entries: large},
 		"catalog@7/2 8/2 term=2 vote=3 commit=7":         {Snapshot: snapshot(7, 2), Entries: large},
 	} {
-		d := open(t, plant(t, t.TempDir(), fileOf(story...)), ending)
+		d := open(t, plant(t, t.TempDir(), fileOf(earlierWrites...)), ending)
 		for _, crash := range []bool{true, false, false} {
 			if err := whileFull(t, room, func() error { return d.Save(w) }); !errors.Is(err, syscall.EFBIG) {
 				t.Fatalf("Save on a full disk = %v; want %v", err, syscall.EFBIG)
@@ -148,7 +148,7 @@ func TestASaveAfterAFullDiskLeavesNoGapInTheLog(t *testing.T) {
 	const room = 1 << 20
 	large := entries(8, 2)
 	large[0].Data = bytes.Repeat([]byte{0xEE}, 2*room)
-	d := open(t, plant(t, t.TempDir(), fileOf(story...)), ending)
+	d := open(t, plant(t, t.TempDir(), fileOf(earlierWrites...)), ending)
 	if err := whileFull(t, room, func() error { return d.Save(raftlog.Write{Entries: large}) }); err == nil {
 		t.Fatal("Save succeeded on a full disk")
 	}

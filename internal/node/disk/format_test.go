@@ -50,7 +50,7 @@ func describe(image raftlog.Image) string {
 
 // A member appends three entries, votes in a new term, and has two of them overwritten by the new leader.
 var (
-	story = []raftlog.Write{
+	earlierWrites = []raftlog.Write{
 		{Snapshot: snapshot(5, 1), HardState: state(1, 0, 5)},
 		{Entries: entries(6, 1, 1, 1)},
 		{HardState: state(2, 3, 6)},
@@ -61,7 +61,7 @@ var (
 )
 
 func TestATearAnywhereInTheLastWriteLosesOnlyThatWrite(t *testing.T) {
-	file, synced := fileOf(story...), len(fileOf(story[:3]...))
+	file, synced := fileOf(earlierWrites...), len(fileOf(earlierWrites[:3]...))
 	for cut := synced; cut < len(file); cut++ {
 		holed := slices.Clone(file)
 		clear(holed[synced : cut+1])
@@ -78,7 +78,7 @@ func TestATearAnywhereInTheLastWriteLosesOnlyThatWrite(t *testing.T) {
 }
 
 func TestEveryFlippedBitBeforeTheLastWriteIsDamage(t *testing.T) {
-	for _, c := range []struct{ all, flipped []raftlog.Write }{{story, story[:3]}, {story[:1], story[:1]}} {
+	for _, c := range []struct{ all, flipped []raftlog.Write }{{earlierWrites, earlierWrites[:3]}, {earlierWrites[:1], earlierWrites[:1]}} {
 		for bit := range 8 * len(fileOf(c.flipped...)) {
 			file := fileOf(c.all...)
 			file[bit/8] ^= 1 << (bit % 8)
@@ -106,14 +106,14 @@ func TestALogThatMakesNoSenseIsDamage(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(fileOf(story...))
-	f.Add(fileOf(story...)[:100])
+	f.Add(fileOf(earlierWrites...))
+	f.Add(fileOf(earlierWrites...)[:100])
 	f.Add(raftlog.Encode(raftlog.Write{Snapshot: snapshot(1, 1), Entries: entries(1, 1, 2), HardState: state(2, 1, 0)})[raftlog.HeaderBytes:])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// The fuzzer cannot guess checksums, so also try its bytes as the body of a valid record.
-		sealed := append(make([]byte, raftlog.HeaderBytes), data...)
-		raftlog.WriteHeader(sealed, raftlog.Version)
-		for _, file := range [][]byte{data, sealed, append(fileOf(story...), sealed...)} {
+		checksummed := append(make([]byte, raftlog.HeaderBytes), data...)
+		raftlog.WriteHeader(checksummed, raftlog.Version)
+		for _, file := range [][]byte{data, checksummed, append(fileOf(earlierWrites...), checksummed...)} {
 			image, valid, err := raftlog.Decode(file)
 			if err != nil && !errors.Is(err, raftlog.ErrDamaged) && !errors.Is(err, raftlog.ErrVersion) {
 				t.Fatalf("untyped error: %v", err)

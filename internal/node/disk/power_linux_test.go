@@ -14,7 +14,7 @@ import (
 
 // saves exercises every kind of write: a first file, entries, a vote alone, a replacement file, and an append to the
 // replacement.
-var saves = append(slices.Clone(story), raftlog.Write{Snapshot: snapshot(20, 2)}, raftlog.Write{Entries: entries(21, 2)}, raftlog.Write{HardState: state(3, 1, 21)})
+var saves = append(slices.Clone(earlierWrites), raftlog.Write{Snapshot: snapshot(20, 2)}, raftlog.Write{Entries: entries(21, 2)}, raftlog.Write{HardState: state(3, 1, 21)})
 
 // after describes a disk that has made the first n saves.
 func after(t *testing.T, n int) string {

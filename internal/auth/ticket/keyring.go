@@ -12,17 +12,20 @@ import (
 )
 
 const (
-	// DefaultLife is how long a ticket lasts. Clients renew halfway, so the store can be away for an hour.
+	// DefaultLife is how long a ticket lasts. Clients renew by halfway, so the store can be down for an hour.
 	DefaultLife = 2 * time.Hour
-	// MinLife leaves time to pass a secret on before it is used.
+	// MinLife is the shortest ticket life. It leaves time for a new secret to reach every process before it is used.
 	MinLife = time.Second
-	// MaxLife lets every process refuse a secret that would last too long, whatever life the members have been given.
+	// MaxLife is the longest ticket life. A fixed limit lets every process refuse a secret that would last too long,
+	// without knowing how the members are configured.
 	MaxLife = 24 * time.Hour
 
-	// A secret spends one ticket's life spreading, one being issued from, and one outliving its last ticket.
+	// secretLives is a secret's lifetime, in ticket lives. During the first, the secret spreads to every process.
+	// During the second, tickets are issued from it. During the third, the last of those tickets expire.
 	secretLives = 3
 	maxSecrets  = 64
-	// maxSecretLife has one life to spare, for a member whose clock is ahead.
+	// maxSecretLife is the longest remaining life of a secret that a process accepts. The extra ticket life allows
+	// for a member whose clock is ahead.
 	maxSecretLife = (secretLives + 1) * MaxLife
 )
 
@@ -35,26 +38,28 @@ type Secret struct {
 	Servers []byte    `json:"servers"`
 	Store   []byte    `json:"store,omitempty"` // Withheld from servers.
 
-	// Authorities are those that its maker believed. Whoever had a certificate from one of them may know the secret.
+	// Authorities are the certificate authorities that the secret's creator trusted. Anyone who had a process's
+	// certificate from one of them may know the secret.
 	Authorities trust.Fingerprint `json:"authorities"`
 }
 
-// Keyring is the secrets that a process knows. Any store member may make one, and members
-// pass on all that they know, so they need not agree, and one's death loses nothing.
+// Keyring holds the secrets that a process knows. Any store member may create a secret, and members pass on all that
+// they know. So members need no agreement about secrets, and the failure of one member loses none.
 //
-// A secret must not outlive the removal of an authority by being passed from process to process as they restart in
-// turn. So a member shares a secret, issues tickets from it, or learns it, only over a connection that was checked
-// against the very authorities that the secret was made under. A server learns whatever members tell it, and tells nobody.
+// Once a certificate authority is removed, a secret that its certificates could fetch must not survive by being
+// passed from process to process as they restart in turn. So a member shares a secret, issues tickets from it, or
+// learns it, only over a connection that was checked against exactly the authorities that the secret was created
+// under. A server learns whatever members tell it, and passes nothing on.
 type Keyring struct {
 	role   trust.Role
-	life   time.Duration // Of the tickets that it issues. Zero in a server.
-	wanted chan struct{} // Holds a token once a ticket has named a secret that it lacks.
+	life   time.Duration // The life of the tickets that this process issues. Zero in a server.
+	wanted chan struct{} // Holds a token once a ticket has named an unknown secret.
 
 	mu      sync.Mutex
 	secrets []Secret // The first to expire comes first.
 }
 
-// NewKeyring returns an empty ring for a store member or a server.
+// NewKeyring returns an empty keyring for a store member or a server.
 func NewKeyring(role trust.Role, life time.Duration) *Keyring {
 	return &Keyring{role: role, life: life, wanted: make(chan struct{}, 1)}
 }
@@ -65,7 +70,8 @@ func (r *Keyring) learn(now time.Time, news ...Secret) {
 	defer r.mu.Unlock()
 	for _, s := range news {
 		known := slices.ContainsFunc(r.secrets, func(ours Secret) bool { return ours.ID == s.ID })
-		if !known && len(s.Servers) == keyBytes && len(r.half(s)) == keyBytes && s.Expires.Sub(now) <= maxSecretLife {
+		wellFormed := len(s.Servers) == keyBytes && len(r.ownPart(s)) == keyBytes
+		if !known && wellFormed && s.Expires.Sub(now) <= maxSecretLife {
 			r.secrets = append(r.secrets, s)
 		}
 	}
@@ -74,8 +80,8 @@ func (r *Keyring) learn(now time.Time, news ...Secret) {
 	r.secrets = r.secrets[max(len(r.secrets)-maxSecrets, 0):]
 }
 
-// half is the part of a secret that this process answers with.
-func (r *Keyring) half(s Secret) []byte {
+// ownPart returns the part of a secret that belongs to this process's role.
+func (r *Keyring) ownPart(s Secret) []byte {
 	if r.role == trust.Store {
 		return s.Store
 	}
@@ -91,9 +97,10 @@ func (r *Keyring) find(match func(Secret) bool) (Secret, bool) {
 	return Secret{}, false
 }
 
-// lasting returns the oldest secret, and so the most widely known, that was made under some authorities
-// and will outlast some lives of a ticket. It makes one if there is none.
-func (r *Keyring) lasting(now time.Time, lives time.Duration, under trust.Fingerprint) Secret {
+// getOrCreateSecret returns a secret that was created under the given authorities, and will last for at least the
+// given number of ticket lives. It chooses the oldest, which is the most widely known, and creates one if there is
+// none.
+func (r *Keyring) getOrCreateSecret(now time.Time, lives time.Duration, under trust.Fingerprint) Secret {
 	s, found := r.find(func(s Secret) bool { return s.Authorities == under && s.Expires.Sub(now) >= lives*r.life })
 	if !found {
 		s = Secret{secretID(entropy.Uint64()), now.Add(secretLives * r.life).Round(0), make([]byte, keyBytes), make([]byte, keyBytes), under}
@@ -104,16 +111,18 @@ func (r *Keyring) lasting(now time.Time, lives time.Duration, under trust.Finger
 	return s
 }
 
-// Issue grants a ticket that holds a client's limits, and does not outlive its certificate.
+// Issue returns a new ticket for a client. The ticket carries the client's tenants, and expires no later than its
+// certificate.
 func (r *Keyring) Issue(now time.Time, to trust.Identity) Issued {
-	s, life := r.lasting(now, 1, to.Authorities), min(r.life, to.Expires.Sub(now))
+	s := r.getOrCreateSecret(now, 1, to.Authorities)
+	life := min(r.life, to.Expires.Sub(now))
 	ticket := claims{secret: s.ID, serial: entropy.Uint64(), expires: now.Add(life), tenants: to.Tenants}.ticket()
 	return Issued{Ticket: ticket, ServersKey: deriveKey(s.Servers, ticket), StoreKey: deriveKey(s.Store, ticket), LifeMillis: life.Milliseconds()}
 }
 
-// Share returns the secrets, less what a process must not know.
+// Share returns the secrets that another process may know. Only a store member gets their Store parts.
 func (r *Keyring) Share(now time.Time, with trust.Identity) []Secret {
-	r.learn(now)
+	r.learn(now) // Drops the expired secrets.
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	secrets := madeUnder(with.Authorities, r.secrets)
@@ -125,7 +134,7 @@ func (r *Keyring) Share(now time.Time, with trust.Identity) []Secret {
 	return secrets
 }
 
-// madeUnder returns copies of the secrets that were made under some authorities.
+// madeUnder returns copies of the secrets that were created under the given authorities.
 func madeUnder(authorities trust.Fingerprint, secrets []Secret) []Secret {
 	return slices.DeleteFunc(slices.Clone(secrets), func(s Secret) bool { return s.Authorities != authorities })
 }

@@ -1,0 +1,77 @@
+package udp
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// samplePackets is how many packets must be read without a backlog before the pool measures their rate and may
+	// shrink.
+	samplePackets = 20_000
+	// targetRate is the packets a second that leave one reader idle about half the time.
+	targetRate = 60_000
+)
+
+// readerPool is the sockets that share clients' packets on one port, each with its own reader. The pool has the
+// kernel spread packets over only as many sockets as the load needs. Waking a thread costs more than answering a
+// request, and one busy thread is woken far less often than several that take turns.
+type readerPool struct {
+	first   byte         // Packets that begin with this byte go to the port's first socket, which is outside the pool.
+	size    int          // The number of sockets in the pool.
+	packets atomic.Int64 // Read without a backlog in the current sample.
+
+	mu     sync.Mutex
+	active int       // How many sockets the kernel gives packets to.
+	since  time.Time // When the current sample began.
+}
+
+// noteRead doubles the active sockets as soon as one falls behind. After a whole sample without a backlog, it
+// reduces them to what the measured rate needs.
+func (p *readerPool) noteRead(s *Socket, b *Batch) {
+	backlog := b.Full()
+	if !backlog {
+		sampled := p.packets.Add(int64(len(b.Packets)))
+		if sampled < samplePackets {
+			return
+		}
+	}
+	if !p.mu.TryLock() {
+		return // Another reader is resizing the pool.
+	}
+	defer p.mu.Unlock()
+	rate := float64(p.packets.Swap(0)) / time.Since(p.since).Seconds()
+	p.since = time.Now()
+	if backlog {
+		p.resize(s, 2*p.active)
+	} else {
+		p.resize(s, min(int(rate/targetRate)+1, p.active))
+	}
+}
+
+// resize installs a BPF program that steers packets at random to the given number of sockets. The program applies to
+// the whole port, so s may be any of the port's sockets.
+func (p *readerPool) resize(s *Socket, active int) {
+	active = min(active, p.size)
+	if active == p.active {
+		return
+	}
+	p.active = active
+	const random = 0xfffff000 + 56 // SKF_AD_OFF + SKF_AD_RANDOM
+	steer := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 0},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(p.first), Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: random},
+		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(active)},
+		{Code: unix.BPF_ALU | unix.BPF_ADD | unix.BPF_K, K: 1},
+		{Code: unix.BPF_RET | unix.BPF_A},
+	}
+	// If the kernel refuses the program, it spreads packets by sender instead. That still works: any reader can
+	// handle any packet.
+	_ = unix.SetsockoptSockFprog(s.fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
+		&unix.SockFprog{Len: uint16(len(steer)), Filter: &steer[0]})
+}
