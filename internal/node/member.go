@@ -114,7 +114,7 @@ func (n *memberNode) tickMember(now clock.Instant) { n.member.Tick(now, stamp.At
 // await them.
 func (n *memberNode) takeEffects() {
 	m := n.member
-	if writes := m.Writes(); writes != nil {
+	if writes := m.TakeWrites(); writes != nil {
 		n.writes <- writes
 	}
 	for _, outcome := range m.Outcomes {

@@ -1,5 +1,6 @@
 // Package msg defines the messages that servers and store members send one another.
 // Any message may be lost, repeated, reordered, or delivered long after its sender died.
+// Start reading at Message, which lists every kind by who sends it.
 package msg
 
 import (
@@ -14,18 +15,18 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// Message passes between two processes of a cluster. Besides Cluster, one field is
-// set. Nobody changes a message once it is sent.
+// Message passes between two processes of a cluster. Besides Cluster, exactly one field is set. A message must not be
+// changed once it is sent.
 type Message struct {
-	Cluster ids.ClusterID `cbor:"1,keyasint"` // Zero until the sender knows it.
+	Cluster ids.ClusterID `cbor:"1,keyasint"` // Zero until the sender knows its cluster's ID.
 
 	// Between store members.
 	Raft      *Raft            `cbor:"2,keyasint,omitempty"`
 	Heartbeat *Heartbeat       `cbor:"3,keyasint,omitempty"`
-	Probe     *Origin          `cbor:"16,keyasint,omitempty"` // A Heartbeat's mark again, to show that the connection works.
+	Probe     *Origin          `cbor:"16,keyasint,omitempty"` // Sent on the connection with each Heartbeat, to show that the connection works.
 	Join      *Join            `cbor:"4,keyasint,omitempty"`
-	JoinReply []byte           `cbor:"5,keyasint,omitempty"` // All of the sender's log, as a disk would hold it.
-	Forward   *catalog.Command `cbor:"6,keyasint,omitempty"` // For the leader to propose.
+	JoinReply []byte           `cbor:"5,keyasint,omitempty"` // The sender's whole log, in the format of package raftlog.
+	Forward   *catalog.Command `cbor:"6,keyasint,omitempty"` // A command for the leader to propose.
 	Detour    *Detour          `cbor:"15,keyasint,omitempty"`
 
 	// From a server to a store member.
@@ -34,25 +35,26 @@ type Message struct {
 	ClockAnswer *ClockAnswer      `cbor:"18,keyasint,omitempty"`
 
 	// From a store member to a server.
-	ClockQuery *Origin         `cbor:"17,keyasint,omitempty"` // Asks for its wall clock.
+	ClockQuery *Origin         `cbor:"17,keyasint,omitempty"` // Asks for the server's wall clock.
 	Grant      *Grant          `cbor:"9,keyasint,omitempty"`
 	Deltas     []catalog.Delta `cbor:"10,keyasint,omitempty"`
 	Raised     *Raised         `cbor:"11,keyasint,omitempty"`
 
-	// A server asks on a client's behalf: the primary, or the store about a tenant it does not know.
+	// A server relays a client's request to the tenant's primary, or to the store if the server does not know the
+	// tenant. Relayed carries the reply back.
 	Relay   *wire.Request `cbor:"12,keyasint,omitempty"`
 	Relayed *wire.Reply   `cbor:"13,keyasint,omitempty"`
 
 	// From a server to every store member.
 	Load *Load `cbor:"14,keyasint,omitempty"`
 
-	// Between any two processes. Their shells keep it from the cores: see package fallback.
+	// Between any two processes. The shells handle this message, and no core sees it: see package fallback.
 	Unheard *Unheard `cbor:"20,keyasint,omitempty"`
 
 	encoded []byte // See Freeze.
 }
 
-// Freeze encodes m now, once, however many it is then sent to. It returns the size in bytes.
+// Freeze encodes m once, so that sending it to many processes does not encode it again. It returns the size in bytes.
 func (m *Message) Freeze() int {
 	m.encoded = codec.Encode(m)
 	return len(m.encoded)
@@ -66,8 +68,8 @@ func (m *Message) Encode() []byte {
 	return codec.Encode(m)
 }
 
-// Urgent reports whether m is better lost than late. It then goes as a datagram,
-// where one lost packet cannot hold up those behind it.
+// Urgent reports whether m is better lost than late. An urgent message goes as a datagram, so that one lost packet
+// cannot hold up the messages behind it.
 func (m *Message) Urgent() bool {
 	if m.Detour != nil && m.Detour.Message != nil {
 		return m.Detour.Message.Urgent()
@@ -75,9 +77,9 @@ func (m *Message) Urgent() bool {
 	return m.Heartbeat != nil || m.Renew != nil || m.Grant != nil || m.Relay != nil || m.Relayed != nil || m.ClockQuery != nil || m.ClockAnswer != nil
 }
 
-// Unheard says that none of the receiver's datagrams has arrived lately.
+// Unheard tells the receiver that none of its datagrams has reached the sender lately.
 type Unheard struct {
-	// Either says that it answers an Unheard, and so needs no answer.
+	// Either is set when this message answers an Unheard, and so needs no answer itself.
 	Either bool `cbor:"1,keyasint,omitempty"`
 }
 
@@ -88,74 +90,78 @@ type Detour struct {
 	Message  *Message
 }
 
-// Raft is a raftpb.Message, and the mark by which a late one is known.
+// Raft is an encoded raftpb.Message. Origin lets the receiver recognize and drop a late one.
 type Raft struct {
 	_      struct{} `cbor:",toarray"`
 	Origin Origin
 	Data   []byte
 }
 
-// Heartbeat is what each store member keeps telling the others, outside Raft.
+// Heartbeat is the state that each store member regularly sends to the others. It is separate from Raft's heartbeats.
 type Heartbeat struct {
 	Origin Origin        `cbor:"1,keyasint"`
 	Peers  []ids.Address `cbor:"2,keyasint"`
-	// Echoes repeats the marks that the sender has had from the others. Finding a recent one
-	// of its own here, the receiver knows that the link works both ways and the news is fresh.
+	// Echoes repeats the Origin of the latest heartbeat that the sender has had from each other member. A receiver
+	// that finds a recent Origin of its own here knows that messages pass both ways, and that this heartbeat is
+	// recent.
 	Echoes []Origin        `cbor:"3,keyasint,omitempty"`
-	Wall   stamp.Timestamp `cbor:"4,keyasint"`
+	Wall   stamp.Timestamp `cbor:"4,keyasint"` // The sender's wall clock.
 	// ServerWall is the fastest server's wall clock. It is zero unless the members' clocks disagree.
 	ServerWall stamp.Timestamp `cbor:"17,keyasint,omitempty"`
 
-	Proven    bool         `cbor:"5,keyasint,omitempty"`
-	CanCommit bool         `cbor:"6,keyasint,omitempty"` // It has a leader, and entries are being committed.
+	Proven    bool         `cbor:"5,keyasint,omitempty"` // The sender has joined or restarted the store since it last started.
+	CanCommit bool         `cbor:"6,keyasint,omitempty"` // The sender has a leader, and entries are being committed.
 	Term      uint64       `cbor:"7,keyasint"`
-	Last      ids.Position `cbor:"8,keyasint"`
-	Committed ids.Position `cbor:"9,keyasint"`
+	Last      ids.Position `cbor:"8,keyasint"` // The last entry in the sender's log.
+	Committed ids.Position `cbor:"9,keyasint"` // The last entry that the sender has applied.
 
-	// Suspects are the live incarnations that it would revoke.
+	// Suspects are the live incarnations that the sender would revoke.
 	Suspects []ids.Incarnation `cbor:"10,keyasint,omitempty"`
-	// Released are those that it knows to be Revoking, and whose grants have run out or been given back.
+	// Released are the Revoking incarnations whose grants from the sender have run out or been given back.
 	Released []ids.Incarnation `cbor:"11,keyasint,omitempty"`
-	// SinceLastGrant is how long it is sure to have granted no lease to anyone.
+	// SinceLastGrant is how long the sender is sure to have given no grant to any server.
 	SinceLastGrant time.Duration `cbor:"12,keyasint,omitempty"`
-	// Direct lists the members whose Heartbeats and probes reach it with no detour.
+	// Direct lists the members whose heartbeats and probes reach the sender with no detour.
 	Direct []ids.Address `cbor:"13,keyasint,omitempty"`
-	// Steady lists those that have done so for a while without a break.
+	// Steady lists the members of Direct whose links have worked for a while without a break.
 	Steady []ids.Address `cbor:"14,keyasint,omitempty"`
-	// Healthy says that its disk keeps up, and that it has steady links to a majority.
+	// Healthy says that the sender's disk keeps up, and that the sender has steady links with a majority.
 	Healthy bool `cbor:"15,keyasint,omitempty"`
-	InRaft  bool `cbor:"16,keyasint,omitempty"` // It has been admitted, or has gone in with a restart.
+	InRaft  bool `cbor:"16,keyasint,omitempty"` // The sender takes part in Raft, having joined or begun a restart.
 }
 
-// Origin says which start of a member sent a message, and when by its own clock.
+// Origin says which start of a member's process sent a message, and when by that process's monotonic clock.
 type Origin struct {
 	_     struct{} `cbor:",toarray"`
 	Nonce ids.Nonce
 	Sent  clock.Instant
 }
 
-// Join asks a store member for an Admit.
+// Join asks a store member for a JoinReply, which carries its log.
 type Join struct {
-	// Nonce must be committed first. It is zero if the sender only needs the log of a new era.
+	// Nonce must be committed before the log is sent. It is zero if the sender only needs the log of a new era.
 	Nonce ids.Nonce `cbor:"1,keyasint,omitempty"`
 }
 
-// Renew goes from each server to every store member, several times a lease.
+// Renew asks for a grant. Each server sends one to every store member, several times a lease.
 type Renew struct {
 	Incarnation ids.Incarnation `cbor:"1,keyasint"`
 	Round       lease.Round     `cbor:"2,keyasint"` // Zero until the sender has seen itself registered.
 	Nonce       lease.Nonce     `cbor:"9,keyasint"`
-	// Completed is the latest round that a majority has granted. It goes back only if the sender's memory does.
+	// Completed is the latest round that a majority has granted. It goes back only if the sender's memory is restored
+	// from a snapshot.
 	Completed lease.Round `cbor:"10,keyasint"`
 
-	// View is how far the sender has followed the catalog. It confirms every seal up to there.
+	// View is how far the sender has followed the catalog. It confirms that the sender has seen every seal up to
+	// there.
 	View ids.Position `cbor:"3,keyasint"`
-	// Committed is the latest entry that it has heard of. No leader may lack it.
+	// Committed is the latest committed entry that the sender has heard of. A restart elects no leader that lacks it.
 	Committed ids.Position `cbor:"4,keyasint"`
 
-	Ready  bool `cbor:"5,keyasint,omitempty"` // Nothing that it knows of keeps it from serving.
-	Follow bool `cbor:"6,keyasint,omitempty"` // It wants its deltas from this member.
-	// Isolated says that it hears no majority. A grant would be of no use to it, and would put off a successor.
+	Ready  bool `cbor:"5,keyasint,omitempty"` // The sender knows of nothing that keeps it from serving.
+	Follow bool `cbor:"6,keyasint,omitempty"` // The receiver is the sender's upstream, and should send it deltas.
+	// Isolated says that the sender hears no majority of members. A grant would be of no use to the sender, and would
+	// delay its successor.
 	Isolated bool `cbor:"7,keyasint,omitempty"`
 	// Stopped says that this incarnation will never issue again, which releases the member from its grants.
 	Stopped bool `cbor:"8,keyasint,omitempty"`
@@ -165,18 +171,19 @@ type Renew struct {
 type Grant struct {
 	Incarnation ids.Incarnation `cbor:"1,keyasint"`
 	Round       lease.Round     `cbor:"2,keyasint"` // Zero if the member grants nothing.
-	Nonce       lease.Nonce     `cbor:"8,keyasint"` // The round's.
+	Nonce       lease.Nonce     `cbor:"8,keyasint"` // Copied from the Renew.
 
-	// Completed is set, with Incarnation alone, if an earlier Renew named a later completed round. It is that round.
+	// Completed is set if the Renew named an earlier completed round than a previous Renew did. It is the later of the
+	// two rounds, and the only other field set is Incarnation.
 	Completed lease.Round `cbor:"9,keyasint,omitempty"`
 
 	Changed   ids.Position    `cbor:"3,keyasint"`           // How far the member's view goes.
 	CanCommit bool            `cbor:"4,keyasint,omitempty"` // As in Heartbeat.
-	Time      stamp.Timestamp `cbor:"5,keyasint,omitempty"` // By a majority of the store's clocks.
+	Time      stamp.Timestamp `cbor:"5,keyasint,omitempty"` // The store's time, by a majority of the members' clocks.
 
 	// Revoking says that the incarnation will get no more grants.
 	Revoking bool `cbor:"7,keyasint,omitempty"`
-	// Transit is how long the changes that the server lacks may take to reach it, for their size alone.
+	// Transit is the time to allow, because of their size, for the deltas that the server lacks to reach it.
 	Transit time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
@@ -200,11 +207,11 @@ type Load struct {
 	Server  ids.Address `cbor:"1,keyasint"`
 	Groups  []GroupLoad `cbor:"2,keyasint"`
 	Traffic Traffic     `cbor:"3,keyasint,omitzero"`
-	// Congested means that many of its clients find a queue on the way to it.
+	// Congested means that many of the server's clients report queueing on the way to the server.
 	Congested bool `cbor:"4,keyasint,omitempty"`
 }
 
-// Traffic is what befell the requests that were not served at once.
+// Traffic sums up the requests that a server did not serve at once.
 type Traffic struct {
 	Refused       uint64        `cbor:"1,keyasint,omitempty"`
 	LongestParked time.Duration `cbor:"2,keyasint,omitempty"`
@@ -216,6 +223,6 @@ type GroupLoad struct {
 	Group ids.GroupID
 	Rate  uint32
 
-	Hottest     ids.TenantID // Most likely its busiest tenant.
+	Hottest     ids.TenantID // An estimate of the group's busiest tenant.
 	HottestRate uint32
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// Outbox is what a core wants sent. Its shell empties it after every event.
+// Outbox holds what a core wants sent. The core's shell empties it after every event.
 type Outbox struct {
 	Messages []Addressed
 	Answers  []Answer
@@ -35,7 +35,7 @@ func (o *Outbox) Send(to ids.Address, m *Message) {
 	o.Messages = append(o.Messages, Addressed{to, m})
 }
 
-// Answer queues a reply, to go back the way that its request came.
+// Answer queues a reply, to go back by the path on which the request came.
 func (o *Outbox) Answer(asker Asker, reply wire.Reply) {
 	if relayer, ok := asker.(Relayer); ok {
 		o.Send(ids.Address(relayer), &Message{Cluster: reply.Cluster, Relayed: new(reply)})

@@ -1,4 +1,5 @@
-// Package raftlog is the format of a store member's Raft snapshot, log and vote. Package disk keeps it in a file.
+// Package raftlog defines the format of a store member's Raft snapshot, log and vote. Package disk keeps that format
+// in a file, and members send it to each other in a JoinReply. Start reading at Write and Image in image.go.
 package raftlog
 
 import (
@@ -16,11 +17,12 @@ import (
 //
 //	magic (4) | version (4) | body size (8) | body checksum (4) | header checksum (4) | body
 //
-// Every version must keep this header: its own checksum is what tells a newer format from a flipped bit.
+// Every version must keep this header: the header's checksum is what tells a newer format from a flipped bit.
 // The body is the protobuf message in which Raft itself describes a write to storage.
 const (
 	magic = "tsoD"
-	// The version also rises when the catalog's rules change, since the same log would then replay differently.
+	// Version is the format's version. It also rises when the catalog's rules change, since the same log would then
+	// replay differently.
 	Version = 4
 
 	VersionAt   = 4
@@ -47,7 +49,7 @@ func Encode(w Write) []byte {
 	}
 	record, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(make([]byte, HeaderBytes), body)
 	if err != nil {
-		panic(fmt.Sprintf("disk: cannot encode a write: %v", err))
+		panic(fmt.Sprintf("raftlog: cannot encode a write: %v", err))
 	}
 	WriteHeader(record, Version)
 	return record
@@ -63,10 +65,10 @@ func WriteHeader(record []byte, version uint32) {
 	binary.BigEndian.PutUint32(record[headerSumAt:], crc32.Checksum(record[:headerSumAt], castagnoli))
 }
 
-// Decode replays a file. Its first valid bytes hold the image, and the rest is a torn tail.
-// Any error wraps ErrDamaged or ErrVersion.
+// Decode replays a file's records. It returns the image that they add up to, and the number of valid bytes. Any bytes
+// after those are a torn write, left by a crash. Any error wraps ErrDamaged or ErrVersion.
 //
-// Damage to the last record alone cannot be told from a tear, and yields the image from before that record.
+// Damage to the last record alone cannot be told from a torn write, and yields the image from before that record.
 func Decode(file []byte) (image Image, valid int, err error) {
 	if len(file) == 0 {
 		return Image{}, 0, nil
@@ -74,7 +76,8 @@ func Decode(file []byte) (image Image, valid int, err error) {
 	var sum Write
 	for valid < len(file) {
 		w, size, err := decodeRecord(file[valid:])
-		// The first record arrives by rename, and any other is synced before the next is begun.
+		// Only the last record can be torn, because each is synced before the next is begun. The first record is never
+		// torn, because it is written to a new file that is then renamed.
 		if errors.Is(err, errBroken) && valid > 0 && !holdsHeader(file[valid+size:]) {
 			break
 		}
@@ -96,7 +99,8 @@ func Decode(file []byte) (image Image, valid int, err error) {
 // errBroken is damage of the kind that a write cut short by a crash also leaves.
 var errBroken = fmt.Errorf("%w: a record is incomplete or fails its checksum", ErrDamaged)
 
-// decodeRecord reads the record at the start of data. Even for a broken one, size covers the bytes known to be its own.
+// decodeRecord reads the record at the start of data. If the record is broken, size is the number of bytes that are
+// known to belong to it.
 func decodeRecord(data []byte) (w Write, size int, err error) {
 	if !startsWithHeader(data) {
 		return Write{}, 0, errBroken

@@ -7,22 +7,22 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// Write is one atomic, synced step. With a Snapshot it replaces everything on the disk; without,
-// Entries overwrite the log from their first index on. A nil HardState keeps the old one.
+// Write is one atomic, synced change to the disk. A Write with a Snapshot replaces everything on the disk. In one
+// without, Entries overwrite the log from their first index on. A nil HardState keeps the old HardState.
 type Write struct {
 	Snapshot  *pb.Snapshot
 	Entries   []*pb.Entry
 	HardState *pb.HardState
 }
 
-// Image is what a disk holds. Snapshot is nil on an empty disk; the first Write always has one.
+// Image is what a disk holds. Snapshot is nil only on an empty disk, because the first Write always has a snapshot.
 type Image struct {
 	Snapshot  *pb.Snapshot
 	Entries   []*pb.Entry // Consecutive, from the index after the snapshot's.
 	HardState *pb.HardState
 }
 
-// Sum returns the one write that has the effect of all these, in order.
+// Sum returns one Write that has the same effect as the given writes, applied in order.
 func Sum(writes ...Write) (sum Write) {
 	for _, w := range writes {
 		sum.absorb(w)
@@ -48,7 +48,7 @@ func (w *Write) absorb(next Write) {
 	}
 }
 
-// imageOf turns the sum of a file's writes into a log that Raft can start from, or says why it is none.
+// imageOf turns the sum of a file's writes into a log that Raft can start from, or returns why Raft could not.
 func imageOf(sum Write) (Image, error) {
 	if sum.Snapshot == nil {
 		return Image{}, errors.New("the log does not start from a snapshot")

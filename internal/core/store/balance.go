@@ -11,34 +11,38 @@ import (
 
 const balanceInterval = time.Second
 
-// balancer is the leader's shell around the planner. A follower's only measures.
+// balancer runs the placement planner. Every member feeds its planner the servers' load, but only the leader plans.
 type balancer struct {
 	planner *placement.Planner
 	planned clock.Instant
 }
 
-// balance runs a routine round. It takes one log entry, or none if all is well.
+// balance runs a routine round of the balancer, if one is due. A round takes one log entry, or none if nothing needs
+// to move.
 func (m *Member) balance() {
 	d := &m.role.duties
-	if m.catalog.BalancerPaused || d.round || m.time() == 0 || !d.balancer.planned.TryReset(balanceInterval, m.now) {
+	if m.catalog.BalancerPaused || d.round || m.time() == 0 {
+		return
+	}
+	if !d.balancer.planned.TryReset(balanceInterval, m.now) {
 		return
 	}
 	mode := placement.Routine
 	if d.submissions.any() {
-		mode = placement.Repair // Anything more might undo a pin or a handover that is about to take effect.
+		mode = placement.Repair // A routine round might undo an operator's pin or handover that is about to take effect.
 	}
 	plan := m.planRound(mode)
 	if len(plan.Operations) > 0 {
-		if m.proposeOnce(&d.round, &catalog.Command{Submit: &catalog.Submit{Operations: plan.Operations}}); !d.round {
+		m.proposeOnce(&d.round, &catalog.Command{Submit: &catalog.Submit{Operations: plan.Operations}})
+		if !d.round {
 			return
 		}
 	}
 	m.startedRound(plan)
 }
 
-// Rebalance starts one round at an operator's request, even while the balancer is paused,
-// and returns its operations. If there are any, their outcome appears as Submit's does.
-// With no request it only plans.
+// Rebalance starts one round at an operator's request, even while the balancer is paused, and returns the round's
+// operations. If there are any, their outcome appears in Outcomes. If request is zero, Rebalance only plans.
 func (m *Member) Rebalance(now clock.Instant, request catalog.RequestID, mode placement.Mode) ([]catalog.Operation, error) {
 	m.now = now
 	defer m.settle()
@@ -57,7 +61,7 @@ func (m *Member) Rebalance(now clock.Instant, request catalog.RequestID, mode pl
 }
 
 func (m *Member) planRound(mode placement.Mode) placement.Plan {
-	return m.role.duties.balancer.planner.Plan(placement.Input{Catalog: m.catalog, Now: m.time(), Mode: mode, ReadyFor: m.wellFor})
+	return m.role.duties.balancer.planner.Plan(placement.Input{Catalog: m.catalog, Now: m.time(), Mode: mode, ReadyFor: m.readyFor})
 }
 
 func (m *Member) startedRound(plan placement.Plan) {
@@ -72,14 +76,7 @@ func (m *Member) startedRound(plan placement.Plan) {
 	}
 }
 
-func (m *Member) wellFor(s *catalog.Server) time.Duration {
-	if c := m.contacts.byIncarnation[s.Incarnation]; c != nil && c.well && m.steadilyHeard(c, s) {
-		return max(m.now.Sub(c.since), 1)
-	}
-	return 0
-}
-
-// rate is a group's requests a second.
+// rate returns a group's requests a second.
 func (m *Member) rate(group ids.GroupID) float64 {
 	if m.role.duties.balancer.planner == nil {
 		return 0

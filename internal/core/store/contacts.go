@@ -13,111 +13,85 @@ import (
 )
 
 const (
-	// behindLimit is how long a server may lag the catalog, and so hold up a transfer, and still be well.
-	behindLimit = 2 * time.Second
-	// maxUnwell is the longest that a server may renew without being able to serve.
-	maxUnwell = time.Second
-	// When a crowd of servers is unwell at once the cause is likely load, which deposing them
-	// would only pass on to the rest, one after another. They get longer to recover.
-	crowd         = 3
-	crowdPatience = 3 * time.Second
-
-	// fenceInterval spaces repeats of one confirmation.
+	// fenceInterval is the least time between two proposals of the same confirmation that a primary has seen a seal.
 	fenceInterval = 100 * time.Millisecond
 
+	// contactTimeout is the silence after which an incarnation that is revoked, or never registered, is forgotten.
 	contactTimeout = 10 * time.Second
 	maxContacts    = 2 * ids.MaxServers
 )
 
-// contacts are the incarnations that this member hears from, or ought to.
+// contacts are the server incarnations that renew with this member, or that the catalog says should.
 type contacts struct {
 	byIncarnation map[ids.Incarnation]*contact
-	all           []*contact // In a fixed order.
-	swept         clock.Instant
-	crowded       clock.Instant // When a crowd of them was last unwell.
-	excused       clock.Instant // Until then nobody is suspected.
-	excusedSince  clock.Instant // Zero once they have been judged again.
+	all           []*contact    // The same contacts in a fixed order, which keeps the core deterministic.
+	swept         clock.Instant // When sweepContacts last ran.
+
+	// See health.go.
+	manyUnreadyAt clock.Instant // When overloadServers or more were last unready at once.
+	graceUntil    clock.Instant // No server is suspected before this time.
+	graceSince    clock.Instant // When the present grace period began, or zero if there is none.
 }
 
-// excuse allows for renewals waiting behind a change as it goes out to every server. To revoke them
-// for that would be a large change too, and so on for ever. No stream of changes can hide a death for long.
-func (c *contacts) excuse(now clock.Instant, transit time.Duration) {
-	c.excusedSince = cmp.Or(c.excusedSince, now)
-	c.excused = min(max(c.excused, now.Add(transit)), c.excusedSince.Add(maxTransit))
-}
-
+// contact is what this member knows of one incarnation of a server, beyond what the catalog holds.
 type contact struct {
 	address     ids.Address
 	incarnation ids.Incarnation
+	serverHealth
 
-	registered clock.Instant // When we learned that it had. It answers for nothing earlier.
-	stopped    bool          // It has said that it will never issue again.
+	round     lease.Round // The latest round that the server has sent.
+	completed lease.Round // The latest round that the server has said a majority granted.
+	stopped   bool        // The server has said that it will never issue again.
 
-	round     lease.Round // The latest that it has sent.
-	completed lease.Round // The latest that it has said a majority granted.
-	loss      loss
-	heard     clock.Instant
-	well      bool
-	since     clock.Instant // Since when it has been steadily well, or steadily not.
+	view     ids.Position  // How far the server says that it has followed the catalog.
+	fenced   ids.Revision  // The view's revision when passFence last proposed it.
+	fencedAt clock.Instant // When passFence did so.
 
-	// unwell is how long it had been so when last heard, less the time that it was well in between.
-	// A server that loses half its messages is never unwell for long on end.
-	unwell   time.Duration
-	faltered clock.Instant // See successors.go.
+	follows  bool          // This member is the server's upstream: the member that sends it deltas.
+	sent     ids.Position  // How far the deltas sent to the server go.
+	resendAt clock.Instant // When deltas that the server has not confirmed count as lost.
 
-	view     ids.Position // What it says it has seen.
-	owed     ids.Position // What it must reach to count as keeping up.
-	keptUp   clock.Instant
-	fenced   ids.Revision // The last confirmation that we passed on.
-	fencedAt clock.Instant
+	clock wallReading // The server's wall clock, which is asked for only while the members' clocks disagree.
 
-	follows  bool         // It takes its deltas from us.
-	sent     ids.Position // How far we have sent them.
-	resendAt clock.Instant
-
-	clock wallReading // Only asked for while the members' clocks disagree.
-
-	// For the chronicle.
-	rate     uint64 // In its latest report.
-	reported clock.Instant
-	failing  clock.Instant // When it was last well, once its revocation has begun.
-	led      int           // Its groups then.
+	// See stats.go.
+	rate      uint64        // Requests a second, in the server's latest load report.
+	reported  clock.Instant // When that report arrived.
+	lastReady clock.Instant // When the server was last known to be ready. Zero until its revocation begins.
+	groupsLed int           // How many groups it was primary of when its revocation began.
 }
 
-// silenceLimit is the silence after which an incarnation is suspected. It is just
-// short of the lease, so that Revoking is in the log by the time grants run out.
-func silenceLimit(length time.Duration) time.Duration { return length * 9 / 10 }
-
-// patienceWith is how long a server with a lease of some length may be unwell.
-func patienceWith(length time.Duration) time.Duration { return min(2*length, maxUnwell) }
-
-func (m *Member) contact(address ids.Address, incarnation ids.Incarnation) *contact {
+func (m *Member) getOrCreateContact(address ids.Address, incarnation ids.Incarnation) *contact {
 	c := m.contacts.byIncarnation[incarnation]
 	if c == nil {
-		c = &contact{address: address, incarnation: incarnation, heard: m.now, since: m.now, keptUp: m.now}
+		c = &contact{address: address, incarnation: incarnation}
+		c.heard, c.readinessSince, c.keptUpAt = m.now, m.now, m.now
 		m.contacts.byIncarnation[incarnation] = c
 		m.contacts.all = append(m.contacts.all, c)
 	}
 	return c
 }
 
-// expect starts the count of a server's silence, in case it never renews.
-func (m *Member) expect(s *catalog.Server) {
+// expectRenewals starts timing the silence of a server in the catalog, so that it is suspected even if it never
+// renews.
+func (m *Member) expectRenewals(s *catalog.Server) {
 	if s.State != catalog.Revoked {
-		c := m.contact(s.Address, s.Incarnation)
+		c := m.getOrCreateContact(s.Address, s.Incarnation)
 		c.address, c.registered = s.Address, cmp.Or(c.registered, m.now)
 	}
 }
 
-func (m *Member) renewed(from ids.Address, renew *msg.Renew) {
-	m.witness(renew.Committed)
+// handleRenew takes in a server's renewal, and answers with a grant if this member may give one. If this member is the
+// server's upstream, it also sends the deltas that the server lacks.
+func (m *Member) handleRenew(from ids.Address, renew *msg.Renew) {
+	m.noteCommitted(renew.Committed)
 	known := m.contacts.byIncarnation[renew.Incarnation]
 	if known == nil && len(m.contacts.all) >= maxContacts || known != nil && known.address != from {
 		return
 	}
-	c, s := m.contact(from, renew.Incarnation), m.catalog.Incarnation(from, renew.Incarnation)
+	c, s := m.getOrCreateContact(from, renew.Incarnation), m.catalog.Incarnation(from, renew.Incarnation)
 	if renew.Completed < c.completed {
-		// Either this renewal is late, or the server was restored from a snapshot and must never have its lease again. It knows which.
+		// Either this renewal is late, or the server's machine was restored from a snapshot and must never hold its
+		// lease again. The server can tell which from the round in the answer.
 		m.send(from, &msg.Message{Grant: &msg.Grant{Incarnation: renew.Incarnation, Completed: c.completed}})
 		return
 	}
@@ -125,22 +99,25 @@ func (m *Member) renewed(from ids.Address, renew *msg.Renew) {
 		return // Late copies of a dead server's renewals must not keep its lease alive.
 	}
 	if c.round != 0 {
-		c.loss.note(renew.Round-c.round-1, m.now.Sub(c.heard), lease.Interval(m.leaseOf(s)))
+		c.loss.update(renew.Round-c.round-1, m.now.Sub(c.heard), lease.Interval(m.leaseOf(s)))
 	}
-	c.round, c.completed, c.stopped = renew.Round, renew.Completed, c.stopped || renew.Stopped
+	c.round, c.completed = renew.Round, renew.Completed
+	c.stopped = c.stopped || renew.Stopped
 	c.view, c.follows = ids.Later(c.view, renew.View), renew.Follow
-	transit := m.transitFor(c)
-	m.observe(c, s, renew.Ready, transit)
+	transit := m.measureTransit(c)
+	m.observeRenewal(c, s, renew.Ready, transit)
 	m.askClock(c)
 	if !m.serving() {
 		return
 	}
 	grant := &msg.Grant{
 		Incarnation: renew.Incarnation, Revoking: s != nil && s.State == catalog.Revoking,
-		Changed: m.catalog.Changed, CanCommit: m.led(), Time: m.time(), Transit: transit,
+		Changed: m.catalog.Changed, CanCommit: m.canCommit(), Time: m.time(), Transit: transit,
 	}
-	if !renew.Isolated && !m.putsOffRestart(m.leaseOf(s)) && m.grantor.Grant(m.now, s) {
-		grant.Round, grant.Nonce = renew.Round, renew.Nonce
+	if !renew.Isolated && !m.putsOffRestart(m.leaseOf(s)) {
+		if m.grantor.Grant(m.now, s) {
+			grant.Round, grant.Nonce = renew.Round, renew.Nonce
+		}
 	}
 	m.send(from, &msg.Message{Grant: grant})
 	if c.follows {
@@ -149,6 +126,7 @@ func (m *Member) renewed(from ids.Address, renew *msg.Renew) {
 	}
 }
 
+// leaseOf returns the length of a server's lease, or the configured length if s is nil because it has not registered.
 func (m *Member) leaseOf(s *catalog.Server) time.Duration {
 	if s == nil {
 		return m.config.Lease
@@ -156,32 +134,9 @@ func (m *Member) leaseOf(s *catalog.Server) time.Duration {
 	return s.Lease
 }
 
-func (m *Member) observe(c *contact, s *catalog.Server, well bool, transit time.Duration) {
-	if !c.view.Before(c.owed) {
-		c.owed, c.keptUp = m.catalog.Changed, m.now.Add(transit)
-	}
-	well = well && c.keptUp.Within(behindLimit, m.now) && (s == nil || s.State == catalog.Live)
-	if elapsed := m.now.Sub(c.heard); c.well {
-		c.unwell = max(min(c.unwell, patienceWith(m.leaseOf(s)))-elapsed, 0)
-	} else {
-		c.unwell += elapsed
-	}
-	if m.faltering(c, s) {
-		c.faltered = m.now
-	}
-	if well != c.well || well && !m.steadilyHeard(c, s) {
-		c.well, c.since = well, m.now
-	}
-	c.heard = m.now
-}
-
-func (m *Member) steadilyHeard(c *contact, s *catalog.Server) bool {
-	return c.heard.Within(silenceLimit(m.leaseOf(s))/2, m.now)
-}
-
-// proposed passes a proposal on, less any claim against a primary that has just gone
-// silent here too: that one is dead or paused, and its lease decides what becomes of it.
-func (m *Member) proposed(p catalog.Proposal) {
+// handleProposal forwards a server's proposal to the leader. It first drops any claim against a primary that is
+// falling silent at this member too. Such a primary is dead or paused, so its groups move when its lease ends.
+func (m *Member) handleProposal(p catalog.Proposal) {
 	if p.Claim != nil {
 		p.Claim = slices.DeleteFunc(slices.Clone(p.Claim), func(claim catalog.Claim) bool {
 			g := m.catalog.Groups[claim.Group]
@@ -194,13 +149,7 @@ func (m *Member) proposed(p catalog.Proposal) {
 	m.forward(&catalog.Command{Proposal: &p})
 }
 
-// fallingSilent reports whether a server has missed two renewals, but could not have been revoked for it yet.
-func (m *Member) fallingSilent(s *catalog.Server) bool {
-	c := m.contact(s.Address, s.Incarnation)
-	return c.round != 0 && !c.heard.Within(3*lease.Interval(s.Lease), m.now) && c.heard.Within(lease.Outlast(s.Lease), m.now)
-}
-
-// passFence tells the catalog that a primary has seen its seals.
+// passFence tells the catalog when a primary's view has reached the seal of a transfer from one of its groups.
 func (m *Member) passFence(c *contact) {
 	seen := c.view.Revision
 	if ids.EraOf(c.view.Term) != m.catalog.Era {
@@ -216,61 +165,7 @@ func (m *Member) passFence(c *contact) {
 	}
 }
 
-// judge returns the incarnations that this member would revoke, and those that it has released.
-//
-// A server is suspected only if another has been well for as long as it has been
-// ill. So revoking always lets someone serve, and a stall or a cut of our own,
-// which silences all servers alike, deposes none.
-func (m *Member) judge() (suspects, released []ids.Incarnation) {
-	m.sweepContacts()
-	if m.now >= m.contacts.excused {
-		m.contacts.excusedSince = 0
-	}
-	var longestWell time.Duration
-	unwell, lossless := 0, 0
-	for _, c := range m.contacts.all {
-		switch s := m.catalog.Incarnation(c.address, c.incarnation); {
-		case !m.steadilyHeard(c, s):
-		case c.well:
-			longestWell = max(longestWell, m.now.Sub(c.since))
-			if c.loss < clearShare && !c.since.Within(maxUnwell, m.now) {
-				lossless++
-			}
-		default:
-			unwell++
-		}
-	}
-	if unwell >= crowd {
-		m.contacts.crowded = m.now
-	}
-	networkWorks := lossless*clearOneIn >= len(m.catalog.Servers)
-	inCrowd := m.contacts.crowded.Within(maxUnwell, m.now) // Or its last two would be deposed as it recovered.
-	for _, c := range m.contacts.all {
-		switch s := m.catalog.Incarnation(c.address, c.incarnation); {
-		case s == nil:
-		case s.State == catalog.Revoking && (c.stopped || m.now >= m.grantor.Release(s)):
-			released = append(released, c.incarnation)
-		case s.State == catalog.Revoking:
-			m.tickAt = min(m.tickAt, m.grantor.Release(s))
-		case s.State == catalog.Live && m.now >= m.contacts.excused && (m.ill(c, s, longestWell, inCrowd) || networkWorks && c.loss.excessive(inCrowd)):
-			suspects = append(suspects, c.incarnation)
-		}
-	}
-	return suspects, released
-}
-
-func (m *Member) ill(c *contact, s *catalog.Server, longestWell time.Duration, inCrowd bool) bool {
-	patience := patienceWith(s.Lease)
-	if inCrowd {
-		patience = crowdPatience
-	}
-	most := min(longestWell, m.now.Sub(c.registered))
-	silent := min(m.now.Sub(c.heard), most) >= silenceLimit(s.Lease)
-	unwell := !c.well && min(c.unwell+m.now.Sub(c.heard), most) >= patience
-	behind := min(c.heard.Sub(c.keptUp), most) >= behindLimit
-	return silent || unwell || behind
-}
-
+// sweepContacts forgets expired grants, and silent incarnations that are revoked or never registered.
 func (m *Member) sweepContacts() {
 	if !m.contacts.swept.TryReset(time.Second, m.now) {
 		return
@@ -285,16 +180,3 @@ func (m *Member) sweepContacts() {
 		return gone
 	})
 }
-
-// Hears reports whether the live server at an address is renewing its lease on time.
-func (m *Member) Hears(now clock.Instant, address ids.Address) bool {
-	s := m.catalog.Servers[address]
-	if s == nil || s.State != catalog.Live {
-		return false
-	}
-	c := m.contacts.byIncarnation[s.Incarnation]
-	return c != nil && c.heard.Within(missedRenewals*lease.Interval(s.Lease), now)
-}
-
-// missedRenewals is how many make a server seem gone. Nothing is revoked on so little.
-const missedRenewals = 3

@@ -10,30 +10,34 @@ import (
 )
 
 const (
-	// A server further behind than this gets the whole view.
+	// These bound the feed. A server whose view is older than the feed's first delta gets the whole view.
 	maxFeedDeltas = 1024
 	maxFeedBytes  = 4 << 20
 
-	// Deltas count as lost after this long, plus their transit.
+	// resendTimeout, plus their transit time, is how long deltas may go unconfirmed before they are sent again.
 	resendTimeout = 50 * time.Millisecond
-	// A byte's transit is a server's time to take it up or, in a large fleet, the store's to send it to them all.
+	// A delta's transit time is the time allowed for it to reach a server and be applied, and grows with its size.
+	// Each byte costs transitPerByte at the server or, if that is more, transitPerCopy at the store for each server in
+	// the fleet.
 	transitPerByte = 500 * time.Nanosecond
 	transitPerCopy = 5 * time.Nanosecond
-	// maxTransit bounds what size can add to the wait for a server that will never catch up.
+	// maxTransit caps the transit time, and so the extra wait for a server that will never catch up.
 	maxTransit = 5 * time.Second
 
-	// A delta larger than this always goes by itself, and so is never encoded again.
+	// A delta larger than maxBatchedBytes always goes in a message by itself, and so is never encoded again.
 	maxBatchedBytes = 8 << 10
 )
 
 // feed is the recent changes of the view, for servers to follow.
 type feed struct {
-	deltas []encoded // Each follows the one before; the last is the catalog's Changed.
+	deltas []encoded // Each follows the one before, and the last ends at the catalog's Changed.
 	bytes  int
-	whole  encoded // Kept for as long as deltas reach back to it: a fleet may start at once.
+	// whole is the entire view as one delta. It is reused for as long as deltas reach back to its position, because a
+	// whole fleet may start at once and need it.
+	whole encoded
 }
 
-// encoded is one delta as a message that all who follow it share.
+// encoded is one delta as a message that is encoded once, and shared by all the servers that it is sent to.
 type encoded struct {
 	previous, position ids.Position
 	message            *msg.Message
@@ -45,7 +49,7 @@ func encode(d *catalog.Delta) encoded {
 	return encoded{d.Previous, d.Position, message, message.Freeze()}
 }
 
-// transitOf is how long a server is given to take up some deltas, for their size.
+// transitOf returns the transit time of some deltas.
 func (m *Member) transitOf(deltas ...encoded) time.Duration {
 	bytes := 0
 	for _, d := range deltas {
@@ -59,31 +63,32 @@ func (m *Member) transitOfBytes(bytes int) time.Duration {
 	return min(time.Duration(bytes)*perByte, maxTransit)
 }
 
-// transitFor is how long a server is given to take up all that it lacks. Only its source encodes a whole view
-// to find out: grants wait meanwhile, so if every member did, each new server would hold up every lease.
-func (m *Member) transitFor(c *contact) time.Duration {
+// measureTransit works out the transit time of all that a server lacks. If the server needs the whole view, only its
+// upstream encodes one, and the other members estimate the size. Grants wait while a view is encoded, so if every
+// member did so, each new server would hold up every lease.
+func (m *Member) measureTransit(c *contact) time.Duration {
 	_, hasDeltas := m.deltasAfter(c.view)
 	if !c.follows && !hasDeltas && c.view.Before(m.catalog.Changed) {
 		return m.transitOfBytes(m.catalog.ApproximateBytes())
 	}
-	return m.transitOf(m.lacking(c.view)...)
+	return m.transitOf(m.prepareDeltas(c.view)...)
 }
 
-// publish sends a change to the servers that follow this member.
+// publish adds a change to the feed, and sends it to the servers whose upstream this member is.
 func (m *Member) publish(d *catalog.Delta) {
 	f := &m.feed
 	latest := encode(d)
 	f.deltas, f.bytes = append(f.deltas, latest), f.bytes+latest.bytes
-	m.contacts.excuse(m.now, m.transitOf(latest))
+	m.contacts.extendGrace(m.now, m.transitOf(latest))
 	for len(f.deltas) > maxFeedDeltas || f.bytes > maxFeedBytes && len(f.deltas) > 1 {
 		f.bytes -= f.deltas[0].bytes
 		f.deltas[0], f.deltas = encoded{}, f.deltas[1:]
 	}
 	for i := range d.Servers {
-		m.expect(&d.Servers[i])
+		m.expectRenewals(&d.Servers[i])
 	}
-	m.narrate(d)
-	m.narrateOffsets(d)
+	m.recordServerChanges(d)
+	m.logOffsets(d)
 	for _, c := range m.contacts.all {
 		if c.follows && m.serving() && c.heard.Within(time.Second, m.now) {
 			m.sendDeltas(c, ids.Later(c.view, c.sent))
@@ -91,7 +96,7 @@ func (m *Member) publish(d *catalog.Delta) {
 	}
 }
 
-// catchUp sends what a server lacks, unless that is still on its way.
+// catchUp sends the deltas that a server lacks, unless they may still be on their way.
 func (m *Member) catchUp(c *contact) {
 	if m.now >= c.resendAt || !c.view.Before(c.sent) {
 		m.sendDeltas(c, c.view)
@@ -99,11 +104,12 @@ func (m *Member) catchUp(c *contact) {
 }
 
 func (m *Member) sendDeltas(c *contact, from ids.Position) {
-	deltas := m.lacking(from)
+	deltas := m.prepareDeltas(from)
 	if len(deltas) == 0 {
 		return
 	}
-	// A stream of changes must not keep putting off the repair of a lost one.
+	// Only sending all that the server lacks restarts the timer. Otherwise a stream of new deltas would keep putting
+	// off the resending of a lost one.
 	if from == c.view {
 		c.resendAt = m.now.Add(resendTimeout)
 	}
@@ -131,8 +137,9 @@ func batch(deltas []encoded) (_ *msg.Message, rest []encoded) {
 	return message, deltas[small:]
 }
 
-// lacking returns what brings a view up to date: the changes since, or else a whole view first.
-func (m *Member) lacking(view ids.Position) []encoded {
+// prepareDeltas returns the deltas that bring a view up to date. If the feed does not reach back to the view, the
+// first of them is a whole view, which prepareDeltas encodes and keeps unless it has one that will do.
+func (m *Member) prepareDeltas(view ids.Position) []encoded {
 	if !view.Before(m.catalog.Changed) {
 		return nil
 	}
@@ -140,7 +147,8 @@ func (m *Member) lacking(view ids.Position) []encoded {
 		return deltas
 	}
 	rest, ok := m.deltasAfter(m.feed.whole.position)
-	// A server never goes back, so one that has seen entries which a restart lost needs a whole from the new era.
+	// A server's view never goes back. So a server that has seen entries which a restart lost needs a whole view from
+	// the new era.
 	if !ok || !view.Before(m.feed.whole.position) {
 		m.feed.whole, rest = encode(m.catalog.Whole()), nil
 	}
@@ -160,8 +168,9 @@ func (m *Member) deltasAfter(view ids.Position) ([]encoded, bool) {
 	return nil, false
 }
 
-// tellRaised answers a raise, to its writer alone: sent to all, raises would cost servers times servers.
-func (m *Member) tellRaised(incarnation ids.Incarnation, ceilings []catalog.Raise) {
+// sendRaised tells a server which of its ceilings were saved. Only the server that asked is told: sending every raise
+// to every server would cost the square of the fleet's size.
+func (m *Member) sendRaised(incarnation ids.Incarnation, ceilings []catalog.Raise) {
 	if c := m.contacts.byIncarnation[incarnation]; c != nil && c.follows {
 		m.send(c.address, &msg.Message{Raised: &msg.Raised{Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: ceilings}})
 	}

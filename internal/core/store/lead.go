@@ -10,10 +10,11 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 )
 
-// duties is what a leader has in hand. A new leader starts afresh: all progress is in the catalog.
+// duties is the work that a leader has in progress. A new leader starts with none, because all lasting progress is in
+// the catalog.
 type duties struct {
-	vacantSince  clock.Instant
-	vacantLooked clock.Instant
+	vacantSince  clock.Instant // Since when some group has been vacant while a server was live.
+	vacantLooked clock.Instant // When adoptVacant last checked.
 	stamped      clock.Instant // When this leader last proposed a command.
 	submissions  submissions
 	balancer     balancer
@@ -22,6 +23,7 @@ type duties struct {
 	restart, revoking, revoked, adopt, saved, round bool
 }
 
+// applied records that a command has come through the log, so that another of its kind may be proposed.
 func (d *duties) applied(command *catalog.Command) {
 	d.restart = d.restart && command.Restart == nil
 	d.revoking = d.revoking && command.Revoking == nil
@@ -32,7 +34,7 @@ func (d *duties) applied(command *catalog.Command) {
 	case command.Submit == nil:
 	case command.Submit.Request == 0:
 		d.round = false
-	case d.submissions.proposed > 0: // Or else it is an earlier leader's.
+	case d.submissions.proposed > 0: // With none outstanding, the command came from an earlier leader.
 		d.submissions.proposed--
 	}
 }
@@ -53,15 +55,17 @@ func (m *Member) lead() {
 	m.balance()
 }
 
+// proposeOnce proposes a command unless *pending says that one of its kind is already on its way, and updates
+// *pending.
 func (m *Member) proposeOnce(pending *bool, command *catalog.Command) {
 	if !*pending {
 		*pending = m.propose(command)
 	}
 }
 
-// openEra proposes the Restart. A member stops granting when it enters the era; once
-// the grants of a majority that has done so have run out, no server holds a lease,
-// not even one that only lost entries knew of.
+// openEra proposes the Restart entry that opens a new era, once no server can hold a lease from an earlier one. A
+// member stops granting when it enters the era. So when a majority has entered and all their grants have run out,
+// every lease has ended, even that of a server which only lost entries knew of.
 func (m *Member) openEra() {
 	d := &m.role.duties
 	era, wait := ids.EraOf(m.catalog.Applied.Term), lease.Outlast(m.longestLease())
@@ -85,9 +89,9 @@ func (m *Member) longestLease() time.Duration {
 	return longest
 }
 
-// revoke takes each step of a revocation once a majority agrees to it. For the
-// first step that spares needless failovers. For the second it is what makes them
-// safe: any majority of grants includes one member of this majority.
+// revoke takes each of a revocation's two steps once a majority of members agrees to it. For the first step, Revoking,
+// the majority avoids needless failovers. For the second, Revoked, the majority is what makes a failover safe: a lease
+// needs grants from a majority, which must include a member that has released the server.
 func (m *Member) revoke() {
 	suspects := m.agreed(catalog.Live, func(p *peer) []ids.Incarnation {
 		if !m.heardLately(p) {
@@ -104,7 +108,8 @@ func (m *Member) revoke() {
 	}
 }
 
-// agreed returns the incarnations in a state that a majority of members list, or nil.
+// agreed returns the incarnations that are in the given state and that a majority of members list, or nil if there are
+// none.
 func (m *Member) agreed(state catalog.ServerState, listed func(*peer) []ids.Incarnation) *catalog.Revocation {
 	if m.count(func(p *peer) bool { return len(listed(p)) > 0 }) < m.majority() {
 		return nil

@@ -7,35 +7,32 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// A leader can keep its majority while it is cut off from a member whose grants
-// some server depends on. That member could neither follow it nor replace it. So
-// members pass on each other's messages. One hop is enough: any two majorities meet.
+// A leader can keep its majority while it is cut off from a member whose grants some server depends on. The cut-off
+// member could neither follow the leader nor replace it. So members pass on each other's messages, which is called a
+// detour. One member in between is enough, because any two majorities share a member.
 //
-// A firewall, or a path that drops large packets, can stop connections and let datagrams
-// pass. So a probe goes on the connection with each Heartbeat, and a link works only if both arrive.
+// A firewall, or a path that drops large packets, can stop connections and let datagrams pass. So each heartbeat,
+// which is a datagram, comes with a probe on the connection, and a link works only if both arrive.
 
-// directTimeout is the silence after which a link counts as broken.
-const directTimeout = 4 * heartbeatInterval
-
-// hears reports whether p has lately said that the link from another member to itself works.
-func (m *Member) hears(p, from *peer) bool {
+// linkWorks reports whether p has lately said that it hears the member from directly.
+func (m *Member) linkWorks(p, from *peer) bool {
 	return m.reachable(p) && slices.Contains(p.heartbeat.Direct, from.address)
 }
 
-// nextHop returns p, or a member through which it can be reached, or nil if no way is known to work.
+// nextHop returns p, or a member through which p can be reached, or nil if no path is known to work.
 func (m *Member) nextHop(p *peer) *peer {
-	if m.hears(p, m.self) {
+	if m.linkWorks(p, m.self) {
 		return p
 	}
 	for _, via := range m.peers {
-		if via != m.self && m.hears(via, m.self) && m.hears(p, via) {
+		if via != m.self && m.linkWorks(via, m.self) && m.linkWorks(p, via) {
 			return via
 		}
 	}
 	return nil
 }
 
-// sendPeer sends a message to a member, by way of another if only that works.
+// sendPeer sends a message to a member, by a detour if only a detour is known to work.
 func (m *Member) sendPeer(p *peer, message *msg.Message) {
 	if via := m.nextHop(p); via != nil && via != p {
 		m.detour(via, p, message)
@@ -44,15 +41,16 @@ func (m *Member) sendPeer(p *peer, message *msg.Message) {
 	}
 }
 
-// greet sends a Heartbeat by every way that might work, which is how members learn the ways that do.
-func (m *Member) greet(p *peer, heartbeat *msg.Heartbeat) {
+// sendHeartbeat sends p a heartbeat and a probe. Unless the direct link is known to work, it also sends the heartbeat
+// by every possible detour, which is how members learn which detours work.
+func (m *Member) sendHeartbeat(p *peer, heartbeat *msg.Heartbeat) {
 	m.send(p.address, &msg.Message{Heartbeat: heartbeat})
 	m.send(p.address, &msg.Message{Probe: &heartbeat.Origin})
-	if m.hears(p, m.self) {
+	if m.linkWorks(p, m.self) {
 		return
 	}
 	for _, via := range m.peers {
-		if via != m.self && via != p && m.hears(via, m.self) {
+		if via != m.self && via != p && m.linkWorks(via, m.self) {
 			m.detour(via, p, &msg.Message{Heartbeat: heartbeat})
 		}
 	}
@@ -63,8 +61,8 @@ func (m *Member) detour(via, to *peer, message *msg.Message) {
 	m.send(via.address, &msg.Message{Detour: &msg.Detour{From: m.self.address, To: to.address, Message: message}})
 }
 
-// detoured takes a message on its second hop, or from there to its end.
-func (m *Member) detoured(sender *peer, d *msg.Detour) {
+// handleDetour handles a detoured message that is meant for this member, or passes it on to its destination.
+func (m *Member) handleDetour(sender *peer, d *msg.Detour) {
 	switch from, to := m.peerAt(d.From), m.peerAt(d.To); {
 	case from == nil || from == m.self || to == nil || d.Message == nil:
 	case to == m.self:
@@ -74,26 +72,7 @@ func (m *Member) detoured(sender *peer, d *msg.Detour) {
 	}
 }
 
-// noteDirect notes a message that came by no detour. Only a timely one shows that its link works now.
-func (m *Member) noteDirect(p *peer, message *msg.Message) {
-	if !m.heardDirectly(p) {
-		p.broken = m.now
-	}
-	switch {
-	case message.Heartbeat != nil && message.Heartbeat.Origin == p.heartbeat.Origin:
-		p.direct = m.now
-	case message.Probe != nil && m.timely(p, *message.Probe, directTimeout):
-		p.probed = m.now
-	}
-}
-
-func (m *Member) heardLately(p *peer) bool { return p.heard.Within(directTimeout, m.now) }
-
-func (m *Member) heardDirectly(p *peer) bool {
-	return min(p.direct, p.probed).Within(directTimeout, m.now)
-}
-
-// addresses returns those of the other members that match.
+// addresses returns the addresses of the other members that match.
 func (m *Member) addresses(match func(*peer) bool) (found []ids.Address) {
 	for _, p := range m.peers {
 		if p != m.self && match(p) {

@@ -20,10 +20,11 @@ const (
 	// The log is compacted once it outgrows both CompactBytes and a multiple of its snapshot.
 	defaultCompactBytes = 2 << 20
 	compactRatio        = 4
-	compactStagger      = 16 // Each member compacts this fraction sooner than the one before.
+	compactStagger      = 16 // Each member compacts 1/compactStagger sooner than the one before. See compactAt.
 	entryOverheadBytes  = 128
 
-	// keptEntries stay in memory behind a snapshot, so that a slightly slow member needs none.
+	// keptEntries is how many entries stay in memory behind a snapshot, so that a slightly slow member needs no
+	// snapshot.
 	keptEntries = 256
 	// maxQueuedSteps bounds what a hung disk can pile up. Beyond it, appends are dropped.
 	maxQueuedSteps = 1024
@@ -33,14 +34,14 @@ const (
 // slow or hung disk delays commits but no lease.
 type log struct {
 	storage *raft.MemoryStorage // What the disk holds.
-	hard    *pb.HardState       // The latest, saved or not.
-	last    ids.Position        // The latest, saved or not.
+	hard    *pb.HardState       // The latest term, vote and commit index, saved or not.
+	last    ids.Position        // The position of the latest entry, saved or not.
 
-	queued, saving []step
+	queued, saving []step // The steps that wait for the next batch, and the batch being saved.
 	savingSince    clock.Instant
-	saveTime       time.Duration // Of the last batch.
+	saveTime       time.Duration // How long the last batch took to save.
 
-	grownBytes, snapshotBytes int
+	grownBytes, snapshotBytes int // The size of the entries since the last snapshot, and of that snapshot.
 }
 
 // step is a write, if there is anything to save, and what must wait until it is saved.
@@ -59,7 +60,7 @@ func (l *log) syncTime(now clock.Instant) time.Duration {
 	return max(l.saveTime, now.Sub(l.savingSince))
 }
 
-// enqueue notes a write as the latest state of the log.
+// enqueue queues a write, which may be nil, and a function to call once it and all earlier writes are saved.
 func (l *log) enqueue(w *raftlog.Write, then func()) {
 	l.queued = append(l.queued, step{w, then})
 	if w == nil {
@@ -85,9 +86,9 @@ func positionOf(e interface {
 	return ids.Position{Term: e.GetTerm(), Revision: ids.Revision(e.GetIndex())}
 }
 
-// Writes returns the next batch to save, in order, or nil. The shell calls Saved
-// once it is synced, and gets no other batch until then.
-func (m *Member) Writes() (writes []raftlog.Write) {
+// TakeWrites removes and returns the next batch to save, in order, or nil. The shell calls Saved once the batch is
+// synced, and gets no other batch until then.
+func (m *Member) TakeWrites() (writes []raftlog.Write) {
 	l := &m.log
 	if len(l.saving) > 0 || len(l.queued) == 0 {
 		return nil
@@ -104,14 +105,14 @@ func (m *Member) Writes() (writes []raftlog.Write) {
 	return writes
 }
 
-// compactAt differs between members, whose logs grow alike. Grants wait while a
-// snapshot is encoded, which no lease feels unless a majority do it at once.
+// compactAt returns the growth in bytes at which to compact the log. It differs between members so that they do not
+// compact together: grants wait while a snapshot is encoded, which delays a lease only if a majority wait at once.
 func (m *Member) compactAt() int {
 	bytes := max(cmp.Or(m.config.CompactBytes, defaultCompactBytes), compactRatio*m.log.snapshotBytes)
 	return bytes - int(m.self.id-1)*(bytes/compactStagger)
 }
 
-// Saved says that the last batch from Writes is on the disk.
+// Saved says that the last batch from TakeWrites is on the disk.
 func (m *Member) Saved(now clock.Instant) {
 	m.now = now
 	saved := m.log.saving
@@ -143,7 +144,7 @@ func (m *Member) persist(request *pb.Message) {
 			m.log.store(*w)
 		}
 		if request.Snapshot != nil {
-			m.adopt(assert.Must(catalog.Load(request.Snapshot.Data)))
+			m.replaceCatalog(assert.Must(catalog.Load(request.Snapshot.Data)))
 		}
 		m.deliver(request.Responses)
 	})
@@ -181,11 +182,11 @@ func Replay(image raftlog.Image) (*catalog.Catalog, error) {
 	return c, nil
 }
 
-// load takes up an image: its log, and the catalog that Replay makes of it.
+// load makes an image this member's log. The catalog c must be the result of Replay on that image.
 func (m *Member) load(image raftlog.Image, c *catalog.Catalog) {
 	m.log.storage, m.log.hard, m.log.last = raft.NewMemoryStorage(), image.HardState, lastOf(image)
 	m.log.store(raftlog.Write(image))
-	m.adopt(c)
+	m.replaceCatalog(c)
 }
 
 func commandOf(e *pb.Entry) (*catalog.Command, error) {
@@ -196,7 +197,7 @@ func commandOf(e *pb.Entry) (*catalog.Command, error) {
 	return command, codec.Decode(e.Data, command)
 }
 
-// savedTerm returns the term of the last entry that image would hold.
+// savedTerm returns the term of the last entry that the image method would return.
 func (m *Member) savedTerm() uint64 {
 	if last := assert.Must(m.log.storage.LastIndex()); last > uint64(m.catalog.Applied.Revision) {
 		return assert.Must(m.log.storage.Term(last))

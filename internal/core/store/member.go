@@ -1,8 +1,12 @@
-// Package store is the core of a metadata store member. It keeps the catalog on
-// Raft, grants leases, feeds servers their deltas, and rejoins after any start.
+// Package store is the core of a metadata store member. A member replicates the catalog with Raft, grants leases to
+// servers, sends servers the catalog's changes as deltas, and rejoins the other members after every start.
 //
-// Like every core it does no I/O. Its shell hands it one event at a time, with the
-// time, and then sends its Outbox and saves its Writes.
+// Like every core it does no I/O. The shell hands a Member one event at a time, with the time, and then sends the
+// messages in Outbox and saves the batch from TakeWrites.
+//
+// Start reading at Step and Tick in member.go. A failover runs from handleRenew in contacts.go, through the rules in
+// health.go, to revoke in lead.go. How a member starts is in rejoin.go, and where the store's time comes from is in
+// time.go.
 package store
 
 import (
@@ -25,7 +29,8 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// tickInterval is the grain of every timer here but a grant's end, which tenants wait for.
+// tickInterval is the resolution of the member's timers. Only the end of a grant is timed exactly, since tenants wait
+// for it.
 const tickInterval = 10 * time.Millisecond
 
 // Config is the same on every member, apart from Self.
@@ -37,8 +42,8 @@ type Config struct {
 	Strict    bool
 	Placement placement.Config
 
-	// CompactBytes is about the least that the log grows by between snapshots. Zero is the default.
-	CompactBytes int
+	// CompactBytes is about the least that the log grows by between snapshots.
+	CompactBytes int // Zero means defaultCompactBytes.
 
 	// Rand decides nonces and the tokens of reads. Outside tests it must come from package entropy.
 	Rand *rand.Rand
@@ -60,15 +65,15 @@ func (c *Config) Validate() error {
 	return c.Placement.Validate()
 }
 
-// Member is one start of one store member.
+// Member is the state of one store member, from one start of its process until the process ends.
 type Member struct {
 	Outbox   msg.Outbox
-	Outcomes []catalog.Outcome // Of submissions, at any member. The shell empties it.
+	Outcomes []catalog.Outcome // The outcomes of operators' submissions, whichever member took them. The shell empties it.
 
 	config  Config
-	now     clock.Instant // Of the event in hand.
-	ticked  clock.Instant
-	tickAt  clock.Instant
+	now     clock.Instant // The time of the event being handled.
+	ticked  clock.Instant // When Tick last ran.
+	tickAt  clock.Instant // When Tick should next run.
 	failure error
 
 	catalog *catalog.Catalog
@@ -84,7 +89,7 @@ type Member struct {
 	serverClocks serverClocks // See time.go.
 	feed         feed
 	reads        reads
-	chronicle    chronicle
+	stats        stats
 }
 
 // New returns a member that has just started, with whatever its disk holds.
@@ -130,17 +135,17 @@ func (m *Member) Step(now clock.Instant, from ids.Address, message *msg.Message)
 func (m *Member) stepPeer(p *peer, message *msg.Message) {
 	switch {
 	case wire.Foreign(message.Cluster, m.catalog.Cluster):
-		m.stranger(p, fmt.Sprintf("it belongs to cluster %x, and this data directory to cluster %x", message.Cluster, m.catalog.Cluster))
+		m.noteForeign(p, fmt.Sprintf("it belongs to cluster %x, and this data directory to cluster %x", message.Cluster, m.catalog.Cluster))
 	case message.Detour != nil:
-		m.detoured(p, message.Detour)
+		m.handleDetour(p, message.Detour)
 	case message.Heartbeat != nil:
-		m.greeted(p, message.Cluster, message.Heartbeat)
+		m.handleHeartbeat(p, message.Cluster, message.Heartbeat)
 	case message.Raft != nil:
 		m.stepRaft(p, message.Raft)
 	case message.Join != nil:
-		m.joined(p, message.Join)
+		m.handleJoin(p, message.Join)
 	case message.JoinReply != nil:
-		m.admitted(p, message.JoinReply)
+		m.handleJoinReply(p, message.JoinReply)
 	case message.Forward != nil && m.Leading():
 		m.propose(&catalog.Command{Boot: message.Forward.Boot, Proposal: message.Forward.Proposal})
 	}
@@ -150,15 +155,15 @@ func (m *Member) stepServer(from ids.Address, message *msg.Message) {
 	switch {
 	case m.catalog.Cluster == 0:
 	case wire.Foreign(message.Cluster, m.catalog.Cluster):
-		m.send(from, &msg.Message{Grant: &msg.Grant{}}) // Our ID tells it what is wrong.
+		m.send(from, &msg.Message{Grant: &msg.Grant{}}) // The cluster ID on this message shows the server its mistake.
 	case message.Renew != nil:
-		m.renewed(from, message.Renew)
+		m.handleRenew(from, message.Renew)
 	case message.Proposal != nil && message.Proposal.Server == from && m.serving():
-		m.proposed(*message.Proposal)
+		m.handleProposal(*message.Proposal)
 	case message.Load != nil && message.Load.Server == from:
-		m.reported(message.Load)
+		m.handleLoad(message.Load)
 	case message.ClockAnswer != nil:
-		m.clockAnswered(from, message.ClockAnswer)
+		m.handleClockAnswer(from, message.ClockAnswer)
 	case message.Relay != nil:
 		m.ask(*message.Relay, msg.Relayer(from))
 	}
@@ -187,8 +192,8 @@ func (m *Member) Err() error { return m.failure }
 // Catalog returns the member's catalog, to be read before the next event.
 func (m *Member) Catalog() *catalog.Catalog { return m.catalog }
 
-// serving reports whether this member may act on its catalog: it is proven, and
-// no restart has begun that the catalog does not show yet.
+// serving reports whether this member may act on its catalog. The member must be proven, and the catalog must already
+// show the end of any restart that has begun.
 func (m *Member) serving() bool {
 	return m.start.proven && !m.catalog.Restarting() && ids.EraOf(m.log.hard.GetTerm()) == m.catalog.Era
 }

@@ -21,16 +21,13 @@ import (
 
 const (
 	raftHeartbeatInterval = 30 * time.Millisecond
-	// electionTimeout is the least silence that starts an election; the most is twice that.
-	// It can be short, because an election interrupts no lease.
+	// electionTimeout is the least silence that starts an election; jitter adds up to as much again. The timeout can
+	// be short, because an election interrupts no lease.
 	electionTimeout = 200 * time.Millisecond
-	// quorumHeartbeats is how many a leader sends unanswered before it steps down.
+	// quorumHeartbeats is how many Raft heartbeats a leader sends, with no answer from a majority, before it steps
+	// down.
 	quorumHeartbeats = 20
 
-	// stallLimit is how long entries may wait before the leader no longer counts as one.
-	stallLimit = 1500 * time.Millisecond
-	// lateLimit is how far a message may lag its sender's Heartbeats.
-	lateLimit = time.Second
 	// snapshotTimeout is how long a snapshot may be on its way before it counts as lost.
 	snapshotTimeout = time.Second
 
@@ -41,17 +38,17 @@ const (
 
 // role is this member's place in the present term.
 type role struct {
-	leader *peer // Nil if there is none, or it has gone quiet.
+	leader *peer // Nil if there is no leader, or the leader has gone quiet.
 
 	quietSince    clock.Instant // When a leader was last heard, or an election last moved.
-	jitter        time.Duration
-	raftHeartbeat clock.Instant
+	jitter        time.Duration // The random addition to electionTimeout.
+	raftHeartbeat clock.Instant // When this member, as leader, last ticked Raft.
 	progress      clock.Instant // When an entry was last applied, or none was waiting.
 
-	duties duties // A leader's; see lead.go.
+	duties duties // Used only while this member leads; see lead.go.
 }
 
-// startRaft lets this member take part, with the log that it has loaded.
+// startRaft makes this member take part in Raft, with the log that it has loaded.
 func (m *Member) startRaft() {
 	m.node = assert.Must(raft.NewRawNode(&raft.Config{
 		ID:      m.self.id,
@@ -69,7 +66,7 @@ func (m *Member) startRaft() {
 		MaxInflightMsgs:           maxAppendsInFlight,
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
 
-		// We tell the story in our own words. The library's panics still carry their text.
+		// This package logs elections itself, so the library's log is discarded. Its panics still carry their text.
 		Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
 	}))
 	m.role = role{progress: m.now}
@@ -79,25 +76,12 @@ func (m *Member) startRaft() {
 // Leading reports whether this member is the store's leader, as far as it knows.
 func (m *Member) Leading() bool { return m.role.leader == m.self }
 
-// led reports whether this member can get entries committed. A leader needs a majority in Raft. A follower needs
-// a way to the leader, and the leader's own word, since its count starts afresh each time that it finds the leader again.
-func (m *Member) led() bool {
-	switch leader := m.role.leader; {
-	case leader == nil || !m.role.progress.Within(stallLimit, m.now):
-		return false
-	case leader == m.self:
-		return m.count(func(p *peer) bool { return m.reachable(p) && inRaft(p) }) >= m.majority()
-	default:
-		return leader.heartbeat.CanCommit && m.nextHop(leader) != nil
-	}
-}
-
 func (m *Member) resetElection() {
 	m.role.quietSince = m.now
 	m.role.jitter = time.Duration(m.config.Rand.Int64N(int64(electionTimeout)))
 }
 
-// tickRaft ticks the library only in a leader. Elections are timed here, where the
+// tickRaft runs Raft's timers. The library is ticked only in a leader. Elections are timed here instead, so that the
 // jitter comes from a seed and the timeout can allow for slow disks.
 func (m *Member) tickRaft() {
 	if m.node == nil {
@@ -112,15 +96,16 @@ func (m *Member) tickRaft() {
 	}
 	quiet := m.now.Sub(m.role.quietSince)
 	if quiet >= electionTimeout && m.role.leader != nil {
-		_ = m.node.ForgetLeader() // From here on it will vote for another.
+		_ = m.node.ForgetLeader() // From now on this member will vote for another candidate.
 	}
 	var slack time.Duration
 	if m.log.hard.GetTerm() > m.log.last.Term { // An election is under way, and a vote takes two syncs in a row.
 		slack = 3 * min(m.log.saveTime, time.Second)
 	}
-	// A member whose disk is busy or hung would only be in the way.
+	// A member whose disk is busy or hung does not campaign, since it would only delay a better candidate.
 	if quiet >= electionTimeout+m.role.jitter+slack && m.log.idle() {
 		m.resetElection()
+		m.warnIfLogIncomplete(m.log.hard.GetTerm(), m.log.last)
 		if m.electable(m.log.hard.GetTerm(), m.log.last) {
 			_ = m.node.Campaign()
 		}
@@ -135,15 +120,9 @@ func (m *Member) tickLeader() {
 	for _, p := range m.peers {
 		if p.snapshotSent != 0 && !p.snapshotSent.Within(snapshotTimeout, m.now) {
 			p.snapshotSent = 0
-			m.node.ReportSnapshot(p.id, raft.SnapshotFailure) // Ignored if it did arrive.
+			m.node.ReportSnapshot(p.id, raft.SnapshotFailure) // Raft ignores this if the snapshot did arrive.
 		}
 	}
-}
-
-// hung reports whether a leader's own disk has stalled the store. It then falls silent, so
-// that it is replaced even where the others are not healthy enough to shun it.
-func (m *Member) hung() bool {
-	return !m.role.progress.Within(stallLimit, m.now) && m.log.syncTime(m.now) >= stallLimit
 }
 
 // Resign asks a leader to hand over to the member that is furthest along.
@@ -165,6 +144,7 @@ func (m *Member) Resign(now clock.Instant) {
 	}
 }
 
+// stepRaft hands another member's message to Raft, unless it is late or one of the store's own rules forbids it.
 func (m *Member) stepRaft(from *peer, sent *msg.Raft) {
 	message := new(pb.Message)
 	if m.node == nil || proto.Unmarshal(sent.Data, message) != nil || message.GetFrom() != from.id || message.GetTo() != m.self.id {
@@ -173,36 +153,45 @@ func (m *Member) stepRaft(from *peer, sent *msg.Raft) {
 	// The late messages of a leader that is gone would put off both an election and a restart.
 	limit := lateLimit
 	if message.GetType() == pb.MsgSnap {
-		limit = math.MaxInt64 // It may be large.
+		limit = math.MaxInt64 // A snapshot may be large, and so slow to arrive.
 	}
 	if !m.timely(from, sent.Origin, limit) {
 		return
 	}
-	if ids.EraOf(message.GetTerm()) > m.catalog.Era && m.manages() {
-		return // Its sender will withdraw.
+	if ids.EraOf(message.GetTerm()) > m.catalog.Era && m.worksWithoutLaterEra() {
+		return // The sender's restart is not needed, and the sender will withdraw from it.
 	}
 	switch message.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
-		if m.shuns(from) || !m.electable(message.GetTerm(), ids.Position{Term: message.GetLogTerm(), Revision: ids.Revision(message.GetIndex())}) {
+		if m.barredFromLeading(from) {
+			return
+		}
+		last := ids.Position{Term: message.GetLogTerm(), Revision: ids.Revision(message.GetIndex())}
+		m.warnIfLogIncomplete(message.GetTerm(), last)
+		if !m.electable(message.GetTerm(), last) {
 			return
 		}
 	case pb.MsgApp, pb.MsgSnap, pb.MsgHeartbeat:
-		if m.shuns(from) {
+		if m.barredFromLeading(from) {
 			return
 		}
-		if message.GetTerm() >= m.log.hard.GetTerm() && !m.follow(from, message) {
-			return
+		if message.GetTerm() >= m.log.hard.GetTerm() {
+			deliver := m.noteLeaderMessage(from, message)
+			if !deliver {
+				return
+			}
 		}
 	}
-	_ = m.node.Step(message) // It refuses only what no member should have sent.
+	_ = m.node.Step(message) // Raft refuses only messages that no member should have sent.
 }
 
-// follow notes a message from the leader, and reports whether Raft may see it.
-func (m *Member) follow(leader *peer, message *pb.Message) bool {
+// noteLeaderMessage restarts the election timer for a message from the leader, and asks for the leader's log if the
+// leader is in a later era. It returns whether to deliver the message to Raft.
+func (m *Member) noteLeaderMessage(leader *peer, message *pb.Message) bool {
 	m.role.quietSince = m.now
 	if ids.EraOf(message.GetTerm()) > ids.EraOf(m.log.last.Term) {
-		// The new era may have lost entries that we hold as committed, and Raft
-		// would never notice. So we take the leader's whole log in place of ours.
+		// The new era may have lost entries that this member holds as committed, and Raft would never notice. So this
+		// member replaces its whole log with the leader's.
 		m.join(leader, 0)
 		return false
 	}
@@ -215,7 +204,8 @@ func (m *Member) follow(leader *peer, message *pb.Message) bool {
 	return true
 }
 
-// settle carries out all that Raft is ready for.
+// settle carries out all the work that Raft has ready, and the queued steps that need no write. Every event ends with
+// it.
 func (m *Member) settle() {
 	for {
 		switch l := &m.log; {
@@ -282,7 +272,7 @@ func (m *Member) deliver(messages []*pb.Message) {
 			if message.GetType() == pb.MsgSnap {
 				p.snapshotSent = m.now
 			}
-			m.sendPeer(p, &msg.Message{Raft: &msg.Raft{Origin: m.mark(), Data: assert.Must(proto.Marshal(message))}})
+			m.sendPeer(p, &msg.Message{Raft: &msg.Raft{Origin: m.origin(), Data: assert.Must(proto.Marshal(message))}})
 		}
 	}
 }
@@ -293,28 +283,28 @@ func (m *Member) apply(e *pb.Entry) {
 	m.role.progress = m.now
 	m.role.duties.applied(command)
 	m.Outcomes = append(m.Outcomes, result.Outcomes...)
-	m.checkProven()
+	m.updateProven()
 	if result.Delta != nil {
 		m.publish(result.Delta)
 	}
 	switch {
 	case command.Boot != nil:
-		m.admitBooted(command.Boot)
+		m.applyBoot(command.Boot)
 	case command.Proposal != nil && command.Proposal.Raise != nil:
-		m.tellRaised(command.Proposal.Incarnation, result.Raised)
+		m.sendRaised(command.Proposal.Incarnation, result.Raised)
 	}
 }
 
-// adopt replaces the catalog with one that did not come from applying entries to it.
-func (m *Member) adopt(c *catalog.Catalog) {
+// replaceCatalog switches to a catalog that came from a snapshot or a loaded log, not from applying one more entry.
+func (m *Member) replaceCatalog(c *catalog.Catalog) {
 	m.catalog, m.feed = c, feed{}
 	for _, s := range c.ServersWhere(nil) {
-		m.expect(s)
+		m.expectRenewals(s)
 	}
-	m.checkProven()
+	m.updateProven()
 }
 
-// forward takes a command to the leader. Its sender repeats it if nothing comes of it.
+// forward takes a command to the leader. The command may be lost, so the process that it came from must repeat it.
 func (m *Member) forward(command *catalog.Command) {
 	switch {
 	case m.Leading():
@@ -324,14 +314,14 @@ func (m *Member) forward(command *catalog.Command) {
 	}
 }
 
-// propose stamps a command and appends it to the leader's log, and reports whether it could.
+// propose puts the time on a command and appends it to the leader's log, and reports whether it could.
 func (m *Member) propose(command *catalog.Command) bool {
 	stamped := *command
 	if !m.stampTime(&stamped) {
 		return false
 	}
 	if command.NamesSuccessors() {
-		stamped.Degraded = m.degraded()
+		stamped.Degraded = m.degradedServers()
 	}
 	if p := command.Proposal; p != nil && p.Register != nil {
 		if !m.catalog.CanRegister(p.Server, p.Incarnation, p.Register) {

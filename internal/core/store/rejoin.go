@@ -14,53 +14,55 @@ import (
 	"github.com/ledgerline/tso/internal/core/raftlog"
 )
 
-// Raft assumes that a disk never forgets, and an old disk looks like any other.
-// So every start is unproven, stays out of Raft, and has two ways in.
+// Raft assumes that a disk never forgets, but a disk restored from an old copy looks like any other. So a member
+// starts unproven and stays out of Raft. It becomes proven in one of two ways.
 //
-// Admission. The others, without this member, commit its random nonce; then one
-// of them sends its own log, which replaces ours. Whatever an earlier life of
-// ours acknowledged lies before the nonce, so nothing is forgotten; whoever it
-// voted for has won already, or lacks the nonce and cannot win. What our disk
-// held, old, torn or nothing, plays no part.
+// Joining. The other members, without this one, commit its random nonce. Then one of them sends its own log, which
+// replaces this member's. Every entry that this member acknowledged before it started lies before the nonce, so
+// nothing is forgotten. Any candidate that it voted for has either won already, or lacks the nonce and cannot win.
+// What this member's disk held, whether old, torn or nothing, plays no part.
 //
-// Restart. If no leader can be had without us, we go in with the disk we have,
-// under a term in a new era. The term spreads to all who hear us. A catalog in a
-// new era accepts nothing until its Restart entry has made up for lost writes.
-// Forming a cluster is a restart in which every member is empty.
+// Restart. If no leader can be elected without this member, it enters Raft with the disk that it has, under a term in
+// a new era. The term spreads to every member that hears it. A catalog in a new era accepts nothing until its Restart
+// entry has made up for lost writes. Forming a cluster is a restart in which every member's disk is empty.
 
 const (
 	joinInterval = 200 * time.Millisecond
-	// admitPerByte is about twice the time that it takes to encode, send, load and save one byte of a snapshot.
-	admitPerByte = 100 * time.Nanosecond
+	warnInterval = 5 * time.Second
+	// logTransitPerByte is about twice the time that it takes to encode, send, load and save one byte of a snapshot.
+	logTransitPerByte = 100 * time.Nanosecond
 
-	// eraGrain is the time that one era stands for. Members that go in one after another each take the
-	// next, so it must be short, or eras would outrun the clock and a lost one could be used again.
+	// eraGrain is the span of wall-clock time that one era number stands for. Members that restart one after another
+	// each take the next number. The span must be short, or era numbers would outrun the clock, and the number of a
+	// lost era could be used again.
 	eraGrain = 10 * stamp.Millisecond
 
-	// witnessWait gives servers time to report what they have seen committed.
-	witnessWait = 500 * time.Millisecond
-	// absentWait is how long a majority waits for the other members, or for an election without us.
-	// It must also exceed catalog.ClockSkew, or a second restart could end below the first.
+	// commitReportWait gives servers time to report what they have seen committed.
+	commitReportWait = 500 * time.Millisecond
+	// absentWait is how long a majority waits before a restart, for the missing members or for an election that needs
+	// no unproven member. It must also exceed catalog.ClockSkew, or a second restart could set lower floors than the
+	// first.
 	absentWait = 2 * time.Second
-	// bestLogWait is how long a restart holds out for the best log that it can see.
+	// bestLogWait is how long members in a restart refuse to elect a candidate while a reachable member has a later
+	// log.
 	bestLogWait = 1500 * time.Millisecond
 )
 
-// start is this member's way from starting to being proven.
+// start is this member's progress from starting to being proven.
 type start struct {
 	nonce  ids.Nonce
 	proven bool
 
-	joined     clock.Instant
-	joins      int
-	installing bool
+	joined     clock.Instant // When this member last sent a Join.
+	joins      int           // How many Joins it has sent, so that it asks the other members in turn.
+	installing bool          // A replacement log is being saved.
 
-	stuckSince clock.Instant // Since when a restart has been possible, and admission has not.
-	era        ids.Era       // Of the restart that we went in with, if we did.
-	eraSince   clock.Instant
+	stuckSince clock.Instant // Since when a restart has been possible, and joining has not.
+	era        ids.Era       // The era of the restart that this member began, or zero if it began none.
+	eraSince   clock.Instant // When it began that restart.
 
-	witnessed ids.Position // The latest entry that anyone has reported committed.
-	warned    clock.Instant
+	knownCommitted ids.Position  // The latest entry that anyone has reported committed.
+	warned         clock.Instant // When a problem with a log was last logged.
 }
 
 var genesis = ids.Position{Term: 1, Revision: 1}
@@ -75,33 +77,38 @@ func (m *Member) genesis() raftlog.Image {
 	}
 }
 
-func (m *Member) witness(committed ids.Position) {
-	m.start.witnessed = ids.Later(m.start.witnessed, committed)
+// noteCommitted records that a server or member has seen an entry committed. No restart may elect a log that lacks it.
+func (m *Member) noteCommitted(committed ids.Position) {
+	m.start.knownCommitted = ids.Later(m.start.knownCommitted, committed)
 }
 
-func (m *Member) checkProven() {
-	admitted := m.catalog.Boots[m.self.address] == m.start.nonce
+// updateProven marks this member proven once the catalog shows its nonce, or the restart that it began.
+func (m *Member) updateProven() {
+	joined := m.catalog.Boots[m.self.address] == m.start.nonce
 	restarted := m.start.era != 0 && m.catalog.Era >= m.start.era
-	if !m.start.proven && (admitted || restarted) {
+	if !m.start.proven && (joined || restarted) {
 		m.start.proven = true
 		m.config.Log.Info("this member is proven", "revision", m.catalog.Applied.Revision)
 	}
 }
 
+// tickRejoin runs while this member is outside Raft. It asks to join, and restarts the store if joining stays
+// impossible.
 func (m *Member) tickRejoin() {
-	if m.node != nil && m.needless() {
+	if m.node != nil && m.restartIsUnneeded() {
 		m.withdraw()
 	}
 	if m.node != nil || m.start.installing {
 		return
 	}
-	led := m.ledPeers()
-	if len(led) > 0 {
-		m.join(led[m.start.joins%len(led)], m.start.nonce)
+	committing := m.committingPeers()
+	if len(committing) > 0 {
+		m.join(committing[m.start.joins%len(committing)], m.start.nonce)
 	}
-	// A leader that depends on an unhealthy member comes and goes, so it does not start the wait afresh.
-	switch wait, possible := m.restartWait(); {
-	case !possible || len(led) > 0 && m.healthyMajority(inRaft):
+	// A leader that depends on an unhealthy member comes and goes, so such a leader does not start the wait afresh.
+	wait, possible := m.restartWait()
+	switch {
+	case !possible || len(committing) > 0 && m.healthyMajority(inRaft):
 		m.start.stuckSince = 0
 	case m.start.stuckSince == 0:
 		m.start.stuckSince = m.now
@@ -110,23 +117,25 @@ func (m *Member) tickRejoin() {
 	}
 }
 
-// needsNewcomers reports whether the store has no leader, or has a healthy majority only with members that are not in yet.
+// needsNewcomers reports whether the store cannot commit, or has a healthy majority only by counting newcomers. A
+// newcomer is a member for which in returns false.
 func (m *Member) needsNewcomers(in func(*peer) bool) bool {
-	return !m.led() && len(m.ledPeers()) == 0 || m.healthyMajority(anyone) && !m.healthyMajority(in)
+	return !m.canCommit() && len(m.committingPeers()) == 0 || m.healthyMajority(anyone) && !m.healthyMajority(in)
 }
 
-// ledPeers returns the other members that could have a newcomer admitted.
-func (m *Member) ledPeers() (led []*peer) {
+// committingPeers returns the other members that could get a joining member's nonce committed.
+func (m *Member) committingPeers() (found []*peer) {
 	for _, p := range m.peers {
 		if p != m.self && m.reachable(p) && p.heartbeat.CanCommit {
-			led = append(led, p)
+			found = append(found, p)
 		}
 	}
-	return led
+	return found
 }
 
-// putsOffRestart reports whether a member is waiting to restart the store, and a new grant would outlast
-// that wait. Only a long lease does; if a leader is found after all, the old grants have carried it so far.
+// putsOffRestart reports whether a grant of the given length would delay a restart that some member is waiting to
+// begin. A restart waits for all grants to end, so only a lease longer than absentWait can delay it. If a leader is
+// found after all, such a long lease has meanwhile been kept alive by the earlier grants.
 func (m *Member) putsOffRestart(length time.Duration) bool {
 	waiting := func(p *peer) bool { return m.reachable(p) && !p.heartbeat.Proven }
 	return length > absentWait && m.count(waiting) > 0 && m.needsNewcomers(proven)
@@ -139,19 +148,20 @@ func (m *Member) join(p *peer, nonce ids.Nonce) {
 	}
 }
 
-// joined answers a Join. A newcomer repeats its Join while a large log is on its way, and
-// grants wait while a log is encoded, so a repeat is ignored until the log must have been lost.
-func (m *Member) joined(p *peer, join *msg.Join) {
-	onItsWay := p.admittedAt.Within(time.Duration(m.catalog.ApproximateBytes())*admitPerByte, m.now)
+// handleJoin gets a joining member's nonce committed, or sends it the log. The joining member repeats its Join while a
+// large log is on its way, and grants wait while a log is encoded. So a repeat is ignored until the log must have been
+// lost.
+func (m *Member) handleJoin(p *peer, join *msg.Join) {
+	onItsWay := p.logSentAt.Within(time.Duration(m.catalog.ApproximateBytes())*logTransitPerByte, m.now)
 	switch {
 	case m.node == nil:
 	case join.Nonce == 0:
 		if m.Leading() && !onItsWay && m.savedTerm() == m.log.hard.GetTerm() {
-			m.admit(p)
+			m.sendLog(p)
 		}
 	case m.catalog.Boots[p.address] == join.Nonce:
 		if !onItsWay {
-			m.admit(p)
+			m.sendLog(p)
 		}
 	case m.serving():
 		p.joining = join.Nonce
@@ -159,40 +169,42 @@ func (m *Member) joined(p *peer, join *msg.Join) {
 	}
 }
 
-// admitBooted sends a newcomer the log if it asked this member. If it did not, the member that it asked is sending one now.
-func (m *Member) admitBooted(boot *catalog.Boot) {
+// applyBoot acts on a joining member's nonce being committed. The member that received the Join sends its log. The
+// other members only note that a log is on its way.
+func (m *Member) applyBoot(boot *catalog.Boot) {
 	p := m.peerAt(boot.Member)
 	if p == nil || m.catalog.Boots[p.address] != boot.Nonce {
 		return
 	}
-	p.admittedAt = m.now
+	p.logSentAt = m.now
 	if p.joining == boot.Nonce {
 		p.joining = 0
-		m.admit(p)
+		m.sendLog(p)
 	}
 }
 
-func (m *Member) admit(p *peer) {
+func (m *Member) sendLog(p *peer) {
 	image := m.image()
-	image.HardState.Vote = nil // Ours, not the newcomer's.
-	p.admittedAt = m.now
+	image.HardState.Vote = nil // The vote is this member's, and must not become the receiver's.
+	p.logSentAt = m.now
 	m.sendPeer(p, &msg.Message{JoinReply: raftlog.Encode(raftlog.Write(image))})
 }
 
-func (m *Member) admitted(from *peer, data []byte) {
+// handleJoinReply installs another member's log, if it holds this member's nonce or comes from a later era.
+func (m *Member) handleJoinReply(from *peer, data []byte) {
 	if m.start.installing {
 		return
 	}
 	var c *catalog.Catalog
 	image, _, err := raftlog.Decode(data)
 	if err == nil && m.node != nil && !m.fromLaterEra(image) {
-		return // A needless copy, which could take seconds to load.
+		return // This member does not need the log, which could take seconds to load.
 	}
 	if err == nil {
 		c, err = Replay(image)
 	}
 	if err != nil {
-		if m.start.warned.TryReset(5*time.Second, m.now) {
+		if m.start.warned.TryReset(warnInterval, m.now) {
 			m.config.Log.Error("cannot read the log that another member sent", "member", from.address, "reason", err)
 		}
 		return
@@ -203,14 +215,14 @@ func (m *Member) admitted(from *peer, data []byte) {
 			image.HardState.Vote = m.log.hard.Vote
 		}
 	case c.Boots[m.self.address] == m.start.nonce:
-		m.config.Log.Info("admitted by the other members", "through", from.address, "revision", c.Applied.Revision)
+		m.config.Log.Info("joined the other members", "through", from.address, "revision", c.Applied.Revision)
 	default:
 		return
 	}
 	m.install(image, c)
 }
 
-// fromLaterEra reports whether another member's log must replace the one that we take part in Raft with.
+// fromLaterEra reports whether another member's log is from a later era, and so must replace this member's.
 func (m *Member) fromLaterEra(image raftlog.Image) bool {
 	return image.HardState.GetTerm() >= m.log.hard.GetTerm() && ids.EraOf(lastOf(image).Term) > ids.EraOf(m.log.last.Term)
 }
@@ -225,7 +237,7 @@ func (m *Member) install(image raftlog.Image, c *catalog.Catalog) {
 	})
 }
 
-// restartWait reports whether a restart can go ahead with our disk, and after how long.
+// restartWait reports whether a restart can go ahead with this member's disk, and how long to wait first.
 func (m *Member) restartWait() (wait time.Duration, possible bool) {
 	if m.time() == 0 {
 		return 0, false
@@ -235,17 +247,20 @@ func (m *Member) restartWait() (wait time.Duration, possible bool) {
 	}
 	everyone := m.all(m.reachable)
 	disks := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.Last != genesis })
-	// Disks from before the cluster formed would form another, so they too must wait for everyone.
+	// Disks from before the cluster formed would form a second cluster, so they wait for every member, as in strict
+	// mode.
 	formed := m.count(func(p *peer) bool { return m.reachable(p) && p.cluster != 0 }) > 0
 	possible = m.log.last != genesis && disks >= m.majority() && (everyone || formed && !m.config.Strict)
 	if everyone && m.count(m.voter) < m.majority() {
-		return witnessWait, possible
+		return commitReportWait, possible
 	}
 	return absentWait, possible
 }
 
+// restart enters Raft with this member's own disk, under the first term of a new era.
 func (m *Member) restart() {
-	// Lost entries may have had terms that nobody here has seen. The clock is above those too.
+	// Lost entries may have had terms that no reachable member has seen. An era taken from the clock is above those
+	// terms too.
 	era := ids.Era(m.latestTime() / eraGrain)
 	for _, p := range m.peers {
 		era = max(era, ids.EraOf(p.heartbeat.Term)+1)
@@ -260,47 +275,45 @@ func (m *Member) restart() {
 	m.install(image, m.catalog)
 }
 
-// manages reports whether the store works in our era, and has no need of members that are in a later one. Such
-// an era, which a straggler brings from the same restart, would only cost every server its lease again. This goes
-// by what we know ourselves: just after a restart, Heartbeats do not yet show anyone as proven, or as healthy.
-func (m *Member) manages() bool {
-	return m.serving() && m.led() && !m.needsNewcomers(func(p *peer) bool {
+// worksWithoutLaterEra reports whether the store works in this member's era, and has no need of members that are in a
+// later one. A member that comes late to a restart brings such an era, and entering it would only cost every server
+// its lease again. The test rests on this member's own state, because just after a restart the heartbeats do not yet
+// show any member as proven or healthy.
+func (m *Member) worksWithoutLaterEra() bool {
+	return m.serving() && m.canCommit() && !m.needsNewcomers(func(p *peer) bool {
 		return inRaft(p) && ids.EraOf(p.heartbeat.Term) == m.catalog.Era
 	})
 }
 
-// needless reports whether we are in a restart that has come to nothing, while a healthy majority commits entries in an earlier era.
-func (m *Member) needless() bool {
+// restartIsUnneeded reports whether this member is in a restart, while a healthy majority commits entries in an
+// earlier era.
+func (m *Member) restartIsUnneeded() bool {
 	return slices.ContainsFunc(m.peers, func(p *peer) bool {
 		era := ids.EraOf(p.heartbeat.Term)
 		return era < ids.EraOf(m.log.hard.GetTerm()) && m.healthyMajority(func(q *peer) bool {
-			// Our own Heartbeat is a tick old, and may be from before we entered this era.
+			// This member's own heartbeat is a tick old, and may be from before it entered the new era.
 			return q != m.self && q.heartbeat.Proven && q.heartbeat.CanCommit && ids.EraOf(q.heartbeat.Term) == era
 		})
 	})
 }
 
-// withdraw leaves Raft, and with it our era.
-// We may have voted, so this counts as a new start, which needs a nonce of its own.
+// withdraw leaves Raft and abandons this member's restart. The member may have voted, so it counts as having started
+// again, and needs a new nonce.
 func (m *Member) withdraw() {
-	m.config.Log.Info("the store has managed without this member; waiting to be admitted instead")
+	m.config.Log.Info("the store works without this member; waiting to join it instead")
 	m.node, m.role = nil, role{}
-	m.start = start{nonce: m.newNonce(), witnessed: m.start.witnessed}
+	m.start = start{nonce: m.newNonce(), knownCommitted: m.start.knownCommitted}
 }
 
 func (m *Member) newNonce() ids.Nonce { return ids.Nonce(m.config.Rand.Uint64() | 1) }
 
-// electable reports whether a candidate's log may lead in a term. Raft's own rule
-// is enough except in a restart, where a majority of disks may not be.
+// electable reports whether a candidate whose log ends at last may lead in a term. Raft's own rule is enough except in
+// a restart, where even a majority of disks may lack committed entries.
 func (m *Member) electable(term uint64, last ids.Position) bool {
 	if ids.EraOf(term) <= m.catalog.Era {
 		return true
 	}
-	if last.Before(m.start.witnessed) {
-		if m.start.warned.TryReset(5*time.Second, m.now) {
-			m.config.Log.Warn("a log lacks entries that were committed; waiting for a member that has them",
-				"has", last.Revision, "committed", m.start.witnessed.Revision)
-		}
+	if last.Before(m.start.knownCommitted) {
 		return false
 	}
 	if m.config.Strict {
@@ -310,6 +323,17 @@ func (m *Member) electable(term uint64, last ids.Position) bool {
 		return m.reachable(p) && last.Before(p.heartbeat.Last) && (m.healthy(p) || !m.healthyMajority(inRaft))
 	}
 	return !m.start.eraSince.Within(bestLogWait, m.now) || m.count(better) == 0
+}
+
+// warnIfLogIncomplete tells the operator when a restart cannot elect a candidate because its log lacks committed entries.
+func (m *Member) warnIfLogIncomplete(term uint64, last ids.Position) {
+	if ids.EraOf(term) <= m.catalog.Era || !last.Before(m.start.knownCommitted) {
+		return
+	}
+	if m.start.warned.TryReset(warnInterval, m.now) {
+		m.config.Log.Warn("a log lacks entries that were committed; waiting for a member that has them",
+			"has", last.Revision, "committed", m.start.knownCommitted.Revision)
+	}
 }
 
 func (m *Member) noLogAfter(last ids.Position) bool {

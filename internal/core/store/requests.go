@@ -19,8 +19,8 @@ const (
 	readTimeout = 500 * time.Millisecond
 )
 
-// reads are questions that a stale catalog could answer wrongly, such as whether a tenant exists. Each
-// waits until our catalog has reached whatever was committed when it was asked: Raft's ReadIndex.
+// reads are questions that a stale catalog could answer wrongly, such as whether a tenant exists. Each read waits
+// until this member's catalog holds all that was committed when the read arrived. This is Raft's ReadIndex.
 type reads struct {
 	waiting []*read
 }
@@ -32,7 +32,7 @@ type read struct {
 	index   ids.Revision // Zero until the leader has confirmed one.
 }
 
-// Ask handles a client's request. The store issues nothing, but it knows who does.
+// Ask handles a client's request. The store issues no timestamps, so it redirects the client to the tenant's primary.
 func (m *Member) Ask(now clock.Instant, request wire.Request, asker msg.Asker) {
 	m.now = now
 	m.ask(request, asker)
@@ -46,7 +46,7 @@ func (m *Member) ask(request wire.Request, asker msg.Asker) {
 	case !m.serving():
 		m.refuse(request, asker, wire.NoStore)
 	case m.catalog.GroupOf(request.Tenant) != nil:
-		m.direct(request, asker)
+		m.redirect(request, asker)
 	case m.role.leader == nil:
 		m.refuse(request, asker, wire.NoStore)
 	case len(m.reads.waiting) >= maxReads:
@@ -54,7 +54,7 @@ func (m *Member) ask(request wire.Request, asker msg.Asker) {
 	default:
 		m.read(func(current bool) {
 			if current {
-				m.direct(request, asker)
+				m.redirect(request, asker)
 			} else {
 				m.refuse(request, asker, wire.NoStore)
 			}
@@ -69,8 +69,8 @@ func (m *Member) read(done func(current bool)) {
 	m.node.ReadIndex(token)
 }
 
-// direct answers from the catalog as it stands. A stale route costs the client only a hop.
-func (m *Member) direct(request wire.Request, asker msg.Asker) {
+// redirect answers from the catalog as it stands. A stale route costs the client only one more redirect.
+func (m *Member) redirect(request wire.Request, asker msg.Asker) {
 	switch g := m.catalog.GroupOf(request.Tenant); {
 	case g == nil:
 		m.answer(request, asker, wire.Reply{Verdict: wire.UnknownTenant})

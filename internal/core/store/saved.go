@@ -10,13 +10,13 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
-// reportSaved tells the catalog how far the members have saved the log, if an
-// announced offset waits for that. catalog/offsets.go says why one does.
+// reportSaved tells the catalog how far the members have saved the log, if an announced offset is waiting for the
+// members to save it. catalog/offsets.go says why an offset waits.
 func (m *Member) reportSaved() {
 	if !m.catalog.HasAnnouncements() {
 		return
 	}
-	saved := catalog.Saved{ByHealthy: m.savedBy(func(p *peer) bool { return p == m.self || m.voter(p) && !m.shuns(p) })}
+	saved := catalog.Saved{ByHealthy: m.savedBy(func(p *peer) bool { return p == m.self || m.voter(p) && !m.barredFromLeading(p) })}
 	if m.all(m.voter) { // A member that has started again may have lost what it saved before.
 		saved.ByAll = m.savedBy(anyone)
 	}
@@ -25,8 +25,8 @@ func (m *Member) reportSaved() {
 	}
 }
 
-// savedBy returns the revision up to which all members that match have saved this leader's log.
-// It is zero until that includes an entry of this leader's term, and so has replaced any other leader's log.
+// savedBy returns the revision up to which all members that match have saved this leader's log. The result is zero
+// until they have saved an entry of this leader's term, which shows that this log has replaced any other leader's.
 func (m *Member) savedBy(match func(*peer) bool) ids.Revision {
 	saved := uint64(math.MaxUint64)
 	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
-// Status is the cluster as one member sees it. It shares nothing that changes.
+// Status is the cluster as one member sees it. It shares no memory that the member will change.
 type Status struct {
 	Cluster  ids.ClusterID
 	Self     ids.Address
@@ -22,9 +22,9 @@ type Status struct {
 	Revision ids.Revision
 	Lease    time.Duration
 
-	Time        stamp.Timestamp // By a majority of the members' clocks, if we hear from one.
-	ClockOffset time.Duration   // Of our own wall clock from that.
-	SaveTime    time.Duration   // Of our disk's last write, or of the one under way if that is longer.
+	Time        stamp.Timestamp // The store's time or, if no majority is heard, this member's wall clock.
+	ClockOffset time.Duration   // How far this member's wall clock is ahead of Time.
+	SaveTime    time.Duration   // How long this member's last write took, or the one under way if that is longer.
 
 	Servers        []ServerStatus
 	Groups         []GroupStatus
@@ -49,10 +49,10 @@ type MemberStatus struct {
 type ServerStatus struct {
 	catalog.Server
 	Alive     bool          // Live, and heard from lately.
-	Ready     bool          // It can serve, by its own account and ours.
-	Silence   time.Duration // Since its last renewal.
-	Primaries int
-	Rate      float64 // Of the groups that it leads.
+	Ready     bool          // Alive, says that it can serve, and keeps up with the catalog.
+	Silence   time.Duration // The time since the server's last renewal.
+	Primaries int           // How many groups the server is primary of.
+	Rate      float64       // Requests a second, over those groups.
 }
 
 // GroupStatus is one group.
@@ -62,8 +62,8 @@ type GroupStatus struct {
 	Rate    float64 // Requests a second.
 }
 
-// NotLeaderError refuses an operation at a member that cannot propose it now.
-// The operation may or may not have begun; repeating it does no harm.
+// NotLeaderError refuses an operation at a member that cannot propose it now. The operation may or may not have begun,
+// and is safe to repeat.
 type NotLeaderError struct {
 	Leader ids.Address // Empty if this member knows of no other.
 }
@@ -75,13 +75,14 @@ func (e *NotLeaderError) Error() string {
 	return "the store's leader is " + string(e.Leader)
 }
 
-// Ready returns nil if this member does its share, or else why it does not.
+// Ready returns nil if this member is serving and knows of a leader, or else an error that says what it is waiting
+// for.
 func (m *Member) Ready() error {
 	switch {
 	case !m.serving() && m.clocksDisagree() && m.latestTime() == 0:
 		return errors.New("the store must restart, a member is missing, and the others' clocks disagree: it waits for a server's clock to decide")
 	case !m.start.proven:
-		return errors.New("this member is not proven yet: it waits for the others to admit it")
+		return errors.New("this member is not proven yet: it is waiting to join the others")
 	case !m.serving():
 		return errors.New("the store is restarting")
 	case m.role.leader == nil:
@@ -90,11 +91,11 @@ func (m *Member) Ready() error {
 	return nil
 }
 
-// Status describes the cluster. Grants wait while it runs, so it only copies; finish
-// does the sorting and the sums, and may be called beside the member's later events.
+// Status describes the cluster, in two steps. Grants wait while Status runs, so it only copies. The returned function
+// sorts and sums the copy, and may run concurrently with the member's later events.
 func (m *Member) Status(now clock.Instant) (finish func() Status) {
 	m.now = now
-	c, past := m.catalog, &m.chronicle
+	c, past := m.catalog, &m.stats
 	status := Status{
 		Cluster: c.Cluster, Self: m.self.address, Revision: c.Applied.Revision, Lease: m.config.Lease, BalancerPaused: c.BalancerPaused,
 		Time: m.bestTime(), ClockOffset: m.self.heartbeat.Wall.Time().Add(now.Sub(m.ticked)).Sub(m.bestTime().Time()), SaveTime: m.log.syncTime(now),
@@ -119,10 +120,10 @@ func (m *Member) Status(now clock.Instant) (finish func() Status) {
 	for _, t := range c.Transfers {
 		status.Transfers = append(status.Transfers, *t)
 	}
-	return status.arranged
+	return status.sortAndSum
 }
 
-func (s Status) arranged() Status {
+func (s Status) sortAndSum() Status {
 	slices.SortFunc(s.Groups, func(a, b GroupStatus) int { return cmp.Compare(a.ID, b.ID) })
 	slices.SortFunc(s.Servers, func(a, b ServerStatus) int { return cmp.Compare(a.Address, b.Address) })
 	slices.SortFunc(s.Offsets, func(a, b catalog.Offset) int { return cmp.Compare(a.Tenant, b.Tenant) })
@@ -143,5 +144,5 @@ func (m *Member) serverStatus(s *catalog.Server) ServerStatus {
 		return ServerStatus{Server: *s, Silence: m.bestTime().Time().Sub(s.Since.Time())}
 	}
 	alive := s.State == catalog.Live && c.heard.Within(s.Lease, m.now)
-	return ServerStatus{Server: *s, Alive: alive, Ready: alive && c.well, Silence: m.now.Sub(c.heard)}
+	return ServerStatus{Server: *s, Alive: alive, Ready: alive && c.ready, Silence: m.now.Sub(c.heard)}
 }

@@ -36,7 +36,7 @@ func fullSized(t testing.TB) *Member {
 	}
 	layout := catalog.Operation{Kind: catalog.Init, Initial: catalog.Initial{Groups: 2000, Tenants: 40_000}}
 	apply(catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{layout}}})
-	m.adopt(c)
+	m.replaceCatalog(c)
 	m.role.duties.balancer.planner = placement.New(placement.Config{})
 	return m
 }
@@ -68,7 +68,7 @@ func TestAFollowerKeepsTheLastMinutesOfLoadAndForgetsASilentServer(t *testing.T)
 	}
 }
 
-// Grants wait for as long as "locked" takes.
+// The "locked" case is the part of Status that runs inside the core, during which grants wait.
 func BenchmarkStatus(b *testing.B) {
 	m := fullSized(b)
 	m.role.duties.balancer.planner.Refresh(m.catalog)

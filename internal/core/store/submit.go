@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// maxProposed is how many operators' submissions may be in the log and not yet applied. A fence
-	// queues behind them all, and its tenants wait meanwhile; before their seal they do not.
+	// maxProposed is how many operators' submissions may be in the log and not yet applied. A transfer's fence queues
+	// behind them all, while the sealed tenants get no timestamps. A submission that waits outside the log has sealed
+	// nothing yet, and so delays no tenant.
 	maxProposed = 16
 	maxWaiting  = 8192
 )
@@ -22,9 +23,9 @@ type submissions struct {
 
 func (s *submissions) any() bool { return len(s.waiting)+s.proposed > 0 }
 
-// Submit proposes an operator's operation. Its outcome appears in Outcomes, unless
-// this member stops leading first; then the operator repeats it elsewhere.
-// An operation whose outcome is Busy must be repeated too.
+// Submit proposes an operator's operation. The outcome appears in Outcomes, unless this member stops leading first, in
+// which case the operator repeats the operation at the new leader. An operation whose outcome is Busy must be repeated
+// too.
 func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog.Operation) error {
 	m.now = now
 	defer m.settle()
@@ -44,9 +45,9 @@ func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error
 	return m.catalog.Plan(op, m.absentMember())
 }
 
-// ConfirmLead finds out whether this member still leads: a deposed leader believes that it does for
-// a while, and its catalog lacks what its successor has committed. Done is called during this or a
-// later event. If its error is nil, the catalog then holds all that was committed before this call.
+// ConfirmLead finds out whether this member still leads. A deposed leader believes for a while that it leads, though
+// its catalog lacks what the new leader has committed. ConfirmLead calls done during this event or a later one. If
+// done's error is nil, the catalog then holds all that was committed before ConfirmLead was called.
 func (m *Member) ConfirmLead(now clock.Instant, done func(error)) {
 	m.now = now
 	defer m.settle()
@@ -71,7 +72,7 @@ func (m *Member) NotLeader() error {
 	return &NotLeaderError{Leader: m.role.leader.address}
 }
 
-// submit takes an operator's command into the log, as soon as it is its turn.
+// submit queues an operator's command, which enters the log once fewer than maxProposed are outstanding.
 func (m *Member) submit(request catalog.RequestID, ops ...catalog.Operation) error {
 	s := &m.role.duties.submissions
 	if len(s.waiting) >= maxWaiting {

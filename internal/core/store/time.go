@@ -15,7 +15,8 @@ import (
 // The store's time is the median of its members' wall clocks, so a minority of wrong clocks cannot move it.
 //
 // While a member is missing, the median is only known to lie between two of the other clocks. If those
-// disagree, one of them is wrong, and the members alone cannot tell which. So they ask the servers:
+// two disagree, one is wrong, and the members alone cannot tell which. So the members ask for the servers'
+// clocks. A server vouches for a time if its own clock has reached that time:
 //
 //	ordinary entries     take the slower clock, unless most servers vouch for a later time.
 //	                     A time that is too late would drag timestamps ahead for good.
@@ -28,7 +29,7 @@ import (
 // wallTimeout is how long a reading of another machine's wall clock is extrapolated.
 const wallTimeout = 5 * time.Second
 
-// wallReading is what another machine's wall clock read at one moment of our monotonic clock.
+// wallReading is what another machine's wall clock read at one moment of this member's monotonic clock.
 type wallReading struct {
 	wall stamp.Timestamp
 	at   clock.Instant
@@ -44,7 +45,7 @@ func (r wallReading) extrapolate(now clock.Instant) stamp.Timestamp {
 
 // serverClocks sums up the servers' wall clocks, as of the last tick. It is empty while the members' clocks agree.
 type serverClocks struct {
-	fastest  wallReading
+	fastest  wallReading // The latest time that any server has reached.
 	majority wallReading // The time that most live servers have reached.
 }
 
@@ -69,13 +70,15 @@ func (m *Member) clocksDisagree() bool {
 	return most-least > catalog.ClockSkew
 }
 
-// time returns a time that has surely come, or zero if too few members have been heard.
+// time returns the store's time, erring early: the true time is no earlier. It is zero if too few members have been
+// heard.
 func (m *Member) time() stamp.Timestamp {
 	least, most := m.medianBounds()
 	return min(max(least, m.serverClocks.majority.extrapolate(m.now)), most)
 }
 
-// latestTime returns a time that has surely not passed, or zero if none is known yet.
+// latestTime returns the store's time, erring late: the true time is no later. It is zero if no such time is known
+// yet.
 func (m *Member) latestTime() stamp.Timestamp {
 	least, most := m.medianBounds()
 	if !m.clocksDisagree() {
@@ -101,7 +104,7 @@ func (m *Member) stampTime(command *catalog.Command) bool {
 		return false
 	}
 	if previous := m.role.duties.stamped; previous != 0 {
-		surely := m.now.Sub(previous) * 19 / 20 // Our monotonic clock may run fast.
+		surely := m.now.Sub(previous) * 19 / 20 // This member's monotonic clock may run fast.
 		command.Elapsed = stamp.Timestamp(surely.Microseconds()) * stamp.Millisecond / 1000
 	}
 	m.role.duties.stamped = m.now
@@ -111,13 +114,13 @@ func (m *Member) stampTime(command *catalog.Command) bool {
 // askClock asks a server for its wall clock, if the members need that to settle a disagreement.
 func (m *Member) askClock(c *contact) {
 	if m.clocksDisagree() && !c.clock.at.Within(wallTimeout/5, m.now) {
-		m.send(c.address, &msg.Message{ClockQuery: new(m.mark())})
+		m.send(c.address, &msg.Message{ClockQuery: new(m.origin())})
 	}
 }
 
-// clockAnswered takes in a server's wall clock. The server read it after our query was sent, so
-// counting from the query can only make the reading too late, and only by a round trip.
-func (m *Member) clockAnswered(from ids.Address, answer *msg.ClockAnswer) {
+// handleClockAnswer takes in a server's wall clock. The server read its clock after the query was sent, so dating the
+// reading from the query can only make the clock seem ahead, and only by a round trip.
+func (m *Member) handleClockAnswer(from ids.Address, answer *msg.ClockAnswer) {
 	c := m.contacts.byIncarnation[answer.Incarnation]
 	if c != nil && c.address == from && answer.Query.Nonce == m.start.nonce && answer.Query.Sent.Within(reachTimeout, m.now) {
 		c.clock = wallReading{min(answer.Wall, stamp.Max), answer.Query.Sent}

@@ -40,7 +40,7 @@ var bugs = []bug{
 		and("core/lease/holder.go", "// Length is", "func (h *Holder) Stretch(now clock.Instant) { h.end = now.Add(h.length) }\n// Length is"),
 	plant("one member's promise is a lease", "core/lease/holder.go",
 		"majority: Majority(members)", "majority: 1"),
-	plant("a server is revoked before its promises run out", "core/store/contacts.go",
+	plant("a server is revoked before its promises run out", "core/store/health.go",
 		"c.stopped || m.now >= m.grantor.Release(s)", "true"),
 	plant("a restarted member forgets that it may have promised", "core/lease/grantor.go",
 		"max(g.granted[s.Incarnation], g.started)", "g.granted[s.Incarnation]"),

@@ -52,7 +52,7 @@ func (p *member) tick(now clock.Instant) { p.Tick(now, p.machine.wall()) }
 func (p *member) flush(clock.Instant) {
 	m, w := p.machine, p.machine.world
 	w.onWork(m, true)
-	writes := p.Writes() // Writes may take a snapshot, so it counts as the core's work.
+	writes := p.TakeWrites() // TakeWrites may take a snapshot, so it counts as the core's work.
 	w.onWork(m, false)
 	if writes != nil {
 		formed := p.Catalog().Cluster != 0
