@@ -38,7 +38,7 @@ type admission struct {
 func (s *shell) admit() {
 	arrived := clock.Now()
 	s.admission.slots <- struct{}{}
-	s.doForClient(func(now clock.Instant) { s.admission.shedder.Read(now, !arrived.Within(overloadWait, now)) })
+	s.doForClient(func(now clock.Instant) { s.admission.shedder.NoteRead(now, !arrived.Within(overloadWait, now)) })
 	runtime.Gosched()
 	<-s.admission.slots
 }

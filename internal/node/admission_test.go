@@ -33,7 +33,7 @@ func TestOverloadRefusesAFloodAndNotItsNeighbour(t *testing.T) {
 	runFor := func(rounds int, overloaded bool) (floodRefused int) {
 		for range rounds {
 			now = now.Add(10 * time.Millisecond)
-			s.admission.shedder.Read(now, overloaded)
+			s.admission.shedder.NoteRead(now, overloaded)
 			floodRefused = refused(flood, asks)
 			if refused(neighbour, 1) > 0 {
 				t.Fatal("a tenant that asked once was refused")

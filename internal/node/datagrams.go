@@ -78,7 +78,7 @@ func (r *reader) handle(packets []udp.Packet, backlog bool) {
 		}
 	}
 	r.socket.Write(&r.replies)
-	r.shedder.Read(r.now, backlog)
+	r.shedder.NoteRead(r.now, backlog)
 }
 
 // lock takes the core's lock. It spins at first, because sleeping and waking would take longer than another reader's

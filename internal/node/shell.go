@@ -188,7 +188,7 @@ func (s *shell) send(to ids.Address, message *msg.Message) {
 // do not arrive, the message is copied to the TCP link. If the peer's datagrams do not arrive here, the peer is told
 // so.
 func (s *shell) fallBack(now clock.Instant, m msg.Addressed) {
-	copied, notice := s.paths.Posted(now, m.To)
+	copied, notice := s.paths.NoteSent(now, m.To)
 	s.send(m.To, notice)
 	if copied {
 		s.send(m.To, m.Message)
@@ -208,7 +208,7 @@ func (s *shell) receive(sender transport.Sender, payload []byte) {
 	message, err := readMessage(sender.Role, payload)
 	s.do(func(now clock.Instant) {
 		if sender.Datagram {
-			s.paths.Heard(now, from)
+			s.paths.NoteReceived(now, from)
 		}
 		switch {
 		case err != nil:
@@ -216,7 +216,7 @@ func (s *shell) receive(sender transport.Sender, payload []byte) {
 				s.log.Warn("dropped a message", "from", from, "error", err)
 			}
 		case message.Unheard != nil:
-			s.send(from, s.paths.Told(now, from, message.Unheard))
+			s.send(from, s.paths.HandleNotice(now, from, message.Unheard))
 		default:
 			s.core.Step(now, from, message)
 		}

@@ -56,9 +56,9 @@ func (a *Allocator) Issue(realTime stamp.Timestamp, count uint32) (first stamp.T
 // Low reports whether counting has used so much of the reserve that a raise should not wait its turn.
 func (a *Allocator) Low() bool { return a.ceiling-a.last < a.reserve/2 }
 
-// Want sizes the reserve to the group's rate, and returns the ceiling that would hold it.
+// PlanRaise sizes the reserve to the group's rate, and returns the ceiling that would hold it.
 // The store adds the lead over real time by its own clocks.
-func (a *Allocator) Want() stamp.Timestamp {
+func (a *Allocator) PlanRaise() stamp.Timestamp {
 	a.reserve = min(max(a.issued*reservePeriods, a.reserve/2, catalog.MinReserve), maxReserve)
 	a.issued = 0
 	return a.last + a.reserve

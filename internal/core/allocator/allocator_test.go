@@ -48,7 +48,7 @@ func TestGroupServesOnWhileTheStoreCannotSave(t *testing.T) {
 func TestWantedCeilingIsNotUsedUntilItIsSaved(t *testing.T) {
 	a := New(now, now+1)
 	a.Issue(now, 1)
-	want := a.Want()
+	want := a.PlanRaise()
 	if first, ok := a.Issue(now, 1); ok {
 		t.Fatalf("issued %d, above the saved ceiling", first)
 	}
@@ -63,13 +63,13 @@ func TestReserveGrowsWithTheRateAndShrinksAgain(t *testing.T) {
 	for range 100 {
 		a.Issue(now, stamp.MaxCount)
 	}
-	if room := a.Want() - a.last; room != reservePeriods*100*stamp.MaxCount {
+	if room := a.PlanRaise() - a.last; room != reservePeriods*100*stamp.MaxCount {
 		t.Fatalf("a busy group wants room for %d", room)
 	}
 	for range 10 {
-		a.Want()
+		a.PlanRaise()
 	}
-	if room := a.Want() - a.last; room != catalog.MinReserve {
+	if room := a.PlanRaise() - a.last; room != catalog.MinReserve {
 		t.Fatalf("an idle group wants room for %d", room)
 	}
 }
@@ -89,7 +89,7 @@ func TestValuesRiseBetweenFloorAndCeilingWhateverHappens(t *testing.T) {
 			past, ceiling = max(past, floor), max(ceiling, saved)
 			a.Lift(floor, saved)
 		case 1:
-			a.Want()
+			a.PlanRaise()
 		default:
 			first, ok := a.Issue(near(ceiling), count)
 			last := first + stamp.Timestamp(count) - 1

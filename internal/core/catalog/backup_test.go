@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-func (s *story) backup() *Backup {
+func (s *fixture) backup() *Backup {
 	s.t.Helper()
 	b, err := s.Backup()
 	if err != nil {
@@ -19,7 +19,7 @@ func (s *story) backup() *Backup {
 }
 
 // successor returns an empty cluster whose clocks are as far behind s's as a restore allows.
-func (s *story) successor() *story {
+func (s *fixture) successor() *fixture {
 	next := formed(s.t, "", "")
 	next.now = s.now - RestoreSlack
 	next.wait(0)
@@ -28,13 +28,13 @@ func (s *story) successor() *story {
 
 func TestARestoreStartsAboveAllThatFollowedTheBackup(t *testing.T) {
 	for name, c := range map[string]struct {
-		step       func(s *story, i int)
+		step       func(s *fixture, i int)
 		advancedTo stamp.Timestamp
 	}{
-		"a tenant is moved to and fro": {step: func(s *story, i int) { s.do(move(ids.GroupID(2-i%2), 1)) }},
+		"a tenant is moved to and fro": {step: func(s *fixture, i int) { s.do(move(ids.GroupID(2-i%2), 1)) }},
 		"a group counts flat out":      {step: countFlatOut},
-		"the store keeps restarting":   {step: func(s *story, i int) { s.newEra() }},
-		"a tenant is advanced, and counts flat out": {advancedTo: dawn + 9*hour, step: func(s *story, i int) {
+		"the store keeps restarting":   {step: func(s *fixture, i int) { s.newEra() }},
+		"a tenant is advanced, and counts flat out": {advancedTo: dawn + 9*hour, step: func(s *fixture, i int) {
 			if i == 0 {
 				s.do(Operation{Kind: Advance, Tenants: []ids.TenantID{1}, To: dawn + 9*hour})
 			}
@@ -61,7 +61,7 @@ func TestARestoreStartsAboveAllThatFollowedTheBackup(t *testing.T) {
 	}
 }
 
-func countFlatOut(s *story, _ int) { s.countFlatOut(1) }
+func countFlatOut(s *fixture, _ int) { s.countFlatOut(1) }
 
 func TestABackupHoldsTheOffsetsOfDeletedTenantsAndOfAdvancesUnderWay(t *testing.T) {
 	old := small(t)
@@ -122,12 +122,12 @@ func TestARestoreKeepsTheLayoutAndIsSafeToRepeat(t *testing.T) {
 }
 
 func TestARestoreRefusesToGuess(t *testing.T) {
-	for mention, spoil := range map[string]func(s *story, b *Backup){
-		"groups already": func(s *story, _ *Backup) { s.do(Operation{Kind: Init, Initial: Initial{Groups: 1}}) },
-		"set the clocks": func(_ *story, b *Backup) { b.Time += stamp.Second },
-		"makes no sense": func(_ *story, b *Backup) { b.Groups[1].Tenants = b.Groups[0].Tenants },
-		"use another":    func(_ *story, b *Backup) { b.Limit = stamp.Max },
-		"no server":      func(s *story, _ *Backup) { s.kill("s1", "s2") },
+	for mention, spoil := range map[string]func(s *fixture, b *Backup){
+		"groups already": func(s *fixture, _ *Backup) { s.do(Operation{Kind: Init, Initial: Initial{Groups: 1}}) },
+		"set the clocks": func(_ *fixture, b *Backup) { b.Time += stamp.Second },
+		"makes no sense": func(_ *fixture, b *Backup) { b.Groups[1].Tenants = b.Groups[0].Tenants },
+		"use another":    func(_ *fixture, b *Backup) { b.Limit = stamp.Max },
+		"no server":      func(s *fixture, _ *Backup) { s.kill("s1", "s2") },
 	} {
 		old := small(t)
 		b, s := old.backup(), old.successor()

@@ -93,7 +93,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	case cmd.Saved != nil:
 		c.useSaved(cmd.Saved)
 	case cmd.Proposal != nil:
-		c.proposal(cmd.Proposal)
+		c.applyProposal(cmd.Proposal)
 	case cmd.Submit != nil:
 		c.submit(cmd.Submit)
 	}

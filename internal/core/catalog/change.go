@@ -9,7 +9,7 @@ import (
 // change collects what one entry does, to become its Result.
 type change struct {
 	degraded []ids.Incarnation // As its command says.
-	notable  bool              // Servers must hear of this entry, even if no record changed.
+	forceDelta  bool              // Servers must hear of this entry, even if no record changed.
 	servers  []ids.Address
 	groups   []ids.GroupID
 	owners   []Owned
@@ -46,7 +46,7 @@ func (c *Catalog) finishChange() Result {
 	done := c.change
 	c.change = change{}
 	result := Result{Raised: done.raised, Outcomes: done.outcomes}
-	if !done.notable && len(done.servers)+len(done.groups)+len(done.offsets) == 0 {
+	if !done.forceDelta && len(done.servers)+len(done.groups)+len(done.offsets) == 0 {
 		return result
 	}
 	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Previous: c.Changed, Position: c.Applied, Time: c.Time}

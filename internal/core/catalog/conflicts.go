@@ -18,7 +18,7 @@ func (c *Catalog) checkConflicts(op Operation) *Error {
 	aboutServer := op.is(Drain, Undrain)
 	for _, t := range c.Transfers {
 		if t.Kind == Merge && homes == nil {
-			homes = c.homesOf(op.Tenants)
+			homes = c.groupsOf(op.Tenants)
 		}
 		sameTenant := len(op.Tenants) > 0 && overlap(op.Tenants, t.Tenants)
 		sameGroup := len(t.Groups) > 0 && contains(op.Groups, t.Source)
@@ -52,7 +52,7 @@ func busy(problem string, args ...any) *Error {
 	return &Error{Problem: fmt.Sprintf(problem, args...), Next: "repeat the command in a moment", Busy: true}
 }
 
-func (c *Catalog) homesOf(tenants []ids.TenantID) map[ids.GroupID]bool {
+func (c *Catalog) groupsOf(tenants []ids.TenantID) map[ids.GroupID]bool {
 	homes := map[ids.GroupID]bool{}
 	for _, tenant := range tenants {
 		homes[c.Owners[tenant]] = true

@@ -9,7 +9,7 @@ import (
 )
 
 // eventful returns a catalog with an offset, a deleted tenant, a merge, a dead server, and transfers sealed and queued.
-func eventful(t testing.TB) *story {
+func eventful(t testing.TB) *fixture {
 	s := small(t)
 	s.do(Operation{Kind: Delete, Tenants: []ids.TenantID{9}})
 	s.do(merge(3, 4))
@@ -36,7 +36,7 @@ func FuzzLoad(f *testing.F) {
 }
 
 func FuzzApply(f *testing.F) {
-	a := &adversary{story: eventful(f), Rand: rand.New(rand.NewPCG(1, 0))}
+	a := &adversary{fixture: eventful(f), Rand: rand.New(rand.NewPCG(1, 0))}
 	for range 60 {
 		f.Add(codec.Encode(a.command()), false)
 	}
@@ -47,7 +47,7 @@ func FuzzApply(f *testing.F) {
 		if codec.Decode(data, &cmd) != nil {
 			return
 		}
-		s := &story{t: t, now: max(cmd.Time, dawn), term: 1, outcomes: map[RequestID][]Outcome{}}
+		s := &fixture{t: t, now: max(cmd.Time, dawn), term: 1, outcomes: map[RequestID][]Outcome{}}
 		if newEra {
 			s.term = ids.Era(1).FirstTerm()
 		}

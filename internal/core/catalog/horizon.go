@@ -76,7 +76,7 @@ func (c *Catalog) lift(g *Group, floor stamp.Timestamp) {
 // It can revoke every incarnation at once: a majority stopped granting when it
 // entered the era, and the leader has waited out the longest lease since.
 func (c *Catalog) restart(r *Restart) {
-	c.Era, c.change.notable = ids.EraOf(c.Applied.Term), true
+	c.Era, c.change.forceDelta = ids.EraOf(c.Applied.Term), true
 	if c.Cluster == 0 {
 		c.Cluster, c.Peers = r.Cluster, r.Peers
 		return

@@ -9,7 +9,7 @@ import (
 )
 
 // highest returns the highest ceiling.
-func (s *story) highest() (highest stamp.Timestamp) {
+func (s *fixture) highest() (highest stamp.Timestamp) {
 	for _, g := range s.Groups {
 		highest = max(highest, g.Ceiling)
 	}
@@ -17,12 +17,12 @@ func (s *story) highest() (highest stamp.Timestamp) {
 }
 
 func TestLostEntriesCannotOutrunTheRestartThatFollowsThem(t *testing.T) {
-	for name, step := range map[string]func(s *story, i int){
-		"a tenant is moved to and fro": func(s *story, i int) { s.do(move(ids.GroupID(2-i%2), 1)) },
-		"a group counts faster than the clock": func(s *story, _ int) {
+	for name, step := range map[string]func(s *fixture, i int){
+		"a tenant is moved to and fro": func(s *fixture, i int) { s.do(move(ids.GroupID(2-i%2), 1)) },
+		"a group counts faster than the clock": func(s *fixture, _ int) {
 			s.countFlatOut(1)
 		},
-		"the store keeps restarting": func(s *story, i int) {
+		"the store keeps restarting": func(s *fixture, i int) {
 			if i%200 == 0 {
 				s.newEra()
 			}

@@ -40,7 +40,7 @@ func span[ID ids.TenantID | ids.GroupID](first ID, count int) []ID {
 }
 
 // large returns a catalog with MaxServers, and with room for so many more groups and tenants.
-func large(t testing.TB, spareGroups, spareTenants int) *story {
+func large(t testing.TB, spareGroups, spareTenants int) *fixture {
 	build, _ := debug.ReadBuildInfo()
 	if testing.Short() || slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("a long test, which takes minutes under the race detector; ./test.sh --long runs it without")
@@ -69,7 +69,7 @@ func large(t testing.TB, spareGroups, spareTenants int) *story {
 }
 
 // scattered returns up to count tenants, evenly from some groups.
-func (s *story) scattered(groups []ids.GroupID, count int) (tenants []ids.TenantID) {
+func (s *fixture) scattered(groups []ids.GroupID, count int) (tenants []ids.TenantID) {
 	for i := range count {
 		if own := s.Tenants(groups[i%len(groups)]); i/len(groups) < len(own) {
 			tenants = append(tenants, own[i/len(groups)])
@@ -79,7 +79,7 @@ func (s *story) scattered(groups []ids.GroupID, count int) (tenants []ids.Tenant
 }
 
 // fillQueue queues as many transfers, with as many tenants, as commands and claims can.
-func (s *story) fillQueue(first ids.GroupID) {
+func (s *fixture) fillQueue(first ids.GroupID) {
 	for _, from := range []ids.GroupID{first, first + MaxCommandGroups} {
 		s.ask(move(emptyGroup, s.scattered(span(from, MaxCommandGroups), MaxCommandTenants)...))
 	}
@@ -146,8 +146,8 @@ func Restored(t testing.TB, b *Backup) *Catalog {
 	return s.Catalog
 }
 
-// clone returns a story that shares nothing that Apply changes. It is faster than loading a snapshot.
-func (s *story) clone(t testing.TB) *story {
+// clone returns a fixture that shares nothing that Apply changes. It is faster than loading a snapshot.
+func (s *fixture) clone(t testing.TB) *fixture {
 	c, copied := *s.Catalog, *s
 	c.Owners, c.Offsets, c.tenants, c.announced = maps.Clone(c.Owners), maps.Clone(c.Offsets), maps.Clone(c.tenants), maps.Clone(c.announced)
 	c.Groups, c.Servers, c.led = maps.Clone(c.Groups), maps.Clone(c.Servers), maps.Clone(c.led)

@@ -10,7 +10,7 @@ import (
 )
 
 // refuses demands that an operation is refused at once, and that no record or transfer comes of it.
-func (s *story) refuses(op Operation, mention string) {
+func (s *fixture) refuses(op Operation, mention string) {
 	s.t.Helper()
 	changed, queued := s.Changed, len(s.Transfers)
 	if err := s.outcome(s.ask(op)).Err; err == nil || !strings.Contains(err.Error(), mention) {
@@ -50,7 +50,7 @@ func TestAdvancedTenantsThatComeAndGoMeetALimit(t *testing.T) {
 	s.do(above(100)) // It has its record already.
 }
 
-// In each story the first command is accepted, and waits for its fence. The second would fit if the first were not there.
+// In each fixture the first command is accepted, and waits for its fence. The second would fit if the first were not there.
 func TestCommandsSideBySideCannotPassAGroupsLimit(t *testing.T) {
 	base := formed(t, "", "", "")
 	base.apply = base.Apply
@@ -104,7 +104,7 @@ func TestDrainOfMoreGroupsThanOneCommandChangesGoesOnUntilItIsDone(t *testing.T)
 }
 
 // sizedCommand makes an operation of some kind, with sizes at or near the limits, from four bytes.
-func (s *story) sizedCommand(kind, tenantsSize, groupsSize, place byte) Operation {
+func (s *fixture) sizedCommand(kind, tenantsSize, groupsSize, place byte) Operation {
 	near := func(choice byte, limit int) int {
 		return []int{1, 2, 3, limit / 2, limit - 1, limit, limit + 1}[choice%7]
 	}
@@ -173,10 +173,10 @@ func BenchmarkLongestEntry(b *testing.B) {
 	base := large(b, 1, MaxCommandTenants)
 	most := span(plainGroup, MaxCommandGroups)
 	scattered, fresh := base.scattered(most, MaxCommandTenants), span(newTenant, MaxCommandTenants)
-	do := func(op Operation) func(*story) { return func(s *story) { s.do(op) } }
+	do := func(op Operation) func(*fixture) { return func(s *fixture) { s.do(op) } }
 	for _, c := range []struct {
 		name string
-		act  func(*story)
+		act  func(*fixture)
 	}{
 		{"create", do(create(0, fresh...))},
 		{"create above", do(Operation{Kind: Create, Tenants: fresh, To: dawn + hour})},
@@ -189,8 +189,8 @@ func BenchmarkLongestEntry(b *testing.B) {
 		{"handover", do(handover(longName(busyServers), most...))},
 		{"drain", do(Operation{Kind: Drain, Server: longName(0)})},
 		{"unpin", do(Operation{Kind: Unpin, Groups: most})},
-		{"full queue", func(s *story) { s.fillQueue(plainGroup); s.settle() }},
-		{"balancer beside a full queue", func(s *story) {
+		{"full queue", func(s *fixture) { s.fillQueue(plainGroup); s.settle() }},
+		{"balancer beside a full queue", func(s *fixture) {
 			s.fillQueue(plainGroup)
 			var round []Operation
 			for _, id := range span(firstGroup+50_000, 1360) {
@@ -198,7 +198,7 @@ func BenchmarkLongestEntry(b *testing.B) {
 			}
 			s.ask(round...)
 		}},
-		{"failover", func(s *story) { s.kill(longName(0)) }},
+		{"failover", func(s *fixture) { s.kill(longName(0)) }},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			var member, server time.Duration

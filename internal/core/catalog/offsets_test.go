@@ -48,7 +48,7 @@ func TestNothingCallsAnAnnouncementOff(t *testing.T) {
 	s.ask(advance(2, dawn+hour))
 	s.ask(remove(2))
 	s.confirm("s2")
-	s.wait(10 * transferPatience)
+	s.wait(10 * transferTimeout)
 	s.newEra()
 	if _, suspended := s.OffsetOf(2); !suspended {
 		t.Fatal("a restart forgot an advance that lost entries may have used")

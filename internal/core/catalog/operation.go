@@ -218,7 +218,7 @@ func (c *Catalog) newGroup(members []ids.Address, primary ids.Address) *Group {
 	c.LastGroup++
 	g := &Group{ID: c.LastGroup, Members: members}
 	c.Groups[g.ID] = g
-	c.list(g)
+	c.indexPrimary(g)
 	if c.Servers[primary].Available() {
 		c.promote(g, primary)
 	} else {
@@ -230,7 +230,7 @@ func (c *Catalog) newGroup(members []ids.Address, primary ids.Address) *Group {
 // create needs no fence: the tenants have no issuer, and they reach their group's
 // primary in the same delta as the floor that lies above their past.
 func (c *Catalog) create(op Operation) {
-	for _, share := range c.deal(op) {
+	for _, share := range c.distribute(op) {
 		g := c.Groups[share.Group]
 		g.Touched = c.Time
 		c.lift(g, c.Watermark)
@@ -239,8 +239,8 @@ func (c *Catalog) create(op Operation) {
 	}
 }
 
-// deal shares out the tenants of a Create that do not exist yet: to its target, or evenly to the smallest groups.
-func (c *Catalog) deal(op Operation) []Owned {
+// distribute shares out the tenants of a Create that do not exist yet: to its target, or evenly to the smallest groups.
+func (c *Catalog) distribute(op Operation) []Owned {
 	fresh := slices.DeleteFunc(slices.Clone(op.Tenants), func(t ids.TenantID) bool { return c.Owners[t] != 0 })
 	if len(fresh) == 0 {
 		return nil

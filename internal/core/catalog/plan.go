@@ -154,7 +154,7 @@ func (c *Catalog) planCreate(op Operation) ([]*Transfer, *Error) {
 		return nil, refuse("delete some, or start another cluster", "a cluster has %d tenants at most", MaxTenants)
 	}
 	expected := c.forecast()
-	for _, share := range c.deal(op) {
+	for _, share := range c.distribute(op) {
 		if expected.size(share.Group)+len(share.Tenants) > MaxGroupTenants {
 			return nil, groupFull(share.Group)
 		}
@@ -249,14 +249,14 @@ func (c *Catalog) planHandover(op Operation) (transfers []*Transfer, _ *Error) {
 	switch s := c.Servers[op.Server]; {
 	case s.State != Live:
 		return nil, refuse("start it, or choose another", "server %s is not alive", s.Address)
-	case op.shuns(s):
+	case op.wouldUndoDrain(s):
 		return nil, refuse("choose another", "server %s is drained", s.Address)
 	}
 	return transfers, nil
 }
 
-// shuns reports whether a handover to s would be the balancer undoing an operator's drain.
-func (op Operation) shuns(s *Server) bool { return s.Draining && op.Automatic && !op.Force }
+// wouldUndoDrain reports whether a handover to s would be the balancer undoing an operator's drain.
+func (op Operation) wouldUndoDrain(s *Server) bool { return s.Draining && op.Automatic && !op.Force }
 
 // planDrain plans for as many of a server's groups as one command may change. If that is not all, the drain ends Busy, and is repeated.
 func (c *Catalog) planDrain(op Operation) (transfers []*Transfer, _ *Error) {

@@ -18,8 +18,8 @@ func TestAnyLogKeepsEveryRule(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			a := &adversary{story: small(t), Rand: rand.New(rand.NewPCG(seed, 0))}
-			w := newWitness(a.story)
+			a := &adversary{fixture: small(t), Rand: rand.New(rand.NewPCG(seed, 0))}
+			w := newChecker(a.fixture)
 			for range 400 {
 				w.commit(a.next())
 			}
@@ -30,7 +30,7 @@ func TestAnyLogKeepsEveryRule(t *testing.T) {
 
 // adversary draws commands, sensible or not, and sends some of them late or again.
 type adversary struct {
-	*story
+	*fixture
 	*rand.Rand
 	earlier []Command
 }
@@ -144,9 +144,9 @@ func (a *adversary) operation() Operation {
 	return op
 }
 
-// witness checks each entry from outside, knowing the rules but not how Apply keeps them.
-type witness struct {
-	*story
+// checker checks each entry from outside, knowing the rules but not how Apply keeps them.
+type checker struct {
+	*fixture
 	follower  View
 	issuers   map[ids.TenantID]issuer          // The last that any view allowed to serve.
 	past      map[ids.TenantID]stamp.Timestamp // The most that a tenant may have been given.
@@ -163,27 +163,27 @@ type issuer struct {
 	shown       ids.Revision
 }
 
-func newWitness(s *story) *witness {
-	w := &witness{story: s, follower: NewView(), issuers: map[ids.TenantID]issuer{}, past: map[ids.TenantID]stamp.Timestamp{},
+func newChecker(s *fixture) *checker {
+	w := &checker{fixture: s, follower: NewView(), issuers: map[ids.TenantID]issuer{}, past: map[ids.TenantID]stamp.Timestamp{},
 		confirmed: map[ids.Incarnation]ids.Revision{}, revoked: map[ids.Incarnation]bool{}}
 	w.follower.Follow(s.Whole())
 	w.fenceThenCarry()
 	return w
 }
 
-func (w *witness) demand(ok bool, format string, args ...any) {
+func (w *checker) demand(ok bool, format string, args ...any) {
 	if !ok {
 		w.t.Helper()
 		w.t.Fatalf("at revision %d: %s", w.Applied.Revision, fmt.Sprintf(format, args...))
 	}
 }
 
-func (w *witness) commit(cmd Command) {
+func (w *checker) commit(cmd Command) {
 	twin, err := Load(w.Snapshot())
 	w.demand(err == nil, "the snapshot does not load: %v", err)
 	before := twin.Whole()
 
-	result := w.story.commit(cmd)
+	result := w.fixture.commit(cmd)
 	cmd.Time = w.now
 	twinResult := twin.Apply(w.Applied, &cmd)
 	w.demand(bytes.Equal(twin.Snapshot(), w.Snapshot()) && bytes.Equal(codec.Encode(twinResult), codec.Encode(result)),
@@ -207,12 +207,12 @@ func (w *witness) commit(cmd Command) {
 	w.followerAgrees(result.Delta)
 }
 
-func (w *witness) offset(tenant ids.TenantID) stamp.Timestamp {
+func (w *checker) offset(tenant ids.TenantID) stamp.Timestamp {
 	offset, _ := w.OffsetOf(tenant)
 	return offset
 }
 
-func (w *witness) nothingGoesBack(before *Delta) {
+func (w *checker) nothingGoesBack(before *Delta) {
 	for _, old := range before.Offsets {
 		now := w.Offsets[old.Tenant]
 		w.demand(now.InUse >= old.InUse && max(now.InUse, now.Announced) >= old.Announced, "the offset of tenant %d went back", old.Tenant)
@@ -227,7 +227,7 @@ func (w *witness) nothingGoesBack(before *Delta) {
 	}
 }
 
-func (w *witness) fenceThenCarry() {
+func (w *checker) fenceThenCarry() {
 	for tenant, old := range w.issuers {
 		if g := w.GroupOf(tenant); g == nil || g.ID != old.group || g.Epoch != old.epoch {
 			w.demand(w.revoked[old.incarnation] || w.confirmed[old.incarnation] > old.shown,
@@ -247,7 +247,7 @@ func (w *witness) fenceThenCarry() {
 	}
 }
 
-func (w *witness) followerAgrees(d *Delta) {
+func (w *checker) followerAgrees(d *Delta) {
 	if d != nil {
 		var sent Delta
 		w.demand(codec.Decode(codec.Encode(d), &sent) == nil && w.follower.Follow(&sent), "the delta does not follow the last")
@@ -263,7 +263,7 @@ func (w *witness) followerAgrees(d *Delta) {
 	w.demand(bytes.Equal(codec.Encode(w.follower), codec.Encode(whole)), "following deltas gave a view other than the whole")
 }
 
-func (w *witness) everySubmissionEnds() {
+func (w *checker) everySubmissionEnds() {
 	w.newEraIfBegun()
 	w.settle()
 	w.wait(10 * hour) // Longer than the clocks have been set back.
@@ -274,7 +274,7 @@ func (w *witness) everySubmissionEnds() {
 	}
 }
 
-func (w *witness) newEraIfBegun() {
+func (w *checker) newEraIfBegun() {
 	if ids.EraOf(w.term) != w.Era {
 		w.newEra()
 	}

@@ -11,7 +11,7 @@ import (
 // forgetAfter is how long a revoked server stays in the catalog, for operators to see.
 const forgetAfter = 3600 * stamp.Second
 
-func (c *Catalog) proposal(p *Proposal) {
+func (c *Catalog) applyProposal(p *Proposal) {
 	if p.Register != nil {
 		c.register(p.Server, p.Incarnation, p.Register)
 		return
@@ -90,7 +90,7 @@ func (c *Catalog) claim(s *Server, claims []Claim) {
 		}
 		// The primary looks well to the balancer, which would hand the group straight back.
 		if primary := c.Servers[g.Primary]; primary != nil && (primary.Flaps == 0 || primary.Steady(c.Time)) {
-			c.flap(primary)
+			c.recordFlap(primary)
 		}
 		op := Operation{Kind: Handover, Groups: []ids.GroupID{g.ID}, Server: s.Address, Force: true, Automatic: true}
 		handovers, handingOver[g.ID] = append(handovers, &Transfer{Operation: op, Source: g.ID, Queued: c.Time}), true
@@ -98,12 +98,12 @@ func (c *Catalog) claim(s *Server, claims []Claim) {
 	c.Transfers = append(handovers, c.Transfers...)
 }
 
-func (c *Catalog) named(incarnations []ids.Incarnation, state ServerState) []*Server {
+func (c *Catalog) serversInState(incarnations []ids.Incarnation, state ServerState) []*Server {
 	return c.ServersWhere(func(s *Server) bool { return s.State == state && slices.Contains(incarnations, s.Incarnation) })
 }
 
 func (c *Catalog) beginRevoking(incarnations []ids.Incarnation) {
-	for _, s := range c.named(incarnations, Live) {
+	for _, s := range c.serversInState(incarnations, Live) {
 		s.State = Revoking
 		c.changedServer(s)
 	}
@@ -111,16 +111,16 @@ func (c *Catalog) beginRevoking(incarnations []ids.Incarnation) {
 
 // finishRevoking trusts the leader, which has heard from a majority that their grants have run out.
 func (c *Catalog) finishRevoking(incarnations []ids.Incarnation) {
-	revoked := c.named(incarnations, Revoking)
+	revoked := c.serversInState(incarnations, Revoking)
 	for _, s := range revoked {
-		c.flap(s)
+		c.recordFlap(s)
 		c.revoke(s)
 	}
 	c.failOver(membersOnly, revoked...)
 }
 
-// flap counts a failure against a server, which must now prove Steady again.
-func (c *Catalog) flap(s *Server) {
+// recordFlap counts a failure against a server, which must now prove Steady again.
+func (c *Catalog) recordFlap(s *Server) {
 	if c.Time.Past(s.Since) > flapsExpire {
 		s.Flaps = 0
 	}

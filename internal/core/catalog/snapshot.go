@@ -40,7 +40,7 @@ func Load(data []byte) (*Catalog, error) {
 	}
 	for _, g := range c.Groups {
 		if len(g.Members) > 0 { // Or else verifyRecords objects.
-			c.list(g)
+			c.indexPrimary(g)
 		}
 	}
 	// Owners was made from the lists, so they agree unless their counts differ. To look up every tenant would add half to the time.

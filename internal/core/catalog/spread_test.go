@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
-func initialized(t testing.TB, groups uint64, zones []string) *story {
+func initialized(t testing.TB, groups uint64, zones []string) *fixture {
 	s := formed(t, zones...)
 	s.do(Operation{Kind: Init, Initial: Initial{Groups: groups, Tenants: 20 * groups}})
 	return s
@@ -78,9 +78,9 @@ func TestDeadServersGroupsScatterOverTheSurvivors(t *testing.T) {
 }
 
 func TestSuccessorIsNeitherDrainedNorFlappingIfThereIsAChoice(t *testing.T) {
-	for name, spoil := range map[string]func(*story, ids.Address){
-		"drained":  func(s *story, a ids.Address) { s.do(Operation{Kind: Drain, Server: a}) },
-		"flapping": func(s *story, a ids.Address) { s.kill(a); s.register(a, "") },
+	for name, spoil := range map[string]func(*fixture, ids.Address){
+		"drained":  func(s *fixture, a ids.Address) { s.do(Operation{Kind: Drain, Server: a}) },
+		"flapping": func(s *fixture, a ids.Address) { s.kill(a); s.register(a, "") },
 	} {
 		s := small(t)
 		members := s.Groups[1].Members

@@ -71,22 +71,22 @@ func (c *Catalog) promote(g *Group, successor ids.Address) {
 		leaver := c.leastNeeded(others, c.Servers[successor].Zone)
 		others = slices.Delete(others, leaver, leaver+1)
 	}
-	c.unlist(g)
+	c.unindexPrimary(g)
 	g.Members = append([]ids.Address{successor}, others...)
-	c.list(g)
+	c.indexPrimary(g)
 	g.Primary, g.Promoted = successor, c.Applied.Revision
 	g.Epoch++
 	c.lift(g, g.Ceiling)
 }
 
-func (c *Catalog) list(g *Group) {
+func (c *Catalog) indexPrimary(g *Group) {
 	if c.led[g.Members[0]] == nil {
 		c.led[g.Members[0]] = map[ids.GroupID]bool{}
 	}
 	c.led[g.Members[0]][g.ID] = true
 }
 
-func (c *Catalog) unlist(g *Group) {
+func (c *Catalog) unindexPrimary(g *Group) {
 	if delete(c.led[g.Members[0]], g.ID); len(c.led[g.Members[0]]) == 0 {
 		delete(c.led, g.Members[0])
 	}

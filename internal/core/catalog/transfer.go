@@ -8,8 +8,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-// transferPatience is how long a transfer waits for its destination before it is dropped.
-const transferPatience = 30 * stamp.Second
+// transferTimeout is how long a transfer waits for its destination before it is dropped.
+const transferTimeout = 30 * stamp.Second
 
 // Transfer gives tenants a new issuer, in three steps:
 //
@@ -62,14 +62,14 @@ func (c *Catalog) fenced(t *Transfer) bool {
 	return t.confirmed || source.Primary == "" || source.Promoted >= t.Sealed
 }
 
-// welcome reports whether the transfer's tenants would be served where they are going.
-func (c *Catalog) welcome(t *Transfer) bool {
+// destinationReady reports whether the transfer's tenants would be served where they are going.
+func (c *Catalog) destinationReady(t *Transfer) bool {
 	live := func(a ids.Address) bool { return c.Servers[a] != nil && c.Servers[a].State == Live }
 	switch t.Kind {
 	case Move, Merge:
 		return c.Groups[t.Target] != nil && live(c.Groups[t.Target].Primary)
 	case Handover:
-		return live(t.Server) && !t.shuns(c.Servers[t.Server])
+		return live(t.Server) && !t.wouldUndoDrain(c.Servers[t.Server])
 	case Drain:
 		return c.anotherAvailable(t.Server)
 	}
@@ -80,7 +80,7 @@ func (c *Catalog) carryFenced() {
 	for _, t := range c.Transfers {
 		switch {
 		case t.Sealed == 0:
-		case !c.welcome(t):
+		case !c.destinationReady(t):
 			c.unseal(t) // The source serves again while the transfer waits.
 		case c.fenced(t):
 			c.carry(t)
@@ -108,7 +108,7 @@ func (c *Catalog) sealQueued() (moved bool) {
 		case t.Sealed != 0:
 		case sources[t.Source] || targets[t.Source] || sources[t.Target]:
 			reserve(t) // It keeps its place in the queue.
-		case c.Groups[t.Target] != nil && !c.welcome(t) && c.Time.Past(t.Queued) <= transferPatience:
+		case c.Groups[t.Target] != nil && !c.destinationReady(t) && c.Time.Past(t.Queued) <= transferTimeout:
 			// Its target is between primaries. It lets other transfers go first.
 		default:
 			c.change.work += c.workOf(t)
@@ -150,7 +150,7 @@ func (c *Catalog) begin(t *Transfer) {
 	switch {
 	case len(needed) == 0:
 		c.end(t, Outcome{Err: err})
-	case !c.welcome(t):
+	case !c.destinationReady(t):
 		c.end(t, Outcome{Err: refuse("check `tso status`, then retry", "the %s of group %d found no live server to go to", t.Kind, t.Source)})
 	case needed[0].Source != t.Source:
 		t.Source = needed[0].Source
@@ -222,7 +222,7 @@ func (c *Catalog) absorb(target, source *Group, tenants []ids.TenantID) {
 }
 
 func (c *Catalog) remove(source, into *Group) {
-	c.unlist(source)
+	c.unindexPrimary(source)
 	delete(c.Groups, source.ID)
 	delete(c.tenants, source.ID)
 	c.Merges = append(c.Merges[max(0, len(c.Merges)+1-maxMerges):], Merged{Source: source.ID, Target: into.ID})

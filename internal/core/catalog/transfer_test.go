@@ -19,7 +19,7 @@ var leavings = []struct {
 	{Operation{Kind: Drain, Server: "s1"}, 1},
 }
 
-func eachLeaving(t *testing.T, tell func(s *story, request RequestID, to ids.GroupID)) {
+func eachLeaving(t *testing.T, tell func(s *fixture, request RequestID, to ids.GroupID)) {
 	for _, leaving := range leavings {
 		t.Run(string(leaving.op.Kind), func(t *testing.T) {
 			s := small(t)
@@ -29,7 +29,7 @@ func eachLeaving(t *testing.T, tell func(s *story, request RequestID, to ids.Gro
 }
 
 func TestCarryTakesTheCeilingAsItStandsNotAsItWasSealed(t *testing.T) {
-	eachLeaving(t, func(s *story, request RequestID, to ids.GroupID) {
+	eachLeaving(t, func(s *fixture, request RequestID, to ids.GroupID) {
 		s.wait(stamp.Second)
 		g := s.Groups[1]
 		raised := g.Ceiling + stamp.Second
@@ -41,13 +41,13 @@ func TestCarryTakesTheCeilingAsItStandsNotAsItWasSealed(t *testing.T) {
 }
 
 func TestNothingIsCarriedUntilThePrimaryStopsOrIsRevoked(t *testing.T) {
-	eachLeaving(t, func(s *story, request RequestID, to ids.GroupID) {
+	eachLeaving(t, func(s *fixture, request RequestID, to ids.GroupID) {
 		past := s.Groups[1].Ceiling
 		s.from("s1", Proposal{Fenced: s.Groups[1].Seal.Revision - 1})
 		s.confirm("s2")
 		s.commit(Command{Proposal: &Proposal{Server: "s1", Incarnation: 999, Fenced: s.Changed.Revision}})
 		s.suspect("s1") // It may hold a lease still.
-		s.wait(2 * transferPatience)
+		s.wait(2 * transferTimeout)
 		s.sealedIn(1, 1)
 
 		s.kill("s1")
@@ -57,7 +57,7 @@ func TestNothingIsCarriedUntilThePrimaryStopsOrIsRevoked(t *testing.T) {
 }
 
 func TestTransferSurvivesTheLossOfEveryServer(t *testing.T) {
-	eachLeaving(t, func(s *story, request RequestID, _ ids.GroupID) {
+	eachLeaving(t, func(s *fixture, request RequestID, _ ids.GroupID) {
 		past := s.Groups[1].Ceiling
 		s.newEra()
 		for _, server := range s.ServersWhere(nil) {
@@ -101,7 +101,7 @@ func TestTransferWithNowhereToGoGivesUpAndTheSourceServesOn(t *testing.T) {
 	s.suspect("s2")
 	request := s.ask(move(2, 1))
 	s.servedAbove(1, 1, 0)
-	s.wait(transferPatience + stamp.Second)
+	s.wait(transferTimeout + stamp.Second)
 	if s.outcome(request).Err == nil || len(s.Transfers) > 0 {
 		t.Fatal("a move to a group with no live primary did not give up")
 	}
@@ -202,9 +202,9 @@ func TestSplitOfAGroupWhosePrimaryIsGoingIsServedAtOnce(t *testing.T) {
 }
 
 func TestTenantCreatedAgainContinuesAboveItsPast(t *testing.T) {
-	for name, meanwhile := range map[string]func(*story){
-		"at once": func(*story) {},
-		"after another delete, with the clocks set back": func(s *story) {
+	for name, meanwhile := range map[string]func(*fixture){
+		"at once": func(*fixture) {},
+		"after another delete, with the clocks set back": func(s *fixture) {
 			s.wait(2 * hour)
 			s.do(Operation{Kind: Delete, Tenants: []ids.TenantID{3}})
 			s.now = dawn

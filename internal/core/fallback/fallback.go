@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// silenceLimit is how long a peer's datagrams are awaited before it is told, and between tellings.
+	// noticeInterval is how long a peer's datagrams are awaited before it is told, and between tellings.
 	// Every urgent message has an answer, or a like one from the other side, far sooner.
-	silenceLimit = 250 * time.Millisecond
+	noticeInterval = 250 * time.Millisecond
 	// copyTime is how long a peer's word holds. It outlasts a retransmission of the next.
-	copyTime = 4 * silenceLimit
+	copyTime = 4 * noticeInterval
 
 	forgetTime = time.Minute
 	maxPaths   = 4 * ids.MaxServers
@@ -32,36 +32,36 @@ type Paths struct {
 }
 
 type path struct {
-	heard   clock.Instant // The peer's last datagram.
-	awaited clock.Instant // Our first since then.
-	told    clock.Instant // When we last said that we get none.
-	missed  clock.Instant // When it last said so.
+	received   clock.Instant // The peer's last datagram.
+	awaitedSince clock.Instant // Our first since then.
+	noticeSent    clock.Instant // When we last said that we get none.
+	noticeReceived  clock.Instant // When it last said so.
 }
 
-// Posted notes a datagram to a peer. It returns whether to copy it to the link, and a notice to send there, or nil.
-func (ps *Paths) Posted(now clock.Instant, to ids.Address) (copied bool, notice *msg.Message) {
-	p := ps.path(now, to)
-	if p.awaited == 0 {
-		p.awaited = now
+// NoteSent notes a datagram to a peer. It returns whether to copy it to the link, and a notice to send there, or nil.
+func (ps *Paths) NoteSent(now clock.Instant, to ids.Address) (copied bool, notice *msg.Message) {
+	p := ps.getOrCreatePath(now, to)
+	if p.awaitedSince == 0 {
+		p.awaitedSince = now
 	}
-	if !p.awaited.Within(silenceLimit, now) && p.told.TryReset(silenceLimit, now) {
+	if !p.awaitedSince.Within(noticeInterval, now) && p.noticeSent.TryReset(noticeInterval, now) {
 		notice = &msg.Message{Unheard: &msg.Unheard{}}
 	}
-	return p.missed.Within(copyTime, now), notice
+	return p.noticeReceived.Within(copyTime, now), notice
 }
 
-// Heard notes a datagram from a peer.
-func (ps *Paths) Heard(now clock.Instant, from ids.Address) {
-	p := ps.path(now, from)
-	p.heard, p.awaited = now, 0
+// NoteReceived notes a datagram from a peer.
+func (ps *Paths) NoteReceived(now clock.Instant, from ids.Address) {
+	p := ps.getOrCreatePath(now, from)
+	p.received, p.awaitedSince = now, 0
 }
 
-// Told takes a peer's notice, and returns one to send back, or nil. A process that
+// HandleNotice takes a peer's notice, and returns one to send back, or nil. A process that
 // only ever answers would not otherwise know that it has been missing the questions.
-func (ps *Paths) Told(now clock.Instant, from ids.Address, notice *msg.Unheard) *msg.Message {
-	p := ps.path(now, from)
-	p.missed = now
-	if notice.Either || p.heard.Within(silenceLimit, now) || !p.told.TryReset(silenceLimit, now) {
+func (ps *Paths) HandleNotice(now clock.Instant, from ids.Address, notice *msg.Unheard) *msg.Message {
+	p := ps.getOrCreatePath(now, from)
+	p.noticeReceived = now
+	if notice.Either || p.received.Within(noticeInterval, now) || !p.noticeSent.TryReset(noticeInterval, now) {
 		return nil
 	}
 	return &msg.Message{Unheard: &msg.Unheard{Either: true}}
@@ -70,14 +70,14 @@ func (ps *Paths) Told(now clock.Instant, from ids.Address, notice *msg.Unheard) 
 // Copying is the number of peers whose datagrams go on their links too.
 func (ps *Paths) Copying(now clock.Instant) (peers int) {
 	for _, p := range ps.peers {
-		if p.missed.Within(copyTime, now) {
+		if p.noticeReceived.Within(copyTime, now) {
 			peers++
 		}
 	}
 	return peers
 }
 
-func (ps *Paths) path(now clock.Instant, peer ids.Address) *path {
+func (ps *Paths) getOrCreatePath(now clock.Instant, peer ids.Address) *path {
 	if p := ps.peers[peer]; p != nil {
 		return p
 	}
@@ -86,7 +86,7 @@ func (ps *Paths) path(now clock.Instant, peer ids.Address) *path {
 	}
 	if ps.swept.TryReset(forgetTime, now) {
 		maps.DeleteFunc(ps.peers, func(_ ids.Address, p *path) bool {
-			return !max(p.heard, p.awaited, p.told, p.missed).Within(forgetTime, now)
+			return !max(p.received, p.awaitedSince, p.noticeSent, p.noticeReceived).Within(forgetTime, now)
 		})
 	}
 	p := new(path)

@@ -49,7 +49,7 @@ func (p *pair) renewFor(d time.Duration) (sent, answered int) {
 }
 
 func (p *pair) post(from *end) (arrived bool) {
-	copied, notice := from.Posted(p.now, other)
+	copied, notice := from.NoteSent(p.now, other)
 	p.tell(from, notice)
 	if copied {
 		from.copies++
@@ -57,7 +57,7 @@ func (p *pair) post(from *end) (arrived bool) {
 	if from.peer.paused || p.random.Float64() < from.loss {
 		return copied && !from.peer.paused
 	}
-	from.peer.Heard(p.now, other)
+	from.peer.NoteReceived(p.now, other)
 	return true
 }
 
@@ -66,7 +66,7 @@ func (p *pair) tell(from *end, notice *msg.Message) {
 		return
 	}
 	if from.notices++; !from.peer.paused {
-		p.tell(from.peer, from.peer.Told(p.now, other, notice.Unheard))
+		p.tell(from.peer, from.peer.HandleNotice(p.now, other, notice.Unheard))
 	}
 }
 
@@ -82,13 +82,13 @@ func TestRenewalsGetThroughWhicheverWayDatagramsAreBlocked(t *testing.T) {
 		}
 
 		p.server.loss, p.member.loss = loss[0], loss[1]
-		p.renewFor(2 * silenceLimit)
+		p.renewFor(2 * noticeInterval)
 		if sent, answered := p.renewFor(time.Minute); answered != sent {
 			t.Errorf("with %s blocked, %d of %d renewals were answered", story, answered, sent)
 		}
 
 		p.server.loss, p.member.loss = 0, 0
-		p.renewFor(copyTime + silenceLimit)
+		p.renewFor(copyTime + noticeInterval)
 		if p.renewFor(time.Minute); p.extra() != 0 {
 			t.Errorf("once %s passed again, %d messages still went on the links", story, p.extra())
 		}
@@ -99,7 +99,7 @@ func TestPeerThatIsNotRunningIsSentNoCopies(t *testing.T) {
 	p := newPair()
 	p.member.paused = true
 	p.renewFor(time.Minute)
-	if most := int(time.Minute / silenceLimit); p.server.copies != 0 || p.server.notices > most {
+	if most := int(time.Minute / noticeInterval); p.server.copies != 0 || p.server.notices > most {
 		t.Errorf("it was sent %d copies and %d notices; want none, and at most %d", p.server.copies, p.server.notices, most)
 	}
 }
@@ -115,8 +115,8 @@ func TestOrdinaryLossIsLeftToDatagrams(t *testing.T) {
 func TestNoticesDoNotAnswerEachOtherForEver(t *testing.T) {
 	var a, b Paths
 	slow := clock.Instant(time.Second)
-	answer := b.Told(slow, other, &msg.Unheard{})
-	if again := a.Told(2*slow, other, answer.Unheard); again != nil {
+	answer := b.HandleNotice(slow, other, &msg.Unheard{})
+	if again := a.HandleNotice(2*slow, other, answer.Unheard); again != nil {
 		t.Errorf("the answer to a notice was answered with %+v", again.Unheard)
 	}
 }

@@ -34,18 +34,18 @@ func (g *Grantor) Grant(now clock.Instant, s *catalog.Server) bool {
 // SinceLastGrant is how long this member is sure to have granted nothing to anyone.
 func (g *Grantor) SinceLastGrant(now clock.Instant) time.Duration { return now.Sub(g.latest) }
 
-// Release returns when this member may report that it has released s for good.
-func (g *Grantor) Release(s *catalog.Server) clock.Instant {
+// ReleaseTime returns when this member may report that it has released s for good.
+func (g *Grantor) ReleaseTime(s *catalog.Server) clock.Instant {
 	if s.State == catalog.Live {
 		return clock.Never
 	}
-	return max(g.granted[s.Incarnation], g.started).Add(Outlast(s.Lease))
+	return max(g.granted[s.Incarnation], g.started).Add(GrantLength(s.Lease))
 }
 
 // Sweep drops the grants that have run out, whatever their length.
 func (g *Grantor) Sweep(now clock.Instant) {
 	for incarnation, at := range g.granted {
-		if now.Sub(at) > Outlast(Max) {
+		if now.Sub(at) > GrantLength(Max) {
 			delete(g.granted, incarnation)
 		}
 	}

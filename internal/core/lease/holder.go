@@ -46,8 +46,8 @@ func (h *Holder) Begin(now clock.Instant, nonce Nonce) Round {
 	return h.next - 1
 }
 
-// Granted counts one member's grant, and reports whether it completed its round.
-func (h *Holder) Granted(member int, r Round, nonce Nonce) bool {
+// CountGrant counts one member's grant, and reports whether it completed its round.
+func (h *Holder) CountGrant(member int, r Round, nonce Nonce) bool {
 	oldest := h.next - Round(len(h.open))
 	if r < oldest || r >= h.next || h.open[r-oldest].nonce != nonce {
 		return false

@@ -27,8 +27,8 @@ func Margin(length time.Duration) time.Duration { return length/10 + 20*time.Mil
 // Tolerance is how far a server's clock may fall behind a client's before the client stops trusting its lease.
 func Tolerance(length time.Duration) time.Duration { return Margin(length) / 2 }
 
-// Outlast is how long a grant lasts.
-func Outlast(length time.Duration) time.Duration { return length + Margin(length) }
+// GrantLength is how long a grant lasts.
+func GrantLength(length time.Duration) time.Duration { return length + Margin(length) }
 
 // Interval is the time between renewals.
 func Interval(length time.Duration) time.Duration { return min(length/renewalsPerLease, maxInterval) }

@@ -17,7 +17,7 @@ func at(d time.Duration) clock.Instant { return clock.Instant(time.Hour + d) }
 
 func grant(h *Holder, r Round, members ...int) {
 	for _, member := range members {
-		h.Granted(member, r, nonce)
+		h.CountGrant(member, r, nonce)
 	}
 }
 
@@ -43,7 +43,7 @@ func TestOnlyAMajorityInOneRoundIsALease(t *testing.T) {
 	if h.Holds(at(2)) || h.Confirmed(first) {
 		t.Fatal("repeats, separate rounds or rounds never sent added up to a lease")
 	}
-	if !h.Granted(4, first, nonce) || !h.Holds(at(2)) {
+	if !h.CountGrant(4, first, nonce) || !h.Holds(at(2)) {
 		t.Fatal("three of five gave no lease")
 	}
 }
@@ -88,16 +88,16 @@ func TestMemberReleasesOnlyAfterItsLatestGrant(t *testing.T) {
 	s := &catalog.Server{Incarnation: 1, Lease: Max, State: catalog.Live}
 	g.Grant(at(time.Minute), s)
 	g.Grant(at(time.Second), s)
-	if g.Release(s) != clock.Never {
+	if g.ReleaseTime(s) != clock.Never {
 		t.Fatal("would release a live incarnation")
 	}
 	s.State = catalog.Revoking
 	if g.Grant(at(2*time.Minute), s) || g.Grant(at(2*time.Minute), nil) {
 		t.Fatal("granted an incarnation that is not live")
 	}
-	end := at(time.Minute + Outlast(Max))
+	end := at(time.Minute + GrantLength(Max))
 	g.Sweep(end - 1)
-	if got := g.Release(s); got != end {
+	if got := g.ReleaseTime(s); got != end {
 		t.Fatalf("Release = %d; want %d", got, end)
 	}
 	if g.Sweep(end + 1); len(g.granted) != 0 {
@@ -107,15 +107,15 @@ func TestMemberReleasesOnlyAfterItsLatestGrant(t *testing.T) {
 
 func TestRestartedMemberAssumesThatItHadJustGranted(t *testing.T) {
 	s := &catalog.Server{Incarnation: 1, Lease: length, State: catalog.Revoking}
-	if got, want := NewGrantor(at(0)).Release(s), at(Outlast(length)); got != want {
+	if got, want := NewGrantor(at(0)).ReleaseTime(s), at(GrantLength(length)); got != want {
 		t.Fatalf("Release = %d; want %d", got, want)
 	}
 }
 
 func TestGrantOutlastsLeaseAndToleranceWithClocksFivePercentApart(t *testing.T) {
 	for _, length := range []time.Duration{Min, 300 * time.Millisecond, Default, Max} {
-		if trusted := length*105/100 + Tolerance(length); trusted > Outlast(length) {
-			t.Errorf("a lease of %v is trusted for %v, and granted for %v", length, trusted, Outlast(length))
+		if trusted := length*105/100 + Tolerance(length); trusted > GrantLength(length) {
+			t.Errorf("a lease of %v is trusted for %v, and granted for %v", length, trusted, GrantLength(length))
 		}
 	}
 }

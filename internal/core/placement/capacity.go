@@ -10,12 +10,12 @@ import (
 const (
 	// So many reports of congestion on end show that a server is at its limit. They also outlast the last relief.
 	congestedReports = 3
-	// relieved is the share of that rate that it is then trusted with.
-	relieved = 0.75
+	// capacityBackoff is the share of that rate that it is then trusted with.
+	capacityBackoff = 0.75
 	// Each other report adds a little, so that within a minute or two it is tried with as much again.
-	recovered = 1.004
-	// maxBallast leaves every server some load, or nothing would show that it had recovered.
-	maxBallast = 0.8
+	capacityRecovery = 1.004
+	// maxHandicap leaves every server some load, or nothing would show that it had recovered.
+	maxHandicap = 0.8
 )
 
 // capacity is what a server has shown that it can carry. Machines differ, so equal rates need not be equal loads.
@@ -27,11 +27,11 @@ type capacity struct {
 func (p *Planner) learnCapacity(c *catalog.Catalog, report *msg.Load) {
 	known := p.capacities[report.Server]
 	if !report.Congested {
-		known = capacity{rate: min(known.rate*recovered, math.MaxUint32)}
+		known = capacity{rate: min(known.rate*capacityRecovery, math.MaxUint32)}
 	} else if known.congested++; known.congested%congestedReports == 0 && !p.widelyCongested(c) {
 		known.rate = 0
 		for _, g := range report.Groups {
-			known.rate += relieved * float64(g.Rate)
+			known.rate += capacityBackoff * float64(g.Rate)
 		}
 	}
 	p.capacities[report.Server] = known
@@ -48,10 +48,10 @@ func (p *Planner) widelyCongested(c *catalog.Catalog) bool {
 	return 3*congested > live
 }
 
-// ballast is the weight that a server is counted as having already, so that evening leaves it what it can carry.
-func (c capacity) ballast(level float64) float64 {
+// handicap is the weight that a server is counted as having already, so that evening leaves it what it can carry.
+func (c capacity) handicap(level float64) float64 {
 	if c.rate == 0 {
 		return 0
 	}
-	return min(max(level-c.rate, 0), maxBallast*level)
+	return min(max(level-c.rate, 0), maxHandicap*level)
 }

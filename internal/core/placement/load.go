@@ -78,11 +78,11 @@ func (r *round) weigh() {
 	var groups, others []*group
 	for _, s := range r.servers {
 		switch {
-		case s.fit && (s.measured || r.eager()):
-			r.weighed, r.givers, groups = append(r.weighed, s), append(r.givers, s), append(groups, s.leads...)
+		case s.eligible && (s.measured || r.eager()):
+			r.weighed, r.donors, groups = append(r.weighed, s), append(r.donors, s), append(groups, s.leads...)
 		case s.measured && s.Available() && r.ReadyFor(s.Server) > 0:
 			// A server that has lately failed is given nothing, but that is no reason to leave it too much.
-			r.givers, others = append(r.givers, s), append(others, s.leads...)
+			r.donors, others = append(r.donors, s), append(others, s.leads...)
 		}
 	}
 	if len(groups) == 0 {
@@ -91,23 +91,23 @@ func (r *round) weigh() {
 	if len(groups) == 0 || len(r.weighed) == 0 {
 		return
 	}
-	r.rate = estimate(groups)
-	estimate(others)
+	r.rate = setWeightsToRates(groups)
+	setWeightsToRates(others)
 	level := fairShare(groups, len(r.weighed))
 	idle := max(quietRate-level, minIdleShare*level)
 	r.level = level + idle
 	for _, s := range r.weighed {
-		s.ballast = s.capacity.ballast(level)
-		r.level += s.ballast / float64(len(r.weighed))
+		s.handicap = s.capacity.handicap(level)
+		r.level += s.handicap / float64(len(r.weighed))
 	}
 	for _, g := range slices.Concat(groups, others) {
 		g.weight += idle * float64(len(r.weighed)) / float64(len(groups))
 	}
 }
 
-// estimate sets each group's weight to its rate, and returns their sum. Only an eager round has groups
+// setWeightsToRates sets each group's weight to its rate, and returns their sum. Only an eager round has groups
 // that are not measured yet. They count as average ones: a report or two may be all burst.
-func estimate(groups []*group) float64 {
+func setWeightsToRates(groups []*group) float64 {
 	var sum, measured float64
 	for _, g := range groups {
 		if g.measured() {

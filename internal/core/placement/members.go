@@ -20,16 +20,16 @@ const (
 func (r *round) repair() {
 	var spread *catalog.Spread // Costly, and seldom needed.
 	for _, g := range r.groups {
-		if g.taken || !r.affords(catalog.Assign, maxAssigns) {
+		if g.taken || !r.withinBudget(catalog.Assign, maxAssigns) {
 			continue
 		}
 		var room [2][ids.GroupSize]*server
-		kept, spare := r.sift(g, room[0][:0], room[1][:0])
+		kept, spare := r.partitionMembers(g, room[0][:0], room[1][:0])
 		if len(kept) == ids.GroupSize {
 			continue
 		}
 		if spread == nil {
-			spread = catalog.NewSpread(&r.Catalog.View, r.fit)
+			spread = catalog.NewSpread(&r.Catalog.View, r.eligible)
 		}
 		// A poor member is better than none.
 		members := spread.Fill(addresses(kept))
@@ -46,8 +46,8 @@ func (r *round) repair() {
 
 func (g *group) lacks(member ids.Address) bool { return !slices.Contains(g.Members, member) }
 
-// sift parts the members that a group should keep from those that it would rather replace.
-func (r *round) sift(g *group, kept, spare []*server) (_, _ []*server) {
+// partitionMembers parts the members that a group should keep from those that it would rather replace.
+func (r *round) partitionMembers(g *group, kept, spare []*server) (_, _ []*server) {
 	kept = append(kept, g.members[0])
 	for _, s := range g.members[1:] {
 		switch {
@@ -97,21 +97,21 @@ func (r *round) evenMemberships() {
 		zones[zone] = new(pool)
 	}
 	for _, s := range r.servers {
-		if s.fit {
+		if s.eligible {
 			all.add(s)
 			zones[s.Zone].add(s)
 		}
 	}
 	for _, g := range r.groups {
 		for i, from := range g.members {
-			if i == 0 || from == nil || !from.fit || !r.movable(g) {
+			if i == 0 || from == nil || !from.eligible || !r.movable(g) {
 				continue
 			}
-			to := all.relief(g, from)
+			to := all.replacementFor(g, from)
 			if to == nil {
-				to = zones[from.Zone].relief(g, from)
+				to = zones[from.Zone].replacementFor(g, from)
 			}
-			if to == nil || !r.affords(catalog.Assign, maxAssigns) {
+			if to == nil || !r.withinBudget(catalog.Assign, maxAssigns) {
 				continue
 			}
 			members := slices.Clone(g.Members)
@@ -148,8 +148,8 @@ func (p *pool) recount() {
 	}
 }
 
-// relief returns the server that should take a standby's place in a group, or nil.
-func (p *pool) relief(g *group, from *server) *server {
+// replacementFor returns the server that should take a standby's place in a group, or nil.
+func (p *pool) replacementFor(g *group, from *server) *server {
 	to, mean := p.emptiest, float64(p.memberships)/float64(len(p.servers))
 	if float64(from.memberships) <= mean || float64(from.memberships-to.memberships) <= max(1, membershipSlack*mean) {
 		return nil

@@ -19,10 +19,10 @@ const (
 	DefaultGroupSize  = 20
 	DefaultMergeAfter = 10 * time.Minute
 
-	// restTime is how long a group stays put after an operator touched it, or the planner moved it.
-	restTime = 20 * stamp.Second
-	// minWell is how long a server must have been heard well before it is given work.
-	minWell = 2 * time.Second
+	// cooldown is how long a group stays put after an operator touched it, or the planner moved it.
+	cooldown = 20 * stamp.Second
+	// minReadyTime is how long a server must have been heard well before it is given work.
+	minReadyTime = 2 * time.Second
 
 	// The most that one round starts. An operator who is waiting gets eagerRounds' worth.
 	maxAssigns   = 256
@@ -109,8 +109,8 @@ func (p *Planner) Plan(in Input) Plan {
 	return r.plan
 }
 
-// Started notes that a plan has been submitted.
-func (p *Planner) Started(plan Plan, now stamp.Timestamp) {
+// NoteStarted notes that a plan has been submitted.
+func (p *Planner) NoteStarted(plan Plan, now stamp.Timestamp) {
 	p.uneven = plan.uneven
 	for _, op := range plan.Operations {
 		switch g := p.byID[op.Groups[0]]; op.Kind {

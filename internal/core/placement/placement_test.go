@@ -73,7 +73,7 @@ func TestNewServerGetsItsShareSoonAfterInit(t *testing.T) {
 	s.wantStill(60, "all is even")
 }
 
-func TestServerThatIsNotHeardWellIsGivenNothing(t *testing.T) {
+func TestServerThatIsNotReadyIsGivenNothing(t *testing.T) {
 	s := begin(t, 3, 1, 30, 600)
 	s.start("s4", "z1")
 	s.unheard["s4"] = true
@@ -201,7 +201,7 @@ func TestNoisyLoadIsEvenedOutAndThenLeftAlone(t *testing.T) {
 
 // wantSettled allows one late episode, a split and its sequel: noise will in time
 // carry over a threshold whatever lies just below it. But nothing may move twice.
-func (s *story) wantSettled(seconds int) {
+func (s *fixture) wantSettled(seconds int) {
 	s.t.Helper()
 	const episode = 30 // Seconds: a split's new group is measured and rested before it moves.
 	var busy []int
@@ -256,7 +256,7 @@ func TestRoundIsLimited(t *testing.T) {
 func BenchmarkRound(b *testing.B) {
 	s := begin(b, 600, 3, 20_000, 400_000)
 	s.pass(minReports)
-	s.now += restTime
+	s.now += cooldown
 	run := func(name string) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
@@ -289,7 +289,7 @@ func TestServerOnProbationIsRelievedThoughItIsGivenNothing(t *testing.T) {
 	s.wantPrimaries("s1", 0, 11)
 }
 
-func (s *story) ledBy(address ids.Address) (ids []ids.GroupID) {
+func (s *fixture) ledBy(address ids.Address) (ids []ids.GroupID) {
 	for _, g := range s.GroupsWhere(func(g *catalog.Group) bool { return g.Primary == address }) {
 		ids = append(ids, g.ID)
 	}

@@ -32,25 +32,25 @@ func (r *round) evenPrimaries(begun bool) {
 	}
 	hindered := len(r.plan.Operations) > 0 // The groups that it would pick may be taken.
 	isHeavy := func(g *group) bool { return g.weight > heavy*r.level }
-	r.load(func(g *group) bool { return isHeavy(g) || !r.movable(g) })
-	begun = r.shed(isHeavy, func(from, _ *server) bool { return from.weight > overfull*r.level }) || begun
+	r.sumWeights(func(g *group) bool { return isHeavy(g) || !r.movable(g) })
+	begun = r.offload(isHeavy, func(from, _ *server) bool { return from.weight > overfull*r.level }) || begun
 
 	every := func(*group) bool { return true }
-	r.load(every)
+	r.sumWeights(every)
 	r.evacuate()
-	begun = r.shed(every, func(from, to *server) bool {
+	begun = r.offload(every, func(from, to *server) bool {
 		return from.weight > overfull*r.level || to.weight < underfull*r.level && from.weight > r.level
 	}) || begun
 	if begun {
-		r.shed(every, func(from, to *server) bool { return from.weight-to.weight > evenGap*r.level })
+		r.offload(every, func(from, to *server) bool { return from.weight-to.weight > evenGap*r.level })
 	}
-	r.plan.uneven = begun && (hindered || !r.affords(catalog.Handover, maxHandovers))
+	r.plan.uneven = begun && (hindered || !r.withinBudget(catalog.Handover, maxHandovers))
 }
 
-// load sets each server's weight to that of its ballast, and of its groups that count.
-func (r *round) load(counts func(*group) bool) {
-	for _, s := range r.givers {
-		s.weight = s.ballast
+// sumWeights sets each server's weight to that of its ballast, and of its groups that count.
+func (r *round) sumWeights(counts func(*group) bool) {
+	for _, s := range r.donors {
+		s.weight = s.handicap
 		for _, g := range s.leads {
 			if counts(g) {
 				s.weight += g.weight
@@ -63,7 +63,7 @@ func (r *round) load(counts func(*group) bool) {
 func (r *round) evacuate() {
 	for _, s := range r.servers {
 		for _, g := range slices.Backward(s.leads) {
-			if s.Draining && r.movable(g) && r.affords(catalog.Handover, maxHandovers) {
+			if s.Draining && r.movable(g) && r.withinBudget(catalog.Handover, maxHandovers) {
 				g.weight = max(g.rate, evenGap*r.level)
 				r.handOver(g, s, slices.MinFunc(r.weighed, byWeight))
 			}
@@ -71,15 +71,15 @@ func (r *round) evacuate() {
 	}
 }
 
-// shed moves eligible groups to the lightest server, from the heaviest that has one
+// offload moves eligible groups to the lightest server, from the heaviest that has one
 // to give, for as long as the two are uneven. It reports whether it moved any.
-func (r *round) shed(eligible func(*group) bool, uneven func(from, to *server) bool) (moved bool) {
-	for givers := slices.Clone(r.givers); len(givers) > 0 && r.affords(catalog.Handover, maxHandovers); {
+func (r *round) offload(eligible func(*group) bool, uneven func(from, to *server) bool) (moved bool) {
+	for givers := slices.Clone(r.donors); len(givers) > 0 && r.withinBudget(catalog.Handover, maxHandovers); {
 		from, to := slices.MaxFunc(givers, byWeight), slices.MinFunc(r.weighed, byWeight)
 		if !uneven(from, to) {
 			break
 		}
-		if g := r.gift(from, to, eligible); g != nil {
+		if g := r.bestHandover(from, to, eligible); g != nil {
 			r.handOver(g, from, to)
 			moved = true
 		} else {
@@ -92,9 +92,9 @@ func (r *round) shed(eligible func(*group) bool, uneven func(from, to *server) b
 
 func byWeight(a, b *server) int { return cmp.Compare(a.weight, b.weight) }
 
-// gift returns the group that does most to close the gap between two servers, or nil.
+// bestHandover returns the group that does most to close the gap between two servers, or nil.
 // One that the taker stands by for counts double, since its members need not change.
-func (r *round) gift(from, to *server, eligible func(*group) bool) (best *group) {
+func (r *round) bestHandover(from, to *server, eligible func(*group) bool) (best *group) {
 	var most float64
 	for _, g := range from.leads {
 		if g.weight > maxGapShare*(from.weight-to.weight) || !eligible(g) || !r.movable(g) {

@@ -31,7 +31,7 @@ func (r *round) splitBusy() {
 			if g.hottestLoad.rate < busy || !g.hottestLoad.measured() || !r.movable(g) {
 				continue
 			}
-			if c.Owners[g.hottest] == g.id && len(c.Tenants(g.id)) > 1 && r.affords(catalog.Split, maxSplits) {
+			if c.Owners[g.hottest] == g.id && len(c.Tenants(g.id)) > 1 && r.withinBudget(catalog.Split, maxSplits) {
 				r.start(g, catalog.Operation{Kind: catalog.Split, Tenants: []ids.TenantID{g.hottest}})
 			}
 		}
@@ -47,7 +47,7 @@ func (r *round) mergeSmall(config Config) {
 		rate    float64
 	)
 	for _, g := range r.groups {
-		if surplus <= 0 || !r.affords(catalog.Merge, maxMerges) {
+		if surplus <= 0 || !r.withinBudget(catalog.Merge, maxMerges) {
 			return
 		}
 		if g.taken || g.weight == 0 || !g.measured() || g.rate > maxMergedShare*r.level/2 || r.Now.Past(g.Touched) < stamp.Span(config.MergeAfter) {

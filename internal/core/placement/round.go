@@ -28,13 +28,13 @@ type surveyed struct {
 // server is a server as it would be after the operations planned so far.
 type server struct {
 	*catalog.Server
-	fit      bool // It may be given work.
+	eligible      bool // It may be given work.
 	measured bool // The load of all its groups is known.
 
 	leads       []*group
 	memberships int
 	capacity    capacity
-	ballast     float64
+	handicap     float64
 	weight      float64 // See evenPrimaries.
 }
 
@@ -49,7 +49,7 @@ type round struct {
 	zones   map[string]struct{} // Those with a fit server.
 
 	weighed []*server // The fit and measured. Only they take primaries.
-	givers  []*server // Those, and others that are well.
+	donors  []*server // Those, and others that are well.
 	rate    float64   // Their requests a second, in all.
 	level   float64   // The weight that each should have.
 }
@@ -71,9 +71,9 @@ func (p *Planner) survey(in Input) *round {
 	r := &round{Input: in, spent: map[catalog.Kind]int{}, zones: map[string]struct{}{}}
 	at := make(map[ids.Address]*server, len(c.Servers))
 	for _, record := range c.ServersWhere(nil) {
-		s := &server{Server: record, fit: r.fit(record), measured: true, capacity: p.capacities[record.Address]}
+		s := &server{Server: record, eligible: r.eligible(record), measured: true, capacity: p.capacities[record.Address]}
 		r.servers, at[s.Address] = append(r.servers, s), s
-		if s.fit {
+		if s.eligible {
 			r.zones[s.Zone] = struct{}{}
 		}
 	}
@@ -123,20 +123,20 @@ func (p *Planner) Refresh(c *catalog.Catalog) {
 
 func (r *round) eager() bool { return r.Mode >= Eager }
 
-func (r *round) fit(s *catalog.Server) bool {
+func (r *round) eligible(s *catalog.Server) bool {
 	if r.eager() {
 		return s.Available() && r.ReadyFor(s) > 0
 	}
-	return s.Available() && r.ReadyFor(s) >= minWell && s.Steady(r.Now)
+	return s.Available() && r.ReadyFor(s) >= minReadyTime && s.Steady(r.Now)
 }
 
 // movable reports whether a group may be changed for no better reason than balance.
 func (r *round) movable(g *group) bool {
-	return !g.taken && (r.eager() || r.Now.Past(max(g.Touched, g.moved)) >= restTime)
+	return !g.taken && (r.eager() || r.Now.Past(max(g.Touched, g.moved)) >= cooldown)
 }
 
-// affords reports whether the round may start one more operation of a kind.
-func (r *round) affords(kind catalog.Kind, limit int) bool {
+// withinBudget reports whether the round may start one more operation of a kind.
+func (r *round) withinBudget(kind catalog.Kind, limit int) bool {
 	if r.eager() {
 		limit *= eagerRounds
 	}

@@ -142,7 +142,7 @@ func (s *Server) raise(groups ...ids.GroupID) {
 	wanted := make([]catalog.Raise, len(groups))
 	for i, id := range groups {
 		p := s.current.primaries[id]
-		wanted[i] = catalog.Raise{Group: id, Epoch: p.epoch, Ceiling: p.Want()}
+		wanted[i] = catalog.Raise{Group: id, Epoch: p.epoch, Ceiling: p.PlanRaise()}
 	}
 	s.current.unansweredSince = cmp.Or(s.current.unansweredSince, s.now)
 	s.propose(catalog.Proposal{Raise: wanted})

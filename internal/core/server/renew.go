@@ -186,7 +186,7 @@ func (s *Server) handleGrant(from ids.Address, grant *msg.Grant) {
 	}
 	if h := s.current.holder; h != nil {
 		lapsed := !h.Holds(s.now)
-		if h.Granted(slices.Index(s.store.members, m), grant.Round, grant.Nonce) {
+		if h.CountGrant(slices.Index(s.store.members, m), grant.Round, grant.Nonce) {
 			s.retryParked(&s.parked.unconfirmed)
 			if lapsed {
 				s.retryBlocked()

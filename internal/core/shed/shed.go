@@ -16,9 +16,9 @@ import (
 const (
 	// interval is how long a queue must stand before it means overload, and not a burst.
 	interval = 5 * time.Millisecond
-	// grace is how many intervals in a row it must stand before shedding begins. A
+	// graceIntervals is how many intervals in a row it must stand before shedding begins. A
 	// reader that was merely stalled does better to work through its backlog.
-	grace = 4
+	graceIntervals = 4
 
 	bucketBits = 10
 
@@ -63,8 +63,8 @@ type Shedder struct {
 	capacity int // The most that an interval served while the queue stood, before shedding began.
 }
 
-// Read notes a read of the socket, and whether it left packets behind.
-func (s *Shedder) Read(now clock.Instant, backlog bool) {
+// NoteRead notes a read of the socket, and whether it left packets behind.
+func (s *Shedder) NoteRead(now clock.Instant, backlog bool) {
 	s.emptied = s.emptied || !backlog
 	if !s.began.TryReset(interval, now) {
 		return
@@ -79,7 +79,7 @@ func (s *Shedder) Read(now clock.Instant, backlog bool) {
 	switch {
 	case s.share != 0 && s.standing > 0 && float64(s.served) >= leastServed*float64(s.capacity):
 		s.share = max(min(s.share, busiest)*shrink, minShare)
-	case s.share == 0 && s.standing >= grace:
+	case s.share == 0 && s.standing >= graceIntervals:
 		s.share = max(busiest*shrink, minShare)
 	case s.share*grow > 2*busiest:
 		s.share = 0

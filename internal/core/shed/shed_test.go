@@ -58,7 +58,7 @@ func (s *socket) run(flood, others float64) (flooding, rest tally) {
 				of(tenant).served++
 			}
 		}
-		s.Read(s.now, len(batch) == batchSize)
+		s.NoteRead(s.now, len(batch) == batchSize)
 		if len(batch) == 0 {
 			s.now = next
 		}

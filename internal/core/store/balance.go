@@ -65,7 +65,7 @@ func (m *Member) planRound(mode placement.Mode) placement.Plan {
 }
 
 func (m *Member) startedRound(plan placement.Plan) {
-	m.role.duties.balancer.planner.Started(plan, m.time())
+	m.role.duties.balancer.planner.NoteStarted(plan, m.time())
 	count := map[catalog.Kind]int{}
 	for _, op := range plan.Operations {
 		count[op.Kind]++

@@ -220,10 +220,10 @@ func (m *Member) judgeServers() (suspects, released []ids.Incarnation) {
 	for _, c := range m.contacts.all {
 		switch s := m.catalog.Incarnation(c.address, c.incarnation); {
 		case s == nil:
-		case s.State == catalog.Revoking && (c.stopped || m.now >= m.grantor.Release(s)):
+		case s.State == catalog.Revoking && (c.stopped || m.now >= m.grantor.ReleaseTime(s)):
 			released = append(released, c.incarnation)
 		case s.State == catalog.Revoking:
-			m.tickAt = min(m.tickAt, m.grantor.Release(s))
+			m.tickAt = min(m.tickAt, m.grantor.ReleaseTime(s))
 		case s.State == catalog.Live && !inGrace && m.suspected(c, s, fleet):
 			suspects = append(suspects, c.incarnation)
 		}
@@ -279,7 +279,7 @@ func (m *Member) fallingSilent(s *catalog.Server) bool {
 		return false
 	}
 	onTime := c.heard.Within(missedRenewals*lease.Interval(s.Lease), m.now)
-	return !onTime && c.heard.Within(lease.Outlast(s.Lease), m.now)
+	return !onTime && c.heard.Within(lease.GrantLength(s.Lease), m.now)
 }
 
 // Hears reports whether the live server at an address is renewing its lease on time.

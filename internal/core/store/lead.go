@@ -68,7 +68,7 @@ func (m *Member) proposeOnce(pending *bool, command *catalog.Command) {
 // every lease has ended, even that of a server which only lost entries knew of.
 func (m *Member) openEra() {
 	d := &m.role.duties
-	era, wait := ids.EraOf(m.catalog.Applied.Term), lease.Outlast(m.longestLease())
+	era, wait := ids.EraOf(m.catalog.Applied.Term), lease.GrantLength(m.longestLease())
 	released := func(p *peer) bool { return ids.EraOf(p.heartbeat.Term) == era && p.heartbeat.SinceLastGrant >= wait }
 	restart := &catalog.Restart{}
 	if m.catalog.Cluster == 0 {

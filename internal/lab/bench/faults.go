@@ -126,7 +126,7 @@ func killSuccessor(ctx context.Context, s *scene) error {
 		return errors.New("the victim has no standby")
 	}
 	length := time.Duration(s.status.Store.LeaseMS) * time.Millisecond
-	return errors.Join(s.kill(s.victim), sleep(ctx, lease.Outlast(length)-lease.Interval(length)), s.kill(s.cluster.Process(successor)))
+	return errors.Join(s.kill(s.victim), sleep(ctx, lease.GrantLength(length)-lease.Interval(length)), s.kill(s.cluster.Process(successor)))
 }
 
 // killZone kills the victim's zone, and as much of the store as the largest of three zones would hold.

@@ -20,7 +20,7 @@ func (b bug) and(file, old, new string) bug {
 var bugs = []bug{
 	// Between floor and ceiling.
 	plant("a ceiling is used before it is saved", "core/server/groups.go",
-		"Ceiling: p.Want()}", "Ceiling: p.Want()}; p.Lift(0, max(wanted[i].Ceiling, s.realTime()+catalog.Lead))"),
+		"Ceiling: p.PlanRaise()}", "Ceiling: p.PlanRaise()}; p.Lift(0, max(wanted[i].Ceiling, s.realTime()+catalog.Lead))"),
 	plant("a successor starts from the old floor, not the old ceiling", "core/catalog/successors.go",
 		"c.lift(g, g.Ceiling)", "c.lift(g, g.Floor)"),
 	plant("a primary ignores a floor that rises under it", "core/server/groups.go",
@@ -41,7 +41,7 @@ var bugs = []bug{
 	plant("one member's promise is a lease", "core/lease/holder.go",
 		"majority: Majority(members)", "majority: 1"),
 	plant("a server is revoked before its promises run out", "core/store/health.go",
-		"c.stopped || m.now >= m.grantor.Release(s)", "true"),
+		"c.stopped || m.now >= m.grantor.ReleaseTime(s)", "true"),
 	plant("a restarted member forgets that it may have promised", "core/lease/grantor.go",
 		"max(g.granted[s.Incarnation], g.started)", "g.granted[s.Incarnation]"),
 	plant("a confirmed request waits for no round", "core/server/ask.go",

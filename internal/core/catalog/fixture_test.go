@@ -16,11 +16,11 @@ import (
 
 const (
 	hour = 3600 * stamp.Second
-	dawn = 1_800_000_000 * stamp.Second // When every story begins.
+	dawn = 1_800_000_000 * stamp.Second // When every fixture begins.
 )
 
-// story is a catalog with a log in front of it, and the verbs to tell what happens.
-type story struct {
+// fixture is a catalog with a log in front of it, and the verbs to tell what happens.
+type fixture struct {
 	*Catalog
 	t        testing.TB
 	now      stamp.Timestamp
@@ -33,8 +33,8 @@ type story struct {
 }
 
 // formed returns a cluster with one server in each zone given, named s1, s2 and so on.
-func formed(t testing.TB, zones ...string) *story {
-	s := &story{Catalog: New(), t: t, now: dawn, term: 1, outcomes: map[RequestID][]Outcome{}}
+func formed(t testing.TB, zones ...string) *fixture {
+	s := &fixture{Catalog: New(), t: t, now: dawn, term: 1, outcomes: map[RequestID][]Outcome{}}
 	s.commit(Command{Restart: &Restart{Cluster: 7, Peers: []ids.Address{"m1", "m2", "m3"}}})
 	for i, zone := range zones {
 		s.register(ids.Address(fmt.Sprint("s", i+1)), zone)
@@ -44,7 +44,7 @@ func formed(t testing.TB, zones ...string) *story {
 
 // small returns four servers and four groups. Group g has primary sg, and tenants g, g+4 and g+8.
 // Group 1's ceiling is at the horizon, since ceilings that agree would hide a dropped one. Tenant 1 is an hour ahead.
-func small(t testing.TB) *story {
+func small(t testing.TB) *fixture {
 	s := formed(t, "", "", "", "")
 	s.do(Operation{Kind: Init, Initial: Initial{Groups: 4, Tenants: 12}})
 	s.do(Operation{Kind: Advance, Tenants: []ids.TenantID{1}, To: dawn + hour})
@@ -53,7 +53,7 @@ func small(t testing.TB) *story {
 }
 
 // commit applies cmd as a store member would: after a trip through the log's encoding.
-func (s *story) commit(cmd Command) Result {
+func (s *fixture) commit(cmd Command) Result {
 	s.t.Helper()
 	cmd.Time = s.now
 	var logged Command
@@ -71,7 +71,7 @@ func (s *story) commit(cmd Command) Result {
 	return result
 }
 
-func (s *story) applyAndVerify(at ids.Position, cmd *Command) Result {
+func (s *fixture) applyAndVerify(at ids.Position, cmd *Command) Result {
 	s.t.Helper()
 	result := s.Apply(at, cmd)
 	if err := s.Verify(); err != nil {
@@ -80,21 +80,21 @@ func (s *story) applyAndVerify(at ids.Position, cmd *Command) Result {
 	return result
 }
 
-func (s *story) register(address ids.Address, zone string) {
+func (s *fixture) register(address ids.Address, zone string) {
 	s.drawn++
 	s.commit(Command{Proposal: &Proposal{Server: address, Incarnation: ids.Incarnation(s.drawn),
 		Register: &Register{Zone: zone, Seen: s.Changed, Lease: time.Second}}})
 }
 
 // from commits a proposal of the incarnation that is now at an address.
-func (s *story) from(address ids.Address, p Proposal) Result {
+func (s *fixture) from(address ids.Address, p Proposal) Result {
 	p.Server, p.Incarnation = address, s.Servers[address].Incarnation
 	return s.commit(Command{Proposal: &p})
 }
 
-func (s *story) confirm(address ids.Address) { s.from(address, Proposal{Fenced: s.Changed.Revision}) }
+func (s *fixture) confirm(address ids.Address) { s.from(address, Proposal{Fenced: s.Changed.Revision}) }
 
-func (s *story) revocation(addresses []ids.Address) *Revocation {
+func (s *fixture) revocation(addresses []ids.Address) *Revocation {
 	r := &Revocation{}
 	for _, address := range addresses {
 		r.Incarnations = append(r.Incarnations, s.Servers[address].Incarnation)
@@ -102,43 +102,43 @@ func (s *story) revocation(addresses []ids.Address) *Revocation {
 	return r
 }
 
-func (s *story) suspect(addresses ...ids.Address) {
+func (s *fixture) suspect(addresses ...ids.Address) {
 	s.commit(Command{Revoking: s.revocation(addresses)})
 }
 
-func (s *story) kill(addresses ...ids.Address) {
+func (s *fixture) kill(addresses ...ids.Address) {
 	s.suspect(addresses...)
 	s.commit(Command{Revoked: s.revocation(addresses)})
 }
 
-func (s *story) wait(d stamp.Timestamp) {
+func (s *fixture) wait(d stamp.Timestamp) {
 	s.now += d
 	s.commit(Command{Elapsed: d})
 }
 
-func (s *story) newEra() {
+func (s *fixture) newEra() {
 	s.term = (s.Era + 1).FirstTerm()
 	s.commit(Command{Restart: &Restart{}})
 }
 
-func (s *story) ask(ops ...Operation) RequestID {
+func (s *fixture) ask(ops ...Operation) RequestID {
 	s.drawn++
 	s.commit(Command{Submit: &Submit{Request: RequestID(s.drawn), Operations: ops}})
 	return RequestID(s.drawn)
 }
 
 // allSave says that every store member has saved all entries so far.
-func (s *story) allSave() { s.commit(Command{Saved: &Saved{ByAll: s.Applied.Revision}}) }
+func (s *fixture) allSave() { s.commit(Command{Saved: &Saved{ByAll: s.Applied.Revision}}) }
 
 // countFlatOut has a group's primary ask for the highest ceiling that it can get.
-func (s *story) countFlatOut(id ids.GroupID) {
+func (s *fixture) countFlatOut(id ids.GroupID) {
 	if g := s.Groups[id]; g.Primary != "" {
 		s.from(g.Primary, Proposal{Raise: []Raise{{Group: id, Epoch: g.Epoch, Ceiling: stamp.Max}}})
 	}
 }
 
 // settle plays a healthy cluster until no transfer moves.
-func (s *story) settle() {
+func (s *fixture) settle() {
 	for before := (ids.Position{}); (len(s.Transfers) > 0 || s.HasAnnouncements()) && before != s.Changed; {
 		before = s.Changed
 		s.allSave()
@@ -154,7 +154,7 @@ func (s *story) settle() {
 	}
 }
 
-func (s *story) outcome(request RequestID) Outcome {
+func (s *fixture) outcome(request RequestID) Outcome {
 	s.t.Helper()
 	if len(s.outcomes[request]) != 1 {
 		s.t.Fatalf("the request had outcomes %s; want exactly one", show(s.outcomes[request]))
@@ -162,7 +162,7 @@ func (s *story) outcome(request RequestID) Outcome {
 	return s.outcomes[request][0]
 }
 
-func (s *story) succeeded(request RequestID) Outcome {
+func (s *fixture) succeeded(request RequestID) Outcome {
 	s.t.Helper()
 	outcome := s.outcome(request)
 	if outcome.Err != nil {
@@ -172,13 +172,13 @@ func (s *story) succeeded(request RequestID) Outcome {
 }
 
 // do sees one operation through.
-func (s *story) do(op Operation) Outcome {
+func (s *fixture) do(op Operation) Outcome {
 	s.t.Helper()
 	return s.succeeded(s.insist(op))
 }
 
 // insist repeats an operation for as long as it is Busy, as a member's shell does, and returns the last request.
-func (s *story) insist(op Operation) (request RequestID) {
+func (s *fixture) insist(op Operation) (request RequestID) {
 	s.t.Helper()
 	for range 100 {
 		request = s.ask(op)
@@ -190,19 +190,19 @@ func (s *story) insist(op Operation) (request RequestID) {
 	return request
 }
 
-func (s *story) isBusy(request RequestID) bool {
+func (s *fixture) isBusy(request RequestID) bool {
 	outcomes := s.outcomes[request]
 	return len(outcomes) == 1 && outcomes[0].Err != nil && outcomes[0].Err.Busy
 }
 
 // least returns the value that a tenant's next timestamp must exceed.
-func (s *story) least(tenant ids.TenantID) stamp.Timestamp {
+func (s *fixture) least(tenant ids.TenantID) stamp.Timestamp {
 	offset, _ := s.OffsetOf(tenant)
 	return s.GroupOf(tenant).Floor + offset
 }
 
 // servedAbove demands that a tenant is being served by a group, and only above past.
-func (s *story) servedAbove(tenant ids.TenantID, group ids.GroupID, past stamp.Timestamp) {
+func (s *fixture) servedAbove(tenant ids.TenantID, group ids.GroupID, past stamp.Timestamp) {
 	s.t.Helper()
 	switch g := s.GroupOf(tenant); {
 	case g == nil || g.ID != group || g.Primary == "" || g.Seal.Covers(tenant):
@@ -212,7 +212,7 @@ func (s *story) servedAbove(tenant ids.TenantID, group ids.GroupID, past stamp.T
 	}
 }
 
-func (s *story) sealedIn(tenant ids.TenantID, group ids.GroupID) {
+func (s *fixture) sealedIn(tenant ids.TenantID, group ids.GroupID) {
 	s.t.Helper()
 	if g := s.GroupOf(tenant); g.ID != group || !g.Seal.Covers(tenant) {
 		s.t.Fatalf("tenant %d is in %s; want it sealed in group %d", tenant, show(g), group)
@@ -220,7 +220,7 @@ func (s *story) sealedIn(tenant ids.TenantID, group ids.GroupID) {
 }
 
 // unchangedBy demands that act leaves all as it was, but for the position in the log.
-func (s *story) unchangedBy(what string, act func()) {
+func (s *fixture) unchangedBy(what string, act func()) {
 	s.t.Helper()
 	before, at := s.Snapshot(), s.Applied
 	act()

@@ -14,8 +14,8 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// story is a real catalog with a planner in charge of it, and servers that report and confirm at once.
-type story struct {
+// fixture is a real catalog with a planner in charge of it, and servers that report and confirm at once.
+type fixture struct {
 	*catalog.Catalog
 	t       testing.TB
 	planner *Planner
@@ -31,8 +31,8 @@ type story struct {
 }
 
 // begin deals servers s1, s2 and so on into zones, and initialises the cluster.
-func begin(t testing.TB, servers, zones int, groups, tenants uint64) *story {
-	s := &story{
+func begin(t testing.TB, servers, zones int, groups, tenants uint64) *fixture {
+	s := &fixture{
 		Catalog: catalog.New(), t: t, planner: New(Config{GroupSize: DefaultGroupSize, MergeAfter: DefaultMergeAfter}),
 		now: 1_800_000_000 * stamp.Second, rand: rand.New(rand.NewPCG(1, 2)),
 		unheard: map[ids.Address]bool{}, rates: map[ids.TenantID]float64{},
@@ -45,7 +45,7 @@ func begin(t testing.TB, servers, zones int, groups, tenants uint64) *story {
 	return s
 }
 
-func (s *story) commit(cmd catalog.Command) {
+func (s *fixture) commit(cmd catalog.Command) {
 	s.t.Helper()
 	cmd.Time = s.now
 	for _, outcome := range s.Apply(ids.Position{Term: 1, Revision: s.Applied.Revision + 1}, &cmd).Outcomes {
@@ -55,20 +55,20 @@ func (s *story) commit(cmd catalog.Command) {
 	}
 }
 
-func (s *story) start(address ids.Address, zone string) {
+func (s *fixture) start(address ids.Address, zone string) {
 	s.drawn++
 	s.commit(catalog.Command{Proposal: &catalog.Proposal{Server: address, Incarnation: ids.Incarnation(s.drawn),
 		Register: &catalog.Register{Zone: zone, Seen: s.Changed, Lease: time.Second}}})
 }
 
-func (s *story) kill(address ids.Address) {
+func (s *fixture) kill(address ids.Address) {
 	dead := &catalog.Revocation{Incarnations: []ids.Incarnation{s.Servers[address].Incarnation}}
 	s.commit(catalog.Command{Revoking: dead})
 	s.commit(catalog.Command{Revoked: dead})
 }
 
 // do sees operations through.
-func (s *story) do(ops ...catalog.Operation) {
+func (s *fixture) do(ops ...catalog.Operation) {
 	s.t.Helper()
 	s.commit(catalog.Command{Submit: &catalog.Submit{Request: 1, Operations: ops}})
 	for len(s.Transfers) > 0 {
@@ -77,7 +77,7 @@ func (s *story) do(ops ...catalog.Operation) {
 	}
 }
 
-func (s *story) plan(mode Mode) Plan {
+func (s *fixture) plan(mode Mode) Plan {
 	return s.planner.Plan(Input{Catalog: s.Catalog, Now: s.now, Mode: mode, ReadyFor: func(server *catalog.Server) time.Duration {
 		if s.unheard[server.Address] {
 			return 0
@@ -87,16 +87,16 @@ func (s *story) plan(mode Mode) Plan {
 }
 
 // round returns the number of operations that it took.
-func (s *story) round(mode Mode) int {
+func (s *fixture) round(mode Mode) int {
 	plan := s.plan(mode)
-	s.planner.Started(plan, s.now)
+	s.planner.NoteStarted(plan, s.now)
 	s.do(plan.Operations...)
 	s.done = append(s.done, plan.Operations...)
 	return len(plan.Operations)
 }
 
 // pass lets seconds go by, and returns the number of operations in them.
-func (s *story) pass(seconds int) (ops int) {
+func (s *fixture) pass(seconds int) (ops int) {
 	for range seconds {
 		s.now += stamp.Second
 		s.report()
@@ -105,7 +105,7 @@ func (s *story) pass(seconds int) (ops int) {
 	return ops
 }
 
-func (s *story) report() {
+func (s *fixture) report() {
 	for _, g := range s.GroupsWhere(nil) {
 		var rate, most float64
 		load := msg.GroupLoad{Group: g.ID}
@@ -123,7 +123,7 @@ func (s *story) report() {
 }
 
 // zipf spreads a rate over the tenants in a random order, with exponent 1.
-func (s *story) zipf(total float64) {
+func (s *fixture) zipf(total float64) {
 	var sum float64
 	for rank := range len(s.Owners) {
 		sum += 1 / float64(rank+1)
@@ -135,7 +135,7 @@ func (s *story) zipf(total float64) {
 
 // skew is the busiest server's true load over the mean. It leaves out, but counts
 // in the mean, any server that has nine tenths of its load from one tenant.
-func (s *story) skew() (skew float64) {
+func (s *fixture) skew() (skew float64) {
 	loads, hottest, total := map[ids.Address]float64{}, map[ids.Address]float64{}, 0.0
 	for tenant, rate := range s.rates {
 		at := s.GroupOf(tenant).Primary
@@ -149,12 +149,12 @@ func (s *story) skew() (skew float64) {
 	return skew
 }
 
-func (s *story) memberships(address ids.Address) int {
+func (s *fixture) memberships(address ids.Address) int {
 	return len(s.GroupsWhere(func(g *catalog.Group) bool { return slices.Contains(g.Members, address) }))
 }
 
 // wantWhole demands three live members of every group, in so many zones.
-func (s *story) wantWhole(zones int) {
+func (s *fixture) wantWhole(zones int) {
 	s.t.Helper()
 	for _, g := range s.GroupsWhere(nil) {
 		live, in := 0, map[string]bool{}
@@ -169,14 +169,14 @@ func (s *story) wantWhole(zones int) {
 	}
 }
 
-func (s *story) wantStill(seconds int, why string) {
+func (s *fixture) wantStill(seconds int, why string) {
 	s.t.Helper()
 	if ops := s.pass(seconds); ops > 0 {
 		s.t.Fatalf("%s, but the planner started %d operations, the last %+v", why, ops, s.done[len(s.done)-1])
 	}
 }
 
-func (s *story) wantPrimaries(address ids.Address, least, most int) {
+func (s *fixture) wantPrimaries(address ids.Address, least, most int) {
 	s.t.Helper()
 	if got := s.Primaries()[address]; got < least || got > most {
 		s.t.Fatalf("%s has %d primaries; want %d to %d", address, got, least, most)
