@@ -10,7 +10,7 @@
 
 mtype = {
 	confirm,    /* A confirmed request waits for a round, even under a lease. */
-	round_after /* For one that began after it arrived. */
+	round_after /* The round must have begun after the request arrived. */
 };
 
 #define IDLE     0
@@ -19,7 +19,7 @@ mtype = {
 #define ANSWERED 3
 
 byte request = IDLE, before;
-bool fresh, won; /* The open round began after it arrived; such a round has been won. */
+bool fresh, won; /* fresh: the open round began after the request arrived. won: a majority granted such a round. */
 
 inline finish() { request = IDLE; before = 0; fresh = false; won = false }
 
@@ -37,6 +37,6 @@ active proctype world() {
 	:: d_step { request == SENT -> request = ARRIVED; fresh = !kept(round_after) }
 	:: d_step { request == ARRIVED && (won || !kept(confirm) && lease > 0) -> last++; request = ANSWERED }
 	:: d_step { request == ANSWERED -> receive(last, before); finish() }
-	:: d_step { finish() } /* Refused, or lost. */
+	:: d_step { finish() } /* The request is refused, or lost. */
 	od
 }

@@ -1,10 +1,10 @@
 /* The primary's clock may stop at any time, for any time, and the primary wakes believing
  * in its lease. The client opts out of confirmation, and checks that clock against its own. */
 
-#define MEMBERS   1 /* Majorities are the business of lease.pml and confirm.pml. */
+#define MEMBERS   1 /* lease.pml and confirm.pml cover majorities. */
 #define LEASE     2
 #define TOLERANCE 1 /* How far the client lets the primary's clock fall behind its own. */
-#define DRIFT     1 /* How far that clock can run ahead while an anchor is young. */
+#define DRIFT     1 /* How far the primary's clock can run ahead before an anchor expires. */
 #define MARGIN    (TOLERANCE + DRIFT)
 
 #include "judge.pml"
@@ -12,11 +12,11 @@
 
 mtype = {
 	clock_check,       /* The client checks the clock in a leased reply. */
-	own_anchor,        /* Against an anchor from the same incarnation. */
+	own_anchor,        /* The check uses an anchor from the same incarnation. */
 	confirmed_anchor,  /* Only a confirmed reply sets an anchor. */
-	anchor_at_send,    /* Its c0 is the client's clock at sending. */
+	anchor_at_send,    /* An anchor's c0 is the client's clock when the request was sent. */
 	young_anchor,      /* An anchor is dropped before it can have drifted by more than DRIFT. */
-	same_reading       /* A reply carries the very reading that was held against the lease. */
+	same_reading       /* A reply carries the same clock reading that was checked against the lease. */
 };
 
 #define IDLE     0
@@ -26,9 +26,10 @@ mtype = {
 
 byte request = IDLE, before;
 bool leased;          /* The request opts out of confirmation. */
-bool fresh, won;      /* The open round began after it arrived; such a round has been won. */
+bool fresh, won;      /* fresh: the open round began after the request arrived. won: a majority granted such a round. */
 
-/* Only differences between clocks are kept, so time is unbounded. A lag past FAR is
+/* c and s are the client's and the primary's clocks, and c0 and s0 are their readings in the anchor.
+ * Only differences between clocks are kept, so time is unbounded. A lag past FAR is
  * understated, which can only make the client accept more. */
 #define FAR (LEASE + MARGIN + 2)
 bool anchored;

@@ -11,22 +11,22 @@
 mtype = {
 	capped,           /* No ceiling is raised beyond the horizon. */
 	restart_lifts,    /* A restart lifts the floor past the horizon. */
-	restart_slack,    /* It adds a second, by which the store's clocks may disagree. */
-	own_ceiling,      /* It also lifts the floor to the ceiling, which an earlier restart put beyond the horizon. */
-	horizon_stays,    /* It does not move the horizon up to that floor. */
-	restarts_apart,   /* It comes two seconds after the last restart, unless it has compared all logs. */
-	right_clock,      /* It does not go by a slow clock. */
+	restart_slack,    /* A restart adds a second, by which the store's clocks may disagree. */
+	own_ceiling,      /* A restart also lifts the floor to the ceiling, which an earlier restart put beyond the horizon. */
+	horizon_stays,    /* A restart does not move the horizon up to that floor. */
+	restarts_apart,   /* A restart comes two seconds after the last one, unless all logs were compared. */
+	right_clock,      /* A restart does not use a slow clock. */
 	half_speed,       /* The monotonic clock moves the horizon at half speed. */
 	counted_once,     /* Time that the monotonic clock counted is not counted again when a slow wall clock is put right. */
 	backup_wall_time, /* A backup holds the time of its last entry, and not the highest time ever. */
 	restore_elapsed,  /* A restore adds the time since the backup. */
-	restore_slack     /* It also adds what a restart may have added, and what the clocks may disagree by. */
+	restore_slack     /* A restore also adds what a restart may have added, and what the clocks may disagree by. */
 };
 
 #define SECOND        2
-#define LEAD          2 /* Of the horizon over the clock. */
-#define ROOM          1 /* Of a ceiling over a floor that was just lifted. */
-#define BURST         2 /* Of the horizon over the ceilings that a restore makes. */
+#define LEAD          2 /* How far the horizon is ahead of the clock. */
+#define ROOM          1 /* How far a ceiling is above a floor that was just lifted. */
+#define BURST         2 /* How far the horizon is above the ceilings that a restore makes. */
 #define RESTORE_SLACK (SECOND + ROOM + SECOND)
 #define JUMP          3 /* In ticks: how far ahead the store's clocks may be for one entry. */
 
@@ -39,8 +39,8 @@ bool copied;
 byte old_limit, old_latest;
 
 byte clock;             /* True time, in ticks. */
-byte since_entry;       /* By the leader's monotonic clock. */
-byte since_restart = 2; /* It stops counting at 2. */
+byte since_entry;       /* Ticks since the last entry, by the leader's monotonic clock. */
+byte since_restart = 2; /* Ticks since the last restart, counted up to 2. */
 bool jumped;            /* Clocks that were ahead have been set back. Old disks are then not survived. */
 
 bool backed_up, restored;

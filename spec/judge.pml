@@ -1,7 +1,7 @@
 /* The two promises, judged only from what one tenant's clients send and receive.
  * These are the only assertions in any model. */
 
-/* Each model lists its rules. Run with -DDROP=rule, it breaks that one. */
+/* Each model lists its rules. With -DDROP=rule, the model breaks that one rule. */
 #ifndef DROP
 #define DROP 0
 #endif
@@ -11,7 +11,7 @@
 #define min(a, b) ((a) < (b) -> (a) : (b))
 #define has(set, n) (((set) >> (n)) & 1)
 
-int received; /* One bit a timestamp. */
+int received; /* One bit for each timestamp. */
 byte highest;
 
 /* earlier is what highest was when the request was sent. */

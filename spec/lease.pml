@@ -9,13 +9,13 @@
 #include "store.pml"
 
 mtype = {
-	check_lease,        /* It issues only under its lease. */
-	read_after_arrival, /* By a reading taken after the request arrived. */
-	stop_then_leave     /* It has stopped for good before it says Leave. */
+	check_lease,        /* The primary issues only under its lease. */
+	read_after_arrival, /* The lease is checked against a clock reading taken after the request arrived. */
+	stop_then_leave     /* The primary stops for good before it sends Leave. */
 };
 
-byte punctual; /* Ticks before the primary's clock may lose another: it loses MARGIN in a lease at most. */
-bool left;     /* It has said Leave. */
+byte punctual; /* Ticks until the primary's clock may lose another tick. The clock loses at most MARGIN per lease. */
+bool left;     /* The primary has sent Leave. */
 
 #define IDLE     0
 #define SENT     1
@@ -50,6 +50,6 @@ active proctype world() {
 		last++; request = ANSWERED; inside = false
 	}
 	:: d_step { request == ANSWERED -> receive(last, before); finish() }
-	:: d_step { finish() } /* Refused, or lost. */
+	:: d_step { finish() } /* The request is refused, or lost. */
 	od
 }

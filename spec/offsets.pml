@@ -1,7 +1,7 @@
 /* A tenant's timestamp is its group's value plus its own offset. The tenant is advanced, deleted and created,
  * while its primary's view lags, the store restarts, and a new store is restored from a backup.
  *
- * The model takes two things from others. From saved.pml: a restart finds every offset that was ever used,
+ * The model takes two results from other models. From saved.pml: a restart finds every offset that was ever used,
  * in use or announced. From horizon.pml: a restart or a restore can work out a horizon that no ceiling has passed. */
 
 #define TICKS    3
@@ -13,22 +13,22 @@ mtype = {
 	within_reach,      /* A floor alone serves only for a target that a restart would pass anyway. */
 	offset_fixed,      /* An announcement fixes the offset, and not the target. */
 	advance_lifts,     /* An advance lifts the floor to the target, less the offset in use. */
-	advance_fences,    /* It is confirmed only after a fence, even if the floor is high enough already. */
+	advance_fences,    /* An advance is confirmed only after a fence, even if the floor is high enough already. */
 	create_lifts,      /* Creating a tenant above a target lifts the floor likewise. */
 	offset_kept,       /* A deleted tenant keeps its offset. */
 	restart_watermark, /* A restart lifts the watermark as well as the floors. */
-	suspend,           /* It suspends a tenant whose offset is announced and not in use. */
-	suspend_absent,    /* It does so even if the tenant does not exist. */
+	suspend,           /* A restart suspends a tenant whose offset is announced and not in use. */
+	suspend_absent,    /* A restart suspends even a tenant that does not exist. */
 	backup_current,    /* A backup is read after a quorum read. */
-	backup_announced,  /* It holds an offset that is only announced. */
-	backup_absent,     /* It holds the offset of a tenant that does not exist. */
+	backup_announced,  /* A backup holds an offset that is only announced. */
+	backup_absent,     /* A backup holds the offset of a tenant that does not exist. */
 	least_offset,      /* A restore gives every tenant the offset that --advanced-to implies. */
-	logged_target,     /* The operator takes that from the store's log lines, and not from the commands given since the backup. */
+	logged_target,     /* The operator takes --advanced-to from the store's log lines, and not from the commands given since the backup. */
 	restore_watermark  /* A restore lifts the watermark too. */
 };
 
 #define horizon (now + 2)
-#define reach   (now + 1) /* Of a floor alone, unless the ceiling is higher. */
+#define reach   (now + 1) /* How far a floor may be lifted with no new offset, unless the ceiling is higher. */
 #define past(a, b) (((a) > (b)) * ((a) - (b)))
 
 byte now;
@@ -42,9 +42,9 @@ byte sealed_for;        /* The target of the advance that has sealed the tenant,
 /* What old disks may hold. */
 byte ever_used, ever_announced;
 
-/* The primary's view. Any wrong answer is a pair, and giving the first one sooner does not mend it,
+/* The primary's view. Any violation involves two answers, and giving the first one sooner does not remove it,
  * so one view that is copied while it is current and used at any later time stands for every lag. */
-byte above, upto, offset; /* It may issue the group's values in (above, upto], plus offset. */
+byte above, upto, offset; /* The primary may issue the group's values in (above, upto], plus offset. */
 
 byte target, advances = ADVANCES; /* The operator's command. */
 
@@ -133,7 +133,7 @@ inline start_afresh(lifts_watermark) {
 	fi
 }
 
-/* It may lose Saved entries, lose an announcement that was never used, or bring back one that an earlier restart lost. */
+/* A restart may lose Saved entries, lose an announcement that was never used, or bring back one that an earlier restart lost. */
 inline restart() {
 	start_afresh(kept(restart_watermark));
 	if

@@ -12,14 +12,14 @@
 
 mtype = {
 	every_member,     /* A Saved entry waits for every member, and not for a majority. --force drops this rule. */
-	own_term,         /* Each must also have saved an entry of the leader's own term. */
+	own_term,         /* Each member must also have saved an entry of the leader's own term. */
 	raise_waits,      /* When an announcement is raised, the wait begins again. */
 	only_raised,      /* An announcement is never lowered. */
-	never_called_off, /* Nor is it called off. */
+	never_called_off, /* An announcement is never cancelled. */
 	best_log,         /* A restart elects the best log among those that take part. */
 	one_old_disk,     /* A disk goes back in time only if every other old disk has taken a leader's log since. */
 	not_left_out,     /* A restart that finds only the announcement does not serve the tenant without it. */
-	not_used          /* Nor does it put the offset in use. */
+	not_used          /* Such a restart does not put the offset in use either. */
 };
 
 #define MEMBERS 3
@@ -38,7 +38,7 @@ byte committed;
 byte era;  /* The first log of the latest restart. */
 
 byte disk[MEMBERS]; /* The log that each member has saved. Member 0 is the leader: an election renumbers them. */
-byte old = NONE;    /* The member whose disk has gone back in time. It takes part only in a restart. */
+byte old = NONE;    /* The member whose disk has gone back in time. That member takes part only in a restart. */
 
 byte m, n, k; /* These last only for one step. */
 

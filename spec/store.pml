@@ -2,16 +2,16 @@
  * The model that includes this gives MEMBERS (1 or 3), LEASE and MARGIN in ticks, and moves the clocks. */
 
 mtype = {
-	majority_grants, /* One member's grant is not a lease. */
+	majority_grants,   /* One member's grant is not a lease. */
 	majority_reports,  /* One member's report is not a release. */
 	count_from_send,   /* A lease is counted from when its round was sent. */
 	margin,            /* A grant outlasts the lease. */
-	latest_grant,    /* A member keeps the latest expiry. */
-	stop_granting,    /* A member that has applied Revoking grants no more. */
-	apply_then_report, /* It reports only once it has applied Revoking. */
-	wait_for_grants, /* And only once its grants have run out. */
+	latest_grant,      /* A member keeps the latest expiry. */
+	stop_granting,     /* A member that has applied Revoking grants no more. */
+	apply_then_report, /* A member reports only once it has applied Revoking. */
+	wait_for_grants,   /* A member reports only once its grants have run out. */
 	wait_after_start,  /* A restarted member assumes that it had just granted. */
-	proven_first       /* It grants nothing until it has caught up. */
+	proven_first       /* A restarted member grants nothing until it has caught up. */
 };
 
 #define OUTLAST (LEASE + (kept(margin) -> MARGIN : 0))
@@ -23,13 +23,13 @@ mtype = {
 
 byte committed = LIVE; /* The incarnation's state in the log. */
 byte applied;          /* The members that have applied Revoking. */
-byte reported;         /* Those that have ever said "my grants have run out". */
-byte grant[3];       /* Ticks until a member's grants run out. */
+byte reported;         /* The members that have ever said "my grants have run out". */
+byte grant[3];         /* Ticks until a member's grants run out. */
 
 /* The holder. Both spans are in ticks of the primary's clock. */
-byte lease;    /* Left of its lease. */
-byte round;    /* Left of the lease that its open round would give; zero if none is open. */
-byte granted; /* The members that have granted that round. */
+byte lease;    /* The time left of the lease. */
+byte round;    /* The time left of the lease that the open round would give; zero if none is open. */
+byte granted;  /* The members that have granted that round. */
 
 #define CEILING 3
 byte last; /* The primary's allocator. */
@@ -66,7 +66,7 @@ inline member(m) {
 		reported = reported | 1 << m
 	}
 	:: d_step {
-		/* It restarts. Its boot nonce comes after all that is committed now, so once proven it has applied that. */
+		/* The member restarts. Its boot nonce follows every entry committed so far, so once proven it has applied them all. */
 		grant[m] = (kept(wait_after_start) -> OUTLAST : 0);
 		applied = applied & ~(1 << m) | (committed != LIVE && kept(proven_first)) << m
 	}

@@ -1,7 +1,7 @@
 /* One tenant moves between two groups, is handed over, deleted and created again,
  * while servers are revoked and answer from views of any age. Group 0 starts far ahead.
  *
- * From the lease it takes only what the other models show: a server gives
+ * About leases, this model assumes only what the other models show: a server gives
  * nothing to a request that was sent after it was Revoked. */
 
 #define OPERATIONS  3
@@ -12,16 +12,16 @@
 
 mtype = {
 	saved_ceiling,        /* An allocator stays at or below a ceiling that is saved. */
-	own_epoch,            /* Only the current epoch can raise it. */
+	own_epoch,            /* Only the current epoch can raise a ceiling. */
 	promote_lifts,        /* A new primary's floor is the old ceiling. */
-	carry_lifts,          /* So is the floor of a group that is given a tenant. */
-	ceiling_at_carry,     /* As it stands at that entry, not at the seal. */
+	carry_lifts,          /* A group that is given a tenant lifts its floor to the source's ceiling. */
+	ceiling_at_carry,     /* The carry uses the ceiling as it stands at the carry, not at the seal. */
 	floor_is_state,       /* A running allocator takes its floor from whatever view it sees. */
 	delete_lifts,         /* A delete lifts the watermark to the group's ceiling, and a new tenant starts above the watermark. */
 	heed_seal,            /* A sealed tenant is not served. */
 	fence,                /* Nothing is carried before the fence. */
 	fence_by_primary,     /* Only the source's primary can confirm. */
-	fence_by_revision,    /* It confirms that very seal, and not one that was undone. */
+	fence_by_revision,    /* A confirmation is for the current seal, and not one that was undone. */
 	revoking_is_no_fence, /* A primary that is only Revoking may still serve. */
 	promoted_since_seal   /* A primary needs no fence only if it was named since the seal. */
 };
@@ -36,7 +36,7 @@ byte floor[2] = {8, 0};
 byte ceiling[2] = {9, 1};
 byte epoch[2];
 byte owner = 0;
-byte watermark; /* It is cleared once used, to save states: the next delete lifts it higher anyway. */
+byte watermark; /* Cleared once used, to save states: the next delete lifts it higher anyway. */
 
 #define MOVE     1 /* A merge or a split is the same to one tenant. */
 #define HANDOVER 2
@@ -44,13 +44,13 @@ byte watermark; /* It is cleared once used, to save states: the next delete lift
 byte kind, source, target; /* The transfer under way. A handover's target is a server. */
 bool sealed;
 
-/* Any wrong answer is a pair, so two requests are enough. Each is answered from one view,
+/* Any violation involves two answers, so two requests are enough. Each is answered from one view,
  * which is copied while it is current and used at any later time. That stands for
  * every lag, by deltas or by snapshot, with no need to keep the log. */
 typedef Request {
 	bool viewed;
 	byte issuer, group, its_epoch, above, upto; /* Whom the view lets serve, and with which allocator. */
-	bool since_seal;                      /* It is no older than the latest seal. */
+	bool since_seal;                      /* The view is no older than the latest seal. */
 };
 Request request[2];
 byte answers;
@@ -171,7 +171,7 @@ inline answer(a) {
 	:: value <= a.upto ->
 		if
 		:: skip
-		:: value = a.upto + !kept(saved_ceiling) /* Its wall clock is ahead. */
+		:: value = a.upto + !kept(saved_ceiling) /* The primary's time is ahead. */
 		fi;
 		last = value; last_group = a.group; last_epoch = a.its_epoch;
 		receive(value, before); answers++; forget_view(a);
@@ -190,7 +190,7 @@ inline serve(r, n) {
 		r.issuer = primary[owner]; r.group = owner; r.its_epoch = epoch[owner]; r.upto = ceiling[owner];
 		r.above = (kept(floor_is_state) -> (floor[owner]) : first_floor[owner])
 	:: r.viewed && r.upto < ceiling[r.group] && (r.its_epoch == epoch[r.group] && primary[r.group] != NONE || !kept(own_epoch)) ->
-		r.upto = ceiling[r.group] /* It hears that a raise was saved. */
+		r.upto = ceiling[r.group] /* The primary hears that a raise was saved. */
 	:: answers == n && r.viewed && !has(unreachable, r.issuer) -> answer(r)
 	fi
 }
@@ -198,7 +198,7 @@ inline serve(r, n) {
 inline entry() {
 	if
 	:: !kind && operations > 0 -> submit()
-	:: kind && !sealed -> end_transfer() /* It has run out of patience. */
+	:: kind && !sealed -> end_transfer() /* The queued transfer times out. */
 	:: raises > 0 -> raises--; choose(i, 1); ceiling[i]++
 	:: sealed ->
 		if

@@ -1,6 +1,5 @@
-// Package assert stops the process when one of our own invariants breaks. A
-// standby can replace a dead server, but nothing can recall a bad timestamp.
-// Never assert on input: what the world does wrong gets a refusal.
+// Package assert stops the process when one of the program's own invariants breaks. A standby can replace a dead
+// server, but nothing can recall a wrong timestamp. Never assert on input: bad input must be refused with an error.
 package assert
 
 // That panics unless ok.
@@ -10,7 +9,7 @@ func That(ok bool, broken string) {
 	}
 }
 
-// NoError panics on an error that only a bug of ours can cause.
+// NoError panics on an error that only a bug in this program can cause.
 func NoError(err error) {
 	if err != nil {
 		panic("broken invariant: " + err.Error())

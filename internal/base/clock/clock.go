@@ -1,5 +1,4 @@
-// Package clock reads the clock that leases are timed with. Cores use only the
-// Instant type; calling Now is the business of shells.
+// Package clock reads the monotonic clock that times leases. Cores use only the Instant type; only shells call Now.
 package clock
 
 import (
@@ -7,8 +6,8 @@ import (
 	"time"
 )
 
-// Instant is a reading of one machine's monotonic clock, in nanoseconds. It is
-// always positive, so zero can stand for "never happened".
+// Instant is a reading of one machine's monotonic clock, in nanoseconds. A reading is always positive, so zero can
+// stand for "never happened".
 type Instant int64
 
 // Never is later than any reading.
@@ -20,10 +19,11 @@ func (t Instant) Add(d time.Duration) Instant { return t + Instant(d) }
 // Sub returns the time from u to t.
 func (t Instant) Sub(u Instant) time.Duration { return time.Duration(t - u) }
 
-// Within reports whether t has happened, and less than d before now.
+// Within reports whether t is less than d before now. The result is false if t is zero.
 func (t Instant) Within(d time.Duration, now Instant) bool { return t != 0 && now.Sub(t) < d }
 
-// TryReset reports whether interval has passed since *t, or *t never happened; and if so moves *t to now.
+// TryReset sets *t to now and returns true, if *t is zero or at least interval before now. Otherwise TryReset changes
+// nothing and returns false. Use it to do something at most once per interval.
 func (t *Instant) TryReset(interval time.Duration, now Instant) bool {
 	if t.Within(interval, now) {
 		return false

@@ -26,7 +26,7 @@ var (
 		MaxMapPairs:      maxElements,
 		IndefLength:      cbor.IndefLengthForbidden,
 		TagsMd:           cbor.TagsForbidden,
-		UTF8:             cbor.UTF8DecodeInvalid, // Whatever we can encode, we can decode.
+		UTF8:             cbor.UTF8DecodeInvalid, // Go strings may hold invalid UTF-8, and whatever is encoded must decode.
 	}.DecMode())
 )
 

@@ -20,7 +20,7 @@ func Uint64() uint64 {
 	return binary.BigEndian.Uint64(b[:])
 }
 
-// NewRand returns a generator for a core, which keeps no state and asks the kernel for each number.
+// NewRand returns a generator for a core. The generator keeps no state, and asks the kernel for each number.
 func NewRand() *rand.Rand { return rand.New(source{}) }
 
 type source struct{}

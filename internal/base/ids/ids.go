@@ -15,7 +15,7 @@ type (
 	ClusterID uint64
 	// Address is the host and port that a process is known by.
 	Address string
-	// Incarnation is one registration of a server process. It is random and never reused.
+	// Incarnation identifies one registration of a server process. The value is random and never reused.
 	Incarnation uint64
 	// Nonce is drawn at random each time a store member starts.
 	Nonce uint64
@@ -23,8 +23,8 @@ type (
 	Epoch uint64
 	// Revision is an index in the store's log.
 	Revision uint64
-	// Era is the high part of a Raft term. A new one begins whenever the store
-	// has to elect a leader from disks that nobody could prove.
+	// Era is the high part of a Raft term. A new era begins whenever the store has to elect a leader from members
+	// whose disks cannot be proven to be current.
 	Era uint64
 )
 
@@ -36,7 +36,8 @@ func (a Address) Host() string {
 	return string(a)
 }
 
-// eraShift leaves 16 million elections to an era. One more would only cost a needless restart.
+// eraShift allows 16 million elections in an era. One more election would begin a new era, which costs an unnecessary
+// restart but is safe.
 const eraShift = 24
 
 // EraOf returns the era that a Raft term lies in.
@@ -45,8 +46,8 @@ func EraOf(term uint64) Era { return Era(term >> eraShift) }
 // FirstTerm returns the term that e begins with.
 func (e Era) FirstTerm() uint64 { return uint64(e) << eraShift }
 
-// Position names one entry of the log. Unlike a revision alone, it tells apart
-// two histories that a restart from old disks has separated.
+// Position names one entry of the log. Unlike a revision alone, a position tells apart two histories that a restart
+// from old disks has separated.
 type Position struct {
 	_        struct{} `cbor:",toarray"`
 	Term     uint64

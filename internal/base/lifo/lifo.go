@@ -1,6 +1,6 @@
 // Package lifo is a semaphore that admits the newest waiter first.
 //
-// It guards work for callers that give up after a timeout and then try again. In a first-come, first-served
+// The semaphore guards work for callers that give up after a timeout and then try again. In a first-come, first-served
 // queue that is longer than the timeout, each caller reaches the front just as it gives up. All the work is then
 // wasted, and the retries keep the queue long after the overload has passed. The newest waiter has nearly all of
 // its timeout left, however long the queue is. So work that is begun is finished, and the queue shrinks.
@@ -12,8 +12,8 @@ import (
 	"sync"
 )
 
-// Semaphore hands out a fixed number of slots. It is safe for concurrent use.
-// Its users bound the number of waiters, and how long each one waits.
+// Semaphore hands out a fixed number of slots, and is safe for concurrent use. Callers must bound the number of
+// waiters, and how long each one waits.
 type Semaphore struct {
 	mu   sync.Mutex
 	free int // Invariant: zero while anyone waits.

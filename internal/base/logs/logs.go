@@ -1,7 +1,7 @@
-// Package logs gives a process a structured log that never makes it wait.
+// Package logs gives a process a structured log that never blocks the caller.
 //
-// Cores log while they hold the lock that leases depend on. A full pipe or a hung
-// disk behind stderr must cost lines of the log, and not the cluster its leases.
+// Cores log while they hold the lock that leases depend on. If stderr is a full pipe or a hung disk, lines must be
+// dropped, because blocking would make leases run out.
 package logs
 
 import (
@@ -24,8 +24,8 @@ type Config struct {
 	Level  string // "debug", "info", "warn" or "error".
 }
 
-// Open returns a logger that writes to out from a goroutine of its own. Flush
-// waits, for a moment at most, until what has been logged is written.
+// Open returns a logger that writes to out from its own goroutine. The flush function waits, for flushTimeout at most,
+// until everything logged so far is written.
 func Open(out io.Writer, c Config) (log *slog.Logger, flush func(), err error) {
 	var level slog.Level
 	if level.UnmarshalText([]byte(c.Level)) != nil {
@@ -59,7 +59,7 @@ type queue struct {
 	dropped atomic.Uint64
 }
 
-// line is some text, or else a marker to close once it is reached.
+// line is either text to write, or a marker whose channel is closed when the writer reaches it.
 type line struct {
 	text    []byte
 	reached chan struct{}
@@ -82,7 +82,7 @@ func (q *queue) drain(out io.Writer, direct *slog.Logger) {
 		if l.reached != nil {
 			close(l.reached)
 		} else {
-			_, _ = out.Write(l.text) // There is nowhere left to complain.
+			_, _ = out.Write(l.text) // A failure to write the log cannot be reported anywhere.
 		}
 	}
 }

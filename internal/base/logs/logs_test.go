@@ -24,7 +24,8 @@ func TestALogThatNobodyReadsCostsLinesAndSaysHowMany(t *testing.T) {
 		if err := json.Unmarshal(lines.Bytes(), &entry); err != nil {
 			t.Fatalf("%s: %v", lines.Text(), err)
 		}
-		if accounted += max(entry.Lines, 1); accounted > logged {
+		accounted += max(entry.Lines, 1)
+		if accounted > logged {
 			t.Fatalf("%d lines are written or owned up to; only %d were logged", accounted, logged)
 		}
 	}

@@ -15,8 +15,8 @@ const (
 	Millisecond Timestamp = 1 << CounterBits
 	Second                = 1000 * Millisecond
 
-	// Max is the highest timestamp an operator may ask for, in the year 3084.
-	// It leaves half of all values to count in, so no sum of ours can overflow.
+	// Max is the highest timestamp that an operator may ask for, in the year 3084. Half of all 64-bit values lie above
+	// Max, so adding an offset or a count cannot overflow.
 	Max Timestamp = 1<<63 - 1
 
 	// MaxCount is the most timestamps that one request may reserve.
@@ -35,5 +35,5 @@ func (ts Timestamp) Time() time.Time { return time.UnixMilli(int64(ts >> Counter
 // Counter returns ts's place within its millisecond.
 func (ts Timestamp) Counter() uint32 { return uint32(ts % Millisecond) }
 
-// Past returns how far ts lies beyond earlier, or zero if it does not.
+// Past returns ts minus earlier, or zero if earlier is the greater.
 func (ts Timestamp) Past(earlier Timestamp) Timestamp { return ts - min(ts, earlier) }

@@ -1,6 +1,6 @@
-// Package allocator is one group's counter. Its part in the proof is the rule
-// "between floor and ceiling": it issues only rising values, above every floor
-// it has been given and at or below a ceiling that the store has saved.
+// Package allocator is the counter from which a primary issues one group's values. The package keeps the safety rule
+// "between floor and ceiling": an Allocator issues only rising values, above every floor that it has been given, and
+// at or below a ceiling that the store has saved. Start with Issue.
 package allocator
 
 import (
@@ -15,15 +15,15 @@ const (
 	maxReserve     = catalog.Lead / 2
 )
 
-// Allocator serves one epoch of one group. Make a new one for the next.
+// Allocator serves one epoch of one group. Each epoch needs a new Allocator.
 type Allocator struct {
 	last    stamp.Timestamp // The highest value issued, or the floor. Invariant: last <= ceiling.
 	ceiling stamp.Timestamp // Rises only once the store has saved it.
 
-	// reserve is the room below the ceiling that only counting may enter. The clock
-	// stays out of it, so that the group can go on serving while the store cannot save.
+	// reserve is the room below the ceiling that values enter only one by one, never by jumping to real time. The
+	// group can therefore keep serving while the store cannot save a higher ceiling.
 	reserve stamp.Timestamp
-	issued  stamp.Timestamp // Values since the last call of Want.
+	issued  stamp.Timestamp // How many values were issued since the last call of PlanRaise.
 }
 
 // New returns an allocator that starts above floor.
@@ -33,14 +33,14 @@ func New(floor, ceiling stamp.Timestamp) *Allocator {
 	return a
 }
 
-// Lift takes in a floor and a ceiling that the store has saved. Stale ones change nothing.
+// Lift raises the floor and the ceiling to values that the store has saved. Lower values change nothing.
 func (a *Allocator) Lift(floor, ceiling stamp.Timestamp) {
 	a.last, a.ceiling = max(a.last, floor), max(a.ceiling, ceiling)
 	assert.That(a.last <= a.ceiling, "a floor lies above its ceiling")
 }
 
-// Issue returns the first of count values, as near to real time as the rules
-// allow; or false if they would pass the ceiling.
+// Issue returns the first of count consecutive values, as near to real time as floor and ceiling allow. If the values
+// would pass the ceiling, Issue issues nothing and returns false.
 func (a *Allocator) Issue(realTime stamp.Timestamp, count uint32) (first stamp.Timestamp, ok bool) {
 	assert.That(count > 0, "asked for no values")
 	first = max(a.last+1, min(realTime, a.ceiling.Past(a.reserve)))
@@ -53,11 +53,11 @@ func (a *Allocator) Issue(realTime stamp.Timestamp, count uint32) (first stamp.T
 	return first, true
 }
 
-// Low reports whether counting has used so much of the reserve that a raise should not wait its turn.
+// Low reports whether half of the reserve is used, so that the group should not wait for the next routine raise.
 func (a *Allocator) Low() bool { return a.ceiling-a.last < a.reserve/2 }
 
-// PlanRaise sizes the reserve to the group's rate, and returns the ceiling that would hold it.
-// The store adds the lead over real time by its own clocks.
+// PlanRaise resizes the reserve to the group's recent rate, and returns the ceiling to ask the store for. The store
+// adds the lead over real time by its own clocks.
 func (a *Allocator) PlanRaise() stamp.Timestamp {
 	a.reserve = min(max(a.issued*reservePeriods, a.reserve/2, catalog.MinReserve), maxReserve)
 	a.issued = 0

@@ -12,14 +12,14 @@ import (
 // RestoreSlack is how far the new store's clocks may be behind the old one's.
 const RestoreSlack = 10 * stamp.Second
 
-// Backup is what a new cluster needs in order to take an old one's place. It holds
-// no group's ceiling, since by now any tenant may have moved to any group.
+// Backup is what a new cluster needs in order to replace an old one. A backup holds no group's ceiling, because by the
+// time of a restore any tenant may have moved to any group.
 type Backup struct {
 	Cluster  ids.ClusterID `cbor:"1,keyasint"`
 	Peers    []ids.Address `cbor:"2,keyasint"`
 	Revision ids.Revision  `cbor:"3,keyasint"`
 
-	// Limit is the horizon at Time. It has moved no faster than the clock since.
+	// Limit is the horizon at Time. The horizon cannot have moved faster than the clock since then.
 	Time  stamp.Timestamp `cbor:"4,keyasint"`
 	Limit stamp.Timestamp `cbor:"5,keyasint"`
 
@@ -28,7 +28,7 @@ type Backup struct {
 	Initial        Initial      `cbor:"8,keyasint"`
 	BalancerPaused bool         `cbor:"9,keyasint,omitempty"`
 
-	// Offsets include those of deleted tenants, and those that were only announced.
+	// Offsets includes the offsets of deleted tenants, and offsets that were announced but not yet in use.
 	Offsets     []SavedOffset   `cbor:"10,keyasint,omitempty"`
 	LeastOffset stamp.Timestamp `cbor:"11,keyasint,omitempty"`
 }
@@ -47,7 +47,7 @@ type SavedGroup struct {
 	Pinned  bool           `cbor:"3,keyasint,omitempty"`
 }
 
-// Origin names the restore that made a cluster, so that a repeat of it is recognised.
+// Origin identifies the restore that made a cluster, so that a repeat of that restore is recognised.
 type Origin struct {
 	_          struct{} `cbor:",toarray"`
 	Cluster    ids.ClusterID
@@ -87,19 +87,20 @@ func (b *Backup) Tenants() (n int) {
 	return n
 }
 
-// Floor lies above every group value that the old cluster can have issued until now,
-// even if it served all the while, and restarted as often as it liked.
+// Floor returns a value above every group value that the old cluster can have issued up to now, even if the old
+// cluster kept serving after the backup and restarted any number of times.
 func (b *Backup) Floor(now stamp.Timestamp) stamp.Timestamp {
 	return b.Limit + now.Past(b.Time) + ClockSkew + MinReserve + RestoreSlack
 }
 
-// raise returns a saved offset, plus enough to cover any advance after the backup, to advancedTo at most. The operator does not say which
-// tenants those were, so every offset is raised. It is a sum, because advancedTo may also stand for group values that ran ahead.
+// raise returns a saved offset plus enough to cover any advance, up to advancedTo, that followed the backup. The
+// operator does not say which tenants were advanced, so every offset is raised. The result is a sum and not a maximum,
+// because advancedTo may also stand for group values that ran ahead of the clock.
 func (b *Backup) raise(offset, advancedTo stamp.Timestamp) stamp.Timestamp {
 	return offset + min(offsetFor(advancedTo, b.Time), stamp.Max+1-offset)
 }
 
-// valid reports whether a catalog could have given b. A checksum says only that it is as it was written.
+// valid reports whether a catalog could have produced b. A checksum proves only that the file is as it was written.
 func (b *Backup) valid() bool {
 	switch {
 	case len(b.Groups) == 0 || len(b.Groups) > MaxGroups || b.Tenants() > MaxTenants || len(b.Offsets) > MaxOffsets:
@@ -122,8 +123,8 @@ func (b *Backup) valid() bool {
 
 func validOffset(offset stamp.Timestamp) bool { return offset <= stamp.Max+1 && offset.Counter() == 0 }
 
-// Trim returns an operation with the same outcome as op, and without a backup's contents if this cluster has groups already.
-// Such a restore is a repeat or a mistake, and an entry of tens of megabytes would hold up every tenant.
+// Trim returns an operation with the same outcome as op, but without a backup's contents if this cluster already has
+// groups. Such a restore is a repeat or a mistake, and a log entry of tens of megabytes would delay every tenant.
 func (c *Catalog) Trim(op Operation) Operation {
 	if op.Backup != nil && c.Initial.Groups != 0 {
 		op.Backup = &Backup{Cluster: op.Backup.Cluster, Revision: op.Backup.Revision}
@@ -148,7 +149,8 @@ func (c *Catalog) checkRestore(op Operation) *Error {
 	return c.checkServers()
 }
 
-// restore lifts the watermark too, so that a tenant made after the backup can be made again above its past.
+// restore lays out the backup's groups above all that the old cluster can have issued. The watermark is lifted too, so
+// that a tenant that was created after the backup can be created again above its earlier timestamps.
 func (c *Catalog) restore(op Operation) {
 	if c.Origin == originOf(op) {
 		return

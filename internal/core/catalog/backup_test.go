@@ -112,7 +112,8 @@ func TestARestoreKeepsTheLayoutAndIsSafeToRepeat(t *testing.T) {
 	}
 	floor := s.Groups[1].Floor
 	s.wait(hour)
-	if s.do(restore); s.Groups[1].Floor != floor {
+	s.do(restore)
+	if s.Groups[1].Floor != floor {
 		t.Error("a repeated restore lifted a floor")
 	}
 	restore.To = dawn + 9*hour

@@ -1,9 +1,13 @@
-// Package catalog is the metadata store's replicated state machine: servers,
-// groups, tenants, ceilings and the transfers between them.
+// Package catalog is the metadata store's replicated state machine: servers, groups, tenants, ceilings and the
+// transfers between groups.
 //
-// Its part in the proof is the rule "fence, then carry". A tenant gets a new
-// issuer in only two places, promote and carry, and both lift the new issuer's
-// floor to the old ceiling as it stands at that entry.
+// The package keeps the safety rule "fence, then carry". A tenant gets a new issuer in only two places, promote and
+// carry. Both run only after the old issuer has stopped, and both lift the new issuer's floor to the old ceiling as it
+// stands at that log entry.
+//
+// Start with Apply, and with the records in records.go. servers.go and successors.go handle failover, plan.go and
+// operation.go handle operators' commands, and transfer.go moves tenants. horizon.go and offsets.go keep timestamps
+// rising after a restart that has lost log entries.
 package catalog
 
 import (
@@ -18,7 +22,7 @@ type Catalog struct {
 	View
 	Ledger
 
-	tenants   map[ids.GroupID][]ids.TenantID       // Sorted, and replaced rather than changed: the inverse of Owners.
+	tenants   map[ids.GroupID][]ids.TenantID       // The inverse of Owners. Each slice is sorted, and is never changed in place.
 	led       map[ids.Address]map[ids.GroupID]bool // The groups that each server leads, or led last: the inverse of Members[0].
 	announced map[ids.TenantID]bool                // The tenants whose Offsets have an announcement.
 	change    change                               // What the entry being applied has done so far.
@@ -26,10 +30,11 @@ type Catalog struct {
 
 // Ledger is the part of the catalog that servers have no need of.
 type Ledger struct {
-	Applied ids.Position              `cbor:"1,keyasint"`
-	Time    stamp.Timestamp           `cbor:"2,keyasint"` // Of the last command. It steps with the store's clocks.
-	Era     ids.Era                   `cbor:"3,keyasint"` // Of the last Restart.
-	Boots   map[ids.Address]ids.Nonce `cbor:"5,keyasint"`
+	Applied ids.Position `cbor:"1,keyasint"`
+	// The store's time in the last command. Time can go back if the store's clocks do.
+	Time  stamp.Timestamp           `cbor:"2,keyasint"`
+	Era   ids.Era                   `cbor:"3,keyasint"` // The era that the last Restart opened.
+	Boots map[ids.Address]ids.Nonce `cbor:"5,keyasint"`
 
 	Initial   Initial     `cbor:"6,keyasint"`
 	Origin    Origin      `cbor:"14,keyasint,omitzero"`
@@ -38,7 +43,8 @@ type Ledger struct {
 	Merges    []Merged    `cbor:"9,keyasint"`            // The latest maxMerges, so that a repeated merge is recognised.
 	Completed []uint64    `cbor:"15,keyasint,omitempty"` // The IDs of the latest maxCompleted operations.
 
-	// Watermark is a group value above every one that a deleted tenant has had. Every new tenant starts above it.
+	// Watermark is at or above every group value that a deleted tenant was given. Every new tenant starts above the
+	// watermark.
 	Watermark stamp.Timestamp `cbor:"11,keyasint"`
 	Horizon   Horizon         `cbor:"4,keyasint"`
 
@@ -60,18 +66,18 @@ func New() *Catalog {
 // Tenants returns a group's tenants in order. The caller must not change the slice.
 func (c *Catalog) Tenants(group ids.GroupID) []ids.TenantID { return c.tenants[group] }
 
-// Restarting reports whether the log has entered an era that no Restart has opened yet.
-// Until one does, the catalog may lack writes and nothing may be built on it.
+// Restarting reports whether the log has entered an era that no Restart command has opened yet. Until then the catalog
+// may lack committed writes, so Apply ignores every other command.
 func (c *Catalog) Restarting() bool { return c.Cluster == 0 || ids.EraOf(c.Applied.Term) != c.Era }
 
-// Result is what others must learn from one entry.
+// Result is what servers and operators must be told about one entry.
 type Result struct {
 	Delta    *Delta    // Nil if the view did not change.
-	Raised   []Raise   // For the proposer alone.
-	Outcomes []Outcome // Of submissions that ended.
+	Raised   []Raise   // The saved ceilings, which are sent only to the server that asked for them.
+	Outcomes []Outcome // One for each submission that ended in this entry.
 }
 
-// Apply takes the catalog to the next position. The zero Command only moves it there.
+// Apply applies the log entry at a position. The zero Command advances the position and changes nothing else.
 func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	c.Applied = at
 	if c.Restarting() != (cmd.Restart != nil) || cmd.Time == 0 {

@@ -8,15 +8,15 @@ import (
 
 // change collects what one entry does, to become its Result.
 type change struct {
-	degraded []ids.Incarnation // As its command says.
-	forceDelta  bool              // Servers must hear of this entry, even if no record changed.
-	servers  []ids.Address
-	groups   []ids.GroupID
-	owners   []Owned
-	offsets  []Offset
-	raised   []Raise
-	outcomes []Outcome
-	work     int // Spent on transfers; see maxWork.
+	degraded   []ids.Incarnation // Copied from the entry's Command.
+	forceDelta bool              // Servers must hear of this entry, even if no record changed.
+	servers    []ids.Address
+	groups     []ids.GroupID
+	owners     []Owned
+	offsets    []Offset
+	raised     []Raise
+	outcomes   []Outcome
+	work       int // The work that this entry has spent on transfers; see maxWork.
 }
 
 func (c *Catalog) changedServer(s *Server) {
@@ -29,7 +29,7 @@ func (c *Catalog) changedGroup(g *Group) {
 	c.change.groups = append(c.change.groups, g.ID)
 }
 
-// reassign moves sorted tenants between groups. Group zero is nowhere.
+// reassign moves sorted tenants between groups. A from of zero creates the tenants, and a to of zero deletes them.
 func (c *Catalog) reassign(tenants []ids.TenantID, from, to ids.GroupID) {
 	if from != 0 {
 		c.tenants[from] = difference(c.tenants[from], tenants)
@@ -69,7 +69,7 @@ func (c *Catalog) finishChange() Result {
 	return result
 }
 
-// Whole returns the entire view as one delta. It shares nothing that Apply changes.
+// Whole returns the entire view as one delta. The delta shares no memory that Apply changes.
 func (c *Catalog) Whole() *Delta {
 	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Position: c.Changed, Whole: true, Time: c.Time}
 	d.Offsets, d.LeastOffset = c.sortedOffsets(), c.LeastOffset
@@ -84,8 +84,8 @@ func (c *Catalog) Whole() *Delta {
 	return d
 }
 
-// union merges two sorted sets that have nothing in common. Sorting them afresh was most
-// of what it cost to merge hundreds of groups into one.
+// union merges two sorted sets that have nothing in common. Appending and sorting instead would be most of the cost of
+// merging hundreds of groups into one.
 func union(a, b []ids.TenantID) []ids.TenantID {
 	both := slices.Grow([]ids.TenantID(nil), len(a)+len(b))
 	for _, tenant := range b {
@@ -95,7 +95,8 @@ func union(a, b []ids.TenantID) []ids.TenantID {
 	return append(both, a...)
 }
 
-// difference returns a sorted set without a sorted subset of it. It returns nil if nothing is left, so that equal catalogs encode equally.
+// difference returns the elements of all that are not in subset. Both must be sorted. An empty result is nil, so that
+// equal catalogs encode equally.
 func difference(all, subset []ids.TenantID) []ids.TenantID {
 	rest := slices.Grow([]ids.TenantID(nil), len(all)-len(subset))
 	for _, tenant := range subset {

@@ -8,14 +8,14 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-// Command is one entry of the log. One of its pointers is set. Every command is
-// checked as it is applied, so a late or repeated one does no harm.
+// Command is one entry of the log. Exactly one of its pointer fields is set. Every command is checked when it is
+// applied, so a late or repeated command does no harm.
 type Command struct {
 	// Time is the store's time, which the leader takes from the members' wall clocks.
 	Time stamp.Timestamp `cbor:"1,keyasint,omitempty"`
 	// Elapsed is time that has surely passed since this leader's previous command, by its monotonic clock.
 	Elapsed stamp.Timestamp `cbor:"11,keyasint,omitempty"`
-	// Degraded are live servers that the leader would rather not see inherit a group through this command.
+	// Degraded lists live servers that this command should choose as successors only if no better server is available.
 	Degraded []ids.Incarnation `cbor:"10,keyasint,omitempty"`
 
 	// From store members.
@@ -23,7 +23,7 @@ type Command struct {
 	Boot     *Boot       `cbor:"3,keyasint,omitempty"`
 	Revoking *Revocation `cbor:"4,keyasint,omitempty"`
 	Revoked  *Revocation `cbor:"5,keyasint,omitempty"`
-	Adopt    *struct{}   `cbor:"6,keyasint,omitempty"` // Any live server will do for groups with no primary.
+	Adopt    *struct{}   `cbor:"6,keyasint,omitempty"` // Gives groups with no primary to any live server, member or not.
 	Saved    *Saved      `cbor:"7,keyasint,omitempty"`
 
 	// From a timestamp server.
@@ -38,20 +38,20 @@ func (c *Command) NamesSuccessors() bool {
 	return c.Revoked != nil || c.Adopt != nil || c.Proposal != nil && c.Proposal.Leave
 }
 
-// BoundsThePast reports whether the command works out from its Time how high timestamps can have gone
-// in entries that are lost. The Time of such a command must not be early.
+// BoundsThePast reports whether the command uses its Time to work out how high timestamps can have gone in lost log
+// entries. The Time of such a command must not be earlier than the true time.
 func (c *Command) BoundsThePast() bool {
 	restores := func(op Operation) bool { return op.Kind == Restore }
 	return c.Restart != nil || c.Submit != nil && slices.ContainsFunc(c.Submit.Operations, restores)
 }
 
-// Restart opens an era. It forms the cluster, if there is none yet.
+// Restart opens an era. The first Restart also forms the cluster.
 type Restart struct {
 	Cluster ids.ClusterID `cbor:"1,keyasint"`
 	Peers   []ids.Address `cbor:"2,keyasint"`
 }
 
-// Boot records that a store member has started. The others commit it without that member.
+// Boot records that a store member has started. The other members must commit the entry without that member's help.
 type Boot struct {
 	Member ids.Address `cbor:"1,keyasint"`
 	Nonce  ids.Nonce   `cbor:"2,keyasint"`
@@ -62,20 +62,21 @@ type Revocation struct {
 	Incarnations []ids.Incarnation `cbor:"1,keyasint"`
 }
 
-// Saved says how far the store's members have saved the log. It puts announced offsets in use.
+// Saved says how far the store's members have saved the log. Applying it puts in use the offsets whose announcements
+// they have saved.
 type Saved struct {
 	ByAll     ids.Revision `cbor:"1,keyasint"`
 	ByHealthy ids.Revision `cbor:"2,keyasint"` // Leaves out the members that are down or failing.
 }
 
-// Proposal is what a server asks of the store for itself. One request in it is set.
+// Proposal is a server's request to the store. One of the fields after Incarnation is set.
 type Proposal struct {
 	Server      ids.Address     `cbor:"1,keyasint"`
 	Incarnation ids.Incarnation `cbor:"2,keyasint"`
 
 	Register *Register `cbor:"3,keyasint,omitempty"`
 	Raise    []Raise   `cbor:"4,keyasint,omitempty"`
-	// Fenced confirms every seal up to a revision: the server has stopped serving under them.
+	// Fenced confirms every seal up to a revision: the server has stopped serving the sealed tenants.
 	Fenced ids.Revision `cbor:"5,keyasint,omitempty"`
 	// Claim asks for groups whose primary neither their clients nor this standby can reach.
 	Claim []Claim `cbor:"6,keyasint,omitempty"`
@@ -86,13 +87,15 @@ type Proposal struct {
 // Register makes a new incarnation the one at its address.
 type Register struct {
 	Zone string `cbor:"1,keyasint,omitempty"`
-	// Seen is the server's view. It keeps a late copy of this command from reviving the revoked.
+	// Seen is the position of the server's view. The catalog checks Seen so that a delayed copy of this command cannot
+	// revive a revoked incarnation.
 	Seen ids.Position `cbor:"2,keyasint"`
 	// Lease is set by the store's leader.
 	Lease time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
-// Raise is one group's ceiling: as its primary wants it, or as it was saved.
+// Raise is one group's ceiling. In a Proposal it is the ceiling that the primary asks for, and in a Result the ceiling
+// that was saved.
 type Raise struct {
 	_       struct{} `cbor:",toarray"`
 	Group   ids.GroupID
@@ -100,17 +103,17 @@ type Raise struct {
 	Ceiling stamp.Timestamp
 }
 
-// Claim names the primary that a standby would replace.
+// Claim is a standby's request to replace the primary of one epoch of a group.
 type Claim struct {
 	_     struct{} `cbor:",toarray"`
 	Group ids.GroupID
 	Epoch ids.Epoch
 }
 
-// RequestID ties an outcome to the submission that waits for it. Zero means that nobody does.
+// RequestID ties an outcome to the submission that waits for it. Zero means that no outcome is wanted.
 type RequestID uint64
 
-// Submit starts operations. Each is refused whole, or started whole.
+// Submit starts operations. Each operation is either refused entirely or started entirely.
 type Submit struct {
 	Request    RequestID   `cbor:"1,keyasint,omitempty"`
 	Operations []Operation `cbor:"2,keyasint"`

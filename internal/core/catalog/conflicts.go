@@ -7,23 +7,23 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
-// A command is planned against the catalog as it stands, but a transfer takes effect later, and goes on
-// even if its operator gives up. An unfinished delete could then undo a create that was confirmed
-// after it. So a command is not accepted while a transfer that could change its result is unfinished.
-// That includes a second copy of the same command.
+// A command is planned against the catalog as it stands, but a transfer takes effect later, and continues even if its
+// operator gives up. An unfinished delete could then undo a create that was confirmed afterwards. So a command is not
+// accepted while an unfinished transfer could change the command's result, even if the transfer came from an earlier
+// copy of the same command.
 
 // checkConflicts returns a Busy error if op must wait for a transfer.
 func (c *Catalog) checkConflicts(op Operation) *Error {
-	var homes map[ids.GroupID]bool // The groups of op's tenants. Only a merge needs them.
+	var owners map[ids.GroupID]bool // The groups of op's tenants, looked up only if a merge is queued.
 	aboutServer := op.is(Drain, Undrain)
 	for _, t := range c.Transfers {
-		if t.Kind == Merge && homes == nil {
-			homes = c.groupsOf(op.Tenants)
+		if t.Kind == Merge && owners == nil {
+			owners = c.groupsOf(op.Tenants)
 		}
 		sameTenant := len(op.Tenants) > 0 && overlap(op.Tenants, t.Tenants)
 		sameGroup := len(t.Groups) > 0 && contains(op.Groups, t.Source)
 		sameServer := aboutServer && t.Server == op.Server
-		mergedAway := t.Kind == Merge && (homes[t.Source] || t.Source == op.Target)
+		mergedAway := t.Kind == Merge && (owners[t.Source] || t.Source == op.Target)
 		if sameTenant || sameGroup || sameServer || mergedAway {
 			return busy("an earlier %s from group %d has not ended", t.Kind, t.Source)
 		}
@@ -53,11 +53,11 @@ func busy(problem string, args ...any) *Error {
 }
 
 func (c *Catalog) groupsOf(tenants []ids.TenantID) map[ids.GroupID]bool {
-	homes := map[ids.GroupID]bool{}
+	owners := map[ids.GroupID]bool{}
 	for _, tenant := range tenants {
-		homes[c.Owners[tenant]] = true
+		owners[c.Owners[tenant]] = true
 	}
-	return homes
+	return owners
 }
 
 // overlap reports whether two sorted sets have a tenant in common.

@@ -16,10 +16,10 @@ import (
 
 const (
 	hour = 3600 * stamp.Second
-	dawn = 1_800_000_000 * stamp.Second // When every fixture begins.
+	dawn = 1_800_000_000 * stamp.Second // The time at which every test begins.
 )
 
-// fixture is a catalog with a log in front of it, and the verbs to tell what happens.
+// fixture is a catalog with a log in front of it, and methods that play the servers and operators.
 type fixture struct {
 	*Catalog
 	t        testing.TB

@@ -67,7 +67,8 @@ func FuzzFollow(f *testing.F) {
 		}
 		v := NewView()
 		v.Follow(&first)
-		if next.Previous = v.Changed; v.Follow(&next) && v.Changed != next.Position {
+		next.Previous = v.Changed
+		if v.Follow(&next) && v.Changed != next.Position {
 			t.Fatalf("followed a delta to %v, but the view is at %v", next.Position, v.Changed)
 		}
 	})

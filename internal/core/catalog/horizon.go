@@ -9,10 +9,10 @@ const (
 	// Lead is how far ahead of real time ceilings are kept.
 	Lead = 3 * stamp.Second
 
-	// MinReserve is the room to count in that a group is given: two million values. Every
-	// transfer between groups that are ahead of real time adds it to their lead, so it is small.
+	// MinReserve is the least room between floor and ceiling that a group is given: two million values. The reserve is
+	// small because every transfer between groups that are ahead of real time puts them this much further ahead.
 	MinReserve = 8 * stamp.Millisecond
-	// lastReserve is the room that a group is given even at the horizon: too little to outrun a clock.
+	// lastReserve is the room that a group is given even at the horizon. So few values cannot outrun the clock.
 	lastReserve = 1024
 
 	// burst is how far the horizon lies beyond Lead, for a group that briefly counts faster than the clock.
@@ -21,20 +21,20 @@ const (
 	// ClockSkew is how far wall clocks may differ and still count as agreeing.
 	ClockSkew = stamp.Second
 
-	// MaxLead is the furthest that a group gets ahead of the store's clocks, unless those
-	// are set back or a backup is restored. A restart of the store takes groups this far.
+	// MaxLead is the furthest that a group gets ahead of the store's clocks, unless the clocks are set back or a
+	// backup is restored. A restart of the store takes groups this far.
 	MaxLead = Lead + burst + ClockSkew + MinReserve
 
 	// maxTime caps the store's time, in the year 2527, so that a group's value plus any offset fits in 64 bits.
 	maxTime = stamp.Max / 2
 )
 
-// Horizon is a limit on every ceiling that depends only on the clock. So a catalog that has lost its
-// latest entries can still tell how high they can have gone, however fast tenants counted or moved.
-// And two disks that know nothing of each other agree on the limit, with no protocol between them.
+// Horizon is a limit on every ceiling that depends only on the clock. A catalog that has lost its latest entries can
+// therefore still tell how high ceilings can have gone, however fast tenants took timestamps or moved. Two disks that
+// know nothing of each other also agree on the limit, with no protocol between them.
 //
-// The limit normally lies Lead+burst beyond the store's time. A restore, or clocks that are set back,
-// leave it further ahead. It then moves at half speed, so that groups can go on counting while the clock catches up.
+// The limit normally lies Lead+burst beyond the store's time. A restore, or clocks that are set back, leave the limit
+// further ahead. The limit then moves at half speed, so that groups can keep issuing while the clock catches up.
 type Horizon struct {
 	_     struct{} `cbor:",toarray"`
 	Limit stamp.Timestamp
@@ -44,9 +44,9 @@ type Horizon struct {
 	RestoredLimit, RestoredAt stamp.Timestamp
 }
 
-// moveTo takes in the time of an entry, and the time that has surely elapsed since the entry before it.
-// Elapsed matters only while the clocks are set back. Their own steps are no measure of time then,
-// because a step forward may be a correction.
+// moveTo advances the horizon, given an entry's time and the time that has surely elapsed since the previous entry.
+// The elapsed time matters only after the wall clocks have been set back. The wall clocks cannot measure elapsed time
+// then, because a step forward may be a correction.
 func (h *Horizon) moveTo(now, elapsed stamp.Timestamp) {
 	h.Limit = max(now+Lead+burst, h.RestoredLimit+now.Past(h.RestoredAt)/2, h.Limit+elapsed/2)
 	h.Time = max(h.Time, now)
@@ -58,23 +58,24 @@ func (h *Horizon) restore(floor, now stamp.Timestamp) {
 	h.moveTo(now, 0)
 }
 
-// raiseCeiling gives a group the ceiling that it wants, as far as the horizon allows, and at least its lead over real time.
+// raiseCeiling raises a group's ceiling to want, as far as the horizon allows, and always to at least Lead beyond the
+// store's time.
 func (c *Catalog) raiseCeiling(g *Group, want stamp.Timestamp) {
 	g.Ceiling = max(g.Ceiling, min(want, c.Horizon.Limit), c.Time+Lead, g.Floor+lastReserve)
 }
 
-// lift raises a group's floor, and its ceiling with it so that it can serve at once.
+// lift raises a group's floor, and raises the ceiling above the new floor so that the group can serve at once.
 func (c *Catalog) lift(g *Group, floor stamp.Timestamp) {
 	g.Floor = max(g.Floor, floor)
 	c.raiseCeiling(g, g.Floor+MinReserve)
 	c.changedGroup(g)
 }
 
-// restart assumes the worst of the entries that old disks may have lost: that they took every
-// tenant to the horizon, and put every announced offset in use.
+// restart opens an era. Old disks may have lost entries, so restart assumes the worst of those entries: that they took
+// every group to the horizon, and put every announced offset in use.
 //
-// It can revoke every incarnation at once: a majority stopped granting when it
-// entered the era, and the leader has waited out the longest lease since.
+// Revoking every incarnation at once is safe here. A majority of members stopped granting when they entered the era,
+// and the leader has since waited for the longest lease to run out.
 func (c *Catalog) restart(r *Restart) {
 	c.Era, c.change.forceDelta = ids.EraOf(c.Applied.Term), true
 	if c.Cluster == 0 {
@@ -89,7 +90,7 @@ func (c *Catalog) restart(r *Restart) {
 	for _, g := range c.GroupsWhere(nil) {
 		g.Primary = ""
 		c.lift(g, max(g.Ceiling, floor))
-		g.Ceiling = max(g.Ceiling, g.Floor+MinReserve) // Room to count in until the horizon has caught up.
+		g.Ceiling = max(g.Ceiling, g.Floor+MinReserve) // Room to issue from until the horizon has caught up.
 	}
 	c.Watermark = max(c.Watermark, floor)
 	c.suspendAnnounced()

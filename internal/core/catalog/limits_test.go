@@ -50,7 +50,7 @@ func TestAdvancedTenantsThatComeAndGoMeetALimit(t *testing.T) {
 	s.do(above(100)) // It has its record already.
 }
 
-// In each fixture the first command is accepted, and waits for its fence. The second would fit if the first were not there.
+// In each case the first command is accepted, and waits for its fence. The second would fit if the first were not there.
 func TestCommandsSideBySideCannotPassAGroupsLimit(t *testing.T) {
 	base := formed(t, "", "", "")
 	base.apply = base.Apply

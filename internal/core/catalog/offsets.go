@@ -8,34 +8,36 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-// A tenant's timestamp is its group's value plus the tenant's own offset, which is zero unless the
-// tenant has been advanced. So an advance moves no other tenant, and groups stay within the horizon.
+// A tenant's timestamp is its group's value plus the tenant's own offset, which is zero unless the tenant has been
+// advanced. So an advance moves no other tenant, and groups stay within the horizon.
 //
 // A restart of the store may lose entries, and the horizon makes up for lost ceilings but not for a
 // lost offset. So an offset is raised in two entries:
 //
-//	announce  fixes the new offset. Nothing calls an announcement off
-//	use       puts it in use, once every store member has saved the announcement
+//	announce  fixes the new offset. An announcement is never cancelled
+//	use       puts the offset in use, once every store member has saved the announcement
 //
 // Any restart therefore finds the announcement of an offset that was ever used. A restart that finds
-// only the announcement can neither use the offset, since a later restart from a missing member's
-// disk might not, nor leave it out, since a lost entry may have used it. It suspends that one tenant
-// until every member has saved the announcement. spec/ has a model.
+// only the announcement cannot use the offset, because a later restart from a missing member's disk
+// might not know of the offset. Nor can the restart ignore the offset, because a lost entry may have
+// put the offset in use. So the restart suspends that one tenant until every member has saved the
+// announcement. spec/saved.pml and spec/offsets.pml model this.
 
 // maxUnforcedJump guards against a mistyped advance, which nothing can undo.
 const maxUnforcedJump = 24 * 3600 * stamp.Second
 
-// Offset is the record of a tenant that has been advanced. It outlives the tenant, who may be created again.
+// Offset is the record of a tenant that has been advanced. The record outlives the tenant, which may be created again.
 type Offset struct {
 	Tenant ids.TenantID    `cbor:"1,keyasint"`
-	InUse  stamp.Timestamp `cbor:"2,keyasint,omitempty"` // Whole milliseconds. It is never lowered.
+	InUse  stamp.Timestamp `cbor:"2,keyasint,omitempty"` // In whole milliseconds, and never lowered.
 
 	// The other fields are zero unless a higher offset has been announced, and is not in use yet.
 	Announced   stamp.Timestamp `cbor:"3,keyasint,omitempty"`
 	AnnouncedAt ids.Revision    `cbor:"4,keyasint,omitempty"`
 	Forced      bool            `cbor:"5,keyasint,omitempty"` // The operator will not wait for members that are down.
-	Command     uint64          `cbor:"7,keyasint,omitempty"` // The ID of the operation that announced it.
-	Suspended   bool            `cbor:"6,keyasint,omitempty"` // The store has restarted since, so nobody may serve the tenant.
+	Command     uint64          `cbor:"7,keyasint,omitempty"` // The ID of the operation that made the announcement.
+	// The store restarted after the announcement, so the tenant is not served.
+	Suspended bool `cbor:"6,keyasint,omitempty"`
 }
 
 // OffsetOf returns what must be added to a group's values for a tenant, and whether the tenant is suspended.
@@ -59,8 +61,8 @@ func (c *Catalog) liftAbove(g *Group, tenants []ids.TenantID, target stamp.Times
 	c.lift(g, floor)
 }
 
-// shortfall returns how far a target lies beyond what a tenant can reach with a floor alone.
-// Lifting a floor that far moves the tenant's neighbours no more than a failover would.
+// shortfall returns how far a target lies beyond what a tenant can reach by lifting its group's floor, with no new
+// offset. A floor is lifted only so far that the group's other tenants move no more than in a failover.
 func (c *Catalog) shortfall(tenant ids.TenantID, target stamp.Timestamp) stamp.Timestamp {
 	reach := c.Horizon.Time + Lead
 	if g := c.GroupOf(tenant); g != nil {
@@ -69,7 +71,8 @@ func (c *Catalog) shortfall(tenant ids.TenantID, target stamp.Timestamp) stamp.T
 	return c.floorFor(tenant, target).Past(reach)
 }
 
-// need is a tenant that must have a new offset in use, and its shortfall. That is zero if a forced operation only takes over an announcement.
+// need is a tenant that must have a new offset in use. The shortfall is zero if a forced operation only takes over an
+// earlier announcement.
 type need struct {
 	tenant    ids.TenantID
 	shortfall stamp.Timestamp
@@ -90,8 +93,8 @@ func (c *Catalog) needOffsets(op Operation) (needs []need) {
 	return needs
 }
 
-// forces reports whether op may put a tenant's offset in use without the members that are down. An operator who gave
-// --force only to allow a long jump has not chosen to end a suspension, so that takes a new command.
+// forces reports whether op may put a tenant's offset in use without waiting for members that are down. An operator
+// who gave --force only to allow a long jump has not chosen to end a suspension, so ending one takes a new command.
 func (c *Catalog) forces(op Operation, tenant ids.TenantID) bool {
 	if !op.Force {
 		return false
@@ -100,7 +103,8 @@ func (c *Catalog) forces(op Operation, tenant ids.TenantID) bool {
 	return !record.Suspended || record.Command != op.ID || op.ID == 0
 }
 
-// checkOffsets reports why the offsets that op needs may not be announced. Absent is a store member that is down, if one is.
+// checkOffsets returns an error if the offsets that op needs may not be announced. The argument absent names a store
+// member that is down, or is empty.
 func (c *Catalog) checkOffsets(op Operation, needs []need, absent ids.Address) *Error {
 	if op.To > stamp.Max {
 		return refuse("check the value with `tso decode`", "%d would leave too few timestamps before an overflow; the limit is %d", op.To, stamp.Max)
@@ -132,7 +136,7 @@ func (c *Catalog) checkOffsets(op Operation, needs []need, absent ids.Address) *
 	return nil
 }
 
-// announce fixes the offsets that take some tenants to op.To, unless they are announced already.
+// announce records the offsets that take the tenants in needs to op.To, unless offsets as high are already announced.
 func (c *Catalog) announce(op Operation, needs []need) {
 	offset := offsetFor(op.To, c.Horizon.Time)
 	for _, need := range needs {
@@ -148,13 +152,13 @@ func (c *Catalog) announce(op Operation, needs []need) {
 	}
 }
 
-// offsetFor returns the least offset that takes a group value to a target. It is in whole
-// milliseconds, so that a tenant's timestamps have the same counters as its group's values.
+// offsetFor returns the least offset that takes a group value to a target. The offset is in whole milliseconds, so
+// that a tenant's timestamps have the same counters as its group's values.
 func offsetFor(target, value stamp.Timestamp) stamp.Timestamp {
 	return (target.Past(value) + stamp.Millisecond - 1) / stamp.Millisecond * stamp.Millisecond
 }
 
-// covers reports whether the members that an announcement waits for have saved it.
+// covers reports whether record's announcement has been saved by every member that the announcement must wait for.
 func (s *Saved) covers(record Offset) bool {
 	return record.AnnouncedAt <= s.ByAll || record.Forced && record.AnnouncedAt <= s.ByHealthy
 }
@@ -180,7 +184,8 @@ func (c *Catalog) Announcements() (records []Offset) {
 	return records
 }
 
-// useSaved needs no fence. A tenant's one issuer starts to add more, and any later issuer has seen this entry.
+// useSaved puts in use the offsets whose announcements have been saved. No fence is needed: the tenant's one issuer
+// starts to add a larger offset, and any later issuer has seen this entry.
 func (c *Catalog) useSaved(saved *Saved) {
 	for _, record := range c.Announcements() {
 		if saved.covers(record) {

@@ -8,35 +8,35 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-// Kind says what an operation does, and so which of its fields count.
+// Kind says what an operation does. The comment on each kind names the fields of Operation that the kind uses.
 type Kind string
 
-// These take effect in the entry that submits them.
+// These kinds take effect in the entry that submits them.
 const (
-	Init    Kind = "init"    // Initial.
-	Restore Kind = "restore" // Backup, in place of Init. To is the furthest advance since it was taken.
-	Create  Kind = "create"  // Tenants, in Target or else in the smallest groups, and beyond To.
-	Pin     Kind = "pin"     // Groups.
-	Unpin   Kind = "unpin"   // Groups.
-	Assign  Kind = "assign"  // Members become those of Groups[0]. The primary stays, and comes first.
-	Undrain Kind = "undrain" // Server.
-	Pause   Kind = "pause"   // The balancer.
-	Resume  Kind = "resume"  // The balancer.
+	Init    Kind = "init"    // Makes the layout in Initial.
+	Restore Kind = "restore" // Restores Backup, in place of Init. To is the furthest advance since the backup.
+	Create  Kind = "create"  // Creates Tenants above To, in Target or else in the smallest groups.
+	Pin     Kind = "pin"     // Keeps the balancer from changing Groups.
+	Unpin   Kind = "unpin"   // Lets the balancer change Groups again.
+	Assign  Kind = "assign"  // Sets the members of Groups[0] to Members. The primary must stay first.
+	Undrain Kind = "undrain" // Lets Server be given groups again.
+	Pause   Kind = "pause"   // Pauses the balancer.
+	Resume  Kind = "resume"  // Resumes the balancer.
 )
 
-// These are transfers.
+// These kinds are carried out by transfers; see Transfer.
 const (
-	Move     Kind = "move"     // Tenants to Target.
-	Split    Kind = "split"    // Tenants out of Groups[0], to a new group.
-	Merge    Kind = "merge"    // Groups into Target.
-	Handover Kind = "handover" // Groups to Server.
-	Drain    Kind = "drain"    // Server's groups to their successors.
-	Advance  Kind = "advance"  // Tenants beyond To.
-	Delete   Kind = "delete"   // Tenants.
+	Move     Kind = "move"     // Moves Tenants to Target.
+	Split    Kind = "split"    // Moves Tenants out of Groups[0], to a new group.
+	Merge    Kind = "merge"    // Merges Groups into Target.
+	Handover Kind = "handover" // Makes Server the primary of Groups.
+	Drain    Kind = "drain"    // Hands Server's groups to their successors.
+	Advance  Kind = "advance"  // Makes the timestamps of Tenants exceed To.
+	Delete   Kind = "delete"   // Deletes Tenants.
 )
 
-// Operation is a change that an operator or the balancer asks for. It describes
-// the state wanted, so one that has taken effect can be repeated freely.
+// Operation is a change that an operator or the balancer asks for. An operation describes the wanted state, so
+// repeating one that has taken effect is harmless.
 type Operation struct {
 	Kind    Kind            `cbor:"1,keyasint"`
 	Tenants []ids.TenantID  `cbor:"2,keyasint,omitempty"`
@@ -49,9 +49,9 @@ type Operation struct {
 	Backup  *Backup         `cbor:"11,keyasint,omitempty"`
 
 	Force     bool `cbor:"9,keyasint,omitempty"`
-	Automatic bool `cbor:"10,keyasint,omitempty"` // No operator asked for it.
+	Automatic bool `cbor:"10,keyasint,omitempty"` // The balancer or a standby asked for the operation, not an operator.
 
-	// ID is the same in every copy that one command of an operator sends. It may be zero.
+	// ID identifies one command of an operator, and is the same in every retry. Zero means no ID.
 	ID uint64 `cbor:"12,keyasint,omitempty"`
 }
 
@@ -62,7 +62,7 @@ type Initial struct {
 	Tenants uint64
 }
 
-// Outcome ends a submission.
+// Outcome is the result of a submission.
 type Outcome struct {
 	Request RequestID
 	Err     *Error
@@ -73,7 +73,7 @@ type Outcome struct {
 type Error struct {
 	Problem string
 	Next    string
-	// Busy says that the operation must only wait for something that is under way. Whoever submitted it repeats it.
+	// Busy says that the operation only has to wait for something that is under way. The submitter should retry.
 	Busy bool
 }
 
@@ -83,7 +83,7 @@ func refuse(next, problem string, args ...any) *Error {
 	return &Error{Problem: fmt.Sprintf(problem, args...), Next: next}
 }
 
-// normalized returns op with sorted sets that it shares with nobody.
+// normalized returns op with its own sorted copies of Tenants and Groups, without duplicates.
 func (op Operation) normalized() Operation {
 	op.Tenants, op.Groups = sortedSet(slices.Clone(op.Tenants)), sortedSet(slices.Clone(op.Groups))
 	return op
@@ -103,7 +103,8 @@ func (c *Catalog) submit(s *Submit) {
 	c.conclude(outcome, id)
 }
 
-// conclude gives a request its one outcome: a failure at once, or success when its last transfer has ended.
+// conclude reports a request's single outcome: a failure at once, or success when the request's last transfer has
+// ended.
 func (c *Catalog) conclude(outcome Outcome, id uint64) {
 	if outcome.Request == 0 || outcome.Err == nil && c.unfinished(outcome.Request) {
 		return
@@ -117,7 +118,7 @@ func (c *Catalog) conclude(outcome Outcome, id uint64) {
 	}
 	for _, t := range c.Transfers {
 		if t.Request == outcome.Request {
-			t.Request = 0 // It goes on, but its success must not hide this failure.
+			t.Request = 0 // The transfer continues, but its success must not hide this failure.
 		}
 	}
 }
@@ -127,10 +128,10 @@ func (c *Catalog) unfinished(request RequestID) bool {
 	return slices.ContainsFunc(c.Transfers, func(t *Transfer) bool { return t.Request == request && !t.ended })
 }
 
-// start does what op can do at once, and queues its transfers.
+// start checks op, applies the part that takes effect at once, and queues op's transfers.
 func (c *Catalog) start(s *Submit, op Operation) *Error {
 	if op.ID != 0 && slices.Contains(c.Completed, op.ID) {
-		return nil // A late copy, which could undo what the operator has done since.
+		return nil // Ignore a delayed copy, which could undo what the operator has done since.
 	}
 	op = op.normalized()
 	if err := c.checkConflicts(op); err != nil {
@@ -199,7 +200,7 @@ func (c *Catalog) initialize(initial Initial) {
 	c.layOut(groups)
 }
 
-// layOut makes a cluster's first groups, which come in order of ID, and deals them to its servers.
+// layOut makes a cluster's first groups, which must be in order of ID, and assigns their primaries round robin.
 func (c *Catalog) layOut(groups []SavedGroup) {
 	spread := NewSpread(&c.View, (*Server).Available)
 	c.Owners = ownersFor(groups, func(g SavedGroup) []ids.TenantID { return g.Tenants })
@@ -213,7 +214,7 @@ func (c *Catalog) layOut(groups []SavedGroup) {
 	}
 }
 
-// newGroup makes an empty group. If primary is on its way out, another member leads it.
+// newGroup makes an empty group. If primary is draining or being revoked, another member becomes the primary.
 func (c *Catalog) newGroup(members []ids.Address, primary ids.Address) *Group {
 	c.LastGroup++
 	g := &Group{ID: c.LastGroup, Members: members}
@@ -227,8 +228,8 @@ func (c *Catalog) newGroup(members []ids.Address, primary ids.Address) *Group {
 	return g
 }
 
-// create needs no fence: the tenants have no issuer, and they reach their group's
-// primary in the same delta as the floor that lies above their past.
+// create adds op's new tenants. No fence is needed: the tenants have no issuer yet, and their group's primary learns
+// of them in the same delta as the floor that lies above their earlier timestamps.
 func (c *Catalog) create(op Operation) {
 	for _, share := range c.distribute(op) {
 		g := c.Groups[share.Group]
@@ -239,7 +240,8 @@ func (c *Catalog) create(op Operation) {
 	}
 }
 
-// distribute shares out the tenants of a Create that do not exist yet: to its target, or evenly to the smallest groups.
+// distribute assigns those tenants of a Create that do not exist yet: all to op.Target, or else evenly to the smallest
+// groups.
 func (c *Catalog) distribute(op Operation) []Owned {
 	fresh := slices.DeleteFunc(slices.Clone(op.Tenants), func(t ids.TenantID) bool { return c.Owners[t] != 0 })
 	if len(fresh) == 0 {

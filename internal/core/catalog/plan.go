@@ -9,8 +9,8 @@ import (
 
 const seeStatus = "`tso status` lists what there is"
 
-// Plan checks op against the catalog as it stands, and returns the transfers that it still
-// needs: one a source. It changes nothing. Absent is a store member that is down, if one is.
+// Plan checks op against the current catalog, and returns the transfers that op still needs, one for each source
+// group. Plan changes nothing. The argument absent names a store member that is down, or is empty.
 func (c *Catalog) Plan(op Operation, absent ids.Address) ([]*Transfer, *Error) {
 	op = op.normalized()
 	return c.plan(op, c.needOffsets(op), absent)
@@ -66,7 +66,7 @@ func (c *Catalog) planTransfers(op Operation) ([]*Transfer, *Error) {
 
 func (op Operation) is(kinds ...Kind) bool { return slices.Contains(kinds, op.Kind) }
 
-// checkOperands makes sure that everything op names is there.
+// checkOperands checks that every tenant, group and server that op names exists.
 func (c *Catalog) checkOperands(op Operation) *Error {
 	switch {
 	case len(op.Tenants) > MaxCommandTenants || len(op.Groups) > MaxCommandGroups:
@@ -104,7 +104,8 @@ func (c *Catalog) noGroup(id ids.GroupID) *Error {
 	return refuse(seeStatus, "there is no group %d", id)
 }
 
-// mergedInto returns the group that took a merged group's tenants, through any later merges; or zero.
+// mergedInto returns the group that now has a merged group's tenants, following any later merges. The result is zero
+// if no such merge is remembered.
 func (c *Catalog) mergedInto(id ids.GroupID) (into ids.GroupID) {
 	for _, m := range c.Merges {
 		if m.Source == id {
@@ -136,7 +137,8 @@ func (c *Catalog) checkServers() *Error {
 	return nil
 }
 
-// planCreate needs transfers only for tenants that exist already and must lie beyond To: to them it is an advance.
+// planCreate returns transfers only for tenants that already exist when op.To is set. For those tenants the create is
+// an advance.
 func (c *Catalog) planCreate(op Operation) ([]*Transfer, *Error) {
 	if len(c.Groups) == 0 {
 		return nil, refuse("run `tso init` first", "there is no group to create tenants in")
@@ -188,7 +190,8 @@ func (c *Catalog) planMove(op Operation) []*Transfer {
 	return c.bySource(op, Operation{Target: op.Target})
 }
 
-// planAdvance gives a transfer even if the floor is high enough already: the primary may not have seen that floor, or the offset.
+// planAdvance returns a transfer even if the floor is already high enough, because the primary may not yet have seen
+// that floor or the offset.
 func (c *Catalog) planAdvance(op Operation) []*Transfer { return c.bySource(op, Operation{To: op.To}) }
 
 // bySource returns a transfer like part for each group that has some of op's tenants, other than part's target.
@@ -219,7 +222,7 @@ func (c *Catalog) planSplit(op Operation) ([]*Transfer, *Error) {
 	return []*Transfer{op.from(source, Operation{Tenants: op.Tenants, Groups: op.Groups})}, nil
 }
 
-// splitResult returns the group that this very split has made, or zero.
+// splitResult returns the group that an earlier run of the same split made, or zero.
 func (c *Catalog) splitResult(op Operation) ids.GroupID {
 	g := c.GroupOf(op.Tenants[0])
 	if g == nil || g.SplitFrom != op.Groups[0] || slices.ContainsFunc(op.Tenants, func(t ids.TenantID) bool { return c.Owners[t] != g.ID }) {
@@ -255,10 +258,11 @@ func (c *Catalog) planHandover(op Operation) (transfers []*Transfer, _ *Error) {
 	return transfers, nil
 }
 
-// wouldUndoDrain reports whether a handover to s would be the balancer undoing an operator's drain.
+// wouldUndoDrain reports whether a handover to s would let the balancer undo an operator's drain.
 func (op Operation) wouldUndoDrain(s *Server) bool { return s.Draining && op.Automatic && !op.Force }
 
-// planDrain plans for as many of a server's groups as one command may change. If that is not all, the drain ends Busy, and is repeated.
+// planDrain plans transfers for as many of a server's groups as one command may change. If groups remain, the drain
+// ends with a Busy error, and the submitter repeats the drain.
 func (c *Catalog) planDrain(op Operation) (transfers []*Transfer, _ *Error) {
 	groups := op.Groups
 	if len(groups) == 0 {

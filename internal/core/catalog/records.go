@@ -8,7 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-// ServerState only moves forward, for any one incarnation.
+// ServerState is how far an incarnation is towards revocation. The state never goes back.
 type ServerState uint8
 
 const (
@@ -27,10 +27,11 @@ type Server struct {
 	Incarnation ids.Incarnation `cbor:"3,keyasint"`
 	Lease       time.Duration   `cbor:"4,keyasint"` // Fixed at registration, so holder and grantors agree.
 	State       ServerState     `cbor:"5,keyasint"`
-	Since       stamp.Timestamp `cbor:"6,keyasint"`           // When it registered, or last failed.
-	Revision    ids.Revision    `cbor:"7,keyasint"`           // Of the last change to this record.
-	Draining    bool            `cbor:"8,keyasint,omitempty"` // An operator wants it to have no primaries.
-	Flaps       uint8           `cbor:"9,keyasint,omitempty"` // Recent revocations here, and claims.
+	Since       stamp.Timestamp `cbor:"6,keyasint"`           // When the server registered, or last failed.
+	Revision    ids.Revision    `cbor:"7,keyasint"`           // The revision of the last change to this record.
+	Draining    bool            `cbor:"8,keyasint,omitempty"` // An operator wants the server to be the primary of no group.
+	// Recent failures at this address: revocations, and claims by standbys.
+	Flaps uint8 `cbor:"9,keyasint,omitempty"`
 }
 
 const (
@@ -39,17 +40,17 @@ const (
 	flapsExpire = 600 * stamp.Second
 )
 
-// Steady reports whether the server has been live long enough to be given
-// primaries by choice. Each recent failure doubles the wait.
+// Steady reports whether the server has been live long enough for the balancer to give it groups. Each recent failure
+// doubles the wait.
 func (s *Server) Steady(now stamp.Timestamp) bool {
 	return s.State == Live && now >= s.Since+settleTime<<s.Flaps
 }
 
-// Available reports whether the server may be given more work. It is false of nil.
+// Available reports whether the server may be given more work. A nil server is not available.
 func (s *Server) Available() bool { return s != nil && s.State == Live && !s.Draining }
 
-// Group is the tenants that share one allocator. Its slices are replaced, never
-// changed in place, so a copy of the struct is a snapshot.
+// Group is a set of tenants that share one allocator. A group's slices are replaced, never changed in place, so a copy
+// of the struct is a snapshot.
 type Group struct {
 	ID      ids.GroupID   `cbor:"1,keyasint"`
 	Members []ids.Address `cbor:"2,keyasint"`           // The first is the primary, or was the last one.
@@ -62,17 +63,17 @@ type Group struct {
 
 	Seal     Seal         `cbor:"7,keyasint,omitzero"`
 	Promoted ids.Revision `cbor:"8,keyasint"` // When the primary was named.
-	Revision ids.Revision `cbor:"9,keyasint"` // Of the last change, other than a routine raise.
+	Revision ids.Revision `cbor:"9,keyasint"` // The revision of the last change, other than a routine raise.
 
-	Pinned    bool            `cbor:"10,keyasint,omitempty"` // The balancer leaves it alone.
-	Touched   stamp.Timestamp `cbor:"11,keyasint,omitempty"` // When an operator last made or changed it.
+	Pinned    bool            `cbor:"10,keyasint,omitempty"` // The balancer must not change the group.
+	Touched   stamp.Timestamp `cbor:"11,keyasint,omitempty"` // When an operator last made or changed the group.
 	SplitFrom ids.GroupID     `cbor:"12,keyasint,omitempty"` // Lets a repeated split find its result.
 }
 
 // Seal stops a group from serving tenants that are about to leave it.
 type Seal struct {
 	Revision ids.Revision   `cbor:"1,keyasint,omitempty"` // Zero if there is no seal.
-	Tenants  []ids.TenantID `cbor:"2,keyasint,omitempty"` // Sorted. None means all.
+	Tenants  []ids.TenantID `cbor:"2,keyasint,omitempty"` // Sorted. An empty list seals every tenant.
 }
 
 // Covers reports whether the seal stops service to a tenant of its group.

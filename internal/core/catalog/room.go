@@ -7,11 +7,11 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
-// A command is accepted only if there is room for it after every transfer in the queue. So no transfer
-// finds its room taken, which would leave a command of several transfers half done.
+// A command is accepted only if its result fits the limits after every transfer in the queue has been carried. No
+// transfer can then fail for lack of room, which would leave a command of several transfers half done.
 
-// forecast is the most that the catalog can hold once some transfers have been carried. It does not
-// count tenants that leave a group, since their transfer may yet fail.
+// forecast is the most that the catalog can hold once some transfers have been carried. Tenants that leave a group are
+// not subtracted, since their transfer may still fail.
 type forecast struct {
 	catalog  *Catalog
 	groups   int
@@ -28,7 +28,8 @@ func (c *Catalog) forecast() *forecast {
 	return f
 }
 
-// add must be given transfers in the queue's order. Those into a merge's source come before that merge; see checkConflicts.
+// add counts one transfer. Transfers must be added in the queue's order, in which every transfer into a merge's source
+// comes before that merge; see checkConflicts.
 func (f *forecast) add(t *Transfer) {
 	switch t.Kind {
 	case Split:
@@ -47,7 +48,8 @@ func (f *forecast) size(id ids.GroupID) int { return len(f.catalog.tenants[id]) 
 func (f *forecast) smallestGroups(n int) (smallest []ids.GroupID) {
 	bySize := map[int][]ids.GroupID{}
 	for id := range f.catalog.Groups {
-		if size := f.size(id); !f.merging[id] {
+		if !f.merging[id] {
+			size := f.size(id)
 			bySize[size] = append(bySize[size], id)
 		}
 	}

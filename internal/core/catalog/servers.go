@@ -52,13 +52,15 @@ func (c *Catalog) register(address ids.Address, incarnation ids.Incarnation, r *
 	}
 	c.Servers[address] = s
 	c.changedServer(s)
-	// It takes back only its own groups. After a blackout, the first server up would otherwise take three shares.
+	// The new incarnation takes back only the groups that its address led last. Otherwise, after every server had been
+	// down, the first one up would take every group of which it is a member.
 	for _, g := range c.ledBy(s) {
 		assert.That(g.Primary == "", "a revoked server was still a primary")
 		c.promote(g, address)
 	}
 }
 
+// raise saves the ceilings that a primary asks for, each by at most Lead. A request from an earlier epoch is ignored.
 func (c *Catalog) raise(s *Server, wanted []Raise) {
 	for _, want := range wanted {
 		g := c.Groups[want.Group]
@@ -70,12 +72,14 @@ func (c *Catalog) raise(s *Server, wanted []Raise) {
 	}
 }
 
-// claim starts the handovers that a standby asks for. Their tenants are waiting, so they go to the front of the queue.
+// claim starts the handovers that a standby asks for. Clients are waiting for these groups, so the handovers go to the
+// front of the queue.
 func (c *Catalog) claim(s *Server, claims []Claim) {
 	if len(claims) == 0 || s.State != Live {
 		return
 	}
-	handingOver := map[ids.GroupID]bool{} // Only another handover makes a claim needless. Other transfers may wait for long.
+	// Only a queued handover makes a claim unnecessary. Other transfers may wait for a long time.
+	handingOver := map[ids.GroupID]bool{}
 	for _, t := range c.Transfers {
 		handingOver[t.Source] = handingOver[t.Source] || t.Kind == Handover
 	}
@@ -88,12 +92,14 @@ func (c *Catalog) claim(s *Server, claims []Claim) {
 		if len(c.Transfers)+len(handovers) >= maxTransfers+maxClaims {
 			break // The standby will ask again.
 		}
-		// The primary looks well to the balancer, which would hand the group straight back.
+		// Count a failure against the primary. Otherwise the balancer, to which the primary looks ready, would hand
+		// the group straight back.
 		if primary := c.Servers[g.Primary]; primary != nil && (primary.Flaps == 0 || primary.Steady(c.Time)) {
 			c.recordFlap(primary)
 		}
 		op := Operation{Kind: Handover, Groups: []ids.GroupID{g.ID}, Server: s.Address, Force: true, Automatic: true}
-		handovers, handingOver[g.ID] = append(handovers, &Transfer{Operation: op, Source: g.ID, Queued: c.Time}), true
+		handovers = append(handovers, &Transfer{Operation: op, Source: g.ID, Queued: c.Time})
+		handingOver[g.ID] = true
 	}
 	c.Transfers = append(handovers, c.Transfers...)
 }
@@ -109,7 +115,8 @@ func (c *Catalog) beginRevoking(incarnations []ids.Incarnation) {
 	}
 }
 
-// finishRevoking trusts the leader, which has heard from a majority that their grants have run out.
+// finishRevoking revokes incarnations and gives their groups to successors. The leader sends the command only after a
+// majority of members have reported that their grants have run out; the catalog cannot check that.
 func (c *Catalog) finishRevoking(incarnations []ids.Incarnation) {
 	revoked := c.serversInState(incarnations, Revoking)
 	for _, s := range revoked {
@@ -119,7 +126,7 @@ func (c *Catalog) finishRevoking(incarnations []ids.Incarnation) {
 	c.failOver(membersOnly, revoked...)
 }
 
-// recordFlap counts a failure against a server, which must now prove Steady again.
+// recordFlap counts a failure against a server, and restarts the server's wait to become Steady.
 func (c *Catalog) recordFlap(s *Server) {
 	if c.Time.Past(s.Since) > flapsExpire {
 		s.Flaps = 0
@@ -133,7 +140,8 @@ func (c *Catalog) revoke(s *Server) {
 	c.changedServer(s)
 }
 
-// failOver replaces servers that have just been revoked, and drops the records of servers long gone.
+// failOver gives the groups of servers that have just been revoked to successors, and drops the records of servers
+// that are LongGone.
 func (c *Catalog) failOver(among candidates, revoked ...*Server) {
 	orphans := slices.DeleteFunc(c.ledBy(revoked...), func(g *Group) bool { return g.Primary == "" })
 	for _, g := range orphans {
@@ -148,7 +156,7 @@ func (c *Catalog) failOver(among candidates, revoked ...*Server) {
 	}
 }
 
-// LongGone reports whether nobody need be told of the server any more.
+// LongGone reports whether the server was revoked so long ago that its record can be dropped.
 func (s *Server) LongGone(now stamp.Timestamp) bool {
 	return s.State == Revoked && now.Past(s.Since) > forgetAfter
 }

@@ -39,11 +39,12 @@ func Load(data []byte) (*Catalog, error) {
 		}
 	}
 	for _, g := range c.Groups {
-		if len(g.Members) > 0 { // Or else verifyRecords objects.
+		if len(g.Members) > 0 { // verifyRecords rejects a group with no members.
 			c.indexPrimary(g)
 		}
 	}
-	// Owners was made from the lists, so they agree unless their counts differ. To look up every tenant would add half to the time.
+	// Owners was built from the lists of tenants, so the two agree unless their counts differ, which verifyRecords
+	// checks. Verify would look up every tenant, and make loading take half as long again.
 	if err := c.verifyRecords(); err != nil {
 		return nil, fmt.Errorf("catalog snapshot: %w", err)
 	}

@@ -10,15 +10,16 @@ import (
 // Spread picks standbys: across zones first, then evenly, and then so that any
 // one server's groups fail over to as many different servers as possible.
 type Spread struct {
-	servers     []*Server // Those eligible.
-	zones       [][]int   // Their indexes, by zone.
+	servers     []*Server // The servers that may be picked.
+	zones       [][]int   // Indexes into servers, one list for each zone.
 	index       map[ids.Address]int
 	memberships []int
-	pairs       map[ids.Address][]int // By primary: how many of its groups each server stands by for.
+	pairs       map[ids.Address][]int // For each primary, in how many of its groups each server is a standby.
 	view        *View
 }
 
-// NewSpread starts from the memberships that v has, and picks only eligible servers. It never changes v.
+// NewSpread returns a Spread that starts from the memberships in v, and picks only eligible servers. A Spread never
+// changes v.
 func NewSpread(v *View, eligible func(*Server) bool) *Spread {
 	s := &Spread{servers: v.ServersWhere(eligible), index: map[ids.Address]int{}, pairs: map[ids.Address][]int{}, view: v}
 	s.memberships = make([]int, len(s.servers))
@@ -36,8 +37,8 @@ func NewSpread(v *View, eligible func(*Server) bool) *Spread {
 	return s
 }
 
-// Fill returns members, of which the first is the primary, with standbys added
-// up to GroupSize or until servers run out. It counts those that it adds.
+// Fill returns members, of which the first is the primary, with standbys added up to GroupSize or until servers run
+// out. Later calls take the added standbys into account.
 func (s *Spread) Fill(members []ids.Address) []ids.Address {
 	members = slices.Clone(members)
 	for len(members) < ids.GroupSize {
@@ -51,7 +52,8 @@ func (s *Spread) Fill(members []ids.Address) []ids.Address {
 	return members
 }
 
-// best looks only in the zones that have fewest of the members.
+// best returns the next standby for a group: the least loaded server in the zones that hold the fewest of the group's
+// members.
 func (s *Spread) best(members []ids.Address) *Server {
 	taken := make([]string, 0, ids.GroupSize)
 	for _, member := range members {

@@ -9,8 +9,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-// candidates says who, beside its members, may inherit a group. Servers have no disks,
-// so any of them can; but clients know to look among the members.
+// candidates are the servers, besides a group's members, that may become the group's primary. Servers have no disks,
+// so any server could; but members are preferred, because clients look for a new primary among the members.
 type candidates []*Server
 
 var membersOnly candidates
@@ -19,7 +19,7 @@ func (c *Catalog) anyServer() candidates {
 	return c.ServersWhere(func(s *Server) bool { return s.State == Live })
 }
 
-// elect gives each vacant group a primary, if it can, and spreads them over the survivors.
+// elect gives each vacant group a primary, if a successor can be found.
 func (c *Catalog) elect(vacant []*Group, among candidates) {
 	for _, g := range vacant {
 		if successor := c.successor(g, among); successor != nil {
@@ -28,7 +28,8 @@ func (c *Catalog) elect(vacant []*Group, among candidates) {
 	}
 }
 
-// successor returns the live server, other than its primary, that is fittest to lead g; or nil.
+// successor returns the live server, other than the current primary, that is best suited to lead g. The result is nil
+// if there is none.
 func (c *Catalog) successor(g *Group, among candidates) *Server {
 	eligible := func(s *Server) bool { return s != nil && s.State == Live && s.Address != g.Primary }
 	var found []*Server
@@ -43,15 +44,17 @@ func (c *Catalog) successor(g *Group, among candidates) *Server {
 	if len(found) == 0 {
 		return nil
 	}
-	// Whoever failed last is tried last, so a group comes to a healthy member before it returns to a failing
-	// one. In whole seconds, so that servers which failed together still share the groups.
+	// The server that failed most recently is tried last, so a group goes to a healthy member before it returns to a
+	// failing one. Times are compared in whole seconds, so that servers which failed together still share the groups.
 	failed := func(s *Server) stamp.Timestamp {
 		if s.Flaps == 0 || s.Steady(c.Time) {
 			return 0
 		}
 		return s.Since / stamp.Second
 	}
-	served := g.Primary != "" // Then this is a drain, and there is no outage to excuse undoing another.
+	// A group that still has a primary is being drained. With no outage to end, avoiding other drained servers comes
+	// first.
+	served := g.Primary != ""
 	degraded := func(s *Server) bool { return slices.Contains(c.change.degraded, s.Incarnation) }
 	return slices.MinFunc(found, func(a, b *Server) int {
 		return cmp.Or(
@@ -79,6 +82,7 @@ func (c *Catalog) promote(g *Group, successor ids.Address) {
 	c.lift(g, g.Ceiling)
 }
 
+// indexPrimary records g under its first member in c.led. Call unindexPrimary before changing the first member.
 func (c *Catalog) indexPrimary(g *Group) {
 	if c.led[g.Members[0]] == nil {
 		c.led[g.Members[0]] = map[ids.GroupID]bool{}
@@ -87,7 +91,8 @@ func (c *Catalog) indexPrimary(g *Group) {
 }
 
 func (c *Catalog) unindexPrimary(g *Group) {
-	if delete(c.led[g.Members[0]], g.ID); len(c.led[g.Members[0]]) == 0 {
+	delete(c.led[g.Members[0]], g.ID)
+	if len(c.led[g.Members[0]]) == 0 {
 		delete(c.led, g.Members[0])
 	}
 }
@@ -95,8 +100,8 @@ func (c *Catalog) unindexPrimary(g *Group) {
 // Leads counts the groups that a server leads, or led last.
 func (c *Catalog) Leads(server ids.Address) int { return len(c.led[server]) }
 
-// ledBy returns the groups that some servers lead, or led last, by ID. It looks at
-// no others: hundreds of servers may register or leave in one batch of entries.
+// ledBy returns the groups that some servers lead, or led last, sorted by ID. ledBy does not scan all groups, because
+// hundreds of servers may register or leave in one batch of entries.
 func (c *Catalog) ledBy(servers ...*Server) (groups []*Group) {
 	for _, s := range servers {
 		for id := range c.led[s.Address] {
@@ -107,8 +112,8 @@ func (c *Catalog) ledBy(servers ...*Server) (groups []*Group) {
 	return groups
 }
 
-// leastNeeded picks the member that makes room for a newcomer from a zone: one
-// that cannot serve, else one from the same zone, else the last.
+// leastNeeded returns the index of the member to drop for a new member from zone: a member that cannot serve, or else
+// one from the same zone, or else the last.
 func (c *Catalog) leastNeeded(members []ids.Address, zone string) int {
 	if i := slices.IndexFunc(members, func(a ids.Address) bool { return !c.Servers[a].Available() }); i >= 0 {
 		return i

@@ -13,23 +13,23 @@ const transferTimeout = 30 * stamp.Second
 
 // Transfer gives tenants a new issuer, in three steps:
 //
-//	seal   the source must stop serving them, and so must any successor
-//	fence  its primary confirms that it has, or is revoked
-//	carry  one entry reassigns them, above the source's ceiling
+//	seal   the source group must stop serving the tenants, under its present primary and any successor
+//	fence  the source's primary confirms that it has stopped, or is revoked
+//	carry  one entry reassigns the tenants, above the source's ceiling
 //
-// The catalog takes each step itself as soon as it can, so a transfer needs no
-// one's attention and outlives any leader.
+// The catalog takes each step itself as soon as possible, so a transfer needs no
+// coordinator and survives any change of the store's leader.
 type Transfer struct {
-	Operation `cbor:"1,keyasint"` // Narrowed to this source.
+	Operation `cbor:"1,keyasint"` // The part of the operation that concerns Source.
 	Source    ids.GroupID         `cbor:"2,keyasint"`
 
 	Request RequestID       `cbor:"3,keyasint,omitempty"`
 	Queued  stamp.Timestamp `cbor:"5,keyasint"`
-	Sealed  ids.Revision    `cbor:"6,keyasint,omitempty"` // Zero while it is queued.
-	// Partial says that its command needs more transfers than it could queue at once.
+	Sealed  ids.Revision    `cbor:"6,keyasint,omitempty"` // The revision of the seal. Zero while the transfer is queued.
+	// Partial says that the transfer's command needs more transfers than could be queued at once.
 	Partial bool `cbor:"7,keyasint,omitempty"`
 
-	// These last only for the entry being applied.
+	// confirmed and ended last only for the entry being applied, and are not saved.
 	confirmed, ended bool
 }
 
@@ -39,6 +39,7 @@ type Merged struct {
 	Source, Target ids.GroupID
 }
 
+// fence records that server s has seen, and obeys, every seal up to a revision.
 func (c *Catalog) fence(s *Server, upTo ids.Revision) {
 	for _, t := range c.Transfers {
 		if t.Sealed != 0 && t.Sealed <= upTo && c.Groups[t.Source].Primary == s.Address {
@@ -55,14 +56,14 @@ func (c *Catalog) advanceTransfers() {
 	}
 }
 
-// fenced reports whether the source can no longer issue to the sealed tenants.
-// A primary named since the seal has never known the group without it.
+// fenced reports whether the source can no longer issue to the sealed tenants. A primary that was named after the seal
+// has never seen the group unsealed, and so need not confirm.
 func (c *Catalog) fenced(t *Transfer) bool {
 	source := c.Groups[t.Source]
 	return t.confirmed || source.Primary == "" || source.Promoted >= t.Sealed
 }
 
-// destinationReady reports whether the transfer's tenants would be served where they are going.
+// destinationReady reports whether the transfer's destination has a live server to serve the tenants.
 func (c *Catalog) destinationReady(t *Transfer) bool {
 	live := func(a ids.Address) bool { return c.Servers[a] != nil && c.Servers[a].State == Live }
 	switch t.Kind {
@@ -89,8 +90,8 @@ func (c *Catalog) carryFenced() {
 	c.dropEnded()
 }
 
-// sealQueued seals the transfers whose turn has come, until maxWork is under way, and reports
-// whether any changed. A source has one transfer at a time; a target may have many.
+// sealQueued seals the transfers whose turn has come, until maxWork is under way, and reports whether any transfer
+// changed. A group is the source of one transfer at a time, but may be the target of many.
 func (c *Catalog) sealQueued() (moved bool) {
 	sources, targets, sealedWork := map[ids.GroupID]bool{}, map[ids.GroupID]bool{}, 0
 	reserve := func(t *Transfer) { sources[t.Source], targets[t.Target] = true, true }
@@ -107,9 +108,9 @@ func (c *Catalog) sealQueued() (moved bool) {
 		switch {
 		case t.Sealed != 0:
 		case sources[t.Source] || targets[t.Source] || sources[t.Target]:
-			reserve(t) // It keeps its place in the queue.
+			reserve(t) // Later transfers on the same groups must not overtake this one.
 		case c.Groups[t.Target] != nil && !c.destinationReady(t) && c.Time.Past(t.Queued) <= transferTimeout:
-			// Its target is between primaries. It lets other transfers go first.
+			// The target has no live primary for now, so other transfers go first.
 		default:
 			c.change.work += c.workOf(t)
 			c.begin(t)
@@ -128,7 +129,7 @@ func (c *Catalog) workOf(t *Transfer) int {
 	copying := (len(c.tenants[t.Source]) + len(c.tenants[t.Target])) / copiesPerWork
 	switch {
 	case t.Kind == Drain:
-		return groupWork + len(c.Servers) // Any of them may be the successor.
+		return groupWork + len(c.Servers) // Any server may be the successor.
 	case t.Kind == Merge:
 		return groupWork + len(c.tenants[t.Source]) + copying
 	case len(t.Tenants) > 0:
@@ -137,15 +138,16 @@ func (c *Catalog) workOf(t *Transfer) int {
 	return groupWork
 }
 
-// begin seals a transfer whose turn has come. Other transfers may have overtaken it in the queue,
-// so it is planned again first, and may end, or go back to the queue with another source.
+// begin seals a transfer whose turn has come. Other transfers may have changed the catalog meanwhile, so the transfer
+// is planned again first. The transfer may then end, or return to the queue with another source.
 func (c *Catalog) begin(t *Transfer) {
 	if t.Kind == Drain && c.Groups[t.Source] == nil {
-		c.end(t, Outcome{}) // The group was merged away, which serves as well.
+		c.end(t, Outcome{}) // The group was merged away, so nothing is left to drain.
 		return
 	}
 	needed, err := c.planTransfers(t.Operation)
-	// No other command can name its tenants, so they are still together: only a merge can have moved them.
+	// No other command can name the transfer's tenants, so they are still in one group: only a merge can have moved
+	// them.
 	assert.That(len(needed) <= 1, "a queued transfer's tenants were parted")
 	switch {
 	case len(needed) == 0:
@@ -173,6 +175,7 @@ func (c *Catalog) unseal(t *Transfer) {
 	c.changedGroup(source)
 }
 
+// carry completes a fenced transfer.
 func (c *Catalog) carry(t *Transfer) {
 	assert.That(c.fenced(t), "carried from a source that can still issue")
 	c.unseal(t)
@@ -208,7 +211,8 @@ func (c *Catalog) carry(t *Transfer) {
 	c.end(t, Outcome{})
 }
 
-// drainSuccessor lists all servers, which is slow in a large fleet, only if no standby will do.
+// drainSuccessor returns the next primary of a drained server's group. Listing all servers is slow in a large fleet,
+// so the standbys are tried first.
 func (c *Catalog) drainSuccessor(g *Group) *Server {
 	if standby := c.successor(g, membersOnly); standby.Available() {
 		return standby
@@ -216,6 +220,7 @@ func (c *Catalog) drainSuccessor(g *Group) *Server {
 	return c.successor(g, c.anyServer())
 }
 
+// absorb moves tenants to target, above every value that source can have issued to them.
 func (c *Catalog) absorb(target, source *Group, tenants []ids.TenantID) {
 	c.lift(target, source.Ceiling)
 	c.reassign(tenants, source.ID, target.ID)

@@ -233,7 +233,7 @@ func TestWaitingMoveFollowsATenantWhoseGroupIsMergedAway(t *testing.T) {
 	s.servedAbove(1, 2, past)
 }
 
-// The grant of service within 10 s cannot wait for a transfer's patience to end.
+// The promise of service within 10 s cannot wait for a transfer to time out.
 func TestStandbysClaimIsNotHeldUpByAWaitingTransfer(t *testing.T) {
 	s := small(t)
 	g := *s.Groups[1]

@@ -8,8 +8,9 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-// View is the part of the catalog that says who owns what. Every server keeps
-// one, from deltas. Its ceilings may be stale, which is safe: they are too low.
+// View is the part of the catalog that says which group owns each tenant and which server leads each group. Every
+// server keeps a view by applying deltas. A view's ceilings may be out of date, which is safe because an old ceiling
+// is lower.
 type View struct {
 	Cluster ids.ClusterID
 	Peers   []ids.Address // The store's members, sorted. Fixed when the cluster forms.
@@ -18,11 +19,11 @@ type View struct {
 	Groups  map[ids.GroupID]*Group
 	Owners  map[ids.TenantID]ids.GroupID
 
-	Offsets     map[ids.TenantID]Offset // Of the tenants that have been advanced; see offsets.go.
-	LeastOffset stamp.Timestamp         // Of every tenant. Only a restore sets it.
+	Offsets     map[ids.TenantID]Offset // The tenants that have been advanced; see offsets.go.
+	LeastOffset stamp.Timestamp         // A lower bound on every tenant's offset. Only a restore sets one.
 }
 
-// NewView returns a view of nothing.
+// NewView returns an empty view.
 func NewView() View {
 	return View{
 		Servers: map[ids.Address]*Server{},
@@ -35,7 +36,7 @@ func NewView() View {
 // GroupOf returns the group that owns a tenant, or nil.
 func (v *View) GroupOf(tenant ids.TenantID) *Group { return v.Groups[v.Owners[tenant]] }
 
-// Incarnation returns the record of one incarnation, or nil if another has its address.
+// Incarnation returns the record of one incarnation, or nil if the address has no record or another incarnation's.
 func (v *View) Incarnation(address ids.Address, incarnation ids.Incarnation) *Server {
 	if s := v.Servers[address]; s != nil && s.Incarnation == incarnation {
 		return s
@@ -53,7 +54,7 @@ func (v *View) ServersWhere(match func(*Server) bool) []*Server {
 	return sortedWhere(v.Servers, match, func(a, b *Server) int { return cmp.Compare(a.Address, b.Address) })
 }
 
-// sortedWhere keeps map order from deciding anything.
+// sortedWhere returns a map's matching values in order, so that no decision depends on Go's random map order.
 func sortedWhere[K comparable, V any](all map[K]V, match func(V) bool, order func(a, b V) int) []V {
 	var found []V
 	for _, v := range all {
@@ -74,18 +75,18 @@ func (v *View) Primaries() map[ids.Address]int {
 	return counts
 }
 
-// Delta is all that one entry changed in the view, as whole records. It is
-// state and not events, so a delta and a whole view cannot disagree.
+// Delta is everything that one entry changed in the view. A delta carries complete records and not events, so applying
+// deltas always gives the same result as loading a whole view.
 type Delta struct {
 	Cluster  ids.ClusterID   `cbor:"1,keyasint"`
 	Previous ids.Position    `cbor:"2,keyasint"`
 	Position ids.Position    `cbor:"3,keyasint"`
-	Whole    bool            `cbor:"4,keyasint,omitempty"` // It replaces the view instead of following Previous.
+	Whole    bool            `cbor:"4,keyasint,omitempty"` // The delta replaces the view instead of following Previous.
 	Time     stamp.Timestamp `cbor:"5,keyasint"`
 
 	Servers        []Server      `cbor:"6,keyasint,omitempty"`
 	Groups         []Group       `cbor:"7,keyasint,omitempty"`
-	Owners         []Owned       `cbor:"8,keyasint,omitempty"` // In order: a later one wins.
+	Owners         []Owned       `cbor:"8,keyasint,omitempty"` // Applied in order, so a later element overrides an earlier one.
 	RemovedServers []ids.Address `cbor:"9,keyasint,omitempty"`
 	RemovedGroups  []ids.GroupID `cbor:"10,keyasint,omitempty"`
 	Peers          []ids.Address `cbor:"11,keyasint"`
@@ -101,8 +102,8 @@ type Owned struct {
 	Tenants []ids.TenantID
 }
 
-// Follow applies d in one step, if it is the view's next change or a later
-// whole view, and reports whether it did.
+// Follow applies d in one step, if d is the view's next change or a later whole view. The result says whether d was
+// applied.
 func (v *View) Follow(d *Delta) bool {
 	switch {
 	case d.Whole && v.Changed.Before(d.Position):
@@ -135,7 +136,8 @@ func (v *View) Follow(d *Delta) bool {
 	return true
 }
 
-// ownersFor returns a map that is large enough already. Growing one would double the time that a first view takes.
+// ownersFor returns an empty map with room for all the tenants in lists. Growing a map instead would double the time
+// that loading a first view takes.
 func ownersFor[T any](lists []T, tenants func(T) []ids.TenantID) map[ids.TenantID]ids.GroupID {
 	count := 0
 	for _, list := range lists {

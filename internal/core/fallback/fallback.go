@@ -1,8 +1,10 @@
-// Package fallback decides when what goes to a peer as a datagram must go on its link as well.
+// Package fallback decides when the datagrams for a peer must also be sent on the TCP link to that peer, because UDP
+// is not getting through. Start with Paths.
 //
-// Silence alone decides nothing: the peer may be dead, paused or overloaded, and copies would only
-// add to its troubles. It takes the peer's own word, on the link, that it runs and yet gets no
-// datagram from us. That word expires unless it is repeated, and one datagram stops the repeats.
+// Silence alone does not start the copies: the peer may be dead, paused or overloaded, and copies would only add to
+// its load. Copies start when the peer sends a notice on the link, which shows that the peer is running and yet
+// receives no datagrams from this process. A notice expires unless repeated, and the peer stops repeating it once a
+// datagram arrives.
 package fallback
 
 import (
@@ -15,10 +17,11 @@ import (
 )
 
 const (
-	// noticeInterval is how long a peer's datagrams are awaited before it is told, and between tellings.
-	// Every urgent message has an answer, or a like one from the other side, far sooner.
+	// noticeInterval is how long a process waits for a datagram from a peer before sending a notice, and the time
+	// between notices. Every urgent message is answered, or matched by a similar message from the peer, far sooner.
 	noticeInterval = 250 * time.Millisecond
-	// copyTime is how long a peer's word holds. It outlasts a retransmission of the next.
+	// copyTime is how long datagrams are copied after a notice. The time allows for TCP having to retransmit the next
+	// notice.
 	copyTime = 4 * noticeInterval
 
 	forgetTime = time.Minute
@@ -32,38 +35,41 @@ type Paths struct {
 }
 
 type path struct {
-	received   clock.Instant // The peer's last datagram.
-	awaitedSince clock.Instant // Our first since then.
-	noticeSent    clock.Instant // When we last said that we get none.
-	noticeReceived  clock.Instant // When it last said so.
+	received       clock.Instant // When the peer's last datagram arrived.
+	awaitedSince   clock.Instant // When the first datagram after that was sent to the peer. Zero if none was.
+	noticeSent     clock.Instant // When the peer was last sent a notice.
+	noticeReceived clock.Instant // When the peer's last notice arrived.
 }
 
-// NoteSent notes a datagram to a peer. It returns whether to copy it to the link, and a notice to send there, or nil.
+// NoteSent records a datagram to a peer. The results say whether to copy the datagram to the link, and give a notice
+// to send on the link, or nil.
 func (ps *Paths) NoteSent(now clock.Instant, to ids.Address) (copied bool, notice *msg.Message) {
 	p := ps.getOrCreatePath(now, to)
 	if p.awaitedSince == 0 {
 		p.awaitedSince = now
 	}
-	if !p.awaitedSince.Within(noticeInterval, now) && p.noticeSent.TryReset(noticeInterval, now) {
+	if !p.awaitedSince.Within(noticeInterval, now) && !p.noticeSent.Within(noticeInterval, now) {
+		p.noticeSent = now
 		notice = &msg.Message{Unheard: &msg.Unheard{}}
 	}
 	return p.noticeReceived.Within(copyTime, now), notice
 }
 
-// NoteReceived notes a datagram from a peer.
+// NoteReceived records a datagram from a peer.
 func (ps *Paths) NoteReceived(now clock.Instant, from ids.Address) {
 	p := ps.getOrCreatePath(now, from)
 	p.received, p.awaitedSince = now, 0
 }
 
-// HandleNotice takes a peer's notice, and returns one to send back, or nil. A process that
-// only ever answers would not otherwise know that it has been missing the questions.
+// HandleNotice records a peer's notice, and returns a notice to send back, or nil. Without the reply, a process that
+// only ever answers datagrams would never report that it receives none.
 func (ps *Paths) HandleNotice(now clock.Instant, from ids.Address, notice *msg.Unheard) *msg.Message {
 	p := ps.getOrCreatePath(now, from)
 	p.noticeReceived = now
-	if notice.Either || p.received.Within(noticeInterval, now) || !p.noticeSent.TryReset(noticeInterval, now) {
+	if notice.Either || p.received.Within(noticeInterval, now) || p.noticeSent.Within(noticeInterval, now) {
 		return nil
 	}
+	p.noticeSent = now
 	return &msg.Message{Unheard: &msg.Unheard{Either: true}}
 }
 

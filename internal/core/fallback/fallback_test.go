@@ -41,7 +41,8 @@ func newPair() *pair {
 func (p *pair) renewFor(d time.Duration) (sent, answered int) {
 	p.server.copies, p.server.notices, p.member.copies, p.member.notices = 0, 0, 0, 0
 	for end := p.now.Add(d); p.now < end; p.now = p.now.Add(renewalInterval) {
-		if sent++; p.post(p.server) && p.post(p.member) {
+		sent++
+		if p.post(p.server) && p.post(p.member) {
 			answered++
 		}
 	}
@@ -65,7 +66,8 @@ func (p *pair) tell(from *end, notice *msg.Message) {
 	if notice == nil {
 		return
 	}
-	if from.notices++; !from.peer.paused {
+	from.notices++
+	if !from.peer.paused {
 		p.tell(from.peer, from.peer.HandleNotice(p.now, other, notice.Unheard))
 	}
 }
@@ -77,7 +79,8 @@ func (p *pair) extra() int {
 func TestRenewalsGetThroughWhicheverWayDatagramsAreBlocked(t *testing.T) {
 	for story, loss := range map[string][2]float64{"renewals": {1, 0}, "promises": {0, 1}, "both": {1, 1}} {
 		p := newPair()
-		if p.renewFor(time.Minute); p.extra() != 0 {
+		p.renewFor(time.Minute)
+		if p.extra() != 0 {
 			t.Fatalf("%d messages went on the links of a sound path", p.extra())
 		}
 
@@ -89,7 +92,8 @@ func TestRenewalsGetThroughWhicheverWayDatagramsAreBlocked(t *testing.T) {
 
 		p.server.loss, p.member.loss = 0, 0
 		p.renewFor(copyTime + noticeInterval)
-		if p.renewFor(time.Minute); p.extra() != 0 {
+		p.renewFor(time.Minute)
+		if p.extra() != 0 {
 			t.Errorf("once %s passed again, %d messages still went on the links", story, p.extra())
 		}
 	}

@@ -10,9 +10,9 @@ import (
 
 // Grantor is one store member's side of every lease.
 type Grantor struct {
-	started clock.Instant                     // It may have granted anything before, and forgotten.
-	granted map[ids.Incarnation]clock.Instant // When it last did.
-	latest  clock.Instant                     // The latest of all these.
+	started clock.Instant                     // The member may have made grants until it started, and forgotten them.
+	granted map[ids.Incarnation]clock.Instant // When each incarnation was last given a grant.
+	latest  clock.Instant                     // The latest of started and all the times in granted.
 }
 
 // NewGrantor returns the grantor of a member that starts now.
@@ -20,8 +20,8 @@ func NewGrantor(now clock.Instant) *Grantor {
 	return &Grantor{started: now, latest: now, granted: map[ids.Incarnation]clock.Instant{}}
 }
 
-// Grant grants not to release s for a lease and its margin, if s is live.
-// Read now after the renewal arrives.
+// Grant undertakes not to release s for GrantLength, and returns true. If s is not live, Grant does nothing and
+// returns false. The caller must read now after the renewal has arrived.
 func (g *Grantor) Grant(now clock.Instant, s *catalog.Server) bool {
 	if s == nil || s.State != catalog.Live {
 		return false
@@ -42,7 +42,7 @@ func (g *Grantor) ReleaseTime(s *catalog.Server) clock.Instant {
 	return max(g.granted[s.Incarnation], g.started).Add(GrantLength(s.Lease))
 }
 
-// Sweep drops the grants that have run out, whatever their length.
+// Sweep forgets the grants that would have run out even under the longest lease.
 func (g *Grantor) Sweep(now clock.Instant) {
 	for incarnation, at := range g.granted {
 		if now.Sub(at) > GrantLength(Max) {

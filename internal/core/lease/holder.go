@@ -10,8 +10,8 @@ import (
 // Round numbers one incarnation's renewals, from 1.
 type Round uint64
 
-// Nonce is drawn at random for each round, and a grant must repeat it. A server that is restored from a
-// snapshot counts the same rounds a second time, and must not take the grants that were made the first time.
+// Nonce is drawn at random for each round, and a grant must repeat the nonce. A server that is restored from a
+// snapshot uses the same round numbers a second time, and must not accept the grants that were made the first time.
 type Nonce uint64
 
 // Holder is one incarnation's side of its lease.
@@ -19,7 +19,7 @@ type Holder struct {
 	length   time.Duration
 	majority int
 
-	end       clock.Instant // Counted from sending a round, so a slow reply cannot stretch it.
+	end       clock.Instant // The lease's end, counted from when a round was sent, so that a slow reply cannot extend the lease.
 	confirmed Round         // The latest round that a majority granted.
 	next      Round
 	open      []round // The rounds just before next that could still extend the lease.
@@ -28,15 +28,15 @@ type Holder struct {
 type round struct {
 	sent    clock.Instant
 	nonce   Nonce
-	granted uint // One bit a member, so that a repeated grant counts once.
+	granted uint // One bit for each member, so that a repeated grant counts once.
 }
 
-// NewHolder returns a holder with no lease yet, for a store of so many members.
+// NewHolder returns a holder with no lease yet, for a store with the given number of members.
 func NewHolder(length time.Duration, members int) *Holder {
 	return &Holder{length: length, majority: Majority(members), next: 1}
 }
 
-// Begin opens a round. Send it only after this call.
+// Begin opens a round. The caller must send the round's renewals only after this call.
 func (h *Holder) Begin(now clock.Instant, nonce Nonce) Round {
 	for len(h.open) > 0 && now.Sub(h.open[0].sent) >= h.length {
 		h.open = h.open[1:]
@@ -46,7 +46,7 @@ func (h *Holder) Begin(now clock.Instant, nonce Nonce) Round {
 	return h.next - 1
 }
 
-// CountGrant counts one member's grant, and reports whether it completed its round.
+// CountGrant records one member's grant, and returns true if the grant gave its round a majority.
 func (h *Holder) CountGrant(member int, r Round, nonce Nonce) bool {
 	oldest := h.next - Round(len(h.open))
 	if r < oldest || r >= h.next || h.open[r-oldest].nonce != nonce {
@@ -62,8 +62,8 @@ func (h *Holder) CountGrant(member int, r Round, nonce Nonce) bool {
 	return true
 }
 
-// Holds reports whether now lies inside the lease. Read now after the request
-// arrives: an earlier reading could predate a stall in which a successor took over.
+// Holds reports whether now lies inside the lease. The caller must read now after the request has arrived: an earlier
+// reading could predate a stall in which a successor took over.
 func (h *Holder) Holds(now clock.Instant) bool { return now < h.end }
 
 // Next is the first round that will begin after this call.

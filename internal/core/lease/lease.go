@@ -1,9 +1,10 @@
-// Package lease is a server's right to issue timestamps: grants, from a
-// majority of the store's members, not to release its incarnation yet.
+// Package lease implements a server's right to issue timestamps. A lease is made of grants from a majority of the
+// store's members. By a grant, a member undertakes not to release the server's incarnation for a time, and no
+// successor is named until a majority has released it.
 //
-// The holder counts from before it asked, and each grantor from after it was
-// asked, for longer. So a lease always ends before the grants behind it do.
-// Nothing here is saved or replicated: a lease needs neither a disk nor a leader.
+// The Holder counts from before it sent its renewal. Each Grantor counts from after the renewal arrived, and for
+// longer. So a lease always ends before the grants behind it do. Nothing here is saved or replicated: a lease needs
+// neither a disk nor a leader.
 package lease
 
 import "time"
@@ -11,12 +12,13 @@ import "time"
 const (
 	// Default is the length of a lease unless the store is told otherwise.
 	Default = 250 * time.Millisecond
-	// Min and Max bound the setting. A longer lease would break the grant of service within 10 s.
+	// Min and Max bound the setting. A longer lease would break the promise of service within 10 s.
 	Min = 100 * time.Millisecond
 	Max = 3 * time.Second
 
 	renewalsPerLease = 6
-	// maxInterval keeps a long lease from slowing the news that rides on renewals.
+	// maxInterval keeps a long lease from delaying the other information that renewals carry, such as confirmations of
+	// seals.
 	maxInterval = 100 * time.Millisecond
 )
 

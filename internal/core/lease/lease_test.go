@@ -100,7 +100,8 @@ func TestMemberReleasesOnlyAfterItsLatestGrant(t *testing.T) {
 	if got := g.ReleaseTime(s); got != end {
 		t.Fatalf("Release = %d; want %d", got, end)
 	}
-	if g.Sweep(end + 1); len(g.granted) != 0 {
+	g.Sweep(end + 1)
+	if len(g.granted) != 0 {
 		t.Fatal("kept a grant that had run out")
 	}
 }

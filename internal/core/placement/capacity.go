@@ -8,27 +8,33 @@ import (
 )
 
 const (
-	// So many reports of congestion on end show that a server is at its limit. They also outlast the last relief.
+	// congestedReports is how many reports of congestion in a row show that a server is at its limit. So many reports
+	// also take long enough for the last handovers to have had their effect.
 	congestedReports = 3
-	// capacityBackoff is the share of that rate that it is then trusted with.
+	// capacityBackoff is the share of a congested server's rate that is then taken as its capacity.
 	capacityBackoff = 0.75
-	// Each other report adds a little, so that within a minute or two it is tried with as much again.
+	// capacityRecovery raises the capacity at each report without congestion, so that within a minute or two the
+	// server is tried at its earlier rate again.
 	capacityRecovery = 1.004
-	// maxHandicap leaves every server some load, or nothing would show that it had recovered.
+	// maxHandicap leaves every server some load. Otherwise nothing would show that the server had recovered.
 	maxHandicap = 0.8
 )
 
-// capacity is what a server has shown that it can carry. Machines differ, so equal rates need not be equal loads.
+// capacity is the request rate that a server has shown that it can carry. Machines differ, so equal rates need not be
+// equal loads.
 type capacity struct {
-	rate      float64 // Zero until it has been congested.
-	congested int     // Reports on end.
+	rate      float64 // Zero until the server has been congested.
+	congested int     // Reports of congestion in a row.
 }
 
 func (p *Planner) learnCapacity(c *catalog.Catalog, report *msg.Load) {
 	known := p.capacities[report.Server]
 	if !report.Congested {
 		known = capacity{rate: min(known.rate*capacityRecovery, math.MaxUint32)}
-	} else if known.congested++; known.congested%congestedReports == 0 && !p.widelyCongested(c) {
+	} else {
+		known.congested++
+	}
+	if report.Congested && known.congested%congestedReports == 0 && !p.widelyCongested(c) {
 		known.rate = 0
 		for _, g := range report.Groups {
 			known.rate += capacityBackoff * float64(g.Rate)
@@ -37,7 +43,8 @@ func (p *Planner) learnCapacity(c *catalog.Catalog, report *msg.Load) {
 	p.capacities[report.Server] = known
 }
 
-// widelyCongested reports whether over a third of the live servers are. Then nobody has room, and their rates show only who was unlucky.
+// widelyCongested reports whether over a third of the available servers are congested. No server has room to spare
+// then, and their rates say little about their capacities.
 func (p *Planner) widelyCongested(c *catalog.Catalog) bool {
 	live, congested := 0, 0
 	for address, known := range p.capacities {
@@ -48,7 +55,8 @@ func (p *Planner) widelyCongested(c *catalog.Catalog) bool {
 	return 3*congested > live
 }
 
-// handicap is the weight that a server is counted as having already, so that evening leaves it what it can carry.
+// handicap is extra weight that is counted against a server of low capacity, so that balancing gives the server no
+// more than it can carry.
 func (c capacity) handicap(level float64) float64 {
 	if c.rate == 0 {
 		return 0

@@ -110,7 +110,8 @@ func (s *fixture) report() {
 		var rate, most float64
 		load := msg.GroupLoad{Group: g.ID}
 		for _, tenant := range s.Tenants(g.ID) {
-			if rate += s.rates[tenant]; s.rates[tenant] > most {
+			rate += s.rates[tenant]
+			if s.rates[tenant] > most {
 				load.Hottest, most = tenant, s.rates[tenant]
 			}
 		}

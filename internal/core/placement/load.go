@@ -29,7 +29,8 @@ type average struct {
 	rate    float64
 }
 
-// add lets the second report replace the first, which may straddle the split or merge that began the count.
+// add includes one report in the average. The second report replaces the first, which may straddle the split or merge
+// that began the count.
 func (a *average) add(rate uint32) {
 	a.rate += (float64(rate) - a.rate) / float64(min(max(a.reports, 1), averagedReports))
 	a.reports++
@@ -37,7 +38,7 @@ func (a *average) add(rate uint32) {
 
 func (a *average) measured() bool { return a.reports >= minReports }
 
-// load is what a group's primaries have reported. It follows the group from server to server.
+// load is what a group's primaries have reported. The figures stay with the group when its primary changes.
 type load struct {
 	average
 	hottest     ids.TenantID
@@ -71,17 +72,19 @@ func (p *Planner) Rate(id ids.GroupID) float64 {
 	return 0
 }
 
-// weigh gives each group a weight: its rate, plus a padding that is the same for all
-// and grows as the cluster falls quiet. So one rule evens out load where there is
-// some and counts where there is none, and there is no switch between two to flap.
+// weigh gives each group a weight: the group's rate, plus a padding that is the same for all groups and grows as the
+// cluster falls quiet. One rule therefore evens out load in a busy cluster and numbers of groups in an idle one, with
+// no switch between two modes that could oscillate.
 func (r *round) weigh() {
 	var groups, others []*group
 	for _, s := range r.servers {
 		switch {
 		case s.eligible && (s.measured || r.eager()):
-			r.weighed, r.donors, groups = append(r.weighed, s), append(r.donors, s), append(groups, s.leads...)
+			r.weighed = append(r.weighed, s)
+			r.donors = append(r.donors, s)
+			groups = append(groups, s.leads...)
 		case s.measured && s.Available() && r.ReadyFor(s.Server) > 0:
-			// A server that has lately failed is given nothing, but that is no reason to leave it too much.
+			// A server that has lately failed is given no groups, but may still need to give some away.
 			r.donors, others = append(r.donors, s), append(others, s.leads...)
 		}
 	}
@@ -105,8 +108,8 @@ func (r *round) weigh() {
 	}
 }
 
-// setWeightsToRates sets each group's weight to its rate, and returns their sum. Only an eager round has groups
-// that are not measured yet. They count as average ones: a report or two may be all burst.
+// setWeightsToRates sets each group's weight to its rate, and returns the sum. Only an eager round has groups that are
+// not measured yet. Such a group is given the mean rate, because its one or two reports may show only a burst.
 func setWeightsToRates(groups []*group) float64 {
 	var sum, measured float64
 	for _, g := range groups {
@@ -116,15 +119,16 @@ func setWeightsToRates(groups []*group) float64 {
 	}
 	mean := sum / max(measured, 1)
 	for _, g := range groups {
-		if g.weight = mean; g.measured() {
+		g.weight = mean
+		if g.measured() {
 			g.weight = g.rate
 		}
 	}
 	return mean * float64(len(groups))
 }
 
-// fairShare returns the weight that each server would have if all were even, apart
-// from those that one group fills by itself.
+// fairShare returns the weight that each server would have if the load were even. A group that is heavier than this
+// share is counted as filling one server by itself.
 func fairShare(groups []*group, servers int) float64 {
 	for limit := math.Inf(1); ; {
 		rest, others := 0.0, servers

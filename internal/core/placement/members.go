@@ -9,16 +9,17 @@ import (
 )
 
 const (
-	// goneAfter is how long a revoked server keeps its places, so that a restart changes nothing.
+	// goneAfter is how long a revoked server stays a member of its groups, so that a quick restart changes nothing.
 	goneAfter = 10 * stamp.Second
-	// membershipSlack is the difference in memberships that is put up with, as a share of the mean.
+	// membershipSlack is the difference between servers' numbers of memberships that is tolerated, as a share of the
+	// mean.
 	membershipSlack = 0.1
 )
 
-// repair gives each group three members that can serve, in as many zones as there are.
-// It does not wait for a group to rest: no tenant feels a change of standbys.
+// repair gives each group three members that can serve, in as many different zones as possible. repair ignores the
+// cooldown, because a change of standbys does not affect tenants.
 func (r *round) repair() {
-	var spread *catalog.Spread // Costly, and seldom needed.
+	var spread *catalog.Spread // Built only when needed, because building one is slow.
 	for _, g := range r.groups {
 		if g.taken || !r.withinBudget(catalog.Assign, maxAssigns) {
 			continue
@@ -31,7 +32,7 @@ func (r *round) repair() {
 		if spread == nil {
 			spread = catalog.NewSpread(&r.Catalog.View, r.eligible)
 		}
-		// A poor member is better than none.
+		// If no better server can be found, the group keeps a member that should be replaced.
 		members := spread.Fill(addresses(kept))
 		for _, s := range spare {
 			if len(members) < ids.GroupSize && !slices.Contains(members, s.Address) {
@@ -46,7 +47,8 @@ func (r *round) repair() {
 
 func (g *group) lacks(member ids.Address) bool { return !slices.Contains(g.Members, member) }
 
-// partitionMembers parts the members that a group should keep from those that it would rather replace.
+// partitionMembers appends to kept the members that a group should keep, and to spare the members that should be
+// replaced.
 func (r *round) partitionMembers(g *group, kept, spare []*server) (_, _ []*server) {
 	kept = append(kept, g.members[0])
 	for _, s := range g.members[1:] {
@@ -63,7 +65,7 @@ func (r *round) partitionMembers(g *group, kept, spare []*server) (_, _ []*serve
 	return kept, spare
 }
 
-// missesZone reports whether there is a fit server in a zone where the group has no member.
+// missesZone reports whether some zone has an eligible server but no member of the group.
 func (r *round) missesZone(g *group) bool {
 	for zone := range r.zones {
 		if !inZone(g.members[:], zone) {
@@ -84,10 +86,11 @@ func addresses(servers []*server) (found []ids.Address) {
 	return found
 }
 
-// evenMemberships moves standbys to the servers that have fewest, so that a new one takes
-// its share of any failover. It waits for a round that changes nothing else: its counts would be off.
+// evenMemberships moves standbys to the servers with the fewest memberships, so that a new server takes its share of
+// any failover. The step runs only in a round that changes nothing else, because other operations would make its
+// counts wrong.
 //
-// Each zone is evened by itself as well, since zones of different sizes cannot be even with each other.
+// Each zone is also evened by itself, since zones of different sizes cannot be even with each other.
 func (r *round) evenMemberships() {
 	if len(r.plan.Operations) > 0 {
 		return
@@ -126,7 +129,7 @@ func (r *round) evenMemberships() {
 	}
 }
 
-// pool is servers that should have as many memberships as each other.
+// pool is a set of servers that should have equal numbers of memberships.
 type pool struct {
 	servers     []*server
 	memberships int

@@ -1,8 +1,8 @@
-// Package placement decides where groups should be: catalog and load in, the next
-// operations out. It runs in the store's leader, one round a second.
+// Package placement is the balancer: from the catalog and the servers' load reports, it plans handovers, splits,
+// merges and changes of standbys. The store's leader runs one round of planning a second. Start with Planner.Plan.
 //
-// No promise rests on it. It asks only for what an operator could, and the catalog
-// checks each operation again, so a stale or foolish plan costs a needless transfer at worst.
+// No guarantee depends on this package. The planner asks only for operations that an operator could ask for, and the
+// catalog checks each one again, so a stale or poor plan costs an unnecessary transfer at worst.
 package placement
 
 import (
@@ -15,16 +15,17 @@ import (
 )
 
 const (
-	// DefaultGroupSize and DefaultMergeAfter are those of `tso store`.
+	// DefaultGroupSize and DefaultMergeAfter are the defaults of `tso store`.
 	DefaultGroupSize  = 20
 	DefaultMergeAfter = 10 * time.Minute
 
-	// cooldown is how long a group stays put after an operator touched it, or the planner moved it.
+	// cooldown is how long a group is left alone after an operator changed it or the planner moved it.
 	cooldown = 20 * stamp.Second
-	// minReadyTime is how long a server must have been heard well before it is given work.
+	// minReadyTime is how long a server must have reported itself ready before it is given work.
 	minReadyTime = 2 * time.Second
 
-	// The most that one round starts. An operator who is waiting gets eagerRounds' worth.
+	// The most operations of each kind that one round starts. An eager round, for which an operator is waiting, may
+	// start eagerRounds times as many.
 	maxAssigns   = 256
 	maxHandovers = 64
 	maxSplits    = 4
@@ -48,13 +49,13 @@ func (c Config) Validate() error {
 	return nil
 }
 
-// Mode says how much a round may do. In every mode it leaves pinned groups alone.
+// Mode says how much a round may do. No mode changes a pinned group.
 type Mode uint8
 
 const (
-	// Routine rounds wait out every grace period, and put up with a small imbalance.
+	// Routine rounds wait out every grace period, and tolerate a small imbalance.
 	Routine Mode = iota
-	// Repair rounds only mend groups' members.
+	// Repair rounds only replace groups' missing or badly placed members.
 	Repair
 	// Eager rounds wait for nothing but MergeAfter: a merge cannot be taken back.
 	Eager
@@ -67,21 +68,22 @@ type Input struct {
 	Catalog *catalog.Catalog
 	Now     stamp.Timestamp
 	Mode    Mode
-	// ReadyFor says how long the leader has steadily heard that a server can serve. Zero if it has not.
+	// ReadyFor says for how long, without a break, the leader has heard that a server is ready. Zero means that the
+	// server is not ready.
 	ReadyFor func(*catalog.Server) time.Duration
 }
 
-// Plan is one round's operations. No two name the same source.
+// Plan is one round's operations. No two operations have the same source group.
 type Plan struct {
 	Operations []catalog.Operation
 	uneven     bool // The round could not finish evening primaries, so the next must go on.
 }
 
-// Planner remembers what the catalog does not: loads, and its own recent moves. A new
-// leader starts afresh, and has measured enough to go on after a few seconds.
+// Planner remembers what the catalog does not: loads, and the planner's own recent moves. A new leader starts with a
+// new Planner, which has measured enough to continue after a few seconds.
 type Planner struct {
 	config Config
-	groups []*group // By ID, which spares every round a sort.
+	groups []*group // Sorted by ID, so that no round has to sort them.
 	byID   map[ids.GroupID]*group
 	newest ids.GroupID
 	uneven bool
@@ -94,7 +96,7 @@ func New(config Config) *Planner {
 	return &Planner{config: config, byID: map[ids.GroupID]*group{}, capacities: map[ids.Address]capacity{}}
 }
 
-// Plan returns the next round. Until Started, it has no effect on later ones.
+// Plan plans one round. The plan does not affect later rounds unless it is passed to NoteStarted.
 func (p *Planner) Plan(in Input) Plan {
 	r := p.survey(in)
 	r.plan.uneven = p.uneven

@@ -7,47 +7,48 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
-// These are shares of the level. Evening begins far from it and ends close to it,
-// so that noise alone never starts it again.
+// These thresholds are shares of round.level, the weight that each server should have. They give hysteresis: balancing
+// begins far from the level and ends close to it, so that noise alone never starts balancing again.
 const (
 	overfull  = 1.15
 	underfull = 0.8
 	evenGap   = 0.05
 
-	// A handover may carry this share of the gap between two servers. It leaves so small
-	// a gap the other way that the group cannot come straight back.
+	// A handover may move at most this share of the difference between two servers. The difference that remains is too
+	// small for the group to be moved straight back.
 	maxGapShare = 0.6
-	// A heavy group may be too large for any gap that evening leaves.
+	// A group above this weight is heavy: it may be too large to move once the servers are roughly even.
 	heavy = maxGapShare * (overfull - 1)
 )
 
-// evenPrimaries hands groups from the busiest servers to the least busy.
+// evenPrimaries hands groups from the busiest servers to the least busy. The argument begun says that balancing is
+// already under way, and should continue until the servers are even.
 //
-// Two heavy groups on one server would be stuck there, with no other server light
-// enough to take one. So they are first parted as if the light groups were not there,
-// and then the light ones flow around them.
+// Two heavy groups on one server would be stuck there, with no other server light enough to take one. So the heavy
+// groups are balanced first, as if the light groups were not there, and then the light groups fill the gaps.
 func (r *round) evenPrimaries(begun bool) {
 	if len(r.weighed) == 0 {
 		return
 	}
-	hindered := len(r.plan.Operations) > 0 // The groups that it would pick may be taken.
+	hindered := len(r.plan.Operations) > 0 // Earlier steps of this round may have taken the groups that this step would pick.
 	isHeavy := func(g *group) bool { return g.weight > heavy*r.level }
 	r.sumWeights(func(g *group) bool { return isHeavy(g) || !r.movable(g) })
-	begun = r.offload(isHeavy, func(from, _ *server) bool { return from.weight > overfull*r.level }) || begun
+	movedHeavy := r.offload(isHeavy, func(from, _ *server) bool { return from.weight > overfull*r.level })
 
 	every := func(*group) bool { return true }
 	r.sumWeights(every)
 	r.evacuate()
-	begun = r.offload(every, func(from, to *server) bool {
+	movedAny := r.offload(every, func(from, to *server) bool {
 		return from.weight > overfull*r.level || to.weight < underfull*r.level && from.weight > r.level
-	}) || begun
+	})
+	begun = begun || movedHeavy || movedAny
 	if begun {
 		r.offload(every, func(from, to *server) bool { return from.weight-to.weight > evenGap*r.level })
 	}
 	r.plan.uneven = begun && (hindered || !r.withinBudget(catalog.Handover, maxHandovers))
 }
 
-// sumWeights sets each server's weight to that of its ballast, and of its groups that count.
+// sumWeights sets each server's weight to its handicap plus the weights of its groups for which counts returns true.
 func (r *round) sumWeights(counts func(*group) bool) {
 	for _, s := range r.donors {
 		s.weight = s.handicap
@@ -59,7 +60,8 @@ func (r *round) sumWeights(counts func(*group) bool) {
 	}
 }
 
-// evacuate finishes a drain: a failover gives a drained server a group if no other member can take it.
+// evacuate hands over the groups that draining servers still lead. A failover gives a draining server a group if no
+// other member can take the group.
 func (r *round) evacuate() {
 	for _, s := range r.servers {
 		for _, g := range slices.Backward(s.leads) {
@@ -71,11 +73,11 @@ func (r *round) evacuate() {
 	}
 }
 
-// offload moves eligible groups to the lightest server, from the heaviest that has one
-// to give, for as long as the two are uneven. It reports whether it moved any.
+// offload moves eligible groups from the heaviest server that has one to the lightest server, for as long as uneven is
+// true of the two. The result says whether any group was moved.
 func (r *round) offload(eligible func(*group) bool, uneven func(from, to *server) bool) (moved bool) {
-	for givers := slices.Clone(r.donors); len(givers) > 0 && r.withinBudget(catalog.Handover, maxHandovers); {
-		from, to := slices.MaxFunc(givers, byWeight), slices.MinFunc(r.weighed, byWeight)
+	for donors := slices.Clone(r.donors); len(donors) > 0 && r.withinBudget(catalog.Handover, maxHandovers); {
+		from, to := slices.MaxFunc(donors, byWeight), slices.MinFunc(r.weighed, byWeight)
 		if !uneven(from, to) {
 			break
 		}
@@ -83,8 +85,8 @@ func (r *round) offload(eligible func(*group) bool, uneven func(from, to *server
 			r.handOver(g, from, to)
 			moved = true
 		} else {
-			i := slices.Index(givers, from)
-			givers = slices.Delete(givers, i, i+1)
+			i := slices.Index(donors, from)
+			donors = slices.Delete(donors, i, i+1)
 		}
 	}
 	return moved
@@ -92,8 +94,8 @@ func (r *round) offload(eligible func(*group) bool, uneven func(from, to *server
 
 func byWeight(a, b *server) int { return cmp.Compare(a.weight, b.weight) }
 
-// bestHandover returns the group that does most to close the gap between two servers, or nil.
-// One that the taker stands by for counts double, since its members need not change.
+// bestHandover returns the group that does most to close the gap between two servers, or nil. A group of which the
+// receiving server is already a standby counts double, since the group's members need not change.
 func (r *round) bestHandover(from, to *server, eligible func(*group) bool) (best *group) {
 	var most float64
 	for _, g := range from.leads {

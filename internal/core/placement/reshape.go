@@ -7,19 +7,20 @@ import (
 )
 
 const (
-	// A tenant is very busy if it has busyShare of what the mean server has, and
-	// busyTenants times what the mean tenant has, and minBusyRate requests a second.
+	// A tenant is very busy if its rate is at least busyShare of the mean server's, busyTenants times the mean
+	// tenant's, and minBusyRate requests a second.
 	busyShare   = 0.5
 	busyTenants = 10
 	minBusyRate = 2 * quietRate
 
-	// Merging leaves this many groups a server, and none above maxMergedShare of
-	// the level, so that there is still something to balance with.
+	// Merging leaves at least minGroupsPerServer groups for each server, and makes no group heavier than
+	// maxMergedShare of the level, so that load can still be balanced.
 	minGroupsPerServer = 8
 	maxMergedShare     = 0.25
 )
 
-// splitBusy gives a very busy tenant a group of its own, so that its neighbours can be moved away.
+// splitBusy gives a very busy tenant a group of its own, so that the other tenants of its group can be moved to other
+// servers.
 func (r *round) splitBusy() {
 	c := r.Catalog
 	if r.rate == 0 || len(c.Owners) == 0 {
@@ -38,7 +39,7 @@ func (r *round) splitBusy() {
 	}
 }
 
-// mergeSmall gathers small, quiet groups. What a split has parted it never joins again.
+// mergeSmall merges small, quiet groups. A group that a split made is not merged while it has tenants.
 func (r *round) mergeSmall(config Config) {
 	surplus := len(r.groups) - minGroupsPerServer*len(r.servers)
 	var (
@@ -59,7 +60,10 @@ func (r *round) mergeSmall(config Config) {
 			target, tenants, rate = g, size, g.rate
 		default:
 			r.start(g, catalog.Operation{Kind: catalog.Merge, Target: target.id})
-			target.taken, tenants, rate, surplus = true, tenants+size, rate+g.rate, surplus-1
+			target.taken = true
+			tenants += size
+			rate += g.rate
+			surplus--
 		}
 	}
 }

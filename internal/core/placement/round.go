@@ -12,33 +12,33 @@ import (
 type group struct {
 	id ids.GroupID
 	load
-	moved stamp.Timestamp // When the planner last handed it over.
+	moved stamp.Timestamp // When the planner last handed the group over.
 
 	surveyed
 }
 
-// surveyed lasts for one round.
+// surveyed is the part of a group's state that survey fills in afresh for each round.
 type surveyed struct {
 	*catalog.Group
 	members [ids.GroupSize]*server // As in Members; nil where the catalog has no such server.
 	taken   bool                   // Pinned, vacant, in a transfer, or named by this round already.
-	weight  float64                // See weigh. Zero if its primary is not weighed.
+	weight  float64                // See weigh. Zero if the group's primary is not weighed.
 }
 
 // server is a server as it would be after the operations planned so far.
 type server struct {
 	*catalog.Server
-	eligible      bool // It may be given work.
-	measured bool // The load of all its groups is known.
+	eligible bool // The server may be given work.
+	measured bool // The load of every group that the server leads is known.
 
 	leads       []*group
 	memberships int
 	capacity    capacity
-	handicap     float64
+	handicap    float64
 	weight      float64 // See evenPrimaries.
 }
 
-// round is one plan in the making.
+// round is the working state of one call of Plan.
 type round struct {
 	Input
 	plan  Plan
@@ -46,15 +46,15 @@ type round struct {
 
 	groups  []*group
 	servers []*server           // By address.
-	zones   map[string]struct{} // Those with a fit server.
+	zones   map[string]struct{} // The zones that have an eligible server.
 
-	weighed []*server // The fit and measured. Only they take primaries.
-	donors  []*server // Those, and others that are well.
-	rate    float64   // Their requests a second, in all.
-	level   float64   // The weight that each should have.
+	weighed []*server // The servers that are eligible and measured. Only these are given primaries.
+	donors  []*server // The servers that may give primaries away: weighed, and other ready servers.
+	rate    float64   // The total requests a second of the weighed servers.
+	level   float64   // The weight that each weighed server should have.
 }
 
-// discover adds the groups made since it last looked. IDs only rise.
+// discover adds the groups that were made since the last call. Group IDs only rise.
 func (p *Planner) discover(c *catalog.Catalog) {
 	if p.newest == c.LastGroup {
 		return
@@ -66,6 +66,7 @@ func (p *Planner) discover(c *catalog.Catalog) {
 	p.newest = c.LastGroup
 }
 
+// survey builds a round's picture of the servers and groups from the catalog.
 func (p *Planner) survey(in Input) *round {
 	c := in.Catalog
 	r := &round{Input: in, spent: map[catalog.Kind]int{}, zones: map[string]struct{}{}}
@@ -79,7 +80,8 @@ func (p *Planner) survey(in Input) *round {
 	}
 	p.Refresh(c)
 	r.groups = p.groups
-	bound := map[ids.GroupID]ids.Address{} // Load counts where it is going, or it would be shed twice.
+	// A group that is being handed over counts at its destination, or its load would be moved twice.
+	bound := map[ids.GroupID]ids.Address{}
 	for _, t := range c.Transfers {
 		for _, id := range []ids.GroupID{t.Source, t.Target} {
 			if g := p.byID[id]; g != nil {
@@ -92,7 +94,8 @@ func (p *Planner) survey(in Input) *round {
 	}
 	for _, g := range r.groups {
 		for i, address := range g.Members {
-			if g.members[i] = at[address]; g.members[i] != nil {
+			g.members[i] = at[address]
+			if g.members[i] != nil {
 				g.members[i].memberships++
 			}
 		}
@@ -130,7 +133,7 @@ func (r *round) eligible(s *catalog.Server) bool {
 	return s.Available() && r.ReadyFor(s) >= minReadyTime && s.Steady(r.Now)
 }
 
-// movable reports whether a group may be changed for no better reason than balance.
+// movable reports whether a group may be changed merely to improve the balance.
 func (r *round) movable(g *group) bool {
 	return !g.taken && (r.eager() || r.Now.Past(max(g.Touched, g.moved)) >= cooldown)
 }
@@ -143,6 +146,7 @@ func (r *round) withinBudget(kind catalog.Kind, limit int) bool {
 	return r.spent[kind] < limit
 }
 
+// start adds an operation on g to the plan, and keeps the rest of the round from using g.
 func (r *round) start(g *group, op catalog.Operation) {
 	op.Groups, op.Automatic, g.taken = []ids.GroupID{g.id}, true, true
 	r.plan.Operations = append(r.plan.Operations, op)

@@ -1,9 +1,10 @@
-// Package shed decides which requests an overloaded process gives up on.
+// Package shed does load shedding: it decides which requests an overloaded process does not answer. Start with
+// Shedder.
 //
-// Left alone the kernel would drop packets blindly, so that one tenant's flood cost
-// its neighbours as much as itself, after a long wait in the queue. But reading a
-// request costs far less than answering it. So an overloaded reader keeps its queue
-// empty by reading everything, and answers each tenant only up to an equal share.
+// Without shedding, the kernel would drop packets at random after a long wait in the socket's queue, so one tenant's
+// flood would hurt other tenants as much as the flooding one. But reading a request costs far less than answering it.
+// So an overloaded reader keeps the queue empty by reading everything, and answers each tenant only up to an equal
+// share.
 package shed
 
 import (
@@ -14,26 +15,28 @@ import (
 )
 
 const (
-	// interval is how long a queue must stand before it means overload, and not a burst.
+	// interval is the period over which the queue is watched. A queue that never empties in an interval is a standing
+	// queue, as in CoDel, and indicates overload and not a burst.
 	interval = 5 * time.Millisecond
-	// graceIntervals is how many intervals in a row it must stand before shedding begins. A
-	// reader that was merely stalled does better to work through its backlog.
+	// graceIntervals is how many intervals in a row the queue must stand before shedding begins. A reader that was
+	// merely stalled does better to work through its backlog.
 	graceIntervals = 4
 
+	// Tenants are hashed into 2^bucketBits buckets, and each bucket gets an equal share.
 	bucketBits = 10
 
 	// The share shrinks while the queue stands, and grows back once it has emptied.
 	shrink = 0.8
 	grow   = 1.1
-	// minShare leaves an overload that is spread evenly to the kernel. Its blind drops
-	// are then as fair as ours, and unlike ours they cost the reader nothing.
+	// minShare is the least share. An overload that is spread evenly over tenants is left to the kernel, whose random
+	// drops are then just as fair, and cost the reader nothing.
 	minShare = 3
 	// leastServed is the part of its capacity that a reader keeps for answering. If reading alone
 	// cannot empty the queue, shedding more would only end with nobody served.
 	leastServed = 0.4
 
-	// A refusal costs as much as an answer, so only one in this many is sent. The
-	// other clients' timers make them back off just as well.
+	// A refusal costs as much as an answer, so only one shed request in refuseEvery is refused. The rest are dropped,
+	// and timeouts make their clients back off just as well.
 	refuseEvery = 64
 )
 
@@ -49,9 +52,9 @@ const (
 
 // Shedder watches one socket. The zero value sheds nothing.
 type Shedder struct {
-	began    clock.Instant // This interval.
-	emptied  bool          // The queue, in this interval.
-	standing int           // Intervals in a row in which it did not.
+	began    clock.Instant // When this interval began.
+	emptied  bool          // Whether the queue has been empty in this interval.
+	standing int           // Intervals in a row in which the queue was never empty.
 
 	share   float64 // Requests that a bucket may have served in an interval. Zero is no limit.
 	asked   [1 << bucketBits]uint32
@@ -59,17 +62,19 @@ type Shedder struct {
 	salt    uint64 // Changes each interval, so that no tenant shares a flood's bucket for long.
 	shed    uint
 
-	served   int // In this interval.
+	served   int // Requests served in this interval.
 	capacity int // The most that an interval served while the queue stood, before shedding began.
 }
 
-// NoteRead notes a read of the socket, and whether it left packets behind.
+// NoteRead records a read of the socket, and whether the read left packets in the queue. At the end of an interval,
+// NoteRead adjusts the share.
 func (s *Shedder) NoteRead(now clock.Instant, backlog bool) {
 	s.emptied = s.emptied || !backlog
 	if !s.began.TryReset(interval, now) {
 		return
 	}
-	if s.standing++; s.emptied {
+	s.standing++
+	if s.emptied {
 		s.standing = 0
 	}
 	busiest := float64(s.busiest)
@@ -92,7 +97,7 @@ func (s *Shedder) NoteRead(now clock.Instant, backlog bool) {
 	s.emptied, s.busiest, s.served, s.salt = false, 0, 0, uint64(now)
 }
 
-// Judge decides about one request.
+// Judge counts one request against its tenant's share, and returns what to do with the request.
 func (s *Shedder) Judge(tenant ids.TenantID) Verdict {
 	if s.share == 0 && s.standing == 0 {
 		return Serve
@@ -104,7 +109,8 @@ func (s *Shedder) Judge(tenant ids.TenantID) Verdict {
 		s.served++
 		return Serve
 	}
-	if s.shed++; s.shed%refuseEvery == 1 {
+	s.shed++
+	if s.shed%refuseEvery == 1 {
 		return Refuse
 	}
 	return Drop

@@ -43,7 +43,8 @@ func (s *socket) run(flood, others float64) (flooding, rest tally) {
 			if s.random.Float64()*(flood+others) >= flood {
 				tenant += 1 + ids.TenantID(s.random.IntN(1000))
 			}
-			if of(tenant).asked++; len(s.queue) < queueLimit {
+			of(tenant).asked++
+			if len(s.queue) < queueLimit {
 				s.queue = append(s.queue, tenant)
 			}
 		}
@@ -51,7 +52,8 @@ func (s *socket) run(flood, others float64) (flooding, rest tally) {
 		s.queue = s.queue[len(batch):]
 		for _, tenant := range batch {
 			verdict := s.Judge(tenant)
-			if s.now = s.now.Add(readCost); verdict != Drop {
+			s.now = s.now.Add(readCost)
+			if verdict != Drop {
 				s.now = s.now.Add(answerCost)
 			}
 			if verdict == Serve {
@@ -95,7 +97,8 @@ func TestBacklogOfAStallIsServedInFull(t *testing.T) {
 		s.queue = append(s.queue, flooder)
 	}
 	s.now = s.now.Add(100 * time.Millisecond)
-	if s.run(0.2, 0.2); s.shed != 0 {
+	s.run(0.2, 0.2)
+	if s.shed != 0 {
 		t.Errorf("shed %d requests", s.shed)
 	}
 }
