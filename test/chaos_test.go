@@ -22,7 +22,7 @@ func playChaos(t *testing.T, secure bool) {
 	config.Secure = secure
 	config.Binary, config.Env, config.Dir, config.Seed = binary, environment, evidenceDir(t), 1
 	config.Duration, config.Lease, config.Servers, config.Rate = 35*time.Second, 500*time.Millisecond, 4, 200
-	config.Progress = func(e *chaos.Episode) { t.Logf("episode %d waited %v: %s", e.Number, e.LongestWait, e.Story()) }
+	config.Progress = func(e *chaos.Episode) { t.Logf("episode %d waited %v: %s", e.Number, e.LongestWait, e.Describe()) }
 	result, err := chaos.Run(t.Context(), config)
 	if errors.Is(err, cluster.ErrNoNetwork) {
 		t.Skip(err)

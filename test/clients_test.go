@@ -41,8 +41,8 @@ type clients struct {
 
 	stopHTTP func()
 
-	outages  []span // The promise of service does not hold,
-	silences []span // and any timestamp at all is wrong.
+	outages  []span // Periods in which service is not guaranteed.
+	silences []span // Periods in which any timestamp at all is wrong.
 
 	mu    sync.Mutex
 	calls []history.Call
@@ -75,7 +75,8 @@ func startClients(t *testing.T, of *cluster.Cluster, s shape) *clients {
 	workload := bench.NewWorkload(loadClients, s.tenants, loadRate)
 	workload.Patience = patience
 	t.Log("workload seed", workload.Seed)
-	if c.load, err = bench.Start(deadline(t, time.Hour), bench.Oracle(of.Store(), of.Credentials()), workload); err != nil {
+	c.load, err = bench.Start(deadline(t, time.Hour), bench.Oracle(of.Store(), of.Credentials()), workload)
+	if err != nil {
 		t.Fatal(err)
 	}
 	var asking sync.WaitGroup

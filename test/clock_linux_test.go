@@ -138,9 +138,9 @@ func TestStoreRestartedWithAShorterLeaseHonoursTheLongerOne(t *testing.T) {
 	restartUnderALease(t, 250*time.Millisecond)
 }
 
-// restartUnderALease restarts every member just after they have granted a long lease, which they keep only in memory.
-// The clocks stand still meanwhile, so the lease has all its time left however long processes take to start.
-// The members' stop first and start last, so that they gain nothing on the primary's.
+// restartUnderALease restarts every member just after they have granted a long lease, which they keep only in
+// memory. The clocks stand still meanwhile, so the lease has all its time left however long processes take to
+// start. The members' clocks stop first and start last, so that they gain nothing on the primary's clock.
 func restartUnderALease(t *testing.T, newLease time.Duration) {
 	r, members := startOneGroup(t, 2, longLease)
 	old, standby := members[0], members[1]
@@ -172,7 +172,7 @@ func TestLeaseEndsOnTimeThoughThePrimarysClockIsSlow(t *testing.T) {
 	r.expectNoOverlap(old, standby)
 }
 
-// By their wall clocks, the members' promises are long over and the primary's lease has an hour to go.
+// By their wall clocks, the members' grants are long over and the primary's lease has an hour to go.
 func TestLeaseEndsOnTimeThoughWallClocksAreStepped(t *testing.T) {
 	r, members := startOneGroup(t, 2, time.Second)
 	old, standby := members[0], members[1]

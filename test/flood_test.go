@@ -20,15 +20,15 @@ const (
 	maxGrowth = 256 << 20
 )
 
-// floodOpenings begin each protocol on a port, and most promise far more than will follow.
+// floodOpenings begin each protocol on a port, and most announce far more than will follow.
 var floodOpenings = []string{
 	"",
 	"POST /v1/tenants/1/timestamps HTTP/1.1\r\nHost: localhost\r\nContent-Length: 999999999\r\n\r\n",
 	"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00\x00\x3f\xff\x01\x00\x00\x00\x00\x01",
 	"\x16\x03\x01\x3f\xff\x01\x00\xff\xff",         // A TLS ClientHello.
 	"\xf5\x01\x03\x03\xff\xff\xff\x00\x00\x00\x00", // A peer's frame of 64 MiB,
-	"\xf5\x81", "\xf5\x82", // and its sealed datagrams.
-	"\xf6\x01", "\xf8\x01", // A request, plain and sealed.
+	"\xf5\x81", "\xf5\x82", // and its encrypted datagrams.
+	"\xf6\x01", "\xf8\x01", // A request, plain and encrypted.
 }
 
 func TestFloodsAtEveryPortHarmNobody(t *testing.T) {

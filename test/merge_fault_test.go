@@ -46,7 +46,7 @@ var steps = map[string]func(*merge) *cluster.Process{
 	},
 }
 
-// faults strike a process, and return the way to bring it back.
+// Each of faults is applied to a process, and returns the function that brings the process back.
 var faults = map[string]func(*rig, *cluster.Process) (recover func()){
 	"killed": func(r *rig, p *cluster.Process) func() {
 		p.Kill()
@@ -67,7 +67,7 @@ func TestMergeSurvivesAFaultAtEveryStep(t *testing.T) {
 	t.Parallel()
 	for step, hold := range steps {
 		for _, party := range []string{"source", "target", "leader"} {
-			for fault, strike := range faults {
+			for fault, inject := range faults {
 				t.Run(fmt.Sprintf("%s/%s_%s", step, party, fault), func(t *testing.T) {
 					if step != "sealed" { // The step at which the source could still answer from its old window.
 						longTest(t)
@@ -76,7 +76,7 @@ func TestMergeSurvivesAFaultAtEveryStep(t *testing.T) {
 					victim := m.parties[party]
 
 					held := hold(m)
-					bringBack := strike(m.rig, victim)
+					bringBack := inject(m.rig, victim)
 					if held != victim {
 						held.Resume()
 					}

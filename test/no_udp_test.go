@@ -44,11 +44,11 @@ func TestPrimaryDiesJustAsUDPIsBlockedEverywhere(t *testing.T) {
 	r.servesAll()
 }
 
-// The side that sends in vain goes on hearing the other, so it has to be told.
+// The side whose datagrams are lost still hears the other side, so it cannot detect the loss unless it is told.
 func TestClusterServesWithUDPBlockedOneWay(t *testing.T) {
 	for name, ends := range map[string]func(members, servers []string) (from, to []string){
 		"renewals": func(members, servers []string) (from, to []string) { return servers, members },
-		"promises": func(members, servers []string) (from, to []string) { return members, servers },
+		"grants":   func(members, servers []string) (from, to []string) { return members, servers },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, shape{Config: cluster.Config{Lease: longLease, Network: true}})

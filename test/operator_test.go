@@ -24,7 +24,7 @@ func TestAFailoverIsToldInTheLogTheStatusAndTheMetrics(t *testing.T) {
 	r.servesAll()
 	successor := r.primary(1)
 	eventually(t, "the store's logs tell of it, in two lines", func() bool {
-		return slices.Equal(r.failoverStory(victim), []string{"failover begins", "failover done"})
+		return slices.Equal(r.failoverLog(victim), []string{"failover begins", "failover done"})
 	})
 
 	r.says("status", "! Down: server "+victim.Address)
@@ -36,18 +36,18 @@ func TestAFailoverIsToldInTheLogTheStatusAndTheMetrics(t *testing.T) {
 	})
 }
 
-// failoverStory returns the openings of what the members have logged of a server's failover.
-func (r *rig) failoverStory(server *cluster.Process) (story []string) {
+// failoverLog returns the openings of what the members have logged of a server's failover.
+func (r *rig) failoverLog(server *cluster.Process) (openings []string) {
 	for _, member := range r.Members() {
 		for line := range strings.Lines(member.Log()) {
 			var entry struct{ Msg, Server string }
 			r.must(json.Unmarshal([]byte(line), &entry))
 			if opening, _, _ := strings.Cut(entry.Msg, ":"); entry.Server == server.Address && strings.HasPrefix(opening, "failover") {
-				story = append(story, opening)
+				openings = append(openings, opening)
 			}
 		}
 	}
-	return slices.Sorted(slices.Values(story))
+	return slices.Sorted(slices.Values(openings))
 }
 
 // says repeats a command until its output begins with opening.

@@ -23,7 +23,7 @@ func TestWhatWasAcknowledgedSurvivesAPowerCutEverywhere(t *testing.T) {
 }
 
 // A member that acknowledges a save too early does so only once, since that save then hangs. Now and then another
-// entry is saved just before the test's command and hides the bug, so the story is told on several clusters.
+// entry is saved just before the test's command and hides the bug, so the test runs on several clusters.
 func TestNothingIsAcknowledgedWhileMostDisksHang(t *testing.T) {
 	t.Parallel()
 	for i, name := range []string{"first", "second", "third", "fourth"} {

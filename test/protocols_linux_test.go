@@ -52,7 +52,7 @@ func (r *rig) askUntilServed(what string, through probe) uint64 {
 
 var (
 	confirmed = wire.Request{ID: 1, Tenant: 1, Count: 1}
-	// leased takes the primary at its word, so only the primary's own clock stands between it and an answer.
+	// leased asks for no confirmation of the lease, so only the primary's own clock decides whether it answers.
 	leased = wire.Request{ID: 1, Tenant: 1, Count: 1, Leased: true}
 )
 

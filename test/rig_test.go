@@ -181,7 +181,7 @@ func (r *rig) status() cluster.Status {
 	return r.await("the store answers", func(cluster.Status) bool { return true })
 }
 
-// await returns the first status in which what is so.
+// await returns the first status that satisfies a condition, which `what` describes.
 func (r *rig) await(what string, so func(cluster.Status) bool) cluster.Status {
 	r.t.Helper()
 	status, err := r.WaitStatus(deadline(r.t, patience), func(s cluster.Status) error {

@@ -45,7 +45,8 @@ func tryHTTP(t *testing.T, as *trust.Credentials, address, call string, headers 
 	request := assert.Must(http.NewRequestWithContext(deadline(t, patience), method, as.Scheme()+"://"+address+path, nil))
 	for _, header := range headers {
 		name, value, _ := strings.Cut(header, ": ")
-		if request.Header.Set(name, value); name == "Host" {
+		request.Header.Set(name, value)
+		if name == "Host" {
 			request.Host = value
 		}
 	}
@@ -109,7 +110,7 @@ func TestEachRoleMakesItsOwnCallsAndNoOthers(t *testing.T) {
 
 func TestNoCertificateAForeignOneAndAnExpiredOneGetNothing(t *testing.T) {
 	r := start(t, shape{Config: secure})
-	// It believes our authority, or it would hang up first.
+	// The client trusts the cluster's authority. Otherwise it would hang up before the server could refuse it.
 	foreign := load(assert.Must(trust.OpenAuthority(t.TempDir())).Issue(trust.Identity{Role: trust.Operator, Name: "eve", Expires: time.Now().Add(time.Hour)}))
 	r.must(os.WriteFile(filepath.Join(foreign.Dir(), trust.AuthorityFile), assert.Must(os.ReadFile(filepath.Join(r.Credentials().Dir(), trust.AuthorityFile))), 0o600))
 	for mention, dir := range map[string]string{
@@ -137,7 +138,7 @@ func TestNoCertificateAForeignOneAndAnExpiredOneGetNothing(t *testing.T) {
 	}
 }
 
-func TestALimitedClientReachesNoOtherTenantByAnyDoor(t *testing.T) {
+func TestALimitedClientReachesNoOtherTenantByAnyProtocol(t *testing.T) {
 	r := start(t, shape{Config: secure})
 	limited := load(r.Certify(trust.Identity{Role: trust.Client, Name: "billing", Tenants: trust.Tenants{{First: 1, Last: 3}}}))
 	pair := assert.Must(tls.LoadX509KeyPair(filepath.Join(limited.Dir(), trust.CertificateFile), filepath.Join(limited.Dir(), trust.KeyFile)))

@@ -151,7 +151,7 @@ func TestIdleAndEmptyGroupsTransferToo(t *testing.T) {
 func TestHandoverThereAndBack(t *testing.T) {
 	r := startTransfers(t, shape{Config: cluster.Config{Servers: 4}})
 	home := r.primary(groupA)
-	for _, away := range without(r.Servers(), home) { // Two standbys and a stranger.
+	for _, away := range without(r.Servers(), home) { // Two standbys and a non-member.
 		for _, to := range []*cluster.Process{away, home} {
 			r.run("group handover %d --to %s", groupA, to.Address)
 			if got := r.primary(groupA); got != to {

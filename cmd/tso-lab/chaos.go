@@ -40,7 +40,7 @@ The faults are: ` + strings.Join(chaos.Kinds(), ", ") + ".",
 			fmt.Fprintln(cmd.ErrOrStderr(), config.Command())
 			config.Progress = func(e *chaos.Episode) {
 				fmt.Fprintf(cmd.ErrOrStderr(), "%s %3d  wait %5.2f s  recovery %5.2f s %-12s  %s\n",
-					time.Now().Add(e.Start-e.End).Format("15:04:05.0"), e.Number, e.LongestWait.Seconds(), e.Recovery.Seconds(), "("+e.Slowest+")", e.Story())
+					time.Now().Add(e.Start-e.End).Format("15:04:05.0"), e.Number, e.LongestWait.Seconds(), e.Recovery.Seconds(), "("+e.Slowest+")", e.Describe())
 			}
 			result, err := chaos.Run(cmd.Context(), config)
 			if err != nil {

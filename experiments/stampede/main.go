@@ -1,4 +1,4 @@
-// Stampede loads a cluster through one door, with many connections that all start at once and never back off.
+// Stampede loads a cluster through one protocol, with many connections that all start at once and never back off.
 // It is the load behind journal/admission.md; run.sh gives it a cluster.
 package main
 
@@ -14,16 +14,16 @@ import (
 	"time"
 )
 
-// tally is what the crowd got.
-type tally struct {
+// counts are the totals over all clients.
+type counts struct {
 	issued, other, broken atomic.Int64
 	answered              atomic.Int64 // Clients that have had a timestamp, or at a member a redirect.
-	last                  atomic.Int64 // When the last of those had its first, in ms.
+	last                  atomic.Int64 // When the last of those clients got its first useful answer, in ms.
 }
 
-// client is one of the crowd.
+// client is one connection's worth of load.
 type client struct {
-	*tally
+	*counts
 	began  time.Time
 	to     []string
 	tenant uint64
@@ -46,21 +46,21 @@ func (c *client) got(useful bool) {
 func (c *client) address() string { return c.to[rand.IntN(len(c.to))] }
 
 func main() {
-	door := flag.String("door", "library", "library, stream, unary, pd, http or http-new")
+	protocol := flag.String("protocol", "library", "library, stream, unary, pd, http or http-new")
 	to := flag.String("to", "", "the addresses to load; for the library, the store's")
 	clients := flag.Int("clients", 4000, "each has a connection of its own")
 	tenants := flag.Uint64("tenants", 1000, "each client asks for one of 1 to this")
 	duration := flag.Duration("for", 10*time.Second, "how long")
 	flag.Parse()
-	converse := doors[*door]
+	converse := protocols[*protocol]
 	if converse == nil {
 		flag.Usage()
 		os.Exit(2)
 	}
 
-	t, began := new(tally), time.Now()
+	t, began := new(counts), time.Now()
 	for range *clients {
-		c := &client{tally: t, began: began, to: strings.Split(*to, ","), tenant: 1 + rand.Uint64N(*tenants)}
+		c := &client{counts: t, began: began, to: strings.Split(*to, ","), tenant: 1 + rand.Uint64N(*tenants)}
 		go func() {
 			for {
 				_ = converse(context.Background(), c)

@@ -1,10 +1,10 @@
 #!/bin/bash
-# usage: unshare -n run.sh TSO STAMPEDE DOOR server|store CLIENTS [STAMPEDE'S FLAGS]
+# usage: unshare -n run.sh TSO STAMPEDE PROTOCOL server|store CLIENTS [STAMPEDE'S FLAGS]
 #
 # Three members share one core, and one server has another. The crowd gets four more. Beside it, a few
 # ordinary clients ask by datagram. It prints what each got, and for how long the server had no lease.
 set -e
-tso=$1 stampede=$2 door=$3 target=$4 clients=$5 cpu=${FIRST_CPU:-0}
+tso=$1 stampede=$2 protocol=$3 target=$4 clients=$5 cpu=${FIRST_CPU:-0}
 store=127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003 server=127.0.0.1:7101
 dir=$(mktemp -d)
 trap 'kill -9 $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -r "$dir"' EXIT
@@ -22,7 +22,7 @@ crowd=$((cpu + 2))-$((cpu + 5))
 "$tso" bench --store $store --clients 10 --rate 200 --warmup 1s --duration 11s >"$dir/bystanders" 2>/dev/null &
 bystanders=$!
 sleep 1.5
-got=$(taskset -c $crowd "$stampede" -door "$door" -to "${!target}" -clients "$clients" "${@:6}")
+got=$(taskset -c $crowd "$stampede" -protocol "$protocol" -to "${!target}" -clients "$clients" "${@:6}")
 wait $bystanders || true
 echo "${*:3}: $got  lapses $(grep -c 'lease ran out' "$dir/server.log")" \
 	"[$(grep -o 'after=.*' "$dir/server.log" | sed -E 's/after=//; s/\.[0-9]*ms/ms/; s/(\.[0-9])[0-9]*s/\1s/' | xargs)]" \

@@ -19,12 +19,12 @@ import (
 	"github.com/ledgerline/tso/internal/net/clientconn"
 )
 
-// framedClient is the library's core in another shell. It reaches servers by frames. The
-// store's members have no loop, so it asks them the way as the library does.
+// framedClient is the client library's core in another shell, which sends frames to servers. Store members do not
+// accept frames, so the client asks them for routes as the library does.
 type framedClient struct {
-	store   []ids.Address
-	courier *clientconn.Conn
-	links   sync.Map // By address.
+	store     []ids.Address
+	storeConn *clientconn.Conn
+	links     sync.Map // By address.
 
 	mu       sync.Mutex
 	core     *client.Core
@@ -43,7 +43,7 @@ func framed(store []string) bench.Dialer {
 		c.timer = time.AfterFunc(time.Hour, func() {
 			c.do(func(now clock.Instant) { c.armed = 0; c.core.Tick(now) })
 		})
-		c.courier, err = clientconn.New(clientconn.Config{Store: c.store}, func(reply wire.Reply, _ trust.Role) { c.receive(reply) }, c.broken)
+		c.storeConn, err = clientconn.New(clientconn.Config{Store: c.store}, func(reply wire.Reply, _ trust.Role) { c.receive(reply) }, c.broken)
 		return c, err
 	}
 }
@@ -59,7 +59,8 @@ func (c *framedClient) Next(ctx context.Context, tenant uint64) (uint64, history
 	case <-call.Owner.(chan struct{}):
 	case <-ctx.Done():
 		var waiting bool
-		if c.do(func(now clock.Instant) { waiting, _ = c.core.Cancel(now, call) }); waiting {
+		c.do(func(now clock.Instant) { waiting, _ = c.core.Cancel(now, call) })
+		if waiting {
 			return 0, history.GaveUp, ctx.Err()
 		}
 		<-call.Owner.(chan struct{})
@@ -90,7 +91,8 @@ func (c *framedClient) do(event func(now clock.Instant)) {
 	c.core.Sends, c.core.Done = c.core.Sends[:0], c.core.Done[:0]
 	c.messages += uint64(len(sends))
 	if deadline := c.core.Deadline(); deadline != c.armed {
-		if c.armed = deadline; deadline == clock.Never {
+		c.armed = deadline
+		if deadline == clock.Never {
 			c.timer.Stop()
 		} else {
 			c.timer.Reset(deadline.Sub(now))
@@ -99,7 +101,7 @@ func (c *framedClient) do(event func(now clock.Instant)) {
 	c.mu.Unlock()
 	for _, send := range sends {
 		if slices.Contains(c.store, send.To) {
-			c.courier.Send(now, send.To, send.Request)
+			c.storeConn.Send(now, send.To, send.Request)
 		} else {
 			c.link(send.To).send(send.Request)
 		}
@@ -122,7 +124,7 @@ func (c *framedClient) Messages() uint64 {
 
 func (c *framedClient) Close() error {
 	c.timer.Stop()
-	c.courier.Close()
+	c.storeConn.Close()
 	for _, l := range c.links.Range {
 		l.(*link).close()
 	}

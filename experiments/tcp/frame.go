@@ -19,7 +19,7 @@ const (
 )
 
 func framesAddress(server string) string {
-	host, port, _ := net.SplitHostPort(server) // Whoever uses the result complains.
+	host, port, _ := net.SplitHostPort(server) // A bad address fails later, when it is dialled or bound.
 	number, _ := strconv.Atoi(port)
 	return net.JoinHostPort(host, strconv.Itoa(number+portOffset))
 }

@@ -14,7 +14,7 @@ import (
 const (
 	dialTimeout  = 250 * time.Millisecond // TCP would wait a second to repeat a lost first packet.
 	redialPause  = 50 * time.Millisecond
-	silenceLimit = 2 * time.Second
+	replyTimeout = 2 * time.Second
 )
 
 // link is a client's connection to one server. It is dialled when there is something to send.
@@ -27,8 +27,8 @@ type link struct {
 	conn    net.Conn
 	running bool
 	closed  bool
-	out     []byte    // Waits for the connection.
-	owed    time.Time // Since when nothing has been answered. Zero if something just was.
+	out     []byte    // Frames that wait for the connection.
+	owed    time.Time // When the oldest unanswered write was made. Zero if a reply has arrived since.
 }
 
 // send writes on the caller's goroutine, as the datagram client does.
@@ -51,7 +51,7 @@ func (l *link) flush() {
 	}
 	if l.owed.IsZero() {
 		l.owed = time.Now()
-	} else if time.Since(l.owed) > silenceLimit {
+	} else if time.Since(l.owed) > replyTimeout {
 		l.conn.Close()
 	}
 	_, _ = l.conn.Write(l.out) // The reader notices.
@@ -104,7 +104,8 @@ func (l *link) read(conn net.Conn) {
 func (l *link) close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.closed = true; l.conn != nil {
+	l.closed = true
+	if l.conn != nil {
 		l.conn.Close()
 	}
 }

@@ -33,11 +33,11 @@ type conn struct {
 
 	mu      sync.Mutex
 	out     []byte
-	reading bool // Its loop will flush, so all answers to one read leave in one write.
+	reading bool // The loop is reading and will flush, so all answers to one read leave in one write.
 	closed  bool
 }
 
-// serveFrames deals a listener's connections out to so many loops.
+// serveFrames spreads a listener's connections over count event loops.
 func serveFrames(listener *net.TCPListener, oracle api.Oracle, count int) {
 	loops := make([]*loop, count)
 	for i := range loops {

@@ -51,7 +51,7 @@ func main() {
 	}
 }
 
-// serve is `tso serve` with one more door.
+// serve is `tso serve` with one more listener.
 func serve(ctx context.Context) error {
 	var network node.Network
 	config := server.Config{Log: slog.Default()}
@@ -116,7 +116,7 @@ func compare(ctx context.Context) error {
 	return errors.Join(result.Verdict, err)
 }
 
-// afterLast calls then once so many clients have been made.
+// afterLast wraps dial so that `then` is called shortly after the given number of clients has been dialled.
 func afterLast(clients int, dial bench.Dialer, then func()) bench.Dialer {
 	var made atomic.Int64
 	return func(ctx context.Context) (bench.Client, error) {

@@ -15,7 +15,7 @@ const (
 	evenEnough   = 1.25
 )
 
-// balance lets the balancer loose on the layout that init made, and looks on.
+// balance resumes the balancer on the layout that init made, and measures how quickly the load evens out.
 func balance(ctx context.Context, t *trial) error {
 	first, err := t.cluster.Status(ctx)
 	if err != nil {
@@ -63,8 +63,8 @@ func balance(ctx context.Context, t *trial) error {
 	return err
 }
 
-// skew is the worst of the servers' loads, each over the mean; or over the load of its
-// busiest tenant if that is more, since no placement can split a tenant.
+// skew returns the highest ratio of a server's load to the mean load. If a server's busiest tenant alone exceeds
+// the mean, that tenant's load is the divisor instead, since no placement can split a tenant.
 func (t *trial) skew(status cluster.Status) (worst float64) {
 	loads, hottest := map[string]float64{}, map[string]float64{}
 	for _, g := range status.Groups {

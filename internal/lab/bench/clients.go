@@ -15,7 +15,7 @@ import (
 // busyCallers is how many goroutines of each client ask for the busy tenant.
 const busyCallers = 256
 
-// ask makes one call, and records it. Its caller has wanted it since due.
+// ask makes one call and returns its record. The call's wait counts from due.
 func ask(ctx context.Context, client Client, tenant uint64, due time.Duration) (call history.Call, err error) {
 	call = history.Call{Tenant: tenant, Count: 1, Due: due, Sent: Now()}
 	call.First, call.Outcome, err = client.Next(ctx, tenant)
@@ -23,7 +23,8 @@ func ask(ctx context.Context, client Client, tenant uint64, due time.Duration) (
 	return call, err
 }
 
-// arrive times new clients from nothing to their first timestamp, so many at a time.
+// arrive measures how long new clients take from dialling to their first timestamp, starting atOnce of them at a
+// time.
 func arrive(ctx context.Context, l *limit, atOnce int) error {
 	defer deferCollection()()
 	w, dial := l.Workload, l.dialer()
@@ -37,10 +38,12 @@ func arrive(ctx context.Context, l *limit, atOnce int) error {
 			due := Now()
 			ctx, cancel := context.WithTimeout(ctx, w.Patience)
 			defer cancel()
-			if clients[i], err = dial(ctx); err != nil {
+			clients[i], err = dial(ctx)
+			if err != nil {
 				return err
 			}
-			if l.calls[i], err = ask(ctx, clients[i], tenants[0], due); l.calls[i].Outcome == history.GaveUp {
+			l.calls[i], err = ask(ctx, clients[i], tenants[0], due)
+			if l.calls[i].Outcome == history.GaveUp {
 				return nil
 			}
 			return err
@@ -61,7 +64,7 @@ func arrive(ctx context.Context, l *limit, atOnce int) error {
 	return err
 }
 
-// connect returns a load whose clients have their routes, and that offers nothing.
+// connect returns a Load whose clients have fetched their routes, but which sends no further requests.
 func (l *limit) connect(ctx context.Context, w Workload) (*Load, error) {
 	load := &Load{workload: w, nodes: make([]*node, w.Clients), users: map[uint64]*node{}, ctx: ctx}
 	if err := load.connectAll(l.dialer(), newSchedule(w).workingSets, maxConnecting); err != nil {
@@ -88,7 +91,8 @@ func idle(ctx context.Context, l *limit) error {
 	before := l.readUsage(load)
 	err = sleep(ctx, l.Duration)
 	after := l.readUsage(load)
-	l.found.add("kib_per_client", (resident-empty)/int64(l.Workload.Clients)>>10) // Our record of its calls is in it too.
+	// This includes the benchmark's record of each client's calls.
+	l.found.add("kib_per_client", (resident-empty)/int64(l.Workload.Clients)>>10)
 	l.found.add("messages", after.messages-before.messages)
 	cores := func(before, after footprint) float64 { return float64(after.cpu-before.cpu) / float64(l.Duration) }
 	l.found.addDecimal("client_cores", cores(before.client, after.client))
@@ -110,13 +114,14 @@ func busyTenant(ctx context.Context, l *limit) error {
 	defer load.Stop()
 	defer deferCollection()()
 	records := make([][]history.Call, w.Clients*busyCallers)
-	patient, cancel := context.WithTimeout(ctx, l.Duration+w.Patience)
+	overall, cancel := context.WithTimeout(ctx, l.Duration+w.Patience)
 	defer cancel()
 	before, began := l.readUsage(load), Now()
 	var callers errgroup.Group
 	for i := range records {
 		callers.Go(func() error {
-			ctx, cancel := context.WithCancel(patient) // Thousands that wait on one channel would queue for its lock.
+			// Each goroutine gets its own context, or thousands would contend for one channel's lock.
+			ctx, cancel := context.WithCancel(overall)
 			defer cancel()
 			for now := Now(); now < began+l.Duration; {
 				call, err := ask(ctx, load.nodes[i%w.Clients].client, w.Tenants[0], now)

@@ -8,9 +8,9 @@ import (
 // garbageBytes is how much garbage a run may leave before it is collected.
 const garbageBytes = 2 << 30
 
-// deferCollection collects garbage now, and puts the next collection off. Real
-// nodes each have a heap of their own. Ours share one, and collecting it holds
-// them all up at once, for longer than many of the waits that we want to see.
+// deferCollection collects garbage now, and postpones the next collection. Real database nodes each have their own
+// heap. The simulated nodes share one, and collecting it stalls them all for longer than many of the waits being
+// measured.
 func deferCollection() (restore func()) {
 	runtime.GC()
 	var stats runtime.MemStats

@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// Echo dials `tso echo` servers, and deals the tenants out among them.
+// Echo returns a Dialer for `tso echo` servers, which spreads the tenants over the servers.
 func Echo(addresses []string) Dialer {
 	return func(context.Context) (Client, error) {
 		var c echoClient
@@ -23,15 +23,16 @@ func Echo(addresses []string) Dialer {
 			c.servers = append(c.servers, server.AddrPort())
 		}
 		var err error
-		if c.Client, err = echo.NewClient(); err != nil {
+		c.Client, err = echo.NewClient()
+		if err != nil {
 			return nil, err
 		}
 		return c, nil
 	}
 }
 
-// ThinEcho is a light load on `tso echo` servers, which a generator offers while
-// it loads the oracle. A delay that the echoes share is the machines' or the network's.
+// ThinEcho is a light load on `tso echo` servers, which a generator offers while it loads the oracle. It is a
+// control: a delay that also shows in the echoes comes from the machines or the network, not from the oracle.
 type ThinEcho struct {
 	Addresses []string // With none, there is no thin echo.
 	Rate      float64  // Requests a second, from all clients together; 0 means defaultThinPart of the oracle's.

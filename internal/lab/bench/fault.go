@@ -18,27 +18,28 @@ import (
 type Fault struct {
 	Name      string        // One of FaultNames, or empty for none.
 	Lasts     time.Duration // For a fault that ends.
-	Trials    int           // How many times, with the cluster mended in between. Zero is once.
+	Trials    int           // How many times to inject the fault, restoring the cluster in between. Zero means once.
 	Primaries int           // The victim is first handed groups until it has this many.
 }
 
-// strike records a fault that was applied.
-type strike struct {
-	// Calls were steady from calm until at. Those that ended later, and were due before until, felt the fault.
-	calm, at, until time.Duration
-	restoredAt      time.Duration
+// injection records one injection of a fault.
+type injection struct {
+	// The load was undisturbed from steadyFrom until the fault began, at `at`. A call counts as affected if it ended
+	// after `at` and was due before `until`.
+	steadyFrom, at, until time.Duration
+	restoredAt            time.Duration
 
 	primaries int
-	tenants   map[uint64]bool // Those whose primary was a victim.
-	needless  int             // Servers that lost groups, though nothing had happened to them.
+	tenants   map[uint64]bool // The tenants whose primary was a victim.
+	needless  int             // How many servers lost groups although the fault did not touch them.
 }
 
-// prepare hands the victim-to-be the primaries that it lacks.
+// prepare pauses the balancer, and hands groups to the future victim until it is primary of f.Primaries.
 func (f Fault) prepare(ctx context.Context, c *cluster.Cluster) error {
 	if f.Name == "" && f.Primaries == 0 {
 		return nil
 	}
-	// The balancer would take the victim's groups away, and its handovers would pass for the fault's doing.
+	// The balancer would take the victim's groups away, and its handovers would be mistaken for effects of the fault.
 	if _, err := c.Run(ctx, "balancer", "pause"); err != nil {
 		return err
 	}
@@ -56,7 +57,7 @@ func (f Fault) prepare(ctx context.Context, c *cluster.Cluster) error {
 // closestGroups lists every group's ID: first those that a server is primary of,
 // then those where it is a standby, which it can take without joining them.
 func closestGroups(status cluster.Status, server string) []string {
-	var primary, standby, stranger []string
+	var primary, standby, nonMember []string
 	for _, group := range status.Groups {
 		switch id := strconv.FormatUint(group.ID, 10); {
 		case group.Primary == server:
@@ -64,47 +65,48 @@ func closestGroups(status cluster.Status, server string) []string {
 		case slices.Contains(group.Members, server):
 			standby = append(standby, id)
 		default:
-			stranger = append(stranger, id)
+			nonMember = append(nonMember, id)
 		}
 	}
-	return slices.Concat(primary, standby, stranger)
+	return slices.Concat(primary, standby, nonMember)
 }
 
-// strikeMidway applies the fault, as many times as was asked.
-func (r *run) strikeMidway(ctx context.Context) error {
-	calm, wait := r.begin, r.Duration/2
+// injectMidway injects the fault halfway through the run, and repeats it for each further trial.
+func (r *run) injectMidway(ctx context.Context) error {
+	steadyFrom, wait := r.begin, r.Duration/2
 	for trial := 1; ; trial++ {
 		status, err := r.cluster.Status(ctx)
-		if err = errors.Join(err, sleep(ctx, wait)); err != nil {
-			return err
-		}
-		hit, err := r.apply(ctx, status)
+		err = errors.Join(err, sleep(ctx, wait))
 		if err != nil {
 			return err
 		}
-		hit.calm, r.strikes = calm, append(r.strikes, hit)
+		injected, err := r.apply(ctx, status)
+		if err != nil {
+			return err
+		}
+		injected.steadyFrom, r.injections = steadyFrom, append(r.injections, injected)
 		if trial >= r.Fault.Trials {
-			hit.until = never
+			injected.until = never
 			return nil
 		}
-		if err := mend(ctx, r.cluster, status); err != nil {
+		if err := restoreLayout(ctx, r.cluster, status); err != nil {
 			return err
 		}
 		runtime.GC() // Now, rather than in the middle of a trial.
-		if err := sleep(ctx, aftermath/2); err != nil {
+		if err := sleep(ctx, settleAfterFault/2); err != nil {
 			return err
 		}
-		calm, wait = Now(), aftermath
+		steadyFrom, wait = Now(), settleAfterFault
 	}
 }
 
-// apply strikes, and waits until the cluster is over it.
-func (r *run) apply(ctx context.Context, before cluster.Status) (*strike, error) {
+// apply injects the fault, and waits until every group has a live primary again.
+func (r *run) apply(ctx context.Context, before cluster.Status) (*injection, error) {
 	victim := busiest(before)
 	if victim.Primaries < r.Fault.Primaries {
 		return nil, fmt.Errorf("the victim had only %d of its %d primaries left when its time came", victim.Primaries, r.Fault.Primaries)
 	}
-	s := &scene{
+	s := &faultEnv{
 		cluster: r.cluster, status: before, workload: r.Workload, lasts: r.Fault.Lasts,
 		victim: r.cluster.Process(victim.Address), leader: r.cluster.Process(before.Store.Leader), victims: map[string]bool{},
 	}
@@ -112,11 +114,11 @@ func (r *run) apply(ctx context.Context, before cluster.Status) (*strike, error)
 		return nil, errors.New("the store had no leader when the fault's time came")
 	}
 	r.log.printf("%s at %s; %v is primary of %d groups", r.Fault.Name, time.Now().Format("15:04:05.000"), s.victim, victim.Primaries)
-	hit := &strike{at: Now(), tenants: map[uint64]bool{}}
-	if err := errors.Join(faults[r.Fault.Name].act(ctx, s), sleep(ctx, aftermath)); err != nil {
+	injected := &injection{at: Now(), tenants: map[uint64]bool{}}
+	if err := errors.Join(faults[r.Fault.Name].act(ctx, s), sleep(ctx, settleAfterFault)); err != nil {
 		return nil, err
 	}
-	hit.until, hit.restoredAt = Now(), s.restoredAt
+	injected.until, injected.restoredAt = Now(), s.restoredAt
 	after, err := r.cluster.WaitStatus(ctx, everyGroupServed)
 	if err != nil {
 		return nil, err
@@ -124,16 +126,16 @@ func (r *run) apply(ctx context.Context, before cluster.Status) (*strike, error)
 	deposed := map[string]bool{}
 	for _, g := range before.Groups {
 		if s.victims[g.Primary] {
-			hit.primaries++
+			injected.primaries++
 			for _, tenant := range g.Tenants {
-				hit.tenants[tenant] = true
+				injected.tenants[tenant] = true
 			}
 		} else if after.Group(g.ID).Epoch != g.Epoch {
 			deposed[g.Primary] = true
 		}
 	}
-	hit.needless = len(deposed)
-	return hit, nil
+	injected.needless = len(deposed)
+	return injected, nil
 }
 
 func everyGroupServed(status cluster.Status) error {
@@ -145,8 +147,8 @@ func everyGroupServed(status cluster.Status) error {
 	return nil
 }
 
-// mend starts whatever is down, and gives every group back to the primary that it had.
-func mend(ctx context.Context, c *cluster.Cluster, was cluster.Status) error {
+// restoreLayout starts every process that is down, and gives every group back to the primary that it had.
+func restoreLayout(ctx context.Context, c *cluster.Cluster, was cluster.Status) error {
 	for _, p := range c.Processes() {
 		if !p.Running() {
 			if err := p.Start(); err != nil {

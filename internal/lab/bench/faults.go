@@ -12,34 +12,35 @@ import (
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
-// fault is one way to go wrong. Its act returns once the fault is over; processes that it ends stay down.
+// fault is one kind of failure. Its act function returns once the failure is over; processes that act has ended
+// stay down.
 type fault struct {
-	act     func(ctx context.Context, s *scene) error
-	network bool // It needs the cluster's proxies, which cost every packet a hop.
+	act     func(ctx context.Context, s *faultEnv) error
+	network bool // The fault needs the cluster's proxies, which add a hop to every packet.
 }
 
 var faults = map[string]fault{
-	"kill":  {act: func(_ context.Context, s *scene) error { return s.kill(s.victim) }},
-	"pause": {act: func(ctx context.Context, s *scene) error { return s.pause(ctx, s.hit(s.victim)) }},
-	"term":  {act: func(ctx context.Context, s *scene) error { return terminate(ctx, s.hit(s.victim)) }},
-	"cut": {network: true, act: func(ctx context.Context, s *scene) error {
-		return s.until(ctx, s.cluster.Network().Isolate(s.hit(s.victim).Address))
+	"kill":  {act: func(_ context.Context, s *faultEnv) error { return s.kill(s.victim) }},
+	"pause": {act: func(ctx context.Context, s *faultEnv) error { return s.pause(ctx, s.addVictim(s.victim)) }},
+	"term":  {act: func(ctx context.Context, s *faultEnv) error { return terminate(ctx, s.addVictim(s.victim)) }},
+	"cut": {network: true, act: func(ctx context.Context, s *faultEnv) error {
+		return s.holdThen(ctx, s.cluster.Network().Isolate(s.addVictim(s.victim).Address))
 	}},
-	"cut-clients": {network: true, act: func(ctx context.Context, s *scene) error {
-		return s.until(ctx, s.cluster.Network().Cut([]string{s.hit(s.victim).Address}, []string{cluster.Clients}))
+	"cut-clients": {network: true, act: func(ctx context.Context, s *faultEnv) error {
+		return s.holdThen(ctx, s.cluster.Network().Cut([]string{s.addVictim(s.victim).Address}, []string{cluster.Clients}))
 	}},
 	"kill-successor": {act: killSuccessor},
 
-	"kill-leader":      {act: func(_ context.Context, s *scene) error { return s.kill(s.leader) }},
-	"pause-leader":     {act: func(ctx context.Context, s *scene) error { return s.pause(ctx, s.leader) }},
+	"kill-leader":      {act: func(_ context.Context, s *faultEnv) error { return s.kill(s.leader) }},
+	"pause-leader":     {act: func(ctx context.Context, s *faultEnv) error { return s.pause(ctx, s.leader) }},
 	"stop-leader-disk": {act: stopLeaderDisk},
-	"kill-with-leader": {act: func(_ context.Context, s *scene) error { return s.kill(s.victim, s.leader) }},
+	"kill-with-leader": {act: func(_ context.Context, s *faultEnv) error { return s.kill(s.victim, s.leader) }},
 	"kill-zone":        {act: killZone},
 
 	"kill-store": {act: killStore},
-	"cut-store": {network: true, act: func(ctx context.Context, s *scene) error {
-		defer s.restored()
-		return s.until(ctx, s.cluster.Network().Isolate(addresses(s.storeShare(len(s.cluster.Members())/2+1))...))
+	"cut-store": {network: true, act: func(ctx context.Context, s *faultEnv) error {
+		defer s.noteRestored()
+		return s.holdThen(ctx, s.cluster.Network().Isolate(addresses(s.storeShare(len(s.cluster.Members())/2+1))...))
 	}},
 
 	"rolling-restart": {act: rollingRestart},
@@ -50,8 +51,8 @@ var faults = map[string]fault{
 // FaultNames lists the faults that a run can apply.
 func FaultNames() []string { return slices.Sorted(maps.Keys(faults)) }
 
-// scene is what a fault has to work with, and where it notes what it did.
-type scene struct {
+// faultEnv gives a fault the cluster to act on, and records what the fault did.
+type faultEnv struct {
 	cluster        *cluster.Cluster
 	status         cluster.Status
 	workload       Workload
@@ -62,17 +63,17 @@ type scene struct {
 	restoredAt time.Duration   // When the store's majority came back, if it went.
 }
 
-func (s *scene) hit(p *cluster.Process) *cluster.Process {
+func (s *faultEnv) addVictim(p *cluster.Process) *cluster.Process {
 	s.victims[p.Address] = true
 	return p
 }
 
-func (s *scene) restored() { s.restoredAt = Now() }
+func (s *faultEnv) noteRestored() { s.restoredAt = Now() }
 
-// kill pauses them all first, because that is quicker: they fail at the same moment.
-func (s *scene) kill(processes ...*cluster.Process) error {
+// kill pauses all the processes before killing any. Pausing is quicker, so they all fail at the same moment.
+func (s *faultEnv) kill(processes ...*cluster.Process) error {
 	for _, p := range processes {
-		s.hit(p).Pause()
+		s.addVictim(p).Pause()
 	}
 	for _, p := range processes {
 		p.Kill()
@@ -80,19 +81,19 @@ func (s *scene) kill(processes ...*cluster.Process) error {
 	return nil
 }
 
-func (s *scene) pause(ctx context.Context, p *cluster.Process) error {
+func (s *faultEnv) pause(ctx context.Context, p *cluster.Process) error {
 	p.Pause()
-	return s.until(ctx, p.Resume)
+	return s.holdThen(ctx, p.Resume)
 }
 
-// until lets a fault last, and then ends it.
-func (s *scene) until(ctx context.Context, end func()) error {
+// holdThen waits for the fault's duration, and then calls end.
+func (s *faultEnv) holdThen(ctx context.Context, end func()) error {
 	defer end()
 	return sleep(ctx, s.lasts)
 }
 
-// storeShare returns so many members of the store, the leader among them.
-func (s *scene) storeShare(n int) []*cluster.Process {
+// storeShare returns n members of the store, including the leader.
+func (s *faultEnv) storeShare(n int) []*cluster.Process {
 	others := slices.DeleteFunc(s.cluster.Members(), func(p *cluster.Process) bool { return p == s.leader })
 	return append(others[:n-1], s.leader)
 }
@@ -109,14 +110,15 @@ func terminate(ctx context.Context, p *cluster.Process) error {
 	return err
 }
 
-// killSuccessor kills the standby of most of the victim's groups, when the victim's
-// lease has ended: too late for the store to notice before it promotes it.
-func killSuccessor(ctx context.Context, s *scene) error {
-	standing, successor := map[string]int{}, ""
+// killSuccessor kills the victim, and then the server that is standby for most of the victim's groups. The second
+// kill comes as the victim's lease ends, too late for the store to notice before it promotes that standby.
+func killSuccessor(ctx context.Context, s *faultEnv) error {
+	standbyFor, successor := map[string]int{}, ""
 	for _, g := range s.status.Groups {
 		for _, member := range g.Members {
 			if g.Primary == s.victim.Address && member != g.Primary {
-				if standing[member]++; standing[member] > standing[successor] {
+				standbyFor[member]++
+				if standbyFor[member] > standbyFor[successor] {
 					successor = member
 				}
 			}
@@ -130,7 +132,7 @@ func killSuccessor(ctx context.Context, s *scene) error {
 }
 
 // killZone kills the victim's zone, and as much of the store as the largest of three zones would hold.
-func killZone(_ context.Context, s *scene) error {
+func killZone(_ context.Context, s *faultEnv) error {
 	zone := s.storeShare((len(s.cluster.Members()) + 2) / 3)
 	for _, server := range s.status.Servers {
 		if server.Zone == s.status.Server(s.victim.Address).Zone {
@@ -140,7 +142,7 @@ func killZone(_ context.Context, s *scene) error {
 	return s.kill(zone...)
 }
 
-func stopLeaderDisk(ctx context.Context, s *scene) error {
+func stopLeaderDisk(ctx context.Context, s *faultEnv) error {
 	free, err := s.leader.FillDisk()
 	if err != nil {
 		return err
@@ -148,22 +150,22 @@ func stopLeaderDisk(ctx context.Context, s *scene) error {
 	return errors.Join(sleep(ctx, s.lasts), free())
 }
 
-func killStore(ctx context.Context, s *scene) error {
+func killStore(ctx context.Context, s *faultEnv) error {
 	majority := s.storeShare(len(s.cluster.Members())/2 + 1)
 	err := errors.Join(s.kill(majority...), sleep(ctx, s.lasts))
 	for _, p := range s.cluster.Servers() {
-		s.hit(p) // A restart of the store revokes them all.
+		s.addVictim(p) // A restart of the store revokes them all.
 	}
-	s.restored()
+	s.noteRestored()
 	for _, p := range majority {
 		err = errors.Join(err, p.Start())
 	}
 	return err
 }
 
-func rollingRestart(ctx context.Context, s *scene) error {
+func rollingRestart(ctx context.Context, s *faultEnv) error {
 	for _, p := range s.cluster.Processes() {
-		if err := errors.Join(terminate(ctx, s.hit(p)), p.Start(), p.WaitReady(ctx)); err != nil {
+		if err := errors.Join(terminate(ctx, s.addVictim(p)), p.Start(), p.WaitReady(ctx)); err != nil {
 			return err
 		}
 	}
@@ -171,7 +173,7 @@ func rollingRestart(ctx context.Context, s *scene) error {
 }
 
 // stampede starts half as many clients again, all at once, and has each fetch every route it needs.
-func stampede(ctx context.Context, s *scene) error {
+func stampede(ctx context.Context, s *faultEnv) error {
 	w := s.workload
 	w.Clients, w.Rate, w.Seed = max(w.Clients/2, 1), 1, w.Seed+uint64(Now())
 	load, err := start(ctx, Oracle(s.cluster.Store(), s.cluster.Credentials()), w, w.Clients)
@@ -181,8 +183,8 @@ func stampede(ctx context.Context, s *scene) error {
 	return err
 }
 
-// noise is a bad day on which nothing fails: loss and jitter on every path, and a busy loop on every core.
-func noise(ctx context.Context, s *scene) error {
+// noise degrades everything while nothing fails: loss and jitter on every path, and a busy loop on every core.
+func noise(ctx context.Context, s *faultEnv) error {
 	stop, err := cluster.Hog(runtime.NumCPU())
 	if err != nil {
 		return err
@@ -190,5 +192,5 @@ func noise(ctx context.Context, s *scene) error {
 	defer stop()
 	network := s.cluster.Network()
 	everyone := network.Others()
-	return s.until(ctx, network.Impair(everyone, everyone, cluster.Condition{Loss: 0.01, Jitter: 20 * time.Millisecond}))
+	return s.holdThen(ctx, network.Impair(everyone, everyone, cluster.Condition{Loss: 0.01, Jitter: 20 * time.Millisecond}))
 }

@@ -62,7 +62,7 @@ func (f *Figures) addWait(name string, wait time.Duration) {
 	f.addDecimal(name+"_ms", wait.Seconds()*1000)
 }
 
-// addCosts leaves out what could not be seen.
+// addCosts adds the costs per request, except those that could not be measured.
 func (f *Figures) addCosts(before, after usage, requests float64) {
 	f.addDecimal("messages_per_request", float64(after.messages-before.messages)/requests)
 	f.addCost("client", before.client, after.client, requests)
@@ -99,8 +99,8 @@ func (r *run) figures(calls []history.Call) (f Figures) {
 	f.addWait("send_lag_p99", percentile(s.lags, 0.99))
 	f.add("client_collections", r.after.collections-r.before.collections)
 	f.addCosts(r.before, r.after, requests)
-	if r.strikes != nil {
-		f = append(f, strikeFigures(r.strikes, timed)...)
+	if r.injections != nil {
+		f = append(f, faultFigures(r.injections, timed)...)
 	}
 	return f
 }
@@ -116,14 +116,15 @@ func (r *run) partFigures(part Part) (f Figures) {
 	return f
 }
 
-// felt is the longest waits around one strike.
-type felt struct{ steady, victim, others, recovery time.Duration }
+// faultWaits holds the longest waits around one injection: before it, for the victim's tenants, for the other
+// tenants, and since the store's majority returned.
+type faultWaits struct{ steady, victim, others, recovery time.Duration }
 
-func (s *strike) felt(calls []history.Call) (w felt) {
+func (s *injection) longestWaits(calls []history.Call) (w faultWaits) {
 	for _, c := range calls {
 		longest := &w.others
 		switch {
-		case c.Due < s.calm || c.Due >= s.until:
+		case c.Due < s.steadyFrom || c.Due >= s.until:
 			continue
 		case c.Received < s.at:
 			longest = &w.steady
@@ -138,13 +139,13 @@ func (s *strike) felt(calls []history.Call) (w felt) {
 	return w
 }
 
-// backlog is the time from the first answer to one of the victim's waiting calls until the last.
-// It passes over calls that were due as the strike began, since the victim may yet have answered those.
-func (s *strike) backlog(calls []history.Call) time.Duration {
-	const strikeTakes = 20 * time.Millisecond
+// backlog returns the time from the first answer to a waiting call of the victim's tenants until the last. It
+// skips calls that were due just as the fault began, since the victim may still have answered them.
+func (s *injection) backlog(calls []history.Call) time.Duration {
+	const injectionTakes = 20 * time.Millisecond
 	first, last := never, time.Duration(0)
 	for _, c := range calls {
-		if c.Due >= s.at+strikeTakes && c.Received-s.at < first && s.tenants[c.Tenant] {
+		if c.Due >= s.at+injectionTakes && c.Received-s.at < first && s.tenants[c.Tenant] {
 			first = c.Received - s.at
 		}
 	}
@@ -156,31 +157,31 @@ func (s *strike) backlog(calls []history.Call) time.Duration {
 	return max(last-first, 0)
 }
 
-// strikeFigures sets the waits that the fault could have touched against those
-// before it. Each is the longest of a trial: in the worst trial, and in the median one.
-func strikeFigures(strikes []*strike, timed []history.Call) (f Figures) {
+// faultFigures compares the waits during the fault with the waits before it. Each figure is the longest wait of a
+// trial, given for the worst trial and for the median one.
+func faultFigures(injections []*injection, timed []history.Call) (f Figures) {
 	trials, needless := map[string][]time.Duration{}, 0
-	for _, s := range strikes {
-		w := s.felt(timed)
+	for _, s := range injections {
+		w := s.longestWaits(timed)
 		for name, wait := range map[string]time.Duration{"steady": w.steady, "victim": w.victim, "others": w.others, "restored": w.recovery} {
 			trials[name] = append(trials[name], wait)
 		}
 		trials["backlog"] = append(trials["backlog"], s.backlog(timed))
 		needless += s.needless
 	}
-	f.add("victim_primaries", strikes[0].primaries)
-	f.add("victim_tenants", len(strikes[0].tenants))
+	f.add("victim_primaries", injections[0].primaries)
+	f.add("victim_tenants", len(injections[0].tenants))
 	names := []string{"steady", "victim", "others"}
-	if len(strikes) > 1 {
+	if len(injections) > 1 {
 		names = append(names, "backlog")
 	}
-	if strikes[0].restoredAt != 0 {
+	if injections[0].restoredAt != 0 {
 		names = append(names, "restored") // Counted from the store's return.
 	}
 	for _, name := range names {
 		slices.Sort(trials[name])
 		f.addWait(name+"_longest_wait", percentile(trials[name], 1))
-		if len(strikes) > 1 {
+		if len(injections) > 1 {
 			f.addWait(name+"_median_trial", percentile(trials[name], 0.5))
 		}
 	}

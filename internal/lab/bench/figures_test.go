@@ -20,14 +20,14 @@ func answered(tenant, value uint64, dueMS, receivedMS int) history.Call {
 // failover is a run, timed from 1 s to 3 s, in which tenant 1's primary dies at 2 s.
 func failover() (*run, []history.Call) {
 	r := &run{
-		Config:  Config{Workload: Workload{Seed: 7}},
-		log:     logger{out: io.Discard},
-		cluster: &cluster.Cluster{},
-		begin:   time.Second,
-		end:     3 * time.Second,
-		before:  usage{messages: 10, server: footprint{cpu: time.Second}},
-		after:   usage{messages: 16, store: footprint{cpu: 1}, server: footprint{cpu: time.Second + 80*time.Microsecond, rss: 50 << 20}},
-		strikes: []*strike{{at: 2 * time.Second, until: never, primaries: 1, tenants: map[uint64]bool{1: true}}},
+		Config:     Config{Workload: Workload{Seed: 7}},
+		log:        logger{out: io.Discard},
+		cluster:    &cluster.Cluster{},
+		begin:      time.Second,
+		end:        3 * time.Second,
+		before:     usage{messages: 10, server: footprint{cpu: time.Second}},
+		after:      usage{messages: 16, store: footprint{cpu: 1}, server: footprint{cpu: time.Second + 80*time.Microsecond, rss: 50 << 20}},
+		injections: []*injection{{at: 2 * time.Second, until: never, primaries: 1, tenants: map[uint64]bool{1: true}}},
 	}
 	return r, []history.Call{
 		answered(2, 1, 0, 900), // A slow warm-up.

@@ -24,10 +24,10 @@ var limits = map[string]func(context.Context, *limit) error{
 // LimitNames lists what RunLimit can measure.
 func LimitNames() []string { return slices.Sorted(maps.Keys(limits)) }
 
-// limit is one such measurement in progress.
+// limit is one of the measurements in limits, in progress.
 type limit struct {
 	run
-	calls []history.Call // All that the oracle answered.
+	calls []history.Call // Every call that the oracle answered.
 	found Figures
 }
 

@@ -17,13 +17,14 @@ import (
 const (
 	// maxConnecting is how many clients set themselves up at a time.
 	maxConnecting = 64
-	// deadlineStep is how much longer than its patience a caller may wait.
+	// deadlineStep is the granularity of calls' deadlines, and so how much longer than Workload.Patience a caller may
+	// wait.
 	deadlineStep = 10 * time.Millisecond
 	// callsPerPage bounds the copying, and so the pause, when a node's record grows.
 	callsPerPage = 4096
 )
 
-// Client is one database node's way to the service under load.
+// Client is one database node's connection to the service under load.
 type Client interface {
 	// Next gets one timestamp. The outcome is Issued exactly if the error is nil.
 	Next(ctx context.Context, tenant uint64) (uint64, history.Outcome, error)
@@ -46,12 +47,12 @@ type Load struct {
 	users    map[uint64]*node // For each tenant, a node that has it in its working set.
 	ctx      context.Context  // Ends when the load is abandoned.
 	running  sync.WaitGroup   // The pacer and every call.
-	end      atomic.Int64     // Nothing that is due from this reading of Now on is sent.
+	end      atomic.Int64     // A reading of Now. Requests that are due at or after it are not sent.
 	deadline atomic.Pointer[deadline]
 
 	inFlight atomic.Int64
 	answered atomic.Int64
-	worst    atomic.Int64 // The longest wait since the last Progress.
+	worst    atomic.Int64 // The longest wait since the last TakeProgress.
 	failure  atomic.Pointer[error]
 	watcher  atomic.Pointer[func(history.Call)]
 }
@@ -64,7 +65,7 @@ type node struct {
 	closed bool
 
 	mu    sync.Mutex
-	pages [][]history.Call // Full ones.
+	pages [][]history.Call // The pages that are full. The calls field is the current page.
 	calls []history.Call
 }
 
@@ -129,7 +130,8 @@ func (l *Load) connectAll(dial Dialer, workingSets [][]uint64, atOnce int) error
 func (l *Load) connect(ctx context.Context, dial Dialer, n *node, workingSet []uint64) (err error) {
 	dialCtx, cancel := context.WithTimeout(ctx, l.workload.Patience)
 	defer cancel()
-	if n.client, err = dial(dialCtx); err != nil {
+	n.client, err = dial(dialCtx)
+	if err != nil {
 		return err
 	}
 	for _, tenant := range slices.Compact(slices.Sorted(slices.Values(workingSet))) {
@@ -149,7 +151,7 @@ func (l *Load) connect(ctx context.Context, dial Dialer, n *node, workingSet []u
 
 // call makes one request, and records it.
 func (l *Load) call(n *node, tenant uint64, due time.Duration) (call history.Call, err error) {
-	ctx := l.patientFrom(due)
+	ctx := l.getOrCreateDeadline(due)
 	l.inFlight.Add(1)
 	call, err = ask(ctx, n.client, tenant, due)
 	call.Client = n.id
@@ -159,11 +161,11 @@ func (l *Load) call(n *node, tenant uint64, due time.Duration) (call history.Cal
 		(*watch)(call)
 	}
 	n.record(call)
-	l.tally(call, err)
+	l.count(call, err)
 	return call, err
 }
 
-// Watch has every call shown to watch as soon as it ends, on the caller's goroutine.
+// Watch registers a function that is called with every call as soon as the call ends, on the caller's goroutine.
 func (l *Load) Watch(watch func(history.Call)) { l.watcher.Store(&watch) }
 
 // Ask makes one extra request now, from a client that already uses the tenant,
@@ -182,10 +184,10 @@ func (l *Load) Ask(tenant uint64) (history.Call, bool) {
 type deadline struct {
 	ctx    context.Context
 	cancel context.CancelFunc // Never needed: ctx ends by itself, soon enough.
-	covers time.Duration      // It is patient enough for calls due until then.
+	covers time.Duration      // Calls that are due up to this time may use ctx.
 }
 
-func (l *Load) patientFrom(due time.Duration) context.Context {
+func (l *Load) getOrCreateDeadline(due time.Duration) context.Context {
 	d := l.deadline.Load()
 	if d == nil || due > d.covers {
 		d = &deadline{covers: due + deadlineStep}
@@ -195,7 +197,7 @@ func (l *Load) patientFrom(due time.Duration) context.Context {
 	return d.ctx
 }
 
-func (l *Load) tally(call history.Call, err error) {
+func (l *Load) count(call history.Call, err error) {
 	switch call.Outcome {
 	case history.Issued:
 		l.answered.Add(1)
@@ -210,15 +212,15 @@ func (l *Load) tally(call history.Call, err error) {
 	}
 }
 
-// Progress is what a Load has done since the last look at it.
+// Progress is what a Load has done since the last call of TakeProgress.
 type Progress struct {
 	Answered int64
 	Worst    time.Duration // The longest wait of a call that ended.
 	InFlight int64         // Right now.
 }
 
-// Progress returns the counts since it was last called, and starts them afresh.
-func (l *Load) Progress() Progress {
+// TakeProgress returns the counts since it was last called, and resets them.
+func (l *Load) TakeProgress() Progress {
 	return Progress{l.answered.Swap(0), time.Duration(l.worst.Swap(0)), l.inFlight.Load()}
 }
 
@@ -255,7 +257,8 @@ func (l *Load) Stop() []history.Call {
 		if n.client != nil && !n.closed {
 			n.client.Close()
 		}
-		n.closed, records = true, append(append(records, n.pages...), n.calls)
+		n.closed = true
+		records = append(append(records, n.pages...), n.calls)
 	}
 	return slices.Concat(records...)
 }

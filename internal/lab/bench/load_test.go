@@ -30,7 +30,7 @@ func (c *counter) Next(ctx context.Context, _ uint64) (uint64, history.Outcome, 
 	return value, history.Issued, nil
 }
 
-// oneTenant makes exactly one call before the paced load begins.
+// oneTenant makes exactly one call before the scheduled load begins.
 func oneTenant() Workload { return NewWorkload(1, 1, 2000) }
 
 func TestAStallDoesNotSlowTheOfferedLoad(t *testing.T) {

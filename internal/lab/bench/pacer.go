@@ -12,13 +12,13 @@ const (
 	minSleep = 50 * time.Microsecond
 	// maxSleep is how soon the pacer notices that the load has stopped.
 	maxSleep = 10 * time.Millisecond
-	// maxInFlight bounds memory when the oracle stalls. Requests that it delays
-	// are still timed from when they were due.
+	// maxInFlight bounds memory when the oracle stalls. A request that this limit delays is still timed from when it
+	// was due.
 	maxInFlight = 250_000
 )
 
-// transaction is a start request and a commit request. The commit waits for two
-// things, its own time and the start's answer; whichever comes second sends it.
+// transaction is a start request and a commit request. The commit waits for two events: its own due time, and the
+// answer to the start. Whichever event comes second sends the commit.
 type transaction struct {
 	node      *node
 	tenant    uint64
@@ -31,7 +31,7 @@ type transaction struct {
 func (l *Load) pace(arrivals *schedule, timer *timer) {
 	defer timer.close()
 	began, next := Now(), arrivals.next()
-	var open []*transaction // All are held equally long, so they fall due in order.
+	var open []*transaction // Every transaction stays open equally long, so commits fall due in this order.
 	for l.ctx.Err() == nil {
 		due := began + next.at
 		isCommit := len(open) > 0 && open[0].commitDue <= due

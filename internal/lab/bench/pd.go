@@ -18,8 +18,8 @@ import (
 // maxPDRequests is how many requests one client may have out.
 const maxPDRequests = 64
 
-// PD dials the leader of a TiKV PD cluster. All tenants share its one timeline, which is
-// the least work that it can be asked for. A client has one stream, and does not retry.
+// PD returns a Dialer for the leader of a TiKV PD cluster. All tenants share PD's one timeline, which is the least
+// work that PD can be asked for. A client has one stream, and does not retry.
 func PD(leader string) Dialer {
 	return func(ctx context.Context) (Client, error) {
 		conn, err := grpc.NewClient("passthrough:///"+leader, grpc.WithTransportCredentials(insecure.NewCredentials()))
@@ -37,13 +37,13 @@ func PD(leader string) Dialer {
 
 type pdClient struct {
 	*grpc.ClientConn
-	request *pdpb.TsoRequest
-	life    context.Context // Ends with the stream, and says why.
-	sent    atomic.Uint64
+	request   *pdpb.TsoRequest
+	streamCtx context.Context // Ends when the stream does, with the stream's error as its cause.
+	sent      atomic.Uint64
 
 	sending sync.Mutex
 	stream  pdpb.PD_TsoClient
-	waiting chan chan uint64 // In the order of their requests, which is that of the replies.
+	waiting chan chan uint64 // The calls that await a reply, in the order of their requests. Replies come in the same order.
 }
 
 func (c *pdClient) open(ctx context.Context) error {
@@ -53,11 +53,12 @@ func (c *pdClient) open(ctx context.Context) error {
 		return err
 	}
 	c.request = &pdpb.TsoRequest{Header: &pdpb.RequestHeader{ClusterId: members.GetHeader().GetClusterId()}, Count: 1}
-	if c.stream, err = pd.Tso(context.WithoutCancel(ctx)); err != nil {
+	c.stream, err = pd.Tso(context.WithoutCancel(ctx))
+	if err != nil {
 		return err
 	}
-	life, end := context.WithCancelCause(context.Background())
-	c.life = life
+	streamCtx, end := context.WithCancelCause(context.Background())
+	c.streamCtx = streamCtx
 	go func() { end(c.read()) }()
 	return nil
 }
@@ -88,8 +89,8 @@ func (c *pdClient) Next(ctx context.Context, _ uint64) (uint64, history.Outcome,
 	select {
 	case timestamp := <-answer:
 		return timestamp, history.Issued, nil
-	case <-c.life.Done():
-		return 0, history.Failed, context.Cause(c.life)
+	case <-c.streamCtx.Done():
+		return 0, history.Failed, context.Cause(c.streamCtx)
 	case <-ctx.Done():
 		return 0, history.GaveUp, ctx.Err()
 	}

@@ -19,14 +19,14 @@ func (l logger) printf(format string, args ...any) {
 // follow prints a load's progress once a second, until stop is called.
 func (l logger) follow(load *Load) (stop func()) {
 	done := make(chan struct{})
-	load.Progress() // Forget the clients' first requests.
+	load.TakeProgress() // Forget the clients' first requests.
 	go func() {
 		for tick := time.Tick(time.Second); ; {
 			select {
 			case <-done:
 				return
 			case <-tick:
-				p := load.Progress()
+				p := load.TakeProgress()
 				l.printf("%8d answered  %6d waiting  worst %8.2f ms", p.Answered, p.InFlight, p.Worst.Seconds()*1000)
 			}
 		}

@@ -9,7 +9,7 @@ import (
 // Rivals are the services that get the same load after the oracle, for comparison.
 type Rivals struct {
 	Echo   bool     // Bare echoes, started where the run's own servers were.
-	EchoAt []string // Or these, which are running.
+	EchoAt []string // The addresses of echoes that are already running, instead of Echo.
 	PD     string   // The leader of a TiKV PD cluster.
 }
 
@@ -19,7 +19,8 @@ var compared = []string{
 	"client_cpu_us_per_request", "server_cpu_us_per_request", "server_rss_mib",
 }
 
-// measureRivals adds their figures to the oracle's. It may end the run's cluster.
+// measureRivals runs the load against each rival, and adds the figures to the oracle's. It may stop the run's
+// cluster.
 func (r *run) measureRivals(ctx context.Context, result *Result) error {
 	echoes := r.Rivals.EchoAt
 	if r.Rivals.Echo {
@@ -59,7 +60,7 @@ func (r *run) measureRival(ctx context.Context, ours *Result, name string, rival
 	return nil
 }
 
-// compare adds another service's figures under its name, and how ours stand to them.
+// compare adds another service's figures under its name, and the ratios of the oracle's figures to them.
 func (f *Figures) compare(name string, theirs Figures) {
 	for _, figure := range theirs {
 		if slices.Contains(compared, figure.Name) {

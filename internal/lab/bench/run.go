@@ -18,9 +18,9 @@ import (
 const (
 	// setupTimeout bounds starting a cluster and arranging its groups.
 	setupTimeout = 2 * time.Minute
-	// aftermath is how long the load outlasts a fault, even beyond its Duration:
-	// a primary is most dangerous just after it wakes.
-	aftermath = time.Second
+	// settleAfterFault is how long the load continues after a fault, even beyond the run's Duration. A paused primary
+	// is most likely to give a wrong answer just after it resumes.
+	settleAfterFault = time.Second
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -33,8 +33,8 @@ type Config struct {
 	Progress io.Writer // Gets a line a second.
 	Rivals   Rivals
 	ThinEcho ThinEcho
-	Busiest  int    // The waits of so many of the most popular tenants are also given apart from the rest.
-	Scrape   string // A server that is not ours, but tells its usage over HTTP.
+	Busiest  int    // How many of the most popular tenants have their waits reported separately.
+	Scrape   string // The address of a server that this run did not start, whose usage is read from its /metrics.
 	// Dial makes the clients' Dialer from the store's addresses. By default they are the library's.
 	Dial func(store []string) Dialer
 
@@ -65,7 +65,7 @@ func (c Config) validate() error {
 
 // Result is what a run saw.
 type Result struct {
-	Calls   []history.Call // All of them, the warm-up's too.
+	Calls   []history.Call // Every call, including those of the warm-up.
 	Figures Figures
 	// Verdict is nil if the history is clean and no call got an error other than
 	// running out of patience. Otherwise the figures should not be believed.
@@ -76,12 +76,12 @@ type Result struct {
 type run struct {
 	Config
 	log     logger
-	cluster *cluster.Cluster // Nil if it is not ours.
+	cluster *cluster.Cluster // Nil if the run did not start the cluster.
 
 	begin, end    time.Duration // Requests that were due between these are timed.
 	before, after usage
-	clientRSS     int64 // Once connected; later it would be mostly history and garbage.
-	strikes       []*strike
+	clientRSS     int64 // Measured once the clients have connected. Later it would be mostly recorded calls and garbage.
+	injections    []*injection
 }
 
 // Run runs the benchmark, and leaves no process behind.
@@ -131,7 +131,7 @@ func (r *run) offer(ctx context.Context, dial Dialer) (*Result, error) {
 	}
 	thinCalls, calls := stopThin(), load.Stop()
 	figures := r.figures(calls)
-	for _, part := range r.Workload.Parts(calls, r.Busiest, thinCalls) {
+	for _, part := range r.Workload.SplitCalls(calls, r.Busiest, thinCalls) {
 		figures = append(figures, r.partFigures(part)...)
 	}
 	return r.judge(calls, figures, load.Err()), nil
@@ -143,12 +143,14 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	r.log.printf("starting %d store members and %d servers", r.Cluster.Members, r.Cluster.Servers)
 	r.Cluster.Network = r.Cluster.Network || faults[r.Fault.Name].network
 	r.Cluster.Network = r.Cluster.Network || r.Loss > 0
-	if r.cluster, err = cluster.Start(ctx, r.Cluster); err != nil {
+	r.cluster, err = cluster.Start(ctx, r.Cluster)
+	if err != nil {
 		return err
 	}
 	r.Store, r.Credentials = r.cluster.Store(), r.cluster.Credentials()
 	defer r.losePackets()
-	if err = r.cluster.Init(ctx, r.Groups, len(r.Workload.Tenants)); err == nil {
+	err = r.cluster.Init(ctx, r.Groups, len(r.Workload.Tenants))
+	if err == nil {
 		err = r.Fault.prepare(ctx, r.cluster)
 	}
 	if err != nil {
@@ -180,7 +182,7 @@ func (r *run) measure(ctx context.Context, load *Load) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return sleep(groupCtx, r.Duration) })
 	if r.Fault.Name != "" {
-		group.Go(func() error { return r.strikeMidway(groupCtx) })
+		group.Go(func() error { return r.injectMidway(groupCtx) })
 	}
 	if err := group.Wait(); err != nil {
 		return err

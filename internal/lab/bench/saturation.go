@@ -11,20 +11,21 @@ import (
 )
 
 const (
-	// The offered rate climbs until two steps in a row find the server or the sender
-	// behind: first in long steps, and then in short ones from the best so far.
+	// The offered rate rises until the answered rate is below keptUp of it for two steps in a row. The search runs
+	// twice: in long steps, and then in short steps from the best rate so far.
 	firstRate  = 50_000
 	longStep   = 1.5
 	shortStep  = 1.05
 	stepLength = 500 * time.Millisecond
 	keptUp     = 0.93
 
-	// recovered is a wait that no longer speaks of a queue or a retry.
+	// recovered is the longest wait that shows no sign of queueing or retries.
 	recovered = 10 * time.Millisecond
 )
 
-// aim returns a hose for the tenants of the server with the most primaries, and how many that has.
-func (l *limit) aim(ctx context.Context) (h *hose, primaries int, err error) {
+// newFlooderForBusiest returns a flooder for the tenants of the server with the most primaries, and the number of
+// those primaries.
+func (l *limit) newFlooderForBusiest(ctx context.Context) (h *flooder, primaries int, err error) {
 	if l.cluster == nil {
 		return nil, 0, errors.New("this measurement needs a cluster of its own")
 	}
@@ -43,16 +44,16 @@ func (l *limit) aim(ctx context.Context) (h *hose, primaries int, err error) {
 			}
 		}
 	}
-	wallet, err := fillWallet(ctx, l.Store, l.Credentials)
+	tickets, err := newTicketCache(ctx, l.Store, l.Credentials)
 	if err != nil {
 		return nil, 0, err
 	}
-	h, err = newHose(target.Address, groups, wallet)
+	h, err = newFlooder(target.Address, groups, tickets)
 	return h, target.Primaries, err
 }
 
-// capacity returns the highest rate that a server answers at, and its answers on the way there.
-func (l *limit) capacity(ctx context.Context, h *hose) (best float64, answers []history.Call, err error) {
+// capacity returns the highest rate at which a server answers, and all the answers received during the search.
+func (l *limit) capacity(ctx context.Context, h *flooder) (best float64, answers []history.Call, err error) {
 	defer deferCollection()()
 	for _, step := range []float64{longStep, shortStep} {
 		for rate, behind := max(best*step, firstRate), 0; behind < 2; rate *= step {
@@ -63,7 +64,8 @@ func (l *limit) capacity(ctx context.Context, h *hose) (best float64, answers []
 			served := s.served()
 			l.log.printf("%8.0f offered a second  %8.0f answered", s.perSecond(s.sent), served)
 			best, answers = max(best, served), append(answers, s.answers...)
-			if behind++; served >= keptUp*rate {
+			behind++
+			if served >= keptUp*rate {
 				behind = 0
 			}
 		}
@@ -73,7 +75,7 @@ func (l *limit) capacity(ctx context.Context, h *hose) (best float64, answers []
 
 // saturation finds a server's capacity, and then that of an echo in its place.
 func saturation(ctx context.Context, l *limit) error {
-	h, _, err := l.aim(ctx)
+	h, _, err := l.newFlooderForBusiest(ctx)
 	if err != nil {
 		return err
 	}
@@ -82,7 +84,7 @@ func saturation(ctx context.Context, l *limit) error {
 		return err
 	}
 	l.calls, h.echo = answers, true
-	l.log.printf("the same again, against the echo floor")
+	l.log.printf("the same again, against the echo baseline")
 	if err := l.cluster.ReplaceWithEchoes(); err != nil {
 		return err
 	}
@@ -91,7 +93,7 @@ func saturation(ctx context.Context, l *limit) error {
 		return err
 	}
 	if violation := history.Check(answers); violation != nil {
-		return fmt.Errorf("the echo floor: %w", violation)
+		return fmt.Errorf("the echo baseline: %w", violation)
 	}
 	l.found.add("capacity_per_s", int(ours))
 	l.found.add("floor_capacity_per_s", int(floor))
@@ -102,7 +104,7 @@ func saturation(ctx context.Context, l *limit) error {
 // overload offers a server twice its capacity, for all its tenants or for one, while
 // the ordinary load goes on for the tenants that it has.
 func overload(ctx context.Context, l *limit, oneTenant bool) error {
-	h, primaries, err := l.aim(ctx)
+	h, primaries, err := l.newFlooderForBusiest(ctx)
 	if err != nil {
 		return err
 	}
@@ -130,7 +132,7 @@ func overload(ctx context.Context, l *limit, oneTenant bool) error {
 		return err
 	}
 	rss := footprintOf(l.cluster.Servers()).rss
-	if err := sleep(ctx, 2*aftermath); err != nil {
+	if err := sleep(ctx, 2*settleAfterFault); err != nil {
 		return err
 	}
 	neighbours := load.Stop()
@@ -142,13 +144,13 @@ func overload(ctx context.Context, l *limit, oneTenant bool) error {
 	return errors.Join(err, load.Err())
 }
 
-func (s *spray) figures(capacity float64, neighbours []history.Call) (f Figures) {
+func (s *floodResult) figures(capacity float64, neighbours []history.Call) (f Figures) {
 	during := summarize(filter(neighbours, func(c history.Call) bool { return c.Due >= s.began && c.Due < s.ended }))
 	served := s.served() + s.perSecond(len(during.waits)-during.unanswered)
-	calm := s.ended
+	recoveredAt := s.ended
 	for _, call := range neighbours {
 		if call.Wait() > recovered {
-			calm = max(calm, call.Received)
+			recoveredAt = max(recoveredAt, call.Received)
 		}
 	}
 	f.add("capacity_per_s", int(capacity))
@@ -160,12 +162,12 @@ func (s *spray) figures(capacity float64, neighbours []history.Call) (f Figures)
 	f.addWait("neighbours_wait_p50", percentile(during.waits, 0.5))
 	f.addWait("neighbours_wait_p99", percentile(during.waits, 0.99))
 	f.addWait("neighbours_wait_max", percentile(during.waits, 1))
-	f.addWait("recovery", calm-s.ended)
+	f.addWait("recovery", recoveredAt-s.ended)
 	return f
 }
 
 // longestSilence is the longest time without an answer. A lease that lapsed would show in it.
-func (s *spray) longestSilence() (longest time.Duration) {
+func (s *floodResult) longestSilence() (longest time.Duration) {
 	moments := []time.Duration{s.began, s.ended}
 	for i := range s.answers {
 		moments = append(moments, min(s.answers[i].Received, s.ended))

@@ -10,7 +10,7 @@ import (
 
 const scrapeTimeout = 10 * time.Second
 
-// scrape reads a Go process's own account of itself. What it does not tell is zero.
+// scrape reads a Go process's usage from its Prometheus metrics. A metric that is missing reads as zero.
 func scrape(address string) (f footprint, allocations float64) {
 	m := metricsOf(address)
 	return footprint{cpu: seconds(m["process_cpu_seconds_total"]), rss: int64(m["process_resident_memory_bytes"])}, m["go_memstats_mallocs_total"]

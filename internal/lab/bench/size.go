@@ -12,14 +12,15 @@ import (
 	"github.com/ledgerline/tso/internal/node/disk"
 )
 
-// takeUpTime is for every server to take up its groups, and for any needless failover to show.
+// takeUpTime is how long to wait for every server to start serving its groups, and for any spurious failover to
+// show.
 const takeUpTime = 5 * time.Second
 
 // SizeConfig describes a cluster whose cost at rest is to be measured.
 type SizeConfig struct {
 	Cluster         cluster.Config
 	Groups, Tenants int
-	Duration        time.Duration // Of the rest.
+	Duration        time.Duration // How long the cluster is left idle.
 	Progress        io.Writer
 }
 
@@ -31,7 +32,7 @@ type sizing struct {
 	found   Figures
 
 	failovers   float64
-	killedAfter uint64 // The store's revision.
+	killedAfter uint64 // The store's revision just before the kill.
 }
 
 // RunSize starts a cluster, leaves it idle, and then kills a server. It tells what each step cost.
@@ -47,7 +48,8 @@ func RunSize(ctx context.Context, config SizeConfig) (_ Figures, err error) {
 	defer cancel()
 	s := &sizing{SizeConfig: config, log: logger{config.Progress, Now()}}
 	s.log.printf("starting %d store members and %d servers", config.Cluster.Members, config.Cluster.Servers)
-	if s.cluster, err = cluster.Start(ctx, config.Cluster); err != nil {
+	s.cluster, err = cluster.Start(ctx, config.Cluster)
+	if err != nil {
 		return nil, err
 	}
 	defer s.cluster.Close()
@@ -71,7 +73,8 @@ func highest(processes []*cluster.Process, metric string) (most float64) {
 	return most
 }
 
-// countFailovers counts those since it was last called. Until the kill, all are needless.
+// countFailovers adds a figure for the failovers since it was last called. Before the kill, every failover is
+// spurious.
 func (s *sizing) countFailovers(during string) {
 	total := highest(s.cluster.Members(), "tso_failovers_total")
 	s.found.add(during+"_failovers", total-s.failovers)
@@ -140,8 +143,8 @@ func (s *sizing) kill(ctx context.Context) error {
 	return nil
 }
 
-// countEntries stops the store, and counts the entries since the kill that are not routine raises.
-// It gives no figure if every member has just compacted them away.
+// countEntries stops the store, and counts the log entries since the kill, except routine raises of ceilings. It
+// adds no figure if every member has already compacted those entries.
 func (s *sizing) countEntries() {
 	for _, member := range s.cluster.Members() {
 		member.Kill()

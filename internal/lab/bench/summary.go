@@ -35,9 +35,9 @@ type Part struct {
 	Calls []history.Call
 }
 
-// Parts returns the calls for so many of the most popular tenants, those for the other
-// tenants, and the thin echo's. It reorders calls.
-func (w Workload) Parts(calls []history.Call, busiest int, thinCalls []history.Call) (parts []Part) {
+// SplitCalls returns the calls for the `busiest` most popular tenants, the calls for the other tenants, and the
+// thin echo's calls. It reorders calls.
+func (w Workload) SplitCalls(calls []history.Call, busiest int, thinCalls []history.Call) (parts []Part) {
 	if busiest > 0 {
 		ranked, _ := w.rank()
 		isBusy := map[uint64]bool{}

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	lonelyMoves      = 20
-	lonelyMovePause  = 100 * time.Millisecond
+	singleMoves      = 20
+	singleMovePause  = 100 * time.Millisecond
 	movers           = 8
 	drainedPrimaries = 120
 	mergesAtOnce     = 500
@@ -27,8 +27,8 @@ func (t *trial) move(ctx context.Context, tenant, to uint64) error {
 	return t.atOnce(ctx, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_MoveTenants{MoveTenants: move}})
 }
 
-// moveOne moves the busiest tenant to and fro, between its group and the busiest on another
-// server. Both ask so often that no pause of theirs can go unseen.
+// moveOne moves the busiest tenant back and forth between its own group and the group of the busiest tenant on
+// another server. Both tenants ask so often that any pause shows in their waits.
 func moveOne(ctx context.Context, t *trial) error {
 	status, err := t.cluster.Status(ctx)
 	if err != nil {
@@ -41,14 +41,14 @@ func moveOne(ctx context.Context, t *trial) error {
 		return errors.New("this trial needs load on two servers")
 	}
 	ends := []cluster.Group{status.GroupOf(t.popular[i]), home}
-	mark(t.moved, tenant)
-	mark(t.hosts, slices.Concat(ends[0].Tenants, ends[1].Tenants)...)
+	addAll(t.moved, tenant)
+	addAll(t.targets, slices.Concat(ends[0].Tenants, ends[1].Tenants)...)
 	if err := t.pushAhead(ctx, tenant); err != nil {
 		return err
 	}
 	_, err = t.timed(ctx, func() error {
-		for i := range lonelyMoves {
-			if err := errors.Join(t.move(ctx, tenant, ends[i%2].ID), sleep(ctx, lonelyMovePause)); err != nil {
+		for i := range singleMoves {
+			if err := errors.Join(t.move(ctx, tenant, ends[i%2].ID), sleep(ctx, singleMovePause)); err != nil {
 				return err
 			}
 		}
@@ -57,13 +57,13 @@ func moveOne(ctx context.Context, t *trial) error {
 	return err
 }
 
-// moveMany has a few operators each move one busy tenant from group to group, a command a move.
+// moveMany has a few operators each move one busy tenant from group to group, with one command for each move.
 func moveMany(ctx context.Context, t *trial) error {
 	if t.Groups < 2*movers || len(t.popular) < movers {
 		return fmt.Errorf("this trial needs %d groups, and load on %d tenants", 2*movers, movers)
 	}
 	tenants := t.popular[:movers]
-	mark(t.moved, tenants...)
+	addAll(t.moved, tenants...)
 	if err := t.pushAhead(ctx, tenants...); err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func drain(ctx context.Context, t *trial) error {
 		return err
 	}
 	server := busiest(status)
-	if err := t.source(ctx, slices.DeleteFunc(status.Groups, func(g cluster.Group) bool { return g.Primary != server.Address })); err != nil {
+	if err := t.prepareSources(ctx, slices.DeleteFunc(status.Groups, func(g cluster.Group) bool { return g.Primary != server.Address })); err != nil {
 		return err
 	}
 	took, err := t.timed(ctx, func() error {
@@ -109,7 +109,7 @@ func drain(ctx context.Context, t *trial) error {
 	return err
 }
 
-// merge sends many merges at once, each a command of its own, into so many different targets.
+// merge sends mergesAtOnce merge commands at the same moment, spread over the given number of target groups.
 func merge(ctx context.Context, t *trial, targets int) error {
 	status, err := t.cluster.Status(ctx)
 	if err != nil {
@@ -118,18 +118,18 @@ func merge(ctx context.Context, t *trial, targets int) error {
 	if len(status.Groups) < mergesAtOnce+targets {
 		return fmt.Errorf("this trial needs %d groups", mergesAtOnce+targets)
 	}
-	// The first target has the busiest tenant, or a pause of its could go unseen.
+	// The first target group gets the busiest tenant, so that any pause of that group shows in the waits.
 	hot := slices.IndexFunc(status.Groups, func(g cluster.Group) bool { return slices.Contains(g.Tenants, t.popular[0]) })
 	status.Groups[hot], status.Groups[mergesAtOnce] = status.Groups[mergesAtOnce], status.Groups[hot]
 	sources := status.Groups[:mergesAtOnce]
 	var requests []*tsov1.ChangeRequest
 	for i, source := range sources {
 		target := status.Groups[mergesAtOnce+i%targets]
-		mark(t.hosts, target.Tenants...)
+		addAll(t.targets, target.Tenants...)
 		merge := &tsov1.MergeGroups{Sources: []uint64{source.ID}, Into: target.ID}
 		requests = append(requests, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_MergeGroups{MergeGroups: merge}})
 	}
-	if err := t.source(ctx, sources); err != nil {
+	if err := t.prepareSources(ctx, sources); err != nil {
 		return err
 	}
 	took, err := t.timed(ctx, func() error { return t.atOnce(ctx, requests...) })
@@ -138,11 +138,11 @@ func merge(ctx context.Context, t *trial, targets int) error {
 	return err
 }
 
-// source readies groups whose tenants will all be moved.
-func (t *trial) source(ctx context.Context, groups []cluster.Group) error {
+// prepareSources records that the groups' tenants will all be moved, and pushes each group ahead of real time.
+func (t *trial) prepareSources(ctx context.Context, groups []cluster.Group) error {
 	var oneOfEach []uint64
 	for _, g := range groups {
-		mark(t.moved, g.Tenants...)
+		addAll(t.moved, g.Tenants...)
 		oneOfEach = append(oneOfEach, g.Tenants[:min(len(g.Tenants), 1)]...)
 	}
 	return t.pushAhead(ctx, oneOfEach...)

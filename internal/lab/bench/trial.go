@@ -34,14 +34,14 @@ func TrialNames() []string { return slices.Sorted(maps.Keys(trials)) }
 // trial is a run on a cluster of its own, whose balancer is paused.
 type trial struct {
 	run
-	operator tsov1.AdminClient  // One connection to the leader: hundreds of handshakes would hold up our own clients.
-	shares   map[uint64]float64 // Of the load, by tenant.
-	popular  []uint64           // The tenants that have any, the busiest first.
+	operator tsov1.AdminClient  // One connection to the leader. Hundreds of handshakes would delay the load's clients.
+	shares   map[uint64]float64 // Each tenant's share of the load.
+	popular  []uint64           // The tenants that get any load, the busiest first.
 
-	found Figures
-	began time.Duration   // When the timed action did.
-	moved map[uint64]bool // The tenants that it gave a new issuer.
-	hosts map[uint64]bool // Those that were joined by others.
+	found   Figures
+	began   time.Duration   // When the timed action began.
+	moved   map[uint64]bool // The tenants that the action gave to another primary or group.
+	targets map[uint64]bool // The tenants of the groups that received other tenants.
 }
 
 // RunTrial starts a cluster, loads it, and times one trial and the waits that it causes.
@@ -50,7 +50,7 @@ func RunTrial(ctx context.Context, name string, config Config) (*Result, error) 
 	if err := errors.Join(known, config.validate()); err != nil {
 		return nil, err
 	}
-	t := &trial{run: run{Config: config, log: logger{config.Progress, Now()}}, moved: map[uint64]bool{}, hosts: map[uint64]bool{}}
+	t := &trial{run: run{Config: config, log: logger{config.Progress, Now()}}, moved: map[uint64]bool{}, targets: map[uint64]bool{}}
 	if err := t.startCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -112,10 +112,10 @@ func (t *trial) timed(ctx context.Context, action func() error) (took time.Durat
 	}
 	took = Now() - t.began
 	t.log.printf("that took %v", took)
-	return took, sleep(ctx, aftermath)
+	return took, sleep(ctx, settleAfterFault)
 }
 
-// waits sets the longest waits since the action began against those before it.
+// waits compares the longest waits since the action began with the longest before it.
 func (t *trial) waits(calls []history.Call) (f Figures) {
 	steady := history.LongestWaits(filter(calls, func(c history.Call) bool { return c.Due >= t.begin && c.Received < t.began }))
 	since := filter(calls, func(c history.Call) bool { return c.Received >= t.began })
@@ -124,15 +124,15 @@ func (t *trial) waits(calls []history.Call) (f Figures) {
 	if len(t.moved) > 0 {
 		f.addWait("moved_longest_wait", longest.LongestAmong(func(id uint64) bool { return t.moved[id] }).Wait())
 	}
-	if len(t.hosts) > 0 {
-		f.addWait("target_longest_wait", longest.LongestAmong(func(id uint64) bool { return t.hosts[id] && !t.moved[id] }).Wait())
+	if len(t.targets) > 0 {
+		f.addWait("target_longest_wait", longest.LongestAmong(func(id uint64) bool { return t.targets[id] && !t.moved[id] }).Wait())
 	}
-	f.addWait("others_longest_wait", longest.LongestAmong(func(id uint64) bool { return !t.hosts[id] && !t.moved[id] }).Wait())
+	f.addWait("others_longest_wait", longest.LongestAmong(func(id uint64) bool { return !t.targets[id] && !t.moved[id] }).Wait())
 	f.add("unanswered", summarize(since).unanswered)
 	return f
 }
 
-func mark(set map[uint64]bool, tenants ...uint64) {
+func addAll(set map[uint64]bool, tenants ...uint64) {
 	for _, tenant := range tenants {
 		set[tenant] = true
 	}
@@ -150,7 +150,8 @@ func (t *trial) atOnce(ctx context.Context, requests ...*tsov1.ChangeRequest) er
 	return group.Wait()
 }
 
-// pushAhead takes tenants' groups to their ceilings, seconds ahead of real time. Clocks that agree would hide a dropped ceiling.
+// pushAhead advances tenants to their groups' ceilings, seconds ahead of real time. Otherwise a transfer that lost
+// a ceiling would go unnoticed, because all servers' clocks agree.
 func (t *trial) pushAhead(ctx context.Context, tenants ...uint64) error {
 	status, err := t.operator.Status(ctx, &tsov1.StatusRequest{})
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 // usage is what a run has consumed up to some moment.
 type usage struct {
 	messages              uint64
-	collections           int64 // Of garbage, in this process.
+	collections           int64 // Garbage collections in this process.
 	client, server, store footprint
 	allocations           float64 // By the servers.
 }
@@ -17,7 +17,7 @@ type usage struct {
 // footprint is the consumption of all processes of one kind.
 type footprint struct {
 	cpu time.Duration // Summed.
-	rss int64         // Of the largest, in bytes.
+	rss int64         // The resident memory of the largest process, in bytes.
 }
 
 func (r *run) readUsage(load *Load) usage {

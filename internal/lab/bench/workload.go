@@ -1,6 +1,8 @@
-// Package bench puts a database's load on the oracle, records every call, and
-// measures what the callers felt. Load is the generator alone, for any test
-// that wants traffic; Run is the whole of `tso bench`.
+// Package bench puts a database's load on the oracle, records every call, and measures how long callers waited.
+// The load is open-loop: a request is timed from when it was due, even if it was sent late.
+//
+// Start reading at [Workload] and [Load], the generator that any test can use for traffic. [Run] is the whole of
+// `tso bench`.
 package bench
 
 import (
@@ -28,7 +30,7 @@ type Workload struct {
 	WorkingSet int           // Tenants drawn for each client; a popular one is drawn repeatedly.
 	Hold       time.Duration // From a transaction's start being due to its commit being due.
 	Patience   time.Duration // From a request being due to its caller giving up.
-	Share      Share         // The part of all this that one generator offers.
+	Share      Share         // The part of the workload that one generator offers.
 }
 
 // NewWorkload returns the usual traffic for tenants 1..tenants, with a fresh seed.
@@ -106,7 +108,8 @@ func newSchedule(w Workload) *schedule {
 	}
 }
 
-// split returns schedules of at most a rate each, which add up to this one.
+// split divides the schedule into schedules that each stay within the given rate, and that together offer the same
+// load.
 func (s *schedule) split(rate float64) []*schedule {
 	count := math.Ceil(float64(time.Second) * requestsPerTransaction / s.meanGap / rate)
 	parts := []*schedule{{workingSets: s.workingSets, random: s.random, meanGap: s.meanGap * count}}
@@ -118,8 +121,8 @@ func (s *schedule) split(rate float64) []*schedule {
 	return parts
 }
 
-// next deals one Poisson stream out at random, which gives every client an
-// independent Poisson stream of its own, without a timer each.
+// next draws the next arrival. Assigning the arrivals of one Poisson process to clients at random gives each
+// client an independent Poisson process, without a timer for each.
 func (s *schedule) next() arrival {
 	s.clock += s.random.ExpFloat64() * s.meanGap
 	client := s.random.IntN(len(s.workingSets))

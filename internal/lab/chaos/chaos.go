@@ -1,9 +1,10 @@
-// Package chaos breaks a local cluster of real processes under load, and judges it
-// only by what its clients sent and received.
+// Package chaos injects faults into a local cluster of real processes under load, and judges the cluster only by
+// what its clients sent and received.
 //
-// A run is a series of episodes. Each begins with a sound cluster, overlaps a few
-// faults and many transfers, mends the faults, and waits for every call to end. So
-// each can be judged by itself, and only a tenant's highest answer is carried on.
+// A run is a series of episodes. Each begins with a healthy cluster, overlaps a few faults and many transfers,
+// heals the faults, and waits for every call to end. So each episode can be judged by itself, and only each
+// tenant's highest answer is kept for the next. Start reading at [Run]; kinds.go lists the faults, and judge.go
+// holds the checks.
 package chaos
 
 import (
@@ -21,9 +22,10 @@ import (
 )
 
 const (
-	// promise is how soon a tenant must be served once a store majority and a member of its group are reachable.
-	promise = 10 * time.Second
-	// patience outlasts the longest episode and the promise, so that no call gives up on a broken promise.
+	// recoveryLimit is how soon a tenant must be served once a store majority and a member of its group are reachable.
+	recoveryLimit = 10 * time.Second
+	// patience is every call's timeout. It outlasts the longest episode plus recoveryLimit, so that a call cannot give
+	// up before a violation shows.
 	patience = 40 * time.Second
 	// groupSize is a primary and two standbys.
 	groupSize = 3
@@ -47,7 +49,7 @@ type Config struct {
 	Clients int
 	Rate    float64 // Requests a second.
 
-	Progress func(*Episode) // Told of each episode as it ends.
+	Progress func(*Episode) // Called with each episode as it ends.
 }
 
 // DefaultConfig is a small cluster under a load that two cores can carry.
@@ -86,7 +88,8 @@ type run struct {
 // Run returns an error only if it could not run. The verdict is the Result's Err.
 func Run(ctx context.Context, config Config) (*Result, error) {
 	deck, err := newDeck(config.Only)
-	if err = errors.Join(err, config.validate()); err != nil {
+	err = errors.Join(err, config.validate())
+	if err != nil {
 		return nil, err
 	}
 	c, err := startCluster(ctx, config)
@@ -143,24 +146,24 @@ func (r *run) play(ctx context.Context, number int) (*Episode, []history.Call) {
 	random := rand.New(rand.NewPCG(r.Seed, uint64(number)))
 	before, err := r.settle(ctx)
 	if err != nil {
-		e.violate(err)
+		e.addViolation(err)
 		return e, nil
 	}
 	stage := r.newStage(random, before)
 	e.Faults = r.deck.deal(stage)
 	stop, err := r.clients.offer(ctx, r.Config, random.Uint64())
 	if err != nil {
-		e.violate(fmt.Errorf("with every fault mended, a tenant is not served: %w", err))
+		e.addViolation(fmt.Errorf("with every fault healed, a tenant is not served: %w", err))
 		return e, nil
 	}
 
 	var faults, operators sync.WaitGroup
 	for _, f := range e.Faults {
-		faults.Go(func() { e.violate(f.play(ctx)) })
+		faults.Go(func() { e.addViolation(f.play(ctx)) })
 	}
 	working, endWork := context.WithCancel(ctx)
 	for i := range stage.operators {
-		o := &operator{run: r, episode: e, random: rand.New(rand.NewPCG(random.Uint64(), 0)), doomed: uint64(i + 1)}
+		o := &operator{run: r, episode: e, random: rand.New(rand.NewPCG(random.Uint64(), 0)), recreated: uint64(i + 1)}
 		operators.Go(func() { o.work(ctx, working.Done()) })
 	}
 	faults.Wait()
@@ -168,7 +171,7 @@ func (r *run) play(ctx context.Context, number int) (*Episode, []history.Call) {
 	operators.Wait()
 
 	after, err := r.settle(ctx)
-	e.violate(err)
+	e.addViolation(err)
 	if stage.operators == 0 {
 		e.members = lastingMembers(before, after)
 	}
@@ -177,16 +180,16 @@ func (r *run) play(ctx context.Context, number int) (*Episode, []history.Call) {
 	return e, calls
 }
 
-// settle waits for a cluster whose faults are all mended to be whole again.
+// settle waits for the cluster to be healthy again after all faults are healed.
 func (r *run) settle(ctx context.Context) (cluster.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, promise)
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
 	if err := r.cluster.WaitReady(ctx); err != nil {
-		return cluster.Status{}, fmt.Errorf("with every fault mended, the cluster is not whole: %w", err)
+		return cluster.Status{}, fmt.Errorf("with every fault healed, the cluster is not healthy: %w", err)
 	}
 	return r.cluster.WaitStatus(ctx, func(s cluster.Status) error {
 		if s.Store.Leader == "" {
-			return errors.New("with every fault mended, the store has no leader")
+			return errors.New("with every fault healed, the store has no leader")
 		}
 		return nil
 	})

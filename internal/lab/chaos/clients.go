@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// Besides the main load: requests a second over HTTP, and as many from clients that have only just started.
+	// sideRate is the requests a second of each of the two side loads: one over HTTP, and one from clients that have
+	// only just started.
 	sideRate = 20
 	// One client in confirmedOdds makes only confirmed requests.
 	confirmedOdds = 4
@@ -26,7 +27,8 @@ const (
 
 var loadNames = []string{"library", "HTTP", "new client"}
 
-// clients are the callers of a run. Those of the main load outlive an episode, with their routes and anchors.
+// clients are the callers of a run. The main load's clients are reused from one episode to the next, so they keep
+// their routes and anchors.
 type clients struct {
 	store       []string
 	credentials *trust.Credentials
@@ -75,6 +77,7 @@ func (c *clients) offer(ctx context.Context, config Config, seed uint64) (stop f
 	return stop, nil
 }
 
+// lend is a bench.Dialer that reuses an idle client if there is one.
 func (c *clients) lend(ctx context.Context) (bench.Client, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -84,7 +87,8 @@ func (c *clients) lend(ctx context.Context) (bench.Client, error) {
 		return loan{client, c}, nil
 	}
 	var options []tso.Option
-	if c.dialed++; c.dialed%confirmedOdds == 0 {
+	c.dialed++
+	if c.dialed%confirmedOdds == 0 {
 		options = append(options, tso.WithConfirmedRequests())
 	}
 	client, err := bench.Oracle(c.store, c.credentials, options...)(ctx)

@@ -9,13 +9,15 @@ import (
 
 const (
 	maxFaults = 3 // In one episode.
-	// One episode in longOdds holds its first fault for longer than the promise, so that mending it cannot be what restores service.
+	// One episode in longOdds holds its first fault for longer than recoveryLimit, so that service must return while
+	// the fault lasts.
 	longOdds = 4
-	// Some episodes have no transfers, above all long ones: a handover can end an outage by luck.
+	// One episode in quietOdds has no transfers, and also one long episode in longQuietOdds, because a handover can
+	// end an outage by luck.
 	quietOdds, longQuietOdds = 6, 2
 	maxOperators             = 2
 
-	calm = 300 * time.Millisecond // Before the first fault.
+	firstFaultDelay = 300 * time.Millisecond
 )
 
 // Kinds returns the names of all the faults.
@@ -26,7 +28,8 @@ func Kinds() (names []string) {
 	return names
 }
 
-// deck deals each episode's first fault from a shuffled pack, so that every kind comes before any comes twice.
+// deck draws each episode's first fault from a shuffled list, so that every kind occurs once before any occurs
+// twice.
 type deck struct{ all, left []kind }
 
 func newDeck(only []string) (*deck, error) {
@@ -56,14 +59,18 @@ func (d *deck) deal(s *stage) (faults []*Fault) {
 		hand = append(hand, pick(random, d.all))
 	}
 	quiet, long := random.IntN(quietOdds) == 0, random.IntN(longOdds) == 0
-	if !quiet && !(long && random.IntN(longQuietOdds) == 0) {
+	if !quiet && long {
+		quiet = random.IntN(longQuietOdds) == 0
+	}
+	if !quiet {
 		s.operators = maxOperators
 	}
 	failover := s.Lease*3/2 + time.Second
 	for i, k := range hand {
-		// A fault draws from a generator of its own, so that the state of the cluster cannot shift the rest.
+		// Each fault has its own random generator, so that draws that depend on the cluster's state cannot change the
+		// other faults.
 		s.random = rand.New(rand.NewPCG(random.Uint64(), 0))
-		delay, length := calm+upTo(random, failover)*time.Duration(min(i, 1)), upTo(random, failover)
+		delay, length := firstFaultDelay+upTo(random, failover)*time.Duration(min(i, 1)), upTo(random, failover)
 		f := k.stage(s)
 		if f == nil {
 			continue
@@ -74,7 +81,7 @@ func (d *deck) deal(s *stage) (faults []*Fault) {
 		case k.outage || !long:
 			f.length = s.Lease + length/2 // Long enough to be noticed.
 		default:
-			f.length = promise + 2*time.Second + length/2
+			f.length = recoveryLimit + 2*time.Second + length/2
 		}
 		faults = append(faults, f)
 	}

@@ -43,7 +43,7 @@ func (s *stage) keepOldDisks() {
 	}
 }
 
-// swapDisk damages a member's disk while it is down. A majority of disks always stays sound.
+// swapDisk damages a member's disk while the member is down. A majority of disks always stays intact.
 func (s *stage) swapDisk(damage damage) *Fault {
 	random, free := s.random, without(s.members, s.taken)
 	if len(free) == 0 || s.badDisks == len(s.members)/2 {
@@ -56,7 +56,8 @@ func (s *stage) swapDisk(damage damage) *Fault {
 		if err != nil {
 			return err
 		}
-		if log = damage(random, log, s.oldDisks[p]); log == nil {
+		log = damage(random, log, s.oldDisks[p])
+		if log == nil {
 			err = os.RemoveAll(p.DataDir)
 		} else {
 			err = os.WriteFile(logOf(p), log, 0o600)

@@ -16,7 +16,7 @@ type span struct{ Start, End time.Duration }
 
 func (s span) overlaps(other span) bool { return s.Start <= other.End && other.Start <= s.End }
 
-// Episode is a few overlapping faults, the transfers made meanwhile, and what clients felt of it.
+// Episode is a few overlapping faults, the transfers made meanwhile, and the waits that clients saw.
 type Episode struct {
 	span
 	Number int
@@ -24,25 +24,26 @@ type Episode struct {
 
 	Calls       int
 	LongestWait time.Duration
-	// Recovery is the longest that a call waited while its tenant was owed service. The promise bounds it.
+	// Recovery is the longest that a call waited while its tenant was owed service. It must not exceed recoveryLimit.
 	Recovery time.Duration
-	Slowest  string // Who made that call.
+	Slowest  string // The name of the load that made that call.
 
-	members    map[uint64][]string // Of each tenant's group throughout; nil if transfers leave that in doubt.
-	firstError error               // Of a call that failed.
+	members    map[uint64][]string // The servers that were in each tenant's group throughout. Nil if transfers leave that in doubt.
+	firstError error               // The error of the first call that failed.
 
 	mu         sync.Mutex
 	Transfers  []Transfer
 	Violations []error
 	absences   []absence
-	advances   []history.Call // Each as if its tenant had received the value that it must exceed.
+	// Each advance is recorded as a call that received the advance's target, which later calls must exceed.
+	advances []history.Call
 }
 
 // Transfer is one operator's command.
 type Transfer struct {
 	span
 	Kind string
-	Done bool // Otherwise it was refused, or given up on; that breaks no promise.
+	Done bool // False if the command was refused or timed out, which breaks no promise.
 }
 
 // absence is the time from asking for a tenant's deletion until it was created again.
@@ -51,7 +52,7 @@ type absence struct {
 	tenant uint64
 }
 
-func (e *Episode) violate(err error) {
+func (e *Episode) addViolation(err error) {
 	if err != nil {
 		record(e, &e.Violations, fmt.Errorf("episode %d: %w", e.Number, err))
 	}
@@ -63,8 +64,8 @@ func record[T any](e *Episode, list *[]T, item T) {
 	*list = append(*list, item)
 }
 
-// Story lists the faults, with their times from the start of the episode.
-func (e *Episode) Story() string {
+// Describe lists the faults, with their times from the start of the episode.
+func (e *Episode) Describe() string {
 	var parts []string
 	for _, f := range e.Faults {
 		parts = append(parts, fmt.Sprintf("%s (%s) %.1f–%.1f s", f.Kind, f.Victims, (f.Start-e.Start).Seconds(), (f.End-e.Start).Seconds()))
@@ -79,15 +80,15 @@ type Fault struct {
 	Family  string
 	Victims string // In words.
 
-	// Impaired are the processes that count as unreachable during the span. Those that
-	// remain can all reach each other and the clients, as far as this fault goes.
+	// Impaired are the processes that count as unreachable during the span. This fault leaves all other processes able
+	// to reach each other and the clients.
 	Impaired []string
 
 	delay, length time.Duration
 	inflict       action
 }
 
-// action breaks something, calls hold, and mends it. An error is the product's failure.
+// action injects a fault, calls hold to let it last, and then heals it. An error means that the product failed.
 type action func(ctx context.Context, hold func()) error
 
 func (f *Fault) play(ctx context.Context) error {

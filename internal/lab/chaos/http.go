@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// httpTimeout is for one request. A process holds one for less, unless it is about to lose its lease.
+	// httpTimeout is for one request. A process parks a request for less time than this, unless it is about to lose
+	// its lease.
 	httpTimeout = 500 * time.Millisecond
 	httpPause   = 100 * time.Millisecond
 	maxHops     = 8
@@ -65,7 +66,8 @@ func (c *clients) dialHTTP(context.Context) (bench.Client, error) {
 func (c *clients) follow(ctx context.Context, url string) (a answer) {
 	ways := []string{url}
 	for hop := 0; hop < maxHops && len(ways) > 0; hop++ {
-		switch a = c.post(ctx, ways[0]); a.status {
+		a = c.post(ctx, ways[0])
+		switch a.status {
 		case http.StatusTemporaryRedirect:
 			ways = append([]string{a.location}, a.Standbys...)
 		case 0, http.StatusServiceUnavailable:

@@ -12,14 +12,14 @@ import (
 )
 
 func (r *run) judge(e *Episode, calls []history.Call) {
-	e.violate(checkOrder(r.highest, slices.Concat(calls, firstOfEach(e.advances))))
-	e.violate(e.checkErrors(calls))
-	e.violate(e.checkRecovery(calls, r.cluster.Store()))
+	e.addViolation(checkAndExtendOrder(r.highest, slices.Concat(calls, firstOfEach(e.advances))))
+	e.addViolation(e.checkErrors(calls))
+	e.addViolation(e.checkRecovery(calls, r.cluster.Store()))
 }
 
-// checkOrder checks calls that all began after earlier ones ended. Of those it needs only
-// each tenant's highest, which it brings up to date.
-func checkOrder(highest map[uint64]history.Call, calls []history.Call) error {
+// checkAndExtendOrder checks an episode's calls against each other and against highest, which holds each tenant's
+// highest answer of earlier episodes. It then updates highest.
+func checkAndExtendOrder(highest map[uint64]history.Call, calls []history.Call) error {
 	if violation := history.Check(slices.AppendSeq(calls, maps.Values(highest))); violation != nil {
 		return violation
 	}
@@ -36,7 +36,7 @@ func (e *Episode) checkErrors(calls []history.Call) error {
 	for _, call := range calls {
 		deleted := func(a absence) bool { return a.tenant == call.Tenant && a.overlaps(span{call.Sent, call.Received}) }
 		if call.Outcome == history.Failed || call.Outcome == history.Unknown && !slices.ContainsFunc(e.absences, deleted) {
-			return fmt.Errorf("an error that no retry can mend: %v (the episode's first was: %w)", call, e.firstError)
+			return fmt.Errorf("an error that no retry can fix: %v (the episode's first was: %w)", call, e.firstError)
 		}
 	}
 	return nil
@@ -53,7 +53,8 @@ func (e *Episode) checkRecovery(calls []history.Call, store []string) error {
 			e.Recovery, e.Slowest, worst = owed, loadNames[call.Client/clientsPerLoad], call
 		}
 	}
-	if e.Calls = len(calls); e.Recovery <= promise {
+	e.Calls = len(calls)
+	if e.Recovery <= recoveryLimit {
 		return nil
 	}
 	return fmt.Errorf("slow recovery: client %d (%s) waited for tenant %d from %.1f s to %.1f s into the episode, "+

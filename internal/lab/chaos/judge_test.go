@@ -20,10 +20,10 @@ func call(during span, first uint64, outcome history.Outcome) history.Call {
 
 func TestWaitIsExcusedOnlyWhileNoMajorityOrNoMemberIsReachable(t *testing.T) {
 	for _, c := range []struct {
-		story   string
-		faults  []*Fault
-		members []string
-		want    time.Duration
+		scenario string
+		faults   []*Fault
+		members  []string
+		want     time.Duration
 	}{
 		{"nothing is broken", nil, nil, 20},
 		{"a minority and two servers are down", []*Fault{fault(seconds(0, 20), "a", "s1", "s2")}, nil, 20},
@@ -36,8 +36,8 @@ func TestWaitIsExcusedOnlyWhileNoMajorityOrNoMemberIsReachable(t *testing.T) {
 	} {
 		e := &Episode{Faults: c.faults, members: map[uint64][]string{1: c.members}}
 		err := e.checkRecovery([]history.Call{call(seconds(0, 20), 0, history.GaveUp)}, store)
-		if want := c.want * time.Second; e.Recovery.Round(time.Second) != want || (err != nil) != (want > promise) {
-			t.Errorf("%s: recovery took %v (%v); want %v", c.story, e.Recovery, err, want)
+		if want := c.want * time.Second; e.Recovery.Round(time.Second) != want || (err != nil) != (want > recoveryLimit) {
+			t.Errorf("%s: recovery took %v (%v); want %v", c.scenario, e.Recovery, err, want)
 		}
 	}
 }
@@ -45,11 +45,11 @@ func TestWaitIsExcusedOnlyWhileNoMajorityOrNoMemberIsReachable(t *testing.T) {
 func TestTimestampBelowOneOfAnEarlierEpisodeIsCaught(t *testing.T) {
 	highest := map[uint64]history.Call{}
 	first := []history.Call{call(seconds(1, 2), 100, history.Issued), call(seconds(3, 4), 200, history.Issued)}
-	if err := checkOrder(highest, first); err != nil {
+	if err := checkAndExtendOrder(highest, first); err != nil {
 		t.Fatal(err)
 	}
 	for _, stale := range []uint64{100, 150, 200} {
-		if checkOrder(highest, []history.Call{call(seconds(5, 6), stale, history.Issued)}) == nil {
+		if checkAndExtendOrder(highest, []history.Call{call(seconds(5, 6), stale, history.Issued)}) == nil {
 			t.Errorf("%d passed after 200", stale)
 		}
 	}

@@ -7,18 +7,18 @@ import (
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
-// kind is a way to go wrong.
+// kind is a kind of fault.
 type kind struct {
 	name, family string
-	outage       bool                // Nobody is owed service during it, so there is no point in a long one.
-	stage        func(*stage) *Fault // Nil if the episode has no room for it.
+	outage       bool                // No service is owed during the fault, so there is no point in making it long.
+	stage        func(*stage) *Fault // Returns nil if the episode's other faults leave no victim.
 }
 
 var (
 	clientsOnly = []string{cluster.Clients}
 	lossy       = cluster.Condition{Loss: 0.05, Jitter: 5 * time.Millisecond}
 	slow        = cluster.Condition{Delay: 10 * time.Millisecond, Jitter: 20 * time.Millisecond}
-	wretched    = cluster.Condition{Loss: 0.4, Delay: 50 * time.Millisecond, Jitter: 2 * time.Second}
+	severe      = cluster.Condition{Loss: 0.4, Delay: 50 * time.Millisecond, Jitter: 2 * time.Second}
 )
 
 var kinds = []kind{
@@ -60,15 +60,15 @@ var kinds = []kind{
 	{"clients-reach-one-member", "cut", false, func(s *stage) *Fault { return s.cut(s.allButOneMember(), clientsOnly) }},
 	{"all-but-one-member", "cut", false, func(s *stage) *Fault { return s.cut(s.allButOneMember(), s.everyone()) }},
 
-	{"mute-primary", "cut", false, func(s *stage) *Fault { return s.mute(s.primary(), s.audience()) }},
-	{"deafen-primary", "cut", false, func(s *stage) *Fault { return s.deafen(s.primary(), s.audience()) }},
-	{"mute-leader", "cut", false, func(s *stage) *Fault { return s.mute(s.leader(), s.audience()) }},
-	{"deafen-leader", "cut", false, func(s *stage) *Fault { return s.deafen(s.leader(), s.audience()) }},
+	{"mute-primary", "cut", false, func(s *stage) *Fault { return s.mute(s.primary(), s.farSide()) }},
+	{"deafen-primary", "cut", false, func(s *stage) *Fault { return s.deafen(s.primary(), s.farSide()) }},
+	{"mute-leader", "cut", false, func(s *stage) *Fault { return s.mute(s.leader(), s.farSide()) }},
+	{"deafen-leader", "cut", false, func(s *stage) *Fault { return s.deafen(s.leader(), s.farSide()) }},
 
 	{"lossy-network", "noise", false, func(s *stage) *Fault { return s.degradeAll(lossy) }},
 	{"slow-network", "noise", false, func(s *stage) *Fault { return s.degradeAll(slow) }},
-	{"flaky-primary", "noise", false, func(s *stage) *Fault { return s.degrade(s.primary(), s.audience(), wretched) }},
-	{"flaky-leader", "noise", false, func(s *stage) *Fault { return s.degrade(s.leader(), s.audience(), wretched) }},
+	{"flaky-primary", "noise", false, func(s *stage) *Fault { return s.degrade(s.primary(), s.farSide(), severe) }},
+	{"flaky-leader", "noise", false, func(s *stage) *Fault { return s.degrade(s.leader(), s.farSide(), severe) }},
 
 	{"empty-disk", "disk", false, func(s *stage) *Fault { return s.swapDisk(emptyDisk) }},
 	{"old-disk", "disk", false, func(s *stage) *Fault { return s.swapDisk(oldDisk) }},

@@ -18,16 +18,17 @@ const (
 	maxOperatorPause = 400 * time.Millisecond
 	// operatorPatience is short, so that commands pile up behind one that is stuck.
 	operatorPatience = 2 * time.Second
-	// A source is pushed this far ahead, so that a floor that was not carried shows at once.
+	// push is how far a tenant is advanced before a transfer, so that a transfer that loses the tenant's offset shows
+	// at once.
 	push = 3600 * stamp.Second
 )
 
 // operator makes one transfer after another, whatever state the cluster is in.
 type operator struct {
 	*run
-	episode *Episode
-	random  *rand.Rand
-	doomed  uint64 // The tenant that it deletes and creates again.
+	episode   *Episode
+	random    *rand.Rand
+	recreated uint64 // The tenant that this operator deletes and creates again.
 }
 
 func (o *operator) work(ctx context.Context, stop <-chan struct{}) {
@@ -72,15 +73,16 @@ func (o *operator) transfer(ctx context.Context, status *tsov1.StatusResponse) {
 	case n < 9:
 		o.try(ctx, "drain", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_DrainServer{
 			DrainServer: &tsov1.DrainServer{Address: server}}})
-		o.insist(ctx, "undrain", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_UndrainServer{
+		o.retryUntilDone(ctx, "undrain", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_UndrainServer{
 			UndrainServer: &tsov1.UndrainServer{Address: server}}})
 	default:
 		o.deleteAndCreate(ctx, status)
 	}
 }
 
-// pushAhead advances one of a group's tenants twice: to its ceiling, which takes the whole group seconds ahead of real time, so
-// that a dropped floor would show; and an hour further, so that a dropped offset would. The first quarter of a run has neither.
+// pushAhead advances one of a group's tenants twice. The first advance, to the ceiling, takes the whole group
+// seconds ahead of real time, so that a lost floor would show. The second goes an hour further, so that a lost
+// offset would show. In the first quarter of a run pushAhead does nothing.
 func (o *operator) pushAhead(ctx context.Context, status *tsov1.StatusResponse, g *tsov1.Group) {
 	if len(g.Tenants) == 0 || bench.Now()-o.began < o.Duration/4 {
 		return
@@ -96,15 +98,15 @@ func (o *operator) pushAhead(ctx context.Context, status *tsov1.StatusResponse, 
 }
 
 func (o *operator) deleteAndCreate(ctx context.Context, status *tsov1.StatusResponse) {
-	if i := slices.IndexFunc(status.Groups, func(g *tsov1.Group) bool { return slices.Contains(g.Tenants, o.doomed) }); i >= 0 {
+	if i := slices.IndexFunc(status.Groups, func(g *tsov1.Group) bool { return slices.Contains(g.Tenants, o.recreated) }); i >= 0 {
 		o.pushAhead(ctx, status, status.Groups[i])
 	}
-	tenants, start := []uint64{o.doomed}, bench.Now()
-	o.insist(ctx, "delete", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_DeleteTenants{
+	tenants, start := []uint64{o.recreated}, bench.Now()
+	o.retryUntilDone(ctx, "delete", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_DeleteTenants{
 		DeleteTenants: &tsov1.DeleteTenants{Tenants: tenants}}})
-	o.insist(ctx, "create", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_CreateTenants{
+	o.retryUntilDone(ctx, "create", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_CreateTenants{
 		CreateTenants: &tsov1.CreateTenants{Tenants: tenants}}})
-	record(o.episode, &o.episode.absences, absence{span{start, bench.Now()}, o.doomed})
+	record(o.episode, &o.episode.absences, absence{span{start, bench.Now()}, o.recreated})
 }
 
 // try makes a change that may be refused, or be left to finish by itself.
@@ -114,13 +116,15 @@ func (o *operator) try(ctx context.Context, kind string, request *tsov1.ChangeRe
 	return o.change(ctx, kind, request) == nil
 }
 
-// insist makes a change that nothing but an outage can stand in the way of.
-func (o *operator) insist(ctx context.Context, kind string, request *tsov1.ChangeRequest) {
+// retryUntilDone makes a change that only an outage can delay, and records a violation if the change is not done
+// in time.
+func (o *operator) retryUntilDone(ctx context.Context, kind string, request *tsov1.ChangeRequest) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for err := o.change(ctx, kind, request); err != nil; err = o.change(ctx, kind, request) {
-		if sleep(ctx, maxOperatorPause); ctx.Err() != nil {
-			o.episode.violate(fmt.Errorf("an operator's %s was not done in %v: %w", kind, patience, err))
+		sleep(ctx, maxOperatorPause)
+		if ctx.Err() != nil {
+			o.episode.addViolation(fmt.Errorf("an operator's %s was not done in %v: %w", kind, patience, err))
 			return
 		}
 	}

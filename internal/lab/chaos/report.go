@@ -52,7 +52,7 @@ type bar struct {
 
 // WriteReport writes one HTML page that needs nothing else.
 func (r *Result) WriteReport(w io.Writer) error {
-	t := &timeline{Result: r, Promise: waitY(promise)}
+	t := &timeline{Result: r, Promise: waitY(recoveryLimit)}
 	t.drawAxes()
 	t.drawWaits()
 	t.drawLanes()

@@ -13,7 +13,8 @@ import (
 const (
 	// sliceLength is the grain at which waits are kept once their episode has been judged.
 	sliceLength = 100 * time.Millisecond
-	// A run must be answered at this share of its rate. It is not more, because a transaction's commit waits for its start.
+	// minTraffic is the share of the offered rate that a run must answer. It is no higher because, during an outage, a
+	// transaction's commit is not sent until its start is answered.
 	minTraffic = 0.5
 	// One episode in feltOdds, at least, must make some call wait for half a lease.
 	feltOdds = 5
@@ -31,7 +32,7 @@ type Result struct {
 	LongestWait, Recovery     time.Duration
 
 	processes []*cluster.Process
-	waits     []time.Duration // The longest of the calls that were due in each slice.
+	waits     []time.Duration // For each slice of time, the longest wait of the calls that were due in it.
 }
 
 func newResult(config Config, c *cluster.Cluster, began time.Duration) *Result {
@@ -63,7 +64,7 @@ func (r *Result) add(e *Episode, calls []history.Call) {
 // Length is how long the run took.
 func (r *Result) Length() time.Duration { return r.End - r.Start }
 
-// Err is nil if every promise held, in a run that could have shown otherwise.
+// Err is nil if every promise held, and the run had enough traffic, faults and transfers to mean something.
 func (r *Result) Err() error {
 	switch {
 	case len(r.Violations) > 0:

@@ -15,15 +15,16 @@ import (
 
 const logTailLines = 30
 
-// stage is the cluster as an episode finds it. It chooses victims, by address, and makes faults of them.
+// stage is the cluster's state at the start of an episode. Its methods choose victims, by address, and build
+// faults for them.
 type stage struct {
 	*run
 	random           *rand.Rand
 	status           cluster.Status
 	members, servers []string
 
-	operators int      // How many make transfers during the episode.
-	taken     []string // Processes that some fault will stop or pause. No other may.
+	operators int      // How many operators make transfers during the episode.
+	taken     []string // Processes that a fault will stop or pause. No second fault may do so.
 	badDisks  int
 }
 
@@ -50,14 +51,14 @@ func (s *stage) group() []string {
 	return slices.Clone(s.status.GroupOf(uint64(1 + s.random.IntN(s.Tenants))).Members)
 }
 
-// audience is the other side of a one-way cut or a bad link.
-func (s *stage) audience() []string {
+// farSide draws the other side of a one-way cut or a bad link.
+func (s *stage) farSide() []string {
 	return pick(s.random, [][]string{s.everyone(), s.members, s.processes(), clientsOnly})
 }
 
 // allButOneMember spares just what the promise needs: a store majority and one standby of some group.
 func (s *stage) allButOneMember() []string {
-	s.operators = 0 // So that the judge knows whose member that is.
+	s.operators = 0 // Without transfers, the judge knows which groups the spared server belongs to.
 	return append(s.minority(), without(s.servers, s.group()[1:2])...)
 }
 
@@ -78,9 +79,11 @@ func (s *stage) names(parties []string) string {
 	return strings.Join(names, ", ")
 }
 
-// onProcesses does one thing to each of the victims that no other fault has taken, all at once.
+// onProcesses returns a fault that applies inflict to all victims at once, except those that another fault has
+// taken.
 func (s *stage) onProcesses(victims []string, inflict func(context.Context, *cluster.Process, func()) error) *Fault {
-	if victims = without(victims, s.taken); len(victims) == 0 {
+	victims = without(victims, s.taken)
+	if len(victims) == 0 {
 		return nil
 	}
 	s.taken = append(s.taken, victims...)
@@ -118,7 +121,7 @@ func (s *stage) kill(victims []string) *Fault {
 
 func (s *stage) terminate(victims []string) *Fault {
 	return s.onProcesses(victims, func(ctx context.Context, p *cluster.Process, hold func()) error {
-		leaving, cancel := context.WithTimeout(ctx, promise)
+		leaving, cancel := context.WithTimeout(ctx, recoveryLimit)
 		defer cancel()
 		status, err := p.Terminate(leaving)
 		if err == nil && status != 0 {
@@ -175,7 +178,8 @@ func (s *stage) degrade(victims, others []string, condition cluster.Condition) *
 	})
 }
 
-// degradeAll is mild enough that everyone counts as reachable.
+// degradeAll applies a condition to every path. The condition must be mild, because every process still counts as
+// reachable.
 func (s *stage) degradeAll(condition cluster.Condition) *Fault {
 	all := s.everyone()
 	f := s.onNetwork(all, " ↔ ", all, func(n *cluster.Network) func() { return n.Impair(all, all, condition) })

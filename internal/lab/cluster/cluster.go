@@ -1,6 +1,7 @@
 // Package cluster runs a whole oracle on this machine: real processes of a tso
 // binary, with real sockets and disks. It knows them only from the outside,
-// through their command lines and HTTP, so it can drive any version.
+// through their command lines and HTTP, so it can drive any version. Start reading
+// at [Start] and [Process]; [Network] injects network faults.
 package cluster
 
 import (
@@ -26,7 +27,7 @@ type Config struct {
 
 	Members int
 	Servers int
-	Zones   int           // Servers are dealt into this many zones; 0 names none.
+	Zones   int           // Servers are spread over this many zones. With 0, they have no zone.
 	Lease   time.Duration // 0 leaves the binary's default.
 
 	Secure          bool          // Gives every process a certificate, from an authority of the cluster's own.
@@ -41,9 +42,9 @@ type Config struct {
 	ServerFlags []string
 	Env         []string // Added to the environment of every process and command.
 
-	Prepare func(*Process) // If set, Start lets it change each process before that first runs.
+	Prepare func(*Process) // If set, Start calls it with each process before the process first runs.
 
-	ServerCPUs  []int // Dealt out to the servers, ServerProcs (or one) each. Linux only.
+	ServerCPUs  []int // The CPUs to pin servers to, ServerProcs (or one) for each server. Linux only.
 	ServerProcs int   // The servers' GOMAXPROCS; 0 leaves the default.
 }
 
@@ -96,12 +97,14 @@ func New(config Config) (*Cluster, error) {
 
 func (c *Cluster) layOut() (err error) {
 	if c.config.Binary == "" {
-		if c.config.Binary, err = os.Executable(); err != nil {
+		c.config.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
 	if c.config.Dir == "" {
-		if c.config.Dir, err = os.MkdirTemp("", "tso-cluster-"); err != nil {
+		c.config.Dir, err = os.MkdirTemp("", "tso-cluster-")
+		if err != nil {
 			return err
 		}
 		c.ownsDir = true

@@ -7,7 +7,7 @@ func (c *Cluster) ReplaceWithEchoes() error {
 		p.Kill()
 	}
 	for _, p := range c.Servers() {
-		p.Args = append([]string{"echo"}, p.Args[1:3]...) // Its --listen.
+		p.Args = append([]string{"echo"}, p.Args[1:3]...) // Keep the server's --listen flag.
 		if err := p.Start(); err != nil {
 			return err
 		}

@@ -37,7 +37,7 @@ func launch(cmd *exec.Cmd, cpus []int) error {
 	})
 }
 
-// Hog runs so many busy loops, each a process of its own, until stop is called.
+// Hog runs the given number of busy loops, each in its own process, until stop is called.
 func Hog(loops int) (stop func(), err error) {
 	var hogs []*exec.Cmd
 	stop = func() {

@@ -28,19 +28,19 @@ func (h host) ip() netip.Addr { return netip.AddrFrom4([4]byte{127, 0, 0, byte(h
 
 func hostOf(sender netip.AddrPort) host { return host(sender.Addr().As4()[3]) }
 
-// Condition is what a path does to packets in one direction. The zero value is a sound path.
+// Condition is what a path does to packets in one direction. The zero value is a healthy path.
 type Condition struct {
 	Loss   float64       // The share of packets that vanish; 1 is a cut. TCP repeats them later.
 	Delay  time.Duration // Added to every packet.
 	Jitter time.Duration // Up to this much more. It reorders datagrams.
 
-	NoDatagrams bool // They all vanish, as at a firewall that lets only TCP pass.
+	NoDatagrams bool // Every datagram is dropped, as by a firewall that lets only TCP pass.
 }
 
-func (c Condition) cut() bool   { return c.Loss >= 1 }
-func (c Condition) loses() bool { return c.Loss > 0 && rand.Float64() < c.Loss }
+func (c Condition) cut() bool      { return c.Loss >= 1 }
+func (c Condition) drawLoss() bool { return c.Loss > 0 && rand.Float64() < c.Loss }
 
-func (c Condition) latency() time.Duration {
+func (c Condition) drawLatency() time.Duration {
 	if c.Jitter == 0 {
 		return c.Delay
 	}
@@ -124,7 +124,8 @@ func (n *Network) Impair(from, to []string, condition Condition) (heal func()) {
 	}
 }
 
-// CutOneWay drops all that from sends to to. Neither can open a new connection to the other.
+// CutOneWay drops every packet that the first parties send to the second. Neither side can then open a TCP
+// connection to the other.
 func (n *Network) CutOneWay(from, to []string) (heal func()) {
 	return n.Impair(from, to, Condition{Loss: 1})
 }

@@ -96,8 +96,9 @@ func (c *Cluster) CeilingOf(ctx context.Context, tenant uint64) (uint64, error) 
 	return detail.Ceiling, err
 }
 
-// PushAhead makes it plain to a test if a tenant's next issuer starts too low. It lifts the floor of the tenant's group to its
-// ceiling, which no clock reaches for two seconds or more, and then advances the tenant by an hour. It returns the advance's target.
+// PushAhead puts a tenant ahead of real time, so that a test notices if the tenant's next primary starts too low.
+// It raises the floor of the tenant's group to the ceiling, which no clock reaches for two seconds or more, and
+// then advances the tenant by an hour. It returns the advance's target.
 func (c *Cluster) PushAhead(ctx context.Context, tenant uint64) (uint64, error) {
 	const hour = 3_600_000 << 18
 	ceiling, err := c.CeilingOf(ctx, tenant)

@@ -14,9 +14,8 @@ const (
 	maxPortDraws = 1000
 )
 
-// ports hands out loopback addresses. Ports come in pairs: a process gets the
-// odd one, and the cluster listens on the even one as a claim that all other
-// clusters respect, and that the kernel drops when its holder dies.
+// ports hands out loopback addresses. Ports come in pairs. A process gets the odd port, and the cluster listens on
+// the even port as a lock: other clusters skip the pair, and the kernel releases the lock if its holder dies.
 type ports struct {
 	claims []net.Listener
 }
@@ -31,10 +30,12 @@ func (p *ports) take(first, i int) (string, error) {
 	for range maxPortDraws {
 		port := firstPort + 2*rand.IntN(portPairs)
 		var claim net.Listener
-		if claim, err = net.Listen("tcp", loopback(port)); err != nil {
+		claim, err = net.Listen("tcp", loopback(port))
+		if err != nil {
 			continue
 		}
-		if err = probe(loopback(port + 1)); err != nil {
+		err = probe(loopback(port + 1))
+		if err != nil {
 			claim.Close()
 			continue
 		}
@@ -53,8 +54,8 @@ func (p *ports) release() {
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
-// probe checks that an address is free for both TCP and UDP. It runs on the
-// launcher, or a child caught between fork and exec would keep the port open.
+// probe checks that an address is free for both TCP and UDP. It runs on the launcher's thread, because otherwise a
+// child process between fork and exec could keep the port open.
 func probe(address string) error {
 	return onLauncher(func() error {
 		tcp, err := net.Listen("tcp", address)

@@ -31,10 +31,10 @@ type Process struct {
 
 	mu      sync.Mutex
 	latest  *run
-	pastCPU time.Duration // Of the runs before latest.
+	pastCPU time.Duration // The CPU time of the runs before latest.
 }
 
-// run is one life of a Process.
+// run is one execution of a Process, from start to exit.
 type run struct {
 	cmd    *exec.Cmd
 	exited chan struct{} // Closed once cmd.ProcessState is set.
@@ -129,7 +129,7 @@ func (p *Process) Kill() {
 	}
 }
 
-// Terminate sends SIGTERM, and then is Wait.
+// Terminate sends SIGTERM, and then waits as Wait does.
 func (p *Process) Terminate(ctx context.Context) (status int, err error) {
 	p.signal(syscall.SIGTERM)
 	return p.Wait(ctx)
@@ -184,7 +184,7 @@ func (p *Process) CPUTime() time.Duration {
 		if cpu, _, err := usage(p.latest.cmd.Process.Pid); err == nil {
 			return p.pastCPU + cpu
 		}
-		select { // Most likely it exited under our hands.
+		select { // The process has most likely just exited.
 		case <-p.latest.exited:
 		case <-time.After(pollInterval):
 			return p.pastCPU

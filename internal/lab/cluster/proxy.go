@@ -16,13 +16,13 @@ const (
 	maxSegments     = 64 // In flight on one connection, in one direction.
 )
 
-// proxy stands at the address that one process advertises.
+// proxy listens at the address that one process advertises, and forwards traffic to the process.
 type proxy struct {
 	network *Network
-	process netip.AddrPort // Where it really listens.
+	process netip.AddrPort // Where the process really listens.
 	host    host
 
-	life     context.Context
+	ctx      context.Context
 	close    context.CancelFunc
 	listener *net.TCPListener
 
@@ -32,10 +32,10 @@ type proxy struct {
 
 func startProxy(network *Network, front, process netip.AddrPort) (p *proxy, err error) {
 	p = &proxy{network: network, process: process, host: hostOf(process), callers: map[*net.TCPConn]host{}}
-	p.life, p.close = context.WithCancel(context.Background())
+	p.ctx, p.close = context.WithCancel(context.Background())
 	config := net.ListenConfig{KeepAlive: -1}
 	config.SetMultipathTCP(false) // Such sockets take no filter.
-	listener, err := config.Listen(p.life, "tcp4", front.String())
+	listener, err := config.Listen(p.ctx, "tcp4", front.String())
 	if err == nil {
 		p.listener = listener.(*net.TCPListener)
 		p.own(listener)
@@ -51,7 +51,7 @@ func startProxy(network *Network, front, process netip.AddrPort) (p *proxy, err 
 
 // own closes a socket when the proxy closes, or when release is called.
 func (p *proxy) own(socket io.Closer) (release func()) {
-	stop := context.AfterFunc(p.life, func() { socket.Close() })
+	stop := context.AfterFunc(p.ctx, func() { socket.Close() })
 	return func() { stop(); socket.Close() }
 }
 
@@ -75,12 +75,12 @@ func (p *proxy) connect(caller *net.TCPConn) {
 	from := hostOf(caller.RemoteAddr().(*net.TCPAddr).AddrPort())
 	defer p.track(caller, from)()
 	in, out := path{from, p.host}, path{p.host, from}
-	if !p.cross(in) || !p.cross(out) || !p.sleep(p.network.condition(in).and(p.network.condition(out)).latency()) {
+	if !p.cross(in) || !p.cross(out) || !p.sleep(p.network.condition(in).and(p.network.condition(out)).drawLatency()) {
 		return
 	}
 	dialer := net.Dialer{KeepAlive: -1}
 	// DialTCP would bind first, and with thousands of connections the kernel's search for a port takes whole cores.
-	conn, err := dialer.DialContext(p.life, "tcp4", p.process.String())
+	conn, err := dialer.DialContext(p.ctx, "tcp4", p.process.String())
 	if err != nil {
 		_ = caller.SetLinger(0) // The nearest thing to a refusal, now that we have accepted.
 		return
@@ -100,14 +100,14 @@ type segment struct {
 	due  time.Time
 }
 
-// pump copies one direction of a connection. Its end has to cross the path too.
+// pump copies one direction of a connection. A close or a reset is delayed and blocked just as data is.
 func (p *proxy) pump(way path, from, to *net.TCPConn) {
 	segments := make(chan segment, maxSegments)
 	go func() {
 		defer close(segments)
 		for buffer := make([]byte, segmentBytes); ; {
 			n, err := from.Read(buffer)
-			segments <- segment{append([]byte(nil), buffer[:n]...), err, time.Now().Add(p.network.condition(way).latency())}
+			segments <- segment{append([]byte(nil), buffer[:n]...), err, time.Now().Add(p.network.condition(way).drawLatency())}
 			if err != nil {
 				return
 			}
@@ -127,9 +127,10 @@ func (p *proxy) pump(way path, from, to *net.TCPConn) {
 	}
 }
 
-// cross waits until a packet that is sent over and over gets through, or the proxy closes.
+// cross models TCP's retransmissions: it waits until a packet gets through a path. It returns false if the proxy
+// closes first.
 func (p *proxy) cross(way path) bool {
-	for p.network.condition(way).loses() {
+	for p.network.condition(way).drawLoss() {
 		if !p.sleep(retransmitPause) {
 			return false
 		}
@@ -144,7 +145,7 @@ func (p *proxy) sleep(d time.Duration) bool {
 	select {
 	case <-time.After(d):
 		return true
-	case <-p.life.Done():
+	case <-p.ctx.Done():
 		return false
 	}
 }
@@ -161,8 +162,9 @@ func (p *proxy) track(caller *net.TCPConn, from host) (forget func()) {
 	}
 }
 
-// refilter has the kernel drop what comes over a cut path, so that the sender sees no handshake and no
-// acknowledgement, and backs off as it would for real. Where the kernel will not, pump still holds the bytes.
+// refilter makes the kernel drop packets that come over a cut path, so that the sender sees no handshake and no
+// acknowledgement, and backs off as in a real partition. Where the kernel has no socket filters, pump still
+// withholds the data.
 func (p *proxy) refilter() {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -18,8 +18,9 @@ const (
 	maxOverdue = 1024
 )
 
-// A proxy keeps no socket or state for a sender of datagrams. It forwards them from an alias, a loopback
-// IP that spells the sender's host and port, and reads the same from the IP that a reply is sent to.
+// alias returns the loopback IP from which a proxy forwards a sender's datagrams. The IP encodes the sender's host
+// and port, so a reply's destination tells the proxy where to forward it, and the proxy needs no socket or state
+// for each sender.
 func alias(sender netip.AddrPort) net.IP {
 	return net.IP{127, byte(hostOf(sender)), byte(sender.Port() >> 8), byte(sender.Port())}
 }
@@ -86,8 +87,8 @@ func (p *proxy) forward(from, to *ipv4.PacketConn, readdress func(*ipv4.Message)
 			out, way := readdress(&inbox[i])
 			out.Buffers = [][]byte{inbox[i].Buffers[0][:inbox[i].N]}
 			condition := p.network.condition(way)
-			switch latency := condition.latency(); {
-			case out.Addr == nil || condition.NoDatagrams || condition.loses():
+			switch latency := condition.drawLatency(); {
+			case out.Addr == nil || condition.NoDatagrams || condition.drawLoss():
 			case latency > 0:
 				sendLater(overdue, out, latency)
 			default:

@@ -11,7 +11,8 @@ import (
 
 // secure makes the cluster's authority, and the credentials of its operator.
 func (c *Cluster) secure() (err error) {
-	if c.authority, err = trust.OpenAuthority(filepath.Join(c.config.Dir, "certs")); err != nil {
+	c.authority, err = trust.OpenAuthority(filepath.Join(c.config.Dir, "certs"))
+	if err != nil {
 		return err
 	}
 	dir, err := c.Certify(trust.Identity{Role: trust.Operator, Name: "local"})
@@ -29,5 +30,6 @@ func (c *Cluster) Certify(id trust.Identity) (dir string, err error) {
 	return c.authority.Issue(id)
 }
 
-// Credentials returns those of an operator, who may also ask for timestamps. They are nil without Config.Secure.
+// Credentials returns the operator's credentials, which may also be used to ask for timestamps. They are nil
+// without Config.Secure.
 func (c *Cluster) Credentials() *trust.Credentials { return c.operator }

@@ -45,7 +45,7 @@ type Group struct {
 	Epoch   uint64   `json:"epoch"`
 }
 
-// Offset is an advanced tenant's in a Status.
+// Offset is the offset of an advanced tenant in a Status.
 type Offset struct {
 	Tenant    uint64 `json:"tenant"`
 	OffsetMS  uint64 `json:"offset_ms"`
@@ -95,8 +95,8 @@ func (c *Cluster) Status(ctx context.Context) (Status, error) {
 	return status, nil
 }
 
-// WaitStatus returns the first status to which check has no objection.
-// With an error, it returns the last status that it saw.
+// WaitStatus polls until check returns nil for a status, and returns that status. With an error, it returns the
+// last status that it saw.
 func (c *Cluster) WaitStatus(ctx context.Context, check func(Status) error) (status Status, err error) {
 	err = poll(ctx, func() error {
 		latest, err := c.Status(ctx)

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// Supervise starts any process again, after delay, whenever it exits, and tells
-// report. It returns when ctx ends.
+// Supervise restarts each process, after delay, whenever it exits, and describes each exit and restart to report.
+// It returns when ctx ends.
 func (c *Cluster) Supervise(ctx context.Context, delay time.Duration, report func(event string)) {
 	var supervisors sync.WaitGroup
 	for _, p := range c.Processes() {
@@ -19,7 +19,8 @@ func (c *Cluster) Supervise(ctx context.Context, delay time.Duration, report fun
 
 func (p *Process) supervise(ctx context.Context, delay time.Duration, report func(event string)) {
 	for {
-		if p.Wait(ctx); ctx.Err() != nil {
+		p.Wait(ctx)
+		if ctx.Err() != nil {
 			return
 		}
 		report(fmt.Sprintf("%v is down; starting it again in %v.", p, delay))

@@ -10,13 +10,14 @@ import (
 	"time"
 )
 
-// resendAfter only keeps a lost packet from being a lost call. It doubles, or one slow echo would be buried.
+// resendAfter is the first retransmission timeout. It doubles with each try, so that retries cannot overload a
+// slow server.
 const resendAfter = 100 * time.Millisecond
 
-// Client is the least that a client can be: a socket, and a list of who waits.
+// Client is a minimal client: one socket, and a table of the calls that await a reply.
 type Client struct {
 	socket *net.UDPConn
-	sent   atomic.Uint64 // Also the last ID.
+	sent   atomic.Uint64 // How many requests have been sent, which is also the last request's ID.
 
 	mu      sync.Mutex
 	waiting map[uint64]*waiter
@@ -46,13 +47,13 @@ func (c *Client) Ask(ctx context.Context, server netip.AddrPort) (uint64, error)
 	w := waiters.Get().(*waiter)
 	defer waiters.Put(w)
 	defer w.timer.Stop()
-	for patience := resendAfter; ctx.Err() == nil; patience *= 2 {
+	for timeout := resendAfter; ctx.Err() == nil; timeout *= 2 {
 		id := c.sent.Add(1)
 		c.mu.Lock()
 		c.waiting[id] = w
 		c.mu.Unlock()
-		w.timer.Reset(patience)
-		_, _ = c.socket.WriteToUDPAddrPort(Request(w.packet[:], id), server) // As good as lost on the way.
+		w.timer.Reset(timeout)
+		_, _ = c.socket.WriteToUDPAddrPort(Request(w.packet[:], id), server) // A failed write is treated as a lost packet.
 		select {
 		case number := <-w.number:
 			return number, nil

@@ -1,6 +1,6 @@
-// Package echo is the floor that the oracle is measured against: the least that any
-// service must do to answer a request in a datagram. It has no tenants, leases or
-// checksums. Its packets are as large as the oracle's, and its sockets the same.
+// Package echo is the baseline that the oracle is measured against: the least that any service must do to answer a
+// request in a datagram. It has no tenants, leases or checksums. Its packets are as large as the oracle's, and it
+// uses the same kind of sockets. Start reading at [Serve].
 package echo
 
 import (
@@ -14,7 +14,8 @@ import (
 	"github.com/ledgerline/tso/internal/net/udp"
 )
 
-// A request begins with its ID. The reply is its first bytes, with a number after the ID.
+// A request begins with its ID. The reply is a copy of the request's first bytes, with a number written after the
+// ID.
 const (
 	requestBytes = wire.UsualPadding
 	replyBytes   = 54
@@ -34,13 +35,15 @@ func ParseReply(packet []byte) (id, number uint64, ok bool) {
 	return binary.BigEndian.Uint64(packet), binary.BigEndian.Uint64(packet[numberAt:]), true
 }
 
-// Serve answers on so many sockets until ctx ends. Its numbers rise, so they can be checked as timestamps are.
+// Serve answers requests, with the given number of reader sockets, until ctx ends. The numbers in its replies
+// rise, so they can be checked as timestamps are.
 func Serve(ctx context.Context, address string, readers int) error {
 	local, err := net.ResolveUDPAddr("udp", address)
 	if err != nil {
 		return err
 	}
-	sockets, err := udp.Listen(local, 0xFF, readers) // No ID begins so: the first socket stays idle.
+	// The first socket gets packets that begin with 0xFF. No ID does, so that socket stays idle.
+	sockets, err := udp.Listen(local, 0xFF, readers)
 	if err != nil {
 		return err
 	}

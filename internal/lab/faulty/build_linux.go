@@ -17,7 +17,7 @@ import (
 	"testing"
 )
 
-// ImportPath is this package's.
+// ImportPath is the import path of this package.
 const ImportPath = "github.com/ledgerline/tso/internal/lab/faulty"
 
 // Build compiles a program of this module so that it can run on a Machine. It uses
@@ -69,7 +69,7 @@ func goCommand(args ...string) (string, error) {
 // overlay tells the go command to read other files in place of some sources.
 type overlay struct{ Replace map[string]string }
 
-// inheritedOverlay is the one that GOFLAGS names, which is how a planted bug reaches a test's own builds.
+// inheritedOverlay returns the overlay that GOFLAGS names, which is how a planted bug reaches a test's own builds.
 func inheritedOverlay() (overlay, error) {
 	o := overlay{Replace: map[string]string{}}
 	for flag := range strings.FieldsSeq(os.Getenv("GOFLAGS")) {
@@ -139,7 +139,7 @@ func redirect(path string) ([]byte, error) {
 	}
 	standIn := func(function ast.Node, name string) {
 		replace(function, "faulty."+name)
-		unused = fmt.Appendf(unused, "var _ = %s\n", text(function)) // It may have been the only use of an import.
+		unused = fmt.Appendf(unused, "var _ = %s\n", text(function)) // The replaced call may have been the only use of an import.
 	}
 
 	replace(file.Name, fmt.Sprintf("%s; import %q", file.Name.Name, ImportPath))

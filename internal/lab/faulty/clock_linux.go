@@ -13,12 +13,13 @@ const million = 1_000_000
 
 // clockSettings say how far a machine's clocks are from the real ones. Times are in nanoseconds.
 type clockSettings struct {
-	// version is odd during a change. A reader starts again if it moved, so no reading mixes two settings.
+	// version makes a seqlock: it is odd during a change, and a reader starts again if it moved, so no reading mixes
+	// two settings.
 	version atomic.Uint64
 
 	since     atomic.Int64 // The real CLOCK_BOOTTIME at the last change.
-	gained    atomic.Int64 // By every clock of the machine, up to then.
-	driftPPM  atomic.Int64 // What they gain from then on, in parts per million. Minus a million stops them.
+	gained    atomic.Int64 // What every clock of the machine had gained by the last change.
+	driftPPM  atomic.Int64 // What the clocks gain from then on, in parts per million. Minus a million stops them.
 	wallStep  atomic.Int64 // Gained by the wall clock alone.
 	suspended atomic.Int64 // Lost by CLOCK_MONOTONIC alone.
 }
@@ -57,7 +58,7 @@ func (c *clockSettings) read(id int32) int64 {
 	}
 }
 
-// change sets one value. The clocks go on from what they show at this moment.
+// change calls set to change the settings. The clocks continue from what they show at this moment.
 func (c *clockSettings) change(set func()) {
 	c.version.Add(1)
 	defer c.version.Add(1)

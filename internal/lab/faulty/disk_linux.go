@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A process reads and writes the machine's disk as it would any directory, which so plays the part of
-// the kernel's cache. Each sync copies what it covers to a second directory, which plays the platter:
-// for a file its bytes, under its inode number, and for a directory its listing, under its path.
+// A process reads and writes the machine's disk as an ordinary directory, which models the kernel's page cache.
+// Each sync copies what it covers to a second directory, which models stable storage. A file's bytes are stored
+// there under its inode number, and a directory's listing under its path.
 
 // Loss is what a power cut does to changes that were not synced. POSIX allows either.
 type Loss string
@@ -29,7 +29,7 @@ const (
 	UnsyncedData Loss = "the data that was not synced"
 )
 
-// Losses lists them all.
+// Losses lists every kind of Loss.
 var Losses = []Loss{AllUnsynced, UnsyncedData}
 
 // listing gives the inode of each file in a directory, and zero for each directory in it.

@@ -22,7 +22,7 @@ type Machine struct {
 	BeforeSync func() error
 }
 
-// settings are memory that the test and the process share. All zero is a sound machine.
+// settings are memory that the test and the process share. All zero is a healthy machine.
 type settings struct {
 	clock    clockSettings
 	diskHung atomic.Bool

@@ -16,17 +16,18 @@ const (
 	maxFollowing = 1024
 )
 
-// chains checks order across machines with no clock at all. A client hands a
-// timestamp that it has just received to the next machine. A client there asks
-// for the same tenant, must get more, and hands that on in its turn.
+// chains checks order across machines without any clock. A client sends a timestamp that it has just received to
+// the next machine, in a message called a handoff. A client there asks for the same tenant, must get a larger
+// value, and hands that value on. Such a sequence is a chain.
 type chains struct {
 	ask  func(tenant uint64) (history.Call, bool)
-	send func(note)
-	gap  time.Duration // Between the chains that we begin, of each kind.
+	send func(message)
+	gap  time.Duration // The time between two chains that this machine begins, for usual and slow calls separately.
 	slow time.Duration
 
-	// Slow answers take turns of their own: they are the first from a new primary,
-	// and the next machine may still be routed to the old one.
+	// When the next chain may begin from a usual call, and from a slow one. Slow calls are scheduled separately
+	// because they are often the first answers of a new primary, while the next machine may still be routed to the old
+	// one.
 	usualTurn, slowTurn atomic.Int64
 
 	mu        sync.Mutex
@@ -34,7 +35,7 @@ type chains struct {
 	closed    bool
 	done      sync.WaitGroup
 	checked   int
-	violation string // The first.
+	violation string // The first violation that was found.
 }
 
 // offer begins a chain with this call, if it is time for one.
@@ -44,19 +45,22 @@ func (c *chains) offer(call history.Call) {
 		turn = &c.slowTurn
 	}
 	due := turn.Load()
-	if call.Outcome == history.Issued && int64(call.Received) >= due && turn.CompareAndSwap(due, int64(call.Received+c.gap)) {
+	if call.Outcome != history.Issued || int64(call.Received) < due {
+		return
+	}
+	if turn.CompareAndSwap(due, int64(call.Received+c.gap)) {
 		c.handOn(call, maxHops)
 	}
 }
 
 func (c *chains) handOn(call history.Call, hops uint8) {
 	if hops > 0 {
-		c.send(note{Kind: handoff, Tenant: call.Tenant, Timestamp: call.First, Client: call.Client, Hops: hops - 1})
+		c.send(message{Kind: handoff, Tenant: call.Tenant, Timestamp: call.First, Client: call.Client, Hops: hops - 1})
 	}
 }
 
-// follow takes up a handoff, without waiting for the oracle.
-func (c *chains) follow(n note) {
+// follow handles a handoff from another machine. It asks the oracle in the background.
+func (c *chains) follow(n message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed || c.following == maxFollowing {
@@ -72,7 +76,7 @@ func (c *chains) follow(n note) {
 	})
 }
 
-func (c *chains) judge(handed note, call history.Call, answered bool) {
+func (c *chains) judge(handed message, call history.Call, answered bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.following--

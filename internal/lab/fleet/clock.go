@@ -14,54 +14,54 @@ const (
 	unbounded = time.Duration(1 << 60)
 )
 
-// fix bounds the reference clock by the local one. All readings count from the
-// run's start, and the reference is the clock of share 0.
-type fix struct {
+// clockBound bounds the offset of the reference clock, which is the clock of share 0, from the local clock. All
+// readings count from the run's start.
+type clockBound struct {
 	at        time.Duration // A local reading.
 	low, high time.Duration // The reference then read between at+low and at+high.
 }
 
-// roundTrip is what we learn from a peer that, at some moment between our
-// readings sent and received, knew the reference to lie in [earliest, latest].
-func roundTrip(sent, received, earliest, latest time.Duration) fix {
-	return fix{received, earliest - received, latest - sent + drift(received-sent)}
+// roundTrip returns the bound that follows from one probe. At some moment between the local readings sent and
+// received, a peer knew the reference clock to lie in [earliest, latest].
+func roundTrip(sent, received, earliest, latest time.Duration) clockBound {
+	return clockBound{received, earliest - received, latest - sent + drift(received-sent)}
 }
 
 func drift(over time.Duration) time.Duration { return over.Abs()/driftDivisor + 1 }
 
-// carried returns what f still says at another moment, earlier or later.
-func (f fix) carried(to time.Duration) fix {
-	return fix{to, f.low - drift(to-f.at), f.high + drift(to-f.at)}
+// extrapolated returns the bound that f implies at an earlier or later moment, allowing for drift.
+func (f clockBound) extrapolated(to time.Duration) clockBound {
+	return clockBound{to, f.low - drift(to-f.at), f.high + drift(to-f.at)}
 }
 
-// narrowed returns f with what another fix adds to it.
-func (f fix) narrowed(by fix) fix {
-	by = by.carried(f.at)
-	return fix{f.at, max(f.low, by.low), min(f.high, by.high)}
+// narrowed returns the intersection of f with another bound.
+func (f clockBound) narrowed(by clockBound) clockBound {
+	by = by.extrapolated(f.at)
+	return clockBound{f.at, max(f.low, by.low), min(f.high, by.high)}
 }
 
 // offsets is all that one machine has learnt of the reference clock.
 type offsets struct {
 	isReference bool
-	fixes       []fix // In order of time, each narrowed by those before it.
-	// broken is set once two fixes contradict each other: a clock jumped, or
-	// drifted more than we allow. Then none of them can be believed.
+	bounds      []clockBound // In order of time, each narrowed by those before it.
+	// broken is set once two bounds contradict each other: a clock jumped, or drifted more than driftDivisor allows.
+	// Then no bound can be trusted.
 	broken bool
 }
 
-func (o *offsets) add(f fix) {
-	if n := len(o.fixes); n > 0 {
-		f = f.narrowed(o.fixes[n-1])
+func (o *offsets) add(f clockBound) {
+	if n := len(o.bounds); n > 0 {
+		f = f.narrowed(o.bounds[n-1])
 	}
-	o.fixes, o.broken = append(o.fixes, f), o.broken || f.low > f.high
+	o.bounds, o.broken = append(o.bounds, f), o.broken || f.low > f.high
 }
 
-func (o *offsets) known() bool { return o.isReference || len(o.fixes) > 0 && !o.broken }
+func (o *offsets) known() bool { return o.isReference || len(o.bounds) > 0 && !o.broken }
 
-// settle lets hindsight narrow each fix by those after it.
+// settle narrows each bound by the bounds that were learnt after it.
 func (o *offsets) settle() {
-	for i := len(o.fixes) - 2; i >= 0; i-- {
-		o.fixes[i] = o.fixes[i].narrowed(o.fixes[i+1])
+	for i := len(o.bounds) - 2; i >= 0; i-- {
+		o.bounds[i] = o.bounds[i].narrowed(o.bounds[i+1])
 	}
 }
 
@@ -73,8 +73,8 @@ func (o *offsets) reference(local time.Duration) (earliest, latest time.Duration
 	if !o.known() {
 		return -unbounded, unbounded
 	}
-	next, _ := slices.BinarySearchFunc(o.fixes, local, func(f fix, t time.Duration) int { return cmp.Compare(f.at, t) })
-	f := o.fixes[max(next-1, 0)].carried(local).narrowed(o.fixes[min(next, len(o.fixes)-1)])
+	next, _ := slices.BinarySearchFunc(o.bounds, local, func(f clockBound, t time.Duration) int { return cmp.Compare(f.at, t) })
+	f := o.bounds[max(next-1, 0)].extrapolated(local).narrowed(o.bounds[min(next, len(o.bounds)-1)])
 	return local + f.low, local + f.high
 }
 

@@ -1,6 +1,8 @@
 // Package fleet runs one benchmark from many machines. Each generator offers its
 // share of the load, judges its own history, and writes a small Report. Merge
-// adds the reports up, and judges order across machines.
+// adds the reports up, and judges order across machines. Start reading at
+// [Generate] and [Merge]. Order across machines is checked in two ways: by passing
+// timestamps between machines (chain.go), and by bounding their clocks (clock.go).
 package fleet
 
 import (
@@ -19,25 +21,25 @@ import (
 )
 
 const (
-	// linger keeps clock readings flowing after the last call, so that it has a fix on both sides.
+	// linger is how long clock probes continue after the last call, so that the call has a clock bound on both sides.
 	linger = 3 * probeInterval
 	// minReportBytes leaves room for a verdict and a short timeline.
 	minReportBytes = 4 << 10
 )
 
-// Config describes one generator. All of a run's generators have the same, but for Workload.Share.
+// Config describes one generator. All generators of a run have the same Config, except for Workload.Share.
 type Config struct {
 	Workload bench.Workload
 	Dial     bench.Dialer
 	ThinEcho bench.ThinEcho
-	Busiest  int // The waits of so many of the most popular tenants are also given apart from the rest.
+	Busiest  int // How many of the most popular tenants have their waits reported separately.
 
 	Peers    []string  // Every generator's UDP address, in the order of their shares.
 	Start    time.Time // The load begins at once, and is timed from here.
 	Duration time.Duration
 
 	Handoffs    float64       // Chains to begin each second.
-	Slow        time.Duration // A wait of this long is put down to a fault.
+	Slow        time.Duration // A wait at least this long is attributed to a fault.
 	ReportBytes int
 	Progress    io.Writer
 }
@@ -79,7 +81,7 @@ func (p Plan) id() uint64 {
 	return hash.Sum64()
 }
 
-// generator is a share being offered.
+// generator offers one share of the load.
 type generator struct {
 	Config
 	start  time.Duration // A reading of bench.Now. The wall clock is not read again, so it may be stepped.
@@ -108,11 +110,11 @@ func Generate(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	defer stopThin()
-	peers, err := meetPeers(g.Peers, g.report.Index, g.report.Plan.id(), g.now)
+	peers, err := newPeers(g.Peers, g.report.Index, g.report.Plan.id(), g.now)
 	if err != nil {
 		return nil, err
 	}
-	stopTalking := peers.talk(func(n note) {
+	stopTalking := peers.talk(func(n message) {
 		if c := g.chains.Load(); c != nil {
 			c.follow(n)
 		}
@@ -123,7 +125,7 @@ func Generate(ctx context.Context, config Config) (*Report, error) {
 		stopTalking()
 		return nil, err
 	}
-	c := &chains{ask: load.Ask, send: func(n note) { peers.send(peers.next, n) }, slow: g.Slow}
+	c := &chains{ask: load.Ask, send: func(n message) { peers.send(peers.next, n) }, slow: g.Slow}
 	c.gap = time.Duration(float64(time.Second) / g.Handoffs)
 	g.chains.Store(c)
 	load.Watch(c.offer)
@@ -145,13 +147,13 @@ func (g *generator) measure(ctx context.Context, load *bench.Load) []int64 {
 	messages := make([]int64, g.report.Plan.Seconds)
 	sent := load.Messages()
 	cpuBefore, _ := cluster.OwnUsage()
-	load.Progress() // Forget the warm-up.
+	load.TakeProgress() // Forget the warm-up.
 	for second := range messages {
 		if !sleep(ctx, time.Duration(second+1)*time.Second-g.now()) {
 			g.report.Early = true
 			break
 		}
-		before, p := sent, load.Progress()
+		before, p := sent, load.TakeProgress()
 		sent = load.Messages()
 		messages[second] = int64(sent - before)
 		g.logf("%8d answered  %6d waiting  worst %8.2f ms", p.Answered, p.InFlight, millis(p.Worst))
@@ -166,7 +168,8 @@ func (g *generator) finish(load *bench.Load) []history.Call {
 	load.Drain()
 	c := g.chains.Load()
 	c.close()
-	if g.report.Handoffs = c.checked; c.violation != "" {
+	g.report.Handoffs = c.checked
+	if c.violation != "" {
 		g.report.Violations = append(g.report.Violations, c.violation)
 	}
 	calls := load.Stop()
@@ -188,7 +191,7 @@ func (g *generator) sinceStart(calls []history.Call) []history.Call {
 
 func (g *generator) judge(calls []history.Call, messages []int64, clock *offsets) {
 	r, timeline := &g.report, newTimeline(calls, messages)
-	for _, p := range g.Workload.Parts(calls, g.Busiest, g.thinCalls) {
+	for _, p := range g.Workload.SplitCalls(calls, g.Busiest, g.thinCalls) {
 		r.Parts = append(r.Parts, newPart(p.Name, p.Calls, len(timeline)))
 	}
 	r.Clock = clock.summary(r.Plan.Seconds)
@@ -201,7 +204,7 @@ func (g *generator) judge(calls []history.Call, messages []int64, clock *offsets
 	g.logf("the report takes %d of %d bytes", len(r.Encode()), g.ReportBytes)
 }
 
-// sleep reports whether ctx outlasted d.
+// sleep waits for d or until ctx ends, and reports whether ctx is still live.
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):

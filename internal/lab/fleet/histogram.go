@@ -35,8 +35,8 @@ func (h *histogram) add(bucket int, count int64) {
 	h.Counts[i] += count
 }
 
-// merge adds another's counts, each rounded up to a bucket that step divides.
-// A larger step gives a histogram that is coarser, and compresses better.
+// merge adds another histogram's counts, each rounded up to a bucket whose number is a multiple of step. A larger
+// step gives a coarser histogram, which compresses better.
 func (h *histogram) merge(other histogram, step int) {
 	for i, count := range other.Counts {
 		if count > 0 {
@@ -52,11 +52,12 @@ func (h histogram) total() (n int64) {
 	return n
 }
 
-// percentile returns the upper edge of a bucket, so it errs against us.
+// percentile returns the upper edge of a bucket, so it can only overstate a wait.
 func (h histogram) percentile(fraction float64) time.Duration {
 	rank := int64(math.Ceil(fraction * float64(h.total())))
 	for i, count := range h.Counts {
-		if rank -= count; rank <= 0 {
+		rank -= count
+		if rank <= 0 {
 			return time.Duration(math.Exp2(float64(int(h.First)+i)/bucketsPerDoubling) * float64(time.Microsecond))
 		}
 	}

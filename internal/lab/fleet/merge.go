@@ -20,12 +20,12 @@ type Run struct {
 	Verdict error
 
 	reports  []*Report
-	missing  []int // Shares.
+	missing  []int // The shares that gave no report.
 	timeline []span
 	parts    map[string][]span // Timelines, by the name of their part.
 	kept     []history.Call
 	keepers  map[uint64]int     // How many reports kept calls of each tenant.
-	crossed  *history.Violation // Between machines.
+	crossed  *history.Violation // A violation among the calls of different machines.
 }
 
 // Merge adds up reports and judges them together. Some shares may be missing.
@@ -91,7 +91,8 @@ func (run *Run) add(r *Report) error {
 
 func (run *Run) judge() {
 	var problems []error
-	if run.crossed = history.Check(run.kept); run.crossed != nil {
+	run.crossed = history.Check(run.kept)
+	if run.crossed != nil {
 		problems = append(problems, fmt.Errorf("by the clock of share 0, with each call widened by its machine's error: %w", run.crossed))
 	}
 	for _, r := range run.reports {
@@ -105,8 +106,8 @@ func (run *Run) judge() {
 	run.Verdict = errors.Join(problems...)
 }
 
-// tenants counts those whose calls were kept: by two machines or more, which is
-// what a comparison takes, and by every machine in full.
+// tenants counts the tenants whose calls were kept by two or more machines, and so could be compared, and the
+// tenants whose calls every machine kept in full.
 func (run *Run) tenants() (compared, whole int) {
 	cutoff, skipped := uint64(math.MaxUint64), map[uint64]bool{}
 	for _, r := range run.reports {
@@ -119,7 +120,7 @@ func (run *Run) tenants() (compared, whole int) {
 		if machines > 1 {
 			compared++
 		}
-		if lot(run.Plan.Seed, tenant) < cutoff && !skipped[tenant] {
+		if sampleRank(run.Plan.Seed, tenant) < cutoff && !skipped[tenant] {
 			whole++
 		}
 	}

@@ -53,7 +53,7 @@ func answered(tenant, timestamp uint64, sent, received time.Duration) history.Ca
 var (
 	exact = offsets{isReference: true}
 	// behind reads 50 ms less than the reference, and knows it to within 1 ms.
-	behind = offsets{fixes: []fix{{time.Second, 49 * ms, 51 * ms}}}
+	behind = offsets{bounds: []clockBound{{time.Second, 49 * ms, 51 * ms}}}
 )
 
 func TestOrderAcrossMachinesIsJudgedWithinTheBoundOnTheirClocks(t *testing.T) {

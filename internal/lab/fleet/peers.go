@@ -19,10 +19,10 @@ const (
 	probeInterval = 200 * time.Millisecond
 )
 
-// note is all that generators ever say to each other: one datagram of fixed size.
-// Any of them may be lost, repeated or late, and nobody waits for one.
-type note struct {
-	Run  uint64 // Plan.id; notes of other runs are ignored.
+// message is the only datagram that generators exchange, and has a fixed size. Any message may be lost, repeated
+// or late, and no generator waits for one.
+type message struct {
+	Run  uint64 // Plan.id. Messages of other runs are ignored.
 	Kind kind
 
 	Asked            time.Duration // Probe, and echoed in its reading: the asker's clock.
@@ -41,9 +41,9 @@ const (
 	handoff
 )
 
-// peers is a generator's link to the few others that it talks to: its parent in
-// the tree, and the next in a ring. The ring carries handoffs, and brings the
-// reference time round a parent that has died.
+// peers is a generator's link to the two others that it talks to: its parent in a tree, and the next generator in
+// a ring. The tree spreads the reference time. The ring carries handoffs, and also the reference time if a parent
+// has died.
 type peers struct {
 	run          uint64
 	now          func() time.Duration // Since the run's start.
@@ -52,7 +52,7 @@ type peers struct {
 	offsets      offsets // Only listen changes it.
 }
 
-func meetPeers(addresses []string, index int, run uint64, now func() time.Duration) (*peers, error) {
+func newPeers(addresses []string, index int, run uint64, now func() time.Duration) (*peers, error) {
 	own, ownErr := resolve(addresses[index])
 	parent, parentErr := resolve(addresses[max(index-1, 0)/fanOut])
 	next, nextErr := resolve(addresses[(index+1)%len(addresses)])
@@ -80,14 +80,14 @@ func resolve(address string) (netip.AddrPort, error) {
 }
 
 // talk keeps the clock bounded and passes handoffs to follow, until stop is called.
-func (p *peers) talk(follow func(note)) (stop func() *offsets) {
+func (p *peers) talk(follow func(message)) (stop func() *offsets) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { p.listen(follow) })
 	running.Go(func() {
 		for !p.offsets.isReference && sleep(ctx, probeInterval) {
 			for _, peer := range slices.Compact([]netip.AddrPort{p.parent, p.next}) {
-				p.send(peer, note{Kind: probe, Asked: p.now()})
+				p.send(peer, message{Kind: probe, Asked: p.now()})
 			}
 		}
 	})
@@ -100,21 +100,21 @@ func (p *peers) talk(follow func(note)) (stop func() *offsets) {
 	}
 }
 
-func (p *peers) send(to netip.AddrPort, n note) {
+func (p *peers) send(to netip.AddrPort, n message) {
 	n.Run = p.run
 	datagram, _ := binary.Append(nil, binary.LittleEndian, n) // It cannot fail on a type of fixed size.
-	_, _ = p.socket.WriteToUDPAddrPort(datagram, to)          // An error is one more lost note.
+	_, _ = p.socket.WriteToUDPAddrPort(datagram, to)          // A failed write is treated as a lost message.
 }
 
-func (p *peers) listen(follow func(note)) {
-	size := binary.Size(note{})
+func (p *peers) listen(follow func(message)) {
+	size := binary.Size(message{})
 	buffer := make([]byte, size+1)
 	for {
 		length, from, err := p.socket.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		var n note
+		var n message
 		if _, err := binary.Decode(buffer[:max(length, 0)], binary.LittleEndian, &n); err != nil || length != size || n.Run != p.run {
 			continue
 		}
@@ -129,7 +129,7 @@ func (p *peers) listen(follow func(note)) {
 	}
 }
 
-func (p *peers) answer(asker netip.AddrPort, n note) {
+func (p *peers) answer(asker netip.AddrPort, n message) {
 	if p.offsets.known() {
 		n.Kind = reading
 		n.Earliest, n.Latest = p.offsets.reference(p.now())

@@ -28,7 +28,7 @@ func acceptedByFleet(t *testing.T, seed uint64, calls []history.Call, uncertaint
 				own = append(own, call)
 			}
 		}
-		reports = append(reports, reportOf(t, share, offsets{fixes: []fix{{0, low, low + uncertainty}}}, roomy, own...))
+		reports = append(reports, reportOf(t, share, offsets{bounds: []clockBound{{0, low, low + uncertainty}}}, roomy, own...))
 	}
 	return merged(t, reports...).Verdict == nil
 }

@@ -20,10 +20,10 @@ const (
 	// maxUnpackedBytes keeps a damaged report from exhausting memory.
 	maxUnpackedBytes = 1 << 30
 
-	// grain is what kept calls' times are rounded to, outwards. It is well below
-	// the error of the clocks, and a power of two leaves zero bytes to compress.
+	// grain is the unit to which kept calls' times are rounded, outwards. It is well below the error of the clocks,
+	// and as a power of two it leaves zero bytes that compress well.
 	grain = time.Duration(1 << 16)
-	// leastBytesPerCall is a first guess at how much room there is.
+	// leastBytesPerCall gives the first estimate of how many calls fit in a report.
 	leastBytesPerCall = 6
 )
 
@@ -35,8 +35,8 @@ type Report struct {
 	Plan  Plan
 	Index int
 	Clock Clock
-	Late  bool // Its clients were not ready when timing began.
-	Early bool // It was told to stop before the end.
+	Late  bool // The generator's clients were not ready when timing began.
+	Early bool // The generator was told to stop before the end.
 	CPU   time.Duration
 
 	Timeline []span
@@ -77,8 +77,8 @@ func (r *Report) fill(timeline []span, s sampler, clock *offsets, budget int) {
 	}
 }
 
-// keep stretches each call over all the reference time that it may have taken.
-// That can hide a violation, but never invent one.
+// keep stores calls in the report, each widened to all the reference time that it may have covered. Widening can
+// hide a violation, but never invent one.
 func (r *Report) keep(calls []history.Call, clock *offsets) {
 	for i := range calls {
 		call := &calls[i]

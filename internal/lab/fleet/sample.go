@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	// A touched tenant's calls are kept from this long before a slow one to this
-	// long after it. A deposed primary may wake well after service has resumed.
+	// A tenant is "touched" by a fault if one of its calls was slow. Its calls are kept from beforeFault before the
+	// slow call to afterFault after it, because a deposed primary may wake well after service has resumed.
 	beforeFault = time.Second
 	afterFault  = 2 * time.Second
 
 	// faultsPart is how much of the room goes to touched tenants, if they need it.
 	faultsPart = 2.0 / 3
-	// No tenant may take more than one part in this many, or the busiest would take all.
+	// No tenant may take more than 1/fairParts of the room, or the busiest tenant would take it all.
 	fairParts = 3
 	// maxSkipped is how many tenants may fail to fit before the sample ends.
 	maxSkipped = 64
@@ -26,21 +26,21 @@ const (
 
 // Coverage says which of a generator's calls its report holds, and which it leaves out.
 type Coverage struct {
-	// Every tenant whose lot is below Cutoff is there whole, unless it is Skipped.
+	// Every tenant whose sampleRank is below Cutoff has all its calls in the report, unless it is in Skipped.
 	Cutoff  uint64
 	Skipped []uint64
 	// Touched counts stretches around a tenant's slow calls, and LeftOut those that did not fit.
 	Touched, LeftOut int
 }
 
-// lot is a tenant's place in the queue for room. It is the same on all machines,
-// since a tenant's calls on one are of use only beside its calls on another.
-func lot(seed, tenant uint64) uint64 { return rand.NewPCG(seed, tenant).Uint64() }
+// sampleRank is a tenant's pseudo-random priority for room in a report, the lowest first. It is the same on all
+// machines, since order can be checked only if several machines keep the same tenant's calls.
+func sampleRank(seed, tenant uint64) uint64 { return rand.NewPCG(seed, tenant).Uint64() }
 
 // excerpt is some consecutive calls of one tenant.
 type excerpt struct {
 	calls    []history.Call
-	lot      uint64
+	rank     uint64
 	from, to time.Duration // Only around a fault.
 	turn     int           // Its place among the excerpts of the same fault.
 }
@@ -49,7 +49,7 @@ func (e excerpt) tenant() uint64 { return e.calls[0].Tenant }
 
 // sampler chooses the calls that are worth carrying to where reports are merged.
 type sampler struct {
-	whole, touched []excerpt // Each in the order in which they get room.
+	whole, touched []excerpt // Excerpts of whole tenants, and of stretches around faults, each in order of priority.
 }
 
 // newSampler reorders calls. A fault has touched a call that was slow or unanswered.
@@ -62,15 +62,15 @@ func newSampler(calls []history.Call, seed uint64, slow time.Duration) (s sample
 		for n < len(calls) && calls[n].Tenant == calls[0].Tenant {
 			n++
 		}
-		whole := excerpt{calls: calls[:n], lot: lot(seed, calls[0].Tenant)}
+		whole := excerpt{calls: calls[:n], rank: sampleRank(seed, calls[0].Tenant)}
 		s.whole, s.touched, calls = append(s.whole, whole), append(s.touched, whole.aroundFaults(slow)...), calls[n:]
 	}
-	slices.SortFunc(s.whole, byLot)
+	slices.SortFunc(s.whole, byRank)
 	takeTurns(s.touched)
 	return s
 }
 
-func byLot(a, b excerpt) int { return cmp.Compare(a.lot, b.lot) }
+func byRank(a, b excerpt) int { return cmp.Compare(a.rank, b.rank) }
 
 // aroundFaults returns the stretches around slow calls. No two of them overlap.
 func (e excerpt) aroundFaults(slow time.Duration) (stretches []excerpt) {
@@ -82,7 +82,7 @@ func (e excerpt) aroundFaults(slow time.Duration) (stretches []excerpt) {
 		if last := len(stretches) - 1; last >= 0 && from <= stretches[last].to {
 			stretches[last].to = max(stretches[last].to, to)
 		} else {
-			stretches = append(stretches, excerpt{lot: e.lot, from: from, to: to})
+			stretches = append(stretches, excerpt{rank: e.rank, from: from, to: to})
 		}
 	}
 	for i, stretch := range stretches {
@@ -96,8 +96,8 @@ func (e excerpt) firstDue(from time.Duration) int {
 	return i
 }
 
-// takeTurns orders excerpts so that a lost zone cannot crowd out one lost server.
-// Excerpts that overlap in time are put down to the same fault.
+// takeTurns interleaves the excerpts of different faults, so that a large fault such as a lost zone cannot crowd
+// out a small one. Excerpts that overlap in time are attributed to the same fault.
 func takeTurns(touched []excerpt) {
 	slices.SortFunc(touched, func(a, b excerpt) int { return cmp.Compare(a.from, b.from) })
 	for rest := touched; len(rest) > 0; {
@@ -105,7 +105,7 @@ func takeTurns(touched []excerpt) {
 		for ; n < len(rest) && rest[n].from <= end; n++ {
 			end = max(end, rest[n].to)
 		}
-		slices.SortFunc(rest[:n], byLot)
+		slices.SortFunc(rest[:n], byRank)
 		for i := range n {
 			rest[i].turn = i
 		}
@@ -126,7 +126,7 @@ func (s sampler) choose(room int) (calls []history.Call, coverage Coverage) {
 	forFaults := int(float64(room) * faultsPart)
 	c := choice{kept: map[uint64][]history.Call{}, room: forFaults, fair: room / fairParts}
 	for _, e := range s.touched {
-		if c.take(len(e.calls)) {
+		if c.tryReserve(len(e.calls)) {
 			c.kept[e.tenant()] = append(c.kept[e.tenant()], e.calls...)
 		}
 	}
@@ -148,8 +148,8 @@ func (c *choice) addWhole(tenants []excerpt) (cutoff uint64, skipped []uint64) {
 	for _, e := range tenants {
 		switch {
 		case len(skipped) == maxSkipped:
-			return e.lot, skipped
-		case c.take(len(e.calls) - len(c.kept[e.tenant()])):
+			return e.rank, skipped
+		case c.tryReserve(len(e.calls) - len(c.kept[e.tenant()])):
 			c.kept[e.tenant()] = e.calls
 		default:
 			skipped = append(skipped, e.tenant())
@@ -158,7 +158,7 @@ func (c *choice) addWhole(tenants []excerpt) (cutoff uint64, skipped []uint64) {
 	return math.MaxUint64, skipped
 }
 
-func (c *choice) take(calls int) bool {
+func (c *choice) tryReserve(calls int) bool {
 	if calls > min(c.room, c.fair) {
 		return false
 	}

@@ -16,9 +16,9 @@ type span struct {
 	Waits, Lags histogram // An unanswered request counts until its caller gave up.
 	Unanswered  int64
 	Longest     time.Duration
-	Tenant      uint64 // Who waited longest.
+	Tenant      uint64 // The tenant that waited longest.
 
-	// These go by when they happened, not by when their request was due.
+	// These are counted in the second when they happened, not the second when their request was due.
 	Answers, Messages int64
 }
 

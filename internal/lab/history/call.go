@@ -1,6 +1,7 @@
 // Package history records what clients sent and received, and judges that
 // record against the oracle's promises. It knows nothing of how the oracle
 // works, so a mistake in the design cannot hide itself here too.
+// Start reading at [Call] and [Check].
 package history
 
 import (
@@ -18,7 +19,7 @@ type Call struct {
 	Tenant   uint64
 	First    uint64        // If Issued, the caller got First..First+Count-1.
 	Due      time.Duration // When the caller wanted to ask; waits count from here.
-	Sent     time.Duration // When it did ask.
+	Sent     time.Duration // When the caller actually asked.
 	Received time.Duration // When the call ended, with whatever outcome.
 	Client   uint32
 	Count    uint32
@@ -47,9 +48,9 @@ type Outcome uint8
 
 const (
 	Issued  Outcome = iota // The caller received its timestamps.
-	GaveUp                 // Its deadline passed, or it got a retryable refusal.
-	Unknown                // It was told that the tenant does not exist.
-	Failed                 // It got any other error.
+	GaveUp                 // The call's deadline passed, or the call got a retryable refusal.
+	Unknown                // The caller was told that the tenant does not exist.
+	Failed                 // The caller got any other error.
 )
 
 var outcomeNames = []string{"issued", "gave_up", "unknown", "failed"}

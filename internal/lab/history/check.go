@@ -70,9 +70,10 @@ type answer struct {
 	call  *Call
 }
 
-// checkTenant walks one tenant's answers from the smallest up. If any two
-// ranges overlap then two neighbours do. And if any smaller answer was asked
-// for after this one was received, then the one asked for last was.
+// checkTenant sorts one tenant's answers by value, and checks each in one pass. If any two ranges overlap, then
+// two adjacent ranges do, so comparing neighbours finds every duplicate. An answer is out of order if a call with
+// a smaller value was sent after the answer was received, so only the last sent of those calls needs to be
+// compared.
 func checkTenant(answers []answer) *Violation {
 	slices.SortFunc(answers, func(a, b answer) int { return cmp.Compare(a.first, b.first) })
 	sentLast := answers[0].call

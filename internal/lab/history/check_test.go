@@ -35,10 +35,10 @@ func kindOf(v *Violation) Kind {
 	return v.Kind
 }
 
-func TestCheckJudgesEachStory(t *testing.T) {
+func TestCheckJudgesEachScenario(t *testing.T) {
 	otherTenant, unanswered := got(10, 1, 5, 6), got(0, 1, 5, 6)
 	otherTenant.Tenant, unanswered.Outcome = 2, GaveUp
-	for _, story := range []struct {
+	for _, scenario := range []struct {
 		name  string
 		calls []Call
 		want  Kind
@@ -58,8 +58,8 @@ func TestCheckJudgesEachStory(t *testing.T) {
 		{"a range wraps around", []Call{got(math.MaxUint64, 2, 1, 2)}, Malformed},
 		{"an answer before its question", []Call{got(10, 1, 2, 1)}, Malformed},
 	} {
-		if v := Check(story.calls); kindOf(v) != story.want {
-			t.Errorf("%s: Check = %v; want %q", story.name, v, story.want)
+		if v := Check(scenario.calls); kindOf(v) != scenario.want {
+			t.Errorf("%s: Check = %v; want %q", scenario.name, v, scenario.want)
 		}
 	}
 }

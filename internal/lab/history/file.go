@@ -113,7 +113,8 @@ func readBlocks(in *bufio.Reader) (calls []Call, err error) {
 		if length == 0 {
 			break
 		}
-		if calls, err = decodeCalls(calls, buffer[:length]); err != nil {
+		calls, err = decodeCalls(calls, buffer[:length])
+		if err != nil {
 			return nil, err
 		}
 	}

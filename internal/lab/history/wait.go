@@ -6,9 +6,8 @@ import "time"
 // tenants vanishes in pooled percentiles, but not here.
 type Waits map[uint64]Call
 
-// LongestWaits finds each tenant's longest wait. An unanswered call counts
-// until its caller gave up, so callers should be more patient than any limit
-// that the result is held to.
+// LongestWaits finds each tenant's longest wait. An unanswered call counts only until its caller gave up, so
+// callers' timeouts must exceed any limit that the result is compared with.
 func LongestWaits(calls []Call) Waits {
 	waits := Waits{}
 	for _, call := range calls {

@@ -1,8 +1,10 @@
-// Planted shows that the project's checks can fail. It builds the product with one bug at a
-// time, in a core or in a shell. A bug may name the tests that must catch it; for any other,
-// planted searches the simulator's seeds until a promise breaks. Either way, what fails with the
-// bug must pass without it. The bugs reach the compiler as an overlay, so the product holds no
-// switch for them.
+// Planted is mutation testing by hand: it shows that the project's checks can fail. The bugs
+// are listed in bugs.go and tested_bugs.go.
+//
+// Planted builds the product with one bug at a time. A bug may name the tests that must catch
+// it; for any other, planted searches the simulator's seeds until a promise breaks. Either way,
+// what fails with the bug must pass without it. The bugs reach the compiler as an overlay, so
+// the product holds no switch for them.
 //
 //	go run ./internal/lab/planted             every bug
 //	go run ./internal/lab/planted lease seal  those with such a word in their names
@@ -43,7 +45,7 @@ var (
 	verbose = flag.Bool("v", false, "print what each test says as it catches its bug")
 )
 
-// catch is what a hunt prints.
+// catch is the JSON that a run with -hunt prints: the first seed that failed, and how.
 type catch struct {
 	Seed    uint64
 	Failure string
@@ -129,7 +131,7 @@ func (b bug) try() (how string, err error) {
 	return searchSeeds(overlay)
 }
 
-// searchSeeds builds this very program with an overlay, and has that hunt.
+// searchSeeds rebuilds this program with a bug's overlay, and runs the result with -hunt.
 func searchSeeds(overlay string) (how string, err error) {
 	hunter := filepath.Join(filepath.Dir(overlay), "hunter")
 	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", hunter, self).CombinedOutput(); err != nil {
@@ -155,7 +157,7 @@ func searchSeeds(overlay string) (how string, err error) {
 	return fmt.Sprintf("seed %-6d %s", found.Seed, kind), nil
 }
 
-// overlay writes the edited files into dir, and returns the file that tells the compiler of them.
+// overlay writes the edited files into dir, and returns the path of a file for the compiler's -overlay flag.
 func (b bug) overlay(dir string) (string, error) {
 	edited, err := b.apply()
 	if err != nil {

@@ -20,10 +20,11 @@ func (b bug) caughtBy(dir, name string) bug {
 	return b
 }
 
-// failTests demands that each test fail under an overlay. One that does not build, hangs or skips has caught nothing.
+// failTests checks that each test fails under an overlay. A test that does not build, hangs or is skipped has
+// caught nothing.
 func failTests(tests []test, overlay string) (how string, err error) {
-	// The overlay goes in GOFLAGS so that it also reaches the binaries that tests build.
-	// The logs that failed tests keep go beside it, and are removed with it.
+	// The overlay goes in GOFLAGS so that it also reaches the binaries that tests build. Failed tests keep their logs
+	// in TMPDIR, which is set to the overlay's directory so that both are removed together.
 	goFlags := fmt.Sprintf("GOFLAGS=%s -overlay=%s", os.Getenv("GOFLAGS"), overlay)
 	output, err := expect("fail", tests, goFlags, "TMPDIR="+filepath.Dir(overlay))
 	if err != nil {

@@ -131,7 +131,7 @@ func TestGroupDoesNotGoToAStandbyThatHasFallenSilentToo(t *testing.T) {
 func TestPrimaryThatGetsALeaseOnlyNowAndThenIsReplaced(t *testing.T) {
 	s := newScenario(t, withLease(500*ms))
 	primary := s.Primary(1)
-	for i, m := range s.Members { // It hears them all, and is never unwell for a whole second.
+	for i, m := range s.Members { // The server hears every member, and is never unready for a whole second.
 		s.Disturb([]*Machine{m}, []*Machine{primary}, Noise{Loss: 1, Only: func(m *msg.Message) bool {
 			return m.Grant != nil && int(m.Grant.Round)%len(s.Members) != i && s.now%(1300*ms) > 90*ms
 		}})

@@ -22,8 +22,9 @@ import (
 
 var depth = flag.Uint64("depth", 16, "requests that a stream keeps outstanding")
 
-// doors each ask on one connection until it breaks.
-var doors = map[string]func(context.Context, *client) error{
+// protocols holds, for each protocol, a function that sends requests on one connection until the connection
+// breaks.
+var protocols = map[string]func(context.Context, *client) error{
 	"library":  overLibrary,
 	"stream":   overGRPC(overStream),
 	"unary":    overGRPC(overUnary),
@@ -32,7 +33,7 @@ var doors = map[string]func(context.Context, *client) error{
 	"http-new": func(_ context.Context, c *client) error { return overHTTP(c, "close") },
 }
 
-// overLibrary alone is polite: a call a second.
+// overLibrary makes one call a second. The other protocols send as fast as they can.
 func overLibrary(ctx context.Context, c *client) error {
 	library, err := tso.Dial(ctx, c.to, tso.WithStreamsOnly())
 	if err != nil {
@@ -61,11 +62,13 @@ func overGRPC(converse func(context.Context, *client, *grpc.ClientConn) error) f
 func overStream(ctx context.Context, c *client, conn *grpc.ClientConn) error {
 	s, err := tsov1.NewOracleClient(conn).ReserveStream(ctx)
 	for id := uint64(1); err == nil; id++ {
-		if err = s.Send(&tsov1.ReserveStreamRequest{Id: id, Tenant: c.tenant, Count: 1, Leased: true}); err != nil || id < *depth {
+		err = s.Send(&tsov1.ReserveStreamRequest{Id: id, Tenant: c.tenant, Count: 1, Leased: true})
+		if err != nil || id < *depth {
 			continue
 		}
 		var reply *tsov1.ReserveStreamResponse
-		if reply, err = s.Recv(); err == nil {
+		reply, err = s.Recv()
+		if err == nil {
 			c.got(reply.Verdict != tsov1.Verdict_VERDICT_REFUSED)
 		}
 	}
@@ -77,7 +80,7 @@ func overUnary(ctx context.Context, c *client, conn *grpc.ClientConn) error {
 		_, err := oracle.Reserve(ctx, &tsov1.ReserveRequest{Tenant: c.tenant, Count: 1})
 		c.got(err == nil || status.Code(err) == codes.FailedPrecondition)
 		if status.Code(err) == codes.Unavailable {
-			time.Sleep(50 * time.Millisecond) // It may have failed without leaving this process.
+			time.Sleep(50 * time.Millisecond) // The call may have failed locally, and would otherwise spin.
 		}
 	}
 }
@@ -85,7 +88,8 @@ func overUnary(ctx context.Context, c *client, conn *grpc.ClientConn) error {
 func overPD(ctx context.Context, c *client, conn *grpc.ClientConn) error {
 	s, err := tsopb.NewTSOClient(conn).Tso(ctx)
 	for err == nil {
-		if err = s.Send(&tsopb.TsoRequest{Header: &tsopb.RequestHeader{KeyspaceId: uint32(c.tenant)}, Count: 1}); err == nil {
+		err = s.Send(&tsopb.TsoRequest{Header: &tsopb.RequestHeader{KeyspaceId: uint32(c.tenant)}, Count: 1})
+		if err == nil {
 			_, err = s.Recv()
 			c.got(err == nil)
 		}
@@ -109,7 +113,8 @@ func overHTTP(c *client, connection string) error {
 			return err
 		}
 		_, _ = io.Copy(io.Discard, response.Body)
-		if c.got(response.StatusCode != http.StatusServiceUnavailable); response.Close {
+		c.got(response.StatusCode != http.StatusServiceUnavailable)
+		if response.Close {
 			return io.EOF
 		}
 	}

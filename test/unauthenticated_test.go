@@ -16,7 +16,7 @@ import (
 )
 
 // A health check needs no certificate, and a member takes gRPC messages of a megabyte from operators.
-func TestAStrangerCanCheckHealthButCannotMakeAMemberHoldMuch(t *testing.T) {
+func TestAnUnauthenticatedPeerCanCheckHealthButCannotMakeAMemberHoldMuch(t *testing.T) {
 	r := start(t, shape{Config: secure, idle: true})
 	for name, security := range map[string]credentials.TransportCredentials{
 		"plain":     insecure.NewCredentials(),
