@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -10,8 +11,6 @@ import (
 
 // driftDivisor says how fast ordinary clocks drift apart: one part in 5,000, or 200 ppm.
 const driftDivisor = 5000
-
-const spreadSteps = 256
 
 // anchor pairs a reading of our clock with one of a server's, from a confirmed reply.
 //
@@ -26,7 +25,7 @@ type anchor struct {
 	incarnation  ids.Incarnation
 	ours, theirs clock.Instant
 	tolerance    time.Duration
-	request      wire.RequestID // The request that set it. IDs are random.
+	luck         uint8 // Random; see ageing.
 }
 
 // life is how long it takes drift alone to use up the tolerance.
@@ -36,7 +35,7 @@ func (a *anchor) usable(now clock.Instant) bool { return a.ours.Within(a.life(),
 
 // ageing begins from a quarter to three quarters of the way through its life, by chance, so that a fleet's refreshes do not come together.
 func (a *anchor) ageing(now clock.Instant) bool {
-	return !a.ours.Within(a.life()/4+a.life()/2/spreadSteps*time.Duration(a.request%spreadSteps), now)
+	return !a.ours.Within(a.life()/4+a.life()/2/math.MaxUint8*time.Duration(a.luck), now)
 }
 
 // keptPace reports whether the server's clock, as read for a reply, fits between our sending the request and receiving the reply.
@@ -46,18 +45,18 @@ func (a *anchor) keptPace(sent, received, theirs clock.Instant) bool {
 	return theyLost <= a.tolerance && weLost <= a.tolerance
 }
 
-// trust reports whether the values in a reply may be used. It keeps the peer's anchor up to date.
-func (p *peer) trust(now clock.Instant, f flight, reply *wire.Reply) bool {
-	a := &p.anchor
+// checkClock reports whether the values in a reply may be used, and sets or drops the destination's anchor.
+func (d *destination) checkClock(now clock.Instant, g *datagram, e *entry, reply *wire.Reply) bool {
+	a := &d.anchor
 	switch {
-	case reply.Relayed:
-		return true
-	case !f.leased:
-		if f.sent > a.ours {
-			*a = anchor{incarnation: reply.Incarnation, ours: f.sent, theirs: reply.Clock, tolerance: reply.Tolerance, request: f.id}
+	case reply.Forwarded:
+		return true // The forwarder's own request was confirmed. That tells us nothing about its clock, so it sets no anchor.
+	case !e.leased:
+		if g.sent > a.ours {
+			*a = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, tolerance: reply.Tolerance, luck: uint8(g.id >> 8)}
 		}
 		return true
-	case reply.Incarnation == a.incarnation && a.usable(f.sent) && a.keptPace(f.sent, now, reply.Clock):
+	case reply.Incarnation == a.incarnation && a.usable(g.sent) && a.keptPace(g.sent, now, reply.Clock):
 		return true
 	}
 	*a = anchor{}

@@ -1,18 +1,23 @@
-// Package client is the core of the client library: routes, batches, pacing,
-// retries and the check of a server's clock.
+// Package client is the core of the client library. Servers use it too, to forward requests.
 //
-// Its part in the proof is the rule "ask after the call": a call gets its values
-// only from a request sent after the call began, and a request takes one reply.
+// Its part in the proof is the rule "ask after the call": a call gets its values only from
+// a request that was sent after the call began, and each request is answered once.
 //
-// Like every core it does no I/O. Its shell hands it one event at a time, with a
-// clock reading taken after all earlier events, and then empties Sends and Done.
+// It is built from two kinds of object, and docs/client.md says when it sends:
+//
+//   - A tenant (tenant.go) holds the calls that wait for one tenant, and decides WHERE to ask:
+//     the primary, then its standbys, then the store.
+//   - A destination (destination.go) holds a queue of tenants for one process, and decides WHEN to
+//     send. A datagram is built as it leaves, from the tenants in that queue. So more load, or more
+//     trouble, fills datagrams and adds none.
+//
+// Like every core it does no I/O. Its shell hands it one event at a time, with a clock
+// reading taken after all earlier events, calls Flush, and then empties Sends and Done.
 package client
 
 import (
-	"cmp"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -21,8 +26,40 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// A Tick goes through every waiting tenant, and each has its own timer. Resting so long for each keeps that to a sliver of a core.
-const restPerQueue = time.Microsecond
+// These are all the client's tuning constants.
+const (
+	// window is how many datagrams may be unacknowledged at one destination. Calls that find it
+	// shut share the next datagram. Datagrams that are full cannot share, so they may go up to fullWindow.
+	window     = 2
+	fullWindow = 8
+	// maxParked is how many requests may be parked at a destination before overdue tenants wait their
+	// turn here instead. Parked requests are answered all at once, and the answers must fit our socket.
+	maxParked = 128
+
+	// A datagram counts as lost after a timeout that follows the measured round trip, between these limits.
+	minTimeout = 10 * time.Millisecond
+	maxTimeout = time.Second
+	// maxBackoff limits the doubling of that timeout while a destination is silent or cannot serve. A parked
+	// request is repeated after the same time, which is shorter than a server keeps it.
+	maxBackoff = 200 * time.Millisecond
+
+	// A tenant asks a standby too once it has waited for hedgeAfter, and the store once it has waited for storeAfter.
+	hedgeAfter = 50 * time.Millisecond
+	storeAfter = time.Second
+
+	// A stream is tried where datagrams have gone unanswered for streamAfter. If datagrams have ever worked, silence more
+	// likely means an outage, and a fleet that dials would make that worse, so the wait is provenStreamAfter.
+	streamAfter       = time.Second
+	provenStreamAfter = 5 * time.Second
+
+	// forwarderLife is about how long a very busy tenant uses a forwarder before it asks the primary whether it still should.
+	forwarderLife = 10 * time.Second
+
+	// maxTenants bounds the cache of routes. Forgetting a route costs one redirect.
+	maxTenants = 1 << 16
+	// maxTimersPerTick bounds the work of one event.
+	maxTimersPerTick = 256
+)
 
 // The errors that no retry can mend.
 var (
@@ -31,11 +68,30 @@ var (
 	ErrWrongCluster  = errors.New("tso: the store belongs to another cluster than the one this client has been using")
 )
 
+// Transports says how the shell can reach other processes.
+type Transports uint8
+
+const (
+	// DatagramsThenStreams uses streams too, wherever datagrams do not get through.
+	DatagramsThenStreams Transports = iota
+	StreamsOnly
+	DatagramsOnly
+)
+
 // Config describes one client.
 type Config struct {
 	Store []ids.Address
 	// Confirmed makes every request a confirmed one, so that no clock is trusted.
 	Confirmed bool
+	// Forwarder says that this client is part of a server, and so must not use another forwarder.
+	Forwarder bool
+	// Zone is where the client runs, if it knows. It is given forwarders in that zone.
+	Zone string
+
+	Transports Transports
+	// DatagramBytes is the most that the shell can send in one datagram. Zero means wire.MaxDatagramBytes.
+	DatagramBytes int
+
 	// Rand decides request IDs. Outside tests it must come from package entropy.
 	Rand *rand.Rand
 }
@@ -44,21 +100,27 @@ type Config struct {
 type Call struct {
 	Tenant ids.TenantID
 	Count  uint32
-	Owner  any // The shell's; the core only hands it back.
+	// OnlyPrimary keeps the call from going to standbys. A standby sets it when it forwards, so that no request can go round in a circle.
+	OnlyPrimary bool
+	Owner       any // The shell's; the core only hands it back.
 
 	// One of these is set when the call appears in Done.
 	First stamp.Timestamp
 	Err   error
 
-	number uint64 // Rises with each call. Zero once it has ended.
-	began  clock.Instant
-	asked  clock.Instant // When it was last asked for.
+	tenant *tenant // Nil unless the call is waiting.
+	start  place
 }
 
-// Send is a request and its destination.
+// Send is one datagram's requests, and how they should travel. A request that goes both ways keeps its ID, so only one reply counts.
 type Send struct {
-	To      ids.Address
-	Request wire.Request
+	To       ids.Address
+	Requests []wire.Request // Valid until the core's next event.
+	Bytes    int            // The size to pad the datagram to, so that there is room for the replies.
+
+	Datagram, Stream bool
+	// Ignored says that the destination has answered no datagram for seconds. It may not accept the client's ticket.
+	Ignored bool
 }
 
 // Core is one client.
@@ -69,181 +131,108 @@ type Core struct {
 	config  Config
 	now     clock.Instant // Of the event in hand.
 	cluster ids.ClusterID
+	tag     uint16 // Random. It lets a primary count its clients, and give each the same forwarder every time.
+	zone    uint16
 
-	lastCall uint64
+	// tenants is the cache of routes. When it is full it becomes olderTenants, whose entries are kept only if they are used again.
+	tenants, olderTenants map[tenantKey]*tenant
+	waiting               []*tenant // Those with calls.
 
-	queues   map[ids.TenantID]*tenantQueue
-	waiting  []*tenantQueue // Those with calls.
-	deadline clock.Instant  // No lane has anything to send before it.
-	rested   clock.Instant  // No Tick is due before it.
-	flights  map[wire.RequestID]flight
+	servers    map[ids.Address]*destination
+	store      *destination
+	lastIssuer *destination   // Every server knows every route, so a tenant without one asks this server first.
+	sendable   []*destination // Those that may have something to send at the next Flush.
 
-	routes map[ids.GroupID]*route
-	peers  map[ids.Address]*peer
-	guides guides
-	budget budget
-	losses losses
+	datagrams   map[wire.RequestID]*datagram // That may still get replies, by the ID of their first request.
+	spare       []*datagram
+	requests    []wire.Request // The memory of Sends.
+	requestRoom int            // The bytes that a request needs if its reply is to have room for a route.
+
+	streams streamState
+	timers  timers
 }
 
 // New returns a client that knows only the store's addresses.
 func New(config Config) *Core {
+	if config.DatagramBytes == 0 {
+		config.DatagramBytes = wire.MaxDatagramBytes
+	}
 	c := &Core{
-		config:   config,
-		queues:   map[ids.TenantID]*tenantQueue{},
-		deadline: clock.Never,
-		flights:  map[wire.RequestID]flight{},
-		routes:   map[ids.GroupID]*route{},
-		peers:    map[ids.Address]*peer{},
+		config: config, tag: uint16(config.Rand.Uint32()), zone: wire.ZoneTag(config.Zone), requestRoom: wire.UsualRoom,
+		tenants:   map[tenantKey]*tenant{},
+		servers:   map[ids.Address]*destination{},
+		datagrams: map[wire.RequestID]*datagram{},
 	}
-	for _, address := range config.Store {
-		c.guides.store = append(c.guides.store, c.peer(address))
-	}
-	c.guides.turn = config.Rand.IntN(len(config.Store))
+	c.store = c.newDestination("")
+	c.SetStore(config.Store)
 	return c
+}
+
+// SetStore replaces the addresses of the store's members.
+func (c *Core) SetStore(members []ids.Address) {
+	c.config.Store = members
+	c.store.address = members[c.config.Rand.IntN(len(members))]
 }
 
 // Begin starts a call. It ends in Done, or with Cancel.
 func (c *Core) Begin(now clock.Instant, call *Call) {
 	c.now = now
-	c.lastCall++
-	call.number, call.began, call.First, call.Err = c.lastCall, now, 0, nil
-	l := c.queueOf(call.Tenant)
-	if len(l.calls) == 0 {
-		l.place, l.since = len(c.waiting), now
-		c.waiting = append(c.waiting, l)
-	}
-	l.calls = append(l.calls, call)
-	c.pump(l)
+	c.add(c.findOrAddTenant(tenantKey{call.Tenant, call.OnlyPrimary}), call)
+}
+
+// Learn gives the client a route for calls like this one, unless it knows a later route.
+func (c *Core) Learn(now clock.Instant, like *Call, route wire.Route) {
+	c.now = now
+	c.learn(c.findOrAddTenant(tenantKey{like.Tenant, like.OnlyPrimary}), route)
 }
 
 // Cancel ends a call, and reports whether it was still waiting. If so, it also
-// returns the reason for the last refusal that its tenant got, if there was one.
-func (c *Core) Cancel(now clock.Instant, call *Call) (waiting bool, refused wire.Reason) {
-	if call.number == 0 {
+// returns the last reason that a process gave for not serving the tenant, if one did.
+func (c *Core) Cancel(call *Call) (waiting bool, why wire.Reason) {
+	t := call.tenant
+	if t == nil {
 		return false, 0
 	}
-	c.now = now
-	l := c.queues[call.Tenant]
-	refused = l.refused
-	at := l.find(call.number)
-	l.calls, call.number = slices.Delete(l.calls, at, at+1), 0
-	c.tidy(l)
-	return true, refused
+	why = t.reason
+	t.calls.remove(call)
+	if t.calls.empty() {
+		c.rest(t)
+	}
+	return true, why
 }
 
 // Fail ends every call with an error.
 func (c *Core) Fail(err error) {
 	for len(c.waiting) > 0 {
-		l := c.waiting[0]
-		c.finish(l, 0, len(l.calls), 0, err)
+		c.failAll(c.waiting[0], err)
 	}
 }
 
-// AskedStore reports whether a request went to a store member, so that no other may answer it.
-func (c *Core) AskedStore(id wire.RequestID) bool {
-	f, ok := c.flights[id]
-	return ok && slices.Contains(c.config.Store, f.peer.address)
-}
+// Deadline is when Tick should next be called. An idle client sends nothing, and soon has no timer.
+func (c *Core) Deadline() clock.Instant { return c.timers.next() }
 
-// Receive handles a reply.
-func (c *Core) Receive(now clock.Instant, reply *wire.Reply) {
-	c.now = now
-	f, ok := c.flights[reply.ID]
-	if !ok {
-		return
-	}
-	c.land(f)
-	if reply.Verdict == wire.WrongCluster || wire.Foreign(reply.Cluster, c.cluster) {
-		// Another cluster's server may have taken over an address. Only the store's word is final.
-		if f.queue != nil && slices.Contains(c.config.Store, f.peer.address) {
-			c.finish(f.queue, 0, len(f.queue.calls), 0, ErrWrongCluster)
-		}
-		return
-	}
-	back := f.peer.silent(now) || reply.Verdict == wire.Issued && f.peer.owes(silentAfter, now)
-	if f.peer.muteSince = 0; reply.Verdict != wire.Refused {
-		c.cluster, f.peer.owedSince = max(c.cluster, reply.Cluster), 0
-	}
-	trusted := reply.Verdict == wire.Issued && f.peer.trust(now, f, reply)
-	if f.queue != nil {
-		c.receive(f, reply, trusted)
-	}
-	if back {
-		c.resume(f.peer)
-	}
-}
-
-func (c *Core) receive(f flight, reply *wire.Reply, trusted bool) {
-	l := f.queue
-	c.measure(f, reply)
-	before := l.primary()
-	promoted := c.learn(l, reply.Route)
-	rerouted := l.primary() != before
-	from, to := l.find(f.firstCall), l.find(f.lastCall+1)
-	if trusted || rerouted || reply.Verdict == wire.UnknownTenant || reply.Verdict == wire.Forbidden {
-		// The request has helped. What follows it, along a new route or for calls that did not fit, is no retry.
-		c.reward(f)
-		l.attempts = 0
-	}
-	switch {
-	case trusted:
-		if !f.peer.serving(c.now) {
-			f.peer.resumed = c.now
-		}
-		c.guides.server, f.peer.issued, l.since = f.peer, c.now, c.now
-		if r := l.route; r != nil && reply.Relayed {
-			r.standby, r.relayed = max(slices.Index(r.members[1:], f.peer), 0), c.now
-		}
-		c.finish(l, from, to, reply.First, nil)
-	case reply.Verdict == wire.UnknownTenant:
-		l.route = nil
-		c.finish(l, from, to, 0, ErrUnknownTenant)
-	case reply.Verdict == wire.Forbidden:
-		c.finish(l, from, to, 0, ErrForbidden)
-	case reply.Verdict == wire.Issued:
-		c.askAgain(l) // Confirmed this time, since the anchor is gone.
-	case reply.Verdict == wire.Refused:
-		l.refused = reply.Reason
-	}
-	if promoted != nil {
-		c.reroute(promoted)
-	}
-	if rerouted && l.route != promoted {
-		c.askAgain(l)
-	}
-}
-
-// Unreachable is a hint that a process is gone, such as a refused connection. It only brings a retry forward.
-func (c *Core) Unreachable(now clock.Instant, address ids.Address) {
-	c.now = now
-	p := c.peers[address]
-	if p == nil || p.mute(p.timing.patience(), now) {
-		return
-	}
-	p.muteSince = max(now.Add(-p.timing.patience()), 1)
-	p.owedSince = min(cmp.Or(p.owedSince, now), p.muteSince)
-	for _, l := range c.waiting {
-		if slices.ContainsFunc(l.flights, func(id wire.RequestID) bool { return c.flights[id].peer == p }) {
-			l.attempts++
-			c.askAgain(l)
-		}
-	}
-}
-
-// Deadline is when Tick should next be called. An idle client has no timer and sends nothing.
-func (c *Core) Deadline() clock.Instant { return c.deadline }
-
-// Tick sends what has waited out its gap, and retries what has gone unanswered for too long.
+// Tick runs the timers that are due.
 func (c *Core) Tick(now clock.Instant) {
-	c.now, c.deadline, c.budget.short = now, clock.Never, false
-	c.rested = now.Add(time.Duration(len(c.waiting)) * restPerQueue)
-	start := c.config.Rand.IntN(len(c.waiting) + 1) // So that no tenant is always last in line for the budget.
-	for i := range c.waiting {
-		l := c.waiting[(start+i)%len(c.waiting)]
-		if c.pump(l); l.retryAt != 0 {
-			c.retry(l)
+	c.now = now
+	for range maxTimersPerTick {
+		if c.timers.next() > now {
+			return
 		}
+		c.timers.pop().fire()
 	}
 }
 
-func (c *Core) wake(at clock.Instant) { c.deadline = min(c.deadline, max(at, c.rested)) }
+// Flush fills Sends with all that the destinations' windows allow. The shell calls it at the end of each event.
+func (c *Core) Flush(now clock.Instant) {
+	c.now = now
+	if len(c.Sends) == 0 {
+		c.requests = c.requests[:0]
+	}
+	for _, d := range c.sendable {
+		d.listed = false
+		for c.mayTransmit(d) {
+			c.transmit(d)
+		}
+	}
+	c.sendable = c.sendable[:0]
+}

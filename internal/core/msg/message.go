@@ -40,10 +40,9 @@ type Message struct {
 	Deltas     []catalog.Delta `cbor:"10,keyasint,omitempty"`
 	Raised     *Raised         `cbor:"11,keyasint,omitempty"`
 
-	// A server relays a client's request to the tenant's primary, or to the store if the server does not know the
-	// tenant. Relayed carries the reply back.
-	Relay   *wire.Request `cbor:"12,keyasint,omitempty"`
-	Relayed *wire.Reply   `cbor:"13,keyasint,omitempty"`
+	// A server forwards clients' requests to other servers, and to the store if it has no route. Each holds MaxBatch at most.
+	Requests []wire.Request `cbor:"12,keyasint,omitempty"`
+	Replies  []wire.Reply   `cbor:"13,keyasint,omitempty"`
 
 	// From a server to every store member.
 	Load *Load `cbor:"14,keyasint,omitempty"`
@@ -74,7 +73,7 @@ func (m *Message) Urgent() bool {
 	if m.Detour != nil && m.Detour.Message != nil {
 		return m.Detour.Message.Urgent()
 	}
-	return m.Heartbeat != nil || m.Renew != nil || m.Grant != nil || m.Relay != nil || m.Relayed != nil || m.ClockQuery != nil || m.ClockAnswer != nil
+	return m.Heartbeat != nil || m.Renew != nil || m.Grant != nil || m.Requests != nil || m.Replies != nil || m.ClockQuery != nil || m.ClockAnswer != nil
 }
 
 // Unheard tells the receiver that none of its datagrams has reached the sender lately.

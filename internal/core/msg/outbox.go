@@ -21,27 +21,37 @@ type Addressed struct {
 // Asker is a shell's note of where a request came from. A core only hands it back.
 type Asker any
 
-// Answer is a reply and its destination. Every request gets exactly one, within a second or so.
+// Answer is a reply and its destination. Every request gets exactly one, apart from an acknowledgement.
 type Answer struct {
 	Asker Asker
 	Reply wire.Reply
 }
 
-// Relayer is the Asker of a request that came from another process as a Relay.
-type Relayer ids.Address
+// Peer is the Asker of a request that another server has forwarded.
+type Peer ids.Address
+
+// MaxBatch is how many requests or replies one message carries, so that it fits a datagram.
+const MaxBatch = 12
 
 // Send queues a message.
 func (o *Outbox) Send(to ids.Address, m *Message) {
 	o.Messages = append(o.Messages, Addressed{to, m})
 }
 
-// Answer queues a reply, to go back by the path on which the request came.
+// Answer queues a reply, to go back by the path on which the request came. Replies on end to one peer share a message.
 func (o *Outbox) Answer(asker Asker, reply wire.Reply) {
-	if relayer, ok := asker.(Relayer); ok {
-		o.Send(ids.Address(relayer), &Message{Cluster: reply.Cluster, Relayed: new(reply)})
+	peer, fromPeer := asker.(Peer)
+	if !fromPeer {
+		o.Answers = append(o.Answers, Answer{asker, reply})
 		return
 	}
-	o.Answers = append(o.Answers, Answer{asker, reply})
+	if n := len(o.Messages); n > 0 && o.Messages[n-1].To == ids.Address(peer) {
+		if last := o.Messages[n-1].Message; last.Replies != nil && len(last.Replies) < MaxBatch {
+			last.Replies = append(last.Replies, reply)
+			return
+		}
+	}
+	o.Send(ids.Address(peer), &Message{Cluster: reply.Cluster, Replies: []wire.Reply{reply}})
 }
 
 // Reset empties the outbox, and keeps its memory.
@@ -54,4 +64,13 @@ func (o *Outbox) Reset() {
 // RouteTo returns the route to one of v's groups.
 func RouteTo(v *catalog.View, g *catalog.Group) wire.Route {
 	return wire.Route{Group: g.ID, Seen: v.Changed, Members: g.Members}
+}
+
+// SplitByAsker returns the first answers that have one asker, which can share a datagram, and the rest. Askers must be comparable.
+func SplitByAsker(answers []Answer) (together, rest []Answer) {
+	n := 1
+	for n < len(answers) && answers[n].Asker == answers[0].Asker {
+		n++
+	}
+	return answers[:n], answers[n:]
 }

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -16,9 +18,9 @@ const (
 	// long a request may wait for a lease, a ceiling or a change of the view. The limit is longer than a client's
 	// longest pause between retries.
 	blockedLimit = 300 * time.Millisecond
-	// unconfirmedLimit is how long a request may wait for a renewal round. The limit allows for a distant store.
-	unconfirmedLimit = time.Second
-	maxParked        = 1 << 16
+	// remoteLimit is how long a request may wait for another process: for a renewal round, or for a forwarded call.
+	remoteLimit = time.Second
+	maxParked   = 1 << 16
 
 	// When more than longBacklog requests are blocked, they are retried at most once per sweepInterval. In a storm of
 	// failovers, retrying them at every change would leave no time to renew the lease.
@@ -33,9 +35,11 @@ type pending struct {
 	arrived clock.Instant
 	round   lease.Round // The first renewal round to begin after the request arrived.
 
+	fromPeer bool // Another server forwarded the request.
+
 	reason   wire.Reason // Why the request waits.
-	lined    bool        // The request has been queued for a relay.
-	relay    *relay      // The relay that carries the request, once one has been sent.
+	parked   bool
+	call     *client.Call // Set once the request has been forwarded; see forward.go.
 	answered bool
 }
 
@@ -61,37 +65,57 @@ func (h *parkedRequests) forgetRounds() {
 type nextStep uint8
 
 const (
-	answered    nextStep = iota
-	awaitRound           // Park the request until a majority grants its renewal round.
-	awaitChange          // Park the request until the lease, a ceiling or the view changes.
-	askPrimary           // As awaitChange, and also relay the request to its primary.
-	askStore             // As awaitChange, and also ask the store whether the tenant exists.
+	answered     nextStep = iota
+	awaitRound            // Park the request until a majority grants its renewal round.
+	awaitChange           // Park the request until the lease, a ceiling or the view changes.
+	awaitForward          // As awaitChange, and also forward the request.
 )
 
 // Ask handles a client's request. The reply goes to the Outbox, now or after a later event.
 func (s *Server) Ask(now clock.Instant, request wire.Request, asker msg.Asker) {
 	s.now = now
-	p := pending{Request: request, asker: asker, arrived: now, round: 1}
+	if parked := s.ask(request, asker); parked {
+		s.flushForwarder()
+	}
+}
+
+func (s *Server) ask(request wire.Request, asker msg.Asker) (parked bool) {
+	p := pending{Request: request, asker: asker, arrived: s.now, round: 1}
+	_, p.fromPeer = asker.(msg.Peer)
 	if s.current.holder != nil {
 		p.round = s.current.holder.Next()
 	}
 	if verdict := request.Vet(s.view.Cluster); verdict != 0 {
 		s.answer(&p, wire.Reply{Verdict: verdict})
-		return
+		return false
 	}
 	next := s.tryAnswer(&p)
 	switch {
 	case next == answered:
+		return false
 	case len(s.parked.unconfirmed)+len(s.parked.blocked) >= maxParked:
 		s.answer(&p, wire.Reply{Verdict: wire.Refused, Reason: wire.Overloaded})
-	default:
-		s.park(new(p), next) // Only a parked request is copied to the heap.
-		s.renewEarlyIfNeeded()
+		return false
+	case p.Acknowledge:
+		s.acknowledge(&p)
 	}
+	p.parked = true
+	s.park(new(p), next) // Only a parked request is copied to the heap.
+	s.renewEarlyIfNeeded()
+	return true
 }
 
-// tryAnswer issues timestamps if this server is the tenant's primary, and otherwise redirects the client. If neither
-// is possible yet, tryAnswer returns what the request must wait for.
+// acknowledge tells a client that its request is parked, so that the client's other tenants need not wait behind it.
+func (s *Server) acknowledge(p *pending) {
+	reason := p.reason
+	if h := s.current.holder; h == nil || !h.Holds(s.now) {
+		reason = wire.NoLease // The client backs off: most likely the store is down, and nothing can be served.
+	}
+	s.Outbox.Answer(p.asker, wire.Reply{ID: p.ID, Cluster: s.view.Cluster, Verdict: wire.Parked, Reason: reason})
+}
+
+// tryAnswer issues timestamps if this server is the tenant's primary, or redirects a client that
+// can follow a redirect. If neither is possible, tryAnswer returns what the request must wait for.
 func (s *Server) tryAnswer(p *pending) nextStep {
 	g := s.view.GroupOf(p.Tenant)
 	if g != nil {
@@ -102,19 +126,15 @@ func (s *Server) tryAnswer(p *pending) nextStep {
 	switch {
 	case s.view.Changed.Before(p.Seen):
 		return p.wait(wire.Behind, awaitChange)
+	case p.Mode == wire.Forward:
+		return p.wait(wire.Forwarding, awaitForward)
 	case g == nil:
-		return p.wait(wire.NoStore, askStore)
-	case g.Primary == "" || g.Primary == s.config.Self:
+		return s.answer(p, wire.Reply{Verdict: wire.Redirected}) // Only the store can say that there is no such tenant.
+	case g.Primary == "" || g.Primary == s.config.Self || s.view.Servers[g.Primary].State != catalog.Live:
 		return p.wait(wire.NoPrimary, awaitChange)
-	case p.Quiet && p.Group == g.ID && p.Seen.Revision >= g.Promoted:
+	case p.Mode == wire.Standby && p.Group == g.ID && p.Seen.Revision >= g.Promoted:
 		// The client has already tried the current primary and got no answer, so a redirect would not help.
-		if p.Throttled {
-			// The primary is overloaded, not unreachable, and a relay would add to its load.
-			return p.wait(wire.NoPrimary, awaitChange)
-		}
-		return p.wait(wire.NoPrimary, askPrimary)
-	case s.view.Servers[g.Primary].State != catalog.Live:
-		return p.wait(wire.NoPrimary, awaitChange)
+		return p.wait(wire.Forwarding, awaitForward)
 	}
 	return s.answer(p, wire.Reply{Verdict: wire.Redirected, Route: msg.RouteTo(&s.view, g)})
 }
@@ -130,9 +150,12 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) nextStep 
 	case g.Seal.Covers(p.Tenant):
 		return p.wait(wire.Sealed, awaitChange)
 	case !holder.Holds(s.now):
+		if p.Mode == wire.Forward {
+			return p.wait(wire.NoLease, awaitForward) // This server may be cut off from the store, and have a successor.
+		}
 		return p.wait(wire.NoLease, awaitChange)
 	case !p.Leased && !holder.Confirmed(p.round):
-		return p.wait(wire.NoLease, awaitRound)
+		return p.wait(wire.Confirming, awaitRound)
 	}
 	first, ok := primary.Issue(s.realTime(), p.Count)
 	if primary.Low() {
@@ -141,15 +164,11 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) nextStep 
 	if !ok {
 		return p.wait(wire.CeilingReached, awaitChange)
 	}
-	primary.meter.count(p.Tenant)
-	s.congestion.count(p.Throttled)
-	if p.Throttled {
-		s.traffic.throttled++
-	}
 	reply := wire.Reply{
 		Verdict: wire.Issued, First: first + offset,
 		Incarnation: s.current.incarnation, Clock: s.now, Tolerance: lease.Tolerance(holder.Length()),
 	}
+	reply.Forwarder = s.countRequest(p, &primary.meter)
 	if !p.Leased {
 		reply.Clock = p.arrived
 	}
@@ -167,19 +186,19 @@ func (p *pending) wait(reason wire.Reason, next nextStep) nextStep {
 }
 
 func (s *Server) answer(p *pending, reply wire.Reply) nextStep {
-	reply.ID, reply.Cluster, reply.Parked = p.ID, s.view.Cluster, s.now.Sub(p.arrived)
+	reply.ID, reply.Cluster, reply.WasParked = p.ID, s.view.Cluster, p.parked
 	s.Outbox.Answer(p.asker, reply)
 	p.answered = true
 	if p.reason != 0 {
-		s.traffic.recordEnd(p, reply.Verdict, reply.Parked)
+		s.traffic.recordEnd(p, reply.Verdict, s.now.Sub(p.arrived))
 	}
-	if p.relay != nil {
-		s.relays.end(p.relay)
+	if p.call != nil {
+		s.forwarder.Cancel(p.call)
 	}
 	return answered
 }
 
-// park stores a request in the list for what it awaits, and starts a relay if next calls for one.
+// park stores a request in the list for what it awaits, and forwards the request if next calls for that.
 func (s *Server) park(p *pending, next nextStep) {
 	if next == awaitRound {
 		s.parked.unconfirmed = append(s.parked.unconfirmed, p)
@@ -189,8 +208,8 @@ func (s *Server) park(p *pending, next nextStep) {
 		return
 	}
 	s.parked.blocked = append(s.parked.blocked, p)
-	if next != awaitChange {
-		s.relay(p, next)
+	if next == awaitForward {
+		s.forward(p)
 	}
 }
 
@@ -225,27 +244,28 @@ func (s *Server) retryParked(list *[]*pending) {
 }
 
 func (s *Server) expireParked() {
-	s.expire(&s.parked.unconfirmed, unconfirmedLimit)
+	s.expire(&s.parked.unconfirmed, remoteLimit)
 	s.expire(&s.parked.blocked, blockedLimit)
 }
 
-// expire refuses the requests in list that have waited longer than limit.
+// expire refuses the requests in list that have waited longer than they may.
 func (s *Server) expire(list *[]*pending, limit time.Duration) {
-	var kept []*pending
-	for _, p := range *list {
-		limit := limit
-		if _, relayed := p.asker.(msg.Relayer); relayed {
-			limit = blockedLimit // A standby that waited longer for its relay would conclude that this primary is unreachable.
-		}
-		switch {
-		case p.answered:
-		case p.arrived.Within(limit, s.now), p.relay != nil && !p.relay.refused && p.relay.sent.Within(relayLimit, s.now):
-			// A relayed request stays parked for the whole of relayLimit. Otherwise the time spent in this server's
-			// relay queue would be mistaken for silence of the primary.
-			kept = append(kept, p)
-		default:
+	*list = slices.DeleteFunc(*list, func(p *pending) bool {
+		if !p.answered && !p.arrived.Within(s.limitFor(p, limit), s.now) {
 			s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: p.reason})
 		}
+		return p.answered
+	})
+}
+
+// limitFor returns how long a request may stay parked, given the usual limit for what it awaits.
+func (s *Server) limitFor(p *pending, usual time.Duration) time.Duration {
+	switch plain := p.Mode == wire.Forward && !p.Acknowledge; {
+	case plain && s.current.holder != nil:
+		// A plain client has no retry logic of its own, so its request is kept through a failover.
+		return max(remoteLimit, lease.GrantLength(s.current.holder.Length())*3/2)
+	case plain || p.call != nil:
+		return remoteLimit
 	}
-	*list = kept
+	return usual
 }

@@ -68,6 +68,7 @@ func (s *Server) follow(deltas []catalog.Delta) {
 func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
 	if d.Whole {
 		s.store.setMembers(s.view.Peers)
+		s.forwarder.SetStore(s.view.Peers)
 	}
 	switch self := s.view.Incarnation(s.config.Self, s.current.incarnation); {
 	case self == nil && s.current.holder == nil:

@@ -10,15 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-const (
-	reportInterval = time.Second
-
-	// A server is congested while more than one request in congestedShare comes from a throttled client.
-	congestedShare = 10
-	// leastCongestion is the least number of requests against which that share is measured. The number is more than a
-	// few badly connected clients send, and too few to trouble any server.
-	leastCongestion = 1000
-)
+const reportInterval = time.Second
 
 // meter measures one group's load for the balancer, in constant memory whatever the number of tenants.
 //
@@ -34,12 +26,13 @@ type meter struct {
 
 	hottest         ids.TenantID
 	hottestRequests uint64
+	hottestClients  clientSketch
 }
 
-func (m *meter) count(tenant ids.TenantID) {
-	m.requests++
+func (m *meter) vote(tenant ids.TenantID, clientTag uint16) {
 	if tenant == m.hottest {
 		m.hottestRequests++
+		m.hottestClients.add(clientTag)
 	}
 	switch {
 	case tenant == m.candidate:
@@ -59,47 +52,32 @@ func (m *meter) endInterval(group ids.GroupID, now clock.Instant) msg.GroupLoad 
 	return load
 }
 
-// congestion counts the requests served since the last report.
-type congestion struct {
-	served, throttled int
-	reported          bool // The last report told of congestion.
-}
-
-func (s *congestion) count(throttled bool) {
-	s.served++
-	if throttled {
-		s.throttled++
-	}
-}
-
-func (s *congestion) high() bool { return s.throttled*congestedShare > max(s.served, leastCongestion) }
-
-func (s *congestion) recentlyHigh() bool { return s.reported || s.high() }
-
-// endInterval returns whether the server was congested since the last call, and resets the counts.
-func (s *congestion) endInterval() bool {
-	*s = congestion{reported: s.high()}
-	return s.reported
-}
-
 // reportLoad tells the store how busy this server's groups are. The leader balances by the reports, and every member
 // shows them to operators.
 func (s *Server) reportLoad() {
 	if s.current.holder == nil {
 		return
 	}
+	interval := s.now.Sub(s.current.lastReport)
 	if !s.current.lastReport.TryReset(reportInterval, s.now) {
 		return
 	}
-	congested := s.congestion.endInterval()
-	report := &msg.Load{Server: s.config.Self, Traffic: s.traffic.recent, Congested: congested}
+	report := &msg.Load{Server: s.config.Self, Traffic: s.traffic.recent}
 	s.traffic.recent = msg.Traffic{}
+	var newlyBusy []ids.TenantID
 	for _, id := range slices.Sorted(maps.Keys(s.current.primaries)) {
-		// Skip a group that has only just arrived, because so short an interval gives an unreliable rate.
-		if m := &s.current.primaries[id].meter; !m.since.Within(reportInterval/2, s.now) {
-			report.Groups = append(report.Groups, m.endInterval(id, s.now))
+		m := &s.current.primaries[id].meter
+		if m.since.Within(reportInterval/2, s.now) {
+			continue // The group has only just arrived, and so short an interval gives an unreliable rate.
+		}
+		clients := m.hottestClients.count()
+		load := m.endInterval(id, s.now)
+		report.Groups = append(report.Groups, load)
+		if busy := s.config.Busy; busy.Rate > 0 && int(load.HottestRate) >= busy.Rate && clients >= busy.Clients {
+			newlyBusy = append(newlyBusy, load.Hottest)
 		}
 	}
+	s.reviewBusy(interval, newlyBusy)
 	for _, m := range s.store.members {
 		s.send(m.address, &msg.Message{Load: report})
 	}

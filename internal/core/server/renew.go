@@ -151,7 +151,7 @@ func (s *Server) readyToServe() bool {
 		return s.hearsMajority()
 	}
 	// Under a long lease, report missed renewals early, so that the store has acted by the time the lease ends.
-	renewing := s.current.holder.Holds(s.now.Add(max(s.current.holder.Length()-unconfirmedLimit, 0)))
+	renewing := s.current.holder.Holds(s.now.Add(max(s.current.holder.Length()-remoteLimit, 0)))
 	return renewing && (s.current.unansweredSince == 0 || s.current.unansweredSince.Within(raiseTimeout, s.now))
 }
 

@@ -5,7 +5,7 @@
 // reading taken after the event arrived, and then sends the contents of Outbox.
 //
 // Start with ask.go, which answers requests. renew.go keeps the lease, groups.go follows the catalog and raises
-// ceilings, and relay.go forwards requests for clients that cannot reach their primary.
+// ceilings, forward.go passes requests on to their primaries, and busy.go spreads the clients of a very busy tenant.
 package server
 
 import (
@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -33,8 +34,9 @@ type Config struct {
 	Self  ids.Address
 	Zone  string
 	Store []ids.Address // One or more of the store's members. The server learns the rest from them.
+	Busy  Busy          // When a tenant is asked for through forwarders.
 
-	// Rand decides incarnations, relay IDs and the nonces of renewals. Outside tests it must come from package entropy.
+	// Rand decides incarnations, request IDs and the nonces of renewals. Outside tests it must come from package entropy.
 	Rand *rand.Rand
 	Log  *slog.Logger
 }
@@ -44,6 +46,8 @@ func (c *Config) Validate() error {
 	switch {
 	case len(c.Store) == 0:
 		return errors.New("--store lists no member of the store")
+	case c.Busy.Rate < 0:
+		return fmt.Errorf("--forward-above %d is negative", c.Busy.Rate)
 	case len(c.Zone) > ids.MaxNameBytes || len(c.Self) > ids.MaxNameBytes:
 		return fmt.Errorf("--zone %q or --advertise %q is longer than %d bytes", c.Zone, c.Self, ids.MaxNameBytes)
 	}
@@ -63,10 +67,10 @@ type Server struct {
 	current incarnationState
 	leave   departure
 
-	parked     parkedRequests // See ask.go.
-	relays     relays
-	traffic    traffic
-	congestion congestion
+	parked    parkedRequests // See ask.go.
+	forwarder *client.Core   // See forward.go.
+	busy      busyTenants
+	traffic   traffic
 }
 
 // incarnationState is the state that belongs to one incarnation. A revocation discards all of it.
@@ -80,6 +84,8 @@ type incarnationState struct {
 
 	lastProposal    clock.Instant // When the server last proposed to register or to leave.
 	lastRaise       clock.Instant // When the last routine raise was sent.
+	lastClaim       clock.Instant
+	readySince      clock.Instant // Since when the server has been able to serve.
 	lastReport      clock.Instant // When the load was last reported.
 	unansweredSince clock.Instant // Since when a raise or a registration has gone unanswered although the store has a leader.
 }
@@ -99,7 +105,8 @@ func New(config Config) (*Server, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	s := &Server{config: config, view: catalog.NewView(), relays: newRelays()}
+	s := &Server{config: config, view: catalog.NewView(), forwarder: newForwarder(config)}
+	s.busy.calls = map[ids.TenantID]*uint64{}
 	s.store.setMembers(config.Store)
 	s.reincarnate()
 	return s, nil
@@ -125,20 +132,17 @@ func (s *Server) Step(now clock.Instant, from ids.Address, message *msg.Message)
 		s.handleRaised(message.Raised)
 	case message.ClockQuery != nil && s.store.member(from) != nil:
 		s.store.member(from).clockQuery = message.ClockQuery
-	case message.Relay != nil:
-		request := *message.Relay
-		// A relayed request is always confirmed, because a standby does not check the primary's clock as a client
-		// does. Clearing Quiet keeps the request from being relayed a second time.
-		request.Leased, request.Quiet = false, false
-		s.Ask(now, request, msg.Relayer(from))
-	case message.Relayed != nil:
-		s.relayed(from, message.Relayed)
+	case message.Requests != nil:
+		s.askForPeer(from, message.Requests)
+	case message.Replies != nil:
+		s.receiveForwarded(from, message.Replies)
 	}
+	s.flushForwarder()
 }
 
 // Deadline is when Tick should next be called.
 func (s *Server) Deadline() clock.Instant {
-	deadline := s.ticked.Add(s.interval())
+	deadline := min(s.ticked.Add(s.interval()), s.forwarder.Deadline())
 	if s.needsEarlyRound() {
 		deadline = min(deadline, s.store.renewed.Add(s.roundGap()))
 	}
@@ -148,6 +152,8 @@ func (s *Server) Deadline() clock.Instant {
 // Tick runs the timers. Wall is this machine's wall clock, which the server only reports to the store.
 func (s *Server) Tick(now clock.Instant, wall stamp.Timestamp) {
 	s.now = now
+	defer s.flushForwarder()
+	s.forwarder.Tick(now)
 	s.answerClockQueries(wall)
 	if !s.ticked.TryReset(s.interval(), s.now) {
 		s.renewEarlyIfNeeded()
@@ -159,14 +165,12 @@ func (s *Server) Tick(now clock.Instant, wall stamp.Timestamp) {
 	s.raiseAll()
 	s.reportLoad()
 	s.noteLapse()
-	s.repeatRelays()
-	s.claim()
+	s.claimUnreachable()
 	s.depart()
 	if s.parked.sweepDue {
 		s.retryBlocked()
 	}
 	s.expireParked()
-	s.advanceAll()
 }
 
 // register asks the store to record this incarnation at the server's address, once any earlier incarnation there is

@@ -20,11 +20,10 @@ type ParkedHistogram struct {
 	Within [len(ParkedBounds)]uint64 // Cumulative.
 }
 
-// traffic holds the server's statistics. A request that is answered at once, and is not throttled, changes none of
-// them.
+// traffic holds the server's statistics. A request that is answered at once changes none of them.
 type traffic struct {
 	parked    ParkedHistogram
-	throttled uint64
+	forwarded uint64
 	recent    msg.Traffic // Since the last report.
 
 	leased bool          // Whether the server held its lease at the last tick.
@@ -34,8 +33,11 @@ type traffic struct {
 // Parked returns the waits of parked requests since the server started.
 func (s *Server) Parked() ParkedHistogram { return s.traffic.parked }
 
-// Throttled returns how many throttled requests the server has served since it started.
-func (s *Server) Throttled() uint64 { return s.traffic.throttled }
+// Forwarded returns how many requests the server has forwarded since it started.
+func (s *Server) Forwarded() uint64 { return s.traffic.forwarded }
+
+// BusyTenants returns how many of the server's tenants are so busy that their clients are sent to forwarders.
+func (s *Server) BusyTenants() int { return len(s.busy.calls) }
 
 // recordEnd counts a request that has been answered after it was parked, or has been refused.
 func (t *traffic) recordEnd(p *pending, verdict wire.Verdict, wait time.Duration) {

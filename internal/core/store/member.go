@@ -164,8 +164,10 @@ func (m *Member) stepServer(from ids.Address, message *msg.Message) {
 		m.handleLoad(message.Load)
 	case message.ClockAnswer != nil:
 		m.handleClockAnswer(from, message.ClockAnswer)
-	case message.Relay != nil:
-		m.ask(*message.Relay, msg.Relayer(from))
+	case message.Requests != nil:
+		for _, request := range message.Requests[:min(len(message.Requests), msg.MaxBatch)] {
+			m.ask(request, msg.Peer(from))
+		}
 	}
 }
 

@@ -12,159 +12,245 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-// A request and its reply are one datagram each. docs/protocol.md is the specification.
+// A datagram carries several requests, or several replies. docs/protocol.md is the specification.
 const (
 	kindRequest = 0xF6
 	kindReply   = 0xF7
-	version     = 1
+	version     = 2
 
-	requestBytes  = 56
-	replyBytes    = 50
-	routeBytes    = 24
-	heldBytes     = 4
-	checksumBytes = 4
+	requestHeaderBytes = 16
+	requestBytes       = 48
+	replyHeaderBytes   = 12
+	replyBytes         = 12 // Values, a route and a forwarder come on top.
+	valuesBytes        = 28
+	routeBytes         = 24 // Its members' addresses come on top.
+	checksumBytes      = 4
 
-	// No reply is larger than its request, or a forged sender could turn us on a victim.
-	// So requests are padded: with room for a route of IPv4 addresses, or for any route.
-	UsualPadding = 160
-	FullPadding  = replyBytes + routeBytes + ids.GroupSize*(1+ids.MaxNameBytes) + heldBytes + checksumBytes
+	// MaxDatagramBytes crosses any ordinary network without being fragmented.
+	MaxDatagramBytes = 1200
+	// MaxRequests is more than fit in one datagram.
+	MaxRequests = 32
 )
 
+// All the replies to a datagram together are never larger than it, or a forged sender could turn us on a victim.
+// So a datagram is padded, and each of its requests has an equal share of it: its room.
+const (
+	// LeastRoom is enough for an acknowledgement, and then for values in a datagram of their own.
+	LeastRoom = replyBytes + replyHeaderBytes + replyBytes + valuesBytes + checksumBytes
+	// UsualRoom is enough for a route of short addresses too, and FullRoom for any route and forwarder.
+	UsualRoom = LeastRoom + routeBytes + ids.GroupSize*16
+	FullRoom  = LeastRoom + routeBytes + (ids.GroupSize+1)*(1+ids.MaxNameBytes)
+
+	roomUnit = 4 // Of RoomNeeded on the wire.
+)
+
+// DatagramBytes returns the size of a datagram that gives so many requests so much room each.
+func DatagramBytes(requests, room int) int { return requestHeaderBytes + requests*room + checksumBytes }
+
+// RequestsThatFit is the inverse of DatagramBytes.
+func RequestsThatFit(bytes, room int) int { return (bytes - DatagramBytes(0, 0)) / room }
+
+// A request's flags.
 const (
 	flagLeased = 1 << iota
 	flagPatient
-	flagQuiet
-	flagThrottled
+	flagAcknowledge
 )
 
+// A reply's flags.
 const (
-	flagRelayed = 1 << iota
-	flagCramped
+	flagForwarded = 1 << iota
+	flagWasParked
+	flagForwarder
+	flagNoRoom
 )
 
 var (
-	errNotOurs  = errors.New("not a datagram of this protocol")
-	errChecksum = errors.New("wrong checksum")
-	errRoute    = errors.New("malformed route")
+	errNotOurs   = errors.New("not a datagram of this protocol")
+	errChecksum  = errors.New("wrong checksum")
+	errMalformed = errors.New("malformed datagram")
 
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	be         = binary.BigEndian
-	zeros      [FullPadding]byte
+	zeros      [MaxDatagramBytes]byte
 )
 
-// Datagram writes the request, padded to a size of at most FullPadding, in buffer.
-func (r *Request) Datagram(buffer []byte, size int) []byte {
-	flags := flagIf(r.Leased, flagLeased) | flagIf(r.Patient, flagPatient) | flagIf(r.Quiet, flagQuiet) | flagIf(r.Throttled, flagThrottled)
-	b := be.AppendUint32(append(buffer[:0], kindRequest, version, flags, 0), r.Count)
-	b = appendWords(b, uint64(r.ID), uint64(r.Cluster), uint64(r.Tenant), uint64(r.Group), r.Seen.Term, uint64(r.Seen.Revision))
-	return finish(append(b, zeros[:max(size-requestBytes-checksumBytes, 0)]...))
+// EncodeRequests writes a datagram in buffer, padded to a size. The requests must agree in Cluster, Client and Zone.
+func EncodeRequests(buffer []byte, size int, requests ...Request) []byte {
+	first := &requests[0]
+	b := be.AppendUint64(append(buffer[:0], kindRequest, version, byte(len(requests)), 0), uint64(first.Cluster))
+	b = be.AppendUint16(be.AppendUint16(b, first.Client), first.Zone)
+	for i := range requests {
+		r := &requests[i]
+		flags := flagIf(r.Leased, flagLeased) | flagIf(r.Patient, flagPatient) | flagIf(r.Acknowledge, flagAcknowledge)
+		b = be.AppendUint32(append(appendWords(b, uint64(r.ID), uint64(r.Tenant)), flags, byte(r.Mode), 0, 0), r.Count)
+		b = appendWords(b, uint64(r.Group), r.Seen.Term, uint64(r.Seen.Revision))
+	}
+	size = max(size, DatagramBytes(len(requests), LeastRoom))
+	return finish(append(b, zeros[:size-len(b)-checksumBytes]...))
 }
 
-// Parse is the inverse of Datagram.
-func (r *Request) Parse(datagram []byte) error {
-	b, err := open(datagram, kindRequest, requestBytes)
+// ParseRequests appends a datagram's requests to a list, and returns the room that each has.
+func ParseRequests(list []Request, datagram []byte) (_ []Request, room int, _ error) {
+	b, count, err := open(datagram, kindRequest, requestHeaderBytes)
 	if err != nil {
-		return err
+		return list, 0, err
 	}
-	*r = Request{
-		Leased: b[2]&flagLeased != 0, Patient: b[2]&flagPatient != 0, Quiet: b[2]&flagQuiet != 0, Throttled: b[2]&flagThrottled != 0,
-		Count:   be.Uint32(b[4:]),
-		ID:      RequestID(be.Uint64(b[8:])),
-		Cluster: ids.ClusterID(be.Uint64(b[16:])),
-		Tenant:  ids.TenantID(be.Uint64(b[24:])),
-		Group:   ids.GroupID(be.Uint64(b[32:])),
-		Seen:    positionAt(b[40:]),
+	room = (len(b) - requestHeaderBytes) / count
+	if room < LeastRoom {
+		return list, 0, errMalformed
 	}
-	return nil
+	cluster, client, zone := ids.ClusterID(be.Uint64(b[4:])), be.Uint16(b[12:]), be.Uint16(b[14:])
+	for i := range count {
+		r := b[requestHeaderBytes+i*requestBytes:]
+		list = append(list, Request{
+			Cluster: cluster, Client: client, Zone: zone,
+			ID:     RequestID(be.Uint64(r)),
+			Tenant: ids.TenantID(be.Uint64(r[8:])),
+			Leased: r[16]&flagLeased != 0, Patient: r[16]&flagPatient != 0, Acknowledge: r[16]&flagAcknowledge != 0,
+			Mode:  Mode(r[17]),
+			Count: be.Uint32(r[20:]),
+			Group: ids.GroupID(be.Uint64(r[24:])),
+			Seen:  positionAt(r[32:]),
+		})
+	}
+	return list, room, nil
 }
 
-// Datagram writes the reply in buffer. It leaves out a route that would take it beyond limit, and says so.
-func (r *Reply) Datagram(buffer []byte, limit int) []byte {
-	members, size := r.Route.Members, replyBytes+routeBytes+checksumBytes
-	held := uint32(r.Parked / time.Microsecond)
-	if held != 0 {
-		size += heldBytes
+// ReplyEncoder writes replies into one datagram. They must all be to requests of one datagram, so that they fit.
+type ReplyEncoder struct{ b []byte }
+
+// Reset begins a datagram in buffer.
+func (e *ReplyEncoder) Reset(buffer []byte) {
+	e.b = appendWords(append(buffer[:0], kindReply, version, 0, 0), 0)
+}
+
+// Add adds a reply to a request that had so much room. It leaves out a route and a forwarder that do not fit, and says so.
+func (e *ReplyEncoder) Add(r *Reply, room int) {
+	members, forwarder := r.Route.Members, r.Forwarder
+	flags, detail := flagIf(r.Forwarded, flagForwarded)|flagIf(r.WasParked, flagWasParked), byte(len(members))
+	if needed := r.room(); needed > room {
+		members, forwarder = nil, ""
+		flags, detail = flags|flagNoRoom, byte((needed+roomUnit-1)/roomUnit)
 	}
-	for _, member := range members {
-		size += 1 + len(member)
+	b := append(appendWords(e.b, uint64(r.ID)), byte(r.Verdict), byte(r.Reason), flags|flagIf(forwarder != "", flagForwarder), detail)
+	b[2]++
+	if r.Cluster != 0 {
+		be.PutUint64(b[4:], uint64(r.Cluster))
 	}
-	cramped := len(members) > 0 && size > limit
-	if cramped {
-		members = nil
+	if r.Verdict == Issued {
+		b = be.AppendUint32(appendWords(b, uint64(r.First), uint64(r.Incarnation), uint64(r.Clock)), uint32(r.Tolerance/time.Microsecond))
 	}
-	flags := flagIf(r.Relayed, flagRelayed) | flagIf(cramped, flagCramped)
-	b := be.AppendUint32(append(buffer[:0], kindReply, version, flags, byte(r.Verdict)), uint32(r.Tolerance/time.Microsecond))
-	b = appendWords(b, uint64(r.ID), uint64(r.Cluster), uint64(r.First), uint64(r.Incarnation), uint64(r.Clock))
-	b = append(b, byte(r.Reason), byte(len(members)))
 	if len(members) > 0 {
 		b = appendWords(b, uint64(r.Route.Group), r.Route.Seen.Term, uint64(r.Route.Seen.Revision))
 	}
 	for _, member := range members {
-		b = append(append(b, byte(len(member))), member...)
+		b = appendAddress(b, member)
 	}
-	if held != 0 {
-		b = be.AppendUint32(b, held)
+	if forwarder != "" {
+		b = appendAddress(b, forwarder)
 	}
-	return finish(b)
+	e.b = b
 }
 
-// Parse is the inverse of Datagram. Cramped means that the request had no room for a route.
-func (r *Reply) Parse(datagram []byte) (cramped bool, err error) {
-	b, err := open(datagram, kindReply, replyBytes)
+// room returns the room that a request needs for this reply. It allows for values even in a redirect, since values with a route may come next.
+func (r *Reply) room() int {
+	room := LeastRoom
+	if len(r.Route.Members) > 0 {
+		room += routeBytes
+	}
+	for _, member := range r.Route.Members {
+		room += 1 + len(member)
+	}
+	if r.Forwarder != "" {
+		room += 1 + len(r.Forwarder)
+	}
+	return room
+}
+
+// Finish returns the datagram.
+func (e *ReplyEncoder) Finish() []byte { return finish(e.b) }
+
+// ParseReplies appends a datagram's replies to a list.
+func ParseReplies(list []Reply, datagram []byte) ([]Reply, error) {
+	b, count, err := open(datagram, kindReply, replyHeaderBytes)
 	if err != nil {
-		return false, err
+		return list, err
 	}
-	*r = Reply{
-		Relayed:     b[2]&flagRelayed != 0,
-		Verdict:     Verdict(b[3]),
-		Tolerance:   time.Duration(be.Uint32(b[4:])) * time.Microsecond,
-		ID:          RequestID(be.Uint64(b[8:])),
-		Cluster:     ids.ClusterID(be.Uint64(b[16:])),
-		First:       stamp.Timestamp(be.Uint64(b[24:])),
-		Incarnation: ids.Incarnation(be.Uint64(b[32:])),
-		Clock:       clock.Instant(be.Uint64(b[40:])),
-		Reason:      Reason(b[48]),
+	cluster, rest, parsed := ids.ClusterID(be.Uint64(b[4:])), reader{b: b[replyHeaderBytes:]}, list
+	for range count {
+		parsed = append(parsed, rest.reply(cluster))
 	}
-	rest := b[replyBytes:]
-	if members := int(b[49]); members > 0 {
-		rest, err = r.Route.parse(rest, members)
+	if rest.broken {
+		return list, errMalformed
 	}
-	if len(rest) >= heldBytes {
-		r.Parked = time.Duration(be.Uint32(rest)) * time.Microsecond
-	}
-	return b[2]&flagCramped != 0, err
+	return parsed, nil
 }
 
-func (r *Route) parse(b []byte, members int) (rest []byte, _ error) {
-	if len(b) < routeBytes || members > ids.GroupSize {
-		return nil, errRoute
+// reader takes bytes off the front of a datagram. Past its end it gives zeros, and is broken.
+type reader struct {
+	b      []byte
+	broken bool
+}
+
+func (r *reader) take(n int) []byte {
+	if n > len(r.b) {
+		r.broken = true
+		return zeros[:n]
 	}
-	*r = Route{Group: ids.GroupID(be.Uint64(b)), Seen: positionAt(b[8:]), Members: make([]ids.Address, members)}
-	b = b[routeBytes:]
-	for i := range r.Members {
-		if len(b) == 0 || len(b) <= int(b[0]) {
-			return nil, errRoute
+	taken := r.b[:n]
+	r.b = r.b[n:]
+	return taken
+}
+
+func (r *reader) address() ids.Address { return ids.Address(r.take(int(r.take(1)[0]))) }
+
+func (r *reader) reply(cluster ids.ClusterID) Reply {
+	head := r.take(replyBytes)
+	flags, detail := head[10], int(head[11])
+	reply := Reply{
+		ID: RequestID(be.Uint64(head)), Cluster: cluster, Verdict: Verdict(head[8]), Reason: Reason(head[9]),
+		Forwarded: flags&flagForwarded != 0, WasParked: flags&flagWasParked != 0,
+	}
+	if reply.Verdict == Issued {
+		values := r.take(valuesBytes)
+		reply.First, reply.Incarnation = stamp.Timestamp(be.Uint64(values)), ids.Incarnation(be.Uint64(values[8:]))
+		reply.Clock, reply.Tolerance = clock.Instant(be.Uint64(values[16:])), time.Duration(be.Uint32(values[24:]))*time.Microsecond
+	}
+	switch {
+	case flags&flagNoRoom != 0:
+		reply.RoomNeeded = detail * roomUnit
+	case detail > ids.GroupSize:
+		r.broken = true
+	case detail > 0:
+		route := r.take(routeBytes)
+		reply.Route = Route{Group: ids.GroupID(be.Uint64(route)), Seen: positionAt(route[8:]), Members: make([]ids.Address, detail)}
+		for i := range reply.Route.Members {
+			reply.Route.Members[i] = r.address()
 		}
-		end := 1 + int(b[0])
-		r.Members[i], b = ids.Address(b[1:end]), b[end:]
 	}
-	return b, nil
+	if flags&flagForwarder != 0 {
+		reply.Forwarder = r.address()
+	}
+	return reply
 }
 
 func finish(b []byte) []byte { return be.AppendUint32(b, crc32.Checksum(b, castagnoli)) }
 
-// open checks a datagram, and returns it without its checksum.
-func open(datagram []byte, kind byte, least int) ([]byte, error) {
+// open checks a datagram, and returns it without its checksum, and how many requests or replies it holds.
+func open(datagram []byte, kind byte, headerBytes int) (_ []byte, count int, _ error) {
 	end := len(datagram) - checksumBytes
 	switch {
-	case end < least || datagram[0] != kind:
-		return nil, errNotOurs
+	case end < headerBytes || datagram[0] != kind:
+		return nil, 0, errNotOurs
 	case crc32.Checksum(datagram[:end], castagnoli) != be.Uint32(datagram[end:]):
-		return nil, errChecksum
+		return nil, 0, errChecksum
 	case datagram[1] != version:
-		return nil, fmt.Errorf("protocol version %d, but this release speaks version %d", datagram[1], version)
+		return nil, 0, fmt.Errorf("protocol version %d, but this release speaks version %d", datagram[1], version)
+	case datagram[2] == 0 || datagram[2] > MaxRequests:
+		return nil, 0, errMalformed
 	}
-	return datagram[:end], nil
+	return datagram[:end], int(datagram[2]), nil
 }
 
 func flagIf(set bool, flag byte) byte {
@@ -172,6 +258,10 @@ func flagIf(set bool, flag byte) byte {
 		return flag
 	}
 	return 0
+}
+
+func appendAddress(b []byte, address ids.Address) []byte {
+	return append(append(b, byte(len(address))), address...)
 }
 
 func appendWords(b []byte, words ...uint64) []byte {

@@ -3,6 +3,8 @@
 package wire
 
 import (
+	"hash/crc32"
+	"math"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -26,31 +28,56 @@ type Request struct {
 	Group ids.GroupID  `cbor:"5,keyasint"`
 	Seen  ids.Position `cbor:"6,keyasint"`
 
+	Mode Mode `cbor:"9,keyasint,omitempty"`
 	// Leased opts out of confirmation: the sender checks the server's clock itself.
 	Leased bool `cbor:"7,keyasint,omitempty"`
 	// Patient lets a confirmed request wait for the next routine renewal.
 	Patient bool `cbor:"8,keyasint,omitempty"`
-	// Quiet tells a standby that the primary does not answer the sender.
-	Quiet bool `cbor:"9,keyasint,omitempty"`
-	// Throttled tells a primary that the sender finds a queue on the way to it.
-	Throttled bool `cbor:"10,keyasint,omitempty"`
+	// Acknowledge asks for a Parked reply at once if the answer has to wait. The sender repeats the request by itself.
+	Acknowledge bool `cbor:"10,keyasint,omitempty"`
+
+	// Client is a random tag of the sender, and Zone is its ZoneTag. A primary picks the sender's forwarder by them.
+	Client uint16 `cbor:"-"`
+	Zone   uint16 `cbor:"-"`
+}
+
+// Mode says what a server should do with a request for a tenant that it does not serve. A server
+// forwards a request only in a later mode than it came in, so a request makes three hops at most.
+type Mode uint8
+
+const (
+	// Forward asks the server to get the values wherever it can, as a client would.
+	Forward Mode = iota
+	// Standby says that the primary does not answer the sender. The server asks only the primary, or redirects if the route has changed.
+	Standby
+	// Direct asks for a redirect.
+	Direct
+)
+
+// ZoneTag is a short hash of a zone's name. It is zero only for no zone.
+func ZoneTag(zone string) uint16 {
+	if zone == "" {
+		return 0
+	}
+	return uint16(crc32.Checksum([]byte(zone), castagnoli)%math.MaxUint16) + 1
 }
 
 // Verdict is the kind of a reply.
 type Verdict uint8
 
-// Only Redirected and Refused are worth retrying.
+// Every request gets one answer, after at most one Parked. Only Redirected and Refused are worth retrying.
 const (
 	Issued        Verdict = iota + 1
-	Redirected            // Ask the route's primary.
+	Redirected            // Ask the route's primary; or the store, if there is no route.
 	Refused               // It is unsafe to answer now; see Reason.
 	UnknownTenant         // Said only from a catalog known to be current.
 	Malformed             // Tenant 0, or a count outside 1 to stamp.MaxCount.
 	WrongCluster
 	Forbidden // The sender's certificate does not cover the tenant.
+	Parked    // An acknowledgement, and no answer yet; see Reason.
 )
 
-// Reason says why a request was refused, for people and metrics. Clients treat all alike.
+// Reason says why a request was parked or refused. Only NoLease matters to a client: no other tenant will fare better there.
 type Reason uint8
 
 // The reasons, as String words them.
@@ -63,6 +90,8 @@ const (
 	NoStore
 	Overloaded
 	Suspended
+	Confirming
+	Forwarding
 )
 
 func (r Reason) String() string {
@@ -83,6 +112,10 @@ func (r Reason) String() string {
 		return "this process is overloaded"
 	case Suspended:
 		return "the tenant's advance was interrupted, and it waits for every store member"
+	case Confirming:
+		return "the store has not confirmed the primary's lease"
+	case Forwarding:
+		return "the primary has not answered"
 	}
 	return "no reason given"
 }
@@ -96,8 +129,10 @@ type Reply struct {
 
 	// First is the first of the values issued; there are as many as were asked for.
 	First stamp.Timestamp `cbor:"5,keyasint,omitempty"`
-	// Relayed says that a standby fetched them from the primary, with a confirmed request.
-	Relayed bool `cbor:"6,keyasint,omitempty"`
+	// Forwarded says that the server got them from the primary, with a confirmed request.
+	Forwarded bool `cbor:"6,keyasint,omitempty"`
+	// WasParked says that the request waited in the server, so that its round trip tells nothing about the network.
+	WasParked bool `cbor:"11,keyasint,omitempty"`
 
 	// These let the client check the issuer's clock. Clock is the reading at a confirmed
 	// request's arrival; for a leased one, the very reading that was held against the lease.
@@ -107,9 +142,10 @@ type Reply struct {
 
 	// Route comes with a redirect, and with values if the request's route was out of date.
 	Route Route `cbor:"10,keyasint,omitzero"`
-
-	// Parked is how long the request waited in the server. The rest of its round trip was spent on the way.
-	Parked time.Duration `cbor:"11,keyasint,omitempty"`
+	// Forwarder comes with the values of a very busy tenant. The client should ask for that tenant there for some seconds.
+	Forwarder ids.Address `cbor:"-"`
+	// RoomNeeded says that a datagram had no room for those two, and how many bytes its request should take up next time.
+	RoomNeeded int `cbor:"-"`
 }
 
 // Route says where a tenant is served. The zero Route says nothing.
@@ -122,7 +158,7 @@ type Route struct {
 // Vet returns the verdict on a request that no process of a cluster may serve, or zero.
 func (r *Request) Vet(cluster ids.ClusterID) Verdict {
 	switch {
-	case r.Tenant == 0 || r.Count == 0 || r.Count > stamp.MaxCount:
+	case r.Tenant == 0 || r.Count == 0 || r.Count > stamp.MaxCount || r.Mode > Direct:
 		return Malformed
 	case Foreign(r.Cluster, cluster):
 		return WrongCluster

@@ -15,6 +15,9 @@ type Capacity struct {
 	Queue    time.Duration // A message that would have to wait longer than this is dropped.
 }
 
+// entriesPerMessage is how many further requests or replies in a message cost as much as another message.
+const entriesPerMessage = 10
+
 // throttle is the queue that enforces a machine's Capacity.
 type throttle struct {
 	Capacity
@@ -28,7 +31,7 @@ func (m *Machine) Limit(c Capacity) {
 }
 
 // enqueue adds a message to the queue, and returns how long the message will wait there.
-func (t *throttle) enqueue(now time.Duration, message *msg.Message) time.Duration {
+func (t *throttle) enqueue(now time.Duration, message *msg.Message, entries int) time.Duration {
 	if t.Messages == 0 {
 		return 0
 	}
@@ -36,18 +39,19 @@ func (t *throttle) enqueue(now time.Duration, message *msg.Message) time.Duratio
 	// proportions, renewals and grants wait in the queue but use up no capacity.
 	t.idleAt = max(t.idleAt, now)
 	if message == nil || message.Renew == nil && message.Grant == nil {
-		t.idleAt += time.Second / time.Duration(t.Messages)
+		cost := time.Second / time.Duration(t.Messages)
+		t.idleAt += cost + cost*time.Duration(max(entries-1, 0))/entriesPerMessage
 	}
 	return t.idleAt - now
 }
 
 // receiveThroughQueue calls arrive once a message has passed through the machine's queue. If the queue is full,
 // the message is dropped.
-func (m *Machine) receiveThroughQueue(message *msg.Message, arrive func()) {
+func (m *Machine) receiveThroughQueue(message *msg.Message, entries int, arrive func()) {
 	switch w, t := m.world, &m.throttle; {
 	case t.Messages == 0:
 		arrive()
 	case t.idleAt-w.now <= t.Queue:
-		w.After(t.enqueue(w.now, message), arrive)
+		w.After(t.enqueue(w.now, message, entries), arrive)
 	}
 }

@@ -2,11 +2,14 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/client"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
@@ -28,7 +31,7 @@ type Call struct {
 
 func startClient(m *Machine) process {
 	w := m.world
-	return &clientShell{machine: m, Core: client.New(client.Config{Store: w.store, Confirmed: w.setup.Confirmed, Rand: w.newRand()})}
+	return &clientShell{machine: m, Core: client.New(client.Config{Store: w.store, Confirmed: w.setup.Confirmed, Transports: w.setup.Transports, Rand: w.newRand()})}
 }
 
 // Call makes a client ask for a tenant's timestamps, and give up after timeout.
@@ -44,7 +47,7 @@ func (m *Machine) Call(tenant ids.TenantID, count uint32, timeout time.Duration)
 	})
 	m.doAfter(timeout, func(now clock.Instant) {
 		p := m.process.(*clientShell)
-		if waiting, _ := p.Cancel(now, &call.core); waiting {
+		if waiting, _ := p.Cancel(&call.core); waiting {
 			p.end(call)
 		}
 	})
@@ -55,15 +58,17 @@ func (p *clientShell) tick(now clock.Instant) { p.Tick(now) }
 
 func (p *clientShell) terminate() { p.machine.exitWhen(func() bool { return true }, 0, 0) }
 
-func (p *clientShell) flush(clock.Instant) {
+func (p *clientShell) flush(now clock.Instant) {
+	p.Flush(now)
 	m, w := p.machine, p.machine.world
 	for _, send := range p.Sends {
-		to, request := w.at[send.To], send.Request
-		if to.process == nil && !to.off {
-			w.transmit(to, m, nil, func(now clock.Instant) { m.process.(*clientShell).Unreachable(now, to.Address) })
-			continue
+		to, requests := w.at[send.To], slices.Clone(send.Requests)
+		if send.Datagram {
+			p.transmit(to, nil, requests)
 		}
-		w.transmit(m, to, nil, func(now clock.Instant) { to.process.(core).Ask(now, request, m) })
+		if send.Stream {
+			p.transmit(to, stream, requests)
+		}
 	}
 	for _, done := range p.Done {
 		call := done.Owner.(*Call)
@@ -88,4 +93,27 @@ func (p *clientShell) end(call *Call) {
 	if call.then != nil {
 		call.then(call)
 	}
+}
+
+// stream stands for a client's stream wherever the network asks what kind of message it is carrying. A client's datagram is nil.
+var stream = &msg.Message{}
+
+// sender is the Asker of the requests that came together from a client.
+type sender struct {
+	*Machine
+	kind *msg.Message // Nil, or stream.
+}
+
+func (p *clientShell) transmit(to *Machine, kind *msg.Message, requests []wire.Request) {
+	m, w := p.machine, p.machine.world
+	if kind == stream && to.process == nil && !to.off {
+		w.transmit(to, m, kind, 1, func(now clock.Instant) { m.process.(*clientShell).Unreachable(now, to.Address) })
+		return
+	}
+	from := &sender{m, kind}
+	w.transmit(m, to, kind, len(requests), func(now clock.Instant) {
+		for _, request := range requests {
+			to.process.(core).Ask(now, request, from)
+		}
+	})
 }

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/placement"
+	"github.com/ledgerline/tso/internal/core/server"
 )
 
 const ms, us = time.Millisecond, time.Microsecond
@@ -61,13 +63,15 @@ func drawSetup(seed uint64, size Size) Setup {
 			GroupSize:  pick(r, 0, 0, 1, 6, placement.DefaultGroupSize, math.MaxInt),
 			MergeAfter: pick(r, 0, time.Second, time.Second, placement.DefaultMergeAfter, math.MaxInt64),
 		},
-		Zones:     pick(r, 0, 1, 2, 3, 3, 3),
-		Restored:  pick(r, 0, 0, 0, 0, 0, 0, 5*time.Second, time.Hour),
-		Confirmed: r.IntN(6) == 0,
-		Latency:   pick(r, 100*us, 250*us, 1*ms, 4*ms),
-		Sync:      pick(r, 200*us, 1*ms, 5*ms, 20*ms),
-		Skew:      pick(r, ordinarySkew, wideSkew),
-		Encode:    r.IntN(32) == 0,
+		Zones:      pick(r, 0, 1, 2, 3, 3, 3),
+		Restored:   pick(r, 0, 0, 0, 0, 0, 0, 5*time.Second, time.Hour),
+		Transports: pick(r, client.StreamsOnly, 0, 0, 0, 0, 0, 0, 0),
+		Busy:       pick(r, server.DefaultBusy, server.Busy{}, server.Busy{Rate: 4, Clients: 1}),
+		Confirmed:  r.IntN(6) == 0,
+		Latency:    pick(r, 100*us, 250*us, 1*ms, 4*ms),
+		Sync:       pick(r, 200*us, 1*ms, 5*ms, 20*ms),
+		Skew:       pick(r, ordinarySkew, wideSkew),
+		Encode:     r.IntN(32) == 0,
 	}
 	s.Servers = cmp.Or(size.Servers, 2+r.IntN(4))
 	s.Groups = cmp.Or(size.Groups, 1+r.IntN(4))

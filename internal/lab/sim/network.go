@@ -107,15 +107,15 @@ func (t *linkFault) heal() {
 // transmit sends a message over the simulated network. The receive function runs in whichever process is on the
 // destination machine when the message arrives, even if the sender has died. The message is nil for a client's
 // request or reply.
-func (w *World) transmit(from, to *Machine, message *msg.Message, receive func(clock.Instant)) {
+func (w *World) transmit(from, to *Machine, message *msg.Message, entries int, receive func(clock.Instant)) {
 	arrive := func() {
-		to.receiveThroughQueue(message, func() {
+		to.receiveThroughQueue(message, entries, func() {
 			if len(to.backlog) < maxBacklog {
 				to.do(receive)
 			}
 		})
 	}
-	delay := from.throttle.enqueue(w.now, message) + w.about(w.setup.Latency)
+	delay := from.throttle.enqueue(w.now, message, entries) + w.about(w.setup.Latency)
 	for _, t := range w.network.faults {
 		if !t.from.has(from) || !t.to.has(to) || t.Only != nil && !t.Only(message) {
 			continue
@@ -155,11 +155,17 @@ func (m *Machine) post(outbox *msg.Outbox) {
 		if message.JoinReply != nil {
 			w.onMoment(rejoining, to)
 		}
-		w.transmit(m, to, message, func(now clock.Instant) { to.process.(core).Step(now, m.Address, message) })
+		w.transmit(m, to, message, len(message.Requests)+len(message.Replies), func(now clock.Instant) { to.process.(core).Step(now, m.Address, message) })
 	}
-	for _, answer := range outbox.Answers {
-		to, reply := answer.Asker.(*Machine), answer.Reply
-		w.transmit(m, to, nil, func(now clock.Instant) { to.process.(*clientShell).Receive(now, &reply) })
+	for rest := outbox.Answers; len(rest) > 0; {
+		var together []msg.Answer
+		together, rest = msg.SplitByAsker(rest)
+		to, answers := together[0].Asker.(*sender), slices.Clone(together)
+		w.transmit(m, to.Machine, to.kind, len(answers), func(now clock.Instant) {
+			for i := range answers {
+				to.process.(*clientShell).Receive(now, &answers[i].Reply, to.kind == stream)
+			}
+		})
 	}
 	outbox.Reset()
 }

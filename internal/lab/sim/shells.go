@@ -106,7 +106,7 @@ func startServer(m *Machine) process {
 		zone = fmt.Sprint("zone", m.index%w.setup.Zones)
 	}
 	return &timestampServer{machine: m, Server: assert.Must(server.New(server.Config{
-		Self: m.Address, Zone: zone, Store: w.store, Rand: w.newRand(), Log: m.logger(),
+		Self: m.Address, Zone: zone, Busy: w.setup.Busy, Store: w.store, Rand: w.newRand(), Log: m.logger(),
 	}))}
 }
 

@@ -1,0 +1,268 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// datagram is the record of one Send. It is kept until all its requests are answered, or for twice
+// maxTimeout: a reply that comes after a retry is as good as any.
+type datagram struct {
+	id      wire.RequestID // Of its first request. The others follow.
+	to      *destination
+	address ids.Address
+	sent    clock.Instant
+	timer   timer
+
+	entries []entry
+	open    int  // Entries that are not answered.
+	sampled bool // Its round trip has been measured.
+	useful  bool // Some reply has shown that the destination can serve.
+}
+
+// entry is the record of one request.
+type entry struct {
+	attempt *attempt // Nil if the request only refreshes an anchor.
+	round   uint32
+	calls   span
+	leased  bool
+	state   entryState
+}
+
+type entryState uint8
+
+const (
+	unheard  entryState = iota
+	parked              // Acknowledged, or refused: it is repeated after maxBackoff.
+	repeated            // Only its answer is still of interest.
+	answered
+)
+
+// newDatagram draws an ID that no other datagram has. A counter would not do: a client restored
+// from a snapshot would count the same IDs again, and take the old replies to them.
+func (c *Core) newDatagram(to *destination) *datagram {
+	var g *datagram
+	if last := len(c.spare) - 1; last >= 0 {
+		g, c.spare = c.spare[last], c.spare[:last]
+	} else {
+		g = new(datagram)
+		g.timer.fire = func() { c.expire(g) }
+	}
+	id := firstID(wire.RequestID(c.config.Rand.Uint64()))
+	for c.datagrams[id] != nil {
+		id = firstID(wire.RequestID(c.config.Rand.Uint64()))
+	}
+	*g = datagram{id: id, to: to, address: to.address, sent: c.now, timer: g.timer, entries: g.entries[:0]}
+	c.datagrams[id] = g
+	return g
+}
+
+func firstID(id wire.RequestID) wire.RequestID { return id - id%wire.MaxRequests }
+
+func (c *Core) release(g *datagram) {
+	delete(c.datagrams, g.id)
+	c.timers.stop(&g.timer)
+	if len(c.spare) < fullWindow {
+		c.spare = append(c.spare, g)
+	}
+}
+
+// expire repeats the requests of a datagram whose time is up, and sets its timer for the rest.
+func (c *Core) expire(g *datagram) {
+	if c.acknowledge(g) {
+		c.fail(g.to, g.address)
+	}
+	repeatAt, forgetAt := g.sent.Add(max(maxBackoff, g.to.roundTrip.timeout())), g.sent.Add(2*maxTimeout)
+	for i := range g.entries {
+		if e := &g.entries[i]; e.state == unheard || e.state == parked && c.now >= repeatAt {
+			c.repeat(g, e)
+		}
+	}
+	switch {
+	case c.now >= forgetAt:
+		c.release(g)
+	case slices.ContainsFunc(g.entries, func(e entry) bool { return e.state == parked }):
+		c.timers.set(&g.timer, repeatAt)
+	default:
+		c.timers.set(&g.timer, forgetAt)
+	}
+}
+
+// repeat queues a request's tenant again, unless a later request has taken that one's place.
+func (c *Core) repeat(g *datagram, e *entry) {
+	a, wasParked := e.attempt, e.state == parked
+	c.setState(g, e, repeated)
+	if a == nil || a.round != e.round {
+		return
+	}
+	if t := a.tenant; t.rung > askPrimary || slices.ContainsFunc(t.calls.within(e.calls), func(s slot) bool { return s.call != nil }) {
+		a.rewind()
+		c.enqueue(a, wasParked || a.mode == wire.Standby)
+	}
+}
+
+func (c *Core) setState(g *datagram, e *entry, state entryState) {
+	if e.state == parked {
+		g.to.parked--
+		c.markSendable(g.to)
+	}
+	switch state {
+	case parked:
+		g.to.parked++
+	case answered:
+		g.open--
+	}
+	e.state = state
+}
+
+// Asked returns the process that a request went to, so that the shell can refuse an answer from any other; or "".
+func (c *Core) Asked(id wire.RequestID) ids.Address {
+	if g := c.datagrams[firstID(id)]; g != nil {
+		return g.address
+	}
+	return ""
+}
+
+// Receive handles a reply, which came in a datagram or on a stream.
+func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
+	c.now = now
+	g, index := c.datagrams[firstID(reply.ID)], int(reply.ID%wire.MaxRequests)
+	if g == nil || index >= len(g.entries) || g.entries[index].state == answered {
+		return
+	}
+	d, e := g.to, &g.entries[index]
+	c.acknowledge(g)
+	c.noteTransport(d, streamed)
+	d.silentSince, d.answered = 0, max(d.answered, g.sent)
+	if !g.sampled && !reply.WasParked {
+		g.sampled = true
+		d.roundTrip.sample(now.Sub(g.sent))
+	}
+
+	switch c.take(g, e, reply) {
+	case settled:
+		c.setState(g, e, answered)
+		g.useful = true
+		c.resume(d, g.address)
+	case tenantMustWait:
+		if e.state == unheard {
+			c.setState(g, e, parked)
+		}
+		if !reply.WasParked {
+			g.useful = true
+			c.resume(d, g.address)
+		}
+	case allMustWait:
+		if e.state == unheard {
+			c.setState(g, e, parked)
+		}
+		if !reply.WasParked && !g.useful {
+			c.backOff(d, g.address)
+		}
+	}
+	if g.open == 0 {
+		c.release(g)
+	}
+}
+
+// outcome is what a reply means for its request and its destination.
+type outcome uint8
+
+const (
+	settled outcome = iota
+	tenantMustWait
+	allMustWait // The destination is of no use to any tenant just now.
+)
+
+// take applies a reply to the tenant that it is for.
+func (c *Core) take(g *datagram, e *entry, reply *wire.Reply) outcome {
+	d := g.to
+	if reply.Verdict == wire.WrongCluster || wire.Foreign(reply.Cluster, c.cluster) {
+		// Another cluster's server may have taken over an address. Only the store's word is final.
+		if d != c.store {
+			return allMustWait
+		}
+		c.failAll(e.attempt.tenant, ErrWrongCluster)
+		return settled
+	}
+	waits := reply.Verdict == wire.Parked || reply.Verdict == wire.Refused
+	if !waits {
+		c.cluster = max(c.cluster, reply.Cluster)
+	}
+	trusted := reply.Verdict == wire.Issued && d.checkClock(c.now, g, e, reply)
+	switch {
+	case waits:
+		if e.attempt != nil {
+			e.attempt.tenant.reason = reply.Reason
+		}
+		if reply.Reason == wire.NoLease || d == c.store {
+			return allMustWait
+		}
+		return tenantMustWait
+	case e.attempt == nil:
+		return settled
+	}
+
+	a, t := e.attempt, e.attempt.tenant
+	needsRoom := reply.RoomNeeded > 0
+	if needsRoom {
+		c.requestRoom, t.wantsRoute = min(max(c.requestRoom, reply.RoomNeeded), wire.FullRoom), true
+	}
+	switch {
+	case trusted:
+		c.serve(t, d, e.calls, reply)
+	case reply.Verdict == wire.UnknownTenant:
+		c.end(t, e.calls, ErrUnknownTenant)
+		c.forgetRoute(t, g.sent)
+	case reply.Verdict == wire.Forbidden:
+		c.end(t, e.calls, ErrForbidden)
+	case reply.Verdict == wire.Redirected && !needsRoom && len(reply.Route.Members) == 0:
+		c.forgetRoute(t, g.sent)
+		return tenantMustWait
+	case c.learn(t, reply.Route) || needsRoom || reply.Verdict == wire.Issued:
+		// Asking again will go better: with the new route, or with room for one, or confirmed since the anchor is gone.
+		if a.round == e.round {
+			a.rewind()
+			c.enqueue(a, d == c.store && !needsRoom)
+		}
+	case d == c.store:
+		return allMustWait // It knows no more than we do, and so is unlikely to for the next tenant.
+	default:
+		return tenantMustWait
+	}
+	return settled
+}
+
+// serve gives calls their values.
+func (c *Core) serve(t *tenant, by *destination, calls span, reply *wire.Reply) {
+	c.lastIssuer = by
+	progress := !t.calls.empty() && t.calls.slots[0].from >= calls.from // No older call is left behind.
+	if !t.calls.empty() {
+		c.Done = t.calls.finish(c.Done, calls, reply.First, nil)
+		if t.calls.empty() {
+			c.rest(t)
+		}
+	}
+	c.learn(t, reply.Route)
+	t.preferStandby(by)
+	c.useForwarder(t, reply.Forwarder)
+	if progress && !t.calls.empty() {
+		c.restart(t)
+	}
+}
+
+// end gives calls an error. Calls that began later must ask for themselves: the tenant may have been created since.
+func (c *Core) end(t *tenant, calls span, err error) {
+	if t.calls.empty() {
+		return
+	}
+	c.Done = t.calls.finish(c.Done, calls, 0, err)
+	if t.calls.empty() {
+		c.rest(t)
+		return
+	}
+	c.aim(t)
+}

@@ -1,0 +1,293 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// destination is a server, or the store. The store's members take turns at being its address.
+type destination struct {
+	address ids.Address
+
+	// Tenants wait here for the next datagram. Overdue ones are likely to be parked there, so they go after the others.
+	prompt, overdue queue
+	listed          bool // In Core.sendable.
+
+	unacknowledged []*datagram
+	parked         int // Requests that it has acknowledged and not answered, and that we have not given up on.
+	roundTrip      roundTrip
+
+	// failures counts the datagrams on end that were lost, or that found it unable to serve anyone.
+	failures int
+	pause    timer // Set after such a reply: nothing is sent until it fires, or the destination serves again.
+
+	silentSince clock.Instant // When the first datagram was sent that has had no reply since.
+	answered    clock.Instant // When the latest datagram was sent that has had one.
+	stream      streamChoice
+
+	anchor    anchor
+	refreshed clock.Instant // When a request was last sent only to refresh the anchor.
+}
+
+func (c *Core) newDestination(address ids.Address) *destination {
+	d := &destination{address: address}
+	d.pause.fire = func() { c.markSendable(d) }
+	return d
+}
+
+func (c *Core) findOrAddServer(address ids.Address) *destination {
+	d := c.servers[address]
+	if d == nil {
+		d = c.newDestination(address)
+		if c.lastIssuer != nil {
+			d.roundTrip.guess = c.lastIssuer.roundTrip.timeout()
+		}
+		c.servers[address] = d
+	}
+	return d
+}
+
+// HasAnsweredSince reports whether a server has replied to anything that was sent to it at or after a moment.
+func (c *Core) HasAnsweredSince(server ids.Address, moment clock.Instant) bool {
+	d := c.servers[server]
+	return d != nil && d.answered >= moment
+}
+
+func (d *destination) silentFor(now clock.Instant) time.Duration {
+	if d.silentSince == 0 || d.failures == 0 {
+		return 0
+	}
+	return now.Sub(d.silentSince)
+}
+
+// hedgeDelay is how long a call may wait for this destination alone: for the window to open, and then for its own round trip.
+func (d *destination) hedgeDelay() time.Duration {
+	return min(max(2*d.roundTrip.timeout(), hedgeAfter), maxBackoff)
+}
+
+// backoff doubles the timeout for each failure, and spreads retries so that clients fall out of step.
+func (c *Core) backoff(d *destination) time.Duration {
+	timeout := d.roundTrip.timeout()
+	if d.failures == 0 {
+		return timeout
+	}
+	limit := min(timeout<<min(d.failures, 8), max(maxBackoff, timeout))
+	return limit - time.Duration(c.config.Rand.Int64N(int64(limit/4)))
+}
+
+// enqueue puts an attempt in its destination's queue, if it has calls that it has not asked for.
+func (c *Core) enqueue(a *attempt, overdue bool) {
+	if a.to == nil || a.queue != nil || a.asked >= a.tenant.calls.end {
+		return
+	}
+	if overdue {
+		a.to.overdue.push(a)
+	} else {
+		a.to.prompt.push(a)
+	}
+	c.markSendable(a.to)
+}
+
+func (c *Core) markSendable(d *destination) {
+	if !d.listed {
+		d.listed, c.sendable = true, append(c.sendable, d)
+	}
+}
+
+// mayTransmit is the one rule that limits what a client sends. It is Nagle's algorithm with a cap.
+func (c *Core) mayTransmit(d *destination) bool {
+	waiting := d.prompt.length + min(d.overdue.length, max(maxParked-d.parked, 0))
+	limit := window
+	switch {
+	case waiting == 0 || d.pause.running():
+		return false
+	case d.failures > 0:
+		limit = 1
+	case waiting >= wire.RequestsThatFit(c.config.DatagramBytes, wire.LeastRoom):
+		limit = fullWindow
+	case d.roundTrip.queueing() || c.config.Forwarder:
+		limit = 1
+	}
+	return len(d.unacknowledged) < limit
+}
+
+// transmit builds one datagram from the front of a destination's queues.
+func (c *Core) transmit(d *destination) {
+	g := c.newDatagram(d)
+	first, leased := len(c.requests), !c.config.Confirmed && d.anchor.usable(c.now)
+	for room := wire.LeastRoom; ; {
+		from := &d.prompt
+		if from.length == 0 && d.parked < maxParked {
+			from = &d.overdue
+		}
+		a := from.first
+		if a == nil {
+			break
+		}
+		t := a.tenant
+		if t.wantsRoute || len(t.members) == 0 || d == c.store {
+			room = c.requestRoom
+		}
+		if len(g.entries) >= wire.RequestsThatFit(c.config.DatagramBytes, room) {
+			break
+		}
+		from.remove(a)
+		calls := t.calls.next(a.asked)
+		if calls.from == calls.to {
+			continue // They have been cancelled, or served from elsewhere.
+		}
+		a.asked = calls.to
+		c.addRequest(g, entry{attempt: a, round: a.round, calls: calls}, wire.Request{
+			Tenant: t.id, Count: uint32(calls.to - calls.from), Group: t.group, Seen: t.seen, Mode: a.mode, Leased: leased,
+		})
+		c.enqueue(a, from == &d.overdue) // For any calls that did not fit one request.
+	}
+	if len(g.entries) == 0 {
+		c.release(g)
+		return
+	}
+	if leased && d.anchor.ageing(c.now) && !d.refreshed.Within(maxTimeout, c.now) {
+		c.addAnchorRefresh(g, c.requests[first])
+	}
+	c.launch(g, c.requests[first:])
+}
+
+// addAnchorRefresh adds a confirmed request that no call waits for, if there is room, so that no call need wait for confirmation.
+func (c *Core) addAnchorRefresh(g *datagram, like wire.Request) {
+	if like.Mode == wire.Direct && len(g.entries) < wire.RequestsThatFit(c.config.DatagramBytes, wire.LeastRoom) {
+		like.Count, like.Leased, like.Patient = 1, false, true
+		c.addRequest(g, entry{}, like)
+		g.to.refreshed = c.now
+	}
+}
+
+func (c *Core) addRequest(g *datagram, e entry, request wire.Request) {
+	request.ID, request.Cluster = g.id+wire.RequestID(len(g.entries)), c.cluster
+	request.Acknowledge, request.Client, request.Zone = true, c.tag, c.zone
+	e.leased = request.Leased
+	g.entries, g.open = append(g.entries, e), g.open+1
+	c.requests = append(c.requests, request)
+}
+
+func (c *Core) launch(g *datagram, requests []wire.Request) {
+	d := g.to
+	send := Send{To: d.address, Requests: requests, Bytes: min(wire.DatagramBytes(len(requests), c.requestRoom), c.config.DatagramBytes)}
+	c.chooseTransport(d, &send)
+	c.Sends = append(c.Sends, send)
+	d.unacknowledged = append(d.unacknowledged, g)
+	if d.silentSince == 0 {
+		d.silentSince = c.now
+	}
+	timeout := c.backoff(d)
+	if !send.Datagram {
+		timeout = maxTimeout // A stream loses nothing unless it breaks, and Unreachable reports that.
+	}
+	c.timers.set(&g.timer, c.now.Add(timeout))
+}
+
+// acknowledge opens the window that a datagram took up, and reports whether the datagram had not done so before.
+func (c *Core) acknowledge(g *datagram) bool {
+	d := g.to
+	at := slices.Index(d.unacknowledged, g)
+	if at < 0 {
+		return false
+	}
+	d.unacknowledged = slices.Delete(d.unacknowledged, at, at+1)
+	c.markSendable(d)
+	return true
+}
+
+// fail counts a failure against a destination. If that is the store, its next member takes over.
+func (c *Core) fail(d *destination, address ids.Address) {
+	d.failures++
+	if members := c.config.Store; d == c.store && address == d.address {
+		d.address = members[(slices.Index(members, address)+1)%len(members)]
+	}
+}
+
+// backOff stops sending to a destination that answers but cannot serve. Its parked requests are answered once it can.
+func (c *Core) backOff(d *destination, address ids.Address) {
+	if !d.pause.running() {
+		c.timers.set(&d.pause, c.now.Add(c.backoff(d)))
+		c.fail(d, address)
+	}
+}
+
+// resume ends the backoff of a destination that has been of use.
+func (c *Core) resume(d *destination, address ids.Address) {
+	if d.failures > 0 {
+		d.failures, d.address = 0, address
+		c.timers.stop(&d.pause)
+		c.markSendable(d)
+	}
+}
+
+// queue is a doubly linked list of attempts, so that a tenant can leave it at no cost.
+type queue struct {
+	first, last *attempt
+	length      int
+}
+
+func (q *queue) push(a *attempt) {
+	a.queue, a.prev, a.next = q, q.last, nil
+	if q.last == nil {
+		q.first = a
+	} else {
+		q.last.next = a
+	}
+	q.last = a
+	q.length++
+}
+
+// remove does nothing if q is nil.
+func (q *queue) remove(a *attempt) {
+	if q == nil {
+		return
+	}
+	if a.prev == nil {
+		q.first = a.next
+	} else {
+		a.prev.next = a.next
+	}
+	if a.next == nil {
+		q.last = a.prev
+	} else {
+		a.next.prev = a.prev
+	}
+	a.queue, a.prev, a.next = nil, nil, nil
+	q.length--
+}
+
+// roundTrip estimates the round trip to one destination as TCP does (RFC 6298). Every request has its own ID, so no sample is ambiguous.
+type roundTrip struct {
+	mean, deviation, least time.Duration
+	guess                  time.Duration // The timeout to use before the first sample, if there is a better one than hedgeAfter.
+}
+
+func (r *roundTrip) sample(took time.Duration) {
+	took = min(max(took, 1), max(4*r.timeout(), maxBackoff)) // One stall is not slowness.
+	if r.mean == 0 {
+		r.mean, r.deviation, r.least = took, took/2, took
+		return
+	}
+	r.deviation += ((r.mean - took).Abs() - r.deviation) / 4
+	r.mean += (took - r.mean) / 8
+	r.least = min(r.least, took)
+}
+
+func (r *roundTrip) timeout() time.Duration {
+	switch {
+	case r.mean != 0:
+		return min(max(r.mean+4*r.deviation, minTimeout), maxTimeout)
+	case r.guess != 0:
+		return min(r.guess, hedgeAfter)
+	}
+	return hedgeAfter
+}
+
+// queueing reports whether datagrams stand in a queue on the way. A second one in flight would only lengthen it.
+func (r *roundTrip) queueing() bool { return r.mean-r.least > max(r.least, minTimeout/4) }

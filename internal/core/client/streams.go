@@ -1,0 +1,72 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// Requests travel as datagrams. Where UDP is blocked they are copied to a stream, which costs a
+// connection and a handshake. An outage looks just the same as blocked UDP, so a client tries one
+// stream at a time, and relies on streams only after one has brought a reply that no datagram did.
+
+// streamState is what the client knows about UDP as a whole.
+type streamState struct {
+	datagramsWorked bool // At some time.
+	blocked         bool // The last reply, from any destination, came on a stream.
+	tried           clock.Instant
+}
+
+// streamChoice is what the client knows about UDP to one destination.
+type streamChoice struct {
+	working bool // Its last reply came on a stream.
+	tried   clock.Instant
+}
+
+func (c *Core) chooseTransport(d *destination, send *Send) {
+	if c.config.Transports != DatagramsThenStreams {
+		send.Stream = c.config.Transports == StreamsOnly
+		send.Datagram = !send.Stream
+		return
+	}
+	patience := streamAfter
+	if c.streams.datagramsWorked {
+		patience = provenStreamAfter
+	}
+	// The failures keep one lost datagram, and then an idle spell, from passing for silence.
+	ignored := d.silentFor(c.now) >= patience && d.failures > window
+	send.Datagram, send.Stream, send.Ignored = true, c.streams.blocked || d.stream.working, ignored || d.stream.working
+	// A destination rests after its turn. Otherwise a dead primary, which is always asked first, would take every turn.
+	rested := d == c.store || !d.stream.tried.Within(provenStreamAfter, c.now)
+	if ignored && !send.Stream && rested && !c.streams.tried.Within(streamAfter/2, c.now) {
+		send.Stream, c.streams.tried, d.stream.tried = true, c.now, c.now
+	}
+}
+
+func (c *Core) noteTransport(d *destination, streamed bool) {
+	c.streams.blocked, d.stream.working = streamed, streamed
+	c.streams.datagramsWorked = c.streams.datagramsWorked || !streamed
+}
+
+// Unreachable says that a stream to a process has broken, or could not be opened.
+func (c *Core) Unreachable(now clock.Instant, address ids.Address) {
+	c.now = now
+	d := c.servers[address]
+	if slices.Contains(c.config.Store, address) {
+		d = c.store
+	}
+	if d == nil {
+		return
+	}
+	d.stream.working = false
+	if c.config.Transports != StreamsOnly {
+		return // The datagrams have their own timers.
+	}
+	for _, g := range slices.Clone(d.unacknowledged) {
+		if g.address == address {
+			c.expire(g)
+			c.timers.set(&d.pause, now.Add(min(c.backoff(d), minTimeout<<min(d.failures, 8))))
+		}
+	}
+}

@@ -1,0 +1,261 @@
+package client
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// rung is a step of the ladder that a tenant climbs while its calls wait. Each adds a destination, and keeps those below it.
+type rung uint8
+
+const (
+	askPrimary rung = iota // Or the forwarder of a very busy tenant; or, without a route, the last server that issued to us.
+	askStandby             // A standby forwards to the primary, or answers if it is promoted, or redirects.
+	askOtherStandby
+	askStore // The store knows the route, if the whole group has moved.
+	rungs
+)
+
+type tenantKey struct {
+	id          ids.TenantID
+	onlyPrimary bool
+}
+
+// tenant is one tenant's route and waiting calls.
+type tenant struct {
+	tenantKey
+
+	// The route. Members is empty while there is none; otherwise the primary comes first.
+	group      ids.GroupID
+	seen       ids.Position
+	members    []*destination
+	learned    clock.Instant
+	standby    int  // Which of the standbys to ask first: the last one that helped.
+	wantsRoute bool // A reply had no room for a new route.
+
+	forwarder      *destination
+	forwarderUntil clock.Instant
+
+	calls    callList
+	index    int           // In Core.waiting.
+	since    clock.Instant // When the oldest call began, or the tenant last made progress.
+	rung     rung
+	attempts [rungs]attempt
+	climb    timer
+	reason   wire.Reason // The last that was given for not serving the tenant.
+}
+
+// attempt is a tenant's asking of one destination.
+type attempt struct {
+	tenant *tenant
+	to     *destination // Nil while the tenant is not on this rung.
+	mode   wire.Mode
+	asked  place // The calls before this place have been asked for.
+	// round counts the times that the attempt has gone back to the oldest call. The loss of a request of an earlier round needs no retry.
+	round uint32
+
+	queue      *queue // The destination's queue that the attempt is in, if any.
+	prev, next *attempt
+}
+
+func (c *Core) findOrAddTenant(key tenantKey) *tenant {
+	t := c.tenants[key]
+	if t != nil {
+		return t
+	}
+	t = c.olderTenants[key]
+	if t == nil {
+		t = &tenant{tenantKey: key, standby: c.config.Rand.IntN(ids.GroupSize - 1)}
+		t.climb.fire = func() { c.climb(t) }
+		for i := range t.attempts {
+			t.attempts[i].tenant = t
+		}
+	}
+	if len(c.tenants) >= maxTenants {
+		c.tenants, c.olderTenants = map[tenantKey]*tenant{}, c.tenants
+	}
+	c.tenants[key] = t
+	return t
+}
+
+func (c *Core) add(t *tenant, call *Call) {
+	idle := t.calls.empty()
+	call.tenant = t
+	t.calls.push(call)
+	switch {
+	case idle:
+		t.index, c.waiting = len(c.waiting), append(c.waiting, t)
+		c.restart(t)
+	case t.rung == askPrimary:
+		c.enqueue(&t.attempts[askPrimary], false)
+	}
+	// On a higher rung the call waits for the next retry or the next answer, so that trouble does not multiply requests.
+}
+
+// restart takes a tenant to the bottom of the ladder, with a fresh wait.
+func (c *Core) restart(t *tenant) {
+	t.since, t.rung, t.reason = c.now, askPrimary, 0
+	if c.now >= t.forwarderUntil {
+		t.forwarder = nil
+	}
+	if first := c.destinationFor(t, askPrimary); first == nil || first.silentFor(c.now) >= first.hedgeDelay() {
+		c.climb(t) // There is no point in waiting for it.
+		return
+	}
+	c.aim(t)
+}
+
+// climb takes a tenant that has waited too long one rung up.
+func (c *Core) climb(t *tenant) {
+	switch {
+	case t.onlyPrimary:
+	case len(t.members) == 0:
+		t.rung = askStore
+	case t.rung == askPrimary:
+		t.rung, t.forwarder = askStandby, nil
+		if standbys := t.members[1:]; len(standbys) > 0 && standbys[t.standby%len(standbys)].failures > 0 {
+			t.standby++
+		}
+	default:
+		t.rung++
+	}
+	c.aim(t)
+}
+
+// aim points each of a tenant's attempts at the destination that its rung and route call for, and sets the timer for the next rung.
+func (c *Core) aim(t *tenant) {
+	for r := range rungs {
+		a, to, mode := &t.attempts[r], c.destinationFor(t, r), t.modeFor(r)
+		if a.to != to || a.mode != mode {
+			a.rewind()
+			a.to, a.mode = to, mode
+		}
+		c.enqueue(a, r == askStandby || r == askOtherStandby)
+	}
+	if t.onlyPrimary || t.rung == askStore {
+		c.timers.stop(&t.climb)
+		return
+	}
+	c.timers.set(&t.climb, t.since.Add(t.patience()))
+}
+
+// patience is how long a tenant may wait in all before it climbs from its present rung.
+func (t *tenant) patience() time.Duration {
+	switch first := t.attempts[askPrimary].to; t.rung {
+	case askPrimary:
+		return first.hedgeDelay()
+	case askStandby:
+		return first.hedgeDelay() + maxBackoff/2
+	}
+	return storeAfter
+}
+
+func (c *Core) destinationFor(t *tenant, r rung) *destination {
+	switch {
+	case r > t.rung:
+		return nil
+	case r == askStore:
+		return c.store
+	case len(t.members) == 0 && t.rung == askPrimary && !t.onlyPrimary:
+		return c.lastIssuer
+	case int(r) >= len(t.members):
+		return nil
+	case r > askPrimary:
+		standbys := t.members[1:]
+		return standbys[(t.standby+int(r-askStandby))%len(standbys)]
+	case t.forwarder != nil:
+		return t.forwarder
+	}
+	return t.members[0]
+}
+
+func (t *tenant) modeFor(r rung) wire.Mode {
+	switch {
+	case r == askStandby || r == askOtherStandby:
+		return wire.Standby
+	case r == askPrimary && t.forwarder != nil:
+		return wire.Forward
+	}
+	return wire.Direct
+}
+
+// rewind makes the attempt's next request ask for all the waiting calls again.
+func (a *attempt) rewind() {
+	a.queue.remove(a)
+	a.asked = 0
+	a.round++
+}
+
+// learn takes in a route, unless the tenant's own is as late, and reports whether it did.
+func (c *Core) learn(t *tenant, route wire.Route) bool {
+	if len(route.Members) == 0 || !t.seen.Before(route.Seen) {
+		return false
+	}
+	newPrimary := len(t.members) == 0 || t.members[0].address != route.Members[0]
+	t.group, t.seen, t.members, t.wantsRoute = route.Group, route.Seen, t.members[:0], false
+	t.learned = c.now
+	for _, address := range route.Members {
+		t.members = append(t.members, c.findOrAddServer(address))
+	}
+	switch {
+	case t.calls.empty():
+	case newPrimary:
+		c.restart(t)
+	default:
+		c.aim(t)
+	}
+	return true
+}
+
+// forgetRoute sends a tenant to the store, because a request has found no such tenant where its route led. The route's
+// position is kept, so that no stale process can give the same route again.
+func (c *Core) forgetRoute(t *tenant, asked clock.Instant) {
+	if asked < t.learned {
+		return // The request followed an earlier route.
+	}
+	t.group, t.members, t.forwarder = 0, t.members[:0], nil
+	if !t.calls.empty() {
+		c.climb(t)
+	}
+}
+
+// useForwarder follows a primary's advice to ask through another server, for a time that differs between clients.
+func (c *Core) useForwarder(t *tenant, address ids.Address) {
+	if address == "" || c.config.Forwarder || len(t.members) == 0 {
+		return
+	}
+	if forwarder := c.findOrAddServer(address); forwarder.failures == 0 {
+		t.forwarder = forwarder
+		t.forwarderUntil = c.now.Add(forwarderLife/2 + time.Duration(c.config.Rand.Int64N(int64(forwarderLife))))
+	}
+}
+
+// preferStandby notes which standby has helped.
+func (t *tenant) preferStandby(d *destination) {
+	if at := slices.Index(t.members, d); at > 0 {
+		t.standby = at - 1
+	}
+}
+
+func (c *Core) failAll(t *tenant, err error) {
+	if !t.calls.empty() {
+		c.Done = t.calls.finish(c.Done, span{0, math.MaxUint64}, 0, err)
+		c.rest(t)
+	}
+}
+
+// rest takes a tenant that has no more calls out of every queue.
+func (c *Core) rest(t *tenant) {
+	for i := range t.attempts {
+		t.attempts[i].rewind()
+	}
+	c.timers.stop(&t.climb)
+	last := c.waiting[len(c.waiting)-1]
+	c.waiting[t.index], last.index = last, t.index
+	c.waiting = c.waiting[:len(c.waiting)-1]
+}

@@ -1,0 +1,120 @@
+package server
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/client"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// A server forwards a request for a tenant that it does not serve by making a call on a client core of its own. So all
+// the requests that wait for one tenant share one request to its primary, and a forwarder fails over as any client does.
+// "Ask after the call" holds at this hop too, because the call begins only when the request has arrived.
+//
+// A forwarded request stays parked, since this server may yet be promoted and answer the request itself.
+
+// claimWait is how long a forwarded request must have had no reply at all from a primary before
+// a standby claims the group. It is several retries, and short of the time for which the request is parked.
+const claimWait = 700 * time.Millisecond
+
+func newForwarder(config Config) *client.Core {
+	return client.New(client.Config{
+		Store: config.Store, Rand: config.Rand, Forwarder: true,
+		Confirmed:     true,                 // A forwarder and a primary may freeze together, so neither clock can check the other.
+		Transports:    client.DatagramsOnly, // The shell falls back on TCP for all of a server's messages alike.
+		DatagramBytes: wire.DatagramBytes(msg.MaxBatch, wire.LeastRoom),
+	})
+}
+
+// forward begins a call for a parked request, if there is none yet, and gives the forwarder the view's route.
+func (s *Server) forward(p *pending) {
+	begin := p.call == nil
+	if begin {
+		p.call = &client.Call{Tenant: p.Tenant, Count: p.Count, OnlyPrimary: p.Mode == wire.Standby, Owner: p}
+	}
+	if g := s.view.GroupOf(p.Tenant); g != nil {
+		s.forwarder.Learn(s.now, p.call, msg.RouteTo(&s.view, g))
+	}
+	if begin {
+		s.forwarder.Begin(s.now, p.call)
+		s.traffic.forwarded++
+	}
+}
+
+// askForPeer handles requests that another server has forwarded.
+func (s *Server) askForPeer(from ids.Address, requests []wire.Request) {
+	for _, request := range requests[:min(len(requests), msg.MaxBatch)] {
+		// Whatever the peer says, the request is confirmed, and goes no further than to the primary.
+		request.Leased, request.Mode = false, max(request.Mode, wire.Standby)
+		s.ask(request, msg.Peer(from))
+	}
+}
+
+// receiveForwarded takes in replies to the forwarder. Only the process that was asked may answer.
+func (s *Server) receiveForwarded(from ids.Address, replies []wire.Reply) {
+	for i := range replies {
+		if s.forwarder.Asked(replies[i].ID) == from {
+			s.forwarder.Receive(s.now, &replies[i], false)
+		}
+	}
+}
+
+// flushForwarder sends the forwarder's requests, and answers the requests whose calls have ended.
+func (s *Server) flushForwarder() {
+	f := s.forwarder
+	f.Flush(s.now)
+	for _, send := range f.Sends {
+		if send.To != s.config.Self { // Then the requests are parked here already.
+			s.send(send.To, &msg.Message{Requests: slices.Clone(send.Requests)})
+		}
+	}
+	for _, call := range f.Done {
+		switch p := call.Owner.(*pending); {
+		case p.answered:
+		case call.Err == nil:
+			s.answer(p, wire.Reply{Verdict: wire.Issued, First: call.First, Forwarded: true})
+		case errors.Is(call.Err, client.ErrUnknownTenant):
+			s.answer(p, wire.Reply{Verdict: wire.UnknownTenant})
+		default:
+			s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: wire.NoStore})
+		}
+	}
+	clear(f.Done)
+	f.Sends, f.Done = f.Sends[:0], f.Done[:0]
+}
+
+// claimUnreachable asks the store for the groups of which this server is a standby, and whose primary
+// keeps its lease but answers neither a client nor this server. The store then hands them over.
+func (s *Server) claimUnreachable() {
+	if s.current.holder == nil || !s.readyToServe() {
+		s.current.readySince = s.now // The trouble may be ours, or everyone's, so silence until now counts against nobody.
+		return
+	}
+	if s.current.lastClaim.Within(proposalInterval, s.now) {
+		return
+	}
+	var claims []catalog.Claim
+	claimed := map[ids.GroupID]bool{}
+	for _, p := range s.parked.blocked {
+		since := max(p.arrived, s.current.readySince)
+		if p.call == nil || p.answered || since.Within(claimWait, s.now) {
+			continue
+		}
+		g := s.view.GroupOf(p.Tenant)
+		if g == nil || claimed[g.ID] || g.Primary == "" || g.Primary == s.config.Self || !slices.Contains(g.Members, s.config.Self) {
+			continue
+		}
+		if !s.forwarder.HasAnsweredSince(g.Primary, since) {
+			claims, claimed[g.ID] = append(claims, catalog.Claim{Group: g.ID, Epoch: g.Epoch}), true
+		}
+	}
+	if claims != nil {
+		s.current.lastClaim = s.now
+		s.propose(catalog.Proposal{Claim: claims})
+	}
+}
