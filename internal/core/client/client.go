@@ -229,10 +229,10 @@ func (c *Core) Flush(now clock.Instant) {
 		c.requests = c.requests[:0]
 	}
 	for _, d := range c.sendable {
-		d.listed = false
 		for c.mayTransmit(d) {
 			c.transmit(d)
 		}
+		d.listed = false
 	}
 	c.sendable = c.sendable[:0]
 }

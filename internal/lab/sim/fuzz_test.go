@@ -84,7 +84,7 @@ func overheard(speaker func(*World) *Machine) (messages []*msg.Message) {
 		messages = append(messages, &msg.Message{Proposal: &p}, &msg.Message{Forward: &catalog.Command{Proposal: &p}})
 	}
 	messages = append(messages,
-		&msg.Message{Relay: &wire.Request{Tenant: 2, Count: 1}}, &msg.Message{Relayed: &wire.Reply{Verdict: wire.Issued}},
+		&msg.Message{Requests: []wire.Request{{Tenant: 2, Count: 1}}}, &msg.Message{Replies: []wire.Reply{{Verdict: wire.Issued}}},
 		&msg.Message{Detour: &msg.Detour{From: w.store[0], To: w.store[1], Message: &msg.Message{Join: &msg.Join{}}}},
 		&msg.Message{Join: &msg.Join{Nonce: 7}}, &msg.Message{Forward: &catalog.Command{Boot: &catalog.Boot{Member: w.store[0], Nonce: 7}}})
 	heard := map[string]bool{}
