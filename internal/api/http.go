@@ -91,7 +91,7 @@ func parseRequest(r *http.Request) (wire.Request, error) {
 	if cmp.Or(queryErr, tenantErr, countErr) != nil {
 		return wire.Request{}, errors.New(malformed)
 	}
-	req := wire.Request{Tenant: ids.TenantID(tenant), Count: uint32(count), Quiet: query.Has("quiet")}
+	req := wire.Request{Tenant: ids.TenantID(tenant), Count: uint32(count)}
 	if query.Has("route") {
 		if _, err := fmt.Sscanf(query.Get("route"), routeFormat, &req.Group, &req.Seen.Term, &req.Seen.Revision); err != nil {
 			return wire.Request{}, errors.New("the route is not one that a redirect gave; leave it out")

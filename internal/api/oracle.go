@@ -14,7 +14,7 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-// maxOutstanding bounds the requests of one stream whose replies have not been sent.
+// maxOutstanding bounds the requests of one stream whose final replies have not been sent.
 const maxOutstanding = 1024
 
 var errClosing = status.Error(codes.Unavailable, "this process is stopping; ask another")
@@ -27,10 +27,7 @@ type oracleService struct {
 }
 
 func (s *oracleService) Reserve(ctx context.Context, p *tsov1.ReserveRequest) (*tsov1.ReserveResponse, error) {
-	route := convert.RouteFromProto(p.Route)
-	// A client that sends a route knows the primary. If such a client asks a standby, the primary has not answered,
-	// so the request asks the standby to relay. A request with an outdated route is still redirected.
-	req := wire.Request{Tenant: ids.TenantID(p.Tenant), Count: p.Count, Group: route.Group, Seen: route.Seen, Quiet: route.Group != 0}
+	req := wire.Request{Tenant: ids.TenantID(p.Tenant), Count: p.Count}
 	reply, err := ask(ctx, s.oracle, req)
 	if err != nil {
 		return nil, status.FromContextError(err).Err()
@@ -53,9 +50,10 @@ func (s *oracleService) Reserve(ctx context.Context, p *tsov1.ReserveRequest) (*
 // ReserveStream answers a stream of requests, in any order. It returns once no more requests can arrive and every
 // request has been answered.
 func (s *oracleService) ReserveStream(stream tsov1.Oracle_ReserveStreamServer) error {
-	// A request occupies a slot until the reply is sent, so a send on the replies channel never blocks.
+	// A request occupies a slot until its final reply is sent, and has at most one reply before that. So a send on the
+	// replies channel never blocks.
 	slots := make(chan struct{}, maxOutstanding)
-	replies := make(chan *wire.Reply, maxOutstanding)
+	replies := make(chan *wire.Reply, 2*maxOutstanding)
 	ended := make(chan error, 1)
 	go func() { ended <- s.read(stream, slots, func(reply wire.Reply) { replies <- &reply }) }()
 
@@ -66,7 +64,9 @@ func (s *oracleService) ReserveStream(stream tsov1.Oracle_ReserveStreamServer) e
 			if err := stream.Send(convert.ReplyToProto(*reply)); err != nil {
 				return err
 			}
-			<-slots
+			if reply.Verdict != wire.Parked {
+				<-slots
+			}
 		case end = <-ended:
 		case <-closing:
 			end, closing = errClosing, nil

@@ -53,8 +53,9 @@ const (
 
 // Oracle answers requests for timestamps.
 type Oracle interface {
-	// Ask submits a request without blocking. Ask calls reply exactly once, within about a second, from any goroutine
-	// and perhaps before Ask returns. The reply function must not block either.
+	// Ask submits a request without blocking. Ask calls reply with exactly one final reply, within a few seconds, from
+	// any goroutine and perhaps before Ask returns. If req.Acknowledge is set, one wire.Parked reply may come first.
+	// The reply function must not block either.
 	Ask(req wire.Request, reply func(wire.Reply))
 	// Ready returns nil if the process can take traffic, and otherwise the reason why not.
 	Ready() error

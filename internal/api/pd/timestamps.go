@@ -125,7 +125,7 @@ func (t *timestamps) reserve(ctx context.Context, req wire.Request) (stamp.Times
 		case time.Since(began) > retryBudget:
 			return 0, refusal(req, reply)
 		case reply.Verdict == wire.Redirected && t.Member == nil:
-			req.Quiet, req.Group, req.Seen = true, reply.Route.Group, reply.Route.Seen
+			req.Group, req.Seen = reply.Route.Group, reply.Route.Seen
 		case reply.Verdict == wire.Refused && reply.Reason != wire.Overloaded && t.Member == nil:
 			time.Sleep(retryPause)
 		default:

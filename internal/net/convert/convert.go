@@ -3,6 +3,7 @@
 package convert
 
 import (
+	"math"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -17,7 +18,8 @@ func RequestToProto(r wire.Request) *tsov1.ReserveStreamRequest {
 	return &tsov1.ReserveStreamRequest{
 		Id: uint64(r.ID), Cluster: uint64(r.Cluster), Tenant: uint64(r.Tenant), Count: r.Count,
 		Group: uint64(r.Group), Seen: positionToProto(r.Seen),
-		Leased: r.Leased, Patient: r.Patient, Quiet: r.Quiet, Throttled: r.Throttled,
+		Leased: r.Leased, Patient: r.Patient, Mode: tsov1.Mode(r.Mode), Acknowledge: r.Acknowledge,
+		ClientTag: uint32(r.Client), ZoneTag: uint32(r.Zone),
 	}
 }
 
@@ -26,8 +28,14 @@ func RequestFromProto(p *tsov1.ReserveStreamRequest) wire.Request {
 	return wire.Request{
 		ID: wire.RequestID(p.Id), Cluster: ids.ClusterID(p.Cluster), Tenant: ids.TenantID(p.Tenant), Count: p.Count,
 		Group: ids.GroupID(p.Group), Seen: positionFromProto(p.Seen),
-		Leased: p.Leased, Patient: p.Patient, Quiet: p.Quiet, Throttled: p.Throttled,
+		Leased: p.Leased, Patient: p.Patient, Mode: modeFromProto(p.Mode), Acknowledge: p.Acknowledge,
+		Client: uint16(p.ClientTag), Zone: uint16(p.ZoneTag),
 	}
+}
+
+// modeFromProto keeps an unknown mode unknown, so that the cores reject it.
+func modeFromProto(mode tsov1.Mode) wire.Mode {
+	return wire.Mode(min(uint32(mode), math.MaxUint8))
 }
 
 // ReplyToProto converts a reply for sending on a gRPC stream. Verdicts and reasons have the same numbers in both
@@ -35,22 +43,23 @@ func RequestFromProto(p *tsov1.ReserveStreamRequest) wire.Request {
 func ReplyToProto(r wire.Reply) *tsov1.ReserveStreamResponse {
 	return &tsov1.ReserveStreamResponse{
 		Id: uint64(r.ID), Cluster: uint64(r.Cluster), Verdict: tsov1.Verdict(r.Verdict), Reason: tsov1.Reason(r.Reason),
-		First: uint64(r.First), Relayed: r.Relayed, Route: RouteToProto(r.Route),
-		Incarnation: uint64(r.Incarnation), ClockNs: int64(r.Clock), ToleranceNs: int64(r.Tolerance), ParkedNs: int64(r.Parked),
+		First: uint64(r.First), Forwarded: r.Forwarded, Route: RouteToProto(r.Route),
+		Incarnation: uint64(r.Incarnation), ClockNs: int64(r.Clock), ToleranceNs: int64(r.Tolerance),
+		WasParked: r.WasParked, Forwarder: string(r.Forwarder),
 	}
 }
 
 // ReplyFromProto converts a reply. An unknown verdict becomes a refusal, which is always safe.
 func ReplyFromProto(p *tsov1.ReserveStreamResponse) wire.Reply {
 	verdict := wire.Refused
-	if p.Verdict >= tsov1.Verdict_VERDICT_ISSUED && p.Verdict <= tsov1.Verdict_VERDICT_FORBIDDEN {
+	if p.Verdict >= tsov1.Verdict_VERDICT_ISSUED && p.Verdict <= tsov1.Verdict_VERDICT_PARKED {
 		verdict = wire.Verdict(p.Verdict)
 	}
 	return wire.Reply{
 		ID: wire.RequestID(p.Id), Cluster: ids.ClusterID(p.Cluster), Verdict: verdict, Reason: wire.Reason(p.Reason),
-		First: stamp.Timestamp(p.First), Relayed: p.Relayed, Route: RouteFromProto(p.Route),
+		First: stamp.Timestamp(p.First), Forwarded: p.Forwarded, Route: RouteFromProto(p.Route),
 		Incarnation: ids.Incarnation(p.Incarnation), Clock: clock.Instant(p.ClockNs), Tolerance: time.Duration(p.ToleranceNs),
-		Parked: time.Duration(p.ParkedNs),
+		WasParked: p.WasParked, Forwarder: ids.Address(p.Forwarder),
 	}
 }
 

@@ -23,6 +23,8 @@ func filled[T any]() (value T) {
 			v.SetInt(int64(next))
 		case v.Kind() == reflect.Bool:
 			v.SetBool(true)
+		case v.Kind() == reflect.String:
+			v.SetString("c:3")
 		case v.Kind() == reflect.Slice:
 			v.Set(reflect.ValueOf([]ids.Address{"a:1", "b:2"}))
 		default:
@@ -36,15 +38,17 @@ func filled[T any]() (value T) {
 }
 
 func TestEveryFieldSurvivesTheRoundTrip(t *testing.T) {
-	keepsRequest := func(leased, patient, quiet bool) bool {
+	keepsRequest := func(leased, patient, acknowledge bool) bool {
 		req := filled[wire.Request]()
-		req.Leased, req.Patient, req.Quiet = leased, patient, quiet
+		req.Leased, req.Patient, req.Acknowledge = leased, patient, acknowledge
 		return RequestFromProto(RequestToProto(req)) == req
 	}
 	if err := quick.Check(keepsRequest, nil); err != nil {
 		t.Error(err)
 	}
-	for _, reply := range []wire.Reply{filled[wire.Reply](), {Verdict: wire.Issued}} {
+	full := filled[wire.Reply]()
+	full.RoomNeeded = 0 // Only a datagram can lack room.
+	for _, reply := range []wire.Reply{full, {Verdict: wire.Issued, Forwarded: true}, {Verdict: wire.Parked, WasParked: true}} {
 		if got := ReplyFromProto(ReplyToProto(reply)); !reflect.DeepEqual(got, reply) {
 			t.Errorf("%+v came back as %+v", reply, got)
 		}
@@ -59,6 +63,8 @@ func TestVerdictsAndReasonsHaveThePublishedNumbers(t *testing.T) {
 		wire.UnknownTenant: tsov1.Verdict_VERDICT_UNKNOWN_TENANT,
 		wire.Malformed:     tsov1.Verdict_VERDICT_MALFORMED,
 		wire.WrongCluster:  tsov1.Verdict_VERDICT_WRONG_CLUSTER,
+		wire.Forbidden:     tsov1.Verdict_VERDICT_FORBIDDEN,
+		wire.Parked:        tsov1.Verdict_VERDICT_PARKED,
 	} {
 		if got := ReplyToProto(wire.Reply{Verdict: verdict}).Verdict; got != want {
 			t.Errorf("%v is sent as %v", want, got)
@@ -72,9 +78,27 @@ func TestVerdictsAndReasonsHaveThePublishedNumbers(t *testing.T) {
 		wire.Behind:         tsov1.Reason_REASON_BEHIND,
 		wire.NoStore:        tsov1.Reason_REASON_NO_STORE,
 		wire.Overloaded:     tsov1.Reason_REASON_OVERLOADED,
+		wire.Suspended:      tsov1.Reason_REASON_SUSPENDED,
+		wire.Confirming:     tsov1.Reason_REASON_CONFIRMING,
+		wire.Forwarding:     tsov1.Reason_REASON_FORWARDING,
 	} {
 		if got := ReplyToProto(wire.Reply{Reason: reason}).Reason; got != want {
 			t.Errorf("%v is sent as %v", want, got)
+		}
+	}
+}
+
+func TestModesHaveThePublishedNumbersAndOthersAreMalformed(t *testing.T) {
+	for mode, want := range map[tsov1.Mode]wire.Mode{
+		tsov1.Mode_MODE_UNSPECIFIED: wire.Forward, tsov1.Mode_MODE_STANDBY: wire.Standby, tsov1.Mode_MODE_DIRECT: wire.Direct,
+	} {
+		if got := RequestFromProto(&tsov1.ReserveStreamRequest{Mode: mode}).Mode; got != want {
+			t.Errorf("%v was read as %d", mode, got)
+		}
+	}
+	for _, mode := range []tsov1.Mode{-1, 3, 256} {
+		if req := RequestFromProto(&tsov1.ReserveStreamRequest{Tenant: 1, Count: 1, Mode: mode}); req.Vet(0) != wire.Malformed {
+			t.Errorf("mode %d was accepted as %d", mode, req.Mode)
 		}
 	}
 }

@@ -21,13 +21,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Mode says what a server should do with a request for a tenant that it does not serve.
+type Mode int32
+
+const (
+	// Forward the request: get the values from the primary, wherever that is.
+	Mode_MODE_UNSPECIFIED Mode = 0
+	// The primary does not answer this client. Ask only the primary, or redirect if the route has changed.
+	Mode_MODE_STANDBY Mode = 1
+	// Redirect to the primary.
+	Mode_MODE_DIRECT Mode = 2
+)
+
+// Enum value maps for Mode.
+var (
+	Mode_name = map[int32]string{
+		0: "MODE_UNSPECIFIED",
+		1: "MODE_STANDBY",
+		2: "MODE_DIRECT",
+	}
+	Mode_value = map[string]int32{
+		"MODE_UNSPECIFIED": 0,
+		"MODE_STANDBY":     1,
+		"MODE_DIRECT":      2,
+	}
+)
+
+func (x Mode) Enum() *Mode {
+	p := new(Mode)
+	*p = x
+	return p
+}
+
+func (x Mode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Mode) Descriptor() protoreflect.EnumDescriptor {
+	return file_ledgerline_tso_v1_oracle_proto_enumTypes[0].Descriptor()
+}
+
+func (Mode) Type() protoreflect.EnumType {
+	return &file_ledgerline_tso_v1_oracle_proto_enumTypes[0]
+}
+
+func (x Mode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Mode.Descriptor instead.
+func (Mode) EnumDescriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{0}
+}
+
 // Verdict is the kind of a response.
 type Verdict int32
 
 const (
 	Verdict_VERDICT_UNSPECIFIED Verdict = 0
 	Verdict_VERDICT_ISSUED      Verdict = 1
-	// Ask the first of the route's members.
+	// Ask the first of the route's members; or a store member, if there is no route.
 	Verdict_VERDICT_REDIRECTED Verdict = 2
 	// It is unsafe to answer now. Retry shortly.
 	Verdict_VERDICT_REFUSED Verdict = 3
@@ -39,6 +92,9 @@ const (
 	Verdict_VERDICT_WRONG_CLUSTER Verdict = 6
 	// The client's certificate is limited to other tenants.
 	Verdict_VERDICT_FORBIDDEN Verdict = 7
+	// The request has arrived and must wait. This is the only verdict that is not final: another response
+	// with the same id follows. It is sent at most once, and only if the request set acknowledge.
+	Verdict_VERDICT_PARKED Verdict = 8
 )
 
 // Enum value maps for Verdict.
@@ -52,6 +108,7 @@ var (
 		5: "VERDICT_MALFORMED",
 		6: "VERDICT_WRONG_CLUSTER",
 		7: "VERDICT_FORBIDDEN",
+		8: "VERDICT_PARKED",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED":    0,
@@ -62,6 +119,7 @@ var (
 		"VERDICT_MALFORMED":      5,
 		"VERDICT_WRONG_CLUSTER":  6,
 		"VERDICT_FORBIDDEN":      7,
+		"VERDICT_PARKED":         8,
 	}
 )
 
@@ -76,11 +134,11 @@ func (x Verdict) String() string {
 }
 
 func (Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledgerline_tso_v1_oracle_proto_enumTypes[0].Descriptor()
+	return file_ledgerline_tso_v1_oracle_proto_enumTypes[1].Descriptor()
 }
 
 func (Verdict) Type() protoreflect.EnumType {
-	return &file_ledgerline_tso_v1_oracle_proto_enumTypes[0]
+	return &file_ledgerline_tso_v1_oracle_proto_enumTypes[1]
 }
 
 func (x Verdict) Number() protoreflect.EnumNumber {
@@ -89,10 +147,10 @@ func (x Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict.Descriptor instead.
 func (Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{0}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{1}
 }
 
-// Reason says why a request was refused. The reason is for diagnosis: clients treat all refusals alike.
+// Reason says why a request was parked or refused. A client may treat all reasons alike.
 type Reason int32
 
 const (
@@ -112,20 +170,26 @@ const (
 	Reason_REASON_OVERLOADED Reason = 7
 	// The store restarted during an advance of this tenant, and waits for a missing member.
 	Reason_REASON_SUSPENDED Reason = 8
+	// The store has not confirmed the primary's lease.
+	Reason_REASON_CONFIRMING Reason = 9
+	// The request was forwarded, and the primary has not answered.
+	Reason_REASON_FORWARDING Reason = 10
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "REASON_NO_LEASE",
-		2: "REASON_NO_PRIMARY",
-		3: "REASON_SEALED",
-		4: "REASON_CEILING_REACHED",
-		5: "REASON_BEHIND",
-		6: "REASON_NO_STORE",
-		7: "REASON_OVERLOADED",
-		8: "REASON_SUSPENDED",
+		0:  "REASON_UNSPECIFIED",
+		1:  "REASON_NO_LEASE",
+		2:  "REASON_NO_PRIMARY",
+		3:  "REASON_SEALED",
+		4:  "REASON_CEILING_REACHED",
+		5:  "REASON_BEHIND",
+		6:  "REASON_NO_STORE",
+		7:  "REASON_OVERLOADED",
+		8:  "REASON_SUSPENDED",
+		9:  "REASON_CONFIRMING",
+		10: "REASON_FORWARDING",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -137,6 +201,8 @@ var (
 		"REASON_NO_STORE":        6,
 		"REASON_OVERLOADED":      7,
 		"REASON_SUSPENDED":       8,
+		"REASON_CONFIRMING":      9,
+		"REASON_FORWARDING":      10,
 	}
 )
 
@@ -151,11 +217,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledgerline_tso_v1_oracle_proto_enumTypes[1].Descriptor()
+	return file_ledgerline_tso_v1_oracle_proto_enumTypes[2].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_ledgerline_tso_v1_oracle_proto_enumTypes[1]
+	return &file_ledgerline_tso_v1_oracle_proto_enumTypes[2]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -164,7 +230,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{1}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{2}
 }
 
 type ReserveRequest struct {
@@ -172,10 +238,7 @@ type ReserveRequest struct {
 	// From 1.
 	Tenant uint64 `protobuf:"varint,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// From 1 to 65,536.
-	Count uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	// Optional: the route that led here, as it was received. A process that knows less
-	// then waits to catch up, instead of sending the client back where it came from.
-	Route         *Route `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
+	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,13 +285,6 @@ func (x *ReserveRequest) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
-}
-
-func (x *ReserveRequest) GetRoute() *Route {
-	if x != nil {
-		return x.Route
-	}
-	return nil
 }
 
 // The values first to first+count-1 are the caller's.
@@ -295,7 +351,8 @@ type ReserveStreamRequest struct {
 	Id uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
 	// The cluster that the client means, as an earlier response named it. Zero accepts any.
 	Cluster uint64 `protobuf:"fixed64,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// Group and seen come from the Route that led here; see ReserveRequest.route.
+	// Optional: group and seen come from the Route that led here. A process that knows less
+	// then waits to catch up, instead of sending the client back where it came from.
 	Group uint64    `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
 	Seen  *Position `protobuf:"bytes,6,opt,name=seen,proto3" json:"seen,omitempty"`
 	// By default a request is confirmed: the primary answers only after the store has
@@ -305,12 +362,16 @@ type ReserveStreamRequest struct {
 	Leased bool `protobuf:"varint,7,opt,name=leased,proto3" json:"leased,omitempty"`
 	// Lets a confirmed request wait for the next routine renewal, instead of causing one.
 	Patient bool `protobuf:"varint,8,opt,name=patient,proto3" json:"patient,omitempty"`
-	// Tells a standby that the primary does not answer this client. The standby then
-	// answers if it is promoted, or asks the primary on the client's behalf.
-	Quiet bool `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
-	// The client is throttling itself because the path to this primary is congested. If many
-	// clients report this, the balancer moves load off the server.
-	Throttled     bool `protobuf:"varint,10,opt,name=throttled,proto3" json:"throttled,omitempty"`
+	// What the server should do if it is not the tenant's primary.
+	Mode Mode `protobuf:"varint,11,opt,name=mode,proto3,enum=ledgerline.tso.v1.Mode" json:"mode,omitempty"`
+	// Asks for an interim response, VERDICT_PARKED, at once if the answer has to wait. The server then
+	// gives up sooner, because it expects the client to repeat the request by itself.
+	Acknowledge bool `protobuf:"varint,12,opt,name=acknowledge,proto3" json:"acknowledge,omitempty"`
+	// Optional 16-bit tags, by which the primary of a very busy tenant picks a forwarder for this client.
+	// The first is random, and fixed for the client's life. The second is 1 plus the CRC-32C of the
+	// name of the client's zone, modulo 65,535; or zero for no zone.
+	ClientTag     uint32 `protobuf:"varint,13,opt,name=client_tag,json=clientTag,proto3" json:"client_tag,omitempty"`
+	ZoneTag       uint32 `protobuf:"varint,14,opt,name=zone_tag,json=zoneTag,proto3" json:"zone_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,18 +462,32 @@ func (x *ReserveStreamRequest) GetPatient() bool {
 	return false
 }
 
-func (x *ReserveStreamRequest) GetQuiet() bool {
+func (x *ReserveStreamRequest) GetMode() Mode {
 	if x != nil {
-		return x.Quiet
+		return x.Mode
+	}
+	return Mode_MODE_UNSPECIFIED
+}
+
+func (x *ReserveStreamRequest) GetAcknowledge() bool {
+	if x != nil {
+		return x.Acknowledge
 	}
 	return false
 }
 
-func (x *ReserveStreamRequest) GetThrottled() bool {
+func (x *ReserveStreamRequest) GetClientTag() uint32 {
 	if x != nil {
-		return x.Throttled
+		return x.ClientTag
 	}
-	return false
+	return 0
+}
+
+func (x *ReserveStreamRequest) GetZoneTag() uint32 {
+	if x != nil {
+		return x.ZoneTag
+	}
+	return 0
 }
 
 type ReserveStreamResponse struct {
@@ -421,14 +496,14 @@ type ReserveStreamResponse struct {
 	Verdict Verdict                `protobuf:"varint,2,opt,name=verdict,proto3,enum=ledgerline.tso.v1.Verdict" json:"verdict,omitempty"`
 	// With VERDICT_ISSUED: the first of as many consecutive values as were asked for.
 	First uint64 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"`
-	// With VERDICT_REFUSED.
+	// With VERDICT_REFUSED and VERDICT_PARKED.
 	Reason Reason `protobuf:"varint,4,opt,name=reason,proto3,enum=ledgerline.tso.v1.Reason" json:"reason,omitempty"`
 	// With VERDICT_REDIRECTED, and with values if the request's route was out of date.
 	Route *Route `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"`
 	// Zero while the process does not know its cluster yet.
 	Cluster uint64 `protobuf:"fixed64,6,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// A standby fetched the values from the primary, with a confirmed request.
-	Relayed bool `protobuf:"varint,7,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// The server fetched the values from the primary, with a confirmed request.
+	Forwarded bool `protobuf:"varint,7,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	// The incarnation (one run of the process) of the server that issued the values. Clocks of different incarnations
 	// cannot be compared.
 	Incarnation uint64 `protobuf:"fixed64,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -442,8 +517,11 @@ type ReserveStreamResponse struct {
 	// clocks to have drifted by the tolerance. Otherwise it asks again, confirmed.
 	ClockNs     int64 `protobuf:"varint,9,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	ToleranceNs int64 `protobuf:"varint,10,opt,name=tolerance_ns,json=toleranceNs,proto3" json:"tolerance_ns,omitempty"`
-	// How long the request was parked in the server. The rest of the round trip was spent in the network and in queues.
-	ParkedNs      int64 `protobuf:"varint,11,opt,name=parked_ns,json=parkedNs,proto3" json:"parked_ns,omitempty"`
+	// The request waited in the server, so its round trip tells nothing about the network.
+	WasParked bool `protobuf:"varint,12,opt,name=was_parked,json=wasParked,proto3" json:"was_parked,omitempty"`
+	// With the values of a very busy tenant: the server (host:port) that this client should ask
+	// for that tenant during the next few seconds.
+	Forwarder     string `protobuf:"bytes,13,opt,name=forwarder,proto3" json:"forwarder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,9 +598,9 @@ func (x *ReserveStreamResponse) GetCluster() uint64 {
 	return 0
 }
 
-func (x *ReserveStreamResponse) GetRelayed() bool {
+func (x *ReserveStreamResponse) GetForwarded() bool {
 	if x != nil {
-		return x.Relayed
+		return x.Forwarded
 	}
 	return false
 }
@@ -548,11 +626,18 @@ func (x *ReserveStreamResponse) GetToleranceNs() int64 {
 	return 0
 }
 
-func (x *ReserveStreamResponse) GetParkedNs() int64 {
+func (x *ReserveStreamResponse) GetWasParked() bool {
 	if x != nil {
-		return x.ParkedNs
+		return x.WasParked
 	}
-	return 0
+	return false
+}
+
+func (x *ReserveStreamResponse) GetForwarder() string {
+	if x != nil {
+		return x.Forwarder
+	}
+	return ""
 }
 
 // Route says where a tenant is served. Clients should cache routes: a stale route costs a hop, never a wrong answer.
@@ -675,14 +760,13 @@ var File_ledgerline_tso_v1_oracle_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\n" +
-	"\x1eledgerline/tso/v1/oracle.proto\x12\x11ledgerline.tso.v1\"n\n" +
+	"\x1eledgerline/tso/v1/oracle.proto\x12\x11ledgerline.tso.v1\"K\n" +
 	"\x0eReserveRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\x12.\n" +
-	"\x05route\x18\x03 \x01(\v2\x18.ledgerline.tso.v1.RouteR\x05route\"=\n" +
+	"\x05count\x18\x02 \x01(\rR\x05countJ\x04\b\x03\x10\x04R\x05route\"=\n" +
 	"\x0fReserveResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\x9b\x02\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\x8e\x03\n" +
 	"\x14ReserveStreamRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x0e\n" +
@@ -691,30 +775,40 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x05group\x18\x05 \x01(\x04R\x05group\x12/\n" +
 	"\x04seen\x18\x06 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12\x16\n" +
 	"\x06leased\x18\a \x01(\bR\x06leased\x12\x18\n" +
-	"\apatient\x18\b \x01(\bR\apatient\x12\x14\n" +
-	"\x05quiet\x18\t \x01(\bR\x05quiet\x12\x1c\n" +
-	"\tthrottled\x18\n" +
-	" \x01(\bR\tthrottled\"\x87\x03\n" +
+	"\apatient\x18\b \x01(\bR\apatient\x12+\n" +
+	"\x04mode\x18\v \x01(\x0e2\x17.ledgerline.tso.v1.ModeR\x04mode\x12 \n" +
+	"\vacknowledge\x18\f \x01(\bR\vacknowledge\x12\x1d\n" +
+	"\n" +
+	"client_tag\x18\r \x01(\rR\tclientTag\x12\x19\n" +
+	"\bzone_tag\x18\x0e \x01(\rR\azoneTagJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\vR\x05quietR\tthrottled\"\xbc\x03\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x121\n" +
 	"\x06reason\x18\x04 \x01(\x0e2\x19.ledgerline.tso.v1.ReasonR\x06reason\x12.\n" +
 	"\x05route\x18\x05 \x01(\v2\x18.ledgerline.tso.v1.RouteR\x05route\x12\x18\n" +
-	"\acluster\x18\x06 \x01(\x06R\acluster\x12\x18\n" +
-	"\arelayed\x18\a \x01(\bR\arelayed\x12 \n" +
+	"\acluster\x18\x06 \x01(\x06R\acluster\x12\x1c\n" +
+	"\tforwarded\x18\a \x01(\bR\tforwarded\x12 \n" +
 	"\vincarnation\x18\b \x01(\x06R\vincarnation\x12\x19\n" +
 	"\bclock_ns\x18\t \x01(\x03R\aclockNs\x12!\n" +
 	"\ftolerance_ns\x18\n" +
-	" \x01(\x03R\vtoleranceNs\x12\x1b\n" +
-	"\tparked_ns\x18\v \x01(\x03R\bparkedNs\"h\n" +
+	" \x01(\x03R\vtoleranceNs\x12\x1d\n" +
+	"\n" +
+	"was_parked\x18\f \x01(\bR\twasParked\x12\x1c\n" +
+	"\tforwarder\x18\r \x01(\tR\tforwarderJ\x04\b\v\x10\fR\tparked_ns\"h\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12/\n" +
 	"\x04seen\x18\x02 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12\x18\n" +
 	"\amembers\x18\x03 \x03(\tR\amembers\":\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision*\xc8\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision*?\n" +
+	"\x04Mode\x12\x14\n" +
+	"\x10MODE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fMODE_STANDBY\x10\x01\x12\x0f\n" +
+	"\vMODE_DIRECT\x10\x02*\xdc\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eVERDICT_ISSUED\x10\x01\x12\x16\n" +
@@ -723,7 +817,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x16VERDICT_UNKNOWN_TENANT\x10\x04\x12\x15\n" +
 	"\x11VERDICT_MALFORMED\x10\x05\x12\x19\n" +
 	"\x15VERDICT_WRONG_CLUSTER\x10\x06\x12\x15\n" +
-	"\x11VERDICT_FORBIDDEN\x10\a*\xd0\x01\n" +
+	"\x11VERDICT_FORBIDDEN\x10\a\x12\x12\n" +
+	"\x0eVERDICT_PARKED\x10\b*\xfe\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_NO_LEASE\x10\x01\x12\x15\n" +
@@ -733,7 +828,10 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\rREASON_BEHIND\x10\x05\x12\x13\n" +
 	"\x0fREASON_NO_STORE\x10\x06\x12\x15\n" +
 	"\x11REASON_OVERLOADED\x10\a\x12\x14\n" +
-	"\x10REASON_SUSPENDED\x10\b2\xc2\x01\n" +
+	"\x10REASON_SUSPENDED\x10\b\x12\x15\n" +
+	"\x11REASON_CONFIRMING\x10\t\x12\x15\n" +
+	"\x11REASON_FORWARDING\x10\n" +
+	"2\xc2\x01\n" +
 	"\x06Oracle\x12P\n" +
 	"\aReserve\x12!.ledgerline.tso.v1.ReserveRequest\x1a\".ledgerline.tso.v1.ReserveResponse\x12f\n" +
 	"\rReserveStream\x12'.ledgerline.tso.v1.ReserveStreamRequest\x1a(.ledgerline.tso.v1.ReserveStreamResponse(\x010\x01B9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
@@ -750,29 +848,30 @@ func file_ledgerline_tso_v1_oracle_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_oracle_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_oracle_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_ledgerline_tso_v1_oracle_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_ledgerline_tso_v1_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_ledgerline_tso_v1_oracle_proto_goTypes = []any{
-	(Verdict)(0),                  // 0: ledgerline.tso.v1.Verdict
-	(Reason)(0),                   // 1: ledgerline.tso.v1.Reason
-	(*ReserveRequest)(nil),        // 2: ledgerline.tso.v1.ReserveRequest
-	(*ReserveResponse)(nil),       // 3: ledgerline.tso.v1.ReserveResponse
-	(*ReserveStreamRequest)(nil),  // 4: ledgerline.tso.v1.ReserveStreamRequest
-	(*ReserveStreamResponse)(nil), // 5: ledgerline.tso.v1.ReserveStreamResponse
-	(*Route)(nil),                 // 6: ledgerline.tso.v1.Route
-	(*Position)(nil),              // 7: ledgerline.tso.v1.Position
+	(Mode)(0),                     // 0: ledgerline.tso.v1.Mode
+	(Verdict)(0),                  // 1: ledgerline.tso.v1.Verdict
+	(Reason)(0),                   // 2: ledgerline.tso.v1.Reason
+	(*ReserveRequest)(nil),        // 3: ledgerline.tso.v1.ReserveRequest
+	(*ReserveResponse)(nil),       // 4: ledgerline.tso.v1.ReserveResponse
+	(*ReserveStreamRequest)(nil),  // 5: ledgerline.tso.v1.ReserveStreamRequest
+	(*ReserveStreamResponse)(nil), // 6: ledgerline.tso.v1.ReserveStreamResponse
+	(*Route)(nil),                 // 7: ledgerline.tso.v1.Route
+	(*Position)(nil),              // 8: ledgerline.tso.v1.Position
 }
 var file_ledgerline_tso_v1_oracle_proto_depIdxs = []int32{
-	6, // 0: ledgerline.tso.v1.ReserveRequest.route:type_name -> ledgerline.tso.v1.Route
-	7, // 1: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
-	0, // 2: ledgerline.tso.v1.ReserveStreamResponse.verdict:type_name -> ledgerline.tso.v1.Verdict
-	1, // 3: ledgerline.tso.v1.ReserveStreamResponse.reason:type_name -> ledgerline.tso.v1.Reason
-	6, // 4: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
-	7, // 5: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
-	2, // 6: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
-	4, // 7: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
-	3, // 8: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
-	5, // 9: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
+	8, // 0: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
+	0, // 1: ledgerline.tso.v1.ReserveStreamRequest.mode:type_name -> ledgerline.tso.v1.Mode
+	1, // 2: ledgerline.tso.v1.ReserveStreamResponse.verdict:type_name -> ledgerline.tso.v1.Verdict
+	2, // 3: ledgerline.tso.v1.ReserveStreamResponse.reason:type_name -> ledgerline.tso.v1.Reason
+	7, // 4: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
+	8, // 5: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
+	3, // 6: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
+	5, // 7: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
+	4, // 8: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
+	6, // 9: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
 	8, // [8:10] is the sub-list for method output_type
 	6, // [6:8] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -790,7 +889,7 @@ func file_ledgerline_tso_v1_oracle_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_oracle_proto_rawDesc), len(file_ledgerline_tso_v1_oracle_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,

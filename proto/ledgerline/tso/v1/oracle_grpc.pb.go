@@ -27,8 +27,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Oracle hands out timestamps. Every process of a cluster offers it, and sends a
-// client on if it does not serve the tenant itself.
+// Oracle hands out timestamps. Every timestamp server answers for every tenant, so a
+// client needs only a list of servers, or a load balancer in front of them.
 //
 // A timestamp is Unix milliseconds << 18, plus a counter. No tenant gets the same
 // one twice, and a request sent after a timestamp was received gets a larger one.
@@ -38,16 +38,17 @@ const (
 type OracleClient interface {
 	// Reserve returns consecutive timestamps for one tenant. It fails with:
 	//
-	//	FAILED_PRECONDITION  Another process serves the tenant. The message names it,
-	//	                     and so does a Route in the status's details. Ask there.
+	//	FAILED_PRECONDITION  The process is a store member, which issues nothing. The message
+	//	                     names a server, and a Route in the status's details lists several.
 	//	UNAVAILABLE          It is unsafe to answer now. Retry shortly; if this keeps
-	//	                     up, at another process.
+	//	                     up, at another server.
+	//	PERMISSION_DENIED    The client's certificate is limited to other tenants.
 	//	NOT_FOUND            There is no such tenant.
 	//	INVALID_ARGUMENT     The tenant or the count is out of range.
 	Reserve(ctx context.Context, in *ReserveRequest, opts ...grpc.CallOption) (*ReserveResponse, error)
-	// ReserveStream carries any number of requests, for any tenants. Each gets one
-	// response within about a second, in any order. A refusal does not end the stream.
-	// The process stops reading while 1,024 requests are unanswered.
+	// ReserveStream carries any number of requests, for any tenants. Each gets one final
+	// response within a few seconds, in any order. A refusal does not end the stream.
+	// The process stops reading while 1,024 requests have no final response.
 	ReserveStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReserveStreamRequest, ReserveStreamResponse], error)
 }
 
@@ -86,8 +87,8 @@ type Oracle_ReserveStreamClient = grpc.BidiStreamingClient[ReserveStreamRequest,
 // All implementations must embed UnimplementedOracleServer
 // for forward compatibility.
 //
-// Oracle hands out timestamps. Every process of a cluster offers it, and sends a
-// client on if it does not serve the tenant itself.
+// Oracle hands out timestamps. Every timestamp server answers for every tenant, so a
+// client needs only a list of servers, or a load balancer in front of them.
 //
 // A timestamp is Unix milliseconds << 18, plus a counter. No tenant gets the same
 // one twice, and a request sent after a timestamp was received gets a larger one.
@@ -97,16 +98,17 @@ type Oracle_ReserveStreamClient = grpc.BidiStreamingClient[ReserveStreamRequest,
 type OracleServer interface {
 	// Reserve returns consecutive timestamps for one tenant. It fails with:
 	//
-	//	FAILED_PRECONDITION  Another process serves the tenant. The message names it,
-	//	                     and so does a Route in the status's details. Ask there.
+	//	FAILED_PRECONDITION  The process is a store member, which issues nothing. The message
+	//	                     names a server, and a Route in the status's details lists several.
 	//	UNAVAILABLE          It is unsafe to answer now. Retry shortly; if this keeps
-	//	                     up, at another process.
+	//	                     up, at another server.
+	//	PERMISSION_DENIED    The client's certificate is limited to other tenants.
 	//	NOT_FOUND            There is no such tenant.
 	//	INVALID_ARGUMENT     The tenant or the count is out of range.
 	Reserve(context.Context, *ReserveRequest) (*ReserveResponse, error)
-	// ReserveStream carries any number of requests, for any tenants. Each gets one
-	// response within about a second, in any order. A refusal does not end the stream.
-	// The process stops reading while 1,024 requests are unanswered.
+	// ReserveStream carries any number of requests, for any tenants. Each gets one final
+	// response within a few seconds, in any order. A refusal does not end the stream.
+	// The process stops reading while 1,024 requests have no final response.
 	ReserveStream(grpc.BidiStreamingServer[ReserveStreamRequest, ReserveStreamResponse]) error
 	mustEmbedUnimplementedOracleServer()
 }
