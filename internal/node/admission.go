@@ -2,12 +2,10 @@ package node
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
-	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/shed"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -60,13 +58,4 @@ func (s *shell) Ask(request wire.Request, reply func(wire.Reply)) {
 		s.counts.shed++
 		s.outbox.Answer(reply, wire.Reply{ID: request.ID, Verdict: wire.Refused, Reason: wire.Overloaded})
 	})
-}
-
-// deliverBacklog delivers many answers. Each answer may wake a goroutine, so deliverBacklog yields after every few
-// to keep the scheduler's run queue short.
-func deliverBacklog(answers []msg.Answer) {
-	for some := range slices.Chunk(answers, maxInlineAnswers) {
-		deliverAll(some)
-		runtime.Gosched()
-	}
 }

@@ -17,21 +17,30 @@ import (
 // all.
 const lockTries = 100_000
 
-// sender is the client that sent a request as a datagram. The core keeps it as the request's msg.Asker.
+// sender says where the replies to one datagram go. It is the msg.Asker of each of the datagram's requests, so the
+// core keeps it for as long as any of them is parked.
 type sender struct {
-	socket   *udp.Socket
-	peer     netip.AddrPort
-	session  *ticket.Session // Nil without TLS.
-	limit    int             // The request's size, decrypted. The reply may be no larger, to prevent amplification.
-	answered bool            // The request's own reader sent the reply, and may reuse this struct. Until then the core may hold it.
+	socket  *udp.Socket
+	peer    netip.AddrPort
+	session *ticket.Session // Nil without TLS.
+	room    int             // Each request's share of the datagram, which its replies may not exceed.
+	slot    int             // The datagram's place in its reader's batch.
 }
 
-// encodeReply writes a reply's datagram in buffer. Under TLS, scratch holds the reply until it is encrypted.
-func (to *sender) encodeReply(reply *wire.Reply, buffer, scratch []byte) []byte {
+// seal returns a datagram of replies as it goes on the network. Under TLS it is encrypted into buffer.
+func (to *sender) seal(buffer, datagram []byte) []byte {
 	if to.session == nil {
-		return reply.Datagram(buffer, to.limit)
+		return datagram
 	}
-	return to.session.Seal(buffer, reply.Datagram(scratch, to.limit))
+	return to.session.Seal(buffer, datagram)
+}
+
+// slot is a reader's state for one datagram of a batch.
+type slot struct {
+	sender     *sender
+	end        int               // Where the datagram's requests end in reader.requests.
+	unanswered int               // Requests whose answers the reader has not seen. The sender is reused only if there are none.
+	replies    wire.ReplyEncoder // All that can be said at once. The replies overwrite the datagram, which is always larger.
 }
 
 // reader answers the requests that arrive on one UDP socket, and is the hot path of a server. Each batch of
@@ -41,11 +50,12 @@ type reader struct {
 	socket  *udp.Socket
 	shedder shed.Shedder
 
-	requests [udp.BatchSize]wire.Request
-	senders  [udp.BatchSize]*sender
+	slots    [udp.BatchSize]slot
+	used     int            // How many slots this batch has filled.
+	requests []wire.Request // Those of this batch that the core should see.
+	tally    batchCounts    // Of this batch.
 	answers  []msg.Answer
-	replies  udp.Batch
-	scratch  [wire.FullPadding]byte
+	out      udp.Batch
 
 	now      clock.Instant // When the last batch ran, which is recent enough for shedding and for spacing warnings.
 	warnedAt clock.Instant
@@ -58,26 +68,17 @@ func (s *shell) newReader(socket *udp.Socket) transport.Requests {
 
 // handle answers one batch of datagrams. backlog says that the socket has more waiting.
 func (r *reader) handle(packets []udp.Packet, backlog bool) {
-	taken, shedCount, forbidden := r.parseBatch(packets)
+	r.parseBatch(packets)
 	r.lock()
-	r.answers = r.shell.step(r.answers[:0], func(now clock.Instant) {
-		r.now = now
-		r.shell.counts.shed += uint64(shedCount)
-		r.shell.counts.replies[wire.Forbidden] += uint64(forbidden)
-		for i := range taken {
-			r.shell.core.Ask(now, r.requests[i], r.senders[i])
-		}
-	})
-	for i := range r.answers {
-		a := &r.answers[i]
-		if to, ok := a.Asker.(*sender); ok && to.socket == r.socket {
-			to.answered = true
-			r.reply(&a.Reply, to)
-		} else {
-			deliver(a)
+	r.answers = r.shell.step(r.answers[:0], r.askAll)
+	others := r.collectAnswers()
+	for i := range r.used {
+		if s := &r.slots[i]; !s.replies.Empty() {
+			r.out.Add(s.sender.seal(r.out.Room(), s.replies.Finish()), s.sender.peer)
 		}
 	}
-	r.socket.Write(&r.replies)
+	r.socket.Write(&r.out)
+	deliver(others)
 	r.shedder.NoteRead(r.now, backlog)
 }
 
@@ -92,69 +93,135 @@ func (r *reader) lock() {
 	r.shell.mu.Lock()
 }
 
-// parseBatch fills r.requests and r.senders with the requests that the core should see. It returns how many requests
-// it took, how many it shed, and how many named a tenant that the client's ticket does not allow.
-func (r *reader) parseBatch(packets []udp.Packet) (taken, shedCount, forbidden int) {
+// parseBatch fills a slot for each datagram that should have a reply.
+func (r *reader) parseBatch(packets []udp.Packet) {
 	var wall time.Time
 	if r.shell.verifier != nil {
 		wall = time.Now()
 	}
+	r.used, r.requests, r.tally = 0, r.requests[:0], batchCounts{}
 	for _, p := range packets {
-		request := &r.requests[taken]
-		from, err := r.parse(wall, p, request)
-		if err != nil {
-			if r.warnedAt.TryReset(warnInterval, r.now+1) {
-				r.shell.log.Warn("dropped a datagram", "source", p.Peer, "reason", err)
-			}
-			continue
+		err := r.parse(wall, p)
+		if err != nil && r.warnedAt.TryReset(warnInterval, r.now+1) {
+			r.shell.log.Warn("dropped a datagram", "source", p.Peer, "reason", err)
 		}
-		if from.session != nil && !from.session.Tenants.Allow(request.Tenant) {
-			forbidden++
-			r.reply(&wire.Reply{ID: request.ID, Verdict: wire.Forbidden}, &from)
-			continue
-		}
-		if verdict := r.shedder.Judge(request.Tenant); verdict != shed.Serve {
-			shedCount++
-			if verdict == shed.Refuse {
-				r.reply(&wire.Reply{ID: request.ID, Verdict: wire.Refused, Reason: wire.Overloaded}, &from)
-			}
-			continue
-		}
-		if last := r.senders[taken]; last == nil || !last.answered {
-			r.senders[taken] = new(sender)
-		}
-		*r.senders[taken] = from
-		taken++
 	}
-	return taken, shedCount, forbidden
 }
 
-// parse fills request from a packet. Under TLS the packet is first authenticated and decrypted.
-func (r *reader) parse(wall time.Time, p udp.Packet, request *wire.Request) (from sender, err error) {
+// parse appends a packet's requests to r.requests. Under TLS the packet is first authenticated and decrypted.
+func (r *reader) parse(wall time.Time, p udp.Packet) (err error) {
+	from := sender{socket: r.socket, peer: p.Peer, slot: r.used}
 	if verifier := r.shell.verifier; verifier != nil {
 		if p.Data, from.session, err = verifier.Open(wall, p.Data); err != nil {
-			return from, err
+			return err
 		}
 	}
-	from.socket, from.peer, from.limit = r.socket, p.Peer, len(p.Data)
-	return from, request.Parse(p.Data)
-}
-
-func (r *reader) reply(reply *wire.Reply, to *sender) {
-	if r.replies.Full() {
-		r.socket.Write(&r.replies)
+	start := len(r.requests)
+	if r.requests, from.room, err = wire.ParseRequests(r.requests, p.Data); err != nil {
+		return err
 	}
-	r.replies.Add(to.encodeReply(reply, r.replies.Room(), r.scratch[:]), to.peer)
+	s := &r.slots[r.used]
+	s.replies.Reset(p.Data)
+	admitted, drop := r.screen(r.requests[start:], &from, &s.replies)
+	r.requests = r.requests[:start+admitted]
+	if drop {
+		return nil
+	}
+	if s.sender == nil || s.unanswered > 0 {
+		s.sender = new(sender)
+	}
+	*s.sender, s.end, s.unanswered = from, len(r.requests), admitted
+	r.used++
+	return nil
 }
 
-// deliver sends one answer, outside any batch, by the path on which its request arrived.
-func deliver(a *msg.Answer) {
-	switch to := a.Asker.(type) {
-	case *sender:
-		room := make([]byte, 2*to.limit)
-		// If the reply is lost, the client asks again.
-		_ = to.socket.WriteTo(to.encodeReply(&a.Reply, room[:0:to.limit], room[to.limit:]), to.peer)
-	case func(wire.Reply):
-		to(a.Reply)
+// screen moves the requests that the core should see to the front of one datagram's requests, and returns their
+// number. It writes the replies to the others: those that the client's ticket does not allow, and those that are shed.
+//
+// A refusal costs next to nothing in a datagram that is sent anyway, and tells the client that only that tenant is in
+// trouble. So drop is true only if the shedder would drop every request.
+func (r *reader) screen(requests []wire.Request, from *sender, replies *wire.ReplyEncoder) (admitted int, drop bool) {
+	r.tally.datagrams++
+	r.tally.requests += uint64(len(requests))
+	drop = true
+	for i := range requests {
+		request := &requests[i]
+		if from.session != nil && !from.session.Tenants.Allow(request.Tenant) {
+			r.tally.forbidden++
+			replies.Add(&wire.Reply{ID: request.ID, Verdict: wire.Forbidden}, from.room)
+			drop = false
+			continue
+		}
+		verdict := r.shedder.Judge(request.Tenant)
+		drop = drop && verdict == shed.Drop
+		if verdict != shed.Serve {
+			r.tally.shed++
+			replies.Add(&wire.Reply{ID: request.ID, Verdict: wire.Refused, Reason: wire.Overloaded}, from.room)
+			continue
+		}
+		if admitted != i {
+			requests[admitted] = *request
+		}
+		admitted++
+	}
+	return admitted, drop
+}
+
+// askAll gives the batch's requests to the core. The clock was read after all of them had arrived.
+func (r *reader) askAll(now clock.Instant) {
+	r.now = now
+	r.shell.counts.addBatch(&r.tally)
+	next := 0
+	for i := range r.used {
+		for s := &r.slots[i]; next < s.end; next++ {
+			r.shell.core.Ask(now, r.requests[next], s.sender)
+		}
+	}
+}
+
+// collectAnswers puts each of the core's replies to this batch in its slot, so that all the replies that are ready
+// for a datagram leave in one. It returns the other answers, which are to requests that were parked earlier.
+func (r *reader) collectAnswers() (others []msg.Answer) {
+	others = r.answers[:0]
+	for i := range r.answers {
+		a := &r.answers[i]
+		to, isDatagram := a.Asker.(*sender)
+		if !isDatagram || to.slot >= r.used || r.slots[to.slot].sender != to {
+			others = append(others, *a)
+			continue
+		}
+		s := &r.slots[to.slot]
+		s.replies.Add(&a.Reply, to.room)
+		if a.Reply.Verdict != wire.Parked {
+			s.unanswered--
+		}
+	}
+	return others
+}
+
+// lateReplies gathers the answers that one event gives to parked requests, into one datagram for each datagram that
+// brought them.
+type lateReplies struct {
+	senders  []*sender // In the order of their first answers.
+	encoders map[*sender]*wire.ReplyEncoder
+}
+
+func (l *lateReplies) add(to *sender, reply *wire.Reply) {
+	if l.encoders == nil {
+		l.encoders = map[*sender]*wire.ReplyEncoder{}
+	}
+	encoder := l.encoders[to]
+	if encoder == nil {
+		encoder = new(wire.ReplyEncoder)
+		encoder.Reset(make([]byte, 0, to.room))
+		l.senders, l.encoders[to] = append(l.senders, to), encoder
+	}
+	encoder.Add(reply, to.room)
+}
+
+func (l *lateReplies) send() {
+	for i, to := range l.senders {
+		yieldAfterSome(i)
+		_ = to.socket.WriteTo(to.seal(nil, l.encoders[to].Finish()), to.peer) // If the datagram is lost, the client asks again.
 	}
 }

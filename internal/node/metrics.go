@@ -14,12 +14,13 @@ import (
 var verdictLabels = map[wire.Verdict]string{
 	wire.Issued: "issued", wire.Redirected: "redirected", wire.Refused: "refused",
 	wire.UnknownTenant: "unknown_tenant", wire.Malformed: "malformed", wire.WrongCluster: "wrong_cluster",
-	wire.Forbidden: "forbidden",
+	wire.Forbidden: "forbidden", wire.Parked: "parked",
 }
 
 var reasonLabels = map[wire.Reason]string{
 	wire.NoLease: "no_lease", wire.NoPrimary: "no_primary", wire.Sealed: "sealed", wire.CeilingReached: "ceiling_reached",
 	wire.Behind: "behind", wire.NoStore: "no_store", wire.Overloaded: "overloaded", wire.Suspended: "suspended",
+	wire.Confirming: "confirming", wire.Forwarding: "forwarding",
 }
 
 // counts holds the shell's counters. The core's lock guards them, so counting a request needs no atomic operation.
@@ -28,7 +29,22 @@ type counts struct {
 	refusals [1 << 8]uint64 // By reason.
 	shed     uint64
 
+	datagrams, requests uint64 // Clients' datagrams, and the requests in them.
+
 	longestStep time.Duration
+}
+
+// batchCounts is what a reader counts before it takes the core's lock.
+type batchCounts struct {
+	datagrams, requests uint64
+	shed, forbidden     uint64
+}
+
+func (c *counts) addBatch(batch *batchCounts) {
+	c.datagrams += batch.datagrams
+	c.requests += batch.requests
+	c.shed += batch.shed
+	c.replies[wire.Forbidden] += batch.forbidden
 }
 
 func (c *counts) add(reply *wire.Reply) {
@@ -47,7 +63,7 @@ func newRegistry() *prometheus.Registry {
 func (s *shell) exportCounts() {
 	for verdict, label := range verdictLabels {
 		s.counter(prometheus.CounterOpts{
-			Name: "tso_replies_total", Help: "Replies to requests for timestamps.", ConstLabels: prometheus.Labels{"verdict": label},
+			Name: "tso_replies_total", Help: "Replies to clients' requests for timestamps. A parked request is counted again when it is answered.", ConstLabels: prometheus.Labels{"verdict": label},
 		}, &s.counts.replies[verdict])
 	}
 	for reason, label := range reasonLabels {
@@ -56,10 +72,20 @@ func (s *shell) exportCounts() {
 		}, &s.counts.refusals[reason])
 	}
 	s.counter(prometheus.CounterOpts{Name: "tso_shed_total", Help: "Requests dropped or refused because of overload."}, &s.counts.shed)
+	s.counter(prometheus.CounterOpts{Name: "tso_datagrams_total", Help: "Datagrams of requests received from clients."}, &s.counts.datagrams)
+	s.counter(prometheus.CounterOpts{Name: "tso_datagram_requests_total", Help: "Requests in those datagrams."}, &s.counts.requests)
 	s.gauge("tso_peers_without_datagrams", "Peers that get none of this process's datagrams, and so are sent copies over TCP.",
 		func(now clock.Instant) float64 { return float64(s.paths.Copying(now)) })
 	s.gauge("tso_longest_step_seconds", "The longest that one event has kept all others waiting, since the process started.",
 		func(clock.Instant) float64 { return s.counts.longestStep.Seconds() })
+}
+
+func (n *serverNode) exportForwarding() {
+	n.registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "tso_server_forwarded_total", Help: "Requests that this server has forwarded to their tenants' primaries."},
+		n.locked(func(clock.Instant) float64 { return float64(n.server.Forwarded()) })))
+	n.gauge("tso_server_busy_tenants", "Tenants of this primary that are so busy that their clients are sent to forwarders.",
+		func(clock.Instant) float64 { return float64(n.server.BusyTenants()) })
 }
 
 // exportParked exports the core's own histogram, which needs no atomic operation.

@@ -22,9 +22,9 @@ var senders = map[string]trust.Role{
 	"Probe": trust.Store, "Detour": trust.Store, "Grant": trust.Store, "Deltas": trust.Store, "Raised": trust.Store,
 	"ClockQuery": trust.Store,
 
-	"Renew": trust.Server, "Proposal": trust.Server, "Relay": trust.Server, "ClockAnswer": trust.Server,
+	"Renew": trust.Server, "Proposal": trust.Server, "Requests": trust.Server, "ClockAnswer": trust.Server,
 
-	"Relayed": trust.Process, "Load": trust.Process, "Unheard": trust.Process,
+	"Replies": trust.Process, "Load": trust.Process, "Unheard": trust.Process,
 }
 
 // readMessage decodes a peer's message, and refuses a message that the peer's role may not send. The cores check the

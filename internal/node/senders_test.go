@@ -24,13 +24,13 @@ func TestARoleSendsOnlyItsOwnMessages(t *testing.T) {
 		message msg.Message
 		senders trust.Role
 	}{
-		"a grant":                   {msg.Message{Grant: &msg.Grant{}}, trust.Store},
-		"a change of the view":      {msg.Message{Deltas: []catalog.Delta{{}}}, trust.Store},
-		"a ceiling":                 {msg.Message{Raised: &msg.Raised{}}, trust.Store},
-		"a command":                 {msg.Message{Forward: &catalog.Command{}}, trust.Store},
-		"a renewal":                 {msg.Message{Renew: &msg.Renew{}}, trust.Server},
-		"a relay":                   {msg.Message{Relay: &wire.Request{}}, trust.Server},
-		"a grant hidden in a relay": {msg.Message{Relay: &wire.Request{}, Grant: &msg.Grant{}}, 0},
+		"a grant":                       {msg.Message{Grant: &msg.Grant{}}, trust.Store},
+		"a change of the view":          {msg.Message{Deltas: []catalog.Delta{{}}}, trust.Store},
+		"a ceiling":                     {msg.Message{Raised: &msg.Raised{}}, trust.Store},
+		"a command":                     {msg.Message{Forward: &catalog.Command{}}, trust.Store},
+		"a renewal":                     {msg.Message{Renew: &msg.Renew{}}, trust.Server},
+		"forwarded requests":            {msg.Message{Requests: []wire.Request{{}}}, trust.Server},
+		"a grant hidden among requests": {msg.Message{Requests: []wire.Request{{}}, Grant: &msg.Grant{}}, 0},
 	} {
 		for _, role := range []trust.Role{trust.Unauthenticated, trust.Store, trust.Server, trust.Client, trust.Operator} {
 			if _, err := readMessage(role, codec.Encode(try.message)); (err == nil) != role.In(try.senders) {

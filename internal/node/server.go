@@ -5,8 +5,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -51,9 +49,7 @@ func RunServer(ctx context.Context, network Network, config server.Config, proto
 		func(clock.Instant) float64 { return float64(core.Primaries()) })
 	n.gauge("tso_server_ready", "1 while this server is registered and holds its lease.",
 		func(now clock.Instant) float64 { return oneIf(core.Ready(now) == nil) })
-	n.registry.MustRegister(prometheus.NewCounterFunc(
-		prometheus.CounterOpts{Name: "tso_server_throttled_total", Help: "Requests served to clients that are throttling themselves because the path to this server is congested."},
-		n.locked(func(clock.Instant) float64 { return float64(core.Throttled()) })))
+	n.exportForwarding()
 	n.exportParked()
 	n.start(api.Config{Oracle: n})
 	defer n.close()

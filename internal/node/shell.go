@@ -127,16 +127,37 @@ func (s *shell) close() {
 func (s *shell) do(event func(now clock.Instant)) {
 	var usual [1]msg.Answer
 	s.mu.Lock()
-	if answers := s.step(usual[:0], event); len(answers) > maxInlineAnswers {
-		go deliverBacklog(slices.Clone(answers)) // Cloning lets the array stay on the stack.
+	deliver(s.step(usual[:0], event))
+}
+
+// deliver sends answers back by the paths on which their requests arrived. It does not keep the slice.
+func deliver(answers []msg.Answer) {
+	if len(answers) > maxInlineAnswers {
+		go deliverNow(slices.Clone(answers))
 	} else {
-		deliverAll(answers)
+		deliverNow(answers)
 	}
 }
 
-func deliverAll(answers []msg.Answer) {
+func deliverNow(answers []msg.Answer) {
+	var datagrams lateReplies
 	for i := range answers {
-		deliver(&answers[i])
+		yieldAfterSome(i)
+		switch to := answers[i].Asker.(type) {
+		case *sender:
+			datagrams.add(to, &answers[i].Reply)
+		case func(wire.Reply):
+			to(answers[i].Reply)
+		}
+	}
+	datagrams.send()
+}
+
+// yieldAfterSome lets other goroutines run after every few deliveries. Each delivery may wake a goroutine, and a
+// renewal must not wait behind a long run queue.
+func yieldAfterSome(delivered int) {
+	if delivered > 0 && delivered%maxInlineAnswers == 0 {
+		runtime.Gosched()
 	}
 }
 
@@ -171,9 +192,20 @@ func (s *shell) step(answers []msg.Answer, event func(now clock.Instant)) []msg.
 	s.mu.Unlock()
 
 	for _, m := range datagrams {
-		s.endpoint.Post(string(m.To), m.Message.Encode())
+		s.post(m.To, m.Message)
 	}
 	return answers
+}
+
+// post sends a message to a peer as a datagram. A batch of replies whose routes make it too large is sent in halves.
+func (s *shell) post(to ids.Address, message *msg.Message) {
+	payload, half := message.Encode(), len(message.Replies)/2
+	if len(payload) <= transport.MaxPostBytes || half == 0 {
+		s.endpoint.Post(string(to), payload)
+		return
+	}
+	s.post(to, &msg.Message{Cluster: message.Cluster, Replies: message.Replies[:half]})
+	s.post(to, &msg.Message{Cluster: message.Cluster, Replies: message.Replies[half:]})
 }
 
 // send queues a message on the TCP link to a peer, and ignores a nil message. The caller must hold the lock, so that

@@ -10,7 +10,7 @@ import (
 func init() {
 	var (
 		network node.Network
-		config  server.Config
+		config  = server.Config{Busy: server.DefaultBusy}
 		members []string
 	)
 	cmd := &cobra.Command{
@@ -30,6 +30,8 @@ On SIGTERM it hands its groups over before it exits.`,
 	networkFlags(cmd, &network)
 	cmd.Flags().StringSliceVar(&members, "store", nil, "addresses of the store's members")
 	cmd.Flags().StringVar(&config.Zone, "zone", "", "failure zone; a group's members are kept in different ones")
+	cmd.Flags().IntVar(&config.Busy.Rate, "forward-above", config.Busy.Rate,
+		"requests a second above which one tenant's clients are spread over other servers, which forward for them; 0 is never")
 	_ = cmd.MarkFlagRequired("store")
 	root.AddCommand(withDiagnostics(cmd, &config.Log))
 }

@@ -35,11 +35,18 @@ const (
 // All the replies to a datagram together are never larger than it, or a forged sender could turn us on a victim.
 // So a datagram is padded, and each of its requests has an equal share of it: its room.
 const (
-	// LeastRoom is enough for an acknowledgement, and then for values in a datagram of their own.
-	LeastRoom = replyBytes + replyHeaderBytes + replyBytes + valuesBytes + checksumBytes
+	// EnvelopeBytes is what encryption adds to each datagram of replies.
+	EnvelopeBytes = 38
+	// LeastRoom is enough for an acknowledgement, and then for values in an encrypted datagram of their own. The
+	// acknowledgements must share one datagram, whose header and envelope are paid for by those of the requests.
+	LeastRoom = replyBytes + EnvelopeBytes + replyHeaderBytes + replyBytes + valuesBytes + checksumBytes
 	// UsualRoom is enough for a route of short addresses too, and FullRoom for any route and forwarder.
 	UsualRoom = LeastRoom + routeBytes + ids.GroupSize*16
 	FullRoom  = LeastRoom + routeBytes + (ids.GroupSize+1)*(1+ids.MaxNameBytes)
+
+	// UsualDatagramBytes is the size of a datagram with one request, and UsualReplyBytes that of the reply with its values.
+	UsualDatagramBytes = requestHeaderBytes + UsualRoom + checksumBytes
+	UsualReplyBytes    = replyHeaderBytes + replyBytes + valuesBytes + checksumBytes
 
 	roomUnit = 4 // Of RoomNeeded on the wire.
 )
@@ -47,8 +54,8 @@ const (
 // DatagramBytes returns the size of a datagram that gives so many requests so much room each.
 func DatagramBytes(requests, room int) int { return requestHeaderBytes + requests*room + checksumBytes }
 
-// RequestsThatFit is the inverse of DatagramBytes.
-func RequestsThatFit(bytes, room int) int { return (bytes - DatagramBytes(0, 0)) / room }
+// RequestsThatFit is the inverse of DatagramBytes. One request always fits, with whatever room there is.
+func RequestsThatFit(bytes, room int) int { return max((bytes-DatagramBytes(0, 0))/room, 1) }
 
 // A request's flags.
 const (
@@ -167,6 +174,9 @@ func (r *Reply) room() int {
 	}
 	return room
 }
+
+// Empty reports whether no reply has been added.
+func (e *ReplyEncoder) Empty() bool { return e.b[2] == 0 }
 
 // Finish returns the datagram.
 func (e *ReplyEncoder) Finish() []byte { return finish(e.b) }

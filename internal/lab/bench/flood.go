@@ -31,7 +31,7 @@ const (
 	lateReplyWait = 100 * time.Millisecond
 )
 
-// flooder is a flood generator: it sends a server bare datagrams, in batches, with no retries, and ignores
+// flooder is a flood generator: it sends a server datagrams of one request each, with no retries, and ignores
 // refusals. Real clients cost too much CPU to saturate a server with, and they back off.
 type flooder struct {
 	server   netip.AddrPort
@@ -45,7 +45,7 @@ type flooder struct {
 func newFlooder(server string, groups map[uint64]uint64, tickets *ticket.Cache) (*flooder, error) {
 	h := &flooder{server: netip.MustParseAddrPort(server), tickets: tickets}
 	for tenant, group := range groups {
-		h.requests = append(h.requests, wire.Request{Tenant: ids.TenantID(tenant), Group: ids.GroupID(group), Count: 1, Leased: true})
+		h.requests = append(h.requests, wire.Request{Tenant: ids.TenantID(tenant), Group: ids.GroupID(group), Count: 1, Mode: wire.Direct, Leased: true})
 	}
 	h.requests = h.requests[:min(len(h.requests), 1<<indexBits)]
 	seen, err := h.viewOf(server, h.requests[0].Tenant)
@@ -61,16 +61,19 @@ func (h *flooder) viewOf(server string, tenant ids.TenantID) (seen ids.Position,
 		return seen, err
 	}
 	defer conn.Close()
-	packet := h.encrypt(nil, (&wire.Request{Tenant: tenant, Count: 1}).Datagram(nil, wire.FullPadding))
+	request := wire.Request{Tenant: tenant, Count: 1, Mode: wire.Direct}
+	packet := h.encrypt(nil, wire.EncodeRequests(nil, wire.DatagramBytes(1, wire.FullRoom), request))
 	_, _ = conn.Write(packet) // If the write fails, the read below fails too.
 	_ = conn.SetReadDeadline(time.Now().Add(setupTimeout))
 	n, err := conn.Read(packet)
 	if err != nil {
 		return seen, fmt.Errorf("asking %s for a route: %w", server, err)
 	}
-	var reply wire.Reply
-	_, err = reply.Parse(h.decrypt(packet[:n]))
-	return reply.Route.Seen, err
+	replies, err := wire.ParseReplies(nil, h.decrypt(packet[:n]))
+	if err != nil {
+		return seen, err
+	}
+	return replies[0].Route.Seen, nil
 }
 
 // floodResult is the result of one run of a flooder.
@@ -189,7 +192,7 @@ func (h *flooder) encode(buffer []byte, id uint64, index int) []byte {
 	}
 	request := h.requests[index]
 	request.ID = wire.RequestID(id)
-	plain := request.Datagram(buffer, wire.UsualPadding)
+	plain := wire.EncodeRequests(buffer, wire.UsualDatagramBytes, request)
 	return h.encrypt(plain[len(plain):], plain)
 }
 
@@ -197,9 +200,9 @@ func (h *flooder) decode(packet []byte) (id, value uint64, ok bool) {
 	if h.echo {
 		return echo.ParseReply(packet)
 	}
-	var reply wire.Reply
-	_, err := reply.Parse(h.decrypt(packet))
-	return uint64(reply.ID), uint64(reply.First), err == nil && reply.Verdict == wire.Issued
+	var only [1]wire.Reply
+	_, err := wire.ParseReplies(only[:0], h.decrypt(packet))
+	return uint64(only[0].ID), uint64(only[0].First), err == nil && only[0].Verdict == wire.Issued
 }
 
 // newTicketCache returns a ticket cache that holds one ticket, which outlasts any run. Without credentials it

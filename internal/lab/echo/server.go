@@ -1,6 +1,6 @@
 // Package echo is the baseline that the oracle is measured against: the least that any service must do to answer a
-// request in a datagram. It has no tenants, leases or checksums. Its packets are as large as the oracle's, and it
-// uses the same kind of sockets. Start reading at [Serve].
+// request in a datagram. It has no tenants, leases or checksums. Its packets are as large as the oracle's are
+// with one request in each, and it uses the same kind of sockets. Start reading at [Serve].
 package echo
 
 import (
@@ -17,8 +17,8 @@ import (
 // A request begins with its ID. The reply is a copy of the request's first bytes, with a number written after the
 // ID.
 const (
-	requestBytes = wire.UsualPadding
-	replyBytes   = 54
+	requestBytes = wire.UsualDatagramBytes
+	replyBytes   = wire.UsualReplyBytes
 	numberAt     = 8
 )
 

@@ -6,11 +6,16 @@ import (
 	"net"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/net/udp"
 )
 
+// MaxPostBytes is the largest payload that is sure to fit a datagram, with encryption and the longest address that a
+// process may have.
+const MaxPostBytes = udp.MaxPacketBytes - headerBytes - ids.MaxNameBytes - encryptionOverhead
+
 // Requests handles the clients' datagrams that arrive on one socket. backlog says that more may be waiting. The
-// packets are only valid during the call.
+// packets are only valid during the call, and the handler may overwrite them.
 type Requests func(packets []udp.Packet, backlog bool)
 
 // Post sends payload as one datagram, so that it does not queue behind other messages. If a datagram cannot be used,
