@@ -144,7 +144,11 @@ func (c *Core) transmit(d *destination) {
 		c.addRequest(g, entry{attempt: a, round: a.round, calls: calls}, wire.Request{
 			Tenant: t.id, Count: uint32(calls.to - calls.from), Group: t.group, Seen: t.seen, Mode: a.mode, Leased: leased,
 		})
-		c.enqueue(a, from == &d.overdue) // For any calls that did not fit one request.
+		// Some calls may not have fitted one request. An overdue tenant leaves them until the oldest are served,
+		// because its requests are copied to several servers, and each copy that is answered uses up values.
+		if t.rung == askPrimary {
+			c.enqueue(a, from == &d.overdue)
+		}
 	}
 	if len(g.entries) == 0 {
 		c.release(g)
