@@ -21,22 +21,33 @@ import (
 // Client gets timestamps for any number of tenants, from any number of goroutines.
 // It shares no socket, route or batch with another Client.
 type Client struct {
-	courier *clientconn.Conn
+	config clientconn.Config
+	conn   *clientconn.Conn
 
-	mu     sync.Mutex
-	core   *client.Core
-	timer  *time.Timer
-	armed  clock.Instant // The deadline that timer is set for.
-	stats  Stats
-	closed bool
+	// The core makes every decision, and does no I/O. Whichever goroutine has an event for it (a call,
+	// a reply, or the timer) runs it between beginEvent and endEvent, which take and release mu.
+	mu      sync.Mutex
+	core    *client.Core
+	timer   *time.Timer
+	timerAt clock.Instant // When timer will fire, or clock.Never.
+	stats   Stats
+	closed  bool
 }
 
-// waiter is a goroutine's place in the core.
+// waiter is a call in the core, and the channel on which its goroutine waits.
 type waiter struct {
 	call client.Call
 	done chan struct{}
-	next *waiter // To be woken by the same event.
+	next *waiter // The next one that the same event finished.
 }
+
+// outbox is a copy of what the core wants sent, so that the sending can be done without the lock.
+type outbox struct {
+	sends    []client.Send
+	requests []wire.Request // The memory of the sends' requests.
+}
+
+var outboxes = sync.Pool{New: func() any { return new(outbox) }}
 
 var waiters = sync.Pool{New: func() any {
 	w := &waiter{done: make(chan struct{}, 1)}
@@ -63,16 +74,18 @@ func Dial(ctx context.Context, store []string, options ...Option) (*Client, erro
 	for _, option := range options {
 		option(&chosen)
 	}
-	if chosen.courier.Store = chosen.core.Store; chosen.err != nil {
+	if chosen.err != nil {
 		return nil, fmt.Errorf("tso: %w", chosen.err)
 	}
-	c := &Client{core: client.New(chosen.core), armed: clock.Never}
-	c.timer = time.AfterFunc(time.Hour, c.expired)
+	chosen.conn.Store = chosen.core.Store
+	c := &Client{config: chosen.conn, core: client.New(chosen.core), timerAt: clock.Never}
+	c.timer = time.AfterFunc(time.Hour, c.tick)
 	c.timer.Stop()
-	var err error
-	if c.courier, err = clientconn.New(chosen.courier, c.receive, c.broken); err != nil {
+	conn, err := clientconn.New(chosen.conn, handler{c})
+	if err != nil {
 		return nil, fmt.Errorf("tso: %w", err)
 	}
+	c.conn = conn
 	return c, nil
 }
 
@@ -96,30 +109,32 @@ func (c *Client) Reserve(ctx context.Context, tenant TenantID, count int) (Times
 	defer waiters.Put(w)
 	w.call.Tenant, w.call.Count = ids.TenantID(tenant), uint32(count)
 
-	now := c.lock()
+	now := c.beginEvent()
 	c.stats.Calls++
 	c.core.Begin(now, &w.call)
-	c.unlock(now)
+	c.endEvent(now)
 
 	select {
 	case <-w.done:
 	case <-ctx.Done():
-		now := c.lock()
-		waiting, refused := c.core.Cancel(now, &w.call)
-		c.unlock(now)
+		now := c.beginEvent()
+		waiting, refused := c.core.Cancel(&w.call)
+		c.endEvent(now)
 		if waiting {
-			return 0, c.gaveUp(ctx, tenant, refused)
+			return 0, c.timeoutError(ctx, tenant, refused)
 		}
+		// The call finished first. Its wake-up must not be left for the waiter's next user.
 		<-w.done
 	}
 	return Timestamp(w.call.First), w.call.Err
 }
 
-func (c *Client) gaveUp(ctx context.Context, tenant TenantID, refused wire.Reason) error {
+// timeoutError explains, as far as the client knows, why a call was still waiting when its context ended.
+func (c *Client) timeoutError(ctx context.Context, tenant TenantID, refused wire.Reason) error {
 	why := "nothing answered"
 	if refused != 0 {
 		why = refused.String()
-	} else if err := c.courier.Trouble(); err != nil {
+	} else if err := c.conn.TicketError(); err != nil {
 		why = fmt.Sprintf("the store gave no ticket (%v)", err)
 	}
 	return fmt.Errorf("tso: no timestamp for tenant %d, as %s: %w", tenant, why, ctx.Err())
@@ -134,77 +149,124 @@ func (c *Client) Stats() Stats {
 
 // Close ends all calls with ErrClosed, and frees the client's sockets.
 func (c *Client) Close() error {
-	now := c.lock()
+	now := c.beginEvent()
 	already := c.closed
 	c.closed = true
-	c.unlock(now)
+	c.endEvent(now)
 	if !already {
-		c.courier.Close()
+		c.conn.Close()
 	}
 	return nil
 }
 
-// lock begins an event. The clock is read under the lock, so that a request's send
-// time is never earlier than the start of a call that it is for.
-func (c *Client) lock() clock.Instant {
+// beginEvent takes the lock, and then reads the clock. In that order, a request's send time
+// is never earlier than the start of any call that the request is for.
+func (c *Client) beginEvent() clock.Instant {
 	c.mu.Lock()
 	return clock.Now()
 }
 
-// unlock carries out an event's effects.
-func (c *Client) unlock(now clock.Instant) {
-	core := c.core
+// endEvent releases the lock, and carries out what the core has decided.
+func (c *Client) endEvent(now clock.Instant) {
 	if c.closed {
-		core.Fail(ErrClosed)
-		core.Sends = nil
+		c.core.Fail(ErrClosed)
 	}
-	c.stats.Messages += uint64(len(core.Sends))
-	var few [2]client.Send
-	sends := append(few[:0], core.Sends...)
-	var woken *waiter
-	for _, call := range slices.Backward(core.Done) {
-		w := call.Owner.(*waiter)
-		w.next, woken = woken, w
-	}
-	clear(core.Done)
-	core.Sends, core.Done = core.Sends[:0], core.Done[:0]
-	switch deadline := core.Deadline(); {
-	case deadline == c.armed:
-	case deadline == clock.Never:
-		c.timer.Stop()
-	default:
-		c.timer.Reset(deadline.Sub(now))
-	}
-	c.armed = core.Deadline()
+	c.core.SetDatagramBytes(c.conn.DatagramBytes())
+	c.core.Flush(now)
+	out, finished := c.takeSends(), c.takeFinished()
+	c.setTimer(now)
 	c.mu.Unlock()
 
-	for _, send := range sends {
-		c.courier.Send(now, send.To, send.Request)
+	if out != nil {
+		for _, send := range out.sends {
+			c.conn.Send(send)
+		}
+		outboxes.Put(out)
 	}
-	for woken != nil { // Outside the lock, which each of them is about to want.
-		w := woken
-		woken, w.next = w.next, nil
+	for finished != nil { // Without the lock, which each of these goroutines may soon want.
+		w := finished
+		finished, w.next = w.next, nil
 		w.done <- struct{}{}
 	}
 }
 
-func (c *Client) expired() {
-	now := c.lock()
-	c.armed = clock.Never
-	c.core.Tick(now)
-	c.unlock(now)
-}
-
-func (c *Client) receive(reply wire.Reply, from trust.Role) {
-	now := c.lock()
-	if from.In(trust.Store) || !c.core.AskedStore(reply.ID) {
-		c.core.Receive(now, &reply)
+// takeSends empties the core's Sends. It returns nil if there are none.
+func (c *Client) takeSends() *outbox {
+	if len(c.core.Sends) == 0 {
+		return nil
 	}
-	c.unlock(now)
+	out := outboxes.Get().(*outbox)
+	out.sends, out.requests = out.sends[:0], out.requests[:0]
+	for _, send := range c.core.Sends {
+		first := len(out.requests)
+		out.requests = append(out.requests, send.Requests...)
+		send.Requests = out.requests[first:]
+		out.sends = append(out.sends, send)
+	}
+	c.stats.Messages += uint64(len(out.sends))
+	c.core.Sends = c.core.Sends[:0]
+	return out
 }
 
-func (c *Client) broken(address ids.Address) {
-	now := c.lock()
-	c.core.Unreachable(now, address)
-	c.unlock(now)
+// takeFinished empties the core's Done, and returns the first of a list of its waiters.
+func (c *Client) takeFinished() (first *waiter) {
+	for _, call := range slices.Backward(c.core.Done) {
+		w := call.Owner.(*waiter)
+		w.next, first = first, w
+	}
+	clear(c.core.Done)
+	c.core.Done = c.core.Done[:0]
+	return first
+}
+
+// setTimer makes the timer fire no later than the core's deadline. A timer that is
+// set too early is left alone: one needless tick costs less than a reset at every reply.
+func (c *Client) setTimer(now clock.Instant) {
+	deadline := c.core.Deadline()
+	switch {
+	case deadline == clock.Never || c.closed:
+		c.timer.Stop()
+		c.timerAt = clock.Never
+	case deadline < c.timerAt:
+		c.timer.Reset(deadline.Sub(now))
+		c.timerAt = deadline
+	}
+}
+
+func (c *Client) tick() {
+	now := c.beginEvent()
+	c.timerAt = clock.Never
+	c.core.Tick(now)
+	c.endEvent(now)
+}
+
+// handler gives the core what the connection receives. It is a type of its own to keep these methods out of the public API.
+type handler struct{ *Client }
+
+// ReceiveDatagram accepts a reply only from a process of the role that was asked, so that a
+// server cannot answer for the store. All servers share one key, so a datagram proves no more than a role.
+func (h handler) ReceiveDatagram(from trust.Role, replies []wire.Reply) {
+	now := h.beginEvent()
+	for i := range replies {
+		asked := h.core.Asked(replies[i].ID)
+		if from.In(h.config.RoleAt(asked)) {
+			h.core.Receive(now, &replies[i], false)
+		}
+	}
+	h.endEvent(now)
+}
+
+// ReceiveStreamed accepts a reply only from the very process that was asked.
+func (h handler) ReceiveStreamed(from ids.Address, reply wire.Reply) {
+	now := h.beginEvent()
+	if h.core.Asked(reply.ID) == from {
+		h.core.Receive(now, &reply, true)
+	}
+	h.endEvent(now)
+}
+
+func (h handler) Unreachable(address ids.Address) {
+	now := h.beginEvent()
+	h.core.Unreachable(now, address)
+	h.endEvent(now)
 }

@@ -33,7 +33,7 @@ func (ts Timestamp) Counter() uint32 { return stamp.Timestamp(ts).Counter() }
 // MaxCount is the most timestamps that one call of Reserve can take.
 const MaxCount = stamp.MaxCount
 
-// The errors that no retry can mend; test for them with errors.Is. A call fails in
+// These errors are permanent: a retry would fail too. Test for them with errors.Is. A call fails in
 // only one other way: its context ends, and the error wraps the context's.
 var (
 	// ErrUnknownTenant means that the tenant did not exist at some moment during the call.
@@ -52,9 +52,9 @@ var (
 type Option func(*settings)
 
 type settings struct {
-	core    client.Config
-	courier clientconn.Config
-	err     error
+	core client.Config
+	conn clientconn.Config
+	err  error
 }
 
 // WithConfirmedRequests makes the primary check with the store before every answer,
@@ -65,23 +65,29 @@ func WithConfirmedRequests() Option { return func(s *settings) { s.core.Confirme
 
 // WithStreamsOnly makes the client use gRPC streams and no datagrams. Where UDP is
 // blocked a client falls back to streams by itself; this spares it the second that takes.
-func WithStreamsOnly() Option { return func(s *settings) { s.courier.StreamsOnly = true } }
+func WithStreamsOnly() Option {
+	return func(s *settings) { s.core.Transports, s.conn.StreamsOnly = client.StreamsOnly, true }
+}
+
+// WithZone names the zone in which the client runs, as `tso serve --zone` does for a server. When a
+// tenant is too busy for its primary alone, the client is then told to ask through a server in that zone.
+func WithZone(zone string) Option { return func(s *settings) { s.core.Zone = zone } }
 
 // WithCertificates secures the client with the files ca.crt, tls.crt and tls.key in a
 // directory, as `tso cert` makes them. They are read again whenever they are replaced.
 func WithCertificates(dir string) Option {
-	return func(s *settings) { s.courier.Credentials, s.err = trust.Load(dir, slog.New(slog.DiscardHandler)) }
+	return func(s *settings) { s.conn.Credentials, s.err = trust.Load(dir, slog.New(slog.DiscardHandler)) }
 }
 
 // WithTLS secures the client with a configuration's RootCAs, and its Certificates or
 // GetClientCertificate. The client checks each process's role and address by itself, so it
 // ignores ServerName and InsecureSkipVerify.
 func WithTLS(config *tls.Config) Option {
-	return func(s *settings) { s.courier.Credentials, s.err = trust.FromConfig(config) }
+	return func(s *settings) { s.conn.Credentials, s.err = trust.FromConfig(config) }
 }
 
 // Stats counts what a client has done.
 type Stats struct {
 	Calls    uint64 // Of Next and Reserve.
-	Messages uint64 // Requests sent, retries included.
+	Messages uint64 // Batches of requests sent, retries included. A batch is one datagram, and may serve many calls and tenants.
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/cipher"
 	"errors"
 	"math/rand/v2"
-	"net/http"
 	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
@@ -13,19 +12,16 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/net/redial"
 )
 
 const (
-	// dialStagger is the delay before a hedged fetch connects to the next member. It is short because connections
-	// cost little.
-	dialStagger = 200 * time.Millisecond
-	// busyAfter spaces the TLS handshakes of a hedged fetch: each waits one to two times this long for the one
-	// before. A slow member may be paused, but it may also be busy with a crowd of new clients, and eager hedging
-	// would treble that load.
-	busyAfter = time.Second
-	// After a failed fetch, the pause before the next doubles from minPause up to maxPause.
-	minPause = 50 * time.Millisecond
-	maxPause = time.Second
+	// The store's members take turns at being asked for a ticket. A turn ends when the fetch fails, or after
+	// connectTurn if TCP has not connected, which is short because connections cost little.
+	connectTurn = 200 * time.Millisecond
+	// Once TCP has connected, the turn lasts one to two times handshakeTurn. A slow member may be paused, but it may
+	// also be busy with a crowd of new clients, and asking the others at once would treble that load.
+	handshakeTurn = time.Second
 	// minDoubtGap is the least age at which Doubt replaces a ticket. The required age doubles while tickets are
 	// replaced in quick succession, since the ticket is then probably not the problem.
 	minDoubtGap = time.Second
@@ -50,7 +46,7 @@ func newClientTicket(issued Issued, asked time.Time) (*clientTicket, error) {
 	life := time.Duration(issued.LifeMillis) * time.Millisecond
 	return &clientTicket{
 		ticket: issued.Ticket, serial: claimsOf(issued.Ticket).serial, servers: newCipher(issued.ServersKey), store: newCipher(issued.StoreKey),
-		got: asked, ends: asked.Add(life),
+		got: time.Now(), ends: asked.Add(life),
 		// Randomised, so that clients that started together do not renew together.
 		renewAt: asked.Add(life/4 + rand.N(max(life/4, 1))),
 	}, nil
@@ -60,42 +56,69 @@ func newClientTicket(issued Issued, asked time.Time) (*clientTicket, error) {
 type Cache struct {
 	credentials *trust.Credentials
 	members     []ids.Address
+	dials       []*redial.Loop // One for each member.
 	current     atomic.Pointer[clientTicket]
-	wanted      chan struct{} // Holds a token when Keep should fetch a ticket.
 
 	mu       sync.Mutex
+	turn     int // The index of the member to ask. A fetch that outlasts its turn goes on beside the next one.
+	turnEnds time.Time
 	doubtGap time.Duration // See minDoubtGap.
-	lastErr  error
+	errs     []error       // Why each member's last fetch failed, since the last ticket came.
 }
 
 // NewCache returns an empty Cache. The caller must run Keep. No ticket is fetched until the Cache is first used.
 func NewCache(credentials *trust.Credentials, members []ids.Address) *Cache {
-	return &Cache{credentials: credentials, members: members, wanted: make(chan struct{}, 1), doubtGap: minDoubtGap}
+	c := &Cache{credentials: credentials, members: members, turn: rand.IntN(len(members)), doubtGap: minDoubtGap, errs: make([]error, len(members))}
+	for range members {
+		c.dials = append(c.dials, redial.New())
+	}
+	return c
 }
 
-// Ready reports whether there is a ticket to use. Like Seal, it asks Keep for a new ticket if one is due.
-func (c *Cache) Ready() bool { return c.useTicket() != nil }
-
-// useTicket returns the current ticket, or nil if there is none or it has expired. It asks Keep for a new ticket if
-// one is due.
-func (c *Cache) useTicket() *clientTicket {
+// HasTicket reports whether there is a ticket that has not expired.
+func (c *Cache) HasTicket() bool {
 	t := c.current.Load()
-	if t == nil || time.Until(t.renewAt) <= 0 {
-		signal(c.wanted)
-		if t == nil || time.Until(t.ends) <= 0 {
-			return nil
-		}
+	return t != nil && time.Until(t.ends) > 0
+}
+
+// Overhead returns how many bytes Seal adds with the current ticket, or MaxOverhead if there is none yet.
+func (c *Cache) Overhead() int {
+	t := c.current.Load()
+	if t == nil {
+		return MaxOverhead
 	}
-	return t
+	return prefixBytes + len(t.ticket) + nonceBytes + tagBytes
+}
+
+// FetchIfDue asks Keep for a ticket if there is none, or if the current one is due for renewal. It asks only one
+// member, so a caller that waits for a ticket must call it repeatedly.
+func (c *Cache) FetchIfDue() {
+	if t := c.current.Load(); t != nil && time.Until(t.renewAt) > 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t := c.current.Load(); t == nil || time.Until(t.renewAt) <= 0 { // A ticket may have come meanwhile.
+		c.requestFetch()
+	}
+}
+
+// requestFetch asks the member whose turn it is. The caller holds c.mu.
+func (c *Cache) requestFetch() {
+	if now := time.Now(); now.After(c.turnEnds) {
+		c.turn, c.turnEnds = (c.turn+1)%len(c.members), now.Add(connectTurn)
+	}
+	c.dials[c.turn].Request()
 }
 
 // Seal encrypts a request into an envelope in buffer, like cipher.AEAD's Seal. It returns nil while there is no
-// ticket.
+// ticket. It also calls FetchIfDue, so that a ticket is renewed only while it is in use.
 func (c *Cache) Seal(buffer, datagram []byte, toStore bool) []byte {
-	t := c.useTicket()
-	if t == nil {
+	c.FetchIfDue()
+	if !c.HasTicket() {
 		return nil
 	}
+	t := c.current.Load()
 	return encrypt(t.key(toStore), append(append(buffer[:0], kindRequest, version), t.ticket...), datagram)
 }
 
@@ -128,42 +151,80 @@ func (c *Cache) Doubt() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if t := c.current.Load(); t != nil && time.Since(t.got) >= c.doubtGap {
-		signal(c.wanted)
+		c.requestFetch()
 	}
 }
 
-// Trouble returns why the last attempt to get a ticket failed, if it did.
-func (c *Cache) Trouble() error {
+// LastError returns why the attempts to get a ticket have failed since the last one came, if any has.
+func (c *Cache) LastError() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.lastErr
+	return errors.Join(c.errs...)
 }
 
-// Keep fetches a ticket whenever one is wanted, until ctx ends. It calls filled after each successful fetch.
+// Keep fetches a ticket whenever one is asked for, until ctx ends. It calls filled after each successful fetch.
 func (c *Cache) Keep(ctx context.Context, filled func()) {
-	for pause := minPause; await(ctx, c.wanted); {
-		t, err := c.hedgedFetch(ctx)
-		c.put(t, err)
-		pause = min(2*pause, maxPause)
+	var loops sync.WaitGroup
+	for member, dials := range c.dials {
+		loops.Go(func() {
+			dials.Run(ctx, func() bool {
+				t, err := c.fetchFrom(ctx, member)
+				if err != nil {
+					c.noteFailure(member, err)
+					return false
+				}
+				c.put(t)
+				filled()
+				return true
+			})
+		})
+	}
+	loops.Wait()
+}
+
+func (c *Cache) fetchFrom(ctx context.Context, member int) (*clientTicket, error) {
+	via := c.credentials.Transport(trust.Store)
+	via.DisableKeepAlives = true
+	defer via.CloseIdleConnections()
+	trace := &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {
 		if err == nil {
-			pause = minPause
-			filled()
+			c.extendTurn(member)
 		}
-		await(ctx, time.After(pause/2+rand.N(pause/2)))
-		select {
-		case <-c.wanted: // Discard requests made during the fetch. A caller that still needs a ticket asks again.
-		default:
-		}
+	}}
+	asked := time.Now()
+	var issued Issued
+	if err := fetch(httptrace.WithClientTrace(ctx, trace), via, c.members[member], TicketsPath, &issued); err != nil {
+		return nil, err
+	}
+	return newClientTicket(issued, asked)
+}
+
+// extendTurn gives a member that has accepted a connection the time for its handshake.
+func (c *Cache) extendTurn(member int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.turn, c.turnEnds = member, time.Now().Add(handshakeTurn+rand.N(handshakeTurn))
+}
+
+// noteFailure ends the turn of a member whose fetch has failed.
+func (c *Cache) noteFailure(member int, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.errs[member] = err
+	c.dials[member].Withdraw()
+	if c.turn == member {
+		c.turnEnds = time.Time{}
 	}
 }
 
-// put records the result of a fetch.
-func (c *Cache) put(t *clientTicket, err error) {
+// put makes a new ticket the current one.
+func (c *Cache) put(t *clientTicket) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.lastErr = err
-	if err != nil {
-		return
+	clear(c.errs)
+	c.turnEnds = time.Time{}
+	for _, dials := range c.dials {
+		dials.Withdraw()
 	}
 	if old := c.current.Load(); old != nil {
 		// If tickets are being replaced in quick succession, they are probably not the problem: back off.
@@ -176,68 +237,4 @@ func (c *Cache) put(t *clientTicket, err error) {
 		t.previous.Store(old)
 	}
 	c.current.Store(t)
-}
-
-// hedgedFetch is a hedged call for a ticket. It tries the members in random order, starting the next when one fails
-// or is slow to connect, and returns the first ticket that arrives.
-func (c *Cache) hedgedFetch(ctx context.Context) (*clientTicket, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	via := c.credentials.Transport(trust.Store)
-	via.DisableKeepAlives = true
-	defer via.CloseIdleConnections()
-
-	type outcome struct {
-		*clientTicket
-		err error
-	}
-	outcomes := make(chan outcome, len(c.members))
-	turn := make(chan struct{}, 1) // Holds a token while a handshake is under way. See busyAfter.
-	var errs []error
-	failed := false
-	for order := rand.Perm(len(c.members)); len(errs) < len(c.members); {
-		if len(order) > 0 && (len(turn) == 0 || failed) {
-			go func(member ids.Address) {
-				t, err := fetchTicket(ctx, via, member, turn)
-				outcomes <- outcome{t, err}
-			}(c.members[order[0]])
-			order = order[1:]
-		}
-		select {
-		case o := <-outcomes:
-			if o.err == nil {
-				return o.clientTicket, nil
-			}
-			errs, failed = append(errs, o.err), true
-		case <-time.After(dialStagger):
-			failed = false
-		}
-	}
-	return nil, errors.Join(errs...)
-}
-
-// fetchTicket gets a ticket from one member. After connecting, it waits for its turn before it begins the TLS
-// handshake.
-func fetchTicket(ctx context.Context, via http.RoundTripper, member ids.Address, turn chan struct{}) (*clientTicket, error) {
-	ctx, done := context.WithCancel(ctx)
-	defer done()
-	reached := &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {
-		if err != nil {
-			return
-		}
-		select {
-		case turn <- struct{}{}:
-			go func() {
-				await(ctx, time.After(busyAfter+rand.N(busyAfter)))
-				<-turn
-			}()
-		case <-ctx.Done():
-		}
-	}}
-	asked := time.Now()
-	var issued Issued
-	if err := fetch(httptrace.WithClientTrace(ctx, reached), via, member, TicketsPath, &issued); err != nil {
-		return nil, err
-	}
-	return newClientTicket(issued, asked)
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -44,8 +45,8 @@ func (s *fixture) issue() Issued {
 func (s *fixture) newClient() *Cache { return holding(s.issue()) }
 
 func holding(g Issued) *Cache {
-	w := NewCache(nil, nil)
-	w.put(newClientTicket(g, time.Now()))
+	w := NewCache(nil, []ids.Address{"unused"})
+	w.put(assert.Must(newClientTicket(g, time.Now())))
 	return w
 }
 

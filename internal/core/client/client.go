@@ -174,6 +174,9 @@ func (c *Core) SetStore(members []ids.Address) {
 	c.store.address = members[c.config.Rand.IntN(len(members))]
 }
 
+// SetDatagramBytes changes Config.DatagramBytes, which under TLS depends on the size of the client's ticket.
+func (c *Core) SetDatagramBytes(bytes int) { c.config.DatagramBytes = bytes }
+
 // Begin starts a call. It ends in Done, or with Cancel.
 func (c *Core) Begin(now clock.Instant, call *Call) {
 	c.now = now

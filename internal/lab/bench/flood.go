@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -212,10 +213,18 @@ func newTicketCache(ctx context.Context, store []string, credentials *trust.Cred
 		return nil, nil
 	}
 	tickets := ticket.NewCache(credentials, convert.Strings[ids.Address](store))
-	tickets.Ready() // Asking makes the cache fetch a ticket.
 	ctx, filled := context.WithTimeout(ctx, setupTimeout)
+	go func() {
+		for ctx.Err() == nil {
+			tickets.FetchIfDue()
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
 	tickets.Keep(ctx, filled)
-	return tickets, tickets.Trouble()
+	if tickets.HasTicket() {
+		return tickets, nil
+	}
+	return nil, errors.Join(ctx.Err(), tickets.LastError())
 }
 
 func (h *flooder) encrypt(buffer, datagram []byte) []byte {

@@ -14,12 +14,14 @@ import (
 )
 
 const (
-	// secondDialAfter starts one more attempt beside a slow one: TCP waits a whole second
+	// secondDialAfter is when a second TCP connection is tried beside a slow one. TCP itself waits a whole second
 	// before it repeats a lost first packet.
 	secondDialAfter = 250 * time.Millisecond
-	// openingLimit is for a connection that TCP has made, and the process has yet to take up. It may
-	// be busy with a crowd, and to dial again would only be to join the end of its queue.
+	// openingLimit is how long a process may take over its handshake once TCP has connected. The process may be busy
+	// with a crowd of clients, and dialling again would only mean joining the end of its queue.
 	openingLimit = 8 * time.Second
+	// reconnectPause is for callers that keep a gRPC connection after it fails. A Pool does not: see package redial.
+	reconnectPause = 50 * time.Millisecond
 
 	bufferBytes = 4 << 10
 	// A fixed window spares the pings with which gRPC would measure the link after every quiet spell.
@@ -37,7 +39,7 @@ func Connect(address string, own *trust.Credentials, roles trust.Role) (*grpc.Cl
 		grpc.WithTransportCredentials(security),
 		grpc.WithContextDialer(dial),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: redialPause, Multiplier: 1, MaxDelay: redialPause},
+			Backoff:           backoff.Config{BaseDelay: reconnectPause, Multiplier: 1, MaxDelay: reconnectPause},
 			MinConnectTimeout: openingLimit,
 		}),
 		grpc.WithDisableRetry(),

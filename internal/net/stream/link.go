@@ -6,172 +6,169 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/convert"
+	"github.com/ledgerline/tso/internal/net/redial"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-var (
-	errIdle     = errors.New("the connection is not needed")
-	errSilent   = errors.New("the process does not answer")
-	errAnswered = errors.New("the process has answered")
+const (
+	// maxQueued bounds the requests that wait to be written to one process.
+	maxQueued = 8192
+	// silenceLimit is how long a connection may bring no reply to a request. It is well beyond the second for which
+	// a process may park one.
+	silenceLimit = 2 * time.Second
+	// idleLimit is how long an unused connection stays open. It is shorter than the time after which a process
+	// pings a quiet client.
+	idleLimit = time.Minute
 )
 
-// link is the way to one address. It outlives its connections.
+var (
+	errIdle   = errors.New("the connection is not needed")
+	errSilent = errors.New("the process does not answer")
+)
+
+// link holds the requests for one address. It outlives its connections.
 type link struct {
-	to   ids.Address
-	wake chan struct{} // Holds a token when queue may have something in it.
+	pool   *Pool
+	to     ids.Address
+	role   trust.Role
+	dials  *redial.Loop
+	queued chan struct{} // Holds a token when queue may have something in it.
 
-	replies uint64                  // So far. Only the goroutine that maintains the link uses it.
-	report  context.CancelCauseFunc // Tells those who wait on a scout how it has fared. Only the first word counts.
-
-	mu         sync.Mutex
-	queue      []wire.Request
-	unanswered int       // Requests queued or sent.
-	quietSince time.Time // The last reply, or the request that ended an idle spell.
-	// The tenants asked about since the last reply. It is kept only for the store, which gives a route once
-	// for all of a tenant's calls: a stream loses nothing, so asking again would only slow it further.
-	asked map[ids.TenantID]bool
+	mu    sync.Mutex
+	queue []wire.Request
+	// Any reply shows that the connection works, even Parked, which is not an answer. So the link does not match
+	// replies to requests: the core repeats whatever stays unanswered.
+	waiting    bool      // A request has been queued since the last reply.
+	quietSince time.Time // When the first such request was queued; or, if there is none, when the last reply came.
 }
 
-func (l *link) enqueue(req wire.Request) {
+func (l *link) enqueue(requests []wire.Request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.queue) >= maxQueued || l.asked[req.Tenant] {
+	if len(l.queue) >= maxQueued {
 		return
 	}
-	if l.asked != nil {
-		l.asked[req.Tenant] = true
+	if !l.waiting {
+		l.waiting, l.quietSince = true, time.Now()
 	}
-	if l.unanswered == 0 {
-		l.quietSince = time.Now()
-	}
-	l.unanswered++
-	l.queue = append(l.queue, req)
-	l.signal()
-}
-
-func (l *link) signal() {
+	l.queue = append(l.queue, requests...)
+	l.dials.Request()
 	select {
-	case l.wake <- struct{}{}:
+	case l.queued <- struct{}{}:
 	default:
 	}
 }
 
-// take returns the queue, and makes the memory of spare the next one.
-func (l *link) take(spare []wire.Request) []wire.Request {
+// swapQueue returns the queued requests, and reuses the memory of spare for the next ones.
+func (l *link) swapQueue(spare []wire.Request) []wire.Request {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	spare, l.queue = l.queue, spare[:0]
 	return spare
 }
 
-func (l *link) answered() {
+func (l *link) noteReply() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.unanswered, l.quietSince = max(l.unanswered-1, 0), time.Now()
-	clear(l.asked)
+	l.waiting, l.quietSince = false, time.Now()
 }
 
-// abandon gives up on all requests so far, and reports whether there were any.
+// abandon drops all requests so far, and reports whether any was waiting for a reply.
 func (l *link) abandon() (lost bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	lost = l.unanswered > 0
-	l.queue, l.unanswered = nil, 0
-	clear(l.asked)
-	select {
-	case <-l.wake:
-	default:
-	}
+	lost = l.waiting
+	l.queue, l.waiting = nil, false
+	l.dials.Withdraw()
 	return lost
 }
 
-// awaitRequest returns once there is something to send, or after limit.
-func (l *link) awaitRequest(ctx context.Context, limit time.Duration) {
-	select {
-	case <-l.wake:
-		l.signal()
-	case <-ctx.Done():
-	case <-time.After(limit):
+// connect opens one connection and uses it until it ends. It reports whether the connection brought any reply.
+func (l *link) connect() (answered bool) {
+	answered, why := l.runStream()
+	lost := l.abandon()
+	if (lost || why != errIdle) && l.pool.life.Err() == nil {
+		l.pool.handler.Unreachable(l.to)
 	}
+	return answered
 }
 
-func (l *link) activity() (waiting bool, quiet time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.unanswered > 0, time.Since(l.quietSince)
-}
-
-// converse is the life of one connection. It returns why that ended.
-func (l *link) converse(p *Pool) error {
-	conn, err := Connect(string(l.to), p.credentials, p.roles)
+// runStream returns whether the stream brought any reply, and why it ended.
+func (l *link) runStream() (answered bool, why error) {
+	conn, err := Connect(string(l.to), l.pool.credentials, l.role)
 	if err != nil {
-		return err
+		return false, err
 	}
-	ctx, end := context.WithCancelCause(p.life)
+	ctx, end := context.WithCancelCause(l.pool.life)
 	var helpers sync.WaitGroup
 	stream, err := tsov1.NewOracleClient(conn).ReserveStream(ctx)
 	if err == nil {
 		helpers.Go(func() { end(l.watch(ctx)) })
 		helpers.Go(func() { l.write(ctx, stream) })
-		err = l.read(stream, p.receive)
+		answered, err = l.read(stream)
 	}
 	end(err)
 	conn.Close()
 	helpers.Wait()
-	return context.Cause(ctx)
+	return answered, context.Cause(ctx)
 }
 
-// write leaves it to read to notice a broken stream, after the replies that came before the break.
+// write sends the queued requests. It leaves a broken stream for read to report, after the replies that came before
+// the break.
 func (l *link) write(ctx context.Context, stream tsov1.Oracle_ReserveStreamClient) {
 	var batch []wire.Request
 	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-l.wake:
-		}
-		batch = l.take(batch)
-		for _, req := range batch {
-			if stream.Send(convert.RequestToProto(req)) != nil {
+		batch = l.swapQueue(batch)
+		for _, request := range batch {
+			if err := stream.Send(convert.RequestToProto(request)); err != nil {
 				return
 			}
 		}
-	}
-}
-
-func (l *link) read(stream tsov1.Oracle_ReserveStreamClient, receive func(ids.Address, wire.Reply)) error {
-	for {
-		p, err := stream.Recv()
-		if err != nil {
-			return err
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.queued:
 		}
-		l.replies++
-		l.report(errAnswered)
-		l.answered()
-		receive(l.to, convert.ReplyFromProto(p))
 	}
 }
 
-// watch returns when the connection should be dropped. After a partition, a new
-// connection works at once; TCP would wait ever longer to try the old one again.
+func (l *link) read(stream tsov1.Oracle_ReserveStreamClient) (answered bool, _ error) {
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return answered, err
+		}
+		answered = true
+		l.noteReply()
+		l.pool.handler.ReceiveStreamed(l.to, convert.ReplyFromProto(message))
+	}
+}
+
+// watch returns when the connection should be closed, because it is silent or idle. After a partition a new
+// connection works at once, whereas TCP would wait ever longer to try the old one again.
 func (l *link) watch(ctx context.Context) error {
-	for wait := silenceLimit; ; { // The time that it took to open is not held against it.
+	for wait := silenceLimit; ; { // The first wait is a whole one: the time taken to connect is not silence.
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(wait):
 		}
-		wait = silenceLimit
-		switch waiting, quiet := l.activity(); {
+		l.mu.Lock()
+		waiting, quiet := l.waiting, time.Since(l.quietSince)
+		l.mu.Unlock()
+		switch {
 		case waiting && quiet >= silenceLimit:
 			return errSilent
 		case waiting:
-			wait -= quiet
+			wait = silenceLimit - quiet
 		case quiet >= idleLimit:
 			return errIdle
+		default:
+			wait = silenceLimit
 		}
 	}
 }
