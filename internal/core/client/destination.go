@@ -172,6 +172,7 @@ func (c *Core) addAnchorRefresh(g *datagram, like wire.Request) {
 func (c *Core) addRequest(g *datagram, e entry, request wire.Request) {
 	request.ID, request.Cluster = g.id+wire.RequestID(len(g.entries)), c.cluster
 	request.Acknowledge, request.Client, request.Zone = true, c.tag, c.zone
+	request.Queueing = g.to.roundTrip.queueing()
 	e.leased = request.Leased
 	g.entries, g.open = append(g.entries, e), g.open+1
 	c.requests = append(c.requests, request)
@@ -280,7 +281,7 @@ func (r *roundTrip) sample(took time.Duration) {
 	}
 	r.deviation += ((r.mean - took).Abs() - r.deviation) / 4
 	r.mean += (took - r.mean) / 8
-	r.least = min(r.least, took)
+	r.least = min(r.least+(took-r.least)/1024, took) // A delay that lasts is a longer path, and no queue.
 }
 
 func (r *roundTrip) timeout() time.Duration {
@@ -294,4 +295,4 @@ func (r *roundTrip) timeout() time.Duration {
 }
 
 // queueing reports whether datagrams stand in a queue on the way. A second one in flight would only lengthen it.
-func (r *roundTrip) queueing() bool { return r.mean-r.least > max(r.least, minTimeout/4) }
+func (r *roundTrip) queueing() bool { return r.mean-r.least > max(r.least, minTimeout) }

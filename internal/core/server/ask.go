@@ -168,6 +168,7 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) nextStep 
 		Verdict: wire.Issued, First: first + offset,
 		Incarnation: s.current.incarnation, Clock: s.now, Tolerance: lease.Tolerance(holder.Length()),
 	}
+	s.congestion.count(p.Queueing)
 	reply.Forwarder = s.countRequest(p, &primary.meter)
 	if !p.Leased {
 		reply.Clock = p.arrived

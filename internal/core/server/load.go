@@ -10,7 +10,26 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-const reportInterval = time.Second
+const (
+	reportInterval = time.Second
+
+	// A server is congested while more than one request in congestedShare comes from a client that sees a queue.
+	// The share is taken of at least leastCongestion requests, so that one client of an idle server counts for little.
+	congestedShare  = 10
+	leastCongestion = 1000
+)
+
+// congestion counts the requests served since the last report.
+type congestion struct{ served, queueing int }
+
+func (c *congestion) count(queueing bool) {
+	c.served++
+	if queueing {
+		c.queueing++
+	}
+}
+
+func (c *congestion) high() bool { return c.queueing*congestedShare > max(c.served, leastCongestion) }
 
 // meter measures one group's load for the balancer, in constant memory whatever the number of tenants.
 //
@@ -62,8 +81,8 @@ func (s *Server) reportLoad() {
 	if !s.current.lastReport.TryReset(reportInterval, s.now) {
 		return
 	}
-	report := &msg.Load{Server: s.config.Self, Traffic: s.traffic.recent}
-	s.traffic.recent = msg.Traffic{}
+	report := &msg.Load{Server: s.config.Self, Traffic: s.traffic.recent, Congested: s.congestion.high()}
+	s.traffic.recent, s.congestion = msg.Traffic{}, congestion{}
 	var newlyBusy []ids.TenantID
 	for _, id := range slices.Sorted(maps.Keys(s.current.primaries)) {
 		m := &s.current.primaries[id].meter

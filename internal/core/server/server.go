@@ -67,10 +67,11 @@ type Server struct {
 	current incarnationState
 	leave   departure
 
-	parked    parkedRequests // See ask.go.
-	forwarder *client.Core   // See forward.go.
-	busy      busyTenants
-	traffic   traffic
+	parked     parkedRequests // See ask.go.
+	forwarder  *client.Core   // See forward.go.
+	busy       busyTenants
+	traffic    traffic
+	congestion congestion
 }
 
 // incarnationState is the state that belongs to one incarnation. A revocation discards all of it.

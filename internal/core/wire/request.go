@@ -35,6 +35,9 @@ type Request struct {
 	Patient bool `cbor:"8,keyasint,omitempty"`
 	// Acknowledge asks for a Parked reply at once if the answer has to wait. The sender repeats the request by itself.
 	Acknowledge bool `cbor:"10,keyasint,omitempty"`
+	// Queueing says that the sender's round trips to this server show a standing queue. That queue may be in the
+	// network, where the server cannot see it.
+	Queueing bool `cbor:"-"`
 
 	// Client is a random tag of the sender, and Zone is its ZoneTag. A primary picks the sender's forwarder by them.
 	Client uint16 `cbor:"-"`
