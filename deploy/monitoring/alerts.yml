@@ -22,7 +22,7 @@ groups:
       - alert: TsoRefusing
         expr: >-
           sum by (job) (rate(tso_replies_total{verdict="refused"}[1m]))
-          / sum by (job) (rate(tso_replies_total[1m])) > 0.01
+          / sum by (job) (rate(tso_replies_total{verdict!="parked"}[1m])) > 0.01
         for: 2m
         labels: {severity: page}
         annotations:

@@ -37,6 +37,7 @@ tests:
     input_series:
       - {series: 'tso_replies_total{job="tso", instance="a", verdict="refused"}', values: 0x10 0+100x60}
       - {series: 'tso_replies_total{job="tso", instance="a", verdict="issued"}', values: 0+900x71}
+      - {series: 'tso_replies_total{job="tso", instance="a", verdict="parked"}', values: 0+500x71}
     alert_rule_test:
       - {alertname: TsoRefusing, eval_time: 160s}
       - alertname: TsoRefusing

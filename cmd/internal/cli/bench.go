@@ -66,6 +66,7 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 	flags.StringSliceVar(&options.ThinEcho.Addresses, "thin-echo", nil, "meanwhile put a light load on these running tso echo servers, and give its waits too")
 	flags.Float64Var(&options.ThinEcho.Rate, "thin-rate", 0, "the thin echo's requests a second, from all clients together (default: 2% of --rate)")
 	flags.IntVar(&options.Busiest, "busiest", 0, "also give the waits of this many most popular tenants, and of the rest")
+	flags.StringSliceVar(&options.ClientZones, "client-zones", nil, "zones to put the clients in, by turns; with --share, each generator may name its own")
 	flags.StringVar(&options.Rivals.PD, "pd", "", "afterwards put the same load on the TiKV PD leader at this address, and compare")
 	flags.StringSliceVar(&options.Store, "store", nil, "load the running cluster with these store addresses, instead of starting one")
 	options.share.addFlags(cmd)

@@ -51,7 +51,7 @@ func (o benchOptions) shareConfig(cmd *cobra.Command) (c fleet.Config, err error
 	case len(echoes) > 0:
 		c.Dial = bench.Echo(echoes)
 	case len(o.Store) > 0:
-		c.Dial = bench.Oracle(o.Store, o.Credentials)
+		c.Dial = bench.OracleInZones(o.Store, o.Credentials, o.ClientZones)
 	default:
 		return c, errors.New("--share needs something to load: give --store or --echo-at")
 	}

@@ -106,8 +106,8 @@ func (v *Verifier) derive(ticket []byte) (*Session, error) {
 	}, nil
 }
 
-// Seal encrypts a reply into an envelope in buffer, like cipher.AEAD's Seal. If the reply is no larger than its
-// request, then the reply's envelope is no larger than the request's.
+// Seal encrypts a reply into an envelope in buffer, like cipher.AEAD's Seal. The envelope adds
+// wire.EnvelopeBytes, which is less than any request's envelope adds.
 func (s *Session) Seal(buffer, datagram []byte) []byte {
 	kind := byte(kindServerReply)
 	if s.verifier.keyring.role == trust.Store {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/auth/trust"
@@ -21,6 +22,18 @@ func Oracle(store []string, credentials *trust.Credentials, options ...tso.Optio
 			return nil, err
 		}
 		return oracleClient{client}, nil
+	}
+}
+
+// OracleInZones is Oracle for clients that are in the given zones by turns, or in none if no zone is given.
+func OracleInZones(store []string, credentials *trust.Credentials, zones []string) Dialer {
+	if len(zones) == 0 {
+		return Oracle(store, credentials)
+	}
+	var dialed atomic.Uint64
+	return func(ctx context.Context) (Client, error) {
+		zone := zones[dialed.Add(1)%uint64(len(zones))]
+		return Oracle(store, credentials, tso.WithZone(zone))(ctx)
 	}
 }
 

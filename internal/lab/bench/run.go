@@ -35,6 +35,8 @@ type Config struct {
 	ThinEcho ThinEcho
 	Busiest  int    // How many of the most popular tenants have their waits reported separately.
 	Scrape   string // The address of a server that this run did not start, whose usage is read from its /metrics.
+	// ClientZones are the zones that the library's clients say they are in, by turns.
+	ClientZones []string
 	// Dial makes the clients' Dialer from the store's addresses. By default they are the library's.
 	Dial func(store []string) Dialer
 
@@ -105,7 +107,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 
 func (r *run) dialer() Dialer {
 	if r.Dial == nil {
-		return Oracle(r.Store, r.Credentials)
+		return OracleInZones(r.Store, r.Credentials, r.ClientZones)
 	}
 	return r.Dial(r.Store)
 }
