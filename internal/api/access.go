@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/ledgerline/tso/internal/api/pd"
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 )
@@ -74,7 +75,8 @@ func authorize(who trust.Identity, call string) error {
 // peerInfo.
 type peerInfo struct {
 	trust.Identity
-	calls chan struct{} // A semaphore for the gRPC calls in progress. Nil unless the peer is unauthenticated.
+	calls      chan struct{}  // A semaphore for the gRPC calls in progress. Nil unless the peer is unauthenticated.
+	assignment *pd.Assignment // Nil if the peer is unauthenticated.
 }
 
 func (peerInfo) AuthType() string { return "tso" }
@@ -83,13 +85,13 @@ func (peerInfo) AuthType() string { return "tso" }
 // identity is treated as unauthenticated.
 func peerOfConn(conn net.Conn) peerInfo {
 	if known, ok := conn.(interface{ Identity() trust.Identity }); ok && known.Identity().Role != trust.Unauthenticated {
-		return peerInfo{Identity: known.Identity()}
+		return peerInfo{Identity: known.Identity(), assignment: new(pd.Assignment)}
 	}
 	return newUnauthenticatedPeer()
 }
 
 func newUnauthenticatedPeer() peerInfo {
-	return peerInfo{trust.Identity{Role: trust.Unauthenticated}, make(chan struct{}, maxUnauthenticatedCalls)}
+	return peerInfo{Identity: trust.Identity{Role: trust.Unauthenticated}, calls: make(chan struct{}, maxUnauthenticatedCalls)}
 }
 
 // peerOfCall returns the peer that is making an HTTP or gRPC call.

@@ -3,12 +3,11 @@ package api
 import (
 	"testing"
 
-	"github.com/ledgerline/tso/internal/api/pd"
 	"github.com/ledgerline/tso/internal/auth/trust"
 )
 
 func TestEveryGRPCMethodHasItsRoles(t *testing.T) {
-	everything := Config{Store: struct{ Store }{}, Member: struct{ pd.Member }{}}
+	everything := Config{Store: struct{ Store }{}, Member: struct{ Member }{}}
 	for service, info := range newGRPCServer(everything, nil).GetServiceInfo() {
 		for _, method := range info.Methods {
 			if call := "/" + service + "/" + method.Name; access[call] == 0 {

@@ -3,30 +3,52 @@ package api
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// ask makes one request and waits for the reply, on behalf of an HTTP request or a unary gRPC call. The request is
-// always confirmed, because these clients keep no anchor against which to check the primary's clock.
-func ask(ctx context.Context, oracle Oracle, req wire.Request) (wire.Reply, error) {
+// plainCalls serves the clients that ask once and wait: those of HTTP, unary gRPC and PD. Their requests are always
+// confirmed, because these clients keep no anchor against which to check the primary's clock.
+type plainCalls struct {
+	oracle   Oracle
+	member   Member // Nil on a timestamp server.
+	rotation rotation
+}
+
+// ask makes one request and waits for the reply. A redirect names at least one server, and prefers live ones.
+func (c *plainCalls) ask(ctx context.Context, req wire.Request) (reply wire.Reply, err error) {
 	replies := make(chan wire.Reply, 1)
-	askAs(identityOf(ctx), oracle, req, func(reply wire.Reply) { replies <- reply })
+	askAs(identityOf(ctx), c.oracle, req, func(reply wire.Reply) { replies <- reply })
 	select {
-	case reply := <-replies:
-		if reply.Verdict == wire.Redirected && len(reply.Route.Members) == 0 {
-			reply.Verdict, reply.Reason = wire.Refused, wire.NoPrimary
-		}
-		return reply, nil
+	case reply = <-replies:
 	case <-ctx.Done():
 		return wire.Reply{}, ctx.Err()
 	}
+	switch {
+	case reply.Verdict != wire.Redirected:
+	case len(reply.Route.Members) == 0:
+		reply.Verdict, reply.Reason = wire.Refused, wire.NoPrimary
+	case c.member != nil:
+		reply.Route.Members = liveServers(c.member, reply.Route.Members)
+	}
+	return reply, nil
+}
+
+// reserve asks on behalf of an HTTP request or a unary gRPC call. A timestamp server forwards the request if it must.
+// A store member redirects, and varies which server comes first in the route.
+func (c *plainCalls) reserve(ctx context.Context, req wire.Request) (wire.Reply, error) {
+	reply, err := c.ask(ctx, req)
+	if reply.Verdict == wire.Redirected {
+		reply.Route.Members = c.rotation.next(time.Now(), reply.Route.Members)
+	}
+	return reply, err
 }
 
 // askAs checks that who may use the tenant, and passes the request to the oracle. HTTP, gRPC and PD requests all come
-// through here. No later step checks the tenant again, even if the request is relayed to another server.
+// through here. No later step checks the tenant again, even if the request is forwarded to another server.
 func askAs(who trust.Identity, oracle Oracle, req wire.Request, reply func(wire.Reply)) {
 	if !who.Tenants.Allow(req.Tenant) {
 		reply(wire.Reply{ID: req.ID, Verdict: wire.Forbidden})
@@ -41,7 +63,7 @@ var malformed = fmt.Sprintf("the tenant must be a number from 1, and the count a
 func explain(req wire.Request, reply wire.Reply) string {
 	switch reply.Verdict {
 	case wire.Redirected:
-		return fmt.Sprintf("tenant %d is served at %s; ask there", req.Tenant, reply.Route.Members[0])
+		return fmt.Sprintf("a store member issues no timestamps; ask any server, such as %s", reply.Route.Members[0])
 	case wire.UnknownTenant:
 		return fmt.Sprintf("there is no tenant %d; make it with `tso tenant create`", req.Tenant)
 	case wire.Forbidden:

@@ -22,13 +22,14 @@ func TestTheReplyToACallerThatGaveUpReachesNoOther(t *testing.T) {
 	request := wire.Request{Tenant: 42, Count: 1}
 	for first := stamp.Timestamp(1); first < 200; first += 2 {
 		var late func(wire.Reply)
-		if got, err := ask(gaveUp, answering(func(reply func(wire.Reply)) { late = reply }), request); err == nil {
+		calls := &plainCalls{oracle: answering(func(reply func(wire.Reply)) { late = reply })}
+		if got, err := calls.ask(gaveUp, request); err == nil {
 			t.Fatalf("a request that was never answered got %+v", got)
 		}
 		late(wire.Reply{Verdict: wire.Issued, First: first})
 
-		next := answering(func(reply func(wire.Reply)) { go reply(wire.Reply{Verdict: wire.Issued, First: first + 1}) })
-		if got, err := ask(t.Context(), next, request); err != nil || got.First != first+1 {
+		calls.oracle = answering(func(reply func(wire.Reply)) { go reply(wire.Reply{Verdict: wire.Issued, First: first + 1}) })
+		if got, err := calls.ask(t.Context(), request); err != nil || got.First != first+1 {
 			t.Fatalf("the next caller got %d, %v; want its own %d", got.First, err, first+1)
 		}
 	}

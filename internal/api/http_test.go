@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -10,8 +9,10 @@ import (
 
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/apitest"
+	"github.com/ledgerline/tso/internal/api/pd"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/convert"
 )
 
 var (
@@ -19,8 +20,8 @@ var (
 	seen   = ids.Position{Term: 3, Revision: 812}
 )
 
-func redirectTo(primary string) wire.Reply {
-	return wire.Reply{Verdict: wire.Redirected, Route: wire.Route{Group: 5, Seen: seen, Members: []ids.Address{ids.Address(primary)}}}
+func redirectTo(servers ...string) wire.Reply {
+	return wire.Reply{Verdict: wire.Redirected, Route: wire.Route{Group: 5, Seen: seen, Members: convert.Strings[ids.Address](servers)}}
 }
 
 // always is an oracle that gives every well-formed request the same reply.
@@ -73,7 +74,6 @@ func TestHTTPAnswers(t *testing.T) {
 		{always{reply: issued}, post + "?count=4294967297", 400, "count"},
 		{always{reply: issued}, post + "?count=", 400, "count"},
 		{always{reply: issued}, post + "?count=%zz", 400, "count"},
-		{always{reply: issued}, post + "?route=1", 400, "route"},
 		{always{reply: issued}, "POST /v1/tenants/acme/timestamps", 400, "tenant"},
 		{always{reply: issued}, "GET /v1/tenants/42/timestamps", 405, "POST"},
 		{always{reply: wire.Reply{Verdict: wire.UnknownTenant}}, post, 404, `{"error":"there is no tenant 42`},
@@ -94,12 +94,12 @@ func TestHTTPAnswers(t *testing.T) {
 	}
 }
 
-func TestRedirectTellsTheNextProcessWhatTheLastOneKnew(t *testing.T) {
+func TestRedirectLeadsToAConfirmedRequestThatMayBeForwarded(t *testing.T) {
 	primary := apitest.NewOracle()
 	member := serve(t, always{reply: redirectTo(serve(t, primary))})
 	go func() {
 		asked := <-primary
-		if want := (wire.Request{Tenant: 42, Count: 9, Group: 5, Seen: seen}); asked.Request != want {
+		if want := (wire.Request{Tenant: 42, Count: 9, Mode: wire.Forward}); asked.Request != want {
 			t.Errorf("the primary was asked %+v; want the confirmed request %+v", asked.Request, want)
 		}
 		asked.Answer(issued)
@@ -109,28 +109,32 @@ func TestRedirectTellsTheNextProcessWhatTheLastOneKnew(t *testing.T) {
 	}
 }
 
-func TestClientThatCannotReachThePrimaryIsToldOfAStandbyThatRelays(t *testing.T) {
-	standby, reply := apitest.NewOracle(), redirectTo("unreachable:1")
-	reply.Route.Members = append(reply.Route.Members, ids.Address(serve(t, standby)))
+// deafTo is a store member that hears every server but one.
+type deafTo ids.Address
+
+func (d deafTo) Hears(server ids.Address) bool { return server != ids.Address(d) }
+
+func (deafTo) Membership() (pd.Membership, error) { return pd.Membership{}, nil }
+
+func TestRedirectsVaryAndLeaveOutASilentServer(t *testing.T) {
+	member, _ := apitest.Serve(t, apitest.AnyPort, api.Config{
+		Oracle: always{reply: redirectTo("silent:1", "a:1", "b:1", "c:1")}, Member: deafTo("silent:1"),
+	})
 	stubborn := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	response, err := stubborn.Post("http://"+serve(t, always{reply: reply})+"/v1/tenants/42/timestamps", "", nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	var body struct{ Standbys []string }
-	if err := json.NewDecoder(response.Body).Decode(&body); err != nil || len(body.Standbys) != 1 {
-		t.Fatalf("the redirect names standbys %v, %v; want one", body.Standbys, err)
-	}
-	go func() {
-		asked := <-standby
-		if want := (wire.Request{Tenant: 42, Count: 1, Group: 5, Seen: seen, Quiet: true}); asked.Request != want {
-			t.Errorf("the standby was asked %+v; want %+v", asked.Request, want)
+	named := map[string]bool{}
+	for range 8 {
+		response, err := stubborn.Post("http://"+member+"/v1/tenants/42/timestamps", "", nil)
+		if err != nil {
+			t.Fatal(err)
 		}
-		asked.Answer(issued)
-	}()
-	address, path, _ := strings.Cut(strings.TrimPrefix(body.Standbys[0], "http://"), "/")
-	if response, body := fetch(t, address, "POST /"+path); response.StatusCode != 200 {
-		t.Errorf("at the standby: %d %s", response.StatusCode, body)
+		response.Body.Close()
+		location, err := response.Location()
+		if err != nil {
+			t.Fatal(err)
+		}
+		named[location.Host] = true
+	}
+	if len(named) < 2 || named["silent:1"] {
+		t.Errorf("the redirects named %v; want several servers, and not the silent one", named)
 	}
 }

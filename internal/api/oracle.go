@@ -23,12 +23,13 @@ var errClosing = status.Error(codes.Unavailable, "this process is stopping; ask 
 type oracleService struct {
 	tsov1.UnimplementedOracleServer
 	oracle  Oracle
+	plain   *plainCalls
 	closing <-chan struct{}
 }
 
 func (s *oracleService) Reserve(ctx context.Context, p *tsov1.ReserveRequest) (*tsov1.ReserveResponse, error) {
 	req := wire.Request{Tenant: ids.TenantID(p.Tenant), Count: p.Count}
-	reply, err := ask(ctx, s.oracle, req)
+	reply, err := s.plain.reserve(ctx, req)
 	if err != nil {
 		return nil, status.FromContextError(err).Err()
 	}

@@ -59,7 +59,7 @@ func TestUnaryCallUsesThePublishedCodes(t *testing.T) {
 }
 
 func TestARefusalIsRetryableWhateverItsReason(t *testing.T) {
-	for reason := wire.NoLease; reason <= wire.Overloaded; reason++ {
+	for reason := wire.NoLease; reason <= wire.Forwarding; reason++ {
 		address := serve(t, always{reply: wire.Reply{Verdict: wire.Refused, Reason: reason}})
 		_, err := tsov1.NewOracleClient(connect(t, address)).Reserve(t.Context(), &tsov1.ReserveRequest{Tenant: 42, Count: 1})
 		if status.Code(err) != codes.Unavailable {
@@ -79,10 +79,10 @@ func TestUnaryCallAtTheWrongProcessSaysWhereToGo(t *testing.T) {
 	if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), address) {
 		t.Fatalf("Reserve: %v; want to be sent to %s", err, address)
 	}
-	req.Route = status.Convert(err).Details()[0].(*tsov1.Route)
-	go tsov1.NewOracleClient(connect(t, req.Route.Members[0])).Reserve(t.Context(), req)
+	route := status.Convert(err).Details()[0].(*tsov1.Route)
+	go tsov1.NewOracleClient(connect(t, route.Members[0])).Reserve(t.Context(), req)
 	asked := <-primary
-	if want := (wire.Request{Tenant: 42, Count: 1, Group: 5, Seen: seen, Quiet: true}); asked.Request != want {
+	if want := (wire.Request{Tenant: 42, Count: 1, Mode: wire.Forward}); asked.Request != want {
 		t.Errorf("the primary was asked %+v; want the confirmed request %+v", asked.Request, want)
 	}
 	asked.Answer(issued)
@@ -119,6 +119,38 @@ func TestStreamStopsReadingAtItsLimit(t *testing.T) {
 	}
 	last.Answer(issued)
 	<-oracle
+}
+
+func TestAcknowledgementFreesNoSlotOfAStream(t *testing.T) {
+	const published = 1024
+	oracle := apitest.NewOracle()
+	s := send(t, serve(t, oracle), published+1)
+	s.CloseSend()
+	var parked []apitest.Asked
+	for range published {
+		asked := <-oracle
+		asked.Answer(wire.Reply{Verdict: wire.Parked})
+		parked = append(parked, asked)
+	}
+	expect := func(n int, want tsov1.Verdict) {
+		t.Helper()
+		for range n {
+			if got, err := s.Recv(); got.GetVerdict() != want {
+				t.Fatalf("Recv = %v, %v; want %v", got, err, want)
+			}
+		}
+	}
+	expect(published, tsov1.Verdict_VERDICT_PARKED)
+	select {
+	case <-oracle:
+		t.Fatalf("more than %d requests have no final reply", published)
+	case <-time.After(50 * time.Millisecond):
+	}
+	for _, asked := range parked {
+		asked.Answer(issued)
+	}
+	(<-oracle).Answer(issued)
+	expect(published+1, tsov1.Verdict_VERDICT_ISSUED)
 }
 
 func TestCloseAnswersWhatWasAskedThenEndsTheStream(t *testing.T) {

@@ -23,6 +23,7 @@ import (
 	"github.com/ledgerline/tso/internal/api/pd"
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -33,7 +34,7 @@ const (
 	openingTimeout  = 5 * time.Second  // For an HTTP request or a gRPC handshake to arrive.
 	responseTimeout = 30 * time.Second // For an HTTP response to be read.
 	idleTimeout     = 2 * time.Minute
-	closeTimeout    = 1500 * time.Millisecond // A little longer than a server may park a request.
+	closeTimeout    = 1500 * time.Millisecond // For calls in progress. Only a failover keeps one for longer.
 
 	maxHeaderBytes    = 16 << 10
 	maxRequestBytes   = 16 << 10
@@ -78,15 +79,21 @@ type Store interface {
 	Status() store.Status
 }
 
+// Member is what a store member knows that helps clients to find a server.
+type Member interface {
+	pd.Member
+	// Hears reports whether the timestamp server has recently renewed its lease with this member.
+	Hears(server ids.Address) bool
+}
+
 // Config holds the parts of the process that the handlers call.
 type Config struct {
 	Oracle  Oracle
 	Store   Store        // Nil on a timestamp server.
+	Member  Member       // Nil on a timestamp server.
 	Page    http.Handler // The status page. Nil on a timestamp server.
 	Metrics *prometheus.Registry
 	Log     *slog.Logger
-
-	Member pd.Member // For PD's clients. Nil on a timestamp server.
 
 	Credentials *trust.Credentials // Nil without TLS.
 	Tickets     *ticket.Keyring    // Only on a store member, under TLS.
@@ -106,7 +113,8 @@ type Server struct {
 // Serve starts serving HTTP and gRPC on the two listeners, and returns at once.
 func Serve(httpListener, grpcListener net.Listener, c Config) *Server {
 	open, beginClosing := context.WithCancel(context.Background())
-	s := &Server{http: newHTTPServer(c), grpc: newGRPCServer(c, open.Done()), beginClosing: beginClosing}
+	plain := &plainCalls{oracle: c.Oracle, member: c.Member}
+	s := &Server{http: newHTTPServer(c, plain), grpc: newGRPCServer(c, plain, open.Done()), beginClosing: beginClosing}
 	logExit := func(protocol string, err error) {
 		if open.Err() == nil && !errors.Is(err, net.ErrClosed) {
 			c.Log.Error("stopped serving", "protocol", protocol, "reason", err)
@@ -130,9 +138,9 @@ func (s *Server) Close() {
 	s.serving.Wait()
 }
 
-func newHTTPServer(c Config) *http.Server {
+func newHTTPServer(c Config, plain *plainCalls) *http.Server {
 	return &http.Server{
-		Handler:        guardHTTP(routes(c), c),
+		Handler:        guardHTTP(routes(c, plain), c),
 		ConnContext:    httpContext,
 		ReadTimeout:    openingTimeout,
 		WriteTimeout:   responseTimeout,
@@ -142,7 +150,7 @@ func newHTTPServer(c Config) *http.Server {
 	}
 }
 
-func newGRPCServer(c Config, closing <-chan struct{}) *grpc.Server {
+func newGRPCServer(c Config, plain *plainCalls, closing <-chan struct{}) *grpc.Server {
 	maxMessageBytes := maxRequestBytes
 	if c.Store != nil {
 		maxMessageBytes = MaxOperationBytes
@@ -161,14 +169,15 @@ func newGRPCServer(c Config, closing <-chan struct{}) *grpc.Server {
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
 	)
-	tsov1.RegisterOracleServer(server, &oracleService{oracle: c.Oracle, closing: closing})
+	tsov1.RegisterOracleServer(server, &oracleService{oracle: c.Oracle, plain: plain, closing: closing})
 	if c.Store != nil {
 		tsov1.RegisterAdminServer(server, &adminService{store: c.Store, log: c.Log})
 	}
 	pd.Register(server, pd.Config{
-		Ask:     func(ctx context.Context, req wire.Request) (wire.Reply, error) { return ask(ctx, c.Oracle, req) },
-		Member:  c.Member,
-		Closing: closing,
+		Ask:        plain.ask,
+		Assignment: func(ctx context.Context) *pd.Assignment { return peerOfCall(ctx).assignment },
+		Member:     c.Member,
+		Closing:    closing,
 	})
 	grpc_health_v1.RegisterHealthServer(server, &healthService{oracle: c.Oracle, server: server, closing: closing})
 	reflection.Register(server)

@@ -180,7 +180,7 @@ func (n *memberNode) Membership() (m pd.Membership, err error) {
 	return m, err
 }
 
-// Hears implements pd.Member.
+// Hears implements api.Member.
 func (n *memberNode) Hears(server ids.Address) (heard bool) {
 	n.do(func(now clock.Instant) { heard = n.member.Hears(now, server) })
 	return heard

@@ -77,7 +77,7 @@ func (d *discovery) LoadKeyspace(ctx context.Context, p *keyspacepb.LoadKeyspace
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "%q names no keyspace: the name is a tenant's ID, in decimal", p.Name)
 	}
-	req := wire.Request{Tenant: ids.TenantID(id), Count: 1}
+	req := wire.Request{Tenant: ids.TenantID(id), Count: 1, Mode: wire.Direct}
 	reply, err := d.ask(ctx, req) // A member issues nothing, but redirects for a tenant that exists.
 	if err != nil {
 		return nil, err

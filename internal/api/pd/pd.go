@@ -1,8 +1,8 @@
 // Package pd lets TiKV's unmodified PD (Placement Driver) client use the oracle. A PD keyspace is a tenant.
 //
 // The PD client sees the store's members as PD (discovery.go), and the timestamp servers as PD's timestamp service
-// (timestamps.go). The package only translates. Every timestamp comes from a confirmed request, because the PD client
-// keeps no anchor. Start reading at Register.
+// (timestamps.go). Any server answers for any keyspace, and assignment.go decides which one a client is told to use.
+// Every timestamp comes from a confirmed request, because the PD client keeps no anchor. Start reading at Register.
 package pd
 
 import (
@@ -24,7 +24,8 @@ import (
 // noKeyspace is the keyspace ID sent by a client that was created without a keyspace.
 const noKeyspace = math.MaxUint32
 
-// Ask makes one request of this process, and waits for the reply.
+// Ask makes one request of this process, and waits for the reply. A redirect lists the live servers of the tenant's
+// group, with the primary first if it is one of them.
 type Ask func(context.Context, wire.Request) (wire.Reply, error)
 
 // Membership is what a store member tells a client about the store.
@@ -38,15 +39,15 @@ type Membership struct {
 type Member interface {
 	// Membership fails while the member is not ready.
 	Membership() (Membership, error)
-	// Hears reports whether the member has recently had a heartbeat from the timestamp server.
-	Hears(server ids.Address) bool
 }
 
 // Config holds the parts of the process that the PD services call.
 type Config struct {
-	Ask     Ask
-	Member  Member // Nil on a timestamp server.
-	Closing <-chan struct{}
+	Ask Ask
+	// Assignment returns the Assignment of the connection on which a call came.
+	Assignment func(context.Context) *Assignment
+	Member     Member // Nil on a timestamp server.
+	Closing    <-chan struct{}
 }
 
 // Register adds PD's services to a process's gRPC server.
@@ -72,7 +73,7 @@ func refusal(req wire.Request, reply wire.Reply) error {
 	case reply.Verdict == wire.Refused:
 		return notPrimary(reply.Reason.String())
 	case reply.Verdict == wire.Redirected:
-		return notPrimary("another process serves this keyspace")
+		return notPrimary("a store member issues no timestamps")
 	case reply.Verdict == wire.Forbidden:
 		return status.Errorf(codes.PermissionDenied, "this certificate is limited to other tenants than %d", req.Tenant)
 	case reply.Verdict == wire.WrongCluster:

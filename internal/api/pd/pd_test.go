@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/apitest"
-	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/proto/pd/tsopb"
@@ -58,16 +57,13 @@ func TestEveryBitOfATimestampReachesTheClient(t *testing.T) {
 	}
 }
 
-func TestAServerRelaysForATenantThatHasLeftIt(t *testing.T) {
+func TestAServerIsAskedToForwardWithConfirmation(t *testing.T) {
 	oracle, stream, _ := open(t, 7, 1)
-	(<-oracle).Answer(wire.Reply{Verdict: wire.Refused, Reason: wire.Sealed})
-	(<-oracle).Answer(wire.Reply{Verdict: wire.Redirected, Route: wire.Route{Group: 3, Members: []ids.Address{"elsewhere:1"}}})
-
-	relay := <-oracle
-	if !relay.Quiet || relay.Group != 3 || relay.Leased {
-		t.Errorf("asked %+v; want a confirmed request, to be relayed to group 3", relay.Request)
+	asked := <-oracle
+	if want := (wire.Request{Tenant: 7, Count: 1, Mode: wire.Forward}); asked.Request != want {
+		t.Errorf("asked %+v; want %+v", asked.Request, want)
 	}
-	relay.Answer(wire.Reply{Verdict: wire.Issued, First: 1})
+	asked.Answer(wire.Reply{Verdict: wire.Issued, First: 1, Forwarded: true})
 	if _, err := stream.Recv(); err != nil {
 		t.Fatal(err)
 	}

@@ -646,7 +646,8 @@ type Route struct {
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// The state of the store that the route was read from. Of two routes, keep the later.
 	Seen *Position `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"`
-	// Each is host:port. The primary comes first, then the standbys.
+	// Each is host:port. The primary comes first, then the standbys; except in the details
+	// of an error from Reserve, where the order varies so that a client does not keep trying one server.
 	Members       []string `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
