@@ -69,7 +69,7 @@ func (r *faultyRig) warmUp(probes map[string]probe) map[string]probe {
 }
 
 // A hypervisor pauses the primary together with its clock, so it wakes still believing in its lease.
-// One standby has heard nothing since either, and relays to it.
+// One standby has heard nothing since either, and forwards to it.
 func TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow(t *testing.T) {
 	r, members := startOneGroup(t, 3, time.Second)
 	old, standby, successor := members[0], members[1], members[2]
@@ -82,16 +82,18 @@ func TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow(t *testing.T) {
 		"the library with confirmed requests on streams": r.byLibrary(r.machines[old], "-confirmed", "-streams"),
 	})
 	requests := r.warmUp(map[string]probe{
-		"a datagram":           byDatagram(old, confirmed),
-		"a gRPC stream":        r.byStream(old, confirmed),
-		"a unary call":         r.byUnaryCall(old, confirmed),
-		"HTTP":                 byHTTP(old, confirmed),
-		"PD":                   r.byPD(old),
-		"a relayed datagram":   byDatagram(standby, r.relayed(leased, standby)),
-		"a relayed stream":     r.byStream(standby, r.relayed(leased, standby)),
-		"a relayed unary call": r.byUnaryCall(standby, r.relayed(confirmed, standby)),
-		"relayed HTTP":         byHTTP(standby, r.relayed(confirmed, standby)),
-		"relayed PD":           r.byPD(standby),
+		"a datagram":              byDatagram(old, confirmed),
+		"a gRPC stream":           r.byStream(old, confirmed),
+		"a unary call":            r.byUnaryCall(old),
+		"HTTP":                    byHTTP(old),
+		"PD":                      r.byPD(old),
+		"a datagram to a standby": byDatagram(standby, r.viaStandby(leased, standby)),
+		"a stream to a standby":   r.byStream(standby, r.viaStandby(leased, standby)),
+		"a forwarded datagram":    byDatagram(standby, forwarded(leased)),
+		"a forwarded stream":      r.byStream(standby, forwarded(leased)),
+		"a forwarded unary call":  r.byUnaryCall(standby),
+		"forwarded HTTP":          byHTTP(standby),
+		"forwarded PD":            r.byPD(standby),
 	})
 
 	r.machines[old].SetClockRate(0)

@@ -47,14 +47,16 @@ func TestStalledPrimaryNeverAnswersFromItsOldWindow(t *testing.T) {
 	r.pushAhead(1)
 	queued := r.queueAt(old, tenants)
 	for _, tenant := range tenants { // Only the primary's own lease check stands between these and an answer.
-		r.must(stream.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1, Leased: true}))
+		r.must(stream.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1, Leased: true, Mode: tsov1.Mode_MODE_DIRECT}))
 	}
 	<-stalled
 	old.Resume()
 
+	// The deposed primary may forward these to its successor. The history shows where a timestamp came from, because
+	// the successor has already answered for every tenant, from above the old window.
 	for _, status := range queued() {
-		if status != http.StatusTemporaryRedirect && status != http.StatusServiceUnavailable {
-			t.Errorf("the deposed primary answered %d; want a redirect or a refusal", status)
+		if status != http.StatusOK && status != http.StatusServiceUnavailable {
+			t.Errorf("the deposed primary answered %d; want its successor's timestamp, or a refusal", status)
 		}
 	}
 	for range tenants {

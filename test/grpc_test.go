@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/ledgerline/tso/internal/lab/cluster"
-	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -60,27 +59,5 @@ func TestMalformedGRPCMessageIsAnError(t *testing.T) {
 		if code := status.Code(err); code != codes.Internal && code != codes.InvalidArgument {
 			t.Errorf("%v answered a malformed message with %v", p, err)
 		}
-	}
-}
-
-func TestUnaryClientIsServedThoughThePrimaryIsHiddenFromIt(t *testing.T) {
-	r := start(t, shape{Config: cluster.Config{Lease: longLease, Network: true}, idle: true})
-	ctx := deadline(t, promise)
-	reserve := func(address string, route *tsov1.Route) error {
-		conn, err := stream.Connect(address, nil, 0)
-		r.must(err)
-		defer conn.Close()
-		_, err = tsov1.NewOracleClient(conn).Reserve(ctx, &tsov1.ReserveRequest{Tenant: 1, Count: 1, Route: route})
-		return err
-	}
-	route := status.Convert(reserve(r.leader().Address, nil)).Details()[0].(*tsov1.Route)
-	defer r.Network().Cut([]string{cluster.Clients}, route.Members[:1])()
-
-	err := reserve(route.Members[1], route)
-	for status.Code(err) == codes.Unavailable {
-		err = reserve(route.Members[1], route)
-	}
-	if err != nil {
-		t.Errorf("the standby answered %v; want it to relay", err)
 	}
 }

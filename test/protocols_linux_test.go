@@ -51,19 +51,25 @@ func (r *rig) askUntilServed(what string, through probe) uint64 {
 }
 
 var (
-	confirmed = wire.Request{ID: 1, Tenant: 1, Count: 1}
+	confirmed = wire.Request{ID: 1, Tenant: 1, Count: 1, Mode: wire.Direct}
 	// leased asks for no confirmation of the lease, so only the primary's own clock decides whether it answers.
-	leased = wire.Request{ID: 1, Tenant: 1, Count: 1, Leased: true}
+	leased = wire.Request{ID: 1, Tenant: 1, Count: 1, Mode: wire.Direct, Leased: true}
 )
 
-// relayed returns a request that has a standby fetch the timestamp from the primary.
-func (r *rig) relayed(request wire.Request, standby *cluster.Process) wire.Request {
+// forwarded returns a request that any server answers, by asking the primary if it must.
+func forwarded(request wire.Request) wire.Request {
+	request.Mode = wire.Forward
+	return request
+}
+
+// viaStandby returns a request that tells a standby that the primary does not answer the sender.
+func (r *rig) viaStandby(request wire.Request, standby *cluster.Process) wire.Request {
 	var route wire.Route
 	eventually(r.t, "the standby names the primary", func() bool {
 		route = exchange(r.t.Context(), standby, request).Route
 		return route.Group != 0
 	})
-	request.Quiet, request.Group, request.Seen = true, route.Group, route.Seen
+	request.Mode, request.Group, request.Seen = wire.Standby, route.Group, route.Seen
 	return request
 }
 
@@ -75,12 +81,16 @@ func exchange(ctx context.Context, p *cluster.Process, request wire.Request) (re
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	buffer := make([]byte, wire.FullPadding)
-	if _, err := conn.Write(request.Datagram(buffer, wire.FullPadding)); err != nil {
+	buffer := make([]byte, wire.MaxDatagramBytes)
+	if _, err := conn.Write(wire.EncodeRequests(buffer, len(buffer), request)); err != nil {
 		return reply
 	}
-	if n, err := conn.Read(buffer); err == nil {
-		reply.Parse(buffer[:n])
+	n, err := conn.Read(buffer)
+	if err != nil {
+		return reply
+	}
+	if replies, err := wire.ParseReplies(nil, buffer[:n]); err == nil && len(replies) == 1 {
+		return replies[0]
 	}
 	return reply
 }
@@ -98,20 +108,16 @@ func (r *rig) byStream(p *cluster.Process, request wire.Request) probe {
 	}
 }
 
-func (r *rig) byUnaryCall(p *cluster.Process, request wire.Request) probe {
+func (r *rig) byUnaryCall(p *cluster.Process) probe {
 	client := tsov1.NewOracleClient(r.dialGRPC(p))
-	route := convert.RouteToProto(wire.Route{Group: request.Group, Seen: request.Seen})
 	return func(ctx context.Context) uint64 {
-		reply, _ := client.Reserve(ctx, &tsov1.ReserveRequest{Tenant: 1, Count: 1, Route: route})
+		reply, _ := client.Reserve(ctx, &tsov1.ReserveRequest{Tenant: 1, Count: 1})
 		return reply.GetFirst()
 	}
 }
 
-func byHTTP(p *cluster.Process, request wire.Request) probe {
+func byHTTP(p *cluster.Process) probe {
 	url := timestampsURL(p.Address, 1)
-	if request.Quiet {
-		url += fmt.Sprintf("?quiet&route=%d.%d.%d", request.Group, request.Seen.Term, request.Seen.Revision)
-	}
 	return func(ctx context.Context) uint64 {
 		if a := postOnce(ctx, url); a.status == http.StatusOK {
 			return a.First
@@ -120,7 +126,7 @@ func byHTTP(p *cluster.Process, request wire.Request) probe {
 	}
 }
 
-// byPD speaks as TiKV's client does. A standby relays for it without being asked to.
+// byPD speaks as TiKV's client does.
 func (r *rig) byPD(p *cluster.Process) probe {
 	client := tsopb.NewTSOClient(r.dialGRPC(p))
 	return func(ctx context.Context) uint64 {

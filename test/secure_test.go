@@ -3,7 +3,6 @@ package test
 import (
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -23,6 +22,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/net/stream"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 	"github.com/ledgerline/tso/proto/pd/tsopb"
 )
 
@@ -152,8 +152,7 @@ func TestALimitedClientReachesNoOtherTenantByAnyProtocol(t *testing.T) {
 		}
 	}
 	for _, p := range r.Processes() {
-		relayed := fmt.Sprintf("POST /v1/tenants/4/timestamps?quiet&route=1.0.%d", r.status().Store.Revision)
-		if code := tryHTTP(t, limited, p.Address, relayed); code != http.StatusForbidden {
+		if code := tryHTTP(t, limited, p.Address, "POST /v1/tenants/4/timestamps"); code != http.StatusForbidden {
 			t.Errorf("%v answered %d over HTTP", p, code)
 		}
 		conn := assert.Must(stream.Connect(p.Address, limited, trust.Process))
@@ -161,6 +160,16 @@ func TestALimitedClientReachesNoOtherTenantByAnyProtocol(t *testing.T) {
 		_, err := tsopb.NewTSOClient(conn).FindGroupByKeyspaceID(deadline(t, promise), &tsopb.FindGroupByKeyspaceIDRequest{KeyspaceId: 4})
 		if status.Code(err) != codes.PermissionDenied {
 			t.Errorf("%v answered PD's client with %v", p, err)
+		}
+		// A server that forwards these asks the primary under its own certificate, so it must check them itself.
+		_, err = tsov1.NewOracleClient(conn).Reserve(deadline(t, promise), &tsov1.ReserveRequest{Tenant: 4, Count: 1})
+		if status.Code(err) != codes.PermissionDenied {
+			t.Errorf("%v answered a unary call with %v", p, err)
+		}
+		batches := assert.Must(tsopb.NewTSOClient(conn).Tso(deadline(t, promise)))
+		r.must(batches.Send(&tsopb.TsoRequest{Header: &tsopb.RequestHeader{KeyspaceId: 4}, Count: 1}))
+		if _, err := batches.Recv(); status.Code(err) != codes.PermissionDenied {
+			t.Errorf("%v answered a batch of PD's client with %v", p, err)
 		}
 	}
 }

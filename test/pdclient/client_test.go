@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
+	"time"
 
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/opt"
@@ -24,7 +25,7 @@ func TestTransfersCostTiKVsClientNotOneError(t *testing.T) {
 	r.step("a drain", func() { r.run("server drain %s", r.primary(1).Address) })
 
 	if failed := r.failures.Load(); failed > 0 {
-		t.Errorf("%d calls failed; a server should relay for a tenant that has left it", failed)
+		t.Errorf("%d calls failed; a server should forward for a tenant that has left it", failed)
 	}
 }
 
@@ -55,6 +56,33 @@ func TestTiKVsClientRidesOutFailovers(t *testing.T) {
 		r.firstMember().Kill()
 		victim.Kill()
 	})
+}
+
+// The primary keeps its lease throughout, so no failover helps the clients.
+func TestTiKVsClientIsServedThoughItsPrimaryIsHiddenFromIt(t *testing.T) {
+	r := startLoaded(t, cluster.Config{Network: true})
+	primary := r.primary(1)
+
+	r.step("the primary was hidden", func() { r.Network().Cut([]string{cluster.Clients}, []string{primary.Address}) })
+
+	began := time.Now()
+	ctx, newcomer := r.within(promise), r.dial(1)
+	for r.ask(ctx, newcomer, 0, 1) != nil {
+		if ctx.Err() != nil {
+			t.Fatalf("a client that never reached the primary was not served within %v", promise)
+		}
+	}
+	t.Logf("a client that never reached the primary was served in %v", time.Since(began).Round(time.Millisecond))
+
+	// A client that went back to the primary would wait for its 3 s timeout, and fail that call.
+	failures := r.failures.Load()
+	time.Sleep(promise)
+	if failed := r.failures.Load() - failures; failed > 0 {
+		t.Errorf("%d calls failed after every client had found another server", failed)
+	}
+	if now := r.primary(1); now != primary {
+		t.Errorf("the group passed to %v, so this test proves nothing", now)
+	}
 }
 
 func TestAKeyspacesNameIsItsTenantsID(t *testing.T) {

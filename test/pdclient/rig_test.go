@@ -81,8 +81,10 @@ func startIdle(t *testing.T, config cluster.Config) *rig {
 	return r
 }
 
-func start(t *testing.T) *rig {
-	r := startIdle(t, cluster.Config{})
+func start(t *testing.T) *rig { return startLoaded(t, cluster.Config{}) }
+
+func startLoaded(t *testing.T, config cluster.Config) *rig {
+	r := startIdle(t, config)
 	var load sync.WaitGroup
 	ctx, stop := context.WithCancel(context.Background())
 	for id := range uint32(len(r.served)) {

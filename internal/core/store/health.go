@@ -32,8 +32,8 @@ import (
 //	                or at any time in the last lease
 //	falling silent  no renewal for 3 intervals, but one within the       drop standbys' claims to its groups
 //	                length of a grant
-//	not heard       no renewal for 3 intervals                           Hears returns false; PD clients are
-//	                                                                     pointed to another server
+//	not heard       no renewal for 3 intervals                           Hears returns false; HTTP, gRPC and PD
+//	                                                                     clients are sent to another server
 //	not steady      unready, or no renewal for 9/20 of a lease           readyFor starts again from zero, so
 //	                                                                     the balancer gives it no groups
 //

@@ -15,11 +15,9 @@ import (
 )
 
 const (
-	// httpTimeout is for one request. A process parks a request for less time than this, unless it is about to lose
-	// its lease.
+	// httpTimeout is for one request. A server may keep a request for longer, through a failover; the client then asks again.
 	httpTimeout = 500 * time.Millisecond
 	httpPause   = 100 * time.Millisecond
-	maxHops     = 8
 )
 
 // newHTTPClient follows no redirect by itself, and keeps no connection that a cut could have broken.
@@ -38,9 +36,8 @@ type answer struct {
 	status   int
 	location string
 
-	First    uint64   `json:"first,string"`
-	Error    string   `json:"error"`
-	Standbys []string `json:"standbys"`
+	First uint64 `json:"first,string"`
+	Error string `json:"error"`
 }
 
 // dialHTTP asks as a script would: it starts at the store, and tries again after a refusal or silence.
@@ -52,7 +49,7 @@ func (c *clients) dialHTTP(context.Context) (bench.Client, error) {
 				return a.First, history.Issued, nil
 			case http.StatusNotFound:
 				return 0, history.Unknown, fmt.Errorf("HTTP 404: %s", a.Error)
-			case 0, http.StatusServiceUnavailable, http.StatusTemporaryRedirect:
+			case 0, http.StatusServiceUnavailable:
 				sleep(ctx, httpPause)
 			default:
 				return 0, history.Failed, fmt.Errorf("HTTP %d: %s", a.status, a.Error)
@@ -62,19 +59,11 @@ func (c *clients) dialHTTP(context.Context) (bench.Client, error) {
 	}), nil
 }
 
-// follow goes where redirects lead, and to their standbys if the primary is silent.
-func (c *clients) follow(ctx context.Context, url string) (a answer) {
-	ways := []string{url}
-	for hop := 0; hop < maxHops && len(ways) > 0; hop++ {
-		a = c.post(ctx, ways[0])
-		switch a.status {
-		case http.StatusTemporaryRedirect:
-			ways = append([]string{a.location}, a.Standbys...)
-		case 0, http.StatusServiceUnavailable:
-			ways = ways[1:]
-		default:
-			return a
-		}
+// follow asks a store member, and then the server to which the member redirects. No server redirects again.
+func (c *clients) follow(ctx context.Context, url string) answer {
+	a := c.post(ctx, url)
+	if a.status == http.StatusTemporaryRedirect {
+		return c.post(ctx, a.location)
 	}
 	return a
 }
