@@ -39,11 +39,12 @@ func framed(store []string) bench.Dialer {
 		for _, member := range store {
 			c.store = append(c.store, ids.Address(member))
 		}
-		c.core = client.New(client.Config{Store: c.store, Rand: entropy.NewRand()})
+		// The core takes frames for datagrams, so that both are sent and repeated by the same timers.
+		c.core = client.New(client.Config{Store: c.store, Rand: entropy.NewRand(), Transports: client.DatagramsOnly})
 		c.timer = time.AfterFunc(time.Hour, func() {
 			c.do(func(now clock.Instant) { c.armed = 0; c.core.Tick(now) })
 		})
-		c.storeConn, err = clientconn.New(clientconn.Config{Store: c.store}, func(reply wire.Reply, _ trust.Role) { c.receive(reply) }, c.broken)
+		c.storeConn, err = clientconn.New(clientconn.Config{Store: c.store}, c)
 		return c, err
 	}
 }
@@ -59,7 +60,7 @@ func (c *framedClient) Next(ctx context.Context, tenant uint64) (uint64, history
 	case <-call.Owner.(chan struct{}):
 	case <-ctx.Done():
 		var waiting bool
-		c.do(func(now clock.Instant) { waiting, _ = c.core.Cancel(now, call) })
+		c.do(func(clock.Instant) { waiting, _ = c.core.Cancel(call) })
 		if waiting {
 			return 0, history.GaveUp, ctx.Err()
 		}
@@ -71,11 +72,21 @@ func (c *framedClient) Next(ctx context.Context, tenant uint64) (uint64, history
 	return uint64(call.First), history.Issued, nil
 }
 
-func (c *framedClient) receive(reply wire.Reply) {
-	c.do(func(now clock.Instant) { c.core.Receive(now, &reply) })
+func (c *framedClient) receive(replies []wire.Reply) {
+	c.do(func(now clock.Instant) {
+		for i := range replies {
+			c.core.Receive(now, &replies[i], false)
+		}
+	})
 }
 
-func (c *framedClient) broken(address ids.Address) {
+func (c *framedClient) ReceiveDatagram(_ trust.Role, replies []wire.Reply) { c.receive(replies) }
+
+func (c *framedClient) ReceiveStreamed(_ ids.Address, reply wire.Reply) {
+	c.receive([]wire.Reply{reply})
+}
+
+func (c *framedClient) Unreachable(address ids.Address) {
 	c.do(func(now clock.Instant) { c.core.Unreachable(now, address) })
 }
 
@@ -84,7 +95,11 @@ func (c *framedClient) do(event func(now clock.Instant)) {
 	c.mu.Lock()
 	now := clock.Now()
 	event(now)
+	c.core.Flush(now)
 	sends := append(make([]client.Send, 0, 2), c.core.Sends...)
+	for i := range sends {
+		sends[i].Requests = slices.Clone(sends[i].Requests) // The core reuses them at its next event.
+	}
 	for _, call := range c.core.Done {
 		call.Owner.(chan struct{}) <- struct{}{}
 	}
@@ -101,9 +116,9 @@ func (c *framedClient) do(event func(now clock.Instant)) {
 	c.mu.Unlock()
 	for _, send := range sends {
 		if slices.Contains(c.store, send.To) {
-			c.storeConn.Send(now, send.To, send.Request)
+			c.storeConn.Send(send)
 		} else {
-			c.link(send.To).send(send.Request)
+			c.link(send.To).send(send.Requests)
 		}
 	}
 }
@@ -111,7 +126,7 @@ func (c *framedClient) do(event func(now clock.Instant)) {
 func (c *framedClient) link(to ids.Address) *link {
 	l, known := c.links.Load(to)
 	if !known {
-		l, _ = c.links.LoadOrStore(to, &link{address: framesAddress(string(to)), receive: c.receive, broken: func() { c.broken(to) }})
+		l, _ = c.links.LoadOrStore(to, &link{address: framesAddress(string(to)), receive: c.receive, broken: func() { c.Unreachable(to) }})
 	}
 	return l.(*link)
 }

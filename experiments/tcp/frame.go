@@ -13,9 +13,9 @@ import (
 const (
 	// portOffset is how far above a server's own port it takes frames.
 	portOffset = 1000
-	// A frame is its length, and then a datagram of the shipped protocol, without padding.
+	// A frame is its length, and then a datagram of the shipped protocol, with the least padding.
 	lengthBytes   = 2
-	maxFrameBytes = lengthBytes + wire.FullPadding
+	maxFrameBytes = lengthBytes + wire.MaxDatagramBytes
 )
 
 func framesAddress(server string) string {

@@ -20,7 +20,7 @@ const (
 // link is a client's connection to one server. It is dialled when there is something to send.
 type link struct {
 	address string
-	receive func(wire.Reply)
+	receive func([]wire.Reply)
 	broken  func()
 
 	mu      sync.Mutex
@@ -32,12 +32,12 @@ type link struct {
 }
 
 // send writes on the caller's goroutine, as the datagram client does.
-func (l *link) send(request wire.Request) {
-	body := bodies.Get().(*[wire.FullPadding]byte)
+func (l *link) send(requests []wire.Request) {
+	body := bodies.Get().(*[wire.MaxDatagramBytes]byte)
 	defer bodies.Put(body)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.out = appendFrame(l.out, request.Datagram(body[:], 0))
+	l.out = appendFrame(l.out, wire.EncodeRequests(body[:], 0, requests...))
 	if !l.running {
 		l.running = true
 		go l.run()
@@ -84,6 +84,7 @@ func (l *link) adopt(conn net.Conn) bool {
 
 func (l *link) read(conn net.Conn) {
 	buffer := make([]byte, 2*maxFrameBytes)
+	var replies []wire.Reply
 	for kept := 0; ; {
 		n, err := conn.Read(buffer[kept:])
 		if err != nil {
@@ -93,10 +94,8 @@ func (l *link) read(conn net.Conn) {
 		l.owed = time.Time{}
 		l.mu.Unlock()
 		kept = copy(buffer, eachFrame(buffer[:kept+n], func(body []byte) {
-			var reply wire.Reply
-			if _, err := reply.Parse(body); err == nil {
-				l.receive(reply)
-			}
+			replies, _ = wire.ParseReplies(replies[:0], body) // A bad frame gives none.
+			l.receive(replies)
 		}))
 	}
 }

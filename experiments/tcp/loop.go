@@ -23,6 +23,8 @@ type loop struct {
 	oracle api.Oracle
 	epoll  int
 	conns  sync.Map // By descriptor.
+
+	requests []wire.Request // Of the frame in hand.
 }
 
 // conn is a client's connection.
@@ -89,8 +91,8 @@ func (l *loop) read(c *conn, buffer []byte) bool {
 	c.setReading(true)
 	defer c.setReading(false)
 	c.partial = append(c.partial[:0], eachFrame(buffer[:kept+n], func(body []byte) {
-		var request wire.Request
-		if request.Parse(body) == nil {
+		l.requests, _, _ = wire.ParseRequests(l.requests[:0], body) // A bad frame gives none.
+		for _, request := range l.requests {
 			l.oracle.Ask(request, c.reply)
 		}
 	})...)
@@ -104,14 +106,17 @@ func (c *conn) setReading(reading bool) {
 	c.flush()
 }
 
-var bodies = sync.Pool{New: func() any { return new([wire.FullPadding]byte) }}
+var bodies = sync.Pool{New: func() any { return new([wire.MaxDatagramBytes]byte) }}
 
 func (c *conn) answer(reply wire.Reply) {
-	body := bodies.Get().(*[wire.FullPadding]byte)
+	body := bodies.Get().(*[wire.MaxDatagramBytes]byte)
 	defer bodies.Put(body)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.out = appendFrame(c.out, reply.Datagram(body[:], len(body)))
+	var encoder wire.ReplyEncoder
+	encoder.Reset(body[:])
+	encoder.Add(&reply, wire.FullRoom)
+	c.out = appendFrame(c.out, encoder.Finish())
 	c.flush()
 }
 

@@ -54,7 +54,7 @@ func main() {
 // serve is `tso serve` with one more listener.
 func serve(ctx context.Context) error {
 	var network node.Network
-	config := server.Config{Log: slog.Default()}
+	config := server.Config{Busy: server.DefaultBusy, Log: slog.Default()}
 	pflag.StringVar(&network.Listen, "listen", "", "host:port; frames are taken 1000 ports higher")
 	pflag.StringVar(&network.Advertise, "advertise", "", "host:port that others know this server by")
 	pflag.BoolVar(&network.Insecure, "insecure", false, "listen beyond loopback")

@@ -1,0 +1,146 @@
+package test
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/bench"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/net/convert"
+)
+
+// rawClient is the ID, in the history, of all who write their own datagrams.
+const rawClient = 110
+
+// fetchTicket returns a cache that holds a ticket.
+func (r *rig) fetchTicket(as *trust.Credentials) *ticket.Cache {
+	tickets := ticket.NewCache(as, convert.Strings[ids.Address](r.Store()))
+	ctx, stop := context.WithCancel(r.t.Context())
+	defer stop()
+	go tickets.Keep(ctx, func() {})
+	eventually(r.t, "a ticket has come", func() bool {
+		tickets.FetchIfDue()
+		return tickets.HasTicket()
+	})
+	return tickets
+}
+
+// askEncrypted sends one datagram with the least padding, in which each request's ID is its tenant. It returns the
+// answers by tenant, or nil if some do not come. It fails the test if the replies outgrow the datagram.
+func (r *rig) askEncrypted(tickets *ticket.Cache, p *cluster.Process, toStore bool, tenants []uint64) map[uint64]wire.Reply {
+	var requests []wire.Request
+	for _, tenant := range tenants {
+		requests = append(requests, wire.Request{ID: wire.RequestID(tenant), Tenant: ids.TenantID(tenant), Count: 1, Acknowledge: true})
+	}
+	conn := assert.Must(net.Dial("udp", p.Address))
+	defer conn.Close()
+	sent := bench.Now()
+	allowed := assert.Must(conn.Write(tickets.Seal(nil, wire.EncodeRequests(nil, 0, requests...), toStore)))
+	conn.SetReadDeadline(time.Now().Add(2 * time.Second))
+
+	answers, buffer := map[uint64]wire.Reply{}, make([]byte, wire.MaxDatagramBytes)
+	for received := 0; len(answers) < len(tenants); {
+		n, err := conn.Read(buffer)
+		if err != nil {
+			return nil
+		}
+		datagram, _, err := tickets.Open(buffer[:n])
+		r.must(err)
+		replies := assert.Must(wire.ParseReplies(nil, datagram))
+		if received == 0 && len(replies) != len(tenants) {
+			r.t.Errorf("%v began with %+v; want a reply to each of %d requests", p, replies, len(tenants))
+		}
+		received += n
+		if received > allowed || n != len(datagram)+wire.EnvelopeBytes {
+			r.t.Fatalf("%v has answered %d bytes with %d, of which the last envelope took %d", p, allowed, received, n-len(datagram))
+		}
+		for _, reply := range replies {
+			if reply.Verdict == wire.Issued {
+				r.record(history.Call{Client: rawClient, Tenant: uint64(reply.ID), Sent: sent, First: uint64(reply.First), Count: 1})
+			}
+			if reply.Verdict != wire.Parked {
+				answers[uint64(reply.ID)] = reply
+			}
+		}
+	}
+	return answers
+}
+
+// Every request is parked, since it is confirmed or forwarded, and the tenants have different primaries. So the
+// answers come in several datagrams, each with an envelope.
+func TestOneEncryptedDatagramGetsEachTenantsOwnVerdictAndIsNeverOutgrown(t *testing.T) {
+	const forbidden = 4
+	r := start(t, shape{Config: secure})
+	limited := load(r.Certify(trust.Identity{Role: trust.Client, Name: "billing", Tenants: trust.Tenants{{First: 1, Last: forbidden - 1}}}))
+	tickets := r.fetchTicket(limited)
+	check := func(p *cluster.Process, toStore bool, tenants []uint64, usual wire.Verdict) {
+		eventually(t, p.String()+" answers every request", func() bool {
+			answers := r.askEncrypted(tickets, p, toStore, tenants)
+			for tenant, answer := range answers {
+				if (answer.Verdict == wire.Forbidden) != (tenant == forbidden) {
+					t.Fatalf("%v answered tenant %d with %+v", p, tenant, answer)
+				}
+				if tenant != forbidden && answer.Verdict != usual {
+					return false
+				}
+			}
+			return answers != nil
+		})
+	}
+	for _, tenants := range [][]uint64{{1}, {1, 2, 3}, {1, forbidden, 2, 3}, {forbidden}} {
+		for _, p := range r.Servers() {
+			check(p, false, tenants, wire.Issued)
+		}
+		for _, p := range r.Members() {
+			check(p, true, tenants, wire.Redirected)
+		}
+	}
+}
+
+// Forwarded requests share a socket with the store's grants. A forwarder's window keeps that socket's queue short.
+// A tenth of the flood is for tenants that do not exist, which is forwarded to the store, where renewals arrive.
+func TestFloodOfForwardedRequestsCostsNoServerItsLease(t *testing.T) {
+	longTest(t)
+	const tenants = 2000
+	r := start(t, shape{Config: cluster.Config{Lease: time.Second}, groups: 12, tenants: tenants})
+	r.expectNoChange(func() {
+		var flooding sync.WaitGroup
+		for _, p := range r.Servers() {
+			flooding.Go(func() {
+				conn := assert.Must(net.Dial("udp", p.Address))
+				defer conn.Close()
+				requests := make([]wire.Request, wire.RequestsThatFit(wire.MaxDatagramBytes, wire.LeastRoom))
+				buffer := make([]byte, wire.MaxDatagramBytes)
+				for began := time.Now(); time.Since(began) < floodFor; {
+					for i := range requests {
+						requests[i] = wire.Request{Tenant: 1 + rand.N[ids.TenantID](tenants+tenants/10), Count: 1}
+					}
+					conn.Write(wire.EncodeRequests(buffer, 0, requests...))
+				}
+			})
+		}
+		flooding.Wait()
+	})
+	forwarded, longest := scrape(t, r.Servers()...)["tso_server_forwarded_total"], 0.0
+	for _, p := range r.Processes() {
+		longest = max(longest, scrape(t, p)["tso_longest_step_seconds"])
+		if log := p.Log(); strings.Contains(log, "the lease ran out") || strings.Contains(log, "failover begins") {
+			t.Errorf("%v saw a lease lost", p)
+		}
+	}
+	t.Logf("%.0f requests were forwarded, and the longest step took %.3f s", forwarded, longest)
+	if forwarded < tenants {
+		t.Errorf("only %.0f requests were forwarded, so this test proves nothing", forwarded)
+	}
+}
