@@ -32,6 +32,8 @@ const (
 	// shut share the next datagram. Datagrams that are full cannot share, so they may go up to fullWindow.
 	window     = 2
 	fullWindow = 8
+	// While a queue stands on the way to a destination, the client leaves a gap of this many times the queue's delay between datagrams.
+	gapPerQueue = 3
 	// maxParked is how many requests may be parked at a destination before overdue tenants wait their
 	// turn here instead. Parked requests are answered all at once, and the answers must fit our socket.
 	maxParked = 128

@@ -23,7 +23,7 @@ type destination struct {
 
 	// failures counts the datagrams on end that were lost, or that found it unable to serve anyone.
 	failures int
-	pause    timer // Set after such a reply: nothing is sent until it fires, or the destination serves again.
+	pause    timer // Nothing is sent while it runs: after such a reply, and during a gap.
 
 	silentSince clock.Instant // When the first datagram was sent that has had no reply since.
 	answered    clock.Instant // When the latest datagram was sent that has had one.
@@ -64,9 +64,9 @@ func (d *destination) silentFor(now clock.Instant) time.Duration {
 	return now.Sub(d.silentSince)
 }
 
-// hedgeDelay is how long a call may wait for this destination alone: for the window to open, and then for its own round trip.
+// hedgeDelay is how long a call may wait for this destination alone: for its datagram to leave, and then for its own round trip.
 func (d *destination) hedgeDelay() time.Duration {
-	return min(max(2*d.roundTrip.timeout(), hedgeAfter), maxBackoff)
+	return min(max(2*d.roundTrip.timeout(), hedgeAfter), maxBackoff) + d.roundTrip.gap()
 }
 
 // backoff doubles the timeout for each failure, and spreads retries so that clients fall out of step.
@@ -109,7 +109,7 @@ func (c *Core) mayTransmit(d *destination) bool {
 		limit = 1
 	case waiting >= wire.RequestsThatFit(c.config.DatagramBytes, wire.LeastRoom):
 		limit = fullWindow
-	case d.roundTrip.queueing() || c.config.Forwarder:
+	case d.roundTrip.gap() > 0 || c.config.Forwarder:
 		limit = 1
 	}
 	return len(d.unacknowledged) < limit
@@ -172,20 +172,23 @@ func (c *Core) addAnchorRefresh(g *datagram, like wire.Request) {
 func (c *Core) addRequest(g *datagram, e entry, request wire.Request) {
 	request.ID, request.Cluster = g.id+wire.RequestID(len(g.entries)), c.cluster
 	request.Acknowledge, request.Client, request.Zone = true, c.tag, c.zone
-	request.Queueing = g.to.roundTrip.queueing()
+	request.Queueing = g.to.roundTrip.gap() > 0
 	e.leased = request.Leased
 	g.entries, g.open = append(g.entries, e), g.open+1
 	c.requests = append(c.requests, request)
 }
 
 func (c *Core) launch(g *datagram, requests []wire.Request) {
-	d := g.to
+	d, full := g.to, g.to.prompt.length > 0
 	send := Send{To: d.address, Requests: requests, Bytes: min(wire.DatagramBytes(len(requests), c.requestRoom), c.config.DatagramBytes)}
 	c.chooseTransport(d, &send)
 	c.Sends = append(c.Sends, send)
 	d.unacknowledged = append(d.unacknowledged, g)
 	if d.silentSince == 0 {
 		d.silentSince = c.now
+	}
+	if gap := d.roundTrip.gap(); gap > 0 && !full {
+		c.timers.set(&d.pause, c.now.Add(gap))
 	}
 	timeout := c.backoff(d)
 	if !send.Datagram {
@@ -270,11 +273,13 @@ func (q *queue) remove(a *attempt) {
 // roundTrip estimates the round trip to one destination as TCP does (RFC 6298). Every request has its own ID, so no sample is ambiguous.
 type roundTrip struct {
 	mean, deviation, least time.Duration
+	latest                 [2]time.Duration
 	guess                  time.Duration // The timeout to use before the first sample, if there is a better one than hedgeAfter.
 }
 
 func (r *roundTrip) sample(took time.Duration) {
 	took = min(max(took, 1), max(4*r.timeout(), maxBackoff)) // One stall is not slowness.
+	r.latest = [2]time.Duration{took, r.latest[0]}
 	if r.mean == 0 {
 		r.mean, r.deviation, r.least = took, took/2, took
 		return
@@ -294,5 +299,12 @@ func (r *roundTrip) timeout() time.Duration {
 	return hedgeAfter
 }
 
-// queueing reports whether datagrams stand in a queue on the way. A second one in flight would only lengthen it.
-func (r *roundTrip) queueing() bool { return r.mean-r.least > max(r.least, minTimeout) }
+// gap returns how long to wait between datagrams. It is zero unless datagrams stand in a queue on the way, which the last
+// two round trips must both show. The calls that gather here during the gap share one datagram.
+func (r *roundTrip) gap() time.Duration {
+	queue := min(r.latest[0], r.latest[1]) - r.least
+	if queue <= max(r.least, minTimeout) {
+		return 0
+	}
+	return min(gapPerQueue*queue, maxBackoff)
+}

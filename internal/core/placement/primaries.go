@@ -39,7 +39,9 @@ func (r *round) evenPrimaries(begun bool) {
 	r.sumWeights(every)
 	r.evacuate()
 	movedAny := r.offload(every, func(from, to *server) bool {
-		return from.weight > overfull*r.level || to.weight < underfull*r.level && from.weight > r.level
+		// Hysteresis guards against noise. A server that is congested below the others' load is no noise.
+		urgent := to.weight < underfull*r.level || from.handicap > 0 && from.capacity.congested > 0
+		return from.weight > overfull*r.level || urgent && from.weight > r.level
 	})
 	begun = begun || movedHeavy || movedAny
 	if begun {
