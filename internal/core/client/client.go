@@ -34,9 +34,10 @@ const (
 	fullWindow = 8
 	// While a queue stands on the way to a destination, the client leaves a gap of this many times the queue's delay between datagrams.
 	gapPerQueue = 3
-	// maxParked is how many requests may be parked at a destination before overdue tenants wait their
-	// turn here instead. Parked requests are answered all at once, and the answers must fit our socket.
-	maxParked = 128
+	// maxParked is how many requests may be parked at a destination. They may be answered all at once, and the answers must fit
+	// the client's socket. Overdue tenants stop at a small part of it, so that they leave room for tenants that can be served.
+	maxParked  = 2048
+	maxOverdue = maxParked / 16
 
 	// A datagram counts as lost after a timeout that follows the measured round trip, between these limits.
 	minTimeout = 10 * time.Millisecond

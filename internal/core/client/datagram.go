@@ -248,6 +248,7 @@ func (c *Core) serve(t *tenant, by *destination, calls span, reply *wire.Reply) 
 	}
 	c.learn(t, reply.Route)
 	t.preferStandby(by)
+	t.forwarderLate = t.forwarderLate && by != t.forwarder
 	c.useForwarder(t, reply.Forwarder)
 	if progress && !t.calls.empty() {
 		c.restart(t)

@@ -100,10 +100,10 @@ func (c *Core) markSendable(d *destination) {
 
 // mayTransmit is the one rule that limits what a client sends. It is Nagle's algorithm with a cap.
 func (c *Core) mayTransmit(d *destination) bool {
-	waiting := d.prompt.length + min(d.overdue.length, max(maxParked-d.parked, 0))
+	waiting := d.prompt.length + min(d.overdue.length, max(maxOverdue-d.parked, 0))
 	limit := window
 	switch {
-	case waiting == 0 || d.pause.running():
+	case waiting == 0 || d.parked >= maxParked || d.pause.running():
 		return false
 	case d.failures > 0:
 		limit = 1
@@ -121,7 +121,8 @@ func (c *Core) transmit(d *destination) {
 	first, leased := len(c.requests), !c.config.Confirmed && d.anchor.usable(c.now)
 	for room := wire.LeastRoom; ; {
 		from := &d.prompt
-		if from.length == 0 && d.parked < maxParked {
+		// An overdue tenant gets the first place in every datagram, so that a stream of prompt ones cannot starve it.
+		if d.overdue.length > 0 && (len(g.entries) == 0 || from.length == 0 && d.parked < maxOverdue) {
 			from = &d.overdue
 		}
 		a := from.first

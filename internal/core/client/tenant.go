@@ -39,7 +39,8 @@ type tenant struct {
 	wantsRoute bool // A reply had no room for a new route.
 
 	forwarder      *destination
-	forwarderUntil clock.Instant
+	forwarderUntil clock.Instant // Until then, the tenant takes no new advice about forwarders.
+	forwarderLate  bool          // The last forwarder was given up on, and none has served the tenant since.
 
 	calls    callList
 	index    int           // In Core.waiting.
@@ -117,7 +118,8 @@ func (c *Core) climb(t *tenant) {
 	case len(t.members) == 0:
 		t.rung = askStore
 	case t.rung == askPrimary:
-		t.rung, t.forwarder = askStandby, nil
+		t.rung = askStandby
+		t.dropForwarder()
 		if standbys := t.members[1:]; len(standbys) > 0 && standbys[t.standby%len(standbys)].failures > 0 {
 			t.standby++
 		}
@@ -218,7 +220,7 @@ func (c *Core) forgetRoute(t *tenant, asked clock.Instant) {
 	if asked < t.learned {
 		return // The request followed an earlier route.
 	}
-	t.group, t.members, t.forwarder = 0, t.members[:0], nil
+	t.group, t.members, t.forwarder, t.forwarderUntil = 0, t.members[:0], nil, 0
 	if !t.calls.empty() {
 		c.climb(t)
 	}
@@ -226,13 +228,25 @@ func (c *Core) forgetRoute(t *tenant, asked clock.Instant) {
 
 // useForwarder follows a primary's advice to ask through another server, for a time that differs between clients.
 func (c *Core) useForwarder(t *tenant, address ids.Address) {
-	if address == "" || c.config.Forwarder || len(t.members) == 0 {
+	if address == "" || c.config.Forwarder || len(t.members) == 0 || c.now < t.forwarderUntil {
 		return
 	}
 	if forwarder := c.findOrAddServer(address); forwarder.failures == 0 {
 		t.forwarder = forwarder
 		t.forwarderUntil = c.now.Add(forwarderLife/2 + time.Duration(c.config.Rand.Int64N(int64(forwarderLife))))
 	}
+}
+
+// dropForwarder gives up on a forwarder that has kept the tenant waiting. The first time, the primary may have
+// been the slow one, so its advice is welcome again at once. The second time, the tenant goes without for a while.
+func (t *tenant) dropForwarder() {
+	if t.forwarder == nil {
+		return
+	}
+	if !t.forwarderLate {
+		t.forwarderUntil = 0
+	}
+	t.forwarder, t.forwarderLate = nil, true
 }
 
 // preferStandby notes which standby has helped.

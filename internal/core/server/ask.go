@@ -20,7 +20,8 @@ const (
 	blockedLimit = 300 * time.Millisecond
 	// remoteLimit is how long a request may wait for another process: for a renewal round, or for a forwarded call.
 	remoteLimit = time.Second
-	maxParked   = 1 << 16
+	// maxParked bounds each list of parked requests, so that requests for a stalled tenant cannot crowd out those that only await a round.
+	maxParked = 1 << 16
 
 	// When more than longBacklog requests are blocked, they are retried at most once per sweepInterval. In a storm of
 	// failovers, retrying them at every change would leave no time to renew the lease.
@@ -50,6 +51,13 @@ type parkedRequests struct {
 
 	swept    clock.Instant // When a long backlog of blocked requests was last retried.
 	sweepDue bool          // A retry of that backlog was put off until the next tick.
+}
+
+func (h *parkedRequests) listFor(next nextStep) *[]*pending {
+	if next == awaitRound {
+		return &h.unconfirmed
+	}
+	return &h.blocked
 }
 
 // forgetRounds makes every parked request wait for round 1, because a new incarnation numbers its rounds afresh.
@@ -85,15 +93,11 @@ func (s *Server) ask(request wire.Request, asker msg.Asker) (parked bool) {
 	if s.current.holder != nil {
 		p.round = s.current.holder.Next()
 	}
-	if verdict := request.Vet(s.view.Cluster); verdict != 0 {
-		s.answer(&p, wire.Reply{Verdict: verdict})
-		return false
-	}
 	next := s.tryAnswer(&p)
 	switch {
 	case next == answered:
 		return false
-	case len(s.parked.unconfirmed)+len(s.parked.blocked) >= maxParked:
+	case len(*s.parked.listFor(next)) >= maxParked:
 		s.answer(&p, wire.Reply{Verdict: wire.Refused, Reason: wire.Overloaded})
 		return false
 	case p.Acknowledge:
@@ -117,6 +121,10 @@ func (s *Server) acknowledge(p *pending) {
 // tryAnswer issues timestamps if this server is the tenant's primary, or redirects a client that
 // can follow a redirect. If neither is possible, tryAnswer returns what the request must wait for.
 func (s *Server) tryAnswer(p *pending) nextStep {
+	// The request is vetted at every try, because a new server learns only later which cluster it belongs to.
+	if verdict := p.Vet(s.view.Cluster); verdict != 0 {
+		return s.answer(p, wire.Reply{Verdict: verdict})
+	}
 	g := s.view.GroupOf(p.Tenant)
 	if g != nil {
 		if primary := s.current.primaries[g.ID]; primary != nil {
@@ -124,7 +132,7 @@ func (s *Server) tryAnswer(p *pending) nextStep {
 		}
 	}
 	switch {
-	case s.view.Changed.Before(p.Seen):
+	case s.view.Changed.Before(p.Seen) || p.Mode == wire.Forward && s.view.Cluster == 0:
 		return p.wait(wire.Behind, awaitChange)
 	case p.Mode == wire.Forward:
 		return p.wait(wire.Forwarding, awaitForward)
@@ -154,7 +162,7 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) nextStep 
 			return p.wait(wire.NoLease, awaitForward) // This server may be cut off from the store, and have a successor.
 		}
 		return p.wait(wire.NoLease, awaitChange)
-	case !p.Leased && !holder.Confirmed(p.round):
+	case !p.Leased && !holder.Confirmed(p.round): // A request that is not leased is a confirmed one.
 		return p.wait(wire.Confirming, awaitRound)
 	}
 	first, ok := primary.Issue(s.realTime(), p.Count)
@@ -171,7 +179,7 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) nextStep 
 	s.congestion.count(p.Queueing)
 	reply.Forwarder = s.countRequest(p, &primary.meter)
 	if !p.Leased {
-		reply.Clock = p.arrived
+		reply.Clock = p.arrived // The client pairs this with its own reading at sending, so the wait must not count.
 	}
 	// A client whose route is out of date gets the current route with its timestamps.
 	if p.Group != g.ID || p.Seen.Revision < g.Revision || ids.EraOf(p.Seen.Term) < ids.EraOf(s.view.Changed.Term) {
@@ -201,16 +209,13 @@ func (s *Server) answer(p *pending, reply wire.Reply) nextStep {
 
 // park stores a request in the list for what it awaits, and forwards the request if next calls for that.
 func (s *Server) park(p *pending, next nextStep) {
-	if next == awaitRound {
-		s.parked.unconfirmed = append(s.parked.unconfirmed, p)
-		if !p.Patient && p.round == s.current.holder.Next() {
-			s.store.roundWanted = true
-		}
-		return
-	}
-	s.parked.blocked = append(s.parked.blocked, p)
-	if next == awaitForward {
+	list := s.parked.listFor(next)
+	*list = append(*list, p)
+	switch {
+	case next == awaitForward:
 		s.forward(p)
+	case next == awaitRound && !p.Patient && p.round == s.current.holder.Next():
+		s.store.roundWanted = true
 	}
 }
 

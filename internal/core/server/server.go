@@ -150,7 +150,8 @@ func (s *Server) Deadline() clock.Instant {
 	return deadline
 }
 
-// Tick runs the timers. Wall is this machine's wall clock, which the server only reports to the store.
+// Tick runs the timers: the forwarder's at every call, and the server's routine duties once in each renewal interval.
+// Wall is this machine's wall clock, which the server only reports to the store.
 func (s *Server) Tick(now clock.Instant, wall stamp.Timestamp) {
 	s.now = now
 	defer s.flushForwarder()
