@@ -53,7 +53,8 @@ type submission struct {
 
 // RunMember runs a store member on a data directory until ctx ends. A member that is the leader then resigns.
 func RunMember(ctx context.Context, network Network, dir string, config store.Config) (err error) {
-	if config.Self, err = network.checkedAddress(trust.Store); err != nil {
+	config.Self, err = network.checkedAddress(trust.Store)
+	if err != nil {
 		return err
 	}
 	config.Rand = entropy.NewRand()
@@ -73,7 +74,8 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	}
 	others := slices.DeleteFunc(slices.Clone(config.Peers), func(a ids.Address) bool { return a == config.Self })
 	tickets := n.requireTickets(trust.Store, others)
-	if n.member, err = store.New(config, clock.Now(), image); err != nil {
+	n.member, err = store.New(config, clock.Now(), image)
+	if err != nil {
 		return err
 	}
 	n.core, n.outbox = n.member, &n.member.Outbox

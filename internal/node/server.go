@@ -33,7 +33,8 @@ type serverNode struct {
 // RunServer runs a timestamp server until ctx ends, and then hands its groups over. Each function in protocols is
 // called once the server runs, and may serve an extra protocol; experiments use this.
 func RunServer(ctx context.Context, network Network, config server.Config, protocols ...func(api.Oracle)) (err error) {
-	if config.Self, err = network.checkedAddress(trust.Server); err != nil {
+	config.Self, err = network.checkedAddress(trust.Server)
+	if err != nil {
 		return err
 	}
 	config.Rand = entropy.NewRand()

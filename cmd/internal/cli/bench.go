@@ -123,7 +123,8 @@ func (o *benchOptions) complete(cmd *cobra.Command) (err error) {
 	fresh := bench.NewWorkload(0, o.tenants, 0)
 	o.Workload.Tenants = fresh.Tenants
 	if len(o.Store) > 0 && !cmd.Flags().Changed("tenants") {
-		if o.Workload.Tenants, err = tenantsOf(cmd.Context(), admin.Client{Members: o.Store, Credentials: o.Credentials}); err != nil {
+		o.Workload.Tenants, err = tenantsOf(cmd.Context(), admin.Client{Members: o.Store, Credentials: o.Credentials})
+		if err != nil {
 			return err
 		}
 	}

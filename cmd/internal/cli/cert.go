@@ -60,7 +60,8 @@ func (o certOptions) identities() (all []trust.Identity, err error) {
 		name, tenants, limited := strings.Cut(client, "=")
 		add(trust.Client, []string{name})
 		if limited {
-			if all[len(all)-1].Tenants, err = trust.ParseTenants(tenants); err != nil {
+			all[len(all)-1].Tenants, err = trust.ParseTenants(tenants)
+			if err != nil {
 				return nil, fmt.Errorf("--client %s: %w", name, err)
 			}
 		}

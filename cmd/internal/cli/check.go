@@ -90,7 +90,8 @@ func (o checkOptions) checkHistories(cmd *cobra.Command, paths []string) error {
 func (o checkOptions) checkReports(cmd *cobra.Command, paths []string) (err error) {
 	reports := make([]*fleet.Report, len(paths))
 	for i, path := range paths {
-		if reports[i], err = fleet.ReadReport(path); err != nil {
+		reports[i], err = fleet.ReadReport(path)
+		if err != nil {
 			return err
 		}
 	}
@@ -100,7 +101,8 @@ func (o checkOptions) checkReports(cmd *cobra.Command, paths []string) (err erro
 	}
 	windows := make([]fleet.Window, len(o.windows))
 	for i, text := range o.windows {
-		if windows[i], err = run.Plan.ParseWindow(text); err != nil {
+		windows[i], err = run.Plan.ParseWindow(text)
+		if err != nil {
 			return err
 		}
 	}

@@ -21,7 +21,8 @@ On SIGTERM it hands its groups over before it exits.`,
 		Example: `  tso serve --listen 127.0.0.1:7101 --store 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003 --zone east`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if config.Store, err = checkedAddresses("store", members); err != nil {
+			config.Store, err = checkedAddresses("store", members)
+			if err != nil {
 				return err
 			}
 			return node.RunServer(cmd.Context(), network, config)

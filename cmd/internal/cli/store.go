@@ -27,7 +27,8 @@ became of its disk. A cluster forms once all its members are up and empty.`,
 		Example: `  tso store --listen 127.0.0.1:7001 --peers 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003 --data /var/lib/tso`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if config.Peers, err = checkedAddresses("peers", peers); err != nil {
+			config.Peers, err = checkedAddresses("peers", peers)
+			if err != nil {
 				return err
 			}
 			return node.RunMember(cmd.Context(), network, dir, config)

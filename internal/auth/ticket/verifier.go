@@ -56,11 +56,13 @@ func (v *Verifier) Open(now time.Time, envelope []byte) (datagram []byte, from *
 	from = v.lookup(ticket)
 	known := from != nil
 	if !known {
-		if from, err = v.derive(ticket); err != nil {
+		from, err = v.derive(ticket)
+		if err != nil {
 			return nil, nil, err
 		}
 	}
-	if datagram, err = decrypt(from.key, envelope, prefixBytes+len(ticket)); err != nil {
+	datagram, err = decrypt(from.key, envelope, prefixBytes+len(ticket))
+	if err != nil {
 		return nil, nil, err
 	}
 	if now.UnixMilli() >= from.expiresMillis {

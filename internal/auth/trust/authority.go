@@ -51,7 +51,8 @@ func OpenAuthority(dir string) (a *Authority, err error) {
 		}
 	}
 	a = &Authority{dir: dir}
-	if a.root, err = tls.LoadX509KeyPair(filepath.Join(home, CertificateFile), filepath.Join(home, KeyFile)); err != nil {
+	a.root, err = tls.LoadX509KeyPair(filepath.Join(home, CertificateFile), filepath.Join(home, KeyFile))
+	if err != nil {
 		return nil, fmt.Errorf("cannot read the authority in %s: %w", home, err)
 	}
 	return a, nil

@@ -90,7 +90,8 @@ func Decode(file []byte) (image Image, valid int, err error) {
 		sum.absorb(w)
 		valid += size
 	}
-	if image, err = imageOf(sum); err != nil {
+	image, err = imageOf(sum)
+	if err != nil {
 		return Image{}, 0, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return image, valid, nil

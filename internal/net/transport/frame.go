@@ -101,7 +101,8 @@ func readFrame(stream io.Reader, buffer []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if size, err = frameSize(frame); err != nil {
+		size, err = frameSize(frame)
+		if err != nil {
 			return nil, err
 		}
 	}

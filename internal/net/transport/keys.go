@@ -185,7 +185,8 @@ func (ks *keys) decrypt(datagram []byte) (frame []byte, from trust.Identity, err
 		return nil, from, errUnknownKey
 	}
 	ciphertext := datagram[encryptedHeadBytes:]
-	if frame, err = k.cipher.Open(ciphertext[:0], datagram[nonceAt:encryptedHeadBytes], ciphertext, datagram[:nonceAt]); err != nil {
+	frame, err = k.cipher.Open(ciphertext[:0], datagram[nonceAt:encryptedHeadBytes], ciphertext, datagram[:nonceAt])
+	if err != nil {
 		return nil, from, errForged
 	}
 	if !k.tryMarkSeen(binary.BigEndian.Uint32(datagram[countAt:])) {

@@ -120,7 +120,8 @@ func (d *Disk) load(log *slog.Logger) (raftlog.Image, error) {
 	case valid < len(data):
 		log.Warn("cutting a torn write off the log", "file", d.path(logName), "bytes", len(data)-valid)
 	}
-	if d.file, err = os.OpenFile(d.path(logName), os.O_WRONLY, 0); err != nil {
+	d.file, err = os.OpenFile(d.path(logName), os.O_WRONLY, 0)
+	if err != nil {
 		return raftlog.Image{}, err
 	}
 	d.size, d.hardState = int64(valid), proto.CloneOf(image.HardState)
