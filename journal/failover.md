@@ -28,7 +28,7 @@ most parts before we tuned any, and the largest, by far, is the lease. It was 3 
 - **The client's timers** (left). They are off the path, as the fourth row shows.
 - **Hints** (dropped). A standby reported at once that clients found a primary quiet, and the leader began to revoke
   on that and one missed renewal. `Revoking` came 164 ms sooner and `Revoked` no sooner, since a hint may not shorten a
-  promise. It only gives up the majority's judgement. To repeat: `patch -p1 <experiments/failover/hints.patch`.
+  promise. It only gives up the majority's judgement. To repeat, apply [the patch](../experiments/README.md).
   A closed connection is the same hint a little earlier, and we did not build it.
 
 ## The lease
