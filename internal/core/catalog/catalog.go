@@ -34,7 +34,7 @@ type Ledger struct {
 	// The store's time in the last command. Time can go back if the store's clocks do.
 	Time  stamp.Timestamp           `cbor:"2,keyasint"`
 	Era   ids.Era                   `cbor:"3,keyasint"` // The era that the last Restart opened.
-	Boots map[ids.Address]ids.Nonce `cbor:"5,keyasint"`
+	Boots map[ids.Address]ids.Nonce `cbor:"5,keyasint"` // The nonce with which each store member last joined.
 
 	Initial   Initial     `cbor:"6,keyasint"`
 	Origin    Origin      `cbor:"14,keyasint,omitzero"`
@@ -95,7 +95,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	case cmd.Revoked != nil:
 		c.finishRevoking(cmd.Revoked.Incarnations)
 	case cmd.Adopt != nil:
-		c.elect(c.Vacant(), c.anyServer())
+		c.promoteSuccessors(c.Vacant(), c.anyServer())
 	case cmd.Saved != nil:
 		c.useSaved(cmd.Saved)
 	case cmd.Proposal != nil:

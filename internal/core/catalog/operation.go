@@ -223,7 +223,7 @@ func (c *Catalog) newGroup(members []ids.Address, primary ids.Address) *Group {
 	if c.Servers[primary].Available() {
 		c.promote(g, primary)
 	} else {
-		c.elect([]*Group{g}, membersOnly)
+		c.promoteSuccessors([]*Group{g}, membersOnly)
 	}
 	return g
 }

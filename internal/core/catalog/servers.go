@@ -60,7 +60,8 @@ func (c *Catalog) register(address ids.Address, incarnation ids.Incarnation, r *
 	}
 }
 
-// raise saves the ceilings that a primary asks for, each by at most Lead. A request from an earlier epoch is ignored.
+// raise saves the ceilings that a primary asks for, each by at most Lead (see horizon.go). A request from an earlier
+// epoch is ignored.
 func (c *Catalog) raise(s *Server, wanted []Raise) {
 	for _, want := range wanted {
 		g := c.Groups[want.Group]
@@ -141,14 +142,14 @@ func (c *Catalog) revoke(s *Server) {
 }
 
 // failOver gives the groups of servers that have just been revoked to successors, and drops the records of servers
-// that are LongGone.
+// that are LongGone. A group with no eligible successor is left vacant, until the leader proposes Adopt.
 func (c *Catalog) failOver(among candidates, revoked ...*Server) {
 	orphans := slices.DeleteFunc(c.ledBy(revoked...), func(g *Group) bool { return g.Primary == "" })
 	for _, g := range orphans {
 		g.Primary = ""
 		c.changedGroup(g)
 	}
-	c.elect(orphans, among)
+	c.promoteSuccessors(orphans, among)
 	for _, s := range c.ServersWhere(func(s *Server) bool { return s.LongGone(c.Time) }) {
 		c.changedServer(s)
 		delete(c.Servers, s.Address)

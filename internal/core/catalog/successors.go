@@ -13,14 +13,15 @@ import (
 // so any server could; but members are preferred, because clients look for a new primary among the members.
 type candidates []*Server
 
+// membersOnly allows no server from outside the group.
 var membersOnly candidates
 
 func (c *Catalog) anyServer() candidates {
 	return c.ServersWhere(func(s *Server) bool { return s.State == Live })
 }
 
-// elect gives each vacant group a primary, if a successor can be found.
-func (c *Catalog) elect(vacant []*Group, among candidates) {
+// promoteSuccessors gives each vacant group a primary, if a successor can be found.
+func (c *Catalog) promoteSuccessors(vacant []*Group, among candidates) {
 	for _, g := range vacant {
 		if successor := c.successor(g, among); successor != nil {
 			c.promote(g, successor.Address)
@@ -66,7 +67,8 @@ func (c *Catalog) successor(g *Group, among candidates) *Server {
 	})
 }
 
-// promote begins a new epoch. The old primary must have been fenced or revoked.
+// promote makes successor the group's primary, in a new epoch, and lifts the floor to the old ceiling. The old primary
+// must have stopped issuing: it has been revoked, or has confirmed a seal on the whole group (see Transfer).
 func (c *Catalog) promote(g *Group, successor ids.Address) {
 	assert.That(c.Servers[successor].State == Live, "promoted a server that is not live")
 	others := slices.DeleteFunc(slices.Clone(g.Members), func(a ids.Address) bool { return a == successor })

@@ -18,9 +18,9 @@ const (
 	// raiseInterval is the time between routine raises of the ceilings. At a third of catalog.Lead, one lost raise
 	// does not affect clients.
 	raiseInterval = time.Second
-	// raiseTimeout is how long a server's raises may go unanswered before the server reports itself unready. Under a 3
-	// s lease the store needs over 5 s more to act on that report and revoke the server, and service must resume
-	// within 10 s.
+	// raiseTimeout is how long a server's raises may go unanswered before the server reports itself unready. Under
+	// the longest lease the store needs over 5 s more to act on that report and revoke the server, and service must
+	// resume within 10 s.
 	raiseTimeout = 3 * time.Second
 )
 
@@ -33,7 +33,8 @@ type primary struct {
 }
 
 // follow applies deltas to the view. Each delta changes the view and the allocators in the same step, so no request
-// ever sees a tenant without the floor that came with the tenant.
+// ever sees a tenant without the floor that came with the tenant. Afterwards follow retries the parked requests, which
+// is how a successor gives its first answers.
 func (s *Server) follow(deltas []catalog.Delta) {
 	before, groupsBefore := s.view.Changed, len(s.current.primaries)
 	renewNow := false
@@ -120,6 +121,7 @@ func (s *Server) dropLostGroups(d *catalog.Delta) {
 }
 
 // raiseAll asks the store, once per raiseInterval, to raise the ceilings of all this server's groups in one log entry.
+// Such a request is called a raise.
 func (s *Server) raiseAll() {
 	switch {
 	case s.current.holder == nil:

@@ -49,9 +49,9 @@ type storeLink struct {
 // member is what a server knows of one store member.
 type member struct {
 	address   ids.Address
-	heard     clock.Instant
-	canCommit bool
-	transit   time.Duration // See msg.Grant.Transit.
+	heard     clock.Instant // When the member last answered a renewal.
+	canCommit bool          // The member has a leader, and entries are being committed.
+	transit   time.Duration // The member's estimate of how long the deltas that this server lacks take to arrive.
 
 	clockQuery *msg.Origin // To be answered at the next tick, which brings a fresh reading of the wall clock.
 }
@@ -155,7 +155,8 @@ func (s *Server) readyToServe() bool {
 	return renewing && (s.current.unansweredSince == 0 || s.current.unansweredSince.Within(raiseTimeout, s.now))
 }
 
-// handleGrant handles a member's answer to a renewal.
+// handleGrant handles a member's answer to a renewal. Every answer brings news of the store, but only an answer that
+// names the round counts toward the lease.
 func (s *Server) handleGrant(from ids.Address, grant *msg.Grant) {
 	m := s.store.member(from)
 	if m == nil && s.view.Cluster == 0 && len(s.store.members) < maxSeeds {

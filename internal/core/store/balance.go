@@ -21,7 +21,7 @@ type balancer struct {
 // to move.
 func (m *Member) balance() {
 	d := &m.role.duties
-	if m.catalog.BalancerPaused || d.round || m.time() == 0 {
+	if m.catalog.BalancerPaused || d.rebalance || m.time() == 0 {
 		return
 	}
 	if !d.balancer.planned.TryReset(balanceInterval, m.now) {
@@ -33,8 +33,8 @@ func (m *Member) balance() {
 	}
 	plan := m.planRound(mode)
 	if len(plan.Operations) > 0 {
-		m.proposeOnce(&d.round, &catalog.Command{Submit: &catalog.Submit{Operations: plan.Operations}})
-		if !d.round {
+		m.proposeOnce(&d.rebalance, &catalog.Command{Submit: &catalog.Submit{Operations: plan.Operations}})
+		if !d.rebalance {
 			return
 		}
 	}

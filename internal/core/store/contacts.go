@@ -114,6 +114,7 @@ func (m *Member) handleRenew(from ids.Address, renew *msg.Renew) {
 		Incarnation: renew.Incarnation, Revoking: s != nil && s.State == catalog.Revoking,
 		Changed: m.catalog.Changed, CanCommit: m.canCommit(), Time: m.time(), Transit: transit,
 	}
+	// The answer is sent in any case, for its news of the store. It is a grant only if it names the round.
 	if !renew.Isolated && !m.putsOffRestart(m.leaseOf(s)) {
 		if m.grantor.Grant(m.now, s) {
 			grant.Round, grant.Nonce = renew.Round, renew.Nonce

@@ -58,6 +58,7 @@ func (m *Member) all(match func(*peer) bool) bool { return m.count(match) == len
 func (m *Member) origin() msg.Origin { return msg.Origin{Nonce: m.start.nonce, Sent: m.now} }
 
 // tickHeartbeat brings this member's heartbeat up to date, and sends it if it is due or has news that others wait for.
+// The heartbeat carries this member's verdicts on servers, from judgeServers, to the leader.
 func (m *Member) tickHeartbeat() {
 	old := m.self.heartbeat
 	heartbeat := msg.Heartbeat{
@@ -104,7 +105,7 @@ func (m *Member) handleHeartbeat(p *peer, cluster ids.ClusterID, heartbeat *msg.
 	p.heartbeat, p.echo, p.heard = *heartbeat, heartbeat.Origin, m.now
 	p.cluster, p.foreign = cluster, false
 	if len(heartbeat.Suspects)+len(heartbeat.Released) > 0 {
-		m.lead()
+		m.lead() // This heartbeat may complete a majority for a revocation, which should not wait for the next tick.
 	}
 }
 

@@ -20,7 +20,7 @@ type duties struct {
 	balancer     balancer
 
 	// Each is true while an entry of its kind is on its way through the log.
-	restart, revoking, revoked, adopt, saved, round bool
+	restart, revoking, revoked, adopt, saved, rebalance bool
 }
 
 // applied records that a command has come through the log, so that another of its kind may be proposed.
@@ -32,8 +32,8 @@ func (d *duties) applied(command *catalog.Command) {
 	d.saved = d.saved && command.Saved == nil
 	switch {
 	case command.Submit == nil:
-	case command.Submit.Request == 0:
-		d.round = false
+	case command.Submit.Request == 0: // Only the balancer submits operations without waiting for their outcome.
+		d.rebalance = false
 	case d.submissions.proposed > 0: // With none outstanding, the command came from an earlier leader.
 		d.submissions.proposed--
 	}
@@ -91,7 +91,10 @@ func (m *Member) longestLease() time.Duration {
 
 // revoke takes each of a revocation's two steps once a majority of members agrees to it. For the first step, Revoking,
 // the majority avoids needless failovers. For the second, Revoked, the majority is what makes a failover safe: a lease
-// needs grants from a majority, which must include a member that has released the server.
+// needs grants from a majority, which must include a member that has released the server. A member releases a server
+// when the server is Revoking, and the member's last grant to it has run out or been given back.
+//
+// Once committed, the two commands take effect in the catalog's beginRevoking and finishRevoking.
 func (m *Member) revoke() {
 	suspects := m.agreed(catalog.Live, func(p *peer) []ids.Incarnation {
 		if !m.heardLately(p) {

@@ -5,8 +5,8 @@
 // messages in Outbox and saves the batch from TakeWrites.
 //
 // Start reading at Step and Tick in member.go. A failover runs from handleRenew in contacts.go, through the rules in
-// health.go, to revoke in lead.go. How a member starts is in rejoin.go, and where the store's time comes from is in
-// time.go.
+// health.go, to revoke in lead.go, and then through apply in raft.go to publish in feed.go. How a member starts is in
+// rejoin.go, and where the store's time comes from is in time.go.
 package store
 
 import (
@@ -172,7 +172,8 @@ func (m *Member) stepServer(from ids.Address, message *msg.Message) {
 // Deadline is when Tick should next be called.
 func (m *Member) Deadline() clock.Instant { return m.tickAt }
 
-// Tick runs the timers. Wall is this machine's wall clock.
+// Tick runs the timers. Wall is this machine's wall clock. A server's silence is noticed here: tickHeartbeat judges the
+// servers, and lead acts on what a majority of members has found.
 func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
 	m.now, m.ticked, m.tickAt = now, now, now.Add(tickInterval)
 	m.self.heartbeat.Wall, m.self.heard = wall, now
@@ -192,8 +193,8 @@ func (m *Member) Err() error { return m.failure }
 // Catalog returns the member's catalog, to be read before the next event.
 func (m *Member) Catalog() *catalog.Catalog { return m.catalog }
 
-// serving reports whether this member may act on its catalog. The member must be proven, and the catalog must already
-// show the end of any restart that has begun.
+// serving reports whether this member may act on its catalog. The member must be proven (see rejoin.go), and the
+// catalog must already show the end of any restart of the store that has begun.
 func (m *Member) serving() bool {
 	return m.start.proven && !m.catalog.Restarting() && ids.EraOf(m.log.hard.GetTerm()) == m.catalog.Era
 }

@@ -277,6 +277,7 @@ func (m *Member) deliver(messages []*pb.Message) {
 	}
 }
 
+// apply applies a committed entry to the catalog, and tells servers of the result. Every member applies every entry.
 func (m *Member) apply(e *pb.Entry) {
 	command := assert.Must(commandOf(e))
 	result := m.catalog.Apply(positionOf(e), command)
@@ -314,7 +315,8 @@ func (m *Member) forward(command *catalog.Command) {
 	}
 }
 
-// propose puts the time on a command and appends it to the leader's log, and reports whether it could.
+// propose puts the time on a command and appends it to the leader's log, and reports whether it could. The command
+// takes effect later, when Raft has committed it and settle passes it to apply.
 func (m *Member) propose(command *catalog.Command) bool {
 	stamped := *command
 	if !m.stampTime(&stamped) {
