@@ -14,6 +14,7 @@ may supersede an earlier one. [docs/](../docs) says what is true now.
 | size | [the peak](peak.md), [ten times the size](scale.md) |
 | checking | [the simulator](simulator.md), [chaos](chaos.md), [real processes](process-tests.md), [tests in five minutes](quick-tests.md), [bugs in shells](shell-bugs.md), [models](models.md), [checking the checker](checker.md), [an audit from outside](audit.md) |
 | measuring | [the baseline](baseline.md), [generating load](load.md), [many machines](many-machines.md), [watching a cluster](observing.md) |
+| the code | [seven layers, and the field's words](layout.md) |
 
 ## Words that have changed
 
@@ -39,4 +40,5 @@ Older entries use words that the code and the documents have since replaced with
 | sealed (a datagram) | encrypted; only a transfer seals now |
 | wallet, ring, gate | ticket cache, keyring, verifier |
 | crew, chronicle, hose | reader pool, stats, flood generator |
+| story (a scripted test) | scenario |
 | `tso sim`, `tso chaos` | `tso-lab sim`, `tso-lab chaos` |
