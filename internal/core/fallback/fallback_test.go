@@ -77,7 +77,7 @@ func (p *pair) extra() int {
 }
 
 func TestRenewalsGetThroughWhicheverWayDatagramsAreBlocked(t *testing.T) {
-	for story, loss := range map[string][2]float64{"renewals": {1, 0}, "promises": {0, 1}, "both": {1, 1}} {
+	for scenario, loss := range map[string][2]float64{"renewals": {1, 0}, "grants": {0, 1}, "both": {1, 1}} {
 		p := newPair()
 		p.renewFor(time.Minute)
 		if p.extra() != 0 {
@@ -87,14 +87,14 @@ func TestRenewalsGetThroughWhicheverWayDatagramsAreBlocked(t *testing.T) {
 		p.server.loss, p.member.loss = loss[0], loss[1]
 		p.renewFor(2 * noticeInterval)
 		if sent, answered := p.renewFor(time.Minute); answered != sent {
-			t.Errorf("with %s blocked, %d of %d renewals were answered", story, answered, sent)
+			t.Errorf("with %s blocked, %d of %d renewals were answered", scenario, answered, sent)
 		}
 
 		p.server.loss, p.member.loss = 0, 0
 		p.renewFor(copyTime + noticeInterval)
 		p.renewFor(time.Minute)
 		if p.extra() != 0 {
-			t.Errorf("once %s passed again, %d messages still went on the links", story, p.extra())
+			t.Errorf("once %s passed again, %d messages still went on the links", scenario, p.extra())
 		}
 	}
 }
