@@ -32,7 +32,7 @@ func (r *rig) fillDisks(members ...*cluster.Process) (free func()) {
 }
 
 func TestLeaderWithAFullDiskGivesWayAndRecovers(t *testing.T) {
-	r := start(t, shape{})
+	r := start(t, shape{ahead: true})
 	full := r.leader()
 	free := r.fillDisks(full)
 
@@ -47,7 +47,7 @@ func TestLeaderWithAFullDiskGivesWayAndRecovers(t *testing.T) {
 }
 
 func TestNothingIsAcknowledgedOrLostWhileEveryDiskIsFull(t *testing.T) {
-	r := start(t, shape{})
+	r := start(t, shape{ahead: true})
 	r.pushAhead(1)
 
 	r.outage(func() {

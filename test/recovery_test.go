@@ -38,7 +38,7 @@ func TestStoreMemberReturnsWhateverBecameOfItsDisk(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := start(t, shape{})
+			r := start(t, shape{ahead: true})
 			member := r.leader()
 			old, err := os.ReadFile(logOf(member))
 			r.must(err)

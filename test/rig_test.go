@@ -62,7 +62,7 @@ func start(t *testing.T, s shape) *rig {
 	s.tenants = cmp.Or(s.tenants, s.groups*tenantsPerGroup)
 	r := &rig{Cluster: startCluster(t, s.Config), t: t, tenants: upTo(s.tenants), ahead: s.ahead}
 	if s.ahead {
-		r.run(restoreCommand, backupAnHourAhead(t, s), "none")
+		r.must(r.InitAhead(deadline(t, patience), s.groups, s.tenants))
 	} else {
 		r.run("init --groups %d --tenants %d", s.groups, s.tenants)
 	}

@@ -215,7 +215,7 @@ func TestAFailoverNeedsNoHandshakeOfAClient(t *testing.T) {
 
 // No secret is on a disk, so nobody can read the tickets that clients hold.
 func TestClientsComeBackAfterEveryProcessHasRestarted(t *testing.T) {
-	r := start(t, shape{Config: secure})
+	r := start(t, shape{ahead: true, Config: secure})
 	r.pushAhead(1)
 	r.outage(func() {
 		for _, p := range r.Processes() {

@@ -43,6 +43,13 @@ func (r *rig) pushAhead(group uint64) {
 	r.serves(g.Tenants...)
 }
 
+func (r *rig) ceilingOf(tenant uint64) uint64 {
+	r.t.Helper()
+	ceiling, err := r.CeilingOf(deadline(r.t, patience), tenant)
+	r.must(err)
+	return ceiling
+}
+
 func (r *rig) get(tenant uint64) uint64 {
 	r.t.Helper()
 	timestamp, err := strconv.ParseUint(strings.TrimSpace(r.run("get %d", tenant)), 10, 64)

@@ -76,7 +76,7 @@ func startIdle(t *testing.T, config cluster.Config) *rig {
 	r.Cluster, err = cluster.Start(r.within(patience), config)
 	r.must(err)
 	t.Cleanup(func() { r.Close() })
-	r.must(r.Init(r.within(patience), groups, tenants))
+	r.must(r.InitAhead(r.within(patience), groups, tenants))
 	r.run("group pin 1 2 3")
 	return r
 }

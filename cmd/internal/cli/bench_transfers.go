@@ -16,7 +16,7 @@ func benchTransfersCommand() *cobra.Command {
 		Short: "Time moves, merges, a drain and the balancer, under load",
 		Long: `Time moves, merges, a drain and the balancer, under load.
 
-Each trial gets a cluster of its own, and its sources are first put an hour ahead.
+Each trial gets a cluster of its own, which starts an hour ahead so that no clock hides a lost ceiling.
 With no trial named, all are run, which takes about three minutes.
 
   move          the busiest tenant moves 20 times between two servers

@@ -77,6 +77,7 @@ type run struct {
 	Config
 	log     logger
 	cluster *cluster.Cluster // Nil if the run did not start the cluster.
+	ahead   bool             // The cluster starts an hour ahead of real time.
 
 	begin, end    time.Duration // Requests that were due between these are timed.
 	before, after usage
@@ -149,7 +150,11 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	}
 	r.Store, r.Credentials = r.cluster.Store(), r.cluster.Credentials()
 	defer r.losePackets()
-	err = r.cluster.Init(ctx, r.Groups, len(r.Workload.Tenants))
+	initialize := r.cluster.Init
+	if r.ahead {
+		initialize = r.cluster.InitAhead
+	}
+	err = initialize(ctx, r.Groups, len(r.Workload.Tenants))
 	if err == nil {
 		err = r.Fault.prepare(ctx, r.cluster)
 	}

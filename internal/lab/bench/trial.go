@@ -50,7 +50,7 @@ func RunTrial(ctx context.Context, name string, config Config) (*Result, error) 
 	if err := errors.Join(known, config.validate()); err != nil {
 		return nil, err
 	}
-	t := &trial{run: run{Config: config, log: logger{config.Progress, Now()}}, moved: map[uint64]bool{}, targets: map[uint64]bool{}}
+	t := &trial{run: run{Config: config, log: logger{config.Progress, Now()}, ahead: true}, moved: map[uint64]bool{}, targets: map[uint64]bool{}}
 	if err := t.startCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -150,8 +150,8 @@ func (t *trial) atOnce(ctx context.Context, requests ...*tsov1.ChangeRequest) er
 	return group.Wait()
 }
 
-// pushAhead advances tenants to their groups' ceilings, seconds ahead of real time. Otherwise a transfer that lost
-// a ceiling would go unnoticed, because all servers' clocks agree.
+// pushAhead advances tenants to their groups' ceilings, and so seconds ahead of the other groups. Otherwise a transfer
+// that lost a ceiling would go unnoticed. The lead lasts, because a trial's cluster starts an hour ahead of every clock.
 func (t *trial) pushAhead(ctx context.Context, tenants ...uint64) error {
 	status, err := t.operator.Status(ctx, &tsov1.StatusRequest{})
 	if err != nil {
