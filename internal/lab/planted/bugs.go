@@ -47,7 +47,7 @@ var bugs = []bug{
 	plant("a confirmed request waits for no round", "core/server/ask.go",
 		"case !p.Leased && !holder.Confirmed(p.round):", "case false:"),
 	plant("a client does not check the primary's clock", "core/client/anchor.go",
-		" && a.keptPace(f.sent, now, reply.Clock)", ""),
+		" && a.keptPace(g.sent, now, reply.Clock)", ""),
 	plant("a server goes on issuing after it says that it has stopped", "core/server/server.go",
 		"clear(s.current.primaries)", ""),
 
@@ -66,13 +66,25 @@ var bugs = []bug{
 		"case m.catalog.GroupOf(request.Tenant) != nil:", "case true:"),
 
 	// Ask after the call.
-	plant("a caller joins a request in flight", "core/client/client.go",
-		"l.find(f.firstCall), l.find(f.lastCall+1)", "l.find(f.firstCall), len(l.calls)"),
-	plant("the requests of one relay get the same values", "core/server/relay.go",
-		"reply.First += stamp.Timestamp(p.Count)", "reply.First += stamp.Timestamp(0)"),
-	plant("a restarted client reuses request IDs", "core/client/lane.go",
-		"id := wire.RequestID(c.config.Rand.Uint64())", "c.lastID++; id := c.lastID").
-		and("core/client/client.go", "lastCall uint64", "lastCall uint64; lastID wire.RequestID"),
+	plant("a caller joins a request in flight", "core/client/datagram.go",
+		"t.calls.finish(c.Done, calls, reply.First, nil)", "t.calls.finish(c.Done, span{calls.from, t.calls.end}, reply.First, nil)"),
+	spareValue("a caller that joins late gets a spare value in the client", "!c.config.Forwarder"),
+	spareValue("a caller that joins late gets a spare value in a forwarder", "c.config.Forwarder"),
+	leftover("a client hands leftover values to a later call", "!c.config.Forwarder"),
+	leftover("a forwarder hands leftover values to a later request", "c.config.Forwarder"),
+	plant("the calls that share a forwarded request get the same values", "core/client/calls.go",
+		"call.First = first + stamp.Timestamp(call.start-s.from)", "call.First = first; if !call.OnlyPrimary { call.First += stamp.Timestamp(call.start-s.from) }"),
+	plant("a restarted client reuses request IDs", "core/client/datagram.go",
+		"id := firstID(wire.RequestID(c.config.Rand.Uint64()))", "c.lastID += wire.MaxRequests; id := c.lastID").
+		and("core/client/client.go", "type Core struct {", "type Core struct { lastID wire.RequestID"),
+
+	// A forwarded request is confirmed, and sets no anchor.
+	plant("a forwarder sends leased requests", "core/server/forward.go",
+		"Confirmed:     true,", "").
+		and("core/server/forward.go", "request.Leased, request.Mode = false,", "request.Mode ="),
+	plant("a forwarded reply sets an anchor", "core/client/anchor.go",
+		"case reply.Forwarded:", "case reply.Forwarded && e.leased:").
+		and("core/server/forward.go", "First: call.First,", "First: call.First, Incarnation: s.current.incarnation, Clock: p.arrived, Tolerance: 20 * time.Millisecond,"),
 
 	// Disks.
 	plant("a member acknowledges what it has not synced", "core/store/log.go",
@@ -105,6 +117,22 @@ var bugs = []bug{
 		"c.liftAbove(source, t.Tenants, t.To)", ""),
 
 	// Service within 10 s.
-	plant("a standby neither relays nor claims", "core/client/route.go",
-		"hedge.Quiet, hedge.Throttled = quiet || unlucky, request.Throttled && !unlucky", ""),
+	plant("a standby neither forwards nor claims", "core/client/tenant.go",
+		"return wire.Standby", "return wire.Direct"),
+}
+
+// spareValue makes the client cores for which a condition holds ask for one value too many, and give it to a call that
+// began after the request was sent. No value is used twice, so only the order of calls shows this bug.
+func spareValue(name, condition string) bug {
+	return plant(name, "core/client/destination.go", "Count: uint32(calls.to - calls.from),", "Count: min(uint32(calls.to-calls.from)+1, 1<<16),").
+		and("core/client/datagram.go", "\tc.lastIssuer = by\n", "\tc.lastIssuer = by\n"+
+			"if late := t.calls.within(span{calls.to, calls.to + 1}); "+condition+" && len(late) == 1 && late[0].to == calls.to+1 && calls.to-calls.from < 1<<16 { calls.to++ }\n")
+}
+
+// leftover makes the client cores for which a condition holds keep a value that came too late for its call, for the next call.
+func leftover(name, condition string) bug {
+	return plant(name, "core/client/tenant.go", "type tenant struct {", "type tenant struct { leftover Call").
+		and("core/client/datagram.go", "\tc.lastIssuer = by\n", "\tc.lastIssuer = by\nif "+condition+" && t.calls.empty() { t.leftover.First = reply.First }\n").
+		and("core/client/tenant.go", "\tcall.tenant = t\n",
+			"if t.leftover.First != 0 && call.Count == 1 { call.First, t.leftover.First = t.leftover.First, 0; c.Done = append(c.Done, call); return }\n\tcall.tenant = t\n")
 }

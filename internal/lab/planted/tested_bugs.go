@@ -54,8 +54,8 @@ var testedBugs = []bug{
 		"s.core.Ask(now, request, reply)", "request.Leased = true; s.core.Ask(now, request, reply)").caughtBy("test", frozenPrimary),
 	plant("WithConfirmedRequests is ignored", "../client.go",
 		"\tc := &Client{core:", "\tchosen.core.Confirmed = false\n\tc := &Client{core:").caughtBy("test", frozenPrimary),
-	plant("a relay is not confirmed", "core/server/server.go",
-		"request.Leased, request.Quiet = false, false", "request.Quiet = false").caughtBy("test", frozenPrimary),
+	plant("a forwarded request is not confirmed", "core/server/forward.go",
+		"request.Leased, request.Mode = false,", "request.Leased, request.Mode = true,").caughtBy("test", frozenPrimary),
 	plant("a request is confirmed by a round from before it arrived", "core/server/ask.go",
 		"p.round = s.current.holder.Next()\n", "p.round = s.current.holder.Next() - 1\n").caughtBy("test", frozenPrimary),
 
