@@ -1,0 +1,262 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// These tests are about when a client sends, and how much.
+
+func TestIdleClientHasNoTimer(t *testing.T) {
+	if s := begin(t); s.core.Deadline() != clock.Never || len(s.core.datagrams) > 0 {
+		t.Errorf("an idle client has deadline %d and %d datagrams", s.core.Deadline(), len(s.core.datagrams))
+	}
+}
+
+func TestWarmCallAllocatesNothing(t *testing.T) {
+	s := begin(t)
+	c, call, reply := s.core, &Call{Tenant: 1, Count: 1}, s.values(200)
+	allocations := testing.AllocsPerRun(1, func() {
+		for range 1000 {
+			c.Begin(s.at, call)
+			c.Flush(s.at)
+			reply.ID, c.Sends = c.Sends[0].Requests[0].ID, c.Sends[:0]
+			c.Receive(s.at, &reply, false)
+			c.Flush(s.at)
+			c.Done = c.Done[:0]
+		}
+	})
+	s.expect(call, 200)
+	if allocations != 0 {
+		t.Errorf("1,000 calls make %v allocations", allocations)
+	}
+}
+
+func TestOutageCostsAProbeAServerNotARetryATenant(t *testing.T) {
+	const tenants = 100
+	s := begin(t)
+	s.neighbours(tenants)
+	s.live(2*time.Second, silence)
+	s.pass(time.Second)
+	if sent := len(s.sent); sent > 63 {
+		t.Errorf("sent %d datagrams a second to three silent processes; want 63 at most", sent)
+	}
+	s.issue(s.sentTo("primary"), 200)
+	s.live(2*ms, s.serveAll)
+	if s.waiting > 0 {
+		t.Errorf("%d tenants still wait, two round trips after the primary came back", s.waiting)
+	}
+}
+
+// A store that was cut off for 3 s once left its servers under forty times their usual load, which kept them down.
+func TestRefusalsDoNotMultiplyTheLoadAndServiceResumesAtOnce(t *testing.T) {
+	const tenants = 100
+	s := begin(t)
+	s.neighbours(tenants)
+	refuse := func(_ ids.Address, r wire.Request) { s.refuse(r, wire.NoLease) }
+	s.live(time.Second, refuse)
+	if sent := s.live(4*time.Second, refuse); sent.requests > 8*tenants {
+		t.Errorf("sent %+v in 4 s for %d tenants that are refused", sent, tenants)
+	}
+	s.live(200*ms, s.serveAll)
+	s.expectAllServed()
+}
+
+func TestLongOutageCostsUnder100MessagesASecondHoweverManyCallsWait(t *testing.T) {
+	const servers = 9
+	server := func(i int) ids.Address { return ids.Address(fmt.Sprint("server", i%servers)) }
+	for outage, answer := range map[string]func(*fixture, wire.Request){
+		"silent":   func(*fixture, wire.Request) {},
+		"refusing": func(s *fixture, r wire.Request) { s.refuse(r, wire.NoLease) },
+		"parking":  func(s *fixture, r wire.Request) { s.park(r, wire.NoLease) },
+	} {
+		var fewest int
+		for _, size := range []struct{ tenants, calls int }{{100, 100}, {10_000, 10_000}, {100, 100_000}} {
+			s := newFixture(t, Config{Store: []ids.Address{"a", "b", "c"}})
+			for i := range size.calls {
+				tenant := 1 + i%size.tenants
+				s.know(ids.TenantID(tenant), server(tenant), server(tenant+1), server(tenant+2))
+				s.call(ids.TenantID(tenant))
+			}
+			network := func(to ids.Address, r wire.Request) {
+				if len(to) > 1 { // The store is down.
+					answer(s, r)
+				}
+			}
+			s.live(20*time.Second, network)
+			messages := 0
+			for range 1000 {
+				s.call(1) // New calls must add nothing either.
+				for _, send := range s.record(10*ms, network) {
+					messages++
+					if send.Datagram && send.Stream {
+						messages++
+					}
+				}
+			}
+			if fewest == 0 {
+				fewest = messages
+			}
+			if messages >= 1000 || messages > fewest*11/10 {
+				t.Errorf("%s servers, %+v: %d messages in 10 s, against %d for 100 calls", outage, size, messages, fewest)
+			}
+		}
+	}
+}
+
+// Work that grew with the calls waiting would also keep this test from ever ending.
+func TestEachEventDoesBoundedWorkHoweverManyCallsWait(t *testing.T) {
+	for _, size := range []struct{ tenants, calls int }{{10_000, 10_000}, {1, 1_000_000}, {10_000, 1_000_000}} {
+		s := begin(t)
+		calls := make([]Call, size.calls)
+		for i := range calls {
+			calls[i] = Call{Tenant: ids.TenantID(1 + i%size.tenants), Count: 1}
+			s.know(calls[i].Tenant, "primary", "standby")
+			s.start(&calls[i])
+		}
+
+		// Every tenant's timer is due at the same instant.
+		s.at = s.at.Add(2 * time.Second)
+		s.core.Tick(s.at)
+		s.flush()
+		moved := 0
+		for _, tenant := range s.core.waiting {
+			if tenant.rung != askPrimary {
+				moved++
+			}
+		}
+		if moved > 1000 {
+			t.Errorf("%+v: one tick ran the timers of %d tenants", size, moved)
+		}
+		s.live(2*time.Second, silence)
+		for i := 0; i < len(calls); i += 3 {
+			s.cancel(&calls[i])
+		}
+
+		// A socket holds some 200 datagrams, and each that is sent brings one back.
+		for range 1000 {
+			if n := s.live(ms, s.serveAll).datagrams; n > 50 {
+				t.Fatalf("%+v: %d datagrams were in flight at once", size, n)
+			}
+		}
+		s.expectAllServed()
+		if s.mostSent > 16 {
+			t.Errorf("%+v: one event sent %d datagrams", size, s.mostSent)
+		}
+	}
+}
+
+func TestRefusedCallIsNotPutOffByLaterCallsThatSucceed(t *testing.T) {
+	s := begin(t)
+	refused := s.call(1)
+	s.refuse(s.sentTo("primary"), wire.Overloaded)
+	for range 200 {
+		s.call(1)
+		s.live(ms, func(to ids.Address, r wire.Request) {
+			if to == "primary" {
+				s.issue(r, 200)
+			}
+		})
+	}
+	s.pass(0)
+	for _, send := range s.take() {
+		s.issue(send.Requests[0], 200)
+	}
+	s.expect(refused, 200)
+}
+
+func TestParkedTenantDoesNotHoldUpItsNeighbours(t *testing.T) {
+	s := begin(t)
+	s.neighbours(1000)
+	network := func(to ids.Address, r wire.Request) {
+		if r.Tenant == 1 {
+			s.issue(r, 200)
+		} else {
+			s.park(r, wire.Sealed)
+		}
+	}
+	s.live(time.Second, network)
+	for range 500 {
+		call := s.call(1)
+		s.live(2*ms, network)
+		s.expect(call, 200)
+	}
+}
+
+func TestCallsTooLargeToShareARequestLeaveTogether(t *testing.T) {
+	s := begin(t)
+	s.slowDown()
+	for range 8 {
+		s.start(&Call{Tenant: 1, Count: stamp.MaxCount})
+	}
+	s.live(2*ms, s.serveAll)
+	s.expectAllServed()
+}
+
+// sendsAtOnce reports whether the second of two calls is sent while the first is in flight.
+func (s *fixture) sendsAtOnce() bool {
+	s.call(1)
+	s.call(1)
+	atOnce := len(s.sent) == 2
+	for len(s.sent) > 0 {
+		for _, send := range s.take() {
+			s.issue(send.Requests[0], 200)
+		}
+	}
+	return atOnce
+}
+
+func TestCallsGatherOnlyWhileRequestsStandInAQueue(t *testing.T) {
+	const slow = 150 * ms
+	s := begin(t)
+	s.serveAfter(slow, false)
+	s.serveAfter(0, false) // A lone call is sent at once, or serveAfter fails.
+	if !s.sendsAtOnce() {
+		t.Error("one stall passed for a queue")
+	}
+
+	s = begin(t)
+	for range 4 {
+		s.serveAfter(slow, true)
+	}
+	if !s.sendsAtOnce() {
+		t.Error("waits in the server passed for a queue on the way to it")
+	}
+	s.serveAfter(slow, false)
+	s.serveAfter(slow, false)
+	if s.sendsAtOnce() {
+		t.Error("calls do not gather, though requests queue")
+	}
+	for range 20 {
+		s.serveAfter(0, false)
+	}
+	if !s.sendsAtOnce() {
+		t.Error("calls still gather, though the queue has gone")
+	}
+}
+
+func TestRequestIsNotRepeatedWhileThoseBeforeItAreBeingAnswered(t *testing.T) {
+	for _, tenants := range []int{20, 100} {
+		s := begin(t)
+		s.neighbours(tenants)
+		requests := 0
+		for len(s.sent) > 0 { // The primary takes 5 ms over each datagram.
+			s.pass(5 * ms)
+			send := s.sent[0]
+			s.sent, requests = s.sent[1:], requests+len(send.Requests)
+			for _, request := range send.Requests {
+				s.issue(request, 200)
+			}
+		}
+		s.expectAllServed()
+		if requests > tenants {
+			t.Errorf("%d of %d requests were sent again, to stand behind their originals", requests-tenants, tenants)
+		}
+	}
+}

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// These tests are about which replies a call may take its values from.
+
+func TestCallNeverJoinsARequestInFlight(t *testing.T) {
+	s := begin(t)
+	var early []wire.Request
+	late := s.call(1)
+	for ; len(s.sent) > 0; late = s.call(1) {
+		early = append(early, s.sentTo("primary"))
+		if len(early) > 4 {
+			t.Fatal("five calls have five requests in flight, and share none")
+		}
+	}
+	later := s.call(1)
+	for i, request := range early {
+		s.issue(request, stamp.Timestamp(200+i))
+	}
+	s.expect(late, 0)
+
+	shared := s.sentTo("primary")
+	if shared.Count != 2 {
+		t.Fatalf("the waiting calls asked for %d values; want one request for both", shared.Count)
+	}
+	s.issue(shared, 300)
+	s.expect(late, 300)
+	s.expect(later, 301)
+}
+
+func TestLateAndRepeatedRepliesServeNoLaterCall(t *testing.T) {
+	s := begin(t)
+	cancelled := s.call(1)
+	old := s.sentTo("primary")
+	s.cancel(cancelled)
+
+	call := s.call(1)
+	s.issue(old, 200)
+	s.expect(call, 0)
+
+	request := s.sentTo("primary")
+	s.issue(request, 300)
+	next := s.call(1)
+	s.issue(request, 300)
+	s.expect(next, 0)
+}
+
+func TestValuesThatArriveAfterTheirCallEndedAreThrownAway(t *testing.T) {
+	s := begin(t)
+	s.cancel(s.call(1))
+	s.issue(s.sentTo("primary"), 200)
+	s.expect(s.call(1), 0)
+}
+
+func TestUnknownTenantEndsOnlyTheCallsThatAsked(t *testing.T) {
+	s := newFixture(t, Config{})
+	before := s.call(1)
+	request := s.sentTo("store")
+	after := s.call(1) // The tenant has been created since the store answered.
+	s.reply(request, wire.Reply{Verdict: wire.UnknownTenant})
+	if !errors.Is(before.Err, ErrUnknownTenant) || after.Err != nil {
+		t.Fatalf("the calls ended with %v and %v", before.Err, after.Err)
+	}
+	s.redirect(s.sentTo("store"), 10, "primary")
+	s.issue(s.sentTo("primary"), 200)
+	s.expect(after, 200)
+}
+
+func TestReplyToAnEarlierAttemptStillCounts(t *testing.T) {
+	s := begin(t)
+	call := s.call(1)
+	first := s.sentTo("primary")
+	s.pass(time.Second)
+	s.issue(first, 200)
+	s.expect(call, 200)
+}
+
+func TestPrimaryWhoseClockFrozeIsAskedAgainConfirmed(t *testing.T) {
+	s := begin(t)
+	s.pass(4 * time.Second)
+	s.frozen = 2 * tolerance
+	call := s.call(1)
+	leased := s.sentTo("primary")
+	s.issue(leased, 200)
+	s.expect(call, 0)
+
+	confirmed := s.sentTo("primary")
+	if !leased.Leased || confirmed.Leased {
+		t.Fatalf("Leased was %v and then %v; want true and then false", leased.Leased, confirmed.Leased)
+	}
+	s.issue(confirmed, 300)
+	s.expect(call, 300)
+}
+
+func TestAnchorIsRefreshedWhileBusyAndDistrustedWhenOld(t *testing.T) {
+	s := begin(t)
+	s.pass(tolerance * driftDivisor * 3 / 4)
+	s.call(1)
+	sent := s.take()
+	requests := sent[0].Requests
+	if count(sent).requests != 2 || !requests[0].Leased || !requests[1].Patient || requests[1].Leased {
+		t.Fatalf("sent %+v; want the call leased, and a patient refresh", sent)
+	}
+	s.issue(requests[0], 200)
+
+	s.pass(tolerance * driftDivisor / 2)
+	s.call(1)
+	if s.sentTo("primary").Leased {
+		t.Fatal("trusted an anchor that drift could have spoilt")
+	}
+}
+
+func TestTimeThatOurClockLostDoesNotHideALaterFreezeOfThePrimary(t *testing.T) {
+	s := begin(t)
+	s.frozen = -time.Minute // We were restored from a snapshot of a minute ago, so the primary's clock has gained on ours.
+	s.call(1)
+	for len(s.sent) > 0 {
+		s.issue(s.sentTo("primary"), 200)
+	}
+
+	s.pass(4 * time.Second)
+	s.frozen += 4 * time.Second
+	call := s.call(1)
+	s.issue(s.sentTo("primary"), 201)
+	s.expect(call, 0)
+}
+
+// The store has not confirmed the forwarder's own lease, so the forwarder may have woken from a freeze.
+func TestForwardedReplySetsNoAnchor(t *testing.T) {
+	s := begin(t)
+	s.call(1)
+	s.pass(200 * ms)
+	reply := s.values(200)
+	reply.Forwarded = true
+	s.reply(s.sentTo("standby"), reply)
+	s.expectAllServed()
+
+	s.pass(3 * time.Second)
+	s.know(2, "standby")
+	s.call(2)
+	if s.sentTo("standby").Leased {
+		t.Error("trusts the clock of a server that has only forwarded")
+	}
+}
+
+func TestConfirmedClientSendsNoLeasedRequest(t *testing.T) {
+	s := beginWith(t, Config{Confirmed: true})
+	s.call(1)
+	if s.sentTo("primary").Leased {
+		t.Error("the request is leased")
+	}
+}
+
+func TestRestoredClientTakesNoRecordedReply(t *testing.T) {
+	// These have the same memory, since a core is deterministic. The kernel gives the second new random numbers.
+	original, restored := begin(t), begin(t)
+	*restored.core.config.Rand = *rand.New(rand.NewPCG(3, 4))
+
+	call := original.call(1)
+	recorded := original.sentTo("primary")
+	original.issue(recorded, 200)
+	original.expect(call, 200)
+
+	call = restored.call(1)
+	restored.issue(recorded, 200)
+	restored.expect(call, 0)
+	restored.issue(restored.sentTo("primary"), 300)
+	restored.expect(call, 300)
+}
+
+// repeating is a generator that gives each number four times.
+type repeating struct{ drawn uint64 }
+
+func (r *repeating) Uint64() uint64 {
+	r.drawn++
+	return (1 + r.drawn/4) << 32
+}
+
+func TestRequestsInFlightNeverShareAnID(t *testing.T) {
+	s := begin(t)
+	s.core.config.Rand = rand.New(new(repeating))
+	s.neighbours(100)
+	sent, distinct := s.take(), map[wire.RequestID]bool{}
+	for _, send := range sent {
+		for _, request := range send.Requests {
+			distinct[request.ID] = true
+		}
+	}
+	if n := count(sent); n.datagrams < 2 || len(distinct) != n.requests {
+		t.Errorf("%d requests in %d datagrams have %d IDs", n.requests, n.datagrams, len(distinct))
+	}
+}

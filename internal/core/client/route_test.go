@@ -1,0 +1,275 @@
+package client
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// These tests are about where a client asks.
+
+func TestSilentPrimaryBringsInAStandbyWithOneRequestATenant(t *testing.T) {
+	s := begin(t)
+	var calls []*Call
+	for range 100 {
+		calls = append(calls, s.call(1))
+		s.pass(ms)
+	}
+	s.pass(200 * ms)
+	if n := count(s.sent).requests; n > 20 {
+		t.Errorf("100 waiting calls sent %d requests", n)
+	}
+	request := s.sentTo("standby")
+	if request.Mode != wire.Standby || request.Count != 100 {
+		t.Fatalf("asked the standby %+v; want it to forward, for all 100", request)
+	}
+	s.issue(request, 200)
+	s.expect(calls[99], 299)
+}
+
+func TestStaleRedirectIsNotFollowed(t *testing.T) {
+	s := begin(t)
+	s.call(1)
+	s.redirect(s.sentTo("primary"), 20, "successor")
+	s.redirect(s.sentTo("successor"), 15, "primary")
+	s.pass(50 * ms)
+	if slices.ContainsFunc(s.sent, func(send Send) bool { return send.To == "primary" }) {
+		t.Error("went back to the old primary")
+	}
+	s.sentTo("successor")
+}
+
+// Only one standby can be reached. A busy tenant keeps finding it, which must not send
+// each retry of its neighbour on to the other.
+func TestBusyTenantDoesNotKeepItsNeighbourFromTheStandbyThatHelps(t *testing.T) {
+	s := newFixture(t, Config{})
+	s.know(1, "primary", "hidden", "helpful")
+	s.know(2, "primary", "hidden", "helpful")
+	neighbour := s.call(2)
+	live := func(d time.Duration, deafTo ids.TenantID) {
+		for range d / ms {
+			s.call(1)
+			s.live(ms, func(to ids.Address, r wire.Request) {
+				if to == "helpful" && r.Tenant != deafTo {
+					s.forward(r, 200)
+				}
+			})
+		}
+	}
+	live(500*ms, 2)
+	live(2*time.Second, 0)
+	s.expect(neighbour, 200)
+}
+
+func TestClientOfAnOverloadedPrimaryLeavesTheStoreAlone(t *testing.T) {
+	s := begin(t)
+	s.call(1) // Every request for it is shed, while another tenant's get through.
+	for range 10 {
+		s.neighbour(2)
+		s.live(250*ms, func(to ids.Address, r wire.Request) {
+			switch {
+			case to == "store":
+				t.Fatal("it asked the store the way to a primary that serves it")
+			case to == "primary" && r.Tenant == 2:
+				s.issue(r, 200)
+			}
+		})
+	}
+	s.pass(2 * time.Second)
+	s.sentTo("store")
+}
+
+// A database node that starts, or is idle until a failure, may ask for thousands of tenants at once.
+func TestCrowdOfNewTenantsFindsItsWayPastADeadMember(t *testing.T) {
+	s := newFixture(t, Config{Store: []ids.Address{"first", "second", "third"}})
+	for tenant := range ids.TenantID(2000) {
+		s.call(1 + tenant)
+	}
+	dead := s.sent[0].To
+	for range 2000 {
+		buffer := 250 // Of a burst's replies, only a socket's worth arrive.
+		s.live(ms, func(to ids.Address, r wire.Request) {
+			switch {
+			case to == dead || buffer == 0:
+				return
+			case to == "primary" && r.Group != 0:
+				s.issue(r, 200)
+			default:
+				s.redirect(r, 10, "primary")
+			}
+			buffer--
+		})
+	}
+	s.expectAllServed()
+}
+
+func TestTenantsThatFindOneGroupDoNotAskAgainForEachOther(t *testing.T) {
+	const tenants = 200
+	s := begin(t)
+	for tenant := range ids.TenantID(tenants) {
+		s.call(2 + tenant)
+	}
+	sent := s.live(time.Second, func(_ ids.Address, r wire.Request) {
+		if r.Group == 0 {
+			s.redirect(r, 10, "elsewhere", "standby")
+		} else {
+			s.issue(r, 200)
+		}
+	})
+	s.expectAllServed()
+	if sent.requests > 2*tenants {
+		t.Errorf("%d new tenants sent %d requests; want one to ask the way, and one to follow it", tenants, sent.requests)
+	}
+}
+
+func TestQueueOfLongAgoDoesNotHoldUpAFailover(t *testing.T) {
+	s := begin(t)
+	s.slowDown()
+	s.pass(10 * time.Second)
+	s.call(1)
+	s.pass(400 * ms)
+	s.sentTo("standby")
+}
+
+func TestTenantThatALossyPrimaryKeepsMissingGoesThroughAStandby(t *testing.T) {
+	s := begin(t)
+	unlucky := s.call(1)
+	s.neighbour(2)
+	s.live(2*time.Second, func(to ids.Address, r wire.Request) {
+		switch {
+		case r.Tenant == 2:
+			s.issue(r, 200)
+			s.neighbour(2)
+		case to == "standby" && r.Mode == wire.Standby:
+			s.forward(r, 300)
+		}
+	})
+	s.expect(unlucky, 300)
+}
+
+func TestRefusedConnectionBringsInAStandbyAtOnce(t *testing.T) {
+	s := beginWith(t, Config{Transports: StreamsOnly})
+	s.call(1)
+	s.core.Unreachable(s.at, "primary")
+	s.flush()
+	if s.sentTo("standby").Mode != wire.Standby {
+		t.Error("the standby was not asked to park the request")
+	}
+}
+
+// No server answers, so only the store can tell, and it must not be asked about every tenant all the time.
+func TestTenantThatLeftADeadGroupIsFoundAmongHundredsThatStayed(t *testing.T) {
+	for _, moved := range []ids.TenantID{77, 401} {
+		s := begin(t)
+		call := s.neighbours(400)[moved-2]
+		network := func(to ids.Address, r wire.Request) {
+			switch {
+			case to == "elsewhere" && r.Tenant == moved:
+				s.issue(r, 200)
+			case to != "store":
+			case r.Tenant == moved:
+				s.redirect(r, 11, "elsewhere")
+			default:
+				s.redirect(r, 11, "primary", "standby")
+			}
+		}
+		s.live(6*time.Second, network)
+		s.expect(call, 200)
+		asked := slices.DeleteFunc(s.record(2*time.Second, network), func(send Send) bool { return send.To != "store" })
+		if len(asked) > 9 {
+			t.Errorf("asked the store %d more times in 2 s, though nothing had changed", len(asked))
+		}
+	}
+}
+
+// The clock need not advance between events, so it cannot tell which of two came first.
+func TestLateDenialFromAStaleServerDoesNotCostTheRouteForGood(t *testing.T) {
+	s := begin(t)
+	s.cancel(s.call(2))
+	withoutRoute := s.sentTo("primary")
+	s.know(2, "elsewhere")
+	s.redirect(withoutRoute, 0)
+
+	call := s.call(2)
+	s.live(10*time.Second, func(to ids.Address, r wire.Request) {
+		if to == "elsewhere" {
+			s.issue(r, 200)
+		} else {
+			s.redirect(r, 10, "elsewhere")
+		}
+	})
+	s.expect(call, 200)
+}
+
+func TestCallThatAStandbyForwardsGoesOnlyToThePrimary(t *testing.T) {
+	s := begin(t)
+	call := &Call{Tenant: 1, Count: 1, OnlyPrimary: true}
+	s.core.Learn(s.at, call, route(10, "primary", "standby"))
+	s.start(call)
+	s.live(10*time.Second, func(to ids.Address, r wire.Request) {
+		if to != "primary" || r.Mode != wire.Direct {
+			t.Fatalf("sent %+v to %s", r, to)
+		}
+	})
+}
+
+// nameForwarder serves a call from the primary, which names a forwarder.
+func (s *fixture) nameForwarder() {
+	s.call(1)
+	reply := s.values(200)
+	reply.Forwarder = "forwarder"
+	s.reply(s.sentTo("primary"), reply)
+}
+
+func TestVeryBusyTenantUsesItsForwarderForSecondsAndThenAsksThePrimaryAgain(t *testing.T) {
+	returned := map[time.Duration]bool{}
+	for seed := range uint64(10) {
+		s := beginWith(t, Config{Rand: rand.New(rand.NewPCG(seed, 0))})
+		s.nameForwarder()
+		var used time.Duration
+		for s.call(1); s.sent[0].To == "forwarder" && used < time.Minute; s.call(1) {
+			request := s.sentTo("forwarder")
+			if request.Mode != wire.Forward {
+				t.Fatalf("asked the forwarder %+v", request)
+			}
+			s.forward(request, 300)
+			s.pass(100 * ms)
+			used += 100 * ms
+		}
+		s.sentTo("primary")
+		if used < time.Second {
+			t.Errorf("used the forwarder for only %v", used)
+		}
+		returned[used] = true
+	}
+	if len(returned) < 5 {
+		t.Errorf("ten clients returned to the primary together, after %v", returned)
+	}
+}
+
+func TestCallGoesPastADeadForwarder(t *testing.T) {
+	s := begin(t)
+	s.nameForwarder()
+	call := s.call(1)
+	s.live(100*ms, func(to ids.Address, r wire.Request) {
+		if to == "primary" {
+			s.issue(r, 300)
+		}
+	})
+	s.expect(call, 300)
+
+	s.nameForwarder() // The primary does not know yet.
+	s.call(1)
+	s.sentTo("primary")
+}
+
+func TestForwarderUsesNoOtherForwarder(t *testing.T) {
+	s := beginWith(t, Config{Forwarder: true})
+	s.nameForwarder()
+	s.call(1)
+	s.sentTo("primary")
+}
