@@ -28,6 +28,7 @@ type entry struct {
 	attempt *attempt // Nil if the request only refreshes an anchor.
 	round   uint32
 	calls   span
+	seen    ids.Position // Of the route that the request followed.
 	leased  bool
 	state   entryState
 }
@@ -216,11 +217,11 @@ func (c *Core) take(g *datagram, e *entry, reply *wire.Reply) outcome {
 		c.serve(t, d, e.calls, reply)
 	case reply.Verdict == wire.UnknownTenant:
 		c.end(t, e.calls, ErrUnknownTenant)
-		c.forgetRoute(t, g.sent)
+		c.forgetRoute(t, e.seen)
 	case reply.Verdict == wire.Forbidden:
 		c.end(t, e.calls, ErrForbidden)
 	case reply.Verdict == wire.Redirected && !needsRoom && len(reply.Route.Members) == 0:
-		c.forgetRoute(t, g.sent)
+		c.forgetRoute(t, e.seen)
 		return tenantMustWait
 	case c.learn(t, reply.Route) || needsRoom || reply.Verdict == wire.Issued:
 		// Asking again will go better: with the new route, or with room for one, or confirmed since the anchor is gone.

@@ -174,7 +174,7 @@ func (c *Core) addRequest(g *datagram, e entry, request wire.Request) {
 	request.ID, request.Cluster = g.id+wire.RequestID(len(g.entries)), c.cluster
 	request.Acknowledge, request.Client, request.Zone = true, c.tag, c.zone
 	request.Queueing = g.to.roundTrip.gap() > 0
-	e.leased = request.Leased
+	e.leased, e.seen = request.Leased, request.Seen
 	g.entries, g.open = append(g.entries, e), g.open+1
 	c.requests = append(c.requests, request)
 }

@@ -34,7 +34,6 @@ type tenant struct {
 	group      ids.GroupID
 	seen       ids.Position
 	members    []*destination
-	learned    clock.Instant
 	standby    int  // Which of the standbys to ask first: the last one that helped.
 	wantsRoute bool // A reply had no room for a new route.
 
@@ -200,7 +199,6 @@ func (c *Core) learn(t *tenant, route wire.Route) bool {
 	}
 	newPrimary := len(t.members) == 0 || t.members[0].address != route.Members[0]
 	t.group, t.seen, t.members, t.wantsRoute = route.Group, route.Seen, t.members[:0], false
-	t.learned = c.now
 	for _, address := range route.Members {
 		t.members = append(t.members, c.findOrAddServer(address))
 	}
@@ -216,8 +214,8 @@ func (c *Core) learn(t *tenant, route wire.Route) bool {
 
 // forgetRoute sends a tenant to the store, because a request has found no such tenant where its route led. The route's
 // position is kept, so that no stale process can give the same route again.
-func (c *Core) forgetRoute(t *tenant, asked clock.Instant) {
-	if asked < t.learned {
+func (c *Core) forgetRoute(t *tenant, followed ids.Position) {
+	if followed != t.seen {
 		return // The request followed an earlier route.
 	}
 	t.group, t.members, t.forwarder, t.forwarderUntil = 0, t.members[:0], nil, 0
