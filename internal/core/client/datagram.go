@@ -135,6 +135,7 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
 		return
 	}
 	d, e := g.to, &g.entries[index]
+	c.restartTimersBehind(g)
 	c.acknowledge(g)
 	c.noteTransport(d, streamed)
 	d.silentSince, d.answered = 0, max(d.answered, g.sent)

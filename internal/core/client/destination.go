@@ -210,6 +210,17 @@ func (c *Core) acknowledge(g *datagram) bool {
 	return true
 }
 
+// restartTimersBehind gives a fresh timeout to the datagrams that were sent after one that has just had its first reply,
+// as TCP does (RFC 6298, 5.3). They stand in a queue that is moving, and a retry would only stand behind them.
+func (c *Core) restartTimersBehind(g *datagram) {
+	d := g.to
+	if at := slices.Index(d.unacknowledged, g); at >= 0 {
+		for _, later := range d.unacknowledged[at+1:] {
+			c.timers.set(&later.timer, max(later.timer.at, c.now.Add(d.roundTrip.timeout())))
+		}
+	}
+}
+
 // fail counts a failure against a destination. If that is the store, its next member takes over.
 func (c *Core) fail(d *destination, address ids.Address) {
 	d.failures++
