@@ -27,6 +27,7 @@ type destination struct {
 
 	silentSince clock.Instant // When the first datagram was sent that has had no reply since.
 	answered    clock.Instant // When the latest datagram was sent that has had one.
+	issued      clock.Instant // When it last gave a call values.
 	stream      streamChoice
 
 	anchor    anchor
@@ -232,7 +233,11 @@ func (c *Core) fail(d *destination, address ids.Address) {
 // backOff stops sending to a destination that answers but cannot serve. Its parked requests are answered once it can.
 func (c *Core) backOff(d *destination, address ids.Address) {
 	if !d.pause.running() {
-		c.timers.set(&d.pause, c.now.Add(c.backoff(d)))
+		pause := c.backoff(d)
+		if d == c.store && d.failures > len(c.config.Store) {
+			pause = max(pause, storeAfter/4) // No member has helped, and every client of the fleet may be asking them.
+		}
+		c.timers.set(&d.pause, c.now.Add(pause))
 		c.fail(d, address)
 	}
 }

@@ -122,6 +122,10 @@ func (c *Core) climb(t *tenant) {
 		if standbys := t.members[1:]; len(standbys) > 0 && standbys[t.standby%len(standbys)].failures > 0 {
 			t.standby++
 		}
+	case t.rung == askOtherStandby && t.members[0].issued.Within(storeAfter, c.now):
+		// A primary that serves other tenants knows the route as well as the store. If it is only overloaded, all its clients would ask.
+		c.timers.set(&t.climb, t.members[0].issued.Add(storeAfter))
+		return
 	default:
 		t.rung++
 	}
