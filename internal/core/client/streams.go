@@ -65,8 +65,18 @@ func (c *Core) Unreachable(now clock.Instant, address ids.Address) {
 	}
 	for _, g := range slices.Clone(d.unacknowledged) {
 		if g.address == address {
+			c.hedgeNow(g)
 			c.expire(g)
 			c.timers.set(&d.pause, now.Add(min(c.backoff(d), minTimeout<<min(d.failures, 8))))
+		}
+	}
+}
+
+// hedgeNow brings in a standby for each tenant of a datagram that is known to be lost.
+func (c *Core) hedgeNow(g *datagram) {
+	for _, e := range g.entries {
+		if a := e.attempt; a != nil && a.round == e.round && a.tenant.rung == askPrimary {
+			c.climb(a.tenant)
 		}
 	}
 }
