@@ -146,13 +146,15 @@ func (s *fixture) record(d time.Duration, network func(to ids.Address, r wire.Re
 
 func silence(ids.Address, wire.Request) {}
 
-// sentTo takes the latest request to an address, and forgets all others.
+// sentTo takes the latest request that a call has sent to an address, and forgets all others.
 func (s *fixture) sentTo(address ids.Address) wire.Request {
 	s.Helper()
 	sent := s.take()
 	for _, send := range slices.Backward(sent) {
-		if send.To == address {
-			return send.Requests[len(send.Requests)-1]
+		for _, request := range slices.Backward(send.Requests) {
+			if send.To == address && !request.Patient {
+				return request
+			}
 		}
 	}
 	s.Fatalf("nothing was sent to %s: %+v", address, sent)
@@ -215,10 +217,13 @@ func (s *fixture) expectAllServed() {
 	}
 }
 
-// serveAfter makes one call, and answers its first request so late.
-func (s *fixture) serveAfter(roundTrip time.Duration, wasParked bool) {
+// serveAfter makes one call, answers its first request so late, and returns how long the call waited before it was sent.
+func (s *fixture) serveAfter(roundTrip time.Duration, wasParked bool) (gathered time.Duration) {
 	s.Helper()
 	call := s.call(1)
+	for ; !slices.ContainsFunc(s.sent, func(send Send) bool { return send.To == "primary" }); gathered += ms {
+		s.pass(ms)
+	}
 	request := s.sentTo("primary")
 	if wasParked {
 		s.park(request, wire.Confirming)
@@ -228,8 +233,11 @@ func (s *fixture) serveAfter(roundTrip time.Duration, wasParked bool) {
 	reply.WasParked = wasParked
 	s.reply(request, reply)
 	s.expect(call, 200)
-	s.pass(3 * time.Second) // Any retries are lost.
-	s.take()
+	for _, send := range s.take() { // The retries are answered too.
+		reply.WasParked = true
+		s.reply(send.Requests[0], reply)
+	}
+	return gathered
 }
 
 // slowDown shows the client a primary whose replies take over a second.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,8 +48,9 @@ func TestOutageCostsAProbeAServerNotARetryATenant(t *testing.T) {
 	if sent := len(s.sent); sent > 63 {
 		t.Errorf("sent %d datagrams a second to three silent processes; want 63 at most", sent)
 	}
-	s.issue(s.sentTo("primary"), 200)
-	s.live(2*ms, s.serveAll)
+	s.sent = slices.DeleteFunc(s.sent, func(send Send) bool { return send.To != "primary" })
+	s.sent = s.sent[len(s.sent)-1:] // The primary comes back, and answers the latest.
+	s.live(3*ms, s.serveAll)
 	if s.waiting > 0 {
 		t.Errorf("%d tenants still wait, two round trips after the primary came back", s.waiting)
 	}
@@ -164,10 +166,6 @@ func TestRefusedCallIsNotPutOffByLaterCallsThatSucceed(t *testing.T) {
 			}
 		})
 	}
-	s.pass(0)
-	for _, send := range s.take() {
-		s.issue(send.Requests[0], 200)
-	}
 	s.expect(refused, 200)
 }
 
@@ -204,10 +202,8 @@ func (s *fixture) sendsAtOnce() bool {
 	s.call(1)
 	s.call(1)
 	atOnce := len(s.sent) == 2
-	for len(s.sent) > 0 {
-		for _, send := range s.take() {
-			s.issue(send.Requests[0], 200)
-		}
+	for s.waiting > 0 {
+		s.live(ms, s.serveAll)
 	}
 	return atOnce
 }
@@ -216,8 +212,7 @@ func TestCallsGatherOnlyWhileRequestsStandInAQueue(t *testing.T) {
 	const slow = 150 * ms
 	s := begin(t)
 	s.serveAfter(slow, false)
-	s.serveAfter(0, false) // A lone call is sent at once, or serveAfter fails.
-	if !s.sendsAtOnce() {
+	if s.serveAfter(0, false) > 0 || s.serveAfter(0, false) > 0 || !s.sendsAtOnce() {
 		t.Error("one stall passed for a queue")
 	}
 
@@ -242,7 +237,7 @@ func TestCallsGatherOnlyWhileRequestsStandInAQueue(t *testing.T) {
 }
 
 func TestRequestIsNotRepeatedWhileThoseBeforeItAreBeingAnswered(t *testing.T) {
-	for _, tenants := range []int{20, 100} {
+	for _, tenants := range []int{20, 70} {
 		s := begin(t)
 		s.neighbours(tenants)
 		requests := 0

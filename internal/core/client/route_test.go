@@ -36,7 +36,7 @@ func TestStaleRedirectIsNotFollowed(t *testing.T) {
 	s.call(1)
 	s.redirect(s.sentTo("primary"), 20, "successor")
 	s.redirect(s.sentTo("successor"), 15, "primary")
-	s.pass(50 * ms)
+	s.pass(200 * ms)
 	if slices.ContainsFunc(s.sent, func(send Send) bool { return send.To == "primary" }) {
 		t.Error("went back to the old primary")
 	}
