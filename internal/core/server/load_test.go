@@ -14,9 +14,10 @@ func TestMeterFindsTheHottestTenantAndThenCountsIt(t *testing.T) {
 	m := meter{since: now}
 	twoSeconds := func() msg.GroupLoad {
 		for other := range ids.TenantID(100) {
-			m.count(7)
-			m.count(7)
-			m.count(100 + other)
+			m.vote(7, 0)
+			m.vote(7, 0)
+			m.vote(100+other, 0)
+			m.requests += 3
 		}
 		now = now.Add(2 * time.Second)
 		return m.endInterval(1, now)

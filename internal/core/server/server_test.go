@@ -3,6 +3,7 @@ package server
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,6 +27,9 @@ type fixture struct {
 	catalog *catalog.Catalog
 	at      clock.Instant
 	renewal msg.Renew // The latest, kept because tests empty the Outbox.
+
+	due     map[clock.Instant][]func() // See after.
+	claimed bool                       // The server has claimed a group during run.
 }
 
 func begin(t testing.TB) *fixture {
@@ -33,7 +37,7 @@ func begin(t testing.TB) *fixture {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &fixture{TB: t, Server: core, catalog: catalog.New(), at: clock.Instant(time.Hour)}
+	s := &fixture{TB: t, Server: core, catalog: catalog.New(), at: clock.Instant(time.Hour), due: map[clock.Instant][]func(){}}
 	s.commit(catalog.Command{Restart: &catalog.Restart{Cluster: 1, Peers: members}})
 	for address, incarnation := range map[ids.Address]ids.Incarnation{"me": s.current.incarnation, "other": 2} {
 		register := &catalog.Register{Seen: s.catalog.Changed, Lease: leaseLength}
@@ -90,6 +94,50 @@ func (s *fixture) ask(request wire.Request) {
 	s.Ask(s.at, request, nil)
 }
 
+// after makes run call do once d, which is whole milliseconds, has passed.
+func (s *fixture) after(d time.Duration, do func()) {
+	s.due[s.at.Add(d)] = append(s.due[s.at.Add(d)], do)
+}
+
+// run lets time pass with a healthy store. It hands each request that the server forwards to network, unless that is nil.
+func (s *fixture) run(d time.Duration, network func(to ids.Address, request wire.Request)) (messages int) {
+	for range d / time.Millisecond {
+		s.pass(time.Millisecond)
+		for _, do := range s.due[s.at] {
+			do()
+		}
+		s.noteRenewal()
+		sent := s.Outbox.Messages
+		s.Outbox.Messages = nil
+		for _, m := range sent {
+			switch {
+			case m.Message.Renew != nil:
+				s.grant(m.To)
+			case m.Message.Proposal != nil:
+				s.claimed = s.claimed || m.Message.Proposal.Claim != nil
+				s.current.unansweredSince = 0 // As if the store had answered our raises.
+			case m.Message.Requests != nil:
+				messages++
+			}
+			for _, request := range m.Message.Requests {
+				if network != nil {
+					network(m.To, request)
+				}
+			}
+		}
+	}
+	return messages
+}
+
+// takeAnswers returns the replies to clients since the last call.
+func (s *fixture) takeAnswers() (replies []wire.Reply) {
+	for _, answer := range s.Outbox.Answers {
+		replies = append(replies, answer.Reply)
+	}
+	s.Outbox.Answers = nil
+	return replies
+}
+
 // expect takes the one answer that is waiting, or makes sure that there is none if want is zero.
 func (s *fixture) expect(want wire.Verdict) (reply wire.Reply) {
 	s.Helper()
@@ -109,7 +157,7 @@ func TestStalledPrimaryIssuesNothingDespiteItsWindow(t *testing.T) {
 	s.expect(wire.Issued)
 
 	s.at = s.at.Add(4 * time.Second)
-	s.ask(wire.Request{Tenant: 1, Leased: true})
+	s.ask(wire.Request{Tenant: 1, Leased: true, Mode: wire.Direct})
 	s.expect(0)
 	s.revoke("me")
 	s.expect(wire.Redirected)
@@ -152,7 +200,7 @@ func TestConfirmedRequestsDoNotPileRoundsOnASlowStore(t *testing.T) {
 func TestSealStopsARequestThatWasAlreadyWaiting(t *testing.T) {
 	s := begin(t)
 	s.pass(time.Second)
-	s.ask(wire.Request{Tenant: 1})
+	s.ask(wire.Request{Tenant: 1, Mode: wire.Direct})
 	s.submit(catalog.Operation{Kind: catalog.Move, Tenants: []ids.TenantID{1}, Target: 2})
 	s.grant(members...)
 	s.expect(0)
@@ -168,7 +216,7 @@ func TestSealStopsARequestThatWasAlreadyWaiting(t *testing.T) {
 func TestStandbyAnswersAParkedRequestTheMomentItIsPromoted(t *testing.T) {
 	s := begin(t)
 	oldCeiling := s.catalog.Groups[2].Ceiling
-	s.ask(wire.Request{Tenant: 2, Leased: true, Quiet: true, Group: 2, Seen: s.catalog.Changed})
+	s.ask(wire.Request{Tenant: 2, Leased: true, Mode: wire.Standby, Group: 2, Seen: s.catalog.Changed})
 	s.expect(0)
 	s.revoke("other")
 	if reply := s.expect(wire.Issued); reply.First <= oldCeiling || reply.Route.Members[0] != "me" {
@@ -180,15 +228,18 @@ func TestOnlyTheStoreMaySayThatATenantIsUnknown(t *testing.T) {
 	s := begin(t)
 	s.ask(wire.Request{Tenant: 99})
 	s.expect(0)
-	relay := s.Outbox.Messages[0]
-	s.Step(s.at, relay.To, &msg.Message{Relayed: &wire.Reply{ID: relay.Message.Relay.ID, Verdict: wire.UnknownTenant}})
+	asked := s.Outbox.Messages[0]
+	if !slices.Contains(members, asked.To) {
+		t.Fatalf("asked %s, not the store", asked.To)
+	}
+	s.reply(asked.To, asked.Message.Requests[0], wire.Reply{Verdict: wire.UnknownTenant})
 	s.expect(wire.UnknownTenant)
 }
 
 func TestServerStopsIssuingBeforeItSaysThatItLeaves(t *testing.T) {
 	s := begin(t)
 	s.Leave(s.at)
-	s.ask(wire.Request{Tenant: 1, Leased: true})
+	s.ask(wire.Request{Tenant: 1, Leased: true, Mode: wire.Direct})
 	s.expect(0)
 	s.commit(catalog.Command{Proposal: s.Outbox.Messages[0].Message.Proposal})
 	s.expect(wire.Redirected)

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -18,14 +17,14 @@ func snapshot(t *testing.T) (original, restored *fixture) {
 
 func TestRestoredStandbyPassesOnNoRecordedReply(t *testing.T) {
 	original, restored := snapshot(t)
-	request := wire.Request{Tenant: 2, Quiet: true, Group: 2, Seen: original.catalog.Changed}
+	request := original.overdue(2)
 	original.ask(request)
-	recorded := &msg.Message{Relayed: &wire.Reply{ID: original.sent(isRelay).Relay.ID, Verdict: wire.Issued, First: 1}}
-	original.Step(original.at, "other", recorded)
+	recorded := original.forwarded()
+	original.reply("other", recorded, values(1))
 	original.expect(wire.Issued)
 
 	restored.ask(request)
-	restored.Step(restored.at, "other", recorded)
+	restored.reply("other", recorded, values(1))
 	restored.expect(0)
 }
 

@@ -1,0 +1,328 @@
+package server
+
+import (
+	"maps"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// overdue is the request of a client that knows a tenant's route, and has had no answer from the primary.
+func (s *fixture) overdue(tenant ids.TenantID) wire.Request {
+	return wire.Request{Tenant: tenant, Count: 1, Mode: wire.Standby, Group: s.catalog.GroupOf(tenant).ID, Seen: s.catalog.Changed}
+}
+
+// allForwarded takes the messages so far, and returns the requests in them.
+func (s *fixture) allForwarded() (requests []wire.Request) {
+	s.noteRenewal()
+	for _, m := range s.Outbox.Messages {
+		requests = append(requests, m.Message.Requests...)
+	}
+	s.Outbox.Messages = nil
+	return requests
+}
+
+// forwarded takes the messages so far, which must hold one request.
+func (s *fixture) forwarded() wire.Request {
+	s.Helper()
+	requests := s.allForwarded()
+	if len(requests) != 1 {
+		s.Fatalf("forwarded %+v; want one request", requests)
+	}
+	return requests[0]
+}
+
+func (s *fixture) reply(from ids.Address, request wire.Request, reply wire.Reply) {
+	reply.ID = request.ID
+	s.Step(s.at, from, &msg.Message{Replies: []wire.Reply{reply}})
+}
+
+// values is a primary's reply.
+func values(first stamp.Timestamp) wire.Reply {
+	return wire.Reply{Verdict: wire.Issued, First: first, Incarnation: 2, Clock: 1, Tolerance: time.Second}
+}
+
+func (s *fixture) addServer(address ids.Address, zone string) {
+	register := &catalog.Register{Seen: s.catalog.Changed, Lease: leaseLength, Zone: zone}
+	incarnation := ids.Incarnation(100 + 2*len(s.catalog.Servers))
+	s.commit(catalog.Command{Proposal: &catalog.Proposal{Server: address, Incarnation: incarnation, Register: register}})
+}
+
+// addTenants creates tenants from 100 on in group 2.
+func (s *fixture) addTenants(n int) (tenants []ids.TenantID) {
+	for i := range ids.TenantID(n) {
+		tenants = append(tenants, 100+i)
+	}
+	s.submit(catalog.Operation{Kind: catalog.Create, Tenants: tenants, Target: 2})
+	return tenants
+}
+
+func TestForwardedRequestIsConfirmedAndItsReplyOffersNoAnchor(t *testing.T) {
+	s := begin(t)
+	for _, mode := range []wire.Mode{wire.Forward, wire.Standby, wire.Forward, wire.Standby} { // A client would be leased the second time.
+		request := s.overdue(2)
+		request.Mode, request.Leased = mode, true
+		s.ask(request)
+		forwarded := s.forwarded()
+		if forwarded.Leased {
+			t.Fatal("the forwarded request is leased")
+		}
+		s.reply("other", forwarded, values(5))
+		if reply := s.expect(wire.Issued); !reply.Forwarded || reply.Incarnation != 0 || reply.Clock != 0 || reply.Tolerance != 0 {
+			t.Fatalf("answered %+v; want it marked as forwarded, with no clock", reply)
+		}
+	}
+}
+
+func TestPrimaryConfirmsAPeersRequestEvenIfItSaysLeased(t *testing.T) {
+	s := begin(t)
+	isReply := func(m *msg.Message) bool { return m.Replies != nil }
+	s.pass(minRoundGap)
+	s.Step(s.at, "other", &msg.Message{Requests: []wire.Request{{Tenant: 1, Count: 1, Leased: true}}})
+	if m := s.sent(isReply); m != nil {
+		t.Fatalf("answered %+v before any round", m.Replies)
+	}
+	s.live(2*s.interval(), members...)
+	if m := s.sent(isReply); m == nil || m.Replies[0].Verdict != wire.Issued {
+		t.Fatalf("answered %+v after a round", m)
+	}
+}
+
+// Nobody answers here, so the server tries every process that it may.
+func TestRequestIsForwardedOnlyInALaterModeSoItCannotLoop(t *testing.T) {
+	for _, fromPeer := range []bool{false, true} {
+		for _, mode := range []wire.Mode{wire.Forward, wire.Standby, wire.Direct} {
+			s := begin(t)
+			s.addServer("third", "")
+			s.submit(catalog.Operation{Kind: catalog.Assign, Groups: []ids.GroupID{2}, Members: []ids.Address{"other", "me", "third"}})
+			request := s.overdue(2)
+			request.Mode = mode
+			if fromPeer {
+				s.Step(s.at, "third", &msg.Message{Requests: []wire.Request{request}})
+				mode = max(mode, wire.Standby)
+			} else {
+				s.ask(request)
+			}
+			asked := map[ids.Address]bool{}
+			s.run(5*time.Second, func(to ids.Address, forwarded wire.Request) {
+				asked[to] = true
+				if forwarded.Mode <= mode || to == "me" || mode == wire.Standby && to != "other" {
+					t.Fatalf("a request in mode %d went on to %s in mode %d", mode, to, forwarded.Mode)
+				}
+			})
+			if asked["other"] != (mode != wire.Direct) || asked["third"] != (mode == wire.Forward) {
+				t.Errorf("a request in mode %d went on to %v", mode, asked)
+			}
+		}
+	}
+}
+
+func TestWaitingRequestsShareAForwardedRequestButNoValue(t *testing.T) {
+	s := begin(t)
+	ask := func(id wire.RequestID, count uint32) {
+		request := s.overdue(2)
+		request.ID, request.Count = id, count
+		s.Ask(s.at, request, nil)
+	}
+	ask(1, 1)
+	first := s.forwarded()
+	ask(2, 3)
+	ask(3, 4)
+	ask(4, stamp.MaxCount) // It does not fit with those two.
+	s.reply("other", first, values(1))
+	shared := s.allForwarded()[0]
+	ask(5, 1) // Too late: the primary may have issued already.
+	s.reply("other", shared, values(100))
+
+	got := map[wire.RequestID]stamp.Timestamp{}
+	for _, reply := range s.takeAnswers() {
+		got[reply.ID] = reply.First
+	}
+	if want := (map[wire.RequestID]stamp.Timestamp{1: 1, 2: 100, 3: 103}); shared.Count != 7 || !maps.Equal(got, want) {
+		t.Errorf("asked for %d values, and answered %v; want 7, and %v", shared.Count, got, want)
+	}
+}
+
+func TestThousandsOfRequestsForOneTenantBecomeOne(t *testing.T) {
+	const requests = 5000
+	s := begin(t)
+	s.ask(wire.Request{Tenant: 2})
+	first := s.forwarded()
+	for range requests {
+		s.ask(wire.Request{Tenant: 2})
+	}
+	s.reply("other", first, values(1))
+	s.expect(wire.Issued)
+	s.reply("other", s.forwarded(), values(100))
+	replies := s.takeAnswers()
+	if len(replies) != requests || replies[requests-1].First != 100+requests-1 {
+		t.Errorf("answered %d of %d requests", len(replies), requests)
+	}
+}
+
+func TestValuesThatArriveAfterTheirRequestExpiredAreThrownAway(t *testing.T) {
+	s := begin(t)
+	s.ask(s.overdue(2))
+	old := s.forwarded()
+	s.run(1500*time.Millisecond, nil)
+	s.expect(wire.Refused)
+	s.reply("other", old, values(1))
+	s.ask(s.overdue(2))
+	s.reply("other", old, values(1))
+	s.expect(0)
+}
+
+func TestOnlyTheServerThatWasAskedMayAnswerAForwardedRequest(t *testing.T) {
+	s := begin(t)
+	s.ask(s.overdue(2))
+	forwarded := s.forwarded()
+	s.reply("third", forwarded, values(1))
+	s.reply("a", forwarded, values(1))
+	s.reply("other", forwarded, values(2))
+	if reply := s.expect(wire.Issued); reply.First != 2 {
+		t.Errorf("passed on %d, which did not come from the primary", reply.First)
+	}
+}
+
+// A client takes a long wait for silence, and gives up on the standby.
+func TestClientHearsFromAStandbyWhosePrimaryRefuses(t *testing.T) {
+	s := begin(t)
+	request := s.overdue(2)
+	request.Acknowledge = true
+	s.ask(request)
+	s.expect(wire.Parked)
+	s.run(time.Second+s.interval(), func(_ ids.Address, forwarded wire.Request) {
+		s.reply("other", forwarded, wire.Reply{Verdict: wire.Refused, Reason: wire.NoLease})
+	})
+	s.expect(wire.Refused)
+}
+
+func TestStalledPrimaryDoesNotHoldUpItsNeighbours(t *testing.T) {
+	s := begin(t)
+	s.addServer("third", "")
+	// The view is edited by hand, because a handover would need the two other servers to play their parts.
+	healthy := &catalog.Group{ID: 9, Primary: "third", Members: []ids.Address{"third"}}
+	s.view.Groups[healthy.ID], s.view.Owners[50] = healthy, healthy.ID
+	stalled := s.addTenants(500)
+	for range 200 {
+		for _, tenant := range stalled[:50] {
+			s.ask(wire.Request{Tenant: tenant})
+		}
+		stalled = append(stalled[50:], stalled[:50]...)
+		s.ask(wire.Request{ID: 1, Tenant: 50})
+		s.ask(wire.Request{ID: 2, Tenant: 1, Leased: true})
+		s.run(time.Millisecond, func(to ids.Address, forwarded wire.Request) {
+			if to == "third" {
+				s.reply(to, forwarded, values(1))
+			}
+		})
+		if replies := s.takeAnswers(); len(replies) != 2 || replies[0].Verdict != wire.Issued || replies[1].Verdict != wire.Issued {
+			t.Fatalf("answered %+v; want the two tenants whose primaries run", replies)
+		}
+	}
+}
+
+func TestSealedTenantDoesNotHoldUpOthersOfTheSamePrimary(t *testing.T) {
+	s := begin(t)
+	for range 500 {
+		s.ask(wire.Request{Tenant: 2})
+		s.ask(wire.Request{Tenant: 4})
+		s.run(2*time.Millisecond, func(_ ids.Address, forwarded wire.Request) {
+			if forwarded.Tenant == 2 {
+				s.reply("other", forwarded, wire.Reply{Verdict: wire.Parked, Reason: wire.Sealed})
+			} else {
+				s.reply("other", forwarded, values(1))
+			}
+		})
+		s.expect(wire.Issued)
+	}
+}
+
+// Requests from other servers are not shed, so a standby must not pass on all that its clients send.
+func TestATroubledPrimarysClientsCannotFloodItThroughAStandby(t *testing.T) {
+	for trouble, verdict := range map[string]wire.Verdict{"is silent": 0, "refuses": wire.Refused, "parks": wire.Parked} {
+		s := begin(t)
+		tenants := s.addTenants(256)
+		for range 2 {
+			for _, tenant := range slices.Repeat(tenants, 20) {
+				s.ask(s.overdue(tenant))
+			}
+			requests := 0
+			messages := s.run(1300*time.Millisecond, func(_ ids.Address, forwarded wire.Request) {
+				requests++
+				if verdict != 0 {
+					s.reply("other", forwarded, wire.Reply{Verdict: verdict, Reason: wire.NoLease})
+				}
+			})
+			if messages == 0 || messages > 20 {
+				t.Errorf("a primary that %s was sent %d requests in %d messages", trouble, requests, messages)
+			}
+		}
+	}
+}
+
+func TestForwarderKeepsABoundedNumberOfRequestsAndThenNone(t *testing.T) {
+	const extra = 1000
+	s := begin(t)
+	for tenant := range ids.TenantID(maxParked + extra) {
+		s.ask(wire.Request{Tenant: 2 + 2*tenant*(tenant%2)}) // Half are for tenant 2, and the others for tenants that do not exist.
+	}
+	refused := s.takeAnswers()
+	if len(refused) != extra || refused[0].Reason != wire.Overloaded {
+		t.Fatalf("refused %d requests at once; want %d", len(refused), extra)
+	}
+	s.run(10*time.Second, nil)
+	if n := len(s.takeAnswers()); n != maxParked || len(s.parked.blocked) > 0 {
+		t.Errorf("answered %d of %d requests, and keeps %d", n, maxParked, len(s.parked.blocked))
+	}
+	if messages := s.run(time.Second, nil); messages > 0 {
+		t.Errorf("still forwards, with no request waiting: %d messages", messages)
+	}
+}
+
+// A request that has been answered must make room for another, however long the next tick takes to come.
+func TestAnsweredRequestsDoNotCountAgainstTheBound(t *testing.T) {
+	s := begin(t)
+	for range 2 * maxParked {
+		s.ask(wire.Request{Tenant: 2})
+		s.reply("other", s.forwarded(), values(1))
+		s.expect(wire.Issued)
+	}
+}
+
+// A request for the most values fills a forwarded request by itself. If each of those put the rest in line
+// again, one tenant could give a server quadratic work, and cost it its lease.
+func TestForwardingCostsNoMoreFromALongLineThanFromAShortOne(t *testing.T) {
+	bytesPerRequest := func(length int) uint64 {
+		s := begin(t)
+		request := s.overdue(2)
+		request.Count = stamp.MaxCount
+		for range length {
+			s.Ask(s.at, request, nil)
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		forwarded, answered := 0, 0
+		for requests := s.allForwarded(); len(requests) > 0; requests = s.allForwarded() {
+			for _, request := range requests {
+				s.reply("other", request, values(1))
+				forwarded, answered = forwarded+1, answered+len(s.takeAnswers())
+			}
+		}
+		runtime.ReadMemStats(&after)
+		if forwarded != length || answered != length {
+			t.Fatalf("of %d requests, %d were forwarded and %d answered", length, forwarded, answered)
+		}
+		return (after.TotalAlloc - before.TotalAlloc) / uint64(length)
+	}
+	if short, long := bytesPerRequest(256), bytesPerRequest(maxParked); long > 2*short {
+		t.Errorf("a request allocates %d bytes from a line of %d, and %d from one of 256", long, maxParked, short)
+	}
+}
