@@ -3,10 +3,8 @@ package server
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -17,10 +15,6 @@ import (
 // "Ask after the call" holds at this hop too, because the call begins only when the request has arrived.
 //
 // A forwarded request stays parked, since this server may yet be promoted and answer the request itself.
-
-// claimWait is how long a forwarded request must have had no reply at all from a primary before
-// a standby claims the group. It is several retries, and short of the time for which the request is parked.
-const claimWait = 700 * time.Millisecond
 
 func newForwarder(config Config) *client.Core {
 	return client.New(client.Config{
@@ -62,6 +56,7 @@ func (s *Server) receiveForwarded(from ids.Address, replies []wire.Reply) {
 			s.forwarder.Receive(s.now, &replies[i], false)
 		}
 	}
+	s.endSilence(from)
 }
 
 // flushForwarder sends the forwarder's requests, and answers the requests whose calls have ended.
@@ -86,35 +81,4 @@ func (s *Server) flushForwarder() {
 	}
 	clear(f.Done)
 	f.Sends, f.Done = f.Sends[:0], f.Done[:0]
-}
-
-// claimUnreachable asks the store for the groups of which this server is a standby, and whose primary
-// keeps its lease but answers neither a client nor this server. The store then hands them over.
-func (s *Server) claimUnreachable() {
-	if s.current.holder == nil || !s.readyToServe() {
-		s.current.readySince = s.now // The trouble may be ours, or everyone's, so silence until now counts against nobody.
-		return
-	}
-	if s.current.lastClaim.Within(proposalInterval, s.now) {
-		return
-	}
-	var claims []catalog.Claim
-	claimed := map[ids.GroupID]bool{}
-	for _, p := range s.parked.blocked {
-		since := max(p.arrived, s.current.readySince)
-		if p.call == nil || p.answered || since.Within(claimWait, s.now) {
-			continue
-		}
-		g := s.view.GroupOf(p.Tenant)
-		if g == nil || claimed[g.ID] || g.Primary == "" || g.Primary == s.config.Self || !slices.Contains(g.Members, s.config.Self) {
-			continue
-		}
-		if !s.forwarder.HasAnsweredSince(g.Primary, since) {
-			claims, claimed[g.ID] = append(claims, catalog.Claim{Group: g.ID, Epoch: g.Epoch}), true
-		}
-	}
-	if claims != nil {
-		s.current.lastClaim = s.now
-		s.propose(catalog.Proposal{Claim: claims})
-	}
 }

@@ -20,7 +20,10 @@ const (
 )
 
 // congestion counts the requests served since the last report.
-type congestion struct{ served, queueing int }
+type congestion struct {
+	served, queueing int
+	wasHigh          bool // At the last report.
+}
 
 func (c *congestion) count(queueing bool) {
 	c.served++
@@ -82,7 +85,7 @@ func (s *Server) reportLoad() {
 		return
 	}
 	report := &msg.Load{Server: s.config.Self, Traffic: s.traffic.recent, Congested: s.congestion.high()}
-	s.traffic.recent, s.congestion = msg.Traffic{}, congestion{}
+	s.traffic.recent, s.congestion = msg.Traffic{}, congestion{wasHigh: report.Congested}
 	var newlyBusy []ids.TenantID
 	for _, id := range slices.Sorted(maps.Keys(s.current.primaries)) {
 		m := &s.current.primaries[id].meter

@@ -5,7 +5,8 @@
 // reading taken after the event arrived, and then sends the contents of Outbox.
 //
 // Start with ask.go, which answers requests. renew.go keeps the lease, groups.go follows the catalog and raises
-// ceilings, forward.go passes requests on to their primaries, and busy.go spreads the clients of a very busy tenant.
+// ceilings, forward.go passes requests on to their primaries, claim.go takes groups from a primary that nobody can
+// reach, and busy.go spreads the clients of a very busy tenant.
 package server
 
 import (
@@ -79,14 +80,14 @@ type incarnationState struct {
 	incarnation ids.Incarnation
 	holder      *lease.Holder // Nil until the view shows this incarnation.
 	primaries   map[ids.GroupID]*primary
-	stopped     bool // This incarnation will never issue again.
+	silent      map[ids.Address]silence // See claim.go.
+	stopped     bool                    // This incarnation will never issue again.
 
 	saved ids.Position // The log position of the last raise that the store confirmed.
 
 	lastProposal    clock.Instant // When the server last proposed to register or to leave.
 	lastRaise       clock.Instant // When the last routine raise was sent.
-	lastClaim       clock.Instant
-	readySince      clock.Instant // Since when the server has been able to serve.
+	lastClaim       clock.Instant // When the server last looked for groups to claim.
 	lastReport      clock.Instant // When the load was last reported.
 	unansweredSince clock.Instant // Since when a raise or a registration has gone unanswered although the store has a leader.
 }
@@ -115,7 +116,11 @@ func New(config Config) (*Server, error) {
 
 // reincarnate starts a new incarnation, with no lease and no groups.
 func (s *Server) reincarnate() {
-	s.current = incarnationState{incarnation: ids.Incarnation(s.config.Rand.Uint64() | 1), primaries: map[ids.GroupID]*primary{}}
+	s.current = incarnationState{
+		incarnation: ids.Incarnation(s.config.Rand.Uint64() | 1),
+		primaries:   map[ids.GroupID]*primary{},
+		silent:      map[ids.Address]silence{},
+	}
 	s.parked.forgetRounds()
 }
 

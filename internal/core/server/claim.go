@@ -1,0 +1,88 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+// A primary may keep its lease although neither its clients nor its standbys can reach it. A standby then claims the
+// group, and the store hands it over. One stall is no reason to do that, so the evidence must be two requests.
+
+const (
+	// A standby claims when a primary has been silent for claimWait, and a request that arrives after that has no reply
+	// for lastChance, which is time for two tries.
+	claimWait  = 300 * time.Millisecond
+	lastChance = 400 * time.Millisecond
+	// congestedClaimWait applies while this server's own clients see a queue. Then the primary is more likely busy than
+	// cut off, and to take its groups would put it on probation just when its capacity is needed.
+	congestedClaimWait = 3 * time.Second
+	// silenceTimeout forgets a silence once no request waits. It allows for a lone client that pauses between tries.
+	silenceTimeout = 4 * time.Second
+)
+
+// silence is a time in which a primary has answered no forwarded request soon enough to be of use.
+type silence struct {
+	incarnation   ids.Incarnation // Its successor at the same address has done nothing wrong.
+	since, latest clock.Instant
+}
+
+// endSilence forgets a server's silence, if the server has just answered a recent request.
+func (s *Server) endSilence(from ids.Address) {
+	if s.forwarder.HasAnsweredSince(from, s.now.Add(-remoteLimit)) {
+		delete(s.current.silent, from)
+	}
+}
+
+// extendSilence notes that a request waits for a primary, and returns when that primary's silence began.
+func (s *Server) extendSilence(primary *catalog.Server) clock.Instant {
+	quiet := s.current.silent[primary.Address]
+	if quiet.incarnation != primary.Incarnation {
+		quiet = silence{incarnation: primary.Incarnation, since: s.now}
+	}
+	quiet.latest = s.now
+	s.current.silent[primary.Address] = quiet
+	return quiet.since
+}
+
+// claimUnreachable asks the store for the groups of which this server is a standby, and whose primary is silent.
+func (s *Server) claimUnreachable() {
+	if s.current.holder == nil || !s.readyToServe() {
+		clear(s.current.silent) // The trouble may be ours, or everyone's, so silence until now counts against nobody.
+		return
+	}
+	maps.DeleteFunc(s.current.silent, func(_ ids.Address, quiet silence) bool { return !quiet.latest.Within(silenceTimeout, s.now) })
+	if !s.current.lastClaim.TryReset(proposalInterval, s.now) {
+		return
+	}
+	wait := claimWait
+	if s.congestion.high() || s.congestion.wasHigh {
+		wait = congestedClaimWait
+	}
+	var claims []catalog.Claim
+	claimed := map[ids.GroupID]bool{}
+	for _, p := range s.parked.blocked {
+		if p.call == nil || p.answered {
+			continue
+		}
+		g := s.view.GroupOf(p.Tenant)
+		if g == nil || claimed[g.ID] || g.Primary == "" || g.Primary == s.config.Self || !slices.Contains(g.Members, s.config.Self) {
+			continue
+		}
+		asked := max(p.arrived, s.now.Add(-remoteLimit)) // A plain client's request may be kept for longer, and then counts anew.
+		if s.forwarder.HasAnsweredSince(g.Primary, asked) {
+			continue
+		}
+		since := s.extendSilence(s.view.Servers[g.Primary])
+		if asked.Sub(since) >= wait && !asked.Within(lastChance, s.now) {
+			claims, claimed[g.ID] = append(claims, catalog.Claim{Group: g.ID, Epoch: g.Epoch}), true
+		}
+	}
+	if claims != nil {
+		s.propose(catalog.Proposal{Claim: claims})
+	}
+}
