@@ -237,13 +237,17 @@ func TestCallsGatherOnlyWhileRequestsStandInAQueue(t *testing.T) {
 }
 
 func TestRequestIsNotRepeatedWhileThoseBeforeItAreBeingAnswered(t *testing.T) {
-	for _, tenants := range []int{20, 70} {
+	for _, tenants := range []int{20, 100} {
 		s := begin(t)
 		s.neighbours(tenants)
 		requests := 0
 		for len(s.sent) > 0 { // The primary takes 5 ms over each datagram.
-			s.pass(5 * ms)
 			send := s.sent[0]
+			if send.To != "primary" { // The last of 100 tenants are overdue by now.
+				s.sent = s.sent[1:]
+				continue
+			}
+			s.pass(5 * ms)
 			s.sent, requests = s.sent[1:], requests+len(send.Requests)
 			for _, request := range send.Requests {
 				s.issue(request, 200)
