@@ -109,11 +109,8 @@ func TestStandbyDoesNotClaimFromAPrimaryThatDidNothingWrong(t *testing.T) {
 		"one request was lost": func(s *fixture) {
 			s.run(time.Second, func(_ ids.Address, request wire.Request) { s.reply("other", request, values(1)) })
 		},
-		"the whole network stalled": func(s *fixture) { s.live(leaseLength / 2) },
-		"it has restarted, and has its group back": func(s *fixture) {
-			s.run(500*time.Millisecond, nil)
-			s.view.Servers["other"].Incarnation++
-		},
+		"the whole network stalled":                func(s *fixture) { s.live(leaseLength / 2) },
+		"it has restarted, and has its group back": func(s *fixture) { s.view.Servers["other"].Incarnation++ },
 	} {
 		s := begin(t)
 		for range 2 {
