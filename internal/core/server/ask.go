@@ -48,6 +48,7 @@ type pending struct {
 type parkedRequests struct {
 	unconfirmed []*pending // Waiting only for a renewal round.
 	blocked     []*pending // Waiting for a lease, a ceiling or a change of the view.
+	finished    int        // How many forwarded calls have ended since dropAnswered last did its work.
 
 	swept    clock.Instant // When a long backlog of blocked requests was last retried.
 	sweepDue bool          // A retry of that backlog was put off until the next tick.
@@ -58,6 +59,15 @@ func (h *parkedRequests) listFor(next nextStep) *[]*pending {
 		return &h.unconfirmed
 	}
 	return &h.blocked
+}
+
+// dropAnswered removes the forwarded requests that have been answered, once enough have for the work to be linear.
+// Left until the next tick, they would fill the list of a busy forwarder.
+func (h *parkedRequests) dropAnswered(finished int) {
+	h.finished += finished
+	if finished > 0 && h.finished > len(h.blocked)/8 {
+		h.blocked, h.finished = slices.DeleteFunc(h.blocked, func(p *pending) bool { return p.answered }), 0
+	}
 }
 
 // forgetRounds makes every parked request wait for round 1, because a new incarnation numbers its rounds afresh.

@@ -79,6 +79,7 @@ func (s *Server) flushForwarder() {
 			s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: wire.NoStore})
 		}
 	}
+	s.parked.dropAnswered(len(f.Done))
 	clear(f.Done)
 	f.Sends, f.Done = f.Sends[:0], f.Done[:0]
 }
