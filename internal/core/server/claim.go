@@ -28,21 +28,22 @@ const (
 // silence is a time in which a primary has answered no forwarded request soon enough to be of use.
 type silence struct {
 	incarnation   ids.Incarnation // Its successor at the same address has done nothing wrong.
-	since, latest clock.Instant
+	asked         clock.Instant   // When the first of those requests arrived. A late reply to an earlier one does not end the silence.
+	since, latest clock.Instant   // The first and last times that a request was found waiting.
 }
 
 // endSilence forgets a server's silence, if the server has just answered a recent request.
 func (s *Server) endSilence(from ids.Address) {
-	if s.forwarder.HasAnsweredSince(from, s.now.Add(-remoteLimit)) {
+	if quiet, ok := s.current.silent[from]; ok && s.forwarder.HasAnsweredSince(from, max(quiet.asked, s.now.Add(-remoteLimit))) {
 		delete(s.current.silent, from)
 	}
 }
 
 // extendSilence notes that a request waits for a primary, and returns when that primary's silence began.
-func (s *Server) extendSilence(primary *catalog.Server) clock.Instant {
+func (s *Server) extendSilence(primary *catalog.Server, asked clock.Instant) clock.Instant {
 	quiet := s.current.silent[primary.Address]
 	if quiet.incarnation != primary.Incarnation {
-		quiet = silence{incarnation: primary.Incarnation, since: s.now}
+		quiet = silence{incarnation: primary.Incarnation, asked: asked, since: s.now}
 	}
 	quiet.latest = s.now
 	s.current.silent[primary.Address] = quiet
@@ -77,7 +78,7 @@ func (s *Server) claimUnreachable() {
 		if s.forwarder.HasAnsweredSince(g.Primary, asked) {
 			continue
 		}
-		since := s.extendSilence(s.view.Servers[g.Primary])
+		since := s.extendSilence(s.view.Servers[g.Primary], asked)
 		if asked.Sub(since) >= wait && !asked.Within(lastChance, s.now) {
 			claims, claimed[g.ID] = append(claims, catalog.Claim{Group: g.ID, Epoch: g.Epoch}), true
 		}
