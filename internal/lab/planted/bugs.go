@@ -69,7 +69,6 @@ var bugs = []bug{
 	plant("a caller joins a request in flight", "core/client/datagram.go",
 		"t.calls.finish(c.Done, calls, reply.First, nil)", "t.calls.finish(c.Done, span{calls.from, t.calls.end}, reply.First, nil)"),
 	spareValue("a caller that joins late gets a spare value in the client", "!c.config.Forwarder"),
-	spareValue("a caller that joins late gets a spare value in a forwarder", "c.config.Forwarder"),
 	leftover("a client hands leftover values to a later call", "!c.config.Forwarder"),
 	leftover("a forwarder hands leftover values to a later request", "c.config.Forwarder"),
 	plant("the calls that share a forwarded request get the same values", "core/client/calls.go",
@@ -77,14 +76,6 @@ var bugs = []bug{
 	plant("a restarted client reuses request IDs", "core/client/datagram.go",
 		"id := firstID(wire.RequestID(c.config.Rand.Uint64()))", "c.lastID += wire.MaxRequests; id := c.lastID").
 		and("core/client/client.go", "type Core struct {", "type Core struct { lastID wire.RequestID"),
-
-	// A forwarded request is confirmed, and sets no anchor.
-	plant("a forwarder sends leased requests", "core/server/forward.go",
-		"Confirmed:     true,", "").
-		and("core/server/forward.go", "request.Leased, request.Mode = false,", "request.Mode ="),
-	plant("a forwarded reply sets an anchor", "core/client/anchor.go",
-		"case reply.Forwarded:", "case reply.Forwarded && e.leased:").
-		and("core/server/forward.go", "First: call.First,", "First: call.First, Incarnation: s.current.incarnation, Clock: p.arrived, Tolerance: 20 * time.Millisecond,"),
 
 	// Disks.
 	plant("a member acknowledges what it has not synced", "core/store/log.go",

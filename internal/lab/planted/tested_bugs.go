@@ -59,6 +59,18 @@ var testedBugs = []bug{
 	plant("a request is confirmed by a round from before it arrived", "core/server/ask.go",
 		"p.round = s.current.holder.Next()\n", "p.round = s.current.holder.Next() - 1\n").caughtBy("test", frozenPrimary),
 
+	// Forwarding. These need the simulator's scenarios, because its seeds seldom draw the coincidence.
+	spareValue("a caller that joins late gets a spare value in a forwarder", "c.config.Forwarder").
+		caughtBy("internal/lab/sim", "TestRequestThatReachesAForwarderLateGetsNoValueIssuedBeforeIt"),
+	plant("a forwarder sends leased requests", "core/server/forward.go",
+		"Confirmed:     true,", "").
+		and("core/server/forward.go", "request.Leased, request.Mode = false,", "request.Mode =").
+		caughtBy("internal/lab/sim", "TestForwarderAndPrimaryThatFrozeTogetherAnswerNothing"),
+	plant("a forwarded reply sets an anchor", "core/client/anchor.go",
+		"case reply.Forwarded:", "case reply.Forwarded: *a = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, tolerance: reply.Tolerance}").
+		and("core/server/forward.go", "First: call.First,", "First: call.First, Incarnation: s.current.incarnation, Clock: p.arrived, Tolerance: 20e6,").
+		caughtBy("internal/lab/sim", "TestPrimaryThatFrozeDoesNotWinTrustByForwarding"),
+
 	// Values.
 	plant("a deposed leader hands out a backup", "core/store/submit.go",
 		"\tm.read(func(current bool) {", "\tfunc(f func(bool)) { f(true) }(func(current bool) {").
