@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -181,7 +182,9 @@ func (c *Core) addRequest(g *datagram, e entry, request wire.Request) {
 }
 
 func (c *Core) launch(g *datagram, requests []wire.Request) {
-	d, full := g.to, g.to.prompt.length > 0
+	d := g.to
+	// A gap is of no use after a full datagram, or after a call so large that another like it could not share its request.
+	full := d.prompt.length > 0 || slices.ContainsFunc(requests, func(r wire.Request) bool { return r.Count > stamp.MaxCount/2 })
 	send := Send{To: d.address, Requests: requests, Bytes: min(wire.DatagramBytes(len(requests), c.requestRoom), c.config.DatagramBytes)}
 	c.chooseTransport(d, &send)
 	c.Sends = append(c.Sends, send)
