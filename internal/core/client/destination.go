@@ -59,6 +59,14 @@ func (c *Core) HasAnsweredSince(server ids.Address, moment clock.Instant) bool {
 	return d != nil && d.answered >= moment
 }
 
+// Timeout returns how long a reply from a server may take, by the round trips that have been measured; or zero.
+func (c *Core) Timeout(server ids.Address) time.Duration {
+	if d := c.servers[server]; d != nil {
+		return d.roundTrip.timeout()
+	}
+	return 0
+}
+
 func (d *destination) silentFor(now clock.Instant) time.Duration {
 	if d.silentSince == 0 || d.failures == 0 {
 		return 0

@@ -15,7 +15,7 @@ import (
 
 const (
 	// A standby claims when a primary has been silent for claimWait, and a request that arrives after that has no reply
-	// for lastChance, which is time for two tries.
+	// for lastChance, which is time for two tries, or for the measured round trip if that is longer.
 	claimWait  = 300 * time.Millisecond
 	lastChance = 400 * time.Millisecond
 	// congestedClaimWait applies while this server's own clients see a queue. Then the primary is more likely busy than
@@ -79,7 +79,7 @@ func (s *Server) claimUnreachable() {
 			continue
 		}
 		since := s.extendSilence(s.view.Servers[g.Primary], asked)
-		if asked.Sub(since) >= wait && !asked.Within(lastChance, s.now) {
+		if asked.Sub(since) >= wait && !asked.Within(max(lastChance, s.forwarder.Timeout(g.Primary)), s.now) {
 			claims, claimed[g.ID] = append(claims, catalog.Claim{Group: g.ID, Epoch: g.Epoch}), true
 		}
 	}
