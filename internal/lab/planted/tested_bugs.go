@@ -53,7 +53,7 @@ var testedBugs = []bug{
 	plant("requests on connections are never confirmed", "node/admission.go",
 		"s.core.Ask(now, request, reply)", "request.Leased = true; s.core.Ask(now, request, reply)").caughtBy("test", frozenPrimary),
 	plant("WithConfirmedRequests is ignored", "../client.go",
-		"\tc := &Client{core:", "\tchosen.core.Confirmed = false\n\tc := &Client{core:").caughtBy("test", frozenPrimary),
+		"client.New(chosen.core)", "func() *client.Core { chosen.core.Confirmed = false; return client.New(chosen.core) }()").caughtBy("test", frozenPrimary),
 	plant("a forwarded request is not confirmed", "core/server/forward.go",
 		"request.Leased, request.Mode = false,", "request.Leased, request.Mode = true,").caughtBy("test", frozenPrimary),
 	plant("a request is confirmed by a round from before it arrived", "core/server/ask.go",
