@@ -18,9 +18,8 @@ import sys
 import time
 import urllib.parse
 
-ATTEMPT_SECONDS = 1.2  # A process answers within about a second, or is gone.
-PAUSE_SECONDS = 0.05  # After a round in which nobody could answer.
-MAX_REDIRECTS = 4  # In one round.
+ATTEMPT_SECONDS = 1.2  # After this, another server may do better.
+PAUSE_SECONDS = 0.05  # After a failed attempt.
 
 
 class Rejected(Exception):
@@ -28,53 +27,43 @@ class Rejected(Exception):
 
 
 class Client:
-    """Keeps routes, but never timestamps: each must be asked for after its call began."""
+    """Stays with a server for as long as it answers. Never keeps a timestamp: each is asked for after its call began."""
 
-    def __init__(self, store, tls=None):
-        """store lists the store's members as host:port. tls is an ssl.SSLContext, if the cluster wants one."""
-        self._store, self._tls = list(store), tls
-        self._routes = {}  # A tenant's URLs: the primary's, then the standbys'.
+    def __init__(self, addresses, tls=None):
+        """addresses are host:port of store members, servers or a load balancer. tls is an ssl.SSLContext, if needed."""
+        self._addresses, self._tls = list(addresses), tls
+        self._server = None
 
     def reserve(self, tenant, count=1, timeout=30.0):
         """Returns the first of count consecutive timestamps."""
         deadline = time.monotonic() + timeout
         while time.monotonic() < deadline:
-            first = self._round(tenant, count, deadline)
-            if first is not None:
-                return first
-            time.sleep(PAUSE_SECONDS)
+            address = self._server or random.choice(self._addresses)
+            try:
+                status, location, body = self._post(address, f"/v1/tenants/{tenant}/timestamps?count={count}")
+            except (OSError, ValueError, http.client.HTTPException):
+                status = 503  # Any request may be repeated. Values that nobody received are skipped.
+            if status == 200:
+                self._server = address
+                return int(body["first"])
+            if status == 307:  # Only a store member redirects. The server that it names answers for every tenant.
+                self._server = urllib.parse.urlsplit(location).netloc
+            elif status >= 500:
+                self._server = None
+                time.sleep(PAUSE_SECONDS)
+            else:
+                raise Rejected(body["error"])
         raise TimeoutError(f"no timestamp for tenant {tenant} within {timeout} s")
 
-    def _round(self, tenant, count, deadline):
-        """Asks along the route and then the store, until one of them issues."""
-        members = random.sample(self._store, len(self._store))
-        urls = self._routes.get(tenant, []) + [f"//{member}/v1/tenants/{tenant}/timestamps" for member in members]
-        redirects = 0
-        while urls and redirects <= MAX_REDIRECTS and time.monotonic() < deadline:
-            try:
-                status, location, body = self._post(urls.pop(0), count)
-            except (OSError, ValueError, http.client.HTTPException):
-                continue  # Any request may be repeated. Values that nobody received are skipped.
-            if status == 200:
-                return int(body["first"])
-            if status == 307:
-                self._routes[tenant] = [location] + body["standbys"]
-                urls, redirects = self._routes[tenant] + urls, redirects + 1
-            elif status != 503:
-                raise Rejected(body["error"])
-        return None
-
-    def _post(self, url, count):
-        url = urllib.parse.urlsplit(url)
-        query = dict(urllib.parse.parse_qsl(url.query, keep_blank_values=True), count=count)
+    def _post(self, address, path):
         if self._tls:
             # A machine restored from a snapshot would repeat OpenSSL's random numbers, and could be replayed an old answer.
             ssl.RAND_add(os.urandom(32), 32)
-            connection = http.client.HTTPSConnection(url.netloc, timeout=ATTEMPT_SECONDS, context=self._tls)
+            connection = http.client.HTTPSConnection(address, timeout=ATTEMPT_SECONDS, context=self._tls)
         else:
-            connection = http.client.HTTPConnection(url.netloc, timeout=ATTEMPT_SECONDS)
+            connection = http.client.HTTPConnection(address, timeout=ATTEMPT_SECONDS)
         try:
-            connection.request("POST", f"{url.path}?{urllib.parse.urlencode(query)}")
+            connection.request("POST", path)
             response = connection.getresponse()
             return response.status, response.getheader("Location"), json.load(response)
         finally:

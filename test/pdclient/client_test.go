@@ -62,6 +62,7 @@ func TestTiKVsClientRidesOutFailovers(t *testing.T) {
 func TestTiKVsClientIsServedThoughItsPrimaryIsHiddenFromIt(t *testing.T) {
 	r := startLoaded(t, cluster.Config{Network: true})
 	primary := r.primary(1)
+	time.Sleep(11 * time.Second) // The slower case: the store no longer counts the lookups that the clients made as they started.
 
 	r.step("the primary was hidden", func() { r.Network().Cut([]string{cluster.Clients}, []string{primary.Address}) })
 

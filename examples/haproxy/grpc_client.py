@@ -1,0 +1,14 @@
+#!/usr/bin/env python3
+"""A generated gRPC client with no routing and no retries, for use behind a load balancer.
+
+It prints a timestamp for each tenant that it reads, one to a line. ../README.md shows how to generate the stubs.
+"""
+
+import sys
+
+import grpc
+from ledgerline.tso.v1 import oracle_pb2, oracle_pb2_grpc
+
+oracle = oracle_pb2_grpc.OracleStub(grpc.insecure_channel(sys.argv[1]))
+for line in sys.stdin:
+    print(oracle.Reserve(oracle_pb2.ReserveRequest(tenant=int(line), count=1), timeout=10).first, flush=True)
