@@ -1,6 +1,7 @@
 # The public API, and how its clients find their way
 
 Everything here was reasoned, not measured against its alternatives.
+[any-server.md](any-server.md) has since replaced what this entry says about redirects and standbys.
 
 **Finding the store's leader.** A paused member accepts connections and says nothing, and a leader can pause in the
 middle of a change that may rightly take half a minute. Trying members in turn needs a timeout, and none suits both:

@@ -1,5 +1,7 @@
 # Serving TiKV's client
 
+[any-server.md](any-server.md) has since replaced the adapter's own relaying, and added to the choice of whom to name.
+
 **Problem.** PD's protocol has no redirect. A server refuses by ending the stream, which fails the client's whole
 batch; the version that we test does not retry it for its caller. The client then asks where the primary is, at
 most twice a second. Left alone it asks once a minute. All this is from reading its source.

@@ -150,6 +150,7 @@ func TestHTTPClientThatFollowsOnlyLocationGetsRoundAHiddenPrimary(t *testing.T) 
 	stop()
 }
 
+// Every call must succeed, although no client repeats one.
 func TestGeneratedClientBehindHAProxyNeedsNoLogic(t *testing.T) {
 	longTest(t)
 	haproxy, err := exec.LookPath("haproxy")
