@@ -15,7 +15,12 @@ func TestAClientThatFollowsRedirectsEscapesAHiddenServerInTime(t *testing.T) {
 	var r rotation
 	mayName := func(server ids.Address, at time.Duration) bool {
 		now := time.Unix(0, int64(at))
-		return r.next(now, servers)[0] == server || r.next(now, servers)[0] == server || r.next(now, servers)[0] == server
+		for range servers {
+			if r.next(now, servers)[0] == server {
+				return true
+			}
+		}
+		return false
 	}
 	for _, hidden := range servers {
 		for timeout := 100 * time.Millisecond; timeout <= 3*time.Second; timeout += 100 * time.Millisecond {

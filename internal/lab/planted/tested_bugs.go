@@ -76,7 +76,7 @@ var testedBugs = []bug{
 		"\tm.read(func(current bool) {", "\tfunc(f func(bool)) { f(true) }(func(current bool) {").
 		caughtBy("test", "TestBackupFromADeposedLeaderCannotLackAConfirmedAdvance"),
 	plant("a range for TiKV's client crosses a millisecond", "api/pd/timestamps.go",
-		" && last.Counter() >= reply.First.Counter():", ":").caughtBy("internal/api/pd", "TestARangeNeverCrossesAMillisecond"),
+		"if last.Counter() >= reply.First.Counter() {", "if true {").caughtBy("internal/api/pd", "TestARangeNeverCrossesAMillisecond"),
 	plant("a tenant created again starts below the watermark", "core/catalog/operation.go",
 		"c.lift(g, c.Watermark)\n\t\tc.liftAbove", "c.liftAbove").caughtBy("internal/core/catalog", "TestTenantCreatedAgainContinuesAboveItsPast"),
 	plant("an old fence confirms a new seal", "core/catalog/transfer.go",
