@@ -147,8 +147,12 @@ func TestWithoutAStoreMajorityThereAreOnlyRefusals(t *testing.T) {
 		}
 		time.Sleep(longLease) // Leases that were already granted are still good.
 		r.expectSilence(func() {
+			queued := map[*cluster.Process]func() []int{} // All at once, since a server keeps each request for over a lease.
 			for _, p := range append(r.Servers(), survivor) {
-				for _, status := range r.queueAt(p, r.tenants)() {
+				queued[p] = r.queueAt(p, r.tenants)
+			}
+			for p, statuses := range queued {
+				for _, status := range statuses() {
 					if status != http.StatusTemporaryRedirect && status != http.StatusServiceUnavailable {
 						t.Fatalf("%v answered %d with no majority; want a redirect or a refusal", p, status)
 					}

@@ -1,12 +1,14 @@
 package test
 
 import (
-	"net/http"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/history"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 // fillDisks makes the members' every write to a file fail, which needs no root.
@@ -76,8 +78,17 @@ func TestNobodyServesATenantBetweenFenceAndCarry(t *testing.T) {
 	const moving, staying = 1, 4
 	r := startTransfers(t, shape{})
 	source, target := r.primary(groupA), r.primary(groupB)
+	// Each request asks for the server's own answer. A server would keep an HTTP request for seconds, and forward it.
 	served := func(p *cluster.Process, tenant uint64) bool {
-		return r.queueAt(p, []uint64{tenant})()[0] == http.StatusOK
+		stream, sent := r.openStream(p), bench.Now()
+		r.must(stream.Send(&tsov1.ReserveStreamRequest{Tenant: tenant, Count: 1, Mode: tsov1.Mode_MODE_DIRECT}))
+		reply, err := stream.Recv()
+		r.must(err)
+		if reply.Verdict != tsov1.Verdict_VERDICT_ISSUED {
+			return false
+		}
+		r.record(history.Call{Client: probeClient, Tenant: tenant, Sent: sent, First: reply.First, Count: 1})
+		return true
 	}
 	source.Pause()
 	moved := r.begin("tenant move %d --to %d", moving, groupB)

@@ -38,9 +38,9 @@ func filled[T any]() (value T) {
 }
 
 func TestEveryFieldSurvivesTheRoundTrip(t *testing.T) {
-	keepsRequest := func(leased, patient, acknowledge bool) bool {
+	keepsRequest := func(leased, patient, acknowledge, queueing bool) bool {
 		req := filled[wire.Request]()
-		req.Leased, req.Patient, req.Acknowledge = leased, patient, acknowledge
+		req.Leased, req.Patient, req.Acknowledge, req.Queueing = leased, patient, acknowledge, queueing
 		return RequestFromProto(RequestToProto(req)) == req
 	}
 	if err := quick.Check(keepsRequest, nil); err != nil {
