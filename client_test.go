@@ -17,6 +17,9 @@ import (
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
+// binary is the tso command, built for these tests.
+var binary string
+
 func TestMain(m *testing.M) {
 	if err := runAgainstCluster(m); err != nil {
 		log.Fatal(err)
@@ -29,7 +32,7 @@ func runAgainstCluster(m *testing.M) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	binary := filepath.Join(dir, "tso")
+	binary = filepath.Join(dir, "tso")
 	if out, err := exec.Command("go", "build", "-o", binary, "./cmd/tso").CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, out)
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// unlock wakes finished calls after it has freed the lock, and a call's context can end in between.
+// endEvent wakes finished calls after it has freed the lock, and a call's context can end in between.
 // If the call then returned, its wake-up would reach the next call to use the same waiter, which has no timestamp yet.
 func TestCallThatIsCancelledAsItFinishesTakesItsOwnWakeUp(t *testing.T) {
 	c, err := Dial(t.Context(), []string{"127.0.0.1:1"})

@@ -86,10 +86,8 @@ var testedBugs = []bug{
 	plant("a cancelled call leaves its wake-up to the next", "../client.go",
 		"\t\t<-w.done\n\t}\n", "\t\tselect {\ncase <-w.done:\ndefault:\n}\n\t}\n").
 		caughtBy(".", "TestCallThatIsCancelledAsItFinishesTakesItsOwnWakeUp"),
-	plant("a request that waits for a ticket takes a later one's ID", "net/clientconn/tickets.go",
-		"\tif len(c.held) >= maxHeld {\n",
-		"for i := range c.held { if h := &c.held[i]; h.to == to && h.request.Tenant == request.Tenant { h.request.ID = request.ID; return } }\n"+
-			"\tif len(c.held) >= maxHeld {\n").
+	plant("a request that waits for a ticket takes a later one's ID", "net/clientconn/conn.go",
+		"slices.Clone(send.Requests)", "send.Requests").
 		caughtBy("internal/net/clientconn", "TestRequestsThatWaitedForATicketAreSentAsTheyWere"),
 	plant("callers share reply channels", "api/ask.go",
 		"replies := make(chan wire.Reply, 1)", "replies := channels.Get().(chan wire.Reply); defer channels.Put(replies)").

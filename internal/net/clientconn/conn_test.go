@@ -3,7 +3,6 @@ package clientconn
 import (
 	"fmt"
 	"net"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -11,114 +10,84 @@ import (
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/apitest"
 	"github.com/ledgerline/tso/internal/auth/trust"
-	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-func newCourier(t *testing.T, receive func(wire.Reply, trust.Role)) *Conn {
-	c, err := New(Config{}, receive, func(ids.Address) {})
-	if err != nil {
-		t.Fatal(err)
-	}
+// streamedReplies is a Handler that passes on the replies from streams.
+type streamedReplies chan wire.Reply
+
+func (streamedReplies) ReceiveDatagram(trust.Role, []wire.Reply)          {}
+func (s streamedReplies) ReceiveStreamed(_ ids.Address, reply wire.Reply) { s <- reply }
+func (streamedReplies) Unreachable(ids.Address)                           {}
+
+func newConn(t *testing.T) (*Conn, streamedReplies) {
+	replies := make(streamedReplies, 8)
+	c := assert.Must(New(Config{}, replies))
 	t.Cleanup(c.Close)
-	return c
+	return c, replies
 }
 
-func TestStreamTakesOverWhereDatagramsGoUnanswered(t *testing.T) {
-	oracle := apitest.NewOracle()
-	deaf, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: oracle}) // Its port drops clients' datagrams.
-	replies := make(chan wire.Reply, 1)
-	c := newCourier(t, func(reply wire.Reply, _ trust.Role) { replies <- reply })
+func listen(t *testing.T) *net.UDPConn {
+	socket := assert.Must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { socket.Close() })
+	return socket
+}
 
-	now := clock.Now()
-	for range fallbackMisses {
-		c.Send(now, ids.Address(deaf), wire.Request{ID: 1, Tenant: 1, Count: 1})
+func expectDatagram(t *testing.T, at *net.UDPConn, want ...wire.Request) {
+	t.Helper()
+	assert.NoError(at.SetReadDeadline(time.Now().Add(10 * time.Second)))
+	packet := make([]byte, wire.MaxDatagramBytes)
+	n, err := at.Read(packet)
+	if err != nil {
+		t.Fatalf("no datagram came: %v", err)
 	}
-	c.Send(now.Add(fallbackAfter), ids.Address(deaf), wire.Request{ID: 2, Tenant: 1, Count: 1})
+	got, _, err := wire.ParseRequests(nil, packet[:n])
+	if err != nil || !slices.Equal(got, want) {
+		t.Fatalf("the server got %+v, %v; want %+v", got, err, want)
+	}
+}
+
+func TestStreamCarriesOnlyWhatTheCoreSendsOnIt(t *testing.T) {
+	oracle := apitest.NewOracle()
+	server, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: oracle}) // Its port drops clients' datagrams.
+	c, replies := newConn(t)
+	c.Send(client.Send{To: ids.Address(server), Requests: []wire.Request{{ID: 1, Tenant: 1, Count: 1}}, Datagram: true, Ignored: true})
+	c.Send(client.Send{To: ids.Address(server), Requests: []wire.Request{{ID: 2, Tenant: 1, Count: 1}}, Datagram: true, Stream: true})
 	(<-oracle).Answer(wire.Reply{Verdict: wire.Issued})
 	if reply := <-replies; reply.ID != 2 {
-		t.Fatalf("got %+v; want the reply to the last request", reply)
-	}
-	if _, _, stream := c.choose(now.Add(fallbackAfter), "127.0.0.1:1"); !stream {
-		t.Error("a new peer was given a second's trial, though datagrams are known to be blocked")
+		t.Fatalf("got %+v; want the reply to the second request", reply)
 	}
 }
 
-// The first peer stands for a dead primary, which every retry asks before its standbys.
-func TestOutageMakesAClientTryOneStreamAtATimeAndEachPeerInTurn(t *testing.T) {
-	c := newCourier(t, nil)
-	peers := []ids.Address{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
-	var dialled []ids.Address
-	var last clock.Instant
-	start := clock.Now()
-	for now := start; now.Sub(start) < fallbackAfter+retrialInterval; now = now.Add(100 * time.Millisecond) {
-		for _, to := range peers {
-			if _, _, stream := c.choose(now, to); stream {
-				if dialled = append(dialled, to); !last.TryReset(time.Second/2, now) {
-					t.Errorf("dialled %v only %v after another", to, now.Sub(last))
-				}
-			}
-		}
-	}
-	if !slices.Equal(dialled, peers) {
-		t.Errorf("dialled %v; want each once", dialled)
-	}
+func TestFirstRequestToANameNeedsNoRetry(t *testing.T) {
+	server := listen(t)
+	c, _ := newConn(t)
+	request := wire.Request{ID: 1, Tenant: 1, Count: 1}
+	name := fmt.Sprint("localhost:", server.LocalAddr().(*net.UDPAddr).Port)
+	c.Send(client.Send{To: ids.Address(name), Requests: []wire.Request{request}, Datagram: true})
+	expectDatagram(t, server, request)
 }
 
-func TestStreamsRefusalIsNoReasonToDialEveryoneWhereDatagramsHaveWorked(t *testing.T) {
-	c := newCourier(t, func(wire.Reply, trust.Role) {})
-	c.heard(netip.MustParseAddrPort("127.0.0.1:1"), wire.Redirected, false)
-	for verdict, want := range []bool{wire.Refused: false, wire.Redirected: false, wire.Issued: true} {
-		c.blocked = false
-		c.streamed(trust.Store)("127.0.0.1:1", wire.Reply{Verdict: wire.Verdict(verdict)})
-		if c.blocked != want {
-			t.Errorf("after a stream's verdict %d, datagrams count as blocked: %v", verdict, c.blocked)
-		}
+// A reply says only where its values begin. If a request's ID went out with another request's count, its caller would
+// use values that were never reserved.
+func TestRequestsThatWaitedForATicketAreSentAsTheyWere(t *testing.T) {
+	first, second := listen(t), listen(t)
+	c, _ := newConn(t)
+	reused := make([]wire.Request, 0, 2) // As the client reuses the memory of its requests.
+	delay := func(to *net.UDPConn, requests ...wire.Request) {
+		c.delay(client.Send{To: ids.Address(to.LocalAddr().String()), Requests: append(reused, requests...), Datagram: true})
 	}
-}
+	latest := []wire.Request{{ID: 2, Tenant: 7, Count: 100}, {ID: 3, Tenant: 8, Count: 5}}
+	elsewhere := wire.Request{ID: 4, Tenant: 7, Count: 2, Leased: true}
+	delay(first, wire.Request{ID: 1, Tenant: 7, Count: 1, Leased: true})
+	delay(first, latest...)
+	delay(second, elsewhere)
 
-// Five seconds for the old primary and five more for the new would use up the promise.
-func TestStreamsRedirectIsFollowedOnAStreamThatOutlastsARefusal(t *testing.T) {
-	const primary = "127.0.0.1:1"
-	c := newCourier(t, func(wire.Reply, trust.Role) {})
-	c.choose(clock.Now(), primary)
-	c.heard(netip.MustParseAddrPort(primary), wire.Redirected, false)
-	c.streamed(trust.Server)("127.0.0.1:2", wire.Reply{Verdict: wire.Redirected, Route: wire.Route{Members: []ids.Address{primary}}})
-	if _, _, stream := c.choose(clock.Now(), primary); !stream {
-		t.Error("only a datagram went to the primary, though it took a stream to learn of it")
-	}
-	c.streamed(trust.Server)(primary, wire.Reply{Verdict: wire.Refused})
-	if _, _, stream := c.choose(clock.Now(), primary); !stream {
-		t.Error("the retry waits for another trial, though the stream is open")
-	}
-}
+	c.sendAllDelayed()
 
-func TestOneStreamDoesNotSpreadWhileDatagramsBringTimestamps(t *testing.T) {
-	c := newCourier(t, func(wire.Reply, trust.Role) {})
-	c.choose(clock.Now(), "127.0.0.1:1")
-	c.heard(netip.MustParseAddrPort("127.0.0.1:1"), wire.Issued, false)
-	c.streamed(trust.Server)("127.0.0.1:2", wire.Reply{Verdict: wire.Issued})
-	if _, _, stream := c.choose(clock.Now(), "127.0.0.1:3"); stream {
-		t.Error("one peer's stream brought a stream to another")
-	}
-}
-
-func TestFirstRequestToANameNeedsNoRetryAndNoStream(t *testing.T) {
-	server, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer server.Close()
-	c, start := newCourier(t, nil), clock.Now()
-	c.Send(start, ids.Address(fmt.Sprint("localhost:", server.LocalAddr().(*net.UDPAddr).Port)), wire.Request{ID: 1, Tenant: 1, Count: 1})
-	_ = server.SetReadDeadline(time.Now().Add(10 * time.Second))
-	if _, err := server.Read(make([]byte, wire.FullPadding)); err != nil {
-		t.Fatalf("the request was lost while the name was looked up: %v", err)
-	}
-	for i := range fallbackMisses {
-		if _, _, stream := c.choose(start.Add(fallbackAfter), ids.Address(fmt.Sprint("localhost:", 1+i))); stream {
-			t.Error("new names were taken for a peer that has long been silent")
-		}
-	}
+	expectDatagram(t, first, latest...)
+	expectDatagram(t, second, elsewhere)
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/ledgerline/tso/internal/net/stream"
 )
 
-// story is one pool and one server.
-type story struct {
+// scenario is one pool and one server.
+type scenario struct {
 	*testing.T
 	pool    *stream.Pool
 	replies chan wire.Reply
@@ -26,24 +26,27 @@ type story struct {
 	stop   func()
 }
 
-func begin(t *testing.T) *story {
+func begin(t *testing.T) *scenario {
 	t.Parallel()
-	s := &story{T: t, replies: make(chan wire.Reply, 1), broken: make(chan ids.Address, 8), oracle: apitest.NewOracle()}
+	s := &scenario{T: t, replies: make(chan wire.Reply, 1), broken: make(chan ids.Address, 8), oracle: apitest.NewOracle()}
 	s.start(apitest.AnyPort)
-	s.pool = stream.NewPool(nil, trust.Process, func(_ ids.Address, reply wire.Reply) { s.replies <- reply }, func(at ids.Address) { s.broken <- at })
+	s.pool = stream.NewPool(nil, s)
 	t.Cleanup(s.pool.Close)
 	return s
 }
 
-func (s *story) start(listen string) {
+func (s *scenario) ReceiveStreamed(_ ids.Address, reply wire.Reply) { s.replies <- reply }
+func (s *scenario) Unreachable(at ids.Address)                      { s.broken <- at }
+
+func (s *scenario) start(listen string) {
 	address, stop := apitest.Serve(s.T, listen, api.Config{Oracle: s.oracle})
 	s.server, s.stop = ids.Address(address), stop
 }
 
 // served expects a single Send to be answered.
-func (s *story) served(id wire.RequestID) {
+func (s *scenario) served(id wire.RequestID) {
 	s.Helper()
-	s.pool.Send(s.server, wire.Request{ID: id})
+	s.pool.Send(s.server, trust.Server, wire.Request{ID: id})
 	select {
 	case asked := <-s.oracle:
 		asked.Answer(wire.Reply{Verdict: wire.Issued})
@@ -63,7 +66,7 @@ func TestRestartedServerIsUsedAtTheFirstAttempt(t *testing.T) {
 		t.Fatalf("broken(%s); want %s", at, s.server)
 	}
 	for range 3 { // However often dials have failed, the next request is not turned away.
-		s.pool.Send(s.server, wire.Request{ID: 2})
+		s.pool.Send(s.server, trust.Server, wire.Request{ID: 2})
 		<-s.broken
 	}
 	s.start(string(s.server))
@@ -72,7 +75,7 @@ func TestRestartedServerIsUsedAtTheFirstAttempt(t *testing.T) {
 
 func TestSilentConnectionIsReplaced(t *testing.T) {
 	s := begin(t)
-	s.pool.Send(s.server, wire.Request{ID: 1})
+	s.pool.Send(s.server, trust.Server, wire.Request{ID: 1})
 	stalled := <-s.oracle
 	<-s.broken
 	stalled.Answer(wire.Reply{Verdict: wire.Issued})
@@ -87,7 +90,7 @@ func TestPausedServerBlocksNeitherSendNorOtherServers(t *testing.T) {
 	}
 	defer paused.Close()
 	for range 100_000 {
-		s.pool.Send(ids.Address(paused.Addr().String()), wire.Request{})
+		s.pool.Send(ids.Address(paused.Addr().String()), trust.Server, wire.Request{})
 	}
 	s.served(1)
 	if at := <-s.broken; string(at) != paused.Addr().String() {
@@ -95,42 +98,47 @@ func TestPausedServerBlocksNeitherSendNorOtherServers(t *testing.T) {
 	}
 }
 
-func TestNewClientWaitsOnOneMemberAndThenTriesAnother(t *testing.T) {
+func TestParkedReplyIsFollowedByTheAnswer(t *testing.T) {
 	s := begin(t)
-	paused, err := net.Listen("tcp", apitest.AnyPort)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer paused.Close()
-	s.pool = stream.NewPool(nil, trust.Store, func(_ ids.Address, reply wire.Reply) { s.replies <- reply }, func(at ids.Address) { s.broken <- at })
-	defer s.pool.Close()
-	start := time.Now()
-	s.pool.Send(ids.Address(paused.Addr().String()), wire.Request{})
-	s.served(1)
-	if took := time.Since(start); took < time.Second {
-		t.Errorf("it dialled another after %v; a crowd of such clients would swamp every member", took)
+	s.pool.Send(s.server, trust.Server, wire.Request{ID: 1, Acknowledge: true})
+	asked := <-s.oracle
+	for _, verdict := range []wire.Verdict{wire.Parked, wire.Issued} {
+		asked.Answer(wire.Reply{Verdict: verdict})
+		if reply := <-s.replies; reply.ID != 1 || reply.Verdict != verdict {
+			t.Fatalf("got %+v; want verdict %d", reply, verdict)
+		}
 	}
 }
 
-func TestCloseWaitsForCallbacksThatSend(t *testing.T) {
+// resender is a Handler that sends many requests when it is given a reply.
+type resender struct {
+	*testing.T
+	pool   *stream.Pool
+	busy   chan struct{}
+	closed atomic.Bool
+}
+
+func (r *resender) ReceiveStreamed(from ids.Address, _ wire.Reply) {
+	close(r.busy)
+	for range 10_000 {
+		r.pool.Send(from, trust.Server, wire.Request{})
+	}
+	if r.closed.Load() {
+		r.Error("the handler was running after Close")
+	}
+}
+
+func (r *resender) Unreachable(ids.Address) { r.Error("Close was reported as a break") }
+
+func TestCloseWaitsForAHandlerThatSends(t *testing.T) {
 	s := begin(t)
-	var pool *stream.Pool
-	var closed atomic.Bool
-	busy := make(chan struct{})
-	pool = stream.NewPool(nil, trust.Process, func(ids.Address, wire.Reply) {
-		close(busy)
-		for range 10_000 {
-			pool.Send(s.server, wire.Request{})
-		}
-		if closed.Load() {
-			t.Error("a callback was running after Close")
-		}
-	}, func(ids.Address) { t.Error("Close was reported as a break") })
-	pool.Send(s.server, wire.Request{})
+	r := &resender{T: t, busy: make(chan struct{})}
+	r.pool = stream.NewPool(nil, r)
+	r.pool.Send(s.server, trust.Server, wire.Request{})
 	(<-s.oracle).Answer(wire.Reply{Verdict: wire.Issued})
-	<-busy
-	pool.Close()
-	closed.Store(true)
+	<-r.busy
+	r.pool.Close()
+	r.closed.Store(true)
 }
 
 func TestDeadServerIsDialledLessAndLess(t *testing.T) {
@@ -138,7 +146,7 @@ func TestDeadServerIsDialledLessAndLess(t *testing.T) {
 	s.stop()
 	start := time.Now()
 	for range 6 {
-		s.pool.Send(s.server, wire.Request{ID: 1})
+		s.pool.Send(s.server, trust.Server, wire.Request{ID: 1})
 		<-s.broken
 	}
 	if took := time.Since(start); took < 600*time.Millisecond {
