@@ -122,7 +122,7 @@ type Send struct {
 	Bytes    int            // The size to pad the datagram to, so that there is room for the replies.
 
 	Datagram, Stream bool
-	// Ignored says that the destination has answered no datagram for seconds. It may not accept the client's ticket.
+	// Ignored says that the destination has answered no datagram for a second. It may not accept the client's ticket.
 	Ignored bool
 }
 

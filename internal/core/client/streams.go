@@ -34,12 +34,14 @@ func (c *Core) chooseTransport(d *destination, send *Send) {
 	if c.streams.datagramsWorked {
 		patience = provenStreamAfter
 	}
-	// The failures keep one lost datagram, and then an idle spell, from passing for silence.
-	ignored := d.silentFor(c.now) >= patience && d.failures > window
-	send.Datagram, send.Stream, send.Ignored = true, c.streams.blocked || d.stream.working, ignored || d.stream.working
+	silence := d.silentFor(c.now)
+	if d.failures <= window {
+		silence = 0 // One lost datagram, and then an idle spell, must not pass for silence.
+	}
+	send.Datagram, send.Stream, send.Ignored = true, c.streams.blocked || d.stream.working, silence >= streamAfter || d.stream.working
 	// A destination rests after its turn. Otherwise a dead primary, which is always asked first, would take every turn.
 	rested := d == c.store || !d.stream.tried.Within(provenStreamAfter, c.now)
-	if ignored && !send.Stream && rested && !c.streams.tried.Within(streamAfter/2, c.now) {
+	if silence >= patience && !send.Stream && rested && !c.streams.tried.Within(streamAfter/2, c.now) {
 		send.Stream, c.streams.tried, d.stream.tried = true, c.now, c.now
 	}
 }
