@@ -20,9 +20,16 @@ import (
 )
 
 var (
-	request = (&wire.Request{ID: 7, Tenant: 42, Count: 1}).Datagram(nil, wire.UsualPadding)
-	reply   = (&wire.Reply{ID: 7, Verdict: wire.Issued, First: 99}).Datagram(nil, wire.UsualPadding)
+	request = wire.EncodeRequests(nil, 0, wire.Request{ID: 7, Tenant: 42, Count: 1})
+	reply   = encodeReply(wire.Reply{ID: 7, Verdict: wire.Issued, First: 99})
 )
+
+func encodeReply(r wire.Reply) []byte {
+	var encoder wire.ReplyEncoder
+	encoder.Reset(nil)
+	encoder.Add(&r, wire.LeastRoom)
+	return encoder.Finish()
+}
 
 // fixture is a store member, a server that has fetched its secrets, and a client limited to tenant 42.
 type fixture struct {

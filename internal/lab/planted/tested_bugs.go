@@ -86,7 +86,7 @@ var testedBugs = []bug{
 	plant("a cancelled call leaves its wake-up to the next", "../client.go",
 		"\t\t<-w.done\n\t}\n", "\t\tselect {\ncase <-w.done:\ndefault:\n}\n\t}\n").
 		caughtBy(".", "TestCallThatIsCancelledAsItFinishesTakesItsOwnWakeUp"),
-	plant("a request that waits for a ticket takes a later one's ID", "net/clientconn/conn.go",
+	plant("a request that waits for a ticket is overwritten by a later one", "net/clientconn/conn.go",
 		"slices.Clone(send.Requests)", "send.Requests").
 		caughtBy("internal/net/clientconn", "TestRequestsThatWaitedForATicketAreSentAsTheyWere"),
 	plant("callers share reply channels", "api/ask.go",
