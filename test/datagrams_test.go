@@ -50,7 +50,8 @@ func (r *rig) askEncrypted(tickets *ticket.Cache, p *cluster.Process, toStore bo
 	conn.SetReadDeadline(time.Now().Add(2 * time.Second))
 
 	answers, buffer := map[uint64]wire.Reply{}, make([]byte, wire.MaxDatagramBytes)
-	for received := 0; len(answers) < len(tenants); {
+	// The datagram of immediate replies need not come first, since another goroutine sends a parked request's answer.
+	for received, immediate := 0, false; !immediate || len(answers) < len(tenants); {
 		n, err := conn.Read(buffer)
 		if err != nil {
 			return nil
@@ -58,8 +59,11 @@ func (r *rig) askEncrypted(tickets *ticket.Cache, p *cluster.Process, toStore bo
 		datagram, _, err := tickets.Open(buffer[:n])
 		r.must(err)
 		replies := assert.Must(wire.ParseReplies(nil, datagram))
-		if received == 0 && len(replies) != len(tenants) {
-			r.t.Errorf("%v began with %+v; want a reply to each of %d requests", p, replies, len(tenants))
+		if !replies[0].WasParked {
+			immediate = true
+			if len(replies) != len(tenants) {
+				r.t.Errorf("%v replied at once with %+v; want a reply to each of %d requests", p, replies, len(tenants))
+			}
 		}
 		received += n
 		if received > allowed || n != len(datagram)+wire.EnvelopeBytes {
