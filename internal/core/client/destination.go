@@ -85,7 +85,9 @@ func (c *Core) backoff(d *destination) time.Duration {
 	if d.failures == 0 {
 		return timeout
 	}
-	limit := min(timeout<<min(d.failures, 8), max(maxBackoff, timeout))
+	// In a long outage the limit itself creeps up, from about the fourth second, because every client probes every server.
+	longOutage := min(time.Duration(d.failures)*minTimeout, maxTimeout/2)
+	limit := min(timeout<<min(d.failures, 8), max(maxBackoff, timeout, longOutage))
 	return limit - time.Duration(c.config.Rand.Int64N(int64(limit/4)))
 }
 

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -22,6 +23,29 @@ func runEachMillisecond(core *client.Core, now clock.Instant, span time.Duration
 		core.Sends = core.Sends[:0]
 	}
 	return now
+}
+
+func TestClientOf24ServersSendsUnder100DatagramsASecondInALongOutage(t *testing.T) {
+	core := client.New(client.Config{Store: []ids.Address{"store"}, Rand: rand.New(rand.NewPCG(1, 1))})
+	now := clock.Instant(time.Hour)
+	for i := range 24 {
+		call := &client.Call{Tenant: ids.TenantID(i + 1), Count: 1}
+		core.Learn(now, call, wire.Route{Group: 1, Seen: ids.Position{Term: 1}, Members: []ids.Address{ids.Address(fmt.Sprint("server", i))}})
+		core.Begin(now, call)
+	}
+	sent := 0
+	refuse := func(now clock.Instant, send client.Send) {
+		sent++
+		for _, request := range send.Requests {
+			core.Receive(now, &wire.Reply{ID: request.ID, Verdict: wire.Refused, Reason: wire.NoLease}, false)
+		}
+	}
+	now = runEachMillisecond(core, now, 20*time.Second, refuse)
+	sent = 0
+	runEachMillisecond(core, now, time.Second, refuse)
+	if sent >= 100 {
+		t.Errorf("the client sent %d datagrams in a second", sent)
+	}
 }
 
 // After every process has restarted, nobody can read a client's ticket. A stream is slow to be tried where datagrams
