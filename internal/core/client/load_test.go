@@ -212,7 +212,7 @@ func TestCallsGatherOnlyWhileRequestsStandInAQueue(t *testing.T) {
 	const slow = 150 * ms
 	s := begin(t)
 	s.serveAfter(slow, false)
-	if s.serveAfter(0, false) > 0 || s.serveAfter(0, false) > 0 || !s.sendsAtOnce() {
+	if s.serveAfter(0, false)+s.serveAfter(0, false) > 0 || !s.sendsAtOnce() {
 		t.Error("one stall passed for a queue")
 	}
 
