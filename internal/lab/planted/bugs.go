@@ -115,7 +115,8 @@ var bugs = []bug{
 // spareValue makes the client cores for which a condition holds ask for one value too many, and give it to a call that
 // began after the request was sent. No value is used twice, so only the order of calls shows this bug.
 func spareValue(name, condition string) bug {
-	return plant(name, "core/client/destination.go", "Count: uint32(calls.to - calls.from),", "Count: min(uint32(calls.to-calls.from)+1, 1<<16),").
+	return plant(name, "core/client/destination.go", "Count: uint32(calls.to - calls.from),",
+		"Count: min(uint32(calls.to-calls.from)+map[bool]uint32{true: 1}["+condition+"], 1<<16),").
 		and("core/client/datagram.go", "\tc.lastIssuer = by\n", "\tc.lastIssuer = by\n"+
 			"if late := t.calls.within(span{calls.to, calls.to + 1}); "+condition+" && len(late) == 1 && late[0].to == calls.to+1 && calls.to-calls.from < 1<<16 { calls.to++ }\n")
 }
