@@ -71,7 +71,7 @@ func TestRefusalsDoNotMultiplyTheLoadAndServiceResumesAtOnce(t *testing.T) {
 }
 
 func TestLongOutageCostsUnder100MessagesASecondHoweverManyCallsWait(t *testing.T) {
-	const servers = 9
+	const servers = 21
 	server := func(i int) ids.Address { return ids.Address(fmt.Sprint("server", i%servers)) }
 	for outage, answer := range map[string]func(*fixture, wire.Request){
 		"silent":   func(*fixture, wire.Request) {},

@@ -1,0 +1,89 @@
+# Keeping the old client's tests through its rewrite
+
+The client core was rewritten around a queue for each destination, and the servers' relays became forwarding through that core.
+The old unit tests drove types that are gone. Most of them recorded a failure that had really happened, so each was ported by
+what it protected against, by someone who had not written the new core. The new tests state their limits as numbers, not as the
+core's constants, so that tuning cannot loosen them.
+
+A "message" below is a datagram. The old client sent one request in each; the new one sends up to 11.
+
+## The client (`internal/core/client`)
+
+"Same" means the same name. **Failed** means that the new core failed the test, and was changed. **Weaker** is explained below the tables.
+
+| old test | what it protected against | new test |
+|---|---|---|
+| CallNeverJoinsARequestInFlight | values issued before the call began | same |
+| LateAndRepeatedRepliesServeNoLaterCall | a late or doubled reply serving another call | same |
+| ReplyToAnEarlierAttemptStillCounts | starving behind a server slower than the timeout | same |
+| PrimaryWhoseClockFrozeIsAskedAgainConfirmed | values from a lease that has really ended | same |
+| AnchorIsRefreshedWhileBusyAndDistrustedWhenOld | drift hiding a freeze; calls waiting for a refresh | same |
+| TimeThatOurClockLostDoesNotHideALaterFreezeOfThePrimary | a restored client's clock hiding a freeze | same |
+| RestoredClientTakesNoRecordedReply | replies replayed to a restored client | same |
+| RequestsInFlightNeverShareAnID | a reply matched to the wrong request | same |
+| IdleClientHasNoTimer | wake-ups and leaks | same |
+| QuietPrimaryBringsInAStandbyWithOneRequestATenant | a request for each waiting call | SilentPrimaryBringsInAStandbyWithOneRequestATenant |
+| StaleRedirectIsNotFollowed | going back to an old primary | same. **Weaker (1)** |
+| OutageCostsAProbeAServerNotARetryATenant | retries that grow with tenants; slow recovery | same, in messages. **Weaker (2)** |
+| RefusalsDoNotMultiplyTheLoadAndServiceResumesAtOnce | forty times the load after an outage | same |
+| BusyTenantDoesNotKeepItsNeighbourFromTheStandbyThatHelps | one tenant upsetting another's turns | same |
+| ClientOfAnOverloadedPrimaryLeavesTheStoreAlone | overload spreading to the store | same. **Failed:** it asked the store after 1 s |
+| CrowdOfNewTenantsFindsItsWayPastADeadMember | 2,000 tenants stuck on one member, or overflowing a socket | same |
+| CallsGatherOnlyWhileRequestsStandInAQueue | throttling after one stall, for waits in the server, or for ever | same. **Failed:** one stall counted as a queue |
+| RequestIsNotRepeatedWhileThoseBeforeItAreBeingAnswered | retries that only lengthen a queue | same. **Failed:** 12 of 20 were repeated. **Weaker (3)** |
+| RefusedCallIsNotPutOffByLaterCallsThatSucceed | starving one call | same |
+| TenantsThatFindOneGroupDoNotAskAgainForEachOther | quadratic requests at start-up | same |
+| QueueOfLongAgoDoesNotHoldUpAFailover | an old estimate delaying the standby | same |
+| CallsTooLargeToShareARequestDoNotGather | throttling that saves nothing | CallsTooLargeToShareARequestLeaveTogether. **Failed:** 7 of 8 waited out a gap. **Weaker (4)** |
+| TenantThatALossyPrimaryKeepsMissingGoesThroughAStandby | starving one tenant | same |
+| PrimaryThatRefusesIsNotAskedThroughAStandbyToo | standbys multiplying a troubled primary's load | the server's ATroubledPrimarysClientsCannotFloodItThroughAStandby. **Weaker (5)** |
+| RefusedConnectionBringsInAStandbyAtOnce | waiting for a primary that is known to be down | same. **Failed:** it waited 50 ms |
+| TenantThatLeftADeadGroupIsFoundAmongHundredsThatStayed | a lost tenant; a flooded store | same, also for the last tenant. **Failed:** 11 messages in 2 s, not 9. **Weaker (2)** |
+| ThousandsOfTimersShareFewTicks | each tick walking every tenant | EachEventDoesBoundedWorkHoweverManyCallsWait; timers are now a heap |
+
+## The server (`internal/core/server`)
+
+| old test | what it protected against | new test |
+|---|---|---|
+| ARelayCostsNoMoreFromALongLineThanFromAShortOne | quadratic work costing a lease | ForwardingCostsNoMoreFromALongLineThanFromAShortOne |
+| RequestsThatWaitForRoomShareARelayButNoValue | duplicates; a request that joins late | WaitingRequestsShareAForwardedRequestButNoValue |
+| OnlyTheServerThatWasAskedMayAnswerARelay | values from another process | OnlyTheServerThatWasAskedMayAnswerAForwardedRequest |
+| AnOverloadedPrimarysClientsCannotFloodItThroughAStandby | a flood that is not shed | ATroubledPrimarysClientsCannotFloodItThroughAStandby. **Weaker (2)** |
+| RefusedRelayDoesNotKeepItsClientWaiting | a client taking a standby for dead | ClientHearsFromAStandbyWhosePrimaryRefuses. **Weaker (6)** |
+| StandbyClaimsAGroupWhoseRelaysAreOfNoUse | no claim, or a claim from a slow primary | StandbyClaimsAGroupWhosePrimaryIsOfNoUse. **Failed** |
+| StandbyDoesNotClaimFromAPrimaryThatDidNothingWrong | a claim after a loss, a stall of the network or a restart | same. **Failed** |
+| PrimaryThatStalledOnceKeepsItsGroupByAnsweringTheNextRelay | a claim after one stall | PrimaryThatStalledOnceKeepsItsGroupByAnsweringTheNextRequest. **Failed** |
+| CongestedStandbyIsSlowerToClaimButDoes | deposing a busy server when it is most needed | same. **Failed:** it claimed after 0.7 s, not 3 s |
+
+The last four failed for one reason: the new server claimed a group as soon as one request had waited 0.7 s. `claim.go` again asks for
+two requests to one incarnation. The other tests of the server only changed their spelling: three now say `Mode: wire.Direct`,
+since they expect a redirect or a refusal, and a request that names no mode is now forwarded.
+
+## Where the new tests are weaker
+
+1. After a stale redirect, the client asks again within 200 ms, not 50. No server sends one: a server that is behind waits.
+2. The old limits counted requests, and the new ones count messages against the same number or a lower one. A lost client asks the
+   store about several tenants in each of its 4 messages a second. A standby sent a troubled primary 193 requests in 17 messages
+   in 1.3 s, where it used to send 128 in 128. After an outage, 100 tenants take two round trips, not one.
+3. A call that has waited 50 ms goes to a standby too, even if the primary's queue is moving. The test counts only repeats to the primary.
+4. While a queue stands, one large call leaves at once and the other seven a round trip later. Four used to leave at once.
+5. A client does now ask a standby to forward to a primary that refuses. The standby's own backoff bounds the load instead.
+6. The client gets an acknowledgement at once, but the refusal only after 1 s, not 0.3 s.
+
+## What the new tests found
+
+- A server that had not heard of a tenant could cost a client its route until the catalog next changed. The client compared clock
+  readings to tell whether the denial was older than the route, and two events can share a reading. It now compares positions.
+- Answered requests counted against a forwarder's bound until its next tick, so it would have refused requests above 65,536 a tick.
+- The stricter claims showed that `TestSlowServerIsGivenLess` had been passing because a standby deposed the slow server, not because the balancer relieved it.
+- `FuzzClient` found nothing in 168,000 runs. It caught each of six bugs put in by hand.
+
+No test counts a core's instructions. Bounded work is checked by the datagrams sent and the timers run in one event, by the memory
+allocated, and by a million calls ending at all.
+
+## Planted bugs
+
+The simulator's seeds catch a caller that joins late (seed 9 in a client, 1,047 in a forwarder) and leftover values (seeds 8 and 9).
+In 4,000 seeds they caught neither a forwarder that sends leased requests nor a forwarded reply that sets an anchor. The first needs
+two servers to freeze together, and the second needs a deposed primary to forward just as it wakes.
+`internal/lab/sim/forward_test.go` stages both, and the late request at a forwarder too.
