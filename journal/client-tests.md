@@ -29,7 +29,7 @@ A "message" below is a datagram. The old client sent one request in each; the ne
 | BusyTenantDoesNotKeepItsNeighbourFromTheStandbyThatHelps | one tenant upsetting another's turns | same |
 | ClientOfAnOverloadedPrimaryLeavesTheStoreAlone | overload spreading to the store | same. **Failed:** it asked the store after 1 s |
 | CrowdOfNewTenantsFindsItsWayPastADeadMember | 2,000 tenants stuck on one member, or overflowing a socket | same |
-| CallsGatherOnlyWhileRequestsStandInAQueue | throttling after one stall, for waits in the server, or for ever | same. **Failed:** one stall counted as a queue |
+| CallsGatherOnlyWhileRequestsStandInAQueue | throttling after one stall, for waits in the server, or for ever | same. **Failed:** one stall counted as a queue. The gap now begins one call later |
 | RequestIsNotRepeatedWhileThoseBeforeItAreBeingAnswered | retries that only lengthen a queue | same. **Failed:** 12 of 20 were repeated. **Weaker (3)** |
 | RefusedCallIsNotPutOffByLaterCallsThatSucceed | starving one call | same |
 | TenantsThatFindOneGroupDoNotAskAgainForEachOther | quadratic requests at start-up | same |

@@ -225,7 +225,7 @@ func TestCallsGatherOnlyWhileRequestsStandInAQueue(t *testing.T) {
 	}
 	s.serveAfter(slow, false)
 	s.serveAfter(slow, false)
-	if s.sendsAtOnce() {
+	if s.serveAfter(0, false)+s.serveAfter(0, false) < slow { // The gap follows a datagram.
 		t.Error("calls do not gather, though requests queue")
 	}
 	for range 20 {
