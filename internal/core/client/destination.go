@@ -117,11 +117,11 @@ func (c *Core) mayTransmit(d *destination) bool {
 	switch {
 	case waiting == 0 || d.parked >= maxParked || d.pause.running():
 		return false
-	case d.failures > 0:
+	case d.failures > 0 || d.roundTrip.gap() > 0:
 		limit = 1
 	case waiting >= wire.RequestsThatFit(c.config.DatagramBytes, wire.LeastRoom):
 		limit = fullWindow
-	case d.roundTrip.gap() > 0 || c.config.Forwarder:
+	case c.config.Forwarder:
 		limit = 1
 	}
 	return len(d.unacknowledged) < limit
