@@ -37,7 +37,8 @@ func (p *Planner) learnCapacity(c *catalog.Catalog, report *msg.Load) {
 	if report.Congested && known.congested%congestedReports == 0 && !p.widelyCongested(c) {
 		known.rate = 0
 		for _, g := range report.Groups {
-			known.rate += capacityBackoff * float64(g.Rate)
+			// Balancing weighs groups by their averages, which lag behind a rise in load. The capacity must lag as much.
+			known.rate += capacityBackoff * min(float64(g.Rate), p.Rate(g.Group))
 		}
 	}
 	p.capacities[report.Server] = known

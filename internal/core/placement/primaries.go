@@ -39,8 +39,7 @@ func (r *round) evenPrimaries(begun bool) {
 	r.sumWeights(every)
 	r.evacuate()
 	movedAny := r.offload(every, func(from, to *server) bool {
-		// Hysteresis guards against noise. A server that is congested below the others' load is no noise.
-		urgent := to.weight < underfull*r.level || from.handicap > 0 && from.capacity.congested > 0
+		urgent := to.weight < underfull*r.level || from.overloaded()
 		return from.weight > overfull*r.level || urgent && from.weight > r.level
 	})
 	begun = begun || movedHeavy || movedAny

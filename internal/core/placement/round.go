@@ -38,6 +38,10 @@ type server struct {
 	weight      float64 // See evenPrimaries.
 }
 
+// overloaded reports whether the server is congested at a load that the others carry. That is no noise, so the
+// defences against noise, hysteresis and cooldown, do not delay its relief.
+func (s *server) overloaded() bool { return s.handicap > 0 && s.capacity.congested > 0 }
+
 // round is the working state of one call of Plan.
 type round struct {
 	Input
@@ -135,7 +139,11 @@ func (r *round) eligible(s *catalog.Server) bool {
 
 // movable reports whether a group may be changed merely to improve the balance.
 func (r *round) movable(g *group) bool {
-	return !g.taken && (r.eager() || r.Now.Past(max(g.Touched, g.moved)) >= cooldown)
+	changed := max(g.Touched, g.moved)
+	if primary := g.members[0]; primary != nil && primary.overloaded() {
+		changed = g.Touched // The planner gave this server more than it can carry, and need not wait to undo that.
+	}
+	return !g.taken && (r.eager() || r.Now.Past(changed) >= cooldown)
 }
 
 // withinBudget reports whether the round may start one more operation of a kind.
