@@ -70,7 +70,7 @@ func TestGarbageOnEveryPortHarmsNobody(t *testing.T) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	openings := []string{"", "POST /v1/tenants/1/timestamps HTTP/1.1\r\n", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"}
 	// A peer's framing gets the garbage past the port, to the message decoders.
-	peer, err := transport.Listen(transport.Config{Listen: "127.0.0.1:0", Receive: func(transport.Sender, []byte) {}, Log: slog.New(slog.DiscardHandler)})
+	peer, err := transport.Listen(transport.Config{Listen: "127.0.0.1:0", Receive: func([]transport.Arrival) {}, Log: slog.New(slog.DiscardHandler)})
 	r.must(err)
 	defer peer.Close()
 	peer.Start()

@@ -112,12 +112,17 @@ func TestOneEncryptedDatagramGetsEachTenantsOwnVerdictAndIsNeverOutgrown(t *test
 	}
 }
 
-// Forwarded requests share a socket with the store's grants. A forwarder's window keeps that socket's queue short.
+// Forwarded requests share a socket with the store's grants. That socket's queue stays short only because each
+// forwarder has a window, and because the socket's reader takes the core's lock once for a whole batch.
 // A tenth of the flood is for tenants that do not exist, which is forwarded to the store, where renewals arrive.
 func TestFloodOfForwardedRequestsCostsNoServerItsLease(t *testing.T) {
 	longTest(t)
 	const tenants = 2000
-	r := start(t, shape{Config: cluster.Config{Lease: time.Second}, groups: 12, tenants: tenants})
+	var config cluster.Config // The default lease.
+	if raceDetector() {
+		config.Lease = longLease
+	}
+	r := start(t, shape{Config: config, groups: 12, tenants: tenants})
 	r.expectNoChange(func() {
 		var flooding sync.WaitGroup
 		for _, p := range r.Servers() {

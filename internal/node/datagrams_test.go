@@ -168,12 +168,14 @@ func TestTheLargestBatchesTravelAsDatagrams(t *testing.T) {
 		Route: wire.Route{Group: most, Seen: position, Members: []ids.Address{long, long, long}},
 	}
 	arrivals := make(chan int, 2*msg.MaxBatch)
-	peer := assert.Must(transport.Listen(transport.Config{Listen: anyPort.Listen, Log: quiet, Receive: func(from transport.Sender, payload []byte) {
-		if !from.Datagram || len(payload) > transport.MaxPostBytes {
-			t.Errorf("a message of %d bytes came from %+v; want datagrams of %d at most", len(payload), from, transport.MaxPostBytes)
+	peer := assert.Must(transport.Listen(transport.Config{Listen: anyPort.Listen, Log: quiet, Receive: func(batch []transport.Arrival) {
+		for _, a := range batch {
+			if !a.Datagram || len(a.Payload) > transport.MaxPostBytes {
+				t.Errorf("a message of %d bytes came, as a datagram: %t; want datagrams of %d at most", len(a.Payload), a.Datagram, transport.MaxPostBytes)
+			}
+			message := assert.Must(readMessage(trust.Unchecked.Role, a.Payload))
+			arrivals <- len(message.Requests) + len(message.Replies)
 		}
-		message := assert.Must(readMessage(trust.Unchecked.Role, payload))
-		arrivals <- len(message.Requests) + len(message.Replies)
 	}}))
 	defer peer.Close()
 	peer.Start()

@@ -26,13 +26,15 @@ func firstMessage(t *testing.T, wanted func(*msg.Message) bool, run func(context
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	first := make(chan *msg.Message, 1)
-	peer := assert.Must(transport.Listen(transport.Config{Listen: anyPort.Listen, Log: quiet, Receive: func(_ transport.Sender, payload []byte) {
-		if message := assert.Must(readMessage(trust.Unchecked.Role, payload)); wanted(message) {
-			select {
-			case first <- message:
-			default:
+	peer := assert.Must(transport.Listen(transport.Config{Listen: anyPort.Listen, Log: quiet, Receive: func(arrivals []transport.Arrival) {
+		for _, a := range arrivals {
+			if message := assert.Must(readMessage(trust.Unchecked.Role, a.Payload)); wanted(message) {
+				select {
+				case first <- message:
+				default:
+				}
+				stop()
 			}
-			stop()
 		}
 	}}))
 	defer peer.Close()

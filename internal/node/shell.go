@@ -234,23 +234,31 @@ func (s *shell) onTimer() {
 	})
 }
 
-// receive handles a message from a peer, whether it came on a link or as a datagram.
-func (s *shell) receive(sender transport.Sender, payload []byte) {
-	from := ids.Address(sender.Address)
-	message, err := readMessage(sender.Role, payload)
+// receive handles messages from peers, whether they came on a link or as datagrams.
+//
+// They all take one turn at the core's lock, as a batch of clients' datagrams does. With a turn for each message, busy
+// readers would leave the peers' socket so few that forwarded requests piled up there, ahead of the store's grants.
+func (s *shell) receive(arrivals []transport.Arrival) {
+	messages, errs := make([]*msg.Message, len(arrivals)), make([]error, len(arrivals))
+	for i, a := range arrivals {
+		messages[i], errs[i] = readMessage(a.Role, a.Payload)
+	}
 	s.do(func(now clock.Instant) {
-		if sender.Datagram {
-			s.paths.NoteReceived(now, from)
-		}
-		switch {
-		case err != nil:
-			if s.warnedAt.TryReset(warnInterval, now) {
-				s.log.Warn("dropped a message", "from", from, "error", err)
+		for i, a := range arrivals {
+			from := ids.Address(a.From)
+			if a.Datagram {
+				s.paths.NoteReceived(now, from)
 			}
-		case message.Unheard != nil:
-			s.send(from, s.paths.HandleNotice(now, from, message.Unheard))
-		default:
-			s.core.Step(now, from, message)
+			switch {
+			case errs[i] != nil:
+				if s.warnedAt.TryReset(warnInterval, now) {
+					s.log.Warn("dropped a message", "from", from, "error", errs[i])
+				}
+			case messages[i].Unheard != nil:
+				s.send(from, s.paths.HandleNotice(now, from, messages[i].Unheard))
+			default:
+				s.core.Step(now, from, messages[i])
+			}
 		}
 	})
 }

@@ -22,7 +22,7 @@ const AnyPort = "127.0.0.1:0"
 func Serve(t *testing.T, listen string, c api.Config) (address string, stop func()) {
 	t.Helper()
 	c.Metrics, c.Log = prometheus.NewRegistry(), cmp.Or(c.Log, slog.New(slog.DiscardHandler))
-	endpoint, err := transport.Listen(transport.Config{Listen: listen, Receive: func(transport.Sender, []byte) {}, Log: c.Log})
+	endpoint, err := transport.Listen(transport.Config{Listen: listen, Receive: func([]transport.Arrival) {}, Log: c.Log})
 	if err != nil {
 		t.Fatal(err)
 	}

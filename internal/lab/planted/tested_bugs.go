@@ -49,7 +49,7 @@ var testedBugs = []bug{
 
 	// Confirmation.
 	plant("datagrams are never confirmed", "node/datagrams.go",
-		"r.shell.core.Ask(now,", "r.requests[i].Leased = true; r.shell.core.Ask(now,").caughtBy("test", frozenPrimary),
+		"r.shell.core.Ask(now,", "r.requests[next].Leased = true; r.shell.core.Ask(now,").caughtBy("test", frozenPrimary),
 	plant("requests on connections are never confirmed", "node/admission.go",
 		"s.core.Ask(now, request, reply)", "request.Leased = true; s.core.Ask(now, request, reply)").caughtBy("test", frozenPrimary),
 	plant("WithConfirmedRequests is ignored", "../client.go",

@@ -140,9 +140,11 @@ func (e *Endpoint) readPeer(conn *inboundConn) error {
 		if err != nil {
 			return err
 		}
-		if err := e.deliver(frame, conn.identity, false); err != nil {
+		arrivals, err := e.appendArrival(nil, frame, conn.identity, false)
+		if err != nil {
 			return err
 		}
+		e.deliver(arrivals)
 		stream.release()
 	}
 }

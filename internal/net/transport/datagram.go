@@ -44,19 +44,26 @@ func (e *Endpoint) Post(to string, payload []byte) {
 	}
 }
 
-// readDatagrams reads one socket until it closes. It delivers peers' datagrams one by one, and clients' in batches.
+// readDatagrams reads one socket until it closes. Of each batch, it delivers peers' datagrams first, and then clients'.
 func (e *Endpoint) readDatagrams(socket *udp.Socket) {
 	batch := new(udp.Batch)
 	var requests Requests
+	var arrivals []Arrival
 	for socket.Read(batch) == nil {
+		arrivals = arrivals[:0]
 		others := batch.Packets[:0]
 		for _, p := range batch.Packets {
 			if e.requests != nil && len(p.Data) > 0 && p.Data[0] != kindPeer {
 				others = append(others, p)
-			} else if err := e.deliverDatagram(p); err != nil {
+				continue
+			}
+			var err error
+			arrivals, err = e.appendDatagram(arrivals, p)
+			if err != nil {
 				e.log.warn("dropped a datagram", "source", p.Peer, "reason", err)
 			}
 		}
+		e.deliver(arrivals)
 		if len(others) == 0 {
 			continue
 		}
@@ -67,28 +74,28 @@ func (e *Endpoint) readDatagrams(socket *udp.Socket) {
 	}
 }
 
-// deliverDatagram handles a datagram from a peer. keys.go describes its forms under TLS.
-func (e *Endpoint) deliverDatagram(p udp.Packet) error {
+// appendDatagram appends the message in a peer's datagram to a list, if there is one. keys.go describes its forms under TLS.
+func (e *Endpoint) appendDatagram(list []Arrival, p udp.Packet) ([]Arrival, error) {
 	if e.credentials == nil {
-		return e.deliver(p.Data, trust.Unchecked, true)
+		return e.appendArrival(list, p.Data, trust.Unchecked, true)
 	}
 	if len(p.Data) == countAt && p.Data[versionAt] == formUnknownKey {
 		if peer, found := e.keys.addressOf(keyID(binary.BigEndian.Uint64(p.Data[keyIDAt:]))); found {
 			e.rekey(peer)
 		}
-		return nil
+		return list, nil
 	}
 	frame, from, err := e.keys.decrypt(p.Data)
 	switch err {
 	case nil:
-		return e.deliver(frame, from, true)
+		return e.appendArrival(list, frame, from, true)
 	case errUnknownKey:
 		p.Data[versionAt] = formUnknownKey
 		_ = e.udp[0].WriteTo(p.Data[:countAt], p.Peer) // If this is lost, the peer's next datagram gets the same answer.
-		return nil
+		return list, nil
 	case errReplayed: // Networks duplicate packets too, so a replay is not worth a warning.
-		return nil
+		return list, nil
 	default:
-		return err
+		return list, err
 	}
 }

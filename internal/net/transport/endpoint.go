@@ -40,8 +40,9 @@ type Config struct {
 	// Credentials, if set, put every connection under TLS, and encrypt peers' datagrams.
 	Credentials *trust.Credentials
 
-	// Receive is given each message from a peer. It is called concurrently, and payload is only valid during the call.
-	Receive func(from Sender, payload []byte)
+	// Receive is given peers' messages, in the order of their arrival. Datagrams that were read together come in one
+	// call. Receive is called concurrently, and the messages are only valid during the call.
+	Receive func([]Arrival)
 
 	// Requests returns the handler of clients' datagrams for one socket, and Readers is the number of such sockets.
 	// If Requests is nil, clients' datagrams are dropped.
@@ -55,17 +56,18 @@ type Config struct {
 	Log *slog.Logger
 }
 
-// Sender says which peer a message came from, and whether it came as a datagram.
-type Sender struct {
-	Address  string // The peer's advertised address.
+// Arrival is a message from a peer.
+type Arrival struct {
+	From     string // The peer's advertised address.
 	Role     trust.Role
-	Datagram bool
+	Datagram bool // It came as a datagram, and not on a link.
+	Payload  []byte
 }
 
 // Endpoint is a process's port. It is safe for concurrent use.
 type Endpoint struct {
 	advertise  string
-	receive    func(from Sender, payload []byte)
+	receive    func([]Arrival)
 	log        *rateLimitedLog
 	tcp        *net.TCPListener
 	udp        []*udp.Socket // The first socket is for peers, and the others are for clients.
@@ -198,17 +200,23 @@ func (e *Endpoint) Close() error {
 
 var errImpostor = errors.New("impostor")
 
-// deliver passes a frame's payload to Config.Receive. It refuses a frame that is malformed, or whose sender is not
+// appendArrival appends a frame's message to a list. It refuses a frame that is malformed, or whose sender is not
 // the process named in the certificate.
-func (e *Endpoint) deliver(frame []byte, from trust.Identity, datagram bool) error {
+func (e *Endpoint) appendArrival(list []Arrival, frame []byte, from trust.Identity, datagram bool) ([]Arrival, error) {
 	sender, payload, err := decodeFrame(frame)
-	if err == nil && e.credentials != nil && sender != from.Name {
-		return fmt.Errorf("%w: %v spoke as %q", errImpostor, from, sender)
+	if err != nil {
+		return list, err
 	}
-	if err == nil && e.life.Err() == nil {
-		e.receive(Sender{sender, from.Role, datagram}, payload)
+	if e.credentials != nil && sender != from.Name {
+		return list, fmt.Errorf("%w: %v spoke as %q", errImpostor, from, sender)
 	}
-	return err
+	return append(list, Arrival{sender, from.Role, datagram, payload}), nil
+}
+
+func (e *Endpoint) deliver(arrivals []Arrival) {
+	if len(arrivals) > 0 && e.life.Err() == nil {
+		e.receive(arrivals)
+	}
 }
 
 // sleep reports whether it slept for all of d before ctx ended.

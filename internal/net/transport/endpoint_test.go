@@ -52,9 +52,13 @@ func listen(t *testing.T, address string) *peer {
 	p := &peer{inbox: make(chan string, 10_000), lines: make(lines, 100)}
 	var err error
 	p.Endpoint, err = Listen(Config{
-		Listen:  address,
-		Receive: func(from Sender, payload []byte) { p.inbox <- from.Address + " " + string(payload) },
-		Log:     slog.New(slog.NewTextHandler(p.lines, nil)),
+		Listen: address,
+		Receive: func(arrivals []Arrival) {
+			for _, a := range arrivals {
+				p.inbox <- a.From + " " + string(a.Payload)
+			}
+		},
+		Log: slog.New(slog.NewTextHandler(p.lines, nil)),
 	})
 	must(t, err)
 	t.Cleanup(func() { must(t, p.Close()) })

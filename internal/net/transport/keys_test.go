@@ -43,7 +43,8 @@ func acquainted(t *testing.T) (authority *trust.Authority, server, member *peer)
 
 // hears hands p a datagram, and reports whether it was delivered.
 func (p *peer) hears(datagram []byte) bool {
-	p.deliverDatagram(udp.Packet{Data: bytes.Clone(datagram)})
+	arrivals, _ := p.appendDatagram(nil, udp.Packet{Data: bytes.Clone(datagram)})
+	p.deliver(arrivals)
 	select {
 	case <-p.inbox:
 		return true
