@@ -137,7 +137,7 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
 	d, e := g.to, &g.entries[index]
 	c.restartTimersBehind(g)
 	c.acknowledge(g)
-	c.noteTransport(d, streamed)
+	c.noteTransport(d, reply.Verdict, streamed)
 	d.silentSince, d.answered = 0, max(d.answered, g.sent)
 	if !g.sampled && !reply.WasParked {
 		g.sampled = true

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 // Requests travel as datagrams. Where UDP is blocked they are copied to a stream, which costs a
@@ -13,9 +14,9 @@ import (
 
 // streamState is what the client knows about UDP as a whole.
 type streamState struct {
-	datagramsWorked bool // At some time.
-	blocked         bool // The last reply, from any destination, came on a stream.
-	tried           clock.Instant
+	lastDatagram clock.Instant // When a reply last came in a datagram. Zero if none ever has.
+	blocked      bool          // UDP seems to be blocked everywhere, so every request is copied to a stream.
+	tried        clock.Instant
 }
 
 // streamChoice is what the client knows about UDP to one destination.
@@ -31,7 +32,7 @@ func (c *Core) chooseTransport(d *destination, send *Send) {
 		return
 	}
 	patience := streamAfter
-	if c.streams.datagramsWorked {
+	if c.streams.lastDatagram != 0 {
 		patience = provenStreamAfter
 	}
 	silence := d.silentFor(c.now)
@@ -40,15 +41,27 @@ func (c *Core) chooseTransport(d *destination, send *Send) {
 	}
 	send.Datagram, send.Stream, send.Ignored = true, c.streams.blocked || d.stream.working, silence >= streamAfter || d.stream.working
 	// A destination rests after its turn. Otherwise a dead primary, which is always asked first, would take every turn.
-	rested := d == c.store || !d.stream.tried.Within(provenStreamAfter, c.now)
+	rest := provenStreamAfter
+	if d == c.store {
+		rest = streamAfter // Its members take turns, so the next try goes to another process.
+	}
+	rested := !d.stream.tried.Within(rest, c.now)
 	if silence >= patience && !send.Stream && rested && !c.streams.tried.Within(streamAfter/2, c.now) {
 		send.Stream, c.streams.tried, d.stream.tried = true, c.now, c.now
 	}
 }
 
-func (c *Core) noteTransport(d *destination, streamed bool) {
-	c.streams.blocked, d.stream.working = streamed, streamed
-	c.streams.datagramsWorked = c.streams.datagramsWorked || !streamed
+// noteTransport records which way a reply came. A reply on a stream says nothing about other destinations while datagrams
+// work elsewhere. Nor does one that only says to wait: in an outage datagrams are late, and a fleet must not dial every server.
+func (c *Core) noteTransport(d *destination, verdict wire.Verdict, streamed bool) {
+	d.stream.working = streamed
+	waits := verdict == wire.Parked || verdict == wire.Refused
+	switch {
+	case !streamed:
+		c.streams.lastDatagram, c.streams.blocked = c.now, false
+	case c.streams.lastDatagram == 0, !waits && !c.streams.lastDatagram.Within(streamAfter, c.now):
+		c.streams.blocked = true
+	}
 }
 
 // Unreachable says that a stream to a process has broken, or could not be opened.
