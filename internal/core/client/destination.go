@@ -185,7 +185,7 @@ func (c *Core) addAnchorRefresh(g *datagram, like wire.Request) {
 func (c *Core) addRequest(g *datagram, e entry, request wire.Request) {
 	request.ID, request.Cluster = g.id+wire.RequestID(len(g.entries)), c.cluster
 	request.Acknowledge, request.Client, request.Zone = true, c.tag, c.zone
-	request.Queueing = g.to.roundTrip.gap() > 0
+	request.Queueing = g.to.roundTrip.queue() > minTimeout // A shorter queue is no reason to move groups.
 	e.leased, e.seen = request.Leased, request.Seen
 	g.entries, g.open = append(g.entries, e), g.open+1
 	c.requests = append(c.requests, request)
@@ -329,12 +329,20 @@ func (r *roundTrip) timeout() time.Duration {
 	return hedgeAfter
 }
 
-// gap returns how long to wait between datagrams. It is zero unless datagrams stand in a queue on the way, which the last
-// two round trips must both show. The calls that gather here during the gap share one datagram.
-func (r *roundTrip) gap() time.Duration {
-	queue := min(r.latest[0], r.latest[1]) - r.least
-	if queue <= max(r.least, minTimeout) {
+// queue returns the delay of a queue that stands on the way. The mean must show it, so that noise does not count.
+// The last two round trips must show it too, so that one stall does not count, and a queue is forgotten as soon as it has drained.
+func (r *roundTrip) queue() time.Duration {
+	delay := min(r.mean, r.latest[0], r.latest[1]) - r.least
+	if delay <= max(r.least, minQueue) {
 		return 0
 	}
-	return min(gapPerQueue*queue, maxBackoff)
+	return delay
+}
+
+// gap returns how long to wait between datagrams. The calls that gather during a gap share one datagram.
+func (r *roundTrip) gap() time.Duration {
+	if r.queue() == 0 {
+		return 0
+	}
+	return min(r.queue()+minGap, maxBackoff)
 }

@@ -225,8 +225,14 @@ func TestCallsGatherOnlyWhileRequestsStandInAQueue(t *testing.T) {
 	}
 	s.serveAfter(slow, false)
 	s.serveAfter(slow, false)
-	if s.serveAfter(0, false)+s.serveAfter(0, false) < slow { // The gap follows a datagram.
+	if s.serveAfter(0, false)+s.serveAfter(0, false) < minGap { // The gap follows a datagram.
 		t.Error("calls do not gather, though requests queue")
+	}
+	for range 20 {
+		s.serveAfter(slow, false)
+	}
+	if s.serveAfter(0, false)+s.serveAfter(0, false) < slow {
+		t.Error("the gap has not grown with a queue that lasts")
 	}
 	for range 20 {
 		s.serveAfter(0, false)
