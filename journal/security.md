@@ -55,7 +55,7 @@ with 8,000 tickets in turn, and allocate nothing.
   long as the 5 s that a handshake may take, the work is thrown away. A member now turns a crowd away early ([crowds.md](crowds.md)).
 - **That spacing broke the 10 s promise**, once: in `tso chaos --members 5`, with two members cut off, a new client waited 11.1 s.
   The machine had also run out of TCP ports. Connections are now tried 200 ms apart, and only the handshakes are spaced.
-  The fetch later lost its own hedging and backoff: members now take turns, with the same spacing, and each is dialled by the loop that streams use (`internal/net/redial`).
+  The fetch later lost its own hedging and backoff: members now take turns, with the same spacing, and each is dialled by the loop that streams use (`internal/base/redial`).
 - **After a blackout, clients took 4.1 and 4.6 s** in `tso chaos`. Nobody could read their tickets, and they renewed only once
   a stream had answered. Renewing when the whole store has been silent for a second gave 1.0 to 1.6 s in nine blackouts.
   The rewritten client at first waited for the five seconds after which it tries a stream. A call made as every process restarted then took 5.0 s,

@@ -112,12 +112,14 @@ func (r *reader) parseBatch(packets []udp.Packet) {
 func (r *reader) parse(wall time.Time, p udp.Packet) (err error) {
 	from := sender{socket: r.socket, peer: p.Peer, slot: r.used}
 	if verifier := r.shell.verifier; verifier != nil {
-		if p.Data, from.session, err = verifier.Open(wall, p.Data); err != nil {
+		p.Data, from.session, err = verifier.Open(wall, p.Data)
+		if err != nil {
 			return err
 		}
 	}
 	start := len(r.requests)
-	if r.requests, from.room, err = wire.ParseRequests(r.requests, p.Data); err != nil {
+	r.requests, from.room, err = wire.ParseRequests(r.requests, p.Data)
+	if err != nil {
 		return err
 	}
 	s := &r.slots[r.used]

@@ -12,7 +12,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/net/redial"
+	"github.com/ledgerline/tso/internal/base/redial"
 )
 
 const (

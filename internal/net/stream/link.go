@@ -8,9 +8,9 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/redial"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/convert"
-	"github.com/ledgerline/tso/internal/net/redial"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/redial"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/net/redial"
 )
 
 // Handler is told what happens on a Pool's streams. Its methods are called from any goroutine, and may call Send but
