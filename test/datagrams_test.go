@@ -20,7 +20,7 @@ import (
 	"github.com/ledgerline/tso/internal/net/convert"
 )
 
-// rawClient is the ID, in the history, of all who write their own datagrams.
+// rawClient is the ID, in the history, of all who write their own requests.
 const rawClient = 110
 
 // fetchTicket returns a cache that holds a ticket.

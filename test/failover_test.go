@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/history"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -39,15 +41,17 @@ func TestStalledPrimaryNeverAnswersFromItsOldWindow(t *testing.T) {
 	r := start(t, shape{Config: cluster.Config{Lease: longLease}})
 	old := r.primary(1)
 	tenants := r.status().Group(1).Tenants
-	stream := r.openStream(old)
+	stream, forwarding := r.openStream(old), r.openStream(old)
 
 	old.Pause()
 	stalled := time.After(stall)
 	r.servesAll()
 	r.pushAhead(1)
 	queued := r.queueAt(old, tenants)
+	sent := bench.Now()
 	for _, tenant := range tenants { // Only the primary's own lease check stands between these and an answer.
 		r.must(stream.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1, Leased: true, Mode: tsov1.Mode_MODE_DIRECT}))
+		r.must(forwarding.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1, Leased: true}))
 	}
 	<-stalled
 	old.Resume()
@@ -57,6 +61,13 @@ func TestStalledPrimaryNeverAnswersFromItsOldWindow(t *testing.T) {
 	for _, status := range queued() {
 		if status != http.StatusOK && status != http.StatusServiceUnavailable {
 			t.Errorf("the deposed primary answered %d; want its successor's timestamp, or a refusal", status)
+		}
+	}
+	for range tenants {
+		reply, err := forwarding.Recv()
+		r.must(err)
+		if reply.Verdict == tsov1.Verdict_VERDICT_ISSUED {
+			r.record(history.Call{Client: rawClient, Tenant: reply.Id, Sent: sent, First: reply.First, Count: 1})
 		}
 	}
 	for range tenants {

@@ -1,7 +1,11 @@
 package test
 
 import (
+	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -102,7 +106,21 @@ func TestNobodyServesATenantBetweenFenceAndCarry(t *testing.T) {
 	if served(target, moving) {
 		t.Error("the target served the tenant before the carry")
 	}
+	// Nor may any server get a timestamp by forwarding. Waiting for their refusals would keep the disks full for seconds.
+	var asking sync.WaitGroup
+	var freed atomic.Bool
+	for _, p := range r.Servers() {
+		statuses := r.queueAt(p, []uint64{moving})
+		asking.Go(func() {
+			if statuses()[0] == http.StatusOK && !freed.Load() {
+				t.Errorf("%v served the tenant over HTTP before the carry", p)
+			}
+		})
+	}
+	defer asking.Wait()
+	time.Sleep(500 * time.Millisecond) // A forwarder has asked the primary and both standbys by then.
 
+	freed.Store(true)
 	free()
 	moved()
 	r.expectIn(groupB, moving)

@@ -166,6 +166,13 @@ func TestALimitedClientReachesNoOtherTenantByAnyProtocol(t *testing.T) {
 		if status.Code(err) != codes.PermissionDenied {
 			t.Errorf("%v answered a unary call with %v", p, err)
 		}
+		requests := assert.Must(tsov1.NewOracleClient(conn).ReserveStream(deadline(t, promise)))
+		for mode := range tsov1.Mode_name {
+			r.must(requests.Send(&tsov1.ReserveStreamRequest{Tenant: 4, Count: 1, Mode: tsov1.Mode(mode)}))
+			if reply, err := requests.Recv(); reply.GetVerdict() != tsov1.Verdict_VERDICT_FORBIDDEN {
+				t.Errorf("%v answered a stream's request in %v with {%v}, %v", p, tsov1.Mode(mode), reply, err)
+			}
+		}
 		batches := assert.Must(tsopb.NewTSOClient(conn).Tso(deadline(t, promise)))
 		r.must(batches.Send(&tsopb.TsoRequest{Header: &tsopb.RequestHeader{KeyspaceId: 4}, Count: 1}))
 		if _, err := batches.Recv(); status.Code(err) != codes.PermissionDenied {
