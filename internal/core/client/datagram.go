@@ -197,8 +197,9 @@ func (c *Core) take(g *datagram, e *entry, reply *wire.Reply) outcome {
 	trusted := reply.Verdict == wire.Issued && d.checkClock(c.now, g, e, reply)
 	switch {
 	case waits:
-		if e.attempt != nil {
-			e.attempt.tenant.reason = reply.Reason
+		// That a standby is forwarding tells a caller less than the primary's own reason does.
+		if a := e.attempt; a != nil && (reply.Reason != wire.Forwarding || a.tenant.reason == 0) {
+			a.tenant.reason = reply.Reason
 		}
 		if reply.Reason == wire.NoLease || d == c.store {
 			return allMustWait

@@ -187,6 +187,40 @@ func TestParkedTenantDoesNotHoldUpItsNeighbours(t *testing.T) {
 	}
 }
 
+// Tenant 1 is parked once, and that answer is lost. Its neighbours on each of its servers could fill every datagram.
+func TestOverdueTenantIsNotStarvedByBusyNeighbours(t *testing.T) {
+	s := newFixture(t, Config{})
+	servers := []ids.Address{"a", "b", "c", "a", "b"}
+	for tenant := ids.TenantID(1); tenant <= 601; tenant++ {
+		s.know(tenant, servers[tenant%3:tenant%3+3]...)
+	}
+	overdue := s.call(1)
+	s.park(s.sentTo("b"), wire.Sealed)
+	for tenant := range ids.TenantID(600) {
+		s.call(2 + tenant)
+	}
+	s.live(500*ms, func(_ ids.Address, r wire.Request) {
+		s.issue(r, 200)
+		if r.Tenant != 1 {
+			s.call(r.Tenant)
+		}
+	})
+	s.expect(overdue, 200)
+}
+
+// A server may answer all its parked requests at once, and the answers must fit the client's socket.
+func TestRequestsParkedAtOneServerAreBounded(t *testing.T) {
+	s := newFixture(t, Config{})
+	for tenant := range ids.TenantID(10_000) {
+		s.know(1+tenant, "primary")
+		s.call(1 + tenant)
+	}
+	// No parked request is given up on so soon.
+	if sent := s.live(190*ms, func(_ ids.Address, r wire.Request) { s.park(r, wire.Sealed) }); sent.requests > 2200 {
+		t.Errorf("%d requests are parked at one server", sent.requests)
+	}
+}
+
 func TestCallsTooLargeToShareARequestLeaveTogether(t *testing.T) {
 	s := begin(t)
 	s.slowDown()

@@ -267,6 +267,60 @@ func TestCallGoesPastADeadForwarder(t *testing.T) {
 	s.sentTo("primary")
 }
 
+func TestForwarderThatNeverHelpsIsGivenUp(t *testing.T) {
+	s := begin(t)
+	slow := 0
+	for range 100 {
+		began := s.at
+		for call := s.call(1); call.First == 0 && s.at.Sub(began) < 10*time.Second; {
+			s.live(ms, func(to ids.Address, r wire.Request) {
+				if to != "primary" {
+					s.park(r, wire.Forwarding)
+					return
+				}
+				reply := s.values(200)
+				reply.Forwarder = "forwarder"
+				s.reply(r, reply)
+			})
+		}
+		if s.at.Sub(began) >= 50*ms {
+			slow++
+		}
+	}
+	if slow > 5 {
+		t.Errorf("%d of 100 calls waited for a forwarder that cannot reach the primary", slow)
+	}
+}
+
+// Each member that is asked costs a handshake, so a crowd of new clients that asked them all would swamp the store.
+func TestNewClientOnStreamsWaitsOnOneMemberAndThenTriesAnother(t *testing.T) {
+	s := newFixture(t, Config{Store: []ids.Address{"a", "b", "c"}, Transports: StreamsOnly})
+	for tenant := range ids.TenantID(100) {
+		s.call(1 + tenant)
+	}
+	asked := map[ids.Address]bool{}
+	note := func(to ids.Address, _ wire.Request) { asked[to] = true }
+	s.live(999*ms, note)
+	if len(asked) != 1 {
+		t.Errorf("asked %v within a second; want one member", asked)
+	}
+	s.live(500*ms, note)
+	if len(asked) != 2 {
+		t.Errorf("asked %v within 1.5 s; want two members", asked)
+	}
+}
+
+func TestCallerThatGivesUpIsToldThePrimarysReasonAndNotAStandbys(t *testing.T) {
+	s := begin(t)
+	call := s.call(1)
+	s.park(s.sentTo("primary"), wire.Suspended)
+	s.pass(100 * ms)
+	s.park(s.sentTo("standby"), wire.Forwarding)
+	if _, why := s.core.Cancel(call); why != wire.Suspended {
+		t.Errorf("the caller is told that %v", why)
+	}
+}
+
 func TestForwarderUsesNoOtherForwarder(t *testing.T) {
 	s := beginWith(t, Config{Forwarder: true})
 	s.nameForwarder()

@@ -268,10 +268,23 @@ func (s *Server) expireParked() {
 func (s *Server) expire(list *[]*pending, limit time.Duration) {
 	*list = slices.DeleteFunc(*list, func(p *pending) bool {
 		if !p.answered && !p.arrived.Within(s.limitFor(p, limit), s.now) {
-			s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: p.reason})
+			s.refuse(p)
 		}
 		return p.answered
 	})
+}
+
+// refuse ends a request that has waited too long. If the request was forwarded, the primary may have given a reason that
+// concerns the tenant. Its other reasons are not passed on, because a client would take them to be about this server.
+func (s *Server) refuse(p *pending) {
+	reason := p.reason
+	if p.call != nil {
+		_, why := s.forwarder.Cancel(p.call)
+		if why == wire.Sealed || why == wire.Suspended || why == wire.CeilingReached {
+			reason = why
+		}
+	}
+	s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: reason})
 }
 
 // limitFor returns how long a request may stay parked, given the usual limit for what it awaits.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -204,6 +205,29 @@ func TestClientHearsFromAStandbyWhosePrimaryRefuses(t *testing.T) {
 	s.expect(wire.Refused)
 }
 
+func TestRefusalOfAForwardedRequestGivesThePrimarysReason(t *testing.T) {
+	s := begin(t)
+	s.ask(wire.Request{Tenant: 2})
+	s.run(10*time.Second, func(to ids.Address, forwarded wire.Request) {
+		if to == "other" {
+			s.reply(to, forwarded, wire.Reply{Verdict: wire.Parked, Reason: wire.Suspended})
+		}
+	})
+	if reply := s.expect(wire.Refused); reply.Reason != wire.Suspended {
+		t.Errorf("the caller is told that %v", reply.Reason)
+	}
+}
+
+// A forwarded request does not carry its client's cluster, so only the forwarder can check that.
+func TestServerForwardsNothingUntilItKnowsItsCluster(t *testing.T) {
+	s := begin(t)
+	s.Server = assert.Must(New(s.config))
+	s.ask(wire.Request{Cluster: 77, Tenant: 1})
+	if forwarded := s.allForwarded(); len(forwarded) > 0 {
+		t.Errorf("forwarded %+v, for a client that may be another cluster's", forwarded)
+	}
+}
+
 func TestStalledPrimaryDoesNotHoldUpItsNeighbours(t *testing.T) {
 	s := begin(t)
 	s.addServer("third", "")
@@ -285,6 +309,17 @@ func TestForwarderKeepsABoundedNumberOfRequestsAndThenNone(t *testing.T) {
 	if messages := s.run(time.Second, nil); messages > 0 {
 		t.Errorf("still forwards, with no request waiting: %d messages", messages)
 	}
+}
+
+func TestFullForwarderStillServesItsOwnTenants(t *testing.T) {
+	s := begin(t)
+	s.pass(minRoundGap)
+	for range maxParked {
+		s.ask(wire.Request{Tenant: 2})
+	}
+	s.ask(wire.Request{Tenant: 1})
+	s.live(2*s.interval(), members...)
+	s.expect(wire.Issued)
 }
 
 // A request that has been answered must make room for another, however long the next tick takes to come.
