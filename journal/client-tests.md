@@ -25,7 +25,7 @@ A "message" below is a datagram. The old client sent one request in each; the ne
 | QuietPrimaryBringsInAStandbyWithOneRequestATenant | a request for each waiting call | SilentPrimaryBringsInAStandbyWithOneRequestATenant |
 | StaleRedirectIsNotFollowed | going back to an old primary | same. **Weaker (1)** |
 | OutageCostsAProbeAServerNotARetryATenant | retries that grow with tenants; slow recovery | same, in messages. **Weaker (2)** |
-| RefusalsDoNotMultiplyTheLoadAndServiceResumesAtOnce | forty times the load after an outage | same |
+| RefusalsDoNotMultiplyTheLoadAndServiceResumesAtOnce | forty times the load after an outage | same. **Weaker (7)** |
 | BusyTenantDoesNotKeepItsNeighbourFromTheStandbyThatHelps | one tenant upsetting another's turns | same |
 | ClientOfAnOverloadedPrimaryLeavesTheStoreAlone | overload spreading to the store | same. **Failed:** it asked the store after 1 s |
 | CrowdOfNewTenantsFindsItsWayPastADeadMember | 2,000 tenants stuck on one member, or overflowing a socket | same |
@@ -37,7 +37,7 @@ A "message" below is a datagram. The old client sent one request in each; the ne
 | CallsTooLargeToShareARequestDoNotGather | throttling that saves nothing | CallsTooLargeToShareARequestLeaveTogether. **Failed:** 7 of 8 waited out a gap. **Weaker (4)** |
 | TenantThatALossyPrimaryKeepsMissingGoesThroughAStandby | starving one tenant | same |
 | PrimaryThatRefusesIsNotAskedThroughAStandbyToo | standbys multiplying a troubled primary's load | the server's ATroubledPrimarysClientsCannotFloodItThroughAStandby. **Weaker (5)** |
-| RefusedConnectionBringsInAStandbyAtOnce | waiting for a primary that is known to be down | same. **Failed:** it waited 50 ms |
+| RefusedConnectionBringsInAStandbyAtOnce | waiting for a primary that is known to be down | same. **Failed:** it waited 50 ms. **Weaker (8)** |
 | TenantThatLeftADeadGroupIsFoundAmongHundredsThatStayed | a lost tenant; a flooded store | same, also for the last tenant. **Failed:** 11 messages in 2 s, not 9. **Weaker (2)** |
 | ThousandsOfTimersShareFewTicks | each tick walking every tenant | EachEventDoesBoundedWorkHoweverManyCallsWait; timers are now a heap |
 
@@ -69,6 +69,13 @@ since they expect a redirect or a refusal, and a request that names no mode is n
 4. While a queue stands, one large call leaves at once and the other seven a round trip later. Four used to leave at once.
 5. A client does now ask a standby to forward to a primary that refuses. The standby's own backoff bounds the load instead.
 6. The client gets an acknowledgement at once, but the refusal only after 1 s, not 0.3 s.
+7. The limit of 200 ms is the same, but the test passes only because of when its outage ends. In a long outage the pause between
+   probes grows to 500 ms, so that a client of many servers stays under 100 messages a second.
+8. The test now runs only for a client that uses streams alone. One that has fallen back on streams waits the usual 50 ms for its primary.
+
+An independent check added the last two, and found that (5) and (6) hid the cause of a wait. A standby's "the primary has not answered"
+replaced the primary's own reason, such as "suspended", in the Go client's error and in a forwarder's refusal. Both now give the
+primary's reason. The others cost a fraction of a second at most, and only while something else is already wrong.
 
 ## What the new tests found
 
@@ -87,3 +94,23 @@ The simulator's seeds catch a caller that joins late (seed 9 in a client, 1,047 
 In 4,000 seeds they caught neither a forwarder that sends leased requests nor a forwarded reply that sets an anchor. The first needs
 two servers to freeze together, and the second needs a deposed primary to forward just as it wakes.
 `internal/lab/sim/forward_test.go` stages both, and the late request at a forwarder too.
+
+## Ordinary calls during a flood
+
+In `TestFloodOfForwardedRequestsCostsNoServerItsLease`, some ordinary calls wait for nearly all of the flood's 3 s. The cause is plain overload.
+The servers' sockets stay full, so a round trip takes about 130 ms and many datagrams are lost. The flood is spread evenly over the
+same tenants as the ordinary calls, so the shedder cannot tell the two apart. These runs were on a shared machine:
+
+| build | flood, for each server | median wait | longest wait |
+|---|---|---|---|
+| old | one sender, 0.2 million requests a second | 0.3 ms | 0.01 s |
+| old | four senders | 19 ms | 1.0 s |
+| old | seven senders | 0.7 to 0.9 s | 3.1 s |
+| new | one sender, one request a datagram, 0.2 million a second | 30 to 80 ms | 1.2 s |
+| new | one sender, 11 requests a datagram, 1.5 to 2 million a second | 0.5 s | 3.1 s |
+| new | the same, but no request asks to be forwarded | 19 ms | 0.4 s |
+
+So the old build was as slow once it was saturated. But it redirected most of such a flood, and the new one forwards it, which costs more.
+Our first guess was the client's window of 1, but a wider one changed nothing. Dropping every request in mode Forward while the queue stands
+cut the longest wait to 1.1 s. We did not keep that rule, because the clients of a very busy tenant use the same mode, and would be sent back
+to its primary. A milder rule, which dropped them only at the shedder's least share, changed nothing.
