@@ -29,7 +29,8 @@ Older entries use words that the code and the documents have since replaced with
 | sound, unsound (a store member) | healthy, unhealthy |
 | well, unwell (a server) | ready, unready |
 | shaky, faltering | degraded |
-| paced, strained | throttled, congested |
+| paced, strained | leaving a gap, congested |
+| relay | forward |
 | held (a request in a server) | parked |
 | source (the member that a server follows) | upstream |
 | door | listener (a socket), or protocol (HTTP, gRPC, PD) |

@@ -28,9 +28,9 @@ Any change to a core or a fault reshuffles the seeds, so they are given for the 
 | 162, 5849 | Late heartbeats of a dead leader put off elections and restarts | Hellos echo a clock reading; Raft hears only members whose Hellos are fresh | `TestLateMessagesDoNot…` |
 | 1369, 1031 | The same, from a member's earlier life, or long ago in this one | Raft messages carry that mark too | `TestLateMessagesOfItsEarlierLife…` |
 | read after 162 | Late renewals kept a dead server's lease | Only a new round counts | `TestLateMessagesDoNot…` |
-| 192 | Late relayed replies kept a standby from claiming | Only replies to this spell's relays count | `TestLateRelayedRefusals…` |
+| 192 | Late relayed replies kept a standby from claiming | Only replies to this spell's relays count | `TestLateForwardedRefusals…` |
 | 422, 457 | Each attempt at a restart waited out a whole lease | Count from the members' last promises | `TestRestartCountsItsWait…` |
-| 1716, 2124 | A claim waited for a whole lease | Claim after 0.5 s; the store drops it if the primary is merely silent | `TestLateRelayedReplies…`, in part |
+| 1716, 2124 | A claim waited for a whole lease | Claim after 0.5 s; the store drops it if the primary is merely silent | `TestLateForwardedReplies…`, in part |
 | 1799 | The balancer gave groups back to a server that clients could not reach | A claim counts as a flap | `TestBalancerDoesNotHand…` |
 | 546, 1565 | A leader outside the reachable majority was cut off from one member, whose catalog froze for good | Members pass on each other's messages | `TestLeaderOutside…` |
 | 3015465 | That detour chose a member whose connections were stuck | Probe the connections too (below) | `TestDetourAvoids…` |

@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// The standbys are asked for 40,000 timestamps a second, which is three times what one relay for each could bring.
+// The standbys are asked for 40,000 timestamps a second, which is three times what one forwarded request for each could bring.
 func TestNobodyStarvesWhenABusyPrimaryIsCutOffFromItsClients(t *testing.T) {
 	t.Parallel()
 	size := Size{Servers: 3, Groups: 1, Tenants: 200, Clients: 800}
@@ -31,7 +31,7 @@ func TestNobodyStarvesWhenABusyPrimaryIsCutOffFromItsClients(t *testing.T) {
 	s.Run(time.Second)
 
 	s.expect(s.Verdict() == nil, "%v", s.Verdict())
-	s.expect(s.Primary(1) == primary, "a primary that answers its relays has lost its group")
+	s.expect(s.Primary(1) == primary, "a primary that answers its standbys has lost its group")
 	longest := history.LongestWaits(s.judge.calls).Longest()
 	s.expect(longest.Wait() <= time.Second, "a caller waited %v: %v", longest.Wait(), longest)
 }

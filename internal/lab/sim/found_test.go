@@ -141,7 +141,7 @@ func TestPrimaryStuckAtItsCeilingIsReplacedInTimeUnderALongLease(t *testing.T) {
 	s.served()
 }
 
-func TestLateRelayedRepliesDoNotPutOffAClaim(t *testing.T) {
+func TestLateForwardedRepliesDoNotPutOffAClaim(t *testing.T) {
 	s := newScenario(t, func(s *Setup) { s.Servers = 2 })
 	primary := s.Primary(1)
 	s.Cut([]*Machine{primary}, s.Clients)
@@ -152,13 +152,13 @@ func TestLateRelayedRepliesDoNotPutOffAClaim(t *testing.T) {
 	s.served()
 }
 
-func TestLateRelayedRefusalsDoNotPutOffAClaim(t *testing.T) {
+func TestLateForwardedRefusalsDoNotPutOffAClaim(t *testing.T) {
 	s := newScenario(t, func(s *Setup) { s.Servers = 2 })
 	primary := s.Primary(1)
 	s.Cut([]*Machine{primary}, s.Clients)
 	s.begin(move(2, 1))
 	s.until("tenant 1 is sealed", func() bool { return s.group(1).Seal.Covers(1) })
-	each(s.Members, (*Machine).HangDisk) // It stays sealed, so what is relayed for it is refused.
+	each(s.Members, (*Machine).HangDisk) // It stays sealed, so what is forwarded for it is refused.
 	s.replayLate(primary)
 	each(s.Members, (*Machine).RepairDisk)
 	s.served()

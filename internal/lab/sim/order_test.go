@@ -208,7 +208,7 @@ func TestEveryWallClockStepsEitherWayAndByLessThanAMillisecond(t *testing.T) {
 	}
 }
 
-func TestMixedCountsThroughARelayShareNoValue(t *testing.T) {
+func TestMixedCountsThroughAForwarderShareNoValue(t *testing.T) {
 	s := newOrderScenario(t)
 	s.Cut([]*Machine{s.Primary(1)}, s.Clients)
 	s.undisturbed(5*time.Second, time.Second)
