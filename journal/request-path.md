@@ -1,0 +1,89 @@
+# One request path
+
+[docs/client.md](../docs/client.md) gives the rules that came out of this. [any-server.md](any-server.md) covers HTTP, gRPC and PD callers,
+and [client-tests.md](client-tests.md) what became of the old client's tests.
+
+## The problem
+
+The old client kept its state for each tenant. Each tenant sent its own packets and its own retries, so traffic and work grew with load and
+with trouble, and retry budgets, pacing and relay lines tried to undo that afterwards. A review showed three results:
+
+- After 20 s without a store, one client with 100 waiting calls sent 1,200 messages a second. A fleet's last answer came 9 to 45 s after the store's return.
+- One tenant asked 280,000 times a second took p99 from 7 to 326 ms, because all its packets went to one machine.
+- At 3 million requests a second on 21 servers, p99 was 404 ms.
+
+## The decision
+
+The unit is now the destination: one queue, one round-trip estimate and one limit for each server. A datagram is built as it leaves. Servers
+forward through the same core, which replaces the relays and their lines, and lets a very busy tenant spread its clients over the fleet.
+
+Three smaller choices were only reasoned, and not measured against alternatives:
+
+- **Calls have places, and a request has a span of places.** A request's callers are then fixed by two numbers, so a late caller cannot join it, and
+  building a request costs a binary search however many calls wait.
+- **A forwarded request stays parked in the forwarder.** If that server is promoted meanwhile, it answers the request itself.
+- **A tenant is very busy by its rate and its number of clients.** A few clients gain nothing from a forwarder, since each combines its own calls.
+
+## Window or gap
+
+We meant to ship one of the two, and ship both, because each failed where the other worked. [experiments/limits](../experiments/limits) has each alone.
+
+**In the simulator** (`TestOverloadAfterALostZoneIsBorneAndEndsWithItsCause`; a zone is lost, and the rest are offered 105% of their packets).
+Each client asks each server six times a second, so calls seldom meet in a window. Cells are the median, p99 and longest wait in ms, in the 5 s after the loss.
+
+| limit | network drops after 20 ms | queues up to 100 ms | queues without end |
+|---|---|---|---|
+| the old client | 48, 609, 1,242 | 68, 346, 785 | 68, 346, 785 |
+| window of 2, or 1 in a queue | 81, 602, 1,550 | 56, 407, 1,070 | 75, 811, 1,520 |
+| gap that doubles with delay or loss | 32, 410, 868 | 38, 619, 1,290 | 120, 1,660, 2,270 |
+| window, and that gap | 18, 315, 749 | 27, 418, 934 | 48, 808, 1,490 |
+| window, and a gap of twice the delay | 38, 392, 907 | 35, 396, 815 | 100, 768, 1,440 |
+
+The window alone cannot hold a short queue down, and the gap alone lets a long one grow. With an endless queue every new design has a worse tail than the old client.
+We kept the gap that is a plain function of the delay, because it has no state.
+
+**On 45 machines** (21 servers, 2,800 clients; one run of each, 10 to 15 s). The network is tunnelled in software, and is the bottleneck: at 3 million
+a second even a thin echo beside the load has a p99 of 35 to 100 ms.
+
+| limit | p99 at 3M/s, ms | p99 at 1.05M/s, over the thin echo's |
+|---|---|---|
+| the old client | 680 | |
+| window of 2, or 1 in a queue of 10 ms | 131 | |
+| gap alone: 3 times a delay of over 10 ms, up to 200 ms | 194 | |
+| both of those | 163 | 1.04 |
+| window of 1 | 97 | |
+| window of 2, or 1 in a queue of 2 ms | 101 | 1.19 |
+| window of 1, and a gap of 3 times a delay of over 3 ms, up to 30 ms | 66 | **1.68** |
+| gap of 3 times the delay, up to 30 ms plus half of it, once the *mean* shows 4 ms | 63 | 1.19 |
+| gap of 4 times the delay, up to 20 ms plus the delay, on the same condition | 60 | |
+| the same, with a least timeout of 25 ms and standbys after 80 ms | 55 | |
+
+The first guess, a large gap that begins late, was wrong. It was the best in the simulator, but on real machines the gap itself became the tail. A small
+gap that begins early keeps the queue from forming. It must not begin on noise, as the row with 1.68 shows, so the mean has to show the queue too.
+We shipped the last row but one, simplified to 20 ms plus the delay. The last row would have slowed recovery from loss and from a hidden primary.
+
+A window of 2 for forwarders gave a p99 of 30 ms for Zipf 1.3 against 33 for a window of 1, beside thin echoes of 9.7 and 11.6 ms. That is no gain, so it is 1.
+We did not try sending everything through one home server under congestion.
+
+[docs/performance.md](../docs/performance.md#on-45-machines) has the final figures, old against new.
+
+## What went wrong on the way
+
+- **Copies use up values.** After a restart of the store, a group has two million values until the horizon catches up. Calls for 65,536 values, copied to
+  three servers, used them up, and a scenario waited a second longer. An overdue tenant now asks only for its oldest calls.
+- **We removed the congestion signal, and its test still passed.** It passed because the slow server was being deposed. With the signal back the test failed, and our first
+  explanation, the balancer's cooldown, was not the cause. Datagrams of many requests no longer cap the rate that a congested server reports, so its learned
+  capacity was too high, and hysteresis then kept it overloaded. Once that was mended the cooldown did matter, for a server that had just been refilled.
+  An overloaded server is now exempt from both.
+- **An independent review** found a wrong answer: a server with no view yet forwarded a request of another cluster. A request is now vetted at every try.
+  It also found two ways for a call to wait for ever, and three missing bounds.
+- **Replies outgrew their request under TLS,** because each late answer has an envelope of its own. A request's least room rose from 68 to 106 bytes,
+  so a datagram holds 11 requests and not 17.
+- **A flood of forwarded requests cost leases,** because each peer's datagram took its own turn at the core's lock. A batch now shares one.
+- **Claims came too easily** when one unanswered forwarded request was enough. Four old tests failed, and the rule of two requests is back.
+
+## What is still there
+
+- The client core has 16 named constants, one more than we aimed for, and a few literals from TCP's estimator. It had 39. It is longer than before, about 1,460 lines against 1,070:
+  it took over the choice of streams, and its comments are fuller. Retry budgets, relay lines and two of the three dialers are gone.
+- Clients still tell a server that they see a queue, and the balancer still learns its capacity from that. `TestSlowServerIsGivenLess` is the measurement that kept it.
