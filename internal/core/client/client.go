@@ -32,10 +32,11 @@ const (
 	// shut share the next datagram. Datagrams that are full cannot share, so they may go up to fullWindow.
 	window     = 2
 	fullWindow = 8
-	// A delay of more than minQueue on the way to a destination is a queue. The client then leaves a
-	// gap between datagrams, of minGap plus the delay.
+	// A delay of more than minQueue on the way to a destination is a queue. The client then leaves a gap between
+	// datagrams. The gap starts from nothing and grows gapSlope times as fast as the delay, until it is gapLead longer than the delay.
 	minQueue = 4 * time.Millisecond
-	minGap   = 20 * time.Millisecond
+	gapSlope = 4
+	gapLead  = 20 * time.Millisecond
 	// maxParked is how many requests may be parked at a destination. They may be answered all at once, and the answers must fit
 	// the client's socket. Overdue tenants stop at a small part of it, so that they leave room for tenants that can be served.
 	maxParked  = 2048

@@ -341,8 +341,6 @@ func (r *roundTrip) queue() time.Duration {
 
 // gap returns how long to wait between datagrams. The calls that gather during a gap share one datagram.
 func (r *roundTrip) gap() time.Duration {
-	if r.queue() == 0 {
-		return 0
-	}
-	return min(r.queue()+minGap, maxBackoff)
+	queue := r.queue()
+	return min(gapSlope*max(queue-minQueue, 0), queue+gapLead, maxBackoff)
 }

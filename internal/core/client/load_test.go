@@ -259,7 +259,7 @@ func TestCallsGatherOnlyWhileRequestsStandInAQueue(t *testing.T) {
 	}
 	s.serveAfter(slow, false)
 	s.serveAfter(slow, false)
-	if s.serveAfter(0, false)+s.serveAfter(0, false) < minGap { // The gap follows a datagram.
+	if s.serveAfter(0, false)+s.serveAfter(0, false) < gapLead { // The gap follows a datagram.
 		t.Error("calls do not gather, though requests queue")
 	}
 	for range 20 {
