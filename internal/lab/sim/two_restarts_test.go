@@ -197,6 +197,9 @@ func TestForcedAdvanceWithEveryMemberUpSurvivesTwoRestarts(t *testing.T) {
 	each(followers, (*Machine).HangDisk) // The blackout comes before they have synced the announcement.
 	s.begin(op)
 	s.Run(10 * ms)
+	for _, m := range followers {
+		m.drive.saving = nil // A hung write may otherwise reach the disk at the kill, and rightly keep the tenant suspended below.
+	}
 	each(s.Members, (*Machine).Kill)
 	each(followers, (*Machine).RepairDisk)
 	s.restartWith(leader, swapped)
