@@ -187,27 +187,50 @@ func (s scenario) restartInTurn(first, second, swapped *Machine, old []byte) {
 
 // A jump of over a day must be forced. Every member is up when this one is given, and it is never confirmed.
 // It is TestAdvanceThatOneRestartFoundDoesNotSendTimestampsBackInTheNext with --force.
+//
+// The blackout comes while both followers are saving the announcement. A crash may keep such a write or lose it,
+// and the right outcome depends on which, so the test tries each case.
 func TestForcedAdvanceWithEveryMemberUpSurvivesTwoRestarts(t *testing.T) {
-	s := newOrderScenario(t)
-	leader, followers := s.Leader(), s.followers()
-	swapped := followers[0]
-	backup := swapped.Backup()
-	op := s.advance(2, 2*day)
-	op.Force, op.ID = true, 71
-	each(followers, (*Machine).HangDisk) // The blackout comes before they have synced the announcement.
-	s.begin(op)
-	s.Run(10 * ms)
-	for _, m := range followers {
-		m.drive.saving = nil // A hung write may otherwise reach the disk at the kill, and rightly keep the tenant suspended below.
-	}
-	each(s.Members, (*Machine).Kill)
-	each(followers, (*Machine).RepairDisk)
-	s.restartWith(leader, swapped)
-	s.begin(op) // The operator's command repeats itself, now with a member down.
-	s.Run(time.Second)
-	s.servedBut(2)
+	for _, saves := range []struct{ swapped, absent bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		t.Run(fmt.Sprintf("swapped saves %t, absent saves %t", saves.swapped, saves.absent), func(t *testing.T) {
+			s := newOrderScenario(t)
+			leader, followers := s.Leader(), s.followers()
+			swapped, absent := followers[0], followers[1] // The first restart goes ahead without the absent one.
+			backup := swapped.Backup()
+			op := s.advance(2, 2*day)
+			op.Force, op.ID = true, 71
+			each(followers, (*Machine).HangDisk)
+			s.begin(op)
+			s.Run(10 * ms)
+			s.killWhileSavingAnnouncement(swapped, saves.swapped)
+			s.killWhileSavingAnnouncement(absent, saves.absent)
+			leader.Kill()
+			s.restartWith(leader, swapped)
+			s.begin(op) // The operator's command repeats itself, now with a member down.
+			s.Run(time.Second)
+			s.servedBut(2)
 
-	swapped.SwapDisk(backup)
-	s.restartWith(followers...)
-	s.served()
+			swapped.SwapDisk(backup)
+			s.restartWith(followers...)
+			if saves.absent {
+				s.servedBut(2) // This restart finds the announcement, and cannot tell whether the old leader used it.
+				leader.Start()
+			}
+			s.served()
+		})
+	}
+}
+
+// killWhileSavingAnnouncement kills a member whose disk hangs. The disk keeps all of the hung write or none of it, and then works again.
+func (s scenario) killWhileSavingAnnouncement(m *Machine, kept bool) {
+	s.t.Helper()
+	s.expect(m.drive.saving != nil, "%v is saving nothing", m)
+	if kept {
+		m.drive.write(len(m.drive.saving.record))
+	} else {
+		m.drive.write(0)
+	}
+	s.expect(m.drive.catalog().HasAnnouncements() == kept, "the hung write of %v is not the announcement", m)
+	m.Kill()
+	m.RepairDisk()
 }
