@@ -259,8 +259,9 @@ func TestCallsGatherOnlyWhileRequestsStandInAQueue(t *testing.T) {
 	}
 	s.serveAfter(slow, false)
 	s.serveAfter(slow, false)
-	if s.serveAfter(0, false)+s.serveAfter(0, false) < gapLead { // The gap follows a datagram.
-		t.Error("calls do not gather, though requests queue")
+	// Two slow round trips take the mean to 35 ms, and the gap is 20 ms longer. It follows a datagram, so it delays the second call.
+	if gathered := s.serveAfter(0, false) + s.serveAfter(0, false); gathered < 50*ms || gathered > 60*ms {
+		t.Errorf("calls gather for %v when requests begin to queue; want about 55 ms", gathered)
 	}
 	for range 20 {
 		s.serveAfter(slow, false)
@@ -273,6 +274,24 @@ func TestCallsGatherOnlyWhileRequestsStandInAQueue(t *testing.T) {
 	}
 	if !s.sendsAtOnce() {
 		t.Error("calls still gather, though the queue has gone")
+	}
+}
+
+func TestGapGrowsWithTheQueue(t *testing.T) {
+	for _, c := range []struct{ quickest, delay, gap time.Duration }{
+		{ms, 4 * ms, 0},
+		{ms, 5 * ms, 4 * ms},
+		{ms, 12 * ms, 32 * ms},
+		{ms, 150 * ms, 170 * ms},
+		{ms, 900 * ms, 200 * ms},
+		{50 * ms, 50 * ms, 0}, // On a long path, the delay must exceed the quickest round trip too.
+		{50 * ms, 60 * ms, 80 * ms},
+	} {
+		took := c.quickest + c.delay
+		r := roundTrip{least: c.quickest, mean: took, latest: [2]time.Duration{took, took}}
+		if gap := r.gap(); gap != c.gap {
+			t.Errorf("a delay of %v on a path of %v gives a gap of %v; want %v", c.delay, c.quickest, gap, c.gap)
+		}
 	}
 }
 
