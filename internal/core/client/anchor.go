@@ -33,7 +33,8 @@ func (a *anchor) life() time.Duration { return a.tolerance * driftDivisor }
 
 func (a *anchor) usable(now clock.Instant) bool { return a.ours.Within(a.life(), now) }
 
-// ageing begins from a quarter to three quarters of the way through its life, by chance, so that a fleet's refreshes do not come together.
+// ageing reports whether the anchor is due to be refreshed. That begins at a random point from a quarter
+// to three quarters of the way through its life, so that a fleet's refreshes do not come together.
 func (a *anchor) ageing(now clock.Instant) bool {
 	return !a.ours.Within(a.life()/4+a.life()/2/math.MaxUint8*time.Duration(a.luck), now)
 }

@@ -9,7 +9,9 @@
 //     the primary, then its standbys, then the store.
 //   - A destination (destination.go) holds a queue of tenants for one process, and decides WHEN to
 //     send. A datagram is built as it leaves, from the tenants in that queue. So more load, or more
-//     trouble, fills datagrams and adds none.
+//     trouble, makes datagrams fuller instead of more frequent.
+//
+// An attempt (tenant.go) links one tenant to one destination, and a datagram (datagram.go) remembers what was sent until the replies come.
 //
 // Like every core it does no I/O. Its shell hands it one event at a time, with a clock
 // reading taken after all earlier events, calls Flush, and then empties Sends and Done.
@@ -38,7 +40,7 @@ const (
 	gapSlope = 4
 	gapLead  = 20 * time.Millisecond
 	// maxParked is how many requests may be parked at a destination. They may be answered all at once, and the answers must fit
-	// the client's socket. Overdue tenants stop at a small part of it, so that they leave room for tenants that can be served.
+	// the client's socket. Overdue tenants (see destination) stop at maxOverdue, to leave room for tenants that can be served.
 	maxParked  = 2048
 	maxOverdue = maxParked / 16
 
@@ -89,7 +91,7 @@ type Config struct {
 	Store []ids.Address
 	// Confirmed makes every request a confirmed one, so that no clock is trusted.
 	Confirmed bool
-	// Forwarder says that this client is part of a server, and so must not use another forwarder.
+	// Forwarder says that this client is part of a server, and so must not use another forwarder. Its window is 1 instead of window.
 	Forwarder bool
 	// Zone is where the client runs, if it knows. It is given forwarders in that zone.
 	Zone string
@@ -110,12 +112,12 @@ type Call struct {
 	OnlyPrimary bool
 	Owner       any // The shell's; the core only hands it back.
 
-	// One of these is set when the call appears in Done.
+	// First or Err is set when the call appears in Done.
 	First stamp.Timestamp
 	Err   error
 
 	tenant *tenant // Nil unless the call is waiting.
-	start  place
+	start  place   // Of the call's first value.
 }
 
 // Send is one datagram's requests, and how they should travel. A request that goes both ways keeps its ID, so only one reply counts.
@@ -125,14 +127,14 @@ type Send struct {
 	Bytes    int            // The size to pad the datagram to, so that there is room for the replies.
 
 	Datagram, Stream bool
-	// Ignored says that the destination has answered no datagram for a second. It may not accept the client's ticket.
+	// Ignored says that the destination has answered no datagram for a second, or last answered on a stream. Perhaps it cannot read the client's ticket.
 	Ignored bool
 }
 
 // Core is one client.
 type Core struct {
-	Sends []Send
-	Done  []*Call
+	Sends []Send  // For the shell to send.
+	Done  []*Call // The calls that have ended, for the shell to return to their callers.
 
 	config  Config
 	now     clock.Instant // Of the event in hand.
@@ -189,7 +191,7 @@ func (c *Core) Begin(now clock.Instant, call *Call) {
 	c.add(c.findOrAddTenant(tenantKey{call.Tenant, call.OnlyPrimary}), call)
 }
 
-// Learn gives the client a route for calls like this one, unless it knows a later route.
+// Learn gives the client a route for calls with the same Tenant and OnlyPrimary as like, unless it knows a later route.
 func (c *Core) Learn(now clock.Instant, like *Call, route wire.Route) {
 	c.now = now
 	c.learn(c.findOrAddTenant(tenantKey{like.Tenant, like.OnlyPrimary}), route)

@@ -36,9 +36,9 @@ type entry struct {
 type entryState uint8
 
 const (
-	unheard  entryState = iota
-	parked              // Acknowledged, or refused: it is repeated after maxBackoff.
-	repeated            // Only its answer is still of interest.
+	unheard  entryState = iota // No reply has come.
+	parked                     // Parked, refused, or redirected to no better route. The request is repeated after maxBackoff.
+	repeated                   // Only its answer is still of interest.
 	answered
 )
 
@@ -61,6 +61,7 @@ func (c *Core) newDatagram(to *destination) *datagram {
 	return g
 }
 
+// firstID returns the ID of the first request in the same datagram.
 func firstID(id wire.RequestID) wire.RequestID { return id - id%wire.MaxRequests }
 
 func (c *Core) release(g *datagram) {
@@ -174,9 +175,9 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
 type outcome uint8
 
 const (
-	settled outcome = iota
-	tenantMustWait
-	allMustWait // The destination is of no use to any tenant just now.
+	settled        outcome = iota // The request needs no repeat: its calls have ended, or its tenant is queued again.
+	tenantMustWait                // The request is repeated later, and other tenants may go on asking.
+	allMustWait                   // The destination is of no use to any tenant just now.
 )
 
 // take applies a reply to the tenant that it is for.
@@ -239,7 +240,7 @@ func (c *Core) take(g *datagram, e *entry, reply *wire.Reply) outcome {
 	return settled
 }
 
-// serve gives calls their values.
+// serve gives calls their values, and takes in the route and the forwarder that the reply may name.
 func (c *Core) serve(t *tenant, by *destination, calls span, reply *wire.Reply) {
 	c.lastIssuer = by
 	by.issued = c.now

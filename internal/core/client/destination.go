@@ -14,7 +14,8 @@ import (
 type destination struct {
 	address ids.Address
 
-	// Tenants wait here for the next datagram. Overdue ones are likely to be parked there, so they go after the others.
+	// Tenants wait here for the next datagram. A tenant is overdue if it asks here as at a standby, or repeats a request
+	// that was parked. Its request is likely to be parked, so overdue tenants go after the others, but for one in each datagram.
 	prompt, overdue queue
 	listed          bool // In Core.sendable.
 
@@ -22,12 +23,12 @@ type destination struct {
 	parked         int // Requests that it has acknowledged and not answered, and that we have not given up on.
 	roundTrip      roundTrip
 
-	// failures counts the datagrams on end that were lost, or that found it unable to serve anyone.
+	// failures counts the consecutive datagrams that were lost, or whose replies showed that the destination can serve nobody.
 	failures int
 	pause    timer // Nothing is sent while it runs: after such a reply, and during a gap.
 
-	silentSince clock.Instant // When the first datagram was sent that has had no reply since.
-	answered    clock.Instant // When the latest datagram was sent that has had one.
+	silentSince clock.Instant // When the first datagram since the last reply was sent. Zero if none has been.
+	answered    clock.Instant // When the latest datagram that has had a reply was sent.
 	issued      clock.Instant // When it last gave a call values.
 	stream      streamChoice
 
@@ -59,7 +60,7 @@ func (c *Core) HasAnsweredSince(server ids.Address, moment clock.Instant) bool {
 	return d != nil && d.answered >= moment
 }
 
-// Timeout returns how long a reply from a server may take, by the round trips that have been measured; or zero.
+// Timeout returns how long a reply from a server may take, by the round trips that have been measured. It is zero for an unknown server.
 func (c *Core) Timeout(server ids.Address) time.Duration {
 	if d := c.servers[server]; d != nil {
 		return d.roundTrip.timeout()
@@ -110,7 +111,8 @@ func (c *Core) markSendable(d *destination) {
 	}
 }
 
-// mayTransmit is the one rule that limits what a client sends. It is Nagle's algorithm with a cap.
+// mayTransmit reports whether a datagram may leave for d now. Every limit on sending is applied here. As in
+// Nagle's algorithm, a datagram that is not full waits for earlier ones to be acknowledged.
 func (c *Core) mayTransmit(d *destination) bool {
 	waiting := d.prompt.length + min(d.overdue.length, max(maxOverdue-d.parked, 0))
 	limit := window
@@ -157,7 +159,7 @@ func (c *Core) transmit(d *destination) {
 		c.addRequest(g, entry{attempt: a, round: a.round, calls: calls}, wire.Request{
 			Tenant: t.id, Count: uint32(calls.to - calls.from), Group: t.group, Seen: t.seen, Mode: a.mode, Leased: leased,
 		})
-		// Some calls may not have fitted one request. An overdue tenant leaves them until the oldest are served,
+		// Some calls may not have fitted one request. A tenant above the first rung leaves them until the oldest are served,
 		// because its requests are copied to several servers, and each copy that is answered uses up values.
 		if t.rung == askPrimary {
 			c.enqueue(a, from == &d.overdue)
@@ -191,6 +193,7 @@ func (c *Core) addRequest(g *datagram, e entry, request wire.Request) {
 	c.requests = append(c.requests, request)
 }
 
+// launch puts a finished datagram in Sends, and starts its timeout and any gap.
 func (c *Core) launch(g *datagram, requests []wire.Request) {
 	d := g.to
 	// A gap is of no use after a full datagram, or after a call so large that another like it could not share its request.
@@ -212,7 +215,7 @@ func (c *Core) launch(g *datagram, requests []wire.Request) {
 	c.timers.set(&g.timer, c.now.Add(timeout))
 }
 
-// acknowledge opens the window that a datagram took up, and reports whether the datagram had not done so before.
+// acknowledge frees a datagram's place in the window, on a reply or a timeout. It reports whether the datagram still had one.
 func (c *Core) acknowledge(g *datagram) bool {
 	d := g.to
 	at := slices.Index(d.unacknowledged, g)
@@ -331,6 +334,7 @@ func (r *roundTrip) timeout() time.Duration {
 
 // queue returns the delay of a queue that stands on the way. The mean must show it, so that noise does not count.
 // The last two round trips must show it too, so that one stall does not count, and a queue is forgotten as soon as it has drained.
+// Longer paths are noisier, so the delay must also exceed the quickest round trip.
 func (r *roundTrip) queue() time.Duration {
 	delay := min(r.mean, r.latest[0], r.latest[1]) - r.least
 	if delay <= max(r.least, minQueue) {
@@ -339,7 +343,7 @@ func (r *roundTrip) queue() time.Duration {
 	return delay
 }
 
-// gap returns how long to wait between datagrams. The calls that gather during a gap share one datagram.
+// gap returns how long to wait after a datagram that is not full. The calls that gather during a gap share one datagram.
 func (r *roundTrip) gap() time.Duration {
 	queue := r.queue()
 	return min(gapSlope*max(queue-minQueue, 0), queue+gapLead, maxBackoff)

@@ -16,15 +16,16 @@ import (
 type streamState struct {
 	lastDatagram clock.Instant // When a reply last came in a datagram. Zero if none ever has.
 	blocked      bool          // UDP seems to be blocked everywhere, so every request is copied to a stream.
-	tried        clock.Instant
+	tried        clock.Instant // When a stream was last tried, to any destination.
 }
 
 // streamChoice is what the client knows about UDP to one destination.
 type streamChoice struct {
-	working bool // Its last reply came on a stream.
-	tried   clock.Instant
+	working bool          // Its last reply came on a stream.
+	tried   clock.Instant // When a stream was last tried to it.
 }
 
+// chooseTransport decides whether send goes as a datagram, on a stream, or both ways.
 func (c *Core) chooseTransport(d *destination, send *Send) {
 	if c.config.Transports != DatagramsThenStreams {
 		send.Stream = c.config.Transports == StreamsOnly

@@ -38,7 +38,7 @@ type tenant struct {
 	wantsRoute bool // A reply had no room for a new route.
 
 	forwarder      *destination
-	forwarderUntil clock.Instant // Until then, the tenant takes no new advice about forwarders.
+	forwarderUntil clock.Instant // Until then, the tenant keeps its forwarder, or its lack of one, whatever a primary advises.
 	forwarderLate  bool          // The last forwarder was given up on, and none has served the tenant since.
 
 	calls    callList
@@ -50,13 +50,13 @@ type tenant struct {
 	reason   wire.Reason // The last that was given for not serving the tenant.
 }
 
-// attempt is a tenant's asking of one destination.
+// attempt is the state of a tenant's requests on one rung, which all go to one destination.
 type attempt struct {
 	tenant *tenant
 	to     *destination // Nil while the tenant is not on this rung.
 	mode   wire.Mode
 	asked  place // The calls before this place have been asked for.
-	// round counts the times that the attempt has gone back to the oldest call. The loss of a request of an earlier round needs no retry.
+	// round counts the rewinds, each of which goes back to the oldest call. So a lost request of an earlier round needs no retry.
 	round uint32
 
 	queue      *queue // The destination's queue that the attempt is in, if any.
@@ -83,6 +83,7 @@ func (c *Core) findOrAddTenant(key tenantKey) *tenant {
 	return t
 }
 
+// add appends a call to a tenant's waiting calls, and queues the tenant to ask for it.
 func (c *Core) add(t *tenant, call *Call) {
 	idle := t.calls.empty()
 	call.tenant = t
@@ -113,7 +114,7 @@ func (c *Core) restart(t *tenant) {
 // climb takes a tenant that has waited too long one rung up.
 func (c *Core) climb(t *tenant) {
 	switch {
-	case t.onlyPrimary:
+	case t.onlyPrimary: // It stays on the first rung.
 	case len(t.members) == 0:
 		t.rung = askStore
 	case t.rung == askPrimary:
@@ -123,7 +124,8 @@ func (c *Core) climb(t *tenant) {
 			t.standby++
 		}
 	case t.rung == askOtherStandby && t.members[0].issued.Within(storeAfter, c.now):
-		// A primary that serves other tenants knows the route as well as the store. If it is only overloaded, all its clients would ask.
+		// A primary that serves other tenants knows the route as well as the store does. And if that
+		// primary is merely overloaded, all its clients would otherwise ask the store at once.
 		c.timers.set(&t.climb, t.members[0].issued.Add(storeAfter))
 		return
 	default:

@@ -15,8 +15,8 @@ import (
 
 const (
 	// A request that cannot be answered yet is parked, since most causes pass within milliseconds. blockedLimit is how
-	// long a request may wait for a lease, a ceiling or a change of the view. The limit is longer than a client's
-	// longest pause between retries.
+	// long a request may wait for a lease, a ceiling or a change of the view. The limit is longer than the 200 ms
+	// after which a Go client repeats a parked request, so the repeat is parked before the original expires.
 	blockedLimit = 300 * time.Millisecond
 	// remoteLimit is how long a request may wait for another process: for a renewal round, or for a forwarded call.
 	remoteLimit = time.Second
@@ -47,7 +47,7 @@ type pending struct {
 // parkedRequests are the requests that could not be answered on arrival.
 type parkedRequests struct {
 	unconfirmed []*pending // Waiting only for a renewal round.
-	blocked     []*pending // Waiting for a lease, a ceiling or a change of the view.
+	blocked     []*pending // Waiting for a lease, a ceiling, a change of the view or a forwarded call.
 	finished    int        // How many forwarded calls have ended since dropAnswered last did its work.
 
 	swept    clock.Instant // When a long backlog of blocked requests was last retried.
@@ -61,8 +61,8 @@ func (h *parkedRequests) listFor(next nextStep) *[]*pending {
 	return &h.blocked
 }
 
-// dropAnswered removes the forwarded requests that have been answered, once enough have for the work to be linear.
-// Left until the next tick, they would fill the list of a busy forwarder.
+// dropAnswered removes answered requests from the blocked list, given how many forwarded calls have just finished. Left until the next
+// tick, they would fill the list of a busy forwarder. It waits until they are an eighth of the list, so that the cost for each is constant.
 func (h *parkedRequests) dropAnswered(finished int) {
 	h.finished += finished
 	if finished > 0 && h.finished > len(h.blocked)/8 {
@@ -83,10 +83,10 @@ func (h *parkedRequests) forgetRounds() {
 type nextStep uint8
 
 const (
-	answered     nextStep = iota
-	awaitRound            // Park the request until a majority grants its renewal round.
-	awaitChange           // Park the request until the lease, a ceiling or the view changes.
-	awaitForward          // As awaitChange, and also forward the request.
+	answered     nextStep = iota // Nothing: the reply is in the Outbox.
+	awaitRound                   // Park the request until a majority grants its renewal round.
+	awaitChange                  // Park the request until the lease, a ceiling or the view changes.
+	awaitForward                 // As awaitChange, and also forward the request.
 )
 
 // Ask handles a client's request. The reply goes to the Outbox, now or after a later event.
@@ -97,6 +97,7 @@ func (s *Server) Ask(now clock.Instant, request wire.Request, asker msg.Asker) {
 	}
 }
 
+// ask answers or parks one request. If it parks, the caller must flush the forwarder, which may have a new call.
 func (s *Server) ask(request wire.Request, asker msg.Asker) (parked bool) {
 	p := pending{Request: request, asker: asker, arrived: s.now, round: 1}
 	_, p.fromPeer = asker.(msg.Peer)
@@ -143,6 +144,7 @@ func (s *Server) tryAnswer(p *pending) nextStep {
 	}
 	switch {
 	case s.view.Changed.Before(p.Seen) || p.Mode == wire.Forward && s.view.Cluster == 0:
+		// The client's route is later than this server's view, or the server has no view yet to forward by.
 		return p.wait(wire.Behind, awaitChange)
 	case p.Mode == wire.Forward:
 		return p.wait(wire.Forwarding, awaitForward)
@@ -172,7 +174,7 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) nextStep 
 			return p.wait(wire.NoLease, awaitForward) // This server may be cut off from the store, and have a successor.
 		}
 		return p.wait(wire.NoLease, awaitChange)
-	case !p.Leased && !holder.Confirmed(p.round): // A request that is not leased is a confirmed one.
+	case !p.Leased && !holder.Confirmed(p.round): // Unless the client checks our clock itself, a renewal round must confirm the lease.
 		return p.wait(wire.Confirming, awaitRound)
 	}
 	first, ok := primary.Issue(s.realTime(), p.Count)
@@ -204,6 +206,7 @@ func (p *pending) wait(reason wire.Reason, next nextStep) nextStep {
 	return next
 }
 
+// answer sends a request's final reply, and cancels its forwarded call if it has one.
 func (s *Server) answer(p *pending, reply wire.Reply) nextStep {
 	reply.ID, reply.Cluster, reply.WasParked = p.ID, s.view.Cluster, p.parked
 	s.Outbox.Answer(p.asker, reply)
@@ -291,7 +294,7 @@ func (s *Server) refuse(p *pending) {
 func (s *Server) limitFor(p *pending, usual time.Duration) time.Duration {
 	switch plain := p.Mode == wire.Forward && !p.Acknowledge; {
 	case plain && s.current.holder != nil:
-		// A plain client has no retry logic of its own, so its request is kept through a failover.
+		// A plain client (HTTP, unary gRPC or PD) has no retry logic of its own, so its request is kept through a failover.
 		return max(remoteLimit, lease.GrantLength(s.current.holder.Length())*3/2)
 	case plain || p.call != nil:
 		return remoteLimit

@@ -13,14 +13,14 @@ import (
 // One tenant can be asked for more often than one machine can receive packets. Its primary then names a forwarder in
 // each reply, a different one for different clients. Each forwarder turns all its clients' requests into one.
 
-// Busy says when a tenant is very busy. Both must be reached.
+// Busy says when a tenant is very busy: once it has reached both Rate and Clients.
 type Busy struct {
 	Rate int // Requests a second. Zero means that no tenant ever is.
 	// Clients is how many must be asking, 200 at most. A few clients are better off asking directly: each combines its own calls.
 	Clients int
 }
 
-// DefaultBusy is that of `tso serve`. The rate is about a fifth of what a small server can carry.
+// DefaultBusy is what `tso serve` uses by default. The rate is about a fifth of what a small server can carry.
 var DefaultBusy = Busy{Rate: 30_000, Clients: 100}
 
 // busyTenants is the very busy tenants that this server is primary of.
@@ -31,7 +31,8 @@ type busyTenants struct {
 	forwarders map[uint16][]ids.Address
 }
 
-// clientSketch estimates how many clients it has seen, by one bit for each value of a byte of their tags.
+// clientSketch estimates how many clients it has seen. Each client sets one of 256 bits, chosen by its random tag.
+// Clients may share a bit, so count is a lower bound.
 type clientSketch [4]uint64
 
 func (c *clientSketch) add(tag uint16) { c[tag%256/64] |= 1 << (tag % 64) }
@@ -66,7 +67,8 @@ func (s *Server) countRequest(p *pending, m *meter) ids.Address {
 	return forwarders[int(p.Client)%len(forwarders)]
 }
 
-// reviewBusy ends an interval. A tenant stays very busy until its calls fall to half the rate that made it so.
+// reviewBusy runs at each report of load, and updates the very busy tenants and the forwarders.
+// A tenant stays very busy until its calls fall to half the rate that made it so.
 func (s *Server) reviewBusy(interval time.Duration, newlyBusy []ids.TenantID) {
 	b := &s.busy
 	maps.DeleteFunc(b.calls, func(_ ids.TenantID, calls *uint64) bool {

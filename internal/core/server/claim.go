@@ -11,7 +11,8 @@ import (
 )
 
 // A primary may keep its lease although neither its clients nor its standbys can reach it. A standby then claims the
-// group, and the store hands it over. One stall is no reason to do that, so the evidence must be two requests.
+// group, and the store hands it over. One stall is no reason to do that, so two forwarded requests must
+// go unanswered: one that begins the silence, and a later one.
 
 const (
 	// A standby claims when a primary has been silent for claimWait, and a request that arrives after that has no reply
@@ -19,15 +20,15 @@ const (
 	claimWait  = 300 * time.Millisecond
 	lastChance = 400 * time.Millisecond
 	// congestedClaimWait applies while this server's own clients see a queue. Then the primary is more likely busy than
-	// cut off, and to take its groups would put it on probation just when its capacity is needed.
+	// cut off. After a claim the balancer would give it nothing for a while, just when its capacity is needed.
 	congestedClaimWait = 3 * time.Second
-	// silenceTimeout forgets a silence once no request waits. It allows for a lone client that pauses between tries.
+	// silenceTimeout is how long a silence is remembered after a request last waited. It allows for a lone client that pauses between tries.
 	silenceTimeout = 4 * time.Second
 )
 
 // silence is a time in which a primary has answered no forwarded request soon enough to be of use.
 type silence struct {
-	incarnation   ids.Incarnation // Its successor at the same address has done nothing wrong.
+	incarnation   ids.Incarnation // Of the silent primary. A later incarnation at the same address starts afresh.
 	asked         clock.Instant   // When the first of those requests arrived. A late reply to an earlier one does not end the silence.
 	since, latest clock.Instant   // The first and last times that a request was found waiting.
 }

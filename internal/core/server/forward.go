@@ -16,6 +16,7 @@ import (
 //
 // A forwarded request stays parked, since this server may yet be promoted and answer the request itself.
 
+// newForwarder returns that client core. In this package, "the forwarder" is the core; to a client, it is the whole server.
 func newForwarder(config Config) *client.Core {
 	return client.New(client.Config{
 		Store: config.Store, Rand: config.Rand, Forwarder: true,
@@ -43,7 +44,7 @@ func (s *Server) forward(p *pending) {
 // askForPeer handles requests that another server has forwarded.
 func (s *Server) askForPeer(from ids.Address, requests []wire.Request) {
 	for _, request := range requests[:min(len(requests), msg.MaxBatch)] {
-		// Whatever the peer says, the request is confirmed, and goes no further than to the primary.
+		// Whatever the peer says, the request must be confirmed, and this server may forward it only to the primary.
 		request.Leased, request.Mode = false, max(request.Mode, wire.Standby)
 		s.ask(request, msg.Peer(from))
 	}
@@ -64,13 +65,13 @@ func (s *Server) flushForwarder() {
 	f := s.forwarder
 	f.Flush(s.now)
 	for _, send := range f.Sends {
-		if send.To != s.config.Self { // Then the requests are parked here already.
+		if send.To != s.config.Self { // A request to this server itself is dropped: those that it stands for are parked here already.
 			s.send(send.To, &msg.Message{Requests: slices.Clone(send.Requests)})
 		}
 	}
 	for _, call := range f.Done {
 		switch p := call.Owner.(*pending); {
-		case p.answered:
+		case p.answered: // This server has answered it meanwhile.
 		case call.Err == nil:
 			s.answer(p, wire.Reply{Verdict: wire.Issued, First: call.First, Forwarded: true})
 		case errors.Is(call.Err, client.ErrUnknownTenant):
