@@ -60,7 +60,18 @@ a second even a thin echo beside the load has a p99 of 35 to 100 ms.
 
 The first guess, a large gap that begins late, was wrong. It was the best in the simulator, but on real machines the gap itself became the tail. A small
 gap that begins early keeps the queue from forming. It must not begin on noise, as the row with 1.68 shows, so the mean has to show the queue too.
-We shipped the last row but one, simplified to 20 ms plus the delay. The last row would have slowed recovery from loss and from a hidden primary.
+The last row would have slowed recovery from loss and from a hidden primary.
+
+We then simplified the last row but one to a step: no gap below 4 ms, and 20 ms plus the delay above it. That was a second wrong guess. At 1.05 million a second,
+one slightly slow server was enough to put 20 ms on its tenants' calls, which at that rate have nothing to share.
+
+| gap | p99 at 3M/s, ms | p99 at 1.05M/s, over the thin echo's |
+|---|---|---|
+| the step | 78 | **2.38, 2.38, 1.35** |
+| growing from nothing at 4 ms, 4 times as fast as the delay | 89 | 1.09, 1.09 |
+| growing from nothing at 8 ms, 8 times as fast | 106 | 1.04, 1.09 |
+
+We shipped the second. It gives up the 60 ms that we aimed for at three times the peak's load, for the sake of p99 at the peak itself.
 
 A window of 2 for forwarders gave a p99 of 30 ms for Zipf 1.3 against 33 for a window of 1, beside thin echoes of 9.7 and 11.6 ms. That is no gain, so it is 1.
 We did not try sending everything through one home server under congestion.
@@ -84,6 +95,11 @@ We did not try sending everything through one home server under congestion.
 
 ## What is still there
 
-- The client core has 16 named constants, one more than we aimed for, and a few literals from TCP's estimator. It had 39. It is longer than before, about 1,460 lines against 1,070:
+- The client core has 17 named constants, two more than we aimed for, and a few literals from TCP's estimator. It had 39. It is longer than before, about 1,500 lines against 1,070:
   it took over the choice of streams, and its comments are fuller. Retry budgets, relay lines and two of the three dialers are gone.
 - Clients still tell a server that they see a queue, and the balancer still learns its capacity from that. `TestSlowServerIsGivenLess` is the measurement that kept it.
+- **A fleet that is short of CPU recovers from an outage in 4.6 s, and we aimed for 3.** We guessed that copies to standbys were the cost, and skipped them while the primary
+  was serving: 4.5 s against 4.4, so we dropped that. With 6 cores for the clients and not 2 it took 3.1 s. In the simulator it takes about 2.3 s.
+- **Large calls can still use up a group's values after a restart,** and then wait up to a second for the horizon. One scenario shows it under 7 of 60 seeds; it was 3 of 60.
+  A larger reserve would mend it, but the reserve is part of the argument that two restarts are safe, so we left it.
+- **A flood of requests that ask to be forwarded costs more than it did,** when they were only redirected. [client-tests.md](client-tests.md) has the figures.
