@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/history"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -39,22 +41,33 @@ func TestStalledPrimaryNeverAnswersFromItsOldWindow(t *testing.T) {
 	r := start(t, shape{Config: cluster.Config{Lease: longLease}})
 	old := r.primary(1)
 	tenants := r.status().Group(1).Tenants
-	stream := r.openStream(old)
+	stream, forwarding := r.openStream(old), r.openStream(old)
 
 	old.Pause()
 	stalled := time.After(stall)
 	r.servesAll()
 	r.pushAhead(1)
 	queued := r.queueAt(old, tenants)
+	sent := bench.Now()
 	for _, tenant := range tenants { // Only the primary's own lease check stands between these and an answer.
-		r.must(stream.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1, Leased: true}))
+		r.must(stream.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1, Leased: true, Mode: tsov1.Mode_MODE_DIRECT}))
+		r.must(forwarding.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1, Leased: true}))
 	}
 	<-stalled
 	old.Resume()
 
+	// The deposed primary may forward these to its successor. The history shows where a timestamp came from, because
+	// the successor has already answered for every tenant, from above the old window.
 	for _, status := range queued() {
-		if status != http.StatusTemporaryRedirect && status != http.StatusServiceUnavailable {
-			t.Errorf("the deposed primary answered %d; want a redirect or a refusal", status)
+		if status != http.StatusOK && status != http.StatusServiceUnavailable {
+			t.Errorf("the deposed primary answered %d; want its successor's timestamp, or a refusal", status)
+		}
+	}
+	for range tenants {
+		reply, err := forwarding.Recv()
+		r.must(err)
+		if reply.Verdict == tsov1.Verdict_VERDICT_ISSUED {
+			r.record(history.Call{Client: rawClient, Tenant: reply.Id, Sent: sent, First: reply.First, Count: 1})
 		}
 	}
 	for range tenants {
@@ -145,8 +158,12 @@ func TestWithoutAStoreMajorityThereAreOnlyRefusals(t *testing.T) {
 		}
 		time.Sleep(longLease) // Leases that were already granted are still good.
 		r.expectSilence(func() {
+			queued := map[*cluster.Process]func() []int{} // All at once, since a server keeps each request for over a lease.
 			for _, p := range append(r.Servers(), survivor) {
-				for _, status := range r.queueAt(p, r.tenants)() {
+				queued[p] = r.queueAt(p, r.tenants)
+			}
+			for p, statuses := range queued {
+				for _, status := range statuses() {
 					if status != http.StatusTemporaryRedirect && status != http.StatusServiceUnavailable {
 						t.Fatalf("%v answered %d with no majority; want a redirect or a refusal", p, status)
 					}

@@ -2,11 +2,17 @@ package test
 
 import (
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/history"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 // fillDisks makes the members' every write to a file fail, which needs no root.
@@ -76,8 +82,17 @@ func TestNobodyServesATenantBetweenFenceAndCarry(t *testing.T) {
 	const moving, staying = 1, 4
 	r := startTransfers(t, shape{})
 	source, target := r.primary(groupA), r.primary(groupB)
+	// Each request asks for the server's own answer. A server would keep an HTTP request for seconds, and forward it.
 	served := func(p *cluster.Process, tenant uint64) bool {
-		return r.queueAt(p, []uint64{tenant})()[0] == http.StatusOK
+		stream, sent := r.openStream(p), bench.Now()
+		r.must(stream.Send(&tsov1.ReserveStreamRequest{Tenant: tenant, Count: 1, Mode: tsov1.Mode_MODE_DIRECT}))
+		reply, err := stream.Recv()
+		r.must(err)
+		if reply.Verdict != tsov1.Verdict_VERDICT_ISSUED {
+			return false
+		}
+		r.record(history.Call{Client: probeClient, Tenant: tenant, Sent: sent, First: reply.First, Count: 1})
+		return true
 	}
 	source.Pause()
 	moved := r.begin("tenant move %d --to %d", moving, groupB)
@@ -91,7 +106,21 @@ func TestNobodyServesATenantBetweenFenceAndCarry(t *testing.T) {
 	if served(target, moving) {
 		t.Error("the target served the tenant before the carry")
 	}
+	// Nor may any server get a timestamp by forwarding. Waiting for their refusals would keep the disks full for seconds.
+	var asking sync.WaitGroup
+	var freed atomic.Bool
+	for _, p := range r.Servers() {
+		statuses := r.queueAt(p, []uint64{moving})
+		asking.Go(func() {
+			if statuses()[0] == http.StatusOK && !freed.Load() {
+				t.Errorf("%v served the tenant over HTTP before the carry", p)
+			}
+		})
+	}
+	defer asking.Wait()
+	time.Sleep(500 * time.Millisecond) // A forwarder has asked the primary and both standbys by then.
 
+	freed.Store(true)
 	free()
 	moved()
 	r.expectIn(groupB, moving)

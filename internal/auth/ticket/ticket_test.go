@@ -15,13 +15,21 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
 var (
-	request = (&wire.Request{ID: 7, Tenant: 42, Count: 1}).Datagram(nil, wire.UsualPadding)
-	reply   = (&wire.Reply{ID: 7, Verdict: wire.Issued, First: 99}).Datagram(nil, wire.UsualPadding)
+	request = wire.EncodeRequests(nil, 0, wire.Request{ID: 7, Tenant: 42, Count: 1})
+	reply   = encodeReply(wire.Reply{ID: 7, Verdict: wire.Issued, First: 99})
 )
+
+func encodeReply(r wire.Reply) []byte {
+	var encoder wire.ReplyEncoder
+	encoder.Reset(nil)
+	encoder.Add(&r, wire.LeastRoom)
+	return encoder.Finish()
+}
 
 // fixture is a store member, a server that has fetched its secrets, and a client limited to tenant 42.
 type fixture struct {
@@ -44,8 +52,8 @@ func (s *fixture) issue() Issued {
 func (s *fixture) newClient() *Cache { return holding(s.issue()) }
 
 func holding(g Issued) *Cache {
-	w := NewCache(nil, nil)
-	w.put(newClientTicket(g, time.Now()))
+	w := NewCache(nil, []ids.Address{"unused"})
+	w.put(assert.Must(newClientTicket(g, time.Now())))
 	return w
 }
 

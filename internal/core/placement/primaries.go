@@ -39,7 +39,8 @@ func (r *round) evenPrimaries(begun bool) {
 	r.sumWeights(every)
 	r.evacuate()
 	movedAny := r.offload(every, func(from, to *server) bool {
-		return from.weight > overfull*r.level || to.weight < underfull*r.level && from.weight > r.level
+		urgent := to.weight < underfull*r.level || from.overloaded()
+		return from.weight > overfull*r.level || urgent && from.weight > r.level
 	})
 	begun = begun || movedHeavy || movedAny
 	if begun {

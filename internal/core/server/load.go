@@ -13,12 +13,26 @@ import (
 const (
 	reportInterval = time.Second
 
-	// A server is congested while more than one request in congestedShare comes from a throttled client.
-	congestedShare = 10
-	// leastCongestion is the least number of requests against which that share is measured. The number is more than a
-	// few badly connected clients send, and too few to trouble any server.
+	// A server is congested while more than one request in congestedShare comes from a client that sees a queue.
+	// The share is taken of at least leastCongestion requests, so that one client of an idle server counts for little.
+	congestedShare  = 10
 	leastCongestion = 1000
 )
+
+// congestion counts the requests served since the last report.
+type congestion struct {
+	served, queueing int
+	wasHigh          bool // At the last report.
+}
+
+func (c *congestion) count(queueing bool) {
+	c.served++
+	if queueing {
+		c.queueing++
+	}
+}
+
+func (c *congestion) high() bool { return c.queueing*congestedShare > max(c.served, leastCongestion) }
 
 // meter measures one group's load for the balancer, in constant memory whatever the number of tenants.
 //
@@ -34,12 +48,13 @@ type meter struct {
 
 	hottest         ids.TenantID
 	hottestRequests uint64
+	hottestClients  clientSketch
 }
 
-func (m *meter) count(tenant ids.TenantID) {
-	m.requests++
+func (m *meter) vote(tenant ids.TenantID, clientTag uint16) {
 	if tenant == m.hottest {
 		m.hottestRequests++
+		m.hottestClients.add(clientTag)
 	}
 	switch {
 	case tenant == m.candidate:
@@ -59,47 +74,32 @@ func (m *meter) endInterval(group ids.GroupID, now clock.Instant) msg.GroupLoad 
 	return load
 }
 
-// congestion counts the requests served since the last report.
-type congestion struct {
-	served, throttled int
-	reported          bool // The last report told of congestion.
-}
-
-func (s *congestion) count(throttled bool) {
-	s.served++
-	if throttled {
-		s.throttled++
-	}
-}
-
-func (s *congestion) high() bool { return s.throttled*congestedShare > max(s.served, leastCongestion) }
-
-func (s *congestion) recentlyHigh() bool { return s.reported || s.high() }
-
-// endInterval returns whether the server was congested since the last call, and resets the counts.
-func (s *congestion) endInterval() bool {
-	*s = congestion{reported: s.high()}
-	return s.reported
-}
-
 // reportLoad tells the store how busy this server's groups are. The leader balances by the reports, and every member
 // shows them to operators.
 func (s *Server) reportLoad() {
 	if s.current.holder == nil {
 		return
 	}
+	interval := s.now.Sub(s.current.lastReport)
 	if !s.current.lastReport.TryReset(reportInterval, s.now) {
 		return
 	}
-	congested := s.congestion.endInterval()
-	report := &msg.Load{Server: s.config.Self, Traffic: s.traffic.recent, Congested: congested}
-	s.traffic.recent = msg.Traffic{}
+	report := &msg.Load{Server: s.config.Self, Traffic: s.traffic.recent, Congested: s.congestion.high()}
+	s.traffic.recent, s.congestion = msg.Traffic{}, congestion{wasHigh: report.Congested}
+	var newlyBusy []ids.TenantID
 	for _, id := range slices.Sorted(maps.Keys(s.current.primaries)) {
-		// Skip a group that has only just arrived, because so short an interval gives an unreliable rate.
-		if m := &s.current.primaries[id].meter; !m.since.Within(reportInterval/2, s.now) {
-			report.Groups = append(report.Groups, m.endInterval(id, s.now))
+		m := &s.current.primaries[id].meter
+		if m.since.Within(reportInterval/2, s.now) {
+			continue // The group has only just arrived, and so short an interval gives an unreliable rate.
+		}
+		clients := m.hottestClients.count()
+		load := m.endInterval(id, s.now)
+		report.Groups = append(report.Groups, load)
+		if busy := s.config.Busy; busy.Rate > 0 && int(load.HottestRate) >= busy.Rate && clients >= busy.Clients {
+			newlyBusy = append(newlyBusy, load.Hottest)
 		}
 	}
+	s.reviewBusy(interval, newlyBusy)
 	for _, m := range s.store.members {
 		s.send(m.address, &msg.Message{Load: report})
 	}

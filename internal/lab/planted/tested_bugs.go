@@ -49,22 +49,34 @@ var testedBugs = []bug{
 
 	// Confirmation.
 	plant("datagrams are never confirmed", "node/datagrams.go",
-		"r.shell.core.Ask(now,", "r.requests[i].Leased = true; r.shell.core.Ask(now,").caughtBy("test", frozenPrimary),
+		"r.shell.core.Ask(now,", "r.requests[next].Leased = true; r.shell.core.Ask(now,").caughtBy("test", frozenPrimary),
 	plant("requests on connections are never confirmed", "node/admission.go",
 		"s.core.Ask(now, request, reply)", "request.Leased = true; s.core.Ask(now, request, reply)").caughtBy("test", frozenPrimary),
 	plant("WithConfirmedRequests is ignored", "../client.go",
-		"\tc := &Client{core:", "\tchosen.core.Confirmed = false\n\tc := &Client{core:").caughtBy("test", frozenPrimary),
-	plant("a relay is not confirmed", "core/server/server.go",
-		"request.Leased, request.Quiet = false, false", "request.Quiet = false").caughtBy("test", frozenPrimary),
+		"client.New(chosen.core)", "func() *client.Core { chosen.core.Confirmed = false; return client.New(chosen.core) }()").caughtBy("test", frozenPrimary),
+	plant("a forwarded request is not confirmed", "core/server/forward.go",
+		"request.Leased, request.Mode = false,", "request.Leased, request.Mode = true,").caughtBy("test", frozenPrimary),
 	plant("a request is confirmed by a round from before it arrived", "core/server/ask.go",
 		"p.round = s.current.holder.Next()\n", "p.round = s.current.holder.Next() - 1\n").caughtBy("test", frozenPrimary),
+
+	// Forwarding. These need the simulator's scenarios, because its seeds seldom draw the coincidence.
+	spareValue("a caller that joins late gets a spare value in a forwarder", "c.config.Forwarder").
+		caughtBy("internal/lab/sim", "TestRequestThatReachesAForwarderLateGetsNoValueIssuedBeforeIt"),
+	plant("a forwarder sends leased requests", "core/server/forward.go",
+		"Confirmed:     true,", "").
+		and("core/server/forward.go", "request.Leased, request.Mode = false,", "request.Mode =").
+		caughtBy("internal/lab/sim", "TestForwarderAndPrimaryThatFrozeTogetherAnswerNothing"),
+	plant("a forwarded reply sets an anchor", "core/client/anchor.go",
+		"case reply.Forwarded:", "case reply.Forwarded: *a = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, tolerance: reply.Tolerance}").
+		and("core/server/forward.go", "First: call.First,", "First: call.First, Incarnation: s.current.incarnation, Clock: p.arrived, Tolerance: 20e6,").
+		caughtBy("internal/lab/sim", "TestPrimaryThatFrozeDoesNotWinTrustByForwarding"),
 
 	// Values.
 	plant("a deposed leader hands out a backup", "core/store/submit.go",
 		"\tm.read(func(current bool) {", "\tfunc(f func(bool)) { f(true) }(func(current bool) {").
 		caughtBy("test", "TestBackupFromADeposedLeaderCannotLackAConfirmedAdvance"),
 	plant("a range for TiKV's client crosses a millisecond", "api/pd/timestamps.go",
-		" && last.Counter() >= reply.First.Counter():", ":").caughtBy("internal/api/pd", "TestARangeNeverCrossesAMillisecond"),
+		"if last.Counter() >= reply.First.Counter() {", "if true {").caughtBy("internal/api/pd", "TestARangeNeverCrossesAMillisecond"),
 	plant("a tenant created again starts below the watermark", "core/catalog/operation.go",
 		"c.lift(g, c.Watermark)\n\t\tc.liftAbove", "c.liftAbove").caughtBy("internal/core/catalog", "TestTenantCreatedAgainContinuesAboveItsPast"),
 	plant("an old fence confirms a new seal", "core/catalog/transfer.go",
@@ -74,10 +86,8 @@ var testedBugs = []bug{
 	plant("a cancelled call leaves its wake-up to the next", "../client.go",
 		"\t\t<-w.done\n\t}\n", "\t\tselect {\ncase <-w.done:\ndefault:\n}\n\t}\n").
 		caughtBy(".", "TestCallThatIsCancelledAsItFinishesTakesItsOwnWakeUp"),
-	plant("a request that waits for a ticket takes a later one's ID", "net/clientconn/tickets.go",
-		"\tif len(c.held) >= maxHeld {\n",
-		"for i := range c.held { if h := &c.held[i]; h.to == to && h.request.Tenant == request.Tenant { h.request.ID = request.ID; return } }\n"+
-			"\tif len(c.held) >= maxHeld {\n").
+	plant("a request that waits for a ticket is overwritten by a later one", "net/clientconn/conn.go",
+		"slices.Clone(send.Requests)", "send.Requests").
 		caughtBy("internal/net/clientconn", "TestRequestsThatWaitedForATicketAreSentAsTheyWere"),
 	plant("callers share reply channels", "api/ask.go",
 		"replies := make(chan wire.Reply, 1)", "replies := channels.Get().(chan wire.Reply); defer channels.Put(replies)").
