@@ -103,3 +103,22 @@ We did not try sending everything through one home server under congestion.
 - **Large calls can still use up a group's values after a restart,** and then wait up to a second for the horizon. One scenario shows it under 7 of 60 seeds; it was 3 of 60.
   A larger reserve would mend it, but the reserve is part of the argument that two restarts are safe, so we left it.
 - **A flood of requests that ask to be forwarded costs more than it did,** when they were only redirected. [client-tests.md](client-tests.md) has the figures.
+
+## An independent check
+
+A check with its own harness and its own checker found no duplicate or backward timestamp in 5 million calls, through 84 episodes of kills, pauses, moves and
+restarts with forwarders in use. Two runs of chaos, with 225 faults, were clean too. The longest wait of a Go client was 5.5 s. Two HTTP calls took 10.1 and 10.4 s. That
+caller chose a server at random for each try, with a timeout of 2 s, and probably drew stopped servers five times running.
+
+**The overload that keeps returning is not cured.** The check rebuilt the setting of [the audit](audit.md#fourth-round): 300 clients that make 12 calls a second each,
+and six servers whose networks take 850 packets a second and drop the rest, so that they are over 80% busy before any fault. A call is slow if it takes over 100 ms, and
+"normal" means under 1% of calls. One run of each, with the default lease:
+
+| client | normal after a lost zone returns | normal after a doubled load ends | worst relapse | longest wait |
+|---|---|---|---|---|
+| the old one | not in 60 s | not in 60 s | | 4.3 s |
+| the new one | 27 s | 10 s | 50% slow, about every 13 s | **8.0 s** |
+| the new one, with standbys asked only after 700 ms | 35 s | 22 s, and not for long | 8% slow | 4.0 s |
+
+We aimed for 3 s. Such quiet clients have nothing to put in a shared datagram. The last row suggests that copies to standbys, and their forwarding, feed the relapses and the
+longest waits, but are not what makes recovery slow. It is no fix, since it would more than double a failover. We did not find what starts a relapse.
