@@ -27,6 +27,7 @@ const (
 	maxSenderBytes  = 255
 	MaxPayloadBytes = 192 << 20 // Room for the largest snapshot, and the entries after it.
 	readStepBytes   = 4 << 10   // The most that a size field makes us allocate before its bytes arrive.
+	maxPieceBytes   = 1 << 20   // The most that is allocated between two reads of one frame.
 )
 
 var (
@@ -87,24 +88,44 @@ func decodeFrame(frame []byte) (sender string, payload []byte, err error) {
 }
 
 // readFrame reads the next frame from a stream, into buffer if it fits. The caller checks the frame with
-// decodeFrame. Memory grows with the bytes that have arrived, not with the size that the header claims.
+// decodeFrame.
+//
+// A larger frame is read in pieces, so memory grows with the bytes that have arrived, not with the size that the header
+// claims. The pieces are joined only after the last has arrived. Copying a snapshot midway could keep the stream
+// unread for so long that the sender's kernel gave the connection up (see tuneLink), at the same place in every try.
 func readFrame(stream io.Reader, buffer []byte) ([]byte, error) {
-	frame := buffer[:0]
-	for size := headerBytes; len(frame) < size; {
-		step := min(size-len(frame), max(len(frame), readStepBytes))
-		frame = slices.Grow(frame, step)
-		n, err := io.ReadFull(stream, frame[len(frame):len(frame)+step])
-		frame = frame[:len(frame)+n]
-		if err != nil && len(frame) > 0 {
-			return nil, fmt.Errorf("%w: cut short after %d bytes: %w", errMalformed, len(frame), err)
+	buffer = slices.Grow(buffer[:0], headerBytes)
+	buffer = buffer[:cap(buffer)]
+	arrived := 0
+	read := func(piece []byte) error {
+		n, err := io.ReadFull(stream, piece)
+		arrived += n
+		if err != nil && arrived > 0 {
+			return fmt.Errorf("%w: cut short after %d bytes: %w", errMalformed, arrived, err)
 		}
-		if err != nil {
-			return nil, err
-		}
-		size, err = frameSize(frame)
-		if err != nil {
-			return nil, err
-		}
+		return err
 	}
-	return frame, nil
+	if err := read(buffer[:headerBytes]); err != nil {
+		return nil, err
+	}
+	size, err := frameSize(buffer)
+	if err != nil {
+		return nil, err
+	}
+	first := buffer[:min(size, len(buffer))]
+	if err := read(first[headerBytes:]); err != nil {
+		return nil, err
+	}
+	if arrived == size {
+		return first, nil
+	}
+	pieces := [][]byte{first}
+	for arrived < size {
+		piece := make([]byte, min(size-arrived, max(arrived, readStepBytes), maxPieceBytes))
+		if err := read(piece); err != nil {
+			return nil, err
+		}
+		pieces = append(pieces, piece)
+	}
+	return slices.Concat(pieces...), nil
 }
