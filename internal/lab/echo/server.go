@@ -42,8 +42,7 @@ func Serve(ctx context.Context, address string, readers int) error {
 	if err != nil {
 		return err
 	}
-	// The first socket gets packets that begin with 0xFF. No ID does, so that socket stays idle.
-	sockets, err := udp.Listen(local, 0xFF, readers)
+	sockets, err := udp.Listen(local, nil, readers)
 	if err != nil {
 		return err
 	}

@@ -53,13 +53,14 @@ func New(life context.Context, local net.IP, failed func(peer string, err error)
 // Address returns the last known address of peer, and starts a lookup in the background if the answer is missing or
 // old.
 func (r *Resolver) Address(peer string) (address netip.AddrPort, known bool) {
-	if literal, err := netip.ParseAddrPort(peer); err == nil {
-		return literal, true
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	last := r.names[peer]
 	if last == nil {
+		// Names are looked for first, because failing to parse one allocates an error.
+		if literal, err := netip.ParseAddrPort(peer); err == nil {
+			return literal, true
+		}
 		if len(r.names) >= maxNames {
 			maps.DeleteFunc(r.names, func(_ string, a *answer) bool { return !a.pending && time.Since(a.at) > idleLifetime })
 		}

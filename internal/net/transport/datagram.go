@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
+	"net/netip"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -21,27 +22,36 @@ type Requests func(packets []udp.Packet, backlog bool)
 // Post sends payload as one datagram, so that it does not queue behind other messages. If a datagram cannot be used,
 // Post falls back to Send. Post never blocks, may drop or reorder messages, and takes ownership of payload.
 func (e *Endpoint) Post(to string, payload []byte) {
-	size := headerBytes + len(e.advertise) + len(payload)
-	address, known := e.names.Address(to)
-	key := e.keys.to(to)
-	if key != nil {
-		size += encryptionOverhead
-	}
-	// A link can queue the message while the peer's name is resolved, and gets a missing key as it connects.
-	if !known || size > udp.MaxPacketBytes || (key == nil && e.credentials != nil) {
+	buffer := make([]byte, 0, min(headerBytes+len(e.advertise)+len(payload)+encryptionOverhead, udp.MaxPacketBytes))
+	datagram, address, ok := e.buildDatagram(buffer, to, payload)
+	if !ok {
 		e.Send(to, payload)
 		return
 	}
-	frame := append(appendHead(make([]byte, 0, size), e.advertise, payload), payload...)
-	if key != nil {
-		frame = key.encrypt(frame)
-		if key.needsRenewal() {
-			e.rekey(to)
-		}
-	}
-	if err := e.udp[0].WriteTo(frame, address); err != nil && !errors.Is(err, net.ErrClosed) {
+	if err := e.udp[0].WriteTo(datagram, address); err != nil && !errors.Is(err, net.ErrClosed) {
 		e.log.warn("cannot send a datagram", "peer", to, "reason", err)
 	}
+}
+
+// buildDatagram frames and encrypts a payload, within the capacity of an empty buffer. If ok is false, the payload must
+// go on the link instead: a link takes any size, can queue a message while the peer's name is resolved, and gets a
+// missing key as it connects.
+func (e *Endpoint) buildDatagram(buffer []byte, to string, payload []byte) (datagram []byte, address netip.AddrPort, ok bool) {
+	size := headerBytes + len(e.advertise) + len(payload)
+	address, known := e.names.Address(to)
+	var key *key
+	if e.credentials != nil {
+		key, size = e.keys.to(to), size+encryptionOverhead
+	}
+	switch {
+	case !known || size > cap(buffer) || e.credentials != nil && key == nil:
+		return nil, address, false
+	case key == nil:
+		return append(appendHead(buffer, e.advertise, payload), payload...), address, true
+	case key.needsRenewal():
+		e.rekey(to)
+	}
+	return key.encrypt(append(appendHead(buffer[:encryptedHeadBytes], e.advertise, payload), payload...)), address, true
 }
 
 // readDatagrams reads one socket until it closes. Of each batch, it delivers peers' datagrams first, and then clients'.
@@ -53,7 +63,9 @@ func (e *Endpoint) readDatagrams(socket *udp.Socket) {
 		arrivals = arrivals[:0]
 		others := batch.Packets[:0]
 		for _, p := range batch.Packets {
-			if e.requests != nil && len(p.Data) > 0 && p.Data[0] != kindPeer {
+			if len(p.Data) > 0 && p.Data[0] == kindExpress {
+				p.Data = p.Data[1:]
+			} else if e.requests != nil && len(p.Data) > 0 && p.Data[0] != kindPeer {
 				others = append(others, p)
 				continue
 			}

@@ -5,8 +5,9 @@
 // The protocols above this package tolerate loss but not stalls, so nothing here waits for a peer or guarantees
 // delivery. A message that cannot be sent soon is dropped, and a connection that stops moving is replaced.
 //
-// Start with Endpoint. Endpoint.Send (link.go) sends over TCP, Endpoint.Post (datagram.go) sends over UDP, and
-// Endpoint.route (accept.go) handles each incoming connection.
+// Start with Endpoint. Endpoint.Send (link.go) sends over TCP, Endpoint.Post (datagram.go) sends over UDP,
+// Express (express.go) sends datagrams that wait behind no others, and Endpoint.route (accept.go) handles each incoming
+// connection.
 package transport
 
 import (
@@ -30,6 +31,9 @@ const (
 	closeGrace   = 200 * time.Millisecond // How long Close waits for queued messages to be sent.
 	maxBindTries = 16                     // Attempts to find a port that is free for both TCP and UDP.
 	maxPeers     = 8192
+
+	// PeerSockets is how many sockets, each with a goroutine, receive peers' datagrams.
+	PeerSockets = 2
 )
 
 // Config describes an Endpoint.
@@ -66,16 +70,17 @@ type Arrival struct {
 
 // Endpoint is a process's port. It is safe for concurrent use.
 type Endpoint struct {
-	advertise  string
-	receive    func([]Arrival)
-	log        *rateLimitedLog
-	tcp        *net.TCPListener
-	udp        []*udp.Socket // The first socket is for peers, and the others are for clients.
-	requests   func(*udp.Socket) Requests
-	admit      func()
-	http, grpc *protocolListener
-	names      *resolve.Resolver
-	dialer     net.Dialer
+	advertise   string
+	receive     func([]Arrival)
+	log         *rateLimitedLog
+	tcp         *net.TCPListener
+	udp         []*udp.Socket // One socket for peers, one for their express datagrams, and the others for clients.
+	requests    func(*udp.Socket) Requests
+	admit       func()
+	http, grpc  *protocolListener
+	names       *resolve.Resolver
+	dialer      net.Dialer
+	senderNames senderNames
 
 	credentials *trust.Credentials
 	keys        *keys
@@ -142,7 +147,7 @@ func bind(address string, readers int) (*net.TCPListener, []*udp.Socket, error) 
 		if err != nil {
 			return nil, nil, err
 		}
-		sockets, err := udp.Listen(&net.UDPAddr{IP: wanted.IP, Zone: wanted.Zone, Port: tcp.Addr().(*net.TCPAddr).Port}, kindPeer, readers)
+		sockets, err := udp.Listen(&net.UDPAddr{IP: wanted.IP, Zone: wanted.Zone, Port: tcp.Addr().(*net.TCPAddr).Port}, []byte{kindPeer, kindExpress}, readers)
 		if err == nil {
 			return tcp, sockets, nil
 		}
@@ -207,10 +212,30 @@ func (e *Endpoint) appendArrival(list []Arrival, frame []byte, from trust.Identi
 	if err != nil {
 		return list, err
 	}
-	if e.credentials != nil && sender != from.Name {
+	if e.credentials != nil && string(sender) != from.Name {
 		return list, fmt.Errorf("%w: %v spoke as %q", errImpostor, from, sender)
 	}
-	return append(list, Arrival{sender, from.Role, datagram, payload}), nil
+	return append(list, Arrival{e.senderNames.intern(sender), from.Role, datagram, payload}), nil
+}
+
+// senderNames remembers the addresses of recent senders, so that receiving a message allocates no string.
+type senderNames struct {
+	mu    sync.Mutex
+	known map[string]string
+}
+
+func (n *senderNames) intern(name []byte) string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if known, found := n.known[string(name)]; found {
+		return known
+	}
+	if n.known == nil || len(n.known) >= maxPeers {
+		n.known = map[string]string{}
+	}
+	known := string(name)
+	n.known[known] = known
+	return known
 }
 
 func (e *Endpoint) deliver(arrivals []Arrival) {

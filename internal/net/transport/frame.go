@@ -71,20 +71,20 @@ func frameSize(data []byte) (int, error) {
 	return headerBytes + int(data[senderSizeAt]) + int(payloadBytes), nil
 }
 
-// decodeFrame checks and decodes exactly one frame. The payload is a slice of frame, not a copy.
-func decodeFrame(frame []byte) (sender string, payload []byte, err error) {
+// decodeFrame checks and decodes exactly one frame. The results are slices of frame, not copies.
+func decodeFrame(frame []byte) (sender, payload []byte, err error) {
 	size, err := frameSize(frame)
 	if err != nil {
-		return "", nil, err
+		return nil, nil, err
 	}
 	if size != len(frame) {
-		return "", nil, fmt.Errorf("%w: it claims %d bytes but has %d", errMalformed, size, len(frame))
+		return nil, nil, fmt.Errorf("%w: it claims %d bytes but has %d", errMalformed, size, len(frame))
 	}
 	if checksum(frame) != binary.BigEndian.Uint32(frame[checksumAt:]) {
-		return "", nil, fmt.Errorf("%w: wrong checksum", errMalformed)
+		return nil, nil, fmt.Errorf("%w: wrong checksum", errMalformed)
 	}
 	payloadAt := headerBytes + int(frame[senderSizeAt])
-	return string(frame[headerBytes:payloadAt]), frame[payloadAt:], nil
+	return frame[headerBytes:payloadAt], frame[payloadAt:], nil
 }
 
 // readFrame reads the next frame from a stream, into buffer if it fits. The caller checks the frame with

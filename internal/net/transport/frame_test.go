@@ -76,7 +76,7 @@ func FuzzFrames(f *testing.F) {
 		frame, stream := data, bytes.NewReader(data)
 		for {
 			sender, payload, err := decodeFrame(frame)
-			if err == nil && !bytes.Equal(frameOf(sender, payload), frame) {
+			if err == nil && !bytes.Equal(frameOf(string(sender), payload), frame) {
 				t.Fatalf("%q was accepted as %q from %q", frame, payload, sender)
 			}
 			if frame, err = readFrame(stream, nil); err == io.EOF || errors.Is(err, errMalformed) {

@@ -90,12 +90,15 @@ func keyFrom(material []byte, peer trust.Identity) *key {
 func (k *key) expired() bool      { return time.Until(k.expires) <= 0 || k.sent.Load() >= 2*maxCount }
 func (k *key) needsRenewal() bool { return time.Until(k.renewAt) <= 0 || k.sent.Load() >= maxCount }
 
-func (k *key) encrypt(frame []byte) []byte {
-	b := append(make([]byte, 0, len(frame)+encryptionOverhead), kindPeer, formEncrypted)
-	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(k.id)), uint32(k.sent.Add(1)))
-	b = b[:encryptedHeadBytes]
-	rand.Read(b[nonceAt:])
-	return k.cipher.Seal(b, b[nonceAt:], frame, b[:nonceAt])
+// encrypt encrypts a datagram in place, and returns the result. The datagram is encryptedHeadBytes of free space, and
+// then a frame.
+func (k *key) encrypt(datagram []byte) []byte {
+	head, frame := datagram[:encryptedHeadBytes], datagram[encryptedHeadBytes:]
+	head[0], head[versionAt] = kindPeer, formEncrypted
+	binary.BigEndian.PutUint64(head[keyIDAt:], uint64(k.id))
+	binary.BigEndian.PutUint32(head[countAt:], uint32(k.sent.Add(1)))
+	rand.Read(head[nonceAt:])
+	return k.cipher.Seal(head, head[nonceAt:], frame, head[:nonceAt])
 }
 
 // tryMarkSeen records a datagram's count. It returns false if the datagram is a replay, or too old to tell.

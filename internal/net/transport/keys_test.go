@@ -56,7 +56,7 @@ func (p *peer) hears(datagram []byte) bool {
 func TestAPeersDatagramCountsOnceAndOnlyAsItWasSent(t *testing.T) {
 	_, server, member := acquainted(t)
 	key, frame := server.keys.to(member.Address()), frameOf(server.Address(), []byte("renew"))
-	early, encrypted := key.encrypt(frame), key.encrypt(frame)
+	early, encrypted := encryptCopy(key, frame), encryptCopy(key, frame)
 	for bit := 8; bit < 8*len(encrypted); bit++ {
 		altered := bytes.Clone(encrypted)
 		if altered[bit/8] ^= 1 << (bit % 8); member.hears(altered) || member.hears(encrypted[:bit/8]) {
@@ -71,7 +71,7 @@ func TestAPeersDatagramCountsOnceAndOnlyAsItWasSent(t *testing.T) {
 	}{
 		{"plain", member, frame, false},
 		{"reflected", server, encrypted, false},
-		{"in another's name", member, key.encrypt(frameOf("127.0.0.1:1", []byte("renew"))), false},
+		{"in another's name", member, encryptCopy(key, frameOf("127.0.0.1:1", []byte("renew"))), false},
 		{"as it was sent", member, encrypted, true},
 		{"replayed", member, encrypted, false},
 		{"overtaken", member, early, true},
@@ -82,7 +82,7 @@ func TestAPeersDatagramCountsOnceAndOnlyAsItWasSent(t *testing.T) {
 		}
 	}
 	for range 2 * replayWindow {
-		member.hears(key.encrypt(frame))
+		member.hears(encryptCopy(key, frame))
 	}
 	if member.hears(encrypted) {
 		t.Error("heard a replay from long ago")
@@ -93,7 +93,7 @@ func TestAPeersDatagramCountsOnceAndOnlyAsItWasSent(t *testing.T) {
 func TestAPeerRestoredFromASnapshotRepeatsNoNonce(t *testing.T) {
 	material, frame := bytes.Repeat([]byte{7}, 40), frameOf("a:1", []byte("renew"))
 	original, restored := keyFrom(material, trust.Identity{}), keyFrom(material, trust.Identity{})
-	if bytes.Equal(original.encrypt(frame), restored.encrypt(frame)) {
+	if bytes.Equal(encryptCopy(original, frame), encryptCopy(restored, frame)) {
 		t.Error("two copies of a key encrypted under the same nonce")
 	}
 }
@@ -159,7 +159,7 @@ func TestAnAgeingKeyIsReplacedWhileStillInUse(t *testing.T) {
 	old := server.keys.to(member.Address())
 	old.sent.Store(maxCount)
 	untilHeard(t, server, member, func() bool { return server.keys.to(member.Address()) != old })
-	if _, _, err := member.keys.decrypt(old.encrypt(nil)); err != nil {
+	if _, _, err := member.keys.decrypt(encryptCopy(old, nil)); err != nil {
 		t.Errorf("a late datagram under the old key: %v", err)
 	}
 }
@@ -181,7 +181,7 @@ func TestAFloodOfUnauthenticatedConnectionsKeepsNoPeerOut(t *testing.T) {
 func FuzzEncryptedDatagram(f *testing.F) {
 	material, frame := bytes.Repeat([]byte{7}, 40), frameOf("a:1", []byte("renew"))
 	from := trust.Identity{Name: "a:1", Expires: time.Now().Add(time.Hour)}
-	f.Add(keyFrom(material, from).encrypt(frame))
+	f.Add(encryptCopy(keyFrom(material, from), frame))
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		ks := newKeys()
 		ks.addIncoming(keyFrom(material, from))
@@ -189,4 +189,8 @@ func FuzzEncryptedDatagram(f *testing.F) {
 			t.Fatalf("forged %x", got)
 		}
 	})
+}
+
+func encryptCopy(k *key, frame []byte) []byte {
+	return k.encrypt(append(make([]byte, encryptedHeadBytes), frame...))
 }

@@ -20,9 +20,9 @@ const (
 // kernel spread packets over only as many sockets as the load needs. Waking a thread costs more than answering a
 // request, and one busy thread is woken far less often than several that take turns.
 type readerPool struct {
-	first   byte         // Packets that begin with this byte go to the port's first socket, which is outside the pool.
-	size    int          // The number of sockets in the pool.
-	packets atomic.Int64 // Read without a backlog in the current sample.
+	reserved []byte       // Packets that begin with one of these bytes go to the port's first sockets, which are outside the pool.
+	size     int          // The number of sockets in the pool.
+	packets  atomic.Int64 // Read without a backlog in the current sample.
 
 	mu     sync.Mutex
 	active int       // How many sockets the kernel gives packets to.
@@ -61,15 +61,17 @@ func (p *readerPool) resize(s *Socket, active int) {
 	}
 	p.active = active
 	const random = 0xfffff000 + 56 // SKF_AD_OFF + SKF_AD_RANDOM
-	steer := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 0},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(p.first), Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: random},
-		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(active)},
-		{Code: unix.BPF_ALU | unix.BPF_ADD | unix.BPF_K, K: 1},
-		{Code: unix.BPF_RET | unix.BPF_A},
+	steer := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 0}}
+	for socket, first := range p.reserved {
+		steer = append(steer,
+			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(first), Jf: 1},
+			unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: uint32(socket)})
 	}
+	steer = append(steer,
+		unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: random},
+		unix.SockFilter{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(active)},
+		unix.SockFilter{Code: unix.BPF_ALU | unix.BPF_ADD | unix.BPF_K, K: uint32(len(p.reserved))},
+		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_A})
 	// If the kernel refuses the program, it spreads packets by sender instead. That still works: any reader can
 	// handle any packet.
 	_ = unix.SetsockoptSockFprog(s.fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,

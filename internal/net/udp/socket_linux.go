@@ -36,10 +36,11 @@ type Socket struct {
 	inUse  sync.RWMutex // Keeps Close from freeing fd under a system call.
 }
 
-// Listen binds 1+more sockets to one port. The first socket receives the packets that begin with the byte first, and
-// the others share all remaining packets. A flood of those therefore cannot fill the first socket's buffer.
-func Listen(address *net.UDPAddr, first byte, more int) (sockets []*Socket, err error) {
-	for range 1 + more {
+// Listen binds several sockets to one port. Each byte of reserved gets a socket, which receives the packets that begin
+// with that byte. After those come the given number of sockets that share all remaining packets. A flood of one kind
+// of packet therefore cannot fill the buffer of another kind.
+func Listen(address *net.UDPAddr, reserved []byte, shared int) (sockets []*Socket, err error) {
+	for range len(reserved) + shared {
 		s, err := listen(address, net.ListenConfig{Control: sharePort})
 		if err != nil {
 			for _, s := range sockets {
@@ -49,9 +50,9 @@ func Listen(address *net.UDPAddr, first byte, more int) (sockets []*Socket, err 
 		}
 		sockets = append(sockets, s)
 	}
-	pool := &readerPool{first: first, size: more}
+	pool := &readerPool{reserved: reserved, size: shared}
 	pool.resize(sockets[0], 1)
-	for _, s := range sockets[1:] {
+	for _, s := range sockets[len(reserved):] {
 		s.pool = pool
 	}
 	return sockets, nil

@@ -15,7 +15,7 @@ type Socket struct{ conn *net.UDPConn }
 type systemBatch struct{}
 
 // Listen binds one socket for all packets: only Linux can steer them among several.
-func Listen(address *net.UDPAddr, _ byte, _ int) ([]*Socket, error) {
+func Listen(address *net.UDPAddr, _ []byte, _ int) ([]*Socket, error) {
 	conn, err := net.ListenUDP("udp", address)
 	if err != nil {
 		return nil, err
@@ -26,7 +26,7 @@ func Listen(address *net.UDPAddr, _ byte, _ int) ([]*Socket, error) {
 
 // Open binds a socket to a free port.
 func Open() (*Socket, error) {
-	sockets, err := Listen(nil, 0, 0)
+	sockets, err := Listen(nil, nil, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ func listenAnywhere(t *testing.T, ip net.IP) ([]*Socket, *net.UDPConn) {
 	}
 	port := probe.LocalAddr().(*net.UDPAddr).Port
 	probe.Close()
-	sockets, err := Listen(&net.UDPAddr{IP: ip, Port: port}, 'P', 2)
+	sockets, err := Listen(&net.UDPAddr{IP: ip, Port: port}, []byte{'P'}, 2)
 	if err != nil {
 		t.Fatal(err)
 	}
