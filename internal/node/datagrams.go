@@ -13,10 +13,6 @@ import (
 	"github.com/ledgerline/tso/internal/net/udp"
 )
 
-// lockTries is how often a reader tries the core's lock before it sleeps. The tries take tens of microseconds in
-// all.
-const lockTries = 100_000
-
 // sender says where the replies to one datagram go. It is the msg.Asker of each of the datagram's requests, so the
 // core keeps it for as long as any of them is parked.
 type sender struct {
@@ -69,7 +65,7 @@ func (s *shell) newReader(socket *udp.Socket) transport.Requests {
 // handle answers one batch of datagrams. backlog says that the socket has more waiting.
 func (r *reader) handle(packets []udp.Packet, backlog bool) {
 	r.parseBatch(packets)
-	r.lock()
+	r.shell.lockSoon()
 	r.answers = r.shell.step(r.answers[:0], r.askAll)
 	others := r.collectAnswers()
 	for i := range r.used {
@@ -80,17 +76,6 @@ func (r *reader) handle(packets []udp.Packet, backlog bool) {
 	r.socket.Write(&r.out)
 	deliver(others)
 	r.shedder.NoteRead(r.now, backlog)
-}
-
-// lock takes the core's lock. It spins at first, because sleeping and waking would take longer than another reader's
-// batch.
-func (r *reader) lock() {
-	for range lockTries {
-		if r.shell.mu.TryLock() {
-			return
-		}
-	}
-	r.shell.mu.Lock()
 }
 
 // parseBatch fills a slot for each datagram that should have a reply.

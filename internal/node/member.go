@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/tso/internal/api"
@@ -39,8 +40,9 @@ type memberNode struct {
 	self   ids.Address
 	member *store.Member
 	// To the goroutine that saves. Sending never blocks: the core has one batch outstanding at most.
-	writes chan []raftlog.Write
-	fail   context.CancelCauseFunc // Makes RunMember return an error.
+	writes       chan []raftlog.Write
+	renewalWaits chan struct{}           // Holds a token when the core should take the renewals that the grant path has answered.
+	fail         context.CancelCauseFunc // Makes RunMember return an error.
 
 	submitted map[catalog.RequestID]chan<- submission // Commands that await their outcomes. Guarded by the core's lock.
 }
@@ -57,7 +59,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	if err != nil {
 		return err
 	}
-	config.Rand = entropy.NewRand()
+	config.Rand, config.GrantLock = entropy.NewRand(), new(sync.Mutex)
 	if err := config.Validate(); err != nil {
 		return err
 	}
@@ -66,10 +68,11 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 		return err
 	}
 	n := &memberNode{self: config.Self, writes: make(chan []raftlog.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
+	n.renewalWaits = make(chan struct{}, 1)
 	n.shell = shell{tick: n.tickMember, after: n.takeEffects, log: config.Log, registry: newRegistry()}
 	// Bind the port before reading the clock for store.New. Holding the port proves that the member's previous run
 	// has ended, so every lease grant of that run was made before the reading.
-	if err := n.listen(network, 1); err != nil {
+	if err := n.listen(network, 1, n.receiveAtMember); err != nil {
 		return err
 	}
 	others := slices.DeleteFunc(slices.Clone(config.Peers), func(a ids.Address) bool { return a == config.Self })
@@ -84,6 +87,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	defer fail(nil)
 	n.fail = fail
 	go n.save(running, d)
+	go n.passRenewals(running)
 	n.exportGauges()
 	observer := &observer{store: n}
 	n.registry.MustRegister(observer)

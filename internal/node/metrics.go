@@ -75,7 +75,7 @@ func (s *shell) exportCounts() {
 	s.counter(prometheus.CounterOpts{Name: "tso_datagrams_total", Help: "Datagrams of requests received from clients."}, &s.counts.datagrams)
 	s.counter(prometheus.CounterOpts{Name: "tso_datagram_requests_total", Help: "Requests in those datagrams."}, &s.counts.requests)
 	s.gauge("tso_peers_without_datagrams", "Peers that get none of this process's datagrams, and so are sent copies over TCP.",
-		func(now clock.Instant) float64 { return float64(s.paths.Copying(now)) })
+		func(now clock.Instant) float64 { return float64(s.paths.copying(now)) })
 	s.gauge("tso_longest_step_seconds", "The longest that one event has kept all others waiting, since the process started.",
 		func(clock.Instant) float64 { return s.counts.longestStep.Seconds() })
 }

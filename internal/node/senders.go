@@ -5,7 +5,6 @@ import (
 	"reflect"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
-	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -33,8 +32,8 @@ func readMessage(from trust.Role, payload []byte) (*msg.Message, error) {
 	if from == trust.Server && len(payload) > MaxServerBytes {
 		return nil, fmt.Errorf("a server's message of %d bytes is over the limit of %d", len(payload), MaxServerBytes)
 	}
-	message := new(msg.Message)
-	if err := codec.Decode(payload, message); err != nil || from == trust.Unchecked.Role {
+	message, err := msg.Decode(payload)
+	if err != nil || from == trust.Unchecked.Role {
 		return message, err
 	}
 	for field, value := range reflect.ValueOf(message).Elem().Fields() {

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
-	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -24,16 +23,16 @@ func TestARoleSendsOnlyItsOwnMessages(t *testing.T) {
 		message msg.Message
 		senders trust.Role
 	}{
-		"a grant":                       {msg.Message{Grant: &msg.Grant{}}, trust.Store},
-		"a change of the view":          {msg.Message{Deltas: []catalog.Delta{{}}}, trust.Store},
-		"a ceiling":                     {msg.Message{Raised: &msg.Raised{}}, trust.Store},
-		"a command":                     {msg.Message{Forward: &catalog.Command{}}, trust.Store},
-		"a renewal":                     {msg.Message{Renew: &msg.Renew{}}, trust.Server},
-		"forwarded requests":            {msg.Message{Requests: []wire.Request{{}}}, trust.Server},
-		"a grant hidden among requests": {msg.Message{Requests: []wire.Request{{}}, Grant: &msg.Grant{}}, 0},
+		"a grant":                         {msg.Message{Grant: &msg.Grant{}}, trust.Store},
+		"a change of the view":            {msg.Message{Deltas: []catalog.Delta{{}}}, trust.Store},
+		"a ceiling":                       {msg.Message{Raised: &msg.Raised{}}, trust.Store},
+		"a command":                       {msg.Message{Forward: &catalog.Command{}}, trust.Store},
+		"a renewal":                       {msg.Message{Renew: &msg.Renew{}}, trust.Server},
+		"forwarded requests":              {msg.Message{Requests: []wire.Request{{}}}, trust.Server},
+		"a ceiling hidden among requests": {msg.Message{Requests: []wire.Request{{}}, Raised: &msg.Raised{}}, 0},
 	} {
 		for _, role := range []trust.Role{trust.Unauthenticated, trust.Store, trust.Server, trust.Client, trust.Operator} {
-			if _, err := readMessage(role, codec.Encode(try.message)); (err == nil) != role.In(try.senders) {
+			if _, err := readMessage(role, try.message.Encode()); (err == nil) != role.In(try.senders) {
 				t.Errorf("%s from a %v: %v", name, role, err)
 			}
 		}

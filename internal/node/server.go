@@ -42,7 +42,7 @@ func RunServer(ctx context.Context, network Network, config server.Config, proto
 	}
 	n := &serverNode{server: core}
 	n.shell = shell{core: core, outbox: &core.Outbox, tick: n.tickServer, after: func() {}, log: config.Log, registry: newRegistry()}
-	if err := n.listen(network, min(runtime.GOMAXPROCS(0), maxReaders)); err != nil {
+	if err := n.listen(network, min(runtime.GOMAXPROCS(0), maxReaders), n.receive); err != nil {
 		return err
 	}
 	n.requireTickets(trust.Server, config.Store)

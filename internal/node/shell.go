@@ -4,6 +4,7 @@
 //
 // Start with shell.step, through which every event passes. RunServer and RunMember are the entry points.
 // datagrams.go has the path of a request that arrives by UDP, and admission.go that of a request on a connection.
+// leases.go has the path of renewals and grants.
 package node
 
 import (
@@ -20,7 +21,6 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/fallback"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/transport"
@@ -32,6 +32,9 @@ const (
 	maxInlineAnswers = 16
 	// warnInterval is the least time between two warnings about bad input.
 	warnInterval = 5 * time.Second
+
+	// lockTries is how often lockSoon tries the core's lock before it sleeps. The tries take tens of microseconds in all.
+	lockTries = 100_000
 
 	// maxReaders limits the goroutines that read clients' datagrams. More would only contend for the core's lock.
 	maxReaders = 16
@@ -62,25 +65,25 @@ type shell struct {
 	verifier  *ticket.Verifier // Nil without TLS.
 
 	admission admission
+	paths     paths
 
 	mu       sync.Mutex // The core's lock. It also guards the fields below.
 	timer    *time.Timer
 	armed    clock.Instant // The deadline that timer is set for.
 	warnedAt clock.Instant // When an unreadable message was last logged.
-	paths    fallback.Paths
 	counts   counts
 	closed   bool
 }
 
-// listen binds the process's port, with the given number of readers for clients' datagrams. Nothing is served until
-// start.
-func (s *shell) listen(network Network, readers int) (err error) {
+// listen binds the process's port, with the given number of readers for clients' datagrams, and a function that
+// receives peers' messages. Nothing is served until start.
+func (s *shell) listen(network Network, readers int, receive func([]transport.Arrival)) (err error) {
 	cpus := runtime.GOMAXPROCS(0)
 	s.admission.slots = make(chan struct{}, slotsPerCPU*cpus)
-	runtime.GOMAXPROCS(max(cpus, 1+readers+spareThreads))
+	runtime.GOMAXPROCS(max(cpus, transport.PeerSockets+readers+spareThreads))
 	s.network = network
 	s.endpoint, err = transport.Listen(transport.Config{
-		Listen: network.Listen, Advertise: network.Advertise, Receive: s.receive, Requests: s.newReader, Readers: readers, Log: s.log,
+		Listen: network.Listen, Advertise: network.Advertise, Receive: receive, Requests: s.newReader, Readers: readers, Log: s.log,
 		Credentials: network.Credentials, Admit: s.admit,
 	})
 	return err
@@ -130,6 +133,17 @@ func (s *shell) do(event func(now clock.Instant)) {
 	deliver(s.step(usual[:0], event))
 }
 
+// lockSoon takes the core's lock for a socket's reader. It spins at first, because sleeping and waking would take longer
+// than another reader's batch, and the readers that spin would take the lock in the meantime.
+func (s *shell) lockSoon() {
+	for range lockTries {
+		if s.mu.TryLock() {
+			return
+		}
+	}
+	s.mu.Lock()
+}
+
 // deliver sends answers back by the paths on which their requests arrived. It does not keep the slice.
 func deliver(answers []msg.Answer) {
 	if len(answers) > maxInlineAnswers {
@@ -174,7 +188,6 @@ func (s *shell) step(answers []msg.Answer, event func(now clock.Instant)) []msg.
 	for _, m := range s.outbox.Messages {
 		if m.Message.Urgent() {
 			datagrams = append(datagrams, m)
-			s.fallBack(now, m)
 		} else {
 			s.send(m.To, m.Message)
 		}
@@ -191,8 +204,12 @@ func (s *shell) step(answers []msg.Answer, event func(now clock.Instant)) []msg.
 	s.counts.longestStep = max(s.counts.longestStep, clock.Now().Sub(now))
 	s.mu.Unlock()
 
+	s.postRenewals(now, datagrams)
 	for _, m := range datagrams {
-		s.post(m.To, m.Message)
+		if !m.Message.AboutLease() {
+			s.post(m.To, m.Message)
+			s.fallBack(now, m.To, m.Message.Encode)
+		}
 	}
 	return answers
 }
@@ -208,22 +225,11 @@ func (s *shell) post(to ids.Address, message *msg.Message) {
 	s.post(to, &msg.Message{Cluster: message.Cluster, Replies: message.Replies[half:]})
 }
 
-// send queues a message on the TCP link to a peer, and ignores a nil message. The caller must hold the lock, so that
-// messages are queued in the order in which the core produced them.
+// send queues a message on the TCP link to a peer, and ignores a nil message. A core's messages are sent under its
+// lock, so that they are queued in the order in which the core produced them.
 func (s *shell) send(to ids.Address, message *msg.Message) {
 	if message != nil {
 		s.endpoint.Send(string(to), message.Encode())
-	}
-}
-
-// fallBack is called for each message that goes to a peer as a datagram. If the peer has reported that our datagrams
-// do not arrive, the message is copied to the TCP link. If the peer's datagrams do not arrive here, the peer is told
-// so.
-func (s *shell) fallBack(now clock.Instant, m msg.Addressed) {
-	copied, notice := s.paths.NoteSent(now, m.To)
-	s.send(m.To, notice)
-	if copied {
-		s.send(m.To, m.Message)
 	}
 }
 
@@ -237,30 +243,33 @@ func (s *shell) onTimer() {
 // receive handles messages from peers, whether they came on a link or as datagrams.
 //
 // They all take one turn at the core's lock, as a batch of clients' datagrams does. With a turn for each message, busy
-// readers would leave the peers' socket so few that forwarded requests piled up there, ahead of the store's grants.
+// readers would leave the peers' socket so few that forwarded requests piled up there.
 func (s *shell) receive(arrivals []transport.Arrival) {
 	messages, errs := make([]*msg.Message, len(arrivals)), make([]error, len(arrivals))
 	for i, a := range arrivals {
 		messages[i], errs[i] = readMessage(a.Role, a.Payload)
 	}
-	s.do(func(now clock.Instant) {
+	if messages[0] != nil && messages[0].Grant != nil {
+		s.lockSoon() // Confirmed requests wait for grants.
+	} else {
+		s.mu.Lock()
+	}
+	deliver(s.step(nil, func(now clock.Instant) {
 		for i, a := range arrivals {
 			from := ids.Address(a.From)
-			if a.Datagram {
-				s.paths.NoteReceived(now, from)
-			}
+			s.paths.noteArrival(now, &a)
 			switch {
 			case errs[i] != nil:
 				if s.warnedAt.TryReset(warnInterval, now) {
 					s.log.Warn("dropped a message", "from", from, "error", errs[i])
 				}
 			case messages[i].Unheard != nil:
-				s.send(from, s.paths.HandleNotice(now, from, messages[i].Unheard))
+				s.send(from, s.paths.handleNotice(now, from, messages[i].Unheard))
 			default:
 				s.core.Step(now, from, messages[i])
 			}
 		}
-	})
+	}))
 }
 
 // await polls done under the core's lock, and reports whether done returned true within limit.

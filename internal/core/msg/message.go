@@ -30,13 +30,13 @@ type Message struct {
 	Detour    *Detour          `cbor:"15,keyasint,omitempty"`
 
 	// From a server to a store member.
-	Renew       *Renew            `cbor:"7,keyasint,omitempty"`
+	Renew       *Renew            `cbor:"-"` // Renew and Grant have a format of their own: see layout.go.
 	Proposal    *catalog.Proposal `cbor:"8,keyasint,omitempty"`
 	ClockAnswer *ClockAnswer      `cbor:"18,keyasint,omitempty"`
 
 	// From a store member to a server.
 	ClockQuery *Origin         `cbor:"17,keyasint,omitempty"` // Asks for the server's wall clock.
-	Grant      *Grant          `cbor:"9,keyasint,omitempty"`
+	Grant      *Grant          `cbor:"-"`
 	Deltas     []catalog.Delta `cbor:"10,keyasint,omitempty"`
 	Raised     *Raised         `cbor:"11,keyasint,omitempty"`
 
@@ -61,11 +61,33 @@ func (m *Message) Freeze() int {
 
 // Encode returns m's bytes, which the caller must not change.
 func (m *Message) Encode() []byte {
-	if m.encoded != nil {
+	switch {
+	case m.encoded != nil:
 		return m.encoded
+	case m.AboutLease():
+		return m.AppendLease(nil)
 	}
 	return codec.Encode(m)
 }
+
+// Decode reads a message of any kind, and keeps no reference to data.
+func Decode(data []byte) (m *Message, err error) {
+	m = new(Message)
+	switch {
+	case IsRenew(data):
+		m.Renew = new(Renew)
+		m.Cluster, err = m.Renew.Decode(data)
+	case IsGrant(data):
+		m.Grant = new(Grant)
+		m.Cluster, err = m.Grant.Decode(data)
+	default:
+		err = codec.Decode(data, m)
+	}
+	return m, err
+}
+
+// AboutLease reports whether m is a Renew or a Grant.
+func (m *Message) AboutLease() bool { return m.Renew != nil || m.Grant != nil }
 
 // Urgent reports whether m is better lost than late. An urgent message goes as a datagram, so that one lost packet
 // cannot hold up the messages behind it.
@@ -73,7 +95,7 @@ func (m *Message) Urgent() bool {
 	if m.Detour != nil && m.Detour.Message != nil {
 		return m.Detour.Message.Urgent()
 	}
-	return m.Heartbeat != nil || m.Renew != nil || m.Grant != nil || m.Requests != nil || m.Replies != nil || m.ClockQuery != nil || m.ClockAnswer != nil
+	return m.Heartbeat != nil || m.AboutLease() || m.Requests != nil || m.Replies != nil || m.ClockQuery != nil || m.ClockAnswer != nil
 }
 
 // Unheard tells the receiver that none of its datagrams has reached the sender lately.
@@ -144,46 +166,46 @@ type Join struct {
 
 // Renew asks for a grant. Each server sends one to every store member, several times a lease.
 type Renew struct {
-	Incarnation ids.Incarnation `cbor:"1,keyasint"`
-	Round       lease.Round     `cbor:"2,keyasint"` // Zero until the sender has seen itself registered.
-	Nonce       lease.Nonce     `cbor:"9,keyasint"`
+	Incarnation ids.Incarnation
+	Round       lease.Round // Zero until the sender has seen itself registered.
+	Nonce       lease.Nonce
 	// Completed is the latest round that a majority has granted. It goes back only if the sender's memory is restored
 	// from a snapshot.
-	Completed lease.Round `cbor:"10,keyasint"`
+	Completed lease.Round
 
 	// View is how far the sender has followed the catalog. It confirms that the sender has seen every seal up to
 	// there.
-	View ids.Position `cbor:"3,keyasint"`
+	View ids.Position
 	// Committed is the latest committed entry that the sender has heard of. A restart elects no leader that lacks it.
-	Committed ids.Position `cbor:"4,keyasint"`
+	Committed ids.Position
 
-	Ready  bool `cbor:"5,keyasint,omitempty"` // The sender knows of nothing that keeps it from serving.
-	Follow bool `cbor:"6,keyasint,omitempty"` // The receiver is the sender's upstream, and should send it deltas.
+	Ready  bool // The sender knows of nothing that keeps it from serving.
+	Follow bool // The receiver is the sender's upstream, and should send it deltas.
 	// Isolated says that the sender hears no majority of members. A grant would be of no use to the sender, and would
 	// delay its successor.
-	Isolated bool `cbor:"7,keyasint,omitempty"`
+	Isolated bool
 	// Stopped says that this incarnation will never issue again, which releases the member from its grants.
-	Stopped bool `cbor:"8,keyasint,omitempty"`
+	Stopped bool
 }
 
 // Grant answers a Renew.
 type Grant struct {
-	Incarnation ids.Incarnation `cbor:"1,keyasint"`
-	Round       lease.Round     `cbor:"2,keyasint"` // Zero if the member grants nothing.
-	Nonce       lease.Nonce     `cbor:"8,keyasint"` // Copied from the Renew.
+	Incarnation ids.Incarnation
+	Round       lease.Round // Zero if the member grants nothing.
+	Nonce       lease.Nonce // Copied from the Renew.
 
 	// Completed is set if the Renew named an earlier completed round than a previous Renew did. It is the later of the
 	// two rounds, and the only other field set is Incarnation.
-	Completed lease.Round `cbor:"9,keyasint,omitempty"`
+	Completed lease.Round
 
-	Changed   ids.Position    `cbor:"3,keyasint"`           // How far the member's view goes.
-	CanCommit bool            `cbor:"4,keyasint,omitempty"` // As in Heartbeat.
-	Time      stamp.Timestamp `cbor:"5,keyasint,omitempty"` // The store's time, by a majority of the members' clocks.
+	Changed   ids.Position    // How far the member's view goes.
+	CanCommit bool            // As in Heartbeat.
+	Time      stamp.Timestamp // The store's time, by a majority of the members' clocks.
 
 	// Revoking says that the incarnation will get no more grants.
-	Revoking bool `cbor:"7,keyasint,omitempty"`
+	Revoking bool
 	// Transit is the time to allow, because of their size, for the deltas that the server lacks to reach it.
-	Transit time.Duration `cbor:"6,keyasint,omitempty"`
+	Transit time.Duration
 }
 
 // ClockAnswer is a server's wall clock, read after a ClockQuery arrived.

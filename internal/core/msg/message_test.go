@@ -1,6 +1,7 @@
 package msg
 
 import (
+	"bytes"
 	"reflect"
 	"testing"
 
@@ -50,11 +51,19 @@ func TestRepliesToOnePeerShareMessagesOfMaxBatchAtMost(t *testing.T) {
 func FuzzMessage(f *testing.F) {
 	f.Add(codec.Encode(Message{
 		Cluster: 1, Requests: []wire.Request{request}, Replies: []wire.Reply{redirect, issued},
-		Renew: &Renew{Round: 1}, Heartbeat: &Heartbeat{Last: ids.Position{Term: 5, Revision: 6}},
+		Heartbeat: &Heartbeat{Last: ids.Position{Term: 5, Revision: 6}},
 	}))
+	for _, message := range leaseMessages() {
+		f.Add(message.Encode())
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if message := new(Message); codec.Decode(data, message) == nil {
-			codec.Encode(message)
+		message, err := Decode(data)
+		if err != nil {
+			return
+		}
+		again := message.Encode()
+		if message.AboutLease() && !bytes.Equal(again, data) {
+			t.Errorf("%x was read as a message that is written as %x", data, again)
 		}
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
-	"github.com/ledgerline/tso/internal/core/msg"
 )
 
 const (
@@ -26,6 +25,7 @@ type contacts struct {
 	byIncarnation map[ids.Incarnation]*contact
 	all           []*contact    // The same contacts in a fixed order, which keeps the core deterministic.
 	swept         clock.Instant // When sweepContacts last ran.
+	taken         []renewal     // The last renewals taken from the grant path, kept for their memory.
 
 	// See health.go.
 	manyUnreadyAt clock.Instant // When overloadServers or more were last unready at once.
@@ -39,9 +39,8 @@ type contact struct {
 	incarnation ids.Incarnation
 	serverHealth
 
-	round     lease.Round // The latest round that the server has sent.
-	completed lease.Round // The latest round that the server has said a majority granted.
-	stopped   bool        // The server has said that it will never issue again.
+	round   lease.Round // The latest round that the server has sent.
+	stopped bool        // The server has said that it will never issue again.
 
 	view     ids.Position  // How far the server says that it has followed the catalog.
 	fenced   ids.Revision  // The view's revision when passFence last proposed it.
@@ -49,6 +48,7 @@ type contact struct {
 
 	follows  bool          // This member is the server's upstream: the member that sends it deltas.
 	sent     ids.Position  // How far the deltas sent to the server go.
+	transit  time.Duration // The time to allow for the deltas that the server lacks.
 	resendAt clock.Instant // When deltas that the server has not confirmed count as lost.
 
 	clock wallReading // The server's wall clock, which is asked for only while the members' clocks disagree.
@@ -80,48 +80,44 @@ func (m *Member) expectRenewals(s *catalog.Server) {
 	}
 }
 
-// handleRenew takes in a server's renewal, and answers with a grant if this member may give one. If this member is the
-// server's upstream, it also sends the deltas that the server lacks.
-func (m *Member) handleRenew(from ids.Address, renew *msg.Renew) {
-	m.noteCommitted(renew.Committed)
-	known := m.contacts.byIncarnation[renew.Incarnation]
-	if known == nil && len(m.contacts.all) >= maxContacts || known != nil && known.address != from {
+// TakeRenewals learns from the renewals that the grant path has answered since the last call. Step and Tick begin with
+// the same work, so a shell calls TakeRenewals only when GrantPath.Answer says that a renewal should not wait for them.
+func (m *Member) TakeRenewals(now clock.Instant) {
+	m.now = now
+	m.takeRenewals()
+	m.settle()
+}
+
+func (m *Member) takeRenewals() {
+	var committed ids.Position
+	m.contacts.taken, committed = m.Grants.swapInbox(m.contacts.taken[:0])
+	m.noteCommitted(committed)
+	for i := range m.contacts.taken {
+		m.handleRenew(&m.contacts.taken[i])
+	}
+}
+
+// handleRenew takes in what a server's renewal says about the server. If this member is the server's upstream, it also
+// sends the deltas that the server lacks.
+func (m *Member) handleRenew(renew *renewal) {
+	c, s := m.getOrCreateContact(renew.from, renew.Incarnation), m.catalog.Incarnation(renew.from, renew.Incarnation)
+	if c.address != renew.from {
 		return
 	}
-	c, s := m.getOrCreateContact(from, renew.Incarnation), m.catalog.Incarnation(from, renew.Incarnation)
-	if renew.Completed < c.completed {
-		// Either this renewal is late, or the server's machine was restored from a snapshot and must never hold its
-		// lease again. The server can tell which from the round in the answer.
-		m.send(from, &msg.Message{Grant: &msg.Grant{Incarnation: renew.Incarnation, Completed: c.completed}})
-		return
-	}
-	if c.round != 0 && renew.Round <= c.round {
-		return // Late copies of a dead server's renewals must not keep its lease alive.
-	}
+	arrived := min(renew.arrived, m.now) // The grant path may have read the clock after this event did.
 	if c.round != 0 {
-		c.loss.update(renew.Round-c.round-1, m.now.Sub(c.heard), lease.Interval(m.leaseOf(s)))
+		c.loss.update(renew.skipped, arrived.Sub(c.heard), lease.Interval(m.leaseOf(s)))
 	}
-	c.round, c.completed = renew.Round, renew.Completed
-	c.stopped = c.stopped || renew.Stopped
+	c.round, c.stopped = renew.Round, c.stopped || renew.Stopped
 	c.view, c.follows = ids.Later(c.view, renew.View), renew.Follow
 	transit := m.measureTransit(c)
-	m.observeRenewal(c, s, renew.Ready, transit)
+	if transit != c.transit {
+		c.transit = transit
+		m.Grants.setTransit(c.incarnation, transit)
+	}
+	m.observeRenewal(c, s, arrived, renew.Ready, transit)
 	m.askClock(c)
-	if !m.serving() {
-		return
-	}
-	grant := &msg.Grant{
-		Incarnation: renew.Incarnation, Revoking: s != nil && s.State == catalog.Revoking,
-		Changed: m.catalog.Changed, CanCommit: m.canCommit(), Time: m.time(), Transit: transit,
-	}
-	// The answer is sent in any case, for its news of the store. It is a grant only if it names the round.
-	if !renew.Isolated && !m.putsOffRestart(m.leaseOf(s)) {
-		if m.grantor.Grant(m.now, s) {
-			grant.Round, grant.Nonce = renew.Round, renew.Nonce
-		}
-	}
-	m.send(from, &msg.Message{Grant: grant})
-	if c.follows {
+	if c.follows && m.serving() {
 		m.catchUp(c)
 		m.passFence(c)
 	}
@@ -171,12 +167,13 @@ func (m *Member) sweepContacts() {
 	if !m.contacts.swept.TryReset(time.Second, m.now) {
 		return
 	}
-	m.grantor.Sweep(m.now)
+	m.Grants.sweep(m.now)
 	m.contacts.all = slices.DeleteFunc(m.contacts.all, func(c *contact) bool {
 		s := m.catalog.Incarnation(c.address, c.incarnation)
 		gone := (s == nil || s.State == catalog.Revoked) && !c.heard.Within(contactTimeout, m.now)
 		if gone {
 			delete(m.contacts.byIncarnation, c.incarnation)
+			m.Grants.forget(c.incarnation)
 		}
 		return gone
 	})

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -32,6 +33,8 @@ const (
 type feed struct {
 	deltas []encoded // Each follows the one before, and the last ends at the catalog's Changed.
 	bytes  int
+	// deliveredBy is when the transit time of the latest deltas ends.
+	deliveredBy clock.Instant
 	// whole is the entire view as one delta. It is reused for as long as deltas reach back to its position, because a
 	// whole fleet may start at once and need it.
 	whole encoded
@@ -64,8 +67,8 @@ func (m *Member) transitOfBytes(bytes int) time.Duration {
 }
 
 // measureTransit works out the transit time of all that a server lacks. If the server needs the whole view, only its
-// upstream encodes one, and the other members estimate the size. Grants wait while a view is encoded, so if every
-// member did so, each new server would hold up every lease.
+// upstream encodes one, and the other members estimate the size. Raft waits while a view is encoded, so if every
+// member did so, each new server would hold up every log entry.
 func (m *Member) measureTransit(c *contact) time.Duration {
 	_, hasDeltas := m.deltasAfter(c.view)
 	if !c.follows && !hasDeltas && c.view.Before(m.catalog.Changed) {
@@ -80,6 +83,7 @@ func (m *Member) publish(d *catalog.Delta) {
 	latest := encode(d)
 	f.deltas, f.bytes = append(f.deltas, latest), f.bytes+latest.bytes
 	m.contacts.extendGrace(m.now, m.transitOf(latest))
+	f.deliveredBy = max(f.deliveredBy, m.now.Add(m.transitOf(latest)))
 	for len(f.deltas) > maxFeedDeltas || f.bytes > maxFeedBytes && len(f.deltas) > 1 {
 		f.bytes -= f.deltas[0].bytes
 		f.deltas[0], f.deltas = encoded{}, f.deltas[1:]
@@ -87,6 +91,7 @@ func (m *Member) publish(d *catalog.Delta) {
 	for i := range d.Servers {
 		m.expectRenewals(&d.Servers[i])
 	}
+	m.Grants.updateServers(m.standing(), d.Servers)
 	m.recordServerChanges(d)
 	m.logOffsets(d)
 	for _, c := range m.contacts.all {

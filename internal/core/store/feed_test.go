@@ -9,7 +9,9 @@ import (
 func TestOnlyANewServersUpstreamEncodesTheWholeView(t *testing.T) {
 	for _, upstream := range []bool{false, true} {
 		m := fullSized(t)
-		m.Step(2, "new:1", &msg.Message{Renew: &msg.Renew{Incarnation: 1000, Follow: upstream}})
+		m.updateGrantPath()
+		m.Grants.Answer(2, "new:1", 0, &msg.Renew{Incarnation: 1000, Follow: upstream})
+		m.TakeRenewals(2)
 		if encoded := m.feed.whole.message != nil; encoded != upstream {
 			t.Errorf("a member encoded the view: %t; it is the server's upstream: %t", encoded, upstream)
 		}

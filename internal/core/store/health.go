@@ -143,12 +143,12 @@ func (l lossRate) excessive(overload bool) bool {
 
 // observeRenewal updates a server's health from a renewal that has just arrived. The server's record in
 // the catalog, s, is nil until it has registered. Transit is the time allowed for the changes that it lacks.
-func (m *Member) observeRenewal(c *contact, s *catalog.Server, saysReady bool, transit time.Duration) {
+func (m *Member) observeRenewal(c *contact, s *catalog.Server, arrived clock.Instant, saysReady bool, transit time.Duration) {
 	if !c.view.Before(c.catchUpTarget) {
 		c.catchUpTarget, c.keptUpAt = m.catalog.Changed, m.now.Add(transit)
 	}
 	ready := saysReady && c.keptUpAt.Within(behindLimit, m.now) && (s == nil || s.State == catalog.Live)
-	elapsed := m.now.Sub(c.heard)
+	elapsed := max(arrived.Sub(c.heard), 0)
 	if c.ready {
 		c.unreadyFor = max(min(c.unreadyFor, unreadyLimit(m.leaseOf(s)))-elapsed, 0)
 	} else {
@@ -160,7 +160,7 @@ func (m *Member) observeRenewal(c *contact, s *catalog.Server, saysReady bool, t
 	if ready != c.ready || ready && !m.renewsSteadily(c, s) {
 		c.ready, c.readinessSince = ready, m.now
 	}
-	c.heard = m.now
+	c.heard = arrived
 }
 
 // renewsSteadily reports whether a server's latest renewal is recent enough for its readiness to be believed.
@@ -220,10 +220,10 @@ func (m *Member) judgeServers() (suspects, released []ids.Incarnation) {
 	for _, c := range m.contacts.all {
 		switch s := m.catalog.Incarnation(c.address, c.incarnation); {
 		case s == nil:
-		case s.State == catalog.Revoking && (c.stopped || m.now >= m.grantor.ReleaseTime(s)):
+		case s.State == catalog.Revoking && (c.stopped || m.now >= m.releaseTime(s)):
 			released = append(released, c.incarnation)
 		case s.State == catalog.Revoking:
-			m.tickAt = min(m.tickAt, m.grantor.ReleaseTime(s))
+			m.tickAt = min(m.tickAt, m.releaseTime(s))
 		case s.State == catalog.Live && !inGrace && m.suspected(c, s, fleet):
 			suspects = append(suspects, c.incarnation)
 		}

@@ -64,7 +64,7 @@ func (m *Member) tickHeartbeat() {
 	heartbeat := msg.Heartbeat{
 		Origin: m.origin(), Peers: m.config.Peers, Wall: old.Wall, ServerWall: m.serverClocks.fastest.wall,
 		Direct: m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Healthy: m.selfHealthy(),
-		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, CanCommit: m.canCommit(), SinceLastGrant: m.grantor.SinceLastGrant(m.now),
+		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, CanCommit: m.canCommit(), SinceLastGrant: m.sinceLastGrant(),
 		Term: m.log.hard.GetTerm(), Last: m.log.last, Committed: m.catalog.Applied,
 	}
 	for _, p := range m.peers {

@@ -106,7 +106,7 @@ func (m *Member) TakeWrites() (writes []raftlog.Write) {
 }
 
 // compactAt returns the growth in bytes at which to compact the log. It differs between members so that they do not
-// compact together: grants wait while a snapshot is encoded, which delays a lease only if a majority wait at once.
+// compact together: Raft waits while a snapshot is encoded, which delays an entry only if a majority wait at once.
 func (m *Member) compactAt() int {
 	bytes := max(cmp.Or(m.config.CompactBytes, defaultCompactBytes), compactRatio*m.log.snapshotBytes)
 	return bytes - int(m.self.id-1)*(bytes/compactStagger)

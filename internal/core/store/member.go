@@ -2,7 +2,8 @@
 // servers, sends servers the catalog's changes as deltas, and rejoins the other members after every start.
 //
 // Like every core it does no I/O. The shell hands a Member one event at a time, with the time, and then sends the
-// messages in Outbox and saves the batch from TakeWrites.
+// messages in Outbox and saves the batch from TakeWrites. Renewals alone do not wait for their turn: the shell hands
+// them to the member's GrantPath (grants.go) at any time.
 //
 // Start reading at Step and Tick in member.go. A failover runs from handleRenew in contacts.go, through the rules in
 // health.go, to revoke in lead.go, and then through apply in raft.go to publish in feed.go. How a member starts is in
@@ -45,6 +46,9 @@ type Config struct {
 	// CompactBytes is about the least that the log grows by between snapshots.
 	CompactBytes int // Zero means defaultCompactBytes.
 
+	// GrantLock guards Member.Grants. It may be nil if one goroutine makes all calls.
+	GrantLock Locker
+
 	// Rand decides nonces and the tokens of reads. Outside tests it must come from package entropy.
 	Rand *rand.Rand
 	Log  *slog.Logger
@@ -67,6 +71,7 @@ func (c *Config) Validate() error {
 
 // Member is the state of one store member, from one start of its process until the process ends.
 type Member struct {
+	Grants   *GrantPath // Answers renewals, while the rest of the member does other work.
 	Outbox   msg.Outbox
 	Outcomes []catalog.Outcome // The outcomes of operators' submissions, whichever member took them. The shell empties it.
 
@@ -84,7 +89,6 @@ type Member struct {
 	self    *peer
 	start   start // See rejoin.go.
 
-	grantor      *lease.Grantor
 	contacts     contacts
 	serverClocks serverClocks // See time.go.
 	feed         feed
@@ -98,7 +102,7 @@ func New(config Config, now clock.Instant, image raftlog.Image) (*Member, error)
 		return nil, err
 	}
 	config.Peers = slices.Sorted(slices.Values(config.Peers))
-	m := &Member{config: config, now: now, grantor: lease.NewGrantor(now)}
+	m := &Member{config: config, now: now, Grants: newGrantPath(config.GrantLock, now)}
 	m.start = start{nonce: m.newNonce()}
 	m.contacts.byIncarnation = map[ids.Incarnation]*contact{}
 	for i, address := range config.Peers {
@@ -120,9 +124,10 @@ func New(config Config, now clock.Instant, image raftlog.Image) (*Member, error)
 	return m, nil
 }
 
-// Step handles a message from another process.
+// Step handles a message from another process, except a renewal, which goes to Grants.
 func (m *Member) Step(now clock.Instant, from ids.Address, message *msg.Message) {
 	m.now = now
+	m.takeRenewals()
 	if p := m.peerAt(from); p != nil && p != m.self {
 		m.stepPeer(p, message)
 		m.noteDirect(p, message)
@@ -153,11 +158,7 @@ func (m *Member) stepPeer(p *peer, message *msg.Message) {
 
 func (m *Member) stepServer(from ids.Address, message *msg.Message) {
 	switch {
-	case m.catalog.Cluster == 0:
-	case wire.Foreign(message.Cluster, m.catalog.Cluster):
-		m.send(from, &msg.Message{Grant: &msg.Grant{}}) // The cluster ID on this message shows the server its mistake.
-	case message.Renew != nil:
-		m.handleRenew(from, message.Renew)
+	case m.catalog.Cluster == 0 || wire.Foreign(message.Cluster, m.catalog.Cluster):
 	case message.Proposal != nil && message.Proposal.Server == from && m.serving():
 		m.handleProposal(*message.Proposal)
 	case message.Load != nil && message.Load.Server == from:
@@ -179,6 +180,7 @@ func (m *Member) Deadline() clock.Instant { return m.tickAt }
 func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
 	m.now, m.ticked, m.tickAt = now, now, now.Add(tickInterval)
 	m.self.heartbeat.Wall, m.self.heard = wall, now
+	m.takeRenewals()
 	m.tallyServerClocks()
 	m.tickRejoin()
 	m.tickRaft()

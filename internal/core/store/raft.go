@@ -205,8 +205,9 @@ func (m *Member) noteLeaderMessage(leader *peer, message *pb.Message) bool {
 }
 
 // settle carries out all the work that Raft has ready, and the queued steps that need no write. Every event ends with
-// it.
+// it, and so with the grant path up to date.
 func (m *Member) settle() {
+	defer m.updateGrantPath()
 	for {
 		switch l := &m.log; {
 		case m.node != nil && m.node.HasReady():
@@ -299,10 +300,12 @@ func (m *Member) apply(e *pb.Entry) {
 // replaceCatalog switches to a catalog that came from a snapshot or a loaded log, not from applying one more entry.
 func (m *Member) replaceCatalog(c *catalog.Catalog) {
 	m.catalog, m.feed = c, feed{}
-	for _, s := range c.ServersWhere(nil) {
+	servers := c.ServersWhere(nil)
+	for _, s := range servers {
 		m.expectRenewals(s)
 	}
 	m.updateProven()
+	m.Grants.replaceServers(m.standing(), servers)
 }
 
 // forward takes a command to the leader. The command may be lost, so the process that it came from must repeat it.

@@ -133,12 +133,10 @@ func (m *Member) committingPeers() (found []*peer) {
 	return found
 }
 
-// putsOffRestart reports whether a grant of the given length would delay a restart that some member is waiting to
-// begin. A restart waits for all grants to end, so only a lease longer than absentWait can delay it. If a leader is
-// found after all, such a long lease has meanwhile been kept alive by the earlier grants.
-func (m *Member) putsOffRestart(length time.Duration) bool {
+// restartAwaited reports whether some member is waiting to begin a restart.
+func (m *Member) restartAwaited() bool {
 	waiting := func(p *peer) bool { return m.reachable(p) && !p.heartbeat.Proven }
-	return length > absentWait && m.count(waiting) > 0 && m.needsNewcomers(proven)
+	return m.count(waiting) > 0 && m.needsNewcomers(proven)
 }
 
 func (m *Member) join(p *peer, nonce ids.Nonce) {
@@ -149,7 +147,7 @@ func (m *Member) join(p *peer, nonce ids.Nonce) {
 }
 
 // handleJoin gets a joining member's nonce committed, or sends it the log. The joining member repeats its Join while a
-// large log is on its way, and grants wait while a log is encoded. So a repeat is ignored until the log must have been
+// large log is on its way, and all other events wait while a log is encoded. So a repeat is ignored until the log must have been
 // lost.
 func (m *Member) handleJoin(p *peer, join *msg.Join) {
 	onItsWay := p.logSentAt.Within(time.Duration(m.catalog.ApproximateBytes())*logTransitPerByte, m.now)

@@ -41,7 +41,7 @@ var bugs = []bug{
 	plant("one member's grant is a lease", "core/lease/holder.go",
 		"majority: Majority(members)", "majority: 1"),
 	plant("a server is revoked before its grants run out", "core/store/health.go",
-		"c.stopped || m.now >= m.grantor.ReleaseTime(s)", "true"),
+		"c.stopped || m.now >= m.releaseTime(s)", "true"),
 	plant("a restarted member forgets that it may have made a grant", "core/lease/grantor.go",
 		"max(g.granted[s.Incarnation], g.started)", "g.granted[s.Incarnation]"),
 	plant("a confirmed request waits for no round", "core/server/ask.go",

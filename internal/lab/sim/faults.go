@@ -186,7 +186,7 @@ func (r *run) powerOff(machines []*Machine) func() {
 }
 
 func (r *run) pause(m *Machine) func() {
-	m.Pause()
+	pick(r.rand, m.Pause, m.Stall)()
 	return m.Resume
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
-	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -35,11 +34,11 @@ func withoutLog(m *msg.Message) {
 // fuzzStep has one process of a busy cluster send a message to all the others. None may panic.
 func fuzzStep(f *testing.F, speaker func(*World) *Machine, censor func(*msg.Message)) {
 	for _, message := range overheard(speaker) {
-		f.Add(codec.Encode(message))
+		f.Add(message.Encode())
 	}
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		message := new(msg.Message)
-		if codec.Decode(data, message) != nil {
+		message, err := msg.Decode(data)
+		if err != nil {
 			return
 		}
 		censor(message)

@@ -43,6 +43,7 @@ type Machine struct {
 	timeBias  time.Duration // See BiasTime.
 
 	paused  bool
+	stalled bool                  // The pause is only of a store member's core: see Stall.
 	backlog []func(clock.Instant) // What has arrived during the pause.
 	armed   clock.Instant         // The deadline that the timer is set for.
 	timer   int                   // Counts how often the timer has been set. Only the latest setting fires.
@@ -138,7 +139,7 @@ func (m *Machine) Kill() {
 		m.drive.interrupt()
 	}
 	m.process, m.backlog = nil, nil
-	m.paused, m.leaving = false, false
+	m.paused, m.stalled, m.leaving = false, false, false
 	m.timer++
 }
 
@@ -168,19 +169,19 @@ func (m *Machine) exitWhen(done func() bool, limit, linger time.Duration) {
 // Pause stops the process while its clock runs on.
 func (m *Machine) Pause() {
 	m.world.tracef("pause %v", m)
-	m.paused = m.process != nil
+	m.paused, m.stalled = m.process != nil, false
 }
 
 // Freeze stops the process and its monotonic clock, as a hypervisor can.
 func (m *Machine) Freeze() {
 	m.world.tracef("freeze %v", m)
-	m.paused = m.process != nil
+	m.paused, m.stalled = m.process != nil, false
 	m.base, m.since, m.frozen = m.clock(), m.world.now, m.paused
 }
 
 func (m *Machine) thaw() { m.base, m.since, m.frozen = m.clock(), m.world.now, false }
 
-// Resume ends a pause or a freeze. The events that arrived meanwhile may run in any order, as they would in
+// Resume ends a pause, a stall or a freeze. The events that arrived meanwhile may run in any order, as they would in
 // goroutines.
 func (m *Machine) Resume() {
 	if !m.paused {
@@ -189,7 +190,7 @@ func (m *Machine) Resume() {
 	w, backlog := m.world, m.backlog
 	w.tracef("resume %v", m)
 	m.thaw()
-	m.paused, m.backlog = false, nil
+	m.paused, m.stalled, m.backlog = false, false, nil
 	if w.chance(0.5) {
 		backlog = shuffled(w.rand, backlog)
 	}

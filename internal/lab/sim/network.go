@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
-	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -110,7 +109,9 @@ func (t *linkFault) heal() {
 func (w *World) transmit(from, to *Machine, message *msg.Message, entries int, receive func(clock.Instant)) {
 	arrive := func() {
 		to.receiveThroughQueue(message, entries, func() {
-			if len(to.backlog) < maxBacklog {
+			if to.grantsNow(message) {
+				to.member().receiveRenewal(receive)
+			} else if len(to.backlog) < maxBacklog {
 				to.do(receive)
 			}
 		})
@@ -149,8 +150,7 @@ func (m *Machine) post(outbox *msg.Outbox) {
 	for _, out := range outbox.Messages {
 		to, message := w.at[out.To], out.Message
 		if w.setup.Encode {
-			message = new(msg.Message)
-			assert.NoError(codec.Decode(codec.Encode(out.Message), message))
+			message = assert.Must(msg.Decode(message.Encode()))
 		}
 		if message.JoinReply != nil {
 			w.onMoment(rejoining, to)

@@ -27,6 +27,10 @@ type member struct {
 	machine   *Machine
 	submitted map[catalog.RequestID]func(catalog.Outcome)
 
+	renewals  []func(clock.Instant) // Renewals that have arrived, and that the grant path has yet to answer: see grants.go.
+	answering bool                  // The grant path is running.
+	grants    msg.Outbox            // The grant path's.
+
 	// The core's state at the end of the previous event.
 	applied ids.Position
 	leading bool
@@ -34,11 +38,12 @@ type member struct {
 
 func startMember(m *Machine) process {
 	w := m.world
-	core := assert.Must(store.New(store.Config{
+	p := &member{machine: m, submitted: map[catalog.RequestID]func(catalog.Outcome){}}
+	p.Member = assert.Must(store.New(store.Config{
 		Self: m.Address, Peers: w.store, Lease: w.setup.Lease, Strict: w.setup.Strict,
-		CompactBytes: w.setup.CompactBytes, Placement: w.setup.Placement, Rand: w.newRand(), Log: m.logger(),
+		CompactBytes: w.setup.CompactBytes, Placement: w.setup.Placement, GrantLock: &grantLock{member: p}, Rand: w.newRand(), Log: m.logger(),
 	}, m.clock(), m.drive.open()))
-	return &member{Member: core, machine: m, submitted: map[catalog.RequestID]func(catalog.Outcome){}}
+	return p
 }
 
 // member returns the machine's store member, or nil.

@@ -1,0 +1,59 @@
+package msg
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+)
+
+// leaseMessages returns a renewal or a grant for each of their fields, in which only that field is set.
+func leaseMessages() (messages []*Message) {
+	for i := range reflect.TypeFor[Renew]().NumField() {
+		m := &Message{Cluster: 7, Renew: new(Renew)}
+		fill(reflect.ValueOf(m.Renew).Elem().Field(i), 1<<62)
+		messages = append(messages, m)
+	}
+	for i := range reflect.TypeFor[Grant]().NumField() {
+		m := &Message{Cluster: 7, Grant: new(Grant)}
+		fill(reflect.ValueOf(m.Grant).Elem().Field(i), 1<<62)
+		messages = append(messages, m)
+	}
+	return messages
+}
+
+func fill(field reflect.Value, n int64) {
+	switch {
+	case field.Kind() == reflect.Bool:
+		field.SetBool(true)
+	case field.Kind() == reflect.Struct:
+		for i := range field.NumField() {
+			fill(field.Field(i), n+int64(i))
+		}
+	default:
+		field.Set(reflect.ValueOf(n + 1).Convert(field.Type()))
+	}
+}
+
+func TestEveryFieldOfARenewalAndOfAGrantArrives(t *testing.T) {
+	for _, sent := range leaseMessages() {
+		got, err := Decode(sent.Encode())
+		if err != nil || !reflect.DeepEqual(got, sent) {
+			t.Errorf("%+v %+v came back as %+v %+v (%v); is every field in its layout method?", sent.Renew, sent.Grant, got.Renew, got.Grant, err)
+		}
+	}
+}
+
+func TestARenewalOrGrantOfTheWrongSizeOrVersionIsRefused(t *testing.T) {
+	for _, sent := range leaseMessages() {
+		data := sent.Encode()
+		for size := range len(data) + 2 {
+			if _, err := Decode(append(data, 0)[:size]); (err == nil) != (size == len(data)) {
+				t.Fatalf("%d bytes of %x: %v", size, data, err)
+			}
+		}
+		data[1] = 99
+		if _, err := Decode(data); err == nil || !strings.Contains(err.Error(), "version 99") {
+			t.Fatalf("version 99: %v", err)
+		}
+	}
+}

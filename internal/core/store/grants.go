@@ -1,0 +1,283 @@
+package store
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// GrantPath is the part of a member that answers renewals. It runs beside the rest of the member, called the core here,
+// because one step of the core can take longer than a lease: the core applies log entries and encodes snapshots.
+//
+// The path works from a copy of the little that a grant needs: the catalog's servers, and the member's standing. In the
+// other direction, it keeps each server's latest renewal in an inbox for the core.
+//
+// The copy may lag the core. That is safe, because a grant harms nobody until the member says that it has stopped
+// granting, and the member learns what to say only from releaseTime and sinceLastGrant. One lock covers each of these
+// as a whole, and no other work:
+//
+//	Answer           checks that the member may grant and that the incarnation is live, and records the grant.
+//	releaseTime      stops the grants to one incarnation, and reads when the last of them runs out.
+//	sinceLastGrant   stops all grants if the member has entered a new era, and reads when it made the last.
+//
+// So every grant is either counted in what the member says, or is never made.
+type GrantPath struct {
+	lock Locker // Guards all the other fields.
+
+	grantor  *lease.Grantor
+	standing standing
+	holders  map[ids.Incarnation]*holder
+
+	inbox     []renewal    // One for each incarnation at most.
+	committed ids.Position // The latest entry that any renewal has called committed.
+}
+
+// Locker is a lock, such as a sync.Mutex. The shell provides it, so that the simulator can decide who gets it next.
+type Locker interface {
+	Lock()
+	Unlock()
+}
+
+type noLock struct{}
+
+func (noLock) Lock()   {}
+func (noLock) Unlock() {}
+
+// standing is what the grant path knows of its member: whether it may grant, and the news that every answer carries.
+type standing struct {
+	at      clock.Instant // When the core last brought this up to date.
+	cluster ids.ClusterID
+
+	serving        bool // See Member.serving.
+	restartAwaited bool
+
+	canCommit   bool
+	time        wallReading // The store's time.
+	changed     ids.Position
+	deliveredBy clock.Instant // See feed.
+}
+
+// standingTimeout is how long a core may be stalled before its grant path tells servers to choose another upstream.
+const standingTimeout = directTimeout
+
+// holder is what the grant path knows of one incarnation of a server.
+type holder struct {
+	address ids.Address
+	server  *catalog.Server // A copy of the catalog's record, or nil if the incarnation has not registered.
+	transit time.Duration   // As in contact.
+
+	round     lease.Round  // The latest round that the server has sent.
+	completed lease.Round  // The latest round that the server has said a majority granted.
+	view      ids.Position // The View and Follow of the latest renewal.
+	follows   bool
+	inboxAt   int // Where in the inbox the server's latest renewal was put.
+}
+
+// renewal is one incarnation's latest renewal. It also stands for any earlier ones that the core had not yet taken, so
+// the core's work does not grow with the rate of renewals.
+type renewal struct {
+	msg.Renew
+	from    ids.Address
+	arrived clock.Instant
+	skipped lease.Round // How many rounds never arrived, since the last renewal that the core took.
+}
+
+// Response is what the shell must do about a renewal.
+type Response struct {
+	Send    bool // Send Grant to the server, in a message from Cluster.
+	Cluster ids.ClusterID
+	Grant   msg.Grant
+
+	Wake bool // Call Member.TakeRenewals soon: deltas, a transfer or a failover may be waiting for what the renewal says.
+}
+
+func newGrantPath(lock Locker, now clock.Instant) *GrantPath {
+	if lock == nil {
+		lock = noLock{}
+	}
+	return &GrantPath{lock: lock, grantor: lease.NewGrantor(now), holders: map[ids.Incarnation]*holder{}}
+}
+
+// Answer handles a renewal, and may be called while the core handles another event. The caller must read now after the
+// renewal has arrived.
+func (g *GrantPath) Answer(now clock.Instant, from ids.Address, cluster ids.ClusterID, renew *msg.Renew) Response {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	r := Response{Cluster: g.standing.cluster}
+	if r.Cluster == 0 {
+		return r
+	}
+	if wire.Foreign(cluster, r.Cluster) {
+		r.Send = true // The cluster ID on an empty answer shows the server its mistake.
+		return r
+	}
+	g.committed = ids.Later(g.committed, renew.Committed)
+	h := g.holders[renew.Incarnation]
+	if h == nil && len(g.holders) < maxContacts {
+		h = &holder{address: from}
+		g.holders[renew.Incarnation] = h
+	}
+	switch {
+	case h == nil || h.address != from:
+	case renew.Completed < h.completed:
+		// Either this renewal is late, or the server's machine was restored from a snapshot and must never hold its
+		// lease again. The server can tell which from the round in the answer.
+		r.Send, r.Grant = true, msg.Grant{Incarnation: renew.Incarnation, Completed: h.completed}
+	case h.round != 0 && renew.Round <= h.round: // Late copies of a dead server's renewals must not keep its lease alive.
+	default:
+		r.Wake = g.keepForCore(now, h, renew)
+		h.round, h.completed = renew.Round, renew.Completed
+		if g.standing.serving {
+			r.Send, r.Grant = true, g.grant(now, h, renew)
+		}
+	}
+	return r
+}
+
+// grant returns the answer to a fresh renewal. The answer is sent in any case, for its news of the store. It is a grant
+// only if it names the round.
+func (g *GrantPath) grant(now clock.Instant, h *holder, renew *msg.Renew) msg.Grant {
+	s, standing := h.server, &g.standing
+	answer := msg.Grant{
+		Incarnation: renew.Incarnation, Revoking: s != nil && s.State == catalog.Revoking, Changed: standing.changed,
+		CanCommit: standing.canCommit && standing.at.Within(standingTimeout, now), Time: standing.time.extrapolate(now),
+	}
+	if renew.View.Before(standing.changed) {
+		answer.Transit = max(h.transit, standing.deliveredBy.Sub(now))
+	}
+	// A restart waits for all grants to end, and only a lease longer than absentWait can delay it. If a leader is found
+	// after all, such a long lease has meanwhile been kept alive by the earlier grants.
+	delaysRestart := standing.restartAwaited && s != nil && s.Lease > absentWait
+	if renew.Isolated || delaysRestart {
+		return answer
+	}
+	granted := g.grantor.Grant(now, s)
+	if granted {
+		answer.Round, answer.Nonce = renew.Round, renew.Nonce
+	}
+	return answer
+}
+
+// keepForCore puts a renewal in the inbox, and returns whether the core should take it before its next tick.
+func (g *GrantPath) keepForCore(now clock.Instant, h *holder, renew *msg.Renew) (wake bool) {
+	if h.inboxAt >= len(g.inbox) || g.inbox[h.inboxAt].Incarnation != renew.Incarnation {
+		h.inboxAt, g.inbox = len(g.inbox), append(g.inbox, renewal{})
+	}
+	kept := &g.inbox[h.inboxAt]
+	if h.round != 0 {
+		kept.skipped += renew.Round - h.round - 1
+	}
+	stopped := kept.Stopped || renew.Stopped
+	kept.Renew, kept.from, kept.arrived = *renew, h.address, now
+	kept.Stopped = stopped
+
+	wake = renew.Stopped || renew.Follow && (!h.follows || renew.View != h.view)
+	h.follows, h.view = renew.Follow, renew.View
+	return wake
+}
+
+// The rest of this file is the core's side.
+
+func (m *Member) standing() standing {
+	return standing{
+		at: m.now, cluster: m.catalog.Cluster, serving: m.serving(), restartAwaited: m.restartAwaited(),
+		canCommit: m.canCommit(), time: wallReading{m.time(), m.now}, changed: m.catalog.Changed, deliveredBy: m.feed.deliveredBy,
+	}
+}
+
+func (m *Member) updateGrantPath() { m.Grants.updateServers(m.standing(), nil) }
+
+// releaseTime returns when this member may report that it has released a server that is Revoking.
+func (m *Member) releaseTime(s *catalog.Server) clock.Instant {
+	g := m.Grants
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	g.setServer(s)
+	return g.grantor.ReleaseTime(s)
+}
+
+// sinceLastGrant returns how long this member is sure to have granted nothing. If the member is not serving, it will
+// grant nothing afterwards either, until it serves again.
+func (m *Member) sinceLastGrant() time.Duration {
+	g, current := m.Grants, m.standing()
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	g.standing = current
+	return max(g.grantor.SinceLastGrant(m.now), 0)
+}
+
+// updateServers copies the member's standing, and the servers that an entry has changed. It must do both at once: the
+// entry that opens an era lets the member grant again, but also revokes every server.
+func (g *GrantPath) updateServers(current standing, changed []catalog.Server) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	g.standing = current
+	for i := range changed {
+		g.setServer(&changed[i])
+	}
+}
+
+// replaceServers is like updateServers, for a new catalog, which may lack servers that the old one had.
+func (g *GrantPath) replaceServers(current standing, all []*catalog.Server) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	g.standing = current
+	for _, h := range g.holders {
+		h.server = nil
+	}
+	for _, s := range all {
+		g.setServer(s)
+	}
+}
+
+// setServer copies a server's record. The caller holds the lock.
+func (g *GrantPath) setServer(s *catalog.Server) {
+	h := g.holders[s.Incarnation]
+	if h == nil && s.State == catalog.Revoked {
+		return
+	}
+	if h == nil {
+		h = new(holder)
+		g.holders[s.Incarnation] = h
+	}
+	if h.server == nil {
+		h.server = new(catalog.Server)
+	}
+	h.address, *h.server = s.Address, *s
+}
+
+// swapInbox replaces the inbox with an empty one. It returns the old inbox, and the latest entry that any renewal has
+// called committed.
+func (g *GrantPath) swapInbox(empty []renewal) (taken []renewal, committed ids.Position) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	taken, g.inbox = g.inbox, empty
+	return taken, g.committed
+}
+
+func (g *GrantPath) setTransit(incarnation ids.Incarnation, transit time.Duration) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	if h := g.holders[incarnation]; h != nil {
+		h.transit = transit
+	}
+}
+
+// forget drops an incarnation that is revoked, or never registered.
+func (g *GrantPath) forget(incarnation ids.Incarnation) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	delete(g.holders, incarnation)
+}
+
+// sweep forgets the grants that have run out.
+func (g *GrantPath) sweep(now clock.Instant) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	g.grantor.Sweep(now)
+}

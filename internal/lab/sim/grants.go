@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// In a real store member, the grant path runs at the same time as the core, and the two meet only at the grant path's
+// lock. The simulator has one thread, so it interleaves them at that lock: a renewal may be answered in the middle of
+// the core's event, just before the core takes the lock.
+
+// maxRenewalWait is the longest that a renewal waits for an event of the core to interleave with.
+const maxRenewalWait = 200 * time.Microsecond
+
+// grantLock is the lock of a member's grant path.
+type grantLock struct{ member *member }
+
+// Lock lets the grant path win the lock from the core, half the time.
+func (l *grantLock) Lock() {
+	p := l.member
+	if !p.answering && len(p.renewals) > 0 && p.machine.world.chance(0.5) {
+		p.answerRenewals()
+	}
+}
+
+func (l *grantLock) Unlock() {}
+
+// grantsNow reports whether a message is a renewal, and the machine's grant path is running.
+func (m *Machine) grantsNow(message *msg.Message) bool {
+	return message != nil && message.Renew != nil && m.member() != nil && (!m.paused || m.stalled)
+}
+
+// receiveRenewal queues the event that delivers a renewal, and runs it shortly unless the lock has done so.
+func (p *member) receiveRenewal(event func(clock.Instant)) {
+	m := p.machine
+	p.renewals = append(p.renewals, event)
+	m.world.After(m.world.between(time.Microsecond, maxRenewalWait), func() {
+		switch {
+		case m.member() != p:
+		case m.paused && !m.stalled:
+			m.do(func(clock.Instant) { p.answerRenewals() })
+		default:
+			p.answerRenewals()
+		}
+	})
+}
+
+func (p *member) answerRenewals() {
+	for len(p.renewals) > 0 {
+		event := p.renewals[0]
+		p.renewals = p.renewals[1:]
+		event(p.machine.clock())
+	}
+}
+
+// Step gives a renewal to the grant path, and any other message to the core.
+func (p *member) Step(now clock.Instant, from ids.Address, message *msg.Message) {
+	if message.Renew == nil {
+		p.Member.Step(now, from, message)
+		return
+	}
+	p.answering = true
+	response := p.Grants.Answer(now, from, message.Cluster, message.Renew)
+	p.answering = false
+	if response.Send {
+		p.grants.Send(from, &msg.Message{Cluster: response.Cluster, Grant: new(response.Grant)})
+		p.machine.post(&p.grants)
+	}
+	if response.Wake {
+		p.machine.doAfter(p.machine.world.about(20*time.Microsecond), p.TakeRenewals)
+	}
+}
+
+// Stall stops a store member's core, as a long step does, while its grant path goes on. It pauses any other process.
+// Resume ends the stall.
+func (m *Machine) Stall() {
+	m.Pause()
+	m.stalled = m.member() != nil
+	m.world.tracef("  but the grant path of %v runs: %t", m, m.stalled)
+}

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/net/transport"
+)
+
+// Renewals and grants travel as express datagrams, so at each end they have a socket and a goroutine to themselves. A
+// store member answers renewals on that goroutine without the core's lock: see store.GrantPath.
+
+// postRenewals sends the renewals among a server's datagrams, in one system call.
+func (s *shell) postRenewals(now clock.Instant, datagrams []msg.Addressed) {
+	if !slices.ContainsFunc(datagrams, func(m msg.Addressed) bool { return m.Message.AboutLease() }) {
+		return
+	}
+	batch := s.endpoint.Express()
+	defer batch.Finish()
+	for _, m := range datagrams {
+		if m.Message.AboutLease() {
+			s.postExpress(now, batch, m.To, m.Message)
+		}
+	}
+}
+
+// postExpress adds a renewal or a grant to a batch.
+func (s *shell) postExpress(now clock.Instant, batch *transport.Express, to ids.Address, message *msg.Message) {
+	var buffer [msg.MaxLeaseBytes]byte
+	payload := message.AppendLease(buffer[:0])
+	batch.Post(string(to), payload)
+	s.fallBack(now, to, func() []byte { return slices.Clone(payload) })
+}
+
+// receiveAtMember answers the renewals among peers' messages, and only then passes the other messages to the core.
+func (n *memberNode) receiveAtMember(arrivals []transport.Arrival) {
+	now, batch, others := clock.Now(), n.endpoint.Express(), arrivals[:0]
+	for i := range arrivals {
+		answered := n.answerRenewal(now, batch, &arrivals[i])
+		if !answered {
+			others = append(others, arrivals[i])
+		}
+	}
+	batch.Finish()
+	if len(others) > 0 {
+		n.receive(others)
+	}
+}
+
+// answerRenewal adds the answer to a renewal to a batch. It returns false for any other message, and also for a renewal
+// that is malformed or whose sender may not renew, which shell.receive then refuses and logs.
+func (n *memberNode) answerRenewal(now clock.Instant, batch *transport.Express, a *transport.Arrival) bool {
+	if !msg.IsRenew(a.Payload) || !a.Role.In(trust.Server) {
+		return false
+	}
+	var renew msg.Renew
+	cluster, err := renew.Decode(a.Payload)
+	if err != nil {
+		return false
+	}
+	from := ids.Address(a.From)
+	n.paths.noteArrival(now, a)
+	response := n.member.Grants.Answer(now, from, cluster, &renew)
+	if response.Send {
+		n.postExpress(now, batch, from, &msg.Message{Cluster: response.Cluster, Grant: &response.Grant})
+	}
+	if response.Wake {
+		select {
+		case n.renewalWaits <- struct{}{}:
+		default:
+		}
+	}
+	return true
+}
+
+// passRenewals has the core take renewals whenever the grant path asks for that, until ctx ends.
+func (n *memberNode) passRenewals(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.renewalWaits:
+			n.do(n.member.TakeRenewals)
+		}
+	}
+}
