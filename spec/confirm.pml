@@ -2,8 +2,9 @@
  * time, for any time, whatever the members' clocks and the client's do. */
 
 #define MEMBERS 3
-#define LEASE   1
-#define MARGIN  0
+#define SHORT   1 /* Lengths play no part in confirmation. */
+#define LONG    1
+#define MARGIN(length) 0
 
 #include "judge.pml"
 #include "store.pml"
@@ -30,7 +31,7 @@ active proctype world() {
 	:: d_step { members_tick() }
 	:: d_step { holder_ticks(1) }
 
-	:: d_step { begin_round(); fresh = request == ARRIVED }
+	:: d_step { begin_round(LONG); fresh = request == ARRIVED }
 	:: d_step { round_won -> take_lease(); won = won || fresh; fresh = false }
 
 	:: d_step { request == IDLE && last < CEILING -> request = SENT; before = highest }

@@ -2,10 +2,11 @@
  * in its lease. The client opts out of confirmation, and checks that clock against its own. */
 
 #define MEMBERS   1 /* lease.pml and confirm.pml cover majorities. */
-#define LEASE     2
-#define TOLERANCE 1 /* How far the client lets the primary's clock fall behind its own. */
-#define DRIFT     1 /* How far the primary's clock can run ahead before an anchor expires. */
-#define MARGIN    (TOLERANCE + DRIFT)
+#define SHORT     1
+#define LONG      2
+#define TOLERANCE(length) (length - 1) /* How far the client lets the primary's clock fall behind its own. */
+#define DRIFT(length)     (length - 1) /* How far the primary's clock can run ahead before an anchor is too old. */
+#define MARGIN(length)    (TOLERANCE(length) + DRIFT(length))
 
 #include "judge.pml"
 #include "store.pml"
@@ -15,7 +16,11 @@ mtype = {
 	own_anchor,        /* The check uses an anchor from the same incarnation. */
 	confirmed_anchor,  /* Only a confirmed reply sets an anchor. */
 	anchor_at_send,    /* An anchor's c0 is the client's clock when the request was sent. */
-	young_anchor,      /* An anchor is dropped before it can have drifted by more than DRIFT. */
+	young_anchor,      /* An anchor is not used once it can have drifted by more than DRIFT. */
+	lag_from_reply,    /* TOLERANCE is that of the lease in the reply being checked, not of the lease in the anchor's. */
+	age_from_reply,    /* So is DRIFT. */
+	granted_length,    /* The lease in a reply is that of the latest granted round, not of the latest round begun. */
+	latest_round,      /* A granted round replaces the lease, even if the old lease would have ended later. */
 	same_reading       /* A reply carries the same clock reading that was checked against the lease. */
 };
 
@@ -31,11 +36,15 @@ bool fresh, won;      /* fresh: the open round began after the request arrived. 
 /* c and s are the client's and the primary's clocks, and c0 and s0 are their readings in the anchor.
  * Only differences between clocks are kept, so time is unbounded. A lag past FAR is
  * understated, which can only make the client accept more. */
-#define FAR (LEASE + MARGIN + 2)
+#define FAR (LONG + MARGIN(LONG) + 2)
 bool anchored;
 short lag;   /* (c - c0) - (s - s0) as of now. */
 short shown; /* The same, with c a leased request's sending and s the reading in its reply. */
 byte gained; /* Ticks that the primary's clock has run ahead since s0. */
+byte aged;   /* The same, when a leased request was sent. */
+
+/* The lengths of the primary's lease, and of the leases in the latest reply and in the reply that set the anchor. */
+byte held, in_reply, in_anchor;
 
 #define anchoring (request != IDLE && !leased)
 #define past_s0 (anchored || anchoring && request >= ARRIVED)
@@ -50,17 +59,21 @@ inline tick(n) {
 	shown = (unread -> max(shown - n, 0) : shown)
 }
 
-inline drop_anchor() { anchored = false; lag = 0; gained = 0 }
+inline drop_anchor() { anchored = false; lag = 0; gained = 0; in_anchor = 0 }
+
+inline answer() { last++; request = ANSWERED; in_reply = (kept(granted_length) -> held : max(held, asked)) }
 
 inline finish() {
 	if
 	:: !anchored -> drop_anchor()
 	:: else
 	fi;
-	request = IDLE; before = 0; leased = false; fresh = false; won = false; shown = 0
+	request = IDLE; before = 0; leased = false; fresh = false; won = false; shown = 0; aged = 0; in_reply = 0
 }
 
-#define trusted (shown <= TOLERANCE && (anchored || !kept(own_anchor)) || !kept(clock_check))
+#define kept_pace (shown <= TOLERANCE((kept(lag_from_reply) -> in_reply : in_anchor)))
+#define young (aged <= DRIFT((kept(age_from_reply) -> in_reply : in_anchor)) || !kept(young_anchor))
+#define trusted (kept_pace && young && (anchored || !kept(own_anchor)) || !kept(clock_check))
 
 active proctype world() {
 	do
@@ -68,23 +81,30 @@ active proctype world() {
 
 	:: d_step { tick(0) }
 	:: d_step { tick(1) }
-	:: d_step { gained < (kept(young_anchor) -> DRIFT : FAR) -> gained = gained + past_s0; tick(2) }
+	:: d_step { gained < (kept(young_anchor) -> DRIFT(LONG) : FAR) -> gained = gained + past_s0; tick(2) }
 
-	:: d_step { begin_round(); fresh = request == ARRIVED }
-	:: d_step { round_won -> take_lease(); won = won || fresh; fresh = false }
+	:: d_step { begin_round(SHORT); fresh = request == ARRIVED }
+	:: d_step { begin_round(LONG); fresh = request == ARRIVED }
+	:: d_step {
+		round_won -> round = (kept(latest_round) -> round : max(round, lease));
+		held = asked; take_lease(); won = won || fresh; fresh = false
+	}
 
 	/* A confirmed request. */
 	:: d_step { request == IDLE && last < CEILING -> request = SENT; before = highest; drop_anchor() }
 	:: d_step { request == SENT && !leased -> request = ARRIVED }
-	:: d_step { request == ARRIVED && won -> last++; request = ANSWERED }
+	:: d_step { request == ARRIVED && won -> answer() }
 	:: d_step {
 		request == ANSWERED && !leased -> receive(last, before);
-		anchored = true; lag = (kept(anchor_at_send) -> lag : 0); finish()
+		anchored = true; in_anchor = in_reply; lag = (kept(anchor_at_send) -> lag : 0); finish()
 	}
 
 	/* A leased request. */
-	:: d_step { request == IDLE && last < CEILING -> request = SENT; before = highest; leased = true; shown = max(lag, 0) }
-	:: d_step { request == SENT && leased && lease > 0 -> last++; request = ANSWERED }
+	:: d_step {
+		request == IDLE && last < CEILING -> request = SENT; before = highest;
+		leased = true; shown = max(lag, 0); aged = gained
+	}
+	:: d_step { request == SENT && leased && lease > 0 -> answer() }
 	:: d_step { request == ANSWERED && leased && trusted -> receive(last, before); finish() }
 	:: d_step { request == ANSWERED && !kept(confirmed_anchor) -> drop_anchor(); anchored = true; finish() }
 

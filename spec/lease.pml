@@ -2,8 +2,9 @@
  * within a bound, answers from its lease while the store replaces it. */
 
 #define MEMBERS 3
-#define LEASE   2
-#define MARGIN  1
+#define SHORT   1
+#define LONG    2
+#define MARGIN(length) 1
 
 #include "judge.pml"
 #include "store.pml"
@@ -14,7 +15,7 @@ mtype = {
 	stop_then_leave     /* The primary stops for good before it sends Leave. */
 };
 
-byte punctual; /* Ticks until the primary's clock may lose another tick. The clock loses at most MARGIN per lease. */
+byte punctual; /* Ticks until the primary's clock may lose another tick. The clock loses at most one tick in a LONG lease. */
 bool left;     /* The primary has sent Leave. */
 
 #define IDLE     0
@@ -32,9 +33,10 @@ active proctype world() {
 	:: store()
 
 	:: d_step { members_tick(); holder_ticks(1); punctual = max(punctual - 1, 0) }
-	:: d_step { punctual == 0 -> members_tick(); punctual = LEASE }
+	:: d_step { punctual == 0 -> members_tick(); punctual = LONG }
 
-	:: d_step { begin_round() }
+	:: d_step { begin_round(SHORT) }
+	:: d_step { begin_round(LONG) }
 	:: d_step { round_won -> take_lease() }
 	:: left = true
 	:: d_step { left -> committed = REVOKED }

@@ -1,20 +1,24 @@
 /* One incarnation's lease, from the store's members, and its revocation.
- * The model that includes this gives MEMBERS (1 or 3), LEASE and MARGIN in ticks, and moves the clocks. */
+ * Each round asks for a lease of either length, SHORT or LONG; LONG is the store's cap. The model that
+ * includes this gives MEMBERS (1 or 3), the two lengths and MARGIN(length) in ticks, and moves the clocks. */
 
 mtype = {
 	majority_grants,   /* One member's grant is not a lease. */
 	majority_reports,  /* One member's report is not a release. */
 	count_from_send,   /* A lease is counted from when its round was sent. */
 	margin,            /* A grant outlasts the lease. */
-	latest_grant,      /* A member keeps the latest expiry. */
+	asked_length,      /* A member grants the length that the round asks for. */
+	latest_grant,      /* A grant extends the member's earlier ones. */
+	furthest_expiry,   /* A short grant does not cut an earlier long one short. */
 	stop_granting,     /* A member that has applied Revoking grants no more. */
 	apply_then_report, /* A member reports only once it has applied Revoking. */
 	wait_for_grants,   /* A member reports only once its grants have run out. */
 	wait_after_start,  /* A restarted member assumes that it had just granted. */
+	wait_for_cap,      /* A restarted member assumes that its forgotten grant was of the longest length. */
 	proven_first       /* A restarted member grants nothing until it has caught up. */
 };
 
-#define OUTLAST (LEASE + (kept(margin) -> MARGIN : 0))
+#define outlast(length) (length + (kept(margin) -> MARGIN(length) : 0))
 #define majority(set) (has(set, 0) + has(set, 1) + has(set, 2) > MEMBERS / 2)
 
 #define LIVE     0
@@ -26,9 +30,10 @@ byte applied;          /* The members that have applied Revoking. */
 byte reported;         /* The members that have ever said "my grants have run out". */
 byte grant[3];         /* Ticks until a member's grants run out. */
 
-/* The holder. Both spans are in ticks of the primary's clock. */
+/* The holder. The spans are in ticks of the primary's clock. */
 byte lease;    /* The time left of the lease. */
 byte round;    /* The time left of the lease that the open round would give; zero if none is open. */
+byte asked;    /* The length that the open round asks for. */
 byte granted;  /* The members that have granted that round. */
 
 #define CEILING 3
@@ -43,21 +48,25 @@ inline members_tick() {
 inline holder_ticks(n) {
 	lease = max(lease - n, 0);
 	round = (kept(count_from_send) -> max(round - n, 0) : round);
+	asked = (round > 0 -> asked : 0);
 	granted = (round > 0 -> granted : 0)
 }
 
-inline begin_round() { round = LEASE; granted = 0 }
+inline begin_round(length) { round = length; asked = length; granted = 0 }
 
 /* The grants may reach the holder at any time after they are made, or never. */
 #define round_won (round > 0 && (majority(granted) || !kept(majority_grants) && granted))
-inline take_lease() { lease = round; round = 0; granted = 0 }
+inline take_lease() { lease = round; round = 0; asked = 0; granted = 0 }
+
+#define offered outlast((kept(asked_length) -> asked : SHORT))
+#define extended(expiry) (kept(furthest_expiry) -> max(expiry, offered) : offered)
 
 /* A renewal may reach a member at any time after it is sent, again, or never. */
 inline member(m) {
 	if
 	:: d_step {
 		round > 0 && !(has(applied, m) && kept(stop_granting)) ->
-		grant[m] = (kept(latest_grant) || grant[m] == 0 -> OUTLAST : grant[m]);
+		grant[m] = (kept(latest_grant) || grant[m] == 0 -> extended(grant[m]) : grant[m]);
 		granted = granted | 1 << m
 	}
 	:: d_step { committed != LIVE -> applied = applied | 1 << m }
@@ -67,7 +76,7 @@ inline member(m) {
 	}
 	:: d_step {
 		/* The member restarts. Its boot nonce follows every entry committed so far, so once proven it has applied them all. */
-		grant[m] = (kept(wait_after_start) -> OUTLAST : 0);
+		grant[m] = (kept(wait_after_start) -> outlast((kept(wait_for_cap) -> LONG : SHORT)) : 0);
 		applied = applied & ~(1 << m) | (committed != LIVE && kept(proven_first)) << m
 	}
 	fi
