@@ -54,7 +54,7 @@ func memberToProto(m store.MemberStatus) *tsov1.Member {
 func serverToProto(s store.ServerStatus) *tsov1.Server {
 	return &tsov1.Server{
 		Address: string(s.Address), Zone: s.Zone, Alive: s.Alive, Primaries: uint32(s.Primaries), Draining: s.Draining,
-		Rate: uint64(math.Round(s.Rate)), Ready: s.Ready, SilenceMs: s.Silence.Milliseconds(), LeaseMs: s.Lease.Milliseconds(),
+		Rate: uint64(math.Round(s.Rate)), Ready: s.Ready, SilenceMs: s.Silence.Milliseconds(), LeaseMs: s.Length.Milliseconds(),
 	}
 }
 

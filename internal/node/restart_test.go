@@ -58,7 +58,7 @@ func TestEveryRunOfAProcessHasANewIdentity(t *testing.T) {
 		isHeartbeat := func(m *msg.Message) bool { return m.Heartbeat != nil }
 		return firstMessage(t, isHeartbeat, func(ctx context.Context, peer ids.Address) error {
 			peers := []ids.Address{ids.Address(anyPort.Advertise), "127.0.0.1:2", peer}
-			return RunMember(ctx, anyPort, t.TempDir(), store.Config{Peers: peers, Lease: lease.Default, Log: quiet})
+			return RunMember(ctx, anyPort, t.TempDir(), store.Config{Peers: peers, Lease: lease.AdaptiveCap, Log: quiet})
 		}).Heartbeat.Origin.Nonce
 	}
 	if first, second := incarnation(), incarnation(); first == second {

@@ -50,6 +50,8 @@ func RunServer(ctx context.Context, network Network, config server.Config, proto
 		func(clock.Instant) float64 { return float64(core.Primaries()) })
 	n.gauge("tso_server_ready", "1 while this server is registered and holds its lease.",
 		func(now clock.Instant) float64 { return oneIf(core.Ready(now) == nil) })
+	n.gauge("tso_server_lease_seconds", "The length of this server's latest lease.",
+		func(clock.Instant) float64 { return core.Lease().Seconds() })
 	n.exportForwarding()
 	n.exportParked()
 	n.start(api.Config{Oracle: n})

@@ -102,7 +102,7 @@ func (o *benchOptions) clusterFlags() *pflag.FlagSet {
 	flags.IntVar(&c.Servers, "servers", 6, "timestamp servers")
 	flags.IntVar(&c.Zones, "zones", 3, "zones to spread the servers over")
 	flags.IntVar(&o.Groups, "groups", 2000, "tenant groups")
-	flags.DurationVar(&c.Lease, "lease", 0, "length of a server's lease (default: that of tso store)")
+	flags.DurationVar(&c.Lease, "lease", 0, "fix the length of servers' leases (default: each server chooses)")
 	flags.BoolVar(&c.Secure, "secure", false, SecureUsage)
 	flags.IntSliceVar(&c.ServerCPUs, "server-cpus", nil, "pin the servers to these CPUs, dealt out in turn")
 	flags.IntVar(&c.ServerProcs, "server-procs", 0, "cores that each server may use (default: one if pinned, else all)")

@@ -51,7 +51,7 @@ disks. Kill any of them to watch a failover; it is started again a little later.
 	flags.IntVar(&options.Zones, "zones", 3, "zones to spread the servers over")
 	flags.IntVar(&options.groups, "groups", 6, "tenant groups to create; 0 leaves tso init to you")
 	flags.IntVar(&options.tenants, "tenants", 120, "tenants to create")
-	flags.DurationVar(&options.Lease, "lease", 0, "length of a server's lease (default: that of tso store)")
+	flags.DurationVar(&options.Lease, "lease", 0, "fix the length of servers' leases (default: each server chooses)")
 	flags.BoolVar(&options.Secure, "secure", false, SecureUsage)
 	flags.IntVar(&options.MemberPort, "store-port", devMemberPort, "first port of the store members; 0 picks free ones")
 	flags.IntVar(&options.ServerPort, "server-port", devServerPort, "first port of the servers; 0 picks free ones")

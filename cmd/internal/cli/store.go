@@ -1,10 +1,11 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/auth/ticket"
-	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/placement"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/node"
@@ -31,6 +32,9 @@ became of its disk. A cluster forms once all its members are up and empty.`,
 			if err != nil {
 				return err
 			}
+			if cmd.Flags().Changed("lease") && config.Lease == 0 {
+				return errors.New("--lease 0s is no length; leave the flag out to let each server choose")
+			}
 			return node.RunMember(cmd.Context(), network, dir, config)
 		},
 	}
@@ -38,7 +42,8 @@ became of its disk. A cluster forms once all its members are up and empty.`,
 	flags := cmd.Flags()
 	flags.StringSliceVar(&peers, "peers", nil, "addresses of all members, this one included; fixed for the cluster's life")
 	flags.StringVar(&dir, "data", "", "data directory")
-	flags.DurationVar(&config.Lease, "lease", lease.Default, "length of the lease of servers that register from now on")
+	flags.DurationVar(&config.Lease, "lease", 0,
+		"fix the lease of servers that register from now on, at 30ms to 3s (default: each server chooses, up to 250ms)")
 	flags.BoolVar(&config.Strict, "strict", false, "after a blackout wait for every member, not just a majority")
 	flags.IntVar(&config.Placement.GroupSize, "group-size", placement.DefaultGroupSize,
 		"merge groups of under half this many tenants, up to this many; 0 merges none")

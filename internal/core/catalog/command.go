@@ -90,8 +90,9 @@ type Register struct {
 	// Seen is the position of the server's view. The catalog checks Seen so that a delayed copy of this command cannot
 	// revive a revoked incarnation.
 	Seen ids.Position `cbor:"2,keyasint"`
-	// Lease is set by the store's leader.
-	Lease time.Duration `cbor:"3,keyasint,omitempty"`
+	// Lease and Adaptive are set by the store's leader; see Server.
+	Lease    time.Duration `cbor:"3,keyasint,omitempty"`
+	Adaptive bool          `cbor:"4,keyasint,omitempty"`
 }
 
 // Raise is one group's ceiling. In a Proposal it is the ceiling that the primary asks for, and in a Result the ceiling

@@ -25,13 +25,15 @@ type Server struct {
 	Address     ids.Address     `cbor:"1,keyasint"`
 	Zone        string          `cbor:"2,keyasint,omitempty"`
 	Incarnation ids.Incarnation `cbor:"3,keyasint"`
-	Lease       time.Duration   `cbor:"4,keyasint"` // Fixed at registration, so holder and grantors agree.
+	Lease       time.Duration   `cbor:"4,keyasint"` // The cap on the lease's length. A restart waits it out.
 	State       ServerState     `cbor:"5,keyasint"`
 	Since       stamp.Timestamp `cbor:"6,keyasint"`           // When the server registered, or last failed.
 	Revision    ids.Revision    `cbor:"7,keyasint"`           // The revision of the last change to this record.
 	Draining    bool            `cbor:"8,keyasint,omitempty"` // An operator wants the server to be the primary of no group.
 	// Recent failures at this address: revocations, and claims by standbys.
 	Flaps uint8 `cbor:"9,keyasint,omitempty"`
+	// Adaptive lets the server ask for a lease that is shorter than the cap.
+	Adaptive bool `cbor:"10,keyasint,omitempty"`
 }
 
 const (

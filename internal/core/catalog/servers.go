@@ -46,7 +46,7 @@ func (c *Catalog) register(address ids.Address, incarnation ids.Incarnation, r *
 	if !c.CanRegister(address, incarnation, r) {
 		return
 	}
-	s := &Server{Address: address, Zone: r.Zone, Incarnation: incarnation, Lease: r.Lease, State: Live, Since: c.Time}
+	s := &Server{Address: address, Zone: r.Zone, Incarnation: incarnation, Lease: r.Lease, Adaptive: r.Adaptive, State: Live, Since: c.Time}
 	if old := c.Servers[address]; old != nil {
 		s.Flaps = old.Flaps
 	}

@@ -21,11 +21,14 @@ const driftDivisor = 5000
 //
 // Our own clock can lose time too, when our machine is paused or restored from a snapshot.
 // That would hide a later freeze of the primary, so it also ends the anchor.
+//
+// How far the clocks may part depends on the length of the primary's lease, which changes. So a reply is checked
+// by the tolerance that it carries itself, and never by that of the reply which set the anchor.
 type anchor struct {
 	incarnation  ids.Incarnation
 	ours, theirs clock.Instant
-	tolerance    time.Duration
-	luck         uint8 // Random; see ageing.
+	tolerance    time.Duration // From the latest reply.
+	luck         uint8         // Random; see ageing.
 }
 
 // life is how long it takes drift alone to use up the tolerance.
@@ -49,9 +52,11 @@ func (a *anchor) keptPace(sent, received, theirs clock.Instant) bool {
 // checkClock reports whether the values in a reply may be used, and sets or drops the destination's anchor.
 func (d *destination) checkClock(now clock.Instant, g *datagram, e *entry, reply *wire.Reply) bool {
 	a := &d.anchor
-	switch {
-	case reply.Forwarded:
+	if reply.Forwarded {
 		return true // The forwarder's own request was confirmed. That tells us nothing about its clock, so it sets no anchor.
+	}
+	a.tolerance = reply.Tolerance
+	switch {
 	case !e.leased:
 		if g.sent > a.ours {
 			*a = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, tolerance: reply.Tolerance, luck: uint8(g.id >> 8)}

@@ -51,7 +51,7 @@ const (
 	// request is repeated after the same time, which is shorter than a server keeps it.
 	maxBackoff = 200 * time.Millisecond
 
-	// A tenant asks a standby too once it has waited for hedgeAfter, and the store once it has waited for storeAfter.
+	// A tenant asks a standby too once it has waited for half its primary's lease or for hedgeAfter, and the store once it has waited for storeAfter.
 	hedgeAfter = 50 * time.Millisecond
 	storeAfter = time.Second
 

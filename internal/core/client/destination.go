@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -76,8 +77,10 @@ func (d *destination) silentFor(now clock.Instant) time.Duration {
 }
 
 // hedgeDelay is how long a call may wait for this destination alone: for its datagram to leave, and then for its own round trip.
+// On a quick path it is half the server's lease, so that calls are waiting at a standby by the time that a dead server is replaced.
 func (d *destination) hedgeDelay() time.Duration {
-	return min(max(2*d.roundTrip.timeout(), hedgeAfter), maxBackoff) + d.roundTrip.gap()
+	halfLease := min(4*d.anchor.tolerance, hedgeAfter) // The tolerance is an eighth of a short lease.
+	return min(max(2*d.roundTrip.timeout(), cmp.Or(halfLease, hedgeAfter)), maxBackoff) + d.roundTrip.gap()
 }
 
 // backoff doubles the timeout for each failure, and spreads retries so that clients fall out of step.

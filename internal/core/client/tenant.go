@@ -157,7 +157,7 @@ func (t *tenant) patience() time.Duration {
 	case askPrimary:
 		return first.hedgeDelay()
 	case askStandby:
-		return first.hedgeDelay() + maxBackoff/2
+		return min(3*first.hedgeDelay(), first.hedgeDelay()+maxBackoff/2)
 	}
 	return storeAfter
 }

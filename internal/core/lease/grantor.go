@@ -11,22 +11,23 @@ import (
 // Grantor is one store member's side of every lease.
 type Grantor struct {
 	started clock.Instant                     // The member may have made grants until it started, and forgotten them.
-	granted map[ids.Incarnation]clock.Instant // When each incarnation was last given a grant.
-	latest  clock.Instant                     // The latest of started and all the times in granted.
+	expiry  map[ids.Incarnation]clock.Instant // When the last of each incarnation's grants runs out.
+	latest  clock.Instant                     // When the member last made a grant, or started.
 }
 
 // NewGrantor returns the grantor of a member that starts now.
 func NewGrantor(now clock.Instant) *Grantor {
-	return &Grantor{started: now, latest: now, granted: map[ids.Incarnation]clock.Instant{}}
+	return &Grantor{started: now, latest: now, expiry: map[ids.Incarnation]clock.Instant{}}
 }
 
-// Grant undertakes not to release s for GrantLength, and returns true. If s is not live, Grant does nothing and
-// returns false. The caller must read now after the renewal has arrived.
-func (g *Grantor) Grant(now clock.Instant, s *catalog.Server) bool {
-	if s == nil || s.State != catalog.Live {
+// Grant undertakes not to release s for GrantLength(length), and returns true. If s is not live, or asks for more than
+// its cap, Grant does nothing and returns false. The caller must read now after the renewal has arrived.
+func (g *Grantor) Grant(now clock.Instant, s *catalog.Server, length time.Duration) bool {
+	if s == nil || s.State != catalog.Live || length <= 0 || length > s.Lease {
 		return false
 	}
-	g.granted[s.Incarnation] = max(g.granted[s.Incarnation], now)
+	// A short grant must not replace a long one: the server keeps its long lease until it hears of the short one.
+	g.expiry[s.Incarnation] = max(g.expiry[s.Incarnation], now.Add(GrantLength(length)))
 	g.latest = max(g.latest, now)
 	return true
 }
@@ -34,19 +35,20 @@ func (g *Grantor) Grant(now clock.Instant, s *catalog.Server) bool {
 // SinceLastGrant is how long this member is sure to have granted nothing to anyone.
 func (g *Grantor) SinceLastGrant(now clock.Instant) time.Duration { return now.Sub(g.latest) }
 
-// ReleaseTime returns when this member may report that it has released s for good.
+// ReleaseTime returns when this member may report that it has released s for good. A grant that the member has
+// forgotten may have been as long as the cap.
 func (g *Grantor) ReleaseTime(s *catalog.Server) clock.Instant {
 	if s.State == catalog.Live {
 		return clock.Never
 	}
-	return max(g.granted[s.Incarnation], g.started).Add(GrantLength(s.Lease))
+	return max(g.expiry[s.Incarnation], g.started.Add(GrantLength(s.Lease)))
 }
 
-// Sweep forgets the grants that would have run out even under the longest lease.
+// Sweep forgets the grants that have run out.
 func (g *Grantor) Sweep(now clock.Instant) {
-	for incarnation, at := range g.granted {
-		if now.Sub(at) > GrantLength(Max) {
-			delete(g.granted, incarnation)
+	for incarnation, expiry := range g.expiry {
+		if now > expiry {
+			delete(g.expiry, incarnation)
 		}
 	}
 }

@@ -16,32 +16,37 @@ type Nonce uint64
 
 // Holder is one incarnation's side of its lease.
 type Holder struct {
-	length   time.Duration
 	majority int
 
-	end       clock.Instant // The lease's end, counted from when a round was sent, so that a slow reply cannot extend the lease.
-	confirmed Round         // The latest round that a majority granted.
-	next      Round
-	open      []round // The rounds just before next that could still extend the lease.
+	// The lease is that of the latest round that a majority granted, even if an earlier round's would end later. A
+	// client's anchor vouches for this machine's clock only from a confirmed round on, and the clock may have frozen
+	// between the earlier round and that one.
+	confirmed Round
+	sent      clock.Instant // The lease is counted from the round's sending, so that a slow reply cannot extend it.
+	length    time.Duration
+
+	next Round
+	open []round // The rounds just before next that could still extend the lease.
 }
 
 type round struct {
 	sent    clock.Instant
+	length  time.Duration
 	nonce   Nonce
 	granted uint // One bit for each member, so that a repeated grant counts once.
 }
 
 // NewHolder returns a holder with no lease yet, for a store with the given number of members.
-func NewHolder(length time.Duration, members int) *Holder {
-	return &Holder{length: length, majority: Majority(members), next: 1}
+func NewHolder(members int) *Holder {
+	return &Holder{majority: Majority(members), next: 1}
 }
 
-// Begin opens a round. The caller must send the round's renewals only after this call.
-func (h *Holder) Begin(now clock.Instant, nonce Nonce) Round {
-	for len(h.open) > 0 && now.Sub(h.open[0].sent) >= h.length {
+// Begin opens a round that asks for a lease of the given length. The caller must send the round's renewals only after this call.
+func (h *Holder) Begin(now clock.Instant, nonce Nonce, length time.Duration) Round {
+	for len(h.open) > 0 && now.Sub(h.open[0].sent) >= h.open[0].length {
 		h.open = h.open[1:]
 	}
-	h.open = append(h.open, round{sent: now, nonce: nonce})
+	h.open = append(h.open, round{sent: now, length: length, nonce: nonce})
 	h.next++
 	return h.next - 1
 }
@@ -57,14 +62,17 @@ func (h *Holder) CountGrant(member int, r Round, nonce Nonce) bool {
 	if bits.OnesCount(round.granted) < h.majority {
 		return false
 	}
-	h.end, h.confirmed = round.sent.Add(h.length), r
+	h.confirmed, h.sent, h.length = r, round.sent, round.length
 	h.open = h.open[r-oldest+1:]
 	return true
 }
 
 // Holds reports whether now lies inside the lease. The caller must read now after the request has arrived: an earlier
 // reading could predate a stall in which a successor took over.
-func (h *Holder) Holds(now clock.Instant) bool { return now < h.end }
+func (h *Holder) Holds(now clock.Instant) bool { return now < h.sent.Add(h.length) }
+
+// Age is the time since the round that gave the lease was sent. Before the first lease it is as long as the clock has run.
+func (h *Holder) Age(now clock.Instant) time.Duration { return now.Sub(h.sent) }
 
 // Next is the first round that will begin after this call.
 func (h *Holder) Next() Round { return h.next }
@@ -76,5 +84,5 @@ func (h *Holder) Confirmed(r Round) bool { return h.confirmed >= r }
 // Completed is the latest round that a majority has granted, or zero.
 func (h *Holder) Completed() Round { return h.confirmed }
 
-// Length is the lease's length.
+// Length is the length of the latest lease, or zero before the first.
 func (h *Holder) Length() time.Duration { return h.length }

@@ -5,15 +5,18 @@
 // The Holder counts from before it sent its renewal. Each Grantor counts from after the renewal arrived, and for
 // longer. So a lease always ends before the grants behind it do. Nothing here is saved or replicated: a lease needs
 // neither a disk nor a leader.
+//
+// Each renewal names the length that it asks for, up to a cap that is fixed when the server registers. The Estimator
+// chooses that length. spec/lease.pml and spec/freeze.pml model the rules that make a changing length safe.
 package lease
 
 import "time"
 
 const (
-	// Default is the length of a lease unless the store is told otherwise.
-	Default = 250 * time.Millisecond
-	// Min and Max bound the setting. A longer lease would break the promise of service within 10 s.
-	Min = 100 * time.Millisecond
+	// An adaptive lease, which is the default, lasts from Min to AdaptiveCap.
+	AdaptiveCap = 250 * time.Millisecond
+	// A fixed lease lasts from Min to Max. A longer lease would break the promise of service within 10 s.
+	Min = 30 * time.Millisecond
 	Max = 3 * time.Second
 
 	renewalsPerLease = 6
@@ -24,7 +27,7 @@ const (
 
 // Margin is how much longer a grant lasts than the lease it backs. Half covers
 // clocks that run at different rates, and half is the clients' Tolerance.
-func Margin(length time.Duration) time.Duration { return length/10 + 20*time.Millisecond }
+func Margin(length time.Duration) time.Duration { return min(length/4, length/10+20*time.Millisecond) }
 
 // Tolerance is how far a server's clock may fall behind a client's before the client stops trusting its lease.
 func Tolerance(length time.Duration) time.Duration { return Margin(length) / 2 }

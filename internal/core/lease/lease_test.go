@@ -22,20 +22,20 @@ func grant(h *Holder, r Round, members ...int) {
 }
 
 func TestStalledPrimaryWakesWithoutItsLease(t *testing.T) {
-	h := NewHolder(length, 3)
-	grant(h, h.Begin(at(0), nonce), 0, 2) // However late they come, the lease is counted from the sending.
+	h := NewHolder(3)
+	grant(h, h.Begin(at(0), nonce, length), 0, 2) // However late they come, the lease is counted from the sending.
 	if !h.Holds(at(length-1)) || h.Holds(at(length)) {
 		t.Fatal("the lease does not end one length after its round was sent")
 	}
-	grant(h, h.Begin(at(4*time.Second), nonce), 0, 1)
+	grant(h, h.Begin(at(4*time.Second), nonce, length), 0, 1)
 	if !h.Holds(at(4 * time.Second)) {
 		t.Fatal("a lease that lapsed and was not revoked did not resume")
 	}
 }
 
 func TestOnlyAMajorityInOneRoundIsALease(t *testing.T) {
-	h := NewHolder(length, 5)
-	first, second := h.Begin(at(0), nonce), h.Begin(at(1), nonce)
+	h := NewHolder(5)
+	first, second := h.Begin(at(0), nonce, length), h.Begin(at(1), nonce, length)
 	grant(h, first, 0, 1, 1, 0)
 	grant(h, second, 2, 3)
 	grant(h, 0, 0, 1, 2)
@@ -49,8 +49,8 @@ func TestOnlyAMajorityInOneRoundIsALease(t *testing.T) {
 }
 
 func TestLateGrantsCannotShortenTheLease(t *testing.T) {
-	h := NewHolder(length, 3)
-	first, second := h.Begin(at(0), nonce), h.Begin(at(time.Second), nonce)
+	h := NewHolder(3)
+	first, second := h.Begin(at(0), nonce, length), h.Begin(at(time.Second), nonce, length)
 	grant(h, second, 0, 1)
 	grant(h, first, 0, 1)
 	if !h.Holds(at(length)) || !h.Confirmed(second) {
@@ -59,24 +59,24 @@ func TestLateGrantsCannotShortenTheLease(t *testing.T) {
 }
 
 func TestConfirmationNeedsARoundBegunAfterTheRequest(t *testing.T) {
-	h := NewHolder(length, 3)
-	inFlight := h.Begin(at(0), nonce)
+	h := NewHolder(3)
+	inFlight := h.Begin(at(0), nonce, length)
 	needed := h.Next()
 	grant(h, inFlight, 0, 1, 2)
 	if h.Confirmed(needed) {
 		t.Fatal("confirmed by grants that may be older than a successor")
 	}
-	h.Begin(at(0), nonce) // Lost, and the clock is frozen.
-	grant(h, h.Begin(at(0), nonce), 1, 2)
+	h.Begin(at(0), nonce, length) // Lost, and the clock is frozen.
+	grant(h, h.Begin(at(0), nonce, length), 1, 2)
 	if !h.Confirmed(needed) {
 		t.Fatal("a later round did not confirm")
 	}
 }
 
 func TestUnansweredRoundsDoNotPileUp(t *testing.T) {
-	h := NewHolder(length, 3)
+	h := NewHolder(3)
 	for d := time.Duration(0); d < time.Minute; d += Interval(length) {
-		h.Begin(at(d), nonce)
+		h.Begin(at(d), nonce, length)
 	}
 	if len(h.open) > int(length/Interval(length)) {
 		t.Fatalf("%d rounds are open", len(h.open))
@@ -86,13 +86,13 @@ func TestUnansweredRoundsDoNotPileUp(t *testing.T) {
 func TestMemberReleasesOnlyAfterItsLatestGrant(t *testing.T) {
 	g := NewGrantor(at(0))
 	s := &catalog.Server{Incarnation: 1, Lease: Max, State: catalog.Live}
-	g.Grant(at(time.Minute), s)
-	g.Grant(at(time.Second), s)
+	g.Grant(at(time.Minute), s, Max)
+	g.Grant(at(time.Second), s, Max)
 	if g.ReleaseTime(s) != clock.Never {
 		t.Fatal("would release a live incarnation")
 	}
 	s.State = catalog.Revoking
-	if g.Grant(at(2*time.Minute), s) || g.Grant(at(2*time.Minute), nil) {
+	if g.Grant(at(2*time.Minute), s, Max) || g.Grant(at(2*time.Minute), nil, Max) {
 		t.Fatal("granted an incarnation that is not live")
 	}
 	end := at(time.Minute + GrantLength(Max))
@@ -101,7 +101,7 @@ func TestMemberReleasesOnlyAfterItsLatestGrant(t *testing.T) {
 		t.Fatalf("Release = %d; want %d", got, end)
 	}
 	g.Sweep(end + 1)
-	if len(g.granted) != 0 {
+	if len(g.expiry) != 0 {
 		t.Fatal("kept a grant that had run out")
 	}
 }
@@ -114,7 +114,7 @@ func TestRestartedMemberAssumesThatItHadJustGranted(t *testing.T) {
 }
 
 func TestGrantOutlastsLeaseAndToleranceWithClocksFivePercentApart(t *testing.T) {
-	for _, length := range []time.Duration{Min, 300 * time.Millisecond, Default, Max} {
+	for _, length := range []time.Duration{Min, 100 * time.Millisecond, 300 * time.Millisecond, AdaptiveCap, Max} {
 		if trusted := length*105/100 + Tolerance(length); trusted > GrantLength(length) {
 			t.Errorf("a lease of %v is trusted for %v, and granted for %v", length, trusted, GrantLength(length))
 		}

@@ -30,6 +30,7 @@ func (r *Renew) layout(c *cursor) {
 	number(c, &r.Incarnation)
 	number(c, &r.Round)
 	number(c, &r.Nonce)
+	number(c, &r.Length)
 	number(c, &r.Completed)
 	c.position(&r.View)
 	c.position(&r.Committed)

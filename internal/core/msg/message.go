@@ -169,6 +169,7 @@ type Renew struct {
 	Incarnation ids.Incarnation
 	Round       lease.Round // Zero until the sender has seen itself registered.
 	Nonce       lease.Nonce
+	Length      time.Duration // Of the lease that the round asks for.
 	// Completed is the latest round that a majority has granted. It goes back only if the sender's memory is restored
 	// from a snapshot.
 	Completed lease.Round

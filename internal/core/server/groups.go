@@ -81,8 +81,9 @@ func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
 		s.reincarnate()
 		return true
 	case s.current.holder == nil:
-		s.config.Log.Info("registered", "lease", self.Lease, "revision", self.Revision)
-		s.current.holder, renewNow = lease.NewHolder(self.Lease, len(s.view.Peers)), true
+		s.config.Log.Info("registered", "lease", self.Lease, "adaptive", self.Adaptive, "revision", self.Revision)
+		s.current.holder, renewNow = lease.NewHolder(len(s.view.Peers)), true
+		s.current.estimator, s.current.asked = lease.NewEstimator(s.now, self.Lease, self.Adaptive), self.Lease
 		s.current.unansweredSince = 0
 		s.chooseRandomUpstream()
 		// A random phase keeps servers that start together from raising together.

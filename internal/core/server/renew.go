@@ -18,6 +18,9 @@ const (
 	minRoundGap       = time.Millisecond
 	roundGapPerServer = 100 * time.Microsecond
 
+	// unregisteredInterval is the time between the renewals of a server that has no lease to keep yet. The store
+	// expects them at least as often as under lease.AdaptiveCap.
+	unregisteredInterval = time.Second / 30
 	// firstViewTimeout is how long the upstream has to send the first view. The upstream must connect first.
 	firstViewTimeout = time.Second
 	// maxSeeds limits how many store addresses a server collects before the first view lists the real members.
@@ -99,10 +102,13 @@ func (s *Server) answerClockQueries(wall stamp.Timestamp) {
 
 // interval is the time between routine renewals, and so between ticks.
 func (s *Server) interval() time.Duration {
-	if s.current.holder == nil {
-		return lease.Interval(lease.Min) * 2 // Often enough that the store counts the renewals as regular under any lease length.
+	switch h := s.current.holder; {
+	case h == nil:
+		return unregisteredInterval
+	case h.Holds(s.now):
+		return lease.Interval(min(s.current.asked, h.Length())) // Until a longer lease is granted, the short one must be kept alive.
 	}
-	return lease.Interval(s.current.holder.Length())
+	return lease.Interval(s.current.asked)
 }
 
 func (s *Server) roundGap() time.Duration {
@@ -133,7 +139,9 @@ func (s *Server) renew() {
 	}
 	if h := s.current.holder; h != nil {
 		renew.Nonce, renew.Completed = lease.Nonce(s.config.Rand.Uint64()), h.Completed()
-		renew.Round = h.Begin(s.now, renew.Nonce)
+		s.current.estimator.Observe(s.now, h.Age(s.now))
+		s.current.asked = s.current.estimator.Length(len(s.view.Servers))
+		renew.Round, renew.Length = h.Begin(s.now, renew.Nonce, s.current.asked), s.current.asked
 	}
 	for _, m := range s.store.members {
 		renew.Follow = m == s.store.upstream
@@ -186,8 +194,9 @@ func (s *Server) handleGrant(from ids.Address, grant *msg.Grant) {
 		s.renew()
 	}
 	if h := s.current.holder; h != nil {
-		lapsed := !h.Holds(s.now)
+		lapsed, gap := !h.Holds(s.now), h.Age(s.now)
 		if h.CountGrant(slices.Index(s.store.members, m), grant.Round, grant.Nonce) {
+			s.current.estimator.Observe(s.now, gap)
 			s.retryParked(&s.parked.unconfirmed)
 			if lapsed {
 				s.retryBlocked()

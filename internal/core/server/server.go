@@ -79,6 +79,8 @@ type Server struct {
 type incarnationState struct {
 	incarnation ids.Incarnation
 	holder      *lease.Holder // Nil until the view shows this incarnation.
+	estimator   lease.Estimator
+	asked       time.Duration // The length of lease that the last round asked for.
 	primaries   map[ids.GroupID]*primary
 	silent      map[ids.Address]silence // See claim.go.
 	stopped     bool                    // This incarnation will never issue again.
@@ -244,6 +246,14 @@ func (s *Server) Ready(now clock.Instant) error {
 		return errors.New("this server holds no lease: it cannot reach a majority of the store")
 	}
 	return nil
+}
+
+// Lease is the length of the server's latest lease, or zero if this incarnation has had none.
+func (s *Server) Lease() time.Duration {
+	if s.current.holder == nil {
+		return 0
+	}
+	return s.current.holder.Length()
 }
 
 // Primaries is the number of groups that the server leads.

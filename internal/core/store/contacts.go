@@ -39,8 +39,9 @@ type contact struct {
 	incarnation ids.Incarnation
 	serverHealth
 
-	round   lease.Round // The latest round that the server has sent.
-	stopped bool        // The server has said that it will never issue again.
+	round   lease.Round   // The latest round that the server has sent.
+	length  time.Duration // Of the lease that round asked for.
+	stopped bool          // The server has said that it will never issue again.
 
 	view     ids.Position  // How far the server says that it has followed the catalog.
 	fenced   ids.Revision  // The view's revision when passFence last proposed it.
@@ -78,6 +79,9 @@ func (m *Member) expectRenewals(s *catalog.Server) {
 		c := m.getOrCreateContact(s.Address, s.Incarnation)
 		c.address, c.registered = s.Address, cmp.Or(c.registered, m.now)
 	}
+	if s.State == catalog.Revoking {
+		m.tickAt = min(m.tickAt, m.now) // Its grant may run out before the next routine tick.
+	}
 }
 
 // TakeRenewals learns from the renewals that the grant path has answered since the last call. Step and Tick begin with
@@ -106,9 +110,12 @@ func (m *Member) handleRenew(renew *renewal) {
 	}
 	arrived := min(renew.arrived, m.now) // The grant path may have read the clock after this event did.
 	if c.round != 0 {
-		c.loss.update(renew.skipped, arrived.Sub(c.heard), lease.Interval(m.leaseOf(s)))
+		c.loss.update(renew.skipped, arrived.Sub(c.heard), lease.Interval(m.leaseOf(c, s)))
 	}
-	c.round, c.stopped = renew.Round, c.stopped || renew.Stopped
+	c.round = renew.Round
+	if renew.Stopped && !c.stopped {
+		c.stopped, m.tickAt = true, min(m.tickAt, m.now) // The server's successors are waiting for this news.
+	}
 	c.view, c.follows = ids.Later(c.view, renew.View), renew.Follow
 	transit := m.measureTransit(c)
 	if transit != c.transit {
@@ -116,6 +123,7 @@ func (m *Member) handleRenew(renew *renewal) {
 		m.Grants.setTransit(c.incarnation, transit)
 	}
 	m.observeRenewal(c, s, arrived, renew.Ready, transit)
+	c.length = renew.Length
 	m.askClock(c)
 	if c.follows && m.serving() {
 		m.catchUp(c)
@@ -123,12 +131,16 @@ func (m *Member) handleRenew(renew *renewal) {
 	}
 }
 
-// leaseOf returns the length of a server's lease, or the configured length if s is nil because it has not registered.
-func (m *Member) leaseOf(s *catalog.Server) time.Duration {
-	if s == nil {
-		return m.config.Lease
+// leaseOf returns the length of lease that a server last asked for, which also says how often it renews. Until a server
+// has seen itself registered, it asks for nothing and renews as if under lease.AdaptiveCap.
+func (m *Member) leaseOf(c *contact, s *catalog.Server) time.Duration {
+	switch {
+	case s == nil:
+		return max(m.config.Lease, lease.AdaptiveCap)
+	case c.length <= 0:
+		return max(s.Lease, lease.AdaptiveCap)
 	}
-	return s.Lease
+	return min(c.length, s.Lease)
 }
 
 // handleProposal forwards a server's proposal to the leader. It first drops any claim against a primary that is

@@ -156,7 +156,7 @@ func (g *GrantPath) grant(now clock.Instant, h *holder, renew *msg.Renew) msg.Gr
 	if renew.Isolated || delaysRestart {
 		return answer
 	}
-	granted := g.grantor.Grant(now, s)
+	granted := g.grantor.Grant(now, s, renew.Length)
 	if granted {
 		answer.Round, answer.Nonce = renew.Round, renew.Nonce
 	}

@@ -108,6 +108,7 @@ func unreadyLimit(leaseLength time.Duration) time.Duration { return min(2*leaseL
 type serverHealth struct {
 	registered clock.Instant // When this member learned of the registration. Earlier trouble does not count.
 	heard      clock.Instant // When the latest renewal arrived.
+	excused    time.Duration // How long this member has itself been stalled since then.
 	loss       lossRate
 
 	ready          bool          // The server says that it can serve, is not behind, and is not being revoked.
@@ -150,7 +151,7 @@ func (m *Member) observeRenewal(c *contact, s *catalog.Server, arrived clock.Ins
 	ready := saysReady && c.keptUpAt.Within(behindLimit, m.now) && (s == nil || s.State == catalog.Live)
 	elapsed := max(arrived.Sub(c.heard), 0)
 	if c.ready {
-		c.unreadyFor = max(min(c.unreadyFor, unreadyLimit(m.leaseOf(s)))-elapsed, 0)
+		c.unreadyFor = max(min(c.unreadyFor, unreadyLimit(m.capOf(s)))-elapsed, 0)
 	} else {
 		c.unreadyFor += elapsed
 	}
@@ -160,12 +161,34 @@ func (m *Member) observeRenewal(c *contact, s *catalog.Server, arrived clock.Ins
 	if ready != c.ready || ready && !m.renewsSteadily(c, s) {
 		c.ready, c.readinessSince = ready, m.now
 	}
-	c.heard = arrived
+	c.heard, c.excused = arrived, 0
+}
+
+// capOf returns the cap on a server's lease, or the configured cap if s is nil because the server has not registered.
+func (m *Member) capOf(s *catalog.Server) time.Duration {
+	if s == nil {
+		return m.config.leaseCap()
+	}
+	return s.Lease
+}
+
+// excuseStall keeps the time by which a tick is late from counting as any server's silence. This member was not
+// running then, and renewals may be waiting in its socket.
+func (cs *contacts) excuseStall(now, due clock.Instant) {
+	for _, c := range cs.all {
+		c.excused += max(now.Sub(max(due, c.heard)), 0)
+	}
+}
+
+// untilSilent returns how much longer a server may go without renewing before it is suspected.
+func (m *Member) untilSilent(c *contact, s *catalog.Server, fleet fleetHealth) time.Duration {
+	silence := min(m.now.Sub(c.heard)-c.excused, fleet.longestReady, m.now.Sub(c.registered))
+	return suspectAfterSilence(m.leaseOf(c, s)) - silence
 }
 
 // renewsSteadily reports whether a server's latest renewal is recent enough for its readiness to be believed.
 func (m *Member) renewsSteadily(c *contact, s *catalog.Server) bool {
-	return c.heard.Within(suspectAfterSilence(m.leaseOf(s))/2, m.now)
+	return c.heard.Within(suspectAfterSilence(m.leaseOf(c, s))/2, m.now)
 }
 
 // extendGrace suspends suspicion while a change goes out to every server, since renewals wait behind the change.
@@ -209,7 +232,7 @@ func (m *Member) surveyFleet() (fleet fleetHealth) {
 
 // judgeServers works out the two lists that this member's heartbeats carry. Suspects are the live incarnations
 // that it would revoke. Released are the Revoking incarnations that no longer hold a grant from it.
-// It also brings the next tick forward to the moment at which such a grant runs out.
+// It also brings the next tick forward to the moment at which such a grant runs out, or a server counts as silent.
 func (m *Member) judgeServers() (suspects, released []ids.Incarnation) {
 	m.sweepContacts()
 	inGrace := m.now < m.contacts.graceUntil
@@ -226,6 +249,8 @@ func (m *Member) judgeServers() (suspects, released []ids.Incarnation) {
 			m.tickAt = min(m.tickAt, m.releaseTime(s))
 		case s.State == catalog.Live && !inGrace && m.suspected(c, s, fleet):
 			suspects = append(suspects, c.incarnation)
+		case s.State == catalog.Live && !inGrace:
+			m.tickAt = min(m.tickAt, m.now.Add(m.untilSilent(c, s, fleet)))
 		}
 	}
 	return suspects, released
@@ -243,7 +268,7 @@ func (m *Member) suspected(c *contact, s *catalog.Server, fleet fleetHealth) boo
 	countable := min(fleet.longestReady, m.now.Sub(c.registered))
 	silence := m.now.Sub(c.heard)
 
-	silent := min(silence, countable) >= suspectAfterSilence(s.Lease)
+	silent := m.untilSilent(c, s, fleet) <= 0
 	unready := !c.ready && min(c.unreadyFor+silence, countable) >= limit
 	behind := min(c.heard.Sub(c.keptUpAt), countable) >= behindLimit
 	lossy := fleet.networkWorks && c.loss.excessive(fleet.overload)
@@ -252,7 +277,7 @@ func (m *Member) suspected(c *contact, s *catalog.Server, fleet fleetHealth) boo
 
 // degradedNow reports whether a registered server has been silent, behind or unready for a few renewal intervals.
 func (m *Member) degradedNow(c *contact, s *catalog.Server) bool {
-	limit := missedRenewals * lease.Interval(m.leaseOf(s))
+	limit := missedRenewals * lease.Interval(m.leaseOf(c, s))
 	lasted := func(since clock.Instant) bool { return !max(since, c.registered).Within(limit, m.now) }
 	return s != nil && (lasted(c.heard) || lasted(c.keptUpAt) || !c.ready && lasted(c.readinessSince))
 }
@@ -278,8 +303,8 @@ func (m *Member) fallingSilent(s *catalog.Server) bool {
 	if c == nil || c.round == 0 {
 		return false
 	}
-	onTime := c.heard.Within(missedRenewals*lease.Interval(s.Lease), m.now)
-	return !onTime && c.heard.Within(lease.GrantLength(s.Lease), m.now)
+	onTime := c.heard.Within(missedRenewals*lease.Interval(m.leaseOf(c, s)), m.now)
+	return !onTime && c.heard.Within(lease.GrantLength(m.leaseOf(c, s)), m.now)
 }
 
 // Hears reports whether the live server at an address is renewing its lease on time.
@@ -289,7 +314,7 @@ func (m *Member) Hears(now clock.Instant, address ids.Address) bool {
 		return false
 	}
 	c := m.contacts.byIncarnation[s.Incarnation]
-	return c != nil && c.heard.Within(missedRenewals*lease.Interval(s.Lease), now)
+	return c != nil && c.heard.Within(missedRenewals*lease.Interval(m.leaseOf(c, s)), now)
 }
 
 // readyFor returns how long a server has been steadily ready, or zero if it is not ready now.

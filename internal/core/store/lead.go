@@ -80,7 +80,7 @@ func (m *Member) openEra() {
 }
 
 func (m *Member) longestLease() time.Duration {
-	longest := m.config.Lease
+	longest := m.config.leaseCap()
 	for _, s := range m.catalog.Servers {
 		if s.State != catalog.Revoked {
 			longest = max(longest, s.Lease)

@@ -11,6 +11,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -30,14 +31,15 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// tickInterval is the resolution of the member's timers. Only the end of a grant is timed exactly, since tenants wait
-// for it.
+// tickInterval is the resolution of the member's timers. Only a server's silence and the end of its grant are timed
+// exactly, since tenants wait for them.
 const tickInterval = 10 * time.Millisecond
 
 // Config is the same on every member, apart from Self.
 type Config struct {
 	Self  ids.Address
 	Peers []ids.Address // All members, Self included.
+	// Lease fixes the length of the leases of servers that register. Zero lets each server choose, up to lease.AdaptiveCap.
 	Lease time.Duration
 	// Strict makes a restart with no leader wait for every member, not just a majority.
 	Strict    bool
@@ -63,11 +65,14 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--peers %v lists an address twice", c.Peers)
 	case !slices.Contains(c.Peers, c.Self):
 		return fmt.Errorf("--peers %v does not list this member, %s; set --advertise to its entry there", c.Peers, c.Self)
-	case c.Lease < lease.Min || c.Lease > lease.Max:
+	case c.leaseCap() < lease.Min || c.leaseCap() > lease.Max:
 		return fmt.Errorf("--lease %v is outside %v to %v", c.Lease, lease.Min, lease.Max)
 	}
 	return c.Placement.Validate()
 }
+
+// leaseCap is the longest lease that a server which registers now may ask for.
+func (c *Config) leaseCap() time.Duration { return cmp.Or(c.Lease, lease.AdaptiveCap) }
 
 // Member is the state of one store member, from one start of its process until the process ends.
 type Member struct {
@@ -178,6 +183,7 @@ func (m *Member) Deadline() clock.Instant { return m.tickAt }
 // Tick runs the timers. Wall is this machine's wall clock. A server's silence is noticed here: tickHeartbeat judges the
 // servers, and lead acts on what a majority of members has found.
 func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
+	m.contacts.excuseStall(now, m.tickAt)
 	m.now, m.ticked, m.tickAt = now, now, now.Add(tickInterval)
 	m.self.heartbeat.Wall, m.self.heard = wall, now
 	m.takeRenewals()

@@ -333,7 +333,7 @@ func (m *Member) propose(command *catalog.Command) bool {
 			return false
 		}
 		register := *p.Register
-		register.Lease = m.config.Lease
+		register.Lease, register.Adaptive = m.config.leaseCap(), m.config.Lease == 0
 		stamped.Proposal = &catalog.Proposal{Server: p.Server, Incarnation: p.Incarnation, Register: &register}
 	}
 	return m.node.Propose(codec.Encode(&stamped)) == nil

@@ -103,7 +103,7 @@ func (m *Member) recordServerChanges(d *catalog.Delta) {
 		case s.State == catalog.Live:
 			m.leaderLog().Info("server is live", "server", s.Address, "zone", s.Zone, "draining", s.Draining)
 		case s.State == catalog.Revoking && c.lastReady == 0:
-			m.beginFailover(c, s.Lease, m.catalog.Leads(s.Address))
+			m.beginFailover(c, m.leaseOf(c, &s), m.catalog.Leads(s.Address))
 		case s.State == catalog.Revoked && c.lastReady != 0:
 			m.endFailover(c, d)
 		case s.State == catalog.Revoked:

@@ -20,7 +20,7 @@ type Status struct {
 	Leader   ids.Address // Empty while there is none.
 	Members  []MemberStatus
 	Revision ids.Revision
-	Lease    time.Duration
+	Lease    time.Duration // The longest that a live server has last asked for, or the cap if none is live.
 
 	Time        stamp.Timestamp // The store's time or, if no majority is heard, this member's wall clock.
 	ClockOffset time.Duration   // How far this member's wall clock is ahead of Time.
@@ -50,6 +50,7 @@ type ServerStatus struct {
 	catalog.Server
 	Alive     bool          // Live, and heard from lately.
 	Ready     bool          // Alive, says that it can serve, and keeps up with the catalog.
+	Length    time.Duration // Of the lease that the server last asked for.
 	Silence   time.Duration // The time since the server's last renewal.
 	Primaries int           // How many groups the server is primary of.
 	Rate      float64       // Requests a second, over those groups.
@@ -97,7 +98,7 @@ func (m *Member) Status(now clock.Instant) (finish func() Status) {
 	m.now = now
 	c, past := m.catalog, &m.stats
 	status := Status{
-		Cluster: c.Cluster, Self: m.self.address, Revision: c.Applied.Revision, Lease: m.config.Lease, BalancerPaused: c.BalancerPaused,
+		Cluster: c.Cluster, Self: m.self.address, Revision: c.Applied.Revision, BalancerPaused: c.BalancerPaused,
 		Time: m.bestTime(), ClockOffset: m.self.heartbeat.Wall.Time().Add(now.Sub(m.ticked)).Sub(m.bestTime().Time()), SaveTime: m.log.syncTime(now),
 		Samples: slices.Clone(past.samples), Failovers: slices.Clone(past.failovers), FailoverCount: past.failoverCount,
 		Groups:  make([]GroupStatus, 0, len(c.Groups)),
@@ -117,6 +118,12 @@ func (m *Member) Status(now clock.Instant) (finish func() Status) {
 			status.Servers = append(status.Servers, m.serverStatus(s))
 		}
 	}
+	for _, s := range status.Servers {
+		if s.State == catalog.Live {
+			status.Lease = max(status.Lease, s.Length)
+		}
+	}
+	status.Lease = cmp.Or(status.Lease, m.config.leaseCap())
 	for _, t := range c.Transfers {
 		status.Transfers = append(status.Transfers, *t)
 	}
@@ -141,8 +148,8 @@ func (s Status) sortAndSum() Status {
 func (m *Member) serverStatus(s *catalog.Server) ServerStatus {
 	c := m.contacts.byIncarnation[s.Incarnation]
 	if c == nil {
-		return ServerStatus{Server: *s, Silence: m.bestTime().Time().Sub(s.Since.Time())}
+		return ServerStatus{Server: *s, Length: s.Lease, Silence: m.bestTime().Time().Sub(s.Since.Time())}
 	}
 	alive := s.State == catalog.Live && c.heard.Within(s.Lease, m.now)
-	return ServerStatus{Server: *s, Alive: alive, Ready: alive && c.ready, Silence: m.now.Sub(c.heard)}
+	return ServerStatus{Server: *s, Alive: alive, Ready: alive && c.ready, Length: min(m.leaseOf(c, s), s.Lease), Silence: m.now.Sub(c.heard)}
 }

@@ -67,7 +67,7 @@ var testedBugs = []bug{
 		and("core/server/forward.go", "request.Leased, request.Mode = false,", "request.Mode =").
 		caughtBy("internal/lab/sim", "TestForwarderAndPrimaryThatFrozeTogetherAnswerNothing"),
 	plant("a forwarded reply sets an anchor", "core/client/anchor.go",
-		"case reply.Forwarded:", "case reply.Forwarded: *a = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, tolerance: reply.Tolerance}").
+		"if reply.Forwarded {", "if reply.Forwarded { *a = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, tolerance: reply.Tolerance}").
 		and("core/server/forward.go", "First: call.First,", "First: call.First, Incarnation: s.current.incarnation, Clock: p.arrived, Tolerance: 20e6,").
 		caughtBy("internal/lab/sim", "TestPrimaryThatFrozeDoesNotWinTrustByForwarding"),
 

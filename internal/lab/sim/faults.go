@@ -84,7 +84,7 @@ func (r *run) extendForLongFault(d time.Duration) {
 // drawDuration draws how long a fault lasts. Many faults end just as a lease does, or just after a failover.
 func (r *run) drawDuration() time.Duration {
 	if r.chance(0.3) {
-		return r.between(r.setup.Lease*8/10, 2*r.setup.Lease)
+		return r.between(r.setup.leaseCap()*8/10, 2*r.setup.leaseCap())
 	}
 	return r.between(r.mix.longest/30, r.mix.longest)
 }
@@ -149,7 +149,7 @@ func (r *run) storeBlackout(*Machine) func() {
 // forget the grants that they made.
 func (r *run) strandAndRestartStore(m *Machine) func() {
 	side := append(some(r.rand, r.Clients), m)
-	r.later(2*r.setup.Lease, r.Cut(side, r.Others(side...)))
+	r.later(2*r.setup.leaseCap(), r.Cut(side, r.Others(side...)))
 	for _, member := range pick(r.rand, r.Members, some(r.rand, r.Members)) {
 		r.bounce(member)
 	}
@@ -273,7 +273,7 @@ func (r *run) blockMessageKind(m *Machine) func() {
 func (r *run) noise(m *Machine) func() {
 	noise := Noise{
 		Loss: pick(r.rand, 0, 0.02, 0.3), Repeat: pick(r.rand, 0, 0.1),
-		Late: pick(r.rand, 0, 0.1, 1), Delay: r.between(time.Millisecond, 3*r.setup.Lease),
+		Late: pick(r.rand, 0, 0.1, 1), Delay: r.between(time.Millisecond, 3*r.setup.leaseCap()),
 	}
 	if r.chance(0.5) {
 		return r.Disturb(r.machines, r.machines, noise)
@@ -412,7 +412,7 @@ func (r *run) restartTwice(*Machine) func() {
 	if r.chance(0.3) {
 		first, sides = r.about(8*time.Second), shuffled(r.rand, sides)
 	}
-	second := first + 3500*ms + r.setup.Lease
+	second := first + 3500*ms + r.setup.leaseCap()
 	r.extendForLongFault(second + 4*time.Second)
 	r.Submit(r.advance(r.drawTenant()), func(catalog.Outcome) {})
 	// The block is one-way, so the laggards can still acknowledge what they are saving.

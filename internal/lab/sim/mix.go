@@ -15,12 +15,15 @@ import (
 
 const ms, us = time.Millisecond, time.Microsecond
 
-// drawLease draws any length that --lease accepts, and most often the default and the two extremes.
+// drawLease draws zero, for the adaptive lease, or any length that --lease accepts, and most often the two extremes.
 func drawLease(r *rand.Rand) time.Duration {
 	spread := float64(lease.Max) / float64(lease.Min)
 	anyLength := time.Duration(float64(lease.Min) * math.Pow(spread, r.Float64()))
-	return pick(r, lease.Min, lease.Default, lease.Default, lease.Default, anyLength, anyLength, lease.Max)
+	return pick(r, 0, 0, 0, lease.Min, lease.AdaptiveCap, anyLength, anyLength, lease.Max)
 }
+
+// leaseCap is the longest lease that a server may ask for.
+func (s Setup) leaseCap() time.Duration { return cmp.Or(s.Lease, lease.AdaptiveCap) }
 
 // mix is the choice of faults and operations for one run. Each seed leaves out most kinds, since a few kinds
 // repeated often reach states that an even mix never would (swarm testing).
@@ -86,10 +89,10 @@ func drawSetup(seed uint64, size Size) Setup {
 func (r *run) drawMix() mix {
 	s := r.setup
 	m := mix{
-		length:    r.between(2*time.Second, 10*time.Second) + 2*s.Lease,
+		length:    r.between(2*time.Second, 10*time.Second) + 2*s.leaseCap(),
 		early:     r.chance(0.05) && s.Restored == 0,
 		faultGap:  r.between(150*time.Millisecond, 2*time.Second),
-		longest:   pick(r.rand, 2*s.Lease, 4*s.Lease+time.Second, 6*time.Second),
+		longest:   pick(r.rand, 2*s.leaseCap(), 4*s.leaseCap()+time.Second, 6*time.Second),
 		headStart: r.chance(0.5),
 		biased:    r.chance(0.6),
 		bulk:      pick(r.rand, 0, 0.1, 0.9),

@@ -74,7 +74,7 @@ func (r *run) demandAll(tenants []ids.TenantID, newcomers, oldClients, servers [
 		stopMonitor = r.monitorOutages(tenants[:min(len(tenants), tenantsPerClient)], servers)
 	}
 	// The second round shows that the first was not served from a lease that was about to end.
-	for round, from := range []time.Duration{0, 2 * lease.GrantLength(r.setup.Lease)} {
+	for round, from := range []time.Duration{0, 2 * lease.GrantLength(r.setup.leaseCap())} {
 		r.Run(max(began+from-r.now, 0))
 		clients := newcomers[round*len(newcomers)/2:][:len(newcomers)/2]
 		if r.flapping {

@@ -29,7 +29,7 @@ type Setup struct {
 	Seed         uint64
 	Members      int
 	Strict       bool
-	Lease        time.Duration
+	Lease        time.Duration // Zero for the adaptive lease.
 	CompactBytes int
 	Placement    placement.Config
 	Zones        int // How many zones the servers are spread over. With zero, servers have no zone.
