@@ -221,7 +221,11 @@ func writeSynced(file *os.File, data []byte, offset int64) error {
 // makeDir is like os.MkdirAll, but syncs each new directory's parent so that the directory survives a power cut.
 func makeDir(dir string) error {
 	parent := filepath.Dir(filepath.Clean(dir))
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+	_, err := os.Stat(dir)
+	if err == nil {
+		return syncExistingName(parent)
+	}
+	if !errors.Is(err, fs.ErrNotExist) || parent == dir {
 		return err
 	}
 	if err := makeDir(parent); err != nil {
@@ -231,6 +235,17 @@ func makeDir(dir string) error {
 		return err
 	}
 	return syncDir(parent)
+}
+
+// syncExistingName syncs the parent of a directory that exists, because an earlier start may have been killed between
+// making the directory and syncing its name. A parent that this process cannot open or sync was not written by such a
+// start: it belongs to another user, or to a read-only file system on which the directory is mounted.
+func syncExistingName(parent string) error {
+	err := syncDir(parent)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return err
 }
 
 func syncDir(path string) error {

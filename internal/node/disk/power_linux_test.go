@@ -53,14 +53,25 @@ func TestAPowerCutAtAnySyncLeavesTheLastSaveOrTheNext(t *testing.T) {
 	}
 }
 
+func TestADirectoryThatAKilledStartMadeSurvivesAPowerCut(t *testing.T) {
+	m := faulty.Inside(t)
+	if m == nil {
+		return
+	}
+	for left, dir := range map[string]string{"member": "member", "parent": "parent/member"} {
+		must(t, os.Mkdir(filepath.Join(m.Disk(), left), 0o700))
+		d := open(t, filepath.Join(m.Disk(), dir), "empty")
+		must(t, d.Save(saves[0]))
+		wantDurable(t, m, d.dir, after(t, 1))
+	}
+}
+
 // atEachSync replays saves once for each sync that they make, and calls fault in place of that sync. It then gives
 // check the disk, the index of the save that met the fault, and that save's error.
 func atEachSync(t *testing.T, m *faulty.Machine, fault func() error, check func(d *Disk, save int, err error)) {
 	for target := 1; ; target++ {
 		dir, err := os.MkdirTemp(m.Disk(), "")
 		must(t, err)
-		// Open must create the directory, because Open syncs the name only of a directory that it creates.
-		must(t, os.Remove(dir))
 		d, syncs := open(t, dir, "empty"), 0
 		m.BeforeSync = func() error {
 			if syncs++; syncs == target {
