@@ -90,7 +90,7 @@ func (b *Backup) Tenants() (n int) {
 // Floor returns a value above every group value that the old cluster can have issued up to now, even if the old
 // cluster kept serving after the backup and restarted any number of times.
 func (b *Backup) Floor(now stamp.Timestamp) stamp.Timestamp {
-	return b.Limit + now.Past(b.Time) + ClockSkew + MinReserve + RestoreSlack
+	return b.Limit + now.Past(b.Time) + ClockSkew + restartReserve + RestoreSlack
 }
 
 // raise returns a saved offset plus enough to cover any advance, up to advancedTo, that followed the backup. The

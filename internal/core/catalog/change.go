@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
 // change collects what one entry does, to become its Result.
@@ -17,6 +18,9 @@ type change struct {
 	raised     []Raise
 	outcomes   []Outcome
 	work       int // The work that this entry has spent on transfers; see maxWork.
+
+	restartFloor stamp.Timestamp
+	resumed      []Resumed
 }
 
 func (c *Catalog) changedServer(s *Server) {
@@ -51,6 +55,7 @@ func (c *Catalog) finishChange() Result {
 	}
 	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Previous: c.Changed, Position: c.Applied, Time: c.Time}
 	d.Owners, d.Offsets, d.LeastOffset = done.owners, done.offsets, c.LeastOffset
+	d.RestartFloor, d.Resumed = done.restartFloor, done.resumed
 	for _, address := range sortedSet(done.servers) {
 		if s := c.Servers[address]; s != nil {
 			d.Servers = append(d.Servers, *s)

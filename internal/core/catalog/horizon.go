@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
@@ -12,6 +14,10 @@ const (
 	// MinReserve is the least room between floor and ceiling that a group is given: two million values. The reserve is
 	// small because every transfer between groups that are ahead of real time puts them this much further ahead.
 	MinReserve = 8 * stamp.Millisecond
+	// restartReserve is the room that a group has in the second after a restart, until the horizon has caught up with
+	// its floor. The calls that waited out the restart all draw on it at once. A later restart that knows nothing of
+	// this one makes up for the room by the time between the two; spec/horizon.pml checks that for up to half a second.
+	restartReserve = 4 * MinReserve
 	// lastReserve is the room that a group is given even at the horizon. So few values cannot outrun the clock.
 	lastReserve = 1024
 
@@ -23,7 +29,7 @@ const (
 
 	// MaxLead is the furthest that a group gets ahead of the store's clocks, unless the clocks are set back or a
 	// backup is restored. A restart of the store takes groups this far.
-	MaxLead = Lead + burst + ClockSkew + MinReserve
+	MaxLead = Lead + burst + ClockSkew + restartReserve
 
 	// maxTime caps the store's time, in the year 2527, so that a group's value plus any offset fits in 64 bits.
 	maxTime = stamp.Max / 2
@@ -42,6 +48,10 @@ type Horizon struct {
 
 	// After a restore, the limit was RestoredLimit at RestoredAt.
 	RestoredLimit, RestoredAt stamp.Timestamp
+
+	// A restart puts floors beyond Limit. Until Limit has caught up, ceilings may rise to AfterRestart instead, which
+	// is restartReserve above those floors.
+	AfterRestart stamp.Timestamp
 }
 
 // moveTo advances the horizon, given an entry's time and the time that has surely elapsed since the previous entry.
@@ -61,7 +71,7 @@ func (h *Horizon) restore(floor, now stamp.Timestamp) {
 // raiseCeiling raises a group's ceiling to want, as far as the horizon allows, and always to at least Lead beyond the
 // store's time.
 func (c *Catalog) raiseCeiling(g *Group, want stamp.Timestamp) {
-	g.Ceiling = max(g.Ceiling, min(want, c.Horizon.Limit), c.Time+Lead, g.Floor+lastReserve)
+	g.Ceiling = max(g.Ceiling, min(want, max(c.Horizon.Limit, c.Horizon.AfterRestart)), c.Time+Lead, g.Floor+lastReserve)
 }
 
 // lift raises a group's floor, and raises the ceiling above the new floor so that the group can serve at once.
@@ -90,8 +100,12 @@ func (c *Catalog) restart(r *Restart) {
 	for _, g := range c.GroupsWhere(nil) {
 		g.Primary = ""
 		c.lift(g, max(g.Ceiling, floor))
-		g.Ceiling = max(g.Ceiling, g.Floor+MinReserve) // Room to issue from until the horizon has caught up.
 	}
+	// Servers are told the floor once, and get a record only of a group that an earlier restart took beyond that floor.
+	c.change.restartFloor = floor
+	c.change.groups = slices.DeleteFunc(c.change.groups, func(id ids.GroupID) bool { return c.Groups[id].Floor == floor })
+	// The reserve is kept for the next primaries. Put below the ceilings now, it would be skipped when they are promoted.
+	c.Horizon.AfterRestart = floor + restartReserve
 	c.Watermark = max(c.Watermark, floor)
 	c.suspendAnnounced()
 }

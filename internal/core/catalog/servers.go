@@ -57,7 +57,9 @@ func (c *Catalog) register(address ids.Address, incarnation ids.Incarnation, r *
 	for _, g := range c.ledBy(s) {
 		assert.That(g.Primary == "", "a revoked server was still a primary")
 		c.promote(g, address)
+		c.change.resumed = append(c.change.resumed, Resumed{Group: g.ID, Epoch: g.Epoch, Floor: g.Floor, Ceiling: g.Ceiling})
 	}
+	c.change.groups = nil // Resumed says all that has changed in them.
 }
 
 // raise saves the ceilings that a primary asks for, each by at most Lead (see horizon.go). A request from an earlier

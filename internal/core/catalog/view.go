@@ -75,8 +75,8 @@ func (v *View) Primaries() map[ids.Address]int {
 	return counts
 }
 
-// Delta is everything that one entry changed in the view. A delta carries complete records and not events, so applying
-// deltas always gives the same result as loading a whole view.
+// Delta is everything that one entry changed in the view. Applying deltas gives the same result as loading a whole
+// view. A delta carries complete records, except for the two changes that a restart of the store makes to every group.
 type Delta struct {
 	Cluster  ids.ClusterID   `cbor:"1,keyasint"`
 	Previous ids.Position    `cbor:"2,keyasint"`
@@ -93,6 +93,31 @@ type Delta struct {
 
 	Offsets     []Offset        `cbor:"12,keyasint,omitempty"`
 	LeastOffset stamp.Timestamp `cbor:"13,keyasint,omitempty"`
+
+	// In a restart every group loses its primary, and then gets it back. As complete records, that would be gigabytes
+	// for a fleet of hundreds of servers. Both fields are applied before Groups.
+	RestartFloor stamp.Timestamp `cbor:"14,keyasint,omitempty"` // If set, every group is left vacant, with this floor.
+	Resumed      []Resumed       `cbor:"15,keyasint,omitempty"`
+}
+
+// Resumed says that a vacant group's last primary has registered again, and leads the group in a new epoch.
+type Resumed struct {
+	_              struct{} `cbor:",toarray"`
+	Group          ids.GroupID
+	Epoch          ids.Epoch
+	Floor, Ceiling stamp.Timestamp
+}
+
+// ChangedGroups lists the groups that a delta names, other than those that it removes. A group may appear twice.
+func (d *Delta) ChangedGroups() []ids.GroupID {
+	changed := make([]ids.GroupID, 0, len(d.Resumed)+len(d.Groups))
+	for _, r := range d.Resumed {
+		changed = append(changed, r.Group)
+	}
+	for i := range d.Groups {
+		changed = append(changed, d.Groups[i].ID)
+	}
+	return changed
 }
 
 // Owned gives tenants to a group. Group zero deletes them.
@@ -115,9 +140,7 @@ func (v *View) Follow(d *Delta) bool {
 	for _, s := range d.Servers {
 		v.Servers[s.Address] = &s
 	}
-	for _, g := range d.Groups {
-		v.Groups[g.ID] = &g
-	}
+	v.followGroups(d)
 	if len(v.Owners) == 0 {
 		v.Owners = ownersFor(d.Owners, func(owned Owned) []ids.TenantID { return owned.Tenants })
 	}
@@ -134,6 +157,25 @@ func (v *View) Follow(d *Delta) bool {
 		delete(v.Groups, id)
 	}
 	return true
+}
+
+func (v *View) followGroups(d *Delta) {
+	revision := d.Position.Revision
+	if d.RestartFloor != 0 {
+		for _, g := range v.Groups {
+			g.Primary, g.Revision = "", revision
+			g.Floor, g.Ceiling = d.RestartFloor, d.RestartFloor+lastReserve
+		}
+	}
+	for _, r := range d.Resumed {
+		if g := v.Groups[r.Group]; g != nil && len(g.Members) > 0 {
+			g.Primary, g.Epoch, g.Promoted, g.Revision = g.Members[0], r.Epoch, revision, revision
+			g.Floor, g.Ceiling = r.Floor, r.Ceiling
+		}
+	}
+	for _, g := range d.Groups {
+		v.Groups[g.ID] = &g
+	}
 }
 
 // ownersFor returns an empty map with room for all the tenants in lists. Growing a map instead would double the time

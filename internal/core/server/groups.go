@@ -90,8 +90,9 @@ func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
 		s.current.lastRaise = max(s.now.Add(-time.Duration(s.config.Rand.Int64N(int64(raiseInterval)))), 1)
 	}
 	s.dropLostGroups(d)
-	for _, g := range d.Groups {
-		if g.Primary != s.config.Self || s.current.stopped {
+	for _, id := range d.ChangedGroups() {
+		g := s.view.Groups[id]
+		if g == nil || g.Primary != s.config.Self || s.current.stopped {
 			continue
 		}
 		if p := s.current.primaries[g.ID]; p != nil {
@@ -107,12 +108,9 @@ func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
 // dropLostGroups drops the allocators of the epochs that a delta has ended. Only the groups that the delta names are
 // checked, since one command can make thousands of deltas.
 func (s *Server) dropLostGroups(d *catalog.Delta) {
-	named := slices.Clone(d.RemovedGroups)
+	named := append(d.ChangedGroups(), d.RemovedGroups...)
 	if d.Whole { // A whole view does not list removed groups, so check every group.
 		named = slices.Collect(maps.Keys(s.current.primaries))
-	}
-	for i := range d.Groups {
-		named = append(named, d.Groups[i].ID)
 	}
 	for _, id := range named {
 		g, p := s.view.Groups[id], s.current.primaries[id]

@@ -95,10 +95,20 @@ func (m *Member) publish(d *catalog.Delta) {
 	m.recordServerChanges(d)
 	m.logOffsets(d)
 	for _, c := range m.contacts.all {
-		if c.follows && m.serving() && c.heard.Within(time.Second, m.now) {
+		if c.follows && m.serving() && c.heard.Within(time.Second, m.now) && !m.revokedBefore(c, d.Position.Revision) {
 			m.sendDeltas(c, ids.Later(c.view, c.sent))
 		}
 	}
+}
+
+// revokedBefore reports whether an entry before a revision revoked an incarnation. If the server is running, it has a
+// new incarnation by now, and would get every delta twice.
+func (m *Member) revokedBefore(c *contact, revision ids.Revision) bool {
+	s := m.catalog.Incarnation(c.address, c.incarnation)
+	if s == nil {
+		return c.registered != 0
+	}
+	return s.State == catalog.Revoked && s.Revision < revision
 }
 
 // catchUp sends the deltas that a server lacks, unless they may still be on their way.

@@ -440,14 +440,15 @@ func (m *Member) stalled() bool { return !m.role.progress.Within(stallLimit, m.n
 func (m *Member) hung() bool { return m.stalled() && m.log.syncTime(m.now) >= stallLimit }
 
 // canCommit reports whether this member can get entries committed. A leader needs to reach a majority that
-// takes part in Raft. A follower needs a path to the leader, and also the leader's own report that it can
+// takes part in Raft, and has not gone on to a later era. A follower needs a path to the leader, and also the leader's own report that it can
 // commit, because the follower's stall timer starts afresh each time that it finds the leader again.
 func (m *Member) canCommit() bool {
 	switch leader := m.role.leader; {
 	case leader == nil || m.stalled():
 		return false
 	case leader == m.self:
-		return m.count(func(p *peer) bool { return m.reachable(p) && inRaft(p) }) >= m.majority()
+		era := ids.EraOf(m.log.hard.GetTerm())
+		return m.count(func(p *peer) bool { return m.reachable(p) && inRaft(p) && ids.EraOf(p.heartbeat.Term) <= era }) >= m.majority()
 	default:
 		return leader.heartbeat.CanCommit && m.nextHop(leader) != nil
 	}

@@ -76,7 +76,7 @@ func (m *Member) tickHeartbeat() {
 		heartbeat.Suspects, heartbeat.Released = m.judgeServers()
 	}
 	m.self.heartbeat, m.self.cluster = heartbeat, m.catalog.Cluster
-	if heartbeat.Proven != old.Proven || heartbeat.CanCommit != old.CanCommit ||
+	if heartbeat.Proven != old.Proven || heartbeat.CanCommit != old.CanCommit || !slices.Equal(heartbeat.Direct, old.Direct) ||
 		!slices.Equal(heartbeat.Suspects, old.Suspects) || !slices.Equal(heartbeat.Released, old.Released) {
 		m.self.heartbeatSent = 0
 	}

@@ -21,9 +21,11 @@ import (
 
 const (
 	raftHeartbeatInterval = 30 * time.Millisecond
-	// electionTimeout is the least silence that starts an election; jitter adds up to as much again. The timeout can
-	// be short, because an election interrupts no lease.
+	// electionTimeout is the leader's silence after which members take turns at calling an election. No lease needs a
+	// leader, so tenants do not notice this wait. A failover does need one, and while a failover is waiting the
+	// timeout is urgentTimeout. So a brief stall of the leader alone causes no election.
 	electionTimeout = 200 * time.Millisecond
+	urgentTimeout   = 2 * raftHeartbeatInterval
 	// quorumHeartbeats is how many Raft heartbeats a leader sends, with no answer from a majority, before it steps
 	// down.
 	quorumHeartbeats = 20
@@ -41,9 +43,11 @@ type role struct {
 	leader *peer // Nil if there is no leader, or the leader has gone quiet.
 
 	quietSince    clock.Instant // When a leader was last heard, or an election last moved.
-	jitter        time.Duration // The random addition to electionTimeout.
+	looked        clock.Instant // When this member last checked whether it is its turn to campaign.
 	raftHeartbeat clock.Instant // When this member, as leader, last ticked Raft.
 	progress      clock.Instant // When an entry was last applied, or none was waiting.
+
+	wantsLog bool // This member has asked the leader of a later era for its whole log, and asks until the log comes.
 
 	duties duties // Used only while this member leads; see lead.go.
 }
@@ -69,20 +73,42 @@ func (m *Member) startRaft() {
 		// This package logs elections itself, so the library's log is discarded. Its panics still carry their text.
 		Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
 	}))
-	m.role = role{progress: m.now}
-	m.resetElection()
+	m.role = role{progress: m.now, quietSince: m.now}
 }
 
 // Leading reports whether this member is the store's leader, as far as it knows.
 func (m *Member) Leading() bool { return m.role.leader == m.self }
 
-func (m *Member) resetElection() {
-	m.role.quietSince = m.now
-	m.role.jitter = time.Duration(m.config.Rand.Int64N(int64(electionTimeout)))
+func (m *Member) resetElection() { m.role.quietSince = m.now }
+
+// leaderTimeout returns the silence after which this member gives up its leader, or an election that is under way.
+func (m *Member) leaderTimeout() time.Duration {
+	switch heartbeat := &m.self.heartbeat; {
+	case m.log.hard.GetTerm() > m.log.last.Term: // An election is under way, and a vote takes two syncs in a row.
+		return electionTimeout + 3*min(m.log.saveTime, time.Second)
+	case len(heartbeat.Suspects)+len(heartbeat.Released) > 0:
+		return urgentTimeout
+	}
+	return electionTimeout
 }
 
-// tickRaft runs Raft's timers. The library is ticked only in a leader. Elections are timed here instead, so that the
-// jitter comes from a seed and the timeout can allow for slow disks.
+// nextTurn returns the first moment after the given one at which this member may campaign.
+//
+// Random waits, as in plain Raft, are sometimes nearly equal and split the vote, and the more often the shorter they
+// are. So each timeout after the first is divided into one turn for each member. Members count from the same event, the
+// leader's last message or the last vote, and so agree on the turns. The order rotates with the term.
+func (m *Member) nextTurn(after clock.Instant, timeout time.Duration) clock.Instant {
+	members := uint64(len(m.peers))
+	place := (m.self.id + m.log.hard.GetTerm()) % members
+	first := m.role.quietSince.Add(timeout + timeout*time.Duration(place)/time.Duration(members))
+	if after < first {
+		return first
+	}
+	return after.Add(timeout - after.Sub(first)%timeout)
+}
+
+// tickRaft runs Raft's timers. The library is ticked only in a leader. Elections are timed here instead: see
+// nextTurn.
 func (m *Member) tickRaft() {
 	if m.node == nil {
 		return
@@ -94,17 +120,14 @@ func (m *Member) tickRaft() {
 		m.tickLeader()
 		return
 	}
-	quiet := m.now.Sub(m.role.quietSince)
-	if quiet >= electionTimeout && m.role.leader != nil {
+	timeout := m.leaderTimeout()
+	if !m.role.quietSince.Within(timeout, m.now) && m.role.leader != nil {
 		_ = m.node.ForgetLeader() // From now on this member will vote for another candidate.
 	}
-	var slack time.Duration
-	if m.log.hard.GetTerm() > m.log.last.Term { // An election is under way, and a vote takes two syncs in a row.
-		slack = 3 * min(m.log.saveTime, time.Second)
-	}
+	myTurn := m.now >= m.nextTurn(m.role.looked, timeout)
+	m.role.looked, m.tickAt = m.now, min(m.tickAt, m.nextTurn(m.now, timeout))
 	// A member whose disk is busy or hung does not campaign, since it would only delay a better candidate.
-	if quiet >= electionTimeout+m.role.jitter+slack && m.log.idle() {
-		m.resetElection()
+	if myTurn && m.log.idle() {
 		m.warnIfLogIncomplete(m.log.hard.GetTerm(), m.log.last)
 		if m.electable(m.log.hard.GetTerm(), m.log.last) {
 			_ = m.node.Campaign()
@@ -185,13 +208,14 @@ func (m *Member) stepRaft(from *peer, sent *msg.Raft) {
 	_ = m.node.Step(message) // Raft refuses only messages that no member should have sent.
 }
 
-// noteLeaderMessage restarts the election timer for a message from the leader, and asks for the leader's log if the
-// leader is in a later era. It returns whether to deliver the message to Raft.
+// noteLeaderMessage restarts the election timer for a message from the leader, and asks for the leader's log if Raft
+// cannot safely bring this member into the leader's era. It returns whether to deliver the message to Raft.
 func (m *Member) noteLeaderMessage(leader *peer, message *pb.Message) bool {
 	m.role.quietSince = m.now
-	if ids.EraOf(message.GetTerm()) > ids.EraOf(m.log.last.Term) {
+	if ids.EraOf(message.GetTerm()) > ids.EraOf(m.log.last.Term) && (m.role.wantsLog || m.assumesCommitted(message)) {
 		// The new era may have lost entries that this member holds as committed, and Raft would never notice. So this
 		// member replaces its whole log with the leader's.
+		m.role.wantsLog = true
 		m.join(leader, 0)
 		return false
 	}
@@ -202,6 +226,21 @@ func (m *Member) noteLeaderMessage(leader *peer, message *pb.Message) bool {
 		return m.log.idle()
 	}
 	return true
+}
+
+// assumesCommitted reports whether Raft would handle a leader's message on the assumption that the leader's log holds
+// all that this member has committed. An append that follows the commit index needs no such assumption: Raft accepts it
+// only if the two logs agree on the entry before it, and so on all earlier entries. A snapshot beyond the commit
+// index replaces the log. A new leader's heartbeats commit nothing until an append has been accepted.
+func (m *Member) assumesCommitted(message *pb.Message) bool {
+	commit := m.node.BasicStatus().GetCommit()
+	switch message.GetType() {
+	case pb.MsgApp:
+		return message.GetIndex() < commit
+	case pb.MsgSnap:
+		return message.GetSnapshot().GetMetadata().GetIndex() <= commit
+	}
+	return message.GetCommit() != 0
 }
 
 // settle carries out all the work that Raft has ready, and the queued steps that need no write. Every event ends with
@@ -226,7 +265,7 @@ func (m *Member) handle(ready raft.Ready) {
 	if ready.SoftState != nil {
 		m.setLeader(ready.Lead)
 	}
-	if ready.HardState != nil && ready.GetVote() != m.log.hard.GetVote() {
+	if ready.GetVote() != raft.None && (ready.GetVote() != m.log.hard.GetVote() || ready.GetTerm() != m.log.hard.GetTerm()) {
 		m.resetElection() // Give the candidate time.
 	}
 	m.deliver(ready.Messages)
@@ -288,6 +327,9 @@ func (m *Member) apply(e *pb.Entry) {
 	m.updateProven()
 	if result.Delta != nil {
 		m.publish(result.Delta)
+	}
+	if command.Revoking != nil || len(e.Data) == 0 {
+		m.tickAt = m.now // A failover's next step is this member's release of the server, or a new leader's proposal.
 	}
 	switch {
 	case command.Boot != nil:

@@ -123,11 +123,14 @@ func (m *Member) needsNewcomers(in func(*peer) bool) bool {
 	return !m.canCommit() && len(m.committingPeers()) == 0 || m.healthyMajority(anyone) && !m.healthyMajority(in)
 }
 
-// committingPeers returns the other members that could get a joining member's nonce committed.
+// committingPeers returns the other members that could get a joining member's nonce committed. Those that this member
+// hears directly come first, because the others would send their whole log by a detour.
 func (m *Member) committingPeers() (found []*peer) {
-	for _, p := range m.peers {
-		if p != m.self && m.reachable(p) && p.heartbeat.CanCommit {
-			found = append(found, p)
+	for _, direct := range []bool{true, false} {
+		for _, p := range m.peers {
+			if p != m.self && m.reachable(p) && p.heartbeat.CanCommit && m.heardDirectly(p) == direct {
+				found = append(found, p)
+			}
 		}
 	}
 	return found
