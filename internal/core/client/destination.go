@@ -244,6 +244,11 @@ func (c *Core) restartTimersBehind(g *datagram) {
 // fail counts a failure against a destination. If that is the store, its next member takes over.
 func (c *Core) fail(d *destination, address ids.Address) {
 	d.failures++
+	c.passTurn(d, address)
+}
+
+// passTurn makes the store's next member take over, if d is the store and still has the given address.
+func (c *Core) passTurn(d *destination, address ids.Address) {
 	if members := c.config.Store; d == c.store && address == d.address {
 		d.address = members[(slices.Index(members, address)+1)%len(members)]
 	}
@@ -257,8 +262,9 @@ func (c *Core) backOff(d *destination, address ids.Address) {
 			pause = max(pause, storeAfter/4) // No member has helped, and every client of the fleet may be asking them.
 		}
 		c.timers.set(&d.pause, c.now.Add(pause))
-		c.fail(d, address)
+		d.failures++
 	}
+	c.passTurn(d, address)
 }
 
 // resume ends the backoff of a destination that has been of use.

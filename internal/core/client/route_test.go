@@ -267,6 +267,50 @@ func TestCallGoesPastADeadForwarder(t *testing.T) {
 	s.sentTo("primary")
 }
 
+// A late reply can serve a later call, and name a forwarder, while an older call has already gone on to the standbys.
+func TestForwarderThatIsNamedDuringAWaitDoesNotHideThePrimary(t *testing.T) {
+	s := begin(t)
+	older := s.call(1)
+	s.take()
+	s.call(1)
+	late := s.sentTo("primary")
+	s.live(500*ms, silence)
+	reply := s.values(200)
+	reply.Forwarder = "forwarder"
+	s.reply(late, reply)
+	s.live(time.Second, silence)
+	s.live(10*time.Second, func(to ids.Address, r wire.Request) {
+		if to == "primary" {
+			s.issue(r, 300)
+		}
+	})
+	s.expect(older, 300)
+}
+
+// The client leaves a gap between its datagrams on a slow path, and a refusal can arrive during that gap.
+func TestClientLeavesAMemberThatRefusesThoughThePathToItIsSlow(t *testing.T) {
+	s := newFixture(t, Config{Store: []ids.Address{"a", "b", "c"}, Transports: StreamsOnly})
+	for _, took := range []time.Duration{ms, 40 * ms, 40 * ms, 40 * ms, 40 * ms, 40 * ms, 40 * ms, 40 * ms} {
+		s.core.store.roundTrip.sample(took)
+	}
+	call := s.call(1)
+	useless := s.sent[0].To
+	for range 10 * time.Second / (20 * ms) {
+		sent := s.take()
+		s.pass(20 * ms)
+		for _, send := range sent {
+			if send.To == useless {
+				s.refuse(send.Requests[0], wire.NoStore)
+			} else {
+				s.reply(send.Requests[0], wire.Reply{Verdict: wire.UnknownTenant})
+			}
+		}
+	}
+	if call.Err != ErrUnknownTenant {
+		t.Errorf("the call has ended with %v; want %v from another member", call.Err, ErrUnknownTenant)
+	}
+}
+
 func TestForwarderThatNeverHelpsIsGivenUp(t *testing.T) {
 	s := begin(t)
 	slow := 0

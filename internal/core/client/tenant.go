@@ -175,17 +175,20 @@ func (c *Core) destinationFor(t *tenant, r rung) *destination {
 	case r > askPrimary:
 		standbys := t.members[1:]
 		return standbys[(t.standby+int(r-askStandby))%len(standbys)]
-	case t.forwarder != nil:
+	case t.asksForwarder():
 		return t.forwarder
 	}
 	return t.members[0]
 }
 
+// asksForwarder reports whether a forwarder stands in for the primary. A tenant that has had to climb always asks the primary itself.
+func (t *tenant) asksForwarder() bool { return t.forwarder != nil && t.rung == askPrimary }
+
 func (t *tenant) modeFor(r rung) wire.Mode {
 	switch {
 	case r == askStandby || r == askOtherStandby:
 		return wire.Standby
-	case r == askPrimary && t.forwarder != nil:
+	case r == askPrimary && t.asksForwarder():
 		return wire.Forward
 	}
 	return wire.Direct
