@@ -23,9 +23,9 @@ func simCommand() *cobra.Command {
 		Use:   "sim",
 		Short: "Run the cores under simulated faults, and judge what clients got",
 		Long: `Sim runs whole clusters inside this process, on a simulated network, disks and clocks.
-A seed draws the cluster, its workload and its faults, and replays them exactly. Each run
-ends by healing only a store majority and one member of each group, and demanding service
-within 10 s. A broken promise is printed with the command that replays it, and exits 1.`,
+A seed draws the cluster, its workload and its faults, and replays them exactly. No call
+may wait for 10 s while a store majority and one member of its tenant's group are reachable,
+whatever else fails. A broken promise is printed with the command that replays it, and exits 1.`,
 		Example: `  tso-lab sim --count 10000
   tso-lab sim --seed 42 --trace
   tso-lab sim --servers 60 --groups 2000 --tenants 40000 --clients 200`,

@@ -76,6 +76,9 @@ func (e *NotLeaderError) Error() string {
 	return "the store's leader is " + string(e.Leader)
 }
 
+// Serving reports whether this member is proven, and no restart of the store is under way.
+func (m *Member) Serving() bool { return m.serving() }
+
 // Ready returns nil if this member is serving and knows of a leader, or else an error that says what it is waiting
 // for.
 func (m *Member) Ready() error {

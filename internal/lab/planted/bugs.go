@@ -114,6 +114,14 @@ var bugs = []bug{
 	// Service within 10 s.
 	plant("a standby neither forwards nor claims", "core/client/tenant.go",
 		"return wire.Standby", "return wire.Direct"),
+	// Only an outage of minutes shows this one.
+	plant("a client's retries grow ever rarer during an outage", "core/client/destination.go",
+		"d.failures == 0 {\n\t\treturn timeout\n\t}", "d.failures == 0 { return timeout }; if d.silentFor(c.now) > 40*time.Second { return d.silentFor(c.now) / 2 }"),
+	// This one ends when the operators do, so it shows only if calls are timed while commands and faults go on.
+	plant("operators' commands put off every failover", "core/store/lead.go",
+		"m.revoke()", "if !m.role.duties.busy.Within(time.Second, m.now) { m.revoke() }").
+		and("core/store/lead.go", "type duties struct {", "type duties struct { busy clock.Instant").
+		and("core/store/lead.go", "m.balance()", "m.balance(); if m.role.duties.submissions.proposed > 0 { m.role.duties.busy = m.now }"),
 }
 
 // spareValue makes the client cores for which a condition holds ask for one value too many, and give it to a call that

@@ -45,6 +45,9 @@ func (m *Machine) Call(tenant ids.TenantID, count uint32, timeout time.Duration)
 		call.Sent = m.world.now
 		p.Begin(now, &call.core)
 	})
+	if timeout == noTimeout {
+		return call
+	}
 	m.doAfter(timeout, func(now clock.Instant) {
 		p := m.process.(*clientShell)
 		if waiting, _ := p.Cancel(&call.core); waiting {

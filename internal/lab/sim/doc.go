@@ -40,26 +40,18 @@
 //
 // # When service is owed
 //
-// Service is "owed" when the product guarantees an answer within 10 s.
-// When the faults end, only some machines are healed: they run, have working disks, and
-// reach one another and the clients. They are one member of each group, and as few store
-// members as meet these conditions.
+// Every call of a seeded run is timed, during faults as well as after them. No call may wait for 10 s while its client,
+// one majority of the store and one member of its tenant's group stay up and linked to one another. reach.go has the
+// exact definition.
 //
-//  1. They include a majority of the store whose disks are not empty. A disk that no
-//     entry has reached yet is empty.
-//  2. If any of their disks has forgotten, one of them holds the last committed entry.
-//  3. If the store is strict, or none of their disks has saved the cluster's ID, they are all the members.
+// A run has up to four phases, which put that rule to the test.
 //
-// Every other machine is left dead, paused, flapping, slow, lossy or partly cut off. Within
-// 10 s each tenant must then be served to old clients and to new ones: at once, and again when
-// every earlier lease has run out. If a server is left lossy or flapping, one more client asks
-// throughout, so that no outage may last longer. A flapping server fails afresh, so the second calls then get 10 s of their own.
-// Nothing is owed to a tenant if a change of members has meanwhile left its group with a running
-// primary and no healed member. After that the store has another 10 s to commit an operation.
-// Leases are of any length that --lease accepts, and between healed machines a message takes 6 ms at most and a sync 30 ms.
-//
-// One tenant may wait for longer: one whose unconfirmed advance a restart of the store has found, while an unhealed member
-// lacks the log, is not running, or has a bad link. Those members are healed last, and that tenant is then owed service within 10 s.
+//  1. Random faults strike any machine, for some seconds.
+//  2. In one run of a hundred, the last faults then stay in place for one to five minutes.
+//  3. One member of each group is healed, with as few store members as can vouch for the log, and old and new clients ask
+//     for every tenant. Every other machine is left dead, paused, flapping, slow, lossy or partly cut off, and may be
+//     struck again each time that it is given a group or elected. The store must then commit an operation within 10 s.
+//  4. Everything is healed, for the calls that still wait.
 //
 // # What is left out
 //

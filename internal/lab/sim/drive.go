@@ -17,6 +17,7 @@ type drive struct {
 	machine *Machine
 	file    []byte // The synced bytes. They are only ever appended to or replaced, so backups can share the slice.
 	saving  *save
+	last    ids.Position // Of the last entry in file. Before the cluster has formed, its era is zero.
 
 	slow time.Duration // Added to each sync.
 	hung bool          // Saves never finish. This also models a full disk, whose saves are retried for ever.
@@ -31,7 +32,8 @@ type drive struct {
 type save struct {
 	record   []byte
 	replaces bool
-	waiting  bool // The save's time has passed, and only a hung drive keeps it from finishing.
+	last     ids.Position // What drive.last becomes.
+	waiting  bool         // The save's time has passed, and only a hung drive keeps it from finishing.
 	saved    func(clock.Instant)
 }
 
@@ -47,7 +49,10 @@ func (d *drive) open() raftlog.Image {
 
 func (d *drive) save(writes []raftlog.Write, saved func(clock.Instant)) {
 	w, sum := d.machine.world, raftlog.Sum(writes...)
-	s := &save{record: raftlog.Encode(sum), replaces: sum.Snapshot != nil, saved: saved}
+	s := &save{record: raftlog.Encode(sum), replaces: sum.Snapshot != nil, saved: saved, last: d.last}
+	if s.replaces || len(sum.Entries) > 0 {
+		s.last = lastOf(raftlog.Image(sum))
+	}
 	d.saving = s
 	w.After(w.about(w.setup.Sync+d.slow), func() {
 		s.waiting = true
@@ -60,6 +65,7 @@ func (d *drive) save(writes []raftlog.Write, saved func(clock.Instant)) {
 func (d *drive) finish() {
 	s := d.saving
 	d.write(len(s.record))
+	d.last = s.last
 	d.machine.do(s.saved)
 }
 
@@ -87,6 +93,8 @@ func (d *drive) interrupt() {
 		clear(record[from : from+w.rand.IntN(len(record)-from)])
 	}
 	d.write(pick(w.rand, 0, 0, len(record), w.rand.IntN(len(record))))
+	image, _, _ := raftlog.Decode(d.file)
+	d.last = lastOf(image)
 }
 
 // HangDisk keeps a store member's saves from ending.
@@ -98,6 +106,9 @@ func (m *Machine) HangDisk() {
 // SlowDisk delays each of a store member's saves by about the given time.
 func (m *Machine) SlowDisk(by time.Duration) {
 	m.world.tracef("slow the disk of %v by %v", m, by)
+	if !m.up() {
+		m.mended = m.world.now
+	}
 	m.drive.slow = by
 }
 
@@ -106,6 +117,9 @@ func (m *Machine) RepairDisk() {
 	d := m.drive
 	if d.hung || d.slow != 0 {
 		m.world.tracef("heal the disk of %v", m)
+	}
+	if !m.up() {
+		m.mended = m.world.now
 	}
 	d.hung, d.slow = false, 0
 	if d.saving != nil && d.saving.waiting {
@@ -121,15 +135,8 @@ func (m *Machine) SwapDisk(file []byte) {
 	m.Kill()
 	image, _, _ := raftlog.Decode(file)
 	m.world.tracef("swap the disk of %v for one that ends at %v", m, lastOf(image))
-	m.drive.file, m.drive.forgot = file, true
+	m.drive.file, m.drive.last, m.drive.forgot = file, lastOf(image), true
 	m.drive.old = m.drive.old || image.Snapshot != nil
-}
-
-// last returns the position of the last entry on the drive. Before the cluster has formed, the position's era is
-// zero.
-func (d *drive) last() ids.Position {
-	image, _, _ := raftlog.Decode(d.file)
-	return lastOf(image)
 }
 
 // catalog returns the catalog that a restart of the store from this drive would begin with, by applying all

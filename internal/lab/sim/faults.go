@@ -55,6 +55,9 @@ func (r *run) startFaults() {
 }
 
 func (r *run) drawVictim() *Machine {
+	if r.victims != nil {
+		return pick(r.rand, r.victims...)
+	}
 	m := pick(r.rand, r.Leader(), r.Primary(r.drawTenant()), r.Primary(r.drawTenant()),
 		pick(r.rand, r.Members...), pick(r.rand, r.Servers...), pick(r.rand, r.machines...))
 	if m == nil {
@@ -64,11 +67,12 @@ func (r *run) drawVictim() *Machine {
 }
 
 func (r *run) inject(victim *Machine) {
-	if r.now < r.quietUntil {
+	if r.now < r.quietUntil || r.victims != nil && !slices.Contains(r.victims, victim) {
 		return
 	}
 	if undo := pick(r.rand, r.mix.faults...)(r, victim); undo != nil {
 		r.faults++
+		r.lastFault = r.now
 		r.later(r.drawDuration(), undo)
 	}
 }
@@ -281,6 +285,12 @@ func (r *run) noise(m *Machine) func() {
 	return r.disturbBoth([]*Machine{m}, r.Others(m), noise)
 }
 
+// degradeLinks makes a machine's links lose any share of their messages, and delay any share by up to a second.
+func (r *run) degradeLinks(m *Machine) func() {
+	noise := Noise{Loss: r.rand.Float64(), Late: r.rand.Float64(), Delay: r.between(time.Millisecond, time.Second)}
+	return r.disturbBoth([]*Machine{m}, r.Others(m), noise)
+}
+
 // replayLate delivers duplicates of a machine's messages up to 20 s late.
 func (r *run) replayLate(m *Machine) func() {
 	return r.disturbBoth([]*Machine{m}, r.Others(m), Noise{Repeat: 0.5, Delay: 20 * time.Second})
@@ -304,6 +314,14 @@ func (r *run) hangDisk(m *Machine) func() {
 	m = r.memberNear(m)
 	m.HangDisk()
 	return m.RepairDisk
+}
+
+// harmOwnDisk slows, hangs or swaps the victim's disk, if it has one.
+func (r *run) harmOwnDisk(m *Machine) func() {
+	if m.drive == nil {
+		return nil
+	}
+	return pick(r.rand, (*run).slowDisk, (*run).hangDisk, (*run).swapDisk)(r, m)
 }
 
 // diskCopy is what a store member's disk held at some moment.
@@ -430,6 +448,7 @@ func (r *run) changeLease(m *Machine) func() {
 		return nil
 	}
 	r.setup.Lease = drawLease(r.rand)
+	r.shortestLease, r.longestLease = min(r.shortestLease, r.setup.leaseCap()), max(r.longestLease, r.setup.leaseCap())
 	r.tracef("set --lease to %v", r.setup.Lease)
 	return r.bounce(r.memberNear(m))
 }

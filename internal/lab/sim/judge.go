@@ -68,6 +68,15 @@ func (a *absence) update(exists bool, now time.Duration) {
 	}
 }
 
+// advances is what operators have asked for one tenant, by `advance` or by `create --above`.
+type advances struct {
+	ahead     time.Duration // The furthest that any advance reached beyond the store's time.
+	begun     int
+	confirmed []confirmedAdvance
+}
+
+func (a advances) unconfirmed() bool { return a.begun > len(a.confirmed) }
+
 type confirmedAdvance struct {
 	confirmed time.Duration
 	to        stamp.Timestamp

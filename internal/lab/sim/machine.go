@@ -31,6 +31,7 @@ type Machine struct {
 	leaving bool    // The process has received SIGTERM.
 	drive   *drive  // Nil unless the machine is a store member.
 
+	mended   time.Duration // When the process last started or resumed, or the disk was repaired.
 	throttle throttle
 
 	// The monotonic clock. It read `base` at the true time `since`, and has run at `rate` from then on, unless it is
@@ -124,7 +125,7 @@ func (m *Machine) Start() {
 		m.off = false
 		m.base, m.since = clock.Instant(m.world.between(time.Second, 1000*time.Hour)), m.world.now
 	}
-	m.process, m.armed = m.launch(m), clock.Never
+	m.process, m.armed, m.mended = m.launch(m), clock.Never, m.world.now
 	m.arm(m.clock())
 }
 
@@ -191,6 +192,7 @@ func (m *Machine) Resume() {
 	w.tracef("resume %v", m)
 	m.thaw()
 	m.paused, m.stalled, m.backlog = false, false, nil
+	m.mended = w.now
 	if w.chance(0.5) {
 		backlog = shuffled(w.rand, backlog)
 	}

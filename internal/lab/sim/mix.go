@@ -35,6 +35,11 @@ type mix struct {
 	longest  time.Duration    // The longest that one fault lasts.
 	aim      [moments]float64 // For each moment, the chance that a fault is aimed at it.
 
+	outage     time.Duration // How long the last faults are left in place; see holdOutage.
+	siege      time.Duration // How long, at least, faults go on against the machines that are not healed; see besiege.
+	sluggish   bool          // See makeSluggish.
+	watchPause time.Duration // The time between the calls of a client that asks throughout. Zero if there is no such client.
+
 	kinds        []catalog.Kind
 	operationGap time.Duration
 	advances     bool    // Operators advance tenants.
@@ -97,6 +102,14 @@ func (r *run) drawMix() mix {
 		biased:    r.chance(0.6),
 		bulk:      pick(r.rand, 0, 0.1, 0.9),
 		chain:     pick(r.rand, 0.2, 0.5),
+	}
+	m.watchPause = pick(r.rand, 0, 100*ms, 100*ms, 500*ms)
+	m.sluggish = r.chance(0.1)
+	if r.chance(0.01) {
+		m.outage = r.between(time.Minute, 5*time.Minute)
+	}
+	if r.chance(0.4) {
+		m.siege = r.between(time.Second, 12*time.Second)
 	}
 	m.limits = limits{
 		freezes:      s.Skew <= ordinarySkew || s.Confirmed,

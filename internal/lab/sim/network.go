@@ -34,9 +34,13 @@ type linkFault struct {
 	world    *World
 	from, to set
 	stalled  []func()
+	healed   time.Duration // Never, until it is.
 }
 
-type network struct{ faults []*linkFault }
+type network struct {
+	faults  []*linkFault
+	history []*linkFault // Every fault, healed or not.
+}
 
 // set is a set of machines, indexed by Machine.index.
 type set []bool
@@ -61,8 +65,8 @@ func (w *World) Others(than ...*Machine) []*Machine {
 func (w *World) Disturb(from, to []*Machine, noise Noise) (heal func()) {
 	w.tracef("disturb %v -> %v: loss %.2f, repeat %.2f, late %.2f by %v, stall %t, selective %t",
 		from, to, noise.Loss, noise.Repeat, noise.Late, noise.Delay, noise.Stall, noise.Only != nil)
-	t := &linkFault{Noise: noise, world: w, from: w.setOf(from), to: w.setOf(to)}
-	w.network.faults = append(w.network.faults, t)
+	t := &linkFault{Noise: noise, world: w, from: w.setOf(from), to: w.setOf(to), healed: never}
+	w.network.faults, w.network.history = append(w.network.faults, t), append(w.network.history, t)
 	return func() {
 		w.tracef("heal %v -> %v", from, to)
 		t.heal()
@@ -77,15 +81,6 @@ func (w *World) disturbBoth(a, b []*Machine, noise Noise) (heal func()) {
 	return func() { there(); back() }
 }
 
-// hasLinkFault reports whether there is noise, in either direction, between a machine and any of the others.
-func (w *World) hasLinkFault(m *Machine, others []*Machine) bool {
-	return slices.ContainsFunc(w.network.faults, func(t *linkFault) bool {
-		return slices.ContainsFunc(others, func(o *Machine) bool {
-			return o != m && (t.from.has(m) && t.to.has(o) || t.from.has(o) && t.to.has(m))
-		})
-	})
-}
-
 // HealNetwork ends all noise and every cut.
 func (w *World) HealNetwork() {
 	w.tracef("heal the network")
@@ -96,6 +91,7 @@ func (w *World) HealNetwork() {
 
 func (t *linkFault) heal() {
 	w := t.world
+	t.healed = min(t.healed, w.now)
 	w.network.faults = slices.DeleteFunc(w.network.faults, func(other *linkFault) bool { return other == t })
 	for i, arrive := range t.stalled {
 		w.After(w.setup.Latency+time.Duration(i), arrive)

@@ -234,7 +234,7 @@ func TestDisksFromBeforeTheClusterFormedDoNotFormAnother(t *testing.T) {
 	s := newOrderScenario(t)
 	young := NewWorld(s.setup) // The same world again, up to its first entry.
 	young.Await(recoveryLimit, func() bool {
-		return len(where(young.Members, func(m *Machine) bool { return m.drive.last().Revision == 2 })) == len(young.Members)
+		return len(where(young.Members, func(m *Machine) bool { return m.drive.last.Revision == 2 })) == len(young.Members)
 	})
 	each(s.Members, (*Machine).PowerOff)
 	for i, m := range s.Members[:2] {

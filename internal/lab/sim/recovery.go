@@ -8,29 +8,45 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
-	"github.com/ledgerline/tso/internal/lab/history"
 )
+
+// Random faults seldom spare the same machines for 10 s. So each run ends with phases that meet the condition of the
+// promise on purpose, and only just. This file sets those phases up, and reach.go judges them as it does any other.
 
 const (
-	// recoveryLimit is the time within which the product guarantees service after faults end.
-	recoveryLimit = 10 * time.Second
 	// tenantsPerClient is how many tenants one client is made to ask for at once.
 	tenantsPerClient = 200
-	// monitorPause is the time between monitorOutages' calls for a tenant, and so the most by which an outage is
-	// underestimated.
-	monitorPause = 100 * time.Millisecond
+	// noTimeout is the timeout of a call that waits for as long as it takes.
+	noTimeout = day
+	// longestSiegeLease is the longest lease under which a run is besieged. A primary that fails must be waited out,
+	// and in a siege each successor may fail in turn. Under a longer lease that does take over 10 s, as
+	// docs/guarantees.md says.
+	longestSiegeLease = time.Second
 )
 
-// recover ends the faults, heals as few machines as the guarantee of service requires, and checks that service
-// returns.
-func (r *run) recover() {
-	r.faultsEnded = true
+// faultsOfOne are the faults that harm only their victim and the victim's own links.
+var faultsOfOne = []fault{
+	(*run).crash, (*run).bounce, (*run).terminate, (*run).pause, (*run).freeze,
+	(*run).isolate, (*run).cutLinks, (*run).firewall, (*run).cutFromClients, (*run).degradeLinks, (*run).replayLate,
+	(*run).harmOwnDisk,
+}
+
+// holdOutage adds a few faults, and then leaves everything as it is for minutes, while clients go on calling.
+func (r *run) holdOutage() {
+	r.nextPhase("the outage lasts for %v", r.mix.outage)
+	for range 1 + r.rand.IntN(3) {
+		pick(r.rand, (*run).storeBlackout, (*run).blackout, (*run).partition, (*run).crash, (*run).pause, (*run).isolate)(r, r.drawVictim())
+	}
+	r.startCalls()
+	r.Run(r.mix.outage)
+}
+
+// healJustEnough heals as few machines as the promise requires, leaves the others faulty, and asks for every tenant.
+func (r *run) healJustEnough() {
+	r.nextPhase("heal just enough")
 	r.HealNetwork()
 	members := r.chooseMembers()
 	if members == nil {
-		r.tracef("no service is owed: too many disks have forgotten")
-		r.heal(r.machines)
-		r.Run(3 * time.Second)
 		return
 	}
 	r.owed = true
@@ -41,73 +57,64 @@ func (r *run) recover() {
 	}
 	tenants := slices.Sorted(maps.Keys(r.Catalog().Owners))
 	oldClients := slices.Clone(r.Clients)
-	newcomers := r.newClients(len(tenants))
+	first, second := r.newClients(len(tenants)), r.newClients(len(tenants))
 	servers := r.chooseServers()
-	r.tracef("service is owed through %v and %v", members, servers)
-	healthy := slices.Concat(members, servers, r.Clients)
-	r.heal(healthy)
-	s := &r.suspensions
-	s.tenants = map[ids.TenantID]bool{}
-	for _, m := range r.Others(healthy...) {
-		undo := r.leaveFaulty(m, servers)
-		if m.drive != nil {
-			s.missing, s.undo = append(s.missing, m), append(s.undo, undo)
-		}
+	r.tracef("%v and %v are healed", members, servers)
+	healed := slices.Concat(members, servers, r.Clients)
+	r.heal(healed)
+	if r.mix.sluggish {
+		r.makeSluggish()
 	}
-	r.watchSuspensions()
-	r.demandAll(tenants, newcomers, oldClients, servers)
-	r.endSuspensions(servers)
+	rest := r.Others(healed...)
+	for _, m := range rest {
+		r.leaveFaulty(m, servers)
+	}
+	r.lastFault, r.end = r.now, r.now
+	if r.mix.siege != 0 && len(rest) > 0 && r.longestLease <= longestSiegeLease {
+		r.besiege(rest)
+	}
+	r.demand(tenants, first, oldClients)
+	r.Run(2 * lease.GrantLength(r.setup.leaseCap()))
+	// The second round shows that the first was not served from a lease that was about to end.
+	r.demand(tenants, second, oldClients)
+	r.Run(r.end - r.now)
+	r.awaitCalls()
+	r.demandOperation(members)
 }
 
-// newClients starts enough clients for two rounds of demands.
+// healAll ends every fault, so that the calls that still wait are owed an answer too, unless the log has been lost.
+func (r *run) healAll() {
+	r.nextPhase("heal everything")
+	r.HealNetwork()
+	r.heal(r.machines)
+	r.awaitCalls()
+}
+
+// awaitCalls lets time pass until each call that now waits has ended, or has waited for 10 s more without being owed
+// an answer.
+func (r *run) awaitCalls() {
+	calls := slices.Clone(r.waiting)
+	r.Await(recoveryLimit+2*observeInterval, func() bool {
+		for len(calls) > 0 && calls[0].over() {
+			calls = calls[1:]
+		}
+		return len(calls) == 0
+	})
+}
+
+// newClients starts enough clients to ask for a number of tenants at once.
 func (r *run) newClients(tenants int) (clients []*Machine) {
-	for range 2 * (1 + tenants/tenantsPerClient) {
+	for range 1 + tenants/tenantsPerClient {
 		clients = append(clients, r.NewClient())
 	}
 	return clients
 }
 
-// demandAll checks that every tenant is served within 10 s from now, and that the store then commits an operation.
-func (r *run) demandAll(tenants []ids.TenantID, newcomers, oldClients, servers []*Machine) {
-	began, stopMonitor := r.now, func() {}
-	if r.flaky {
-		stopMonitor = r.monitorOutages(tenants[:min(len(tenants), tenantsPerClient)], servers)
-	}
-	// The second round shows that the first was not served from a lease that was about to end.
-	for round, from := range []time.Duration{0, 2 * lease.GrantLength(r.setup.leaseCap())} {
-		r.Run(max(began+from-r.now, 0))
-		clients := newcomers[round*len(newcomers)/2:][:len(newcomers)/2]
-		if r.flapping {
-			// A flapping server may have failed again just now, and its lease must run out once more. monitorOutages times
-			// that outage.
-			began = r.now
-		}
-		r.demand(began+recoveryLimit-r.now, tenants, clients, oldClients, servers)
-	}
-	stopMonitor()
-	op := catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{r.newTenant()}}
-	if r.judge.excused && r.Catalog().Initial.Groups == 0 {
-		op = r.initOperation() // A restart from old disks has lost the Init, so there is no group to create a tenant in.
-	}
-	if _, ok := r.Do(recoveryLimit, op); !ok {
-		r.failf("no store: it accepted no operation within %v", recoveryLimit)
-	}
-}
-
-// chooseMembers returns the fewest store members with which service is owed, or nil if even all are not enough.
-// The package comment lists the conditions.
+// chooseMembers returns the fewest store members that can vouch for the log, or nil if even all cannot.
 func (r *run) chooseMembers() []*Machine {
-	committed := r.judge.seen.applied
-	if r.Catalog().Cluster == 0 {
-		return r.Members
-	}
 	members := shuffled(r.rand, r.Members)
 	for n := r.majority(); n <= len(members); n++ {
-		disks := where(members[:n], func(m *Machine) bool { return ids.EraOf(m.drive.last().Term) != 0 })
-		complete := !slices.ContainsFunc(members, func(m *Machine) bool { return m.drive.forgot }) ||
-			slices.ContainsFunc(disks, func(m *Machine) bool { return !m.drive.last().Before(committed) })
-		formed := slices.ContainsFunc(disks, func(m *Machine) bool { return m.drive.formed })
-		if len(disks) >= r.majority() && complete && (n == len(members) || formed && !r.setup.Strict) {
+		if r.vouches(members[:n]) {
 			return members[:n]
 		}
 	}
@@ -140,15 +147,18 @@ func (r *run) heal(machines []*Machine) {
 	}
 }
 
-// leaveFaulty puts a machine that the guarantee does not need into a random faulty state. The returned function
-// ends the part of that state that heal does not: network faults and flapping.
-func (r *run) leaveFaulty(m *Machine, servers []*Machine) (undo func()) {
+// makeSluggish makes every link and disk as bad as it can be while it still counts as working.
+func (r *run) makeSluggish() {
+	r.Disturb(r.machines, r.machines, Noise{Loss: tolerableLoss, Late: 1, Delay: r.delayLimit()})
+	for _, m := range r.Members {
+		m.SlowDisk(tolerableSync)
+	}
+}
+
+// leaveFaulty puts a machine that the promise does not need into a random faulty state, for the rest of the phase.
+func (r *run) leaveFaulty(m *Machine, servers []*Machine) {
 	self := []*Machine{m}
-	const lossy, flapping, states = 11, 12, 14
-	state := r.rand.IntN(states)
-	r.flaky = r.flaky || m.drive == nil && (state == lossy || state == flapping)
-	r.flapping = r.flapping || m.drive == nil && state == flapping
-	switch state {
+	switch r.rand.IntN(14) {
 	case 0:
 		m.Kill()
 	case 1:
@@ -156,11 +166,11 @@ func (r *run) leaveFaulty(m *Machine, servers []*Machine) (undo func()) {
 	case 2:
 		m.Pause()
 	case 3:
-		return r.isolate(m)
+		r.isolate(m)
 	case 4:
-		return r.sever(self, r.Clients)
+		r.sever(self, r.Clients)
 	case 5:
-		return r.sever(self, slices.Concat(r.Clients, servers))
+		r.sever(self, slices.Concat(r.Clients, servers))
 	case 6:
 		if m.drive != nil {
 			m.HangDisk()
@@ -170,51 +180,49 @@ func (r *run) leaveFaulty(m *Machine, servers []*Machine) (undo func()) {
 			m.SlowDisk(r.between(50*time.Millisecond, 2*time.Second))
 		}
 	case 8:
-		return r.cutLinks(m)
+		r.cutLinks(m)
 	case 9:
-		return r.disturbBoth(self, r.Others(m), Noise{Loss: 1, Stall: r.chance(0.5), Only: pick(r.rand, datagrams, connections)})
+		r.disturbBoth(self, r.Others(m), Noise{Loss: 1, Stall: r.chance(0.5), Only: pick(r.rand, datagrams, connections)})
 	case 10:
-		return r.firewall(m)
-	case lossy:
-		return r.disturbBoth(self, r.Others(m), Noise{Loss: r.rand.Float64(), Late: r.rand.Float64(), Delay: r.between(time.Millisecond, time.Second)})
-	case flapping:
-		return r.flap(m, pick(r.rand, (*run).crash, (*run).pause, (*run).isolate), r.between(50*time.Millisecond, 3*time.Second))
+		r.firewall(m)
+	case 11:
+		r.degradeLinks(m)
+	case 12:
+		r.flap(m, pick(r.rand, (*run).crash, (*run).pause, (*run).isolate), r.between(50*time.Millisecond, 3*time.Second))
 	}
-	return func() {}
 }
 
-// flap does and undoes a fault until it is stopped.
-func (r *run) flap(m *Machine, f fault, period time.Duration) (stop func()) {
-	var undo, flip func()
-	stopped := false
-	flip = func() {
-		switch {
-		case undo != nil:
-			undo()
-			undo = nil
-		case stopped:
-			return
-		default:
-			undo = f(r, m)
-		}
-		r.After(r.about(period), flip)
-	}
-	flip()
-	return func() { stopped = true; flip() }
+// flap does and undoes a fault, for the rest of the phase.
+func (r *run) flap(m *Machine, f fault, period time.Duration) {
+	undo := f(r, m)
+	r.lastFault = r.now
+	r.later(r.about(period), func() {
+		undo()
+		r.later(r.about(period), func() { r.flap(m, f, period) })
+	})
+}
+
+// besiege goes on with the workload, and with random and aimed faults, but only against the given machines. Some of
+// them are healed first, so that they can be given groups or elected, and then fail.
+func (r *run) besiege(machines []*Machine) {
+	r.tracef("besiege %v", machines)
+	r.victims, r.quietUntil, r.end = machines, 0, r.now+r.mix.siege
+	r.mix.faults = some(r.rand, faultsOfOne)
+	r.mix.aim[promoted], r.mix.aim[elected] = pick(r.rand, 0.5, 1), pick(r.rand, 0.5, 1)
+	r.heal(some(r.rand, machines))
+	r.startCalls()
+	r.startOperations()
+	r.startFaults()
 }
 
 // demand asks for every tenant from a new client, and for as many tenants as they can take from the old clients.
-// The run fails if a call that is owed an answer gets none within limit.
-func (r *run) demand(limit time.Duration, tenants []ids.TenantID, newcomers, oldClients, servers []*Machine) {
-	var calls []*Call
-	waiting := 0
+//
+// These calls are held to more than the promise. While no new fault begins, their wait counts from the last one that
+// did, so that service must not merely return within 10 s but return to stay.
+func (r *run) demand(tenants []ids.TenantID, newcomers, oldClients []*Machine) {
+	const spread = 2 * time.Millisecond
 	ask := func(m *Machine, tenant ids.TenantID) {
-		waiting++
-		r.After(r.about(time.Millisecond), func() {
-			call := m.Call(tenant, 1, 2*recoveryLimit)
-			call.then = func(*Call) { waiting-- }
-			calls = append(calls, call)
-		})
+		r.After(r.about(spread/2), func() { r.ask(m, tenant, 1, noTimeout).backdated = true })
 	}
 	for i, tenant := range tenants {
 		ask(newcomers[i%len(newcomers)], tenant)
@@ -222,57 +230,17 @@ func (r *run) demand(limit time.Duration, tenants []ids.TenantID, newcomers, old
 			ask(oldClients[i%len(oldClients)], tenant)
 		}
 	}
-	unserved := func(call *Call) bool { return call.Outcome == history.GaveUp }
-	group := func(call *Call) *catalog.Group { return r.Catalog().GroupOf(ids.TenantID(call.Tenant)) }
-	stillOwed := func(call *Call) bool { return unserved(call) && r.owes(ids.TenantID(call.Tenant), servers) }
-	end := r.now + limit
-	for {
-		allEnded := r.Await(min(end-r.now, time.Second/4), func() bool { return waiting == 0 })
-		if allEnded || r.failure != nil {
-			break
-		}
-		calls = where(calls, stillOwed)
-		if r.now >= end || len(calls) == 0 {
-			break
-		}
-	}
-	for _, call := range calls {
-		if g := group(call); unserved(call) {
-			r.failf("no service: %v got no answer for tenant %d within %v of the healing; its group is %+v",
-				r.machines[call.Client], call.Tenant, recoveryLimit, g)
-		}
-	}
+	r.Run(spread)
 }
 
-// monitorOutages asks for tenants again and again, until end is called. An outage that begins between two rounds
-// of demands is then timed from its start, not from the second round.
-func (r *run) monitorOutages(tenants []ids.TenantID, servers []*Machine) (end func()) {
-	watcher, ended := r.NewClient(), false
-	var ask func(tenant ids.TenantID)
-	ask = func(tenant ids.TenantID) {
-		watcher.Call(tenant, 1, recoveryLimit).then = func(call *Call) {
-			switch g := r.Catalog().GroupOf(tenant); {
-			case ended || !r.owes(tenant, servers):
-			case call.Outcome == history.GaveUp:
-				r.failf("no service: tenant %d got no answer for %v on end; its group is %+v", tenant, recoveryLimit, g)
-			default:
-				r.After(monitorPause, func() { ask(tenant) })
-			}
-		}
+// demandOperation fails the run unless the store commits an operation within 10 s, if the members can vouch for the log.
+func (r *run) demandOperation(members []*Machine) {
+	op := catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{r.newTenant()}}
+	if r.judge.excused && r.Catalog().Initial.Groups == 0 {
+		op = r.initOperation() // A restart from old disks has lost the Init, so there is no group to create a tenant in.
 	}
-	for _, tenant := range tenants {
-		r.After(r.about(time.Millisecond), func() { ask(tenant) })
+	_, done := r.Do(recoveryLimit, op)
+	if !done && r.vouches(members) {
+		r.failf("no store: it accepted no operation within %v", recoveryLimit)
 	}
-	return func() { ended = true }
-}
-
-// owes reports whether service is still owed to a tenant through the servers that were healed.
-func (r *run) owes(tenant ids.TenantID, healed []*Machine) bool {
-	return !r.suspensions.tenants[tenant] && !r.outOfReach(r.Catalog().GroupOf(tenant), healed)
-}
-
-// outOfReach reports whether a change since the healing has left a group with a live primary but no healed member.
-func (r *run) outOfReach(g *catalog.Group, healed []*Machine) bool {
-	return g != nil && g.Primary != "" && r.at[g.Primary].running() &&
-		!slices.ContainsFunc(healed, func(m *Machine) bool { return slices.Contains(g.Members, m.Address) })
 }

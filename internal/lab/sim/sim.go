@@ -22,9 +22,9 @@ type Result struct {
 	Events    int
 	Faults    int
 	Issued    int  // Calls that got timestamps.
-	Owed      bool // Service was owed at the end, and was demanded.
+	Owed      bool // Some majority could vouch for the log when the faults ended.
 	Excused   bool // The store restarted from disks that were allowed to lose entries.
-	Suspended bool // A restart found a tenant's advance unfinished, so that tenant's 10 s ran from a missing member's return.
+	Suspended bool // A call found its tenant suspended, by a restart in the middle of an advance.
 }
 
 // Replay returns the command that repeats the run.
@@ -39,23 +39,28 @@ func (r Result) Replay() string {
 // run is a World whose workload and faults are drawn from a seed.
 type run struct {
 	*World
-	mix         mix
-	faultsEnded bool // The faults have ended.
-	owed        bool
-	flaky       bool // A server has been left lossy or flapping.
-	flapping    bool // A server has been left flapping.
+	mix   mix
+	phase int // Counts the phases of the run. What one phase has scheduled with later does not happen in the next.
 
-	suspensions suspensions
-	suspended   bool
+	// See reach.go.
+	quorums []*quorum
+	waiting []*timedCall
+
+	owed, suspended bool // See Result.
+
+	shortestLease, longestLease time.Duration // The extremes of the cap on leases, which changeLease alters.
 
 	commonWallError time.Duration // How far every machine's wall clock has been stepped permanently.
 
+	callers             []*Machine // The clients that make the random calls.
 	hot                 []ids.TenantID
 	lastTenant, created ids.TenantID // Tenants above lastTenant are created once and never deleted. created counts them.
 
 	backups    map[*Machine][]diskCopy
 	end        time.Duration // When the fault phase ends.
 	quietUntil time.Duration // No fault begins before this time.
+	victims    []*Machine    // If set, faults spare all other machines.
+	lastFault  time.Duration // When a fault last began.
 	lastAimed  time.Duration // When a fault was last aimed.
 	extended   bool
 	faults     int
@@ -69,7 +74,7 @@ func Run(seed uint64, size Size, trace io.Writer) Result {
 		fmt.Fprintf(trace, "%+v\n", setup)
 	}
 	setup.Trace = trace
-	r := &run{World: NewWorld(setup), backups: map[*Machine][]diskCopy{}}
+	r := &run{World: NewWorld(setup), backups: map[*Machine][]diskCopy{}, longestLease: setup.leaseCap(), shortestLease: setup.leaseCap()}
 	r.guard(r.play)
 	result := Result{
 		Seed: seed, Size: size, Err: r.Verdict(),
@@ -91,6 +96,7 @@ func (r *run) play() {
 			m.BiasTime(pick(r.rand, time.Hour, -time.Hour, 0))
 		}
 	}
+	r.startTiming()
 	r.startWorkload()
 	if !r.mix.early {
 		r.Form()
@@ -106,9 +112,19 @@ func (r *run) play() {
 	for r.end = r.now + r.mix.length; r.now < r.end && r.failure == nil; {
 		r.Run(r.end - r.now)
 	}
-	if r.failure == nil {
-		r.recover()
+	if r.mix.outage != 0 {
+		r.holdOutage()
 	}
+	if r.failure == nil {
+		r.healJustEnough()
+	}
+	r.healAll()
+}
+
+func (r *run) nextPhase(format string, args ...any) {
+	r.tracef(format, args...)
+	r.phase++
+	r.onMoment = func(moment, *Machine) {}
 }
 
 // Search runs count consecutive seeds on several goroutines. It passes each result to report, one at a time, and

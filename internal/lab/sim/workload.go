@@ -37,16 +37,44 @@ func (r *run) startWorkload() {
 		r.lastTenant++
 		r.hot = append(r.hot, r.lastTenant)
 	}
-	for _, m := range r.Clients {
+	r.callers = slices.Clone(r.Clients)
+	if r.mix.watchPause != 0 {
+		r.watch(r.NewClient())
+	}
+	r.startCalls()
+	r.startOperations()
+}
+
+// watch makes a client ask for each hot tenant throughout the run, and never give up, so that every outage is timed
+// from its start.
+func (r *run) watch(m *Machine) {
+	for _, tenant := range slices.Compact(slices.Sorted(slices.Values(r.hot))) {
+		var last *timedCall
+		var again func()
+		again = func() {
+			if m.running() && (last == nil || last.over()) {
+				last = r.ask(m, tenant, 1, noTimeout)
+			}
+			r.After(r.about(r.mix.watchPause), again)
+		}
+		again()
+	}
+}
+
+func (r *run) startCalls() {
+	for _, m := range r.callers {
 		// A client that seldom asks is the one with a stale route.
 		r.every(r.between(15*time.Millisecond, 1500*time.Millisecond), func() { r.call(m, r.drawTenant()) })
 	}
+}
+
+func (r *run) startOperations() {
 	if r.mix.operationGap != 0 {
 		r.every(r.mix.operationGap, r.operate)
 	}
 }
 
-// every calls do at random intervals whose mean is gap, until the faults end.
+// every calls do at random intervals whose mean is gap, until the phase ends.
 func (r *run) every(gap time.Duration, do func()) {
 	r.later(time.Duration(r.rand.ExpFloat64()*float64(gap)), func() {
 		do()
@@ -54,10 +82,11 @@ func (r *run) every(gap time.Duration, do func()) {
 	})
 }
 
-// later calls do after d, unless the faults have ended by then.
+// later calls do after d, unless the phase has ended by then.
 func (r *run) later(d time.Duration, do func()) {
+	phase := r.phase
 	r.After(d, func() {
-		if !r.faultsEnded {
+		if r.phase == phase {
 			do()
 		}
 	})
@@ -78,10 +107,14 @@ func (r *run) call(m *Machine, tenant ids.TenantID) {
 	if r.chance(r.mix.bulk) {
 		count = pick(r.rand, 2, 1+r.rand.Uint32N(1000), stamp.MaxCount-1, stamp.MaxCount, stamp.MaxCount)
 	}
-	m.Call(tenant, count, r.between(r.setup.Latency, 20*time.Second)).then = func(call *Call) {
+	timeout := r.between(r.setup.Latency, 20*time.Second)
+	if r.chance(0.1) {
+		timeout = noTimeout
+	}
+	r.ask(m, tenant, count, timeout).then = func(call *Call) {
 		// The sharpest test of order is a call that begins the moment another has ended.
 		if call.Outcome == history.Issued && r.chance(r.mix.chain) {
-			r.later(0, func() { r.call(pick(r.rand, r.Clients...), tenant) })
+			r.later(0, func() { r.call(pick(r.rand, r.callers...), tenant) })
 		}
 	}
 	if r.chance(0.2) {
@@ -92,7 +125,7 @@ func (r *run) call(m *Machine, tenant ids.TenantID) {
 // probe makes a few clients ask for one tenant, one after another.
 func (r *run) probe(tenant ids.TenantID) {
 	for range 4 {
-		r.later(r.between(r.setup.Latency, r.setup.leaseCap()), func() { r.call(pick(r.rand, r.Clients...), tenant) })
+		r.later(r.between(r.setup.Latency, r.setup.leaseCap()), func() { r.call(pick(r.rand, r.callers...), tenant) })
 	}
 }
 

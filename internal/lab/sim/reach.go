@@ -1,0 +1,243 @@
+package sim
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/client"
+)
+
+// This file judges the promise of service: if a majority of the store and one member of a tenant's group are
+// reachable, the tenant is served within 10 s.
+//
+// A call breaks the promise if it has waited for 10 s, and for all of that time its client, the same majority of the
+// store and the same member of its tenant's group have been up and linked to one another. Nothing else matters: every
+// other machine and link may fail in any way, as often as it likes.
+//
+// An answer could be wrong in only two cases, so only these stop the clock: the majority cannot vouch for the log
+// (see vouches), or the tenant is suspended and a store member is out of reach (see observeTenant).
+
+const (
+	// recoveryLimit is the time within which the product promises service.
+	recoveryLimit = 10 * time.Second
+
+	// A link counts as working, and a disk as up, within these limits.
+	tolerableLoss  = 0.02
+	tolerableDelay = 25 * time.Millisecond  // Added to a message, each way; but see delayLimit.
+	tolerableSync  = 100 * time.Millisecond // Added to a sync.
+
+	// observeInterval is how often the judge reads the disks and the catalog. A condition is taken to
+	// have held since it was last seen to fail, so the interval can only make the judge stricter.
+	observeInterval = 50 * time.Millisecond
+)
+
+// quorum is a set of store members that is a majority or more.
+type quorum struct {
+	members []*Machine
+	doubted time.Duration // When the members were last seen unable to vouch for the log.
+}
+
+// timedCall is a call that the judge holds to the promise.
+type timedCall struct {
+	*Call
+	client  *Machine
+	process process // The call is gone once the client runs another process.
+
+	backdated bool          // The wait counts from the start of the latest fault, if that is earlier than the call; see demand.
+	servers   []groupMember // The members of the tenant's group.
+	suspended time.Duration // When the tenant was last seen suspended.
+	due       time.Duration // The call cannot have broken the promise before this time.
+}
+
+// groupMember is a server that has belonged to a tenant's group since some time. For a tenant that does not exist the
+// server is nil, because the store alone must say so.
+type groupMember struct {
+	server *Machine
+	since  time.Duration
+}
+
+// startTiming begins to judge the calls that are made with ask.
+func (r *run) startTiming() {
+	r.After(0, r.observe)
+	for subset := range uint(1 << len(r.Members)) {
+		if bits.OnesCount(subset) >= r.majority() {
+			r.quorums = append(r.quorums, &quorum{members: where(r.Members, func(m *Machine) bool { return subset>>m.index&1 == 1 })})
+		}
+	}
+}
+
+// ask makes a call from a running client, and times it.
+func (r *run) ask(m *Machine, tenant ids.TenantID, count uint32, timeout time.Duration) *timedCall {
+	call := &timedCall{Call: m.Call(tenant, count, timeout), client: m, process: m.process}
+	r.observeTenant(call, 0)
+	r.waiting = append(r.waiting, call)
+	return call
+}
+
+func (c *timedCall) over() bool { return c.Ended || c.client.process != c.process }
+
+func (r *run) waitBegan(call *timedCall) time.Duration {
+	if call.backdated {
+		return min(call.Due, r.lastFault)
+	}
+	return call.Due
+}
+
+// observe judges the calls that are waiting, and runs again after observeInterval.
+func (r *run) observe() {
+	r.After(observeInterval, r.observe)
+	r.waiting = slices.DeleteFunc(r.waiting, (*timedCall).over)
+	for _, q := range r.quorums {
+		if !r.vouches(q.members) {
+			q.doubted = r.now
+		}
+	}
+	for _, call := range r.waiting {
+		r.observeTenant(call, r.now-observeInterval)
+		r.judgeWait(call)
+	}
+}
+
+// judgeWait fails the run if a call has broken the promise. If the call could do so before the next observation, it
+// is judged again at that very moment.
+func (r *run) judgeWait(call *timedCall) {
+	if call.over() || max(call.due, r.waitBegan(call)+recoveryLimit) >= r.now+observeInterval {
+		return
+	}
+	since, machines := r.reachableSince(call)
+	call.due = min(since, r.now) + recoveryLimit
+	switch {
+	case call.due <= r.now:
+		r.failf("no service: %v has had no answer for tenant %d, though %v have been reachable since %v; its group is %+v",
+			call.client, call.Tenant, machines, since, r.Catalog().GroupOf(ids.TenantID(call.Tenant)))
+	case call.due < r.now+observeInterval:
+		r.After(call.due-r.now, func() { r.judgeWait(call) })
+	}
+}
+
+// reachableSince returns the earliest time, during a call's wait, since which a majority of the store and a member of
+// the tenant's group have been reachable, and those machines. The time is never if they are not reachable now.
+func (r *run) reachableSince(call *timedCall) (earliest time.Duration, reachable []*Machine) {
+	earliest = never
+	from := max(r.waitBegan(call), min(call.suspended, r.linkedSince(r.Members)))
+	for _, q := range r.quorums {
+		for _, member := range call.servers {
+			machines := append(slices.Clone(q.members), call.client)
+			if member.server != nil {
+				machines = append(machines, member.server)
+			}
+			if since := max(from, q.doubted, member.since, r.linkedSince(machines)); since < earliest {
+				earliest, reachable = since, machines
+			}
+		}
+	}
+	return earliest, reachable
+}
+
+// linkedSince returns the time since which all the machines have been up, with working links between them, or never.
+func (r *run) linkedSince(machines []*Machine) (since time.Duration) {
+	for _, m := range machines {
+		if !m.up() {
+			return never
+		}
+		since = max(since, m.mended)
+	}
+	for _, fault := range r.network.history {
+		if fault.healed > since && r.breaksLinks(fault.Noise) && fault.liesBetween(machines) {
+			since = fault.healed
+		}
+	}
+	return since
+}
+
+// up reports whether a machine's process is running and has not been told to exit, and its disk works.
+func (m *Machine) up() bool {
+	return m.running() && !m.leaving && (m.drive == nil || !m.drive.hung && m.drive.slow <= tolerableSync)
+}
+
+// breaksLinks reports whether noise is worse than a working link may be.
+func (r *run) breaksLinks(n Noise) bool {
+	return n.Stall || n.Loss > tolerableLoss || n.Late > 0 && n.Delay > r.delayLimit()
+}
+
+// delayLimit is the most that a working link adds to a message's delay. It is less under a short --lease, since a
+// grant that arrives after its lease has ended is of no use.
+func (r *run) delayLimit() time.Duration { return min(tolerableDelay, r.shortestLease/10) }
+
+// liesBetween reports whether the fault affects a link between two of the machines.
+func (t *linkFault) liesBetween(machines []*Machine) bool {
+	for _, from := range machines {
+		for _, to := range machines {
+			if from != to && t.from.has(from) && t.to.has(to) && !t.leavesClientAWay(from, to) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// leavesClientAWay reports whether a link is a client's, and the fault spares the client's streams. Between other
+// machines every kind of message must pass, because their fallback on TCP is not simulated.
+func (t *linkFault) leavesClientAWay(from, to *Machine) bool {
+	w := t.world
+	isClients := slices.Contains(w.Clients, from) || slices.Contains(w.Clients, to)
+	return isClients && t.Only != nil && !t.Only(stream) && w.setup.Transports != client.DatagramsOnly
+}
+
+// vouches reports whether some store members can be sure enough of the log to serve from it. If they cannot, then
+// entries may have been committed that they know nothing of.
+func (w *World) vouches(members []*Machine) bool {
+	var disks, serving int
+	var latest ids.Position
+	for _, m := range members {
+		if ids.EraOf(m.drive.last.Term) != 0 {
+			disks++
+		}
+		if p := m.member(); p != nil && !m.leaving && p.Serving() {
+			serving++
+		}
+		latest = ids.Later(latest, m.drive.last)
+	}
+	// With --strict, the operator has said that no disk is to be believed until it has been compared with all others.
+	believed := !w.setup.Strict || serving >= w.majority() || len(members) == len(w.Members)
+	return disks >= w.majority() && !latest.Before(w.judge.seen.applied) && believed
+}
+
+// observeTenant brings a call's record of its tenant up to date. The record was last right at the time before.
+//
+// A restart of the store that finds an advance announced but not in use suspends the tenant, until every member has
+// saved the announcement.
+func (r *run) observeTenant(call *timedCall, before time.Duration) {
+	c, tenant := r.Catalog(), ids.TenantID(call.Tenant)
+	call.servers = r.groupMembers(c, tenant, call.servers, before)
+	if _, suspended := c.OffsetOf(tenant); !suspended {
+		return
+	}
+	call.suspended, r.suspended = r.now, true
+	// The judge does not trust the catalog here: an operator must really have begun an advance that may not have finished.
+	if !r.judge.advances[tenant].unconfirmed() && !r.judge.excused {
+		r.failf("needless suspension: every advance of tenant %d was confirmed", tenant)
+	}
+}
+
+// groupMembers returns the members of a tenant's group. Those that are not in known joined at the time before.
+func (w *World) groupMembers(c *catalog.Catalog, tenant ids.TenantID, known []groupMember, before time.Duration) (members []groupMember) {
+	if c.Initial.Groups == 0 {
+		return nil // There are no tenants yet.
+	}
+	addresses := []ids.Address{""}
+	if g := c.GroupOf(tenant); g != nil {
+		addresses = g.Members
+	}
+	for _, address := range addresses {
+		member := groupMember{w.at[address], before}
+		if i := slices.IndexFunc(known, func(k groupMember) bool { return k.server == member.server }); i >= 0 {
+			member = known[i]
+		}
+		members = append(members, member)
+	}
+	return members
+}
