@@ -13,6 +13,9 @@ import (
 type Capacity struct {
 	Messages int           // Messages per second, sent and received together.
 	Queue    time.Duration // A message that would have to wait longer than this is dropped.
+	// Arrivals makes Messages a limit on arriving packets alone, as on a switch's port. Every packet then costs the
+	// same, whatever it holds, and a grant costs as much as a request.
+	Arrivals bool
 }
 
 // entriesPerMessage is how many further requests or replies in a message cost as much as another message.
@@ -38,11 +41,22 @@ func (t *throttle) enqueue(now time.Duration, message *msg.Message, entries int)
 	// A simulated server gets a small fraction of a real server's requests, but all of its lease traffic. To keep the
 	// proportions, renewals and grants wait in the queue but use up no capacity.
 	t.idleAt = max(t.idleAt, now)
-	if message == nil || message.Renew == nil && message.Grant == nil {
-		cost := time.Second / time.Duration(t.Messages)
+	cost := time.Second / time.Duration(t.Messages)
+	switch {
+	case t.Arrivals:
+		t.idleAt += cost
+	case message == nil || message.Renew == nil && message.Grant == nil:
 		t.idleAt += cost + cost*time.Duration(max(entries-1, 0))/entriesPerMessage
 	}
 	return t.idleAt - now
+}
+
+// sendDelay returns how long a message that the machine sends now waits in its queue.
+func (t *throttle) sendDelay(now time.Duration, message *msg.Message, entries int) time.Duration {
+	if t.Arrivals {
+		return 0
+	}
+	return t.enqueue(now, message, entries)
 }
 
 // receiveThroughQueue calls arrive once a message has passed through the machine's queue. If the queue is full,

@@ -112,7 +112,7 @@ func (w *World) transmit(from, to *Machine, message *msg.Message, entries int, r
 			}
 		})
 	}
-	delay := from.throttle.enqueue(w.now, message, entries) + w.about(w.setup.Latency)
+	delay := from.throttle.sendDelay(w.now, message, entries) + w.about(w.setup.Latency)
 	for _, t := range w.network.faults {
 		if !t.from.has(from) || !t.to.has(to) || t.Only != nil && !t.Only(message) {
 			continue
