@@ -39,29 +39,27 @@ const (
 	minQueue = 4 * time.Millisecond
 	gapSlope = 4
 	gapLead  = 20 * time.Millisecond
+	// A reply that has queued makes every timeout congestionSlope times as long as its delay beyond minQueue; see congestion.go.
+	congestionSlope = 20
 	// maxParked is how many requests may be parked at a destination. They may be answered all at once, and the answers must fit
 	// the client's socket. Overdue tenants (see destination) stop at maxOverdue, to leave room for tenants that can be served.
 	maxParked  = 2048
 	maxOverdue = maxParked / 16
 
-	// A datagram counts as lost after a timeout that follows the measured round trip, between these limits.
+	// A datagram counts as lost after a timeout that follows the measured round trip, between these limits. Silence for
+	// longer than maxTimeout is no mere slowness, so the client then tries the store for a route, and a stream in case UDP is blocked.
 	minTimeout = 10 * time.Millisecond
 	maxTimeout = time.Second
 	// maxBackoff limits the doubling of that timeout while a destination is silent or cannot serve. A parked
 	// request is repeated after the same time, which is shorter than a server keeps it.
 	maxBackoff = 200 * time.Millisecond
 
-	// A tenant asks a standby too once it has waited for half its primary's lease or for hedgeAfter, and the store once it has waited for storeAfter.
+	// A tenant asks a standby too once it has waited for half its primary's lease or for hedgeAfter.
 	hedgeAfter = 50 * time.Millisecond
-	storeAfter = time.Second
 
-	// A stream is tried where datagrams have gone unanswered for streamAfter. If datagrams have ever worked, silence more
-	// likely means an outage, and a fleet that dials would make that worse, so the wait is provenStreamAfter.
-	streamAfter       = time.Second
-	provenStreamAfter = 5 * time.Second
-
-	// forwarderLife is about how long a very busy tenant uses a forwarder before it asks the primary whether it still should.
-	forwarderLife = 10 * time.Second
+	// pathLife is the least time for which the client stays with a path that has worked: with a very busy tenant's forwarder, before
+	// it asks the primary whether it still should, and with datagrams that have fallen silent, before it tries a stream.
+	pathLife = 5 * time.Second
 
 	// maxTenants bounds the cache of routes. Forgetting a route costs one redirect.
 	maxTenants = 1 << 16
@@ -156,8 +154,9 @@ type Core struct {
 	requests    []wire.Request // The memory of Sends.
 	requestRoom int            // The bytes that a request needs if its reply is to have room for a route.
 
-	streams streamState
-	timers  timers
+	congestion congestion
+	streams    streamState
+	timers     timers
 }
 
 // New returns a client that knows only the store's addresses.

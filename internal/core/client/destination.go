@@ -19,6 +19,8 @@ type destination struct {
 	// that was parked. Its request is likely to be parked, so overdue tenants go after the others, but for one in each datagram.
 	prompt, overdue queue
 	listed          bool // In Core.sendable.
+	// While ride runs, overdue tenants leave only in a datagram that is sent for a prompt one. It runs only under congestion.
+	ride timer
 
 	unacknowledged []*datagram
 	parked         int // Requests that it has acknowledged and not answered, and that we have not given up on.
@@ -40,6 +42,7 @@ type destination struct {
 func (c *Core) newDestination(address ids.Address) *destination {
 	d := &destination{address: address}
 	d.pause.fire = func() { c.markSendable(d) }
+	d.ride.fire = d.pause.fire
 	return d
 }
 
@@ -64,7 +67,7 @@ func (c *Core) HasAnsweredSince(server ids.Address, moment clock.Instant) bool {
 // Timeout returns how long a reply from a server may take, by the round trips that have been measured. It is zero for an unknown server.
 func (c *Core) Timeout(server ids.Address) time.Duration {
 	if d := c.servers[server]; d != nil {
-		return d.roundTrip.timeout()
+		return max(d.roundTrip.timeout(), c.congestionWait(d))
 	}
 	return 0
 }
@@ -101,11 +104,30 @@ func (c *Core) enqueue(a *attempt, overdue bool) {
 		return
 	}
 	if overdue {
-		a.to.overdue.push(a)
+		c.pushOverdue(a)
 	} else {
 		a.to.prompt.push(a)
 	}
 	c.markSendable(a.to)
+}
+
+// pushOverdue queues an overdue tenant. Under congestion the queue waits for a ride while the primary is given two tries.
+func (c *Core) pushOverdue(a *attempt) {
+	switch d, wait := a.to, c.congestionWait(a.to); {
+	case wait == 0:
+		c.timers.stop(&d.ride)
+	case d.overdue.length == 0:
+		c.timers.set(&d.ride, c.now.Add(2*wait))
+	}
+	a.to.overdue.push(a)
+}
+
+// congestionWait returns the least timeout at a destination. The servers' congestion says nothing about the store.
+func (c *Core) congestionWait(d *destination) time.Duration {
+	if d == c.store {
+		return 0
+	}
+	return c.congestion.wait(c.now)
 }
 
 func (c *Core) markSendable(d *destination) {
@@ -120,7 +142,7 @@ func (c *Core) mayTransmit(d *destination) bool {
 	waiting := d.prompt.length + min(d.overdue.length, max(maxOverdue-d.parked, 0))
 	limit := window
 	switch {
-	case waiting == 0 || d.parked >= maxParked || d.pause.running():
+	case waiting == 0 || d.parked >= maxParked || d.pause.running(), d.prompt.length == 0 && d.ride.running():
 		return false
 	case d.failures > 0 || d.roundTrip.gap() > 0:
 		limit = 1
@@ -211,7 +233,7 @@ func (c *Core) launch(g *datagram, requests []wire.Request) {
 	if gap := d.roundTrip.gap(); gap > 0 && !full {
 		c.timers.set(&d.pause, c.now.Add(gap))
 	}
-	timeout := c.backoff(d)
+	timeout := max(c.backoff(d), c.congestionWait(d))
 	if !send.Datagram {
 		timeout = maxTimeout // A stream loses nothing unless it breaks, and Unreachable reports that.
 	}
@@ -259,7 +281,7 @@ func (c *Core) backOff(d *destination, address ids.Address) {
 	if !d.pause.running() {
 		pause := c.backoff(d)
 		if d == c.store && d.failures > len(c.config.Store) {
-			pause = max(pause, storeAfter/4) // No member has helped, and every client of the fleet may be asking them.
+			pause = max(pause, maxTimeout/4) // No member has helped, and every client of the fleet may be asking them.
 		}
 		c.timers.set(&d.pause, c.now.Add(pause))
 		d.failures++
@@ -341,12 +363,14 @@ func (r *roundTrip) timeout() time.Duration {
 	return hedgeAfter
 }
 
+// noise returns the longest delay that is no sign of a queue. Longer paths are noisier.
+func (r *roundTrip) noise() time.Duration { return max(r.least, minQueue) }
+
 // queue returns the delay of a queue that stands on the way. The mean must show it, so that noise does not count.
 // The last two round trips must show it too, so that one stall does not count, and a queue is forgotten as soon as it has drained.
-// Longer paths are noisier, so the delay must also exceed the quickest round trip.
 func (r *roundTrip) queue() time.Duration {
 	delay := min(r.mean, r.latest[0], r.latest[1]) - r.least
-	if delay <= max(r.least, minQueue) {
+	if delay <= r.noise() {
 		return 0
 	}
 	return delay

@@ -32,22 +32,22 @@ func (c *Core) chooseTransport(d *destination, send *Send) {
 		send.Datagram = !send.Stream
 		return
 	}
-	patience := streamAfter
+	patience := maxTimeout
 	if c.streams.lastDatagram != 0 {
-		patience = provenStreamAfter
+		patience = pathLife // Silence then more likely means an outage, and a fleet that dials would make that worse.
 	}
 	silence := d.silentFor(c.now)
 	if d.failures <= window {
 		silence = 0 // One lost datagram, and then an idle spell, must not pass for silence.
 	}
-	send.Datagram, send.Stream, send.Ignored = true, c.streams.blocked || d.stream.working, silence >= streamAfter || d.stream.working
+	send.Datagram, send.Stream, send.Ignored = true, c.streams.blocked || d.stream.working, silence >= maxTimeout || d.stream.working
 	// A destination rests after its turn. Otherwise a dead primary, which is always asked first, would take every turn.
-	rest := provenStreamAfter
+	rest := pathLife
 	if d == c.store {
-		rest = streamAfter // Its members take turns, so the next try goes to another process.
+		rest = maxTimeout // Its members take turns, so the next try goes to another process.
 	}
 	rested := !d.stream.tried.Within(rest, c.now)
-	if silence >= patience && !send.Stream && rested && !c.streams.tried.Within(streamAfter/2, c.now) {
+	if silence >= patience && !send.Stream && rested && !c.streams.tried.Within(maxTimeout/2, c.now) {
 		send.Stream, c.streams.tried, d.stream.tried = true, c.now, c.now
 	}
 }
@@ -60,7 +60,7 @@ func (c *Core) noteTransport(d *destination, verdict wire.Verdict, streamed bool
 	switch {
 	case !streamed:
 		c.streams.lastDatagram, c.streams.blocked = c.now, false
-	case c.streams.lastDatagram == 0, !waits && !c.streams.lastDatagram.Within(streamAfter, c.now):
+	case c.streams.lastDatagram == 0, !waits && !c.streams.lastDatagram.Within(maxTimeout, c.now):
 		c.streams.blocked = true
 	}
 }

@@ -123,10 +123,10 @@ func (c *Core) climb(t *tenant) {
 		if standbys := t.members[1:]; len(standbys) > 0 && standbys[t.standby%len(standbys)].failures > 0 {
 			t.standby++
 		}
-	case t.rung == askOtherStandby && t.members[0].issued.Within(storeAfter, c.now):
+	case t.rung == askOtherStandby && t.members[0].issued.Within(maxTimeout, c.now):
 		// A primary that serves other tenants knows the route as well as the store does. And if that
 		// primary is merely overloaded, all its clients would otherwise ask the store at once.
-		c.timers.set(&t.climb, t.members[0].issued.Add(storeAfter))
+		c.timers.set(&t.climb, t.members[0].issued.Add(maxTimeout))
 		return
 	default:
 		t.rung++
@@ -159,7 +159,7 @@ func (t *tenant) patience() time.Duration {
 	case askStandby:
 		return min(3*first.hedgeDelay(), first.hedgeDelay()+maxBackoff/2)
 	}
-	return storeAfter
+	return maxTimeout
 }
 
 func (c *Core) destinationFor(t *tenant, r rung) *destination {
@@ -240,7 +240,7 @@ func (c *Core) useForwarder(t *tenant, address ids.Address) {
 	}
 	if forwarder := c.findOrAddServer(address); forwarder.failures == 0 {
 		t.forwarder = forwarder
-		t.forwarderUntil = c.now.Add(forwarderLife/2 + time.Duration(c.config.Rand.Int64N(int64(forwarderLife))))
+		t.forwarderUntil = c.now.Add(pathLife + time.Duration(c.config.Rand.Int64N(int64(2*pathLife))))
 	}
 }
 
