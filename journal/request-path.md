@@ -25,7 +25,7 @@ Three smaller choices were only reasoned, and not measured against alternatives:
 - **A tenant is very busy by its rate and its number of clients.** A few clients gain nothing from a forwarder, since each combines its own calls.
 
 Of the client's constants, only those of the window and the gap were compared on real machines, and the least timeout and `hedgeAfter` against one other value.
-The rest were reasoned: `forwarderLife`, the waits before a stream is tried, and the bounds on parked requests. So were the server's thresholds for a very busy
+The rest were reasoned: the life of a forwarder, the waits before a stream is tried, and the bounds on parked requests. So were the server's thresholds for a very busy
 tenant, 30,000 requests a second from 100 clients. They were in force in every run below, but no other value was tried.
 
 ## Window or gap
