@@ -78,7 +78,7 @@ one slightly slow server was enough to put 20 ms on its tenants' calls, which at
 We shipped the second. It gives up the 60 ms that we aimed for at three times the peak's load, for the sake of p99 at the peak itself.
 
 A window of 2 for forwarders gave a p99 of 30 ms for Zipf 1.3 against 33 for a window of 1, beside thin echoes of 9.7 and 11.6 ms. That is no gain, so it is 1.
-We did not try sending everything through one home server under congestion.
+Sending everything through one home server under congestion was [tried later](returning-overload.md#what-we-tried), in the simulator.
 
 [docs/performance.md](../docs/performance.md#on-45-machines) has the final figures, old against new.
 
@@ -114,7 +114,7 @@ A check with its own harness and its own checker found no duplicate or backward 
 restarts with forwarders in use. Two runs of chaos, with 225 faults, were clean too. The longest wait of a Go client was 5.5 s. Two HTTP calls took 10.1 and 10.4 s. That
 caller chose a server at random for each try, with a timeout of 2 s, and probably drew stopped servers five times running.
 
-**The overload that keeps returning is not cured.** The check rebuilt the setting of [the audit](audit.md#fourth-round): 300 clients that make 12 calls a second each,
+**The overload that keeps returning was not cured** ([it has been since](returning-overload.md)). The check rebuilt the setting of [the audit](audit.md#fourth-round): 300 clients that make 12 calls a second each,
 and six servers whose networks take 850 packets a second and drop the rest, so that they are over 80% busy before any fault. A call is slow if it takes over 100 ms, and
 "normal" means under 1% of calls. One run of each, with the default lease:
 
