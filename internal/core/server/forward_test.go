@@ -85,7 +85,7 @@ func TestForwardedRequestIsConfirmedAndItsReplyOffersNoAnchor(t *testing.T) {
 func TestPrimaryConfirmsAPeersRequestEvenIfItSaysLeased(t *testing.T) {
 	s := begin(t)
 	isReply := func(m *msg.Message) bool { return m.Replies != nil }
-	s.pass(minRoundGap)
+	s.pass(time.Millisecond)
 	s.Step(s.at, "other", &msg.Message{Requests: []wire.Request{{Tenant: 1, Count: 1, Leased: true}}})
 	if m := s.sent(isReply); m != nil {
 		t.Fatalf("answered %+v before any round", m.Replies)
@@ -313,7 +313,7 @@ func TestForwarderKeepsABoundedNumberOfRequestsAndThenNone(t *testing.T) {
 
 func TestFullForwarderStillServesItsOwnTenants(t *testing.T) {
 	s := begin(t)
-	s.pass(minRoundGap)
+	s.pass(time.Millisecond)
 	for range maxParked {
 		s.ask(wire.Request{Tenant: 2})
 	}

@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	// A confirmed request starts a renewal round early, but at least minRoundGap after the last round. The gap grows
-	// with the fleet, so that no store member gets over 10,000 renewals a second.
-	minRoundGap       = time.Millisecond
-	roundGapPerServer = 100 * time.Microsecond
-
 	// unregisteredInterval is the time between the renewals of a server that has no lease to keep yet. The store
 	// expects them at least as often as under lease.AdaptiveCap.
 	unregisteredInterval = time.Second / 30
@@ -34,7 +29,6 @@ type storeLink struct {
 	upstream      *member
 	upstreamSince clock.Instant
 
-	renewed     clock.Instant // When the last renewal round began.
 	roundWanted bool          // A confirmed request waits for a round that has not begun.
 	isolated    bool          // The last round asked for no grants.
 	behindSince clock.Instant // Since when a member has known of a change that the view lacks.
@@ -55,6 +49,8 @@ type member struct {
 	heard     clock.Instant // When the member last answered a renewal.
 	canCommit bool          // The member has a leader, and entries are being committed.
 	transit   time.Duration // The member's estimate of how long the deltas that this server lacks take to arrive.
+
+	window lease.Window // Limits the early rounds that the member is sent.
 
 	clockQuery *msg.Origin // To be answered at the next tick, which brings a fresh reading of the wall clock.
 }
@@ -111,26 +107,21 @@ func (s *Server) interval() time.Duration {
 	return lease.Interval(s.current.asked)
 }
 
-func (s *Server) roundGap() time.Duration {
-	return max(minRoundGap, time.Duration(len(s.view.Servers))*roundGapPerServer)
-}
-
-// needsEarlyRound reports whether a renewal round should begin before the next routine one. No early round begins
-// while the last round is unanswered: more rounds would make a slow store slower, until leases lapsed.
-func (s *Server) needsEarlyRound() bool {
-	h := s.current.holder
-	return s.store.roundWanted && h != nil && h.Confirmed(h.Next()-1)
-}
-
+// renewEarlyIfNeeded begins a round for the confirmed requests that wait for one, unless the last round is still
+// unanswered. No timer is involved: the answer to one round starts the next, so a slower store gets fewer rounds, and
+// each confirms more requests.
 func (s *Server) renewEarlyIfNeeded() {
-	if s.needsEarlyRound() && !s.store.renewed.Within(s.roundGap(), s.now) {
-		s.renew()
+	h := s.current.holder
+	if s.store.roundWanted && h != nil && h.Confirmed(h.Next()-1) {
+		s.beginRound(true)
 	}
 }
 
 // renew begins a renewal round by sending a Renew to every member of the store.
-func (s *Server) renew() {
-	s.store.renewed = s.now
+func (s *Server) renew() { s.beginRound(false) }
+
+// beginRound sends a round of renewals. An early round skips the members that have not kept up with earlier ones.
+func (s *Server) beginRound(early bool) {
 	s.store.roundWanted = false
 	s.store.isolated = !s.hearsMajority()
 	renew := msg.Renew{
@@ -144,6 +135,10 @@ func (s *Server) renew() {
 		renew.Round, renew.Length = h.Begin(s.now, renew.Nonce, s.current.asked), s.current.asked
 	}
 	for _, m := range s.store.members {
+		if early && m.window.Full() {
+			continue
+		}
+		m.window.NoteSent(renew.Round)
 		renew.Follow = m == s.store.upstream
 		s.send(m.address, &msg.Message{Renew: new(renew)})
 	}
@@ -179,6 +174,7 @@ func (s *Server) handleGrant(from ids.Address, grant *msg.Grant) {
 		return
 	}
 	m.heard, m.canCommit, m.transit = s.now, grant.CanCommit, grant.Transit
+	m.window.NoteGranted(grant.Round)
 	if grant.Revoking {
 		s.stop() // A revocation is final, and stopping now spares the successors a wait for the lease to run out.
 	}

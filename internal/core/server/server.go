@@ -124,6 +124,9 @@ func (s *Server) reincarnate() {
 		silent:      map[ids.Address]silence{},
 	}
 	s.parked.forgetRounds()
+	for _, m := range s.store.members {
+		m.window = lease.Window{}
+	}
 }
 
 // Step handles a message from another process.
@@ -150,11 +153,7 @@ func (s *Server) Step(now clock.Instant, from ids.Address, message *msg.Message)
 
 // Deadline is when Tick should next be called.
 func (s *Server) Deadline() clock.Instant {
-	deadline := min(s.ticked.Add(s.interval()), s.forwarder.Deadline())
-	if s.needsEarlyRound() {
-		deadline = min(deadline, s.store.renewed.Add(s.roundGap()))
-	}
-	return deadline
+	return min(s.ticked.Add(s.interval()), s.forwarder.Deadline())
 }
 
 // Tick runs the timers: the forwarder's at every call, and the server's routine duties once in each renewal interval.
@@ -165,7 +164,6 @@ func (s *Server) Tick(now clock.Instant, wall stamp.Timestamp) {
 	s.forwarder.Tick(now)
 	s.answerClockQueries(wall)
 	if !s.ticked.TryReset(s.interval(), s.now) {
-		s.renewEarlyIfNeeded()
 		return
 	}
 	s.checkUpstream()

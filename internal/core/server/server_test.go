@@ -179,7 +179,7 @@ func TestConfirmedRequestNeedsARoundThatBeganAfterIt(t *testing.T) {
 	s.ask(wire.Request{Tenant: 1})
 	s.grant(members...)
 	s.expect(0)
-	s.pass(minRoundGap)
+	s.pass(time.Millisecond)
 	s.grant(members...)
 	s.expect(wire.Issued)
 }
@@ -190,10 +190,62 @@ func TestConfirmedRequestsDoNotPileRoundsOnASlowStore(t *testing.T) {
 	before := s.current.holder.Next()
 	for range 50 {
 		s.ask(wire.Request{Tenant: 1})
-		s.pass(minRoundGap)
+		s.pass(time.Millisecond)
 	}
 	if more := s.current.holder.Next() - before; more > 0 {
 		t.Errorf("began %d more rounds while the last was unanswered", more)
+	}
+}
+
+// beginAtRest returns a server whose every round has been granted by every member.
+func beginAtRest(t *testing.T) *fixture {
+	s := begin(t)
+	s.pass(s.interval())
+	s.grant(members...)
+	s.Outbox.Reset()
+	return s
+}
+
+func TestConfirmedRequestsWaitForNoTimer(t *testing.T) {
+	s := beginAtRest(t)
+	for range 10 {
+		s.ask(wire.Request{Tenant: 1})
+		s.grant(members...)
+		s.expect(wire.Issued)
+	}
+}
+
+func TestASlowMemberGetsTwoEarlyRoundsAndThenOnlyRoutineOnes(t *testing.T) {
+	s := beginAtRest(t)
+	renewalsToSlow := func() (n int) {
+		s.noteRenewal()
+		for _, m := range s.Outbox.Messages {
+			if m.To == "c" && m.Message.Renew != nil {
+				n++
+			}
+		}
+		s.Outbox.Reset()
+		return n
+	}
+	confirmMany := func() {
+		for range 100 {
+			s.ask(wire.Request{Tenant: 1})
+			s.grant("a", "b")
+			s.expect(wire.Issued)
+		}
+	}
+	confirmMany()
+	if n := renewalsToSlow(); n != 2 {
+		t.Errorf("a member that answered nothing was sent %d of 100 early rounds; want 2", n)
+	}
+	s.pass(s.interval())
+	if n := renewalsToSlow(); n != 1 {
+		t.Errorf("it was sent %d routine rounds; want 1", n)
+	}
+	s.grant(members...)
+	confirmMany()
+	if n := renewalsToSlow(); n != 2 {
+		t.Errorf("after one answer it was sent %d early rounds; want 2", n)
 	}
 }
 

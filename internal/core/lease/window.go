@@ -1,0 +1,28 @@
+package lease
+
+// windowRounds is how many renewals a member may leave unanswered before early rounds skip it. With one, every lost
+// datagram would put a member out of the early rounds until the next routine round.
+const windowRounds = 2
+
+// Window is a holder's flow control towards one member.
+//
+// An early round is one that a confirmed request starts between the routine rounds. A holder has one in flight at most,
+// which paces them by the round trip to the quickest majority. The Window also protects the slower members. So however
+// many requests there are, a member's queue holds at most windowRounds early renewals from each holder, and a routine
+// renewal waits behind no more than that. The zero Window is open.
+type Window struct {
+	sent    [windowRounds]Round // The last rounds that the member was sent, oldest first.
+	granted Round               // The latest round that the member has granted.
+}
+
+// NoteSent records that the member was sent a round, whether early or routine.
+func (w *Window) NoteSent(r Round) {
+	copy(w.sent[:], w.sent[1:])
+	w.sent[windowRounds-1] = r
+}
+
+// NoteGranted records a grant, which also settles every earlier round.
+func (w *Window) NoteGranted(r Round) { w.granted = max(w.granted, r) }
+
+// Full reports whether an early round must skip the member.
+func (w *Window) Full() bool { return w.granted < w.sent[0] }
