@@ -76,7 +76,7 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 		cmd.MarkFlagsMutuallyExclusive("share", flag.Name)
 		cmd.MarkFlagsMutuallyExclusive("store", flag.Name)
 	})
-	cmd.AddCommand(benchTransfersCommand(), benchLimitCommand(), benchSizeCommand())
+	cmd.AddCommand(benchTransfersCommand(), benchLimitCommand(), benchSizeCommand(), benchLeasesCommand(), benchHTTPCommand())
 	root.AddCommand(cmd)
 }
 

@@ -44,6 +44,7 @@ type Config struct {
 
 	Prepare func(*Process) // If set, Start calls it with each process before the process first runs.
 
+	MemberCPUs  []int // The CPUs to pin members to, in equal shares. Linux only.
 	ServerCPUs  []int // The CPUs to pin servers to, ServerProcs (or one) for each server. Linux only.
 	ServerProcs int   // The servers' GOMAXPROCS; 0 leaves the default.
 }
@@ -144,7 +145,9 @@ func (c *Cluster) layOutMembers() error {
 		p.DataDir = filepath.Join(c.config.Dir, p.Name)
 		c.members = append(c.members, p)
 	}
-	for _, p := range c.members {
+	share := len(c.config.MemberCPUs) / len(c.members)
+	for i, p := range c.members {
+		p.cpus = c.config.MemberCPUs[i*share : (i+1)*share]
 		p.Args = append(p.Args, "--peers", c.StoreFlag(), "--data", p.DataDir)
 		if c.config.Lease != 0 {
 			p.Args = append(p.Args, "--lease", c.config.Lease.String())

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
@@ -46,4 +47,15 @@ func (x *Express) Finish() {
 	x.endpoint.udp[0].Write(&x.batch)
 	x.endpoint = nil
 	spareExpress.Put(x)
+}
+
+// AppendPlainExpress appends an express datagram as it is without TLS. Together with OpenPlainExpress, it lets a benchmark
+// stand in for thousands of peers without an Endpoint for each.
+func AppendPlainExpress(to []byte, sender string, payload []byte) []byte {
+	return append(appendHead(append(to, kindExpress), sender, payload), payload...)
+}
+
+// OpenPlainExpress returns the sender and the payload of an express datagram that is not encrypted.
+func OpenPlainExpress(datagram []byte) (sender, payload []byte, err error) {
+	return decodeFrame(bytes.TrimPrefix(datagram, []byte{kindExpress}))
 }

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/lab/bench"
+)
+
+func benchLeasesCommand() *cobra.Command {
+	var options benchOptions
+	var config bench.LeasesConfig
+	cmd := &cobra.Command{
+		Use:   "leases",
+		Short: "Measure what it costs the store to keep the leases of many servers",
+		Long: `Measure what it costs the store to keep the leases of many servers.
+
+It starts a store, and registers lightweight holders with it. Each has a socket and
+renews as a server does, but has no groups and no view. Three kinds of traffic follow:
+
+  routine      only routine renewals
+  confirming   early rounds back to back, as if every server had confirmed requests
+  echo         the routine traffic again, with tso echo in each member's place
+
+A lapse is a holder that found its lease run out. A member's CPU is its whole process's.`,
+		Example: `  tso bench leases --holders 200
+  taskset -c 20-31 tso bench leases --members 5 --holders 2000 --member-cpus $(seq -s, 0 19)`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config.Cluster.Servers, config.Progress = 1, cmd.ErrOrStderr()
+			if err := validateSize(config.Cluster); err != nil {
+				return err
+			}
+			figures, err := bench.RunLeases(cmd.Context(), config)
+			if err != nil {
+				return err
+			}
+			return options.print(cmd, figures)
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.IntVar(&config.Cluster.Members, "members", 3, "store members: 3 or 5")
+	flags.IntVar(&config.Holders, "holders", 200, "lightweight servers")
+	flags.DurationVar(&config.Cluster.Lease, "lease", 250*time.Millisecond, "length of each lease")
+	flags.IntSliceVar(&config.Cluster.MemberCPUs, "member-cpus", nil, "pin the members to these CPUs, in equal shares")
+	flags.DurationVar(&config.Duration, "duration", 5*time.Second, "how long each kind of traffic lasts")
+	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")
+	return cmd
+}
