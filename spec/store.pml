@@ -11,6 +11,8 @@ mtype = {
 	latest_grant,      /* A grant extends the member's earlier ones. */
 	furthest_expiry,   /* A short grant does not cut an earlier long one short. */
 	stop_granting,     /* A member that has applied Revoking grants no more. */
+	check_and_record,  /* A member checks that it may grant, and records the grant, in one step. */
+	stop_then_read,    /* A member reads when its grants run out only after it has stopped granting. */
 	apply_then_report, /* A member reports only once it has applied Revoking. */
 	wait_for_grants,   /* A member reports only once its grants have run out. */
 	wait_after_start,  /* A restarted member assumes that it had just granted. */
@@ -26,9 +28,13 @@ mtype = {
 #define REVOKED  2
 
 byte committed = LIVE; /* The incarnation's state in the log. */
-byte applied;          /* The members that have applied Revoking. */
+byte applied;          /* The members whose grant paths know of Revoking. A path may learn it long after its member's core. */
 byte reported;         /* The members that have ever said "my grants have run out". */
 byte grant[3];         /* Ticks until a member's grants run out. */
+
+/* A member's grant path and its core run at once. These two are set only when a rule of the lock between them is dropped. */
+byte checked;          /* The members that have found the incarnation live, and have yet to record the grant. */
+byte read_early;       /* The members that have found their grants run out, and have yet to report it. */
 
 /* The holder. The spans are in ticks of the primary's clock. */
 byte lease;    /* The time left of the lease. */
@@ -65,13 +71,16 @@ inline take_lease() { lease = round; round = 0; asked = 0; granted = 0 }
 inline member(m) {
 	if
 	:: d_step {
-		round > 0 && !(has(applied, m) && kept(stop_granting)) ->
+		round > 0 && (has(checked, m) || !(has(applied, m) && kept(stop_granting))) ->
 		grant[m] = (kept(latest_grant) || grant[m] == 0 -> extended(grant[m]) : grant[m]);
-		granted = granted | 1 << m
+		granted = granted | 1 << m;
+		checked = checked & ~(1 << m)
 	}
+	:: d_step { !kept(check_and_record) && !has(applied, m) -> checked = checked | 1 << m }
+	:: d_step { !kept(stop_then_read) && grant[m] == 0 -> read_early = read_early | 1 << m }
 	:: d_step { committed != LIVE -> applied = applied | 1 << m }
 	:: d_step {
-		(has(applied, m) || !kept(apply_then_report)) && (grant[m] == 0 || !kept(wait_for_grants)) ->
+		(has(applied, m) || !kept(apply_then_report)) && (grant[m] == 0 || has(read_early, m) || !kept(wait_for_grants)) ->
 		reported = reported | 1 << m
 	}
 	:: d_step {

@@ -122,7 +122,7 @@ func (m *Member) handleRenew(renew *renewal) {
 		c.transit = transit
 		m.Grants.setTransit(c.incarnation, transit)
 	}
-	m.observeRenewal(c, s, arrived, renew.Ready, transit)
+	m.observeRenewal(c, s, arrived, renew.gap, renew.Ready, transit)
 	c.length = renew.Length
 	m.askClock(c)
 	if c.follows && m.serving() {

@@ -75,7 +75,8 @@ type holder struct {
 	completed lease.Round  // The latest round that the server has said a majority granted.
 	view      ids.Position // The View and Follow of the latest renewal.
 	follows   bool
-	inboxAt   int // Where in the inbox the server's latest renewal was put.
+	arrived   clock.Instant // When the latest renewal arrived.
+	inboxAt   int           // Where in the inbox the server's latest renewal was put.
 }
 
 // renewal is one incarnation's latest renewal. It also stands for any earlier ones that the core had not yet taken, so
@@ -84,7 +85,8 @@ type renewal struct {
 	msg.Renew
 	from    ids.Address
 	arrived clock.Instant
-	skipped lease.Round // How many rounds never arrived, since the last renewal that the core took.
+	gap     time.Duration // The longest wait for any of the renewals, since the one before it.
+	skipped lease.Round   // How many rounds never arrived, since the last renewal that the core took.
 }
 
 // Response is what the shell must do about a renewal.
@@ -172,6 +174,7 @@ func (g *GrantPath) keepForCore(now clock.Instant, h *holder, renew *msg.Renew) 
 	if h.round != 0 {
 		kept.skipped += renew.Round - h.round - 1
 	}
+	kept.gap, h.arrived = max(kept.gap, now.Sub(h.arrived)), now
 	stopped := kept.Stopped || renew.Stopped
 	kept.Renew, kept.from, kept.arrived = *renew, h.address, now
 	kept.Stopped = stopped

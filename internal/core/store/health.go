@@ -144,7 +144,7 @@ func (l lossRate) excessive(overload bool) bool {
 
 // observeRenewal updates a server's health from a renewal that has just arrived. The server's record in
 // the catalog, s, is nil until it has registered. Transit is the time allowed for the changes that it lacks.
-func (m *Member) observeRenewal(c *contact, s *catalog.Server, arrived clock.Instant, saysReady bool, transit time.Duration) {
+func (m *Member) observeRenewal(c *contact, s *catalog.Server, arrived clock.Instant, gap time.Duration, saysReady bool, transit time.Duration) {
 	if !c.view.Before(c.catchUpTarget) {
 		c.catchUpTarget, c.keptUpAt = m.catalog.Changed, m.now.Add(transit)
 	}
@@ -158,7 +158,7 @@ func (m *Member) observeRenewal(c *contact, s *catalog.Server, arrived clock.Ins
 	if m.degradedNow(c, s) {
 		c.degradedAt = m.now
 	}
-	if ready != c.ready || ready && !m.renewsSteadily(c, s) {
+	if ready != c.ready || ready && gap >= suspectAfterSilence(m.leaseOf(c, s))/2 {
 		c.ready, c.readinessSince = ready, m.now
 	}
 	c.heard, c.excused = arrived, 0

@@ -68,7 +68,7 @@ func TestAFollowerKeepsTheLastMinutesOfLoadAndForgetsASilentServer(t *testing.T)
 	}
 }
 
-// The "locked" case is the part of Status that runs inside the core, during which grants wait.
+// The "locked" case is the part of Status that runs inside the core, during which all other events wait.
 func BenchmarkStatus(b *testing.B) {
 	m := fullSized(b)
 	m.role.duties.balancer.planner.Refresh(m.catalog)

@@ -7,6 +7,7 @@ const (
 	failedSync      = "TestAFailedSyncFailsTheSaveWhichCanBeRepeated"
 	backupSyncs     = "TestAPowerCutLeavesTheOldBackupOrTheNew"
 	frozenPrimary   = "TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow"
+	anyInterleaving = "TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade"
 	sleepingPrimary = "TestPrimaryThatSleptThroughItsLeaseKnowsIt"
 )
 
@@ -46,6 +47,24 @@ var testedBugs = []bug{
 		"unix.CLOCK_BOOTTIME", "unix.CLOCK_MONOTONIC").caughtBy("test", sleepingPrimary),
 	plant("leases are timed by the wall clock", "base/clock/now_linux.go",
 		"unix.CLOCK_BOOTTIME", "unix.CLOCK_REALTIME").caughtBy("test", "TestLeaseEndsOnTimeThoughWallClocksAreStepped"),
+
+	// The lock between a member's core and its grant path.
+	plant("the grant path lets go of its lock between checking and recording", "core/store/grants.go",
+		"s, standing := h.server, &g.standing", "s, standing := new(*h.server), new(g.standing); g.lock.Unlock(); g.lock.Lock()").
+		caughtBy("internal/core/store", anyInterleaving),
+	plant("an expiry is read before the grant path is stopped", "core/store/grants.go",
+		"\tg.setServer(s)\n\treturn g.grantor.ReleaseTime(s)", "at := g.grantor.ReleaseTime(s); g.lock.Unlock(); g.lock.Lock(); g.setServer(s); return at").
+		and("core/store/grants.go", "g.setServer(&changed[i])", "if changed[i].State != catalog.Revoking { g.setServer(&changed[i]) }").
+		caughtBy("internal/core/store", anyInterleaving),
+	plant("the grant path learns of a new era only after the heartbeat", "core/store/grants.go",
+		"\tg.standing = current\n\treturn max(", "\t_ = current\n\treturn max(").caughtBy("internal/core/store", anyInterleaving),
+	plant("the grant path opens an era before it revokes the old servers", "core/store/feed.go",
+		"m.Grants.updateServers(", "m.updateGrantPath(); m.Grants.updateServers(").caughtBy("internal/core/store", anyInterleaving),
+	plant("the grant path keeps servers that a new catalog lacks", "core/store/grants.go",
+		"h.server = nil", "_ = h").caughtBy("internal/core/store", "TestAServerThatANewCatalogLacksGetsNoGrant"),
+	plant("the grant path waits for the core's lock", "node/leases.go",
+		"\tresponse := n.member", "\tn.mu.Lock(); n.mu.Unlock()\n\tresponse := n.member").
+		caughtBy("internal/node", "TestARenewalIsAnsweredWhileTheCoreIsBusy"),
 
 	// Confirmation.
 	plant("datagrams are never confirmed", "node/datagrams.go",

@@ -1,0 +1,155 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// granting is a serving member that has granted nothing for a long time. Its first server is the one that renews.
+type granting struct {
+	*Member
+	at    clock.Instant
+	round lease.Round
+}
+
+const (
+	renewer            = "s:0"
+	renewerIncarnation = 1
+)
+
+func newGranting(t *testing.T) *granting {
+	g := &granting{Member: fullSized(t), at: clock.Instant(time.Minute)}
+	g.start.proven = true
+	g.Tick(g.at, stamp.Second)
+	return g
+}
+
+func (g *granting) renew(length time.Duration) (granted bool) {
+	g.round++
+	renew := &msg.Renew{Incarnation: renewerIncarnation, Round: g.round, Length: length, View: g.catalog.Changed, Ready: true}
+	return g.Grants.Answer(g.at, renewer, g.catalog.Cluster, renew).Grant.Round != 0
+}
+
+func (g *granting) commit(command catalog.Command) {
+	command.Time = stamp.Second
+	g.apply(&pb.Entry{Term: g.log.hard.Term, Index: new(uint64(g.catalog.Applied.Revision + 1)), Data: codec.Encode(command)})
+}
+
+func (g *granting) enterNewEra() {
+	g.log.hard = &pb.HardState{Term: new((g.catalog.Era + 1).FirstTerm())}
+}
+
+// interrupter is a lock that runs a function when it has been released a given number of times.
+type interrupter struct {
+	unlocks int
+	then    func()
+}
+
+func (*interrupter) Lock() {}
+
+func (l *interrupter) Unlock() {
+	l.unlocks--
+	if l.unlocks == 0 {
+		l.then()
+	}
+}
+
+// The core and the grant path meet only at the lock. So to run one of them at each moment at which the other has
+// released the lock is to try every way in which they can interleave.
+func TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade(t *testing.T) {
+	type story struct {
+		before      func(*granting)
+		core        func(*granting)
+		saysStopped func(*granting) bool
+	}
+	for name, story := range map[string]story{
+		"the server is being revoked": {
+			func(*granting) {},
+			func(g *granting) {
+				g.commit(catalog.Command{Revoking: &catalog.Revocation{Incarnations: []ids.Incarnation{renewerIncarnation}}})
+				g.Tick(g.at, stamp.Second)
+			},
+			func(g *granting) bool { return slices.Contains(g.self.heartbeat.Released, renewerIncarnation) },
+		},
+		"the member enters a new era": {
+			func(*granting) {},
+			func(g *granting) {
+				g.enterNewEra()
+				g.Tick(g.at, stamp.Second)
+			},
+			func(g *granting) bool { return g.self.heartbeat.SinceLastGrant > 0 },
+		},
+		"the new era opens": {
+			func(g *granting) {
+				g.enterNewEra()
+				g.commit(catalog.Command{})
+				g.Tick(g.at, stamp.Second)
+			},
+			func(g *granting) {
+				g.commit(catalog.Command{Restart: &catalog.Restart{}})
+				g.Tick(g.at, stamp.Second)
+			},
+			func(g *granting) bool { return g.serving() },
+		},
+	} {
+		stopped := false
+		for _, coreFirst := range []bool{true, false} {
+			for moment, interrupted := 1, true; interrupted; moment++ {
+				g, granted := newGranting(t), false
+				story.before(g)
+				first, second := func() { granted = g.renew(time.Second) }, func() { story.core(g) }
+				if coreFirst {
+					first, second = second, first
+				}
+				lock := &interrupter{moment, second}
+				g.Grants.lock = lock
+				first()
+				interrupted = lock.unlocks <= 0
+				if interrupted && granted && story.saysStopped(g) {
+					t.Errorf("%s: the member granted, and yet says that it holds no grant (core first: %t, moment %d)", name, coreFirst, moment)
+				}
+				stopped = stopped || interrupted && story.saysStopped(g)
+			}
+		}
+		if !stopped {
+			t.Errorf("%s: the member never said that it had stopped, so nothing was tested", name)
+		}
+	}
+}
+
+func TestAServerThatANewCatalogLacksGetsNoGrant(t *testing.T) {
+	g := newGranting(t)
+	if !g.renew(time.Second) {
+		t.Fatal("a live server got no grant")
+	}
+	delete(g.catalog.Servers, renewer)
+	g.replaceCatalog(g.catalog)
+	if g.renew(time.Second) {
+		t.Error("a server that only lost entries knew of got a grant")
+	}
+}
+
+func TestRenewalsThatTheCoreTakesTogetherStillCountAsSteady(t *testing.T) {
+	g := newGranting(t)
+	for range 100 {
+		for range 4 {
+			g.at = g.at.Add(lease.Interval(lease.Min))
+			g.renew(lease.Min)
+		}
+		g.TakeRenewals(g.at)
+	}
+	if ready := g.readyFor(g.catalog.Servers[renewer]); ready < time.Second {
+		t.Errorf("a server that renewed on time for 2 s has been ready for %v", ready)
+	}
+}
