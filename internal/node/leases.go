@@ -30,8 +30,7 @@ func (s *shell) postRenewals(now clock.Instant, datagrams []msg.Addressed) {
 
 // postExpress adds a renewal or a grant to a batch.
 func (s *shell) postExpress(now clock.Instant, batch *transport.Express, to ids.Address, message *msg.Message) {
-	var buffer [msg.MaxLeaseBytes]byte
-	payload := message.AppendLease(buffer[:0])
+	payload := message.AppendLease(batch.Scratch())
 	batch.Post(string(to), payload)
 	s.fallBack(now, to, func() []byte { return slices.Clone(payload) })
 }

@@ -16,6 +16,7 @@ const kindExpress = 0xFB
 type Express struct {
 	endpoint *Endpoint
 	batch    udp.Batch
+	scratch  [udp.MaxPacketBytes]byte
 }
 
 var spareExpress = sync.Pool{New: func() any { return new(Express) }}
@@ -26,6 +27,9 @@ func (e *Endpoint) Express() *Express {
 	x.endpoint = e
 	return x
 }
+
+// Scratch returns an empty buffer in which to encode the next payload.
+func (x *Express) Scratch() []byte { return x.scratch[:0] }
 
 // Post adds a message to the batch. Like Endpoint.Post, it never blocks, may drop or reorder messages, and falls back to
 // Send if a datagram cannot be used. It does not keep payload.
