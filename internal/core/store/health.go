@@ -186,10 +186,9 @@ func (m *Member) untilSilent(c *contact, s *catalog.Server, fleet fleetHealth) t
 	return suspectAfterSilence(m.leaseOf(c, s)) - silence
 }
 
-// renewsSteadily reports whether a server's latest renewal is recent enough for its readiness to be believed. Renewals
-// may wait for a tick before this member reads them.
+// renewsSteadily reports whether a server's latest renewal is recent enough for its readiness to be believed.
 func (m *Member) renewsSteadily(c *contact, s *catalog.Server) bool {
-	return c.heard.Within(suspectAfterSilence(m.leaseOf(c, s))/2+tickInterval, m.now)
+	return c.heard.Within(suspectAfterSilence(m.leaseOf(c, s))/2, m.now)
 }
 
 // extendGrace suspends suspicion while a change goes out to every server, since renewals wait behind the change.
