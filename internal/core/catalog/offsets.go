@@ -71,14 +71,15 @@ func (c *Catalog) shortfall(tenant ids.TenantID, target stamp.Timestamp) stamp.T
 	return c.floorFor(tenant, target).Past(reach)
 }
 
-// need is a tenant that must have a new offset in use. The shortfall is zero if a forced operation only takes over an
-// earlier announcement.
+// need is a tenant that must have a new offset in use. The shortfall is zero if the operation only waits for an
+// announcement that has been made already.
 type need struct {
 	tenant    ids.TenantID
 	shortfall stamp.Timestamp
 }
 
 // needOffsets returns the tenants for which op must have a new offset in use before it can go on.
+// An operation waits for its own announcement even if time has meanwhile brought its target within reach.
 // A forced operation also takes over any announcement that waits, which is how an operator ends a suspension.
 func (c *Catalog) needOffsets(op Operation) (needs []need) {
 	if !op.is(Advance, Create) || op.To == 0 && !op.Force {
@@ -86,7 +87,8 @@ func (c *Catalog) needOffsets(op Operation) (needs []need) {
 	}
 	for _, tenant := range op.Tenants {
 		shortfall := c.shortfall(tenant, op.To)
-		if shortfall > 0 || c.forces(op, tenant) && c.announced[tenant] {
+		waits := c.announced[tenant] && (c.Offsets[tenant].Command == op.ID || c.forces(op, tenant))
+		if shortfall > 0 || waits {
 			needs = append(needs, need{tenant, shortfall})
 		}
 	}

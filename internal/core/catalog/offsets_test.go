@@ -118,3 +118,17 @@ func TestDeletedTenantKeepsItsOffset(t *testing.T) {
 		t.Errorf("tenant 1 starts at %d, below %d; or it dragged tenant 2 to %d", s.least(1), past, s.least(2))
 	}
 }
+
+// A restart suspends a tenant whose offset is only announced, so an operator must not be told that all is done.
+func TestAdvanceIsNotConfirmedWhileItsAnnouncementWaitsThoughTimeHasReachedItsTarget(t *testing.T) {
+	s := small(t)
+	op := advance(2, dawn+2*Lead)
+	op.ID = 7
+	s.ask(op)
+	s.wait(2 * Lead)
+	if !s.isBusy(s.ask(op)) {
+		t.Fatal("the advance went ahead, and left an announcement that not every member has saved")
+	}
+	s.allSave()
+	s.do(op)
+}
