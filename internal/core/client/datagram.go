@@ -247,6 +247,7 @@ func (c *Core) take(g *datagram, e *entry, reply *wire.Reply) outcome {
 func (c *Core) serve(t *tenant, by *destination, calls span, reply *wire.Reply) {
 	c.lastIssuer = by
 	by.issued = c.now
+	c.resume(by, by.address)                                            // Before the tenant chooses where to ask next, which it does by the count of failures.
 	progress := !t.calls.empty() && t.calls.slots[0].from >= calls.from // No older call is left behind.
 	if !t.calls.empty() {
 		c.Done = t.calls.finish(c.Done, calls, reply.First, nil)

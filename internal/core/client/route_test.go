@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -370,4 +371,20 @@ func TestForwarderUsesNoOtherForwarder(t *testing.T) {
 	s.nameForwarder()
 	s.call(1)
 	s.sentTo("primary")
+}
+
+// A standby without a lease of its own can still forward. It says that it has no lease when it parks a request.
+func TestBacklogStaysWithTheStandbyThatHasJustServedIt(t *testing.T) {
+	s := newFixture(t, Config{})
+	s.know(1, "dead", "helpful", "also dead")
+	for range 200 {
+		s.start(&Call{Tenant: 1, Count: stamp.MaxCount})
+	}
+	s.live(10*time.Second, func(to ids.Address, r wire.Request) {
+		if to == "helpful" {
+			s.park(r, wire.NoLease)
+			s.forward(r, 200)
+		}
+	})
+	s.expectAllServed()
 }
