@@ -155,6 +155,7 @@ type Core struct {
 	requestRoom int            // The bytes that a request needs if its reply is to have room for a route.
 
 	congestion congestion
+	outage     outage
 	streams    streamState
 	timers     timers
 }
@@ -170,6 +171,7 @@ func New(config Config) *Core {
 		servers:   map[ids.Address]*destination{},
 		datagrams: map[wire.RequestID]*datagram{},
 	}
+	c.outage.timer.fire = c.nextTurn
 	c.store = c.newDestination("")
 	c.SetStore(config.Store)
 	return c
@@ -239,7 +241,7 @@ func (c *Core) Flush(now clock.Instant) {
 		c.requests = c.requests[:0]
 	}
 	for _, d := range c.sendable {
-		for c.mayTransmit(d) {
+		for c.mayTransmit(d) && c.takeTurn(d) {
 			c.transmit(d)
 		}
 		d.listed = false

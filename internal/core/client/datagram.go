@@ -169,6 +169,7 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
 			c.backOff(d, g.address)
 		}
 	}
+	c.noteForOutage(d, reply)
 	if g.open == 0 {
 		c.release(g)
 	}

@@ -19,6 +19,7 @@ type destination struct {
 	// that was parked. Its request is likely to be parked, so overdue tenants go after the others, but for one in each datagram.
 	prompt, overdue queue
 	listed          bool // In Core.sendable.
+	inLine          bool // In outage.line.
 	// While ride runs, overdue tenants leave only in a datagram that is sent for a prompt one. It runs only under congestion.
 	ride timer
 
@@ -277,8 +278,9 @@ func (c *Core) passTurn(d *destination, address ids.Address) {
 }
 
 // backOff stops sending to a destination that answers but cannot serve. Its parked requests are answered once it can.
+// In an outage the servers need no pauses of their own, since they take turns.
 func (c *Core) backOff(d *destination, address ids.Address) {
-	if !d.pause.running() {
+	if !d.pause.running() && (d == c.store || !c.outage.begun(c.now)) {
 		pause := c.backoff(d)
 		if d == c.store && d.failures > len(c.config.Store) {
 			pause = max(pause, maxTimeout/4) // No member has helped, and every client of the fleet may be asking them.

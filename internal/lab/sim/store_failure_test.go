@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/history"
 )
 
 // A failover needs a leader. The members elect one while the dead server's lease runs out, in one round of votes.
@@ -91,6 +92,40 @@ func TestGroupHasMillionsOfValuesStraightAfterARestart(t *testing.T) {
 		call := s.Clients[0].Call(ids.TenantID(1), stamp.MaxCount, recoveryLimit)
 		s.until("the call is answered", func() bool { return call.Ended })
 		s.expect(call.Received-call.Sent < 100*ms, "a call waited %v", call.Received-call.Sent)
+	}
+	s.expect(s.Verdict() == nil, "%v", s.Verdict())
+}
+
+// Each waiting tenant once asked three servers five times a second. In a large fleet those requests share no datagrams.
+func TestQuietClientsOfALargeFleetSendLessInAnOutageOfTheStoreThanBefore(t *testing.T) {
+	t.Parallel()
+	size := Size{Servers: 60, Groups: 60, Tenants: 60, Clients: 4}
+	s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
+	s.Form()
+	s.served()
+	sent := 0
+	s.Disturb(s.Clients, s.Servers, Noise{Only: func(*msg.Message) bool { sent++; return false }})
+	var calls []*Call
+	askForTwoSeconds := func() (datagrams int) {
+		sent = 0
+		for range 80 {
+			for _, client := range s.Clients {
+				calls = append(calls, client.Call(ids.TenantID(1+s.rand.IntN(size.Tenants)), 1, recoveryLimit))
+			}
+			s.Run(25 * ms)
+		}
+		return sent
+	}
+	before := askForTwoSeconds()
+	each(s.Members, (*Machine).PowerOff)
+	askForTwoSeconds()
+	during := askForTwoSeconds()
+	s.expect(during < before, "the clients sent %d datagrams in the outage, and %d before", during, before)
+
+	s.restartStore()
+	s.Run(500 * ms)
+	for _, call := range calls {
+		s.expect(call.Outcome == history.Issued, "not served: %v", call.Call)
 	}
 	s.expect(s.Verdict() == nil, "%v", s.Verdict())
 }
