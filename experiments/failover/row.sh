@@ -12,7 +12,7 @@ printf '%s %s/s %s: ' "$fault" "$rate" "$*"
 timeout -k 2 "${LIMIT:-150}" "$tso" bench --members 5 --servers 20 --server-procs 1 --victim-primaries 120 --clients 2000 \
 	--warmup 1s --duration 2s --fault-for 1s --trials 10 --data "$dir/data" --fault "$fault" --rate "$rate" "$@" \
 	>"$dir/figures" 2>"$dir/progress" || tail -n 14 "$dir/progress" | tr -s ' ' | cut -c 1-110
-awk '/longest_wait|median_trial|needless|unanswered|violations|messages_per|store_cpu|calls_checked/ { printf "%s=%g ", $1, $2 }' "$dir/figures"
+awk '/longest_wait|median_trial|wait_p999|late_tenant|needless|unanswered|violations|messages_per|store_cpu|calls_checked/ { printf "%s=%g ", $1, $2 }' "$dir/figures"
 [ "$fault" = kill ] && {
 	sed -n 's/.* kill at \([0-9:.]*\);.*/\1 strike/p' "$dir/progress"
 	sed -nE 's/.*T([0-9:.]+).*msg="(failover )?(begins|done|became).*/\1 \3/p' "$dir"/data/*.log

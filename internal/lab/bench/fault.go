@@ -36,7 +36,7 @@ type injection struct {
 
 // prepare pauses the balancer, and hands groups to the future victim until it is primary of f.Primaries.
 func (f Fault) prepare(ctx context.Context, c *cluster.Cluster) error {
-	if f.Name == "" && f.Primaries == 0 {
+	if (f.Name == "" || faults[f.Name].harmless) && f.Primaries == 0 {
 		return nil
 	}
 	// The balancer would take the victim's groups away, and its handovers would be mistaken for effects of the fault.
@@ -73,7 +73,7 @@ func closestGroups(status cluster.Status, server string) []string {
 
 // injectMidway injects the fault halfway through the run, and repeats it for each further trial.
 func (r *run) injectMidway(ctx context.Context) error {
-	steadyFrom, wait := r.begin, r.Duration/2
+	steadyFrom, wait := r.begin, max(r.Duration/2, r.started+settleAfterStart-Now())
 	for trial := 1; ; trial++ {
 		status, err := r.cluster.Status(ctx)
 		err = errors.Join(err, sleep(ctx, wait))
@@ -96,7 +96,7 @@ func (r *run) injectMidway(ctx context.Context) error {
 		if err := sleep(ctx, settleAfterFault/2); err != nil {
 			return err
 		}
-		steadyFrom, wait = Now(), settleAfterFault
+		steadyFrom, wait = Now(), settleAfterStart-settleAfterFault/2
 	}
 }
 
@@ -135,6 +135,9 @@ func (r *run) apply(ctx context.Context, before cluster.Status) (*injection, err
 		}
 	}
 	injected.needless = len(deposed)
+	if faults[r.Fault.Name].harmless {
+		injected.needless = int(after.FailoverCount - min(before.FailoverCount, after.FailoverCount))
+	}
 	return injected, nil
 }
 
@@ -175,6 +178,19 @@ func restoreLayout(ctx context.Context, c *cluster.Cluster, was cluster.Status) 
 func handOver(ctx context.Context, c *cluster.Cluster, to string, groups []string) error {
 	_, err := c.Run(ctx, append([]string{"group", "handover", "--to", to}, groups...)...)
 	return err
+}
+
+// bystanders returns every server but the one that a fault would strike, or the only server.
+func (r *run) bystanders(ctx context.Context) ([]string, error) {
+	status, err := r.cluster.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	all := addresses(r.cluster.Servers())
+	if r.Fault.Name == "" || len(all) == 1 {
+		return all, nil
+	}
+	return slices.DeleteFunc(all, func(address string) bool { return address == busiest(status).Address }), nil
 }
 
 func busiest(status cluster.Status) cluster.Server {

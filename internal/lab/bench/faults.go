@@ -17,6 +17,8 @@ import (
 type fault struct {
 	act     func(ctx context.Context, s *faultEnv) error
 	network bool // The fault needs the cluster's proxies, which add a hop to every packet.
+	// No process fails, so every failover is needless. The balancer stays on, since it is what makes up for one.
+	harmless bool
 }
 
 var faults = map[string]fault{
@@ -45,7 +47,7 @@ var faults = map[string]fault{
 
 	"rolling-restart": {act: rollingRestart},
 	"stampede":        {act: stampede},
-	"noise":           {network: true, act: noise},
+	"noise":           {network: true, harmless: true, act: noise},
 }
 
 // FaultNames lists the faults that a run can apply.
@@ -127,7 +129,10 @@ func killSuccessor(ctx context.Context, s *faultEnv) error {
 	if successor == "" {
 		return errors.New("the victim has no standby")
 	}
-	length := time.Duration(s.status.Store.LeaseMS) * time.Millisecond
+	length := seconds(metricsOf(s.victim.Address)["tso_server_lease_seconds"])
+	if length == 0 { // Under TLS the metrics cannot be read, and the status is some seconds old.
+		length = time.Duration(s.status.Server(s.victim.Address).LeaseMS) * time.Millisecond
+	}
 	return errors.Join(s.kill(s.victim), sleep(ctx, lease.GrantLength(length)-lease.Interval(length)), s.kill(s.cluster.Process(successor)))
 }
 

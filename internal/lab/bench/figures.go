@@ -95,12 +95,15 @@ func (r *run) figures(calls []history.Call) (f Figures) {
 	f.addWait("wait_p99", percentile(s.waits, 0.99))
 	f.addWait("wait_p999", percentile(s.waits, 0.999))
 	f.addWait("wait_max", percentile(s.waits, 1))
+	f.add("late_tenant_seconds", lateTenantSeconds(timed, r.begin))
 	f.addWait("send_lag_p50", percentile(s.lags, 0.5))
 	f.addWait("send_lag_p99", percentile(s.lags, 0.99))
 	f.add("client_collections", r.after.collections-r.before.collections)
 	f.addCosts(r.before, r.after, requests)
 	if r.injections != nil {
 		f = append(f, faultFigures(r.injections, timed)...)
+	} else if r.cluster != nil {
+		f.add("needless_failovers", r.failovers)
 	}
 	return f
 }

@@ -22,6 +22,10 @@ const (
 	// is most likely to give a wrong answer just after it resumes.
 	settleAfterFault = time.Second
 
+	// settleAfterStart is the least time from starting a cluster, or repairing it, to a fault. A server's lease starts at
+	// its longest, and takes some seconds to adapt.
+	settleAfterStart = 5 * time.Second
+
 	never = time.Duration(math.MaxInt64)
 )
 
@@ -37,6 +41,8 @@ type Config struct {
 	Scrape   string // The address of a server that this run did not start, whose usage is read from its /metrics.
 	// ClientZones are the zones that the library's clients say they are in, by turns.
 	ClientZones []string
+	// Via is "http" or "grpc" for clients that ask one server each, never the victim, instead of using the library.
+	Via string
 	// Dial makes the clients' Dialer from the store's addresses. By default they are the library's.
 	Dial func(store []string) Dialer
 
@@ -60,6 +66,8 @@ func (c Config) validate() error {
 		require(fault == "" || faults[fault].act != nil, "fault", fault, fmt.Sprint("one of ", FaultNames())),
 		require(fault == "" || own, "fault", fault, "left out when loading a cluster that is already running"),
 		require(!c.Rivals.Echo || own, "echo", true, "replaced by --echo-at when loading a cluster that is already running"),
+		require(c.Via == "" || protocols[c.Via] != nil, "via", c.Via, "http or grpc"),
+		require(c.Via == "" || own, "via", c.Via, "left out when loading a cluster that is already running"),
 		require(c.Loss >= 0 && c.Loss < 1, "loss", c.Loss, "from 0 to below 1"),
 		require(c.Fault.Primaries <= c.Groups, "victim-primaries", c.Fault.Primaries, "at most the number of groups"),
 	)
@@ -85,6 +93,8 @@ type run struct {
 	before, after usage
 	clientRSS     int64 // Measured once the clients have connected. Later it would be mostly recorded calls and garbage.
 	injections    []*injection
+	started       time.Duration // When the run's own cluster was ready.
+	failovers     uint64        // In that cluster, since the warm-up began. Counted only if there is no fault.
 }
 
 // Run runs the benchmark, and leaves no process behind.
@@ -99,7 +109,15 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		}
 		defer r.cluster.Close()
 	}
-	result, err := r.offer(ctx, r.dialer())
+	dial := r.dialer()
+	if r.Via != "" {
+		servers, err := r.bystanders(ctx)
+		if err != nil {
+			return nil, err
+		}
+		dial = Plain(r.Via, servers, r.Credentials)
+	}
+	result, err := r.offer(ctx, dial)
 	if err != nil {
 		return nil, err
 	}
@@ -150,7 +168,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r.Store, r.Credentials = r.cluster.Store(), r.cluster.Credentials()
+	r.Store, r.Credentials, r.started = r.cluster.Store(), r.cluster.Credentials(), Now()
 	defer r.losePackets()
 	initialize := r.cluster.Init
 	if r.ahead {
@@ -179,6 +197,10 @@ func (r *run) measure(ctx context.Context, load *Load) error {
 	defer deferCollection()()
 	_, r.clientRSS = cluster.OwnUsage()
 	defer r.log.follow(load)()
+	earlier, err := r.countFailovers(ctx)
+	if err != nil {
+		return err
+	}
 	r.log.printf("warming up for %v", r.Warmup)
 	if err := sleep(ctx, r.Warmup); err != nil {
 		return err
@@ -196,7 +218,18 @@ func (r *run) measure(ctx context.Context, load *Load) error {
 	}
 	r.end = load.Drain()
 	r.after = r.readUsage(load)
-	return context.Cause(ctx)
+	all, err := r.countFailovers(ctx)
+	r.failovers = all - min(earlier, all)
+	return errors.Join(err, context.Cause(ctx))
+}
+
+// countFailovers returns how many servers have failed over so far, in a cluster of the run's own that gets no fault.
+func (r *run) countFailovers(ctx context.Context) (uint64, error) {
+	if r.cluster == nil || r.Store == nil || r.Fault.Name != "" {
+		return 0, nil
+	}
+	status, err := r.cluster.Status(ctx)
+	return status.FailoverCount, err
 }
 
 func (r *run) judge(calls []history.Call, figures Figures, failure error) *Result {

@@ -29,6 +29,20 @@ func summarize(calls []history.Call) summary {
 	return s
 }
 
+// LateAfter is the wait beyond which a call counts as late.
+const LateAfter = 100 * time.Millisecond
+
+// lateTenantSeconds counts, for each second since begin, the tenants with a late call that was due in it, and adds them up.
+func lateTenantSeconds(calls []history.Call, begin time.Duration) int {
+	late := map[[2]uint64]bool{}
+	for _, call := range calls {
+		if call.Wait() > LateAfter {
+			late[[2]uint64{call.Tenant, uint64((call.Due - begin) / time.Second)}] = true
+		}
+	}
+	return len(late)
+}
+
 // Part is some of a run's calls, whose waits are also given on their own.
 type Part struct {
 	Name  string // The prefix of its figures.

@@ -19,6 +19,8 @@ type Status struct {
 	Groups    []Group    `json:"groups"`
 	Transfers []Transfer `json:"transfers"`
 	Offsets   []Offset   `json:"offsets"`
+
+	FailoverCount uint64 `json:"failover_count"`
 }
 
 // Member is a store member in a Status.
@@ -33,6 +35,7 @@ type Server struct {
 	Zone      string `json:"zone"`
 	Alive     bool   `json:"alive"`
 	Primaries int    `json:"primaries"`
+	LeaseMS   int64  `json:"lease_ms"`
 }
 
 // Group is a tenant group in a Status.

@@ -81,6 +81,10 @@ func spanFigures(seconds []span) bench.Figures {
 	s := sum(seconds)
 	requests := s.Waits.total()
 	answered, divisor := requests-s.Unanswered, float64(max(requests, 1))
+	late := 0
+	for _, second := range seconds {
+		late += second.Late.count()
+	}
 	return bench.Figures{
 		whole("requests", requests),
 		whole("unanswered", s.Unanswered),
@@ -90,6 +94,7 @@ func spanFigures(seconds []span) bench.Figures {
 		decimal("wait_p99_ms", millis(s.wait(0.99))),
 		decimal("wait_p999_ms", millis(s.wait(0.999))),
 		decimal("wait_max_ms", millis(s.Longest)),
+		whole("late_tenant_seconds", late),
 		decimal("send_lag_p99_ms", millis(min(s.Lags.percentile(0.99), s.Longest))),
 		decimal("messages_per_request", float64(s.Messages)/divisor),
 	}

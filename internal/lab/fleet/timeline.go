@@ -3,6 +3,7 @@ package fleet
 import (
 	"time"
 
+	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
@@ -20,12 +21,17 @@ type span struct {
 
 	// These are counted in the second when they happened, not the second when their request was due.
 	Answers, Messages int64
+
+	Late lateTenants // Meaningful only for a single second.
 }
 
 func (s *span) merge(other span, step int) {
 	s.Waits.merge(other.Waits, step)
 	s.Lags.merge(other.Lags, step*lagCoarseness)
 	s.Unanswered += other.Unanswered
+	for _, hash := range other.Late {
+		s.Late.add(hash)
+	}
 	s.Answers += other.Answers
 	s.Messages += other.Messages
 	if other.Longest > s.Longest {
@@ -58,7 +64,11 @@ func newTimeline(calls []history.Call, messages []int64) []span {
 			continue
 		}
 		// A commit falls due after the end if its start was answered that late.
-		s := &timeline[min(int(call.Due/time.Second), len(timeline)-1)]
+		second := min(int(call.Due/time.Second), len(timeline)-1)
+		s := &timeline[second]
+		if call.Wait() > bench.LateAfter {
+			s.Late.add(uint32(sampleRank(uint64(second), call.Tenant) >> 32)) // Each second hashes anew, so errors average out.
+		}
 		s.Waits.record(call.Wait())
 		s.Lags.record(call.Sent - call.Due)
 		if call.Outcome != history.Issued {
@@ -80,7 +90,7 @@ type part struct {
 func newPart(name string, calls []history.Call, seconds int) part {
 	timeline := newTimeline(calls, make([]int64, seconds))
 	for i := range timeline {
-		timeline[i].Lags = histogram{} // No figure shows them, and room in a report is scarce.
+		timeline[i].Lags, timeline[i].Late = histogram{}, nil // No figure shows them, and room in a report is scarce.
 	}
 	return part{name, timeline}
 }
