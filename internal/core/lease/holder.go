@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"math"
 	"math/bits"
 	"time"
 
@@ -71,8 +72,14 @@ func (h *Holder) CountGrant(member int, r Round, nonce Nonce) bool {
 // reading could predate a stall in which a successor took over.
 func (h *Holder) Holds(now clock.Instant) bool { return now < h.sent.Add(h.length) }
 
-// Age is the time since the round that gave the lease was sent. Before the first lease it is as long as the clock has run.
-func (h *Holder) Age(now clock.Instant) time.Duration { return now.Sub(h.sent) }
+// Delay is how long the next lease is overdue. It counts from when the next routine round should have begun, so it
+// covers a stall of this server as well as a slow or lost round. Before the first lease it is longer than any lease.
+func (h *Holder) Delay(now clock.Instant) time.Duration {
+	if h.confirmed == 0 {
+		return math.MaxInt64
+	}
+	return now.Sub(h.sent) - Interval(h.length)
+}
 
 // Next is the first round that will begin after this call.
 func (h *Holder) Next() Round { return h.next }

@@ -83,7 +83,7 @@ func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
 	case s.current.holder == nil:
 		s.config.Log.Info("registered", "lease", self.Lease, "adaptive", self.Adaptive, "revision", self.Revision)
 		s.current.holder, renewNow = lease.NewHolder(len(s.view.Peers)), true
-		s.current.estimator, s.current.asked = lease.NewEstimator(s.now, self.Lease, self.Adaptive), self.Lease
+		s.current.asked, s.current.adaptive = self.Lease, self.Adaptive
 		s.current.unansweredSince = 0
 		s.chooseRandomUpstream()
 		// A random phase keeps servers that start together from raising together.

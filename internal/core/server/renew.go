@@ -130,8 +130,9 @@ func (s *Server) beginRound(early bool) {
 	}
 	if h := s.current.holder; h != nil {
 		renew.Nonce, renew.Completed = lease.Nonce(s.config.Rand.Uint64()), h.Completed()
-		s.current.estimator.Observe(s.now, h.Age(s.now))
-		s.current.asked = s.current.estimator.Length(len(s.view.Servers))
+		if s.current.adaptive {
+			s.current.asked = s.estimator.Length(s.now, h.Delay(s.now), len(s.view.Servers))
+		}
 		renew.Round, renew.Length = h.Begin(s.now, renew.Nonce, s.current.asked), s.current.asked
 	}
 	for _, m := range s.store.members {
@@ -190,9 +191,9 @@ func (s *Server) handleGrant(from ids.Address, grant *msg.Grant) {
 		s.renew()
 	}
 	if h := s.current.holder; h != nil {
-		lapsed, gap := !h.Holds(s.now), h.Age(s.now)
+		lapsed, delay := !h.Holds(s.now), h.Delay(s.now)
 		if h.CountGrant(slices.Index(s.store.members, m), grant.Round, grant.Nonce) {
-			s.current.estimator.Observe(s.now, gap)
+			s.estimator.Observe(s.now, delay)
 			s.retryParked(&s.parked.unconfirmed)
 			if lapsed {
 				s.retryBlocked()

@@ -63,10 +63,11 @@ type Server struct {
 	now    clock.Instant // The time of the event being handled.
 	ticked clock.Instant
 
-	view    catalog.View
-	store   storeLink // See renew.go.
-	current incarnationState
-	leave   departure
+	view      catalog.View
+	store     storeLink // See renew.go.
+	current   incarnationState
+	estimator lease.Estimator // Outlasts incarnations, so that a stall which cost the server its groups lengthens its next lease.
+	leave     departure
 
 	parked     parkedRequests // See ask.go.
 	forwarder  *client.Core   // See forward.go.
@@ -79,8 +80,8 @@ type Server struct {
 type incarnationState struct {
 	incarnation ids.Incarnation
 	holder      *lease.Holder // Nil until the view shows this incarnation.
-	estimator   lease.Estimator
 	asked       time.Duration // The length of lease that the last round asked for.
+	adaptive    bool          // If not, every round asks for the same length.
 	primaries   map[ids.GroupID]*primary
 	silent      map[ids.Address]silence // See claim.go.
 	stopped     bool                    // This incarnation will never issue again.
@@ -118,6 +119,9 @@ func New(config Config) (*Server, error) {
 
 // reincarnate starts a new incarnation, with no lease and no groups.
 func (s *Server) reincarnate() {
+	if h := s.current.holder; h != nil {
+		s.estimator.Observe(s.now, h.Delay(s.now))
+	}
 	s.current = incarnationState{
 		incarnation: ids.Incarnation(s.config.Rand.Uint64() | 1),
 		primaries:   map[ids.GroupID]*primary{},
