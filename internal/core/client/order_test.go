@@ -119,6 +119,25 @@ func TestAnchorIsRefreshedWhileBusyAndDistrustedWhenOld(t *testing.T) {
 	}
 }
 
+// The anchor was set under a long lease. The grants behind a short one leave less room for error.
+func TestReplyIsCheckedByItsOwnToleranceOnceTheLeaseHasShrunk(t *testing.T) {
+	for name, spoil := range map[string]func(*fixture){
+		"the clock has lagged": func(s *fixture) { s.frozen = tolerance / 2 },
+		"the anchor is old":    func(s *fixture) { s.pass(tolerance * driftDivisor / 5) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			s.pass(time.Second)
+			spoil(s)
+			call := s.call(1)
+			reply := s.values(200)
+			reply.Tolerance = tolerance / 8
+			s.reply(s.sentTo("primary"), reply)
+			s.expect(call, 0)
+		})
+	}
+}
+
 func TestTimeThatOurClockLostDoesNotHideALaterFreezeOfThePrimary(t *testing.T) {
 	s := begin(t)
 	s.frozen = -time.Minute // We were restored from a snapshot of a minute ago, so the primary's clock has gained on ours.

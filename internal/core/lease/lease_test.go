@@ -120,3 +120,37 @@ func TestGrantOutlastsLeaseAndToleranceWithClocksFivePercentApart(t *testing.T) 
 		}
 	}
 }
+
+func TestMemberGrantsWhatIsAskedAndKeepsTheFurthestExpiry(t *testing.T) {
+	g := NewGrantor(at(0))
+	s := &catalog.Server{Incarnation: 1, Lease: AdaptiveCap, Adaptive: true, State: catalog.Live}
+	if g.Grant(at(time.Minute), s, AdaptiveCap+1) || g.Grant(at(time.Minute), s, 0) {
+		t.Fatal("granted more than the cap, which is all that a restart waits for; or nothing")
+	}
+	g.Grant(at(time.Minute), s, 200*ms)
+	g.Grant(at(time.Minute+10*ms), s, Min)
+	s.State = catalog.Revoking
+	if got, want := g.ReleaseTime(s), at(time.Minute+GrantLength(200*ms)); got != want {
+		t.Fatalf("ReleaseTime = %d; want %d", got, want)
+	}
+}
+
+// The clock may have frozen between the two rounds, and a client that is confirmed by the second cannot tell.
+func TestLeaseIsThatOfTheLatestGrantedRoundThoughAnEarlierEndsLater(t *testing.T) {
+	h := NewHolder(3)
+	grant(h, h.Begin(at(0), nonce, AdaptiveCap), 0, 1)
+	grant(h, h.Begin(at(10*ms), nonce, Min), 0, 1)
+	if !h.Holds(at(10*ms+Min-1)) || h.Holds(at(10*ms+Min)) {
+		t.Fatal("the lease does not end with that of the latest round")
+	}
+}
+
+func TestLongerLeaseCountsOnlyOnceItIsGranted(t *testing.T) {
+	h := NewHolder(3)
+	short := h.Begin(at(0), nonce, Min)
+	h.Begin(at(5*ms), nonce, AdaptiveCap)
+	grant(h, short, 0, 1)
+	if h.Length() != Min || h.Holds(at(Min)) {
+		t.Fatalf("holds a lease of %v, and was granted %v", h.Length(), Min)
+	}
+}

@@ -44,6 +44,8 @@ var bugs = []bug{
 		"c.stopped || m.now >= m.releaseTime(s)", "true"),
 	plant("a restarted member forgets that it may have made a grant", "core/lease/grantor.go",
 		"max(g.expiry[s.Incarnation], g.started.Add(GrantLength(s.Lease)))", "g.expiry[s.Incarnation]"),
+	plant("a member grants the shortest lease, whatever was asked", "core/lease/grantor.go",
+		"now.Add(GrantLength(length))", "now.Add(GrantLength(Min))"),
 	plant("a confirmed request waits for no round", "core/server/ask.go",
 		"case !p.Leased && !holder.Confirmed(p.round):", "case false:"),
 	plant("a client does not check the primary's clock", "core/client/anchor.go",

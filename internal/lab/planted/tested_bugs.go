@@ -8,6 +8,8 @@ const (
 	backupSyncs     = "TestAPowerCutLeavesTheOldBackupOrTheNew"
 	frozenPrimary   = "TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow"
 	anyInterleaving = "TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade"
+	briefFreeze     = "TestBriefFreezeUnderAShortLeaseFoolsNoClientThatAnchoredUnderALongOne"
+	ownTolerance    = "TestReplyIsCheckedByItsOwnToleranceOnceTheLeaseHasShrunk"
 	sleepingPrimary = "TestPrimaryThatSleptThroughItsLeaseKnowsIt"
 )
 
@@ -65,6 +67,29 @@ var testedBugs = []bug{
 	plant("the grant path waits for the core's lock", "node/leases.go",
 		"\tresponse := n.member", "\tn.mu.Lock(); n.mu.Unlock()\n\tresponse := n.member").
 		caughtBy("internal/node", "TestARenewalIsAnsweredWhileTheCoreIsBusy"),
+	// Leases that change their length.
+	plant("a short grant replaces a long lease's", "core/lease/grantor.go",
+		"max(g.expiry[s.Incarnation], now.Add(GrantLength(length)))", "now.Add(GrantLength(length))").
+		caughtBy("internal/core/lease", "TestMemberGrantsWhatIsAskedAndKeepsTheFurthestExpiry").
+		caughtBy("internal/lab/sim", "TestServerThatNeverHearsOfItsShorterLeaseIsWaitedOutInFull"),
+	plant("a restarted member waits out only the shortest lease", "core/lease/grantor.go",
+		"g.started.Add(GrantLength(s.Lease))", "g.started.Add(GrantLength(Min))").
+		caughtBy("internal/core/lease", "TestRestartedMemberAssumesThatItHadJustGranted"),
+	plant("a server keeps an earlier lease that ends later", "core/lease/holder.go",
+		"h.confirmed, h.sent, h.length = r, round.sent, round.length",
+		"h.confirmed = r; if round.sent.Add(round.length) > h.sent.Add(h.length) { h.sent, h.length = round.sent, round.length }").
+		caughtBy("internal/core/lease", "TestLeaseIsThatOfTheLatestGrantedRoundThoughAnEarlierEndsLater"),
+	plant("a server takes the lease that it last asked for as granted", "core/lease/holder.go",
+		"r, round.sent, round.length", "r, round.sent, h.open[len(h.open)-1].length").
+		caughtBy("internal/core/lease", "TestLongerLeaseCountsOnlyOnceItIsGranted"),
+	plant("a reply's tolerance is that of the longest lease", "core/server/ask.go",
+		"lease.Tolerance(holder.Length())", "lease.Tolerance(max(holder.Length(), lease.AdaptiveCap))").
+		caughtBy("internal/lab/sim", briefFreeze),
+	plant("a client allows the lag that its anchor's lease did", "core/client/anchor.go",
+		"\ta.tolerance = reply.Tolerance\n", "").
+		caughtBy("internal/core/client", ownTolerance).caughtBy("internal/lab/sim", briefFreeze),
+	plant("a client trusts an anchor for as long as the anchor's lease allowed", "core/client/anchor.go",
+		" && a.usable(g.sent)", "").caughtBy("internal/core/client", ownTolerance),
 
 	// Confirmation.
 	plant("datagrams are never confirmed", "node/datagrams.go",

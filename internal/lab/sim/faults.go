@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -26,7 +27,7 @@ type fault func(r *run, victim *Machine) (undo func())
 
 var faults = []fault{
 	(*run).crash, (*run).bounce, (*run).terminate, (*run).blackout, (*run).storeBlackout, (*run).strandAndRestartStore, (*run).hideRevocation,
-	(*run).pause, (*run).freeze,
+	(*run).pause, (*run).freeze, (*run).stutter,
 	(*run).isolate, (*run).strand, (*run).partition, (*run).cutLinks, (*run).firewall, (*run).cutFromClients, (*run).blockClientsUDP,
 	(*run).blockMessageKind, (*run).noise, (*run).replayLate,
 	(*run).slowDisk, (*run).hangDisk, (*run).swapDisk, (*run).swapDisk, (*run).revertToSnapshot, (*run).loseEntries, (*run).restartTwice,
@@ -44,6 +45,7 @@ const (
 	sealed                   // A transfer has sealed tenants in their group.
 	revoking                 // The store has begun to revoke a server's lease.
 	promoted                 // A group has a new primary.
+	resized                  // A server has asked for a lease of at most half, or at least twice, the length that it holds.
 	woke                     // A paused process has resumed.
 	moments                  // The number of moments.
 )
@@ -88,9 +90,18 @@ func (r *run) extendForLongFault(d time.Duration) {
 // drawDuration draws how long a fault lasts. Many faults end just as a lease does, or just after a failover.
 func (r *run) drawDuration() time.Duration {
 	if r.chance(0.3) {
-		return r.between(r.setup.leaseCap()*8/10, 2*r.setup.leaseCap())
+		length := r.drawLength()
+		return r.between(length*8/10, 2*length)
 	}
 	return r.between(r.mix.longest/30, r.mix.longest)
+}
+
+// drawLength draws a length that servers' leases may have now.
+func (r *run) drawLength() time.Duration {
+	if r.setup.Lease != 0 {
+		return r.setup.Lease
+	}
+	return pick(r.rand, lease.Min, r.between(lease.Min, lease.AdaptiveCap), lease.AdaptiveCap)
 }
 
 // noticeChanges reports the moments in the changes that a catalog has applied since a revision.
@@ -200,6 +211,16 @@ func (r *run) freeze(m *Machine) func() {
 	}
 	m.Freeze()
 	return m.Resume
+}
+
+// stutter pauses or freezes a machine a few times, too briefly to be an outage. Adaptive leases grow, and later shrink.
+func (r *run) stutter(m *Machine) func() {
+	for range 1 + r.rand.IntN(4) {
+		r.later(r.between(time.Millisecond, time.Second), func() {
+			r.later(r.between(5*ms, 100*ms), pick(r.rand, r.pause, r.freeze)(m))
+		})
+	}
+	return func() {}
 }
 
 // sever cuts two sides apart, in one direction or both, and either drops or stalls their messages.

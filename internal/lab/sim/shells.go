@@ -127,7 +127,15 @@ func (p *timestampServer) Step(now clock.Instant, from ids.Address, message *msg
 
 func (p *timestampServer) tick(now clock.Instant) { p.Tick(now, p.machine.wall()) }
 
-func (p *timestampServer) flush(clock.Instant) { p.machine.post(&p.Outbox) }
+func (p *timestampServer) flush(clock.Instant) {
+	for _, m := range p.Outbox.Messages {
+		if renew := m.Message.Renew; renew != nil && p.Lease() != 0 && (renew.Length <= p.Lease()/2 || renew.Length >= 2*p.Lease()) {
+			p.machine.world.onMoment(resized, p.machine)
+			break
+		}
+	}
+	p.machine.post(&p.Outbox)
+}
 
 func (p *timestampServer) terminate() {
 	p.Leave(p.machine.clock())

@@ -125,7 +125,7 @@ func (r *run) call(m *Machine, tenant ids.TenantID) {
 // probe makes a few clients ask for one tenant, one after another.
 func (r *run) probe(tenant ids.TenantID) {
 	for range 4 {
-		r.later(r.between(r.setup.Latency, r.setup.leaseCap()), func() { r.call(pick(r.rand, r.callers...), tenant) })
+		r.later(r.between(r.setup.Latency, r.drawLength()), func() { r.call(pick(r.rand, r.callers...), tenant) })
 	}
 }
 

@@ -1,0 +1,71 @@
+package lease
+
+import (
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// history is an estimator whose rounds have all been granted at once, since its trial ended.
+type history struct {
+	Estimator
+	now time.Duration
+}
+
+func settled() *history {
+	h := new(history)
+	h.quiet(2 * time.Second)
+	return h
+}
+
+func (h *history) quiet(d time.Duration) {
+	for end := h.now + d; h.now < end; h.now += 5 * ms {
+		h.Observe(at(h.now), ms)
+	}
+}
+
+func (h *history) expect(t *testing.T, when string, want time.Duration) {
+	t.Helper()
+	if got := h.Length(at(h.now), 0, 3); got != want {
+		t.Errorf("%s the lease is %v; want %v", when, got, want)
+	}
+}
+
+func TestLeaseStartsAtTheCapAndShrinksWhereNothingIsDelayed(t *testing.T) {
+	h := new(history)
+	h.expect(t, "at the start", AdaptiveCap)
+	h.quiet(900 * ms)
+	h.expect(t, "after 0.9 s", AdaptiveCap)
+	h.quiet(200 * ms)
+	h.expect(t, "after 1.1 s", Min)
+}
+
+func TestDelayLengthensTheLeaseAtOnceAndIsForgottenByHalves(t *testing.T) {
+	h := settled()
+	h.Observe(at(h.now), 50*ms)
+	h.quiet(6 * time.Second)
+	h.expect(t, "6 s after a delay of 50 ms", 200*ms)
+	h.quiet(time.Second)
+	h.expect(t, "after 7 s", 100*ms)
+	h.quiet(5 * time.Second)
+	h.expect(t, "after 12 s", Min)
+}
+
+func TestLeaseGrowsDuringAnOutageButNotAfterIt(t *testing.T) {
+	h := settled()
+	if got := h.Length(at(h.now), time.Second, 3); got != AdaptiveCap {
+		t.Errorf("asks for %v after a second without a grant", got)
+	}
+	h.Observe(at(h.now), time.Second)
+	h.expect(t, "after the outage", Min)
+}
+
+func TestLargeFleetDoesNotFloodTheStore(t *testing.T) {
+	for _, servers := range []int{60, 200, 624} {
+		interval := Interval(settled().Length(at(time.Minute), 0, servers))
+		if rate := time.Duration(servers) * time.Second / interval; rate > 20_200 {
+			t.Errorf("%d servers send each member %d renewals a second", servers, rate)
+		}
+	}
+}
