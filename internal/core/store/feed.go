@@ -15,7 +15,8 @@ const (
 	maxFeedDeltas = 1024
 	maxFeedBytes  = 4 << 20
 
-	// resendTimeout, plus their transit time, is how long deltas may go unconfirmed before they are sent again.
+	// Deltas are sent again if they go unconfirmed for their transit time plus half the server's lease, or plus
+	// resendTimeout if that is less. A successor may be waiting for them.
 	resendTimeout = 50 * time.Millisecond
 	// A delta's transit time is the time allowed for it to reach a server and be applied, and grows with its size.
 	// Each byte costs transitPerByte at the server or, if that is more, transitPerCopy at the store for each server in
@@ -126,7 +127,7 @@ func (m *Member) sendDeltas(c *contact, from ids.Position) {
 	// Only sending all that the server lacks restarts the timer. Otherwise a stream of new deltas would keep putting
 	// off the resending of a lost one.
 	if from == c.view {
-		c.resendAt = m.now.Add(resendTimeout)
+		c.resendAt = m.now.Add(min(m.leaseOf(c, m.catalog.Incarnation(c.address, c.incarnation))/2, resendTimeout))
 	}
 	c.resendAt, c.sent = c.resendAt.Add(m.transitOf(deltas...)), m.catalog.Changed
 	for len(deltas) > 0 {

@@ -183,10 +183,11 @@ func (m *Member) Deadline() clock.Instant { return m.tickAt }
 // Tick runs the timers. Wall is this machine's wall clock. A server's silence is noticed here: tickHeartbeat judges the
 // servers, and lead acts on what a majority of members has found.
 func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
-	m.contacts.excuseStall(now, m.tickAt)
+	due := m.tickAt
 	m.now, m.ticked, m.tickAt = now, now, now.Add(tickInterval)
 	m.self.heartbeat.Wall, m.self.heard = wall, now
 	m.takeRenewals()
+	m.contacts.excuseStall(now, due) // After the renewals, some of which arrived before the stall.
 	m.tallyServerClocks()
 	m.tickRejoin()
 	m.tickRaft()

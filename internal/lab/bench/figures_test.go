@@ -47,6 +47,7 @@ wait_p50_ms 3.000
 wait_p99_ms 500.000
 wait_p999_ms 500.000
 wait_max_ms 500.000
+late_tenant_seconds 1
 send_lag_p50_ms 1.000
 send_lag_p99_ms 1.000
 client_collections 0

@@ -56,6 +56,25 @@ var (
 	behind = offsets{bounds: []clockBound{{time.Second, 49 * ms, 51 * ms}}}
 )
 
+func TestTenantThatIsLateOnTwoMachinesInOneSecondCountsOnce(t *testing.T) {
+	late := func(tenants uint64, first uint64) (calls []history.Call) {
+		for tenant := range tenants {
+			for second := range uint64(10) {
+				due := time.Duration(second) * time.Second
+				calls = append(calls, answered(1+tenant, 10*second+first, due, due+101*ms))
+			}
+		}
+		return append(calls, answered(1, 1000+first, 15*time.Second, 15*time.Second+100*ms))
+	}
+	for tenants, slack := range map[uint64]float64{20: 0, 2000: 0.1} {
+		run := merged(t, reportOf(t, 0, exact, roomy, late(tenants, 1)...), reportOf(t, 1, behind, roomy, late(tenants/2, 2)...))
+		got, want := run.Summary(nil).Figures.Value("late_tenant_seconds"), float64(10*tenants)
+		if got < want*(1-slack) || got > want*(1+slack) {
+			t.Errorf("late_tenant_seconds = %v; want %v", got, want)
+		}
+	}
+}
+
 func TestOrderAcrossMachinesIsJudgedWithinTheBoundOnTheirClocks(t *testing.T) {
 	first := answered(7, 500, 1000*ms, 1001*ms)
 	for name, c := range map[string]struct {

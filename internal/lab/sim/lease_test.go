@@ -19,6 +19,7 @@ func (s scenario) untilLeasesAreShortest() {
 	s.until("every lease is as short as it gets", func() bool {
 		return len(where(s.Servers, func(m *Machine) bool { return leaseOf(m) != lease.Min })) == 0
 	})
+	s.Run(lease.GrantLength(lease.AdaptiveCap)) // The longer grants run out.
 }
 
 // askOften has every client ask for a tenant each millisecond, and returns the longest wait.
@@ -125,6 +126,10 @@ func TestBriefFreezeUnderAShortLeaseFoolsNoClientThatAnchoredUnderALongOne(t *te
 	old.Freeze()
 	s.askOften(1, lease.Tolerance(lease.AdaptiveCap)-2*ms)
 	old.Resume()
+	s.failOver(1, old)
+	s.Run(2 * ms)
+	s.Clients[1].Kill() // A new client goes straight to the successor.
+	s.Clients[1].Start()
 	s.askOften(1, 500*ms)
 	heal()
 	s.served()
