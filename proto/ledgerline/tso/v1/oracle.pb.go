@@ -525,6 +525,7 @@ type ReserveStreamResponse struct {
 	// readings for a leased request, it accepts the values only if the incarnation is the
 	// anchor's, (c - c0) - (s - s0) <= tolerance, and the anchor is too young for honest
 	// clocks to have drifted by the tolerance. Otherwise it asks again, confirmed.
+	// The tolerance changes with the lease; use that of the response being checked.
 	ClockNs     int64 `protobuf:"varint,9,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	ToleranceNs int64 `protobuf:"varint,10,opt,name=tolerance_ns,json=toleranceNs,proto3" json:"tolerance_ns,omitempty"`
 	// The request waited in the server, so its round trip tells nothing about the network.
