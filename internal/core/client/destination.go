@@ -84,7 +84,7 @@ func (d *destination) silentFor(now clock.Instant) time.Duration {
 // On a quick path it is half the server's lease, so that calls are waiting at a standby by the time that a dead server is replaced.
 func (d *destination) hedgeDelay() time.Duration {
 	halfLease := min(4*d.anchor.tolerance, hedgeAfter) // The tolerance is an eighth of a short lease.
-	return min(max(d.roundTrip.mean+d.roundTrip.timeout(), cmp.Or(halfLease, hedgeAfter)), maxBackoff) + d.roundTrip.gap()
+	return min(max(2*d.roundTrip.timeout(), cmp.Or(halfLease, hedgeAfter)), maxBackoff) + d.roundTrip.gap()
 }
 
 // backoff doubles the timeout for each failure, and spreads retries so that clients fall out of step.
