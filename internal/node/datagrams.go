@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"time"
 
@@ -21,6 +22,12 @@ type sender struct {
 	session *ticket.Session // Nil without TLS.
 	room    int             // Each request's share of the datagram, which its replies may not exceed.
 	slot    int             // The datagram's place in its reader's batch.
+}
+
+// key tells senders apart for the shedder, by their addresses and ports.
+func (to *sender) key() uint64 {
+	address := to.peer.Addr().As16()
+	return binary.LittleEndian.Uint64(address[:8]) ^ binary.LittleEndian.Uint64(address[8:]) ^ uint64(to.peer.Port())
 }
 
 // seal returns a datagram of replies as it goes on the network. Under TLS it is encrypted into buffer.
@@ -139,7 +146,7 @@ func (r *reader) screen(requests []wire.Request, from *sender, replies *wire.Rep
 			drop = false
 			continue
 		}
-		verdict := r.shedder.Judge(request.Tenant)
+		verdict := r.shedder.JudgeFrom(from.key(), request.Tenant)
 		drop = drop && verdict == shed.Drop
 		if verdict != shed.Serve {
 			r.tally.shed++

@@ -4,7 +4,7 @@
 // Without shedding, the kernel would drop packets at random after a long wait in the socket's queue, so one tenant's
 // flood would hurt other tenants as much as the flooding one. But reading a request costs far less than answering it.
 // So an overloaded reader keeps the queue empty by reading everything, and answers each tenant only up to an equal
-// share.
+// share. A flood that is spread over many tenants would get many shares, so each sender is limited too.
 package shed
 
 import (
@@ -24,6 +24,8 @@ const (
 
 	// Tenants are hashed into 2^bucketBits buckets, and each bucket gets an equal share.
 	bucketBits = 10
+	// senderShares is how many shares one sender may use. It is more than one, so that a sender with a flooding tenant has room for its others.
+	senderShares = 4
 
 	// The share shrinks while the queue stands, and grows back once it has emptied.
 	shrink = 0.8
@@ -31,9 +33,9 @@ const (
 	// minShare is the least share. An overload that is spread evenly over tenants is left to the kernel, whose random
 	// drops are then just as fair, and cost the reader nothing.
 	minShare = 3
-	// leastServed is the part of its capacity that a reader keeps for answering. If reading alone
-	// cannot empty the queue, shedding more would only end with nobody served.
-	leastServed = 0.4
+	// leastServed is the least part of the requests that is served. If reading alone cannot empty the queue, shedding
+	// more would only end with nobody served. At this part, a reader still spends over a third of its time on answers.
+	leastServed = 1.0 / 15
 
 	// A refusal costs as much as an answer, so only one shed request in refuseEvery is refused. The rest are dropped,
 	// and timeouts make their clients back off just as well.
@@ -58,12 +60,12 @@ type Shedder struct {
 
 	share   float64 // Requests that a bucket may have served in an interval. Zero is no limit.
 	asked   [1 << bucketBits]uint32
-	busiest uint32
-	salt    uint64 // Changes each interval, so that no tenant shares a flood's bucket for long.
+	sent    [1 << bucketBits]uint32 // By sender, without the requests that were over their tenant's share.
+	busiest uint32                  // The most that any bucket has asked for, with a sender's count divided by senderShares.
+	salt    uint64                  // Changes each interval, so that no tenant shares a flood's bucket for long.
 	shed    uint
 
-	served   int // Requests served in this interval.
-	capacity int // The most that an interval served while the queue stood, before shedding began.
+	served, turnedAway int // Requests in this interval.
 }
 
 // NoteRead records a read of the socket, and whether the read left packets in the queue. At the end of an interval,
@@ -78,11 +80,8 @@ func (s *Shedder) NoteRead(now clock.Instant, backlog bool) {
 		s.standing = 0
 	}
 	busiest := float64(s.busiest)
-	if s.share == 0 {
-		s.capacity = max(s.capacity*min(s.standing, 1), s.served)
-	}
 	switch {
-	case s.share != 0 && s.standing > 0 && float64(s.served) >= leastServed*float64(s.capacity):
+	case s.share != 0 && s.standing > 0 && float64(s.served) >= leastServed*float64(s.served+s.turnedAway):
 		s.share = max(min(s.share, busiest)*shrink, minShare)
 	case s.share == 0 && s.standing >= graceIntervals:
 		s.share = max(busiest*shrink, minShare)
@@ -93,8 +92,9 @@ func (s *Shedder) NoteRead(now clock.Instant, backlog bool) {
 	}
 	if s.busiest > 0 {
 		clear(s.asked[:])
+		clear(s.sent[:])
 	}
-	s.emptied, s.busiest, s.served, s.salt = false, 0, 0, uint64(now)
+	s.emptied, s.busiest, s.served, s.turnedAway, s.salt = false, 0, 0, 0, uint64(now)
 }
 
 // Judge counts one request against its tenant's share, and returns what to do with the request.
@@ -102,14 +102,41 @@ func (s *Shedder) Judge(tenant ids.TenantID) Verdict {
 	if s.share == 0 && s.standing == 0 {
 		return Serve
 	}
-	asked := &s.asked[mix(uint64(tenant)^s.salt)>>(64-bucketBits)]
+	asked := &s.asked[s.bucket(uint64(tenant))]
 	*asked++
 	s.busiest = max(s.busiest, *asked)
 	if s.share == 0 || float64(*asked) <= s.share {
 		s.served++
 		return Serve
 	}
+	return s.turnAway()
+}
+
+// JudgeFrom is Judge for a request whose sender is known, as any number that tells senders apart. The requests
+// that a sender makes beyond its limit do not count against their tenants, whose other clients are not to blame.
+func (s *Shedder) JudgeFrom(sender uint64, tenant ids.TenantID) Verdict {
+	if s.share == 0 && s.standing == 0 {
+		return Serve
+	}
+	sent := &s.sent[s.bucket(sender)]
+	s.busiest = max(s.busiest, *sent/senderShares)
+	if s.share != 0 && float64(*sent) >= senderShares*s.share {
+		*sent++
+		return s.turnAway()
+	}
+	verdict := s.Judge(tenant)
+	if verdict == Serve {
+		*sent++
+	}
+	return verdict
+}
+
+func (s *Shedder) bucket(key uint64) uint64 { return mix(key^s.salt) >> (64 - bucketBits) }
+
+// turnAway counts a request that is shed, and chooses between refusing and dropping it.
+func (s *Shedder) turnAway() Verdict {
 	s.shed++
+	s.turnedAway++
 	if s.shed%refuseEvery == 1 {
 		return Refuse
 	}

@@ -37,7 +37,7 @@ type Request struct {
 	Acknowledge bool `cbor:"10,keyasint,omitempty"`
 	// Queueing says that the sender's round trips to this server show a standing queue. That queue may be in the
 	// network, where the server cannot see it.
-	Queueing bool `cbor:"-"`
+	Queueing bool `cbor:"11,keyasint,omitempty"`
 
 	// Client is a random tag of the sender, and Zone is its ZoneTag. A primary picks the sender's forwarder by them.
 	Client uint16 `cbor:"-"`
