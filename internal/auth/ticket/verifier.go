@@ -38,6 +38,9 @@ type Session struct {
 	ticket        []byte
 	key           cipher.AEAD
 	verifier      *Verifier
+
+	// memory holds a ticket that names no tenants. Among thousands of clients, each pointer that a request follows misses the CPU's cache.
+	memory [fixedBytes]byte
 }
 
 // NewVerifier returns a Verifier that accepts the tickets issued from a keyring's secrets.
@@ -100,12 +103,14 @@ func (v *Verifier) derive(ticket []byte) (*Session, error) {
 		signal(v.keyring.wanted)
 		return nil, errUnknownSecret
 	}
-	return &Session{
-		Tenants: c.tenants, serial: c.serial, ticket: bytes.Clone(ticket), verifier: v,
+	s := &Session{
+		Tenants: c.tenants, serial: c.serial, verifier: v,
 		// A ticket forged from a stolen secret could claim any expiry.
 		expiresMillis: min(c.expires.UnixMilli(), secret.Expires.UnixMilli()),
 		key:           newCipher(deriveKey(v.keyring.ownPart(secret), ticket)),
-	}, nil
+	}
+	s.ticket = append(s.memory[:0], ticket...)
+	return s, nil
 }
 
 // Seal encrypts a reply into an envelope in buffer, like cipher.AEAD's Seal. The envelope adds
