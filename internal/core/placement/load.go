@@ -2,7 +2,6 @@ package placement
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -76,35 +75,31 @@ func (p *Planner) Rate(id ids.GroupID) float64 {
 // cluster falls quiet. One rule therefore evens out load in a busy cluster and numbers of groups in an idle one, with
 // no switch between two modes that could oscillate.
 func (r *round) weigh() {
-	var groups, others []*group
+	var groups []*group
 	for _, s := range r.servers {
 		switch {
 		case s.eligible && (s.measured || r.eager()):
 			r.weighed = append(r.weighed, s)
-			r.donors = append(r.donors, s)
-			groups = append(groups, s.leads...)
-		case s.measured && s.Available() && r.ReadyFor(s.Server) > 0:
-			// A server that has lately failed is given no groups, but may still need to give some away.
-			r.donors, others = append(r.donors, s), append(others, s.leads...)
+		case s.measured && s.Available() && len(s.leads) > 0:
+			// A server that has lately failed, or is in trouble, is given no groups. But it may need to give some away, since load may be its trouble.
+		default:
+			continue
 		}
-	}
-	if len(groups) == 0 {
-		groups, others = others, nil
+		r.donors, groups = append(r.donors, s), append(groups, s.leads...)
 	}
 	if len(groups) == 0 || len(r.weighed) == 0 {
 		return
 	}
 	r.rate = setWeightsToRates(groups)
-	setWeightsToRates(others)
-	level := fairShare(groups, len(r.weighed))
+	level := fairShare(groups, len(r.donors))
 	idle := max(quietRate-level, minIdleShare*level)
 	r.level = level + idle
-	for _, s := range r.weighed {
+	for _, s := range r.donors {
 		s.handicap = s.capacity.handicap(level)
-		r.level += s.handicap / float64(len(r.weighed))
+		r.level += s.handicap / float64(len(r.donors))
 	}
-	for _, g := range slices.Concat(groups, others) {
-		g.weight += idle * float64(len(r.weighed)) / float64(len(groups))
+	for _, g := range groups {
+		g.weight += idle * float64(len(r.donors)) / float64(len(groups))
 	}
 }
 

@@ -26,7 +26,7 @@ func (r *round) splitBusy() {
 	if r.rate == 0 || len(c.Owners) == 0 {
 		return
 	}
-	busy := max(busyShare*r.rate/float64(len(r.weighed)), busyTenants*r.rate/float64(len(c.Owners)), minBusyRate)
+	busy := max(busyShare*r.rate/float64(len(r.donors)), busyTenants*r.rate/float64(len(c.Owners)), minBusyRate)
 	for _, s := range r.weighed {
 		for _, g := range s.leads {
 			if g.hottestLoad.rate < busy || !g.hottestLoad.measured() || !r.movable(g) {

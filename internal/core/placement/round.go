@@ -22,7 +22,7 @@ type surveyed struct {
 	*catalog.Group
 	members [ids.GroupSize]*server // As in Members; nil where the catalog has no such server.
 	taken   bool                   // Pinned, vacant, in a transfer, or named by this round already.
-	weight  float64                // See weigh. Zero if the group's primary is not weighed.
+	weight  float64                // See weigh. Zero if the group's primary is no donor.
 }
 
 // server is a server as it would be after the operations planned so far.
@@ -53,9 +53,9 @@ type round struct {
 	zones   map[string]struct{} // The zones that have an eligible server.
 
 	weighed []*server // The servers that are eligible and measured. Only these are given primaries.
-	donors  []*server // The servers that may give primaries away: weighed, and other ready servers.
-	rate    float64   // The total requests a second of the weighed servers.
-	level   float64   // The weight that each weighed server should have.
+	donors  []*server // The servers that may give primaries away: weighed, and other measured servers that lead groups.
+	rate    float64   // The total requests a second of the donors.
+	level   float64   // The weight that each donor should have.
 }
 
 // discover adds the groups that were made since the last call. Group IDs only rise.
