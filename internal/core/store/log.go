@@ -52,6 +52,14 @@ type step struct {
 
 func (l *log) idle() bool { return len(l.queued)+len(l.saving) == 0 }
 
+// matchesDisk reports whether storage holds the same log as the disk. An empty disk lacks the genesis snapshot, and
+// writes that end after the member has left Raft reach the disk alone.
+func (l *log) matchesDisk() bool {
+	last := assert.Must(l.storage.LastIndex())
+	stored := ids.Position{Term: assert.Must(l.storage.Term(last)), Revision: ids.Revision(last)}
+	return l.idle() && stored == l.last && stored != genesis
+}
+
 // syncTime is how long the last batch took to save, or the present one has taken if that is longer.
 func (l *log) syncTime(now clock.Instant) time.Duration {
 	if len(l.saving) == 0 {

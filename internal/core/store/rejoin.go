@@ -55,7 +55,7 @@ type start struct {
 
 	joined     clock.Instant // When this member last sent a Join.
 	joins      int           // How many Joins it has sent, so that it asks the other members in turn.
-	installing bool          // A replacement log is being saved.
+	installing bool          // A replacement log, or the term of a restart, is being saved.
 
 	stuckSince clock.Instant // Since when a restart has been possible, and joining has not.
 	era        ids.Era       // The era of the restart that this member began, or zero if it began none.
@@ -230,10 +230,15 @@ func (m *Member) fromLaterEra(image raftlog.Image) bool {
 
 // install replaces the log and its catalog, and takes part in Raft once the new log is saved.
 func (m *Member) install(image raftlog.Image, c *catalog.Catalog) {
+	m.enterRaftAfter(raftlog.Write(image), func() { m.load(image, c) })
+}
+
+// enterRaftAfter saves a write, calls saved, and then takes part in Raft afresh.
+func (m *Member) enterRaftAfter(w raftlog.Write, saved func()) {
 	m.node, m.role, m.start.installing = nil, role{}, true
-	m.log.enqueue(new(raftlog.Write(image)), func() {
+	m.log.enqueue(&w, func() {
 		m.start.installing = false
-		m.load(image, c)
+		saved()
 		m.startRaft()
 	})
 }
@@ -271,8 +276,14 @@ func (m *Member) restart() {
 		m.config.Log.Warn("no leader can be had without this member; restarting the store from its disks",
 			"reachable", m.count(m.reachable), "members", len(m.peers))
 	}
+	hard := &pb.HardState{Term: new(era.FirstTerm()), Commit: new(uint64(m.catalog.Applied.Revision))}
+	if m.log.matchesDisk() { // Only the term needs saving. Writing a large log again would take seconds.
+		w := raftlog.Write{HardState: hard}
+		m.enterRaftAfter(w, func() { m.log.store(w) })
+		return
+	}
 	image := m.image()
-	image.HardState.Term, image.HardState.Vote = new(era.FirstTerm()), nil
+	image.HardState = hard
 	m.install(image, m.catalog)
 }
 

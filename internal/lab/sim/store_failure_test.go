@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -72,8 +73,10 @@ func TestRestartSendsServersFewBytesAGroupAndMembersNoLog(t *testing.T) {
 	}
 	s.Disturb(s.Members, s.Servers[:1], count(&toServer))
 	s.Disturb(s.Members, s.Members, count(&toMember))
+	saved := s.Members[0].Backup()
 	s.restartStore()
 	s.Run(10 * ms)
+	s.expect(bytes.HasPrefix(s.Members[0].Backup(), saved), "a member wrote its whole log again")
 	groups := len(s.Catalog().Groups)
 	s.expect(toServer < 45*groups, "a server was sent %d bytes for %d groups", toServer, groups)
 	s.expect(toMember < s.Catalog().ApproximateBytes()/2, "the members sent each other %d bytes", toMember)
