@@ -30,22 +30,39 @@ type Server struct {
 	Since       stamp.Timestamp `cbor:"6,keyasint"`           // When the server registered, or last failed.
 	Revision    ids.Revision    `cbor:"7,keyasint"`           // The revision of the last change to this record.
 	Draining    bool            `cbor:"8,keyasint,omitempty"` // An operator wants the server to be the primary of no group.
-	// Recent failures at this address: revocations, and claims by standbys.
+	// Recent failures at this address: revocations, and claims by standbys. See recordFlap.
 	Flaps uint8 `cbor:"9,keyasint,omitempty"`
 	// Adaptive lets the server ask for a lease that is shorter than the cap.
 	Adaptive bool `cbor:"10,keyasint,omitempty"`
 }
 
 const (
-	settleTime  = 5 * stamp.Second
-	maxFlaps    = 6
-	flapsExpire = 600 * stamp.Second
+	// firstProbation is how long a server that has registered must wait before the balancer gives it groups. It is
+	// short, because a server that was revoked has usually only stalled, and the others are carrying its load.
+	firstProbation = 625 * stamp.Millisecond
+	maxFlaps       = 5
+	// flapsExpire is how long a server must go without a failure, after its probation, for its failures to be forgotten.
+	flapsExpire = 30 * stamp.Second
+	// claimedFlaps is the least count of failures after a claim. The store cannot see whether clients can reach the
+	// server again, so each try costs its tenants another claim.
+	claimedFlaps = 3
 )
 
-// Steady reports whether the server has been live long enough for the balancer to give it groups. Each recent failure
-// doubles the wait.
-func (s *Server) Steady(now stamp.Timestamp) bool {
-	return s.State == Live && now >= s.Since+settleTime<<s.Flaps
+// probationEnd is when the balancer may give the server groups. Each further failure that is counted makes the
+// probation four times as long, up to 160 s, so it soon outlasts the time between a failing server's failures.
+func (s *Server) probationEnd() stamp.Timestamp {
+	return s.Since + firstProbation<<(2*(max(s.Flaps, 1)-1))
+}
+
+// Steady reports whether the server is live, and its probation is over.
+func (s *Server) Steady(now stamp.Timestamp) bool { return s.State == Live && now >= s.probationEnd() }
+
+// recentFlaps returns the count of failures, or zero if they are old enough to be forgotten.
+func (s *Server) recentFlaps(now stamp.Timestamp) uint8 {
+	if now >= s.probationEnd()+flapsExpire {
+		return 0
+	}
+	return s.Flaps
 }
 
 // Available reports whether the server may be given more work. A nil server is not available.

@@ -48,7 +48,7 @@ func (c *Catalog) register(address ids.Address, incarnation ids.Incarnation, r *
 	}
 	s := &Server{Address: address, Zone: r.Zone, Incarnation: incarnation, Lease: r.Lease, Adaptive: r.Adaptive, State: Live, Since: c.Time}
 	if old := c.Servers[address]; old != nil {
-		s.Flaps = old.Flaps
+		s.Flaps = old.recentFlaps(c.Time)
 	}
 	c.Servers[address] = s
 	c.changedServer(s)
@@ -97,8 +97,8 @@ func (c *Catalog) claim(s *Server, claims []Claim) {
 		}
 		// Count a failure against the primary. Otherwise the balancer, to which the primary looks ready, would hand
 		// the group straight back.
-		if primary := c.Servers[g.Primary]; primary != nil && (primary.Flaps == 0 || primary.Steady(c.Time)) {
-			c.recordFlap(primary)
+		if primary := c.Servers[g.Primary]; primary != nil && (primary.Flaps < claimedFlaps || primary.Steady(c.Time)) {
+			c.recordFlap(primary, claimedFlaps)
 		}
 		op := Operation{Kind: Handover, Groups: []ids.GroupID{g.ID}, Server: s.Address, Force: true, Automatic: true}
 		handovers = append(handovers, &Transfer{Operation: op, Source: g.ID, Queued: c.Time})
@@ -123,23 +123,25 @@ func (c *Catalog) beginRevoking(incarnations []ids.Incarnation) {
 func (c *Catalog) finishRevoking(incarnations []ids.Incarnation) {
 	revoked := c.serversInState(incarnations, Revoking)
 	for _, s := range revoked {
-		c.recordFlap(s)
+		c.recordFlap(s, 1)
 		c.revoke(s)
 	}
 	c.failOver(membersOnly, revoked...)
 }
 
-// recordFlap counts a failure against a server, and restarts the server's wait to become Steady.
-func (c *Catalog) recordFlap(s *Server) {
-	if c.Time.Past(s.Since) > flapsExpire {
-		s.Flaps = 0
+// recordFlap begins a new probation for a server that has failed, and raises its count of failures to least. A failure
+// during a probation is not counted: that probation was long enough to keep groups away from the server.
+func (c *Catalog) recordFlap(s *Server, least uint8) {
+	flaps := s.recentFlaps(c.Time)
+	if c.Time >= s.probationEnd() {
+		flaps++
 	}
-	s.Flaps, s.Since = min(s.Flaps+1, maxFlaps), c.Time
+	s.Flaps, s.Since = min(max(flaps, least), maxFlaps), c.Time
 	c.changedServer(s)
 }
 
 func (c *Catalog) revoke(s *Server) {
-	s.State, s.Since, s.Draining = Revoked, c.Time, false
+	s.State, s.Flaps, s.Since, s.Draining = Revoked, s.recentFlaps(c.Time), c.Time, false
 	c.changedServer(s)
 }
 

@@ -48,7 +48,7 @@ func (c *Catalog) successor(g *Group, among candidates) *Server {
 	// The server that failed most recently is tried last, so a group goes to a healthy member before it returns to a
 	// failing one. Times are compared in whole seconds, so that servers which failed together still share the groups.
 	failed := func(s *Server) stamp.Timestamp {
-		if s.Flaps == 0 || s.Steady(c.Time) {
+		if s.recentFlaps(c.Time) == 0 {
 			return 0
 		}
 		return s.Since / stamp.Second

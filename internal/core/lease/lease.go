@@ -38,5 +38,8 @@ func GrantLength(length time.Duration) time.Duration { return length + Margin(le
 // Interval is the time between renewals.
 func Interval(length time.Duration) time.Duration { return min(length/renewalsPerLease, maxInterval) }
 
+// Timeout is how long a grant may take to arrive before it counts as late.
+func Timeout(length time.Duration) time.Duration { return min(length/2, 500*time.Millisecond) }
+
 // Majority is the least number of members that is over half.
 func Majority(members int) int { return members/2 + 1 }

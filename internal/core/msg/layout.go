@@ -34,7 +34,7 @@ func (r *Renew) layout(c *cursor) {
 	number(c, &r.Completed)
 	c.position(&r.View)
 	c.position(&r.Committed)
-	c.flags(&r.Ready, &r.Follow, &r.Isolated, &r.Stopped)
+	c.flags(&r.Ready, &r.Follow, &r.Isolated, &r.Stopped, &r.Missed)
 }
 
 func (g *Grant) layout(c *cursor) {

@@ -182,6 +182,8 @@ type Renew struct {
 
 	Ready  bool // The sender knows of nothing that keeps it from serving.
 	Follow bool // The receiver is the sender's upstream, and should send it deltas.
+	// Missed says that the receiver's grant for the latest routine round that is due was lost, or came late.
+	Missed bool
 	// Isolated says that the sender hears no majority of members. A grant would be of no use to the sender, and would
 	// delay its successor.
 	Isolated bool

@@ -23,14 +23,32 @@ const (
 // capacity is the request rate that a server has shown that it can carry. Machines differ, so equal rates need not be
 // equal loads.
 type capacity struct {
-	rate      float64 // Zero until the server has been congested.
+	rate      float64 // Zero until the server has been congested, or has failed repeatedly.
 	congested int     // Reports of congestion in a row.
+
+	carried float64 // The rate of the server's groups when it last led any.
+	flaps   uint8   // The catalog's count of the server's failures, as last seen.
+}
+
+// noteFailures lowers the capacity of a server that has failed again after its probation. Load may be what makes it
+// fail, and too soon for it to report congestion. If the cause is another, fewer tenants are exposed to it.
+func (c *capacity) noteFailures(s *server) {
+	if s.Flaps > max(c.flaps, 1) && c.carried > QuietRate {
+		c.rate = capacityBackoff * c.carried
+	}
+	c.flaps = s.Flaps
+	if len(s.leads) > 0 {
+		c.carried = 0
+		for _, g := range s.leads {
+			c.carried += g.rate
+		}
+	}
 }
 
 func (p *Planner) learnCapacity(c *catalog.Catalog, report *msg.Load) {
 	known := p.capacities[report.Server]
 	if !report.Congested {
-		known = capacity{rate: min(known.rate*capacityRecovery, math.MaxUint32)}
+		known.rate, known.congested = min(known.rate*capacityRecovery, math.MaxUint32), 0
 	} else {
 		known.congested++
 	}

@@ -16,8 +16,8 @@ const (
 	// MeasureTime is how long it takes to learn the load of a new group.
 	MeasureTime = (minReports + 2) * time.Second
 
-	// quietRate is the requests a second below which a server's load is mostly chance.
-	quietRate = 100
+	// QuietRate is the requests a second below which a server's load is mostly chance.
+	QuietRate = 100
 	// minIdleShare keeps idle groups from piling up on one server of a busy cluster.
 	minIdleShare = 0.05
 )
@@ -92,7 +92,7 @@ func (r *round) weigh() {
 	}
 	r.rate = setWeightsToRates(groups)
 	level := fairShare(groups, len(r.donors))
-	idle := max(quietRate-level, minIdleShare*level)
+	idle := max(QuietRate-level, minIdleShare*level)
 	r.level = level + idle
 	for _, s := range r.donors {
 		s.handicap = s.capacity.handicap(level)
@@ -136,9 +136,9 @@ func fairShare(groups []*group, servers int) float64 {
 		}
 		// Leaving a server out lowers the share, and then another group may be above it.
 		share := rest / float64(max(others, 1))
-		if max(share, quietRate) >= limit {
+		if max(share, QuietRate) >= limit {
 			return share
 		}
-		limit = max(share, quietRate)
+		limit = max(share, QuietRate)
 	}
 }

@@ -21,8 +21,8 @@ const (
 
 	// cooldown is how long a group is left alone after an operator changed it or the planner moved it.
 	cooldown = 20 * stamp.Second
-	// minReadyTime is how long a server must have reported itself ready before it is given work.
-	minReadyTime = 2 * time.Second
+	// minReadyTime is how long a server must have been free of trouble before it is given work.
+	minReadyTime = 500 * time.Millisecond
 
 	// The most operations of each kind that one round starts. An eager round, for which an operator is waiting, may
 	// start eagerRounds times as many.
@@ -76,7 +76,7 @@ type Input struct {
 // Plan is one round's operations. No two operations have the same source group.
 type Plan struct {
 	Operations []catalog.Operation
-	uneven     bool // The round could not finish evening primaries, so the next must go on.
+	Uneven     bool // The round could not finish evening primaries, so the next must go on.
 }
 
 // Planner remembers what the catalog does not: loads, and the planner's own recent moves. A new leader starts with a
@@ -99,7 +99,7 @@ func New(config Config) *Planner {
 // Plan plans one round. The plan does not affect later rounds unless it is passed to NoteStarted.
 func (p *Planner) Plan(in Input) Plan {
 	r := p.survey(in)
-	r.plan.uneven = p.uneven
+	r.plan.Uneven = p.uneven
 	r.repair()
 	if in.Mode != Repair {
 		r.weigh()
@@ -113,7 +113,7 @@ func (p *Planner) Plan(in Input) Plan {
 
 // NoteStarted notes that a plan has been submitted.
 func (p *Planner) NoteStarted(plan Plan, now stamp.Timestamp) {
-	p.uneven = plan.uneven
+	p.uneven = plan.Uneven
 	for _, op := range plan.Operations {
 		switch g := p.byID[op.Groups[0]]; op.Kind {
 		case catalog.Handover:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -85,15 +86,44 @@ func TestServerThatIsNotReadyIsGivenNothing(t *testing.T) {
 	}
 }
 
+// flap makes a server fail several times, each just after the probation for the failure before has ended.
+func (s *fixture) flap(address ids.Address, times int) {
+	for range times {
+		for !s.Servers[address].Steady(s.now) {
+			s.now += stamp.Second
+		}
+		s.kill(address)
+		s.start(address, "z1")
+	}
+}
+
 func TestFlappingServerWaitsLongerEachTime(t *testing.T) {
 	s := begin(t, 3, 1, 30, 600)
 	s.pass(30)
-	for range 3 {
+	s.flap("s1", 4)
+	s.wantStill(39, "s1 has failed four times")
+	s.pass(2)
+	s.wantPrimaries("s1", 10, 10)
+}
+
+func TestServerThatFailsOnlyNowAndThenGetsItsShareBackAtOnce(t *testing.T) {
+	s := begin(t, 3, 1, 30, 600)
+	for range 5 {
+		s.pass(35)
+		s.flap("s1", 1)
+		s.pass(1)
+		s.wantPrimaries("s1", 10, 10)
+	}
+}
+
+func TestFailuresDuringAProbationDoNotLengthenIt(t *testing.T) {
+	s := begin(t, 3, 1, 30, 600)
+	s.pass(30)
+	for range 10 {
 		s.kill("s1")
 		s.start("s1", "z1")
 	}
-	s.wantStill(39, "s1 has failed three times")
-	s.pass(2)
+	s.pass(1)
 	s.wantPrimaries("s1", 10, 10)
 }
 
@@ -278,10 +308,7 @@ func BenchmarkRound(b *testing.B) {
 func TestServerOnProbationIsRelievedThoughItIsGivenNothing(t *testing.T) {
 	s := begin(t, 3, 1, 30, 600)
 	s.pass(30)
-	for range 4 {
-		s.kill("s1")
-		s.start("s1", "z1")
-	}
+	s.flap("s1", 5)
 	s.do(catalog.Operation{Kind: catalog.Drain, Server: "s2"})
 	s.do(catalog.Operation{Kind: catalog.Handover, Groups: s.ledBy("s3"), Server: "s1"})
 	s.do(catalog.Operation{Kind: catalog.Undrain, Server: "s2"})

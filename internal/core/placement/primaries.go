@@ -46,7 +46,7 @@ func (r *round) evenPrimaries(begun bool) {
 	if begun {
 		r.offload(every, func(from, to *server) bool { return from.weight-to.weight > evenGap*r.level })
 	}
-	r.plan.uneven = begun && (hindered || !r.withinBudget(catalog.Handover, maxHandovers))
+	r.plan.Uneven = begun && (hindered || !r.withinBudget(catalog.Handover, maxHandovers))
 }
 
 // sumWeights sets each server's weight to its handicap plus the weights of its groups for which counts returns true.

@@ -11,7 +11,7 @@ const (
 	// tenant's, and minBusyRate requests a second.
 	busyShare   = 0.5
 	busyTenants = 10
-	minBusyRate = 2 * quietRate
+	minBusyRate = 2 * QuietRate
 
 	// Merging leaves at least minGroupsPerServer groups for each server, and makes no group heavier than
 	// maxMergedShare of the level, so that load can still be balanced.

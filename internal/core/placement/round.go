@@ -111,6 +111,10 @@ func (p *Planner) survey(in Input) *round {
 			primary.leads, primary.measured = append(primary.leads, g), primary.measured && g.measured()
 		}
 	}
+	for _, s := range r.servers {
+		s.capacity.noteFailures(s)
+		p.capacities[s.Address] = s.capacity
+	}
 	return r
 }
 

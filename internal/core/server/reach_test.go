@@ -154,3 +154,19 @@ func TestCongestedStandbyIsSlowerToClaimButDoes(t *testing.T) {
 		t.Errorf("after only %v it claimed from a primary that may just be busy", after)
 	}
 }
+
+func TestStandbyWhoseOwnGrantsGoMissingIsSlowerToClaimButDoes(t *testing.T) {
+	s := begin(t)
+	var loseRound func()
+	loseRound = func() {
+		s.current.rounds.pending[0].granted = 0
+		s.after(500*time.Millisecond, loseRound)
+	}
+	s.after(300*time.Millisecond, loseRound)
+	switch after, claimed := s.claimsWithin(5*time.Second, 0, ignore); {
+	case !claimed:
+		t.Error("it never claimed from a primary that answers nobody")
+	case after < 2*time.Second:
+		t.Errorf("after only %v it claimed, though the trouble may be everyone's", after)
+	}
+}

@@ -135,12 +135,12 @@ func (s *Server) beginRound(early bool) {
 		}
 		renew.Round, renew.Length = h.Begin(s.now, renew.Nonce, s.current.asked), s.current.asked
 	}
-	for _, m := range s.store.members {
+	for i, m := range s.store.members {
 		if early && m.window.Full() {
 			continue
 		}
 		m.window.NoteSent(renew.Round)
-		renew.Follow = m == s.store.upstream
+		renew.Follow, renew.Missed = m == s.store.upstream, s.current.rounds.missedBy(i)
 		s.send(m.address, &msg.Message{Renew: new(renew)})
 	}
 }
@@ -191,6 +191,7 @@ func (s *Server) handleGrant(from ids.Address, grant *msg.Grant) {
 		s.renew()
 	}
 	if h := s.current.holder; h != nil {
+		s.current.rounds.noteGrant(slices.Index(s.store.members, m), grant.Round)
 		lapsed, delay := !h.Holds(s.now), h.Delay(s.now)
 		if h.CountGrant(slices.Index(s.store.members, m), grant.Round, grant.Nonce) {
 			s.estimator.Observe(s.now, delay)

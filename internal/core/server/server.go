@@ -82,6 +82,7 @@ type incarnationState struct {
 	holder      *lease.Holder // Nil until the view shows this incarnation.
 	asked       time.Duration // The length of lease that the last round asked for.
 	adaptive    bool          // If not, every round asks for the same length.
+	rounds      routineRounds // See missed.go.
 	primaries   map[ids.GroupID]*primary
 	silent      map[ids.Address]silence // See claim.go.
 	stopped     bool                    // This incarnation will never issue again.
@@ -171,7 +172,7 @@ func (s *Server) Tick(now clock.Instant, wall stamp.Timestamp) {
 		return
 	}
 	s.checkUpstream()
-	s.renew()
+	s.renewRoutinely()
 	s.register()
 	s.raiseAll()
 	s.reportLoad()

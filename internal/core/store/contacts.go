@@ -26,11 +26,6 @@ type contacts struct {
 	all           []*contact    // The same contacts in a fixed order, which keeps the core deterministic.
 	swept         clock.Instant // When sweepContacts last ran.
 	taken         []renewal     // The last renewals taken from the grant path, kept for their memory.
-
-	// See health.go.
-	manyUnreadyAt clock.Instant // When overloadServers or more were last unready at once.
-	graceUntil    clock.Instant // No server is suspected before this time.
-	graceSince    clock.Instant // When the present grace period began, or zero if there is none.
 }
 
 // contact is what this member knows of one incarnation of a server, beyond what the catalog holds.
@@ -77,6 +72,9 @@ func (m *Member) getOrCreateContact(address ids.Address, incarnation ids.Incarna
 func (m *Member) expectRenewals(s *catalog.Server) {
 	if s.State != catalog.Revoked {
 		c := m.getOrCreateContact(s.Address, s.Incarnation)
+		if c.registered == 0 {
+			m.role.duties.balancer.hurried = m.now
+		}
 		c.address, c.registered = s.Address, cmp.Or(c.registered, m.now)
 	}
 	if s.State == catalog.Revoking {
@@ -109,9 +107,6 @@ func (m *Member) handleRenew(renew *renewal) {
 		return
 	}
 	arrived := min(renew.arrived, m.now) // The grant path may have read the clock after this event did.
-	if c.round != 0 {
-		c.loss.update(renew.skipped, arrived.Sub(c.heard), lease.Interval(m.leaseOf(c, s)))
-	}
 	c.round = renew.Round
 	if renew.Stopped && !c.stopped {
 		c.stopped, m.tickAt = true, min(m.tickAt, m.now) // The server's successors are waiting for this news.
@@ -122,7 +117,7 @@ func (m *Member) handleRenew(renew *renewal) {
 		c.transit = transit
 		m.Grants.setTransit(c.incarnation, transit)
 	}
-	m.observeRenewal(c, s, arrived, renew.gap, renew.Ready, transit)
+	m.observeRenewal(c, s, arrived, renew, transit)
 	c.length = renew.Length
 	m.askClock(c)
 	if c.follows && m.serving() {

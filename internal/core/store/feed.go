@@ -83,7 +83,6 @@ func (m *Member) publish(d *catalog.Delta) {
 	f := &m.feed
 	latest := encode(d)
 	f.deltas, f.bytes = append(f.deltas, latest), f.bytes+latest.bytes
-	m.contacts.extendGrace(m.now, m.transitOf(latest))
 	f.deliveredBy = max(f.deliveredBy, m.now.Add(m.transitOf(latest)))
 	for len(f.deltas) > maxFeedDeltas || f.bytes > maxFeedBytes && len(f.deltas) > 1 {
 		f.bytes -= f.deltas[0].bytes

@@ -86,7 +86,6 @@ type renewal struct {
 	from    ids.Address
 	arrived clock.Instant
 	gap     time.Duration // The longest wait for any of the renewals, since the one before it.
-	skipped lease.Round   // How many rounds never arrived, since the last renewal that the core took.
 }
 
 // Response is what the shell must do about a renewal.
@@ -171,9 +170,6 @@ func (g *GrantPath) keepForCore(now clock.Instant, h *holder, renew *msg.Renew) 
 		h.inboxAt, g.inbox = len(g.inbox), append(g.inbox, renewal{})
 	}
 	kept := &g.inbox[h.inboxAt]
-	if h.round != 0 {
-		kept.skipped += renew.Round - h.round - 1
-	}
 	kept.gap, h.arrived = max(kept.gap, now.Sub(h.arrived)), now
 	stopped := kept.Stopped || renew.Stopped
 	kept.Renew, kept.from, kept.arrived = *renew, h.address, now

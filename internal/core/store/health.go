@@ -7,9 +7,11 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/placement"
 )
 
 // This file holds every rule by which a store member judges servers and members. The evidence about a server is its
@@ -19,23 +21,17 @@ import (
 //	signal          threshold                                            action
 //	--------------  -------------------------------------------------    --------------------------------------
 //	OF A SERVER
-//	silent          no renewal for 9/10 of a lease                       suspect
-//	unready         says that it cannot serve, for two leases or 1 s,    suspect
-//	                whichever is less; 3 s during overload
-//	flapping        unready on and off: unready time, less the ready     suspect
-//	                time in between, reaches the same limit
-//	behind          its view lacks a change 2 s after the change's       suspect; also counts as unready
-//	                transit time
-//	lossy           over 22% of its renewals are lost; 33% during        suspect
-//	                overload
-//	degraded        silent, behind or unready for 3 intervals, now       avoid it when choosing a successor
-//	                or at any time in the last lease
-//	falling silent  no renewal for 3 intervals, but one within the       drop standbys' claims to its groups
-//	                length of a grant
-//	not heard       no renewal for 3 intervals                           Hears returns false; HTTP, gRPC and PD
-//	                                                                     clients are sent to another server
-//	not steady      unready, or no renewal for 9/20 of a lease           readyFor starts again from zero, so
-//	                                                                     the balancer gives it no groups
+//	silent          no renewal for 9/10 of its lease, while some other   suspect
+//	                server has been ready throughout
+//	failing         far more of its renewals are bad than of any other   suspect
+//	                server's, for half the lease's cap. If others are
+//	                in trouble too: than of the best server's, for 2 s,
+//	                and it is no busier than a healthy server
+//	degraded        no renewal for 3 intervals; or it cannot serve; or   give it no groups; for a lease more,
+//	                more of its renewals are bad than of the best        choose it last as a successor
+//	                server's. Every incarnation begins so.
+//	falling silent  no renewal for 3 intervals, but one within the       drop standbys' claims to its groups,
+//	                length of a grant                                    which will soon fail over anyway
 //
 //	OF A MEMBER
 //	stale           a heartbeat echoes nothing that the receiver sent    ignore the heartbeat
@@ -58,13 +54,13 @@ import (
 //	hung            the leader is stalled, and a save takes it 1.5 s     the leader sends no Raft messages
 //
 // To suspect a server is to list it in this member's heartbeats. The leader starts to revoke a server that a
-// majority of members list (see revoke). "Overload" means that 3 servers were unready at once in the last second.
+// majority of members list (see revoke). A renewal is bad if the server says that it cannot serve, or that this
+// member's last grant was lost or late, or if the server's view is behind. So one measure covers a link that is lossy,
+// slow or deaf, a server that cannot save its ceilings, and one that does not follow the catalog.
 //
-// Three safeguards keep a fault of the member, or of the whole network, from being blamed on servers:
-//
-//   - Time spent silent, unready or behind counts only up to the time for which some server has been steadily ready.
-//   - Loss counts only while one server in 5 has been ready for 1 s and loses under 3% of its renewals.
-//   - Nobody is suspected during the transit time of a change to the catalog, for 5 s in a row at most.
+// Both grounds for suspicion compare a server with the others, so a fault of this member or of the whole network condemns nobody.
+// Silence is excused while this member was stalled itself, and during the transit time of a change to the catalog.
+// A primary that the store hears well, but its clients and standbys do not, is left to them: see claim.go in package server.
 //
 // A wrong suspicion costs a failover and never a wrong timestamp, because a revocation waits out the server's lease.
 // The catalog separately counts the revocations at each address: see catalog.Server.Steady.
@@ -72,104 +68,83 @@ import (
 
 // Thresholds for servers.
 const (
-	// behindLimit is how long a server's view may lag the catalog. A lagging primary holds up transfers.
-	behindLimit = 2 * time.Second
-	// maxUnready is the longest that a server may renew without being able to serve, except during overload.
-	maxUnready = time.Second
-	// missedRenewals is how many intervals of trouble make a server doubtful. No server is revoked for so little.
+	// missedRenewals is how many intervals of silence make a server doubtful. No server is revoked for so little.
 	missedRenewals = 3
+	// behindLimit is how long a server's view may lag the catalog. A lagging primary holds up transfers.
+	behindLimit = time.Second
 
-	// When overloadServers or more are unready at once, the likely cause is load. Revoking them would only pass
-	// the load on to the other servers, one after another, so looser limits apply.
-	overloadServers      = 3
-	overloadUnreadyLimit = 3 * time.Second
-	overloadLossLimit    = 0.33
-
-	// A server that loses a third of its messages holds a lease often enough to keep its groups, but serves
-	// their tenants only by luck. So a server is suspected when it loses more than lossLimit.
-	lossLimit = 0.22
-	// The network as a whole works if one server in losslessOneIn loses less than negligibleLoss.
-	negligibleLoss = 0.03
-	losslessOneIn  = 5
-	// lossWindow is the number of renewal intervals over which loss is averaged.
-	lossWindow = 24
-	// maxLossRun is the most renewals that one gap counts for. A single long cut is silence, not steady loss.
-	maxLossRun = 3
+	// averagedRenewals is about how many routine renewals the share of bad ones is taken over: those of two leases.
+	averagedRenewals = 12
+	// A server is degraded when its share of bad renewals is degradedMargin above the best server's (see worseThan). It
+	// is failing at loneMargin if no other server is in trouble, and else at sharedMargin, after sharedPatience.
+	degradedMargin = 0.1
+	loneMargin     = 2 * degradedMargin
+	sharedMargin   = 2 * loneMargin
+	sharedPatience = 2 * time.Second
 )
 
 // suspectAfterSilence is the silence after which a server is suspected. It is just short
 // of the lease, so that Revoking is in the log by the time the server's grants run out.
 func suspectAfterSilence(leaseLength time.Duration) time.Duration { return leaseLength * 9 / 10 }
 
-// unreadyLimit is how long a server may be unready before it is suspected, except during overload.
-func unreadyLimit(leaseLength time.Duration) time.Duration { return min(2*leaseLength, maxUnready) }
-
 // serverHealth is the evidence that one incarnation's renewals have given this member.
 type serverHealth struct {
 	registered clock.Instant // When this member learned of the registration. Earlier trouble does not count.
 	heard      clock.Instant // When the latest renewal arrived.
 	excused    time.Duration // How long this member has itself been stalled since then.
-	loss       lossRate
 
 	ready          bool          // The server says that it can serve, is not behind, and is not being revoked.
 	readinessSince clock.Instant // When ready last changed, or a ready server was last heard after a gap.
 
-	// unreadyFor is the time spent unready, less the ready time in between, as of the latest renewal. It is
-	// a running total because a server that loses half its messages is never unready for long at a stretch.
-	unreadyFor time.Duration
-	degradedAt clock.Instant // The latest renewal that found the server degraded.
+	bad        badShare
+	lastBad    clock.Instant // When the latest bad renewal arrived.
+	worseSince clock.Instant // Since when bad has been above the best server's by degradedMargin, or zero if it is not.
+	worseAt    clock.Instant // When that was last so.
 
 	catchUpTarget ids.Position  // The position that the server's view must reach next to count as keeping up.
 	keptUpAt      clock.Instant // When the view reached the previous target, plus the new target's transit time.
 }
 
-// lossRate is a moving average of the share of a server's routine renewals that did not reach this member.
-type lossRate float64
+// badShare is a moving average of the share of a server's renewals that were bad.
+type badShare float64
 
-// update takes in a renewal that arrived some time after the previous one, and skipped some round numbers. A renewal
-// counts as lost only if there was both a skip and a wait: the extra rounds that a server sends between
-// routine ones can overtake each other with no wait, and a stalled server waits without skipping.
-func (l *lossRate) update(skipped lease.Round, elapsed, interval time.Duration) {
-	intervals := min(float64(elapsed)/float64(interval), maxLossRun+1)
-	lost := max(min(float64(skipped), intervals-1), 0)
-	*l += lossRate((lost - float64(*l)*intervals) / lossWindow)
+// add takes in a renewal that arrived some time after the previous one. A renewal stands for that time, so that the
+// extra rounds between routine ones add no weight; but for one interval at most, since silence is judged separately.
+func (b *badShare) add(bad bool, elapsed, interval time.Duration) {
+	weight := badShare(min(elapsed, interval)) / badShare(averagedRenewals*interval)
+	*b -= *b * weight
+	if bad {
+		*b += weight
+	}
 }
 
-func (l lossRate) excessive(overload bool) bool {
-	if overload {
-		return l > overloadLossLimit
-	}
-	return l > lossLimit
+// worseThan reports whether a server does worse than another by more than chance explains. Averages are noisier the
+// more is lost everywhere, so one renewal of the server is compared with six in a row, a whole lease's, of the other.
+func (b badShare) worseThan(other, margin badShare) bool {
+	threeGood := (1 - other) * (1 - other) * (1 - other)
+	return 1-b < (1-margin)*threeGood*threeGood
 }
 
 // observeRenewal updates a server's health from a renewal that has just arrived. The server's record in
 // the catalog, s, is nil until it has registered. Transit is the time allowed for the changes that it lacks.
-func (m *Member) observeRenewal(c *contact, s *catalog.Server, arrived clock.Instant, gap time.Duration, saysReady bool, transit time.Duration) {
+func (m *Member) observeRenewal(c *contact, s *catalog.Server, arrived clock.Instant, renew *renewal, transit time.Duration) {
 	if !c.view.Before(c.catchUpTarget) {
 		c.catchUpTarget, c.keptUpAt = m.catalog.Changed, m.now.Add(transit)
 	}
-	ready := saysReady && c.keptUpAt.Within(behindLimit, m.now) && (s == nil || s.State == catalog.Live)
-	elapsed := max(arrived.Sub(c.heard), 0)
-	if c.ready {
-		c.unreadyFor = max(min(c.unreadyFor, unreadyLimit(m.capOf(s)))-elapsed, 0)
-	} else {
-		c.unreadyFor += elapsed
+	ready := renew.Ready && c.keptUpAt.Within(behindLimit, m.now) && (s == nil || s.State == catalog.Live)
+	if s != nil {
+		bad := !ready || renew.Missed
+		c.bad.add(bad, max(arrived.Sub(c.heard), 0), lease.Interval(m.leaseOf(c, s)))
+		if bad {
+			c.lastBad = m.now
+		}
 	}
-	if m.degradedNow(c, s) {
-		c.degradedAt = m.now
-	}
-	if ready != c.ready || ready && gap >= suspectAfterSilence(m.leaseOf(c, s))/2 {
+	// Until a server has seen its registration it begins no round, and so shows nothing about its link.
+	untried := s != nil && renew.Round == 0
+	if ready != c.ready || ready && (untried || renew.gap >= missedRenewals*lease.Interval(m.leaseOf(c, s))) {
 		c.ready, c.readinessSince = ready, m.now
 	}
 	c.heard, c.excused = arrived, 0
-}
-
-// capOf returns the cap on a server's lease, or the configured cap if s is nil because the server has not registered.
-func (m *Member) capOf(s *catalog.Server) time.Duration {
-	if s == nil {
-		return m.config.leaseCap()
-	}
-	return s.Lease
 }
 
 // excuseStall keeps the time by which a tick is late from counting as any server's silence. This member was not
@@ -180,53 +155,39 @@ func (cs *contacts) excuseStall(now, due clock.Instant) {
 	}
 }
 
-// untilSilent returns how much longer a server may go without renewing before it is suspected.
-func (m *Member) untilSilent(c *contact, s *catalog.Server, fleet fleetHealth) time.Duration {
-	silence := min(m.now.Sub(c.heard)-c.excused, fleet.longestReady, m.now.Sub(c.registered))
-	return suspectAfterSilence(m.leaseOf(c, s)) - silence
-}
-
-// renewsSteadily reports whether a server's latest renewal is recent enough for its readiness to be believed.
-func (m *Member) renewsSteadily(c *contact, s *catalog.Server) bool {
-	return c.heard.Within(suspectAfterSilence(m.leaseOf(c, s))/2, m.now)
-}
-
-// extendGrace suspends suspicion while a change goes out to every server, since renewals wait behind the change.
-// Revoking servers for that delay would be another large change, which would delay renewals again, without end.
-// One grace period lasts maxTransit at most, so that a stream of changes cannot hide a dead server for long.
-func (c *contacts) extendGrace(now clock.Instant, transit time.Duration) {
-	c.graceSince = cmp.Or(c.graceSince, now)
-	c.graceUntil = min(max(c.graceUntil, now.Add(transit)), c.graceSince.Add(maxTransit))
+// renewsOnTime reports whether a server's latest renewal is recent enough to be believed.
+func (m *Member) renewsOnTime(c *contact, s *catalog.Server, now clock.Instant) bool {
+	return c.heard.Within(missedRenewals*lease.Interval(m.leaseOf(c, s)), now)
 }
 
 // fleetHealth is the state of all servers together, against which each one is judged.
 type fleetHealth struct {
-	longestReady time.Duration // The longest that any server has now been steadily ready.
-	networkWorks bool          // Enough servers lose next to no renewals.
-	overload     bool          // Many servers are unready, or were a moment ago.
+	longestReady      time.Duration // The longest that any server has now been ready.
+	best, secondWorst badShare      // Among the live servers that were heard lately.
+	bearableRate      uint64        // The most requests a second that any of them serves without being degraded.
+	lastFailed        ids.Address   // The server that failed last, unless its load has had time to settle elsewhere.
 }
 
-// surveyFleet sums up the health of all servers, and records the time if many are unready.
-func (m *Member) surveyFleet() (fleet fleetHealth) {
-	unready, lossless := 0, 0
+func (m *Member) surveyFleet() fleetHealth {
+	fleet, worst := fleetHealth{best: 1, bearableRate: placement.QuietRate}, badShare(0)
+	failedAt := m.catalog.Time.Past(stamp.Span(2 * sharedPatience))
 	for _, c := range m.contacts.all {
-		switch s := m.catalog.Incarnation(c.address, c.incarnation); {
-		case !m.renewsSteadily(c, s):
-		case c.ready:
+		s := m.catalog.Incarnation(c.address, c.incarnation)
+		if c.ready && m.renewsOnTime(c, s, m.now) {
 			fleet.longestReady = max(fleet.longestReady, m.now.Sub(c.readinessSince))
-			if c.loss < negligibleLoss && !c.readinessSince.Within(maxUnready, m.now) {
-				lossless++
-			}
-		default:
-			unready++
+		}
+		if s != nil && s.Flaps > 0 && s.Since > failedAt {
+			fleet.lastFailed, failedAt = s.Address, s.Since
+		}
+		if s == nil || s.State != catalog.Live || !c.heard.Within(lease.Timeout(s.Lease), m.now) {
+			continue
+		}
+		fleet.best = min(fleet.best, c.bad)
+		fleet.secondWorst, worst = max(fleet.secondWorst, min(worst, c.bad)), max(worst, c.bad)
+		if c.worseSince == 0 {
+			fleet.bearableRate = max(fleet.bearableRate, c.currentRate(m.now))
 		}
 	}
-	if unready >= overloadServers {
-		m.contacts.manyUnreadyAt = m.now
-	}
-	fleet.networkWorks = lossless*losslessOneIn >= len(m.catalog.Servers)
-	// Overload lingers for a moment. Otherwise the last two servers to recover from it would be suspected at once.
-	fleet.overload = m.contacts.manyUnreadyAt.Within(maxUnready, m.now)
 	return fleet
 }
 
@@ -235,10 +196,6 @@ func (m *Member) surveyFleet() (fleet fleetHealth) {
 // It also brings the next tick forward to the moment at which such a grant runs out, or a server counts as silent.
 func (m *Member) judgeServers() (suspects, released []ids.Incarnation) {
 	m.sweepContacts()
-	inGrace := m.now < m.contacts.graceUntil
-	if !inGrace {
-		m.contacts.graceSince = 0
-	}
 	fleet := m.surveyFleet()
 	for _, c := range m.contacts.all {
 		switch s := m.catalog.Incarnation(c.address, c.incarnation); {
@@ -247,51 +204,68 @@ func (m *Member) judgeServers() (suspects, released []ids.Incarnation) {
 			released = append(released, c.incarnation)
 		case s.State == catalog.Revoking:
 			m.tickAt = min(m.tickAt, m.releaseTime(s))
-		case s.State == catalog.Live && !inGrace && m.suspected(c, s, fleet):
-			suspects = append(suspects, c.incarnation)
-		case s.State == catalog.Live && !inGrace:
-			m.tickAt = min(m.tickAt, m.now.Add(m.untilSilent(c, s, fleet)))
+		case s.State == catalog.Live:
+			c.compare(m.now, fleet.best)
+			if silentAt := m.silentAt(c, s, fleet); silentAt <= m.now || m.failing(c, s, fleet) {
+				suspects = append(suspects, c.incarnation)
+			} else {
+				m.tickAt = min(m.tickAt, silentAt)
+			}
 		}
 	}
 	return suspects, released
 }
 
-// suspected reports whether a live server is silent, unready, behind or lossy enough to be revoked.
-//
-// The first three count only for as long as some server has been steadily ready. So after a revocation there is
-// a server to take over, and a stall or a cut at this member, which silences all servers alike, condemns none.
-func (m *Member) suspected(c *contact, s *catalog.Server, fleet fleetHealth) bool {
-	limit := unreadyLimit(s.Lease)
-	if fleet.overload {
-		limit = overloadUnreadyLimit
+// compare records whether a server now does worse than the best one.
+func (h *serverHealth) compare(now clock.Instant, best badShare) {
+	if h.bad.worseThan(best, degradedMargin) {
+		h.worseSince, h.worseAt = cmp.Or(h.worseSince, now), now
+	} else {
+		h.worseSince = 0
 	}
-	countable := min(fleet.longestReady, m.now.Sub(c.registered))
-	silence := m.now.Sub(c.heard)
-
-	silent := m.untilSilent(c, s, fleet) <= 0
-	unready := !c.ready && min(c.unreadyFor+silence, countable) >= limit
-	behind := min(c.heard.Sub(c.keptUpAt), countable) >= behindLimit
-	lossy := fleet.networkWorks && c.loss.excessive(fleet.overload)
-	return silent || unready || behind || lossy
 }
 
-// degradedNow reports whether a registered server has been silent, behind or unready for a few renewal intervals.
-func (m *Member) degradedNow(c *contact, s *catalog.Server) bool {
-	limit := missedRenewals * lease.Interval(m.leaseOf(c, s))
-	lasted := func(since clock.Instant) bool { return !max(since, c.registered).Within(limit, m.now) }
-	return s != nil && (lasted(c.heard) || lasted(c.keptUpAt) || !c.ready && lasted(c.readinessSince))
+// silentAt returns when a live server counts as silent, unless it renews first.
+//
+// Silence counts only for as long as some server has been ready. So after a revocation there is a server
+// to take over, and a cut at this member, which silences all servers alike, condemns none.
+func (m *Member) silentAt(c *contact, s *catalog.Server, fleet fleetHealth) clock.Instant {
+	silence := min(m.now.Sub(c.heard)-c.excused, fleet.longestReady, m.now.Sub(c.registered))
+	// A server cannot renew while it applies a large change. The limit keeps a stream of changes from hiding a dead one.
+	applying := min(m.feed.deliveredBy, c.heard.Add(maxTransit))
+	return max(m.now.Add(suspectAfterSilence(m.leaseOf(c, s))-silence), applying)
 }
 
-// degradedServers returns the live servers that are degraded, or have been within the last lease.
+// failing reports whether a live server serves so much worse than the others that it should be replaced.
+//
+// If load is the cause, a revocation passes the load on, and can bring the other servers down one after another. So
+// only a lone incident is acted on quickly. Otherwise a server must be very bad for a while, and must serve no more
+// than some healthy server does, which shows that its load is not too much. A busier one is left to the balancer.
+func (m *Member) failing(c *contact, s *catalog.Server, fleet fleetHealth) bool {
+	if c.worseSince == 0 {
+		return false
+	}
+	lasted := c.lastBad.Sub(c.worseSince)
+	lone := c.bad.worseThan(fleet.secondWorst, loneMargin) && (fleet.lastFailed == "" || fleet.lastFailed == s.Address)
+	shared := c.bad.worseThan(fleet.best, sharedMargin) && c.currentRate(m.now) <= fleet.bearableRate
+	return lone && lasted > lease.Timeout(s.Lease) || shared && lasted > sharedPatience
+}
+
+// degradedServers returns the live servers that have not shown for a lease that they are free of trouble. That includes
+// a new incarnation, of which nothing is known yet. After trouble that all shared, half as long as the best server will do.
 //
 // The catalog chooses a group's successor, but learns of a server's trouble only a lease after it begins. A group
 // given to such a server would wait out a second lease, so the leader adds this list to its commands. A memory
 // longer than one lease would let every brief delay in a busy fleet skew how a failover spreads the groups.
 func (m *Member) degradedServers() (found []ids.Incarnation) {
-	for _, c := range m.contacts.all {
-		s := m.catalog.Incarnation(c.address, c.incarnation)
-		if s != nil && s.State == catalog.Live && (m.degradedNow(c, s) || c.degradedAt.Within(s.Lease, m.now)) {
-			found = append(found, c.incarnation)
+	live := m.catalog.ServersWhere(func(s *catalog.Server) bool { return s.State == catalog.Live })
+	var longest time.Duration
+	for _, s := range live {
+		longest = max(longest, m.readyFor(s))
+	}
+	for _, s := range live {
+		if m.readyFor(s) < min(s.Lease, longest/2) {
+			found = append(found, s.Incarnation)
 		}
 	}
 	return found
@@ -303,8 +277,7 @@ func (m *Member) fallingSilent(s *catalog.Server) bool {
 	if c == nil || c.round == 0 {
 		return false
 	}
-	onTime := c.heard.Within(missedRenewals*lease.Interval(m.leaseOf(c, s)), m.now)
-	return !onTime && c.heard.Within(lease.GrantLength(m.leaseOf(c, s)), m.now)
+	return !m.renewsOnTime(c, s, m.now) && c.heard.Within(lease.GrantLength(m.leaseOf(c, s)), m.now)
 }
 
 // Hears reports whether the live server at an address is renewing its lease on time.
@@ -314,15 +287,16 @@ func (m *Member) Hears(now clock.Instant, address ids.Address) bool {
 		return false
 	}
 	c := m.contacts.byIncarnation[s.Incarnation]
-	return c != nil && c.heard.Within(missedRenewals*lease.Interval(m.leaseOf(c, s)), now)
+	return c != nil && m.renewsOnTime(c, s, now)
 }
 
-// readyFor returns how long a server has been steadily ready, or zero if it is not ready now.
+// readyFor returns how long it is since a server was last degraded, or zero if it is degraded now.
 func (m *Member) readyFor(s *catalog.Server) time.Duration {
-	if c := m.contacts.byIncarnation[s.Incarnation]; c != nil && c.ready && m.renewsSteadily(c, s) {
-		return max(m.now.Sub(c.readinessSince), 1)
+	c := m.contacts.byIncarnation[s.Incarnation]
+	if c == nil || !c.ready || c.worseSince != 0 || !m.renewsOnTime(c, s, m.now) {
+		return 0
 	}
-	return 0
+	return max(m.now.Sub(max(c.registered, c.readinessSince, c.worseAt)), 1)
 }
 
 // The rest of this file judges members.

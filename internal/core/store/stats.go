@@ -71,6 +71,14 @@ func (m *Member) handleLoad(load *msg.Load) {
 	recent.LongestParked = max(recent.LongestParked, load.Traffic.LongestParked)
 }
 
+// currentRate returns the requests a second that a server has reported serving, or zero if its report is old.
+func (c *contact) currentRate(now clock.Instant) uint64 {
+	if c.reported.Within(loadReportTTL, now) {
+		return c.rate
+	}
+	return 0
+}
+
 // sample adds a Sample to the stats, once every sampleInterval.
 func (m *Member) sample() {
 	past := &m.stats
@@ -79,9 +87,7 @@ func (m *Member) sample() {
 	}
 	sample := Sample{Time: m.bestTime(), Traffic: past.recent}
 	for _, c := range m.contacts.all {
-		if c.reported.Within(loadReportTTL, m.now) {
-			sample.Rate += c.rate
-		}
+		sample.Rate += c.currentRate(m.now)
 	}
 	past.samples, past.recent = appendBounded(past.samples, sample, maxSamples), msg.Traffic{}
 	if planner := m.role.duties.balancer.planner; planner != nil && !m.Leading() {
@@ -139,15 +145,13 @@ func (m *Member) logOffsets(d *catalog.Delta) {
 func (m *Member) beginFailover(c *contact, lease time.Duration, groups int) {
 	why := "it is silent"
 	c.lastReady, c.groupsLed = c.heard, groups
-	if !c.ready {
-		why, c.lastReady = "it cannot serve", min(c.heard, c.readinessSince)
+	if c.worseSince != 0 && c.lastBad.Within(lease, m.now) {
+		why, c.lastReady = "it serves far worse than the others: check its link", min(c.lastReady, c.worseSince)
+	} else {
+		// A majority has found the server silent for at least this long, whatever this member heard. This member may have
+		// been paused, and have read old renewals late.
+		c.lastReady = max(min(c.lastReady, m.now.Add(-suspectAfterSilence(lease))), 1)
 	}
-	if c.loss.excessive(false) {
-		why = "it loses many messages"
-	}
-	// A majority has found the server failing for at least this long, whatever this member heard. This member may have
-	// been paused, and have read old renewals late.
-	c.lastReady = max(min(c.lastReady, m.now.Add(-suspectAfterSilence(lease))), 1)
 	m.leaderLog().Warn("failover begins: waiting out the server's lease", "server", c.address, "why", why, "for", m.now.Sub(c.lastReady), "groups", groups)
 }
 

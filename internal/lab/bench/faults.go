@@ -31,6 +31,8 @@ var faults = map[string]fault{
 	"cut-clients": {network: true, act: func(ctx context.Context, s *faultEnv) error {
 		return s.holdThen(ctx, s.cluster.Network().Cut([]string{s.addVictim(s.victim).Address}, []string{cluster.Clients}))
 	}},
+	"bad-link":       {network: true, act: impairVictim(cluster.Condition{Loss: 0.2, Delay: 20 * time.Millisecond, Jitter: 10 * time.Millisecond})},
+	"very-bad-link":  {network: true, act: impairVictim(cluster.Condition{Loss: 0.3, Delay: 100 * time.Millisecond, Jitter: 50 * time.Millisecond})},
 	"kill-successor": {act: killSuccessor},
 
 	"kill-leader":      {act: func(_ context.Context, s *faultEnv) error { return s.kill(s.leader) }},
@@ -110,6 +112,16 @@ func addresses(processes []*cluster.Process) (all []string) {
 func terminate(ctx context.Context, p *cluster.Process) error {
 	_, err := p.Terminate(ctx)
 	return err
+}
+
+// impairVictim applies a condition to all that the victim sends and receives, while every other link stays sound.
+func impairVictim(condition cluster.Condition) func(context.Context, *faultEnv) error {
+	return func(ctx context.Context, s *faultEnv) error {
+		network, victim := s.cluster.Network(), []string{s.addVictim(s.victim).Address}
+		others := network.Others(victim...)
+		defer network.Impair(victim, others, condition)()
+		return s.holdThen(ctx, network.Impair(others, victim, condition))
+	}
 }
 
 // killSuccessor kills the victim, and then the server that is standby for most of the victim's groups. The second

@@ -23,6 +23,7 @@ type Noise struct {
 	Loss, Repeat float64       // The chances that a message is dropped, and that it arrives twice.
 	Late         float64       // The chance that a message is delayed.
 	Delay        time.Duration // The longest such delay.
+	Lag          time.Duration // Added to the delay of every message.
 	Stall        bool          // Messages wait until the link is healed, as on a TCP connection.
 	// Only, if set, selects the messages that the noise affects. Its argument is nil for a client's request or reply.
 	Only func(*msg.Message) bool
@@ -123,6 +124,7 @@ func (w *World) transmit(from, to *Machine, message *msg.Message, entries int, r
 		if t.Stall || w.chance(t.Loss) {
 			return
 		}
+		delay += t.Lag
 		if w.chance(t.Repeat) {
 			w.After(delay+w.between(time.Microsecond, max(t.Delay, time.Millisecond)), arrive)
 		}

@@ -1,0 +1,51 @@
+package server
+
+import (
+	"math/bits"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/lease"
+)
+
+// A round of renewals crosses a server's link as a client's request does, so the rounds sample the service that the
+// server can give. Each renewal tells its member whether that member's grant for a recent round was missed: lost, or
+// late. The store compares servers by these reports, and replaces one whose link is far worse than the others'.
+
+// routineRounds follows the routine rounds until their grants are due. Early rounds are left out, because their number
+// depends on the load.
+type routineRounds struct {
+	pending  []routineRound // Oldest first.
+	missed   uint           // One bit for each member whose grant had not come when the latest round fell due.
+	failedAt clock.Instant  // When a round last fell due without a majority.
+}
+
+type routineRound struct {
+	round   lease.Round
+	due     clock.Instant
+	granted uint // One bit for each member.
+}
+
+// renewRoutinely begins a routine round, which reports on the latest of the earlier ones that is due.
+func (s *Server) renewRoutinely() {
+	h, r := s.current.holder, &s.current.rounds
+	for len(r.pending) > 0 && s.now >= r.pending[0].due {
+		r.missed, r.pending = ^r.pending[0].granted, r.pending[1:]
+		if bits.OnesCount(^r.missed) < lease.Majority(len(s.store.members)) {
+			r.failedAt = s.now
+		}
+	}
+	s.renew()
+	if h != nil {
+		r.pending = append(r.pending, routineRound{round: h.Next() - 1, due: s.now.Add(lease.Timeout(s.current.asked))})
+	}
+}
+
+func (r *routineRounds) noteGrant(member int, round lease.Round) {
+	for i := range r.pending {
+		if r.pending[i].round == round {
+			r.pending[i].granted |= 1 << member
+		}
+	}
+}
+
+func (r *routineRounds) missedBy(member int) bool { return r.missed&(1<<member) != 0 }

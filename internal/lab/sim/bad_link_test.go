@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+// These scenarios are of how the store judges servers; see journal/judging.md.
+
+func withBalancer(s scenario) {
+	s.do(catalog.Operation{Kind: catalog.Resume})
+	s.Run(30 * time.Second) // New groups are not moved at first.
+}
+
+func withGroups(n int) func(*Setup) { return func(s *Setup) { s.Groups, s.Tenants = n, n } }
+
+// The fixed lease of 250 ms stands for an adaptive one that a busy machine has stretched to its cap.
+func TestServerWithASlowAndLossyLinkIsReplacedAndGivenNothingUntilItMends(t *testing.T) {
+	for _, length := range []time.Duration{0, 250 * ms} {
+		for _, noise := range []Noise{{Loss: 0.2, Lag: 20 * ms}, {Loss: 0.5, Lag: 20 * ms}, {Loss: 0.1, Lag: 100 * ms}, {Loss: 0.3, Lag: 300 * ms}} {
+			t.Run(fmt.Sprintf("lease %v, loss %v, lag %v", length, noise.Loss, noise.Lag), func(t *testing.T) {
+				s := newScenario(t, withLease(length), withGroups(12))
+				withBalancer(s)
+				bad, calls := s.Primary(1), len(s.judge.calls)
+				leads := func() bool { return s.Catalog().Leads(bad.Address) > 0 }
+				heal := s.disturb(bad, noise)
+				s.expect(s.Await(1500*ms, func() bool { return !leads() }), "it still leads groups")
+				s.expect(!s.Await(5*time.Second, leads), "it leads groups again")
+				longest := history.LongestWaits(s.judge.calls[calls:]).Longest()
+				s.expect(longest.Wait() <= time.Second, "a caller waited %v: %v", longest.Wait(), longest)
+				heal()
+				s.expect(s.Await(12*time.Second, leads), "it is still given nothing")
+			})
+		}
+	}
+}
+
+// A seed once missed the 10 s in this way. Under this lease a restart takes over 3 s, and a failover can take as long.
+// A lossy primary serves only by luck, so the group must reach a healthy one in time, and not by way of another lossy one.
+func TestRestartThatGivesAGroupBackToALossyPrimaryLeavesTimeForAFailover(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, withLease(3*time.Second), func(s *Setup) { s.Seed += seed })
+			lossy, era, began := []*Machine{s.Primary(1)}, s.Catalog().Era, s.now
+			each(s.Members, (*Machine).PowerOff)
+			each(s.Members[:2], (*Machine).Start)
+			s.disturb(lossy[0], Noise{Loss: 0.28, Late: 0.99, Delay: s.between(ms, 888*ms)})
+			if seed%2 == 1 {
+				lossy = append(lossy, s.standby(1))
+				s.disturb(lossy[1], Noise{Loss: 0.4})
+			}
+			s.until("the store has restarted", func() bool { return s.Catalog().Era != era })
+			s.until("the primary is healthy", func() bool { return s.Primary(1) != nil && !slices.Contains(lossy, s.Primary(1)) })
+			s.get(s.Clients[0], 1)
+			s.expect(s.now-began <= recoveryLimit, "a healthy primary served only after %v", s.now-began)
+		})
+	}
+}
+
+func TestServersThatAreAllLossyButOneAreReplacedInTime(t *testing.T) {
+	s := newScenario(t, withLease(3*time.Second), func(s *Setup) { s.Servers = 3 })
+	healthy := s.standby(1)
+	for _, m := range s.Servers {
+		if m != healthy {
+			s.disturb(m, Noise{Loss: 0.3})
+		}
+	}
+	s.expect(s.Await(5*time.Second, func() bool { return s.Primary(1) == healthy }), "the group is still on a lossy server")
+}
+
+func TestOneShortBreakInAServersLinkCausesNoFailover(t *testing.T) {
+	s := newScenario(t)
+	s.After(150*ms, s.disturb(s.Primary(1), Noise{Loss: 1}))
+	s.undisturbed(2*time.Second, 500*ms)
+}
+
+func TestServerThatStalledTakesItsLoadBackAtOnceEveryTime(t *testing.T) {
+	s := newScenario(t, withLease(0), withGroups(40))
+	withBalancer(s)
+	stalled := s.Primary(1)
+	for range 3 {
+		stalled.Pause()
+		s.Run(500 * ms)
+		s.expect(s.Catalog().Leads(stalled.Address) == 0, "it has kept its groups, so the scenario has missed its point")
+		stalled.Resume()
+		s.Run(time.Second)
+		s.expect(s.Catalog().Leads(stalled.Address) >= 8, "it leads %d groups, and its share is 10", s.Catalog().Leads(stalled.Address))
+		s.Run(35 * time.Second)
+	}
+}
+
+func TestZoneThatReturnsTakesItsLoadBackAtOnce(t *testing.T) {
+	s := newScenario(t, withLease(0), withGroups(700), func(s *Setup) { s.Servers = 21 })
+	withBalancer(s)
+	zone := where(s.Servers, func(m *Machine) bool { return m.index%s.setup.Zones == 0 })
+	each(zone, (*Machine).Pause)
+	s.Run(10 * time.Second)
+	each(zone, (*Machine).Resume)
+	s.Run(1500 * ms)
+	for _, m := range zone {
+		s.expect(s.Catalog().Leads(m.Address) >= 30, "%v leads %d groups, and its share is 33", m, s.Catalog().Leads(m.Address))
+	}
+}
+
+// Each server's port is over 80% busy, so the others are overloaded while one is out, and lose grants as a bad link would.
+func TestStallOfOneBusyServerBringsDownNoOther(t *testing.T) {
+	t.Parallel()
+	const callsPerClient, tenantsPerClient, packetsPerServer = 12, 10, 850
+	size := Size{Servers: 6, Groups: 120, Tenants: 2400, Clients: 300}
+	s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 3, Zones: 3, Latency: ms / 10, Sync: ms}), t}
+	s.Form()
+	s.Run(20 * time.Second) // New groups are not moved at first.
+	offer := func(d time.Duration) {
+		gap := float64(time.Second) / float64(callsPerClient*size.Clients)
+		for end := s.now + d; s.now < end; s.Run(time.Duration(s.rand.ExpFloat64() * gap)) {
+			i := s.rand.IntN(size.Clients * tenantsPerClient)
+			s.Clients[i/tenantsPerClient].Call(ids.TenantID(1+i*7%size.Tenants), 1, recoveryLimit)
+		}
+	}
+	offer(6 * time.Second) // The clients learn their routes.
+	for _, m := range s.Servers {
+		m.Limit(Capacity{Messages: packetsPerServer, Queue: 8 * time.Second / packetsPerServer, Arrivals: true})
+	}
+	offer(2 * time.Second)
+	stalled := s.Servers[0]
+	stalled.Pause()
+	offer(time.Second)
+	stalled.Resume()
+	offer(10 * time.Second)
+	for _, m := range s.Servers[1:] {
+		s.expect(s.Catalog().Servers[m.Address].Flaps == 0, "%v has failed too", m)
+	}
+	s.expect(s.Catalog().Leads(stalled.Address) > 0, "it has been given nothing")
+	s.expect(s.Verdict() == nil, "%v", s.Verdict())
+}
