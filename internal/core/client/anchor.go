@@ -65,6 +65,6 @@ func (d *destination) checkClock(now clock.Instant, g *datagram, e *entry, reply
 	case reply.Incarnation == a.incarnation && a.usable(g.sent) && a.keptPace(g.sent, now, reply.Clock):
 		return true
 	}
-	*a = anchor{}
+	*a = anchor{tolerance: reply.Tolerance}
 	return false
 }

@@ -14,6 +14,9 @@ import (
 // And heavy loss drops a server's grants too, so that it has no lease. While the client sees either, its retries wait for
 // much longer than the queue, and its copies take no packets of their own. Loss alone changes nothing, since quick retries mend it.
 //
+// A server that meets delays or is congested asks for a long lease. So one that holds a short lease is not overloaded: its late
+// replies are no evidence, and its silence is more likely a death, in which waiting would cost many times the lease.
+//
 // There is one estimate for all servers. A quiet client asks each server too seldom to learn about each in time.
 type congestion struct {
 	level time.Duration // What wait returns, until it is out of date.
@@ -27,6 +30,9 @@ func (c *congestion) note(now clock.Instant, g *datagram, reply *wire.Reply) {
 	// One late reply is enough, unless it is so late that a stall is the likelier cause.
 	if !reply.WasParked && trips.mean != 0 && took < maxBackoff {
 		delay = took - trips.least
+	}
+	if g.to.shortLease() {
+		delay = 0 // The likelier cause is that this client was slow to read the reply.
 	}
 	level := max(c.wait(now)*7/8, congestionSlope*(delay-trips.noise()))
 	retried := g.to.silentSince < g.sent

@@ -83,9 +83,15 @@ func (d *destination) silentFor(now clock.Instant) time.Duration {
 // hedgeDelay is how long a call may wait for this destination alone: for its datagram to leave, and then for its own round trip.
 // On a quick path it is half the server's lease, so that calls are waiting at a standby by the time that a dead server is replaced.
 func (d *destination) hedgeDelay() time.Duration {
-	halfLease := min(4*d.anchor.tolerance, hedgeAfter) // The tolerance is an eighth of a short lease.
-	return min(max(2*d.roundTrip.timeout(), cmp.Or(halfLease, hedgeAfter)), maxBackoff) + d.roundTrip.gap()
+	return min(max(2*d.roundTrip.timeout(), d.halfLease()), maxBackoff) + d.roundTrip.gap()
 }
+
+// halfLease returns half the lease that the server's last reply showed, or hedgeAfter if that is less or none has.
+func (d *destination) halfLease() time.Duration {
+	return cmp.Or(min(4*d.anchor.tolerance, hedgeAfter), hedgeAfter) // The tolerance is an eighth of a short lease.
+}
+
+func (d *destination) shortLease() bool { return d.halfLease() < hedgeAfter }
 
 // backoff doubles the timeout for each failure, and spreads retries so that clients fall out of step.
 func (c *Core) backoff(d *destination) time.Duration {
@@ -114,8 +120,9 @@ func (c *Core) enqueue(a *attempt, overdue bool) {
 
 // pushOverdue queues an overdue tenant. Under congestion the queue waits for a ride while the primary is given two tries.
 func (c *Core) pushOverdue(a *attempt) {
+	primary := a.tenant.attempts[askPrimary].to
 	switch d, wait := a.to, c.congestionWait(a.to); {
-	case wait == 0:
+	case wait == 0 || primary != nil && primary.shortLease():
 		c.timers.stop(&d.ride)
 	case d.overdue.length == 0:
 		c.timers.set(&d.ride, c.now.Add(2*wait))
@@ -125,7 +132,7 @@ func (c *Core) pushOverdue(a *attempt) {
 
 // congestionWait returns the least timeout at a destination. The servers' congestion says nothing about the store.
 func (c *Core) congestionWait(d *destination) time.Duration {
-	if d == c.store {
+	if d == c.store || d.shortLease() {
 		return 0
 	}
 	return c.congestion.wait(c.now)

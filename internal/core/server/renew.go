@@ -130,6 +130,10 @@ func (s *Server) beginRound(early bool) {
 	}
 	if h := s.current.holder; h != nil {
 		renew.Nonce, renew.Completed = lease.Nonce(s.config.Rand.Uint64()), h.Completed()
+		if s.congestion.high() {
+			// The clients' queue counts as the longest delay. To fail a congested server over would only congest others.
+			s.estimator.Observe(s.now, lease.AdaptiveCap)
+		}
 		if s.current.adaptive {
 			s.current.asked = s.estimator.Length(s.now, h.Delay(s.now), len(s.view.Servers))
 		}

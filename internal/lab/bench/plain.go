@@ -23,8 +23,8 @@ import (
 const (
 	// plainPause is how long a plain client waits before it repeats a call that was refused or broke.
 	plainPause = 10 * time.Millisecond
-	// maxIdleConnections is how many HTTP connections one client keeps for calls that overlap.
-	maxIdleConnections = 16
+	// maxConnections is how many HTTP connections one client opens for calls that overlap. Further calls wait for one.
+	maxConnections = 8
 )
 
 // errTryAgain marks a failure that a plain client may get past by asking again.
@@ -85,7 +85,7 @@ type httpConnection struct {
 
 func connectHTTP(server string, credentials *trust.Credentials) (connection, error) {
 	transport := credentials.Transport(trust.Server)
-	transport.MaxIdleConnsPerHost = maxIdleConnections
+	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = maxConnections, maxConnections
 	return &httpConnection{http.Client{Transport: transport}, credentials.Scheme() + "://" + server}, nil
 }
 

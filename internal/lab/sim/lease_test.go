@@ -48,6 +48,22 @@ func TestDeadServerCostsItsTenantsLittleMoreThanTheShortestLease(t *testing.T) {
 	}
 }
 
+// A busy client reads some replies late, and could take that for congestion, under which it asks standbys only slowly.
+func TestDeadServerCostsLittleThoughItsClientsStutter(t *testing.T) {
+	s := newScenario(t, withLease(adaptive))
+	s.untilLeasesAreShortest()
+	for range 3 {
+		s.askOften(2, 50*ms)
+		each(s.Clients, func(m *Machine) { m.Call(2, 1, recoveryLimit) })
+		each(s.Clients, (*Machine).Pause)
+		s.Run(12 * ms)
+		each(s.Clients, (*Machine).Resume)
+	}
+	s.Primary(2).Kill()
+	longest := s.askOften(2, time.Second)
+	s.expect(longest < 60*ms, "a caller waited %v", longest)
+}
+
 func TestServerThatKeepsStallingLosesItsGroupsOnceAtMost(t *testing.T) {
 	s := newScenario(t, withLease(adaptive))
 	s.untilLeasesAreShortest()
