@@ -24,14 +24,14 @@ type congestion struct {
 }
 
 // note takes in the reply that ends a server's silence. Other replies do not count, so one stall is seen only once.
-func (c *congestion) note(now clock.Instant, g *datagram, reply *wire.Reply) {
+func (c *congestion) note(now clock.Instant, g *datagram, reply *wire.Reply, shortLease bool) {
 	trips, took := &g.to.roundTrip, now.Sub(g.sent)
 	delay := trips.queue()
 	// One late reply is enough, unless it is so late that a stall is the likelier cause.
 	if !reply.WasParked && trips.mean != 0 && took < maxBackoff {
 		delay = took - trips.least
 	}
-	if g.to.shortLease() {
+	if shortLease {
 		delay = 0 // The likelier cause is that this client was slow to read the reply.
 	}
 	level := max(c.wait(now)*7/8, congestionSlope*(delay-trips.noise()))

@@ -140,7 +140,7 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
 	c.acknowledge(g)
 	c.noteTransport(d, reply.Verdict, streamed)
 	if d.silentSince != 0 && d != c.store && !streamed {
-		c.congestion.note(now, g, reply)
+		c.congestion.note(now, g, reply, c.shortLease(d))
 	}
 	d.silentSince, d.answered = 0, max(d.answered, g.sent)
 	if !g.sampled && !reply.WasParked {

@@ -82,16 +82,20 @@ func (d *destination) silentFor(now clock.Instant) time.Duration {
 
 // hedgeDelay is how long a call may wait for this destination alone: for its datagram to leave, and then for its own round trip.
 // On a quick path it is half the server's lease, so that calls are waiting at a standby by the time that a dead server is replaced.
-func (d *destination) hedgeDelay() time.Duration {
-	return min(max(2*d.roundTrip.timeout(), d.halfLease()), maxBackoff) + d.roundTrip.gap()
+func (c *Core) hedgeDelay(d *destination) time.Duration {
+	return min(max(2*d.roundTrip.timeout(), c.halfLease(d)), maxBackoff) + d.roundTrip.gap()
 }
 
 // halfLease returns half the lease that the server's last reply showed, or hedgeAfter if that is less or none has.
-func (d *destination) halfLease() time.Duration {
+// Leases change, so if that reply is old, another server's recent one is the better guide.
+func (c *Core) halfLease(d *destination) time.Duration {
+	if c.lastIssuer != nil && !d.issued.Within(maxTimeout, c.now) {
+		d = c.lastIssuer
+	}
 	return cmp.Or(min(4*d.anchor.tolerance, hedgeAfter), hedgeAfter) // The tolerance is an eighth of a short lease.
 }
 
-func (d *destination) shortLease() bool { return d.halfLease() < hedgeAfter }
+func (c *Core) shortLease(d *destination) bool { return c.halfLease(d) < hedgeAfter }
 
 // backoff doubles the timeout for each failure, and spreads retries so that clients fall out of step.
 func (c *Core) backoff(d *destination) time.Duration {
@@ -122,7 +126,7 @@ func (c *Core) enqueue(a *attempt, overdue bool) {
 func (c *Core) pushOverdue(a *attempt) {
 	primary := a.tenant.attempts[askPrimary].to
 	switch d, wait := a.to, c.congestionWait(a.to); {
-	case wait == 0 || primary != nil && primary.shortLease():
+	case wait == 0 || primary != nil && c.shortLease(primary):
 		c.timers.stop(&d.ride)
 	case d.overdue.length == 0:
 		c.timers.set(&d.ride, c.now.Add(2*wait))
@@ -132,7 +136,7 @@ func (c *Core) pushOverdue(a *attempt) {
 
 // congestionWait returns the least timeout at a destination. The servers' congestion says nothing about the store.
 func (c *Core) congestionWait(d *destination) time.Duration {
-	if d == c.store || d.shortLease() {
+	if d == c.store || c.shortLease(d) {
 		return 0
 	}
 	return c.congestion.wait(c.now)

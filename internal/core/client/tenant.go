@@ -104,7 +104,7 @@ func (c *Core) restart(t *tenant) {
 	if c.now >= t.forwarderUntil {
 		t.forwarder = nil
 	}
-	if first := c.destinationFor(t, askPrimary); first == nil || first.silentFor(c.now) >= first.hedgeDelay() {
+	if first := c.destinationFor(t, askPrimary); first == nil || first.silentFor(c.now) >= c.hedgeDelay(first) {
 		c.climb(t) // There is no point in waiting for it.
 		return
 	}
@@ -148,16 +148,16 @@ func (c *Core) aim(t *tenant) {
 		c.timers.stop(&t.climb)
 		return
 	}
-	c.timers.set(&t.climb, t.since.Add(t.patience()))
+	c.timers.set(&t.climb, t.since.Add(c.patience(t)))
 }
 
 // patience is how long a tenant may wait in all before it climbs from its present rung.
-func (t *tenant) patience() time.Duration {
+func (c *Core) patience(t *tenant) time.Duration {
 	switch first := t.attempts[askPrimary].to; t.rung {
 	case askPrimary:
-		return first.hedgeDelay()
+		return c.hedgeDelay(first)
 	case askStandby:
-		return min(3*first.hedgeDelay(), first.hedgeDelay()+maxBackoff/2)
+		return min(3*c.hedgeDelay(first), c.hedgeDelay(first)+maxBackoff/2)
 	}
 	return maxTimeout
 }

@@ -48,6 +48,21 @@ func TestDeadServerCostsItsTenantsLittleMoreThanTheShortestLease(t *testing.T) {
 	}
 }
 
+func TestClientThatLastHeardOfALongLeaseDoesNotWaitForOne(t *testing.T) {
+	t.Parallel()
+	size := Size{Servers: 4, Groups: 3, Tenants: 6, Clients: 1}
+	s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 3, Zones: 3, Lease: adaptive, Latency: ms / 4, Sync: ms}), t}
+	s.Form()
+	s.served()
+	s.Run(5 * time.Second)
+	dead := s.Primary(2)
+	dead.Kill()
+	s.failOver(2, dead)
+	s.get(s.Clients[0], 1)
+	longest := s.askOften(2, 100*ms)
+	s.expect(longest < 30*ms, "a caller waited %v", longest)
+}
+
 // A busy client reads some replies late, and could take that for congestion, under which it asks standbys only slowly.
 func TestDeadServerCostsLittleThoughItsClientsStutter(t *testing.T) {
 	s := newScenario(t, withLease(adaptive))
