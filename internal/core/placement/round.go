@@ -81,6 +81,9 @@ func (p *Planner) survey(in Input) *round {
 		if s.eligible {
 			r.zones[s.Zone] = struct{}{}
 		}
+		if s.Available() && s.Flaps <= 1 && !s.Steady(in.Now) {
+			r.plan.provisional = true
+		}
 	}
 	p.Refresh(c)
 	r.groups = p.groups

@@ -101,10 +101,13 @@ func TestZoneThatReturnsTakesItsLoadBackAtOnce(t *testing.T) {
 	zone := where(s.Servers, func(m *Machine) bool { return m.index%s.setup.Zones == 0 })
 	each(zone, (*Machine).Pause)
 	s.Run(10 * time.Second)
-	each(zone, (*Machine).Resume)
-	s.Run(1500 * ms)
+	for i, m := range zone {
+		s.After(time.Duration(i)*100*ms, m.Resume) // The first to return must not be left with more than its share.
+	}
+	s.Run(2 * time.Second)
 	for _, m := range zone {
-		s.expect(s.Catalog().Leads(m.Address) >= 30, "%v leads %d groups, and its share is 33", m, s.Catalog().Leads(m.Address))
+		leads := s.Catalog().Leads(m.Address)
+		s.expect(leads >= 30 && leads <= 36, "%v leads %d groups, and its share is 33", m, leads)
 	}
 }
 
