@@ -74,7 +74,7 @@ The story's first draft allowed no deposal under that loss, which nothing promis
 the draft's loss. A reviewer found it as strict for this rule, and narrower otherwise.
 
 We also tried judging a new incarnation on 12 renewals, not 24. That mended seed 40248332457480, but deposed a server for loss that all shared in 4 of 60
-stories, and missed 2 of those 5,000 runs. We dropped it, and that seed stays open.
+stories, and missed 2 of those 5,000 runs. We dropped it, and that seed stayed open until [these rules were replaced](judging.md).
 
 A twelfth failure in the first row was the simulator's own: after a restart from old disks had lost `init`, as it may, it demanded that a tenant
 be created. It now demands `init` there.

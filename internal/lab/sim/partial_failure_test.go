@@ -183,7 +183,7 @@ func TestLateCopiesOfRaisesDoNotKeepAPrimaryThatCannotSave(t *testing.T) {
 	s.served()
 }
 
-// Such loss deposes a server needlessly in about one run in four. That may cost time, but not the promise.
+// Such loss deposes a server needlessly in about one run in thirty. That may cost time, but not the promise.
 func TestEveryoneIsServedWhileAllRenewalsAndGrantsAreLossy(t *testing.T) {
 	s := newScenario(t, withLease(3*time.Second))
 	s.disturbBoth(s.Servers, s.Members, Noise{Loss: 0.15})
