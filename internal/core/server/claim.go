@@ -20,7 +20,8 @@ const (
 	claimWait  = 300 * time.Millisecond
 	lastChance = 400 * time.Millisecond
 	// congestedClaimWait applies while this server's own clients see a queue, or its own grants go missing. Then the
-	// primary is more likely busy than cut off. After a claim the balancer would give it nothing for a while, just when its capacity is needed.
+	// primary is more likely busy than cut off. After a claim the balancer would give it nothing for a while, just
+	// when its capacity is needed.
 	congestedClaimWait = 3 * time.Second
 	// silenceTimeout is how long a silence is remembered after a request last waited. It allows for a lone client that pauses between tries.
 	silenceTimeout = 4 * time.Second
@@ -53,8 +54,13 @@ func (s *Server) extendSilence(primary *catalog.Server, asked clock.Instant) clo
 
 // claimUnreachable asks the store for the groups of which this server is a standby, and whose primary is silent.
 func (s *Server) claimUnreachable() {
-	if s.current.holder == nil || !s.readyToServe() {
-		clear(s.current.silent) // The trouble may be ours, or everyone's, so silence until now counts against nobody.
+	if s.current.holder == nil || s.current.holder.Delay(s.now) >= claimWait {
+		// The trouble may be ours, or everyone's, so silence until now counts against nobody. A briefer lapse cannot explain
+		// a silence, and under a short lease such lapses may never stop.
+		clear(s.current.silent)
+		return
+	}
+	if !s.readyToServe() {
 		return
 	}
 	maps.DeleteFunc(s.current.silent, func(_ ids.Address, quiet silence) bool { return !quiet.latest.Within(silenceTimeout, s.now) })

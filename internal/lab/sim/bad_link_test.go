@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
@@ -141,4 +142,13 @@ func TestStallOfOneBusyServerBringsDownNoOther(t *testing.T) {
 	}
 	s.expect(s.Catalog().Leads(stalled.Address) > 0, "it has been given nothing")
 	s.expect(s.Verdict() == nil, "%v", s.Verdict())
+}
+
+// A short lease lapses now and then on a poor network. Each lapse once made the standby begin its wait afresh.
+func TestStandbyWhoseLeaseLapsesNowAndThenStillClaimsFromAHiddenPrimary(t *testing.T) {
+	s := newScenario(t, withLease(100*ms), func(s *Setup) { s.Servers = 2 })
+	primary := s.Primary(1)
+	s.Disturb(s.Members, s.Servers, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m.Grant != nil && s.now%time.Second < 120*ms }})
+	s.Cut([]*Machine{primary}, slices.Concat(s.Clients, s.Servers))
+	s.served()
 }
