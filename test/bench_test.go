@@ -47,6 +47,26 @@ func TestCheckPassesARecordedRunAndCatchesAPlantedDuplicate(t *testing.T) {
 	rejects(t, r.Cluster, "check "+recorded+" "+planted, calls[0].String())
 }
 
+func TestBenchMeasuresGrantsAndConfirmedRequests(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	for args, wanted := range map[string][]string{
+		"leases --holders 5 --groups 6 --tenants 60": {"routine_round_p50_ms", "confirming_round_p50_ms", "grant_to_echo_cpu"},
+		"http --servers 3":                           {"bare_p50_ms", "primary_p50_ms", "forwarded_p50_ms"},
+	} {
+		cmd := exec.CommandContext(deadline(t, patience), binary, words("bench %s --lease 3s --duration 1s --json", args)...)
+		cmd.Env = append(os.Environ(), environment...)
+		output, err := cmd.Output()
+		var figures map[string]float64
+		err = errors.Join(err, json.Unmarshal(output, &figures))
+		for _, name := range wanted {
+			if err != nil || figures[name] <= 0 {
+				t.Errorf("tso bench %s printed %s, %v; want a figure for %s", args, output, err, name)
+			}
+		}
+	}
+}
+
 func TestBenchTimesADrain(t *testing.T) {
 	t.Parallel()
 	cmd := exec.CommandContext(deadline(t, patience), binary, words("bench transfers drain --servers 3 --groups 6 --tenants 60 %s", smallLoad)...)

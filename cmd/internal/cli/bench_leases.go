@@ -17,10 +17,11 @@ func benchLeasesCommand() *cobra.Command {
 		Long: `Measure what it costs the store to keep the leases of many servers.
 
 It starts a store, and registers lightweight holders with it. Each has a socket and
-renews as a server does, but has no groups and no view. Three kinds of traffic follow:
+renews as a server does, but has no groups and no view. Four phases follow:
 
   routine      only routine renewals
   confirming   early rounds back to back, as if every server had confirmed requests
+  init         routine renewals, while the members create and list the tenants
   echo         the routine traffic again, with tso echo in each member's place
 
 A lapse is a holder that found its lease run out. A member's CPU is its whole process's.`,
@@ -43,6 +44,8 @@ A lapse is a holder that found its lease run out. A member's CPU is its whole pr
 	flags.SortFlags = false
 	flags.IntVar(&config.Cluster.Members, "members", 3, "store members: 3 or 5")
 	flags.IntVar(&config.Holders, "holders", 200, "lightweight servers")
+	flags.IntVar(&config.Groups, "groups", 2000, "tenant groups, for the init phase")
+	flags.IntVar(&config.Tenants, "tenants", 40_000, "tenants, for the init phase")
 	flags.DurationVar(&config.Cluster.Lease, "lease", 250*time.Millisecond, "length of each lease")
 	flags.IntSliceVar(&config.Cluster.MemberCPUs, "member-cpus", nil, "pin the members to these CPUs, in equal shares")
 	flags.DurationVar(&config.Duration, "duration", 5*time.Second, "how long each kind of traffic lasts")

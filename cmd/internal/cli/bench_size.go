@@ -17,7 +17,8 @@ func benchSizeCommand() *cobra.Command {
 
 It starts a cluster, runs init, leaves it idle, and then kills one server. Cores are
 the mean of one process, and memory is the largest. A step is one event under a
-process's lock: renewals wait for it, so it must stay well below a lease.`,
+process's lock. A server's renewals wait for its steps, so those must stay well below
+a lease. A member's steps delay log entries, but no grant.`,
 		Example: `  tso bench size --members 5 --servers 60
   tso bench size --members 5 --servers 200 --groups 20000 --tenants 400000`,
 		Args: cobra.NoArgs,

@@ -55,6 +55,7 @@ type holders struct {
 type holderCounts struct {
 	answers    int             // Datagrams from members, or from echoes.
 	lapses     int             // Routine rounds that found the lease run out.
+	longestGap time.Duration   // From the start of one granted round until the next was granted. The lease must be longer.
 	roundTrips []time.Duration // Until a majority had granted, for each round that was granted before the next began.
 }
 
@@ -153,11 +154,16 @@ func (h *holder) receive(member int, datagram []byte) {
 	}
 	h.cluster, h.seen = cluster, ids.Later(h.seen, grant.Changed)
 	h.windows[member].NoteGranted(grant.Round)
+	now := clock.Now()
+	gap := lease.Interval(h.length) + h.lease.Delay(now)
 	completed := h.lease.CountGrant(member, grant.Round, grant.Nonce)
-	if !completed || grant.Round != h.lease.Next()-1 {
+	if !completed {
 		return
 	}
-	now := clock.Now()
+	h.counts.longestGap = max(h.counts.longestGap, gap)
+	if grant.Round != h.lease.Next()-1 {
+		return
+	}
 	h.counts.roundTrips = append(h.counts.roundTrips, now.Sub(h.began))
 	if h.confirming.Load() {
 		h.beginRound(now, true)
@@ -175,6 +181,7 @@ func (h *holder) moveCountsTo(sum *holderCounts) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	sum.answers += h.counts.answers
+	sum.longestGap = max(sum.longestGap, h.counts.longestGap)
 	sum.lapses += h.counts.lapses
 	sum.roundTrips = append(sum.roundTrips, h.counts.roundTrips...)
 	h.counts = holderCounts{}

@@ -18,10 +18,11 @@ const leasesWarmup = time.Second
 
 // LeasesConfig describes a store that only keeps leases.
 type LeasesConfig struct {
-	Cluster  cluster.Config // Its Lease must be set.
-	Holders  int
-	Duration time.Duration // Of each kind of traffic.
-	Progress io.Writer
+	Cluster         cluster.Config // Its Lease must be set.
+	Holders         int
+	Groups, Tenants int
+	Duration        time.Duration // Of each kind of traffic.
+	Progress        io.Writer
 }
 
 // leasing is a measurement in progress.
@@ -35,8 +36,8 @@ type leasing struct {
 }
 
 // RunLeases has lightweight holders keep leases with a real store: first with routine rounds only, and then with early
-// rounds back to back, as if every server had a steady stream of confirmed requests. Last, echoes take the members'
-// places and get the routine traffic.
+// rounds back to back, as if every server had a steady stream of confirmed requests. Then the members are given
+// long steps to take. Last, echoes take their places and get the routine traffic.
 func RunLeases(ctx context.Context, config LeasesConfig) (_ Figures, err error) {
 	if err := errors.Join(
 		require(config.Duration > 0, "duration", config.Duration, "more than 0"),
@@ -54,7 +55,7 @@ func RunLeases(ctx context.Context, config LeasesConfig) (_ Figures, err error) 
 		return nil, err
 	}
 	defer l.cluster.Close()
-	for _, step := range []func(context.Context) error{l.register, l.measureRoutine, l.measureConfirming, l.measureEchoes} {
+	for _, step := range []func(context.Context) error{l.register, l.measureRoutine, l.measureConfirming, l.measureLongSteps, l.measureEchoes} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
@@ -92,9 +93,26 @@ func (l *leasing) measureRoutine(ctx context.Context) error { return l.measure(c
 func (l *leasing) measureConfirming(ctx context.Context) error {
 	l.shared.confirming.Store(true)
 	defer l.shared.confirming.Store(false)
-	err := l.measure(ctx, "confirming")
+	return l.measure(ctx, "confirming")
+}
+
+// measureLongSteps times the routine rounds while the members create the tenants, and then list them.
+func (l *leasing) measureLongSteps(ctx context.Context) error {
+	l.log.printf("making %d groups and %d tenants", l.Groups, l.Tenants)
+	if err := sleep(ctx, leasesWarmup); err != nil {
+		return err
+	}
+	l.takeCounts()
+	if err := l.cluster.Init(ctx, l.Groups, l.Tenants); err != nil {
+		return err
+	}
+	if _, err := l.cluster.Status(ctx); err != nil {
+		return err
+	}
+	l.addRounds("init", l.takeCounts())
+	l.found.addWait("store_longest_step", seconds(highest(l.cluster.Members(), "tso_longest_step_seconds")))
 	l.found.add("failovers", highest(l.cluster.Members(), "tso_failovers_total"))
-	return err
+	return nil
 }
 
 func (l *leasing) measureEchoes(ctx context.Context) error {
@@ -130,12 +148,17 @@ func (l *leasing) measure(ctx context.Context, kind string) error {
 	l.found.addDecimal(kind+"_member_cores", cpu.Seconds()/memberSeconds)
 	l.found.addDecimal(kind+"_cpu_us_per_answer", cpu.Seconds()*1e6/float64(counts.answers))
 	if !l.shared.echoing.Load() {
-		slices.Sort(counts.roundTrips)
-		l.found.addWait(kind+"_round_p50", percentile(counts.roundTrips, 0.5))
-		l.found.addWait(kind+"_round_p99", percentile(counts.roundTrips, 0.99))
-		l.found.add(kind+"_lapses", counts.lapses)
+		l.addRounds(kind, counts)
 	}
 	return nil
+}
+
+func (l *leasing) addRounds(kind string, counts holderCounts) {
+	slices.Sort(counts.roundTrips)
+	l.found.addWait(kind+"_round_p50", percentile(counts.roundTrips, 0.5))
+	l.found.addWait(kind+"_round_p99", percentile(counts.roundTrips, 0.99))
+	l.found.addWait(kind+"_longest_gap", counts.longestGap)
+	l.found.add(kind+"_lapses", counts.lapses)
 }
 
 func (l *leasing) takeCounts() (sum holderCounts) {
