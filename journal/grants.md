@@ -43,7 +43,15 @@ On a quiet 32-core VM, with 5 members and 60 servers, old (c1bdc0b) and new alte
 With 2,000 lightweight holders a grant costs 14 to 15 µs, and an echo's datagram 10; [all the figures](../docs/performance.md#grants-and-confirmed-requests). With every holder sending early rounds back to back, the longest time
 from the start of one granted round until the next was granted was 66 ms, against 59 with routine rounds only. During an `init` that held the core for 533 to 596 ms, it was 58 to 90 ms.
 
-SKEW
+**A very busy tenant's forwarded calls gain only while the primary has CPU to spare.** The rounds are no longer rationed, so they cost the primary more. All on loopback, under Zipf 2.5:
+
+| work | the tenant's p50, old | new | servers' CPU a request, µs: old, new |
+|---|---|---|---|
+| 15,000/s, 9 servers on 3 CPUs of a busy machine, forwarding from 3,000/s; two runs | 1.1, 1.3 ms | 0.72, 0.60 | 82–90, 101–111 |
+| 60,000/s, 21 servers on one CPU each of the quiet VM; three runs | 3.9, 3.8, 3.6 ms | **4.7, 4.3, 4.7** | 79–82, 83–84 |
+
+We think that the primary's one CPU is full in the second row, but did not confirm it. A run at 200,000/s under Zipf 1.3 measured only its load generator. We have not measured across
+machines, where a round trip of 3 ms paces the rounds far more slowly than loopback does.
 
 ## How it is checked
 
