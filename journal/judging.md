@@ -11,9 +11,9 @@ commoner, and each one cost a server its groups for 10 s or more. All figures ar
 | rules that revoke | 5: silent; unready, in a row or on and off; behind; lossy; and looser limits for a crowd | **2**: silent; failing |
 | other rules | 2: degraded; falling silent, which drops claims | the same 2 |
 | named constants in those rules | 11 | 8 |
-| numbers written inline | 3 | 6 |
+| numbers written inline | 3 | 5 |
 
-So the rules fell from seven to four, and the numbers did not fall. Two of the eight are multiples of a third. The failing rule has two cases, for a lone
+So the rules fell from seven to four, and the numbers only from 14 to 13. Two of the eight are multiples of a third. The failing rule has two cases, for a lone
 server and for shared trouble, and we could not do with one: see the cascade below. Claims are counted on neither side, and keep their four constants.
 
 A renewal crosses a server's link as a request does. So each renewal now says whether that member's grant for a recent round was lost or late, and a member keeps one
@@ -50,11 +50,11 @@ delays of up to 1 s, and timed how long the group took to reach a healthy server
 | lossy servers, of four | before: median, 90th percentile, 99th, worst | after |
 |---|---|---|
 | one | 6.2, 10.1, 19.6, 23 s | 5.2, 6.0, 6.7, 7.4 s |
-| two | 6.5, 10.5, 19.2, 23 s | 5.8, 7.1, 8.1, 10.3 s |
-| three | 6.9, 13.8, 23, 23 s | 6.2, 7.5, 8.4, 19 s |
+| two | 6.5, 10.5, 19.2, 23 s | 5.8, 7.1, 8.0, 8.3 s |
+| three | 6.9, 13.8, 23, 23 s | 6.2, 7.3, 8.1, 10.2 s |
 
-A lossy primary still serves, by luck: a new client's call took 9.0 s at worst before, and 7.5 s after. The slowest runs that are left should be those whose loss is near 20%, below which
-several lossy servers are tolerated; we did not read them. Our first version sent the group on to another lossy server that had just registered again, because that incarnation had no bad
+A lossy primary still serves, by luck: a new client's call took 9.0 s at worst before, and 8.2 s after. While several servers are lossy, a loss of about 16% each way
+is tolerated, so one just above that is slow to be found out. Our first version sent the group on to another lossy server that had just registered again, because that incarnation had no bad
 record yet. Now a new incarnation counts as degraded until it has shown otherwise.
 
 ## Loss everywhere
@@ -79,10 +79,11 @@ been revoked is idle, and so is the best in the fleet, and beside it all the oth
 | shared trouble is given 2 s | 10 of 10 | 14 |
 | and must be far worse: a margin of 0.5; or of 0.7 | 9 of 10; 10 of 10 | 12; 9 |
 | a margin of 0.2, but no server is revoked that serves more than every healthy one; and the balancer relieves degraded servers | 2 of 10 | 4 |
-| **the same with a margin of 0.4** | **2 to 4 of 20** | **1** |
+| **the same with a margin of 0.3**, and a later balancer | **1 of 20** | **1** |
 
-No threshold on the loss was enough. What stopped it is a fact about load: if no healthy server carries as much, load may be the cause, and a revocation cannot help. From the second row on, a lone server is
-also judged quickly only if no other has failed in the last 4 s; we did not try the last row without that.
+No threshold on the loss was enough. What stopped it is a fact about load: if no healthy server carries as much, load may be the cause, and a revocation cannot help. We then took parts away, in 40 runs
+in which all six servers are overloaded for 10 s. The most revocations in a run were 3 as it stands, 7 without the fact about load (at a margin of 0.4), and 5 at a margin of 0.2. At 0.4 the story of the open seed once took 10.07 s;
+at 0.3 it passed 930 seeds of 930. Judging a lone server quickly only if no other had failed in the last 4 s, which rows two to four had, gained nothing and is gone.
 
 Claims did the same harm. With all six servers overloaded, standbys took groups from one another until the load was uneven, and 7 to 19 servers were revoked in each of ten runs. A standby whose own
 rounds are failing now waits 3 s before it claims, as a congested one does, and the same ten runs had no revocation.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -80,7 +79,7 @@ const (
 	// is failing at loneMargin if no other server is in trouble, and else at sharedMargin, after sharedPatience.
 	degradedMargin = 0.1
 	loneMargin     = 2 * degradedMargin
-	sharedMargin   = 2 * loneMargin
+	sharedMargin   = 3 * degradedMargin
 	sharedPatience = 2 * time.Second
 )
 
@@ -166,19 +165,14 @@ type fleetHealth struct {
 	longestReady      time.Duration // The longest that any server has now been ready.
 	best, secondWorst badShare      // Among the live servers that were heard lately.
 	bearableRate      uint64        // The most requests a second that any of them serves without being degraded.
-	lastFailed        ids.Address   // The server that failed last, unless its load has had time to settle elsewhere.
 }
 
 func (m *Member) surveyFleet() fleetHealth {
 	fleet, worst := fleetHealth{best: 1, bearableRate: placement.QuietRate}, badShare(0)
-	failedAt := m.catalog.Time.Past(stamp.Span(2 * sharedPatience))
 	for _, c := range m.contacts.all {
 		s := m.catalog.Incarnation(c.address, c.incarnation)
 		if c.ready && m.renewsOnTime(c, s, m.now) {
 			fleet.longestReady = max(fleet.longestReady, m.now.Sub(c.readinessSince))
-		}
-		if s != nil && s.Flaps > 0 && s.Since > failedAt {
-			fleet.lastFailed, failedAt = s.Address, s.Since
 		}
 		if s == nil || s.State != catalog.Live || !c.heard.Within(lease.Timeout(s.Lease), m.now) {
 			continue
@@ -240,14 +234,14 @@ func (m *Member) silentAt(c *contact, s *catalog.Server, fleet fleetHealth) cloc
 // failing reports whether a live server serves so much worse than the others that it should be replaced.
 //
 // If load is the cause, a revocation passes the load on, and can bring the other servers down one after another. So
-// only a lone incident is acted on quickly. Otherwise a server must be very bad for a while, and must serve no more
+// only a lone server in trouble is replaced quickly. Otherwise it must be worse for a while, and must serve no more
 // than some healthy server does, which shows that its load is not too much. A busier one is left to the balancer.
 func (m *Member) failing(c *contact, s *catalog.Server, fleet fleetHealth) bool {
 	if c.worseSince == 0 {
 		return false
 	}
 	lasted := c.lastBad.Sub(c.worseSince)
-	lone := c.bad.worseThan(fleet.secondWorst, loneMargin) && (fleet.lastFailed == "" || fleet.lastFailed == s.Address)
+	lone := c.bad.worseThan(fleet.secondWorst, loneMargin)
 	shared := c.bad.worseThan(fleet.best, sharedMargin) && c.currentRate(m.now) <= fleet.bearableRate
 	return lone && lasted > lease.Timeout(s.Lease) || shared && lasted > sharedPatience
 }
