@@ -40,6 +40,7 @@ Three things we got wrong on the way:
 - *Divergence is silent.* A member that missed the restart may hold committed entries that the new history
   lacks, and the library answers "I match up to my commit index" without looking. So a follower never takes
   appends from a later era; it asks for the leader's whole log, which is admission again.
+  (It now [keeps a log that matches](store-failures.md#members-logs).)
 - *Promises to lost incarnations.* We first had each member stay quiet after a `Restart`. But a member that
   restarts just then has forgotten that it should, so every start would have had to stay quiet for a lease.
   Instead the leader waits out one lease before it proposes the `Restart`.

@@ -105,7 +105,7 @@ Sending everything through one home server under congestion was [tried later](re
 - **A fleet that is short of CPU recovers from an outage in 4.6 s, and we aimed for 3.** We guessed that copies to standbys were the cost, and skipped them while the primary
   was serving: 4.5 s against 4.4, so we dropped that. With 6 cores for the clients and not 2 it took 3.1 s. In the simulator it takes about 2.3 s.
 - **Large calls can still use up a group's values after a restart,** and then wait up to a second for the horizon. One scenario shows it under 7 of 60 seeds; it was 3 of 60.
-  A larger reserve would mend it, but the reserve is part of the argument that two restarts are safe, so we left it.
+  A larger reserve would mend it, but the reserve is part of the argument that two restarts are safe, so we left it. ([Since mended](store-failures.md#the-whole-store-returns).)
 - **A flood of requests that ask to be forwarded costs more than it did,** when they were only redirected. [client-tests.md](client-tests.md) has the figures.
 
 ## An independent check
