@@ -55,7 +55,7 @@
 //
 // # What is left out
 //
-// Sockets, the HTTP, gRPC and PD protocols, load shedding, the fallback on TCP and the file system
+// Sockets, the HTTP, gRPC and PD protocols, load shedding and the file system
 // are not simulated: the tests in test/ run them for real.
 // Events take no time here, so a machine is overloaded only if a scenario gives it a
 // [Capacity]. A full disk is modelled as a hung one.

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/fallback"
 )
 
 // origin is what a true wall clock reads when a world begins.
@@ -33,6 +34,7 @@ type Machine struct {
 
 	mended   time.Duration // When the process last started or resumed, or the disk was repaired.
 	throttle throttle
+	paths    fallback.Paths // Of the process.
 
 	// The monotonic clock. It read `base` at the true time `since`, and has run at `rate` from then on, unless it is
 	// frozen.
@@ -125,6 +127,7 @@ func (m *Machine) Start() {
 		m.off = false
 		m.base, m.since = clock.Instant(m.world.between(time.Second, 1000*time.Hour)), m.world.now
 	}
+	m.paths = fallback.Paths{}
 	m.process, m.armed, m.mended = m.launch(m), clock.Never, m.world.now
 	m.arm(m.clock())
 }

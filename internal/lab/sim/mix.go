@@ -38,6 +38,7 @@ type mix struct {
 	outage     time.Duration // How long the last faults are left in place; see holdOutage.
 	siege      time.Duration // How long, at least, faults go on against the machines that are not healed; see besiege.
 	sluggish   bool          // See makeSluggish.
+	withoutUDP bool          // See blockUDP.
 	watchPause time.Duration // The time between the calls of a client that asks throughout. Zero if there is no such client.
 
 	kinds        []catalog.Kind
@@ -79,6 +80,7 @@ func drawSetup(seed uint64, size Size) Setup {
 		Latency:    pick(r, 100*us, 250*us, 1*ms, 4*ms),
 		Sync:       pick(r, 200*us, 1*ms, 5*ms, 20*ms),
 		Skew:       pick(r, ordinarySkew, wideSkew),
+		Fallback:   r.IntN(2) == 0,
 		Encode:     r.IntN(32) == 0,
 	}
 	s.Servers = cmp.Or(size.Servers, 2+r.IntN(4))
@@ -104,6 +106,7 @@ func (r *run) drawMix() mix {
 		chain:     pick(r.rand, 0.2, 0.5),
 	}
 	m.watchPause = pick(r.rand, 0, 100*ms, 100*ms, 500*ms)
+	m.withoutUDP = s.Fallback && r.chance(0.2)
 	m.sluggish = r.chance(0.1)
 	if r.chance(0.01) {
 		m.outage = r.between(time.Minute, 5*time.Minute)

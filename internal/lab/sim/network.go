@@ -153,7 +153,7 @@ func (m *Machine) post(outbox *msg.Outbox) {
 		if message.JoinReply != nil {
 			w.onMoment(rejoining, to)
 		}
-		w.transmit(m, to, message, len(message.Requests)+len(message.Replies), func(now clock.Instant) { to.process.(core).Step(now, m.Address, message) })
+		m.send(to, message)
 	}
 	for rest := outbox.Answers; len(rest) > 0; {
 		var together []msg.Answer

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/client"
+	"github.com/ledgerline/tso/internal/core/msg"
 )
 
 // This file judges the promise of service: if a majority of the store and one member of a tenant's group are
@@ -171,7 +172,7 @@ func (r *run) delayLimit() time.Duration { return min(tolerableDelay, r.shortest
 func (t *linkFault) liesBetween(machines []*Machine) bool {
 	for _, from := range machines {
 		for _, to := range machines {
-			if from != to && t.from.has(from) && t.to.has(to) && !t.leavesClientAWay(from, to) {
+			if from != to && t.from.has(from) && t.to.has(to) && !t.isBypassed(from, to) {
 				return true
 			}
 		}
@@ -179,12 +180,17 @@ func (t *linkFault) liesBetween(machines []*Machine) bool {
 	return false
 }
 
-// leavesClientAWay reports whether a link is a client's, and the fault spares the client's streams. Between other
-// machines every kind of message must pass, because their fallback on TCP is not simulated.
-func (t *linkFault) leavesClientAWay(from, to *Machine) bool {
+// isBypassed reports whether the fault spares connections, and the two machines can use those instead. A fault that
+// blocks only one kind of datagram cannot be bypassed, since a process would see no reason to.
+func (t *linkFault) isBypassed(from, to *Machine) bool {
 	w := t.world
-	isClients := slices.Contains(w.Clients, from) || slices.Contains(w.Clients, to)
-	return isClients && t.Only != nil && !t.Only(stream) && w.setup.Transports != client.DatagramsOnly
+	if t.Only == nil || t.Only(stream) {
+		return false
+	}
+	if slices.Contains(w.Clients, from) || slices.Contains(w.Clients, to) {
+		return w.setup.Transports != client.DatagramsOnly
+	}
+	return w.setup.Fallback && t.Only(&msg.Message{Heartbeat: &msg.Heartbeat{}})
 }
 
 // vouches reports whether some store members can be sure enough of the log to serve from it. If they cannot, then

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
 )
 
 // Random faults seldom spare the same machines for 10 s. So each run ends with phases that meet the condition of the
@@ -64,6 +65,9 @@ func (r *run) healJustEnough() {
 	r.heal(healed)
 	if r.mix.sluggish {
 		r.makeSluggish()
+	}
+	if r.mix.withoutUDP {
+		r.blockUDP(some(r.rand, r.machines))
 	}
 	rest := r.Others(healed...)
 	for _, m := range rest {
@@ -153,6 +157,11 @@ func (r *run) makeSluggish() {
 	for _, m := range r.Members {
 		m.SlowDisk(tolerableSync)
 	}
+}
+
+// blockUDP blocks all datagrams to or from some machines.
+func (r *run) blockUDP(machines []*Machine) {
+	r.severOnly(func(m *msg.Message) bool { return clientDatagrams(m) || datagrams(m) }, machines, r.machines)
 }
 
 // leaveFaulty puts a machine that the promise does not need into a random faulty state, for the rest of the phase.

@@ -39,10 +39,11 @@ type Setup struct {
 	Busy       server.Busy       // Of every server.
 	Confirmed  bool              // Every client asks for confirmed replies.
 
-	Latency time.Duration // The one-way delay of a healthy network.
-	Sync    time.Duration // How long a healthy disk takes to sync.
-	Skew    float64       // How far the rate of each clock may be from true.
-	Encode  bool          // Messages pass through their encoding, which is slow.
+	Latency  time.Duration // The one-way delay of a healthy network.
+	Sync     time.Duration // How long a healthy disk takes to sync.
+	Skew     float64       // How far the rate of each clock may be from true.
+	Encode   bool          // Messages pass through their encoding, which is slow.
+	Fallback bool          // Servers and members fall back on connections where datagrams are blocked. That too is slow.
 
 	Trace io.Writer // Receives faults, operations, calls and every process's log.
 }
