@@ -115,7 +115,8 @@ type Call struct {
 	Err   error
 
 	tenant *tenant // Nil unless the call is waiting.
-	start  place   // Of the call's first value.
+	began  clock.Instant
+	start  place // Of the call's first value.
 }
 
 // Send is one datagram's requests, and how they should travel. A request that goes both ways keeps its ID, so only one reply counts.
@@ -188,7 +189,7 @@ func (c *Core) SetDatagramBytes(bytes int) { c.config.DatagramBytes = bytes }
 
 // Begin starts a call. It ends in Done, or with Cancel.
 func (c *Core) Begin(now clock.Instant, call *Call) {
-	c.now = now
+	c.now, call.began = now, now
 	c.add(c.findOrAddTenant(tenantKey{call.Tenant, call.OnlyPrimary}), call)
 }
 

@@ -138,7 +138,7 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
 	d, e := g.to, &g.entries[index]
 	c.restartTimersBehind(g)
 	c.acknowledge(g)
-	c.noteTransport(d, reply.Verdict, streamed)
+	c.noteTransport(g, reply.Verdict, streamed)
 	if d.silentSince != 0 && d != c.store && !streamed {
 		c.congestion.note(now, g, reply, c.shortLease(d))
 	}

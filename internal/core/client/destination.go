@@ -31,10 +31,10 @@ type destination struct {
 	failures int
 	pause    timer // Nothing is sent while it runs: after such a reply, and during a gap.
 
-	silentSince clock.Instant // When the first datagram since the last reply was sent. Zero if none has been.
-	answered    clock.Instant // When the latest datagram that has had a reply was sent.
-	issued      clock.Instant // When it last gave a call values.
-	stream      streamChoice
+	silentSince clock.Instant   // When the first datagram since the last reply was sent. Zero if none has been.
+	answered    clock.Instant   // When the latest datagram that has had a reply was sent.
+	issued      clock.Instant   // When it last gave a call values.
+	streams     []*streamChoice // One for a server, and one for each of the store's members.
 
 	anchor    anchor
 	refreshed clock.Instant // When a request was last sent only to refresh the anchor.
@@ -236,7 +236,7 @@ func (c *Core) launch(g *datagram, requests []wire.Request) {
 	// A gap is of no use after a full datagram, or after a call so large that another like it could not share its request.
 	full := d.prompt.length > 0 || slices.ContainsFunc(requests, func(r wire.Request) bool { return r.Count > stamp.MaxCount/2 })
 	send := Send{To: d.address, Requests: requests, Bytes: min(wire.DatagramBytes(len(requests), c.requestRoom), c.config.DatagramBytes)}
-	c.chooseTransport(d, &send)
+	c.chooseTransport(g, &send)
 	c.Sends = append(c.Sends, send)
 	d.unacknowledged = append(d.unacknowledged, g)
 	if d.silentSince == 0 {

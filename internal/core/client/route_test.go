@@ -388,3 +388,55 @@ func TestBacklogStaysWithTheStandbyThatHasJustServedIt(t *testing.T) {
 	})
 	s.expectAllServed()
 }
+
+// liveWithoutUDP is live, but only one process receives datagrams. The others receive only streams.
+func (s *fixture) liveWithoutUDP(d time.Duration, except ids.Address, network func(to ids.Address, r wire.Request) wire.Reply) {
+	for range d / ms {
+		s.pass(ms)
+		for _, send := range s.take() {
+			if send.To != except && !send.Stream {
+				continue
+			}
+			for _, request := range send.Requests {
+				reply := network(send.To, request)
+				reply.ID = request.ID
+				s.core.Receive(s.at, &reply, send.To != except)
+				s.flush()
+			}
+		}
+	}
+}
+
+// The one member that datagrams reach is cut off from the others, and UDP is blocked to the primary as well.
+func TestClientIsServedInTimeThoughItsDatagramsReachOnlyAUselessMember(t *testing.T) {
+	s := newFixture(t, Config{Store: []ids.Address{"cut off", "b", "c"}})
+	call := s.call(1)
+	s.liveWithoutUDP(10*time.Second, "cut off", func(to ids.Address, _ wire.Request) wire.Reply {
+		switch to {
+		case "cut off":
+			return wire.Reply{Verdict: wire.Refused, Reason: wire.NoStore}
+		case "primary":
+			return s.values(200)
+		}
+		return wire.Reply{Verdict: wire.Redirected, Route: route(10, "primary")}
+	})
+	s.expect(call, 200)
+}
+
+// Datagrams have worked, so the client is slow to try a stream. It must not be that slow again for the successor.
+func TestCallThatHasWaitedLongTriesAStreamToANewPrimarySoon(t *testing.T) {
+	s := begin(t)
+	call := s.call(1)
+	for _, primary := range []ids.Address{"primary", "successor"} {
+		s.liveWithoutUDP(5*time.Second, "store", func(to ids.Address, _ wire.Request) wire.Reply {
+			switch {
+			case to == "successor":
+				return s.values(200)
+			case primary == "successor":
+				return wire.Reply{Verdict: wire.Redirected, Route: route(11, "successor")}
+			}
+			return wire.Reply{Verdict: wire.Refused, Reason: wire.NoPrimary}
+		})
+	}
+	s.expect(call, 200)
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -19,43 +20,68 @@ type streamState struct {
 	tried        clock.Instant // When a stream was last tried, to any destination.
 }
 
-// streamChoice is what the client knows about UDP to one destination.
+// streamChoice is what the client knows about UDP to one process.
 type streamChoice struct {
-	working bool          // Its last reply came on a stream.
-	tried   clock.Instant // When a stream was last tried to it.
+	address     ids.Address
+	silentSince clock.Instant // When the first datagram since the process's last reply was sent. Zero if none has been.
+	working     bool          // Its last reply came on a stream.
+	tried       clock.Instant // When a stream was last tried to it.
 }
 
-// chooseTransport decides whether send goes as a datagram, on a stream, or both ways.
-func (c *Core) chooseTransport(d *destination, send *Send) {
+// streamTo returns the record of one of a destination's processes. Each of the store's members has its own, because
+// one member's replies show nothing about the way to another.
+func (d *destination) streamTo(address ids.Address) *streamChoice {
+	for _, choice := range d.streams {
+		if choice.address == address {
+			return choice
+		}
+	}
+	choice := &streamChoice{address: address}
+	d.streams = append(d.streams, choice)
+	return choice
+}
+
+// chooseTransport decides whether a datagram's requests go by UDP, on a stream, or both ways.
+func (c *Core) chooseTransport(g *datagram, send *Send) {
 	if c.config.Transports != DatagramsThenStreams {
 		send.Stream = c.config.Transports == StreamsOnly
 		send.Datagram = !send.Stream
 		return
 	}
-	patience := maxTimeout
-	if c.streams.lastDatagram != 0 {
-		patience = pathLife // Silence then more likely means an outage, and a fleet that dials would make that worse.
+	stream := g.to.streamTo(g.address)
+	stream.silentSince = cmp.Or(stream.silentSince, c.now)
+	// One lost datagram, and then an idle spell, must not pass for silence.
+	silent := g.to.failures > window && !stream.silentSince.Within(maxTimeout, c.now)
+	send.Datagram, send.Stream, send.Ignored = true, c.streams.blocked || stream.working, silent || stream.working
+	if !silent || send.Stream {
+		return
 	}
-	silence := d.silentFor(c.now)
-	if d.failures <= window {
-		silence = 0 // One lost datagram, and then an idle spell, must not pass for silence.
+	// If datagrams have ever worked, silence more likely means an outage, and a fleet that dials would make that worse.
+	// The patience is counted from the call, so that it is not spent again on each process that the call goes on to.
+	patient := c.streams.lastDatagram != 0 && min(stream.silentSince, g.oldestCall()).Within(pathLife, c.now)
+	// A process rests after its turn. Otherwise a dead primary, which is always asked first, would take every turn.
+	resting := stream.tried.Within(pathLife, c.now)
+	if !patient && !resting && !c.streams.tried.Within(maxTimeout/2, c.now) {
+		send.Stream, c.streams.tried, stream.tried = true, c.now, c.now
 	}
-	send.Datagram, send.Stream, send.Ignored = true, c.streams.blocked || d.stream.working, silence >= maxTimeout || d.stream.working
-	// A destination rests after its turn. Otherwise a dead primary, which is always asked first, would take every turn.
-	rest := pathLife
-	if d == c.store {
-		rest = maxTimeout // Its members take turns, so the next try goes to another process.
+}
+
+// oldestCall returns when the oldest waiting call of a new datagram's tenants began.
+func (g *datagram) oldestCall() clock.Instant {
+	oldest := clock.Never
+	for _, e := range g.entries {
+		if e.attempt != nil {
+			oldest = min(oldest, e.attempt.tenant.calls.slots[0].call.began)
+		}
 	}
-	rested := !d.stream.tried.Within(rest, c.now)
-	if silence >= patience && !send.Stream && rested && !c.streams.tried.Within(maxTimeout/2, c.now) {
-		send.Stream, c.streams.tried, d.stream.tried = true, c.now, c.now
-	}
+	return oldest
 }
 
 // noteTransport records which way a reply came. A reply on a stream says nothing about other destinations while datagrams
 // work elsewhere. Nor does one that only says to wait: in an outage datagrams are late, and a fleet must not dial every server.
-func (c *Core) noteTransport(d *destination, verdict wire.Verdict, streamed bool) {
-	d.stream.working = streamed
+func (c *Core) noteTransport(g *datagram, verdict wire.Verdict, streamed bool) {
+	stream := g.to.streamTo(g.address)
+	stream.working, stream.silentSince = streamed, 0
 	waits := verdict == wire.Parked || verdict == wire.Refused
 	switch {
 	case !streamed:
@@ -75,7 +101,7 @@ func (c *Core) Unreachable(now clock.Instant, address ids.Address) {
 	if d == nil {
 		return
 	}
-	d.stream.working = false
+	d.streamTo(address).working = false
 	if c.config.Transports != StreamsOnly {
 		return // The datagrams have their own timers.
 	}
