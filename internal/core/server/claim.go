@@ -32,6 +32,7 @@ type silence struct {
 	incarnation   ids.Incarnation // Of the silent primary. A later incarnation at the same address starts afresh.
 	asked         clock.Instant   // When the first of those requests arrived. A late reply to an earlier one does not end the silence.
 	since, latest clock.Instant   // The first and last times that a request was found waiting.
+	askedAgain    clock.Instant   // When the later request arrived, which is the primary's last chance. Zero until one has.
 }
 
 // endSilence forgets a server's silence, if the server has just answered a recent request.
@@ -41,15 +42,18 @@ func (s *Server) endSilence(from ids.Address) {
 	}
 }
 
-// extendSilence notes that a request waits for a primary, and returns when that primary's silence began.
-func (s *Server) extendSilence(primary *catalog.Server, asked clock.Instant) clock.Instant {
+// extendSilence notes that a request waits for a primary. It returns what is now known of that primary's silence.
+func (s *Server) extendSilence(primary *catalog.Server, asked clock.Instant) silence {
 	quiet := s.current.silent[primary.Address]
 	if quiet.incarnation != primary.Incarnation {
 		quiet = silence{incarnation: primary.Incarnation, asked: asked, since: s.now}
 	}
 	quiet.latest = s.now
+	if quiet.askedAgain == 0 && asked.Sub(quiet.since) >= claimWait {
+		quiet.askedAgain = asked
+	}
 	s.current.silent[primary.Address] = quiet
-	return quiet.since
+	return quiet
 }
 
 // claimUnreachable asks the store for the groups of which this server is a standby, and whose primary is silent.
@@ -85,8 +89,9 @@ func (s *Server) claimUnreachable() {
 		if s.forwarder.HasAnsweredSince(g.Primary, asked) {
 			continue
 		}
-		since := s.extendSilence(s.view.Servers[g.Primary], asked)
-		if asked.Sub(since) >= wait && !asked.Within(max(lastChance, s.forwarder.Timeout(g.Primary)), s.now) {
+		quiet := s.extendSilence(s.view.Servers[g.Primary], asked)
+		chance := max(lastChance, s.forwarder.Timeout(g.Primary))
+		if quiet.askedAgain != 0 && !max(quiet.askedAgain, quiet.since.Add(wait)).Within(chance, s.now) {
 			claims, claimed[g.ID] = append(claims, catalog.Claim{Group: g.ID, Epoch: g.Epoch}), true
 		}
 	}

@@ -170,3 +170,14 @@ func TestStandbyWhoseOwnGrantsGoMissingIsSlowerToClaimButDoes(t *testing.T) {
 		t.Errorf("after only %v it claimed, though the trouble may be everyone's", after)
 	}
 }
+
+// The standby then allows the primary as long to answer as it keeps a request, so no one request lasts until the claim is due.
+func TestStandbyClaimsFromAPrimaryThatWasVerySlowBeforeItFellSilent(t *testing.T) {
+	for pause := time.Duration(0); pause < 100*time.Millisecond; pause += 5 * time.Millisecond {
+		s := beginWithLease(t, 60*time.Millisecond)
+		s.claimsWithin(5*time.Second, 0, s.answerAfter(900*time.Millisecond))
+		if _, claimed := s.claimsWithin(5*time.Second, pause, ignore); !claimed {
+			t.Errorf("it never claimed the group for a client that pauses for %v", pause)
+		}
+	}
+}

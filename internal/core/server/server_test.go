@@ -32,7 +32,9 @@ type fixture struct {
 	claimed bool                       // The server has claimed a group during run.
 }
 
-func begin(t testing.TB) *fixture {
+func begin(t testing.TB) *fixture { return beginWithLease(t, leaseLength) }
+
+func beginWithLease(t testing.TB, length time.Duration) *fixture {
 	core, err := New(Config{Self: "me", Store: members, Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
@@ -40,7 +42,7 @@ func begin(t testing.TB) *fixture {
 	s := &fixture{TB: t, Server: core, catalog: catalog.New(), at: clock.Instant(time.Hour), due: map[clock.Instant][]func(){}}
 	s.commit(catalog.Command{Restart: &catalog.Restart{Cluster: 1, Peers: members}})
 	for address, incarnation := range map[ids.Address]ids.Incarnation{"me": s.current.incarnation, "other": 2} {
-		register := &catalog.Register{Seen: s.catalog.Changed, Lease: leaseLength}
+		register := &catalog.Register{Seen: s.catalog.Changed, Lease: length}
 		s.commit(catalog.Command{Proposal: &catalog.Proposal{Server: address, Incarnation: incarnation, Register: register}})
 	}
 	s.submit(catalog.Operation{Kind: catalog.Init, Initial: catalog.Initial{Groups: 2, Tenants: 4}})
