@@ -260,8 +260,14 @@ func (c *Core) serve(t *tenant, by *destination, calls span, reply *wire.Reply) 
 	t.preferStandby(by)
 	t.forwarderLate = t.forwarderLate && by != t.forwarder
 	c.useForwarder(t, reply.Forwarder)
-	if progress && !t.calls.empty() {
-		c.restart(t)
+	if !progress || t.calls.empty() {
+		return
+	}
+	c.restart(t)
+	// A request to the standby that has just served the tenant is no mere copy if the primary has long been silent.
+	if a := &t.attempts[askStandby]; a.queue == &by.overdue && t.members[0].silentFor(c.now) >= maxTimeout {
+		a.queue.remove(a)
+		c.enqueue(a, false)
 	}
 }
 

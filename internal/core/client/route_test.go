@@ -389,6 +389,24 @@ func TestBacklogStaysWithTheStandbyThatHasJustServedIt(t *testing.T) {
 	s.expectAllServed()
 }
 
+// Under congestion a copy to a standby waits. The next request of a backlog that only the standby serves is no copy.
+func TestBacklogIsNotHeldBackFromTheStandbyThatServesItUnderCongestion(t *testing.T) {
+	s := newFixture(t, Config{})
+	s.know(1, "hidden", "helpful")
+	for range 50 {
+		s.start(&Call{Tenant: 1, Count: stamp.MaxCount})
+	}
+	for range 10 * time.Second / ms {
+		s.core.congestion = congestion{level: maxTimeout / 2, noted: s.at}
+		s.live(ms, func(to ids.Address, r wire.Request) {
+			if to == "helpful" {
+				s.forward(r, 200)
+			}
+		})
+	}
+	s.expectAllServed()
+}
+
 // liveWithoutUDP is live, but only one process receives datagrams. The others receive only streams.
 func (s *fixture) liveWithoutUDP(d time.Duration, except ids.Address, network func(to ids.Address, r wire.Request) wire.Reply) {
 	for range d / ms {
