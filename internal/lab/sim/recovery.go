@@ -227,11 +227,12 @@ func (r *run) besiege(machines []*Machine) {
 // demand asks for every tenant from a new client, and for as many tenants as they can take from the old clients.
 //
 // These calls are held to more than the promise. While no new fault begins, their wait counts from the last one that
-// did, so that service must not merely return within 10 s but return to stay.
+// did, so that service must not merely return within 10 s but return to stay. That would not be fair on a network
+// that costs each new client seconds.
 func (r *run) demand(tenants []ids.TenantID, newcomers, oldClients []*Machine) {
 	const spread = 2 * time.Millisecond
 	ask := func(m *Machine, tenant ids.TenantID) {
-		r.After(r.about(spread/2), func() { r.ask(m, tenant, 1, noTimeout).backdated = true })
+		r.After(r.about(spread/2), func() { r.ask(m, tenant, 1, noTimeout).backdated = !r.mix.sluggish && !r.mix.withoutUDP })
 	}
 	for i, tenant := range tenants {
 		ask(newcomers[i%len(newcomers)], tenant)
