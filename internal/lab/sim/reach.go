@@ -161,7 +161,7 @@ func (m *Machine) up() bool {
 
 // breaksLinks reports whether noise is worse than a working link may be.
 func (r *run) breaksLinks(n Noise) bool {
-	return n.Stall || n.Loss > tolerableLoss || n.Late > 0 && n.Delay > r.delayLimit()
+	return n.Stall || n.Loss > tolerableLoss || n.Lag > r.delayLimit() || n.Late > 0 && n.Lag+n.Delay > r.delayLimit()
 }
 
 // delayLimit is the most that a working link adds to a message's delay. It is less under a short --lease, since a
