@@ -42,6 +42,9 @@ server's tenants in ms, median / worst. The fixed lease of 250 ms stands for an 
 The first row's rise came with the client's slower retries; with the earlier client and the new rules it was 376 / 388. A short lease does most of the work: a delay that appears at once
 looks like silence. The new rule matters for loss with little delay, and wherever the lease is long.
 
+On real processes, on a busy shared machine, with nine servers at 5,000 requests/s and eight trials: `tso bench --fault bad-link` (20%, 20 ms) gave 641 / 692 ms, and
+`very-bad-link` (30%, 100 ms) gave 305 / 396. Other tenants waited no longer than when steady. **Where the lease is at its cap, the median misses our aim of 500 ms.**
+
 ## The seed that stayed open
 
 In seed 40248332457480 at 2a711d3, a restart under a 3 s lease gave a group back to a primary that lost 28% of its messages. We ran that story 400 times for each row, with losses of 20 to 70% and
@@ -84,6 +87,9 @@ been revoked is idle, and so is the best in the fleet, and beside it all the oth
 No threshold on the loss was enough. What stopped it is a fact about load: if no healthy server carries as much, load may be the cause, and a revocation cannot help. We then took parts away, in 40 runs
 in which all six servers are overloaded for 10 s. The most revocations in a run were 3 as it stands, 7 without the fact about load (at a margin of 0.4), and 5 at a margin of 0.2. At 0.4 the story of the open seed once took 10.07 s;
 at 0.3 it passed 930 seeds of 930. Judging a lone server quickly only if no other had failed in the last 4 s, which rows two to four had, gained nothing and is gone.
+
+The quick rule for a lone server has a price. On real processes whose ports were 82% busy, it revoked six times in 3 minutes a server whose queue had been full for a few tenths
+of a second. The store cannot tell that from a link that has turned slow and lossy, and sparing servers whose grants had queued spared such a link too.
 
 Claims did the same harm. With all six servers overloaded, standbys took groups from one another until the load was uneven, and 7 to 19 servers were revoked in each of ten runs. A standby whose own
 rounds are failing now waits 3 s before it claims, as a congested one does, and the same ten runs had no revocation.
