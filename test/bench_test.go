@@ -34,6 +34,21 @@ func TestBenchSeesTheWaitOfAKilledServersTenants(t *testing.T) {
 	}
 }
 
+func TestBenchLoadsThroughHTTPAndGRPC(t *testing.T) {
+	for _, via := range []string{"http", "grpc"} {
+		t.Run(via, func(t *testing.T) {
+			t.Parallel()
+			cmd := exec.CommandContext(deadline(t, patience), binary, words("bench --servers 3 --groups 6 --tenants 60 --via %s %s", via, smallLoad)...)
+			cmd.Env = append(os.Environ(), environment...)
+			output, err := cmd.Output()
+			var figures map[string]float64
+			if err := errors.Join(err, json.Unmarshal(output, &figures)); err != nil || figures["requests"] == 0 || figures["unanswered"] != 0 {
+				t.Errorf("tso bench: %v\n%s", err, output)
+			}
+		})
+	}
+}
+
 func TestCheckPassesARecordedRunAndCatchesAPlantedDuplicate(t *testing.T) {
 	r := start(t, shape{idle: true})
 	recorded, planted := filepath.Join(r.Dir(), "recorded"), filepath.Join(r.Dir(), "planted")
