@@ -137,7 +137,7 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
 	}
 	d, e := g.to, &g.entries[index]
 	c.restartTimersBehind(g)
-	c.acknowledge(g)
+	onTime := c.acknowledge(g)
 	c.noteTransport(g, reply.Verdict, streamed)
 	if d.silentSince != 0 && d != c.store && !streamed {
 		c.congestion.note(now, g, reply, c.shortLease(d))
@@ -145,7 +145,12 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
 	d.silentSince, d.answered = 0, max(d.answered, g.sent)
 	if !g.sampled && !reply.WasParked {
 		g.sampled = true
-		d.roundTrip.sample(now.Sub(g.sent))
+		// A server that wakes from a stall answers all that it has missed, without its lease or its groups. Those
+		// replies measure the stall, and would slow this client down for long after the server has recovered.
+		woke := !onTime && d != c.store && (reply.Reason == wire.NoLease || reply.Verdict == wire.Redirected)
+		if !woke {
+			d.roundTrip.sample(now.Sub(g.sent))
+		}
 	}
 
 	switch c.take(g, e, reply) {

@@ -79,6 +79,21 @@ func TestDeadServerCostsLittleThoughItsClientsStutter(t *testing.T) {
 	s.expect(longest < 60*ms, "a caller waited %v", longest)
 }
 
+func TestServerThatWasPausedOnceCostsLittleWhenItFailsAgain(t *testing.T) {
+	s := newScenario(t, withLease(adaptive))
+	s.untilLeasesAreShortest()
+	victim := s.Primary(2)
+	for range 2 {
+		victim.Pause()
+		longest := s.askOften(2, time.Second)
+		s.expect(longest < 50*ms, "a caller waited %v", longest)
+		victim.Resume()
+		s.Run(2 * time.Second)
+		s.do(handover(s.group(2).ID, victim))
+		s.Run(500 * ms)
+	}
+}
+
 func TestServerThatKeepsStallingLosesItsGroupsOnceAtMost(t *testing.T) {
 	s := newScenario(t, withLease(adaptive))
 	s.untilLeasesAreShortest()
