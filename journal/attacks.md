@@ -33,6 +33,7 @@ after restarts in turn a thief's ticket still worked. And whoever answered at a 
 So a secret is marked with the set of authorities that its maker believed. A member uses it or passes it on only over a connection that
 was checked against that same set. It has to be the connection's set, and not just the member's present one: a thief can keep a
 connection open, and would fetch the new secrets through it. While `ca.crt` stays the same, nothing differs from before.
+[Revocation](revocation.md) has since replaced this.
 
 The cost is that a restarted process cannot read tickets from before a change to `ca.crt`. With every process restarted just after one, under load, the
 longest wait in three runs was 2.4 s with members first, and 5.1 s with servers first.

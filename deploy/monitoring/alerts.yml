@@ -137,6 +137,13 @@ groups:
           summary: "The balancer is paused, so lost standbys are not replaced."
           runbook: docs/operations.md#tsobalancerpaused
 
+      - alert: TsoCertificateExpiring
+        expr: min by (job, of, holder) (tso_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.of }} certificate {{ with $labels.holder }}of {{ . }} {{ end }}expires within two weeks."
+          runbook: docs/operations.md#tsocertificateexpiring
+
       - alert: TsoProcessNotScraped
         expr: up{job=~"tso.*"} == 0
         for: 5m

@@ -251,3 +251,19 @@ tests:
             exp_annotations:
               summary: "Prometheus cannot scrape a."
               runbook: docs/operations.md#tsoprocessnotscraped
+
+  # The test's clock starts at Unix time 0, and two weeks are 1,209,600 s.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_certificate_expiry_timestamp_seconds{job="tso", instance="a", of="caller", holder="billing"}', values: 1209900x90}
+      - {series: 'tso_certificate_expiry_timestamp_seconds{job="tso", instance="b", of="caller", holder="billing"}', values: 1209900x90}
+      - {series: 'tso_certificate_expiry_timestamp_seconds{job="tso", instance="a", of="process", holder="a:7001"}', values: 31536000x90}
+    alert_rule_test:
+      - {alertname: TsoCertificateExpiring, eval_time: 280s}
+      - alertname: TsoCertificateExpiring
+        eval_time: 420s
+        exp_alerts:
+          - exp_labels: {job: tso, of: caller, holder: billing, severity: ticket}
+            exp_annotations:
+              summary: "The caller certificate of billing expires within two weeks."
+              runbook: docs/operations.md#tsocertificateexpiring

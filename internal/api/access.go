@@ -64,6 +64,8 @@ func authorize(who trust.Identity, call string) error {
 	switch allowed := access[call]; {
 	case who.Role == trust.Unchecked.Role || who.Role.In(allowed):
 		return nil
+	case who.Revoked:
+		return trust.ErrRevoked
 	case allowed == 0:
 		return fmt.Errorf("this process offers no such call to %v", who)
 	default:
@@ -84,10 +86,13 @@ func (peerInfo) AuthType() string { return "tso" }
 // peerOfConn returns the identity that the listener established in the TLS handshake. A connection that carries no
 // identity is treated as unauthenticated.
 func peerOfConn(conn net.Conn) peerInfo {
-	if known, ok := conn.(interface{ Identity() trust.Identity }); ok && known.Identity().Role != trust.Unauthenticated {
+	known, ok := conn.(interface{ Identity() trust.Identity })
+	if ok && known.Identity().Role != trust.Unauthenticated {
 		return peerInfo{Identity: known.Identity(), assignment: new(pd.Assignment)}
 	}
-	return newUnauthenticatedPeer()
+	stranger := newUnauthenticatedPeer()
+	stranger.Revoked = ok && known.Identity().Revoked
+	return stranger
 }
 
 func newUnauthenticatedPeer() peerInfo {

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -25,8 +27,10 @@ const maxLoggedBytes = 512
 // adminService implements the gRPC service that operators' commands call on a store member.
 type adminService struct {
 	tsov1.UnimplementedAdminServer
-	store Store
-	log   *slog.Logger
+	store       Store
+	log         *slog.Logger
+	credentials *trust.Credentials // Nil without TLS.
+	revoking    sync.Mutex         // Makes revocations take turns, since two could each leave a majority, and together not.
 }
 
 func (s *adminService) Status(_ context.Context, p *tsov1.StatusRequest) (*tsov1.StatusResponse, error) {
@@ -41,6 +45,9 @@ func (s *adminService) Status(_ context.Context, p *tsov1.StatusRequest) (*tsov1
 func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
 	if p.GetRebalance() != nil {
 		return s.rebalance(ctx, p)
+	}
+	if p.GetRevokeCertificate() != nil {
+		return s.revokeCertificate(ctx, p)
 	}
 	op := operation(p)
 	if op.Kind == "" {
@@ -77,7 +84,7 @@ func (s *adminService) rebalance(ctx context.Context, p *tsov1.ChangeRequest) (*
 
 // audit logs an operator's command, its sender and its result. A refusal by a member that is not the leader is logged
 // only at debug level, because an operator's client routinely tries every member.
-func (s *adminService) audit(ctx context.Context, p *tsov1.ChangeRequest, took time.Duration, err error) {
+func (s *adminService) audit(ctx context.Context, p fmt.Stringer, took time.Duration, err error) {
 	level, result := slog.LevelInfo, "done"
 	if err != nil {
 		result = err.Error()

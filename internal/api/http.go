@@ -17,7 +17,7 @@ import (
 
 const maxScrapes = 8
 
-func routes(c Config, plain *plainCalls) *http.ServeMux {
+func routes(c Config, plain *plainCalls, closing <-chan struct{}) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/tenants/{id}/timestamps", func(w http.ResponseWriter, r *http.Request) {
 		serveTimestamps(w, r, plain, c.Credentials != nil)
@@ -35,7 +35,7 @@ func routes(c Config, plain *plainCalls) *http.ServeMux {
 		mux.Handle("GET /{$}", c.Page)
 	}
 	if c.Tickets != nil {
-		ticketRoutes(mux, c.Tickets, c.Credentials)
+		ticketRoutes(mux, c.Tickets, closing)
 	}
 	return mux
 }

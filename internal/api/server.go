@@ -114,7 +114,7 @@ type Server struct {
 func Serve(httpListener, grpcListener net.Listener, c Config) *Server {
 	open, beginClosing := context.WithCancel(context.Background())
 	plain := &plainCalls{oracle: c.Oracle, member: c.Member}
-	s := &Server{http: newHTTPServer(c, plain), grpc: newGRPCServer(c, plain, open.Done()), beginClosing: beginClosing}
+	s := &Server{http: newHTTPServer(c, plain, open.Done()), grpc: newGRPCServer(c, plain, open.Done()), beginClosing: beginClosing}
 	logExit := func(protocol string, err error) {
 		if open.Err() == nil && !errors.Is(err, net.ErrClosed) {
 			c.Log.Error("stopped serving", "protocol", protocol, "reason", err)
@@ -138,9 +138,9 @@ func (s *Server) Close() {
 	s.serving.Wait()
 }
 
-func newHTTPServer(c Config, plain *plainCalls) *http.Server {
+func newHTTPServer(c Config, plain *plainCalls, closing <-chan struct{}) *http.Server {
 	return &http.Server{
-		Handler:        guardHTTP(routes(c, plain), c),
+		Handler:        guardHTTP(routes(c, plain, closing), c),
 		ConnContext:    httpContext,
 		ReadTimeout:    openingTimeout,
 		WriteTimeout:   responseTimeout,
@@ -171,7 +171,7 @@ func newGRPCServer(c Config, plain *plainCalls, closing <-chan struct{}) *grpc.S
 	)
 	tsov1.RegisterOracleServer(server, &oracleService{oracle: c.Oracle, plain: plain, closing: closing})
 	if c.Store != nil {
-		tsov1.RegisterAdminServer(server, &adminService{store: c.Store, log: c.Log})
+		tsov1.RegisterAdminServer(server, &adminService{store: c.Store, log: c.Log, credentials: c.Credentials})
 	}
 	pd.Register(server, pd.Config{
 		Ask:        plain.ask,

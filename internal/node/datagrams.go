@@ -105,6 +105,9 @@ func (r *reader) parse(wall time.Time, p udp.Packet) (err error) {
 	from := sender{socket: r.socket, peer: p.Peer, slot: r.used}
 	if verifier := r.shell.verifier; verifier != nil {
 		p.Data, from.session, err = verifier.Open(wall, p.Data)
+		if err == ticket.ErrRetired {
+			r.out.Add(from.session.Seal(r.out.Room(), nil), p.Peer)
+		}
 		if err != nil {
 			return err
 		}

@@ -82,6 +82,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 		return err
 	}
 	n.core, n.outbox = n.member, &n.member.Outbox
+	n.refuseKeys(&n.member.Catalog().RevokedKeys) // The disk's list applies before the port is served.
 
 	running, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
@@ -120,6 +121,7 @@ func (n *memberNode) tickMember(now clock.Instant) { n.member.Tick(now, stamp.At
 // await them.
 func (n *memberNode) takeEffects() {
 	m := n.member
+	n.refuseKeys(&m.Catalog().RevokedKeys)
 	if writes := m.TakeWrites(); writes != nil {
 		n.writes <- writes
 	}

@@ -99,7 +99,7 @@ func collectCluster(to scrape, r admin.Report) {
 // scrape receives the metrics of one collection.
 type scrape chan<- prometheus.Metric
 
-// gauge exports one value. label is either empty, or a label's name followed by its value.
+// gauge exports one value. label holds the labels' names, followed by their values.
 func (s scrape) gauge(name, help string, value float64, label ...string) {
 	half := len(label) / 2
 	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, label[:half], nil), prometheus.GaugeValue, value, label[half:]...)

@@ -41,7 +41,7 @@ func RunServer(ctx context.Context, network Network, config server.Config, proto
 		return err
 	}
 	n := &serverNode{server: core}
-	n.shell = shell{core: core, outbox: &core.Outbox, tick: n.tickServer, after: func() {}, log: config.Log, registry: newRegistry()}
+	n.shell = shell{core: core, outbox: &core.Outbox, tick: n.tickServer, after: func() { n.refuseKeys(core.RevokedKeys()) }, log: config.Log, registry: newRegistry()}
 	if err := n.listen(network, min(runtime.GOMAXPROCS(0), maxReaders), n.receive); err != nil {
 		return err
 	}

@@ -62,6 +62,7 @@ type shell struct {
 	endpoint  *transport.Endpoint
 	apiServer *api.Server
 	network   Network
+	keyring   *ticket.Keyring  // Nil without TLS.
 	verifier  *ticket.Verifier // Nil without TLS.
 
 	admission admission
@@ -73,6 +74,8 @@ type shell struct {
 	warnedAt clock.Instant // When an unreadable message was last logged.
 	counts   counts
 	closed   bool
+
+	keysRevision ids.Revision // Of the last list of revoked keys that the keyring was given.
 }
 
 // listen binds the process's port, with the given number of readers for clients' datagrams, and a function that
@@ -83,7 +86,7 @@ func (s *shell) listen(network Network, readers int, receive func([]transport.Ar
 	runtime.GOMAXPROCS(max(cpus, transport.PeerSockets+readers+spareThreads))
 	s.network = network
 	s.endpoint, err = transport.Listen(transport.Config{
-		Listen: network.Listen, Advertise: network.Advertise, Receive: receive, Requests: s.newReader, Readers: readers, Log: s.log,
+		Listen: network.Listen, Advertise: network.Advertise, Receive: s.onceInformed(receive), Requests: s.newReader, Readers: readers, Log: s.log,
 		Credentials: network.Credentials, Admit: s.admit,
 	})
 	return err
@@ -93,13 +96,19 @@ func (s *shell) listen(network Network, readers int, receive func([]transport.Ar
 // checks tickets is kept up to date from the given store members until the port closes. Without TLS, requireTickets
 // does nothing and returns nil.
 func (s *shell) requireTickets(role trust.Role, from []ids.Address) *ticket.Keyring {
-	if s.network.Credentials == nil {
+	credentials := s.network.Credentials
+	if credentials == nil {
 		return nil
 	}
-	keyring := ticket.NewKeyring(role, s.network.TicketLife)
-	s.verifier = ticket.NewVerifier(keyring)
-	go keyring.Sync(s.endpoint.Life(), s.network.Credentials, from)
-	return keyring
+	s.keyring = ticket.NewKeyring(role, s.network.TicketLife, &credentials.Revoked)
+	s.verifier = ticket.NewVerifier(s.keyring)
+	for _, member := range from {
+		go s.keyring.Follow(s.endpoint.Life(), credentials, member, s.log)
+	}
+	if role == trust.Store {
+		go s.keyring.CreateSecrets(s.endpoint.Life())
+	}
+	return s.keyring
 }
 
 // start begins to run the core's timer and to serve the port.
@@ -108,6 +117,7 @@ func (s *shell) start(config api.Config) {
 	s.timer = time.AfterFunc(0, s.onTimer)
 	s.mu.Unlock()
 	s.exportCounts()
+	s.exportCertificates()
 	config.Log, config.Metrics = s.log, s.registry
 	config.Credentials = s.network.Credentials
 	if config.Credentials == nil && !s.network.Insecure {

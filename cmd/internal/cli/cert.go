@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -11,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 type certOptions struct {
@@ -44,7 +49,51 @@ them: a running process or client picks up the new files by itself. Keep the dir
 	flags.StringArrayVar(&o.operators, "operator", nil, "an operator's `NAME`; may be repeated")
 	flags.DurationVar(&o.life, "life", trust.DefaultLife, "how long the certificates last")
 	cmd.MarkFlagsOneRequired("members", "servers", "client", "operator")
+	cmd.AddCommand(revokeCommand())
 	root.AddCommand(cmd)
+}
+
+func revokeCommand() *cobra.Command {
+	return change(&cobra.Command{
+		Use:   "revoke FILE",
+		Short: "Make the cluster refuse a certificate, its connections and its tickets",
+		Long: `Revoke makes every process refuse the key in a certificate within 10 seconds, and after any restart.
+FILE is a tls.crt, or an authority's certificate. Nothing can undo a revocation.
+
+Revoking a server, a store member or an authority also retires the secrets that tickets are made from.
+Clients get new tickets by themselves. To keep the holder running, give it a new certificate first:
+copy the old tls.crt, run tso cert again, and revoke the copy.`,
+		Example: `  tso cert revoke certs/client-billing/tls.crt --tls certs/operator-alice`,
+		Args:    cobra.ExactArgs(1),
+	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		certificate, holder, err := readCertificate(args[0])
+		if err != nil {
+			return "", fmt.Errorf("%s: %w", args[0], err)
+		}
+		req.Operation = &tsov1.ChangeRequest_RevokeCertificate{RevokeCertificate: &tsov1.RevokeCertificate{Der: certificate.Raw}}
+		return fmt.Sprintf("revoked the key %v of %v", holder.Key, holder), nil
+	})
+}
+
+// readCertificate returns the first certificate in a PEM file. Those after it are its intermediate authorities.
+func readCertificate(path string) (*x509.Certificate, trust.Identity, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, trust.Identity{}, err
+	}
+	block, rest := pem.Decode(file)
+	if block == nil || block.Type != "CERTIFICATE" {
+		return nil, trust.Identity{}, fmt.Errorf("this is not a certificate in PEM; name a %s", trust.CertificateFile)
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, trust.Identity{}, err
+	}
+	if next, _ := pem.Decode(rest); certificate.IsCA && next != nil {
+		return nil, trust.Identity{}, errors.New("the file holds several authorities; name a file that holds only the one to revoke")
+	}
+	holder, err := trust.Describe(certificate)
+	return certificate, holder, err
 }
 
 func (o certOptions) identities() (all []trust.Identity, err error) {

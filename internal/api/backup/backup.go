@@ -19,7 +19,7 @@ import (
 
 const (
 	magic   = "tsoB"
-	version = 2
+	version = 3
 
 	headerBytes = len(magic) + 1
 

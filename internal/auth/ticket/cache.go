@@ -35,7 +35,9 @@ type clientTicket struct {
 	serial         uint64
 	servers, store cipher.AEAD
 	got            time.Time
-	renewAt, ends  time.Time
+	ends           time.Time
+	renewAt        atomic.Pointer[time.Time]
+	retired        atomic.Bool                  // A reply has said that the ticket's secret is retired.
 	previous       atomic.Pointer[clientTicket] // The ticket before this one. Replies encrypted for it may still be on their way.
 }
 
@@ -44,12 +46,26 @@ func newClientTicket(issued Issued, asked time.Time) (*clientTicket, error) {
 		return nil, errBadTicket
 	}
 	life := time.Duration(issued.LifeMillis) * time.Millisecond
-	return &clientTicket{
+	t := &clientTicket{
 		ticket: issued.Ticket, serial: claimsOf(issued.Ticket).serial, servers: newCipher(issued.ServersKey), store: newCipher(issued.StoreKey),
 		got: time.Now(), ends: asked.Add(life),
-		// Randomised, so that clients that started together do not renew together.
-		renewAt: asked.Add(life/4 + rand.N(max(life/4, 1))),
-	}, nil
+	}
+	// Randomised, so that clients that started together do not renew together.
+	t.renewAt.Store(new(asked.Add(life/4 + rand.N(max(life/4, 1)))))
+	return t, nil
+}
+
+func (t *clientTicket) renewalDue() bool { return time.Until(*t.renewAt.Load()) <= 0 }
+
+// noteRetired brings the ticket's renewal forward. Every client is told at once, so renewals are spread over the first
+// half of the grace, leaving out its first moments, in which the new secret is still spreading.
+func (t *clientTicket) noteRetired() {
+	if t.retired.Swap(true) {
+		return
+	}
+	if soon := time.Now().Add(RetirementGrace/20 + rand.N(RetirementGrace/2)); soon.Before(*t.renewAt.Load()) {
+		t.renewAt.Store(new(soon))
+	}
 }
 
 // Cache holds a client's ticket, and fetches the next before the current one expires. It is safe for concurrent use.
@@ -93,12 +109,12 @@ func (c *Cache) Overhead() int {
 // FetchIfDue asks Keep for a ticket if there is none, or if the current one is due for renewal. It asks only one
 // member, so a caller that waits for a ticket must call it repeatedly.
 func (c *Cache) FetchIfDue() {
-	if t := c.current.Load(); t != nil && time.Until(t.renewAt) > 0 {
+	if t := c.current.Load(); t != nil && !t.renewalDue() {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if t := c.current.Load(); t == nil || time.Until(t.renewAt) <= 0 { // A ticket may have come meanwhile.
+	if t := c.current.Load(); t == nil || t.renewalDue() { // A ticket may have come meanwhile.
 		c.requestFetch()
 	}
 }
@@ -132,13 +148,19 @@ func (t *clientTicket) key(ofStore bool) cipher.AEAD {
 // Open authenticates a reply's envelope and decrypts it in place, like cipher.AEAD's Open. It returns the datagram,
 // and whether the reply is from a store member.
 func (c *Cache) Open(envelope []byte) (datagram []byte, byStore bool, err error) {
-	if len(envelope) < replyHeadBytes || (envelope[0] != kindServerReply && envelope[0] != kindStoreReply) || envelope[1] != version {
+	if len(envelope) < replyHeadBytes || (envelope[0] != kindServerReply && envelope[0] != kindStoreReply) || envelope[1]&^renewFlag != version {
 		return nil, false, errNoEnvelope
 	}
 	byStore = envelope[0] == kindStoreReply
 	for t := c.current.Load(); t != nil; t = t.previous.Load() {
 		if t.serial == be.Uint64(envelope[prefixBytes:]) {
 			datagram, err = decrypt(t.key(byStore), envelope, replyHeadBytes)
+			if err == nil && envelope[1]&renewFlag != 0 {
+				t.noteRetired()
+				if len(datagram) == 0 && t == c.current.Load() { // The ticket is no longer served.
+					c.Doubt()
+				}
+			}
 			return datagram, byStore, err
 		}
 	}
@@ -193,7 +215,7 @@ func (c *Cache) fetchFrom(ctx context.Context, member int) (*clientTicket, error
 	}}
 	asked := time.Now()
 	var issued Issued
-	if err := fetch(httptrace.WithClientTrace(ctx, trace), via, c.members[member], TicketsPath, &issued); err != nil {
+	if _, _, err := fetch(httptrace.WithClientTrace(ctx, trace), via, c.members[member], TicketsPath, &issued); err != nil {
 		return nil, err
 	}
 	return newClientTicket(issued, asked)

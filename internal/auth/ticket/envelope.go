@@ -17,7 +17,10 @@ const (
 	kindRequest     = 0xF8
 	kindServerReply = 0xF9
 	kindStoreReply  = 0xFA
-	version         = 1
+	version         = 2
+	// renewFlag is added to a reply's version to say that the ticket's secret is retired. Once the ticket is no longer
+	// served, such a reply holds an empty datagram.
+	renewFlag = 0x80
 
 	prefixBytes    = 2
 	replyHeadBytes = prefixBytes + 8

@@ -3,12 +3,15 @@ package ticket
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/entropy"
+	"github.com/ledgerline/tso/internal/base/ids"
 )
 
 const (
@@ -24,10 +27,18 @@ const (
 	// During the second, tickets are issued from it. During the third, the last of those tickets expire.
 	secretLives = 3
 	maxSecrets  = 64
-	// maxSecretLife is the longest remaining life of a secret that a process accepts. The extra ticket life allows
+	// MaxSecretLife is the longest remaining life of a secret that a process accepts. The extra ticket life allows
 	// for a member whose clock is ahead.
-	maxSecretLife = (secretLives + 1) * MaxLife
+	MaxSecretLife = (secretLives + 1) * MaxLife
+
+	// RetirementGrace is how long a retired secret's tickets are still served, while their holders get new ones. A
+	// revocation must take effect within 10 s, and the rest of that time is for the news to spread.
+	RetirementGrace = 6 * time.Second
 )
+
+// ErrShunned means that another member refuses this member's certificate. This member then hears of no new secret, so
+// its tickets would be worthless.
+var ErrShunned = errors.New("this member's certificate is revoked; ask another member")
 
 type secretID uint64
 
@@ -38,46 +49,123 @@ type Secret struct {
 	Servers []byte    `json:"servers"`
 	Store   []byte    `json:"store,omitempty"` // Withheld from servers.
 
-	// Authorities are the certificate authorities that the secret's creator trusted. Anyone who had a process's
-	// certificate from one of them may know the secret.
-	Authorities trust.Fingerprint `json:"authorities"`
+	// graceEnds is set once the secret is retired. The secret is kept, so that its tickets can be told to renew.
+	graceEnds time.Time
+}
+
+func (s Secret) retired() bool { return !s.graceEnds.IsZero() }
+
+// Shared is what a store member tells another process.
+type Shared struct {
+	Version uint64           `json:"version,string"` // Changes whenever the rest does.
+	Revoked []ids.RevokedKey `json:"revoked"`
+	Secrets []Secret         `json:"secrets"` // None is retired, and the holders of the keys in Revoked know none.
 }
 
 // Keyring holds the secrets that a process knows. Any store member may create a secret, and members pass on all that
-// they know. So members need no agreement about secrets, and the failure of one member loses none.
+// they know. So members need no agreement about secrets, and the failure of one member loses none. A server passes
+// nothing on.
 //
-// Once a certificate authority is removed, a secret that its certificates could fetch must not survive by being
-// passed from process to process as they restart in turn. So a member shares a secret, issues tickets from it, or
-// learns it, only over a connection that was checked against exactly the authorities that the secret was created
-// under. A server learns whatever members tell it, and passes nothing on.
+// Whoever had a process's key may know every secret, and may have planted some. Two rules end those secrets:
+//
+//   - When a process learns that such a key is revoked, it retires every secret that it holds. It issues no more tickets
+//     from them, passes none of them on, and refuses their tickets after RetirementGrace.
+//   - A process learns secrets only from a member that knows of every such key that the process knows of.
 type Keyring struct {
-	role   trust.Role
-	life   time.Duration // The life of the tickets that this process issues. Zero in a server.
-	wanted chan struct{} // Holds a token once a ticket has named an unknown secret.
+	role     trust.Role
+	life     time.Duration      // The life of the tickets that this process issues. Zero in a server.
+	revoked  *trust.Revocations // Added to only under mu, so that the secrets always match it.
+	shunned  atomic.Bool        // See ErrShunned.
+	informed atomic.Bool        // See Informed.
+	version  atomic.Uint64      // Drawn afresh, under mu, whenever the secrets or the revoked keys change.
 
 	mu      sync.Mutex
-	secrets []Secret // The first to expire comes first.
+	secrets []Secret      // The retired ones come first, and then the first to expire.
+	changed chan struct{} // Closed and replaced with each new version.
 }
 
-// NewKeyring returns an empty keyring for a store member or a server.
-func NewKeyring(role trust.Role, life time.Duration) *Keyring {
-	return &Keyring{role: role, life: life, wanted: make(chan struct{}, 1)}
+// NewKeyring returns an empty keyring for a store member or a server. Only the keyring may add to revoked.
+func NewKeyring(role trust.Role, life time.Duration, revoked *trust.Revocations) *Keyring {
+	r := &Keyring{role: role, life: life, revoked: revoked, changed: make(chan struct{})}
+	r.newVersion()
+	return r
 }
 
-// learn adds secrets, and drops those that have expired.
-func (r *Keyring) learn(now time.Time, news ...Secret) {
+// newVersion wakes those who wait for a change. The caller holds r.mu.
+func (r *Keyring) newVersion() {
+	r.version.Store(entropy.Uint64() | 1)
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+// Revoke adds to the keys that this process refuses. If one of the keys could fetch secrets, Revoke retires them all.
+func (r *Keyring) Revoke(now time.Time, keys []ids.RevokedKey) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.revoke(now, keys)
+}
+
+func (r *Keyring) revoke(now time.Time, keys []ids.RevokedKey) {
+	added := r.revoked.Add(now, keys)
+	if added == nil {
+		return
+	}
+	defer r.newVersion()
+	if len(r.secrets) == 0 || !slices.ContainsFunc(added, func(k ids.RevokedKey) bool { return k.KnewSecrets }) {
+		return
+	}
+	for i := range r.secrets {
+		if s := &r.secrets[i]; !s.retired() {
+			s.graceEnds = now.Add(RetirementGrace)
+		}
+	}
+	if r.role == trust.Store {
+		r.getOrCreateSecret(now, 1) // Now, so that it has spread before the first client renews.
+	}
+}
+
+// learn takes in what a member has shared.
+func (r *Keyring) learn(now time.Time, from trust.Identity, shared Shared) {
+	theirs := map[ids.KeyID]bool{}
+	for _, k := range shared.Revoked {
+		theirs[k.Key] = k.KnewSecrets
+	}
+	unknownToThem := func(k ids.RevokedKey) bool { return k.KnewSecrets && k.Until > now.UnixMilli() && !theirs[k.Key] }
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.revoked.Covers(from) {
+		return
+	}
+	r.revoke(now, shared.Revoked)
+	r.informed.Store(true)
+	if !r.revoked.Covers(from) && !slices.ContainsFunc(r.revoked.List(), unknownToThem) {
+		r.add(now, shared.Secrets...)
+	}
+}
+
+// Informed reports whether a store member has told this process which keys are revoked, since the process started.
+func (r *Keyring) Informed() bool { return r.informed.Load() }
+
+// add adds secrets, and drops those that have expired. The caller holds r.mu.
+func (r *Keyring) add(now time.Time, news ...Secret) {
+	r.secrets = slices.DeleteFunc(r.secrets, func(s Secret) bool { return !now.Before(s.Expires) })
+	before := len(r.secrets)
 	for _, s := range news {
 		known := slices.ContainsFunc(r.secrets, func(ours Secret) bool { return ours.ID == s.ID })
 		wellFormed := len(s.Servers) == keyBytes && len(r.ownPart(s)) == keyBytes
-		if !known && wellFormed && s.Expires.Sub(now) <= maxSecretLife {
+		if !known && wellFormed && now.Before(s.Expires) && s.Expires.Sub(now) <= MaxSecretLife {
 			r.secrets = append(r.secrets, s)
 		}
 	}
-	r.secrets = slices.DeleteFunc(r.secrets, func(s Secret) bool { return !now.Before(s.Expires) })
-	slices.SortFunc(r.secrets, func(a, b Secret) int { return cmp.Or(a.Expires.Compare(b.Expires), cmp.Compare(a.ID, b.ID)) })
+	if len(r.secrets) == before {
+		return
+	}
+	// Retired secrets are the first to be dropped, so that planted ones cannot crowd out their replacements.
+	slices.SortFunc(r.secrets, func(a, b Secret) int {
+		return cmp.Or(b.graceEnds.Compare(a.graceEnds), a.Expires.Compare(b.Expires), cmp.Compare(a.ID, b.ID))
+	})
 	r.secrets = r.secrets[max(len(r.secrets)-maxSecrets, 0):]
+	r.newVersion()
 }
 
 // ownPart returns the part of a secret that belongs to this process's role.
@@ -88,53 +176,70 @@ func (r *Keyring) ownPart(s Secret) []byte {
 	return s.Servers
 }
 
-func (r *Keyring) find(match func(Secret) bool) (Secret, bool) {
+// find returns the secret with an ID, and the version of the keyring in which it was found.
+func (r *Keyring) find(id secretID) (_ Secret, version uint64, found bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if i := slices.IndexFunc(r.secrets, match); i >= 0 {
-		return r.secrets[i], true
+	if i := slices.IndexFunc(r.secrets, func(s Secret) bool { return s.ID == id }); i >= 0 {
+		return r.secrets[i], r.version.Load(), true
 	}
-	return Secret{}, false
+	return Secret{}, 0, false
 }
 
-// getOrCreateSecret returns a secret that was created under the given authorities, and will last for at least the
-// given number of ticket lives. It chooses the oldest, which is the most widely known, and creates one if there is
-// none.
-func (r *Keyring) getOrCreateSecret(now time.Time, lives time.Duration, under trust.Fingerprint) Secret {
-	s, found := r.find(func(s Secret) bool { return s.Authorities == under && s.Expires.Sub(now) >= lives*r.life })
-	if !found {
-		s = Secret{secretID(entropy.Uint64()), now.Add(secretLives * r.life).Round(0), make([]byte, keyBytes), make([]byte, keyBytes), under}
-		rand.Read(s.Servers)
-		rand.Read(s.Store)
-		r.learn(now, s)
+// getOrCreateSecret returns a secret that is not retired, and will last for at least the given number of ticket lives.
+// It chooses the oldest, which is the most widely known, and creates one if there is none. The caller holds r.mu.
+func (r *Keyring) getOrCreateSecret(now time.Time, lives time.Duration) Secret {
+	if i := slices.IndexFunc(r.secrets, func(s Secret) bool { return !s.retired() && s.Expires.Sub(now) >= lives*r.life }); i >= 0 {
+		return r.secrets[i]
 	}
+	s := Secret{ID: secretID(entropy.Uint64()), Expires: now.Add(secretLives * r.life).Round(0), Servers: make([]byte, keyBytes), Store: make([]byte, keyBytes)}
+	rand.Read(s.Servers)
+	rand.Read(s.Store)
+	r.add(now, s)
 	return s
 }
 
-// Issue returns a new ticket for a client. The ticket carries the client's tenants, and expires no later than its
-// certificate.
-func (r *Keyring) Issue(now time.Time, to trust.Identity) Issued {
-	s := r.getOrCreateSecret(now, 1, to.Authorities)
-	life := min(r.life, to.Expires.Sub(now))
-	ticket := claims{secret: s.ID, serial: entropy.Uint64(), expires: now.Add(life), tenants: to.Tenants}.ticket()
-	return Issued{Ticket: ticket, ServersKey: deriveKey(s.Servers, ticket), StoreKey: deriveKey(s.Store, ticket), LifeMillis: life.Milliseconds()}
-}
-
-// Share returns the secrets that another process may know. Only a store member gets their Store parts.
-func (r *Keyring) Share(now time.Time, with trust.Identity) []Secret {
-	r.learn(now) // Drops the expired secrets.
+// Issue returns a new ticket for a client. The ticket carries the client's key and tenants, and expires no later than
+// its certificate.
+func (r *Keyring) Issue(now time.Time, to trust.Identity) (Issued, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	secrets := madeUnder(with.Authorities, r.secrets)
+	switch {
+	case r.revoked.Covers(to): // Its connection is about to be closed.
+		return Issued{}, trust.ErrRevoked
+	case r.shunned.Load():
+		return Issued{}, ErrShunned
+	}
+	s := r.getOrCreateSecret(now, 1)
+	life := min(r.life, to.Expires.Sub(now))
+	ticket := claims{secret: s.ID, serial: entropy.Uint64(), expires: now.Add(life), holder: to.Key, tenants: to.Tenants}.ticket()
+	return Issued{Ticket: ticket, ServersKey: deriveKey(s.Servers, ticket), StoreKey: deriveKey(s.Store, ticket), LifeMillis: life.Milliseconds()}, nil
+}
+
+// Share returns what another process may know. Only a store member gets the secrets' Store parts.
+func (r *Keyring) Share(with trust.Identity) (Shared, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.revoked.Covers(with) { // Its connection is about to be closed.
+		return Shared{}, trust.ErrRevoked
+	}
+	secrets := slices.DeleteFunc(slices.Clone(r.secrets), Secret.retired)
 	for i := range secrets {
 		if with.Role != trust.Store {
 			secrets[i].Store = nil
 		}
 	}
-	return secrets
+	return Shared{Version: r.version.Load(), Revoked: r.revoked.List(), Secrets: secrets}, nil
 }
 
-// madeUnder returns copies of the secrets that were created under the given authorities.
-func madeUnder(authorities trust.Fingerprint, secrets []Secret) []Secret {
-	return slices.DeleteFunc(slices.Clone(secrets), func(s Secret) bool { return s.Authorities != authorities })
+// ChangedSince returns a channel that is closed once the keyring's version differs from the given one.
+func (r *Keyring) ChangedSince(version uint64) <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if version == r.version.Load() {
+		return r.changed
+	}
+	already := make(chan struct{})
+	close(already)
+	return already
 }

@@ -20,12 +20,13 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
-// A ticket is: secret's ID (8) | serial (8) | expiry in Unix ms (8) | count of ranges (1) | ranges (16 each).
+// A ticket is: secret's ID (8) | serial (8) | expiry in Unix ms (8) | holder's key (8) | count of ranges (1) | ranges (16 each).
 const (
 	serialAt   = 8
 	expiresAt  = 16
-	rangesAt   = 24
-	fixedBytes = 25
+	holderAt   = 24
+	rangesAt   = 32
+	fixedBytes = 33
 	rangeBytes = 16
 
 	maxTicketBytes = fixedBytes + trust.MaxRanges*rangeBytes
@@ -39,12 +40,14 @@ type claims struct {
 	secret  secretID
 	serial  uint64 // Random, so that no two clients share a key.
 	expires time.Time
+	holder  ids.KeyID // The key in the client's certificate, so that revoking the key ends the ticket.
 	tenants trust.Tenants
 }
 
 func (c claims) ticket() []byte {
 	b := be.AppendUint64(be.AppendUint64(nil, uint64(c.secret)), c.serial)
-	b = append(be.AppendUint64(b, uint64(c.expires.UnixMilli())), byte(len(c.tenants)))
+	b = be.AppendUint64(be.AppendUint64(b, uint64(c.expires.UnixMilli())), uint64(c.holder))
+	b = append(b, byte(len(c.tenants)))
 	for _, r := range c.tenants {
 		b = be.AppendUint64(be.AppendUint64(b, uint64(r.First)), uint64(r.Last))
 	}
@@ -67,7 +70,7 @@ func cutTicket(b []byte) []byte {
 func claimsOf(ticket []byte) claims {
 	c := claims{
 		secret: secretID(be.Uint64(ticket)), serial: be.Uint64(ticket[serialAt:]),
-		expires: time.UnixMilli(int64(be.Uint64(ticket[expiresAt:]))),
+		expires: time.UnixMilli(int64(be.Uint64(ticket[expiresAt:]))), holder: ids.KeyID(be.Uint64(ticket[holderAt:])),
 	}
 	for b := ticket[fixedBytes:]; len(b) > 0; b = b[rangeBytes:] {
 		c.tenants = append(c.tenants, trust.Range{First: ids.TenantID(be.Uint64(b)), Last: ids.TenantID(be.Uint64(b[8:]))})

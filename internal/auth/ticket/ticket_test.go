@@ -19,6 +19,8 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
+const clientKey, serverKey, memberKey ids.KeyID = 1, 2, 3
+
 var (
 	request = wire.EncodeRequests(nil, 0, wire.Request{ID: 7, Tenant: 42, Count: 1})
 	reply   = encodeReply(wire.Reply{ID: 7, Verdict: wire.Issued, First: 99})
@@ -39,14 +41,19 @@ type fixture struct {
 }
 
 func newFixture() *fixture {
-	s := &fixture{now: time.Now(), member: NewVerifier(NewKeyring(trust.Store, DefaultLife)), server: NewVerifier(NewKeyring(trust.Server, 0))}
+	s := &fixture{now: time.Now(), member: NewVerifier(NewKeyring(trust.Store, DefaultLife, new(trust.Revocations))), server: NewVerifier(NewKeyring(trust.Server, 0, new(trust.Revocations)))}
 	s.client = s.newClient()
-	s.server.keyring.learn(s.now, s.member.keyring.Share(s.now, trust.Identity{Role: trust.Server})...)
+	s.share(s.member, s.server)
 	return s
 }
 
+// share tells one process what a member knows.
+func (s *fixture) share(from, to *Verifier) {
+	to.keyring.learn(s.now, trust.Identity{Role: trust.Store, Key: memberKey}, assert.Must(from.keyring.Share(trust.Identity{Role: to.keyring.role})))
+}
+
 func (s *fixture) issue() Issued {
-	return s.member.keyring.Issue(s.now, trust.Identity{Tenants: trust.Tenants{{First: 42, Last: 42}}, Expires: s.now.Add(trust.DefaultLife)})
+	return assert.Must(s.member.keyring.Issue(s.now, trust.Identity{Key: clientKey, Tenants: trust.Tenants{{First: 42, Last: 42}}, Expires: s.now.Add(trust.DefaultLife)}))
 }
 
 func (s *fixture) newClient() *Cache { return holding(s.issue()) }
@@ -191,7 +198,7 @@ func TestAServerCanNeitherReadNorAnswerWhatIsForTheStore(t *testing.T) {
 
 func TestATicketEndsWithItsLifeOrItsCertificate(t *testing.T) {
 	s := newFixture()
-	brief := holding(s.member.keyring.Issue(s.now, trust.Identity{Expires: s.now.Add(time.Minute)}))
+	brief := holding(assert.Must(s.member.keyring.Issue(s.now, trust.Identity{Expires: s.now.Add(time.Minute)})))
 	for client, life := range map[*Cache]time.Duration{brief: time.Minute, s.client: DefaultLife} {
 		envelope := client.Seal(nil, request, false)
 		if _, _, err := s.server.Open(s.now.Add(life-time.Second), bytes.Clone(envelope)); err != nil {
@@ -208,11 +215,11 @@ func TestEverySecretSpreadsBeforeItIsUsedAndIsThenForgotten(t *testing.T) {
 	first := s.server.keyring.secrets[0].ID
 	for range 40 {
 		s.now = s.now.Add(DefaultLife / 4)
-		s.member.keyring.getOrCreateSecret(s.now, secretLives-1, "")
+		s.member.keyring.getOrCreateSecret(s.now, secretLives-1)
 		if _, err := s.answer(s.server, s.newClient().Seal(nil, request, false)); err != nil {
 			t.Fatalf("a server that last fetched secrets %v ago: %v", DefaultLife/4, err)
 		}
-		s.server.keyring.learn(s.now, s.member.keyring.Share(s.now, trust.Identity{Role: trust.Server})...)
+		s.share(s.member, s.server)
 	}
 	if held := s.server.keyring.secrets; len(held) > secretLives || held[0].ID == first {
 		t.Errorf("the server still holds %d secrets, from %x", len(held), held[0].ID)
@@ -224,8 +231,8 @@ func TestASecretThatWouldLastForYearsIsRefused(t *testing.T) {
 	planted := s.member.keyring.secrets[0]
 	planted.ID, planted.Expires = planted.ID+1, s.now.AddDate(100, 0, 0)
 	for _, keyring := range []*Keyring{s.member.keyring, s.server.keyring} {
-		keyring.learn(s.now, planted)
-		if _, held := keyring.find(func(s Secret) bool { return s.ID == planted.ID }); held {
+		keyring.learn(s.now, trust.Identity{}, Shared{Secrets: []Secret{planted}})
+		if _, _, held := keyring.find(planted.ID); held {
 			t.Errorf("a %v holds a secret until %v", keyring.role, planted.Expires)
 		}
 	}
@@ -261,9 +268,9 @@ func TestTheDocumentedVectorsAreWhatIsSent(t *testing.T) {
 		vectors[match[1]] = assert.Must(hex.DecodeString(strings.Join(strings.Fields(match[2]), "")))
 	}
 	secret := bytes.Repeat([]byte{0x5e}, keyBytes)
-	ticket := claims{secret: 0x51, serial: 0x0102030405060708, expires: time.UnixMilli(1_800_000_000_000), tenants: trust.Tenants{{First: 40, Last: 49}}}.ticket()
+	ticket := claims{secret: 0x51, serial: 0x0102030405060708, expires: time.UnixMilli(1_800_000_000_000), holder: 0xc1c2c3c4c5c6c7c8, tenants: trust.Tenants{{First: 40, Last: 49}}}.ticket()
 	key := deriveKey(secret, ticket)
-	client, server := holding(Issued{ticket, key, key, 60_000}), NewVerifier(NewKeyring(trust.Server, 0))
+	client, server := holding(Issued{ticket, key, key, 60_000}), NewVerifier(NewKeyring(trust.Server, 0, new(trust.Revocations)))
 	defer func(kernel io.Reader) { rand.Reader = kernel }(rand.Reader)
 	rand.Reader = hex.NewDecoder(strings.NewReader("0000000c0000000000000001" + "000000050000000000000001")) // The two nonces.
 	session := &Session{serial: claimsOf(ticket).serial, key: newCipher(key), verifier: server}
@@ -282,7 +289,7 @@ func TestTheDocumentedVectorsAreWhatIsSent(t *testing.T) {
 func FuzzEnvelope(f *testing.F) {
 	// A fixed secret, so that the seeds are good in every worker.
 	s := newFixture()
-	s.member.keyring.secrets = []Secret{{1, s.now.Add(secretLives * DefaultLife), make([]byte, keyBytes), make([]byte, keyBytes), ""}}
+	s.member.keyring.secrets = []Secret{{1, s.now.Add(secretLives * DefaultLife), make([]byte, keyBytes), make([]byte, keyBytes), time.Time{}}}
 	s.client = s.newClient()
 	asked := s.client.Seal(nil, request, true)
 	f.Add(asked)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
 )
 
 // A Verifier's cache of sessions is set-associative. It holds 65,536 sessions of about a kilobyte each, which is
@@ -20,6 +21,9 @@ const (
 var (
 	errUnknownSecret = errors.New("the ticket comes from a secret that this process lacks")
 	errExpired       = errors.New("the ticket has expired; if that is common, compare the machines' clocks")
+
+	// ErrRetired comes with a Session. The caller should seal an empty reply with it, which makes the client renew.
+	ErrRetired = errors.New("the ticket comes from a secret that has been retired")
 )
 
 // Verifier authenticates and decrypts the requests that reach a process. It is safe for concurrent use. A ticket in
@@ -32,9 +36,12 @@ type Verifier struct {
 // Session is a ticket whose holder has shown that it has the key. It never changes.
 type Session struct {
 	Tenants trust.Tenants
+	Holder  ids.KeyID
 
 	serial        uint64
+	version       uint64 // The keyring's. After any change to the keyring, the ticket is checked afresh.
 	expiresMillis int64
+	retired       bool
 	ticket        []byte
 	key           cipher.AEAD
 	verifier      *Verifier
@@ -69,6 +76,9 @@ func (v *Verifier) Open(now time.Time, envelope []byte) (datagram []byte, from *
 		return nil, nil, err
 	}
 	if now.UnixMilli() >= from.expiresMillis {
+		if from.retired {
+			return nil, from, ErrRetired
+		}
 		return nil, nil, errExpired
 	}
 	if !known {
@@ -78,10 +88,10 @@ func (v *Verifier) Open(now time.Time, envelope []byte) (datagram []byte, from *
 }
 
 func (v *Verifier) lookup(ticket []byte) *Session {
-	serial := be.Uint64(ticket[serialAt:])
+	serial, version := be.Uint64(ticket[serialAt:]), v.keyring.version.Load()
 	set := &v.cache[serial%cacheSets]
 	for way := range set {
-		if s := set[way].Load(); s != nil && s.serial == serial && bytes.Equal(s.ticket, ticket) {
+		if s := set[way].Load(); s != nil && s.serial == serial && s.version == version && bytes.Equal(s.ticket, ticket) {
 			return s
 		}
 	}
@@ -98,16 +108,21 @@ func (v *Verifier) insert(s *Session) {
 
 func (v *Verifier) derive(ticket []byte) (*Session, error) {
 	c := claimsOf(ticket)
-	secret, found := v.keyring.find(func(s Secret) bool { return s.ID == c.secret })
-	if !found {
-		signal(v.keyring.wanted)
+	secret, version, found := v.keyring.find(c.secret)
+	switch {
+	case !found:
 		return nil, errUnknownSecret
+	case v.keyring.revoked.Has(c.holder): // Looked up after the version was read, so that no revocation falls between.
+		return nil, trust.ErrRevoked
 	}
 	s := &Session{
-		Tenants: c.tenants, serial: c.serial, verifier: v,
+		Tenants: c.tenants, Holder: c.holder, serial: c.serial, version: version, retired: secret.retired(), verifier: v,
 		// A ticket forged from a stolen secret could claim any expiry.
 		expiresMillis: min(c.expires.UnixMilli(), secret.Expires.UnixMilli()),
 		key:           newCipher(deriveKey(v.keyring.ownPart(secret), ticket)),
+	}
+	if s.retired {
+		s.expiresMillis = min(s.expiresMillis, secret.graceEnds.UnixMilli())
 	}
 	s.ticket = append(s.memory[:0], ticket...)
 	return s, nil
@@ -120,5 +135,9 @@ func (s *Session) Seal(buffer, datagram []byte) []byte {
 	if s.verifier.keyring.role == trust.Store {
 		kind = kindStoreReply
 	}
-	return encrypt(s.key, be.AppendUint64(append(buffer[:0], kind, version), s.serial), datagram)
+	form := byte(version)
+	if s.retired {
+		form |= renewFlag
+	}
+	return encrypt(s.key, be.AppendUint64(append(buffer[:0], kind, form), s.serial), datagram)
 }

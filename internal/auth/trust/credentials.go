@@ -1,19 +1,14 @@
 package trust
 
 import (
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/hex"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,10 +28,16 @@ const reloadInterval = time.Second
 // nothing. It only keeps their handshakes from queueing behind those of clients.
 const ProcessHint = "tso-process"
 
+// ErrRevoked is the reason for refusing a certificate that an operator has revoked.
+var ErrRevoked = errors.New("the certificate has been revoked")
+
 // Credentials are a party's own certificate, and the certificate authorities that it trusts. Wherever a *Credentials
 // is expected, nil means a cluster without TLS.
 type Credentials struct {
+	Revoked Revocations // Empty except in the cluster's processes.
+
 	current atomic.Pointer[contents]
+	callers callers
 
 	dir       string // Empty if there is nothing to reload.
 	log       *slog.Logger
@@ -46,22 +47,8 @@ type Credentials struct {
 
 // contents is an immutable snapshot of the credentials.
 type contents struct {
-	config      *tls.Config
-	authorities Fingerprint
-}
-
-// Fingerprint names a set of authorities. It changes whenever one is added or removed.
-type Fingerprint string
-
-// fingerprint hashes the certificates in a PEM file. It ignores their order, repeats, and any text between them.
-func fingerprint(authorities []byte) Fingerprint {
-	var certificates []string
-	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
-		certificates = append(certificates, string(block.Bytes))
-	}
-	slices.Sort(certificates)
-	sum := sha256.Sum256([]byte(strings.Join(slices.Compact(certificates), "")))
-	return Fingerprint(hex.EncodeToString(sum[:]))
+	config                    *tls.Config
+	expires, authorityExpires time.Time
 }
 
 // FromConfig returns credentials with a configuration's certificate and RootCAs. They are never reloaded.
@@ -105,7 +92,7 @@ func read(dir string) (*contents, error) {
 	// then be told that it has no certificate, which is misleading, so always send it.
 	show := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &own, nil }
 	config := &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}, GetClientCertificate: show}
-	return &contents{config, fingerprint(authorities)}, nil
+	return &contents{config, own.Leaf.NotAfter, firstExpiry(authorities)}, nil
 }
 
 // reload reads the files again if reloadInterval has passed, and returns the current contents. If the files cannot
@@ -127,9 +114,6 @@ func (c *Credentials) reload() *contents {
 	}
 	return c.current.Load()
 }
-
-// Authorities returns the fingerprint of the authorities that are trusted now. It is empty for credentials made by FromConfig.
-func (c *Credentials) Authorities() Fingerprint { return c.reload().authorities }
 
 // config returns a configuration for one handshake.
 func (c *Credentials) config() *tls.Config {
@@ -157,10 +141,11 @@ func verify(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUs
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	if _, err := chain[0].Verify(options); err != nil {
+	chains, err := chain[0].Verify(options)
+	if err != nil {
 		return Identity{}, err
 	}
-	return identify(chain[0])
+	return identifyChains(chains)
 }
 
 // Accepting returns the configuration for one incoming connection. It accepts a peer with no certificate, such as a
@@ -185,7 +170,7 @@ func (c *Credentials) Dialing(address string, roles Role) *tls.Config {
 	config.ServerName, config.InsecureSkipVerify, config.NextProtos = host, true, nil
 	further := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		id, err := verify(state.PeerCertificates, config.RootCAs, x509.ExtKeyUsageServerAuth)
+		id, err := c.verifyDialed(state, config.RootCAs)
 		alias := id.Role == Store && state.PeerCertificates[0].VerifyHostname(host) == nil
 		switch {
 		case err != nil:
@@ -200,12 +185,40 @@ func (c *Credentials) Dialing(address string, roles Role) *tls.Config {
 	return config
 }
 
-// Peer returns who is at the other end of a connection made with Accepting or Dialing.
+// Peer returns who is at the other end of a connection made with Accepting. It does not check for revocation.
 func Peer(state tls.ConnectionState) (Identity, error) {
-	if len(state.PeerCertificates) == 0 {
+	if len(state.VerifiedChains) == 0 {
 		return Identity{Role: Unauthenticated}, nil
 	}
-	return identify(state.PeerCertificates[0])
+	return identifyChains(state.VerifiedChains)
+}
+
+// Accepted is like Peer, but a revoked certificate counts as no certificate. Its holder can then be told why its calls
+// are refused, which a failed handshake could not do.
+func (c *Credentials) Accepted(state tls.ConnectionState) (Identity, error) {
+	id, err := Peer(state)
+	switch {
+	case err != nil:
+		return Identity{}, err
+	case c.Revoked.Covers(id):
+		return Identity{Role: Unauthenticated, Revoked: true}, nil
+	case id.Role.In(Client | Operator):
+		c.callers.note(time.Now(), id)
+	}
+	return id, nil
+}
+
+// Dialed returns who is at the other end of a connection made with Dialing, if that party is still trusted.
+func (c *Credentials) Dialed(state tls.ConnectionState) (Identity, error) {
+	return c.verifyDialed(state, c.reload().config.RootCAs)
+}
+
+func (c *Credentials) verifyDialed(state tls.ConnectionState, roots *x509.CertPool) (Identity, error) {
+	id, err := verify(state.PeerCertificates, roots, x509.ExtKeyUsageServerAuth)
+	if err == nil && c.Revoked.Covers(id) {
+		return Identity{}, fmt.Errorf("%v: %w", id, ErrRevoked)
+	}
+	return id, err
 }
 
 // Dir returns the directory that the credentials were loaded from, or "" if there is none.

@@ -9,8 +9,12 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
 )
 
 // Role is the kind of party that holds a certificate. Roles are bits, and can be or-ed into a set.
@@ -23,17 +27,18 @@ const (
 	Server
 	Client
 	Operator
+	Issuer // A certificate authority. No connection has this role.
 
 	Process   = Store | Server
 	Certified = Process | Client | Operator
 	Anyone    = Certified | Unauthenticated
 )
 
-var roleNames = map[Role]string{Unauthenticated: "unauthenticated", Store: "store", Server: "server", Client: "client", Operator: "operator"}
+var roleNames = map[Role]string{Unauthenticated: "unauthenticated", Store: "store", Server: "server", Client: "client", Operator: "operator", Issuer: "authority"}
 
 func (r Role) String() string {
 	var names []string
-	for one := Unauthenticated; one <= Operator; one <<= 1 {
+	for one := Unauthenticated; one <= Issuer; one <<= 1 {
 		if r.In(one) {
 			names = append(names, roleNames[one])
 		}
@@ -57,9 +62,14 @@ type Identity struct {
 	Tenants Tenants // The tenants that a client may ask for. Other roles are never limited.
 	Expires time.Time
 
-	// Authorities are the certificate authorities that were trusted when the certificate was checked. The field is
-	// set only for incoming connections.
-	Authorities Fingerprint
+	Key     ids.KeyID
+	Issuers []ids.KeyID // The keys of the authorities above the certificate, intermediate ones included.
+	Revoked bool        // The holder showed a revoked certificate, and so has the role Unauthenticated.
+}
+
+// DependsOn reports whether revoking a key would revoke the identity.
+func (id Identity) DependsOn(key ids.KeyID) bool {
+	return id.Key == key || slices.Contains(id.Issuers, key)
 }
 
 // Unchecked is the identity of every peer in a cluster without TLS. It has every role.
@@ -80,6 +90,25 @@ func (id Identity) uri() *url.URL {
 	return uri
 }
 
+// Describe returns what a certificate, which may be an authority's, says about its holder. It verifies nothing.
+func Describe(certificate *x509.Certificate) (Identity, error) {
+	if certificate.IsCA {
+		return Identity{Role: Issuer, Name: strconv.Quote(certificate.Subject.CommonName), Expires: certificate.NotAfter, Key: KeyOf(certificate)}, nil
+	}
+	return identify(certificate)
+}
+
+// identifyChains reads the identity of a certificate that has been verified, given its chains to trusted authorities.
+func identifyChains(chains [][]*x509.Certificate) (Identity, error) {
+	id, err := identify(chains[0][0])
+	for _, chain := range chains {
+		for _, issuer := range chain[1:] {
+			id.Issuers = append(id.Issuers, KeyOf(issuer))
+		}
+	}
+	return id, err
+}
+
 // identify reads the identity in a certificate. The caller must verify the certificate.
 func identify(certificate *x509.Certificate) (Identity, error) {
 	var ours []*url.URL
@@ -95,7 +124,7 @@ func identify(certificate *x509.Certificate) (Identity, error) {
 	if err != nil {
 		return Identity{}, fmt.Errorf("the certificate names %s: %w", ours[0], err)
 	}
-	id.Expires = certificate.NotAfter
+	id.Expires, id.Key = certificate.NotAfter, KeyOf(certificate)
 	return id, nil
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -31,6 +32,8 @@ type Backup struct {
 	// Offsets includes the offsets of deleted tenants, and offsets that were announced but not yet in use.
 	Offsets     []SavedOffset   `cbor:"10,keyasint,omitempty"`
 	LeastOffset stamp.Timestamp `cbor:"11,keyasint,omitempty"`
+
+	RevokedKeys []ids.RevokedKey `cbor:"12,keyasint,omitempty"`
 }
 
 // SavedOffset is one tenant's offset.
@@ -67,7 +70,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 	b := &Backup{
 		Cluster: c.Cluster, Peers: c.Peers, Revision: c.Applied.Revision,
 		Time: c.Time, Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset,
-		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused,
+		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
 	}
 	for _, g := range c.GroupsWhere(nil) {
 		b.Groups = append(b.Groups, SavedGroup{ID: g.ID, Tenants: c.tenants[g.ID], Pinned: g.Pinned})
@@ -146,7 +149,7 @@ func (c *Catalog) checkRestore(op Operation) *Error {
 	case op.To > b.Time && b.Floor(c.Time)+b.raise(b.LeastOffset, op.To) > stamp.Max:
 		return refuse("check --advanced-to", "every tenant would start above the highest timestamp, %d", stamp.Max)
 	}
-	return c.checkServers()
+	return cmp.Or(c.checkKeys(op), c.checkServers())
 }
 
 // restore lays out the backup's groups above all that the old cluster can have issued. The watermark is lifted too, so
@@ -163,6 +166,7 @@ func (c *Catalog) restore(op Operation) {
 	for _, saved := range b.Offsets {
 		c.setOffset(Offset{Tenant: saved.Tenant, InUse: b.raise(saved.Offset, op.To)})
 	}
+	c.revokeKeys(op)
 	c.layOut(b.Groups)
 	c.LastGroup = b.LastGroup
 }

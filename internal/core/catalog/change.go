@@ -56,6 +56,9 @@ func (c *Catalog) finishChange() Result {
 	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Previous: c.Changed, Position: c.Applied, Time: c.Time}
 	d.Owners, d.Offsets, d.LeastOffset = done.owners, done.offsets, c.LeastOffset
 	d.RestartFloor, d.Resumed = done.restartFloor, done.resumed
+	if c.RevokedKeys.Revision == c.Applied.Revision {
+		d.RevokedKeys = new(c.RevokedKeys)
+	}
 	for _, address := range sortedSet(done.servers) {
 		if s := c.Servers[address]; s != nil {
 			d.Servers = append(d.Servers, *s)
@@ -78,6 +81,9 @@ func (c *Catalog) finishChange() Result {
 func (c *Catalog) Whole() *Delta {
 	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Position: c.Changed, Whole: true, Time: c.Time}
 	d.Offsets, d.LeastOffset = c.sortedOffsets(), c.LeastOffset
+	if c.RevokedKeys.Revision != 0 {
+		d.RevokedKeys = new(c.RevokedKeys)
+	}
 	for _, s := range c.ServersWhere(nil) {
 		d.Servers = append(d.Servers, *s)
 	}

@@ -22,6 +22,8 @@ const (
 	Undrain Kind = "undrain" // Lets Server be given groups again.
 	Pause   Kind = "pause"   // Pauses the balancer.
 	Resume  Kind = "resume"  // Resumes the balancer.
+
+	RevokeKeys Kind = "revoke" // Adds Keys to the list of revoked keys.
 )
 
 // These kinds are carried out by transfers; see Transfer.
@@ -47,6 +49,8 @@ type Operation struct {
 	To      stamp.Timestamp `cbor:"7,keyasint,omitempty"`
 	Initial Initial         `cbor:"8,keyasint,omitzero"`
 	Backup  *Backup         `cbor:"11,keyasint,omitempty"`
+
+	Keys []ids.RevokedKey `cbor:"13,keyasint,omitempty"`
 
 	Force     bool `cbor:"9,keyasint,omitempty"`
 	Automatic bool `cbor:"10,keyasint,omitempty"` // The balancer or a standby asked for the operation, not an operator.
@@ -178,6 +182,8 @@ func (c *Catalog) start(s *Submit, op Operation) *Error {
 			s.Draining = !s.Draining
 			c.changedServer(s)
 		}
+	case RevokeKeys:
+		c.revokeKeys(op)
 	case Pause, Resume:
 		c.BalancerPaused = op.Kind == Pause
 	}

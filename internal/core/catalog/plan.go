@@ -48,6 +48,8 @@ func (c *Catalog) planTransfers(op Operation) ([]*Transfer, *Error) {
 		return nil, c.checkAssign(op)
 	case Pin, Unpin, Undrain, Pause, Resume:
 		return nil, nil
+	case RevokeKeys:
+		return nil, c.checkKeys(op)
 	case Move, Delete:
 		return c.planMove(op), nil
 	case Split:

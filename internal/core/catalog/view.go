@@ -21,6 +21,8 @@ type View struct {
 
 	Offsets     map[ids.TenantID]Offset // The tenants that have been advanced; see offsets.go.
 	LeastOffset stamp.Timestamp         // A lower bound on every tenant's offset. Only a restore sets one.
+
+	RevokedKeys KeyList
 }
 
 // NewView returns an empty view.
@@ -94,6 +96,8 @@ type Delta struct {
 	Offsets     []Offset        `cbor:"12,keyasint,omitempty"`
 	LeastOffset stamp.Timestamp `cbor:"13,keyasint,omitempty"`
 
+	RevokedKeys *KeyList `cbor:"16,keyasint,omitempty"` // The whole list, if it has changed.
+
 	// In a restart every group loses its primary, and then gets it back. As complete records, that would be gigabytes
 	// for a fleet of hundreds of servers. Both fields are applied before Groups.
 	RestartFloor stamp.Timestamp `cbor:"14,keyasint,omitempty"` // If set, every group is left vacant, with this floor.
@@ -139,6 +143,9 @@ func (v *View) Follow(d *Delta) bool {
 	v.Cluster, v.Peers, v.Changed, v.LeastOffset = d.Cluster, d.Peers, d.Position, d.LeastOffset
 	for _, s := range d.Servers {
 		v.Servers[s.Address] = &s
+	}
+	if d.RevokedKeys != nil {
+		v.RevokedKeys = *d.RevokedKeys
 	}
 	v.followGroups(d)
 	if len(v.Owners) == 0 {

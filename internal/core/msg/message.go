@@ -15,7 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// Message passes between two processes of a cluster. Besides Cluster, exactly one field is set. A message must not be
+// Message passes between two processes of a cluster. Besides Cluster and KeysRevision, exactly one field is set. A message must not be
 // changed once it is sent.
 type Message struct {
 	Cluster ids.ClusterID `cbor:"1,keyasint"` // Zero until the sender knows its cluster's ID.
@@ -43,6 +43,8 @@ type Message struct {
 	// A server forwards clients' requests to other servers, and to the store if it has no route. Each holds MaxBatch at most.
 	Requests []wire.Request `cbor:"12,keyasint,omitempty"`
 	Replies  []wire.Reply   `cbor:"13,keyasint,omitempty"`
+	// KeysRevision goes with Requests. It names the list of revoked keys against which their clients were checked.
+	KeysRevision ids.Revision `cbor:"21,keyasint,omitempty"`
 
 	// From a server to every store member.
 	Load *Load `cbor:"14,keyasint,omitempty"`

@@ -23,7 +23,7 @@ const (
 	magic = "tsoD"
 	// Version is the format's version. It also rises when the catalog's rules change, since the same log would then
 	// replay differently.
-	Version = 5
+	Version = 6
 
 	VersionAt   = 4
 	sizeAt      = 8

@@ -42,8 +42,15 @@ func (s *Server) forward(p *pending) {
 }
 
 // askForPeer handles requests that another server has forwarded.
-func (s *Server) askForPeer(from ids.Address, requests []wire.Request) {
+//
+// A server that is cut off from the store still forwards, but hears of no revocation. Its requests are refused once it
+// has missed one, because they may come from the holder of the revoked key.
+func (s *Server) askForPeer(from ids.Address, requests []wire.Request, keysRevision ids.Revision) {
 	for _, request := range requests[:min(len(requests), msg.MaxBatch)] {
+		if keysRevision < s.view.RevokedKeys.Revision {
+			s.Outbox.Answer(msg.Peer(from), wire.Reply{ID: request.ID, Cluster: s.view.Cluster, Verdict: wire.Refused, Reason: wire.Behind})
+			continue
+		}
 		// Whatever the peer says, the request must be confirmed, and this server may forward it only to the primary.
 		request.Leased, request.Mode = false, max(request.Mode, wire.Standby)
 		s.ask(request, msg.Peer(from))
@@ -66,7 +73,7 @@ func (s *Server) flushForwarder() {
 	f.Flush(s.now)
 	for _, send := range f.Sends {
 		if send.To != s.config.Self { // A request to this server itself is dropped: those that it stands for are parked here already.
-			s.send(send.To, &msg.Message{Requests: slices.Clone(send.Requests)})
+			s.send(send.To, &msg.Message{Requests: slices.Clone(send.Requests), KeysRevision: s.view.RevokedKeys.Revision})
 		}
 	}
 	for _, call := range f.Done {

@@ -149,12 +149,15 @@ func (s *Server) Step(now clock.Instant, from ids.Address, message *msg.Message)
 	case message.ClockQuery != nil && s.store.member(from) != nil:
 		s.store.member(from).clockQuery = message.ClockQuery
 	case message.Requests != nil:
-		s.askForPeer(from, message.Requests)
+		s.askForPeer(from, message.Requests, message.KeysRevision)
 	case message.Replies != nil:
 		s.receiveForwarded(from, message.Replies)
 	}
 	s.flushForwarder()
 }
+
+// RevokedKeys returns the view's list of revoked keys, to be read before the next event.
+func (s *Server) RevokedKeys() *catalog.KeyList { return &s.view.RevokedKeys }
 
 // Deadline is when Tick should next be called.
 func (s *Server) Deadline() clock.Instant {

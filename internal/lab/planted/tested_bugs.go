@@ -126,6 +126,24 @@ var testedBugs = []bug{
 	plant("an old fence confirms a new seal", "core/catalog/transfer.go",
 		" && t.Sealed <= upTo", "").caughtBy("internal/core/catalog", "TestNothingIsCarriedUntilThePrimaryStopsOrIsRevoked"),
 
+	// Revocation. journal/revocation.md gives the reason for each of these checks.
+	plant("a revoked certificate passes the handshake", "auth/trust/credentials.go",
+		"case c.Revoked.Covers(id):", "case false:").caughtBy("test", "TestRevokedClientIsRefusedByEveryProtocolAndAfterARestart"),
+	plant("a revoked certificate's connections stay open", "auth/trust/revocations.go",
+		"go r.endWatches()", "").caughtBy("test", "TestRevokedClientIsRefusedByEveryProtocolAndAfterARestart"),
+	plant("a cached ticket outlives its revocation", "auth/ticket/verifier.go",
+		"s.version == version", "version != 0").caughtBy("internal/auth/ticket", "TestRevokingAClientEndsItsCachedTicketAndNoOther"),
+	plant("a revoked peer's datagram keys stay good", "net/transport/keys.go",
+		" && !ks.revoked.Covers(k.peer)", "").caughtBy("internal/net/transport", "TestARevokedPeersDatagramKeysAreUnusable"),
+	plant("revoking a server retires no secret", "api/revoke.go",
+		"holder.Role.In(trust.Process | trust.Issuer)", "false").caughtBy("test", "TestRevokingAServerEndsForgedTicketsWhileHonestClientsCarryOn"),
+	plant("secrets are learned from a member that missed a revocation", "auth/ticket/keyring.go",
+		"k.KnewSecrets && k.Until > now.UnixMilli() &&", "false &&").caughtBy("internal/auth/ticket", "TestNoSecretThatARevokedProcessCanKnowIsUsedAgain"),
+	plant("a revocation is confirmed before the disks show it committed", "api/revoke.go",
+		"for range 2 {", "for range 1 {").caughtBy("test", "TestRevocationIsOnAMajorityOfDisksWhenTheCommandReturns"),
+	plant("a server that missed a revocation still forwards", "core/server/forward.go",
+		"if keysRevision < s.view.RevokedKeys.Revision {", "if false {").caughtBy("test", "TestServerThatIsCutOffFromTheStoreForwardsNothingForARevokedClient"),
+
 	// These were written by someone who had not seen the tests. journal/shell-bugs.md says how the tests fared.
 	plant("a cancelled call leaves its wake-up to the next", "../client.go",
 		"\t\t<-w.done\n\t}\n", "\t\tselect {\ncase <-w.done:\ndefault:\n}\n\t}\n").

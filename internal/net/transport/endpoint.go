@@ -127,6 +127,9 @@ func Listen(config Config) (*Endpoint, error) {
 		keys:        newKeys(),
 		handshakes:  newHandshakeSlots(),
 	}
+	if e.credentials != nil {
+		e.keys.revoked = &e.credentials.Revoked
+	}
 	e.life, e.end = context.WithCancel(context.Background())
 	e.http, e.grpc = newProtocolListener(e.life, local), newProtocolListener(e.life, local)
 	e.names = resolve.New(e.life, local.IP, func(peer string, err error) {

@@ -62,9 +62,6 @@ func (s handshakeSlots) choose(hello *tls.ClientHelloInfo) *lifo.Semaphore {
 
 // acceptTLS runs the TLS handshake of an incoming connection, and records the peer's identity.
 func (e *Endpoint) acceptTLS(c *inboundConn) error {
-	// Read the authorities before the TLS configuration. If the files change in between, the connection is recorded
-	// as checked against the older authorities, which is the safe mistake.
-	authorities := e.credentials.Authorities()
 	h := &handshake{Conn: c.Conn, socket: c.socket, opening: c.opening, life: e.life}
 	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := h.begin(e.handshakes.choose(hello)); err != nil {
@@ -81,13 +78,16 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 	}
 	h.finished = true
 	state := secured.ConnectionState()
-	identity, err := trust.Peer(state)
+	identity, err := e.credentials.Accepted(state)
 	if err != nil {
 		return err
 	}
-	identity.Authorities = authorities
+	if identity.Revoked && state.NegotiatedProtocol == peerProtocol {
+		return trust.ErrRevoked
+	}
 	c.Conn, c.opening = secured, nil
 	c.setIdentity(identity)
+	c.unwatch.Store(new(e.credentials.Revoked.AfterRevoked(identity, func() { c.socket.Close() })))
 	if state.NegotiatedProtocol == peerProtocol && identity.Role.In(trust.Process) {
 		e.keys.addIncoming(newKey(state, identity))
 		_, err = c.Write([]byte{kindPeer})
@@ -171,7 +171,7 @@ func (l *link) dialTLS(socket *net.TCPConn) (*tls.Conn, error) {
 		return nil, err
 	}
 	state := secured.ConnectionState()
-	identity, err := trust.Peer(state)
+	identity, err := l.credentials.Dialed(state)
 	if err != nil {
 		return nil, err
 	}

@@ -110,6 +110,8 @@ func (k *key) tryMarkSeen(count uint32) bool {
 
 // keys holds the datagram keys that an endpoint shares with its peers.
 type keys struct {
+	revoked *trust.Revocations
+
 	mu        sync.RWMutex
 	outgoing  map[string]*key  // By the address that was dialled.
 	addresses map[keyID]string // The inverse of outgoing.
@@ -119,7 +121,7 @@ type keys struct {
 }
 
 func newKeys() *keys {
-	return &keys{outgoing: map[string]*key{}, addresses: map[keyID]string{}, incoming: map[keyID]*key{}, bySender: map[string][]*key{}}
+	return &keys{revoked: new(trust.Revocations), outgoing: map[string]*key{}, addresses: map[keyID]string{}, incoming: map[keyID]*key{}, bySender: map[string][]*key{}}
 }
 
 // setOutgoing makes k the key for datagrams to an address.
@@ -158,11 +160,14 @@ func (ks *keys) sweep() {
 	maps.DeleteFunc(ks.bySender, func(_ string, kept []*key) bool { return kept[len(kept)-1].expired() })
 }
 
-// to returns the unexpired key for datagrams to an address, or nil.
+// usable reports whether there is a key, which has not expired, and whose peer has not been revoked.
+func (ks *keys) usable(k *key) bool { return k != nil && !k.expired() && !ks.revoked.Covers(k.peer) }
+
+// to returns the usable key for datagrams to an address, or nil.
 func (ks *keys) to(address string) *key {
 	ks.mu.RLock()
 	defer ks.mu.RUnlock()
-	if k := ks.outgoing[address]; k != nil && !k.expired() {
+	if k := ks.outgoing[address]; ks.usable(k) {
 		return k
 	}
 	return nil
@@ -184,7 +189,7 @@ func (ks *keys) decrypt(datagram []byte) (frame []byte, from trust.Identity, err
 	ks.mu.RLock()
 	k := ks.incoming[keyID(binary.BigEndian.Uint64(datagram[keyIDAt:]))]
 	ks.mu.RUnlock()
-	if k == nil || k.expired() {
+	if !ks.usable(k) {
 		return nil, from, errUnknownKey
 	}
 	ciphertext := datagram[encryptedHeadBytes:]

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/net/udp"
 )
 
@@ -193,4 +194,18 @@ func FuzzEncryptedDatagram(f *testing.F) {
 
 func encryptCopy(k *key, frame []byte) []byte {
 	return k.encrypt(append(make([]byte, encryptedHeadBytes), frame...))
+}
+
+func TestARevokedPeersDatagramKeysAreUnusable(t *testing.T) {
+	material, peer := make([]byte, 40), trust.Identity{Name: "peer:1", Key: 7, Expires: time.Now().Add(time.Hour)}
+	ks, theirs := newKeys(), keyFrom(material, peer)
+	ks.addIncoming(keyFrom(material, peer))
+	ks.setOutgoing(peer.Name, keyFrom(material, peer))
+	if _, _, err := ks.decrypt(encryptCopy(theirs, nil)); err != nil || ks.to(peer.Name) == nil {
+		t.Fatalf("the keys were unusable before the revocation: %v", err)
+	}
+	ks.revoked.Add(time.Now(), []ids.RevokedKey{{Key: peer.Key, Until: peer.Expires.UnixMilli()}})
+	if _, _, err := ks.decrypt(encryptCopy(theirs, nil)); err == nil || ks.to(peer.Name) != nil {
+		t.Error("a key is still usable")
+	}
 }

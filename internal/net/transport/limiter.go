@@ -73,8 +73,9 @@ type inboundConn struct {
 
 	limiter *connLimiter
 	source  netip.Addr
-	element *list.Element // The connection's place in limiter.unauthenticated, or nil.
-	expiry  *time.Timer   // Closes the socket at unauthenticatedTimeout, or later when the certificate expires.
+	element *list.Element          // The connection's place in limiter.unauthenticated, or nil.
+	expiry  *time.Timer            // Closes the socket at unauthenticatedTimeout, or later when the certificate expires.
+	unwatch atomic.Pointer[func()] // Under TLS, cancels the closing of the socket when the certificate is revoked.
 	closed  atomic.Bool
 }
 
@@ -165,6 +166,9 @@ func (c *inboundConn) CloseWrite() error {
 // Close closes the socket without TLS's close_notify alert, since writing that could block on a peer that never
 // reads.
 func (c *inboundConn) Close() error {
+	if unwatch := c.unwatch.Swap(nil); unwatch != nil {
+		(*unwatch)()
+	}
 	if !c.closed.Swap(true) {
 		c.expiry.Stop()
 		c.limiter.mu.Lock()

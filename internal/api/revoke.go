@@ -1,0 +1,120 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+// revokeCertificate adds a certificate's key to the catalog's list of revoked keys, unless the operator or the store
+// depends on the key.
+func (s *adminService) revokeCertificate(ctx context.Context, p *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
+	certificate, err := x509.ParseCertificate(p.GetRevokeCertificate().Der)
+	var holder trust.Identity
+	if err == nil {
+		holder, err = trust.Describe(certificate)
+	}
+	if err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "cannot revoke that: %v", err)
+	}
+	key := ids.RevokedKey{
+		Key:         holder.Key,
+		Until:       holder.Expires.Add(ticket.MaxSecretLife).UnixMilli(),
+		KnewSecrets: holder.Role.In(trust.Process | trust.Issuer), // An authority can make a process's certificate.
+	}
+	op := catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{key}}
+
+	s.revoking.Lock()
+	defer s.revoking.Unlock()
+	if err := s.checkRevocation(ctx, holder); err != nil {
+		return nil, adminError(err)
+	}
+	if p.DryRun {
+		_, err = s.store.Plan(op)
+		return &tsov1.ChangeResponse{}, adminError(err)
+	}
+	// A member that starts knows an entry to be committed only if its disk says so, and Raft saves that fact with the
+	// next entry. So the repeat makes a majority refuse the key from the moment that they next start.
+	began := time.Now()
+	for range 2 {
+		if err == nil {
+			_, err = s.store.Submit(ctx, op)
+		}
+	}
+	s.audit(ctx, revocationOf(holder), time.Since(began), err)
+	return &tsov1.ChangeResponse{}, adminError(err)
+}
+
+// revocationOf describes a revocation for the log, in which the certificate's bytes would say nothing.
+type revocationOf trust.Identity
+
+func (r revocationOf) String() string {
+	return "revoke the key " + r.Key.String() + " of " + trust.Identity(r).String()
+}
+
+// checkRevocation refuses a revocation that would leave nobody able to repair the cluster.
+func (s *adminService) checkRevocation(ctx context.Context, holder trust.Identity) error {
+	if s.credentials == nil {
+		return &catalog.Error{Problem: "this cluster runs without TLS, so it checks no certificate", Next: "docs/security.md says how to set TLS up"}
+	}
+	if err := s.store.ConfirmLead(); err != nil {
+		return err
+	}
+	if identityOf(ctx).DependsOn(holder.Key) {
+		return &catalog.Error{Problem: "revoking that certificate would lock you out", Next: "make another with `tso cert --operator`, and send the command with it"}
+	}
+	if holder.Role.In(trust.Store|trust.Issuer) && !s.majorityWithout(ctx, holder.Key) {
+		return &catalog.Error{
+			Problem: "revoking that certificate would leave the store without a majority",
+			Next:    "first give the members that use it new certificates, or start the members that are down",
+		}
+	}
+	return nil
+}
+
+// majorityWithout reports whether a majority of the store's members are voters that do not depend on a key. It finds
+// out by new handshakes, since a member's files may have been replaced after its connections were made.
+func (s *adminService) majorityWithout(ctx context.Context, key ids.KeyID) bool {
+	ctx, cancel := context.WithTimeout(ctx, openingTimeout)
+	defer cancel()
+	var dials sync.WaitGroup
+	var unaffected atomic.Int64
+	members := s.store.Status().Members
+	for _, m := range members {
+		dials.Go(func() {
+			if !m.Voter {
+				return
+			}
+			id, err := s.handshake(ctx, m.Address)
+			if err == nil && !id.DependsOn(key) {
+				unaffected.Add(1)
+			}
+		})
+	}
+	dials.Wait()
+	return int(unaffected.Load()) > len(members)/2
+}
+
+// handshake returns the identity that a store member shows now.
+func (s *adminService) handshake(ctx context.Context, member ids.Address) (trust.Identity, error) {
+	config := s.credentials.Dialing(string(member), trust.Store)
+	config.NextProtos = []string{"http/1.1", trust.ProcessHint}
+	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", string(member))
+	if err != nil {
+		return trust.Identity{}, err
+	}
+	defer conn.Close()
+	return s.credentials.Dialed(conn.(*tls.Conn).ConnectionState())
+}

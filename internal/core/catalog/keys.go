@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// KeyList holds the keys of the certificates that operators have revoked. The list is part of the view, so a server
+// knows it before it serves anyone. The shells enforce it.
+type KeyList struct {
+	_        struct{}         `cbor:",toarray"`
+	Revision ids.Revision     // The last entry that changed the list.
+	Keys     []ids.RevokedKey // Sorted by key, and never changed in place.
+}
+
+// keysRevokedBy returns the keys that an operation adds to the list.
+func keysRevokedBy(op Operation) []ids.RevokedKey {
+	if op.Kind == Restore && op.Backup != nil {
+		return op.Backup.RevokedKeys
+	}
+	return op.Keys
+}
+
+// withKeys returns the list as it would be with more keys, and without the entries that have expired.
+func (c *Catalog) withKeys(more []ids.RevokedKey) (keys []ids.RevokedKey) {
+	all, now := slices.Concat(c.RevokedKeys.Keys, more), c.Time.Time().UnixMilli()
+	slices.SortFunc(all, func(a, b ids.RevokedKey) int { return cmp.Compare(a.Key, b.Key) })
+	for _, k := range all {
+		switch last := len(keys) - 1; {
+		case k.Until <= now:
+		case last >= 0 && keys[last].Key == k.Key:
+			keys[last] = keys[last].Union(k)
+		default:
+			keys = append(keys, k)
+		}
+	}
+	return keys
+}
+
+func (c *Catalog) checkKeys(op Operation) *Error {
+	more := keysRevokedBy(op)
+	if len(more) > 0 && len(c.withKeys(more)) > ids.MaxRevokedKeys {
+		return refuse("wait for one to expire, or replace the authority", "a cluster can have %d revoked certificates at most", ids.MaxRevokedKeys)
+	}
+	return nil
+}
+
+func (c *Catalog) revokeKeys(op Operation) {
+	keys := c.withKeys(keysRevokedBy(op))
+	if !slices.Equal(keys, c.RevokedKeys.Keys) {
+		c.RevokedKeys, c.change.forceDelta = KeyList{Revision: c.Applied.Revision, Keys: keys}, true
+	}
+}

@@ -1,0 +1,58 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+func (s *fixture) revokeFor(life time.Duration, keys ...ids.KeyID) Operation {
+	op := Operation{Kind: RevokeKeys}
+	for _, key := range keys {
+		op.Keys = append(op.Keys, ids.RevokedKey{Key: key, Until: s.Time.Time().Add(life).UnixMilli()})
+	}
+	return op
+}
+
+func TestRevokedKeysSurviveASnapshotARestartAndARestore(t *testing.T) {
+	s := small(t)
+	op := s.revokeFor(time.Hour, 7)
+	s.do(op)
+	before := s.RevokedKeys.Revision
+	s.do(op)
+	s.do(s.revokeFor(time.Minute, 7)) // An older certificate for the same key.
+	if s.RevokedKeys.Revision != before {
+		t.Error("a repeat changed the list")
+	}
+	backup, _ := s.Backup()
+	restored := formed(t, zoned(3)...)
+	restored.do(Operation{Kind: Restore, Backup: backup})
+	s.newEra()
+	for what, c := range map[string]*Catalog{"restart": s.Catalog, "snapshot": assert.Must(Load(s.Snapshot())), "restore": restored.Catalog} {
+		if !slices.Equal(c.RevokedKeys.Keys, op.Keys) {
+			t.Errorf("after a %s the list is %v; want %v", what, c.RevokedKeys.Keys, op.Keys)
+		}
+	}
+}
+
+func TestFullListOfRevokedKeysTakesMoreOnlyOnceSomeExpire(t *testing.T) {
+	s := small(t)
+	var many []ids.KeyID
+	for key := range ids.KeyID(ids.MaxRevokedKeys - 1) {
+		many = append(many, 100+key)
+	}
+	s.do(s.revokeFor(time.Minute, many...))
+	s.do(s.revokeFor(time.Hour, 1))
+	if s.outcome(s.ask(s.revokeFor(time.Hour, 2))).Err == nil {
+		t.Error("a full list took another key")
+	}
+	s.wait(61 * stamp.Second)
+	s.do(s.revokeFor(time.Hour, 2))
+	if keys := s.RevokedKeys.Keys; len(keys) != 2 || keys[0].Key != 1 {
+		t.Errorf("the list has %d keys; want the two that have not expired", len(keys))
+	}
+}

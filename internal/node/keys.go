@@ -1,0 +1,56 @@
+package node
+
+import (
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/net/transport"
+)
+
+// refuseKeys makes the process refuse the keys that its catalog or view lists as revoked. It runs under the core's lock
+// after every event, so the keys are refused before any request is served from the same view.
+func (s *shell) refuseKeys(list *catalog.KeyList) {
+	if s.keyring != nil && list.Revision != s.keysRevision {
+		s.keysRevision = list.Revision
+		s.keyring.Revoke(time.Now(), list.Keys)
+	}
+}
+
+// onceInformed drops peers' messages until a store member has said which keys are revoked. A process that has just
+// started has no list, or an old one, and must not take its view or its log from a thief who connects to it first.
+func (s *shell) onceInformed(receive func([]transport.Arrival)) func([]transport.Arrival) {
+	return func(arrivals []transport.Arrival) {
+		if s.keyring == nil || s.keyring.Informed() {
+			receive(arrivals)
+		}
+	}
+}
+
+func (s *shell) exportCertificates() {
+	credentials, self := s.network.Credentials, ""
+	if credentials != nil {
+		self = s.endpoint.Address()
+	}
+	s.registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		expiries, to := credentials.Expiries(), scrape(out)
+		const name, help = "tso_certificate_expiry_timestamp_seconds", "When a certificate expires, in Unix time; +Inf if there is none."
+		to.gauge(name, help, unixOrInfinity(expiries.Own), "of", "holder", "process", self)
+		to.gauge(name, help, unixOrInfinity(expiries.Authority), "of", "holder", "authority", "")
+		to.gauge(name, help, unixOrInfinity(expiries.Caller.Expires), "of", "holder", "caller", expiries.Caller.Name)
+		revoked := 0
+		if credentials != nil {
+			revoked = len(credentials.Revoked.List())
+		}
+		to.gauge("tso_revoked_keys", "The keys of revoked certificates that this process refuses.", float64(revoked))
+	}))
+}
+
+func unixOrInfinity(t time.Time) float64 {
+	if t.IsZero() {
+		return math.Inf(1)
+	}
+	return float64(t.Unix())
+}
