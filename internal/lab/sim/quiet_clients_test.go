@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,46 +9,78 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// Each client asks each server twice a second, so calls have little to share, and each server's port is over 80% busy.
-// A doubled load once left the ports full for good: retries and copies crowded out the grants, servers without
-// leases answered nobody, and that brought more retries. A port with a short queue shows loss but hardly any delay.
-func TestOverloadOfManyQuietClientsEndsWithItsCause(t *testing.T) {
-	const callsPerClient, tenantsPerClient, packetsPerServer = 12, 10, 850
+// quietFleet is a cluster whose many clients each ask each server twice a second, so that calls have little to share.
+// Each server's port is over 80% busy.
+type quietFleet struct {
+	scenario
+	tenants []ids.TenantID // Each client's in turn.
+	queue   time.Duration  // The wait in a port's queue when it is full.
+	calls   []*Call
+}
+
+const quietCallsPerClient, quietTenantsPerClient, quietPacketsPerServer = 12, 10, 850
+
+// withQuietFleets runs a story twice. A port with the shorter queue shows loss, but hardly any delay.
+func withQuietFleets(t *testing.T, story func(*quietFleet)) {
+	t.Parallel()
 	for _, queuedPackets := range []time.Duration{8, 42} {
 		t.Run(fmt.Sprintf("a queue of %d packets", queuedPackets), func(t *testing.T) {
 			t.Parallel()
 			size := Size{Servers: 6, Groups: 120, Tenants: 2400, Clients: 300}
-			s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 10, Sync: ms}), t}
-			s.Form()
-			var tenants []ids.TenantID
-			for range size.Clients * tenantsPerClient {
-				tenants = append(tenants, ids.TenantID(1+s.rand.IntN(size.Tenants)))
+			setup := Setup{Size: size, Seed: *scenarioSeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 10, Sync: ms}
+			f := &quietFleet{scenario: scenario{NewWorld(setup), t}, queue: queuedPackets * time.Second / quietPacketsPerServer}
+			f.Form()
+			for range size.Clients * quietTenantsPerClient {
+				f.tenants = append(f.tenants, ids.TenantID(1+f.rand.IntN(size.Tenants)))
 			}
-			offer := func(d time.Duration, load int) (calls []*Call) {
-				gap := float64(time.Second) / float64(load*callsPerClient*size.Clients)
-				for end := s.now + d; s.now < end; s.Run(time.Duration(s.rand.ExpFloat64() * gap)) {
-					i := s.rand.IntN(len(tenants))
-					calls = append(calls, s.Clients[i/tenantsPerClient].Call(tenants[i], 1, recoveryLimit))
-				}
-				return calls
+			f.offer(6*time.Second, 1) // The clients learn their routes.
+			for _, m := range f.Servers {
+				m.Limit(Capacity{Messages: quietPacketsPerServer, Queue: f.queue, Arrivals: true})
 			}
-			offer(6*time.Second, 1) // The clients learn their routes.
-			queue := queuedPackets * time.Second / packetsPerServer
-			for _, m := range s.Servers {
-				m.Limit(Capacity{Messages: packetsPerServer, Queue: queue, Arrivals: true})
-			}
-
-			during := offer(10*time.Second, 2)
-			after := offer(recoveryLimit, 1)
-			last := offer(2*time.Second, 1)
-			s.Run(recoveryLimit)
-
-			for _, call := range slices.Concat(during, after, last) {
-				s.expect(call.Outcome == history.Issued, "not served within the promise: %v", call.Call)
-			}
-			held := where(last, func(call *Call) bool { return call.Wait() >= queue })
-			s.expect(len(held) < len(last)/4, "%d of %d calls still meet a full queue", len(held), len(last))
-			s.expect(s.Verdict() == nil, "%v", s.Verdict())
+			story(f)
 		})
 	}
+}
+
+// offer makes calls at a multiple of the usual rate, and returns them.
+func (f *quietFleet) offer(d time.Duration, multiple int) []*Call {
+	began, gap := len(f.calls), float64(time.Second)/float64(multiple*quietCallsPerClient*len(f.Clients))
+	for end := f.now + d; f.now < end; f.Run(time.Duration(f.rand.ExpFloat64() * gap)) {
+		i := f.rand.IntN(len(f.tenants))
+		f.calls = append(f.calls, f.Clients[i/quietTenantsPerClient].Call(f.tenants[i], 1, recoveryLimit))
+	}
+	return f.calls[began:]
+}
+
+// recovers demands that the queues drain under the usual load, and that every call so far be served.
+func (f *quietFleet) recovers() {
+	f.offer(recoveryLimit, 1)
+	last := f.offer(2*time.Second, 1)
+	f.Run(recoveryLimit)
+	for _, call := range f.calls {
+		f.expect(call.Outcome == history.Issued, "not served within the promise: %v", call.Call)
+	}
+	held := where(last, func(call *Call) bool { return call.Wait() >= f.queue })
+	f.expect(len(held) < len(last)/4, "%d of %d calls still meet a full queue", len(held), len(last))
+	f.expect(f.Verdict() == nil, "%v", f.Verdict())
+}
+
+// A doubled load once left the ports full for good: retries and copies crowded out the grants, servers without
+// leases answered nobody, and that brought more retries.
+func TestOverloadOfManyQuietClientsEndsWithItsCause(t *testing.T) {
+	withQuietFleets(t, func(f *quietFleet) {
+		f.offer(10*time.Second, 2)
+		f.recovers()
+	})
+}
+
+// The survivors lose grants, and so look far worse than the servers that return. They must be relieved, and not revoked in turn.
+func TestOverloadOfManyQuietClientsEndsWhenALostZoneReturns(t *testing.T) {
+	withQuietFleets(t, func(f *quietFleet) {
+		zone := where(f.Servers, func(m *Machine) bool { return m.index%f.setup.Zones == 0 })
+		each(zone, (*Machine).PowerOff)
+		f.offer(15*time.Second, 1)
+		each(zone, (*Machine).Start)
+		f.recovers()
+	})
 }
