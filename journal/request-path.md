@@ -99,14 +99,14 @@ Sending everything through one home server under congestion was [tried later](re
 
 ## What is still there
 
-- The client core has 17 named constants, two more than we aimed for, and a few literals from TCP's estimator. It had 39. It is longer than before, about 1,500 lines against 1,070:
+- The client core had 17 named constants, two more than we aimed for ([it now has 15](returning-overload.md#fifteen-constants)), and a few literals from TCP's estimator. The old one had 39. It is longer than before, about 1,500 lines against 1,070:
   it took over the choice of streams, and its comments are fuller. Retry budgets, relay lines and two of the three dialers are gone.
 - Clients still tell a server that they see a queue, and the balancer still learns its capacity from that. `TestSlowServerIsGivenLess` is the measurement that kept it.
 - **A fleet that is short of CPU recovers from an outage in 4.6 s, and we aimed for 3.** We guessed that copies to standbys were the cost, and skipped them while the primary
   was serving: 4.5 s against 4.4, so we dropped that. With 6 cores for the clients and not 2 it took 3.1 s. In the simulator it takes about 2.3 s.
 - **Large calls can still use up a group's values after a restart,** and then wait up to a second for the horizon. One scenario shows it under 7 of 60 seeds; it was 3 of 60.
   A larger reserve would mend it, but the reserve is part of the argument that two restarts are safe, so we left it. ([Since mended](store-failures.md#the-whole-store-returns).)
-- **A flood of requests that ask to be forwarded costs more than it did,** when they were only redirected. [client-tests.md](client-tests.md) has the figures.
+- **A flood of requests that ask to be forwarded costs more than it did,** when they were only redirected. [client-tests.md](client-tests.md) has the figures, and [forwarded-flood.md](forwarded-flood.md) the cause.
 
 ## An independent check
 

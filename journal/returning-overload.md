@@ -54,3 +54,43 @@ because 10 times was too little for a queue of 17 packets. With 15% loss, a hidd
 p99 was 50, 51 and 60 ms in the simulator, against 50, 51 and 90 before.
 
 The price is paid during an overload. A lost datagram then costs up to 500 ms, and a quiet client may learn of a failover a second late.
+A link that is both slow and lossy looks like a full queue, so its tenants [pay the same price](judging.md#one-bad-link).
+
+## The balancer's part
+
+A doubled load now ended within a second or two, but a zone's return still took 15 to 30 s. The survivors were losing grants, so the leader did not count them as
+ready, and only a ready server could give groups away. Their load was also left out of the level at which the balancer aims. So the servers that most needed relief got none.
+Any live server may now give groups away. With that, a [shorter probation](judging.md#coming-back) and [no revocation for load](judging.md#the-cascade-that-we-built), four seeds gave:
+
+| queue, packets | normal after a doubled load, s | after a lost zone returns, s | longest wait, s |
+|---|---|---|---|
+| 8 | 2, 1, 1, 1 | 3, 3, 3, 3 | 3.0 |
+| 17 | 1, 1, 1, 1 | 3, 3, 3, 3 | 2.4 |
+| 42 | 1, 1, 2, 1 | 15, 5, 4, 4 | 3.2 |
+
+Those runs had a fixed lease of 250 ms. With an adaptive lease, 7 of the 24 figures were 12 s or more. We reason that this is the model's small scale: a short lease's grants alone
+can take most of 850 packets a second, and are nothing to a real port.
+
+## With real processes
+
+The check's own harness, on a machine that was busy with other work. Each row is one run, with a fixed lease of 250 ms unless it says otherwise. The first two columns give the seconds until normal.
+
+| build | after a doubled load | after a zone's return | worst later second, slow calls | longest wait, s |
+|---|---|---|---|---|
+| before | 9 | 24 | 47% | 5.4 |
+| the congestion wait | 3 | 17 | 5% | 2.7 |
+| and the balancer's change, with the new rules for judging servers | 12 | 7 | 22% | 5.2 |
+| the same, with an adaptive lease | 1 | 7 | 19% | 3.4 |
+| not shipped: no grant counts as missed while those that arrive are delayed (three runs, the last adaptive) | 10, 4, 2 | 7, 8, 7 | 7%, 5%, 6% | 3.5, 3.6, 4.6 |
+
+**So the overload no longer sustains itself, but we do not reliably meet the 3 s.** The relapses of the third row have a new cause. A burst fills one server's queue for 0.1 to 0.5 s, the store
+takes the lost grants for a bad link and revokes the server, and moving its groups away and back overloads the others for about 2 s. That happened six times in three minutes.
+
+- Sparing a server that is busier than every healthy one did not stop it, and nor did ignoring congestion just after a server has gained groups (four runs).
+- The last row nearly stopped it, with 0 to 2 such revocations a run. But a link with 20% loss and 20 ms of delay looks the same from the server, and was then never replaced. We kept the replacement.
+
+## Fifteen constants
+
+This work added one constant to the client core, and three were merged into others that meant the same. The waits before asking the store and before trying a stream are both `maxTimeout`:
+the silence that is no longer mere slowness. The life of a forwarder and the patience with datagrams that have worked are both `pathLife`. No value changed. The count leaves out
+the clocks' drift, which is a fact and no choice, the gains of TCP's estimator, and some halves and doubles of named constants.
