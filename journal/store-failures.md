@@ -75,3 +75,5 @@ With every process killed for 2 s, at 5,000 requests/s on a busy machine, the lo
 With `tso bench --fault kill-store` at 100,000 requests/s on the quiet machine, and the store dead for 3 s, the median trial's longest wait after the store's return fell from
 4,113, 4,773 and 4,683 ms to 3,120, 2,800 and 2,757. That misses the bar of 2,000. By then 380,000 calls wait in one generator, which tops out near 165,000 a second,
 so it alone accounts for over 2 s. `experiments/failover/restart.sh` spreads the same clients over eight generators.
+We have run it only on five cores of an overloaded machine. With 40 servers and 12,000 requests/s the longest wait ended 4,909 ms after the return before these changes,
+and 1,922 and 2,136 ms after them, with one and three needless failovers. The messages a request fell from 4.0 to 1.2.
