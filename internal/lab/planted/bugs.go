@@ -120,8 +120,8 @@ var bugs = []bug{
 	plant("a client's retries grow ever rarer during an outage", "core/client/destination.go",
 		"d.failures == 0 {\n\t\treturn timeout\n\t}", "d.failures == 0 { return timeout }; if d.silentFor(c.now) > 40*time.Second { return d.silentFor(c.now) / 2 }"),
 	// This one ends when the operators do, so it shows only if calls are timed while commands and faults go on.
-	plant("operators' commands put off every failover", "core/store/lead.go",
-		"m.revoke()", "if !m.role.duties.busy.Within(time.Second, m.now) { m.revoke() }").
+	plant("under a short lease, commands put off every failover", "core/store/lead.go",
+		"m.revoke()", "if m.config.Lease > time.Second || !m.role.duties.busy.Within(time.Second, m.now) { m.revoke() }").
 		and("core/store/lead.go", "type duties struct {", "type duties struct { busy clock.Instant").
 		and("core/store/lead.go", "m.balance()", "m.balance(); if m.role.duties.submissions.proposed > 0 { m.role.duties.busy = m.now }"),
 }
