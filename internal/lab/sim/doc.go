@@ -50,7 +50,7 @@
 //  2. In one run of a hundred, the last faults then stay in place for one to five minutes.
 //  3. One member of each group is healed, with as few store members as can vouch for the log, and old and new clients ask
 //     for every tenant. Every other machine is left dead, paused, flapping, slow, lossy or partly cut off, and may be
-//     struck again each time that it is given a group or elected. The store must then commit an operation within 10 s.
+//     struck again each time that it is given a group or elected, unless the lease is over 1 s. The store must then commit an operation within 10 s.
 //  4. Everything is healed, for the calls that still wait.
 //
 // # What is left out

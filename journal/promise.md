@@ -1,0 +1,78 @@
+# The 10 s, as the promise words it
+
+**Problem.** The promise is short: if a majority of the store and one member of a tenant's group are reachable, the tenant is served within 10 s.
+[guarantees.md](../docs/guarantees.md) had grown ten exceptions to it. The simulator timed only the calls that it made after the last healing, when faults and
+operators had stopped, and it had a clause of its own for flapping servers, for groups whose members changed, and for clusters that had not formed. No simulated outage lasted over about 20 s.
+
+## One definition
+
+A call breaks the promise if it has waited for 10 s, and for all of that time its client, the same majority and the same member of its group were up and linked
+to one another. `internal/lab/sim/reach.go` asks that of every call of a seeded run. We reasoned these choices, and did not compare them by experiment.
+
+- **The same machines throughout.** If any majority and any member would do at each moment, faults could always strike the machine that is about to serve, and no design could keep the promise.
+- **Each call has its own 10 s.** Counted from the healing alone, a primary that died at 9.9 s would break the promise. So that outages are timed from their start, most runs have a client that asks throughout.
+  The old, stricter check stays too: the calls after the healing are timed from the latest fault, except on a sluggish network or one without UDP, which the old runs did not have.
+- **Judge only when a call has waited.** Machines and links record when they were last mended, so a run pays almost nothing for the judge.
+
+Two conditions still stop the clock, because an answer could be wrong: the majority cannot vouch for the log, or a restart has suspended the tenant. The clauses for flapping servers,
+changed groups and unformed clusters are gone, since the definition covers them.
+
+Random faults seldom spare the same machines for 10 s, so runs now draw more. One in a hundred leaves its last faults in place for one to five minutes. After the healing, four in ten
+are *besieged*: operators carry on, and faults go on against the other machines, aimed at each one that is elected or given a group. One in ten has sluggish links and disks.
+One in ten has UDP blocked between some machines, for which the simulator now runs the fallback on TCP.
+
+Two planted bugs show the difference. The old judge caught neither in 2,000 seeds.
+
+| bug | needs | caught at seed |
+|---|---|---|
+| under a short lease, commands put off every failover | calls timed while operators and faults go on | 28 |
+| a client's retries grow ever rarer during an outage | an outage of minutes | 142 |
+
+## What it found
+
+Most of these were not slow recoveries, but waits with no end. Any change reshuffles the seeds, so each is kept as a test that fails without its fix.
+Seeds marked * are from a harsher build, with a bar of 7 to 9 s.
+
+| seed | cause | rule now | test |
+|---|---|---|---|
+| 106484, 111985 | A late reply named a forwarder while an older call had gone on to the standbys. The forwarder then replaced the primary for as long as that call waited | A tenant that has climbed asks the primary itself | `TestForwarderThatIsNamedDuring…` |
+| 3216 | On a slow path a member's refusal always came during the client's gap, and so never passed the turn to the next member | Every useless reply passes the turn | `TestClientLeavesAMemberThatRefuses…` |
+| 1880, 1449 | UDP reached one useless member. Its replies counted for the whole store, so the client never dialled the others | Each member has its own record | `TestClientIsServedInTimeThough…` |
+| 1004 | With UDP blocked, each new primary cost another 5 s before it was dialled | The 5 s count from the call | `TestCallThatHasWaitedLong…` |
+| 73024802* | A claim needed one request to wait for the measured round trip. After a slow spell that was 1 s, which is as long as a request is kept | The silence remembers when the request came | `TestStandbyClaimsFromAPrimaryThatWasVerySlow…` |
+| 71005008, 73014146* | A backlog of large calls went through a standby at two a second. It tried a dead standby first each time, or waited as copies do under congestion | It stays with the standby that serves it, and does not wait | `TestBacklogStaysWith…`, `TestBacklogIsNotHeldBack…` |
+| 71003423 | An advance was confirmed because time had reached its target, while its announcement still waited. A restart then suspended the tenant | An advance waits for its own announcement | `TestAdvanceIsNotConfirmedWhile…` |
+| 1074 | Under a 32 ms lease no server counted as steady, so a primary with a stuck view kept its groups | Gone with [the old rules for judging servers](judging.md) | none |
+
+HUNT
+
+## How slow is reachable
+
+The old document promised nothing beyond 6 ms a message and 30 ms a sync. We slowed a simulated cluster of three members and four servers, and timed a new client's first call.
+Each figure is the worst of ten seeds, in seconds, at commit 66b62c6. Delays and syncs vary by half either way. A dash means no answer in 30 s.
+
+| round trip | sync | the leader and the primary die | with `--lease 1s` | two members return from a blackout, and the primary does not | with `--lease 1s` |
+|---|---|---|---|---|---|
+| 20 ms | 1 ms | 0.3 | 1.2 | 4.1 | 4.2 |
+| 100 ms | 1 ms | 2.5 | 1.6 | 5.3 | 5.2 |
+| 150 ms | 1 ms | 2.5 | 2.8 | 5.7 | 6.5 |
+| 200 ms | 1 ms | - | 3.4 | 8.0 | 6.9 |
+| 250 ms | 1 ms | - | 3.9 | 11.4 | 11.2 |
+| 400 ms | 1 ms | - | 11.2 | - | 26.6 |
+| 2 ms | 400 ms | 3.7 | 3.7 | 9.4 | 9.1 |
+| 2 ms | 700 ms | 6.7 | 6.0 | 18.8 | 19.0 |
+| 100 ms | 200 ms | 4.8 | 2.3 | 7.5 | 8.0 |
+
+We had expected the adaptive lease's cap of 250 ms to be the limit, and a higher cap to be the cure. But a lease of 1 s keeps the 10 s only up to 200 ms instead of 150, because a restart is a long
+chain of round trips and syncs. Every restart would also wait out the higher cap. So the cap stays, and the guarantees say how slow a reachable machine may be. Seeded runs demand service
+on links that lose 2% and add up to 25 ms each way (a tenth of the lease, if that is less), with 100 ms added to each sync.
+
+## Not mended: successors that fail in turn, under a long fixed lease
+
+A primary that may still hold a lease must be waited out. Under `--lease 3s` that is 3.3 s, so a restart and two failed successors use up the 10 s. While every lease was besieged,
+4 of 24,000 runs missed in a siege under a 3 s lease, and the two that we read (3662 and 3809) were such chains. We see two cures, and built neither:
+
+- Servers could ask for short leases for a while after any revocation. But an operator who fixes a long lease does so because the machines stall, and would get a cascade.
+- A new primary could answer only confirmed requests until the log says otherwise, so that it need not be waited out. That adds a rule on which safety depends, for a setting that is not the default.
+
+So the judge has no excuse for this, but runs with a lease over 1 s are not besieged. Their other machines are still left flapping or lossy. The guarantees list it as a known miss.
