@@ -44,7 +44,7 @@ Seeds marked * are from a harsher build, with a bar of 7 to 9 s.
 | 71003423 | An advance was confirmed because time had reached its target, while its announcement still waited. A restart then suspended the tenant | An advance waits for its own announcement | `TestAdvanceIsNotConfirmedWhile…` |
 | 1074 | Under a 32 ms lease no server counted as steady, so a primary with a stuck view kept its groups | Gone with [the old rules for judging servers](judging.md) | none |
 
-HUNT
+
 
 ## How slow is reachable
 

@@ -28,6 +28,7 @@ type entry struct {
 	attempt *attempt // Nil if the request only refreshes an anchor.
 	round   uint32
 	calls   span
+	begun   place        // The calls before this place had begun when the request was built, though some may not have fitted it.
 	seen    ids.Position // Of the route that the request followed.
 	leased  bool
 	state   entryState
@@ -228,7 +229,7 @@ func (c *Core) take(g *datagram, e *entry, reply *wire.Reply) outcome {
 	case trusted:
 		c.serve(t, d, e.calls, reply)
 	case reply.Verdict == wire.UnknownTenant:
-		c.end(t, e.calls, ErrUnknownTenant)
+		c.end(t, span{0, e.begun}, ErrUnknownTenant)
 		c.forgetRoute(t, e.seen)
 	case reply.Verdict == wire.Forbidden:
 		c.end(t, e.calls, ErrForbidden)

@@ -193,7 +193,7 @@ func (c *Core) transmit(d *destination) {
 			continue // They have been cancelled, or served from elsewhere.
 		}
 		a.asked = calls.to
-		c.addRequest(g, entry{attempt: a, round: a.round, calls: calls}, wire.Request{
+		c.addRequest(g, entry{attempt: a, round: a.round, calls: calls, begun: t.calls.end}, wire.Request{
 			Tenant: t.id, Count: uint32(calls.to - calls.from), Group: t.group, Seen: t.seen, Mode: a.mode, Leased: leased,
 		})
 		// Some calls may not have fitted one request. A tenant above the first rung leaves them until the oldest are served,

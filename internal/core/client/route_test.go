@@ -407,7 +407,7 @@ func TestBacklogIsNotHeldBackFromTheStandbyThatServesItUnderCongestion(t *testin
 	s.expectAllServed()
 }
 
-// liveWithoutUDP is live, but only one process receives datagrams. The others receive only streams.
+// liveWithoutUDP is live, but only one process receives datagrams. The others receive only streams. An empty reply is lost.
 func (s *fixture) liveWithoutUDP(d time.Duration, except ids.Address, network func(to ids.Address, r wire.Request) wire.Reply) {
 	for range d / ms {
 		s.pass(ms)
@@ -417,6 +417,9 @@ func (s *fixture) liveWithoutUDP(d time.Duration, except ids.Address, network fu
 			}
 			for _, request := range send.Requests {
 				reply := network(send.To, request)
+				if reply.Verdict == 0 {
+					continue
+				}
 				reply.ID = request.ID
 				s.core.Receive(s.at, &reply, send.To != except)
 				s.flush()
@@ -457,4 +460,35 @@ func TestCallThatHasWaitedLongTriesAStreamToANewPrimarySoon(t *testing.T) {
 		})
 	}
 	s.expect(call, 200)
+}
+
+// Only the primary answers, and only on a stream. The first try on that stream is lost.
+func TestCallThatHasWaitedLongRepeatsALostTryOfAStream(t *testing.T) {
+	s := begin(t)
+	call, tries := s.call(1), 0
+	s.liveWithoutUDP(10*time.Second, "", func(to ids.Address, _ wire.Request) wire.Reply {
+		if to == "primary" {
+			tries++
+		}
+		if to != "primary" || tries == 1 {
+			return wire.Reply{}
+		}
+		return s.values(200)
+	})
+	s.expect(call, 200)
+}
+
+func TestOneReplyThatATenantIsUnknownEndsAllTheCallsThatWereWaiting(t *testing.T) {
+	s := newFixture(t, Config{})
+	for range 3 {
+		s.start(&Call{Tenant: 1, Count: stamp.MaxCount})
+	}
+	s.take()
+	s.pass(time.Second)
+	request := s.sentTo("store")
+	later := s.call(1)
+	s.reply(request, wire.Reply{Verdict: wire.UnknownTenant})
+	if s.waiting != 1 || later.Err != nil {
+		t.Errorf("%d calls wait; want only the one that began after the request was sent", s.waiting)
+	}
 }

@@ -56,12 +56,16 @@ func (c *Core) chooseTransport(g *datagram, send *Send) {
 	if !silent || send.Stream {
 		return
 	}
-	// If datagrams have ever worked, silence more likely means an outage, and a fleet that dials would make that worse.
-	// The patience is counted from the call, so that it is not spent again on each process that the call goes on to.
-	patient := c.streams.lastDatagram != 0 && min(stream.silentSince, g.oldestCall()).Within(pathLife, c.now)
-	// A process rests after its turn. Otherwise a dead primary, which is always asked first, would take every turn.
-	resting := stream.tried.Within(pathLife, c.now)
-	if !patient && !resting && !c.streams.tried.Within(maxTimeout/2, c.now) {
+	// Processes take turns, and each rests after its turn. Otherwise a dead primary, which is always asked first, would take every one.
+	turn, rest := maxTimeout/2, pathLife
+	switch {
+	case !min(stream.silentSince, g.oldestCall()).Within(pathLife, c.now):
+		// Half of the promised 10 s are gone, and the call may yet need a store member and then a server.
+		turn, rest = maxTimeout/10, 2*maxTimeout
+	case c.streams.lastDatagram != 0:
+		return // Datagrams have worked, so silence more likely means an outage, and a fleet that dials would make that worse.
+	}
+	if !stream.tried.Within(rest, c.now) && !c.streams.tried.Within(turn, c.now) {
 		send.Stream, c.streams.tried, stream.tried = true, c.now, c.now
 	}
 }
