@@ -31,14 +31,17 @@ Two planted bugs show the difference. The old judge caught neither in 2,000 seed
 ## What it found
 
 Most of these were not slow recoveries, but waits with no end. Any change reshuffles the seeds, so each is kept as a test that fails without its fix.
-Seeds marked * are from a harsher build, with a bar of 7 to 9 s.
+Seeds marked * are from harsher builds, with a bar of 7 to 9 s, or with UDP always blocked.
 
 | seed | cause | rule now | test |
 |---|---|---|---|
 | 106484, 111985 | A late reply named a forwarder while an older call had gone on to the standbys. The forwarder then replaced the primary for as long as that call waited | A tenant that has climbed asks the primary itself | `TestForwarderThatIsNamedDuring…` |
 | 3216 | On a slow path a member's refusal always came during the client's gap, and so never passed the turn to the next member | Every useless reply passes the turn | `TestClientLeavesAMemberThatRefuses…` |
 | 1880, 1449 | UDP reached one useless member. Its replies counted for the whole store, so the client never dialled the others | Each member has its own record | `TestClientIsServedInTimeThough…` |
-| 1004 | With UDP blocked, each new primary cost another 5 s before it was dialled | The 5 s count from the call | `TestCallThatHasWaitedLong…` |
+| 1004 | With UDP blocked, each new primary cost another 5 s before it was dialled | The 5 s count from the call | `TestCallThatHasWaitedLongTries…` |
+| 74013198, and three more | With UDP blocked, dead processes took most turns at a stream, and one lost try cost another 5 s | Turns come five times as often once a call has waited 5 s | `TestCallThatHasWaitedLongRepeats…` |
+| 75000469* | A client with only streams repeated a refused request after 1 s, so a round of five members took 5 s | After 200 ms, as for datagrams | `TestRefusalOnAStream…` |
+| 74017605 | A backlog of large calls for an unknown tenant ended one request at a time | One reply ends all that were waiting | `TestOneReplyThatATenantIsUnknown…` |
 | 73024802* | A claim needed one request to wait for the measured round trip. After a slow spell that was 1 s, which is as long as a request is kept | The silence remembers when the request came | `TestStandbyClaimsFromAPrimaryThatWasVerySlow…` |
 | 71005008, 73014146* | A backlog of large calls went through a standby at two a second. It tried a dead standby first each time, or waited as copies do under congestion | It stays with the standby that serves it, and does not wait | `TestBacklogStaysWith…`, `TestBacklogIsNotHeldBack…` |
 | 71003423 | An advance was confirmed because time had reached its target, while its announcement still waited. A restart then suspended the tenant | An advance waits for its own announcement | `TestAdvanceIsNotConfirmedWhile…` |

@@ -176,8 +176,11 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
 		}
 	}
 	c.noteForOutage(d, reply)
-	if g.open == 0 {
+	switch {
+	case g.open == 0:
 		c.release(g)
+	case e.state == parked && c.config.Transports == StreamsOnly:
+		c.timers.set(&g.timer, min(g.timer.at, now.Add(maxBackoff))) // A stream's long timeout is only for silence.
 	}
 }
 

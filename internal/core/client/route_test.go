@@ -492,3 +492,13 @@ func TestOneReplyThatATenantIsUnknownEndsAllTheCallsThatWereWaiting(t *testing.T
 		t.Errorf("%d calls wait; want only the one that began after the request was sent", s.waiting)
 	}
 }
+
+// A stream's timeout is long, but a refusal shows that there is nothing more to wait for.
+func TestRefusalOnAStreamIsRepeatedAsSoonAsOneInADatagram(t *testing.T) {
+	s := newFixture(t, Config{Store: []ids.Address{"a", "b", "c"}, Transports: StreamsOnly})
+	s.call(1)
+	asked := s.record(maxTimeout, func(_ ids.Address, r wire.Request) { s.refuse(r, wire.NoStore) })
+	if len(asked) < 3 {
+		t.Errorf("asked only %d members in the time that a stream may take to answer", len(asked))
+	}
+}

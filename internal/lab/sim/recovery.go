@@ -83,6 +83,9 @@ func (r *run) healJustEnough() {
 	r.demand(tenants, second, oldClients)
 	r.Run(r.end - r.now)
 	r.awaitCalls()
+	if r.victims != nil {
+		r.nextPhase("the siege ends") // Other operators' commands could keep this one waiting.
+	}
 	r.demandOperation(members)
 }
 
