@@ -40,6 +40,7 @@ Seeds marked * are from harsher builds, with a bar of 7 to 9 s, or with UDP alwa
 | 1880, 1449 | UDP reached one useless member. Its replies counted for the whole store, so the client never dialled the others | Each member has its own record | `TestClientIsServedInTimeThough…` |
 | 1004 | With UDP blocked, each new primary cost another 5 s before it was dialled | The 5 s count from the call | `TestCallThatHasWaitedLongTries…` |
 | 74013198, and three more | With UDP blocked, dead processes took most turns at a stream, and one lost try cost another 5 s | Turns come five times as often once a call has waited 5 s | `TestCallThatHasWaitedLongRepeats…` |
+| 75000613* | A standby without a lease made the client begin and end an outage over and over. Each end cleared the primary's failures, so it was never dialled | A call's own wait shows silence too | `TestSilentPrimaryIsDialled…` |
 | 75000469* | A client with only streams repeated a refused request after 1 s, so a round of five members took 5 s | After 200 ms, as for datagrams | `TestRefusalOnAStream…` |
 | 74017605 | A backlog of large calls for an unknown tenant ended one request at a time | One reply ends all that were waiting | `TestOneReplyThatATenantIsUnknown…` |
 | 73024802* | A claim needed one request to wait for the measured round trip. After a slow spell that was 1 s, which is as long as a request is kept | The silence remembers when the request came | `TestStandbyClaimsFromAPrimaryThatWasVerySlow…` |

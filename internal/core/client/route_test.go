@@ -502,3 +502,20 @@ func TestRefusalOnAStreamIsRepeatedAsSoonAsOneInADatagram(t *testing.T) {
 		t.Errorf("asked only %d members in the time that a stream may take to answer", len(asked))
 	}
 }
+
+// A standby without a lease keeps suggesting that the store is down, and the store keeps showing that it is not. Each
+// such end of an outage clears the primary's count of failures, as this test does directly.
+func TestSilentPrimaryIsDialledThoughItsFailuresAreForgotten(t *testing.T) {
+	s := begin(t)
+	call := s.call(1)
+	for range 10 * time.Second / (20 * ms) {
+		s.core.resume(s.core.servers["primary"], "primary")
+		s.liveWithoutUDP(20*ms, "standby", func(to ids.Address, _ wire.Request) wire.Reply {
+			if to == "primary" {
+				return s.values(200)
+			}
+			return wire.Reply{}
+		})
+	}
+	s.expect(call, 200)
+}

@@ -50,8 +50,8 @@ func (c *Core) chooseTransport(g *datagram, send *Send) {
 	}
 	stream := g.to.streamTo(g.address)
 	stream.silentSince = cmp.Or(stream.silentSince, c.now)
-	// One lost datagram, and then an idle spell, must not pass for silence.
-	silent := g.to.failures > window && !stream.silentSince.Within(maxTimeout, c.now)
+	// One lost datagram, and then an idle spell, must not pass for silence. So several were lost, or a call has waited too.
+	silent := !stream.silentSince.Within(maxTimeout, c.now) && (g.to.failures > window || !g.oldestCall().Within(maxTimeout, c.now))
 	send.Datagram, send.Stream, send.Ignored = true, c.streams.blocked || stream.working, silent || stream.working
 	if !silent || send.Stream {
 		return
