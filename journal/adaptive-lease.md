@@ -24,6 +24,14 @@ Under `--fault noise` for 15 s at 20,000 requests a second. A tenant-second is l
 | adaptive, first rule, halving after 1 s | 77 | 114 | 296 | 995 | 2 | 0 | 29 |
 | the same, halving after 4 s | 74 | 113 | 266 | 937 | 0 | 0 | 29 |
 
+Repeated at bc2e129, after the client had gained its [congestion wait](returning-overload.md), every lease did worse, and the order of the late tenant-seconds held.
+
+| lease | p99, ms | p99.9, ms | longest, ms | late tenant-seconds | lapses | needless failovers |
+|---|---|---|---|---|---|---|
+| fixed, 250 ms | 394 | 532 | 1,188 | 4,280 | 0 | 1 |
+| fixed, 40 ms | 286 | 565 | 1,312 | 11,286 | 784 | 0 |
+| adaptive, the present rule | 391 | 532 | 1,138 | 4,184 | 5 | 0 |
+
 We had expected the fixed short lease to lose through needless failovers. It had none. It lost because its lease kept lapsing, and tenants waited for
 the next grant. Cheaper failovers would not have helped that. So the lease adapts, and the fixed one is in [experiments](../experiments/fixed-lease).
 
@@ -41,7 +49,7 @@ What a server has learnt outlasts a revocation, so a stall that recurs within se
 An unanswered round needs no rule of its own, because a delay that is still going on counts.
 
 On the quiet VM at 100,000 requests a second, once the load had started, 20 servers met 16 delays of over 5 ms in 35 s, and none of over 7 ms. So 30 ms is safe there.
-A shorter lease would gain little: the store is done in 40 ms, and clients need 15 more.
+A shorter lease would gain little: the store is done in 40 ms, and clients need 5 to 15 more.
 
 Renewals stay at six a lease, so a member gets 200 a second from each server at 30 ms. To bound that, the least length grows with the fleet: 0.3 ms for each server.
 The margin of a grant was a tenth of the lease plus 20 ms. It is now a quarter of the lease where that is less.
@@ -52,15 +60,20 @@ At 100,000 requests a second unless noted; the median trial and the worst, in ms
 
 | event | trials | its tenants | all others |
 |---|---|---|---|
-| killed | 6 | 59 / 67 | 15 / 16 |
-| killed, a later build | 4 | 55 / 58 | 15 / 18 |
+| killed, at bc2e129 | 8 | 43 / 48 | 16 / 20 |
+| the same, another run | 8 | **205 / 418** | 13 / 157 |
+| paused, at bc2e129 | 8 | 45 / **133** | 14 / 16 |
+| the same, another run | 8 | 47 / **125** | 16 / 19 |
+| killed, with `--lease 40ms`, at bc2e129 | 3 | 56 / 89 | 14 / 14 |
+| killed, the first build | 6 | 59 / 67 | 15 / 16 |
 | cut off, at 30,000/s | 3 | 57 / 172 | 11 / 13 |
 | paused, by HTTP through another server, at 20,000/s | 3 | 43 / 45 | 8 / 11 |
 | the same by gRPC | 3 | 46 / 47 | 16 / 17 |
 | its successor dies as it takes over | 5 | 71 / 186 | 14 / 16 |
 | a zone of three, with two members | 3 | 115 / 128 | 17 / 22 |
 
-The 172 ms is unexplained; a lease that was still long after a delay would account for it. One run of ten kills gave 275 / 534 while the VM's host withheld 457 s of CPU.
+The worst trials of pauses and cuts miss the 120 ms that we wanted. They are unexplained; a lease that was still long after a delay would account for them.
+The run that gave 205 / 418 is unexplained too. Its store took 40 ms as in the others, but calls waited up to 164 ms before its faults. One run of ten kills gave 275 / 534 while the VM's host withheld 457 s of CPU.
 HTTP at 50,000 requests a second overwhelmed the machine, when the generator still opened connections without limit.
 
 ## What the long lease had hidden
@@ -68,7 +81,7 @@ HTTP at 50,000 requests a second overwhelmed the machine, when the generator sti
 Each of these cost more than the short lease itself, and each has a scenario in `internal/lab/sim/lease_test.go`.
 
 - **The client's congestion wait.** A busy client reads some replies late, took that for congestion, and held back its copies to standbys. A kill cost 256 / 416 ms,
-  against 55 / 58 with the wait switched off. Now a congested server asks for the cap, and a client takes no server with a short lease for congested.
+  against 55 / 58 with the wait switched off. (That is one run each, and another run was as slow after the fix. The simulator shows the effect alone: 109 ms, against under 60.) Now a congested server asks for the cap, and a client takes no server with a short lease for congested.
 - **Round trips that measured a stall.** A paused server wakes and answers a second's worth of requests. Its clients then left gaps of 200 ms, and its next
   pause cost 356 ms. A late reply from a server that has lost its lease or its group is no longer a sample.
 - **An old idea of the lease.** A client hedges after half the lease, but one that seldom asks a server remembered the cap from that server's first second.
