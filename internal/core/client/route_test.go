@@ -407,7 +407,7 @@ func TestBacklogIsNotHeldBackFromTheStandbyThatServesItUnderCongestion(t *testin
 	s.expectAllServed()
 }
 
-// liveWithoutUDP is live, but only one process receives datagrams. The others receive only streams.
+// liveWithoutUDP is live, but only one process receives datagrams. The others receive only streams. An empty reply is lost.
 func (s *fixture) liveWithoutUDP(d time.Duration, except ids.Address, network func(to ids.Address, r wire.Request) wire.Reply) {
 	for range d / ms {
 		s.pass(ms)
@@ -417,6 +417,9 @@ func (s *fixture) liveWithoutUDP(d time.Duration, except ids.Address, network fu
 			}
 			for _, request := range send.Requests {
 				reply := network(send.To, request)
+				if reply.Verdict == 0 {
+					continue
+				}
 				reply.ID = request.ID
 				s.core.Receive(s.at, &reply, send.To != except)
 				s.flush()
@@ -454,6 +457,64 @@ func TestCallThatHasWaitedLongTriesAStreamToANewPrimarySoon(t *testing.T) {
 				return wire.Reply{Verdict: wire.Redirected, Route: route(11, "successor")}
 			}
 			return wire.Reply{Verdict: wire.Refused, Reason: wire.NoPrimary}
+		})
+	}
+	s.expect(call, 200)
+}
+
+// Only the primary answers, and only on a stream. The first try on that stream is lost.
+func TestCallThatHasWaitedLongRepeatsALostTryOfAStream(t *testing.T) {
+	s := begin(t)
+	call, tries := s.call(1), 0
+	s.liveWithoutUDP(10*time.Second, "", func(to ids.Address, _ wire.Request) wire.Reply {
+		if to == "primary" {
+			tries++
+		}
+		if to != "primary" || tries == 1 {
+			return wire.Reply{}
+		}
+		return s.values(200)
+	})
+	s.expect(call, 200)
+}
+
+func TestOneReplyThatATenantIsUnknownEndsAllTheCallsThatWereWaiting(t *testing.T) {
+	s := newFixture(t, Config{})
+	for range 3 {
+		s.start(&Call{Tenant: 1, Count: stamp.MaxCount})
+	}
+	s.take()
+	s.pass(time.Second)
+	request := s.sentTo("store")
+	later := s.call(1)
+	s.reply(request, wire.Reply{Verdict: wire.UnknownTenant})
+	if s.waiting != 1 || later.Err != nil {
+		t.Errorf("%d calls wait; want only the one that began after the request was sent", s.waiting)
+	}
+}
+
+// A stream's timeout is long, but a refusal shows that there is nothing more to wait for.
+func TestRefusalOnAStreamIsRepeatedAsSoonAsOneInADatagram(t *testing.T) {
+	s := newFixture(t, Config{Store: []ids.Address{"a", "b", "c"}, Transports: StreamsOnly})
+	s.call(1)
+	asked := s.record(maxTimeout, func(_ ids.Address, r wire.Request) { s.refuse(r, wire.NoStore) })
+	if len(asked) < 3 {
+		t.Errorf("asked only %d members in the time that a stream may take to answer", len(asked))
+	}
+}
+
+// A standby without a lease keeps suggesting that the store is down, and the store keeps showing that it is not. Each
+// such end of an outage clears the primary's count of failures, as this test does directly.
+func TestSilentPrimaryIsDialledThoughItsFailuresAreForgotten(t *testing.T) {
+	s := begin(t)
+	call := s.call(1)
+	for range 10 * time.Second / (20 * ms) {
+		s.core.resume(s.core.servers["primary"], "primary")
+		s.liveWithoutUDP(20*ms, "standby", func(to ids.Address, _ wire.Request) wire.Reply {
+			if to == "primary" {
+				return s.values(200)
+			}
+			return wire.Reply{}
 		})
 	}
 	s.expect(call, 200)
