@@ -5,7 +5,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG RELEASE
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/ledgerline/tso/cmd/internal/cli.release=${RELEASE}" -o /out/tso ./cmd/tso && mkdir /out/data
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/ledgerline/tso/internal/base/version.release=${RELEASE}" -o /out/tso ./cmd/tso && mkdir /out/data
 
 FROM scratch
 COPY --from=build /out/tso /tso

@@ -142,6 +142,8 @@ func operation(p *tsov1.ChangeRequest) catalog.Operation {
 		return op{Kind: catalog.Drain, Server: ids.Address(o.DrainServer.Address)}
 	case *tsov1.ChangeRequest_UndrainServer:
 		return op{Kind: catalog.Undrain, Server: ids.Address(o.UndrainServer.Address)}
+	case *tsov1.ChangeRequest_FinalizeUpgrade:
+		return op{Kind: catalog.Finalize}
 	case *tsov1.ChangeRequest_PauseBalancer:
 		return op{Kind: catalog.Pause}
 	case *tsov1.ChangeRequest_ResumeBalancer:

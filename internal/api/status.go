@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/net/convert"
@@ -17,6 +18,7 @@ func StatusToProto(s store.Status) *tsov1.StatusResponse {
 			Cluster: uint64(s.Cluster), Reporter: string(s.Self), Leader: string(s.Leader),
 			Members: convert.Each(s.Members, memberToProto), Revision: uint64(s.Revision), LeaseMs: s.Lease.Milliseconds(),
 			UnixMs: s.Time.Time().UnixMilli(), ClockOffsetMs: s.ClockOffset.Milliseconds(), SaveUs: s.SaveTime.Microseconds(),
+			ClusterVersion: uint32(s.Version),
 		},
 		Servers:        convert.Each(s.Servers, serverToProto),
 		Groups:         convert.Each(s.Groups, groupToProto),
@@ -48,13 +50,18 @@ func sampleToProto(s store.Sample) *tsov1.Sample {
 }
 
 func memberToProto(m store.MemberStatus) *tsov1.Member {
-	return &tsov1.Member{Address: string(m.Address), Reachable: m.Reachable, Voter: m.Voter}
+	return &tsov1.Member{Address: string(m.Address), Reachable: m.Reachable, Voter: m.Voter, Build: buildToProto(m.Build)}
+}
+
+func buildToProto(b version.Build) *tsov1.Build {
+	return &tsov1.Build{Name: b.Name, NewestClusterVersion: uint32(b.Newest)}
 }
 
 func serverToProto(s store.ServerStatus) *tsov1.Server {
 	return &tsov1.Server{
 		Address: string(s.Address), Zone: s.Zone, Alive: s.Alive, Primaries: uint32(s.Primaries), Draining: s.Draining,
 		Rate: uint64(math.Round(s.Rate)), Ready: s.Ready, SilenceMs: s.Silence.Milliseconds(), LeaseMs: s.Length.Milliseconds(),
+		Build: buildToProto(s.Build),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/placement"
 	"github.com/ledgerline/tso/internal/core/raftlog"
@@ -60,6 +61,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 		return err
 	}
 	config.Rand, config.GrantLock = entropy.NewRand(), new(sync.Mutex)
+	config.BuildName = version.Name()
 	if err := config.Validate(); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/server"
 )
 
@@ -26,6 +27,7 @@ const (
 type serverNode struct {
 	shell
 	server *server.Server
+	fail   context.CancelCauseFunc // Makes RunServer return an error.
 }
 
 // RunServer runs a timestamp server until ctx ends, and then hands its groups over. Each function in protocols is
@@ -35,13 +37,15 @@ func RunServer(ctx context.Context, network Network, config server.Config, proto
 	if err != nil {
 		return err
 	}
-	config.Rand = entropy.NewRand()
+	config.Rand, config.BuildName = entropy.NewRand(), version.Name()
 	core, err := server.New(config)
 	if err != nil {
 		return err
 	}
-	n := &serverNode{server: core}
-	n.shell = shell{core: core, outbox: &core.Outbox, tick: n.tickServer, after: func() { n.refuseKeys(core.RevokedKeys()) }, log: config.Log, registry: newRegistry()}
+	running, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	n := &serverNode{server: core, fail: fail}
+	n.shell = shell{core: core, outbox: &core.Outbox, tick: n.tickServer, after: n.takeEffects, log: config.Log, registry: newRegistry()}
 	if err := n.listen(network, min(runtime.GOMAXPROCS(0), maxReaders), n.receive); err != nil {
 		return err
 	}
@@ -61,7 +65,11 @@ func RunServer(ctx context.Context, network Network, config server.Config, proto
 	}
 	n.log.Info("timestamp server started", "address", config.Self)
 
-	<-ctx.Done()
+	select {
+	case <-running.Done():
+		return context.Cause(running)
+	case <-ctx.Done():
+	}
 	n.do(core.Leave)
 	if n.await(leaveTimeout, func(clock.Instant) bool { return core.Left() }) {
 		n.log.Info("handed every group over")
@@ -73,6 +81,14 @@ func RunServer(ctx context.Context, network Network, config server.Config, proto
 }
 
 func (n *serverNode) tickServer(now clock.Instant) { n.server.Tick(now, stamp.At(time.Now())) }
+
+// takeEffects runs after every event.
+func (n *serverNode) takeEffects() {
+	n.refuseKeys(n.server.RevokedKeys())
+	if err := n.server.Err(); err != nil {
+		n.fail(err)
+	}
+}
 
 // Ready implements api.Oracle.
 func (n *serverNode) Ready() (err error) {

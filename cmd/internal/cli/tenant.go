@@ -35,7 +35,7 @@ A tenant that exists already is advanced, as by "tso tenant advance".`,
 	}
 	cmd.Flags().Var(&group, "group", "the group to put them in (default: the smallest)")
 	cmd.Flags().StringVar(&above, "above", "0", "a `TIMESTAMP` that all of theirs must exceed")
-	cmd.Flags().BoolVar(&force, "force", false, "allow an --above that lies in the future while a store member is down")
+	cmd.Flags().BoolVar(&force, "force", false, "allow an --above over a day ahead, or one in the future while a store member is down")
 	completeFlag(cmd, "group", completeGroups)
 	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		tenants, tenantsErr := parseIDs("tenant", args)

@@ -1,16 +1,13 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
-)
 
-// release is for builds that cannot see the repository: -ldflags "-X github.com/ledgerline/tso/cmd/internal/cli.release=v1.2.3".
-var release string
+	"github.com/ledgerline/tso/internal/base/version"
+)
 
 func init() {
 	var asJSON bool
@@ -20,12 +17,10 @@ func init() {
 		Example: `  tso version --json`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			// Go derives it from the repository: a tag, or else the commit's time and hash.
-			info, _ := debug.ReadBuildInfo()
-			version, platform := cmp.Or(release, info.Main.Version), runtime.GOOS+"/"+runtime.GOARCH
+			platform := runtime.GOOS + "/" + runtime.GOARCH
 			return result{
-				fmt.Sprintf("tso %s, built with %s for %s", version, info.GoVersion, platform),
-				map[string]string{"version": version, "go": info.GoVersion, "platform": platform},
+				fmt.Sprintf("tso %s, for cluster versions up to %d, built with %s for %s", version.Name(), version.Newest, runtime.Version(), platform),
+				map[string]any{"version": version.Name(), "newest_cluster_version": version.Newest, "go": runtime.Version(), "platform": platform},
 			}.print(cmd, asJSON)
 		},
 	}

@@ -38,6 +38,8 @@ type Store struct {
 	LeaseMS  int64     `json:"lease_ms"`
 	Time     time.Time `json:"time"`
 
+	ClusterVersion uint32 `json:"cluster_version"`
+
 	// The reporter's own clock offset and latest disk write time.
 	ClockOffset time.Duration `json:"-"`
 	SaveTime    time.Duration `json:"-"`
@@ -49,6 +51,7 @@ type Member struct {
 	Voter     bool   `json:"voter"`
 	Reachable bool   `json:"reachable"`
 	State     string `json:"state"`
+	Build
 }
 
 // Server is a timestamp server in a Report.
@@ -62,6 +65,7 @@ type Server struct {
 	Ready     bool   `json:"ready"`
 	SilenceMS int64  `json:"silence_ms"` // The time since the server's last lease renewal.
 	LeaseMS   int64  `json:"lease_ms"`
+	Build
 }
 
 // Group is a tenant group in a Report.
@@ -117,8 +121,9 @@ func NewReport(p *tsov1.StatusResponse) Report {
 			Revision: store.GetRevision(), LeaseMS: store.GetLeaseMs(), Time: time.UnixMilli(now).UTC(),
 			ClockOffset: time.Duration(store.GetClockOffsetMs()) * time.Millisecond, SaveTime: time.Duration(store.GetSaveUs()) * time.Microsecond,
 			Members: list(store.GetMembers(), func(m *tsov1.Member) Member {
-				return Member{m.Address, m.Voter, m.Reachable, memberState(m, store.Leader)}
+				return Member{m.Address, m.Voter, m.Reachable, memberState(m, store.Leader), buildOf(m.Build)}
 			}),
+			ClusterVersion: store.GetClusterVersion(),
 		},
 		Transfers:      Transfers(p.Transfers),
 		BalancerPaused: p.BalancerPaused,
@@ -129,7 +134,7 @@ func NewReport(p *tsov1.StatusResponse) Report {
 	r.Offsets = list(p.Offsets, func(o *tsov1.Offset) Offset { return Offset{o.Tenant, o.OffsetMs, o.Advancing, o.Suspended} })
 	r.Servers = list(p.Servers, func(s *tsov1.Server) Server {
 		alive[s.Address] = s.Alive
-		return Server{s.Address, s.Zone, s.Alive, s.Primaries, s.Draining, s.Rate, s.Ready, s.SilenceMs, s.LeaseMs}
+		return Server{s.Address, s.Zone, s.Alive, s.Primaries, s.Draining, s.Rate, s.Ready, s.SilenceMs, s.LeaseMs, buildOf(s.Build)}
 	})
 	r.Groups = list(p.Groups, func(g *tsov1.Group) Group {
 		lead := stamp.Timestamp(g.Ceiling).Time().UnixMilli() - now

@@ -20,23 +20,34 @@ const (
 )
 
 var (
-	encoder = assert.Must(cbor.CoreDetEncOptions().EncMode())
-	decoder = assert.Must(cbor.DecOptions{
-		MaxArrayElements: maxElements,
-		MaxMapPairs:      maxElements,
-		IndefLength:      cbor.IndefLengthForbidden,
-		TagsMd:           cbor.TagsForbidden,
-		UTF8:             cbor.UTF8DecodeInvalid, // Go strings may hold invalid UTF-8, and whatever is encoded must decode.
-	}.DecMode())
+	encoder      = assert.Must(cbor.CoreDetEncOptions().EncMode())
+	decoder      = newDecoder(cbor.ExtraDecErrorNone)
+	exactDecoder = newDecoder(cbor.ExtraDecErrorUnknownField)
 )
+
+func newDecoder(extraErrors cbor.ExtraDecErrorCond) cbor.DecMode {
+	return assert.Must(cbor.DecOptions{
+		ExtraReturnErrors: extraErrors,
+		MaxArrayElements:  maxElements,
+		MaxMapPairs:       maxElements,
+		IndefLength:       cbor.IndefLengthForbidden,
+		TagsMd:            cbor.TagsForbidden,
+		UTF8:              cbor.UTF8DecodeInvalid, // Go strings may hold invalid UTF-8, and whatever is encoded must decode.
+	}.DecMode())
+}
 
 // Encode returns v's bytes. Equal values give equal bytes.
 func Encode(v any) []byte {
 	return append([]byte{version}, assert.Must(encoder.Marshal(v))...)
 }
 
-// Decode fills v from data, and keeps no reference to data.
-func Decode(data []byte, v any) error {
+// Decode fills v from data, and keeps no reference to data. It skips the fields that v lacks.
+func Decode(data []byte, v any) error { return decode(decoder, data, v) }
+
+// DecodeExactly is like Decode, but fails if data has a field that v lacks.
+func DecodeExactly(data []byte, v any) error { return decode(exactDecoder, data, v) }
+
+func decode(decoder cbor.DecMode, data []byte, v any) error {
 	if len(data) == 0 {
 		return errors.New("empty record")
 	}

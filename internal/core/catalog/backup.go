@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // RestoreSlack is how far the new store's clocks may be behind the old one's.
@@ -19,6 +20,8 @@ type Backup struct {
 	Cluster  ids.ClusterID `cbor:"1,keyasint"`
 	Peers    []ids.Address `cbor:"2,keyasint"`
 	Revision ids.Revision  `cbor:"3,keyasint"`
+	// Version is the old cluster's. A cluster at an earlier version would skip the fields that it does not know.
+	Version version.Cluster `cbor:"40,keyasint,omitempty"`
 
 	// Limit is the horizon at Time. The horizon cannot have moved faster than the clock since then.
 	Time  stamp.Timestamp `cbor:"4,keyasint"`
@@ -68,7 +71,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 		return nil, refuse("run `tso init` first", "there is nothing to back up")
 	}
 	b := &Backup{
-		Cluster: c.Cluster, Peers: c.Peers, Revision: c.Applied.Revision,
+		Cluster: c.Cluster, Peers: c.Peers, Revision: c.Applied.Revision, Version: c.Version,
 		Time: c.Time, Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset,
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
 	}
@@ -137,6 +140,8 @@ func (c *Catalog) Trim(op Operation) Operation {
 
 func (c *Catalog) checkRestore(op Operation) *Error {
 	switch b := op.Backup; {
+	case b != nil && b.Version > c.Version:
+		return refuse("restore it into a new cluster of a newer build", "the backup is of cluster version %d, and this cluster is at version %d", b.Version, c.Version)
 	case b == nil || c.Initial.Groups == 0 && !b.valid():
 		return refuse("use another", "the backup makes no sense")
 	case c.Origin == originOf(op) && c.Origin != (Origin{}):

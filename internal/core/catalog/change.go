@@ -55,7 +55,7 @@ func (c *Catalog) finishChange() Result {
 	}
 	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Previous: c.Changed, Position: c.Applied, Time: c.Time}
 	d.Owners, d.Offsets, d.LeastOffset = done.owners, done.offsets, c.LeastOffset
-	d.RestartFloor, d.Resumed = done.restartFloor, done.resumed
+	d.RestartFloor, d.Resumed, d.Version = done.restartFloor, done.resumed, c.Version
 	if c.RevokedKeys.Revision == c.Applied.Revision {
 		d.RevokedKeys = new(c.RevokedKeys)
 	}
@@ -84,6 +84,7 @@ func (c *Catalog) Whole() *Delta {
 	if c.RevokedKeys.Revision != 0 {
 		d.RevokedKeys = new(c.RevokedKeys)
 	}
+	d.Version = c.Version
 	for _, s := range c.ServersWhere(nil) {
 		d.Servers = append(d.Servers, *s)
 	}

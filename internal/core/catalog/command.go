@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // Command is one entry of the log. Exactly one of its pointer fields is set. Every command is checked when it is
@@ -47,8 +48,9 @@ func (c *Command) BoundsThePast() bool {
 
 // Restart opens an era. The first Restart also forms the cluster.
 type Restart struct {
-	Cluster ids.ClusterID `cbor:"1,keyasint"`
-	Peers   []ids.Address `cbor:"2,keyasint"`
+	Cluster ids.ClusterID   `cbor:"1,keyasint"`
+	Peers   []ids.Address   `cbor:"2,keyasint"`
+	Version version.Cluster `cbor:"40,keyasint,omitempty"` // The version at which the cluster forms.
 }
 
 // Boot records that a store member has started. The other members must commit the entry without that member's help.
@@ -93,6 +95,8 @@ type Register struct {
 	// Lease and Adaptive are set by the store's leader; see Server.
 	Lease    time.Duration `cbor:"3,keyasint,omitempty"`
 	Adaptive bool          `cbor:"4,keyasint,omitempty"`
+
+	Build version.Build `cbor:"40,keyasint"`
 }
 
 // Raise is one group's ceiling. In a Proposal it is the ceiling that the primary asks for, and in a Result the ceiling

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 const (
@@ -27,15 +28,19 @@ type fixture struct {
 	term     uint64
 	drawn    uint64 // The last incarnation or request ID.
 	outcomes map[RequestID][]Outcome
+	build    version.Build // Of the servers that register from now on.
 
 	// apply, if set, takes the place of Apply and Verify. A large catalog is too slow to verify after every entry.
 	apply func(ids.Position, *Command) Result
 }
 
 // formed returns a cluster with one server in each zone given, named s1, s2 and so on.
-func formed(t testing.TB, zones ...string) *fixture {
-	s := &fixture{Catalog: New(), t: t, now: dawn, term: 1, outcomes: map[RequestID][]Outcome{}}
-	s.commit(Command{Restart: &Restart{Cluster: 7, Peers: []ids.Address{"m1", "m2", "m3"}}})
+func formed(t testing.TB, zones ...string) *fixture { return formedAt(t, version.Newest, zones...) }
+
+// formedAt is formed for a cluster whose processes all run a build that knows no version after v.
+func formedAt(t testing.TB, v version.Cluster, zones ...string) *fixture {
+	s := &fixture{Catalog: New(), t: t, now: dawn, term: 1, outcomes: map[RequestID][]Outcome{}, build: buildFor(v)}
+	s.commit(Command{Restart: &Restart{Cluster: 7, Version: v, Peers: []ids.Address{"m1", "m2", "m3"}}})
 	for i, zone := range zones {
 		s.register(ids.Address(fmt.Sprint("s", i+1)), zone)
 	}
@@ -44,8 +49,10 @@ func formed(t testing.TB, zones ...string) *fixture {
 
 // small returns four servers and four groups. Group g has primary sg, and tenants g, g+4 and g+8.
 // Group 1's ceiling is at the horizon, since ceilings that agree would hide a dropped one. Tenant 1 is an hour ahead.
-func small(t testing.TB) *fixture {
-	s := formed(t, "", "", "", "")
+func small(t testing.TB) *fixture { return smallAt(t, version.Newest) }
+
+func smallAt(t testing.TB, v version.Cluster) *fixture {
+	s := formedAt(t, v, "", "", "", "")
 	s.do(Operation{Kind: Init, Initial: Initial{Groups: 4, Tenants: 12}})
 	s.do(Operation{Kind: Advance, Tenants: []ids.TenantID{1}, To: dawn + hour})
 	s.countFlatOut(1)
@@ -83,7 +90,7 @@ func (s *fixture) applyAndVerify(at ids.Position, cmd *Command) Result {
 func (s *fixture) register(address ids.Address, zone string) {
 	s.drawn++
 	s.commit(Command{Proposal: &Proposal{Server: address, Incarnation: ids.Incarnation(s.drawn),
-		Register: &Register{Zone: zone, Seen: s.Changed, Lease: time.Second}}})
+		Register: &Register{Zone: zone, Seen: s.Changed, Lease: time.Second, Build: s.build}}})
 }
 
 // from commits a proposal of the incarnation that is now at an address.

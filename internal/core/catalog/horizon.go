@@ -90,6 +90,7 @@ func (c *Catalog) restart(r *Restart) {
 	c.Era, c.change.forceDelta = ids.EraOf(c.Applied.Term), true
 	if c.Cluster == 0 {
 		c.Cluster, c.Peers = r.Cluster, r.Peers
+		c.Version = r.Version
 		return
 	}
 	for _, s := range c.ServersWhere(func(s *Server) bool { return s.State != Revoked }) {

@@ -23,6 +23,8 @@ const (
 	Pause   Kind = "pause"   // Pauses the balancer.
 	Resume  Kind = "resume"  // Resumes the balancer.
 
+	Finalize Kind = "finalize" // Raises the cluster's version. The leader fills in MemberBuilds.
+
 	RevokeKeys Kind = "revoke" // Adds Keys to the list of revoked keys.
 )
 
@@ -57,6 +59,8 @@ type Operation struct {
 
 	// ID identifies one command of an operator, and is the same in every retry. Zero means no ID.
 	ID uint64 `cbor:"12,keyasint,omitempty"`
+
+	MemberBuilds MemberBuilds `cbor:"40,keyasint,omitempty"`
 }
 
 // Initial is the layout that Init makes.
@@ -163,6 +167,8 @@ func (c *Catalog) start(s *Submit, op Operation) *Error {
 		c.initialize(op.Initial)
 	case Restore:
 		c.restore(op)
+	case Finalize:
+		c.finalize(op.MemberBuilds)
 	case Create:
 		c.create(op)
 	case Pin, Unpin:

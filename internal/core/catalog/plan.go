@@ -42,6 +42,8 @@ func (c *Catalog) planTransfers(op Operation) ([]*Transfer, *Error) {
 		return nil, c.checkInit(op.Initial)
 	case Restore:
 		return nil, c.checkRestore(op)
+	case Finalize:
+		return nil, c.checkFinalize(op.MemberBuilds)
 	case Create:
 		return c.planCreate(op)
 	case Assign:

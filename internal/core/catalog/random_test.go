@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 var seeds = flag.Uint64("seeds", 16, "how many random logs to try")
@@ -18,7 +19,7 @@ func TestAnyLogKeepsEveryRule(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			a := &adversary{fixture: small(t), Rand: rand.New(rand.NewPCG(seed, 0))}
+			a := &adversary{fixture: smallAt(t, version.First), Rand: rand.New(rand.NewPCG(seed, 0))}
 			w := newChecker(a.fixture)
 			for range 400 {
 				w.commit(a.next())
@@ -59,6 +60,14 @@ func (a *adversary) incarnation(address ids.Address) ids.Incarnation {
 		return s.Incarnation
 	}
 	return 0
+}
+
+// anyBuild returns the newest build, or now and then an older one.
+func (a *adversary) anyBuild() version.Build {
+	if a.IntN(10) == 0 {
+		return buildFor(version.First + version.Cluster(a.IntN(int(version.Newest))))
+	}
+	return buildFor(version.Newest)
 }
 
 func (a *adversary) next() Command {
@@ -110,7 +119,7 @@ func (a *adversary) proposal() *Proposal {
 	p := &Proposal{Server: a.address()}
 	p.Incarnation = a.incarnation(p.Server)
 	if a.IntN(4) == 0 {
-		p.Incarnation, p.Register = ids.Incarnation(a.Uint64()), &Register{Zone: pick(a, zoned(1, 1, 1)), Seen: a.Changed}
+		p.Incarnation, p.Register = ids.Incarnation(a.Uint64()), &Register{Zone: pick(a, zoned(1, 1, 1)), Seen: a.Changed, Build: a.anyBuild()}
 		return p
 	}
 	p.Leave = a.IntN(50) == 0
@@ -130,10 +139,13 @@ func (a *adversary) proposal() *Proposal {
 
 func (a *adversary) operation() Operation {
 	op := Operation{
-		Kind: pick(a, []Kind{Init, Create, Create, Pin, Unpin, Assign, Undrain, Undrain, Pause, Resume,
+		Kind: pick(a, []Kind{Finalize, Init, Create, Create, Pin, Unpin, Assign, Undrain, Undrain, Pause, Resume,
 			Move, Move, Move, Split, Split, Split, Merge, Merge, Handover, Handover, Drain, Advance, Advance, Delete}),
 		Tenants: some(a, a.tenant), Groups: some(a, a.group), Target: a.group(), Server: a.address(),
-		Members: some(a, a.address), To: pick(a, []stamp.Timestamp{0, a.now, a.now + hour}), Force: a.IntN(2) == 0, Automatic: a.IntN(4) == 0,
+		Members: some(a, a.address), To: pick(a, []stamp.Timestamp{0, a.now, a.now + hour, a.now + 100*hour}), Force: a.IntN(2) == 0, Automatic: a.IntN(4) == 0,
+	}
+	if op.Kind == Finalize {
+		op.MemberBuilds = MemberBuilds{"m1": a.anyBuild(), "m2": a.anyBuild(), "m3": a.anyBuild()}
 	}
 	if op.Kind == Split && len(op.Tenants) > 0 {
 		op.Groups = []ids.GroupID{a.Owners[op.Tenants[0]]}
@@ -221,7 +233,9 @@ func (w *checker) nothingGoesBack(before *Delta) {
 		g := w.Groups[old.ID]
 		w.demand(g == nil || g.Floor >= old.Floor && g.Ceiling >= old.Ceiling && g.Epoch >= old.Epoch, "group %d went back", old.ID)
 	}
+	w.demand(w.Version >= before.Version, "the cluster's version went back")
 	for _, s := range w.Servers {
+		w.demand(s.State == Revoked || s.Build.Newest >= w.Version, "%s is too old for the cluster, and is not revoked", s.Address)
 		w.demand(s.State == Revoked || !w.revoked[s.Incarnation], "%s came back from being revoked", s.Address)
 		w.revoked[s.Incarnation] = s.State == Revoked
 	}

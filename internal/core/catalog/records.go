@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // ServerState is how far an incarnation is towards revocation. The state never goes back.
@@ -33,7 +34,8 @@ type Server struct {
 	// Recent failures at this address: revocations, and claims by standbys. See recordFlap.
 	Flaps uint8 `cbor:"9,keyasint,omitempty"`
 	// Adaptive lets the server ask for a lease that is shorter than the cap.
-	Adaptive bool `cbor:"10,keyasint,omitempty"`
+	Adaptive bool          `cbor:"10,keyasint,omitempty"`
+	Build    version.Build `cbor:"40,keyasint"`
 }
 
 const (

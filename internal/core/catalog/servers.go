@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // forgetAfter is how long a revoked server stays in the catalog, for operators to see.
@@ -36,6 +37,9 @@ func (c *Catalog) CanRegister(address ids.Address, incarnation ids.Incarnation, 
 	if incarnation == 0 || address == "" || max(len(address), len(r.Zone)) > ids.MaxNameBytes || ids.EraOf(r.Seen.Term) != c.Era {
 		return false
 	}
+	if r.Build.Newest < c.Version || len(r.Build.Name) > version.MaxNameBytes {
+		return false
+	}
 	if old := c.Servers[address]; old != nil {
 		return old.State == Revoked && old.Incarnation != incarnation && r.Seen.Revision >= old.Revision
 	}
@@ -46,7 +50,7 @@ func (c *Catalog) register(address ids.Address, incarnation ids.Incarnation, r *
 	if !c.CanRegister(address, incarnation, r) {
 		return
 	}
-	s := &Server{Address: address, Zone: r.Zone, Incarnation: incarnation, Lease: r.Lease, Adaptive: r.Adaptive, State: Live, Since: c.Time}
+	s := &Server{Address: address, Zone: r.Zone, Incarnation: incarnation, Lease: r.Lease, Adaptive: r.Adaptive, State: Live, Since: c.Time, Build: r.Build}
 	if old := c.Servers[address]; old != nil {
 		s.Flaps = old.recentFlaps(c.Time)
 	}

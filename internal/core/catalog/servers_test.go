@@ -49,7 +49,7 @@ func TestRaiseIsBoundedAndTellsOnlyItsWriter(t *testing.T) {
 
 func TestLateRegistrationCannotReviveTheRevoked(t *testing.T) {
 	s := small(t)
-	late := Command{Proposal: &Proposal{Server: "s5", Incarnation: 555, Register: &Register{Seen: s.Changed}}}
+	late := Command{Proposal: &Proposal{Server: "s5", Incarnation: 555, Register: &Register{Seen: s.Changed, Build: s.build}}}
 	again := func() { s.commit(late) }
 	again()
 	s.unchangedBy("a repeat while it is live", again)

@@ -19,12 +19,15 @@ func (c *Catalog) Snapshot() []byte {
 	return codec.Encode(snapshot{View: *c.Whole(), Ledger: &c.Ledger})
 }
 
-// Load is the inverse of Snapshot.
+// Load is the inverse of Snapshot. It refuses a catalog whose version this build cannot run.
 func Load(data []byte) (*Catalog, error) {
 	c := New()
 	s := snapshot{Ledger: &c.Ledger}
 	if err := codec.Decode(data, &s); err != nil {
 		return nil, fmt.Errorf("catalog snapshot: %w", err)
+	}
+	if err := s.View.Version.Check(); err != nil {
+		return nil, err
 	}
 	if !s.View.listsEachGroupOnce() {
 		return nil, errors.New("catalog snapshot: its lists of tenants are not those of its groups")

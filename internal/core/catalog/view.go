@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // View is the part of the catalog that says which group owns each tenant and which server leads each group. Every
@@ -13,8 +14,9 @@ import (
 // is lower.
 type View struct {
 	Cluster ids.ClusterID
-	Peers   []ids.Address // The store's members, sorted. Fixed when the cluster forms.
-	Changed ids.Position  // The last entry that changed the view.
+	Peers   []ids.Address   // The store's members, sorted. Fixed when the cluster forms.
+	Version version.Cluster // The rules and formats that are in force; see upgrade.go.
+	Changed ids.Position    // The last entry that changed the view.
 	Servers map[ids.Address]*Server
 	Groups  map[ids.GroupID]*Group
 	Owners  map[ids.TenantID]ids.GroupID
@@ -85,6 +87,7 @@ type Delta struct {
 	Position ids.Position    `cbor:"3,keyasint"`
 	Whole    bool            `cbor:"4,keyasint,omitempty"` // The delta replaces the view instead of following Previous.
 	Time     stamp.Timestamp `cbor:"5,keyasint"`
+	Version  version.Cluster `cbor:"40,keyasint"`
 
 	Servers        []Server      `cbor:"6,keyasint,omitempty"`
 	Groups         []Group       `cbor:"7,keyasint,omitempty"`
@@ -141,6 +144,7 @@ func (v *View) Follow(d *Delta) bool {
 		return false
 	}
 	v.Cluster, v.Peers, v.Changed, v.LeastOffset = d.Cluster, d.Peers, d.Position, d.LeastOffset
+	v.Version = d.Version
 	for _, s := range d.Servers {
 		v.Servers[s.Address] = &s
 	}

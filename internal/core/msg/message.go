@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -151,6 +152,8 @@ type Heartbeat struct {
 	// Healthy says that the sender's disk keeps up, and that the sender has steady links with a majority.
 	Healthy bool `cbor:"15,keyasint,omitempty"`
 	InRaft  bool `cbor:"16,keyasint,omitempty"` // The sender takes part in Raft, having joined or begun a restart.
+
+	Build version.Build `cbor:"40,keyasint"`
 }
 
 // Origin says which start of a member's process sent a message, and when by that process's monotonic clock.

@@ -21,8 +21,7 @@ import (
 // The body is the protobuf message in which Raft itself describes a write to storage.
 const (
 	magic = "tsoD"
-	// Version is the format's version. It also rises when the catalog's rules change, since the same log would then
-	// replay differently.
+	// Version is the format's version. The rules by which a log replays are named in the log itself: see package version.
 	Version = 6
 
 	VersionAt   = 4

@@ -40,6 +40,10 @@ func (s *Server) follow(deltas []catalog.Delta) {
 	renewNow := false
 	for i := range deltas {
 		d := &deltas[i]
+		if err := d.Version.Check(); err != nil && s.view.Changed.Before(d.Position) {
+			s.failure = err
+			break
+		}
 		if !s.view.Follow(d) {
 			continue
 		}

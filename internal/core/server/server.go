@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/lease"
@@ -36,6 +37,8 @@ type Config struct {
 	Zone  string
 	Store []ids.Address // One or more of the store's members. The server learns the rest from them.
 	Busy  Busy          // When a tenant is asked for through forwarders.
+
+	BuildName string // What operators see as this server's version.
 
 	// Rand decides incarnations, request IDs and the nonces of renewals. Outside tests it must come from package entropy.
 	Rand *rand.Rand
@@ -68,6 +71,7 @@ type Server struct {
 	current   incarnationState
 	estimator lease.Estimator // Outlasts incarnations, so that a stall which cost the server its groups lengthens its next lease.
 	leave     departure
+	failure   error // See Err.
 
 	parked     parkedRequests // See ask.go.
 	forwarder  *client.Core   // See forward.go.
@@ -199,7 +203,7 @@ func (s *Server) register() {
 	}
 	if s.current.lastProposal.TryReset(proposalInterval, s.now) {
 		s.current.unansweredSince = cmp.Or(s.current.unansweredSince, s.now)
-		s.propose(catalog.Proposal{Register: &catalog.Register{Zone: s.config.Zone, Seen: s.view.Changed}})
+		s.propose(catalog.Proposal{Register: &catalog.Register{Zone: s.config.Zone, Seen: s.view.Changed, Build: version.Named(s.config.BuildName)}})
 	}
 }
 
@@ -238,6 +242,10 @@ func (s *Server) stop() {
 	s.current.stopped = true
 	clear(s.current.primaries)
 }
+
+// Err is non-nil once this server must stop, because its build is too old for the cluster. Its incarnation is revoked
+// by then, since the cluster's version cannot rise past that of one that is not.
+func (s *Server) Err() error { return s.failure }
 
 // Ready returns nil if the server can be given groups and serve them, or else why not.
 func (s *Server) Ready(now clock.Instant) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
@@ -65,7 +66,7 @@ func (m *Member) tickHeartbeat() {
 		Origin: m.origin(), Peers: m.config.Peers, Wall: old.Wall, ServerWall: m.serverClocks.fastest.wall,
 		Direct: m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Healthy: m.selfHealthy(),
 		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, CanCommit: m.canCommit(), SinceLastGrant: m.sinceLastGrant(),
-		Term: m.log.hard.GetTerm(), Last: m.log.last, Committed: m.catalog.Applied,
+		Term: m.log.hard.GetTerm(), Last: m.log.last, Committed: m.catalog.Applied, Build: version.Named(m.config.BuildName),
 	}
 	for _, p := range m.peers {
 		if p != m.self {

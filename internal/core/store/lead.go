@@ -41,7 +41,7 @@ func (d *duties) applied(command *catalog.Command) {
 
 // lead proposes whatever the cluster needs next, if this member is a leader that has caught up.
 func (m *Member) lead() {
-	if !m.Leading() || m.catalog.Applied.Term != m.log.hard.GetTerm() {
+	if m.failure != nil || !m.Leading() || m.catalog.Applied.Term != m.log.hard.GetTerm() {
 		return
 	}
 	if m.catalog.Restarting() {
@@ -73,6 +73,7 @@ func (m *Member) openEra() {
 	restart := &catalog.Restart{}
 	if m.catalog.Cluster == 0 {
 		restart.Cluster, restart.Peers = ids.ClusterID(m.config.Rand.Uint64()|1), m.config.Peers
+		restart.Version = m.firstVersion()
 	} else if m.count(released) < m.majority() {
 		return
 	}

@@ -152,7 +152,12 @@ func (m *Member) persist(request *pb.Message) {
 			m.log.store(*w)
 		}
 		if request.Snapshot != nil {
-			m.replaceCatalog(assert.Must(catalog.Load(request.Snapshot.Data)))
+			c, err := catalog.Load(request.Snapshot.Data)
+			m.stopIfTooNew(err)
+			if m.failure != nil {
+				return
+			}
+			m.replaceCatalog(assert.Must(c, err))
 		}
 		m.deliver(request.Responses)
 	})
@@ -186,6 +191,9 @@ func Replay(image raftlog.Image) (*catalog.Catalog, error) {
 			return nil, err
 		}
 		c.Apply(positionOf(e), command)
+		if err := c.Version.Check(); err != nil {
+			return nil, err
+		}
 	}
 	return c, nil
 }
@@ -197,12 +205,14 @@ func (m *Member) load(image raftlog.Image, c *catalog.Catalog) {
 	m.replaceCatalog(c)
 }
 
+// commandOf decodes an entry. An unknown field is an error, because a member that skipped part of an entry would part
+// from the others. Only a change that lacks its gate can put one there.
 func commandOf(e *pb.Entry) (*catalog.Command, error) {
 	command := new(catalog.Command)
 	if len(e.Data) == 0 {
 		return command, nil // A new leader's first entry.
 	}
-	return command, codec.Decode(e.Data, command)
+	return command, codec.DecodeExactly(e.Data, command)
 }
 
 // savedTerm returns the term of the last entry that the image method would return.

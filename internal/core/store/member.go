@@ -45,6 +45,8 @@ type Config struct {
 	Strict    bool
 	Placement placement.Config
 
+	BuildName string // What operators see as this member's version.
+
 	// CompactBytes is about the least that the log grows by between snapshots.
 	CompactBytes int // Zero means defaultCompactBytes.
 
@@ -198,7 +200,8 @@ func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
 	m.settle()
 }
 
-// Err is non-nil once this member must stop, because it was started in the wrong cluster.
+// Err is non-nil once this member must stop, because it was started in the wrong cluster or its build is too old. The
+// member applies no entry after that.
 func (m *Member) Err() error { return m.failure }
 
 // Catalog returns the member's catalog, to be read before the next event.
@@ -207,7 +210,7 @@ func (m *Member) Catalog() *catalog.Catalog { return m.catalog }
 // serving reports whether this member may act on its catalog. The member must be proven (see rejoin.go), and the
 // catalog must already show the end of any restart of the store that has begun.
 func (m *Member) serving() bool {
-	return m.start.proven && !m.catalog.Restarting() && ids.EraOf(m.log.hard.GetTerm()) == m.catalog.Era
+	return m.failure == nil && m.start.proven && !m.catalog.Restarting() && ids.EraOf(m.log.hard.GetTerm()) == m.catalog.Era
 }
 
 func (m *Member) send(to ids.Address, message *msg.Message) {

@@ -319,8 +319,12 @@ func (m *Member) deliver(messages []*pb.Message) {
 
 // apply applies a committed entry to the catalog, and tells servers of the result. Every member applies every entry.
 func (m *Member) apply(e *pb.Entry) {
+	if m.failure != nil {
+		return
+	}
 	command := assert.Must(commandOf(e))
 	result := m.catalog.Apply(positionOf(e), command)
+	m.stopIfTooNew(m.catalog.Version.Check())
 	m.role.progress = m.now
 	m.role.duties.applied(command)
 	m.Outcomes = append(m.Outcomes, result.Outcomes...)

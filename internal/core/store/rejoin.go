@@ -205,6 +205,7 @@ func (m *Member) handleJoinReply(from *peer, data []byte) {
 		c, err = Replay(image)
 	}
 	if err != nil {
+		m.stopIfTooNew(err)
 		if m.start.warned.TryReset(warnInterval, m.now) {
 			m.config.Log.Error("cannot read the log that another member sent", "member", from.address, "reason", err)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -20,6 +21,7 @@ type Status struct {
 	Leader   ids.Address // Empty while there is none.
 	Members  []MemberStatus
 	Revision ids.Revision
+	Version  version.Cluster
 	Lease    time.Duration // The longest that a live server has last asked for, or the cap if none is live.
 
 	Time        stamp.Timestamp // The store's time or, if no majority is heard, this member's wall clock.
@@ -42,7 +44,8 @@ type Status struct {
 type MemberStatus struct {
 	Address   ids.Address
 	Reachable bool
-	Voter     bool // Reachable and proven.
+	Voter     bool          // Reachable and proven.
+	Build     version.Build // As last heard, or zero if the member has not been heard.
 }
 
 // ServerStatus is one timestamp server.
@@ -105,13 +108,13 @@ func (m *Member) Status(now clock.Instant) (finish func() Status) {
 		Time: m.bestTime(), ClockOffset: m.self.heartbeat.Wall.Time().Add(now.Sub(m.ticked)).Sub(m.bestTime().Time()), SaveTime: m.log.syncTime(now),
 		Samples: slices.Clone(past.samples), Failovers: slices.Clone(past.failovers), FailoverCount: past.failoverCount,
 		Groups:  make([]GroupStatus, 0, len(c.Groups)),
-		Offsets: slices.Collect(maps.Values(c.Offsets)), LeastOffset: c.LeastOffset,
+		Offsets: slices.Collect(maps.Values(c.Offsets)), LeastOffset: c.LeastOffset, Version: c.Version,
 	}
 	if m.role.leader != nil && m.serving() {
 		status.Leader = m.role.leader.address
 	}
 	for _, p := range m.peers {
-		status.Members = append(status.Members, MemberStatus{Address: p.address, Reachable: m.reachable(p), Voter: m.voter(p)})
+		status.Members = append(status.Members, MemberStatus{Address: p.address, Reachable: m.reachable(p), Voter: m.voter(p), Build: p.heartbeat.Build})
 	}
 	for _, g := range c.Groups {
 		status.Groups = append(status.Groups, GroupStatus{Group: *g, Tenants: c.Tenants(g.ID), Rate: m.rate(g.ID)})

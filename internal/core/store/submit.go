@@ -42,7 +42,7 @@ func (m *Member) caughtUp() bool {
 
 // Plan returns the transfers that an operation would start, and changes nothing. Call ConfirmLead first.
 func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error) {
-	return m.catalog.Plan(op, m.absentMember())
+	return m.catalog.Plan(m.withMemberBuilds(op), m.absentMember())
 }
 
 // ConfirmLead finds out whether this member still leads. A deposed leader believes for a while that it leads, though
@@ -87,7 +87,7 @@ func (m *Member) proposeWaiting() {
 	s := &m.role.duties.submissions
 	for len(s.waiting) > 0 && s.proposed < maxProposed {
 		next := s.waiting[0]
-		next.Absent, next.Operations[0] = m.absentMember(), m.catalog.Trim(next.Operations[0])
+		next.Absent, next.Operations[0] = m.absentMember(), m.withMemberBuilds(m.catalog.Trim(next.Operations[0]))
 		if next.Operations[0].Kind == catalog.Restore && (s.proposed > 0 || !m.caughtUp()) {
 			return // The log may hold a copy of this restore already, and has room for only one whole backup.
 		}

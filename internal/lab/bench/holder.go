@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -104,7 +105,7 @@ func (h *holder) tick() {
 
 func (h *holder) register(now clock.Instant) {
 	if h.cluster != 0 && h.proposed.TryReset(registerInterval, now) {
-		proposal := &catalog.Proposal{Server: ids.Address(h.address), Incarnation: h.incarnation, Register: &catalog.Register{Seen: h.seen}}
+		proposal := &catalog.Proposal{Server: ids.Address(h.address), Incarnation: h.incarnation, Register: &catalog.Register{Seen: h.seen, Build: version.Named("")}}
 		h.send(h.members[rand.N(len(h.members))], (&msg.Message{Cluster: h.cluster, Proposal: proposal}).Encode())
 	}
 }

@@ -210,7 +210,7 @@ func (c *Cluster) newProcess(name, command, address string) (*Process, error) {
 		LogPath: filepath.Join(c.config.Dir, name+".log"),
 		Args:    args,
 		Env:     c.environment(),
-		binary:  c.config.Binary,
+		Binary:  c.config.Binary,
 	}, nil
 }
 

@@ -25,9 +25,9 @@ type Process struct {
 	LogPath string   // Every run appends to it.
 	Args    []string // A change takes effect at the next Start.
 	Env     []string // Likewise.
+	Binary  string   // Likewise.
 
-	binary string
-	cpus   []int
+	cpus []int
 
 	mu      sync.Mutex
 	latest  *run
@@ -76,7 +76,7 @@ func (p *Process) Start() error {
 	// The log goes through a pipe, so that it still works when a test has made
 	// the process's own writes to files fail.
 	output := struct{ io.Writer }{log}
-	r := &run{cmd: exec.Command(p.binary, p.Args...), exited: make(chan struct{})}
+	r := &run{cmd: exec.Command(p.Binary, p.Args...), exited: make(chan struct{})}
 	r.cmd.Env, r.cmd.Stdout, r.cmd.Stderr = p.Env, output, output
 	if err := launch(r.cmd, p.cpus); err != nil {
 		log.Close()

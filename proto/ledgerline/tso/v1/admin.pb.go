@@ -91,6 +91,7 @@ type ChangeRequest struct {
 	//	*ChangeRequest_PauseBalancer
 	//	*ChangeRequest_ResumeBalancer
 	//	*ChangeRequest_Rebalance
+	//	*ChangeRequest_FinalizeUpgrade
 	//	*ChangeRequest_RevokeCertificate
 	Operation     isChangeRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -283,6 +284,15 @@ func (x *ChangeRequest) GetRebalance() *Rebalance {
 	return nil
 }
 
+func (x *ChangeRequest) GetFinalizeUpgrade() *FinalizeUpgrade {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeRequest_FinalizeUpgrade); ok {
+			return x.FinalizeUpgrade
+		}
+	}
+	return nil
+}
+
 func (x *ChangeRequest) GetRevokeCertificate() *RevokeCertificate {
 	if x != nil {
 		if x, ok := x.Operation.(*ChangeRequest_RevokeCertificate); ok {
@@ -356,6 +366,10 @@ type ChangeRequest_Rebalance struct {
 	Rebalance *Rebalance `protobuf:"bytes,16,opt,name=rebalance,proto3,oneof"`
 }
 
+type ChangeRequest_FinalizeUpgrade struct {
+	FinalizeUpgrade *FinalizeUpgrade `protobuf:"bytes,40,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
+}
+
 type ChangeRequest_RevokeCertificate struct {
 	RevokeCertificate *RevokeCertificate `protobuf:"bytes,18,opt,name=revoke_certificate,json=revokeCertificate,proto3,oneof"`
 }
@@ -389,6 +403,8 @@ func (*ChangeRequest_PauseBalancer) isChangeRequest_Operation() {}
 func (*ChangeRequest_ResumeBalancer) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_Rebalance) isChangeRequest_Operation() {}
+
+func (*ChangeRequest_FinalizeUpgrade) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_RevokeCertificate) isChangeRequest_Operation() {}
 
@@ -509,7 +525,7 @@ type CreateTenants struct {
 	Group uint64 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// The tenants' timestamps will exceed this value. A tenant that exists already is advanced to it.
 	Above uint64 `protobuf:"varint,3,opt,name=above,proto3" json:"above,omitempty"`
-	// As in AdvanceTenant. A new tenant needs it only while a store member is down.
+	// As in AdvanceTenant. At cluster version 1, a new tenant needs it only while a store member is down.
 	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1232,6 +1248,99 @@ func (*Rebalance) Descriptor() ([]byte, []int) {
 	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
+// FinalizeUpgrade raises the cluster's version to the newest that its processes can run. It fails if some cannot, or if a
+// store member is down. Afterwards no older build can join the cluster.
+type FinalizeUpgrade struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgrade) Reset() {
+	*x = FinalizeUpgrade{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgrade) ProtoMessage() {}
+
+func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgrade.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgrade) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+// Build describes the binary that a process runs.
+type Build struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As `tso version` prints it.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The highest cluster version that the build can run.
+	NewestClusterVersion uint32 `protobuf:"varint,2,opt,name=newest_cluster_version,json=newestClusterVersion,proto3" json:"newest_cluster_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Build) Reset() {
+	*x = Build{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Build) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Build) ProtoMessage() {}
+
+func (x *Build) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Build.ProtoReflect.Descriptor instead.
+func (*Build) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Build) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Build) GetNewestClusterVersion() uint32 {
+	if x != nil {
+		return x.NewestClusterVersion
+	}
+	return 0
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Refuse unless a majority confirms that this member leads the store. Any other member may lag behind.
@@ -1242,7 +1351,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1363,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1376,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatusRequest) GetLeaderOnly() bool {
@@ -1301,7 +1410,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1422,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1435,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StatusResponse) GetStore() *Store {
@@ -1414,7 +1523,7 @@ type Offset struct {
 
 func (x *Offset) Reset() {
 	*x = Offset{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1535,7 @@ func (x *Offset) String() string {
 func (*Offset) ProtoMessage() {}
 
 func (x *Offset) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1548,7 @@ func (x *Offset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offset.ProtoReflect.Descriptor instead.
 func (*Offset) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Offset) GetTenant() uint64 {
@@ -1488,7 +1597,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1609,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1622,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Failover) GetServer() string {
@@ -1567,7 +1676,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1688,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1701,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Sample) GetUnixMs() int64 {
@@ -1642,14 +1751,16 @@ type Store struct {
 	// How far the reporter's clock is ahead of unix_ms.
 	ClockOffsetMs int64 `protobuf:"varint,8,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
 	// How long the reporter's last write to its disk took, or the present one has taken.
-	SaveUs        int64 `protobuf:"varint,9,opt,name=save_us,json=saveUs,proto3" json:"save_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SaveUs int64 `protobuf:"varint,9,opt,name=save_us,json=saveUs,proto3" json:"save_us,omitempty"`
+	// Names the rules and formats that are in force. Zero until the cluster has formed.
+	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1772,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1785,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Store) GetCluster() uint64 {
@@ -1740,20 +1851,29 @@ func (x *Store) GetSaveUs() int64 {
 	return 0
 }
 
+func (x *Store) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // Member is one process of the store.
 type Member struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Address   string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Reachable bool                   `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	// The member is reachable, and has proven since it started that its disk lost no entry.
-	Voter         bool `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
+	Voter bool `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
+	// As last heard. Empty if the reporter has not heard from the member.
+	Build         *Build `protobuf:"bytes,40,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1885,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1898,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Member) GetAddress() string {
@@ -1802,6 +1922,13 @@ func (x *Member) GetVoter() bool {
 	return false
 }
 
+func (x *Member) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
 // Server is a timestamp server.
 type Server struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1819,14 +1946,15 @@ type Server struct {
 	// The time since the server's last lease renewal.
 	SilenceMs int64 `protobuf:"varint,8,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	// The length of the lease that the server last asked for.
-	LeaseMs       int64 `protobuf:"varint,9,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	LeaseMs       int64  `protobuf:"varint,9,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	Build         *Build `protobuf:"bytes,40,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1966,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1979,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Server) GetAddress() string {
@@ -1917,6 +2045,13 @@ func (x *Server) GetLeaseMs() int64 {
 	return 0
 }
 
+func (x *Server) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
 // Group is the tenants that share one allocator.
 type Group struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1939,7 +2074,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2086,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2099,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Group) GetId() uint64 {
@@ -2049,7 +2184,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2196,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2209,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Transfer) GetKind() string {
@@ -2141,7 +2276,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2288,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2301,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type BackupResponse struct {
@@ -2178,7 +2313,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2325,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2338,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BackupResponse) GetFile() []byte {
@@ -2225,7 +2360,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2372,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2385,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RestoreRequest) GetPart() []byte {
@@ -2275,7 +2410,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2422,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2435,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
@@ -2309,7 +2444,8 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\"#\n" +
 	"\tNotLeader\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\xb2\t\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x83\n" +
+	"\n" +
 	"\rChangeRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x0e\n" +
 	"\x02id\x18\x11 \x01(\x06R\x02id\x12-\n" +
@@ -2330,7 +2466,8 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x0eundrain_server\x18\r \x01(\v2 .ledgerline.tso.v1.UndrainServerH\x00R\rundrainServer\x12I\n" +
 	"\x0epause_balancer\x18\x0e \x01(\v2 .ledgerline.tso.v1.PauseBalancerH\x00R\rpauseBalancer\x12L\n" +
 	"\x0fresume_balancer\x18\x0f \x01(\v2!.ledgerline.tso.v1.ResumeBalancerH\x00R\x0eresumeBalancer\x12<\n" +
-	"\trebalance\x18\x10 \x01(\v2\x1c.ledgerline.tso.v1.RebalanceH\x00R\trebalance\x12U\n" +
+	"\trebalance\x18\x10 \x01(\v2\x1c.ledgerline.tso.v1.RebalanceH\x00R\trebalance\x12O\n" +
+	"\x10finalize_upgrade\x18( \x01(\v2\".ledgerline.tso.v1.FinalizeUpgradeH\x00R\x0ffinalizeUpgrade\x12U\n" +
 	"\x12revoke_certificate\x18\x12 \x01(\v2$.ledgerline.tso.v1.RevokeCertificateH\x00R\x11revokeCertificateB\v\n" +
 	"\toperation\"W\n" +
 	"\x0eChangeResponse\x12\x14\n" +
@@ -2375,7 +2512,11 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x0f\n" +
 	"\rPauseBalancer\"\x10\n" +
 	"\x0eResumeBalancer\"\v\n" +
-	"\tRebalance\"0\n" +
+	"\tRebalance\"\x11\n" +
+	"\x0fFinalizeUpgrade\"Q\n" +
+	"\x05Build\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
+	"\x16newest_cluster_version\x18\x02 \x01(\rR\x14newestClusterVersion\"0\n" +
 	"\rStatusRequest\x12\x1f\n" +
 	"\vleader_only\x18\x01 \x01(\bR\n" +
 	"leaderOnly\"\xff\x03\n" +
@@ -2406,7 +2547,7 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x04R\x04rate\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\x04R\arefused\x12*\n" +
-	"\x11longest_parked_us\x18\x04 \x01(\x03R\x0flongestParkedUs\"\x9b\x02\n" +
+	"\x11longest_parked_us\x18\x04 \x01(\x03R\x0flongestParkedUs\"\xc4\x02\n" +
 	"\x05Store\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breporter\x18\x02 \x01(\tR\breporter\x12\x16\n" +
@@ -2416,11 +2557,13 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\blease_ms\x18\x06 \x01(\x03R\aleaseMs\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x03R\x06unixMs\x12&\n" +
 	"\x0fclock_offset_ms\x18\b \x01(\x03R\rclockOffsetMs\x12\x17\n" +
-	"\asave_us\x18\t \x01(\x03R\x06saveUs\"V\n" +
+	"\asave_us\x18\t \x01(\x03R\x06saveUs\x12'\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\"\x86\x01\n" +
 	"\x06Member\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\"\xea\x01\n" +
+	"\x05voter\x18\x03 \x01(\bR\x05voter\x12.\n" +
+	"\x05build\x18( \x01(\v2\x18.ledgerline.tso.v1.BuildR\x05build\"\x9a\x02\n" +
 	"\x06Server\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
@@ -2431,7 +2574,8 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x05ready\x18\a \x01(\bR\x05ready\x12\x1d\n" +
 	"\n" +
 	"silence_ms\x18\b \x01(\x03R\tsilenceMs\x12\x19\n" +
-	"\blease_ms\x18\t \x01(\x03R\aleaseMs\"\xc1\x01\n" +
+	"\blease_ms\x18\t \x01(\x03R\aleaseMs\x12.\n" +
+	"\x05build\x18( \x01(\v2\x18.ledgerline.tso.v1.BuildR\x05build\"\xc1\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aprimary\x18\x02 \x01(\tR\aprimary\x12\x18\n" +
@@ -2476,7 +2620,7 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*NotLeader)(nil),         // 0: ledgerline.tso.v1.NotLeader
 	(*ChangeRequest)(nil),     // 1: ledgerline.tso.v1.ChangeRequest
@@ -2497,20 +2641,22 @@ var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*PauseBalancer)(nil),     // 16: ledgerline.tso.v1.PauseBalancer
 	(*ResumeBalancer)(nil),    // 17: ledgerline.tso.v1.ResumeBalancer
 	(*Rebalance)(nil),         // 18: ledgerline.tso.v1.Rebalance
-	(*StatusRequest)(nil),     // 19: ledgerline.tso.v1.StatusRequest
-	(*StatusResponse)(nil),    // 20: ledgerline.tso.v1.StatusResponse
-	(*Offset)(nil),            // 21: ledgerline.tso.v1.Offset
-	(*Failover)(nil),          // 22: ledgerline.tso.v1.Failover
-	(*Sample)(nil),            // 23: ledgerline.tso.v1.Sample
-	(*Store)(nil),             // 24: ledgerline.tso.v1.Store
-	(*Member)(nil),            // 25: ledgerline.tso.v1.Member
-	(*Server)(nil),            // 26: ledgerline.tso.v1.Server
-	(*Group)(nil),             // 27: ledgerline.tso.v1.Group
-	(*Transfer)(nil),          // 28: ledgerline.tso.v1.Transfer
-	(*BackupRequest)(nil),     // 29: ledgerline.tso.v1.BackupRequest
-	(*BackupResponse)(nil),    // 30: ledgerline.tso.v1.BackupResponse
-	(*RestoreRequest)(nil),    // 31: ledgerline.tso.v1.RestoreRequest
-	(*RestoreResponse)(nil),   // 32: ledgerline.tso.v1.RestoreResponse
+	(*FinalizeUpgrade)(nil),   // 19: ledgerline.tso.v1.FinalizeUpgrade
+	(*Build)(nil),             // 20: ledgerline.tso.v1.Build
+	(*StatusRequest)(nil),     // 21: ledgerline.tso.v1.StatusRequest
+	(*StatusResponse)(nil),    // 22: ledgerline.tso.v1.StatusResponse
+	(*Offset)(nil),            // 23: ledgerline.tso.v1.Offset
+	(*Failover)(nil),          // 24: ledgerline.tso.v1.Failover
+	(*Sample)(nil),            // 25: ledgerline.tso.v1.Sample
+	(*Store)(nil),             // 26: ledgerline.tso.v1.Store
+	(*Member)(nil),            // 27: ledgerline.tso.v1.Member
+	(*Server)(nil),            // 28: ledgerline.tso.v1.Server
+	(*Group)(nil),             // 29: ledgerline.tso.v1.Group
+	(*Transfer)(nil),          // 30: ledgerline.tso.v1.Transfer
+	(*BackupRequest)(nil),     // 31: ledgerline.tso.v1.BackupRequest
+	(*BackupResponse)(nil),    // 32: ledgerline.tso.v1.BackupResponse
+	(*RestoreRequest)(nil),    // 33: ledgerline.tso.v1.RestoreRequest
+	(*RestoreResponse)(nil),   // 34: ledgerline.tso.v1.RestoreResponse
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
@@ -2528,29 +2674,32 @@ var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	16, // 12: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
 	17, // 13: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
 	18, // 14: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
-	11, // 15: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
-	28, // 16: ledgerline.tso.v1.ChangeResponse.plan:type_name -> ledgerline.tso.v1.Transfer
-	24, // 17: ledgerline.tso.v1.StatusResponse.store:type_name -> ledgerline.tso.v1.Store
-	26, // 18: ledgerline.tso.v1.StatusResponse.servers:type_name -> ledgerline.tso.v1.Server
-	27, // 19: ledgerline.tso.v1.StatusResponse.groups:type_name -> ledgerline.tso.v1.Group
-	28, // 20: ledgerline.tso.v1.StatusResponse.transfers:type_name -> ledgerline.tso.v1.Transfer
-	22, // 21: ledgerline.tso.v1.StatusResponse.failovers:type_name -> ledgerline.tso.v1.Failover
-	23, // 22: ledgerline.tso.v1.StatusResponse.samples:type_name -> ledgerline.tso.v1.Sample
-	21, // 23: ledgerline.tso.v1.StatusResponse.offsets:type_name -> ledgerline.tso.v1.Offset
-	25, // 24: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
-	19, // 25: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	1,  // 26: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	29, // 27: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
-	31, // 28: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
-	20, // 29: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	2,  // 30: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	30, // 31: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
-	32, // 32: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
-	29, // [29:33] is the sub-list for method output_type
-	25, // [25:29] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 15: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
+	11, // 16: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
+	30, // 17: ledgerline.tso.v1.ChangeResponse.plan:type_name -> ledgerline.tso.v1.Transfer
+	26, // 18: ledgerline.tso.v1.StatusResponse.store:type_name -> ledgerline.tso.v1.Store
+	28, // 19: ledgerline.tso.v1.StatusResponse.servers:type_name -> ledgerline.tso.v1.Server
+	29, // 20: ledgerline.tso.v1.StatusResponse.groups:type_name -> ledgerline.tso.v1.Group
+	30, // 21: ledgerline.tso.v1.StatusResponse.transfers:type_name -> ledgerline.tso.v1.Transfer
+	24, // 22: ledgerline.tso.v1.StatusResponse.failovers:type_name -> ledgerline.tso.v1.Failover
+	25, // 23: ledgerline.tso.v1.StatusResponse.samples:type_name -> ledgerline.tso.v1.Sample
+	23, // 24: ledgerline.tso.v1.StatusResponse.offsets:type_name -> ledgerline.tso.v1.Offset
+	27, // 25: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
+	20, // 26: ledgerline.tso.v1.Member.build:type_name -> ledgerline.tso.v1.Build
+	20, // 27: ledgerline.tso.v1.Server.build:type_name -> ledgerline.tso.v1.Build
+	21, // 28: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	1,  // 29: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	31, // 30: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	33, // 31: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	22, // 32: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	2,  // 33: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	32, // 34: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	34, // 35: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	32, // [32:36] is the sub-list for method output_type
+	28, // [28:32] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_admin_proto_init() }
@@ -2574,6 +2723,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		(*ChangeRequest_PauseBalancer)(nil),
 		(*ChangeRequest_ResumeBalancer)(nil),
 		(*ChangeRequest_Rebalance)(nil),
+		(*ChangeRequest_FinalizeUpgrade)(nil),
 		(*ChangeRequest_RevokeCertificate)(nil),
 	}
 	type x struct{}
@@ -2582,7 +2732,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

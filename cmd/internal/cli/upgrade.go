@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+func init() {
+	status := operate(&cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster's version, and every process's build",
+		Example: `  tso upgrade status
+  tso upgrade status --json | jq .waiting     # the processes that still need the newer build`,
+		Args: cobra.NoArgs,
+	}, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+		report, err := store.Report(ctx)
+		upgrade := report.Upgrade()
+		return result{upgrade.Text(), upgrade}, err
+	})
+	finalize := change(&cobra.Command{
+		Use:   "finalize",
+		Short: "Raise the cluster's version, after which no older build can join",
+		Long: `A newer build behaves as the older one, and can be rolled back, until you finalize the upgrade.
+Finalize puts the newer build's rules and formats in force. Nothing can undo it, so take a backup first.
+
+Every store member must be up, and every running process must have the newer build.`,
+		Example: `  tso upgrade finalize --dry-run
+  tso upgrade finalize`,
+		Args: cobra.NoArgs,
+	}, func(req *tsov1.ChangeRequest, _ []string) (string, error) {
+		req.Operation = &tsov1.ChangeRequest_FinalizeUpgrade{FinalizeUpgrade: &tsov1.FinalizeUpgrade{}}
+		return "put the cluster at the newest version that its processes can run", nil
+	})
+	root.AddCommand(family("upgrade", "Follow a rolling upgrade, and finalize it", status, finalize))
+}

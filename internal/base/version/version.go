@@ -1,0 +1,70 @@
+// Package version says which build this is, and lists the cluster versions.
+//
+// A cluster version names the rules and formats that all the processes of a cluster use. The catalog holds it. A build
+// can run its newest version and every earlier one, and behaves as the catalog's version says. So builds can be mixed,
+// and an older one can come back, until an operator raises the version with `tso upgrade finalize`.
+//
+// Code that a version changes sits behind a gate: a comparison of the catalog's version with a constant below.
+// CONTRIBUTING.md says which changes need one.
+package version
+
+import (
+	"cmp"
+	"fmt"
+	"runtime/debug"
+)
+
+// Cluster is a cluster version.
+type Cluster uint32
+
+// The cluster versions. Once a version has been released, its meaning never changes.
+const (
+	First Cluster = 1
+	// GuardedCreate makes `tenant create --above` need --force for a jump of over a day, as `tenant advance` does.
+	GuardedCreate Cluster = 2
+
+	// Newest is the highest version that this build can run.
+	Newest = GuardedCreate
+)
+
+// MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.
+const MaxNameBytes = 64
+
+// Build describes the binary that a process runs.
+type Build struct {
+	_      struct{} `cbor:",toarray"`
+	Name   string   // For operators to read. No decision depends on it.
+	Newest Cluster
+}
+
+// Named returns this build under a name. Cores take the name from their shells, so that a simulation does not depend on
+// the commit that it was built from.
+func Named(name string) Build {
+	return Build{Name: name[:min(len(name), MaxNameBytes)], Newest: Newest}
+}
+
+// release is set by the linker: -ldflags "-X github.com/ledgerline/tso/internal/base/version.release=v1.2.3".
+var release string
+
+// Name returns the release that this build is. For any other build it returns what Go derives from the repository: a
+// tag, or else the commit's time and hash.
+func Name() string {
+	info, _ := debug.ReadBuildInfo()
+	return cmp.Or(release, info.Main.Version)
+}
+
+// TooNewError stops a process that has met a cluster version which its build cannot run.
+type TooNewError struct{ Met Cluster }
+
+func (e *TooNewError) Error() string {
+	return fmt.Sprintf("the cluster is at version %d, and this build can run version %d at most; "+
+		"an upgrade cannot be rolled back once it is finalized, so start this process from the newer build", e.Met, Newest)
+}
+
+// Check returns a *TooNewError if this build cannot run version v.
+func (v Cluster) Check() error {
+	if v > Newest {
+		return &TooNewError{Met: v}
+	}
+	return nil
+}
