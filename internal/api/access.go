@@ -52,11 +52,12 @@ var access = map[string]trust.Role{
 	"/tsopb.TSO/FindGroupByKeyspaceID":        timestampRoles,
 	"/tsopb.TSO/Tso":                          timestampRoles,
 
-	"GET /{$}":                         trust.Operator,
-	"/ledgerline.tso.v1.Admin/Status":  trust.Operator,
-	"/ledgerline.tso.v1.Admin/Change":  trust.Operator,
-	"/ledgerline.tso.v1.Admin/Backup":  trust.Operator,
-	"/ledgerline.tso.v1.Admin/Restore": trust.Operator,
+	"GET /{$}":                          trust.Operator,
+	"/ledgerline.tso.v1.Admin/Status":   trust.Operator,
+	"/ledgerline.tso.v1.Admin/Activity": trust.Operator,
+	"/ledgerline.tso.v1.Admin/Change":   trust.Operator,
+	"/ledgerline.tso.v1.Admin/Backup":   trust.Operator,
+	"/ledgerline.tso.v1.Admin/Restore":  trust.Operator,
 }
 
 // authorize returns nil if who may make the call, and otherwise an error that gives the reason.

@@ -53,7 +53,7 @@ func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tso
 	if op.Kind == "" {
 		return nil, status.Error(codes.InvalidArgument, "the request holds no operation that this store knows")
 	}
-	op.ID = p.Id
+	op.ID, op.Event = commandID(p.Id), eventFor(ctx, describe(p))
 	if p.DryRun {
 		plan, err := s.store.Plan(op)
 		if err != nil {
@@ -74,6 +74,9 @@ func (s *adminService) rebalance(ctx context.Context, p *tsov1.ChangeRequest) (*
 	began := time.Now()
 	ops, err := s.store.Rebalance(ctx, p.DryRun)
 	s.audit(ctx, p, time.Since(began), err)
+	if !p.DryRun {
+		s.note(ctx, describe(p), err)
+	}
 	if err != nil {
 		return nil, adminError(err)
 	}

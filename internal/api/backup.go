@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"google.golang.org/grpc/codes"
@@ -15,6 +16,7 @@ import (
 
 func (s *adminService) Backup(ctx context.Context, _ *tsov1.BackupRequest) (*tsov1.BackupResponse, error) {
 	b, err := s.store.Backup()
+	s.note(ctx, "backup", err)
 	if err != nil {
 		return nil, adminError(err)
 	}
@@ -27,6 +29,7 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	if err != nil {
 		return err
 	}
+	op.ID, op.Event = commandID(0), eventFor(stream.Context(), fmt.Sprintf("restore a backup of cluster %016x", op.Backup.Cluster))
 	if _, err := s.store.Submit(stream.Context(), op); err != nil {
 		return adminError(err)
 	}

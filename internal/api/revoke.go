@@ -35,10 +35,14 @@ func (s *adminService) revokeCertificate(ctx context.Context, p *tsov1.ChangeReq
 		KnewSecrets: holder.Role.In(trust.Process | trust.Issuer), // An authority can make a process's certificate.
 	}
 	op := catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{key}}
+	op.ID, op.Event = commandID(p.Id), eventFor(ctx, revocationOf(holder).String())
 
 	s.revoking.Lock()
 	defer s.revoking.Unlock()
 	if err := s.checkRevocation(ctx, holder); err != nil {
+		if !p.DryRun {
+			s.note(ctx, op.Event.What, err)
+		}
 		return nil, adminError(err)
 	}
 	if p.DryRun {

@@ -77,6 +77,9 @@ type Store interface {
 	// ConfirmLead returns nil if this member leads the store and has applied every entry committed before the call.
 	ConfirmLead() error
 	Status() store.Status
+	Activity(of store.Subject) store.Activity
+	// Note adds an event to the cluster's history, without waiting for the event to be saved.
+	Note(e catalog.Event)
 }
 
 // Member is what a store member knows that helps clients to find a server.
@@ -157,7 +160,7 @@ func newGRPCServer(c Config, plain *plainCalls, closing <-chan struct{}) *grpc.S
 	}
 	server := grpc.NewServer(
 		grpc.Creds(newGRPCIdentity()),
-		grpc.InTapHandle(guardGRPC),
+		grpc.InTapHandle((&denials{store: c.Store, log: c.Log}).watch(guardGRPC)),
 		grpc.ConnectionTimeout(openingTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: idleTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),

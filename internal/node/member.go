@@ -326,3 +326,15 @@ func (n *memberNode) Status() store.Status {
 	n.do(func(now clock.Instant) { finish = n.member.Status(now) })
 	return finish()
 }
+
+// Activity implements api.Store.
+func (n *memberNode) Activity(of store.Subject) store.Activity {
+	var finish func() store.Activity
+	n.do(func(now clock.Instant) { finish = n.member.Activity(now, of) })
+	return finish()
+}
+
+// Note implements api.Store.
+func (n *memberNode) Note(e catalog.Event) {
+	n.do(func(now clock.Instant) { n.member.Note(now, e) })
+}

@@ -11,11 +11,12 @@ import (
 )
 
 func init() {
-	group := family("group", "Show, merge, split, hand over and pin groups",
+	group := family("group", "List, show, merge, split, hand over and pin groups",
 		groupShow(), groupMerge(), groupSplit(), groupHandover(), groupPin(), groupUnpin())
 	for _, cmd := range group.Commands() {
 		cmd.ValidArgsFunction = completeGroups
 	}
+	group.AddCommand(groupList())
 	root.AddCommand(group)
 }
 

@@ -14,7 +14,7 @@ var chapters = []struct {
 	commands []string
 }{
 	{"Run a cluster:", []string{"dev", "store", "serve", "init", "cert"}},
-	{"Look at one:", []string{"status", "get", "decode"}},
+	{"Look at one:", []string{"status", "top", "events", "get", "decode"}},
 	{"Change one:", []string{"tenant", "group", "server", "rebalance", "balancer", "upgrade", "backup", "restore"}},
 	{"Put it to the test:", []string{"bench", "check"}},
 }

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -11,52 +13,58 @@ import (
 func tenantShow() *cobra.Command {
 	return show(&cobra.Command{
 		Use:   "show TENANT",
-		Short: "Say where a tenant is, and whether it is served",
+		Short: "Say where a tenant is, how it is served, and what has happened to it",
 		Example: `  tso tenant show 42
   tso tenant show 42 --json | jq -r .group.primary`,
-	}, byID("tenant", admin.Report.Tenant))
+	}, func(s *admin.Subject, word string) error { return (*tenantFlag)(&s.Tenant).Set(word) })
 }
 
 func groupShow() *cobra.Command {
 	return show(&cobra.Command{
 		Use:     "show GROUP",
-		Short:   "Show a group's members, ceiling, tenants and transfers",
+		Short:   "Show a group's members, load, tenants and recent events",
 		Example: `  tso group show 7`,
-	}, byID("group", admin.Report.Group))
+	}, func(s *admin.Subject, word string) error { return (*groupFlag)(&s.Group).Set(word) })
 }
 
 func serverShow() *cobra.Command {
 	return show(&cobra.Command{
 		Use:     "show SERVER",
-		Short:   "Show a server's lease, groups and recent failovers",
+		Short:   "Show a server's lease, load, groups and recent events",
 		Example: `  tso server show 127.0.0.1:7101`,
-	}, admin.Report.Server)
-}
-
-type finder func(r admin.Report, word string) (admin.Detail, error)
-
-func show(cmd *cobra.Command, find finder) *cobra.Command {
-	cmd.Args = cobra.ExactArgs(1)
-	all := cmd.Flags().Bool("all", false, "cut no list short")
-	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		report, err := store.Report(ctx)
-		if err != nil {
-			return result{}, err
-		}
-		detail, err := find(report, args[0])
-		if err != nil {
-			return result{}, err
-		}
-		return result{detail.Text(*all), detail}, nil
+	}, func(s *admin.Subject, word string) error {
+		s.Server = cmp.Or(word, `""`) // The empty subject would be the whole cluster.
+		return nil
 	})
 }
 
-func byID(noun string, find func(admin.Report, uint64) (admin.Detail, error)) finder {
-	return func(r admin.Report, word string) (admin.Detail, error) {
-		id, err := parseID(noun, word)
-		if err != nil {
-			return admin.Detail{}, err
+// show makes cmd a command that describes the subject that its one argument names.
+func show(cmd *cobra.Command, parse func(*admin.Subject, string) error) *cobra.Command {
+	cmd.Args = cobra.ExactArgs(1)
+	all := cmd.Flags().Bool("all", false, "cut no list short")
+	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
+		var subject admin.Subject
+		if err := parse(&subject, args[0]); err != nil {
+			return result{}, err
 		}
-		return find(r, id)
+		detail, err := findDetail(ctx, store, subject)
+		if err != nil {
+			return result{}, err
+		}
+		fetch := store.Activity
+		if detail.Tenant != 0 && !slices.Contains(detail.Group.Risks, admin.NoPrimary) {
+			fetch = store.Measure
+		}
+		activity, err := fetch(ctx, subject)
+		detail.Usage, detail.Events = activity.Own(subject), activity.Events
+		return result{detail.Text(*all), detail}, err
+	})
+}
+
+func findDetail(ctx context.Context, store admin.Client, subject admin.Subject) (admin.Detail, error) {
+	report, err := store.Report(ctx)
+	if err != nil {
+		return admin.Detail{}, err
 	}
+	return report.Detail(subject)
 }

@@ -11,8 +11,8 @@ import (
 )
 
 func init() {
-	root.AddCommand(family("tenant", "Show, create, delete, move and advance tenants",
-		tenantShow(), tenantCreate(), tenantDelete(), tenantMove(), tenantAdvance()))
+	root.AddCommand(family("tenant", "List, show, create, delete, move and advance tenants",
+		tenantList(), tenantShow(), tenantCreate(), tenantDelete(), tenantMove(), tenantAdvance()))
 }
 
 func tenantCreate() *cobra.Command {

@@ -10,6 +10,10 @@ import (
 )
 
 func init() {
+	platform := runtime.GOOS + "/" + runtime.GOARCH
+	root.Version = fmt.Sprintf("tso %s, for cluster versions up to %d, built with %s for %s", version.Name(), version.Newest, runtime.Version(), platform)
+	root.SetVersionTemplate("{{.Version}}\n")
+
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:     "version",
@@ -17,9 +21,8 @@ func init() {
 		Example: `  tso version --json`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			platform := runtime.GOOS + "/" + runtime.GOARCH
 			return result{
-				fmt.Sprintf("tso %s, for cluster versions up to %d, built with %s for %s", version.Name(), version.Newest, runtime.Version(), platform),
+				root.Version,
 				map[string]any{"version": version.Name(), "newest_cluster_version": version.Newest, "go": runtime.Version(), "platform": platform},
 			}.print(cmd, asJSON)
 		},

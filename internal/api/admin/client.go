@@ -53,10 +53,15 @@ func (c Client) Report(ctx context.Context) (Report, error) {
 
 // Status returns the leader's status of the cluster. If no leader answers, Status returns any member's.
 func (c Client) Status(ctx context.Context) (*tsov1.StatusResponse, error) {
-	ask := func(ctx context.Context, req *tsov1.StatusRequest) (*tsov1.StatusResponse, error) {
-		return hedgedCall(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.StatusResponse, error) {
-			return member.Status(ctx, req, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
-		})
+	return preferLeader(ctx, c, func(ctx context.Context, member tsov1.AdminClient, leaderOnly bool) (*tsov1.StatusResponse, error) {
+		return member.Status(ctx, &tsov1.StatusRequest{LeaderOnly: leaderOnly}, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
+	})
+}
+
+// preferLeader makes a call that only the leader may answer and, if none does soon, a call that any member may.
+func preferLeader[T any](ctx context.Context, c Client, call func(_ context.Context, _ tsov1.AdminClient, leaderOnly bool) (T, error)) (T, error) {
+	ask := func(ctx context.Context, leaderOnly bool) (T, error) {
+		return hedgedCall(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (T, error) { return call(ctx, member, leaderOnly) })
 	}
 	timeout := leaderTimeout
 	if deadline, ok := ctx.Deadline(); ok {
@@ -64,8 +69,8 @@ func (c Client) Status(ctx context.Context) (*tsov1.StatusResponse, error) {
 	}
 	leaderCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if seen, err := ask(leaderCtx, &tsov1.StatusRequest{LeaderOnly: true}); err == nil {
+	if seen, err := ask(leaderCtx, true); err == nil {
 		return seen, nil
 	}
-	return ask(ctx, &tsov1.StatusRequest{})
+	return ask(ctx, false)
 }

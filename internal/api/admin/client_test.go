@@ -51,6 +51,10 @@ func (m *member) Status() store.Status {
 	return status
 }
 
+func (m *member) Activity(store.Subject) store.Activity { return store.Activity{} }
+
+func (m *member) Note(catalog.Event) {}
+
 func (m *member) Plan(op catalog.Operation) ([]*catalog.Transfer, error) {
 	plan, err := catalog.New().Plan(op, "")
 	if err != nil {
@@ -131,7 +135,7 @@ func TestEveryOperationReachesTheStoreWhole(t *testing.T) {
 			t.Fatalf("%s: %v", text, err)
 		}
 		got := <-leader.submitted
-		if want.ID = got.ID; got.ID == 0 || !reflect.DeepEqual(got, want) {
+		if want.ID, want.Event = got.ID, got.Event; got.ID == 0 || got.Event == nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s was submitted as %+v", text, got)
 		}
 	}

@@ -26,6 +26,23 @@ type Detail struct {
 	Leads     []Group    `json:"leads,omitempty"`   // The groups that the server is primary of.
 	Transfers []Transfer `json:"transfers"`
 	Failovers []Failover `json:"failovers"`
+
+	// From the subject's Activity.
+	Usage  *Usage  `json:"usage,omitempty"` // Nil if there are no recent figures.
+	Events []Event `json:"events"`          // Newest first.
+}
+
+// Detail describes a subject. For the whole cluster the result is empty.
+func (r Report) Detail(s Subject) (Detail, error) {
+	switch {
+	case s.Tenant != 0:
+		return r.Tenant(s.Tenant)
+	case s.Group != 0:
+		return r.Group(s.Group)
+	case s.Server != "":
+		return r.Server(s.Server)
+	}
+	return Detail{}, nil
 }
 
 // Tenant describes where a tenant is, and whether the tenant is being served.
@@ -57,7 +74,7 @@ func (r Report) Tenant(id uint64) (Detail, error) {
 func (r Report) Group(id uint64) (Detail, error) {
 	at := slices.IndexFunc(r.Groups, func(g Group) bool { return g.ID == id })
 	if at < 0 {
-		return Detail{}, r.notFound(fmt.Sprint("group ", id), "it may have been merged; `tso status --all` lists them")
+		return Detail{}, r.notFound(fmt.Sprint("group ", id), "it may have been merged; `tso group list` lists them")
 	}
 	d := r.groupDetail(r.Groups[at])
 	d.Summary = fmt.Sprintf("Group %d %s.", id, d.Group.servingPhrase())
@@ -120,6 +137,9 @@ func (g Group) servingPhrase() string {
 func (d Detail) Text(all bool) string {
 	return aligned(func(w io.Writer) {
 		fmt.Fprintln(w, d.Summary)
+		if u := d.Usage; u != nil {
+			fmt.Fprintf(w, "Over the last 5 s: %s requests/s, a longest wait of %gms, and %d refused.\n", perSecond(u.Rate), u.LongestWaitMS, u.Refused)
+		}
 		if g := d.Group; g != nil {
 			tenants := abridge(g.Tenants)
 			if all {
@@ -134,6 +154,7 @@ func (d Detail) Text(all bool) string {
 		table(w, failoverHeader, d.Failovers, limit(all, maxFailovers), Failover.row)
 		table(w, transferHeader, d.Transfers, limit(all, maxRows), Transfer.row)
 		table(w, groupHeader, d.Leads, limit(all, maxRows), Group.row)
+		table(w, eventHeader, d.Events, limit(all, maxRows), Event.row)
 	})
 }
 

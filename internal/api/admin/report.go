@@ -220,10 +220,12 @@ func (g Group) Standbys() []string {
 	return slices.DeleteFunc(slices.Clone(g.Members), func(m string) bool { return m == g.Primary })
 }
 
+const centuryMS = 100 * 365 * 24 * 3600 * 1000
+
 // Lead returns how far the ceiling is ahead of real time. The result is capped at a century, because a wrong clock
 // could otherwise overflow a Duration.
 func (g Group) Lead() time.Duration {
-	return time.Duration(min(g.LeadMS, (100*365*24*time.Hour).Milliseconds())) * time.Millisecond
+	return time.Duration(min(g.LeadMS, centuryMS)) * time.Millisecond
 }
 
 // WorstFirst returns the groups in the order that an operator should look at them.

@@ -50,6 +50,8 @@ type Ledger struct {
 
 	Forgotten      ids.Revision `cbor:"12,keyasint"` // When a revoked server's record was last dropped.
 	BalancerPaused bool         `cbor:"13,keyasint"`
+
+	History History `cbor:"50,keyasint"` // See events.go.
 }
 
 // New returns the catalog of a cluster that has not formed.
@@ -93,9 +95,13 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	case cmd.Revoking != nil:
 		c.beginRevoking(cmd.Revoking.Incarnations)
 	case cmd.Revoked != nil:
-		c.finishRevoking(cmd.Revoked.Incarnations)
+		c.finishRevoking(cmd.Revoked)
 	case cmd.Adopt != nil:
-		c.promoteSuccessors(c.Vacant(), c.anyServer())
+		vacant := c.Vacant()
+		c.promoteSuccessors(vacant, c.anyServer())
+		c.recordAdopted(vacant)
+	case cmd.Note != nil:
+		c.record(*cmd.Note)
 	case cmd.Saved != nil:
 		c.useSaved(cmd.Saved)
 	case cmd.Proposal != nil:

@@ -26,6 +26,7 @@ type Command struct {
 	Revoked  *Revocation `cbor:"5,keyasint,omitempty"`
 	Adopt    *struct{}   `cbor:"6,keyasint,omitempty"` // Gives groups with no primary to any live server, member or not.
 	Saved    *Saved      `cbor:"7,keyasint,omitempty"`
+	Note     *Event      `cbor:"20,keyasint,omitempty"` // Records an event that changes nothing, such as a backup.
 
 	// From a timestamp server.
 	Proposal *Proposal `cbor:"8,keyasint,omitempty"`
@@ -61,7 +62,8 @@ type Boot struct {
 
 // Revocation names the incarnations that take one step toward Revoked together.
 type Revocation struct {
-	Incarnations []ids.Incarnation `cbor:"1,keyasint"`
+	Incarnations []ids.Incarnation          `cbor:"1,keyasint"`
+	Reasons      map[ids.Incarnation]string `cbor:"2,keyasint,omitempty"` // For the history.
 }
 
 // Saved says how far the store's members have saved the log. Applying it puts in use the offsets whose announcements

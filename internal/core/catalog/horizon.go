@@ -93,6 +93,7 @@ func (c *Catalog) restart(r *Restart) {
 		c.Version = r.Version
 		return
 	}
+	c.record(Event{Kind: FailoverEvent, What: "the store restarted, and revoked every server", Reason: "a majority of its members had stopped"})
 	for _, s := range c.ServersWhere(func(s *Server) bool { return s.State != Revoked }) {
 		c.revoke(s)
 	}

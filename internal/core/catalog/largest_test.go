@@ -135,6 +135,15 @@ func Largest(t testing.TB) *Catalog {
 	for _, g := range s.Groups {
 		g.Epoch, g.SplitFrom = math.MaxUint64, math.MaxUint64 // No test can run for long enough to make these so long.
 	}
+	text := string(longName(0)) + string(longName(0))
+	for kind := range eventKinds {
+		for range MaxEvents {
+			s.record(Event{
+				Kind: kind, What: text, Reason: text, By: text, From: text, Result: Refused, ID: math.MaxUint64,
+				Tenants: span(firstTenant, maxEventIDs), Groups: span(firstGroup, maxEventIDs), Servers: slices.Repeat([]ids.Address{longName(0)}, 2*ids.GroupSize),
+			})
+		}
+	}
 	return s.Catalog
 }
 
@@ -159,6 +168,9 @@ func (s *fixture) clone(t testing.TB) *fixture {
 	}
 	for address, groups := range c.led {
 		c.led[address] = maps.Clone(groups)
+	}
+	for kind, list := range c.History.ByKind {
+		c.History.ByKind[kind] = slices.Clone(list)
 	}
 	copied.Catalog, copied.apply, copied.t, copied.outcomes = &c, c.Apply, t, map[RequestID][]Outcome{}
 	return &copied

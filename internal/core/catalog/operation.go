@@ -61,6 +61,10 @@ type Operation struct {
 	ID uint64 `cbor:"12,keyasint,omitempty"`
 
 	MemberBuilds MemberBuilds `cbor:"40,keyasint,omitempty"`
+
+	// For the history; see events.go. Event says who gave a command, and Reason why an automatic operation is needed.
+	Event  *Event `cbor:"50,keyasint,omitempty"`
+	Reason string `cbor:"51,keyasint,omitempty"`
 }
 
 // Initial is the layout that Init makes.
@@ -118,6 +122,7 @@ func (c *Catalog) conclude(outcome Outcome, id uint64) {
 		return
 	}
 	c.change.outcomes = append(c.change.outcomes, outcome)
+	c.recordResult(id, outcome.Err)
 	if outcome.Err == nil {
 		if id != 0 && !slices.Contains(c.Completed, id) {
 			c.Completed = append(c.Completed[max(0, len(c.Completed)+1-maxCompleted):], id)
@@ -142,6 +147,8 @@ func (c *Catalog) start(s *Submit, op Operation) *Error {
 		return nil // Ignore a delayed copy, which could undo what the operator has done since.
 	}
 	op = op.normalized()
+	c.recordCommand(op)
+	op.Event = nil // Or every transfer would hold a copy.
 	if err := c.checkConflicts(op); err != nil {
 		return err
 	}
@@ -180,6 +187,7 @@ func (c *Catalog) start(s *Submit, op Operation) *Error {
 		}
 	case Assign:
 		if g := c.Groups[op.Groups[0]]; !slices.Equal(g.Members, op.Members) {
+			c.recordAssign(op, g)
 			g.Members = op.Members
 			c.changedGroup(g)
 		}

@@ -296,6 +296,6 @@ func (c *Catalog) anotherAvailable(than ids.Address) bool {
 
 // from returns the transfer that does one source's part of op.
 func (op Operation) from(source ids.GroupID, part Operation) *Transfer {
-	part.Kind, part.Force, part.Automatic, part.ID = op.Kind, op.Force, op.Automatic, op.ID
+	part.Kind, part.Force, part.Automatic, part.ID, part.Reason = op.Kind, op.Force, op.Automatic, op.ID, op.Reason
 	return &Transfer{Operation: part, Source: source}
 }

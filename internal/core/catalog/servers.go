@@ -23,6 +23,7 @@ func (c *Catalog) applyProposal(p *Proposal) {
 	}
 	switch {
 	case p.Leave:
+		c.recordLoss(ServerEvent, s, "left", "it was asked to stop")
 		c.revoke(s)
 		c.failOver(c.anyServer(), s)
 	case p.Fenced != 0:
@@ -56,6 +57,7 @@ func (c *Catalog) register(address ids.Address, incarnation ids.Incarnation, r *
 	}
 	c.Servers[address] = s
 	c.changedServer(s)
+	c.record(Event{Kind: ServerEvent, What: string(address) + " registered", Servers: []ids.Address{address}})
 	// The new incarnation takes back only the groups that its address led last. Otherwise, after every server had been
 	// down, the first one up would take every group of which it is a member.
 	for _, g := range c.ledBy(s) {
@@ -105,6 +107,7 @@ func (c *Catalog) claim(s *Server, claims []Claim) {
 			c.recordFlap(primary, claimedFlaps)
 		}
 		op := Operation{Kind: Handover, Groups: []ids.GroupID{g.ID}, Server: s.Address, Force: true, Automatic: true}
+		op.Reason = "neither clients nor the standby could reach the primary"
 		handovers = append(handovers, &Transfer{Operation: op, Source: g.ID, Queued: c.Time})
 		handingOver[g.ID] = true
 	}
@@ -124,9 +127,10 @@ func (c *Catalog) beginRevoking(incarnations []ids.Incarnation) {
 
 // finishRevoking revokes incarnations and gives their groups to successors. The leader sends the command only after a
 // majority of members have reported that their grants have run out; the catalog cannot check that.
-func (c *Catalog) finishRevoking(incarnations []ids.Incarnation) {
-	revoked := c.serversInState(incarnations, Revoking)
+func (c *Catalog) finishRevoking(r *Revocation) {
+	revoked := c.serversInState(r.Incarnations, Revoking)
 	for _, s := range revoked {
+		c.recordLoss(FailoverEvent, s, "failed", r.Reasons[s.Incarnation])
 		c.recordFlap(s, 1)
 		c.revoke(s)
 	}

@@ -108,7 +108,7 @@ func (c *Catalog) verifyRecords() error {
 	if listed != len(c.Owners) {
 		return errors.New("a tenant is in no group, or in two")
 	}
-	return nil
+	return c.History.verify()
 }
 
 func (c *Catalog) verifyGroup(g *Group, sealed ids.Revision) error {

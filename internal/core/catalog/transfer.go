@@ -180,7 +180,7 @@ func (c *Catalog) carry(t *Transfer) {
 	assert.That(c.fenced(t), "carried from a source that can still issue")
 	c.unseal(t)
 	source := c.Groups[t.Source]
-	target := source
+	target, from := source, source.Primary
 	switch t.Kind {
 	case Move:
 		target = c.Groups[t.Target]
@@ -208,6 +208,7 @@ func (c *Catalog) carry(t *Transfer) {
 	if !t.Automatic {
 		source.Touched, target.Touched = c.Time, c.Time
 	}
+	c.recordCarry(t, from, target)
 	c.end(t, Outcome{})
 }
 

@@ -40,6 +40,7 @@ type Message struct {
 	Grant      *Grant          `cbor:"-"`
 	Deltas     []catalog.Delta `cbor:"10,keyasint,omitempty"`
 	Raised     *Raised         `cbor:"11,keyasint,omitempty"`
+	Watch      []ids.TenantID  `cbor:"50,keyasint,omitempty"` // Asks for these tenants in the next minute's load reports.
 
 	// A server forwards clients' requests to other servers, and to the store if it has no route. Each holds MaxBatch at most.
 	Requests []wire.Request `cbor:"12,keyasint,omitempty"`
@@ -238,6 +239,32 @@ type Load struct {
 	Traffic Traffic     `cbor:"3,keyasint,omitzero"`
 	// Congested means that many of the server's clients report queueing on the way to the server.
 	Congested bool `cbor:"4,keyasint,omitempty"`
+	// Tenants holds the server's BusiestTenants, and the tenants that a member has asked it to watch.
+	Tenants []TenantLoad `cbor:"10,keyasint,omitempty"`
+}
+
+const (
+	// BusiestTenants is how many of its busiest tenants a server reports. The fleet's busiest so many are among them.
+	BusiestTenants = 20
+	// MaxWatched is how many other tenants a server reports at most: enough for a few operators to look at a group each.
+	MaxWatched = 128
+)
+
+// TenantLoad is one tenant's part of a Load, as its primary saw it.
+type TenantLoad struct {
+	_      struct{} `cbor:",toarray"`
+	Tenant ids.TenantID
+	Group  ids.GroupID
+	Rate   float32 // Requests a second.
+	Values float32 // Timestamps a second.
+	Waits  Waits
+}
+
+// Waits sums up the requests of one tenant or group that its primary did not serve at once.
+type Waits struct {
+	_             struct{} `cbor:",toarray"`
+	Refused       uint32
+	LongestMicros uint32
 }
 
 // Traffic sums up the requests that a server did not serve at once.
@@ -254,4 +281,6 @@ type GroupLoad struct {
 
 	Hottest     ids.TenantID // An estimate of the group's busiest tenant.
 	HottestRate uint32
+
+	Waits Waits
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -40,9 +41,22 @@ func (r *round) repair() {
 			}
 		}
 		if len(members) < len(g.Members) || slices.ContainsFunc(members, g.lacks) {
-			r.start(g, catalog.Operation{Kind: catalog.Assign, Members: members})
+			r.start(g, catalog.Operation{Kind: catalog.Assign, Members: members, Reason: repairReason(spare)})
 		}
 	}
+}
+
+// repairReason tells an operator why a group's members change, given the members that should be replaced.
+func repairReason(spare []*server) string {
+	switch {
+	case len(spare) == 0:
+		return "the group lacked a standby"
+	case spare[0].Draining:
+		return "a standby is drained"
+	case spare[0].State == catalog.Revoked:
+		return "a standby is down"
+	}
+	return "two members shared a zone"
 }
 
 func (g *group) lacks(member ids.Address) bool { return !slices.Contains(g.Members, member) }
@@ -119,7 +133,8 @@ func (r *round) evenMemberships() {
 			}
 			members := slices.Clone(g.Members)
 			members[i] = to.Address
-			r.start(g, catalog.Operation{Kind: catalog.Assign, Members: members})
+			reason := fmt.Sprintf("the old standby was in %d groups, and the new one in %d", from.memberships, to.memberships)
+			r.start(g, catalog.Operation{Kind: catalog.Assign, Members: members, Reason: reason})
 			from.memberships--
 			to.memberships++
 			all.recount()

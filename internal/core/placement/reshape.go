@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"fmt"
+
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -33,7 +35,8 @@ func (r *round) splitBusy() {
 				continue
 			}
 			if c.Owners[g.hottest] == g.id && len(c.Tenants(g.id)) > 1 && r.withinBudget(catalog.Split, maxSplits) {
-				r.start(g, catalog.Operation{Kind: catalog.Split, Tenants: []ids.TenantID{g.hottest}})
+				reason := fmt.Sprintf("the tenant had %.0f of its group's %.0f requests a second", g.hottestLoad.rate, g.rate)
+				r.start(g, catalog.Operation{Kind: catalog.Split, Tenants: []ids.TenantID{g.hottest}, Reason: reason})
 			}
 		}
 	}
@@ -59,7 +62,8 @@ func (r *round) mergeSmall(config Config) {
 		case target == nil || tenants+size > config.GroupSize || rate+g.rate > maxMergedShare*r.level:
 			target, tenants, rate = g, size, g.rate
 		default:
-			r.start(g, catalog.Operation{Kind: catalog.Merge, Target: target.id})
+			reason := fmt.Sprintf("both were small and quiet, with %d and %d tenants", size, tenants)
+			r.start(g, catalog.Operation{Kind: catalog.Merge, Target: target.id, Reason: reason})
 			target.taken = true
 			tenants += size
 			rate += g.rate

@@ -213,6 +213,7 @@ func (s *Server) answer(p *pending, reply wire.Reply) nextStep {
 	p.answered = true
 	if p.reason != 0 {
 		s.traffic.recordEnd(p, reply.Verdict, s.now.Sub(p.arrived))
+		s.countWait(p, reply.Verdict)
 	}
 	if p.call != nil {
 		s.forwarder.Cancel(p.call)

@@ -47,6 +47,7 @@ func (c *clientSketch) count() (n int) {
 // countRequest notes a request that has been served, and returns the forwarder that its client should use from now on, if any.
 func (s *Server) countRequest(p *pending, m *meter) ids.Address {
 	m.requests++
+	tally := s.census.count(p.Tenant, p.Count)
 	calls := s.busy.calls[p.Tenant]
 	if calls == nil {
 		m.vote(p.Tenant, p.Client)
@@ -54,6 +55,7 @@ func (s *Server) countRequest(p *pending, m *meter) ids.Address {
 	}
 	if p.fromPeer {
 		*calls += uint64(p.Count)
+		tally.addRequests(p.Count - 1)
 		return ""
 	}
 	*calls++

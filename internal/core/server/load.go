@@ -42,6 +42,7 @@ func (c *congestion) high() bool { return c.queueing*congestedShare > max(c.serv
 type meter struct {
 	since    clock.Instant
 	requests uint64
+	waits    msg.Waits
 
 	candidate ids.TenantID
 	lead      uint64
@@ -69,7 +70,7 @@ func (m *meter) vote(tenant ids.TenantID, clientTag uint16) {
 // endInterval returns the load since the last call, and begins a new interval.
 func (m *meter) endInterval(group ids.GroupID, now clock.Instant) msg.GroupLoad {
 	rate := func(requests uint64) uint32 { return uint32(float64(requests)/now.Sub(m.since).Seconds() + 0.5) }
-	load := msg.GroupLoad{Group: group, Rate: rate(m.requests), Hottest: m.hottest, HottestRate: rate(m.hottestRequests)}
+	load := msg.GroupLoad{Group: group, Rate: rate(m.requests), Hottest: m.hottest, HottestRate: rate(m.hottestRequests), Waits: m.waits}
 	*m = meter{since: now, hottest: m.candidate}
 	return load
 }
@@ -86,6 +87,7 @@ func (s *Server) reportLoad() {
 	}
 	report := &msg.Load{Server: s.config.Self, Traffic: s.traffic.recent, Congested: s.congestion.high()}
 	s.traffic.recent, s.congestion = msg.Traffic{}, congestion{wasHigh: report.Congested}
+	report.Tenants = s.reportTenants()
 	var newlyBusy []ids.TenantID
 	for _, id := range slices.Sorted(maps.Keys(s.current.primaries)) {
 		m := &s.current.primaries[id].meter

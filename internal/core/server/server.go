@@ -78,6 +78,7 @@ type Server struct {
 	busy       busyTenants
 	traffic    traffic
 	congestion congestion
+	census     census
 }
 
 // incarnationState is the state that belongs to one incarnation. A revocation discards all of it.
@@ -152,6 +153,8 @@ func (s *Server) Step(now clock.Instant, from ids.Address, message *msg.Message)
 		s.handleRaised(message.Raised)
 	case message.ClockQuery != nil && s.store.member(from) != nil:
 		s.store.member(from).clockQuery = message.ClockQuery
+	case message.Watch != nil && s.store.member(from) != nil:
+		s.census.watch(message.Watch, now)
 	case message.Requests != nil:
 		s.askForPeer(from, message.Requests, message.KeysRevision)
 	case message.Replies != nil:

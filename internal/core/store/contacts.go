@@ -54,6 +54,7 @@ type contact struct {
 	reported  clock.Instant // When that report arrived.
 	lastReady clock.Instant // When the server was last known to be ready. Zero until its revocation begins.
 	groupsLed int           // How many groups it was primary of when its revocation began.
+	failure   string        // Why the revocation began.
 }
 
 func (m *Member) getOrCreateContact(address ids.Address, incarnation ids.Incarnation) *contact {

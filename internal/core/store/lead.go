@@ -108,6 +108,7 @@ func (m *Member) revoke() {
 	}
 	released := m.agreed(catalog.Revoking, func(p *peer) []ids.Incarnation { return p.heartbeat.Released })
 	if released != nil {
+		released.Reasons = m.failoverReasons(released.Incarnations)
 		m.proposeOnce(&m.role.duties.revoked, &catalog.Command{Revoked: released})
 	}
 }

@@ -159,7 +159,7 @@ func (m *Member) stepPeer(p *peer, message *msg.Message) {
 	case message.JoinReply != nil:
 		m.handleJoinReply(p, message.JoinReply)
 	case message.Forward != nil && m.Leading():
-		m.propose(&catalog.Command{Boot: message.Forward.Boot, Proposal: message.Forward.Proposal})
+		m.propose(&catalog.Command{Boot: message.Forward.Boot, Proposal: message.Forward.Proposal, Note: message.Forward.Note})
 	}
 }
 

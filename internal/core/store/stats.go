@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -32,6 +33,8 @@ type stats struct {
 	samples []Sample    // Oldest first.
 	recent  msg.Traffic // Since the last sample.
 	sampled clock.Instant
+
+	reports reports // See activity.go.
 
 	failovers     []Failover // Completed failovers, oldest first.
 	failoverCount uint64
@@ -67,6 +70,7 @@ func (m *Member) handleLoad(load *msg.Load) {
 	for _, g := range load.Groups {
 		c.rate += uint64(g.Rate)
 	}
+	m.stats.reports.add(report{arrived: m.now, Load: load})
 	recent.Refused += load.Traffic.Refused
 	recent.LongestParked = max(recent.LongestParked, load.Traffic.LongestParked)
 }
@@ -152,7 +156,19 @@ func (m *Member) beginFailover(c *contact, lease time.Duration, groups int) {
 		// been paused, and have read old renewals late.
 		c.lastReady = max(min(c.lastReady, m.now.Add(-suspectAfterSilence(lease))), 1)
 	}
+	c.failure = why
 	m.leaderLog().Warn("failover begins: waiting out the server's lease", "server", c.address, "why", why, "for", m.now.Sub(c.lastReady), "groups", groups)
+}
+
+// failoverReasons says, for the catalog's history, why each of some servers is being revoked.
+func (m *Member) failoverReasons(incarnations []ids.Incarnation) map[ids.Incarnation]string {
+	reasons := map[ids.Incarnation]string{}
+	for _, incarnation := range incarnations {
+		if c := m.contacts.byIncarnation[incarnation]; c != nil && c.failure != "" {
+			reasons[incarnation] = fmt.Sprintf("%s; revoked after %v", c.failure, m.now.Sub(c.lastReady).Round(time.Millisecond))
+		}
+	}
+	return reasons
 }
 
 func (m *Member) endFailover(c *contact, d *catalog.Delta) {

@@ -35,6 +35,15 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	return m.submit(request, op)
 }
 
+// Note asks the leader to add an event to the catalog's history. The event is lost if there is no leader.
+func (m *Member) Note(now clock.Instant, e catalog.Event) {
+	m.now = now
+	defer m.settle()
+	if m.serving() {
+		m.forward(&catalog.Command{Note: &e})
+	}
+}
+
 // caughtUp reports whether this member leads, and its catalog holds all that earlier leaders committed.
 func (m *Member) caughtUp() bool {
 	return m.Leading() && m.serving() && m.catalog.Applied.Term == m.log.hard.GetTerm()

@@ -2438,6 +2438,396 @@ func (*RestoreResponse) Descriptor() ([]byte, []int) {
 	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
+type ActivityRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in StatusRequest.
+	LeaderOnly bool `protobuf:"varint,1,opt,name=leader_only,json=leaderOnly,proto3" json:"leader_only,omitempty"`
+	// The subject. At most one of the three is set; with none, the subject is the whole cluster. Asking about a tenant
+	// or a group makes its primary report the tenant, or the group's first 20 tenants, for the next minute.
+	Tenant        uint64 `protobuf:"varint,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Group         uint64 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	Server        string `protobuf:"bytes,4,opt,name=server,proto3" json:"server,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivityRequest) Reset() {
+	*x = ActivityRequest{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivityRequest) ProtoMessage() {}
+
+func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
+func (*ActivityRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ActivityRequest) GetLeaderOnly() bool {
+	if x != nil {
+		return x.LeaderOnly
+	}
+	return false
+}
+
+func (x *ActivityRequest) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *ActivityRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ActivityRequest) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+type ActivityResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The subject's samples of the last minutes, oldest first. The whole cluster's are in the StatusResponse.
+	Samples []*Sample `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
+	// The subject and its parts, busiest first. Of the tenants, only each server's busiest 20 and those asked about are known.
+	Tenants []*Usage `protobuf:"bytes,2,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Groups  []*Usage `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Servers []*Usage `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`
+	// The events that concern the subject, newest first.
+	Events        []*Event `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivityResponse) Reset() {
+	*x = ActivityResponse{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivityResponse) ProtoMessage() {}
+
+func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
+func (*ActivityResponse) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ActivityResponse) GetSamples() []*Sample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+func (x *ActivityResponse) GetTenants() []*Usage {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *ActivityResponse) GetGroups() []*Usage {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *ActivityResponse) GetServers() []*Usage {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
+func (x *ActivityResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+// Usage is the load of a tenant, a group or a server over the last five seconds.
+type Usage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero for a group or a server.
+	Tenant uint64 `protobuf:"varint,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Zero for a server.
+	Group uint64 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// The server, or the primary.
+	Server string `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
+	// Requests served a second.
+	Rate float64 `protobuf:"fixed64,4,opt,name=rate,proto3" json:"rate,omitempty"`
+	// Timestamps issued a second. Known only for a tenant.
+	Values float64 `protobuf:"fixed64,5,opt,name=values,proto3" json:"values,omitempty"`
+	// As in Sample.
+	Refused         uint64 `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
+	LongestParkedUs int64  `protobuf:"varint,7,opt,name=longest_parked_us,json=longestParkedUs,proto3" json:"longest_parked_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Usage) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *Usage) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Usage) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *Usage) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Usage) GetValues() float64 {
+	if x != nil {
+		return x.Values
+	}
+	return 0
+}
+
+func (x *Usage) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *Usage) GetLongestParkedUs() int64 {
+	if x != nil {
+		return x.LongestParkedUs
+	}
+	return 0
+}
+
+// Event is one entry of the cluster's history. The store keeps the latest 500 of each kind.
+type Event struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the events of all kinds.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	UnixMs int64  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// "command", "denied", "failover", "move", "standby" or "server".
+	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	What string `protobuf:"bytes,4,opt,name=what,proto3" json:"what,omitempty"`
+	// Why the event happened or, for a command that is refused or waiting, why it is.
+	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Who asked: the holder of a certificate, "balancer" or "standby".
+	By string `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
+	// The network address that a command came from.
+	From string `protobuf:"bytes,7,opt,name=from,proto3" json:"from,omitempty"`
+	// Of a command: "started", "waiting", "refused" or "done".
+	Result string `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
+	// What the event concerns: the first 128 of each.
+	Tenants []uint64 `protobuf:"varint,9,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
+	Groups  []uint64 `protobuf:"varint,10,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Servers []string `protobuf:"bytes,11,rep,name=servers,proto3" json:"servers,omitempty"`
+	// The first 64 bits of the SHA-256 of the public key in the caller's certificate. Zero if there was none.
+	Key           uint64 `protobuf:"fixed64,12,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Event) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Event) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Event) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Event) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
+func (x *Event) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Event) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Event) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Event) GetResult() string {
+	if x != nil {
+		return x.Result
+	}
+	return ""
+}
+
+func (x *Event) GetTenants() []uint64 {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *Event) GetGroups() []uint64 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Event) GetServers() []string {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
+func (x *Event) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
 var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
@@ -2601,9 +2991,44 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x04part\x18\x01 \x01(\fR\x04part\x12\x1f\n" +
 	"\vadvanced_to\x18\x02 \x01(\x04R\n" +
 	"advancedTo\"\x11\n" +
-	"\x0fRestoreResponse2\xc8\x02\n" +
+	"\x0fRestoreResponse\"x\n" +
+	"\x0fActivityRequest\x12\x1f\n" +
+	"\vleader_only\x18\x01 \x01(\bR\n" +
+	"leaderOnly\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\x04R\x06tenant\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\x04R\x05group\x12\x16\n" +
+	"\x06server\x18\x04 \x01(\tR\x06server\"\x93\x02\n" +
+	"\x10ActivityResponse\x123\n" +
+	"\asamples\x18\x01 \x03(\v2\x19.ledgerline.tso.v1.SampleR\asamples\x122\n" +
+	"\atenants\x18\x02 \x03(\v2\x18.ledgerline.tso.v1.UsageR\atenants\x120\n" +
+	"\x06groups\x18\x03 \x03(\v2\x18.ledgerline.tso.v1.UsageR\x06groups\x122\n" +
+	"\aservers\x18\x04 \x03(\v2\x18.ledgerline.tso.v1.UsageR\aservers\x120\n" +
+	"\x06events\x18\x05 \x03(\v2\x18.ledgerline.tso.v1.EventR\x06events\"\xbf\x01\n" +
+	"\x05Usage\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x16\n" +
+	"\x06server\x18\x03 \x01(\tR\x06server\x12\x12\n" +
+	"\x04rate\x18\x04 \x01(\x01R\x04rate\x12\x16\n" +
+	"\x06values\x18\x05 \x01(\x01R\x06values\x12\x18\n" +
+	"\arefused\x18\x06 \x01(\x04R\arefused\x12*\n" +
+	"\x11longest_parked_us\x18\a \x01(\x03R\x0flongestParkedUs\"\x92\x02\n" +
+	"\x05Event\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04what\x18\x04 \x01(\tR\x04what\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x0e\n" +
+	"\x02by\x18\x06 \x01(\tR\x02by\x12\x12\n" +
+	"\x04from\x18\a \x01(\tR\x04from\x12\x16\n" +
+	"\x06result\x18\b \x01(\tR\x06result\x12\x18\n" +
+	"\atenants\x18\t \x03(\x04R\atenants\x12\x16\n" +
+	"\x06groups\x18\n" +
+	" \x03(\x04R\x06groups\x12\x18\n" +
+	"\aservers\x18\v \x03(\tR\aservers\x12\x10\n" +
+	"\x03key\x18\f \x01(\x06R\x03key2\x9d\x03\n" +
 	"\x05Admin\x12M\n" +
-	"\x06Status\x12 .ledgerline.tso.v1.StatusRequest\x1a!.ledgerline.tso.v1.StatusResponse\x12M\n" +
+	"\x06Status\x12 .ledgerline.tso.v1.StatusRequest\x1a!.ledgerline.tso.v1.StatusResponse\x12S\n" +
+	"\bActivity\x12\".ledgerline.tso.v1.ActivityRequest\x1a#.ledgerline.tso.v1.ActivityResponse\x12M\n" +
 	"\x06Change\x12 .ledgerline.tso.v1.ChangeRequest\x1a!.ledgerline.tso.v1.ChangeResponse\x12M\n" +
 	"\x06Backup\x12 .ledgerline.tso.v1.BackupRequest\x1a!.ledgerline.tso.v1.BackupResponse\x12R\n" +
 	"\aRestore\x12!.ledgerline.tso.v1.RestoreRequest\x1a\".ledgerline.tso.v1.RestoreResponse(\x01B9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
@@ -2620,7 +3045,7 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*NotLeader)(nil),         // 0: ledgerline.tso.v1.NotLeader
 	(*ChangeRequest)(nil),     // 1: ledgerline.tso.v1.ChangeRequest
@@ -2657,6 +3082,10 @@ var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*BackupResponse)(nil),    // 32: ledgerline.tso.v1.BackupResponse
 	(*RestoreRequest)(nil),    // 33: ledgerline.tso.v1.RestoreRequest
 	(*RestoreResponse)(nil),   // 34: ledgerline.tso.v1.RestoreResponse
+	(*ActivityRequest)(nil),   // 35: ledgerline.tso.v1.ActivityRequest
+	(*ActivityResponse)(nil),  // 36: ledgerline.tso.v1.ActivityResponse
+	(*Usage)(nil),             // 37: ledgerline.tso.v1.Usage
+	(*Event)(nil),             // 38: ledgerline.tso.v1.Event
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
@@ -2687,19 +3116,26 @@ var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	27, // 25: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
 	20, // 26: ledgerline.tso.v1.Member.build:type_name -> ledgerline.tso.v1.Build
 	20, // 27: ledgerline.tso.v1.Server.build:type_name -> ledgerline.tso.v1.Build
-	21, // 28: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	1,  // 29: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	31, // 30: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
-	33, // 31: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
-	22, // 32: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	2,  // 33: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	32, // 34: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
-	34, // 35: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
-	32, // [32:36] is the sub-list for method output_type
-	28, // [28:32] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	25, // 28: ledgerline.tso.v1.ActivityResponse.samples:type_name -> ledgerline.tso.v1.Sample
+	37, // 29: ledgerline.tso.v1.ActivityResponse.tenants:type_name -> ledgerline.tso.v1.Usage
+	37, // 30: ledgerline.tso.v1.ActivityResponse.groups:type_name -> ledgerline.tso.v1.Usage
+	37, // 31: ledgerline.tso.v1.ActivityResponse.servers:type_name -> ledgerline.tso.v1.Usage
+	38, // 32: ledgerline.tso.v1.ActivityResponse.events:type_name -> ledgerline.tso.v1.Event
+	21, // 33: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	35, // 34: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
+	1,  // 35: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	31, // 36: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	33, // 37: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	22, // 38: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	36, // 39: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
+	2,  // 40: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	32, // 41: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	34, // 42: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	38, // [38:43] is the sub-list for method output_type
+	33, // [33:38] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_admin_proto_init() }
@@ -2732,7 +3168,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Status_FullMethodName  = "/ledgerline.tso.v1.Admin/Status"
-	Admin_Change_FullMethodName  = "/ledgerline.tso.v1.Admin/Change"
-	Admin_Backup_FullMethodName  = "/ledgerline.tso.v1.Admin/Backup"
-	Admin_Restore_FullMethodName = "/ledgerline.tso.v1.Admin/Restore"
+	Admin_Status_FullMethodName   = "/ledgerline.tso.v1.Admin/Status"
+	Admin_Activity_FullMethodName = "/ledgerline.tso.v1.Admin/Activity"
+	Admin_Change_FullMethodName   = "/ledgerline.tso.v1.Admin/Change"
+	Admin_Backup_FullMethodName   = "/ledgerline.tso.v1.Admin/Backup"
+	Admin_Restore_FullMethodName  = "/ledgerline.tso.v1.Admin/Restore"
 )
 
 // AdminClient is the client API for Admin service.
@@ -36,6 +37,8 @@ const (
 type AdminClient interface {
 	// Status describes the cluster. It works before Init, and without a leader.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
+	// Activity says who is busy and what has happened, in the whole cluster or around one tenant, group or server.
+	Activity(ctx context.Context, in *ActivityRequest, opts ...grpc.CallOption) (*ActivityResponse, error)
 	// Change returns once the operation is complete.
 	//
 	// An operation describes a desired state, so repeating an operation that has taken effect is harmless. After a
@@ -66,6 +69,16 @@ func (c *adminClient) Status(ctx context.Context, in *StatusRequest, opts ...grp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatusResponse)
 	err := c.cc.Invoke(ctx, Admin_Status_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Activity(ctx context.Context, in *ActivityRequest, opts ...grpc.CallOption) (*ActivityResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ActivityResponse)
+	err := c.cc.Invoke(ctx, Admin_Activity_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +129,8 @@ type Admin_RestoreClient = grpc.ClientStreamingClient[RestoreRequest, RestoreRes
 type AdminServer interface {
 	// Status describes the cluster. It works before Init, and without a leader.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	// Activity says who is busy and what has happened, in the whole cluster or around one tenant, group or server.
+	Activity(context.Context, *ActivityRequest) (*ActivityResponse, error)
 	// Change returns once the operation is complete.
 	//
 	// An operation describes a desired state, so repeating an operation that has taken effect is harmless. After a
@@ -144,6 +159,9 @@ type UnimplementedAdminServer struct{}
 
 func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedAdminServer) Activity(context.Context, *ActivityRequest) (*ActivityResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Activity not implemented")
 }
 func (UnimplementedAdminServer) Change(context.Context, *ChangeRequest) (*ChangeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Change not implemented")
@@ -189,6 +207,24 @@ func _Admin_Status_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).Status(ctx, req.(*StatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Activity_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ActivityRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Activity(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Activity_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Activity(ctx, req.(*ActivityRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -246,6 +282,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Status",
 			Handler:    _Admin_Status_Handler,
+		},
+		{
+			MethodName: "Activity",
+			Handler:    _Admin_Activity_Handler,
 		},
 		{
 			MethodName: "Change",

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+)
+
+func tenantList() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List tenants, with their groups and primaries",
+		Example: `  tso tenant list
+  tso tenant list --group 7
+  tso tenant list --server 127.0.0.1:7101 --json | jq '.tenants[].id'`,
+	}
+	return listGroups(cmd, subjectFlags(cmd, "group", "server"), func(r admin.Report, groups []admin.Group) result {
+		tenants := r.TenantsOf(groups)
+		return result{admin.TenantsText(tenants), map[string]any{"tenants": tenants}}
+	})
+}
+
+func groupList() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List groups, with their servers, rates and numbers of tenants",
+		Example: `  tso group list
+  tso group list --server 127.0.0.1:7101     # those that it is primary of
+  tso group list --json | jq '.groups[] | select(.pinned) | .id'`,
+	}
+	return listGroups(cmd, subjectFlags(cmd, "server"), func(_ admin.Report, groups []admin.Group) result {
+		return result{admin.GroupsText(groups), map[string]any{"groups": groups}}
+	})
+}
+
+// listGroups makes cmd a command that prints something about each of a subject's groups.
+func listGroups(cmd *cobra.Command, subject *admin.Subject, format func(admin.Report, []admin.Group) result) *cobra.Command {
+	cmd.Args, cmd.ValidArgsFunction = cobra.NoArgs, cobra.NoFileCompletions
+	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+		report, err := store.Report(ctx)
+		if err != nil {
+			return result{}, err
+		}
+		groups, err := report.GroupsOf(*subject)
+		return format(report, groups), err
+	})
+}

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "top",
+		Short: "Show the busiest tenants, groups and servers",
+		Long: `Top shows the busiest tenants, groups and servers over the last five seconds, with
+the longest that a request waited inside its server, and how many were refused.
+--tenant gives any one tenant's figures, however quiet it is; that can take a second.`,
+		Example: `  tso top
+  tso top --server 127.0.0.1:7101     # what keeps one server busy
+  tso top --json | jq '.tenants[0]'
+  watch -n 1 tso top`,
+		Args: cobra.NoArgs,
+	}
+	subject := subjectFlags(cmd, "tenant", "group", "server")
+	rows := cmd.Flags().Int("rows", 10, fmt.Sprintf("how many of each to show, %d at most", admin.MaxTop))
+	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+		if *rows < 1 || *rows > admin.MaxTop {
+			return result{}, fmt.Errorf("--rows is %d; it takes 1 to %d, and `tso group list` has every group's rate", *rows, admin.MaxTop)
+		}
+		if *subject != (admin.Subject{}) {
+			if _, err := findDetail(ctx, store, *subject); err != nil {
+				return result{}, err
+			}
+		}
+		activity, err := store.Measure(ctx, *subject)
+		top := activity.First(*rows)
+		return result{top.Text(), top}, err
+	}))
+}
+
+// subjectFlags gives cmd some of the flags --tenant, --group and --server, of which one at most narrows what it prints.
+func subjectFlags(cmd *cobra.Command, names ...string) *admin.Subject {
+	subject := new(admin.Subject)
+	for _, name := range names {
+		switch name {
+		case "tenant":
+			cmd.Flags().Var((*tenantFlag)(&subject.Tenant), name, "only what concerns this tenant")
+		case "group":
+			cmd.Flags().Var((*groupFlag)(&subject.Group), name, "only what concerns this group")
+			completeFlag(cmd, name, completeGroups)
+		case "server":
+			cmd.Flags().StringVar(&subject.Server, name, "", "only what concerns this `SERVER`")
+			completeFlag(cmd, name, completeServers)
+		}
+	}
+	if len(names) > 1 {
+		cmd.MarkFlagsMutuallyExclusive(names...)
+	}
+	return subject
+}
+
+// tenantFlag is a flag that names a tenant.
+type tenantFlag uint64
+
+func (t *tenantFlag) Type() string   { return "TENANT" }
+func (t *tenantFlag) String() string { return fmt.Sprint(uint64(*t)) }
+
+func (t *tenantFlag) Set(word string) error {
+	id, err := parseID("tenant", word)
+	*t = tenantFlag(id)
+	return err
+}

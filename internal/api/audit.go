@@ -1,0 +1,142 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/entropy"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+const (
+	// maxNamedIDs is how many IDs of a list the text of a command's event names. The member's log has them all.
+	maxNamedIDs = 8
+	// denialInterval is the least time between two records of denied calls. Anyone can make such a call, and each
+	// record costs a line of the log and a write to every member's disk.
+	denialInterval = 10 * time.Second
+)
+
+// commandID returns the ID that a caller gave its command, or else a new one, since the ID ties a command to its event.
+func commandID(given uint64) uint64 { return cmp.Or(given, entropy.Uint64()|1) }
+
+// eventFor returns an event that names the caller.
+func eventFor(ctx context.Context, what string) *catalog.Event {
+	who := identityOf(ctx)
+	e := &catalog.Event{What: what, By: who.String(), Key: who.Key}
+	if who.Role == trust.Unchecked.Role {
+		e.By = "operator (no TLS)"
+	}
+	if from, ok := peer.FromContext(ctx); ok {
+		e.From = from.Addr.String()
+	}
+	return e
+}
+
+// note records a command that has no log entry of its own, now that it has ended. A member that is not the leader
+// records nothing, because the operator's client also sends the command to the leader.
+func (s *adminService) note(ctx context.Context, what string, err error) {
+	if _, notLeader := errors.AsType[*store.NotLeaderError](err); notLeader {
+		return
+	}
+	e := eventFor(ctx, what)
+	e.Result = catalog.Done
+	if ctx.Err() != nil {
+		e.Result, e.Reason = catalog.Started, "the operator stopped waiting"
+	} else if err != nil {
+		e.Result, e.Reason = catalog.Refused, status.Convert(err).Message()
+	}
+	s.store.Note(*e)
+}
+
+// describe words a request much as an operator would type it: "move tenants 1,7 --to 2". It works from the request's
+// descriptor, so a new command needs no code here.
+func describe(p *tsov1.ChangeRequest) string {
+	request := p.ProtoReflect()
+	chosen := request.WhichOneof(request.Descriptor().Oneofs().ByName("operation"))
+	if chosen == nil {
+		return "an unknown command"
+	}
+	words := strings.Split(string(chosen.Name()), "_")
+	operation, hasObject := request.Get(chosen).Message(), len(words) > 1
+	fields := operation.Descriptor().Fields()
+	for i := range fields.Len() {
+		field := fields.Get(i)
+		if !operation.Has(field) || field.Kind() == protoreflect.BytesKind {
+			continue
+		}
+		if i > 0 || !hasObject {
+			words = append(words, "--"+strings.ReplaceAll(string(field.Name()), "_", "-"))
+		}
+		if value := operation.Get(field); field.IsList() {
+			words = append(words, describeList(value.List()))
+		} else if field.Kind() != protoreflect.BoolKind {
+			words = append(words, value.String())
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+func describeList(list protoreflect.List) string {
+	var named []string
+	for i := range min(list.Len(), maxNamedIDs) {
+		named = append(named, list.Get(i).String())
+	}
+	if rest := list.Len() - len(named); rest > 0 {
+		return fmt.Sprintf("%s and %d more", strings.Join(named, ","), rest)
+	}
+	return strings.Join(named, ",")
+}
+
+// denials records calls to the Admin service by those who are not operators.
+type denials struct {
+	store Store // Nil on a timestamp server.
+	log   *slog.Logger
+
+	mu       sync.Mutex
+	recorded clock.Instant
+	omitted  int // Denied calls since the last record.
+}
+
+// watch returns a guard that does as the given one, and records what that denies.
+func (d *denials) watch(guard tap.ServerInHandle) tap.ServerInHandle {
+	return func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		allowed, err := guard(ctx, call)
+		if d.store != nil && status.Code(err) == codes.PermissionDenied && access[call.FullMethodName] == trust.Operator {
+			d.record(ctx, call.FullMethodName[strings.LastIndex(call.FullMethodName, "/")+1:])
+		}
+		return allowed, err
+	}
+}
+
+func (d *denials) record(ctx context.Context, method string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.recorded.TryReset(denialInterval, clock.Now()) {
+		d.omitted++
+		return
+	}
+	e := eventFor(ctx, "call "+method)
+	e.Kind, e.Result, e.Reason = catalog.DeniedEvent, catalog.Refused, "it takes an operator's certificate"
+	if d.omitted > 0 {
+		e.Reason += fmt.Sprintf("; %d denied calls before this one are not listed", d.omitted)
+	}
+	d.log.Warn("denied an operator's call", "call", method, "by", e.By, "from", e.From, "not_logged", d.omitted)
+	d.omitted = 0
+	go d.store.Note(*e) // A guard must not wait for the core's lock.
+}

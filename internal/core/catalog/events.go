@@ -1,0 +1,239 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// The catalog keeps a short history for operators. An event is recorded by the same log entry that makes the change,
+// so no change of leader can separate the two. No decision rests on the history, and a backup leaves it out.
+
+const (
+	// MaxEvents is how many events of each kind are kept. All kinds together are then about as large as the rest of
+	// a catalog of 2,000 groups.
+	MaxEvents = 500
+	// maxEventIDs is how many tenants, and how many groups, one event lists: all the groups of a busy server.
+	maxEventIDs = 128
+	// maxEventText bounds each text of an event, since a refusal may quote what an operator sent.
+	maxEventText = 400
+)
+
+// EventKind sorts events into lists that are bounded separately, so that a flood of one kind cannot push out another.
+type EventKind uint8
+
+// The kinds of event.
+const (
+	CommandEvent  EventKind = iota // An operator's command.
+	DeniedEvent                    // An attempt at a command by someone who is not an operator.
+	FailoverEvent                  // Groups lost their primary, or got one back.
+	MoveEvent                      // A transfer was carried.
+	StandbyEvent                   // The balancer changed a group's standbys.
+	ServerEvent                    // A server registered or left.
+	eventKinds
+)
+
+// EventKinds names the kinds of event, in their order.
+var EventKinds = [eventKinds]string{"command", "denied", "failover", "move", "standby", "server"}
+
+// The results of a command.
+const (
+	Started = "started" // The command's transfers have not all ended.
+	Waiting = "waiting" // The command must be repeated once something else has ended.
+	Refused = "refused"
+	Done    = "done"
+)
+
+// Event is one entry of the history. An event is replaced, never changed in place, so readers may share it.
+type Event struct {
+	Kind   EventKind       `cbor:"1,keyasint,omitempty"`
+	Number uint64          `cbor:"2,keyasint,omitempty"` // Counts the events of all kinds.
+	Time   stamp.Timestamp `cbor:"3,keyasint,omitempty"`
+
+	What   string    `cbor:"4,keyasint,omitempty"`
+	Reason string    `cbor:"5,keyasint,omitempty"`
+	By     string    `cbor:"6,keyasint,omitempty"`  // Who asked: a certificate's holder, the balancer, or a standby.
+	From   string    `cbor:"7,keyasint,omitempty"`  // The network address that a command came from.
+	Key    ids.KeyID `cbor:"13,keyasint,omitempty"` // Of the certificate, since two certificates may bear one name.
+	Result string    `cbor:"8,keyasint,omitempty"`  // Of a command.
+	ID     uint64    `cbor:"9,keyasint,omitempty"`  // The Operation.ID of a command, whose retries share one event.
+
+	// What the event concerns. An event that lists no tenant concerns all the tenants of its groups.
+	Tenants []ids.TenantID `cbor:"10,keyasint,omitempty"`
+	Groups  []ids.GroupID  `cbor:"11,keyasint,omitempty"`
+	Servers []ids.Address  `cbor:"12,keyasint,omitempty"`
+}
+
+// History holds the latest MaxEvents events of each kind, oldest first.
+type History struct {
+	_      struct{} `cbor:",toarray"`
+	Count  uint64
+	ByKind [eventKinds][]*Event
+}
+
+// Events returns every event in the history, in no particular order.
+func (h *History) Events() []*Event { return slices.Concat(h.ByKind[:]...) }
+
+func (h *History) verify() error {
+	for kind, list := range h.ByKind {
+		if len(list) > MaxEvents || slices.ContainsFunc(list, func(e *Event) bool { return e == nil || int(e.Kind) != kind }) {
+			return errors.New("the history is damaged")
+		}
+	}
+	return nil
+}
+
+// record adds an event to the history, and drops the oldest of its kind if there is no room.
+func (c *Catalog) record(e Event) {
+	if e.Kind >= eventKinds {
+		return
+	}
+	h := &c.History
+	h.Count++
+	e.Number, e.Time = h.Count, c.Time
+	e.What, e.Reason, e.By, e.From = shorten(e.What), shorten(e.Reason), shorten(e.By), shorten(e.From)
+	e.Tenants, e.Groups = firstIDs(e.Tenants), firstIDs(e.Groups)
+	e.Servers = slices.DeleteFunc(firstIDs(e.Servers), func(a ids.Address) bool { return a == "" || len(a) > ids.MaxNameBytes })
+	list := h.ByKind[e.Kind]
+	h.ByKind[e.Kind] = append(list[max(0, len(list)+1-MaxEvents):], &e)
+}
+
+func shorten(text string) string {
+	if len(text) > maxEventText {
+		return text[:maxEventText] + "..."
+	}
+	return text
+}
+
+// firstIDs returns a copy of the start of a list. A part of the list itself would keep all of it in memory.
+func firstIDs[ID any](list []ID) []ID {
+	return append([]ID(nil), list[:min(len(list), maxEventIDs)]...)
+}
+
+// commandAt returns the place of a command's event among the commands, or -1.
+func (h *History) commandAt(id uint64) int {
+	for i, e := range slices.Backward(h.ByKind[CommandEvent]) {
+		if id != 0 && e.ID == id {
+			return i
+		}
+	}
+	return -1
+}
+
+// recordCommand records an operator's command, unless an earlier attempt at the command is recorded.
+func (c *Catalog) recordCommand(op Operation) {
+	if op.Event == nil || c.History.commandAt(op.ID) >= 0 {
+		return
+	}
+	e := *op.Event
+	e.Kind, e.ID, e.Result = CommandEvent, op.ID, Started
+	e.Tenants, e.Groups, e.Servers = op.Tenants, op.Groups, []ids.Address{op.Server}
+	if op.Target != 0 {
+		e.Groups = append([]ids.GroupID{op.Target}, op.Groups...)
+	}
+	c.record(e)
+}
+
+// recordResult completes the event of the command with the given ID.
+func (c *Catalog) recordResult(id uint64, err *Error) {
+	commands, at := c.History.ByKind[CommandEvent], c.History.commandAt(id)
+	if at < 0 {
+		return
+	}
+	e := *commands[at]
+	switch {
+	case err == nil:
+		e.Result, e.Reason = Done, ""
+	case err.Busy:
+		e.Result, e.Reason = Waiting, shorten(err.Problem)
+	default:
+		e.Result, e.Reason = Refused, shorten(err.Problem)
+	}
+	commands[at] = &e
+}
+
+// recordCarry records a transfer that has just been carried to target. The argument from is the source's old primary.
+func (c *Catalog) recordCarry(t *Transfer, from ids.Address, target *Group) {
+	e := Event{Kind: MoveEvent, Reason: t.Reason, By: c.askedBy(t.Operation), Tenants: t.Tenants}
+	e.Groups, e.Servers = slices.Compact([]ids.GroupID{t.Source, target.ID}), slices.Compact([]ids.Address{from, target.Primary})
+	switch t.Kind {
+	case Move, Split:
+		e.What = fmt.Sprintf("%s %s from group %d to group %d", t.Kind, someTenants(t.Tenants), t.Source, target.ID)
+	case Merge:
+		e.What = fmt.Sprintf("merge group %d into group %d", t.Source, target.ID)
+	case Handover, Drain:
+		e.What = fmt.Sprintf("hand group %d from %s to %s", t.Source, cmp.Or(from, "no primary"), target.Primary)
+	default:
+		e.What = fmt.Sprintf("%s %s in group %d", t.Kind, someTenants(t.Tenants), t.Source)
+	}
+	c.record(e)
+}
+
+// recordAssign records that an Assign is about to change a group's members.
+func (c *Catalog) recordAssign(op Operation, g *Group) {
+	e := Event{Kind: StandbyEvent, Reason: op.Reason, By: c.askedBy(op), Groups: op.Groups, What: fmt.Sprintf("group %d", g.ID)}
+	for _, member := range sortedSet(slices.Concat(g.Members, op.Members)) {
+		switch {
+		case !slices.Contains(op.Members, member):
+			e.What, e.Servers = fmt.Sprintf("%s, drop %s", e.What, member), append(e.Servers, member)
+		case !slices.Contains(g.Members, member):
+			e.What, e.Servers = fmt.Sprintf("%s, add %s", e.What, member), append(e.Servers, member)
+		}
+	}
+	e.What = "standbys of " + e.What
+	c.record(e)
+}
+
+// recordLoss records that a server is about to lose its groups.
+func (c *Catalog) recordLoss(kind EventKind, s *Server, verb, reason string) {
+	e := Event{Kind: kind, Reason: reason, Servers: []ids.Address{s.Address}}
+	for _, g := range c.ledBy(s) {
+		e.Groups = append(e.Groups, g.ID)
+	}
+	e.What = fmt.Sprintf("%s %s, as primary of %s", s.Address, verb, countGroups(len(e.Groups)))
+	c.record(e)
+}
+
+// recordAdopted records those of some vacant groups that have just been given a primary.
+func (c *Catalog) recordAdopted(vacant []*Group) {
+	e := Event{Kind: FailoverEvent, Reason: "none of their own servers was live"}
+	for _, g := range vacant {
+		if g.Primary != "" {
+			e.Groups = append(e.Groups, g.ID)
+		}
+	}
+	if len(e.Groups) > 0 {
+		e.What = "other servers adopted " + countGroups(len(e.Groups))
+		c.record(e)
+	}
+}
+
+func (c *Catalog) askedBy(op Operation) string {
+	switch at := c.History.commandAt(op.ID); {
+	case op.Automatic && op.Force:
+		return "standby"
+	case op.Automatic:
+		return "balancer"
+	case at >= 0:
+		return c.History.ByKind[CommandEvent][at].By
+	}
+	return "operator"
+}
+
+func someTenants(tenants []ids.TenantID) string {
+	if len(tenants) == 1 {
+		return fmt.Sprint("tenant ", tenants[0])
+	}
+	return fmt.Sprint(len(tenants), " tenants")
+}
+
+func countGroups(n int) string {
+	if n == 1 {
+		return "1 group"
+	}
+	return fmt.Sprint(n, " groups")
+}

@@ -1,0 +1,120 @@
+package test
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+)
+
+// printed runs a command with --json, and decodes what it prints.
+func printed[T any](r *rig, format string, args ...any) (value T) {
+	r.t.Helper()
+	r.must(json.Unmarshal([]byte(r.run(format+" --json", args...)), &value))
+	return value
+}
+
+func (r *rig) events(flags string) []admin.Event {
+	r.t.Helper()
+	return printed[struct{ Events []admin.Event }](r, "events %s", flags).Events
+}
+
+func TestEventsSayWhoDidWhatAfterTheLeaderIsLost(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{Secure: true, Lease: time.Second}, groups: 6, idle: true})
+	alice := load(r.Certify(trust.Identity{Role: trust.Operator, Name: "alice"})).Dir()
+	r.run("tenant move 1 7 --to 2 --tls %s", alice)
+	rejects(t, r.Cluster, "group merge 3 --into 99 --tls "+alice, "no group 99")
+	r.run("tenant delete 9 --dry-run")
+	crowded := r.Servers()[0]
+	r.run("group handover 1 2 3 4 5 6 --to %s", crowded.Address)
+	r.run("group unpin 1 2 3 4 5 6")
+	r.run("rebalance")
+	crowded.Kill()
+	eventually(t, "the failover is recorded", func() bool { return len(r.events("--kind failover --server "+crowded.Address)) > 0 })
+	r.leader().Kill()
+
+	history := r.run("events --all")
+	for _, want := range []string{
+		"operator alice   move tenants 1,7 --to 2: done",
+		"operator alice   move 2 tenants from group 1 to group 2",
+		"operator alice   merge groups 3 --into 99: refused (there is no group 99)",
+		"operator local   rebalance: done",
+		"balancer         hand group", "(the old primary ",
+		crowded.Address + " failed, as primary of", "(it is silent; revoked after",
+	} {
+		if !strings.Contains(history, want) {
+			t.Errorf("the events lack %q:\n%s", want, history)
+		}
+	}
+	if strings.Contains(history, "delete") {
+		t.Errorf("a dry run is among the events:\n%s", history)
+	}
+	if own := r.events("--tenant 7 --kind command"); !slices.ContainsFunc(own, func(e admin.Event) bool { return e.By == "operator alice" }) ||
+		slices.ContainsFunc(own, func(e admin.Event) bool { return e.Result == "refused" }) {
+		t.Errorf("tenant 7's commands are %+v; want its move, and not another group's merge", own)
+	}
+}
+
+func TestNobodyButAnOperatorCanFillTheEventsOrTheLog(t *testing.T) {
+	r := start(t, shape{Config: secure, idle: true})
+	mallory := load(r.Certify(trust.Identity{Role: trust.Client, Name: "mallory"}))
+	leader, commands, began := r.leader(), len(r.events("--kind command")), time.Now()
+	for range 20 {
+		for _, as := range []*trust.Credentials{mallory, nil} {
+			for _, method := range []string{"Change", "Activity"} {
+				if code := tryGRPC(t, as, leader.Address, "/ledgerline.tso.v1.Admin/"+method); code != codes.PermissionDenied {
+					t.Fatalf("%s ended with %v", method, code)
+				}
+			}
+		}
+	}
+	allowed := 1 + int(time.Since(began)/(10*time.Second))
+	eventually(t, "the first attempt is recorded", func() bool { return len(r.events("--kind denied")) > 0 })
+	denied, lines := r.events("--kind denied"), strings.Count(leader.Log(), "denied an operator's call")
+	if !strings.HasPrefix(denied[0].By, "client mallory") || len(denied) > allowed || lines > allowed || len(r.events("--kind command")) != commands {
+		t.Errorf("80 denied calls left %d lines in the log, and the events %+v; want %d at most, the first by mallory", lines, denied, allowed)
+	}
+}
+
+func TestTopFindsTheBusiestTenantAndMeasuresAQuietOne(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{Lease: longLease}, idle: true})
+	client := r.dial()
+	go func() {
+		for t.Context().Err() == nil {
+			client.Reserve(t.Context(), 8, 5)
+			time.Sleep(2 * time.Millisecond)
+		}
+	}()
+	primary := r.primary(2).Address
+	eventually(t, "tenant 8, its group and its primary are the busiest", func() bool {
+		top := printed[admin.Top](r, "top --rows 1")
+		return len(top.Tenants) == 1 && top.Tenants[0].Tenant == 8 && top.Tenants[0].Values > 4*top.Tenants[0].Rate &&
+			top.Groups[0].Group == 2 && top.Servers[0].Server == primary
+	})
+	eventually(t, "tenant 59 is seen to be idle", func() bool {
+		usage := printed[admin.Detail](r, "tenant show 59").Usage
+		return usage != nil && usage.Tenant == 59 && usage.Rate == 0
+	})
+	rejects(t, r.Cluster, "top --tenant 61", "there is no tenant 61")
+
+	tenants := printed[struct{ Tenants []admin.Tenant }](r, "tenant list --group 2").Tenants
+	if len(tenants) != tenantsPerGroup || tenants[2] != (admin.Tenant{ID: 8, Group: 2, Primary: primary}) {
+		t.Errorf("group 2's tenants are %+v", tenants)
+	}
+	if groups := printed[struct{ Groups []admin.Group }](r, "group list --server %s", primary).Groups; len(groups) != 1 || groups[0].ID != 2 {
+		t.Errorf("the groups of %s are %+v; want group 2", primary, groups)
+	}
+	if lines := strings.Count(strings.TrimSpace(r.run("tenant list")), "\n"); lines != 3*tenantsPerGroup {
+		t.Errorf("tso tenant list printed %d rows", lines)
+	}
+	if flag, command := r.run("--version"), r.run("version"); flag != command {
+		t.Errorf("tso --version printed %q, and tso version %q", flag, command)
+	}
+}
