@@ -89,8 +89,27 @@ takes the lost grants for a bad link and revokes the server, and moving its grou
 - Sparing a server that is busier than every healthy one did not stop it, and nor did ignoring congestion just after a server has gained groups (four runs).
 - The last row nearly stopped it, with 0 to 2 such revocations a run. But a link with 20% loss and 20 ms of delay looks the same from the server, and was then never replaced. We kept the replacement.
 
-## Fifteen constants
+## Jitter is not congestion
+
+The congestion wait made `tso bench --fault noise` (1% loss, and up to 20 ms of jitter each way) far worse: its p99 rose from 72 to 394 ms. Jitter looks like a
+queue, so every rare loss cost several hundred milliseconds. What jitter lacks is heavy loss. We tried several ways to demand both, in the simulator, with 4 to 8 seeds each.
+
+| the wait applies | under noise: p99, p99.9, in ms | the overloads above |
+|---|---|---|
+| whenever replies are late | 251–259, 407–433 | end, mostly with no relapse |
+| never | 46–47, 68–75 | never end |
+| while over a tenth of datagrams time out | 49–53, 225–292 | end, and relapse in most runs |
+| the same, but a late reply takes its timeout back, and the wait grows with the loss | 46–48, 72–76 | end, and relapse in most runs |
+| while replies come only to retries, with the peak of that loss remembered | 49–50, 106–132 | end later: 2 to 7 s after a doubled load, with the long queue |
+| **as two rows up, with the peak remembered for about 256 datagrams** | 46–48, 68–73 | end, mostly with no relapse |
+
+With the last rule, 20 of 24 runs were normal 1 s after a doubled load, or 2 s, and the rest within 7 s. After a zone's return, 19 of 24 were normal in 3 to 5 s,
+three in 10 or 11 s, and two not within 15 s. In the slow run that we traced, the store revoked one busy server after another as a lone bad link. Calling a
+server lone only if no other had been in trouble for 6 s left two slow runs of those five. We did not ship that, because we reason that one stall anywhere
+would then cost a bad link's tenants 2 s.
+
+## Seventeen constants
 
 This work added one constant to the client core, and three were merged into others that meant the same. The waits before asking the store and before trying a stream are both `maxTimeout`:
-the silence that is no longer mere slowness. The life of a forwarder and the patience with datagrams that have worked are both `pathLife`. No value changed. The count leaves out
+the silence that is no longer mere slowness. The life of a forwarder and the patience with datagrams that have worked are both `pathLife`. No value changed. That made fifteen, and the rule for jitter added two. The count leaves out
 the clocks' drift, which is a fact and no choice, the gains of TCP's estimator, and some halves and doubles of named constants.

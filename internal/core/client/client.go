@@ -41,6 +41,9 @@ const (
 	gapLead  = 20 * time.Millisecond
 	// A reply that has queued makes every timeout congestionSlope times as long as its delay beyond minQueue; see congestion.go.
 	congestionSlope = 20
+	// That applies only once more than usualLosses of the last lossWindow datagrams have been lost.
+	lossWindow  = 32
+	usualLosses = lossWindow / 16
 	// maxParked is how many requests may be parked at a destination. They may be answered all at once, and the answers must fit
 	// the client's socket. Overdue tenants (see destination) stop at maxOverdue, to leave room for tenants that can be served.
 	maxParked  = 2048

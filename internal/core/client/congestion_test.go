@@ -9,9 +9,22 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// congested returns a client that has had one late reply from "primary". Tenant 2 has two other servers.
-func congested(t *testing.T) *fixture {
+// beginAfterLosses returns a client that has lately lost half its datagrams to "primary", and has seen no delay.
+func beginAfterLosses(t *testing.T) *fixture {
 	s := begin(t)
+	for range lossWindow {
+		call := s.call(1)
+		s.take()
+		s.pass(minTimeout)
+		s.reply(s.sentTo("primary"), s.values(200))
+		s.expect(call, 200)
+	}
+	return s
+}
+
+// congested returns a client that has met losses, and then had one late reply from "primary". Tenant 2 has two other servers.
+func congested(t *testing.T) *fixture {
+	s := beginAfterLosses(t)
 	s.know(2, "other", "standby")
 	s.serveAfter(40*ms, false)
 	return s
@@ -24,6 +37,15 @@ func TestQueueAtOneServerHoldsBackRetriesAndCopiesAtAll(t *testing.T) {
 		t.Errorf("sent %d datagrams for one call; want 1", sent.datagrams)
 	}
 	s.pass(time.Second)
+	s.sentTo("standby")
+}
+
+func TestDelayWithoutLossHoldsBackNoCopy(t *testing.T) {
+	s := begin(t)
+	s.know(2, "other", "standby")
+	s.serveAfter(40*ms, false)
+	s.call(2)
+	s.pass(100 * ms)
 	s.sentTo("standby")
 }
 
@@ -60,7 +82,7 @@ func TestCongestionIsForgottenAfterPromptRepliesOrAnIdleSecond(t *testing.T) {
 // A primary that is cut off from the store has no lease either, and then the standbys are needed at once.
 func TestLapsedLeaseIsCongestionOnlyTogetherWithLoss(t *testing.T) {
 	for _, lossy := range []bool{false, true} {
-		s := begin(t)
+		s := beginAfterLosses(t)
 		s.call(1)
 		if lossy {
 			s.pass(20 * ms)

@@ -19,6 +19,7 @@ type datagram struct {
 
 	entries []entry
 	open    int  // Entries that are not answered.
+	heard   bool // Some reply has come.
 	sampled bool // Its round trip has been measured.
 	useful  bool // Some reply has shown that the destination can serve.
 }
@@ -77,6 +78,7 @@ func (c *Core) release(g *datagram) {
 func (c *Core) expire(g *datagram) {
 	if c.acknowledge(g) {
 		c.fail(g.to, g.address)
+		c.congestion.countTimeout()
 	}
 	repeatAt, forgetAt := g.sent.Add(max(maxBackoff, g.to.roundTrip.timeout())), g.sent.Add(2*maxTimeout)
 	for i := range g.entries {
@@ -139,6 +141,10 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
 	d, e := g.to, &g.entries[index]
 	c.restartTimersBehind(g)
 	onTime := c.acknowledge(g)
+	if !g.heard {
+		g.heard = true
+		c.congestion.countReply(onTime)
+	}
 	c.noteTransport(g, reply.Verdict, streamed)
 	if d.silentSince != 0 && d != c.store && !streamed {
 		c.congestion.note(now, g, reply, c.shortLease(d))

@@ -20,20 +20,26 @@ type quietFleet struct {
 
 const quietCallsPerClient, quietTenantsPerClient, quietPacketsPerServer = 12, 10, 850
 
+func newQuietFleet(t *testing.T) *quietFleet {
+	size := Size{Servers: 6, Groups: 120, Tenants: 2400, Clients: 300}
+	setup := Setup{Size: size, Seed: *scenarioSeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 10, Sync: ms}
+	f := &quietFleet{scenario: scenario{NewWorld(setup), t}}
+	f.Form()
+	for range size.Clients * quietTenantsPerClient {
+		f.tenants = append(f.tenants, ids.TenantID(1+f.rand.IntN(size.Tenants)))
+	}
+	f.offer(6*time.Second, 1) // The clients learn their routes.
+	return f
+}
+
 // withQuietFleets runs a story twice. A port with the shorter queue shows loss, but hardly any delay.
 func withQuietFleets(t *testing.T, story func(*quietFleet)) {
 	t.Parallel()
 	for _, queuedPackets := range []time.Duration{8, 42} {
 		t.Run(fmt.Sprintf("a queue of %d packets", queuedPackets), func(t *testing.T) {
 			t.Parallel()
-			size := Size{Servers: 6, Groups: 120, Tenants: 2400, Clients: 300}
-			setup := Setup{Size: size, Seed: *scenarioSeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 10, Sync: ms}
-			f := &quietFleet{scenario: scenario{NewWorld(setup), t}, queue: queuedPackets * time.Second / quietPacketsPerServer}
-			f.Form()
-			for range size.Clients * quietTenantsPerClient {
-				f.tenants = append(f.tenants, ids.TenantID(1+f.rand.IntN(size.Tenants)))
-			}
-			f.offer(6*time.Second, 1) // The clients learn their routes.
+			f := newQuietFleet(t)
+			f.queue = queuedPackets * time.Second / quietPacketsPerServer
 			for _, m := range f.Servers {
 				m.Limit(Capacity{Messages: quietPacketsPerServer, Queue: f.queue, Arrivals: true})
 			}
@@ -83,4 +89,16 @@ func TestOverloadOfManyQuietClientsEndsWhenALostZoneReturns(t *testing.T) {
 		each(zone, (*Machine).Start)
 		f.recovers()
 	})
+}
+
+// Jitter once passed for congestion, and each rare loss then cost its call many round trips.
+func TestJitterWithRareLossIsNotTakenForOverload(t *testing.T) {
+	t.Parallel()
+	const jitter = 20 * ms
+	f := newQuietFleet(t)
+	f.Disturb(f.Others(), f.Others(), Noise{Loss: 0.01, Late: 1, Delay: jitter})
+	calls := f.offer(5*time.Second, 1)
+	f.Run(recoveryLimit)
+	slow := where(calls, func(call *Call) bool { return call.Wait() > 10*jitter })
+	f.expect(len(slow) < len(calls)/500, "%d of %d calls waited for five of the longest round trips", len(slow), len(calls))
 }
