@@ -21,7 +21,7 @@ groups:
 
       - alert: TsoRefusing
         expr: >-
-          sum by (job) (rate(tso_replies_total{verdict="refused"}[1m]))
+          sum by (job) (rate(tso_refusals_total{reason!~"over_limit|over_share"}[1m]))
           / sum by (job) (rate(tso_replies_total{verdict!="parked"}[1m])) > 0.01
         for: 2m
         labels: {severity: page}

@@ -36,6 +36,8 @@ tests:
   - interval: 5s
     input_series:
       - {series: 'tso_replies_total{job="tso", instance="a", verdict="refused"}', values: 0x10 0+100x60}
+      - {series: 'tso_refusals_total{job="tso", instance="a", reason="no_lease"}', values: 0x10 0+100x60}
+      - {series: 'tso_refusals_total{job="tso", instance="a", reason="over_limit"}', values: 0+50x71}
       - {series: 'tso_replies_total{job="tso", instance="a", verdict="issued"}', values: 0+900x71}
       - {series: 'tso_replies_total{job="tso", instance="a", verdict="parked"}', values: 0+500x71}
     alert_rule_test:

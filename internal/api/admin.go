@@ -131,6 +131,9 @@ func operation(p *tsov1.ChangeRequest) catalog.Operation {
 	case *tsov1.ChangeRequest_AdvanceTenant:
 		advance := o.AdvanceTenant
 		return op{Kind: catalog.Advance, Tenants: tenants(advance.Tenant), To: stamp.Timestamp(advance.To), Force: advance.Force}
+	case *tsov1.ChangeRequest_LimitTenants:
+		limit := o.LimitTenants
+		return op{Kind: catalog.Limit, Tenants: tenants(limit.Tenants...), Rates: catalog.Rates{Requests: limit.Requests, Values: limit.Values}}
 	case *tsov1.ChangeRequest_MergeGroups:
 		return op{Kind: catalog.Merge, Groups: groups(o.MergeGroups.Sources...), Target: ids.GroupID(o.MergeGroups.Into)}
 	case *tsov1.ChangeRequest_SplitGroup:

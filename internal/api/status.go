@@ -6,7 +6,9 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -25,6 +27,8 @@ func StatusToProto(s store.Status) *tsov1.StatusResponse {
 		Transfers:      convert.Each(s.Transfers, transferToProto),
 		Offsets:        convert.Each(s.Offsets, func(o catalog.Offset) *tsov1.Offset { return offsetToProto(o, s.LeastOffset) }),
 		LeastOffsetMs:  uint64(s.LeastOffset / stamp.Millisecond),
+		Limits:         convert.Each(catalog.SortedLimits(s.Limits), limitToProto),
+		Throttled:      convert.Each(s.Throttled, throttledToProto),
 		BalancerPaused: s.BalancerPaused,
 		Failovers:      convert.Each(s.Failovers, failoverToProto),
 		FailoverCount:  s.FailoverCount,
@@ -36,6 +40,14 @@ func offsetToProto(o catalog.Offset, least stamp.Timestamp) *tsov1.Offset {
 	return &tsov1.Offset{
 		Tenant: uint64(o.Tenant), OffsetMs: uint64(max(o.InUse, least) / stamp.Millisecond), Advancing: o.Announced != 0, Suspended: o.Suspended,
 	}
+}
+
+func limitToProto(l catalog.TenantLimit) *tsov1.Limit {
+	return &tsov1.Limit{Tenant: uint64(l.Tenant), Requests: l.Rates.Requests, Values: l.Rates.Values}
+}
+
+func throttledToProto(t msg.Throttled) *tsov1.Throttled {
+	return &tsov1.Throttled{Tenant: uint64(t.Tenant), ByLimit: t.Reason == wire.OverLimit}
 }
 
 func failoverToProto(f store.Failover) *tsov1.Failover {

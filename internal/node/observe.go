@@ -70,6 +70,7 @@ func collectCluster(to scrape, r admin.Report) {
 	tenants, _ := r.Totals()
 	to.gauge("tso_tenants", "Tenants.", float64(tenants))
 	to.gauge("tso_tenants_waiting", "Tenants whose groups have no live primary.", float64(r.Waiting()))
+	to.gauge("tso_tenants_throttled", "Tenants that were refused in the last second, for being over their limit or their share.", float64(len(r.Throttled)))
 	to.gauge("tso_groups", "Groups.", float64(len(r.Groups)))
 	for risk, label := range riskLabels {
 		to.gauge("tso_groups_at_risk", "Groups that have a risk.", float64(len(r.AtRisk(risk))), "risk", label)

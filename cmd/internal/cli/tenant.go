@@ -11,8 +11,8 @@ import (
 )
 
 func init() {
-	root.AddCommand(family("tenant", "List, show, create, delete, move and advance tenants",
-		tenantList(), tenantShow(), tenantCreate(), tenantDelete(), tenantMove(), tenantAdvance()))
+	root.AddCommand(family("tenant", "List, show, create, delete, move, advance and limit tenants",
+		tenantList(), tenantShow(), tenantCreate(), tenantDelete(), tenantMove(), tenantAdvance(), tenantLimit()))
 }
 
 func tenantCreate() *cobra.Command {
@@ -101,5 +101,33 @@ Nothing can undo it, so check the value with "tso decode" first.`,
 		ts, toErr := parseTimestamp(to)
 		req.Operation = &tsov1.ChangeRequest_AdvanceTenant{AdvanceTenant: &tsov1.AdvanceTenant{Tenant: tenant, To: uint64(ts), Force: force}}
 		return fmt.Sprintf("advanced tenant %d beyond %d (%s)", tenant, ts, ts.Time().UTC().Format(millisecondLayout)), cmp.Or(tenantErr, toErr)
+	})
+}
+
+func tenantLimit() *cobra.Command {
+	var limit admin.Limit
+	cmd := &cobra.Command{
+		Use:   "limit TENANT... [--requests N] [--values N]",
+		Short: "Cap the requests and values that tenants may take in a second",
+		Long: `Limit sets the most that each tenant may take in a second, over all its clients and
+protocols. Beyond that the tenant gets retryable refusals, and "tso status" names it.
+
+The command replaces the tenant's whole limit: a flag that is 0 or left out sets
+no cap. The Go client combines the calls that wait together into one request, so
+use --values to cap its calls.`,
+		Example: `  tso tenant limit 7 8 --requests 1000 --values 50000
+  tso tenant limit 7 --requests 0 --values 0`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().Uint32Var(&limit.Requests, "requests", 0, "the most requests a second, or 0 for no cap")
+	cmd.Flags().Uint32Var(&limit.Values, "values", 0, "the most timestamps a second, or 0 for no cap")
+	cmd.MarkFlagsOneRequired("requests", "values")
+	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		tenants, err := parseIDs("tenant", args)
+		req.Operation = &tsov1.ChangeRequest_LimitTenants{LimitTenants: &tsov1.LimitTenants{Tenants: tenants, Requests: limit.Requests, Values: limit.Values}}
+		if limit == (admin.Limit{}) {
+			return "removed the limit of " + admin.Some("tenant", tenants), err
+		}
+		return fmt.Sprintf("limited %s to %v", admin.Some("tenant", tenants), limit), err
 	})
 }

@@ -21,6 +21,7 @@ type Detail struct {
 
 	OffsetMS uint64 `json:"offset_ms,omitempty"`      // The tenant's offset.
 	Ceiling  uint64 `json:"ceiling,omitempty,string"` // The group's ceiling plus the tenant's offset.
+	Limit    *Limit `json:"limit,omitempty"`          // The tenant's limit.
 
 	Members   []Server   `json:"members,omitempty"` // The group's members.
 	Leads     []Group    `json:"leads,omitempty"`   // The groups that the server is primary of.
@@ -64,6 +65,7 @@ func (r Report) Tenant(id uint64) (Detail, error) {
 	if offset.OffsetMS != 0 {
 		d.Summary += fmt.Sprintf(" It has been advanced, and its ceiling is %d (%s UTC).", d.Ceiling, stamp.Timestamp(d.Ceiling).Time().UTC().Format(time.DateTime))
 	}
+	r.describeLimit(&d)
 	if offset.Suspended {
 		d.Summary += " The tenant is suspended until every store member has saved its advance."
 	}

@@ -14,16 +14,18 @@ import (
 // Report is a cluster's status together with a diagnosis of its problems. `tso status`, the status page and the
 // metrics all show a Report. In JSON, IDs are numbers, timestamps are decimal strings, and a list is never null.
 type Report struct {
-	Problems       []string   `json:"problems"`
-	Store          Store      `json:"store"`
-	Servers        []Server   `json:"servers"`
-	Groups         []Group    `json:"groups"`
-	Transfers      []Transfer `json:"transfers"`
-	Offsets        []Offset   `json:"offsets"`
-	LeastOffsetMS  uint64     `json:"least_offset_ms"`
-	BalancerPaused bool       `json:"balancer_paused"`
-	Failovers      []Failover `json:"failovers"` // Newest first.
-	FailoverCount  uint64     `json:"failover_count"`
+	Problems       []string    `json:"problems"`
+	Store          Store       `json:"store"`
+	Servers        []Server    `json:"servers"`
+	Groups         []Group     `json:"groups"`
+	Transfers      []Transfer  `json:"transfers"`
+	Offsets        []Offset    `json:"offsets"`
+	LeastOffsetMS  uint64      `json:"least_offset_ms"`
+	Limits         []Limit     `json:"limits"`
+	Throttled      []Throttled `json:"throttled"`
+	BalancerPaused bool        `json:"balancer_paused"`
+	Failovers      []Failover  `json:"failovers"` // Newest first.
+	FailoverCount  uint64      `json:"failover_count"`
 
 	Samples []*tsov1.Sample `json:"-"`
 }
@@ -130,6 +132,7 @@ func NewReport(p *tsov1.StatusResponse) Report {
 		FailoverCount:  p.FailoverCount,
 		Samples:        p.Samples,
 	}
+	r.Limits, r.Throttled = limitsOf(p), throttledOf(p)
 	r.LeastOffsetMS = p.LeastOffsetMs
 	r.Offsets = list(p.Offsets, func(o *tsov1.Offset) Offset { return Offset{o.Tenant, o.OffsetMs, o.Advancing, o.Suspended} })
 	r.Servers = list(p.Servers, func(s *tsov1.Server) Server {

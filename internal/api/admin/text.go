@@ -38,6 +38,9 @@ func (r Report) Text(all bool) string {
 		if r.BalancerPaused {
 			fmt.Fprintln(w, "The balancer is paused; `tso balancer resume` starts it again.")
 		}
+		for _, sentence := range r.throttlingNotes() {
+			fmt.Fprintln(w, sentence)
+		}
 		// Servers that need attention come first, so that a truncated table still shows them.
 		servers := slices.SortedStableFunc(slices.Values(r.Servers), func(a, b Server) int {
 			return slices.Index(ServerStates, a.State()) - slices.Index(ServerStates, b.State())

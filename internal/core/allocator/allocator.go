@@ -1,10 +1,15 @@
 // Package allocator is the counter from which a primary issues one group's values. The package keeps the safety rule
 // "between floor and ceiling": an Allocator issues only rising values, above every floor that it has been given, and
-// at or below a ceiling that the store has saved. Start with Issue.
+// at or below a ceiling that the store has saved. Start with Issue. share.go keeps one tenant from taking the values of
+// the others.
 package allocator
 
 import (
+	"errors"
+
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
@@ -13,6 +18,12 @@ const (
 	// reservePeriods is how many raises a group should be able to miss at its present rate.
 	reservePeriods = 16
 	maxReserve     = catalog.Lead / 2
+)
+
+// The reasons for which Take issues nothing.
+var (
+	ErrCeiling   = errors.New("the values would pass the ceiling")
+	ErrOverShare = errors.New("the tenant has taken its share of the group's values")
 )
 
 // Allocator serves one epoch of one group. Each epoch needs a new Allocator.
@@ -24,6 +35,8 @@ type Allocator struct {
 	// group can therefore keep serving while the store cannot save a higher ceiling.
 	reserve stamp.Timestamp
 	issued  stamp.Timestamp // How many values were issued since the last call of PlanRaise.
+
+	shares shares
 }
 
 // New returns an allocator that starts above floor.
@@ -39,11 +52,29 @@ func (a *Allocator) Lift(floor, ceiling stamp.Timestamp) {
 	assert.That(a.last <= a.ceiling, "a floor lies above its ceiling")
 }
 
+// Take is Issue for one tenant of the group, which gets no more than its share.
+func (a *Allocator) Take(now clock.Instant, realTime stamp.Timestamp, tenant ids.TenantID, count uint32) (stamp.Timestamp, error) {
+	room := a.ceiling - (a.next(realTime) - 1)
+	if stamp.Timestamp(count) <= room && !a.shares.take(now, tenant, stamp.Timestamp(count), room) {
+		return 0, ErrOverShare
+	}
+	first, ok := a.Issue(realTime, count)
+	if !ok {
+		return 0, ErrCeiling
+	}
+	return first, nil
+}
+
+// next returns the next value to issue.
+func (a *Allocator) next(realTime stamp.Timestamp) stamp.Timestamp {
+	return max(a.last+1, min(realTime, a.ceiling.Past(a.reserve)))
+}
+
 // Issue returns the first of count consecutive values, as near to real time as floor and ceiling allow. If the values
 // would pass the ceiling, Issue issues nothing and returns false.
 func (a *Allocator) Issue(realTime stamp.Timestamp, count uint32) (first stamp.Timestamp, ok bool) {
 	assert.That(count > 0, "asked for no values")
-	first = max(a.last+1, min(realTime, a.ceiling.Past(a.reserve)))
+	first = a.next(realTime)
 	last := first + stamp.Timestamp(count) - 1
 	if last > a.ceiling {
 		return 0, false
@@ -61,5 +92,6 @@ func (a *Allocator) Low() bool { return a.ceiling-a.last < a.reserve/2 }
 func (a *Allocator) PlanRaise() stamp.Timestamp {
 	a.reserve = min(max(a.issued*reservePeriods, a.reserve/2, catalog.MinReserve), maxReserve)
 	a.issued = 0
+	a.shares.forgetIdle()
 	return a.last + a.reserve
 }

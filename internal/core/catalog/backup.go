@@ -37,6 +37,7 @@ type Backup struct {
 	LeastOffset stamp.Timestamp `cbor:"11,keyasint,omitempty"`
 
 	RevokedKeys []ids.RevokedKey `cbor:"12,keyasint,omitempty"`
+	Limits      []TenantLimit    `cbor:"20,keyasint,omitempty"`
 }
 
 // SavedOffset is one tenant's offset.
@@ -74,6 +75,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 		Cluster: c.Cluster, Peers: c.Peers, Revision: c.Applied.Revision, Version: c.Version,
 		Time: c.Time, Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset,
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
+		Limits: SortedLimits(c.Limits),
 	}
 	for _, g := range c.GroupsWhere(nil) {
 		b.Groups = append(b.Groups, SavedGroup{ID: g.ID, Tenants: c.tenants[g.ID], Pinned: g.Pinned})
@@ -109,7 +111,7 @@ func (b *Backup) raise(offset, advancedTo stamp.Timestamp) stamp.Timestamp {
 // valid reports whether a catalog could have produced b. A checksum proves only that the file is as it was written.
 func (b *Backup) valid() bool {
 	switch {
-	case len(b.Groups) == 0 || len(b.Groups) > MaxGroups || b.Tenants() > MaxTenants || len(b.Offsets) > MaxOffsets:
+	case len(b.Groups) == 0 || len(b.Groups) > MaxGroups || b.Tenants() > MaxTenants || len(b.Offsets) > MaxOffsets || len(b.Limits) > MaxLimits:
 		return false
 	case b.Initial.Groups == 0 || b.LastGroup > math.MaxInt64 || b.Limit > maxTime+maxTime/4 || !validOffset(b.LeastOffset):
 		return false
@@ -174,4 +176,7 @@ func (c *Catalog) restore(op Operation) {
 	c.revokeKeys(op)
 	c.layOut(b.Groups)
 	c.LastGroup = b.LastGroup
+	for _, saved := range b.Limits {
+		c.setLimits([]ids.TenantID{saved.Tenant}, saved.Rates)
+	}
 }

@@ -15,6 +15,7 @@ type change struct {
 	groups     []ids.GroupID
 	owners     []Owned
 	offsets    []Offset
+	limits     []TenantLimit
 	raised     []Raise
 	outcomes   []Outcome
 	work       int // The work that this entry has spent on transfers; see maxWork.
@@ -50,11 +51,12 @@ func (c *Catalog) finishChange() Result {
 	done := c.change
 	c.change = change{}
 	result := Result{Raised: done.raised, Outcomes: done.outcomes}
-	if !done.forceDelta && len(done.servers)+len(done.groups)+len(done.offsets) == 0 {
+	if !done.forceDelta && len(done.servers)+len(done.groups)+len(done.offsets)+len(done.limits) == 0 {
 		return result
 	}
 	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Previous: c.Changed, Position: c.Applied, Time: c.Time}
 	d.Owners, d.Offsets, d.LeastOffset = done.owners, done.offsets, c.LeastOffset
+	d.Limits = done.limits
 	d.RestartFloor, d.Resumed, d.Version = done.restartFloor, done.resumed, c.Version
 	if c.RevokedKeys.Revision == c.Applied.Revision {
 		d.RevokedKeys = new(c.RevokedKeys)
@@ -85,6 +87,7 @@ func (c *Catalog) Whole() *Delta {
 		d.RevokedKeys = new(c.RevokedKeys)
 	}
 	d.Version = c.Version
+	d.Limits = SortedLimits(c.Limits)
 	for _, s := range c.ServersWhere(nil) {
 		d.Servers = append(d.Servers, *s)
 	}

@@ -108,11 +108,13 @@ func Largest(t testing.TB) *Catalog {
 	}
 	advanced := forced(Operation{Kind: Advance, Tenants: span(firstTenant, MaxOffsets), To: stamp.Max / 2})
 	s.do(advanced)
+	s.do(Operation{Kind: Limit, Tenants: span(firstTenant, MaxLimits), Rates: Rates{Requests: math.MaxUint32, Values: math.MaxUint32}})
 
 	s.refuses(create(0, newTenant), "4000000 tenants at most")
 	s.refuses(split(fullGroup, firstTenant), "100000 groups at most")
 	s.refuses(move(fullGroup, s.Tenants(plainGroup)[0]), "over 250000 tenants")
 	s.refuses(forced(advance(firstTenant+MaxOffsets, dawn+hour)), "100000 different tenants at most")
+	s.refuses(limit(Rates{Values: 1}, firstTenant+MaxLimits), "limit 100000 tenants at most")
 	s.refuses(remove(span(firstTenant, MaxCommandTenants+1)...), "100000 tenants or 4096 groups at most")
 	s.refuses(Operation{Kind: Unpin, Groups: span(firstGroup, MaxCommandGroups+1)}, "100000 tenants or 4096 groups at most")
 	s.refuses(remove(s.scattered(span(firstGroup+20_000, MaxCommandGroups+1), MaxCommandTenants)...), "would change 4097 groups")
@@ -159,6 +161,7 @@ func Restored(t testing.TB, b *Backup) *Catalog {
 func (s *fixture) clone(t testing.TB) *fixture {
 	c, copied := *s.Catalog, *s
 	c.Owners, c.Offsets, c.tenants, c.announced = maps.Clone(c.Owners), maps.Clone(c.Offsets), maps.Clone(c.tenants), maps.Clone(c.announced)
+	c.Limits = maps.Clone(c.Limits)
 	c.Groups, c.Servers, c.led = maps.Clone(c.Groups), maps.Clone(c.Servers), maps.Clone(c.led)
 	for id, g := range c.Groups {
 		c.Groups[id] = new(*g)

@@ -9,6 +9,7 @@ const (
 	MaxGroups  = 100_000
 	MaxTenants = 4_000_000
 	MaxOffsets = 100_000 // Tenants that have ever been advanced.
+	MaxLimits  = 100_000 // Tenants that an operator has limited.
 
 	// maxTransfers and maxTransferTenants bound the queue of transfers. A command that finds the queue full must wait.
 	maxTransfers       = 2 * MaxCommandGroups

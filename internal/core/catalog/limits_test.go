@@ -189,6 +189,7 @@ func BenchmarkLongestEntry(b *testing.B) {
 		{"merge full", do(merge(emptyGroup, fullGroup))},
 		{"handover", do(handover(longName(busyServers), most...))},
 		{"drain", do(Operation{Kind: Drain, Server: longName(0)})},
+		{"limit", do(limit(Rates{Values: 1}, scattered...))},
 		{"unpin", do(Operation{Kind: Unpin, Groups: most})},
 		{"full queue", func(s *fixture) { s.fillQueue(plainGroup); s.settle() }},
 		{"balancer beside a full queue", func(s *fixture) {

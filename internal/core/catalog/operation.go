@@ -16,6 +16,7 @@ const (
 	Init    Kind = "init"    // Makes the layout in Initial.
 	Restore Kind = "restore" // Restores Backup, in place of Init. To is the furthest advance since the backup.
 	Create  Kind = "create"  // Creates Tenants above To, in Target or else in the smallest groups.
+	Limit   Kind = "limit"   // Limits Tenants to Rates.
 	Pin     Kind = "pin"     // Keeps the balancer from changing Groups.
 	Unpin   Kind = "unpin"   // Lets the balancer change Groups again.
 	Assign  Kind = "assign"  // Sets the members of Groups[0] to Members. The primary must stay first.
@@ -51,6 +52,7 @@ type Operation struct {
 	To      stamp.Timestamp `cbor:"7,keyasint,omitempty"`
 	Initial Initial         `cbor:"8,keyasint,omitzero"`
 	Backup  *Backup         `cbor:"11,keyasint,omitempty"`
+	Rates   Rates           `cbor:"20,keyasint,omitzero"`
 
 	Keys []ids.RevokedKey `cbor:"13,keyasint,omitempty"`
 
@@ -178,6 +180,8 @@ func (c *Catalog) start(s *Submit, op Operation) *Error {
 		c.finalize(op.MemberBuilds)
 	case Create:
 		c.create(op)
+	case Limit:
+		c.setLimits(op.Tenants, op.Rates)
 	case Pin, Unpin:
 		for _, id := range op.Groups {
 			if g := c.Groups[id]; g.Pinned != (op.Kind == Pin) {

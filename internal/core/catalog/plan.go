@@ -46,6 +46,8 @@ func (c *Catalog) planTransfers(op Operation) ([]*Transfer, *Error) {
 		return nil, c.checkFinalize(op.MemberBuilds)
 	case Create:
 		return c.planCreate(op)
+	case Limit:
+		return nil, c.checkLimit(op)
 	case Assign:
 		return nil, c.checkAssign(op)
 	case Pin, Unpin, Undrain, Pause, Resume:
@@ -75,7 +77,7 @@ func (c *Catalog) checkOperands(op Operation) *Error {
 	switch {
 	case len(op.Tenants) > MaxCommandTenants || len(op.Groups) > MaxCommandGroups:
 		return refuse("send them in parts", "one command can name %d tenants or %d groups at most", MaxCommandTenants, MaxCommandGroups)
-	case op.is(Create, Delete, Move, Split, Advance) && len(op.Tenants) == 0:
+	case op.is(Create, Delete, Move, Split, Advance, Limit) && len(op.Tenants) == 0:
 		return refuse("name at least one", "%s needs tenants", op.Kind)
 	case op.is(Pin, Unpin, Assign, Split, Merge, Handover) && len(op.Groups) == 0:
 		return refuse("name at least one", "%s needs groups", op.Kind)

@@ -140,12 +140,15 @@ func (a *adversary) proposal() *Proposal {
 func (a *adversary) operation() Operation {
 	op := Operation{
 		Kind: pick(a, []Kind{Finalize, Init, Create, Create, Pin, Unpin, Assign, Undrain, Undrain, Pause, Resume,
-			Move, Move, Move, Split, Split, Split, Merge, Merge, Handover, Handover, Drain, Advance, Advance, Delete}),
+			Move, Move, Move, Split, Split, Split, Merge, Merge, Handover, Handover, Drain, Advance, Advance, Delete, Limit}),
 		Tenants: some(a, a.tenant), Groups: some(a, a.group), Target: a.group(), Server: a.address(),
 		Members: some(a, a.address), To: pick(a, []stamp.Timestamp{0, a.now, a.now + hour, a.now + 100*hour}), Force: a.IntN(2) == 0, Automatic: a.IntN(4) == 0,
 	}
 	if op.Kind == Finalize {
 		op.MemberBuilds = MemberBuilds{"m1": a.anyBuild(), "m2": a.anyBuild(), "m3": a.anyBuild()}
+	}
+	if op.Kind == Limit {
+		op.Rates = pick(a, []Rates{{}, {Requests: 10}, {Requests: 1000, Values: 50_000}})
 	}
 	if op.Kind == Split && len(op.Tenants) > 0 {
 		op.Groups = []ids.GroupID{a.Owners[op.Tenants[0]]}

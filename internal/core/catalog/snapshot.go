@@ -86,7 +86,7 @@ func (c *Catalog) verifyRecords() error {
 	if c.Boots == nil {
 		return errors.New("a table is missing")
 	}
-	if len(c.Groups) > MaxGroups || len(c.Owners) > MaxTenants || len(c.Offsets) > MaxOffsets || len(c.Servers) > ids.MaxServers {
+	if len(c.Groups) > MaxGroups || len(c.Owners) > MaxTenants || len(c.Offsets) > MaxOffsets || len(c.Limits) > MaxLimits || len(c.Servers) > ids.MaxServers {
 		return errors.New("a table is over its limit")
 	}
 	seals := map[ids.GroupID]ids.Revision{}

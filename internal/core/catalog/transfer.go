@@ -204,6 +204,7 @@ func (c *Catalog) carry(t *Transfer) {
 	case Delete:
 		c.Watermark = max(c.Watermark, source.Ceiling)
 		c.reassign(t.Tenants, source.ID, 0)
+		c.setLimits(t.Tenants, Rates{})
 	}
 	if !t.Automatic {
 		source.Touched, target.Touched = c.Time, c.Time

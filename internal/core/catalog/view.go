@@ -25,6 +25,7 @@ type View struct {
 	LeastOffset stamp.Timestamp         // A lower bound on every tenant's offset. Only a restore sets one.
 
 	RevokedKeys KeyList
+	Limits      map[ids.TenantID]Rates // The tenants that an operator has limited; see tenant_limits.go.
 }
 
 // NewView returns an empty view.
@@ -34,6 +35,7 @@ func NewView() View {
 		Groups:  map[ids.GroupID]*Group{},
 		Owners:  map[ids.TenantID]ids.GroupID{},
 		Offsets: map[ids.TenantID]Offset{},
+		Limits:  map[ids.TenantID]Rates{},
 	}
 }
 
@@ -98,6 +100,7 @@ type Delta struct {
 
 	Offsets     []Offset        `cbor:"12,keyasint,omitempty"`
 	LeastOffset stamp.Timestamp `cbor:"13,keyasint,omitempty"`
+	Limits      []TenantLimit   `cbor:"20,keyasint,omitempty"` // Applied in order.
 
 	RevokedKeys *KeyList `cbor:"16,keyasint,omitempty"` // The whole list, if it has changed.
 
@@ -160,6 +163,9 @@ func (v *View) Follow(d *Delta) bool {
 	}
 	for _, record := range d.Offsets {
 		v.Offsets[record.Tenant] = record
+	}
+	for _, record := range d.Limits {
+		v.followLimit(record)
 	}
 	for _, address := range d.RemovedServers {
 		delete(v.Servers, address)

@@ -19,12 +19,16 @@ type callList struct {
 	slots []slot // Invariant: the first slot holds a call.
 	live  int    // Slots that hold a call.
 	end   place  // Where the next call will start.
+
+	requests uint32 // The sum of Requests over all the calls so far. It may wrap round, since only differences are used.
 }
 
 // slot is a call's places. It is left empty when the call ends, until that is worth tidying.
 type slot struct {
 	span
 	call *Call
+
+	requestsBefore, requestsAfter uint32 // The list's count of requests, without and with this call.
 }
 
 func (l *callList) empty() bool { return l.live == 0 }
@@ -32,7 +36,8 @@ func (l *callList) empty() bool { return l.live == 0 }
 func (l *callList) push(call *Call) {
 	call.start = l.end
 	l.end += place(call.Count)
-	l.slots = append(l.slots, slot{span{call.start, l.end}, call})
+	l.slots = append(l.slots, slot{span{call.start, l.end}, call, l.requests, l.requests + call.Requests})
+	l.requests += call.Requests
 	l.live++
 }
 
@@ -44,6 +49,12 @@ func (l *callList) search(at place) int {
 
 // within returns the slots that lie in a span.
 func (l *callList) within(s span) []slot { return l.slots[l.search(s.from):l.search(s.to)] }
+
+// requestsIn returns how many clients' requests a span stands for. The span must hold a call.
+func (l *callList) requestsIn(s span) uint32 {
+	slots := l.within(s)
+	return slots[len(slots)-1].requestsAfter - slots[0].requestsBefore
+}
 
 // next returns as many whole calls, from a place on, as one request can ask for. The span is empty if there are none.
 func (l *callList) next(from place) span {

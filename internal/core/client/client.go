@@ -54,7 +54,7 @@ const (
 	minTimeout = 10 * time.Millisecond
 	maxTimeout = time.Second
 	// maxBackoff limits the doubling of that timeout while a destination is silent or cannot serve. A parked
-	// request is repeated after the same time, which is shorter than a server keeps it.
+	// request is repeated after the same time, which is shorter than a server keeps it. A throttled tenant pauses for as long.
 	maxBackoff = 200 * time.Millisecond
 
 	// A tenant asks a standby too once it has waited for half its primary's lease or for hedgeAfter.
@@ -76,6 +76,12 @@ var (
 	ErrForbidden     = errors.New("tso: this client's certificate is limited to other tenants")
 	ErrWrongCluster  = errors.New("tso: the store belongs to another cluster than the one this client has been using")
 )
+
+// Throttled ends a forwarder's call when the primary refuses the tenant for taking too much, so that the forwarder can
+// pass the reason on at once. Any other client keeps its calls, and asks again after a pause.
+type Throttled wire.Reason
+
+func (t Throttled) Error() string { return wire.Reason(t).String() }
 
 // Transports says how the shell can reach other processes.
 type Transports uint8
@@ -109,6 +115,8 @@ type Config struct {
 type Call struct {
 	Tenant ids.TenantID
 	Count  uint32
+	// Requests is how many clients' requests a forwarder's call stands for. Other clients leave it zero.
+	Requests uint32
 	// OnlyPrimary keeps the call from going to standbys. A standby sets it when it forwards, so that no request can go round in a circle.
 	OnlyPrimary bool
 	Owner       any // The shell's; the core only hands it back.

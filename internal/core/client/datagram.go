@@ -216,6 +216,9 @@ func (c *Core) take(g *datagram, e *entry, reply *wire.Reply) outcome {
 	}
 	trusted := reply.Verdict == wire.Issued && d.checkClock(c.now, g, e, reply)
 	switch {
+	case waits && reply.Reason.Throttling() && e.attempt != nil:
+		c.takeThrottling(e, reply.Reason)
+		return settled
 	case waits:
 		// That a standby is forwarding tells a caller less than the primary's own reason does.
 		if a := e.attempt; a != nil && (reply.Reason != wire.Forwarding || a.tenant.reason == 0) {
@@ -257,6 +260,20 @@ func (c *Core) take(g *datagram, e *entry, reply *wire.Reply) outcome {
 		return tenantMustWait
 	}
 	return settled
+}
+
+// takeThrottling handles a refusal of a tenant that takes too much.
+func (c *Core) takeThrottling(e *entry, reason wire.Reason) {
+	switch t := e.attempt.tenant; {
+	case c.config.Forwarder:
+		c.end(t, e.calls, Throttled(reason))
+		if !t.calls.empty() {
+			c.restart(t) // The refusal is an answer, so the later calls are not overdue.
+		}
+	case e.attempt.round == e.round && !t.calls.empty(): // Otherwise a later request has taken this one's place.
+		t.reason, t.pausedUntil = reason, c.now.Add(maxBackoff)
+		c.restart(t)
+	}
 }
 
 // serve gives calls their values, and takes in the route and the forwarder that the reply may name.

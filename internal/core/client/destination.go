@@ -193,9 +193,11 @@ func (c *Core) transmit(d *destination) {
 			continue // They have been cancelled, or served from elsewhere.
 		}
 		a.asked = calls.to
-		c.addRequest(g, entry{attempt: a, round: a.round, calls: calls, begun: t.calls.end}, wire.Request{
-			Tenant: t.id, Count: uint32(calls.to - calls.from), Group: t.group, Seen: t.seen, Mode: a.mode, Leased: leased,
-		})
+		request := wire.Request{Tenant: t.id, Count: uint32(calls.to - calls.from), Group: t.group, Seen: t.seen, Mode: a.mode, Leased: leased}
+		if c.config.Forwarder {
+			request.Combined = t.calls.requestsIn(calls)
+		}
+		c.addRequest(g, entry{attempt: a, round: a.round, calls: calls, begun: t.calls.end}, request)
 		// Some calls may not have fitted one request. A tenant above the first rung leaves them until the oldest are served,
 		// because its requests are copied to several servers, and each copy that is answered uses up values.
 		if t.rung == askPrimary {

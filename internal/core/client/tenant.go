@@ -48,6 +48,10 @@ type tenant struct {
 	attempts [rungs]attempt
 	climb    timer
 	reason   wire.Reason // The last that was given for not serving the tenant.
+
+	// pausedUntil is when a throttled tenant may ask again. Until then it asks nobody, since all would give the same answer.
+	// It is zero if the tenant is not paused.
+	pausedUntil clock.Instant
 }
 
 // attempt is the state of a tenant's requests on one rung, which all go to one destination.
@@ -100,7 +104,15 @@ func (c *Core) add(t *tenant, call *Call) {
 
 // restart takes a tenant to the bottom of the ladder, with a fresh wait.
 func (c *Core) restart(t *tenant) {
-	t.since, t.rung, t.reason = c.now, askPrimary, 0
+	t.since, t.rung = c.now, askPrimary
+	switch {
+	case t.pausedUntil == 0:
+		t.reason = 0
+	case c.now < t.pausedUntil:
+		c.aim(t)
+		return
+	}
+	t.pausedUntil = 0
 	if c.now >= t.forwarderUntil {
 		t.forwarder = nil
 	}
@@ -114,6 +126,9 @@ func (c *Core) restart(t *tenant) {
 // climb takes a tenant that has waited too long one rung up.
 func (c *Core) climb(t *tenant) {
 	switch {
+	case t.pausedUntil != 0:
+		c.restart(t)
+		return
 	case t.onlyPrimary: // It stays on the first rung.
 	case len(t.members) == 0:
 		t.rung = askStore
@@ -144,11 +159,14 @@ func (c *Core) aim(t *tenant) {
 		}
 		c.enqueue(a, r == askStandby || r == askOtherStandby)
 	}
-	if t.onlyPrimary || t.rung == askStore {
+	switch {
+	case t.pausedUntil != 0:
+		c.timers.set(&t.climb, t.pausedUntil)
+	case t.onlyPrimary || t.rung == askStore:
 		c.timers.stop(&t.climb)
-		return
+	default:
+		c.timers.set(&t.climb, t.since.Add(c.patience(t)))
 	}
-	c.timers.set(&t.climb, t.since.Add(c.patience(t)))
 }
 
 // patience is how long a tenant may wait in all before it climbs from its present rung.
@@ -164,7 +182,7 @@ func (c *Core) patience(t *tenant) time.Duration {
 
 func (c *Core) destinationFor(t *tenant, r rung) *destination {
 	switch {
-	case r > t.rung:
+	case r > t.rung || t.pausedUntil != 0:
 		return nil
 	case r == askStore:
 		return c.store

@@ -239,6 +239,8 @@ type Load struct {
 	Traffic Traffic     `cbor:"3,keyasint,omitzero"`
 	// Congested means that many of the server's clients report queueing on the way to the server.
 	Congested bool `cbor:"4,keyasint,omitempty"`
+	// Throttled names up to MaxThrottled tenants that the server has refused for taking too much.
+	Throttled []Throttled `cbor:"5,keyasint,omitempty"`
 	// Tenants holds the server's BusiestTenants, and the tenants that a member has asked it to watch.
 	Tenants []TenantLoad `cbor:"10,keyasint,omitempty"`
 }
@@ -265,6 +267,16 @@ type Waits struct {
 	_             struct{} `cbor:",toarray"`
 	Refused       uint32
 	LongestMicros uint32
+}
+
+// MaxThrottled keeps a Load small.
+const MaxThrottled = 16
+
+// Throttled is a tenant that was refused, and why.
+type Throttled struct {
+	_      struct{} `cbor:",toarray"`
+	Tenant ids.TenantID
+	Reason wire.Reason
 }
 
 // Traffic sums up the requests that a server did not serve at once.

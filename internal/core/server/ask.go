@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/allocator"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/lease"
@@ -164,6 +165,7 @@ func (s *Server) tryAnswer(p *pending) nextStep {
 func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) nextStep {
 	holder := s.current.holder
 	offset, suspended := s.view.OffsetOf(p.Tenant)
+	rates, limited := s.view.Limits[p.Tenant]
 	switch {
 	case suspended:
 		return p.wait(wire.Suspended, awaitChange)
@@ -176,13 +178,20 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) nextStep 
 		return p.wait(wire.NoLease, awaitChange)
 	case !p.Leased && !holder.Confirmed(p.round): // Unless the client checks our clock itself, a renewal round must confirm the lease.
 		return p.wait(wire.Confirming, awaitRound)
+	case limited && s.overLimit(p.Tenant, rates):
+		return s.throttle(p, wire.OverLimit)
 	}
-	first, ok := primary.Issue(s.realTime(), p.Count)
+	first, err := primary.Take(s.now, s.realTime(), p.Tenant, p.Count)
 	if primary.Low() {
 		s.raiseEarly(g.ID, primary)
 	}
-	if !ok {
+	switch {
+	case err == allocator.ErrOverShare:
+		return s.throttle(p, wire.OverShare)
+	case err != nil:
 		return p.wait(wire.CeilingReached, awaitChange)
+	case limited:
+		s.chargeLimit(p, rates)
 	}
 	reply := wire.Reply{
 		Verdict: wire.Issued, First: first + offset,

@@ -30,7 +30,7 @@ func newForwarder(config Config) *client.Core {
 func (s *Server) forward(p *pending) {
 	begin := p.call == nil
 	if begin {
-		p.call = &client.Call{Tenant: p.Tenant, Count: p.Count, OnlyPrimary: p.Mode == wire.Standby, Owner: p}
+		p.call = &client.Call{Tenant: p.Tenant, Count: p.Count, Requests: p.ClientRequests(), OnlyPrimary: p.Mode == wire.Standby, Owner: p}
 	}
 	if g := s.view.GroupOf(p.Tenant); g != nil {
 		s.forwarder.Learn(s.now, p.call, msg.RouteTo(&s.view, g))
@@ -77,12 +77,15 @@ func (s *Server) flushForwarder() {
 		}
 	}
 	for _, call := range f.Done {
+		throttled, isThrottled := call.Err.(client.Throttled)
 		switch p := call.Owner.(*pending); {
 		case p.answered: // This server has answered it meanwhile.
 		case call.Err == nil:
 			s.answer(p, wire.Reply{Verdict: wire.Issued, First: call.First, Forwarded: true})
 		case errors.Is(call.Err, client.ErrUnknownTenant):
 			s.answer(p, wire.Reply{Verdict: wire.UnknownTenant})
+		case isThrottled:
+			s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: wire.Reason(throttled)})
 		default:
 			s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: wire.NoStore})
 		}

@@ -88,6 +88,8 @@ func (s *Server) reportLoad() {
 	report := &msg.Load{Server: s.config.Self, Traffic: s.traffic.recent, Congested: s.congestion.high()}
 	s.traffic.recent, s.congestion = msg.Traffic{}, congestion{wasHigh: report.Congested}
 	report.Tenants = s.reportTenants()
+	report.Throttled, s.traffic.throttled = s.traffic.throttled, nil
+	s.forgetAllowances()
 	var newlyBusy []ids.TenantID
 	for _, id := range slices.Sorted(maps.Keys(s.current.primaries)) {
 		m := &s.current.primaries[id].meter

@@ -6,7 +6,7 @@
 //
 // Start with ask.go, which answers requests. renew.go keeps the lease, groups.go follows the catalog and raises
 // ceilings, forward.go passes requests on to their primaries, claim.go takes groups from a primary that nobody can
-// reach, and busy.go spreads the clients of a very busy tenant.
+// reach, busy.go spreads the clients of a very busy tenant, and throttle.go refuses a tenant that takes too much.
 package server
 
 import (
@@ -76,6 +76,7 @@ type Server struct {
 	parked     parkedRequests // See ask.go.
 	forwarder  *client.Core   // See forward.go.
 	busy       busyTenants
+	allowances map[ids.TenantID]allowance // See throttle.go.
 	traffic    traffic
 	congestion congestion
 	census     census
@@ -118,6 +119,7 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{config: config, view: catalog.NewView(), forwarder: newForwarder(config)}
 	s.busy.calls = map[ids.TenantID]*uint64{}
+	s.allowances = map[ids.TenantID]allowance{}
 	s.store.setMembers(config.Store)
 	s.reincarnate()
 	return s, nil

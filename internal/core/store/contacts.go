@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
 )
 
 const (
@@ -50,11 +51,12 @@ type contact struct {
 	clock wallReading // The server's wall clock, which is asked for only while the members' clocks disagree.
 
 	// See stats.go.
-	rate      uint64        // Requests a second, in the server's latest load report.
-	reported  clock.Instant // When that report arrived.
-	lastReady clock.Instant // When the server was last known to be ready. Zero until its revocation begins.
-	groupsLed int           // How many groups it was primary of when its revocation began.
-	failure   string        // Why the revocation began.
+	rate      uint64          // Requests a second, in the server's latest load report.
+	reported  clock.Instant   // When that report arrived.
+	throttled []msg.Throttled // The tenants that the report says were refused.
+	lastReady clock.Instant   // When the server was last known to be ready. Zero until its revocation begins.
+	groupsLed int             // How many groups it was primary of when its revocation began.
+	failure   string          // Why the revocation began.
 }
 
 func (m *Member) getOrCreateContact(address ids.Address, incarnation ids.Incarnation) *contact {

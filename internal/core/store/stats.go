@@ -67,6 +67,7 @@ func (m *Member) handleLoad(load *msg.Load) {
 	}
 	c, recent := m.getOrCreateContact(s.Address, s.Incarnation), &m.stats.recent
 	c.rate, c.reported = 0, m.now
+	c.throttled = load.Throttled[:min(len(load.Throttled), msg.MaxThrottled)]
 	for _, g := range load.Groups {
 		c.rate += uint64(g.Rate)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
 )
 
 // Status is the cluster as one member sees it. It shares no memory that the member will change.
@@ -33,6 +34,8 @@ type Status struct {
 	Transfers      []catalog.Transfer
 	Offsets        []catalog.Offset
 	LeastOffset    stamp.Timestamp
+	Limits         map[ids.TenantID]catalog.Rates
+	Throttled      []msg.Throttled // The tenants that were refused in about the last second, for taking too much.
 	BalancerPaused bool
 
 	Samples       []Sample
@@ -109,6 +112,12 @@ func (m *Member) Status(now clock.Instant) (finish func() Status) {
 		Samples: slices.Clone(past.samples), Failovers: slices.Clone(past.failovers), FailoverCount: past.failoverCount,
 		Groups:  make([]GroupStatus, 0, len(c.Groups)),
 		Offsets: slices.Collect(maps.Values(c.Offsets)), LeastOffset: c.LeastOffset, Version: c.Version,
+		Limits: maps.Clone(c.Limits),
+	}
+	for _, server := range m.contacts.all {
+		if server.reported.Within(loadReportTTL, now) {
+			status.Throttled = append(status.Throttled, server.throttled...)
+		}
 	}
 	if m.role.leader != nil && m.serving() {
 		status.Leader = m.role.leader.address

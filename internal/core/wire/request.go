@@ -39,10 +39,16 @@ type Request struct {
 	// network, where the server cannot see it.
 	Queueing bool `cbor:"11,keyasint,omitempty"`
 
+	// Combined is how many clients' requests a forwarder has combined in this one. Only messages between servers carry it.
+	Combined uint32 `cbor:"12,keyasint,omitempty"`
+
 	// Client is a random tag of the sender, and Zone is its ZoneTag. A primary picks the sender's forwarder by them.
 	Client uint16 `cbor:"-"`
 	Zone   uint16 `cbor:"-"`
 }
+
+// ClientRequests is how many requests this one counts as, against its tenant's limit.
+func (r *Request) ClientRequests() uint32 { return max(r.Combined, 1) }
 
 // Mode says what a server should do with a request for a tenant that it does not serve. A server
 // forwards a request only in a later mode than it came in, so a request makes three hops at most.
@@ -80,7 +86,8 @@ const (
 	Parked    // An acknowledgement, and no answer yet; see Reason.
 )
 
-// Reason says why a request was parked or refused. Only NoLease matters to a client: no other tenant will fare better there.
+// Reason says why a request was parked or refused. A client acts on NoLease, because no other tenant will fare
+// better there, and on the reasons that are Throttling.
 type Reason uint8
 
 // The reasons, as String words them.
@@ -95,7 +102,12 @@ const (
 	Suspended
 	Confirming
 	Forwarding
+	OverShare
+	OverLimit
 )
+
+// Throttling reports whether the reason is that the tenant takes too much. No other server would answer differently.
+func (r Reason) Throttling() bool { return r == OverShare || r == OverLimit }
 
 func (r Reason) String() string {
 	switch r {
@@ -119,6 +131,10 @@ func (r Reason) String() string {
 		return "the store has not confirmed the primary's lease"
 	case Forwarding:
 		return "the primary has not answered"
+	case OverShare:
+		return "the tenant has taken its share of its group's values"
+	case OverLimit:
+		return "the tenant is over the limit that an operator has set"
 	}
 	return "no reason given"
 }

@@ -31,6 +31,8 @@ var bugs = []bug{
 		"if command.BoundsThePast() {", "if false {"),
 	plant("a restart of a bare majority takes the faster clock", "core/store/time.go",
 		"return min(max(least, fastest), most)", "return max(least, most)"),
+	plant("a tenant may take any share of its group's values", "core/allocator/share.go",
+		"if own > share {", "if false {"),
 
 	// Under the lease.
 	plant("no lease check", "core/server/ask.go",

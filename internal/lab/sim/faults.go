@@ -54,6 +54,7 @@ func (r *run) startFaults() {
 	r.onMoment = r.aimAt
 	r.every(r.mix.faultGap, func() { r.inject(r.drawVictim()) })
 	r.every(time.Second, r.backUp)
+	r.startGreed()
 }
 
 func (r *run) drawVictim() *Machine {

@@ -47,7 +47,9 @@ type judge struct {
 	wanted   map[ids.TenantID]wanted
 	advances map[ids.TenantID]advances
 
-	wallsAhead time.Duration // The furthest ahead that two machines' wall clocks have been at once.
+	wallsAhead  time.Duration        // The furthest ahead that two machines' wall clocks have been at once.
+	biasedAhead time.Duration        // The furthest that BiasTime has put a server ahead.
+	lifts       map[ids.GroupID]lift // See greed.go.
 }
 
 // wanted is the last create or delete that was submitted for a tenant. Once it is confirmed, it must stay done.
@@ -91,6 +93,7 @@ func newJudge() judge {
 		absences:  map[ids.TenantID]*absence{},
 		wanted:    map[ids.TenantID]wanted{},
 		advances:  map[ids.TenantID]advances{},
+		lifts:     map[ids.GroupID]lift{},
 	}
 }
 
@@ -190,6 +193,7 @@ func (w *World) record(call history.Call) {
 	if lead := first.Time().Sub(origin) - w.now; lead > allowed {
 		w.failf("dragged timestamp: it is %v ahead, and may be %v\n  %v", lead, allowed, call)
 	}
+	w.judgeLead(call)
 }
 
 // noteWallClocks records the lead of the second fastest wall clock, which timestamps are allowed to follow. One
@@ -243,6 +247,7 @@ func (w *World) adoptLatest(m *Machine, c *catalog.Catalog) {
 	if c.Changed == before.changed {
 		return
 	}
+	w.noteFloors(c)
 	j.initial.update(c.Initial.Groups != 0, w.now)
 	for tenant, a := range j.absences {
 		if c.Applied.Revision != before.applied.Revision+1 {

@@ -218,6 +218,7 @@ func (m *Machine) SetWall(ahead time.Duration) {
 func (m *Machine) BiasTime(bias time.Duration) {
 	m.world.tracef("bias the time of %v by %v", m, bias)
 	m.timeBias = bias
+	m.world.judge.biasedAhead = max(m.world.judge.biasedAhead, bias)
 }
 
 func (m *Machine) running() bool { return m.process != nil && !m.paused }

@@ -41,6 +41,7 @@ func TestEveryFieldSurvivesTheRoundTrip(t *testing.T) {
 	keepsRequest := func(leased, patient, acknowledge, queueing bool) bool {
 		req := filled[wire.Request]()
 		req.Leased, req.Patient, req.Acknowledge, req.Queueing = leased, patient, acknowledge, queueing
+		req.Combined = 0 // Only a server may say that a request stands for several.
 		return RequestFromProto(RequestToProto(req)) == req
 	}
 	if err := quick.Check(keepsRequest, nil); err != nil {
@@ -81,6 +82,8 @@ func TestVerdictsAndReasonsHaveThePublishedNumbers(t *testing.T) {
 		wire.Suspended:      tsov1.Reason_REASON_SUSPENDED,
 		wire.Confirming:     tsov1.Reason_REASON_CONFIRMING,
 		wire.Forwarding:     tsov1.Reason_REASON_FORWARDING,
+		wire.OverShare:      tsov1.Reason_REASON_OVER_SHARE,
+		wire.OverLimit:      tsov1.Reason_REASON_OVER_LIMIT,
 	} {
 		if got := ReplyToProto(wire.Reply{Reason: reason}).Reason; got != want {
 			t.Errorf("%v is sent as %v", want, got)

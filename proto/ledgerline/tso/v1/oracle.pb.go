@@ -174,6 +174,10 @@ const (
 	Reason_REASON_CONFIRMING Reason = 9
 	// The request was forwarded, and the primary has not answered.
 	Reason_REASON_FORWARDING Reason = 10
+	// The tenant has taken its share of its group's values. No other server would answer differently, so pause before a retry.
+	Reason_REASON_OVER_SHARE Reason = 11
+	// The tenant is over the limit that an operator has set. Pause before a retry.
+	Reason_REASON_OVER_LIMIT Reason = 12
 )
 
 // Enum value maps for Reason.
@@ -190,6 +194,8 @@ var (
 		8:  "REASON_SUSPENDED",
 		9:  "REASON_CONFIRMING",
 		10: "REASON_FORWARDING",
+		11: "REASON_OVER_SHARE",
+		12: "REASON_OVER_LIMIT",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -203,6 +209,8 @@ var (
 		"REASON_SUSPENDED":       8,
 		"REASON_CONFIRMING":      9,
 		"REASON_FORWARDING":      10,
+		"REASON_OVER_SHARE":      11,
+		"REASON_OVER_LIMIT":      12,
 	}
 )
 
@@ -831,7 +839,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x11VERDICT_MALFORMED\x10\x05\x12\x19\n" +
 	"\x15VERDICT_WRONG_CLUSTER\x10\x06\x12\x15\n" +
 	"\x11VERDICT_FORBIDDEN\x10\a\x12\x12\n" +
-	"\x0eVERDICT_PARKED\x10\b*\xfe\x01\n" +
+	"\x0eVERDICT_PARKED\x10\b*\xac\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_NO_LEASE\x10\x01\x12\x15\n" +
@@ -844,7 +852,9 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x10REASON_SUSPENDED\x10\b\x12\x15\n" +
 	"\x11REASON_CONFIRMING\x10\t\x12\x15\n" +
 	"\x11REASON_FORWARDING\x10\n" +
-	"2\xc2\x01\n" +
+	"\x12\x15\n" +
+	"\x11REASON_OVER_SHARE\x10\v\x12\x15\n" +
+	"\x11REASON_OVER_LIMIT\x10\f2\xc2\x01\n" +
 	"\x06Oracle\x12P\n" +
 	"\aReserve\x12!.ledgerline.tso.v1.ReserveRequest\x1a\".ledgerline.tso.v1.ReserveResponse\x12f\n" +
 	"\rReserveStream\x12'.ledgerline.tso.v1.ReserveStreamRequest\x1a(.ledgerline.tso.v1.ReserveStreamResponse(\x010\x01B9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"

@@ -1,0 +1,76 @@
+package allocator
+
+import (
+	"maps"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// A group's tenants share one counter, and the clock moves it by 262 million values a second. A tenant that took values
+// faster would drag the others ahead of real time, and then keep them waiting at the ceiling. One rule prevents both:
+//
+//	a tenant's share of recent values shrinks with what its group has left
+//
+// The group has left a fixed budget, less what all its tenants have taken lately, and a share is a quarter of that. So
+// k greedy tenants that ask in turn settle at 1/(k+4) of the budget each, and four times as much stays free. Network
+// switches share their buffers by this rule, as "dynamic thresholds" (Choudhury and Hahne, 1998). The same rule is
+// applied to the room below the ceiling.
+
+const (
+	// What has been taken is halved once in each halfLife. So after a first burst a group gets half its budget in each,
+	// which is 0.4 of the clock's speed. That must be below the half speed at which the horizon moves after a restore.
+	budget   = 200 * stamp.Millisecond
+	halfLife = 250 * time.Millisecond
+
+	// A share is at most 1/budgetParts of the budget that is left. A larger part would favour the tenant that asks first.
+	budgetParts = 4
+	// A share is also at most roomMultiple times the room below the ceiling. That binds only while the ceiling cannot rise,
+	// as in the second after a restart of the store. The room is small then, so one tenant may have most of it.
+	roomMultiple = 4
+
+	// Tenants are counted singly only once the whole group has taken 1/contended of one share. Until then none can be
+	// near its share, so an ordinary request needs no lookup.
+	contended = 8
+)
+
+// usage is how many values have been taken lately.
+type usage struct {
+	values stamp.Timestamp
+	period uint64 // The half-life in which values was last brought up to date.
+}
+
+func (u usage) asOf(period uint64) stamp.Timestamp { return u.values >> (period - u.period) }
+
+// shares is what a group and its tenants have taken lately.
+type shares struct {
+	group    usage
+	byTenant map[ids.TenantID]usage
+}
+
+// take counts some values against a tenant's share, given the room below the ceiling. If the values would exceed the
+// share, take counts nothing and returns false.
+func (s *shares) take(now clock.Instant, tenant ids.TenantID, count, room stamp.Timestamp) bool {
+	period := max(uint64(now)/uint64(halfLife), s.group.period)
+	taken := s.group.asOf(period)
+	share := min((budget-taken)/budgetParts, min(room, budget)*roomMultiple)
+	if (taken+count)*contended > share {
+		own := s.byTenant[tenant].asOf(period) + count
+		if own > share {
+			return false
+		}
+		if s.byTenant == nil {
+			s.byTenant = map[ids.TenantID]usage{}
+		}
+		s.byTenant[tenant] = usage{own, period}
+	}
+	s.group = usage{taken + count, period}
+	return true
+}
+
+// forgetIdle drops the tenants whose usage has decayed to nothing.
+func (s *shares) forgetIdle() {
+	maps.DeleteFunc(s.byTenant, func(_ ids.TenantID, u usage) bool { return u.asOf(s.group.period) == 0 })
+}

@@ -1,0 +1,128 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+func (s *fixture) limit(tenant ids.TenantID, rates catalog.Rates) {
+	s.submit(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{tenant}, Rates: rates})
+}
+
+// servedOf makes some requests at once, and counts those that get values. The others must be refused for the limit.
+func (s *fixture) servedOf(requests int, tenant ids.TenantID, count uint32) (served int) {
+	s.Helper()
+	for range requests {
+		s.Ask(s.at, wire.Request{Tenant: tenant, Count: count, Leased: true}, nil)
+		switch replies := s.takeAnswers(); {
+		case len(replies) == 1 && replies[0].Verdict == wire.Issued:
+			served++
+		case len(replies) != 1 || replies[0].Verdict != wire.Refused || replies[0].Reason != wire.OverLimit:
+			s.Fatalf("the replies are %+v", replies)
+		}
+	}
+	return served
+}
+
+func TestLimitCapsOneTenantsRequestsAndValues(t *testing.T) {
+	for _, rates := range []catalog.Rates{{Requests: 10}, {Values: 50}, {Requests: 10, Values: 1000}, {Requests: 1000, Values: 50}} {
+		s := begin(t)
+		s.limit(1, rates)
+		atOnce := s.servedOf(100, 1, 5)
+		s.run(time.Second/2, nil)
+		later, neighbour := s.servedOf(100, 1, 5), s.servedOf(100, 3, 5)
+		s.limit(1, catalog.Rates{})
+		if freed := s.servedOf(100, 1, 5); atOnce != 10 || later != 5 || neighbour != 100 || freed != 100 {
+			t.Errorf("under %+v, %d were served at once, %d after half a second, %d of the neighbour's, and %d without the limit", rates, atOnce, later, neighbour, freed)
+		}
+	}
+}
+
+func TestRequestLargerThanTheLimitIsServedAndThenPaidFor(t *testing.T) {
+	s := begin(t)
+	s.limit(1, catalog.Rates{Values: 100})
+	first := s.servedOf(2, 1, 300)
+	s.run(1900*time.Millisecond, nil)
+	early := s.servedOf(1, 1, 1)
+	s.run(200*time.Millisecond, nil)
+	if paid := s.servedOf(1, 1, 1); first != 1 || early != 0 || paid != 1 {
+		t.Errorf("served %d, %d and %d; want 1, 0 and 1", first, early, paid)
+	}
+}
+
+func TestForwardedRequestCountsForEveryRequestThatItStandsFor(t *testing.T) {
+	s := begin(t)
+	s.limit(1, catalog.Rates{Requests: 10})
+	s.Step(s.at, "other", &msg.Message{Requests: []wire.Request{{Tenant: 1, Count: 7, Combined: 7}}})
+	s.run(time.Millisecond, nil) // A round of renewals confirms the request.
+	if served := s.servedOf(10, 1, 1); served < 3 || served > 4 {
+		t.Errorf("%d more were served; want 3, or 4 with the time that has passed", served)
+	}
+}
+
+func TestForwarderCountsItsCallersAndTellsThemOfAThrottlingAtOnce(t *testing.T) {
+	s := begin(t)
+	s.Ask(s.at, s.overdue(2), nil)
+	first, combined := s.forwarded(), s.overdue(2)
+	combined.Combined, combined.Count = 5, 9 // As from another forwarder.
+	s.Ask(s.at, combined, nil)
+	s.Ask(s.at, s.overdue(2), nil)
+	s.reply("other", first, values(1))
+	s.takeAnswers()
+	shared := s.forwarded()
+	if shared.Combined != 6 {
+		t.Errorf("the forwarded request stands for %d; want 6", shared.Combined)
+	}
+	s.reply("other", shared, wire.Reply{Verdict: wire.Refused, Reason: wire.OverLimit})
+	replies := s.takeAnswers()
+	if len(replies) != 2 || replies[0].Reason != wire.OverLimit || replies[1].Reason != wire.OverLimit {
+		t.Errorf("the callers are told %+v", replies)
+	}
+}
+
+// limitCases returns, by name, a tenant to limit while tenant 1 is asked for. Zero is none.
+func limitCases() map[string]ids.TenantID {
+	return map[string]ids.TenantID{"no limits": 0, "a neighbour's limit": 3, "its own limit": 1}
+}
+
+// issuing returns a function that has one request served, in a server that has limited a tenant.
+func issuing(t testing.TB, limited ids.TenantID) func() {
+	s := beginWithLease(t, time.Hour)
+	if limited != 0 {
+		s.limit(limited, catalog.Rates{Requests: 1 << 31})
+	}
+	request := wire.Request{Tenant: 1, Count: 1, Leased: true, Group: 1, Seen: s.catalog.Changed}
+	return func() {
+		s.at = s.at.Add(time.Microsecond)
+		s.Ask(s.at, request, nil)
+		if s.Outbox.Answers[0].Reply.Verdict != wire.Issued {
+			t.Fatal("not served")
+		}
+		s.Outbox.Reset()
+		s.current.primaries[1].Lift(0, 1<<62)
+	}
+}
+
+func TestLimitsAndSharesAllocateNothing(t *testing.T) {
+	for name, limited := range limitCases() {
+		if n := testing.AllocsPerRun(100, issuing(t, limited)); n != 0 {
+			t.Errorf("with %s, a request allocates %v times", name, n)
+		}
+	}
+}
+
+func BenchmarkAskBesideLimits(b *testing.B) {
+	for name, limited := range limitCases() {
+		b.Run(name, func(b *testing.B) {
+			ask := issuing(b, limited)
+			for b.Loop() {
+				ask()
+			}
+		})
+	}
+}
