@@ -237,6 +237,9 @@ func TestServerThatIsCutOffFromTheStoreForwardsNothingForARevokedClient(t *testi
 	r.revoke(certificateIn(thief.Dir()), map[string]func() bool{
 		"forwarding": func() bool { return tryHTTP(t, thief, cutOff.Address, takeTimestamp) == http.StatusOK },
 	})
+	if tryHTTP(t, thief, cutOff.Address, takeTimestamp) == http.StatusForbidden {
+		t.Error("the server heard of the revocation, so it was not cut off")
+	}
 }
 
 // The server keeps running on a new certificate. A thief has its old key, and the secrets that the key fetched.

@@ -101,6 +101,7 @@ func (s *shell) requireTickets(role trust.Role, from []ids.Address) *ticket.Keyr
 		return nil
 	}
 	s.keyring = ticket.NewKeyring(role, s.network.TicketLife, &credentials.Revoked)
+	s.keyring.LocalAddr = s.endpoint.DialsFrom()
 	s.verifier = ticket.NewVerifier(s.keyring)
 	for _, member := range from {
 		go s.keyring.Follow(s.endpoint.Life(), credentials, member, s.log)

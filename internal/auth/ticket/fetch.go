@@ -67,6 +67,7 @@ func (r *Keyring) CreateSecrets(ctx context.Context) {
 // Follow learns one store member's secrets and revoked keys as soon as they change, until ctx ends.
 func (r *Keyring) Follow(ctx context.Context, credentials *trust.Credentials, member ids.Address, log *slog.Logger) {
 	via := credentials.Transport(trust.Store)
+	via.LocalAddr = r.LocalAddr
 	defer via.CloseIdleConnections()
 	var version uint64
 	for failing := false; ctx.Err() == nil; {

@@ -26,6 +26,7 @@ const (
 // waits for its turn to dial, the newest first (see package lifo), and the dial is cancelled when the request ends.
 type Transport struct {
 	http.Transport
+	LocalAddr net.Addr // As in net.Dialer.
 
 	credentials *Credentials
 	roles       Role
@@ -65,7 +66,7 @@ func (t *Transport) dial(detached context.Context, network, address string) (net
 	if ofProcess(config) {
 		config.NextProtos = []string{"http/1.1", ProcessHint}
 	}
-	return (&tls.Dialer{Config: config}).DialContext(ctx, network, address)
+	return (&tls.Dialer{NetDialer: &net.Dialer{LocalAddr: t.LocalAddr}, Config: config}).DialContext(ctx, network, address)
 }
 
 // ofProcess reports whether a configuration shows the certificate of a store member or a server.

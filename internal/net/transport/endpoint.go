@@ -172,6 +172,9 @@ func (e *Endpoint) Start() {
 // Address returns the address that this endpoint advertises.
 func (e *Endpoint) Address() string { return e.advertise }
 
+// DialsFrom returns the local address of this endpoint's outgoing connections, or nil if the system chooses it.
+func (e *Endpoint) DialsFrom() net.Addr { return e.dialer.LocalAddr }
+
 // Life returns a context that ends when the endpoint has closed.
 func (e *Endpoint) Life() context.Context { return e.life }
 
