@@ -38,8 +38,8 @@ func TestAnUnauthenticatedPeerCanCheckHealthButCannotMakeAMemberHoldMuch(t *test
 				t.Errorf("%s: an ordinary check got %v", name, code)
 			}
 		}
-		if code := check(connect(), strings.Repeat("x", 1_000_000)); code != codes.Unavailable {
-			t.Errorf("%s: a check of a megabyte got %v; want the connection closed before it was read", name, code)
+		if code := check(connect(), strings.Repeat("x", 1_000_000)); code != codes.Unavailable && code != codes.ResourceExhausted {
+			t.Errorf("%s: a check of a megabyte got %v; want it refused for its size, or the connection closed, before it was read", name, code)
 		}
 		hoarder := connect()
 		for range 100 { // Calls that never send their message.

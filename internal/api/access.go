@@ -3,10 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -19,10 +21,14 @@ import (
 	"github.com/ledgerline/tso/internal/api/pd"
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/share"
 )
 
 // timestampRoles are the roles that may request timestamps.
 const timestampRoles = trust.Client | trust.Operator
+
+// metricsRoute serves figures about all tenants together, so it is refused to a client that is limited to some.
+const metricsRoute = "GET /metrics"
 
 // access lists the roles that may make each call. A key is a gRPC method or the pattern of an HTTP route. Under TLS,
 // a call that is not listed is refused to everyone.
@@ -31,7 +37,7 @@ var access = map[string]trust.Role{
 	"GET /readyz":                  trust.Anyone,
 	"/grpc.health.v1.Health/Check": trust.Anyone,
 
-	"GET /metrics":                 trust.Certified,
+	metricsRoute:                   trust.Certified,
 	"/grpc.health.v1.Health/List":  trust.Certified,
 	"/grpc.health.v1.Health/Watch": trust.Certified,
 	"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo":      trust.Certified,
@@ -63,6 +69,8 @@ var access = map[string]trust.Role{
 // authorize returns nil if who may make the call, and otherwise an error that gives the reason.
 func authorize(who trust.Identity, call string) error {
 	switch allowed := access[call]; {
+	case call == metricsRoute && who.Tenants != nil:
+		return errors.New("metrics describe all tenants, so reading them takes a certificate that is not limited to some")
 	case who.Role == trust.Unchecked.Role || who.Role.In(allowed):
 		return nil
 	case who.Revoked:
@@ -74,10 +82,18 @@ func authorize(who trust.Identity, call string) error {
 	}
 }
 
+// charged is a connection whose listener has established who is at the other end, and who is charged for it.
+type charged interface {
+	net.Conn
+	Identity() trust.Identity
+	Party() share.Party
+}
+
 // peerInfo identifies the other end of a connection. The context of every call on the connection carries the
 // peerInfo.
 type peerInfo struct {
 	trust.Identity
+	conn       charged        // Nil if the peer is unauthenticated.
 	calls      chan struct{}  // A semaphore for the gRPC calls in progress. Nil unless the peer is unauthenticated.
 	assignment *pd.Assignment // Nil if the peer is unauthenticated.
 }
@@ -87,9 +103,9 @@ func (peerInfo) AuthType() string { return "tso" }
 // peerOfConn returns the identity that the listener established in the TLS handshake. A connection that carries no
 // identity is treated as unauthenticated.
 func peerOfConn(conn net.Conn) peerInfo {
-	known, ok := conn.(interface{ Identity() trust.Identity })
+	known, ok := conn.(charged)
 	if ok && known.Identity().Role != trust.Unauthenticated {
-		return peerInfo{Identity: known.Identity(), assignment: new(pd.Assignment)}
+		return peerInfo{Identity: known.Identity(), conn: known, assignment: new(pd.Assignment)}
 	}
 	stranger := newUnauthenticatedPeer()
 	stranger.Revoked = ok && known.Identity().Revoked
@@ -129,14 +145,19 @@ func (grpcIdentity) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthIn
 	return conn, peerOfConn(conn), nil
 }
 
-// guardGRPC authorizes a gRPC call, and limits the concurrent calls of an unauthenticated peer. gRPC runs this check
-// before allocating a goroutine or a buffer for the call.
-func guardGRPC(ctx context.Context, call *tap.Info) (context.Context, error) {
+// guardGRPC authorizes a gRPC call, and counts it against a limit: a stranger's against its connection's own, and any
+// other in the pool of all calls. gRPC runs this check before allocating a goroutine or a buffer for the call.
+//
+// A call that loses its place in the pool loses its whole connection, because gRPC frees the replies that a peer has
+// not read only then. The client sees UNAVAILABLE, and retries.
+func guardGRPC(ctx context.Context, call *tap.Info, calls *share.Pool) (context.Context, error) {
 	who := peerOfCall(ctx)
 	if err := authorize(who.Identity, call.FullMethodName); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
 	if who.Role != trust.Unauthenticated {
+		place := calls.Take(who.conn.Party(), func() { who.conn.Close() })
+		context.AfterFunc(ctx, place.Release)
 		return ctx, nil
 	}
 	select {
@@ -158,7 +179,12 @@ func guardHTTP(routes *http.ServeMux, c Config) http.Handler {
 			w.Header().Set("Connection", "close") // The connection limiter would soon close the connection anyway.
 		}
 		_, pattern := routes.Handler(r)
-		if err := cmp.Or(authorize(who, pattern), origins.Check(r), checkHost(r.Host, c.LocalName)); err != nil {
+		err := cmp.Or(authorize(who, pattern), origins.Check(r))
+		// TLS makes rebinding useless, and a load balancer may check health under any name.
+		if c.Credentials == nil && access[pattern] != trust.Anyone {
+			err = cmp.Or(err, checkHost(r.Host, c.Hosts))
+		}
+		if err != nil {
 			writeError(w, http.StatusForbidden, err.Error())
 			return
 		}
@@ -166,11 +192,26 @@ func guardHTTP(routes *http.ServeMux, c Config) http.Handler {
 	})
 }
 
-// checkHost prevents DNS rebinding, an attack in which a web page makes its own host name resolve to loopback.
-func checkHost(asked, localName string) error {
-	host := (&url.URL{Host: asked}).Hostname()
-	if localName == "" || host == "" || host == "localhost" || net.ParseIP(host) != nil || strings.EqualFold(asked, localName) {
+// RefuseRebinding guards a handler that should be reached only by an IP address or a name without a dot.
+func RefuseRebinding(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := checkHost(r.Host, nil); err != nil {
+			writeError(w, http.StatusForbidden, "use an IP address or localhost")
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// checkHost prevents DNS rebinding, an attack in which a web page makes its own host name resolve to the process's address.
+// A name without a dot, such as localhost, is safe because no outsider can register one.
+func checkHost(asked string, known []string) error {
+	host := hostOf(asked)
+	isHost := func(name string) bool { return strings.EqualFold(hostOf(name), host) }
+	if !strings.Contains(host, ".") || net.ParseIP(host) != nil || slices.ContainsFunc(known, isHost) {
 		return nil
 	}
-	return fmt.Errorf("without TLS, this process answers only to localhost, an IP address, or %s", localName)
+	return errors.New("without TLS, this process answers only to an IP address, a name without a dot, its advertised name, and those given with --http-host")
 }
+
+func hostOf(address string) string { return (&url.URL{Host: address}).Hostname() }

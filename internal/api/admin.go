@@ -21,9 +21,6 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-// maxLoggedBytes truncates the log line of a command that names thousands of tenants.
-const maxLoggedBytes = 512
-
 // adminService implements the gRPC service that operators' commands call on a store member.
 type adminService struct {
 	tsov1.UnimplementedAdminServer
@@ -85,7 +82,8 @@ func (s *adminService) rebalance(ctx context.Context, p *tsov1.ChangeRequest) (*
 	})}, nil
 }
 
-// audit logs an operator's command, its sender and its result. A refusal by a member that is not the leader is logged
+// audit logs an operator's command, its sender and its result. The command is logged whole, however long: a limit would let
+// padding hide what it does. A refusal by a member that is not the leader is logged
 // only at debug level, because an operator's client routinely tries every member.
 func (s *adminService) audit(ctx context.Context, p fmt.Stringer, took time.Duration, err error) {
 	level, result := slog.LevelInfo, "done"
@@ -96,8 +94,7 @@ func (s *adminService) audit(ctx context.Context, p fmt.Stringer, took time.Dura
 		level = slog.LevelDebug
 	}
 	if from, ok := peer.FromContext(ctx); ok && s.log.Enabled(ctx, level) {
-		command := fmt.Sprintf("%.*s", maxLoggedBytes, p)
-		s.log.Log(ctx, level, "operator command", "command", command, "by", identityOf(ctx), "from", from.Addr, "took", took, "result", result)
+		s.log.Log(ctx, level, "operator command", "command", p.String(), "by", identityOf(ctx), "from", from.Addr, "took", took, "result", result)
 	}
 }
 

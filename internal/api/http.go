@@ -30,7 +30,7 @@ func routes(c Config, plain *plainCalls, closing <-chan struct{}) *http.ServeMux
 		}
 		fmt.Fprintln(w, "ok")
 	})
-	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	mux.Handle(metricsRoute, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
 	if c.Page != nil {
 		mux.Handle("GET /{$}", c.Page)
 	}

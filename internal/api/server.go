@@ -19,11 +19,13 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/tap"
 
 	"github.com/ledgerline/tso/internal/api/pd"
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/share"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -40,6 +42,9 @@ const (
 	maxRequestBytes   = 16 << 10
 	MaxOperationBytes = maxRequestBytes + 10*catalog.MaxCommandTenants // An ID takes 10 bytes at most.
 	maxCallsPerConn   = 1024
+	// maxCalls limits the gRPC calls under way over all clients' connections. It is two for each node of the largest
+	// supported fleet.
+	maxCalls = 16384
 	// maxUnauthenticatedCalls replaces maxCallsPerConn on a connection with no certificate. The limit is low because
 	// a peer can start a call with a few bytes, and each call costs the server a goroutine.
 	maxUnauthenticatedCalls = 4
@@ -50,6 +55,8 @@ const (
 	// windowBytes is gRPC's flow-control window. With a fixed window, gRPC sends no pings to estimate the
 	// bandwidth-delay product after each idle period.
 	windowBytes = 256 << 10
+	// callWindowBytes is the window of one call, and so the most that a peer can pile up unread there. It is gRPC's minimum.
+	callWindowBytes = 64 << 10
 )
 
 // Oracle answers requests for timestamps.
@@ -100,31 +107,38 @@ type Config struct {
 
 	Credentials *trust.Credentials // Nil without TLS.
 	Tickets     *ticket.Keyring    // Only on a store member, under TLS.
-	// LocalName is the advertised address of a process that runs on loopback without TLS, and is otherwise empty.
-	// When LocalName is set, checkHost restricts the Host header of HTTP requests.
-	LocalName string
+	// Hosts are the names, with or without a port, by which HTTP clients may reach the process without TLS. See checkHost.
+	Hosts []string
 }
 
-// Server is a running HTTP server together with a running gRPC server.
+// Server is a running HTTP server together with two running gRPC servers.
 type Server struct {
-	http         *http.Server
-	grpc         *grpc.Server
-	beginClosing context.CancelFunc
-	serving      sync.WaitGroup
+	http *http.Server
+	// gRPC has one limit on the size of a server's messages, and only operators may send large ones.
+	operators, others *grpc.Server
+	beginClosing      context.CancelFunc
+	serving           sync.WaitGroup
 }
 
 // Serve starts serving HTTP and gRPC on the two listeners, and returns at once.
 func Serve(httpListener, grpcListener net.Listener, c Config) *Server {
 	open, beginClosing := context.WithCancel(context.Background())
 	plain := &plainCalls{oracle: c.Oracle, member: c.Member}
-	s := &Server{http: newHTTPServer(c, plain, open.Done()), grpc: newGRPCServer(c, plain, open.Done()), beginClosing: beginClosing}
+	s := &Server{http: newHTTPServer(c, plain, open.Done()), beginClosing: beginClosing}
+	maxOperatorBytes := maxRequestBytes
+	if c.Store != nil {
+		maxOperatorBytes = MaxOperationBytes
+	}
+	s.operators, s.others = newGRPCServer(c, plain, open.Done(), maxOperatorBytes), newGRPCServer(c, plain, open.Done(), maxRequestBytes)
+	operators, others := splitOperators(grpcListener)
 	logExit := func(protocol string, err error) {
 		if open.Err() == nil && !errors.Is(err, net.ErrClosed) {
 			c.Log.Error("stopped serving", "protocol", protocol, "reason", err)
 		}
 	}
 	s.serving.Go(func() { logExit("HTTP", s.http.Serve(httpListener)) })
-	s.serving.Go(func() { logExit("gRPC", s.grpc.Serve(grpcListener)) })
+	s.serving.Go(func() { logExit("gRPC", s.operators.Serve(operators)) })
+	s.serving.Go(func() { logExit("gRPC", s.others.Serve(others)) })
 	return s
 }
 
@@ -133,8 +147,10 @@ func (s *Server) Close() {
 	s.beginClosing()
 	grace, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
-	context.AfterFunc(grace, s.grpc.Stop)
-	s.serving.Go(s.grpc.GracefulStop)
+	for _, server := range []*grpc.Server{s.operators, s.others} {
+		context.AfterFunc(grace, server.Stop)
+		s.serving.Go(server.GracefulStop)
+	}
 	if s.http.Shutdown(grace) != nil {
 		s.http.Close()
 	}
@@ -153,14 +169,12 @@ func newHTTPServer(c Config, plain *plainCalls, closing <-chan struct{}) *http.S
 	}
 }
 
-func newGRPCServer(c Config, plain *plainCalls, closing <-chan struct{}) *grpc.Server {
-	maxMessageBytes := maxRequestBytes
-	if c.Store != nil {
-		maxMessageBytes = MaxOperationBytes
-	}
+func newGRPCServer(c Config, plain *plainCalls, closing <-chan struct{}, maxMessageBytes int) *grpc.Server {
+	calls := share.NewPool(maxCalls)
+	guard := func(ctx context.Context, call *tap.Info) (context.Context, error) { return guardGRPC(ctx, call, calls) }
 	server := grpc.NewServer(
 		grpc.Creds(newGRPCIdentity()),
-		grpc.InTapHandle((&denials{store: c.Store, log: c.Log}).watch(guardGRPC)),
+		grpc.InTapHandle((&denials{store: c.Store, log: c.Log}).watch(guard)),
 		grpc.ConnectionTimeout(openingTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: idleTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
@@ -169,7 +183,7 @@ func newGRPCServer(c Config, plain *plainCalls, closing <-chan struct{}) *grpc.S
 		grpc.MaxConcurrentStreams(maxCallsPerConn),
 		grpc.ReadBufferSize(bufferBytes),
 		grpc.WriteBufferSize(bufferBytes),
-		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticStreamWindowSize(callWindowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
 	)
 	tsov1.RegisterOracleServer(server, &oracleService{oracle: c.Oracle, plain: plain, closing: closing})

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/share"
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -51,4 +54,35 @@ func TestOverloadRefusesAFloodAndNotItsNeighbour(t *testing.T) {
 	if n := runFor(50, false); n > 0 {
 		t.Errorf("after the overload ended, %d of %d requests were still refused", n, asks)
 	}
+}
+
+func TestAPartyWithManyConnectionsTakesNoMoreTurnsThanAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		core, err := server.New(server.Config{Store: []ids.Address{"member:1"}, Rand: entropy.NewRand()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := &shell{core: core, outbox: &core.Outbox, after: func() {}}
+		s.admission.init(1)
+		greedy, modest := share.Party("greedy"), share.Party("modest")
+		for s.admission.laneOf(modest) == s.admission.laneOf(greedy) {
+			modest += "'"
+		}
+		// Each turn stops in the core until the test has seen whose turn came before it.
+		proceed, admitted := make(chan struct{}), make(chan share.Party, 101)
+		s.after = func() { <-proceed }
+		for _, party := range append(slices.Repeat([]share.Party{greedy}, 100), modest) {
+			go func() {
+				s.admit(party)
+				admitted <- party
+			}()
+			synctest.Wait()
+		}
+		for turn := range cap(admitted) {
+			proceed <- struct{}{}
+			if <-admitted == modest && turn > 1 {
+				t.Errorf("the modest party's only connection waited for %d turns", turn)
+			}
+		}
+	})
 }

@@ -7,12 +7,17 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/shed"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/transport"
 	"github.com/ledgerline/tso/internal/net/udp"
 )
+
+// noTenant is the ID under which the shedder counts forbidden requests. To count one against the tenant that it names
+// would let any client use up any tenant's share.
+const noTenant ids.TenantID = 0
 
 // sender says where the replies to one datagram go. It is the msg.Asker of each of the datagram's requests, so the
 // core keeps it for as long as any of them is parked.
@@ -143,14 +148,18 @@ func (r *reader) screen(requests []wire.Request, from *sender, replies *wire.Rep
 	drop = true
 	for i := range requests {
 		request := &requests[i]
-		if from.session != nil && !from.session.Tenants.Allow(request.Tenant) {
+		allowed := from.session == nil || from.session.Tenants.Allow(request.Tenant)
+		charged := request.Tenant
+		if !allowed {
+			charged = noTenant
+		}
+		verdict := r.shedder.JudgeFrom(from.key(), charged)
+		drop = drop && verdict == shed.Drop
+		if !allowed {
 			r.tally.forbidden++
 			replies.Add(&wire.Reply{ID: request.ID, Verdict: wire.Forbidden}, from.room)
-			drop = false
 			continue
 		}
-		verdict := r.shedder.JudgeFrom(from.key(), request.Tenant)
-		drop = drop && verdict == shed.Drop
 		if verdict != shed.Serve {
 			r.tally.shed++
 			replies.Add(&wire.Reply{ID: request.ID, Verdict: wire.Refused, Reason: wire.Overloaded}, from.room)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -136,6 +137,31 @@ func TestOnlyADatagramThatIsShedWholeGoesUnanswered(t *testing.T) {
 	c.expect(verdicts{3: wire.Refused, 4: wire.Malformed, 5: wire.Refused})
 	if got := r.shell.counts; got.shed != 4 || got.datagrams != 2 || got.requests != 5 {
 		t.Errorf("counted %d shed, of %d requests in %d datagrams; want 4 of 5 in 2", got.shed, got.requests, got.datagrams)
+	}
+}
+
+func TestAFloodOfForbiddenRequestsIsShedAndUsesNoTenantsShare(t *testing.T) {
+	const own, victim, datagrams = 1, 2, 1000
+	r, _ := newTestReader(t)
+	from := &sender{session: &ticket.Session{Tenants: trust.Tenants{{First: own, Last: own}}}, room: wire.LeastRoom}
+	var now clock.Instant
+	dropped := 0
+	for range 20 {
+		now, dropped = now.Add(10*time.Millisecond), 0
+		r.shedder.NoteRead(now, true)
+		for range datagrams {
+			var replies wire.ReplyEncoder
+			replies.Reset(make([]byte, 0, wire.MaxDatagramBytes))
+			if _, drop := r.screen([]wire.Request{{Tenant: victim, Count: 1}}, from, &replies); drop {
+				dropped++
+			}
+		}
+	}
+	if dropped < datagrams/2 {
+		t.Errorf("under overload, %d of %d datagrams were dropped", dropped, datagrams)
+	}
+	if r.shedder.Judge(victim) != shed.Serve {
+		t.Error("the tenant that the flood named was shed")
 	}
 }
 

@@ -14,8 +14,9 @@ import (
 // Network holds a process's addresses and security settings.
 type Network struct {
 	Listen    string
-	Advertise string // The address that others know the process by. Empty means Listen.
-	Insecure  bool   // Allows listening beyond loopback without TLS.
+	Advertise string   // The address that others know the process by. Empty means Listen.
+	Insecure  bool     // Allows listening beyond loopback without TLS.
+	Hosts     []string // Further names by which HTTP clients may reach the process without TLS.
 
 	Credentials *trust.Credentials
 	TicketLife  time.Duration // How long the tickets that a store member issues are valid.

@@ -82,7 +82,7 @@ type shell struct {
 // receives peers' messages. Nothing is served until start.
 func (s *shell) listen(network Network, readers int, receive func([]transport.Arrival)) (err error) {
 	cpus := runtime.GOMAXPROCS(0)
-	s.admission.slots = make(chan struct{}, slotsPerCPU*cpus)
+	s.admission.init(slotsPerCPU * cpus)
 	runtime.GOMAXPROCS(max(cpus, transport.PeerSockets+readers+spareThreads))
 	s.network = network
 	s.endpoint, err = transport.Listen(transport.Config{
@@ -121,9 +121,7 @@ func (s *shell) start(config api.Config) {
 	s.exportCertificates()
 	config.Log, config.Metrics = s.log, s.registry
 	config.Credentials = s.network.Credentials
-	if config.Credentials == nil && !s.network.Insecure {
-		config.LocalName = s.endpoint.Address()
-	}
+	config.Hosts = append([]string{s.endpoint.Address()}, s.network.Hosts...)
 	s.apiServer = api.Serve(s.endpoint.HTTP(), s.endpoint.GRPC(), config)
 	s.endpoint.Start()
 }

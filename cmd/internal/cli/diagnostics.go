@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/base/logs"
 )
 
@@ -60,6 +61,6 @@ func serveProfiles(address string, log *slog.Logger) error {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	log.Info("serving profiles", "url", fmt.Sprintf("http://%s/debug/pprof/", listener.Addr()))
-	go http.Serve(listener, mux) // Runs until the process exits.
+	go http.Serve(listener, api.RefuseRebinding(mux)) // Runs until the process exits.
 	return nil
 }

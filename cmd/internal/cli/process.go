@@ -15,6 +15,7 @@ func networkFlags(cmd *cobra.Command, network *node.Network) {
 	cmd.Flags().StringVar(&network.Advertise, "advertise", "", "host:port that others know this process by (default: --listen)")
 	tlsFlag(cmd.Flags(), &network.Credentials)
 	cmd.Flags().BoolVar(&network.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can reach the port controls the cluster")
+	cmd.Flags().StringSliceVar(&network.Hosts, "http-host", nil, "without TLS, further host `names` that HTTP clients may use, such as a load balancer's")
 	_ = cmd.MarkFlagRequired("listen")
 }
 

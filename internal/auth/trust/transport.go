@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerline/tso/internal/base/lifo"
+	"github.com/ledgerline/tso/internal/base/share"
 )
 
 const (
@@ -23,14 +23,14 @@ const (
 // A dialer does half of a handshake's computation before the other side has seen any of it. By default, net/http
 // begins a handshake for every request, and continues it after the request has timed out. Many retrying requests can
 // then keep the dialer's CPU busy for ever, with handshakes that all finish too late. With this Transport, a request
-// waits for its turn to dial, the newest first (see package lifo), and the dial is cancelled when the request ends.
+// waits for its turn to dial, the newest first (see share.Slots), and the dial is cancelled when the request ends.
 type Transport struct {
 	http.Transport
 	LocalAddr net.Addr // As in net.Dialer.
 
 	credentials *Credentials
 	roles       Role
-	dialing     sync.Map // From an address to its *lifo.Semaphore. The addresses are those of the cluster's processes.
+	dialing     sync.Map // From an address to its *share.Slots. The addresses are those of the cluster's processes.
 }
 
 // requestKey is the context key under which a dial finds its request's context. net/http gives a dial the request's
@@ -55,12 +55,13 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 func (t *Transport) dial(detached context.Context, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(detached.Value(requestKey{}).(context.Context), dialTimeout)
 	defer cancel()
-	entry, _ := t.dialing.LoadOrStore(address, lifo.New(maxDialsEach))
-	slots := entry.(*lifo.Semaphore)
-	if err := slots.Begin(ctx); err != nil {
+	entry, _ := t.dialing.LoadOrStore(address, share.NewSlots(maxDialsEach))
+	slots := entry.(*share.Slots)
+	release, err := slots.Begin(ctx, "")
+	if err != nil {
 		return nil, err
 	}
-	defer slots.Release()
+	defer release()
 
 	config := t.credentials.Dialing(address, t.roles)
 	if ofProcess(config) {

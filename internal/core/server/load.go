@@ -2,6 +2,7 @@ package server
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -17,22 +18,34 @@ const (
 	// The share is taken of at least leastCongestion requests, so that one client of an idle server counts for little.
 	congestedShare  = 10
 	leastCongestion = 1000
+	// groupBits is the largest prime that fits a uint64's bits, so that evenly spaced group IDs use them all.
+	groupBits = 61
 )
 
 // congestion counts the requests served since the last report.
+//
+// A client's word that it sees a queue cannot be checked. But a real queue delays the requests of every group, so the
+// word must come from most of the groups that were served. A tenant that lies speaks for only one.
 type congestion struct {
-	served, queueing int
-	wasHigh          bool // At the last report.
+	served, queueing             int
+	servedGroups, queueingGroups uint64 // Sets of groups, by ID modulo groupBits.
+	wasHigh                      bool   // At the last report.
 }
 
-func (c *congestion) count(queueing bool) {
+func (c *congestion) count(group ids.GroupID, queueing bool) {
+	bit := uint64(1) << (group % groupBits)
 	c.served++
+	c.servedGroups |= bit
 	if queueing {
 		c.queueing++
+		c.queueingGroups |= bit
 	}
 }
 
-func (c *congestion) high() bool { return c.queueing*congestedShare > max(c.served, leastCongestion) }
+func (c *congestion) high() bool {
+	mostGroups := 2*bits.OnesCount64(c.queueingGroups) > bits.OnesCount64(c.servedGroups)
+	return mostGroups && c.queueing*congestedShare > max(c.served, leastCongestion)
+}
 
 // meter measures one group's load for the balancer, in constant memory whatever the number of tenants.
 //

@@ -142,7 +142,7 @@ func TestCongestedStandbyIsSlowerToClaimButDoes(t *testing.T) {
 	var crowd func()
 	crowd = func() {
 		for range leastCongestion {
-			s.congestion.count(true)
+			s.congestion.count(1, true)
 		}
 		s.after(100*time.Millisecond, crowd)
 	}

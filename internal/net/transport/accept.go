@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/share"
 )
 
 const (
@@ -38,14 +39,8 @@ func (e *Endpoint) acceptStreams() {
 			sleep(e.life, acceptPause)
 			continue
 		}
-		c := e.limiter.add(conn, conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
-		if c != nil {
-			go e.route(c)
-			runtime.Gosched() // Without yielding, the kernel's whole backlog would become goroutines at once.
-		} else {
-			e.log.warn("refused a connection: too many are open", "source", conn.RemoteAddr())
-			conn.Close()
-		}
+		go e.route(e.addStranger(conn, share.AtAddress(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())))
+		runtime.Gosched() // Without yielding, the kernel's whole backlog would become goroutines at once.
 	}
 }
 
@@ -71,9 +66,15 @@ func (e *Endpoint) route(c *inboundConn) {
 
 // dispatch puts a client's connection under admission control, and hands it to its protocol's listener.
 func (e *Endpoint) dispatch(c *inboundConn, to *protocolListener) {
+	switch {
+	case c.identity.Role.In(trust.Client): // Without TLS, everyone has this role.
+		c.settle(e.pools.clients)
+	case c.identity.Role.In(trust.Certified):
+		c.settle(e.pools.cluster)
+	}
 	c.admit = e.admit
 	if c.admit != nil {
-		c.admit()
+		c.admit(c.party)
 	}
 	to.offer(c)
 }
@@ -89,7 +90,7 @@ func (e *Endpoint) identify(c *inboundConn) error {
 		e.log.warn("refused a TLS connection: this process was started without --tls", "source", c.RemoteAddr())
 		return errMalformed
 	case e.credentials == nil:
-		c.setIdentity(trust.Unchecked)
+		c.identity = trust.Unchecked
 	case c.opening[0] == kindTLS:
 		if err := e.acceptTLS(c); err != nil {
 			e.log.warn("a TLS handshake failed", "source", c.RemoteAddr(), "reason", err)
@@ -126,6 +127,7 @@ func (e *Endpoint) readPeer(conn *inboundConn) error {
 	if !conn.identity.Role.In(trust.Process) {
 		return fmt.Errorf("%w: %v may not send peers' messages", errImpostor, conn.identity)
 	}
+	conn.settle(e.pools.cluster)
 	stream := &meter{stream: bufio.NewReaderSize(conn, readStepBytes), total: &e.arrivingBytes}
 	defer stream.release()
 	// A larger frame gets a buffer of its own, so that an idle peer costs little memory.

@@ -61,6 +61,7 @@ func (e *Endpoint) readDatagrams(socket *udp.Socket) {
 	var arrivals []Arrival
 	for socket.Read(batch) == nil {
 		arrivals = arrivals[:0]
+		backlog := batch.Full()
 		others := batch.Packets[:0]
 		for _, p := range batch.Packets {
 			if len(p.Data) > 0 && p.Data[0] == kindExpress {
@@ -71,8 +72,8 @@ func (e *Endpoint) readDatagrams(socket *udp.Socket) {
 			}
 			var err error
 			arrivals, err = e.appendDatagram(arrivals, p)
-			if err != nil {
-				e.log.warn("dropped a datagram", "source", p.Peer, "reason", err)
+			if err != nil && !backlog {
+				e.reject(p, err)
 			}
 		}
 		e.deliver(arrivals)
@@ -82,8 +83,19 @@ func (e *Endpoint) readDatagrams(socket *udp.Socket) {
 		if requests == nil {
 			requests = e.requests(socket)
 		}
-		requests(others, batch.Full())
+		requests(others, backlog)
 	}
+}
+
+// reject answers or logs a datagram that could not be read. That costs several times as much as reading it, and anyone can
+// send such datagrams. So a reader that has a backlog skips this, and keeps its time for the peers' datagrams in the queue.
+func (e *Endpoint) reject(p udp.Packet, reason error) {
+	if reason != errUnknownKey {
+		e.log.warn("dropped a datagram", "source", p.Peer, "reason", reason)
+		return
+	}
+	p.Data[versionAt] = formUnknownKey
+	_ = e.udp[0].WriteTo(p.Data[:countAt], p.Peer) // If this is lost, the peer's next datagram gets the same answer.
 }
 
 // appendDatagram appends the message in a peer's datagram to a list, if there is one. keys.go describes its forms under TLS.
@@ -101,10 +113,6 @@ func (e *Endpoint) appendDatagram(list []Arrival, p udp.Packet) ([]Arrival, erro
 	switch err {
 	case nil:
 		return e.appendArrival(list, frame, from, true)
-	case errUnknownKey:
-		p.Data[versionAt] = formUnknownKey
-		_ = e.udp[0].WriteTo(p.Data[:countAt], p.Peer) // If this is lost, the peer's next datagram gets the same answer.
-		return list, nil
 	case errReplayed: // Networks duplicate packets too, so a replay is not worth a warning.
 		return list, nil
 	default:

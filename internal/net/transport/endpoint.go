@@ -17,12 +17,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/share"
 	"github.com/ledgerline/tso/internal/net/resolve"
 	"github.com/ledgerline/tso/internal/net/udp"
 )
@@ -55,7 +55,7 @@ type Config struct {
 
 	// Admit, if set, is the admission control for HTTP and gRPC. It is called for each new connection and after each
 	// read, and blocks until the connection may go on.
-	Admit func()
+	Admit func(share.Party)
 
 	Log *slog.Logger
 }
@@ -76,7 +76,7 @@ type Endpoint struct {
 	tcp         *net.TCPListener
 	udp         []*udp.Socket // One socket for peers, one for their express datagrams, and the others for clients.
 	requests    func(*udp.Socket) Requests
-	admit       func()
+	admit       func(share.Party)
 	http, grpc  *protocolListener
 	names       *resolve.Resolver
 	dialer      net.Dialer
@@ -86,7 +86,7 @@ type Endpoint struct {
 	keys        *keys
 	handshakes  handshakeSlots
 
-	limiter       connLimiter
+	pools         pools
 	arrivingBytes atomic.Int64 // See meter.
 
 	senders sync.WaitGroup  // Goroutines with something to flush on Close.
@@ -122,7 +122,7 @@ func Listen(config Config) (*Endpoint, error) {
 		closing:   make(chan struct{}),
 		links:     map[string]*link{},
 
-		limiter:     connLimiter{sources: map[netip.Addr]int{}},
+		pools:       newPools(fileLimit()),
 		credentials: config.Credentials,
 		keys:        newKeys(),
 		handshakes:  newHandshakeSlots(),
@@ -179,7 +179,7 @@ func (e *Endpoint) DialsFrom() net.Addr { return e.dialer.LocalAddr }
 func (e *Endpoint) Life() context.Context { return e.life }
 
 // GRPC returns the listener for connections that open with the HTTP/2 preface. The connections from both GRPC and
-// HTTP have an Identity method, which says who is at the other end.
+// HTTP have the methods Identity and Party, which say who is at the other end.
 func (e *Endpoint) GRPC() net.Listener { return e.grpc }
 
 // HTTP returns the listener for connections that are neither gRPC nor from a peer.

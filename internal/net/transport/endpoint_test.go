@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/share"
 	"github.com/ledgerline/tso/internal/net/udp"
 
 	"google.golang.org/grpc"
@@ -251,7 +252,7 @@ func TestHTTPAndGRPCShareThePort(t *testing.T) {
 func TestPeersPassWhileClientsWaitTheirTurn(t *testing.T) {
 	a, b := start(t, anyPort), listen(t, anyPort)
 	waiting, turn := make(chan string), make(chan struct{})
-	b.admit = func() { waiting <- ""; <-turn }
+	b.admit = func(share.Party) { waiting <- ""; <-turn }
 	b.Start()
 	client, err := net.Dial("tcp", b.Address())
 	must(t, err)

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
-	"github.com/ledgerline/tso/internal/base/lifo"
+	"github.com/ledgerline/tso/internal/base/share"
 )
 
 const (
@@ -26,6 +26,8 @@ const (
 	// maxSlotWait is how long a handshake waits for a slot before it is refused, at no cost in CPU. A handshake that
 	// does begin therefore has most of unauthenticatedTimeout left in which to finish.
 	maxSlotWait = 2 * time.Second
+	// usualHandshakeBytes has room for a post-quantum ClientHello and a chain of two RSA certificates.
+	usualHandshakeBytes = 6 << 10
 )
 
 // protocols puts HTTP/1.1 before HTTP/2, which only gRPC speaks here. So curl and browsers, which offer both, never reach gRPC.
@@ -37,23 +39,23 @@ var (
 )
 
 // handshakeSlots limit how many handshakes compute at once. Anyone can start a handshake, and thousands of them
-// in the scheduler's queues would delay the timer that renews a lease.
+// in the scheduler's queues would delay the timer that renews a lease. Addresses get equal shares of the slots' time.
 //
 // There are fewer slots than the scheduler has threads, which leaves a thread to accept connections. A backlog
-// therefore forms here, where the newest handshake goes first (see package lifo), and not in the kernel, where the
+// therefore forms here, where the newest handshake goes first (see share.Slots), and not in the kernel, where the
 // oldest does.
 type handshakeSlots struct {
 	// The cluster's own processes have a slot to themselves, so that a crowd of clients cannot keep a restarted
 	// process out. The slot is chosen before authentication, but a client that poses as a process gains only a place
 	// in the other queue.
-	processes, others *lifo.Semaphore
+	processes, others *share.Slots
 }
 
 func newHandshakeSlots() handshakeSlots {
-	return handshakeSlots{processes: lifo.New(1), others: lifo.New(min(max(runtime.GOMAXPROCS(0)/2, 1), maxClientSlots))}
+	return handshakeSlots{processes: share.NewSlots(1), others: share.NewSlots(min(max(runtime.GOMAXPROCS(0)/2, 1), maxClientSlots))}
 }
 
-func (s handshakeSlots) choose(hello *tls.ClientHelloInfo) *lifo.Semaphore {
+func (s handshakeSlots) choose(hello *tls.ClientHelloInfo) *share.Slots {
 	if slices.Contains(hello.SupportedProtos, trust.ProcessHint) {
 		return s.processes
 	}
@@ -62,7 +64,7 @@ func (s handshakeSlots) choose(hello *tls.ClientHelloInfo) *lifo.Semaphore {
 
 // acceptTLS runs the TLS handshake of an incoming connection, and records the peer's identity.
 func (e *Endpoint) acceptTLS(c *inboundConn) error {
-	h := &handshake{Conn: c.Conn, socket: c.socket, opening: c.opening, life: e.life}
+	h := &handshake{Conn: c.Conn, socket: c.socket, source: c.party, opening: c.opening, life: c.open}
 	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := h.begin(e.handshakes.choose(hello)); err != nil {
 			return nil, err
@@ -86,9 +88,10 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 		return trust.ErrRevoked
 	}
 	c.Conn, c.opening = secured, nil
-	c.setIdentity(identity)
-	c.unwatch.Store(new(e.credentials.Revoked.AfterRevoked(identity, func() { c.socket.Close() })))
+	c.identity = identity
+	c.unwatch.Store(new(e.credentials.Revoked.AfterRevoked(identity, c.hangUp)))
 	if state.NegotiatedProtocol == peerProtocol && identity.Role.In(trust.Process) {
+		c.settle(e.pools.cluster) // A peer may want only the key, and send nothing.
 		e.keys.addIncoming(newKey(state, identity))
 		_, err = c.Write([]byte{kindPeer})
 	}
@@ -99,24 +102,37 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 // handshake holds a slot only while it computes, and never while it waits for the other side.
 type handshake struct {
 	net.Conn
-	socket  *net.TCPConn    // The socket that Conn wraps.
-	life    context.Context // Ends when the endpoint closes.
+	socket  *net.TCPConn // The socket that Conn wraps.
+	source  share.Party
+	life    context.Context // Ends when this process closes the socket.
 	opening []byte          // The bytes that sniff consumed. Read returns them first.
 
-	slots    *lifo.Semaphore // Nil until the ClientHello has been read.
-	holding  bool            // Whether the handshake holds a slot now.
-	finished bool
+	slots         *share.Slots // Nil until the ClientHello has been read.
+	releaseSlot   func()       // Nil unless the handshake holds a slot now.
+	receivedBytes int
+	finished      bool
+}
+
+// party returns who is charged for the handshake's time. The cost of checking a chain of certificates can grow with the
+// square of its length. So an address's unusually long handshakes are charged apart, and cannot shut out the usual ones
+// of other hosts behind the same NAT or load balancer.
+func (h *handshake) party() share.Party {
+	if h.receivedBytes > usualHandshakeBytes {
+		return h.source + ", long"
+	}
+	return h.source
 }
 
 // begin waits for a slot in which to answer the ClientHello. It fails if the wait is too long, or if the other side
 // has closed the connection meanwhile.
-func (h *handshake) begin(slots *lifo.Semaphore) error {
+func (h *handshake) begin(slots *share.Slots) error {
 	ctx, cancel := context.WithTimeout(h.life, maxSlotWait)
 	defer cancel()
-	if err := slots.Begin(ctx); err != nil {
+	release, err := slots.Begin(ctx, h.party())
+	if err != nil {
 		return errHandshakeBacklog
 	}
-	h.slots, h.holding = slots, true
+	h.slots, h.releaseSlot = slots, release
 	if _, ended := peek(h.socket); ended {
 		return errAbandoned
 	}
@@ -124,9 +140,9 @@ func (h *handshake) begin(slots *lifo.Semaphore) error {
 }
 
 func (h *handshake) release() {
-	if h.holding {
-		h.slots.Release()
-		h.holding = false
+	if h.releaseSlot != nil {
+		h.releaseSlot()
+		h.releaseSlot = nil
 	}
 }
 
@@ -141,13 +157,14 @@ func (h *handshake) Read(p []byte) (n int, err error) {
 	}
 	h.release()
 	n, err = h.Conn.Read(p)
+	h.receivedBytes += n
 	if err != nil || h.slots == nil {
 		return n, err
 	}
-	if err := h.slots.Resume(h.life); err != nil {
+	h.releaseSlot, err = h.slots.Resume(h.life, h.party())
+	if err != nil {
 		return 0, err
 	}
-	h.holding = true
 	return n, nil
 }
 

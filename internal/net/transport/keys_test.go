@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/netip"
 	"os"
 	"strings"
 	"syscall"
@@ -167,12 +166,14 @@ func TestAnAgeingKeyIsReplacedWhileStillInUse(t *testing.T) {
 
 func TestAFloodOfUnauthenticatedConnectionsKeepsNoPeerOut(t *testing.T) {
 	_, server, member := acquainted(t)
-	flood := func() *inboundConn { return member.limiter.add(new(net.TCPConn), netip.MustParseAddr("192.0.2.1")) }
-	for range maxUnauthenticated {
-		defer flood().Close() // These connections have no file descriptors.
+	bystander := member.addStranger(new(net.TCPConn), "192.0.2.2") // These connections have no file descriptors.
+	defer bystander.Close()
+	bystander.expiry.Stop() // The flood may take long on a slow machine.
+	for range maxConnections {
+		defer member.addStranger(new(net.TCPConn), "192.0.2.1").Close()
 	}
-	if flood() != nil {
-		t.Error("the flood could turn someone out")
+	if bystander.open.Err() != nil {
+		t.Error("the flood turned someone out")
 	}
 	old := server.keys.to(member.Address())
 	server.rekey(member.Address())

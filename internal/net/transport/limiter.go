@@ -1,29 +1,23 @@
 package transport
 
 import (
-	"container/list"
+	"context"
 	"crypto/tls"
 	"errors"
 	"math"
 	"net"
-	"net/netip"
 	"os"
-	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/share"
 )
 
 const (
+	// maxConnections is the most connections at a port, unless the process may open fewer files than that.
 	maxConnections = 4 * maxPeers
-	// maxClients leaves room for peers and operators, however many connections clients hoard.
-	maxClients = maxConnections - maxPeers
-	// maxUnauthenticated limits the connections that have not yet shown a certificate or, without TLS, sent their
-	// first bytes.
-	maxUnauthenticated = 4096
-	// fairShare is how many unauthenticated connections one IP may have once maxUnauthenticated is reached.
-	fairShare = maxUnauthenticated / 64
 	// unauthenticatedTimeout is how long a connection may stay unauthenticated: enough for a handshake or a health
 	// probe.
 	unauthenticatedTimeout = 5 * time.Second
@@ -49,17 +43,29 @@ func (l *limitedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// connLimiter limits the number of a port's connections.
-//
-// When the limit on unauthenticated connections is reached, a new connection evicts the oldest unauthenticated one.
-// Idle connections therefore cannot lock out a real peer, which is unauthenticated for only a moment. A new
-// connection from an IP that already has its fairShare is refused instead, because a fast flood could otherwise
-// evict a real peer in the middle of its handshake.
-type connLimiter struct {
-	mu              sync.Mutex
-	open            int
-	unauthenticated list.List          // Of *inboundConn, oldest first.
-	sources         map[netip.Addr]int // How many unauthenticated connections each IP has.
+// pools limit the number of a port's connections. Each kind of party has a pool of its own, so that no kind can take
+// another's room. Package share says who loses a connection when a pool is full.
+type pools struct {
+	strangers *share.Pool // Connections that have not both shown a certificate and begun a protocol. Without TLS, beginning is enough.
+	clients   *share.Pool
+	cluster   *share.Pool // Store members, servers and operators.
+}
+
+// newPools divides a number of open files among the pools, in sixteenths. It leaves one sixteenth for the process's own
+// files and outgoing connections.
+func newPools(files int) pools {
+	part := max(files/16, 1)
+	return pools{strangers: share.NewPool(part), cluster: share.NewPool(4 * part), clients: share.NewPool(10 * part)}
+}
+
+// fileLimit returns how many files the pools may count on. If the pools were larger than the kernel allows, a hoard of
+// connections would make every accept fail before any pool was full.
+func fileLimit() int {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return maxConnections
+	}
+	return int(min(limit.Cur, maxConnections))
 }
 
 // inboundConn is an accepted connection.
@@ -69,73 +75,59 @@ type inboundConn struct {
 	socket   *net.TCPConn
 	opening  []byte // The bytes that sniff consumed. Read returns them first.
 	identity trust.Identity
-	admit    func() // Config.Admit for a client's connection, and nil for a peer's.
+	admit    func(share.Party) // Config.Admit for a client's connection, and nil for a peer's.
 
-	limiter *connLimiter
-	source  netip.Addr
-	element *list.Element          // The connection's place in limiter.unauthenticated, or nil.
+	party   share.Party // Who is charged for the connection.
+	place   atomic.Pointer[share.Place]
+	open    context.Context // Ends when this process closes the socket.
+	cancel  context.CancelFunc
+	log     *rateLimitedLog
 	expiry  *time.Timer            // Closes the socket at unauthenticatedTimeout, or later when the certificate expires.
 	unwatch atomic.Pointer[func()] // Under TLS, cancels the closing of the socket when the certificate is revoked.
-	closed  atomic.Bool
 }
 
-// add registers a newly accepted socket as an unauthenticated connection. It returns nil if there is no room.
-func (l *connLimiter) add(socket *net.TCPConn, source netip.Addr) *inboundConn {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	full := l.unauthenticated.Len() >= maxUnauthenticated
-	if l.open >= maxConnections || (full && l.sources[source] >= fairShare) {
-		return nil
-	}
-	if full {
-		oldest := l.unauthenticated.Front().Value.(*inboundConn)
-		l.unlist(oldest)
-		oldest.socket.Close() // The goroutine that reads the connection will get an error, and call Close.
-	}
+// addStranger charges a newly accepted socket to the address that it came from.
+func (e *Endpoint) addStranger(socket *net.TCPConn, source share.Party) *inboundConn {
 	c := &inboundConn{
 		limited: limitedConn{socket, maxUnauthenticatedBytes}, socket: socket,
-		identity: trust.Identity{Role: trust.Unauthenticated}, limiter: l, source: source,
+		identity: trust.Identity{Role: trust.Unauthenticated}, party: source, log: e.log,
 	}
 	c.Conn = &c.limited
-	c.element = l.unauthenticated.PushBack(c)
-	c.expiry = time.AfterFunc(unauthenticatedTimeout, func() { socket.Close() })
-	l.open++
-	l.sources[source]++
+	c.open, c.cancel = context.WithCancel(context.Background())
+	c.expiry = time.AfterFunc(unauthenticatedTimeout, c.hangUp)
+	c.takePlace(e.pools.strangers)
 	return c
 }
 
-// unlist stops counting a connection as unauthenticated. The caller holds l.mu.
-func (l *connLimiter) unlist(c *inboundConn) {
-	if c.element == nil {
-		return
-	}
-	l.unauthenticated.Remove(c.element)
-	c.element = nil
-	l.sources[c.source]--
-	if l.sources[c.source] == 0 {
-		delete(l.sources, c.source)
-	}
-}
-
-// setIdentity records who is at the other end. An authenticated connection may then send any amount, and stay open
-// until its certificate expires. A client's connection is closed if the port is over maxClients.
-func (c *inboundConn) setIdentity(identity trust.Identity) {
-	c.identity = identity
-	if identity.Role == trust.Unauthenticated {
-		return
-	}
+// settle moves an authenticated connection from the strangers' pool to another, and charges it to its certificate if it
+// has one. The connection may then send any amount, and stay open until its certificate expires.
+func (c *inboundConn) settle(pool *share.Pool) {
 	c.limited.allowance = math.MaxInt64
 	c.expiry.Stop()
-	if !identity.Expires.IsZero() {
-		c.expiry.Reset(time.Until(identity.Expires))
+	if c.identity.Role != trust.Unchecked.Role {
+		c.party = share.Party(c.identity.String())
+		c.expiry.Reset(time.Until(c.identity.Expires))
 	}
-	c.limiter.mu.Lock()
-	defer c.limiter.mu.Unlock()
-	c.limiter.unlist(c)
-	if identity.Role == trust.Client && c.limiter.open > maxClients {
-		c.socket.Close()
-	}
+	c.place.Load().Release()
+	c.takePlace(pool)
 }
+
+func (c *inboundConn) takePlace(pool *share.Pool) {
+	party := c.party
+	c.place.Store(pool.Take(party, func() {
+		c.log.warn("too many connections are open; closed one of the party that has the most", "party", party)
+		c.hangUp()
+	}))
+}
+
+// hangUp closes the socket. The goroutine that reads the connection will get an error, and call Close.
+func (c *inboundConn) hangUp() {
+	c.cancel()
+	c.socket.Close()
+}
+
+// Party returns who is charged for what the connection uses.
+func (c *inboundConn) Party() share.Party { return c.party }
 
 // Identity returns who is at the other end. Package api decides what each identity may do.
 func (c *inboundConn) Identity() trust.Identity { return c.identity }
@@ -150,7 +142,7 @@ func (c *inboundConn) Read(p []byte) (int, error) {
 	// A failed read waits for admission too, because closing a connection is also work. The exception is a timeout,
 	// which net/http causes on purpose after every request, to cancel its background read.
 	if c.admit != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-		c.admit()
+		c.admit(c.party)
 	}
 	return n, err
 }
@@ -169,12 +161,8 @@ func (c *inboundConn) Close() error {
 	if unwatch := c.unwatch.Swap(nil); unwatch != nil {
 		(*unwatch)()
 	}
-	if !c.closed.Swap(true) {
-		c.expiry.Stop()
-		c.limiter.mu.Lock()
-		c.limiter.open--
-		c.limiter.unlist(c)
-		c.limiter.mu.Unlock()
-	}
+	c.expiry.Stop()
+	c.place.Load().Release()
+	c.cancel()
 	return c.socket.Close()
 }

@@ -1,0 +1,81 @@
+package test
+
+import (
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	health "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/net/stream"
+)
+
+func TestAClientGetsNeitherAnOperatorsLargeMessagesNorOtherTenantsMetrics(t *testing.T) {
+	r := start(t, shape{Config: secure, idle: true})
+	member := r.Store()[0]
+	limited := load(r.Certify(trust.Identity{Role: trust.Client, Name: "one", Tenants: trust.Tenants{{First: 1, Last: 1}}}))
+	for as, want := range map[*trust.Credentials]codes.Code{limited: codes.ResourceExhausted, r.Credentials(): codes.NotFound} {
+		conn := assert.Must(stream.Connect(member, as, trust.Store))
+		defer conn.Close()
+		_, err := health.NewHealthClient(conn).Check(deadline(t, patience), &health.HealthCheckRequest{Service: strings.Repeat("x", 500_000)})
+		if status.Code(err) != want {
+			t.Errorf("a message of 500 kB with the certificate in %s got %v; want %v", as.Dir(), err, want)
+		}
+	}
+	for _, p := range r.Processes() {
+		if code := tryHTTP(t, limited, p.Address, "GET /metrics"); code != http.StatusForbidden {
+			t.Errorf("a client of one tenant asked %v for its metrics, and got %d", p, code)
+		}
+	}
+}
+
+func TestPaddingHidesNothingFromTheAuditLog(t *testing.T) {
+	r := start(t, shape{Config: secure, idle: true})
+	const hidden = "987654321"
+	r.run("tenant create %s", hidden)
+	padding := upTo(100)
+	for i := range padding {
+		padding[i] += 100_000_000 // These never existed, and come first in any order.
+	}
+	r.run("tenant delete %s %s", join(padding, " "), hidden)
+	line := regexp.MustCompile(`operator command.*delete_tenants.*` + hidden)
+	eventually(t, "a member's log says who deleted the tenant", func() bool {
+		for _, member := range r.Members() {
+			if line.MatchString(member.Log()) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func TestDNSRebindingFailsUnderInsecureAndAtTheProfiler(t *testing.T) {
+	flags := []string{"--insecure", "--http-host", "tso.example", "--pprof", "127.0.0.1:0"}
+	r := start(t, shape{Config: cluster.Config{ServerFlags: flags}, idle: true})
+	server := r.Servers()[0]
+	awaitLog(t, server, "serving profiles")
+	profiler := regexp.MustCompile(`url=http://([^/]+)`).FindStringSubmatch(server.Log())[1]
+	for _, try := range []struct {
+		address, call, host string
+		want                int
+	}{
+		{server.Address, "POST /v1/tenants/1/timestamps", "rebound.example:7101", http.StatusForbidden},
+		{server.Address, "GET /metrics", "localhost.rebound.example", http.StatusForbidden},
+		{server.Address, "GET /metrics", "TSO.example:80", http.StatusOK},
+		{server.Address, "GET /metrics", "server1:7101", http.StatusOK},
+		{server.Address, "GET /metrics", "[::1]:7101", http.StatusOK},
+		{server.Address, "GET /healthz", "balancer.example", http.StatusOK},
+		{profiler, "GET /debug/pprof/", "rebound.example:6060", http.StatusForbidden},
+		{profiler, "GET /debug/pprof/", "localhost:6060", http.StatusOK},
+	} {
+		if code := tryHTTP(t, nil, try.address, try.call, "Host: "+try.host); code != try.want {
+			t.Errorf("%+v got %d", try, code)
+		}
+	}
+}
