@@ -51,6 +51,8 @@ type parkedRequests struct {
 	blocked     []*pending // Waiting for a lease, a ceiling, a change of the view or a forwarded call.
 	finished    int        // How many forwarded calls have ended since dropAnswered last did its work.
 
+	byTenant map[ids.TenantID]int // How many requests each tenant has in the lists, not yet answered. No count is zero.
+
 	swept    clock.Instant // When a long backlog of blocked requests was last retried.
 	sweepDue bool          // A retry of that backlog was put off until the next tick.
 }
@@ -60,6 +62,22 @@ func (h *parkedRequests) listFor(next nextStep) *[]*pending {
 		return &h.unconfirmed
 	}
 	return &h.blocked
+}
+
+// hasRoom reports whether a tenant may park one more request. A tenant may have only as many requests parked as the list has
+// places free, like a port in a switch's shared buffer. So a flood fills half of the list, and k floods leave one part in k+1 free.
+func (h *parkedRequests) hasRoom(tenant ids.TenantID, next nextStep) bool {
+	return h.byTenant[tenant] < maxParked-len(*h.listFor(next))
+}
+
+func (h *parkedRequests) count(tenant ids.TenantID, change int) {
+	if h.byTenant == nil {
+		h.byTenant = map[ids.TenantID]int{}
+	}
+	h.byTenant[tenant] += change
+	if h.byTenant[tenant] == 0 {
+		delete(h.byTenant, tenant)
+	}
 }
 
 // dropAnswered removes answered requests from the blocked list, given how many forwarded calls have just finished. Left until the next
@@ -109,13 +127,14 @@ func (s *Server) ask(request wire.Request, asker msg.Asker) (parked bool) {
 	switch {
 	case next == answered:
 		return false
-	case len(*s.parked.listFor(next)) >= maxParked:
+	case !s.parked.hasRoom(p.Tenant, next):
 		s.answer(&p, wire.Reply{Verdict: wire.Refused, Reason: wire.Overloaded})
 		return false
 	case p.Acknowledge:
 		s.acknowledge(&p)
 	}
 	p.parked = true
+	s.parked.count(p.Tenant, 1)
 	s.park(new(p), next) // Only a parked request is copied to the heap.
 	s.renewEarlyIfNeeded()
 	return true
@@ -220,6 +239,9 @@ func (s *Server) answer(p *pending, reply wire.Reply) nextStep {
 	reply.ID, reply.Cluster, reply.WasParked = p.ID, s.view.Cluster, p.parked
 	s.Outbox.Answer(p.asker, reply)
 	p.answered = true
+	if p.parked {
+		s.parked.count(p.Tenant, -1)
+	}
 	if p.reason != 0 {
 		s.traffic.recordEnd(p, reply.Verdict, s.now.Sub(p.arrived))
 		s.countWait(p, reply.Verdict)

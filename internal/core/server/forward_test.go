@@ -296,14 +296,15 @@ func TestForwarderKeepsABoundedNumberOfRequestsAndThenNone(t *testing.T) {
 	const extra = 1000
 	s := begin(t)
 	for tenant := range ids.TenantID(maxParked + extra) {
-		s.ask(wire.Request{Tenant: 2 + 2*tenant*(tenant%2)}) // Half are for tenant 2, and the others for tenants that do not exist.
+		// The first half are for tenant 2, which may have no more, and the others for tenants that do not exist.
+		s.ask(wire.Request{Tenant: 2 + 2*tenant*min(tenant/(maxParked/2), 1)})
 	}
 	refused := s.takeAnswers()
 	if len(refused) != extra || refused[0].Reason != wire.Overloaded {
 		t.Fatalf("refused %d requests at once; want %d", len(refused), extra)
 	}
 	s.run(10*time.Second, nil)
-	if n := len(s.takeAnswers()); n != maxParked || len(s.parked.blocked) > 0 {
+	if n := len(s.takeAnswers()); n != maxParked || len(s.parked.blocked)+len(s.parked.byTenant) > 0 {
 		t.Errorf("answered %d of %d requests, and keeps %d", n, maxParked, len(s.parked.blocked))
 	}
 	if messages := s.run(time.Second, nil); messages > 0 {
@@ -311,11 +312,26 @@ func TestForwarderKeepsABoundedNumberOfRequestsAndThenNone(t *testing.T) {
 	}
 }
 
+func TestOneTenantsFloodLeavesAForwarderRoomForOthers(t *testing.T) {
+	const flood, neighbour = 2, 4
+	s := begin(t)
+	for range 2 * maxParked {
+		s.ask(wire.Request{Tenant: flood})
+	}
+	s.takeAnswers()
+	for range 1000 {
+		s.ask(wire.Request{Tenant: neighbour})
+	}
+	if refused := s.takeAnswers(); len(refused) > 0 {
+		t.Errorf("%d of the neighbour's requests were answered at once, the first with %+v", len(refused), refused[0])
+	}
+}
+
 func TestFullForwarderStillServesItsOwnTenants(t *testing.T) {
 	s := begin(t)
 	s.pass(time.Millisecond)
-	for range maxParked {
-		s.ask(wire.Request{Tenant: 2})
+	for tenant := range ids.TenantID(maxParked) {
+		s.ask(wire.Request{Tenant: 2 + 2*tenant*min(tenant/(maxParked/2), 1)})
 	}
 	s.ask(wire.Request{Tenant: 1})
 	s.live(2*s.interval(), members...)
@@ -357,7 +373,8 @@ func TestForwardingCostsNoMoreFromALongLineThanFromAShortOne(t *testing.T) {
 		}
 		return (after.TotalAlloc - before.TotalAlloc) / uint64(length)
 	}
-	if short, long := bytesPerRequest(256), bytesPerRequest(maxParked); long > 2*short {
-		t.Errorf("a request allocates %d bytes from a line of %d, and %d from one of 256", long, maxParked, short)
+	const longest = maxParked / 2 // That one tenant may have.
+	if short, long := bytesPerRequest(256), bytesPerRequest(longest); long > 2*short {
+		t.Errorf("a request allocates %d bytes from a line of %d, and %d from one of 256", long, longest, short)
 	}
 }
