@@ -1,0 +1,57 @@
+# Sharing a process
+
+[Three attacks](attacks.md) left two of a review's findings open: one address's costly certificate chains shut out new clients, and one certificate
+could take every connection. Each limit that we had was a total, so whoever came first could have all of it.
+
+## The options
+
+Only the last was built. The others were reasoned.
+
+| option | why not |
+|---|---|
+| A fixed quota for each address and certificate | 8,000 honest nodes may share a certificate, and a load balancer's address. A quota that admits them stops no attacker |
+| Refuse long chains before checking them | `crypto/tls` has no hook before its check. With a check of our own, every refusal would reach the caller as "bad certificate" |
+| Charge each connection for the bytes that it has buffered | gRPC does not tell them, and we would have to parse HTTP/2 a second time |
+| **Share what runs out: the party that uses the most gives way** | It needs no number for a party, and changes nothing while there is room |
+
+Package `share` has that rule for places and for CPU time. It replaced the limiter's list, its map of addresses and three of its constants. Some details took thought.
+
+- A full pool evicts the largest party's oldest connection, even for a newcomer of the same party. Refusing would let one host lock out all the others behind its NAT.
+- The pools follow the limit on open files. Before, a process with fewer than 32,768 ran out of files before any limit applied.
+- The review's attacker and its victims had one address, which fairness between addresses cannot help. A costly chain is a long one, so long handshakes are a party of their own.
+- Only operators need messages of a megabyte. gRPC has one limit for a server, so operators now have a server of their own.
+- Reading the new request path, we found that one tenant could fill a forwarder's list of parked requests. A test of the core shows it; the floods below were too slow to.
+- A reader with a backlog no longer answers or logs peers' datagrams that it cannot decrypt.
+
+## Measurements
+
+Three members and three servers under TLS, with the adaptive lease, shared 4 cores of a busy machine. The attacker and the victims shared 2 more. Each attack ran once on each build, for 6 s,
+and ten new clients had the last 4 s to be served. With no attack, the victims' longest wait was 1 to 7 ms, and the largest process had 28 MiB.
+The bars were: a wait within 100 ms of that, no server revoked, under 200 MiB, and every new client served. Each cell is before → after.
+
+| attack | longest wait, ms | revoked | largest process, MiB | new clients |
+|---|---|---|---|---|
+| a stranger's 1 MB health checks | 8 → 4 | 0 → 0 | 29 → 28 | 10 → 10 |
+| 30,000 requests a second for 65,536 values, at each of two forwarders | 16 → 9 | 0 → 0 | 52 → 53 | 10 → 10 |
+| 60,000 a second for a tenant that does not exist, at each server | 22 → 17 | 0 → 0 | 75 → 74 | 10 → 10 |
+| 128 costly chains a second at each member, from another address | 14 → 20 | 0 → 0 | 47 → 49 | **0** → 10 |
+| the same, from the victims' address | 8 → 11 | 0 → 0 | 48 → 48 | **3** → 10 |
+| one certificate opens about 15,000 silent connections to a member | 25 → 12 | 0 → 0 | **424** → 85 | 10 → 10 |
+| about 13,000 that begin gRPC | 10 → 31 | 0 → 0 | **542** → **629** | 10 → 10 |
+| 4,000 unfinished calls of 1 MB | 43 → 53 | 0 → 0 | **1,032** → 31 | 10 → 10 |
+| 40,000 unfinished calls of 16 kB | 68 → 42 | 0 → 0 | **1,121** → **599** | 10 → 10 |
+| 250,000 forbidden requests a second | 10 → 8 | 0 → 0 | 28 → 28 | 10 → 10 |
+| 250,000 forged tickets a second | 18 → 6 | 0 → 0 | 36 → 33 | 10 → 10 |
+| 400,000 datagrams a second under an unknown key, at a server's socket for grants | 31 → 12 | **2** → 0 | 28 → 28 | 10 → 10 |
+
+**Two attacks miss the bar for memory.** A certificate whose connections and calls look like an honest fleet's gets a fleet's memory, at about 50 KiB a connection and 35 KiB a call.
+Full pools would take over 1.5 GiB, by arithmetic, and more if the peer also leaves its replies unread. We chose that over a quota that would turn the fleet away.
+The floods of forbidden requests and forged tickets did not overload the server, so they say nothing of faster ones.
+
+## The smaller findings
+
+- **A false report of queueing** made a server look congested. The server cannot see a queue in the network, so it cannot check the report. It now wants reports from most of the groups that it served.
+- **Padding hid a deletion** beyond the 512 bytes of a command that were logged. Commands are now logged whole.
+- **Forbidden requests** are shed like others, under one ID of their own. Under the ID that they name, they would have used up that tenant's share.
+- **DNS rebinding** is refused under `--insecure` and at the profiler. We cannot tell a load balancer's name from an attacker's, so `--http-host` lists such names.
+- **Metrics** are refused to a client that is limited to some tenants. Asking for an operator's certificate would have given every scraper the power to delete tenants.
