@@ -94,7 +94,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	n.exportGauges()
 	observer := &observer{store: n}
 	n.registry.MustRegister(observer)
-	n.start(api.Config{Oracle: n, Store: n, Member: n, Tickets: tickets, Page: page.New(observer.report)})
+	n.start(api.Config{Oracle: n, Store: n, Member: n, Tickets: tickets, Page: page.New(observer.report, observer.activity)})
 	defer n.close()
 	n.log.Info("store member started", "address", config.Self, "data", dir)
 

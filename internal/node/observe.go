@@ -35,6 +35,10 @@ func (o *observer) report() admin.Report {
 	return o.latest
 }
 
+func (o *observer) activity(of admin.Subject) admin.Activity {
+	return admin.NewActivity(api.ActivityOf(o.store, of.Request()))
+}
+
 var riskLabels = map[admin.Risk]string{
 	admin.NoPrimary: "no_primary", admin.LowCeiling: "low_ceiling", admin.NoStandby: "no_standby",
 	admin.FarAhead: "far_ahead", admin.OneStandby: "one_standby",

@@ -21,7 +21,7 @@ const patience = time.Minute
 // The page is loaded once, from a follower, and must keep up by itself from then on.
 func TestThePageFollowsAnOutageWithoutBeingReloaded(t *testing.T) {
 	tab := openTab(t)
-	c, status := startCluster(t)
+	c, status := startCluster(t, 6)
 	follower := slices.DeleteFunc(c.Members(), func(p *cluster.Process) bool { return p.Address == status.Store.Leader })[0]
 	primary := c.Process(status.GroupOf(7).Primary)
 
@@ -61,7 +61,7 @@ func TestThePageFollowsAnOutageWithoutBeingReloaded(t *testing.T) {
 	tab.await("the page owns up to being stale", `!document.getElementById("lost").hidden`)
 }
 
-func startCluster(t *testing.T) (*cluster.Cluster, cluster.Status) {
+func startCluster(t *testing.T, servers int) (*cluster.Cluster, cluster.Status) {
 	binary := filepath.Join(t.TempDir(), "tso")
 	if out, err := exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/tso").CombinedOutput(); err != nil {
 		t.Fatalf("build tso: %v\n%s", err, out)
@@ -69,7 +69,7 @@ func startCluster(t *testing.T) (*cluster.Cluster, cluster.Status) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	// The longest lease leaves the page several refreshes in which to show a transfer that waits it out.
-	c, err := cluster.Start(ctx, cluster.Config{Binary: binary, Servers: 6, Zones: 3, Lease: lease.Max})
+	c, err := cluster.Start(ctx, cluster.Config{Binary: binary, Servers: servers, Zones: 3, Lease: lease.Max})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,6 +16,9 @@ const (
 
 	// maxMinutes limits a chart's time axis, which spans as many whole minutes as the samples cover.
 	maxMinutes = 5
+	// maxGapMS is the longest time between two samples that a line bridges. Samples come once a second, and a quiet
+	// tenant has them only while somebody looks at it.
+	maxGapMS = 3000
 )
 
 // chart is one figure over the last few minutes.
@@ -30,13 +33,13 @@ type chart struct {
 // band is the horizontal range of a chart during which a failover was in progress.
 type band struct{ X, Width float64 }
 
-func charts(r admin.Report) (rate, wait chart) {
-	rate = plot(r, func(s *tsov1.Sample) float64 { return float64(s.Rate) }, compact[float64])
+func charts(samples []*tsov1.Sample, failovers []admin.Failover, now time.Time) (rate, wait chart) {
+	rate = plot(samples, failovers, now, func(s *tsov1.Sample) float64 { return float64(s.Rate) }, compact[float64])
 	rate.Title = "Requests a second"
-	wait = plot(r, func(s *tsov1.Sample) float64 { return float64(s.LongestParkedUs) / 1000 }, milliseconds)
+	wait = plot(samples, failovers, now, func(s *tsov1.Sample) float64 { return float64(s.LongestParkedUs) / 1000 }, milliseconds)
 	wait.Title, wait.Note = "Longest wait inside a server", "none refused"
 	var refused uint64
-	for _, s := range r.Samples {
+	for _, s := range samples {
 		refused += s.Refused
 	}
 	if refused > 0 {
@@ -52,33 +55,49 @@ func milliseconds(ms float64) string {
 	return compact(ms) + " ms"
 }
 
-func plot(r admin.Report, value func(*tsov1.Sample) float64, label func(float64) string) chart {
-	if len(r.Samples) == 0 {
+func plot(samples []*tsov1.Sample, failovers []admin.Failover, now time.Time, value func(*tsov1.Sample) float64, label func(float64) string) chart {
+	if len(samples) == 0 {
 		return chart{Now: "–", Top: "–", Minutes: 1}
 	}
-	oldest, latest := r.Samples[0], r.Samples[len(r.Samples)-1]
-	minute := time.Minute.Milliseconds()
-	c := chart{Now: label(value(latest)), Minutes: min(max(latest.UnixMs-oldest.UnixMs, 0)/minute+1, maxMinutes)}
-	x := func(unixMS int64) float64 {
-		return chartWidth * (1 - float64(latest.UnixMs-unixMS)/float64(c.Minutes*minute))
+	latest, minute := samples[len(samples)-1], time.Minute.Milliseconds()
+	c, end := chart{Now: label(value(latest))}, latest.UnixMs
+	if now.UnixMilli()-end > maxGapMS {
+		c.Now, end = "–", now.UnixMilli()
 	}
+	c.Minutes = min(max(end-samples[0].UnixMs, 0)/minute+1, maxMinutes)
+	x := func(unixMS int64) float64 { return chartWidth * (1 - float64(end-unixMS)/float64(c.Minutes*minute)) }
 
 	var highest float64
-	for _, s := range r.Samples {
+	for _, s := range samples {
 		highest = max(highest, value(s))
 	}
 	top := roundAbove(highest)
-	var points []string
-	for _, s := range r.Samples {
-		points = append(points, fmt.Sprintf("%.1f,%.1f", x(s.UnixMs), chartHeight*(1-value(s)/top)))
+	c.Top = label(top)
+	for rest := samples; len(rest) > 0; {
+		n := unbroken(rest)
+		var points []string
+		for _, s := range rest[:n] {
+			points = append(points, fmt.Sprintf("%.0f,%.0f", x(s.UnixMs), chartHeight*(1-value(s)/top)))
+		}
+		line := "M" + strings.Join(points, " ")
+		c.Line += line + "h0" // So that a lone sample is a dot.
+		c.Area += fmt.Sprintf("%s V%d H%.0f Z", line, chartHeight, x(rest[0].UnixMs))
+		rest = rest[n:]
 	}
-	c.Top, c.Line = label(top), "M"+strings.Join(points, " ")
-	c.Area = fmt.Sprintf("%s V%d H%.1f Z", c.Line, chartHeight, x(oldest.UnixMs))
-	for _, f := range r.Failovers {
+	for _, f := range failovers {
 		began := x(f.Began.UnixMilli())
 		c.Failovers = append(c.Failovers, band{math.Round(began), math.Ceil(max(x(f.Began.UnixMilli()+f.TookMS)-began, 3))})
 	}
 	return c
+}
+
+// unbroken returns how many samples come before the first gap.
+func unbroken(samples []*tsov1.Sample) int {
+	n := 1
+	for n < len(samples) && samples[n].UnixMs-samples[n-1].UnixMs <= maxGapMS {
+		n++
+	}
+	return n
 }
 
 // roundAbove returns the least round number that leaves a little room above value.

@@ -13,8 +13,9 @@ import (
 	"html/template"
 	"maps"
 	"net/http"
+	"net/url"
+	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
@@ -28,7 +29,8 @@ const maxRows = 5
 var files embed.FS
 
 var document = template.Must(template.New("page.html").Funcs(template.FuncMap{
-	"brief": admin.Brief, "count": count, "compact": compact[uint64], "prose": prose,
+	"brief": admin.Brief, "count": count, "compact": compact[uint64], "rate": compact[float64], "wait": milliseconds,
+	"zone":   zoneName,
 	"style":  func() (template.CSS, error) { return embedded[template.CSS]("page.css") },
 	"script": func() (template.JS, error) { return embedded[template.JS]("page.js") },
 }).ParseFS(files, "page.html"))
@@ -38,15 +40,17 @@ func embedded[T ~string](name string) (T, error) {
 	return T(data), err
 }
 
-// New returns the page's handler. With ?tenant=N the page also shows where that tenant is served.
-func New(report func() admin.Report) http.Handler {
+// New returns the page's handler. With ?tenant=N, ?group=N or ?server=ADDRESS, the page is about that subject.
+func New(report func() admin.Report, activity func(admin.Subject) admin.Activity) http.Handler {
 	// Pages are rendered one at a time, so that any number of browsers take at most one core from lease renewals.
 	var drawing sync.Mutex
-	draw := func(tenant string) []byte {
+	draw := func(query url.Values) []byte {
 		drawing.Lock()
 		defer drawing.Unlock()
 		var html bytes.Buffer
-		if err := document.Execute(&html, newTemplateData(report(), tenant)); err != nil {
+		r := report()
+		opened := open(r, query)
+		if err := document.Execute(&html, newTemplateData(r, opened, activity(opened.Subject), query)); err != nil {
 			return []byte("This page cannot be drawn; `tso status` says the same: " + template.HTMLEscapeString(err.Error()))
 		}
 		return html.Bytes()
@@ -55,7 +59,7 @@ func New(report func() admin.Report) http.Handler {
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("Content-Security-Policy", "default-src 'none'; connect-src 'self'; img-src data:; style-src 'unsafe-inline'; script-src 'unsafe-inline'")
-		_, _ = w.Write(draw(r.URL.Query().Get("tenant"))) // Writing fails only if the browser has disconnected.
+		_, _ = w.Write(draw(r.URL.Query())) // Writing fails only if the browser has disconnected.
 	})
 }
 
@@ -71,7 +75,11 @@ type templateData struct {
 	AtRisk     excerpt[admin.Group]
 	Moving     excerpt[admin.Transfer]
 	Failed     excerpt[admin.Failover]
-	Search     search
+
+	Typed    string // The text of the search field.
+	Opened   subject
+	Rankings []ranking
+	History  history
 }
 
 // excerpt is the first rows of a table.
@@ -80,20 +88,26 @@ type excerpt[T any] struct {
 	Total, Rest int
 }
 
-func first[T any](rows []T) excerpt[T] {
-	shown := min(len(rows), maxRows)
+func first[T any](rows []T, limit int) excerpt[T] {
+	shown := min(len(rows), limit)
 	return excerpt[T]{rows[:shown], len(rows), len(rows) - shown}
 }
 
-func newTemplateData(r admin.Report, tenant string) templateData {
-	v := templateData{Report: r, Faults: r.Faults(), Moving: first(r.Transfers), Failed: first(r.Failovers), Search: find(r, tenant)}
+func newTemplateData(r admin.Report, opened subject, a admin.Activity, query url.Values) templateData {
+	v := templateData{Report: r, Faults: r.Faults(), Moving: first(r.Transfers, maxRows), Failed: first(r.Failovers, maxRows), Opened: opened}
 	v.Tenants, _ = r.Totals()
-	v.Rate, v.Wait = charts(r)
-	v.Zones = zones(r, v.Search.Primary)
+	v.Typed, v.Rankings, v.History = query.Get("find"), rankings(opened.Subject, a.Top), newHistory(opened, a.Events, query.Get("events"))
+	if opened.Title == "" {
+		v.Rate, v.Wait = charts(r.Samples, r.Failovers, r.Store.Time)
+	} else {
+		v.Rate, v.Wait = charts(a.Samples, opened.Failovers, r.Store.Time)
+		v.Opened.Facts = opened.facts(a)
+	}
+	v.Zones = zones(r, opened)
 	for _, z := range v.Zones {
 		v.Alive += z.Alive
 	}
-	v.AtRisk = first(admin.WorstFirst(slices.DeleteFunc(slices.Clone(r.Groups), func(g admin.Group) bool { return len(g.Risks) == 0 })))
+	v.AtRisk = first(admin.WorstFirst(slices.DeleteFunc(slices.Clone(r.Groups), func(g admin.Group) bool { return len(g.Risks) == 0 })), maxRows)
 	switch waiting := r.Waiting(); {
 	case r.Store.Leader == "":
 		v.Tone, v.Headline = "bad", "This member knows of no leader"
@@ -109,28 +123,6 @@ func newTemplateData(r admin.Report, tenant string) templateData {
 	return v
 }
 
-// search answers "where is tenant N?".
-type search struct {
-	Asked, Answer, Primary string
-	Group                  *admin.Group
-}
-
-func find(r admin.Report, asked string) search {
-	asked = strings.TrimSpace(asked)
-	if asked == "" {
-		return search{}
-	}
-	id, err := strconv.ParseUint(asked, 10, 64)
-	if err != nil || id == 0 {
-		return search{Asked: asked, Answer: "A tenant's ID is a whole number, from 1."}
-	}
-	detail, err := r.Tenant(id)
-	if err != nil {
-		return search{Asked: asked, Answer: strings.ToUpper(err.Error()[:1]) + err.Error()[1:] + "."}
-	}
-	return search{asked, detail.Summary, detail.Group.Primary, detail.Group}
-}
-
 type zone struct {
 	Name    string
 	Servers []tile
@@ -141,19 +133,19 @@ type zone struct {
 // tile is one server's box on the page.
 type tile struct {
 	admin.Server
-	Load  int  // The server's load, as a percentage of the busiest server's.
-	Lease int  // The percentage of the server's lease that remains.
-	Found bool // The server is the primary of the tenant that was searched for.
+	Load  int    // The server's load, as a percentage of the busiest server's.
+	Lease int    // The percentage of the server's lease that remains.
+	Role  string // See subject.role.
 }
 
-func zones(r admin.Report, found string) []zone {
+func zones(r admin.Report, opened subject) []zone {
 	var busiest, most uint64
 	for _, s := range r.Servers {
 		busiest, most = max(busiest, s.Rate), max(most, uint64(s.Primaries))
 	}
 	byName := map[string]zone{}
 	for _, s := range r.Servers {
-		t := tile{Server: s, Found: s.Address == found, Load: int(100 * s.Rate / max(busiest, 1))}
+		t := tile{Server: s, Role: opened.role(s.Address), Load: int(100 * s.Rate / max(busiest, 1))}
 		if busiest == 0 {
 			t.Load = int(100 * uint64(s.Primaries) / max(most, 1))
 		}
@@ -162,13 +154,15 @@ func zones(r admin.Report, found string) []zone {
 			t.Lease = int(100 - 100*s.SilenceMS/max(s.LeaseMS, 1))
 			z.Alive++
 		}
-		z.Name = cmp.Or(s.Zone, "no zone")
+		z.Name = zoneName(s.Zone)
 		z.Servers = append(z.Servers, t)
 		z.Rate += s.Rate
 		byName[s.Zone] = z
 	}
 	return slices.SortedFunc(maps.Values(byName), func(a, b zone) int { return cmp.Compare(a.Name, b.Name) })
 }
+
+func zoneName(zone string) string { return cmp.Or(zone, "no zone") }
 
 // count is admin.Count with commas: "40,000 tenants".
 func count(n int, noun string) string {
@@ -188,11 +182,28 @@ func compact[T uint64 | float64](n T) string {
 	return fmt.Sprintf("%.3g%s", value, units[0])
 }
 
-// prose escapes a sentence for HTML, and renders the text between backquotes as code.
-func prose(sentence string) template.HTML {
-	parts := strings.Split(template.HTMLEscapeString(sentence), "`")
-	for i := 1; i < len(parts); i += 2 {
-		parts[i] = "<code>" + parts[i] + "</code>"
+// mention matches a piece of code between backquotes, a tenant or a group, or a word that may be a server's address.
+var mention = regexp.MustCompile("`([^`]*)`|\\b(tenant|group) (\\d+)\\b|[^\\s,(]+:\\d+")
+
+// Prose escapes a sentence for HTML. It renders the text between backquotes as code, and links to the tenants, groups and
+// servers that the sentence names.
+func (v templateData) Prose(sentence string) template.HTML {
+	escape, done := template.HTMLEscapeString, 0
+	var html strings.Builder
+	for _, at := range mention.FindAllStringSubmatchIndex(sentence, -1) {
+		part := func(n int) string { return sentence[at[2*n]:at[2*n+1]] }
+		html.WriteString(escape(sentence[done:at[0]]))
+		done = at[1]
+		switch {
+		case at[2] >= 0:
+			fmt.Fprintf(&html, "<code>%s</code>", escape(part(1)))
+		case at[4] >= 0:
+			fmt.Fprintf(&html, `<a href="?%s=%s">%s</a>`, part(2), part(3), part(0))
+		case slices.ContainsFunc(v.Servers, func(s admin.Server) bool { return s.Address == part(0) }):
+			fmt.Fprintf(&html, `<a href="?server=%s">%s</a>`, url.QueryEscape(part(0)), escape(part(0)))
+		default:
+			html.WriteString(escape(part(0)))
+		}
 	}
-	return template.HTML(strings.Join(parts, ""))
+	return template.HTML(html.String() + escape(sentence[done:]))
 }

@@ -1,6 +1,18 @@
 const refreshMs = 1000, patienceMs = 3000;
-const tenant = document.querySelector("input");
+const find = document.querySelector("input");
 let latest = 0; // Counts refreshes, so that a slow one cannot undo a later one.
+
+// update makes a node like a fresh one, and keeps the nodes that need not change. Replacing them
+// all would swallow a click that spans a refresh, and drop the focus and any selected text.
+function update(old, fresh) {
+  if (old.isEqualNode(fresh)) return;
+  if (old.nodeName !== fresh.nodeName || !old.attributes) return old.replaceWith(fresh);
+  for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of fresh.attributes) old.setAttribute(name, value);
+  const olds = [...old.childNodes], freshes = [...fresh.childNodes];
+  freshes.forEach((child, i) => olds[i] ? update(olds[i], child) : old.append(child));
+  olds.slice(freshes.length).forEach(child => child.remove());
+}
 
 async function refresh() {
   const ours = ++latest;
@@ -12,17 +24,18 @@ async function refresh() {
   if (ours !== latest) return;
   document.getElementById("lost").hidden = Boolean(fresh);
   document.title = fresh?.title ?? "No answer · tso";
-  for (const part of fresh?.querySelectorAll("[data-live]") ?? []) {
-    const old = document.getElementById(part.id), selection = getSelection();
-    const copying = !selection.isCollapsed && old.contains(selection.anchorNode) && document.hasFocus();
-    if (!copying && old.innerHTML !== part.innerHTML) old.replaceWith(part);
-  }
+  for (const part of fresh?.querySelectorAll("[data-live]") ?? []) update(document.getElementById(part.id), part);
 }
 
-tenant.form.onsubmit = event => event.preventDefault();
-tenant.oninput = () => {
-  history.replaceState(null, "", tenant.value ? "?tenant=" + encodeURIComponent(tenant.value) : location.pathname);
+find.form.onsubmit = event => event.preventDefault();
+find.oninput = () => {
+  history.replaceState(null, "", find.value ? "?find=" + encodeURIComponent(find.value) : location.pathname);
   refresh();
+};
+onkeydown = event => {
+  if (event.key !== "/" || event.target === find) return;
+  event.preventDefault();
+  find.select();
 };
 
 (async () => {

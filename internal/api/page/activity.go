@@ -1,0 +1,108 @@
+package page
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+const (
+	maxBusiest = 7
+	// The page shows maxEvents events, or maxEventsOfKind once one kind has been chosen.
+	maxEvents       = 9
+	maxEventsOfKind = 100
+)
+
+// ranking is a table of the busiest tenants, groups or servers.
+type ranking struct {
+	Noun string
+	Rows []ranked
+}
+
+type ranked struct {
+	admin.Usage
+	Name string
+	Bar  int // The rate, as a percentage of the first row's.
+}
+
+// rankings returns a table for each kind of part that the subject has.
+func rankings(of admin.Subject, top admin.Top) []ranking {
+	top = top.First(maxBusiest)
+	rank := func(noun string, list []admin.Usage, name func(admin.Usage) any) ranking {
+		r := ranking{Noun: noun}
+		for _, u := range list {
+			r.Rows = append(r.Rows, ranked{u, fmt.Sprint(name(u)), int(100 * u.Rate / max(list[0].Rate, 1))})
+		}
+		return r
+	}
+	all := []ranking{
+		rank("tenant", top.Tenants, func(u admin.Usage) any { return u.Tenant }),
+		rank("group", top.Groups, func(u admin.Usage) any { return u.Group }),
+		rank("server", top.Servers, func(u admin.Usage) any { return u.Server }),
+	}
+	switch {
+	case of.Tenant != 0:
+		return nil
+	case of.Group != 0:
+		return all[:1]
+	case of.Server != "":
+		return all[:2]
+	}
+	return all
+}
+
+// history is the list of events, and the tabs that choose a kind.
+type history struct {
+	Tabs []tab
+	Runs []run
+	Rest int
+}
+
+type tab struct {
+	Name, Link string
+	Count      int
+	Chosen     bool
+}
+
+// run is an event, together with the number of like events just before it. One round of the balancer makes dozens, which
+// would otherwise hide the failover that caused them.
+type run struct {
+	admin.Event
+	More int
+	Link string // To the tab of the event's kind.
+}
+
+func newHistory(s subject, events []admin.Event, kind string) history {
+	link := func(kind string) string {
+		query := s.query()
+		if kind != "" {
+			query.Set("events", kind)
+		}
+		return "?" + query.Encode() + "#events"
+	}
+	if !slices.Contains(catalog.EventKinds[:], kind) {
+		kind = ""
+	}
+	h, counts := history{Tabs: []tab{{"all", link(""), len(events), kind == ""}}}, map[string]int{}
+	for _, e := range events {
+		counts[e.Kind]++
+		last := len(h.Runs) - 1
+		switch automatic := e.By == "balancer" || e.Kind == "server" || e.Kind == "move"; {
+		case kind != "" && e.Kind != kind:
+		case h.Rest == 0 && kind == "" && automatic && last >= 0 && h.Runs[last].Kind == e.Kind && h.Runs[last].By == e.By:
+			h.Runs[last].More++
+		case len(h.Runs) < maxEvents || kind != "" && len(h.Runs) < maxEventsOfKind:
+			h.Runs = append(h.Runs, run{Event: e, Link: link(e.Kind)})
+		default:
+			h.Rest++
+		}
+	}
+	for _, name := range catalog.EventKinds {
+		if counts[name] > 0 || name == kind {
+			h.Tabs = append(h.Tabs, tab{name, link(name), counts[name], name == kind})
+		}
+	}
+	return h
+}

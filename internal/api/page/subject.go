@@ -1,0 +1,130 @@
+package page
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+)
+
+// maxChips is how many of a group's tenants, or of a server's groups, the page links to.
+const maxChips = 60
+
+// subject is the tenant, group or server that the page has been opened on. The zero subject is the whole cluster.
+type subject struct {
+	admin.Subject
+	admin.Detail
+	Title   string // Empty for the whole cluster, and if the subject was not found.
+	Problem string // Why the subject was not found.
+
+	Facts []fact
+	Chips chips
+}
+
+// fact is one labelled figure.
+type fact struct{ Label, Value string }
+
+// chips is a list of links to tenants or to groups.
+type chips struct {
+	Title, Noun string
+	IDs         excerpt[uint64]
+	Command     string // Lists them all.
+}
+
+// parseSubject reads ?tenant=, ?group= or ?server=, or else what was typed into the page: "42", "group 7", "g7" or an address.
+func parseSubject(query url.Values) (s admin.Subject, problem string) {
+	typed := strings.TrimSpace(query.Get("find"))
+	for _, noun := range []string{"tenant", "group", "server"} {
+		if value := query.Get(noun); value != "" {
+			typed = noun + " " + value
+		}
+	}
+	if typed == "" || strings.Contains(typed, ":") {
+		return admin.Subject{Server: strings.TrimPrefix(typed, "server ")}, ""
+	}
+	digits := strings.TrimLeft(strings.ToLower(typed), "abcdefghijklmnopqrstuvwxyz ")
+	noun := strings.TrimSpace(strings.TrimSuffix(strings.ToLower(typed), digits))
+	id, err := strconv.ParseUint(digits, 10, 64)
+	switch {
+	case err == nil && id != 0 && strings.HasPrefix("tenant", noun):
+		return admin.Subject{Tenant: id}, ""
+	case err == nil && id != 0 && strings.HasPrefix("group", noun):
+		return admin.Subject{Group: id}, ""
+	}
+	return s, "Type a tenant's ID, as in `42`, a group's, as in `g7`, or a server's address."
+}
+
+// open finds the subject that a query names. If there is no such subject, the page shows the whole cluster.
+func open(r admin.Report, query url.Values) subject {
+	asked, problem := parseSubject(query)
+	detail, err := r.Detail(asked)
+	if err != nil {
+		return subject{Problem: strings.ToUpper(err.Error()[:1]) + err.Error()[1:] + "."}
+	}
+	s := subject{Subject: asked, Detail: detail, Problem: problem}
+	if g := detail.Group; g != nil {
+		s.Title = fmt.Sprint("Group ", g.ID)
+		s.Chips = chips{fmt.Sprint("Tenants of group ", g.ID), "tenant", first(g.Tenants, maxChips), fmt.Sprint("tso tenant list --group ", g.ID)}
+	}
+	if asked.Tenant != 0 {
+		s.Title = fmt.Sprint("Tenant ", asked.Tenant)
+	}
+	if asked.Server != "" {
+		var led []uint64
+		for _, g := range detail.Leads {
+			led = append(led, g.ID)
+		}
+		slices.Sort(led)
+		s.Title, s.Chips = "Server "+asked.Server, chips{"Groups that it leads", "group", first(led, maxChips), "tso group list --server " + asked.Server}
+	}
+	return s
+}
+
+// facts returns the figures that head the subject's page.
+func (s subject) facts(a admin.Activity) (facts []fact) {
+	u := a.Own(s.Subject)
+	if u == nil {
+		facts = []fact{{"requests a second", "…"}}
+	} else {
+		facts = []fact{{"requests a second", compact(u.Rate)}, {"longest wait", milliseconds(u.LongestWaitMS)}, {"refused", compact(u.Refused)}}
+	}
+	switch g, server := s.Detail.Group, s.Detail.Server; {
+	case server != nil:
+		facts = append(facts, fact{"lease", admin.Brief(server.LeaseMS)}, fact{"zone", zoneName(server.Zone)})
+	case s.Subject.Tenant != 0 && u != nil:
+		facts = slices.Insert(facts, 1, fact{"timestamps a second", compact(u.Values)})
+	case s.Subject.Group != 0:
+		facts = append(facts, fact{"ceiling", g.Headroom()}, fact{"epoch", fmt.Sprint(g.Epoch)})
+	}
+	if g := s.Detail.Group; g != nil && g.Pinned {
+		facts = append(facts, fact{"group", "pinned"})
+	}
+	return facts
+}
+
+// role says what a server is to the subject: "found" if it is the subject or its primary, "standby", or nothing.
+func (s subject) role(server string) string {
+	switch g := s.Detail.Group; {
+	case server == s.Subject.Server || g != nil && server == g.Primary:
+		return "found"
+	case g != nil && slices.Contains(g.Members, server):
+		return "standby"
+	}
+	return ""
+}
+
+// query returns the query that opens the subject.
+func (s subject) query() url.Values {
+	switch {
+	case s.Subject.Tenant != 0:
+		return url.Values{"tenant": {fmt.Sprint(s.Subject.Tenant)}}
+	case s.Subject.Group != 0:
+		return url.Values{"group": {fmt.Sprint(s.Subject.Group)}}
+	case s.Subject.Server != "":
+		return url.Values{"server": {s.Subject.Server}}
+	}
+	return url.Values{}
+}
