@@ -72,6 +72,7 @@ type templateData struct {
 
 	Rate, Wait chart
 	Zones      []zone
+	Builds     excerpt[build]
 	AtRisk     excerpt[admin.Group]
 	Moving     excerpt[admin.Transfer]
 	Failed     excerpt[admin.Failover]
@@ -103,7 +104,7 @@ func newTemplateData(r admin.Report, opened subject, a admin.Activity, query url
 		v.Rate, v.Wait = charts(a.Samples, opened.Failovers, r.Store.Time)
 		v.Opened.Facts = opened.facts(a)
 	}
-	v.Zones = zones(r, opened)
+	v.Zones, v.Builds = zones(r, opened), first(builds(r), maxRows)
 	for _, z := range v.Zones {
 		v.Alive += z.Alive
 	}
@@ -160,6 +161,30 @@ func zones(r admin.Report, opened subject) []zone {
 		byName[s.Zone] = z
 	}
 	return slices.SortedFunc(maps.Values(byName), func(a, b zone) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// build is one version of the binary, and the processes that run it or last ran it.
+type build struct{ Version, Processes string }
+
+func builds(r admin.Report) (found []build) {
+	members, servers := map[string]int{}, map[string]int{}
+	for _, m := range r.Store.Members {
+		members[m.Version]++
+	}
+	for _, s := range r.Servers {
+		servers[s.Version]++
+	}
+	versions := slices.AppendSeq(slices.Collect(maps.Keys(members)), maps.Keys(servers))
+	slices.Sort(versions)
+	for _, version := range slices.Compact(versions) {
+		found = append(found, build{cmp.Or(version, "unknown"), count(members[version], "member") + " and " + count(servers[version], "server")})
+	}
+	return found
+}
+
+// ServersDiffer reports whether the servers run more than one build. Each server's tile then names its own.
+func (v templateData) ServersDiffer() bool {
+	return slices.ContainsFunc(v.Servers, func(s admin.Server) bool { return s.Version != v.Servers[0].Version })
 }
 
 func zoneName(zone string) string { return cmp.Or(zone, "no zone") }

@@ -79,6 +79,19 @@ func TestWhatIsTypedOpensATenantAGroupOrAServer(t *testing.T) {
 	}
 }
 
+func TestDuringAnUpgradeEachProcessNamesItsBuild(t *testing.T) {
+	old, next := &tsov1.Build{Name: "v1.0.0"}, &tsov1.Build{Name: "v1.1.0"}
+	html := render(t, &tsov1.StatusResponse{
+		Store:   &tsov1.Store{Members: []*tsov1.Member{{Address: "a:1", Reachable: true, Voter: true, Build: next}}},
+		Servers: []*tsov1.Server{{Address: "s:1", Build: old}, {Address: "s:2", Build: next}},
+	}, "")
+	for _, want := range []string{"voter · v1.1.0", "<small>v1.0.0</small>", "<code>v1.1.0</code><td>1 member and 1 server"} {
+		if !strings.Contains(html, want) {
+			t.Errorf("the page lacks %q:\n%s", want, html)
+		}
+	}
+}
+
 func TestEventsAreEscapedAndABalancersRoundHidesNoFailover(t *testing.T) {
 	const attack = `"><img>:1`
 	activity := &tsov1.ActivityResponse{Servers: []*tsov1.Usage{{Server: attack, Rate: 1}}}

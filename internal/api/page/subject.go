@@ -93,7 +93,7 @@ func (s subject) facts(a admin.Activity) (facts []fact) {
 	}
 	switch g, server := s.Detail.Group, s.Detail.Server; {
 	case server != nil:
-		facts = append(facts, fact{"lease", admin.Brief(server.LeaseMS)}, fact{"zone", zoneName(server.Zone)})
+		facts = append(facts, fact{"lease", admin.Brief(server.LeaseMS)}, fact{"zone", zoneName(server.Zone)}, fact{"version", server.Version})
 	case s.Subject.Tenant != 0 && u != nil:
 		facts = slices.Insert(facts, 1, fact{"timestamps a second", compact(u.Values)})
 	case s.Subject.Group != 0:
