@@ -321,11 +321,7 @@ func (n *memberNode) readCurrent(read func() *catalog.Error) error {
 }
 
 // Status implements api.Store.
-func (n *memberNode) Status() store.Status {
-	var finish func() store.Status
-	n.do(func(now clock.Instant) { finish = n.member.Status(now) })
-	return finish()
-}
+func (n *memberNode) Status() store.Status { return n.member.Status(n.do) }
 
 // Activity implements api.Store.
 func (n *memberNode) Activity(of store.Subject) store.Activity {

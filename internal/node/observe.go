@@ -12,25 +12,30 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 )
 
-// reportMaxAge is how long a report is reused. Reuse bounds the time for which browsers and scrapers, however many,
-// hold a member's lock.
-const reportMaxAge = 250 * time.Millisecond
+// A report is reused for reportMaxAge or, in a large cluster, for reuseFactor times as long as it took to make. Reuse
+// bounds the share of a member's time that browsers and scrapers take, however many they are.
+const (
+	reportMaxAge = 250 * time.Millisecond
+	reuseFactor  = 10
+	longestReuse = 5 * time.Second // So that one stall of the process cannot freeze its page.
+)
 
 // observer caches a store member's report on the cluster, for the status page and the metrics.
 type observer struct {
 	store api.Store
 
-	mu     sync.Mutex
-	latest admin.Report
-	taken  time.Time
+	mu      sync.Mutex
+	latest  admin.Report
+	expires time.Time
 }
 
 // report returns a recent Report. Callers share the Report, and must not change it.
 func (o *observer) report() admin.Report {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if time.Since(o.taken) > reportMaxAge {
-		o.latest, o.taken = admin.NewReport(api.StatusToProto(o.store.Status())), time.Now()
+	if began := time.Now(); began.After(o.expires) {
+		o.latest = admin.NewReport(api.StatusToProto(o.store.Status()))
+		o.expires = time.Now().Add(min(max(reportMaxAge, reuseFactor*time.Since(began)), longestReuse))
 	}
 	return o.latest
 }

@@ -66,7 +66,7 @@ type tab struct {
 	Chosen     bool
 }
 
-// run is an event, together with the number of like events just before it. One round of the balancer makes dozens, which
+// run is an event, together with the number of like events before it. One round of the balancer makes dozens, which
 // would otherwise hide the failover that caused them.
 type run struct {
 	admin.Event
@@ -88,11 +88,10 @@ func newHistory(s subject, events []admin.Event, kind string) history {
 	h, counts := history{Tabs: []tab{{"all", link(""), len(events), kind == ""}}}, map[string]int{}
 	for _, e := range events {
 		counts[e.Kind]++
-		last := len(h.Runs) - 1
-		switch automatic := e.By == "balancer" || e.Kind == "server" || e.Kind == "move"; {
+		switch like := h.runOf(e); {
 		case kind != "" && e.Kind != kind:
-		case h.Rest == 0 && kind == "" && automatic && last >= 0 && h.Runs[last].Kind == e.Kind && h.Runs[last].By == e.By:
-			h.Runs[last].More++
+		case kind == "" && h.Rest == 0 && like != nil:
+			like.More++
 		case len(h.Runs) < maxEvents || kind != "" && len(h.Runs) < maxEventsOfKind:
 			h.Runs = append(h.Runs, run{Event: e, Link: link(e.Kind)})
 		default:
@@ -105,4 +104,17 @@ func newHistory(s subject, events []admin.Event, kind string) history {
 		}
 	}
 	return h
+}
+
+// runOf returns the run that an earlier event may be counted in, or nil. No run reaches across a command or a failover.
+func (h history) runOf(e admin.Event) *run {
+	for i, r := range slices.Backward(h.Runs) {
+		if r.Kind == "command" || r.Kind == "failover" {
+			break
+		}
+		if r.Kind == e.Kind && r.By == e.By {
+			return &h.Runs[i]
+		}
+	}
+	return nil
 }

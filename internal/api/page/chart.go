@@ -52,7 +52,7 @@ func milliseconds(ms float64) string {
 	if ms >= 999.5 {
 		return compact(ms/1000) + " s"
 	}
-	return compact(ms) + " ms"
+	return compact(math.Round(10*ms)/10) + " ms"
 }
 
 func plot(samples []*tsov1.Sample, failovers []admin.Failover, now time.Time, value func(*tsov1.Sample) float64, label func(float64) string) chart {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
@@ -166,6 +167,9 @@ func (c *Catalog) recordCarry(t *Transfer, from ids.Address, target *Group) {
 	case Merge:
 		e.What = fmt.Sprintf("merge group %d into group %d", t.Source, target.ID)
 	case Handover, Drain:
+		if from == target.Primary {
+			return // A failover has made the move first.
+		}
 		e.What = fmt.Sprintf("hand group %d from %s to %s", t.Source, cmp.Or(from, "no primary"), target.Primary)
 	default:
 		e.What = fmt.Sprintf("%s %s in group %d", t.Kind, someTenants(t.Tenants), t.Source)
@@ -175,16 +179,17 @@ func (c *Catalog) recordCarry(t *Transfer, from ids.Address, target *Group) {
 
 // recordAssign records that an Assign is about to change a group's members.
 func (c *Catalog) recordAssign(op Operation, g *Group) {
-	e := Event{Kind: StandbyEvent, Reason: op.Reason, By: c.askedBy(op), Groups: op.Groups, What: fmt.Sprintf("group %d", g.ID)}
+	e := Event{Kind: StandbyEvent, Reason: op.Reason, By: c.askedBy(op), Groups: op.Groups}
+	var changes []string
 	for _, member := range sortedSet(slices.Concat(g.Members, op.Members)) {
 		switch {
 		case !slices.Contains(op.Members, member):
-			e.What, e.Servers = fmt.Sprintf("%s, drop %s", e.What, member), append(e.Servers, member)
+			changes, e.Servers = append(changes, "drop "+string(member)), append(e.Servers, member)
 		case !slices.Contains(g.Members, member):
-			e.What, e.Servers = fmt.Sprintf("%s, add %s", e.What, member), append(e.Servers, member)
+			changes, e.Servers = append(changes, "add "+string(member)), append(e.Servers, member)
 		}
 	}
-	e.What = "standbys of " + e.What
+	e.What = fmt.Sprintf("standbys of group %d: %s", g.ID, strings.Join(sortedSet(changes), ", "))
 	c.record(e)
 }
 

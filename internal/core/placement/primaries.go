@@ -116,23 +116,21 @@ func (r *round) bestHandover(from, to *server, eligible func(*group) bool) (best
 }
 
 func (r *round) handOver(g *group, from, to *server) {
-	r.start(g, catalog.Operation{Kind: catalog.Handover, Server: to.Address, Reason: r.handoverReason(from, to)})
+	r.start(g, catalog.Operation{Kind: catalog.Handover, Server: to.Address, Reason: handoverReason(from, to)})
 	i := slices.Index(from.leads, g)
 	from.leads, from.weight = slices.Delete(from.leads, i, i+1), from.weight-g.weight
 	to.leads, to.weight = append(to.leads, g), to.weight+g.weight
 }
 
 // handoverReason tells an operator why a group leaves one server for another.
-func (r *round) handoverReason(from, to *server) string {
+func handoverReason(from, to *server) string {
 	switch {
 	case from.Draining:
 		return "the old primary is drained"
 	case from.handicap > 0:
 		return "the old primary has been congested, or has failed, and so is given less"
-	case r.rate < QuietRate*float64(len(r.donors)):
-		return fmt.Sprintf("the old primary led %d groups, and the new one %d", len(from.leads), len(to.leads))
 	}
-	return fmt.Sprintf("the old primary had %.0f requests a second, and the new one %.0f", from.rate(), to.rate())
+	return fmt.Sprintf("the old primary had %.0f requests a second in %d groups, and the new one %.0f in %d", from.rate(), len(from.leads), to.rate(), len(to.leads))
 }
 
 func (s *server) rate() (sum float64) {

@@ -72,7 +72,7 @@ type Activity struct {
 	Events []*catalog.Event // Newest first.
 }
 
-// Activity describes a subject in two steps, as Status does. It also asks the primary of a tenant or a group to watch
+// Activity copies what describes a subject, and returns a function that works out the figures outside any event. It also asks the primary of a tenant or a group to watch
 // the tenants, so that later calls have figures for them even if they are not among the busiest.
 func (m *Member) Activity(now clock.Instant, of Subject) (finish func() Activity) {
 	m.now = now

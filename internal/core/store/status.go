@@ -101,16 +101,25 @@ func (m *Member) Ready() error {
 	return nil
 }
 
-// Status describes the cluster, in two steps. Grants wait while Status runs, so it only copies. The returned function
-// sorts and sums the copy, and may run concurrently with the member's later events.
-func (m *Member) Status(now clock.Instant) (finish func() Status) {
+// Status describes the cluster. Unlike other methods it is called outside any event, and passes its reads of the member
+// to run, which must execute each as an event. The reads are short and only copy, so other events wait little.
+func (m *Member) Status(run func(event func(now clock.Instant))) (status Status) {
+	copied := m.copyGroups(run)
+	run(func(now clock.Instant) {
+		m.refreshCopy(copied)
+		status = m.statusWithoutGroups(now)
+	})
+	status.Groups = slices.Collect(maps.Values(copied.groups))
+	return status.sortAndSum()
+}
+
+func (m *Member) statusWithoutGroups(now clock.Instant) Status {
 	m.now = now
 	c, past := m.catalog, &m.stats
 	status := Status{
 		Cluster: c.Cluster, Self: m.self.address, Revision: c.Applied.Revision, BalancerPaused: c.BalancerPaused,
 		Time: m.bestTime(), ClockOffset: m.self.heartbeat.Wall.Time().Add(now.Sub(m.ticked)).Sub(m.bestTime().Time()), SaveTime: m.log.syncTime(now),
 		Samples: slices.Clone(past.samples), Failovers: slices.Clone(past.failovers), FailoverCount: past.failoverCount,
-		Groups:  make([]GroupStatus, 0, len(c.Groups)),
 		Offsets: slices.Collect(maps.Values(c.Offsets)), LeastOffset: c.LeastOffset, Version: c.Version,
 		Limits: maps.Clone(c.Limits),
 	}
@@ -124,9 +133,6 @@ func (m *Member) Status(now clock.Instant) (finish func() Status) {
 	}
 	for _, p := range m.peers {
 		status.Members = append(status.Members, MemberStatus{Address: p.address, Reachable: m.reachable(p), Voter: m.voter(p), Build: p.heartbeat.Build})
-	}
-	for _, g := range c.Groups {
-		status.Groups = append(status.Groups, GroupStatus{Group: *g, Tenants: c.Tenants(g.ID), Rate: m.rate(g.ID)})
 	}
 	for _, s := range c.Servers {
 		if !s.LongGone(status.Time) {
@@ -142,7 +148,7 @@ func (m *Member) Status(now clock.Instant) (finish func() Status) {
 	for _, t := range c.Transfers {
 		status.Transfers = append(status.Transfers, *t)
 	}
-	return status.sortAndSum
+	return status
 }
 
 func (s Status) sortAndSum() Status {

@@ -17,7 +17,9 @@ import (
 )
 
 // fullSized returns a member that knows of 60 servers, 2,000 groups and 40,000 tenants.
-func fullSized(t testing.TB) *Member {
+func fullSized(t testing.TB) *Member { return sized(t, catalog.Initial{Groups: 2000, Tenants: 40_000}) }
+
+func sized(t testing.TB, size catalog.Initial) *Member {
 	peers := []ids.Address{"a:1", "b:1", "c:1"}
 	config := Config{Self: peers[0], Peers: peers, Lease: time.Second, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
 	m, err := New(config, 1, raftlog.Image{})
@@ -34,7 +36,7 @@ func fullSized(t testing.TB) *Member {
 		register := &catalog.Register{Lease: time.Second, Seen: c.Changed}
 		apply(catalog.Command{Proposal: &catalog.Proposal{Server: ids.Address(fmt.Sprint("s:", i)), Incarnation: i + 1, Register: register}})
 	}
-	layout := catalog.Operation{Kind: catalog.Init, Initial: catalog.Initial{Groups: 2000, Tenants: 40_000}}
+	layout := catalog.Operation{Kind: catalog.Init, Initial: size}
 	apply(catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{layout}}})
 	m.replaceCatalog(c)
 	m.role.duties.balancer.planner = placement.New(placement.Config{})
@@ -56,7 +58,7 @@ func TestAFollowerKeepsTheLastMinutesOfLoadAndForgetsASilentServer(t *testing.T)
 	second("s:0")
 	second("s:0")
 
-	status := m.Status(now)()
+	status := m.Status(func(event func(clock.Instant)) { event(now) })
 	if len(status.Samples) != maxSamples {
 		t.Fatalf("%d samples are kept; want %d", len(status.Samples), maxSamples)
 	}
@@ -68,18 +70,56 @@ func TestAFollowerKeepsTheLastMinutesOfLoadAndForgetsASilentServer(t *testing.T)
 	}
 }
 
-// The "locked" case is the part of Status that runs inside the core, during which all other events wait.
+// Between any two events of a Status, the test merges one more group away.
+func TestAStatusTakenInManyEventsListsEachTenantOnce(t *testing.T) {
+	const groups, tenants = 3 * groupsPerEvent, 6 * groupsPerEvent
+	for _, feedIsLost := range []bool{false, true} {
+		m, merged := sized(t, catalog.Initial{Groups: groups, Tenants: tenants}), 0
+		apply := func(command catalog.Command) {
+			command.Time = stamp.Second
+			m.publish(m.catalog.Apply(ids.Position{Term: 1, Revision: m.catalog.Applied.Revision + 1}, &command).Delta)
+		}
+		status := m.Status(func(event func(clock.Instant)) {
+			for range 100 {
+				merged++
+				source := m.catalog.Groups[ids.GroupID(merged)]
+				merge := catalog.Operation{Kind: catalog.Merge, Groups: []ids.GroupID{source.ID}, Target: groups + 1 - source.ID}
+				apply(catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{merge}}})
+				primary := m.catalog.Servers[source.Primary]
+				apply(catalog.Command{Proposal: &catalog.Proposal{Server: primary.Address, Incarnation: primary.Incarnation, Fenced: m.catalog.Applied.Revision}})
+			}
+			if feedIsLost {
+				m.feed = feed{}
+			}
+			event(1)
+		})
+		listed := 0
+		for _, g := range status.Groups {
+			listed += len(g.Tenants)
+		}
+		if merged < 500 || len(status.Groups) != groups-merged || listed != tenants {
+			t.Errorf("after %d merges the status has %d groups and %d tenants; want %d and %d", merged, len(status.Groups), listed, groups-merged, tenants)
+		}
+	}
+}
+
+// The longest event is the time for which a Status keeps all other events waiting.
 func BenchmarkStatus(b *testing.B) {
-	m := fullSized(b)
-	m.role.duties.balancer.planner.Refresh(m.catalog)
-	b.Run("locked", func(b *testing.B) {
-		for b.Loop() {
-			m.Status(1)
-		}
-	})
-	b.Run("whole", func(b *testing.B) {
-		for b.Loop() {
-			m.Status(1)()
-		}
-	})
+	for _, size := range []catalog.Initial{{Groups: 2000, Tenants: 40_000}, {Groups: catalog.MaxGroups, Tenants: catalog.MaxTenants}} {
+		m := sized(b, size)
+		m.role.duties.balancer.planner.Refresh(m.catalog)
+		b.Run(fmt.Sprint(size.Groups, " groups"), func(b *testing.B) {
+			var sum time.Duration
+			for b.Loop() {
+				var longest time.Duration
+				m.Status(func(event func(clock.Instant)) {
+					began := time.Now()
+					event(1)
+					longest = max(longest, time.Since(began))
+				})
+				sum += longest
+			}
+			b.ReportMetric(sum.Seconds()*1000/float64(b.N), "ms/longest-event")
+		})
+	}
 }

@@ -94,7 +94,7 @@ func (c *costs) live() {
 	c.episode("init", func() { c.Submit(c.initOperation(), func(catalog.Outcome) {}) }, func() bool { return len(c.Catalog().Groups) > 0 })
 	rested := c.now + 8*time.Second
 	c.episode("rest", func() {}, func() bool { return c.now >= rested })
-	c.episode("status", func() { c.Members[0].do(func(now clock.Instant) { c.Members[0].member().Status(now) }) }, c.allLive)
+	c.episode("status", func() { c.Members[0].member().Status(c.Members[0].do) }, c.allLive)
 
 	victim, zone := c.Servers[1:2], where(c.Servers, func(m *Machine) bool { return m.index%c.setup.Zones == c.Servers[2].index%c.setup.Zones })
 	c.episode("server dies", toAll(victim, (*Machine).Kill), c.revoked(victim))
