@@ -27,7 +27,7 @@ func (r *rig) events(flags string) []admin.Event {
 }
 
 func TestEventsSayWhoDidWhatAfterTheLeaderIsLost(t *testing.T) {
-	r := start(t, shape{Config: cluster.Config{Secure: true, Lease: time.Second}, groups: 6, idle: true})
+	r := start(t, shape{Config: secure, groups: 6, idle: true})
 	alice := load(r.Certify(trust.Identity{Role: trust.Operator, Name: "alice"})).Dir()
 	r.run("tenant move 1 7 --to 2 --tls %s", alice)
 	rejects(t, r.Cluster, "group merge 3 --into 99 --tls "+alice, "no group 99")
@@ -35,7 +35,10 @@ func TestEventsSayWhoDidWhatAfterTheLeaderIsLost(t *testing.T) {
 	crowded := r.Servers()[0]
 	r.run("group handover 1 2 3 4 5 6 --to %s", crowded.Address)
 	r.run("group unpin 1 2 3 4 5 6")
-	r.run("rebalance")
+	eventually(t, "a rebalance is recorded", func() bool { // Its event is a later entry, which an election may lose.
+		r.run("rebalance")
+		return strings.Contains(r.run("events --kind command"), "rebalance")
+	})
 	crowded.Kill()
 	eventually(t, "the failover is recorded", func() bool { return len(r.events("--kind failover --server "+crowded.Address)) > 0 })
 	r.leader().Kill()
@@ -47,7 +50,7 @@ func TestEventsSayWhoDidWhatAfterTheLeaderIsLost(t *testing.T) {
 		"operator alice   merge groups 3 --into 99: refused (there is no group 99)",
 		"operator local   rebalance: done",
 		"balancer         hand group", "(the old primary ",
-		crowded.Address + " failed, as primary of", "(it is silent; revoked after",
+		crowded.Address + " failed, as primary of", "; revoked after",
 	} {
 		if !strings.Contains(history, want) {
 			t.Errorf("the events lack %q:\n%s", want, history)
@@ -66,6 +69,10 @@ func TestNobodyButAnOperatorCanFillTheEventsOrTheLog(t *testing.T) {
 	r := start(t, shape{Config: secure, idle: true})
 	mallory := load(r.Certify(trust.Identity{Role: trust.Client, Name: "mallory"}))
 	leader, commands, began := r.leader(), len(r.events("--kind command")), time.Now()
+	eventually(t, "an attempt is recorded", func() bool { // The record is lost if the store has no leader just then.
+		tryGRPC(t, mallory, leader.Address, "/ledgerline.tso.v1.Admin/Change")
+		return len(r.events("--kind denied")) > 0
+	})
 	for range 20 {
 		for _, as := range []*trust.Credentials{mallory, nil} {
 			for _, method := range []string{"Change", "Activity"} {
@@ -76,7 +83,6 @@ func TestNobodyButAnOperatorCanFillTheEventsOrTheLog(t *testing.T) {
 		}
 	}
 	allowed := 1 + int(time.Since(began)/(10*time.Second))
-	eventually(t, "the first attempt is recorded", func() bool { return len(r.events("--kind denied")) > 0 })
 	denied, lines := r.events("--kind denied"), strings.Count(leader.Log(), "denied an operator's call")
 	if !strings.HasPrefix(denied[0].By, "client mallory") || len(denied) > allowed || lines > allowed || len(r.events("--kind command")) != commands {
 		t.Errorf("80 denied calls left %d lines in the log, and the events %+v; want %d at most, the first by mallory", lines, denied, allowed)

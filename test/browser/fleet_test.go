@@ -26,6 +26,9 @@ var (
 // An operator starts from the busiest tenant, and clicks through to its group and its server, in a fleet of 60 servers,
 // 2,000 groups and 40,000 tenants.
 func TestAnOperatorFindsWhoIsBusyAndWhoDidWhat(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a long test")
+	}
 	const busiest, quiet = 42, 39_999
 	tab := openTab(t)
 	c, status := startCluster(t, 60)

@@ -11,7 +11,7 @@ import (
 const (
 	maxBusiest = 7
 	// The page shows maxEvents events, or maxEventsOfKind once one kind has been chosen.
-	maxEvents       = 9
+	maxEvents       = 10
 	maxEventsOfKind = 100
 )
 
