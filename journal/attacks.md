@@ -10,7 +10,7 @@ service's name in its error. With 100 such checks at once, a member grew from 26
 
 A limit on that one call would have left HTTP bodies, headers and TLS padding. So the limit is on the socket: until it has shown a
 certificate, a connection may send 32 KiB in all. That replaced the handshake's own limit. A few bytes begin a gRPC call, so a stranger
-may also have only four under way. The member now grows by 1 MiB. A client with a certificate can still leave large calls unfinished.
+may also have only four under way. The member now grows by 1 MiB. A client with a certificate could still leave large calls unfinished, [until later](sharing.md).
 
 ## A quadratic line of relays
 

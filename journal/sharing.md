@@ -38,6 +38,7 @@ The bars were: a wait within 100 ms of that, no server revoked, under 200 MiB, a
 | the same, from the victims' address | 8 → 11 | 0 → 0 | 48 → 48 | **3** → 10 |
 | one certificate opens about 15,000 silent connections to a member | 25 → 12 | 0 → 0 | **424** → 85 | 10 → 10 |
 | about 13,000 that begin gRPC | 10 → 31 | 0 → 0 | **542** → **629** | 10 → 10 |
+| over 12,000 of those, to three members that may each open 4,096 files (12 s) | 33 → 25 | 0 → 0 | **204** → 192 | **0** → 10 |
 | 4,000 unfinished calls of 1 MB | 43 → 53 | 0 → 0 | **1,032** → 31 | 10 → 10 |
 | 40,000 unfinished calls of 16 kB | 68 → 42 | 0 → 0 | **1,121** → **599** | 10 → 10 |
 | 250,000 forbidden requests a second | 10 → 8 | 0 → 0 | 28 → 28 | 10 → 10 |
@@ -47,6 +48,9 @@ The bars were: a wait within 100 ms of that, no server revoked, under 200 MiB, a
 **Two attacks miss the bar for memory.** A certificate whose connections and calls look like an honest fleet's gets a fleet's memory, at about 50 KiB a connection and 35 KiB a call.
 Full pools would take over 1.5 GiB, by arithmetic, and more if the peer also leaves its replies unread. We chose that over a quota that would turn the fleet away.
 The floods of forbidden requests and forged tickets did not overload the server, so they say nothing of faster ones.
+
+The pool for strangers is smaller than it was, so we also started 4,000 clients at once, with one address and one certificate, and the whole cluster on one core.
+The last was served after 12.4 and 7.8 s before, and after 10.4 and 8.7 s now. A fleet at many addresses was not tried.
 
 ## The smaller findings
 
