@@ -21,8 +21,7 @@ import (
 // Client gets timestamps for any number of tenants, from any number of goroutines.
 // It shares no socket, route or batch with another Client.
 type Client struct {
-	config clientconn.Config
-	conn   *clientconn.Conn
+	conn *clientconn.Conn
 
 	// The core makes every decision, and does no I/O. Whichever goroutine has an event for it (a call,
 	// a reply, or the timer) runs it between beginEvent and endEvent, which take and release mu.
@@ -78,7 +77,7 @@ func Dial(ctx context.Context, store []string, options ...Option) (*Client, erro
 		return nil, fmt.Errorf("tso: %w", chosen.err)
 	}
 	chosen.conn.Store = chosen.core.Store
-	c := &Client{config: chosen.conn, core: client.New(chosen.core), timerAt: clock.Never}
+	c := &Client{core: client.New(chosen.core), timerAt: clock.Never}
 	c.timer = time.AfterFunc(time.Hour, c.tick)
 	c.timer.Stop()
 	conn, err := clientconn.New(chosen.conn, handler{c})
@@ -172,6 +171,7 @@ func (c *Client) endEvent(now clock.Instant) {
 		c.core.Fail(ErrClosed)
 	}
 	c.core.SetDatagramBytes(c.conn.DatagramBytes())
+	c.conn.SetStore(c.core.Store())
 	c.core.Flush(now)
 	out, finished := c.takeSends(), c.takeFinished()
 	c.setTimer(now)
@@ -249,7 +249,7 @@ func (h handler) ReceiveDatagram(from trust.Role, replies []wire.Reply) {
 	now := h.beginEvent()
 	for i := range replies {
 		asked := h.core.Asked(replies[i].ID)
-		if from.In(h.config.RoleAt(asked)) {
+		if from.In(h.conn.RoleAt(asked)) {
 			h.core.Receive(now, &replies[i], false)
 		}
 	}

@@ -147,6 +147,12 @@ func operation(p *tsov1.ChangeRequest) catalog.Operation {
 		return op{Kind: catalog.Undrain, Server: ids.Address(o.UndrainServer.Address)}
 	case *tsov1.ChangeRequest_FinalizeUpgrade:
 		return op{Kind: catalog.Finalize}
+	case *tsov1.ChangeRequest_RemoveServer:
+		return op{Kind: catalog.RemoveServer, Server: ids.Address(o.RemoveServer.Address)}
+	case *tsov1.ChangeRequest_AddMember:
+		return op{Kind: catalog.AddMember, Server: ids.Address(o.AddMember.Address), Members: convert.Strings[ids.Address](o.AddMember.Destroyed)}
+	case *tsov1.ChangeRequest_RemoveMember:
+		return op{Kind: catalog.RemoveMember, Server: ids.Address(o.RemoveMember.Address), Members: convert.Strings[ids.Address](o.RemoveMember.Destroyed)}
 	case *tsov1.ChangeRequest_PauseBalancer:
 		return op{Kind: catalog.Pause}
 	case *tsov1.ChangeRequest_ResumeBalancer:

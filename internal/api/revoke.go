@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -95,7 +97,7 @@ func (s *adminService) majorityWithout(ctx context.Context, key ids.KeyID) bool 
 	defer cancel()
 	var dials sync.WaitGroup
 	var unaffected atomic.Int64
-	members := s.store.Status().Members
+	members := slices.DeleteFunc(s.store.Status().Members, func(m store.MemberStatus) bool { return m.Joining || m.Leaving })
 	for _, m := range members {
 		dials.Go(func() {
 			if !m.Voter {

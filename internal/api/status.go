@@ -21,6 +21,7 @@ func StatusToProto(s store.Status) *tsov1.StatusResponse {
 			Members: convert.Each(s.Members, memberToProto), Revision: uint64(s.Revision), LeaseMs: s.Lease.Milliseconds(),
 			UnixMs: s.Time.Time().UnixMilli(), ClockOffsetMs: s.ClockOffset.Milliseconds(), SaveUs: s.SaveTime.Microseconds(),
 			ClusterVersion: uint32(s.Version),
+			MemberChange:   s.MemberChange,
 		},
 		Servers:        convert.Each(s.Servers, serverToProto),
 		Groups:         convert.Each(s.Groups, groupToProto),
@@ -62,7 +63,7 @@ func sampleToProto(s store.Sample) *tsov1.Sample {
 }
 
 func memberToProto(m store.MemberStatus) *tsov1.Member {
-	return &tsov1.Member{Address: string(m.Address), Reachable: m.Reachable, Voter: m.Voter, Build: buildToProto(m.Build)}
+	return &tsov1.Member{Address: string(m.Address), Reachable: m.Reachable, Voter: m.Voter, Joining: m.Joining, Leaving: m.Leaving, Build: buildToProto(m.Build)}
 }
 
 func buildToProto(b version.Build) *tsov1.Build {

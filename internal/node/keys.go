@@ -1,11 +1,14 @@
 package node
 
 import (
+	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/net/transport"
 )
@@ -16,6 +19,45 @@ func (s *shell) refuseKeys(list *catalog.KeyList) {
 	if s.keyring != nil && list.Revision != s.keysRevision {
 		s.keysRevision = list.Revision
 		s.keyring.Revoke(time.Now(), list.Keys)
+	}
+}
+
+// followStore makes the keyring follow the store members that the core talks to, and no others. It runs under the
+// core's lock at every tick, since the members can change.
+func (s *shell) followStore(members func() []ids.Address) {
+	if s.keyring == nil {
+		return
+	}
+	if s.following == nil {
+		s.following = map[ids.Address]context.CancelFunc{}
+	}
+	current := members()
+	for _, member := range current {
+		if s.following[member] == nil {
+			ctx, stop := context.WithCancel(s.endpoint.Life())
+			s.following[member] = stop
+			go s.keyring.Follow(ctx, s.network.Credentials, member, s.log)
+		}
+	}
+	for member, stop := range s.following {
+		if !slices.Contains(current, member) {
+			stop()
+			delete(s.following, member)
+		}
+	}
+}
+
+// createSecrets makes a store member create secrets, unless it is an outsider. Nobody follows an outsider, so no
+// server would accept a ticket that was made with one of its secrets.
+func (n *memberNode) createSecrets() {
+	switch wanted := n.keyring != nil && !n.member.Outsider(); {
+	case wanted && n.stopCreating == nil:
+		ctx, stop := context.WithCancel(n.endpoint.Life())
+		n.stopCreating = stop
+		go n.keyring.CreateSecrets(ctx)
+	case !wanted && n.stopCreating != nil:
+		n.stopCreating()
+		n.stopCreating = nil
 	}
 }
 

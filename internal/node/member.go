@@ -44,6 +44,7 @@ type memberNode struct {
 	writes       chan []raftlog.Write
 	renewalWaits chan struct{}           // Holds a token when the core should take the renewals that the grant path has answered.
 	fail         context.CancelCauseFunc // Makes RunMember return an error.
+	stopCreating context.CancelFunc      // Set while the member creates tickets' secrets.
 
 	submitted map[catalog.RequestID]chan<- submission // Commands that await their outcomes. Guarded by the core's lock.
 }
@@ -77,8 +78,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	if err := n.listen(network, 1, n.receiveAtMember); err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(slices.Clone(config.Peers), func(a ids.Address) bool { return a == config.Self })
-	tickets := n.requireTickets(trust.Store, others)
+	tickets := n.requireTickets(trust.Store)
 	n.member, err = store.New(config, clock.Now(), image)
 	if err != nil {
 		return err
@@ -117,7 +117,11 @@ func (n *memberNode) exportGauges() {
 		func(clock.Instant) float64 { return float64(n.member.Catalog().Applied.Revision) })
 }
 
-func (n *memberNode) tickMember(now clock.Instant) { n.member.Tick(now, stamp.At(time.Now())) }
+func (n *memberNode) tickMember(now clock.Instant) {
+	n.member.Tick(now, stamp.At(time.Now()))
+	n.followStore(n.member.Peers)
+	n.createSecrets()
+}
 
 // takeEffects runs after every event. It passes the core's writes to the disk, and outcomes to the commands that
 // await them.
@@ -184,8 +188,10 @@ func (n *memberNode) Ready() (err error) {
 // Membership implements pd.Member.
 func (n *memberNode) Membership() (m pd.Membership, err error) {
 	n.do(func(clock.Instant) {
-		c := n.member.Catalog()
-		m, err = pd.Membership{Cluster: c.Cluster, Self: n.self, Peers: c.Peers}, n.member.Ready()
+		m, err = pd.Membership{Cluster: n.member.Catalog().Cluster, Self: n.self, Peers: n.member.Members()}, n.member.Ready()
+		if n.member.Outsider() && m.Cluster != 0 { // A removed member sends TiKV's client on to one of the present members.
+			m.Self, err = m.Peers[entropy.Uint64()%uint64(len(m.Peers))], nil
+		}
 	})
 	return m, err
 }

@@ -49,7 +49,7 @@ func RunServer(ctx context.Context, network Network, config server.Config, proto
 	if err := n.listen(network, min(runtime.GOMAXPROCS(0), maxReaders), n.receive); err != nil {
 		return err
 	}
-	n.requireTickets(trust.Server, config.Store)
+	n.requireTickets(trust.Server)
 	n.gauge("tso_server_primaries", "Groups that this server leads.",
 		func(clock.Instant) float64 { return float64(core.Primaries()) })
 	n.gauge("tso_server_ready", "1 while this server is registered and holds its lease.",
@@ -80,7 +80,10 @@ func RunServer(ctx context.Context, network Network, config server.Config, proto
 	return nil
 }
 
-func (n *serverNode) tickServer(now clock.Instant) { n.server.Tick(now, stamp.At(time.Now())) }
+func (n *serverNode) tickServer(now clock.Instant) {
+	n.server.Tick(now, stamp.At(time.Now()))
+	n.followStore(n.server.Store)
+}
 
 // takeEffects runs after every event.
 func (n *serverNode) takeEffects() {

@@ -8,6 +8,7 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"runtime"
 	"slices"
@@ -68,12 +69,13 @@ type shell struct {
 	admission admission
 	paths     paths
 
-	mu       sync.Mutex // The core's lock. It also guards the fields below.
-	timer    *time.Timer
-	armed    clock.Instant // The deadline that timer is set for.
-	warnedAt clock.Instant // When an unreadable message was last logged.
-	counts   counts
-	closed   bool
+	mu        sync.Mutex // The core's lock. It also guards the fields below.
+	timer     *time.Timer
+	armed     clock.Instant // The deadline that timer is set for.
+	warnedAt  clock.Instant // When an unreadable message was last logged.
+	counts    counts
+	following map[ids.Address]context.CancelFunc // The store members whose secrets the keyring follows.
+	closed    bool
 
 	keysRevision ids.Revision // Of the last list of revoked keys that the keyring was given.
 }
@@ -93,9 +95,9 @@ func (s *shell) listen(network Network, readers int, receive func([]transport.Ar
 }
 
 // requireTickets makes a process with TLS accept only those clients' datagrams that carry a ticket. The keyring that
-// checks tickets is kept up to date from the given store members until the port closes. Without TLS, requireTickets
+// checks tickets is kept up to date by followStore. Without TLS, requireTickets
 // does nothing and returns nil.
-func (s *shell) requireTickets(role trust.Role, from []ids.Address) *ticket.Keyring {
+func (s *shell) requireTickets(role trust.Role) *ticket.Keyring {
 	credentials := s.network.Credentials
 	if credentials == nil {
 		return nil
@@ -103,12 +105,6 @@ func (s *shell) requireTickets(role trust.Role, from []ids.Address) *ticket.Keyr
 	s.keyring = ticket.NewKeyring(role, s.network.TicketLife, &credentials.Revoked)
 	s.keyring.LocalAddr = s.endpoint.DialsFrom()
 	s.verifier = ticket.NewVerifier(s.keyring)
-	for _, member := range from {
-		go s.keyring.Follow(s.endpoint.Life(), credentials, member, s.log)
-	}
-	if role == trust.Store {
-		go s.keyring.CreateSecrets(s.endpoint.Life())
-	}
 	return s.keyring
 }
 

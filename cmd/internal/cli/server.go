@@ -27,7 +27,18 @@ A plain restart does not need it: SIGTERM hands over too.`,
 		req.Operation = &tsov1.ChangeRequest_UndrainServer{UndrainServer: &tsov1.UndrainServer{Address: args[0]}}
 		return "undrained " + args[0], nil
 	})
-	server := family("server", "Show, drain and undrain timestamp servers", serverShow(), drain, undrain)
+	remove := change(&cobra.Command{
+		Use:   "remove SERVER",
+		Short: "Forget a server that has left",
+		Long: `Remove forgets a server that has stopped, so that status and alerts no longer count it as down.
+Drain the server and stop it first. If it is ever started again, it registers as a new server.`,
+		Example: `  tso server remove 127.0.0.1:7101`,
+		Args:    cobra.ExactArgs(1),
+	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		req.Operation = &tsov1.ChangeRequest_RemoveServer{RemoveServer: &tsov1.RemoveServer{Address: args[0]}}
+		return "forgotten " + args[0], nil
+	})
+	server := family("server", "Show, drain, undrain and remove timestamp servers", serverShow(), drain, undrain, remove)
 	for _, cmd := range server.Commands() {
 		cmd.ValidArgsFunction = completeServers
 	}

@@ -24,7 +24,10 @@ func init() {
 		Long: `Run one of the 3 or 5 members of the metadata store.
 
 The same command line starts a member the first time and every time after, whatever
-became of its disk. A cluster forms once all its members are up and empty.`,
+became of its disk. A cluster forms once all its members are up and empty.
+
+To add a member later, start it with --peers naming the present members and itself, and
+run "tso member add". The other members keep their command lines.`,
 		Example: `  tso store --listen 127.0.0.1:7001 --peers 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003 --data /var/lib/tso`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -40,7 +43,7 @@ became of its disk. A cluster forms once all its members are up and empty.`,
 	}
 	networkFlags(cmd, &network)
 	flags := cmd.Flags()
-	flags.StringSliceVar(&peers, "peers", nil, "addresses of all members, this one included; fixed for the cluster's life")
+	flags.StringSliceVar(&peers, "peers", nil, "addresses of all members, this one included; read only until the cluster says otherwise")
 	flags.StringVar(&dir, "data", "", "data directory")
 	flags.DurationVar(&config.Lease, "lease", 0,
 		"fix the lease of servers that register from now on, at 30ms to 3s (default: each server chooses, up to 250ms)")

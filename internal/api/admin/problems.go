@@ -63,6 +63,9 @@ func (r Report) Faults() []string {
 	if r.Store.Leader == "" {
 		p = append(p, fmt.Sprintf("The store has no leader, so this is only what %s last knew. A majority of members must run and reach each other; if they do, their logs say what they wait for.", r.Store.Reporter))
 	}
+	if r.Store.MemberChange != "" {
+		p = append(p, "The "+r.Store.MemberChange+".")
+	}
 	servers := func(state string) []string {
 		return pick(r.Servers, func(s Server) (string, bool) { return s.Address, s.State() == state })
 	}
@@ -89,6 +92,10 @@ func (r Report) Faults() []string {
 		note(&p, "Advance unfinished: %s. It takes effect when every store member is up.", "tenant", advancing)
 	}
 	note(&p, "Not voting yet: %s. If this lasts, the log there says why.", "store member", members("unproven"))
+	if r.Store.MemberChange == "" {
+		note(&p, "Half added: %s. Repeat `tso member add`, or call it off with `tso member remove`.", "store member", members("joining"))
+		note(&p, "Removed, but has not saved that: %s. Start it, or destroy its disk and repeat `tso member remove`.", "store member", members("leaving"))
+	}
 	note(&p, "No live standby: %s. "+remedy, "group", r.AtRisk(NoStandby))
 	note(&p, "Far ahead of real time: %s. That is safe, but most of the store's clocks are, or have been, wrong.", "group", r.AtRisk(FarAhead))
 	if r.Store.Leader != "" && len(r.Servers) == 0 {

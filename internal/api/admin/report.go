@@ -39,6 +39,8 @@ type Store struct {
 	Revision uint64    `json:"revision"`
 	LeaseMS  int64     `json:"lease_ms"`
 	Time     time.Time `json:"time"`
+	// MemberChange says what an operator's change of members is waiting for, if one is.
+	MemberChange string `json:"member_change,omitempty"`
 
 	ClusterVersion uint32 `json:"cluster_version"`
 
@@ -120,7 +122,7 @@ func NewReport(p *tsov1.StatusResponse) Report {
 	r := Report{
 		Store: Store{
 			Cluster: fmt.Sprintf("%016x", store.GetCluster()), Reporter: store.GetReporter(), Leader: store.GetLeader(),
-			Revision: store.GetRevision(), LeaseMS: store.GetLeaseMs(), Time: time.UnixMilli(now).UTC(),
+			Revision: store.GetRevision(), LeaseMS: store.GetLeaseMs(), Time: time.UnixMilli(now).UTC(), MemberChange: store.GetMemberChange(),
 			ClockOffset: time.Duration(store.GetClockOffsetMs()) * time.Millisecond, SaveTime: time.Duration(store.GetSaveUs()) * time.Microsecond,
 			Members: list(store.GetMembers(), func(m *tsov1.Member) Member {
 				return Member{m.Address, m.Voter, m.Reachable, memberState(m, store.Leader), buildOf(m.Build)}
@@ -164,6 +166,10 @@ var MemberStates = []string{"unreachable", "unproven", "leader", "voter"}
 
 func memberState(m *tsov1.Member, leader string) string {
 	switch {
+	case m.Joining:
+		return "joining"
+	case m.Leaving:
+		return "leaving"
 	case !m.Reachable:
 		return "unreachable"
 	case !m.Voter:

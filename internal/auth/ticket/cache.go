@@ -71,11 +71,11 @@ func (t *clientTicket) noteRetired() {
 // Cache holds a client's ticket, and fetches the next before the current one expires. It is safe for concurrent use.
 type Cache struct {
 	credentials *trust.Credentials
-	members     []ids.Address
-	dials       []*redial.Loop // One for each member.
+	dials       []*redial.Loop // One for each place in members, however many it may come to have.
 	current     atomic.Pointer[clientTicket]
 
 	mu       sync.Mutex
+	members  []ids.Address
 	turn     int // The index of the member to ask. A fetch that outlasts its turn goes on beside the next one.
 	turnEnds time.Time
 	doubtGap time.Duration // See minDoubtGap.
@@ -84,11 +84,26 @@ type Cache struct {
 
 // NewCache returns an empty Cache. The caller must run Keep. No ticket is fetched until the Cache is first used.
 func NewCache(credentials *trust.Credentials, members []ids.Address) *Cache {
-	c := &Cache{credentials: credentials, members: members, turn: rand.IntN(len(members)), doubtGap: minDoubtGap, errs: make([]error, len(members))}
-	for range members {
+	places := max(len(members), ids.GroupSize) // A client learns as many members as a route has room for.
+	c := &Cache{credentials: credentials, members: members, turn: rand.IntN(len(members)), doubtGap: minDoubtGap, errs: make([]error, places)}
+	for range places {
 		c.dials = append(c.dials, redial.New())
 	}
 	return c
+}
+
+// SetMembers replaces the members that tickets are fetched from.
+func (c *Cache) SetMembers(members []ids.Address) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.members, c.turnEnds = members[:min(len(members), len(c.dials))], time.Time{}
+	clear(c.errs)
+}
+
+func (c *Cache) address(member int) ids.Address {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.members[member%len(c.members)]
 }
 
 // HasTicket reports whether there is a ticket that has not expired.
@@ -215,7 +230,7 @@ func (c *Cache) fetchFrom(ctx context.Context, member int) (*clientTicket, error
 	}}
 	asked := time.Now()
 	var issued Issued
-	if _, _, err := fetch(httptrace.WithClientTrace(ctx, trace), via, c.members[member], TicketsPath, &issued); err != nil {
+	if _, _, err := fetch(httptrace.WithClientTrace(ctx, trace), via, c.address(member), TicketsPath, &issued); err != nil {
 		return nil, err
 	}
 	return newClientTicket(issued, asked)

@@ -72,7 +72,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 		return nil, refuse("run `tso init` first", "there is nothing to back up")
 	}
 	b := &Backup{
-		Cluster: c.Cluster, Peers: c.Peers, Revision: c.Applied.Revision, Version: c.Version,
+		Cluster: c.Cluster, Peers: c.Membership.Members, Revision: c.Applied.Revision, Version: c.Version,
 		Time: c.Time, Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset,
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
 		Limits: SortedLimits(c.Limits),

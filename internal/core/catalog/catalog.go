@@ -11,8 +11,6 @@
 package catalog
 
 import (
-	"slices"
-
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
@@ -90,7 +88,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	switch {
 	case cmd.Restart != nil:
 		c.restart(cmd.Restart)
-	case cmd.Boot != nil && slices.Contains(c.Peers, cmd.Boot.Member):
+	case cmd.Boot != nil && c.Membership.Follows(cmd.Boot.Member):
 		c.Boots[cmd.Boot.Member] = cmd.Boot.Nonce
 	case cmd.Revoking != nil:
 		c.beginRevoking(cmd.Revoking.Incarnations)
@@ -104,6 +102,8 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.record(*cmd.Note)
 	case cmd.Saved != nil:
 		c.useSaved(cmd.Saved)
+	case cmd.Membership != nil:
+		c.updateMembership(*cmd.Membership)
 	case cmd.Proposal != nil:
 		c.applyProposal(cmd.Proposal)
 	case cmd.Submit != nil:

@@ -54,12 +54,15 @@ func (c *Catalog) finishChange() Result {
 	if !done.forceDelta && len(done.servers)+len(done.groups)+len(done.offsets)+len(done.limits) == 0 {
 		return result
 	}
-	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Previous: c.Changed, Position: c.Applied, Time: c.Time}
+	d := &Delta{Cluster: c.Cluster, Previous: c.Changed, Position: c.Applied, Time: c.Time}
 	d.Owners, d.Offsets, d.LeastOffset = done.owners, done.offsets, c.LeastOffset
 	d.Limits = done.limits
 	d.RestartFloor, d.Resumed, d.Version = done.restartFloor, done.resumed, c.Version
 	if c.RevokedKeys.Revision == c.Applied.Revision {
 		d.RevokedKeys = new(c.RevokedKeys)
+	}
+	if c.Membership.Updated == c.Applied {
+		d.Membership = new(c.Membership)
 	}
 	for _, address := range sortedSet(done.servers) {
 		if s := c.Servers[address]; s != nil {
@@ -81,7 +84,7 @@ func (c *Catalog) finishChange() Result {
 
 // Whole returns the entire view as one delta. The delta shares no memory that Apply changes.
 func (c *Catalog) Whole() *Delta {
-	d := &Delta{Cluster: c.Cluster, Peers: c.Peers, Position: c.Changed, Whole: true, Time: c.Time}
+	d := &Delta{Cluster: c.Cluster, Membership: new(c.Membership), Position: c.Changed, Whole: true, Time: c.Time}
 	d.Offsets, d.LeastOffset = c.sortedOffsets(), c.LeastOffset
 	if c.RevokedKeys.Revision != 0 {
 		d.RevokedKeys = new(c.RevokedKeys)

@@ -27,6 +27,8 @@ type Command struct {
 	Adopt    *struct{}   `cbor:"6,keyasint,omitempty"` // Gives groups with no primary to any live server, member or not.
 	Saved    *Saved      `cbor:"7,keyasint,omitempty"`
 	Note     *Event      `cbor:"20,keyasint,omitempty"` // Records an event that changes nothing, such as a backup.
+	// Membership is one step of a change of the store's members.
+	Membership *Membership `cbor:"30,keyasint,omitempty"`
 
 	// From a timestamp server.
 	Proposal *Proposal `cbor:"8,keyasint,omitempty"`

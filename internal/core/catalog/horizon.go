@@ -88,8 +88,9 @@ func (c *Catalog) lift(g *Group, floor stamp.Timestamp) {
 // and the leader has since waited for the longest lease to run out.
 func (c *Catalog) restart(r *Restart) {
 	c.Era, c.change.forceDelta = ids.EraOf(c.Applied.Term), true
+	c.Membership.Updated = c.Applied
 	if c.Cluster == 0 {
-		c.Cluster, c.Peers = r.Cluster, r.Peers
+		c.Cluster, c.Membership.Members, c.Membership.Since = r.Cluster, r.Peers, c.Applied
 		c.Version = r.Version
 		return
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -24,7 +25,15 @@ const (
 	Pause   Kind = "pause"   // Pauses the balancer.
 	Resume  Kind = "resume"  // Resumes the balancer.
 
-	Finalize Kind = "finalize" // Raises the cluster's version. The leader fills in MemberBuilds.
+	Finalize     Kind = "finalize"      // Raises the cluster's version. The leader fills in MemberBuilds.
+	RemoveServer Kind = "server remove" // Forgets Server, which must have stopped.
+)
+
+// The store's leader carries these kinds out, and submits the operation only to confirm the result. Both name in
+// Members the store members whose disks the operator declares destroyed, should they be down or failing.
+const (
+	AddMember    Kind = "member add"    // Makes the address in Server a store member.
+	RemoveMember Kind = "member remove" // Removes the store member at the address in Server.
 
 	RevokeKeys Kind = "revoke" // Adds Keys to the list of revoked keys.
 )
@@ -64,7 +73,7 @@ type Operation struct {
 
 	MemberBuilds MemberBuilds `cbor:"40,keyasint,omitempty"`
 
-	// For the history; see events.go. Event says who gave a command, and Reason why an automatic operation is needed.
+	// For the history; see events.go. Event says who gave a command, and Reason why an automatic operation is needed, or why a change of members waits.
 	Event  *Event `cbor:"50,keyasint,omitempty"`
 	Reason string `cbor:"51,keyasint,omitempty"`
 }
@@ -143,9 +152,13 @@ func (c *Catalog) unfinished(request RequestID) bool {
 	return slices.ContainsFunc(c.Transfers, func(t *Transfer) bool { return t.Request == request && !t.ended })
 }
 
+func (c *Catalog) isCompleted(op Operation) bool {
+	return op.ID != 0 && slices.Contains(c.Completed, op.ID)
+}
+
 // start checks op, applies the part that takes effect at once, and queues op's transfers.
 func (c *Catalog) start(s *Submit, op Operation) *Error {
-	if op.ID != 0 && slices.Contains(c.Completed, op.ID) {
+	if c.isCompleted(op) {
 		return nil // Ignore a delayed copy, which could undo what the operator has done since.
 	}
 	op = op.normalized()
@@ -161,6 +174,9 @@ func (c *Catalog) start(s *Submit, op Operation) *Error {
 	}
 	if err := c.checkQueue(transfers); err != nil {
 		return err
+	}
+	if c.AwaitsMembers(op) {
+		return busy("%s", cmp.Or(op.Reason, "the store's members have changed meanwhile"))
 	}
 	if needs != nil {
 		c.announce(op, needs)
@@ -202,6 +218,8 @@ func (c *Catalog) start(s *Submit, op Operation) *Error {
 		}
 	case RevokeKeys:
 		c.revokeKeys(op)
+	case RemoveServer:
+		c.removeServer(op.Server)
 	case Pause, Resume:
 		c.BalancerPaused = op.Kind == Pause
 	}

@@ -54,6 +54,10 @@ func (c *Catalog) planTransfers(op Operation) ([]*Transfer, *Error) {
 		return nil, nil
 	case RevokeKeys:
 		return nil, c.checkKeys(op)
+	case AddMember, RemoveMember:
+		return nil, c.checkMemberChange(op)
+	case RemoveServer:
+		return nil, c.checkRemoveServer(op.Server)
 	case Move, Delete:
 		return c.planMove(op), nil
 	case Split:

@@ -109,10 +109,20 @@ func (a *adversary) command() Command {
 		return Command{Saved: &Saved{ByAll: a.Applied.Revision - ids.Revision(a.IntN(30)), ByHealthy: a.Applied.Revision}}
 	case n < 19:
 		return Command{Boot: &Boot{Member: "m1", Nonce: ids.Nonce(a.Uint64())}}
+	case n < 20:
+		return Command{Membership: a.membership()}
 	case n < 70:
 		return Command{Proposal: a.proposal()}
 	}
 	return Command{Submit: &Submit{Operations: some(a, a.operation)}}
+}
+
+// membership draws a step of a change of members, which may be malformed. The first three members always stay.
+func (a *adversary) membership() *Membership {
+	next, newcomers := a.Membership, []ids.Address{"", "m4", "m5"}
+	next.Members = pick(a, [][]ids.Address{{"m1", "m2", "m3"}, {"m1", "m2", "m3"}, {"m1", "m2", "m3", "m4"}, {"m1"}})
+	next.Joining, next.Leaving, next.Unsaved = pick(a, newcomers), pick(a, newcomers), next.Members[a.IntN(len(next.Members)):]
+	return &next
 }
 
 func (a *adversary) proposal() *Proposal {
@@ -140,7 +150,7 @@ func (a *adversary) proposal() *Proposal {
 func (a *adversary) operation() Operation {
 	op := Operation{
 		Kind: pick(a, []Kind{Finalize, Init, Create, Create, Pin, Unpin, Assign, Undrain, Undrain, Pause, Resume,
-			Move, Move, Move, Split, Split, Split, Merge, Merge, Handover, Handover, Drain, Advance, Advance, Delete, Limit}),
+			Move, Move, Move, Split, Split, Split, Merge, Merge, Handover, Handover, Drain, Advance, Advance, Delete, Limit, RemoveServer, AddMember, RemoveMember}),
 		Tenants: some(a, a.tenant), Groups: some(a, a.group), Target: a.group(), Server: a.address(),
 		Members: some(a, a.address), To: pick(a, []stamp.Timestamp{0, a.now, a.now + hour, a.now + 100*hour}), Force: a.IntN(2) == 0, Automatic: a.IntN(4) == 0,
 	}

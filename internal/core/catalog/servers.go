@@ -163,10 +163,39 @@ func (c *Catalog) failOver(among candidates, revoked ...*Server) {
 	}
 	c.promoteSuccessors(orphans, among)
 	for _, s := range c.ServersWhere(func(s *Server) bool { return s.LongGone(c.Time) }) {
-		c.changedServer(s)
-		delete(c.Servers, s.Address)
-		c.Forgotten = c.Applied.Revision
+		c.forget(s)
 	}
+}
+
+func (c *Catalog) forget(s *Server) {
+	c.changedServer(s)
+	delete(c.Servers, s.Address)
+	c.Forgotten = c.Applied.Revision
+}
+
+func (c *Catalog) checkRemoveServer(address ids.Address) *Error {
+	switch s := c.Servers[address]; {
+	case s == nil:
+		return nil
+	case s.State != Revoked:
+		return busy("server %s has not stopped, or its lease has not been revoked yet", address)
+	case len(c.ledBy(s)) > 0:
+		return busy("no other server has taken the groups of server %s yet", address)
+	}
+	return nil
+}
+
+// removeServer drops a revoked server's record, and its places as a standby, which the balancer then fills.
+func (c *Catalog) removeServer(address ids.Address) {
+	s := c.Servers[address]
+	if s == nil {
+		return
+	}
+	for _, g := range c.GroupsWhere(func(g *Group) bool { return slices.Contains(g.Members, address) }) {
+		g.Members = slices.DeleteFunc(slices.Clone(g.Members), func(a ids.Address) bool { return a == address })
+		c.changedGroup(g)
+	}
+	c.forget(s)
 }
 
 // LongGone reports whether the server was revoked so long ago that its record can be dropped.

@@ -14,12 +14,13 @@ import (
 // is lower.
 type View struct {
 	Cluster ids.ClusterID
-	Peers   []ids.Address   // The store's members, sorted. Fixed when the cluster forms.
 	Version version.Cluster // The rules and formats that are in force; see upgrade.go.
 	Changed ids.Position    // The last entry that changed the view.
 	Servers map[ids.Address]*Server
 	Groups  map[ids.GroupID]*Group
 	Owners  map[ids.TenantID]ids.GroupID
+
+	Membership Membership // The store's members.
 
 	Offsets     map[ids.TenantID]Offset // The tenants that have been advanced; see offsets.go.
 	LeastOffset stamp.Timestamp         // A lower bound on every tenant's offset. Only a restore sets one.
@@ -96,7 +97,7 @@ type Delta struct {
 	Owners         []Owned       `cbor:"8,keyasint,omitempty"` // Applied in order, so a later element overrides an earlier one.
 	RemovedServers []ids.Address `cbor:"9,keyasint,omitempty"`
 	RemovedGroups  []ids.GroupID `cbor:"10,keyasint,omitempty"`
-	Peers          []ids.Address `cbor:"11,keyasint"`
+	Membership     *Membership   `cbor:"11,keyasint,omitempty"` // Nil if it has not been updated.
 
 	Offsets     []Offset        `cbor:"12,keyasint,omitempty"`
 	LeastOffset stamp.Timestamp `cbor:"13,keyasint,omitempty"`
@@ -146,8 +147,11 @@ func (v *View) Follow(d *Delta) bool {
 	case d.Whole || d.Previous != v.Changed:
 		return false
 	}
-	v.Cluster, v.Peers, v.Changed, v.LeastOffset = d.Cluster, d.Peers, d.Position, d.LeastOffset
+	v.Cluster, v.Changed, v.LeastOffset = d.Cluster, d.Position, d.LeastOffset
 	v.Version = d.Version
+	if d.Membership != nil {
+		v.Membership = *d.Membership
+	}
 	for _, s := range d.Servers {
 		v.Servers[s.Address] = &s
 	}

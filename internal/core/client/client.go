@@ -166,6 +166,7 @@ type Core struct {
 	requests    []wire.Request // The memory of Sends.
 	requestRoom int            // The bytes that a request needs if its reply is to have room for a route.
 
+	locator    locator
 	congestion congestion
 	outage     outage
 	streams    streamState
@@ -252,6 +253,7 @@ func (c *Core) Flush(now clock.Instant) {
 	if len(c.Sends) == 0 {
 		c.requests = c.requests[:0]
 	}
+	c.locate()
 	for _, d := range c.sendable {
 		for c.mayTransmit(d) && c.takeTurn(d) {
 			c.transmit(d)

@@ -26,12 +26,13 @@ type datagram struct {
 
 // entry is the record of one request.
 type entry struct {
-	attempt *attempt // Nil if the request only refreshes an anchor.
+	attempt *attempt // Nil if the request only refreshes an anchor, or locates the store.
 	round   uint32
 	calls   span
 	begun   place        // The calls before this place had begun when the request was built, though some may not have fitted it.
 	seen    ids.Position // Of the route that the request followed.
 	leased  bool
+	locates bool // The request asks for the store's addresses; see locate.go.
 	state   entryState
 }
 
@@ -160,6 +161,7 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
 		}
 	}
 
+	c.noteMembership(g, e, reply)
 	switch c.take(g, e, reply) {
 	case settled:
 		c.setState(g, e, answered)
@@ -181,7 +183,9 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
 			c.backOff(d, g.address)
 		}
 	}
-	c.noteForOutage(d, reply)
+	if !e.locates {
+		c.noteForOutage(d, reply)
+	}
 	switch {
 	case g.open == 0:
 		c.release(g)
@@ -202,6 +206,10 @@ const (
 // take applies a reply to the tenant that it is for.
 func (c *Core) take(g *datagram, e *entry, reply *wire.Reply) outcome {
 	d := g.to
+	if e.locates {
+		c.learnStore(reply)
+		return settled
+	}
 	if reply.Verdict == wire.WrongCluster || wire.Foreign(reply.Cluster, c.cluster) {
 		// Another cluster's server may have taken over an address. Only the store's word is final.
 		if d != c.store {

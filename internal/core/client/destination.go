@@ -54,7 +54,7 @@ func (c *Core) findOrAddServer(address ids.Address) *destination {
 		if c.lastIssuer != nil {
 			d.roundTrip.guess = c.lastIssuer.roundTrip.timeout()
 		}
-		c.servers[address] = d
+		c.servers[address], c.locator.servers = d, append(c.locator.servers, d)
 	}
 	return d
 }
@@ -237,7 +237,7 @@ func (c *Core) launch(g *datagram, requests []wire.Request) {
 	d := g.to
 	// A gap is of no use after a full datagram, or after a call so large that another like it could not share its request.
 	full := d.prompt.length > 0 || slices.ContainsFunc(requests, func(r wire.Request) bool { return r.Count > stamp.MaxCount/2 })
-	send := Send{To: d.address, Requests: requests, Bytes: min(wire.DatagramBytes(len(requests), c.requestRoom), c.config.DatagramBytes)}
+	send := Send{To: g.address, Requests: requests, Bytes: min(wire.DatagramBytes(len(requests), c.requestRoom), c.config.DatagramBytes)}
 	c.chooseTransport(g, &send)
 	c.Sends = append(c.Sends, send)
 	d.unacknowledged = append(d.unacknowledged, g)
@@ -281,6 +281,9 @@ func (c *Core) restartTimersBehind(g *datagram) {
 func (c *Core) fail(d *destination, address ids.Address) {
 	d.failures++
 	c.passTurn(d, address)
+	if d == c.store {
+		c.noteSilentStore()
+	}
 }
 
 // passTurn makes the store's next member take over, if d is the store and still has the given address.
@@ -306,7 +309,7 @@ func (c *Core) backOff(d *destination, address ids.Address) {
 
 // resume ends the backoff of a destination that has been of use.
 func (c *Core) resume(d *destination, address ids.Address) {
-	if d.failures > 0 {
+	if d.failures > 0 && (d != c.store || slices.Contains(c.config.Store, address)) {
 		d.failures, d.address = 0, address
 		c.timers.stop(&d.pause)
 		c.markSendable(d)

@@ -42,6 +42,9 @@ func NewHolder(members int) *Holder {
 	return &Holder{majority: Majority(members), next: 1}
 }
 
+// SetMembers abandons the open rounds, whose grants were counted by other members. The lease in force is kept.
+func (h *Holder) SetMembers(members int) { h.majority, h.open = Majority(members), nil }
+
 // Begin opens a round that asks for a lease of the given length. The caller must send the round's renewals only after this call.
 func (h *Holder) Begin(now clock.Instant, nonce Nonce, length time.Duration) Round {
 	for len(h.open) > 0 && now.Sub(h.open[0].sent) >= h.open[0].length {

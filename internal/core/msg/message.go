@@ -51,6 +51,9 @@ type Message struct {
 	// From a server to every store member.
 	Load *Load `cbor:"14,keyasint,omitempty"`
 
+	// From a store process to another, or to a server, that may not know the latest members.
+	Membership *catalog.Membership `cbor:"30,keyasint,omitempty"`
+
 	// Between any two processes. The shells handle this message, and no core sees it: see package fallback.
 	Unheard *Unheard `cbor:"20,keyasint,omitempty"`
 
@@ -99,7 +102,7 @@ func (m *Message) Urgent() bool {
 	if m.Detour != nil && m.Detour.Message != nil {
 		return m.Detour.Message.Urgent()
 	}
-	return m.Heartbeat != nil || m.AboutLease() || m.Requests != nil || m.Replies != nil || m.ClockQuery != nil || m.ClockAnswer != nil
+	return m.Heartbeat != nil || m.Membership != nil || m.AboutLease() || m.Requests != nil || m.Replies != nil || m.ClockQuery != nil || m.ClockAnswer != nil
 }
 
 // Unheard tells the receiver that none of its datagrams has reached the sender lately.
@@ -124,8 +127,9 @@ type Raft struct {
 
 // Heartbeat is the state that each store member regularly sends to the others. It is separate from Raft's heartbeats.
 type Heartbeat struct {
-	Origin Origin        `cbor:"1,keyasint"`
-	Peers  []ids.Address `cbor:"2,keyasint"`
+	Origin Origin `cbor:"1,keyasint"`
+	// Peers is the sender's --peers, until it has heard of a cluster that has formed.
+	Peers []ids.Address `cbor:"2,keyasint,omitempty"`
 	// Echoes repeats the Origin of the latest heartbeat that the sender has had from each other member. A receiver
 	// that finds a recent Origin of its own here knows that messages pass both ways, and that this heartbeat is
 	// recent.
@@ -154,7 +158,21 @@ type Heartbeat struct {
 	Healthy bool `cbor:"15,keyasint,omitempty"`
 	InRaft  bool `cbor:"16,keyasint,omitempty"` // The sender takes part in Raft, having joined or begun a restart.
 
-	Build version.Build `cbor:"40,keyasint"`
+	Build      version.Build    `cbor:"40,keyasint"`
+	Membership MembershipReport `cbor:"30,keyasint"`
+	// ServersHeard is how many live servers renew with the sender. Only a newcomer counts them.
+	ServersHeard int `cbor:"31,keyasint,omitempty"`
+}
+
+// MembershipReport says how far a process has followed the changes of the store's members. See catalog.Membership.
+type MembershipReport struct {
+	_ struct{} `cbor:",toarray"`
+
+	Latest  ids.Position // Updated, of the latest membership that the process has heard of.
+	Applied ids.Position // Since, of the membership in its catalog.
+	Updated ids.Position // Updated, of the same.
+	Saved   ids.Position // Since, of the membership that its disk knows to be committed.
+	Logged  ids.Position // The last entry in its log, committed or not, that updates the membership.
 }
 
 // Origin says which start of a member's process sent a message, and when by that process's monotonic clock.

@@ -146,7 +146,7 @@ func (s *Server) acknowledge(p *pending) {
 	if h := s.current.holder; h == nil || !h.Holds(s.now) {
 		reason = wire.NoLease // The client backs off: most likely the store is down, and nothing can be served.
 	}
-	s.Outbox.Answer(p.asker, wire.Reply{ID: p.ID, Cluster: s.view.Cluster, Verdict: wire.Parked, Reason: reason})
+	s.Outbox.Answer(p.asker, wire.Reply{ID: p.ID, Cluster: s.view.Cluster, Membership: s.view.Membership.Tag(), Verdict: wire.Parked, Reason: reason})
 }
 
 // tryAnswer issues timestamps if this server is the tenant's primary, or redirects a client that
@@ -155,6 +155,9 @@ func (s *Server) tryAnswer(p *pending) nextStep {
 	// The request is vetted at every try, because a new server learns only later which cluster it belongs to.
 	if verdict := p.Vet(s.view.Cluster); verdict != 0 {
 		return s.answer(p, wire.Reply{Verdict: verdict})
+	}
+	if p.Mode == wire.Locate {
+		return s.answer(p, msg.Locate(&s.view.Membership, p.ID))
 	}
 	g := s.view.GroupOf(p.Tenant)
 	if g != nil {
@@ -236,7 +239,7 @@ func (p *pending) wait(reason wire.Reason, next nextStep) nextStep {
 
 // answer sends a request's final reply, and cancels its forwarded call if it has one.
 func (s *Server) answer(p *pending, reply wire.Reply) nextStep {
-	reply.ID, reply.Cluster, reply.WasParked = p.ID, s.view.Cluster, p.parked
+	reply.ID, reply.Cluster, reply.Membership, reply.WasParked = p.ID, s.view.Cluster, s.view.Membership.Tag(), p.parked
 	s.Outbox.Answer(p.asker, reply)
 	p.answered = true
 	if p.parked {

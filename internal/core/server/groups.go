@@ -71,13 +71,12 @@ func (s *Server) follow(deltas []catalog.Delta) {
 // applyDelta updates the incarnation and the allocators after the view has taken in d. The result says whether the
 // server should renew at once, because the store is waiting to hear from it.
 func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
-	if d.Whole {
-		s.store.setMembers(s.view.Peers)
-		s.forwarder.SetStore(s.view.Peers)
+	if d.Membership != nil {
+		renewNow = s.followMembership()
 	}
 	switch self := s.view.Incarnation(s.config.Self, s.current.incarnation); {
 	case self == nil && s.current.holder == nil:
-		return false
+		return renewNow
 	case self == nil || self.State == catalog.Revoked:
 		if s.leave == staying {
 			s.config.Log.Warn("this server was revoked; registering anew", "groups_lost", len(s.current.primaries))
@@ -86,7 +85,7 @@ func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
 		return true
 	case s.current.holder == nil:
 		s.config.Log.Info("registered", "lease", self.Lease, "adaptive", self.Adaptive, "revision", self.Revision)
-		s.current.holder, renewNow = lease.NewHolder(len(s.view.Peers)), true
+		s.current.holder, renewNow = lease.NewHolder(len(s.view.Membership.Members)), true
 		s.current.asked, s.current.adaptive = self.Lease, self.Adaptive
 		s.current.unansweredSince = 0
 		s.chooseRandomUpstream()

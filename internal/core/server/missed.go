@@ -30,7 +30,7 @@ func (s *Server) renewRoutinely() {
 	h, r := s.current.holder, &s.current.rounds
 	for len(r.pending) > 0 && s.now >= r.pending[0].due {
 		r.missed, r.pending = ^r.pending[0].granted, r.pending[1:]
-		if bits.OnesCount(^r.missed) < lease.Majority(len(s.store.members)) {
+		if members := len(s.store.counted); bits.OnesCount(^r.missed&(1<<members-1)) < lease.Majority(members) {
 			r.failedAt = s.now
 		}
 	}

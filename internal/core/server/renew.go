@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,9 +26,13 @@ const (
 // storeLink is what a server knows of the store. The server renews its lease with every member. One member, the
 // upstream, sends the server deltas and forwards the server's proposals to the leader.
 type storeLink struct {
-	members       []*member // The configured addresses at first, and then the view's Peers, in order.
+	// members are the configured addresses at first. Later they are the view's members, in order, and after them the
+	// addresses that do not count toward a lease: a newcomer's, and any that the server has only been told of.
+	members       []*member
+	counted       []ids.Address // The view's members, or nil before the first view.
 	upstream      *member
 	upstreamSince clock.Instant
+	began         clock.Instant // When the server sent its first renewal.
 
 	roundWanted bool          // A confirmed request waits for a round that has not begun.
 	isolated    bool          // The last round asked for no grants.
@@ -79,6 +84,57 @@ func (l *storeLink) setMembers(addresses []ids.Address) {
 	}
 }
 
+// Store returns the addresses of the store members that this server talks to.
+func (s *Server) Store() (addresses []ids.Address) {
+	for _, m := range s.store.members {
+		addresses = append(addresses, m.address)
+	}
+	return addresses
+}
+
+// followMembership acts on an update of the view's membership, and returns whether the members have changed. Members
+// that have applied a change grant no round from before it, so the server must then renew at once.
+//
+// The server renews with a newcomer too, so that the link is in use before the newcomer's grants are needed.
+func (s *Server) followMembership() (changed bool) {
+	membership := &s.view.Membership
+	s.store.setMembers(slices.DeleteFunc(membership.Followers(), func(a ids.Address) bool { return a == membership.Leaving }))
+	if slices.Equal(s.store.counted, membership.Members) {
+		return false
+	}
+	s.store.counted = membership.Members
+	s.forwarder.SetStore(membership.Members)
+	h := s.current.holder
+	if h == nil {
+		return false
+	}
+	h.SetMembers(len(membership.Members))
+	s.current.rounds.pending, s.current.rounds.missed = nil, 0
+	return true
+}
+
+// handleMembership takes in the addresses of members that this server may not know of. They count toward no lease, but
+// one of them can become the upstream, and bring the view up to date. A server that has no view yet believes a
+// stranger only as a last resort, since the stranger may be of another cluster that once had a server at this address.
+func (s *Server) handleMembership(from ids.Address, told *catalog.Membership) {
+	l := &s.store
+	lastResort := !slices.ContainsFunc(l.members, func(m *member) bool { return m.heard.Within(firstViewTimeout, s.now) }) && !l.began.Within(firstViewTimeout, s.now)
+	believed := s.view.Cluster != 0 || l.member(from) != nil || lastResort
+	if !believed || !s.view.Membership.Updated.Before(told.Updated) || told.Verify() != nil {
+		return
+	}
+	known := slices.Clone(l.counted)
+	if known == nil {
+		known = slices.Clone(s.config.Store)
+	}
+	for _, address := range told.Members {
+		if !slices.Contains(known, address) {
+			known = append(known, address)
+		}
+	}
+	l.setMembers(known)
+}
+
 // realTime estimates the store's time now. The result is zero until a grant has carried the time.
 func (s *Server) realTime() stamp.Timestamp {
 	if s.store.time == 0 {
@@ -122,7 +178,7 @@ func (s *Server) renew() { s.beginRound(false) }
 
 // beginRound sends a round of renewals. An early round skips the members that have not kept up with earlier ones.
 func (s *Server) beginRound(early bool) {
-	s.store.roundWanted = false
+	s.store.roundWanted, s.store.began = false, cmp.Or(s.store.began, s.now)
 	s.store.isolated = !s.hearsMajority()
 	renew := msg.Renew{
 		Incarnation: s.current.incarnation, View: s.view.Changed, Committed: s.store.committed,
@@ -197,7 +253,8 @@ func (s *Server) handleGrant(from ids.Address, grant *msg.Grant) {
 	if h := s.current.holder; h != nil {
 		s.current.rounds.noteGrant(slices.Index(s.store.members, m), grant.Round)
 		lapsed, delay := !h.Holds(s.now), h.Delay(s.now)
-		if h.CountGrant(slices.Index(s.store.members, m), grant.Round, grant.Nonce) {
+		place := slices.Index(s.store.counted, from)
+		if place >= 0 && h.CountGrant(place, grant.Round, grant.Nonce) {
 			s.estimator.Observe(s.now, delay)
 			s.retryParked(&s.parked.unconfirmed)
 			if lapsed {
@@ -225,13 +282,16 @@ func (s *Server) reincarnateIfRestored(completed lease.Round) {
 func (s *Server) heardRecently(m *member) bool { return m.heard.Within(3*s.interval(), s.now) }
 
 func (s *Server) hearsMajority() bool {
-	heard := 0
-	for _, m := range s.store.members {
+	heard, members := 0, s.store.members
+	if s.store.counted != nil {
+		members = members[:len(s.store.counted)]
+	}
+	for _, m := range members {
 		if s.heardRecently(m) {
 			heard++
 		}
 	}
-	return heard >= lease.Majority(len(s.store.members))
+	return heard >= lease.Majority(len(members))
 }
 
 // checkUpstream changes to another upstream if the current one is silent, has no leader, or fails to deliver deltas or

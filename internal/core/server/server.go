@@ -157,6 +157,8 @@ func (s *Server) Step(now clock.Instant, from ids.Address, message *msg.Message)
 		s.store.member(from).clockQuery = message.ClockQuery
 	case message.Watch != nil && s.store.member(from) != nil:
 		s.census.watch(message.Watch, now)
+	case message.Membership != nil:
+		s.handleMembership(from, message.Membership)
 	case message.Requests != nil:
 		s.askForPeer(from, message.Requests, message.KeysRevision)
 	case message.Replies != nil:

@@ -50,6 +50,8 @@ type contact struct {
 
 	clock wallReading // The server's wall clock, which is asked for only while the members' clocks disagree.
 
+	told clock.Instant // When this process, as an outsider, last told the server where the members are.
+
 	// See stats.go.
 	rate      uint64          // Requests a second, in the server's latest load report.
 	reported  clock.Instant   // When that report arrived.
@@ -123,6 +125,9 @@ func (m *Member) handleRenew(renew *renewal) {
 	m.observeRenewal(c, s, arrived, renew, transit)
 	c.length = renew.Length
 	m.askClock(c)
+	if m.Outsider() && c.told.TryReset(joinInterval, m.now) {
+		m.tellMembership(c.address)
+	}
 	if c.follows && m.serving() {
 		m.catchUp(c)
 		m.passFence(c)
@@ -178,6 +183,7 @@ func (m *Member) sweepContacts() {
 		return
 	}
 	m.Grants.sweep(m.now)
+	m.tellSilentServers()
 	m.contacts.all = slices.DeleteFunc(m.contacts.all, func(c *contact) bool {
 		s := m.catalog.Incarnation(c.address, c.incarnation)
 		gone := (s == nil || s.State == catalog.Revoked) && !c.heard.Within(contactTimeout, m.now)

@@ -55,6 +55,7 @@ type standing struct {
 
 	serving        bool // See Member.serving.
 	restartAwaited bool
+	membersSince   ids.Position // The entry that made the membership which the member has applied.
 
 	canCommit   bool
 	time        wallReading // The store's time.
@@ -154,7 +155,10 @@ func (g *GrantPath) grant(now clock.Instant, h *holder, renew *msg.Renew) msg.Gr
 	// A restart waits for all grants to end, and only a lease longer than absentWait can delay it. If a leader is found
 	// after all, such a long lease has meanwhile been kept alive by the earlier grants.
 	delaysRestart := standing.restartAwaited && s != nil && s.Lease > absentWait
-	if renew.Isolated || delaysRestart {
+	// A server counts a round's grants by the members in its view. If those are out of date, their majority may share
+	// no member with the majority that releases the server.
+	staleMembers := renew.View.Before(standing.membersSince)
+	if renew.Isolated || delaysRestart || staleMembers {
 		return answer
 	}
 	granted := g.grantor.Grant(now, s, renew.Length)
@@ -184,7 +188,7 @@ func (g *GrantPath) keepForCore(now clock.Instant, h *holder, renew *msg.Renew) 
 
 func (m *Member) standing() standing {
 	return standing{
-		at: m.now, cluster: m.catalog.Cluster, serving: m.serving(), restartAwaited: m.restartAwaited(),
+		at: m.now, cluster: m.catalog.Cluster, serving: m.serving(), restartAwaited: m.restartAwaited(), membersSince: m.catalog.Membership.Since,
 		canCommit: m.canCommit(), time: wallReading{m.time(), m.now}, changed: m.catalog.Changed, deliveredBy: m.feed.deliveredBy,
 	}
 }

@@ -334,6 +334,11 @@ func (m *Member) reachable(p *peer) bool {
 	return p == m.self || p.heard.Within(reachTimeout, m.now)
 }
 
+func (m *Member) reachableAt(address ids.Address) bool {
+	p := m.peerAt(address)
+	return p != nil && m.reachable(p)
+}
+
 // voter reports whether p is reachable and proven.
 func (m *Member) voter(p *peer) bool { return m.reachable(p) && p.heartbeat.Proven }
 

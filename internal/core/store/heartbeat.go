@@ -19,7 +19,7 @@ const heartbeatInterval = 50 * time.Millisecond
 // peer is what this member knows of one member, which may be itself.
 type peer struct {
 	address ids.Address
-	id      uint64 // The member's ID in Raft. It never changes: see rejoin.go for why that is safe.
+	id      uint64 // The member's ID in Raft. See raftID.
 
 	heartbeat     msg.Heartbeat // The member's latest fresh heartbeat.
 	echo          msg.Origin    // The Origin that this member's heartbeats echo back to the member.
@@ -37,16 +37,28 @@ type peer struct {
 }
 
 func (m *Member) peerAt(address ids.Address) *peer {
-	if i := slices.Index(m.config.Peers, address); i >= 0 {
-		return m.peers[i]
+	for _, p := range m.peers {
+		if p.address == address {
+			return p
+		}
 	}
 	return nil
 }
 
-func (m *Member) majority() int { return lease.Majority(len(m.peers)) }
-
-func (m *Member) count(match func(*peer) bool) (n int) {
+func (m *Member) peerWithID(id uint64) *peer {
 	for _, p := range m.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+func (m *Member) majority() int { return lease.Majority(len(m.members)) }
+
+// count returns how many members match. A peer that is joining or leaving is not counted.
+func (m *Member) count(match func(*peer) bool) (n int) {
+	for _, p := range m.members {
 		if match(p) {
 			n++
 		}
@@ -54,7 +66,10 @@ func (m *Member) count(match func(*peer) bool) (n int) {
 	return n
 }
 
-func (m *Member) all(match func(*peer) bool) bool { return m.count(match) == len(m.peers) }
+func (m *Member) all(match func(*peer) bool) bool { return m.count(match) == len(m.members) }
+
+// knowsCluster reports whether this member has heard of a cluster that has formed, from its disk or from a member.
+func (m *Member) knowsCluster() bool { return m.latest.Updated != ids.Position{} }
 
 func (m *Member) origin() msg.Origin { return msg.Origin{Nonce: m.start.nonce, Sent: m.now} }
 
@@ -63,7 +78,7 @@ func (m *Member) origin() msg.Origin { return msg.Origin{Nonce: m.start.nonce, S
 func (m *Member) tickHeartbeat() {
 	old := m.self.heartbeat
 	heartbeat := msg.Heartbeat{
-		Origin: m.origin(), Peers: m.config.Peers, Wall: old.Wall, ServerWall: m.serverClocks.fastest.wall,
+		Origin: m.origin(), Membership: m.membershipReport(), Wall: old.Wall, ServerWall: m.serverClocks.fastest.wall,
 		Direct: m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Healthy: m.selfHealthy(),
 		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, CanCommit: m.canCommit(), SinceLastGrant: m.sinceLastGrant(),
 		Term: m.log.hard.GetTerm(), Last: m.log.last, Committed: m.catalog.Applied, Build: version.Named(m.config.BuildName),
@@ -73,11 +88,18 @@ func (m *Member) tickHeartbeat() {
 			heartbeat.Echoes = append(heartbeat.Echoes, p.echo)
 		}
 	}
+	if !m.knowsCluster() {
+		heartbeat.Peers = m.config.Peers
+	}
+	if m.latest.Joining == m.self.address {
+		heartbeat.ServersHeard = m.serversHeard()
+	}
 	if m.serving() {
 		heartbeat.Suspects, heartbeat.Released = m.judgeServers()
 	}
 	m.self.heartbeat, m.self.cluster = heartbeat, m.catalog.Cluster
-	if heartbeat.Proven != old.Proven || heartbeat.CanCommit != old.CanCommit || !slices.Equal(heartbeat.Direct, old.Direct) ||
+	if heartbeat.Proven != old.Proven || heartbeat.CanCommit != old.CanCommit || heartbeat.Membership != old.Membership ||
+		!slices.Equal(heartbeat.Direct, old.Direct) ||
 		!slices.Equal(heartbeat.Suspects, old.Suspects) || !slices.Equal(heartbeat.Released, old.Released) {
 		m.self.heartbeatSent = 0
 	}
@@ -92,7 +114,7 @@ func (m *Member) tickHeartbeat() {
 }
 
 func (m *Member) handleHeartbeat(p *peer, cluster ids.ClusterID, heartbeat *msg.Heartbeat) {
-	if !slices.Equal(heartbeat.Peers, m.config.Peers) {
+	if !m.knowsCluster() && heartbeat.Peers != nil && !slices.Equal(heartbeat.Peers, m.config.Peers) {
 		m.noteForeign(p, fmt.Sprintf("its --peers are %v, and ours are %v", heartbeat.Peers, m.config.Peers))
 		return
 	}
@@ -110,14 +132,15 @@ func (m *Member) handleHeartbeat(p *peer, cluster ids.ClusterID, heartbeat *msg.
 	}
 }
 
-// noteForeign records that p belongs to another cluster. If a majority of members do, then this member is the one that
+// noteForeign records that p belongs to another cluster. If most of --peers do, then this member is the one that
 // is misconfigured, and it must stop.
 func (m *Member) noteForeign(p *peer, why string) {
 	if !p.foreign {
 		m.config.Log.Error("ignoring a member of another cluster", "member", p.address, "why", why)
 	}
 	p.foreign = true
-	if m.count(func(p *peer) bool { return p.foreign }) >= m.majority() {
+	listed := slices.DeleteFunc(m.addresses(func(p *peer) bool { return p.foreign }), func(a ids.Address) bool { return !slices.Contains(m.config.Peers, a) })
+	if len(listed) >= lease.Majority(len(m.config.Peers)) {
 		m.failure = fmt.Errorf("this member is not of the same cluster as %s: %s; check --peers and --data", p.address, why)
 	}
 }

@@ -18,9 +18,15 @@ type duties struct {
 	stamped      clock.Instant // When this leader last proposed a command.
 	submissions  submissions
 	balancer     balancer
+	members      memberChange
+
+	// The latest RemoveServer's ID, and when it first came. A server that has only just been stopped looks alive, so
+	// the command is refused only if the server goes on renewing.
+	removing      uint64
+	removingSince clock.Instant
 
 	// Each is true while an entry of its kind is on its way through the log.
-	restart, revoking, revoked, adopt, saved, rebalance bool
+	restart, revoking, revoked, adopt, saved, membership, rebalance bool
 }
 
 // applied records that a command has come through the log, so that another of its kind may be proposed.
@@ -30,6 +36,7 @@ func (d *duties) applied(command *catalog.Command) {
 	d.revoked = d.revoked && command.Revoked == nil
 	d.adopt = d.adopt && command.Adopt == nil
 	d.saved = d.saved && command.Saved == nil
+	d.membership = d.membership && command.Membership == nil
 	switch {
 	case command.Submit == nil:
 	case command.Submit.Request == 0: // Only the balancer submits operations without waiting for their outcome.
@@ -48,7 +55,11 @@ func (m *Member) lead() {
 		m.openEra()
 		return
 	}
+	if !m.hasLatestMembership() {
+		return // This leader would count the wrong members. It is deposed, or has yet to apply the change.
+	}
 	m.revoke()
+	m.settleMembers()
 	m.adoptVacant()
 	m.reportSaved()
 	m.proposeWaiting()
@@ -65,16 +76,24 @@ func (m *Member) proposeOnce(pending *bool, command *catalog.Command) {
 
 // openEra proposes the Restart entry that opens a new era, once no server can hold a lease from an earlier one. A
 // member stops granting when it enters the era. So when a majority has entered and all their grants have run out,
-// every lease has ended, even that of a server which only lost entries knew of.
+// every lease has ended, even that of a server which only lost entries knew of. The majority must be of the last
+// membership in the leader's log, and of members that know of no later one: see peers.go.
 func (m *Member) openEra() {
 	d := &m.role.duties
 	era, wait := ids.EraOf(m.catalog.Applied.Term), lease.GrantLength(m.longestLease())
-	released := func(p *peer) bool { return ids.EraOf(p.heartbeat.Term) == era && p.heartbeat.SinceLastGrant >= wait }
+	members, own := &m.catalog.Membership, m.membershipReport()
+	released := 0
+	for _, address := range members.Members {
+		p := m.peerAt(address)
+		if ids.EraOf(p.heartbeat.Term) == era && p.heartbeat.SinceLastGrant >= wait && !lacksMembership(own, p.heartbeat.Membership) {
+			released++
+		}
+	}
 	restart := &catalog.Restart{}
 	if m.catalog.Cluster == 0 {
 		restart.Cluster, restart.Peers = ids.ClusterID(m.config.Rand.Uint64()|1), m.config.Peers
 		restart.Version = m.firstVersion()
-	} else if m.count(released) < m.majority() {
+	} else if released < lease.Majority(len(members.Members)) {
 		return
 	}
 	m.proposeOnce(&d.restart, &catalog.Command{Restart: restart})

@@ -46,6 +46,9 @@ func (m *Member) sendPeer(p *peer, message *msg.Message) {
 func (m *Member) sendHeartbeat(p *peer, heartbeat *msg.Heartbeat) {
 	m.send(p.address, &msg.Message{Heartbeat: heartbeat})
 	m.send(p.address, &msg.Message{Probe: &heartbeat.Origin})
+	if p.heartbeat.Membership.Latest.Before(m.latest.Updated) || !m.reachable(p) && m.latest.Changes > 0 {
+		m.tellMembership(p.address)
+	}
 	if m.linkWorks(p, m.self) {
 		return
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -40,6 +41,9 @@ type log struct {
 	queued, saving []step // The steps that wait for the next batch, and the batch being saved.
 	savingSince    clock.Instant
 	saveTime       time.Duration // How long the last batch took to save.
+
+	savedMembership ids.Position // Since, of the membership that the disk knows to be committed.
+	searched, found ids.Position // The last result of loggedMembership, and where the log ended then.
 
 	grownBytes, snapshotBytes int // The size of the entries since the last snapshot, and of that snapshot.
 }
@@ -117,7 +121,7 @@ func (m *Member) TakeWrites() (writes []raftlog.Write) {
 // compact together: Raft waits while a snapshot is encoded, which delays an entry only if a majority wait at once.
 func (m *Member) compactAt() int {
 	bytes := max(cmp.Or(m.config.CompactBytes, defaultCompactBytes), compactRatio*m.log.snapshotBytes)
-	return bytes - int(m.self.id-1)*(bytes/compactStagger)
+	return bytes - slices.Index(m.peers, m.self)*(bytes/compactStagger)
 }
 
 // Saved says that the last batch from TakeWrites is on the disk.
@@ -239,13 +243,9 @@ func (m *Member) image() raftlog.Image {
 }
 
 func (m *Member) snapshotOf(c *catalog.Catalog) *pb.Snapshot {
-	members := new(pb.ConfState)
-	for _, p := range m.peers {
-		members.Voters = append(members.Voters, p.id)
-	}
 	return &pb.Snapshot{
 		Data:     c.Snapshot(),
-		Metadata: &pb.SnapshotMetadata{ConfState: members, Term: new(c.Applied.Term), Index: new(uint64(c.Applied.Revision))},
+		Metadata: &pb.SnapshotMetadata{ConfState: m.confStateOf(c), Term: new(c.Applied.Term), Index: new(uint64(c.Applied.Revision))},
 	}
 }
 

@@ -7,7 +7,7 @@
 //
 // Start reading at Step and Tick in member.go. A failover runs from handleRenew in contacts.go, through the rules in
 // health.go, to revoke in lead.go, and then through apply in raft.go to publish in feed.go. How a member starts is in
-// rejoin.go, and where the store's time comes from is in time.go.
+// rejoin.go, how members are added and removed is in members.go, and where the store's time comes from is in time.go.
 package store
 
 import (
@@ -37,8 +37,10 @@ const tickInterval = 10 * time.Millisecond
 
 // Config is the same on every member, apart from Self.
 type Config struct {
-	Self  ids.Address
-	Peers []ids.Address // All members, Self included.
+	Self ids.Address
+	// Peers are the members that form the cluster or, for a newcomer, the members that it will join. Both include Self.
+	// Once the member has heard from the cluster, it goes by the cluster's own record: see peers.go.
+	Peers []ids.Address
 	// Lease fixes the length of the leases of servers that register. Zero lets each server choose, up to lease.AdaptiveCap.
 	Lease time.Duration
 	// Strict makes a restart with no leader wait for every member, not just a majority.
@@ -61,8 +63,10 @@ type Config struct {
 // Validate names the setting that is wrong, if one is.
 func (c *Config) Validate() error {
 	switch {
-	case len(c.Peers) != 3 && len(c.Peers) != 5:
-		return fmt.Errorf("--peers lists %d members; a store has 3 or 5", len(c.Peers))
+	case len(c.Peers) <= catalog.MinMembers || len(c.Peers) > catalog.MaxMembers:
+		return fmt.Errorf("--peers lists %d members; a store has 3 or 5, and a newcomer lists them and itself", len(c.Peers))
+	case slices.ContainsFunc(c.Peers, func(a ids.Address) bool { return len(a) > ids.MaxNameBytes }):
+		return fmt.Errorf("--peers lists an address of over %d bytes", ids.MaxNameBytes)
 	case len(slices.Compact(slices.Sorted(slices.Values(c.Peers)))) != len(c.Peers):
 		return fmt.Errorf("--peers %v lists an address twice", c.Peers)
 	case !slices.Contains(c.Peers, c.Self):
@@ -92,9 +96,14 @@ type Member struct {
 	node    *raft.RawNode // Nil until this member may take part in Raft.
 	log     log
 	role    role
-	peers   []*peer // In the order of config.Peers; see heartbeat.go.
-	self    *peer
 	start   start // See rejoin.go.
+
+	// See peers.go.
+	latest    catalog.Membership // The latest committed membership that this member has heard of, or else its --peers.
+	peers     []*peer            // Every process that this member exchanges heartbeats with, and itself, by address.
+	members   []*peer            // The peers that are members in latest, and so count toward a majority.
+	self      *peer
+	strangers []stranger
 
 	contacts     contacts
 	serverClocks serverClocks // See time.go.
@@ -112,10 +121,7 @@ func New(config Config, now clock.Instant, image raftlog.Image) (*Member, error)
 	m := &Member{config: config, now: now, Grants: newGrantPath(config.GrantLock, now)}
 	m.start = start{nonce: m.newNonce()}
 	m.contacts.byIncarnation = map[ids.Incarnation]*contact{}
-	for i, address := range config.Peers {
-		m.peers = append(m.peers, &peer{address: address, id: uint64(i + 1)})
-	}
-	m.self = m.peerAt(config.Self)
+	m.latest.Members = config.Peers
 	if image.Snapshot == nil {
 		image = m.genesis()
 	}
@@ -124,9 +130,10 @@ func New(config Config, now clock.Instant, image raftlog.Image) (*Member, error)
 		return nil, err
 	}
 	m.load(image, c)
-	if peers := m.catalog.Peers; peers != nil && !slices.Equal(peers, config.Peers) {
+	unlisted := func(a ids.Address) bool { return !slices.Contains(config.Peers, a) }
+	if c.Membership.Changes == 0 && slices.ContainsFunc(c.Membership.Members, unlisted) {
 		return nil, fmt.Errorf("the data directory belongs to a cluster whose members are %v, not %v; "+
-			"check --peers and --data", peers, config.Peers)
+			"check --peers and --data", c.Membership.Members, config.Peers)
 	}
 	return m, nil
 }
@@ -135,10 +142,15 @@ func New(config Config, now clock.Instant, image raftlog.Image) (*Member, error)
 func (m *Member) Step(now clock.Instant, from ids.Address, message *msg.Message) {
 	m.now = now
 	m.takeRenewals()
-	if p := m.peerAt(from); p != nil && p != m.self {
+	switch p := m.peerAt(from); {
+	case p != nil && p != m.self:
 		m.stepPeer(p, message)
 		m.noteDirect(p, message)
-	} else {
+	case message.Heartbeat != nil:
+		m.handleStranger(from, message.Cluster, message.Heartbeat)
+	case message.Membership != nil:
+		m.handleMembership(from, message.Cluster, message.Membership)
+	default:
 		m.stepServer(from, message)
 	}
 	m.settle()
@@ -152,6 +164,8 @@ func (m *Member) stepPeer(p *peer, message *msg.Message) {
 		m.handleDetour(p, message.Detour)
 	case message.Heartbeat != nil:
 		m.handleHeartbeat(p, message.Cluster, message.Heartbeat)
+	case message.Membership != nil:
+		m.handleMembership(p.address, message.Cluster, message.Membership)
 	case message.Raft != nil:
 		m.stepRaft(p, message.Raft)
 	case message.Join != nil:

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"errors"
 	"io"
 	stdlog "log"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -56,13 +58,15 @@ type role struct {
 func (m *Member) startRaft() {
 	m.node = assert.Must(raft.NewRawNode(&raft.Config{
 		ID:      m.self.id,
-		Storage: m.log.storage,
+		Storage: startingStorage{m.log.storage, m.confStateOf(m.catalog)},
 		Applied: uint64(m.catalog.Applied.Revision),
 
 		HeartbeatTick: 1,
 		ElectionTick:  quorumHeartbeats,
 		CheckQuorum:   true,
 		PreVote:       true,
+
+		StepDownOnRemoval: true,
 
 		AsyncStorageWrites:        true,
 		DisableProposalForwarding: true,
@@ -98,8 +102,8 @@ func (m *Member) leaderTimeout() time.Duration {
 // are. So each timeout after the first is divided into one turn for each member. Members count from the same event, the
 // leader's last message or the last vote, and so agree on the turns. The order rotates with the term.
 func (m *Member) nextTurn(after clock.Instant, timeout time.Duration) clock.Instant {
-	members := uint64(len(m.peers))
-	place := (m.self.id + m.log.hard.GetTerm()) % members
+	members := uint64(len(m.members))
+	place := (uint64(slices.Index(m.members, m.self)+1) + m.log.hard.GetTerm()) % members
 	first := m.role.quietSince.Add(timeout + timeout*time.Duration(place)/time.Duration(members))
 	if after < first {
 		return first
@@ -152,12 +156,15 @@ func (m *Member) tickLeader() {
 func (m *Member) Resign(now clock.Instant) {
 	m.now = now
 	defer m.settle()
-	if !m.Leading() {
-		return
+	if m.Leading() {
+		m.handOverLead()
 	}
+}
+
+func (m *Member) handOverLead() {
 	var successor *peer
 	progress := m.node.Status().Progress
-	for _, p := range m.peers {
+	for _, p := range m.members {
 		if p != m.self && m.voter(p) && (successor == nil || progress[p.id].Match > progress[successor.id].Match) {
 			successor = p
 		}
@@ -183,6 +190,9 @@ func (m *Member) stepRaft(from *peer, sent *msg.Raft) {
 	}
 	if ids.EraOf(message.GetTerm()) > m.catalog.Era && m.worksWithoutLaterEra() {
 		return // The sender's restart is not needed, and the sender will withdraw from it.
+	}
+	if m.shunsRestart(from, message) {
+		return
 	}
 	switch message.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
@@ -273,10 +283,7 @@ func (m *Member) handle(ready raft.Ready) {
 }
 
 func (m *Member) setLeader(id uint64) {
-	var leader *peer
-	if id != raft.None && id <= uint64(len(m.peers)) {
-		leader = m.peers[id-1]
-	}
+	leader := m.peerWithID(id)
 	if leader == m.role.leader {
 		return
 	}
@@ -303,12 +310,13 @@ func (m *Member) deliver(messages []*pb.Message) {
 			}
 			m.deliver(message.Responses)
 		case m.self.id:
-			assert.NoError(m.node.Step(message))
+			err := m.node.Step(message)
+			assert.That(err == nil || errors.Is(err, raft.ErrStepPeerNotFound), "Raft refused its own message") // This member may have been removed.
 		default:
-			if m.Leading() && m.hung() {
+			p := m.peerWithID(to)
+			if p == nil || m.Leading() && m.hung() {
 				continue
 			}
-			p := m.peers[to-1]
 			if message.GetType() == pb.MsgSnap {
 				p.snapshotSent = m.now
 			}
@@ -322,9 +330,12 @@ func (m *Member) apply(e *pb.Entry) {
 	if m.failure != nil {
 		return
 	}
-	command := assert.Must(commandOf(e))
+	command, membership := assert.Must(commandOf(e)), m.catalog.Membership
 	result := m.catalog.Apply(positionOf(e), command)
 	m.stopIfTooNew(m.catalog.Version.Check())
+	if m.catalog.Membership.Updated != membership.Updated {
+		m.applyMembership(membership)
+	}
 	m.role.progress = m.now
 	m.role.duties.applied(command)
 	m.Outcomes = append(m.Outcomes, result.Outcomes...)
@@ -345,7 +356,8 @@ func (m *Member) apply(e *pb.Entry) {
 
 // replaceCatalog switches to a catalog that came from a snapshot or a loaded log, not from applying one more entry.
 func (m *Member) replaceCatalog(c *catalog.Catalog) {
-	m.catalog, m.feed = c, feed{}
+	m.catalog, m.feed, m.log.savedMembership = c, feed{}, c.Membership.Since
+	m.learnMembership(c.Membership)
 	servers := c.ServersWhere(nil)
 	for _, s := range servers {
 		m.expectRenewals(s)

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
@@ -63,6 +64,7 @@ type start struct {
 
 	knownCommitted ids.Position  // The latest entry that anyone has reported committed.
 	warned         clock.Instant // When a problem with a log was last logged.
+	explained      clock.Instant // When warnIfWaiting last logged.
 }
 
 var genesis = ids.Position{Term: 1, Revision: 1}
@@ -88,6 +90,7 @@ func (m *Member) updateProven() {
 	restarted := m.start.era != 0 && m.catalog.Era >= m.start.era
 	if !m.start.proven && (joined || restarted) {
 		m.start.proven = true
+		m.updatePeers()
 		m.config.Log.Info("this member is proven", "revision", m.catalog.Applied.Revision)
 	}
 }
@@ -95,10 +98,15 @@ func (m *Member) updateProven() {
 // tickRejoin runs while this member is outside Raft. It asks to join, and restarts the store if joining stays
 // impossible.
 func (m *Member) tickRejoin() {
-	if m.node != nil && m.restartIsUnneeded() {
+	if m.node != nil && (m.Outsider() || m.restartIsUnneeded()) {
 		m.withdraw()
 	}
 	if m.node != nil || m.start.installing {
+		return
+	}
+	m.warnIfWaiting()
+	if m.Outsider() {
+		m.start.stuckSince = 0
 		return
 	}
 	committing := m.committingPeers()
@@ -114,6 +122,16 @@ func (m *Member) tickRejoin() {
 		m.start.stuckSince = m.now
 	case m.now.Sub(m.start.stuckSince) >= wait && m.needsNewcomers(inRaft) && m.latestTime() != 0:
 		m.restart()
+	}
+}
+
+// warnIfWaiting logs now and then what a member that is outside Raft waits for.
+func (m *Member) warnIfWaiting() {
+	if m.start.explained == 0 && !m.Outsider() {
+		m.start.explained = m.now // An ordinary start takes a moment, and needs no explanation.
+	}
+	if m.start.explained.TryReset(warnInterval, m.now) {
+		m.config.Log.Warn("not taking part in the store", "why", m.Ready())
 	}
 }
 
@@ -246,11 +264,11 @@ func (m *Member) enterRaftAfter(w raftlog.Write, saved func()) {
 
 // restartWait reports whether a restart can go ahead with this member's disk, and how long to wait first.
 func (m *Member) restartWait() (wait time.Duration, possible bool) {
-	if m.time() == 0 {
+	if m.time() == 0 || !m.latest.Has(m.self.address) {
 		return 0, false
 	}
 	if m.all(func(p *peer) bool { return m.reachable(p) && p.cluster == 0 }) {
-		return 0, true
+		return 0, m.mayForm()
 	}
 	everyone := m.all(m.reachable)
 	disks := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.Last != genesis })
@@ -264,6 +282,11 @@ func (m *Member) restartWait() (wait time.Duration, possible bool) {
 	return absentWait, possible
 }
 
+// mayForm reports whether this member's command line describes a new cluster, and not a newcomer to one.
+func (m *Member) mayForm() bool {
+	return slices.Equal(m.latest.Members, m.config.Peers) && (len(m.members) == 3 || len(m.members) == 5)
+}
+
 // restart enters Raft with this member's own disk, under the first term of a new era.
 func (m *Member) restart() {
 	// Lost entries may have had terms that no reachable member has seen. An era taken from the clock is above those
@@ -275,17 +298,32 @@ func (m *Member) restart() {
 	m.start.era, m.start.eraSince = era, m.now
 	if m.catalog.Cluster != 0 {
 		m.config.Log.Warn("no leader can be had without this member; restarting the store from its disks",
-			"reachable", m.count(m.reachable), "members", len(m.peers))
+			"reachable", m.count(m.reachable), "members", len(m.members))
 	}
-	hard := &pb.HardState{Term: new(era.FirstTerm()), Commit: new(uint64(m.catalog.Applied.Revision))}
-	if m.log.matchesDisk() { // Only the term needs saving. Writing a large log again would take seconds.
+	commit := m.commitForRestart()
+	hard := &pb.HardState{Term: new(era.FirstTerm()), Commit: new(uint64(commit))}
+	if m.log.matchesDisk() && commit == m.catalog.Applied.Revision { // Only the term needs saving. Writing a large log again would take seconds.
 		w := raftlog.Write{HardState: hard}
 		m.enterRaftAfter(w, func() { m.log.store(w) })
 		return
 	}
 	image := m.image()
 	image.HardState = hard
-	m.install(image, m.catalog)
+	c := m.catalog
+	if commit != c.Applied.Revision {
+		c = assert.Must(Replay(image))
+	}
+	m.install(image, c)
+}
+
+// commitForRestart returns how far this member knows its log to be committed. If another process has told it of a change
+// of members that its log holds, it can count votes by the new members at once. The old ones may have no majority left.
+func (m *Member) commitForRestart() ids.Revision {
+	change := m.latest.Since
+	if term, err := m.log.storage.Term(uint64(change.Revision)); err == nil && term == change.Term && m.latest.Changes > 0 {
+		return max(m.catalog.Applied.Revision, change.Revision)
+	}
+	return m.catalog.Applied.Revision
 }
 
 // worksWithoutLaterEra reports whether the store works in this member's era, and has no need of members that are in a
@@ -310,12 +348,13 @@ func (m *Member) restartIsUnneeded() bool {
 	})
 }
 
-// withdraw leaves Raft and abandons this member's restart. The member may have voted, so it counts as having started
-// again, and needs a new nonce.
+// withdraw leaves Raft, because this member has been removed or its restart is not needed. The member may have voted,
+// so it counts as having started again, and needs a new nonce.
 func (m *Member) withdraw() {
-	m.config.Log.Info("the store works without this member; waiting to join it instead")
+	m.config.Log.Info("the store works without this member", "removed", m.Outsider())
 	m.node, m.role = nil, role{}
 	m.start = start{nonce: m.newNonce(), knownCommitted: m.start.knownCommitted}
+	m.updatePeers()
 }
 
 func (m *Member) newNonce() ids.Nonce { return ids.Nonce(m.config.Rand.Uint64() | 1) }

@@ -43,6 +43,8 @@ func (m *Member) ask(request wire.Request, asker msg.Asker) {
 	switch verdict := request.Vet(m.catalog.Cluster); {
 	case verdict != 0:
 		m.answer(request, asker, wire.Reply{Verdict: verdict})
+	case request.Mode == wire.Locate:
+		m.answer(request, asker, msg.Locate(&m.latest, request.ID))
 	case !m.serving():
 		m.refuse(request, asker, wire.NoStore)
 	case m.catalog.GroupOf(request.Tenant) != nil:
@@ -86,7 +88,7 @@ func (m *Member) refuse(request wire.Request, asker msg.Asker, reason wire.Reaso
 }
 
 func (m *Member) answer(request wire.Request, asker msg.Asker, reply wire.Reply) {
-	reply.ID, reply.Cluster = request.ID, m.catalog.Cluster
+	reply.ID, reply.Cluster, reply.Membership = request.ID, m.catalog.Cluster, m.latest.Tag()
 	m.Outbox.Answer(asker, reply)
 }
 

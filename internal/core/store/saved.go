@@ -17,7 +17,8 @@ func (m *Member) reportSaved() {
 		return
 	}
 	saved := catalog.Saved{ByHealthy: m.savedBy(func(p *peer) bool { return p == m.self || m.voter(p) && !m.barredFromLeading(p) })}
-	if m.all(m.voter) { // A member that has started again may have lost what it saved before.
+	// A member that has started again may have lost what it saved before. A removed member that does not know it could still join a restart.
+	if m.all(m.voter) && m.catalog.Membership.Leaving == "" {
 		saved.ByAll = m.savedBy(anyone)
 	}
 	if m.catalog.Awaits(saved) {
@@ -30,7 +31,7 @@ func (m *Member) reportSaved() {
 func (m *Member) savedBy(match func(*peer) bool) ids.Revision {
 	saved := uint64(math.MaxUint64)
 	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if match(m.peers[id-1]) {
+		if p := m.peerWithID(id); m.catalog.Membership.Has(p.address) && match(p) {
 			saved = min(saved, progress.Match)
 		}
 	})
@@ -43,7 +44,7 @@ func (m *Member) savedBy(match func(*peer) bool) ids.Revision {
 // absentMember returns the address of a member that is down or not yet proven, or "" if there is none.
 func (m *Member) absentMember() ids.Address {
 	for _, p := range m.peers {
-		if p != m.self && !m.voter(p) {
+		if p != m.self && !m.voter(p) && (m.latest.Has(p.address) || m.latest.Leaving == p.address) {
 			return p.address
 		}
 	}

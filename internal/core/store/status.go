@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -24,6 +25,8 @@ type Status struct {
 	Revision ids.Revision
 	Version  version.Cluster
 	Lease    time.Duration // The longest that a live server has last asked for, or the cap if none is live.
+
+	MemberChange string // What an operator's change of members is waiting for, if one is.
 
 	Time        stamp.Timestamp // The store's time or, if no majority is heard, this member's wall clock.
 	ClockOffset time.Duration   // How far this member's wall clock is ahead of Time.
@@ -47,8 +50,10 @@ type Status struct {
 type MemberStatus struct {
 	Address   ids.Address
 	Reachable bool
-	Voter     bool          // Reachable and proven.
+	Voter     bool          // Reachable, proven, and counted toward majorities.
 	Build     version.Build // As last heard, or zero if the member has not been heard.
+
+	Joining, Leaving bool
 }
 
 // ServerStatus is one timestamp server.
@@ -72,10 +77,14 @@ type GroupStatus struct {
 // NotLeaderError refuses an operation at a member that cannot propose it now. The operation may or may not have begun,
 // and is safe to repeat.
 type NotLeaderError struct {
-	Leader ids.Address // Empty if this member knows of no other.
+	Leader   ids.Address // Empty if this member knows of no other.
+	Outsider bool        // The process is not a member, and Leader is only some member.
 }
 
 func (e *NotLeaderError) Error() string {
+	if e.Outsider {
+		return "this process is not one of the store's members, but " + string(e.Leader) + " is"
+	}
 	if e.Leader == "" {
 		return "the store has no leader"
 	}
@@ -89,16 +98,32 @@ func (m *Member) Serving() bool { return m.serving() }
 // for.
 func (m *Member) Ready() error {
 	switch {
+	case m.Outsider():
+		return m.outsiderError()
 	case !m.serving() && m.clocksDisagree() && m.latestTime() == 0:
 		return errors.New("the store must restart, a member is missing, and the others' clocks disagree: it waits for a server's clock to decide")
 	case !m.start.proven:
-		return errors.New("this member is not proven yet: it is waiting to join the others")
+		return fmt.Errorf("this member is not proven yet: %s", m.joinWait())
 	case !m.serving():
 		return errors.New("the store is restarting")
 	case m.role.leader == nil:
 		return errors.New("the store has no leader")
 	}
 	return nil
+}
+
+// joinWait says what a member that is not proven is waiting for.
+func (m *Member) joinWait() string {
+	silent := m.addresses(func(p *peer) bool { return m.latest.Has(p.address) && !m.reachable(p) })
+	switch {
+	case len(m.committingPeers()) > 0:
+		return "it is waiting to join the others"
+	case len(silent) > 0:
+		return fmt.Sprintf("it is waiting to join the others, and cannot exchange heartbeats with %v", silent)
+	case !m.knowsCluster() && !m.mayForm():
+		return fmt.Sprintf("no cluster has formed for it to join, and a new one needs 3 or 5 --peers, not %d", len(m.config.Peers))
+	}
+	return "it is waiting for the others to elect a leader, or for enough disks to restart the store from"
 }
 
 // Status describes the cluster. Unlike other methods it is called outside any event, and passes its reads of the member
@@ -131,9 +156,14 @@ func (m *Member) statusWithoutGroups(now clock.Instant) Status {
 	if m.role.leader != nil && m.serving() {
 		status.Leader = m.role.leader.address
 	}
-	for _, p := range m.peers {
-		status.Members = append(status.Members, MemberStatus{Address: p.address, Reachable: m.reachable(p), Voter: m.voter(p), Build: p.heartbeat.Build})
+	for _, address := range m.latest.Followers() {
+		p := m.peerAt(address)
+		status.Members = append(status.Members, MemberStatus{
+			Address: address, Reachable: m.reachable(p), Voter: m.voter(p) && m.latest.Has(address),
+			Joining: address == m.latest.Joining, Leaving: address == m.latest.Leaving, Build: p.heartbeat.Build,
+		})
 	}
+	status.MemberChange = m.memberChangeWait()
 	for _, s := range c.Servers {
 		if !s.LongGone(status.Time) {
 			status.Servers = append(status.Servers, m.serverStatus(s))

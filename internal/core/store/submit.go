@@ -2,8 +2,10 @@ package store
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -32,6 +34,16 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if !m.Leading() || !m.serving() {
 		return m.NotLeader()
 	}
+	if op.Kind == catalog.RemoveServer && m.role.duties.removing != op.ID {
+		m.role.duties.removing, m.role.duties.removingSince = op.ID, m.now
+	}
+	if err := m.checkProcess(op); err != nil {
+		m.noteRefusal(op, err)
+		return err
+	}
+	if m.catalog.AwaitsMembers(op) {
+		op.Reason = m.changeMembers(op)
+	}
 	return m.submit(request, op)
 }
 
@@ -42,6 +54,35 @@ func (m *Member) Note(now clock.Instant, e catalog.Event) {
 	if m.serving() {
 		m.forward(&catalog.Command{Note: &e})
 	}
+}
+
+// checkProcess refuses an operation on a process for what the leader hears from that process, which the catalog cannot know.
+func (m *Member) checkProcess(op catalog.Operation) *catalog.Error {
+	switch stranger := m.stranger(op.Server); {
+	case op.Kind == catalog.AddMember && stranger != nil && stranger.foreign:
+		return &catalog.Error{Problem: fmt.Sprintf("%s belongs to another cluster", op.Server), Next: "start it on an empty data directory"}
+	case op.Kind == catalog.RemoveServer && m.renewedSince(op.Server, m.role.duties.removingSince.Add(time.Second)):
+		return &catalog.Error{Problem: fmt.Sprintf("server %s is running", op.Server), Next: "drain it and stop it first"}
+	}
+	return nil
+}
+
+func (m *Member) noteRefusal(op catalog.Operation, why *catalog.Error) {
+	if op.Event != nil {
+		e := *op.Event
+		e.Result, e.Reason = catalog.Refused, why.Error()
+		m.forward(&catalog.Command{Note: &e})
+	}
+}
+
+// renewedSince reports whether the live server at an address has renewed its lease since a moment.
+func (m *Member) renewedSince(address ids.Address, moment clock.Instant) bool {
+	s := m.catalog.Servers[address]
+	if s == nil || s.State != catalog.Live {
+		return false
+	}
+	c := m.contacts.byIncarnation[s.Incarnation]
+	return c != nil && c.heard > moment
 }
 
 // caughtUp reports whether this member leads, and its catalog holds all that earlier leaders committed.
@@ -75,6 +116,9 @@ func (m *Member) ConfirmLead(now clock.Instant, done func(error)) {
 
 // NotLeader is the error that sends an operator to the leader.
 func (m *Member) NotLeader() error {
+	if m.Outsider() {
+		return &NotLeaderError{Leader: m.latest.Members[m.config.Rand.IntN(len(m.latest.Members))], Outsider: true}
+	}
 	if m.role.leader == nil || m.Leading() {
 		return &NotLeaderError{}
 	}

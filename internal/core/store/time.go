@@ -52,8 +52,8 @@ type serverClocks struct {
 // medianBounds returns the least and the most that the median of all members' clocks can be.
 // Both are zero unless a majority of the members have been heard.
 func (m *Member) medianBounds() (least, most stamp.Timestamp) {
-	walls := make([]stamp.Timestamp, 0, 5)
-	for _, p := range m.peers {
+	walls := make([]stamp.Timestamp, 0, catalog.MaxMembers)
+	for _, p := range m.members {
 		if wall := (wallReading{p.heartbeat.Wall, p.heard}).extrapolate(m.now); wall != 0 {
 			walls = append(walls, wall)
 		}
@@ -158,5 +158,5 @@ func (m *Member) tallyServerClocks() {
 }
 
 func (m *Member) sharesHost(c *contact) bool {
-	return slices.ContainsFunc(m.peers, func(p *peer) bool { return p.address.Host() == c.address.Host() })
+	return slices.ContainsFunc(m.members, func(p *peer) bool { return p.address.Host() == c.address.Host() })
 }

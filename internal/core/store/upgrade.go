@@ -10,7 +10,7 @@ import (
 // firstVersion returns the version at which a cluster forms: the newest that all its members can run.
 func (m *Member) firstVersion() version.Cluster {
 	first := version.Newest
-	for _, p := range m.peers {
+	for _, p := range m.members {
 		first = min(first, p.heartbeat.Build.Newest)
 	}
 	return max(first, version.First)
@@ -23,7 +23,7 @@ func (m *Member) withMemberBuilds(op catalog.Operation) catalog.Operation {
 		return op
 	}
 	op.MemberBuilds = catalog.MemberBuilds{}
-	for _, p := range m.peers {
+	for _, p := range m.members {
 		if p == m.self || m.voter(p) {
 			op.MemberBuilds[p.address] = p.heartbeat.Build
 		}

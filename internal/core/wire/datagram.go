@@ -144,6 +144,9 @@ func (e *ReplyEncoder) Add(r *Reply, room int) {
 	}
 	b := append(appendWords(e.b, uint64(r.ID)), byte(r.Verdict), byte(r.Reason), flags|flagIf(forwarder != "", flagForwarder), detail)
 	b[2]++
+	if r.Membership != 0 {
+		b[3] = r.Membership
+	}
 	if r.Cluster != 0 {
 		be.PutUint64(b[4:], uint64(r.Cluster))
 	}
@@ -191,7 +194,7 @@ func ParseReplies(list []Reply, datagram []byte) ([]Reply, error) {
 	}
 	cluster, rest, parsed := ids.ClusterID(be.Uint64(b[4:])), reader{b: b[replyHeaderBytes:]}, list
 	for range count {
-		parsed = append(parsed, rest.reply(cluster))
+		parsed = append(parsed, rest.reply(cluster, b[3]))
 	}
 	if rest.broken {
 		return list, errMalformed
@@ -217,11 +220,11 @@ func (r *reader) take(n int) []byte {
 
 func (r *reader) address() ids.Address { return ids.Address(r.take(int(r.take(1)[0]))) }
 
-func (r *reader) reply(cluster ids.ClusterID) Reply {
+func (r *reader) reply(cluster ids.ClusterID, membership uint8) Reply {
 	head := r.take(replyBytes)
 	flags, detail := head[10], int(head[11])
 	reply := Reply{
-		ID: RequestID(be.Uint64(head)), Cluster: cluster, Verdict: Verdict(head[8]), Reason: Reason(head[9]),
+		ID: RequestID(be.Uint64(head)), Cluster: cluster, Membership: membership, Verdict: Verdict(head[8]), Reason: Reason(head[9]),
 		Forwarded: flags&flagForwarded != 0, WasParked: flags&flagWasParked != 0,
 	}
 	if reply.Verdict == Issued {

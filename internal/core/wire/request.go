@@ -61,6 +61,9 @@ const (
 	Standby
 	// Direct asks for a redirect.
 	Direct
+	// Locate asks for no timestamps, but for the addresses of the store's members. Any process answers with a redirect
+	// whose route lists some of them, and names no group.
+	Locate
 )
 
 // ZoneTag is a short hash of a zone's name. It is zero only for no zone.
@@ -145,6 +148,8 @@ type Reply struct {
 	Cluster ids.ClusterID `cbor:"2,keyasint"`
 	Verdict Verdict       `cbor:"3,keyasint"`
 	Reason  Reason        `cbor:"4,keyasint,omitempty"`
+	// Membership is zero until the store's members first change, and differs after each change. See Locate.
+	Membership uint8 `cbor:"-"`
 
 	// First is the first of the values issued; there are as many as were asked for.
 	First stamp.Timestamp `cbor:"5,keyasint,omitempty"`
@@ -177,7 +182,7 @@ type Route struct {
 // Vet returns the verdict on a request that no process of a cluster may serve, or zero.
 func (r *Request) Vet(cluster ids.ClusterID) Verdict {
 	switch {
-	case r.Tenant == 0 || r.Count == 0 || r.Count > stamp.MaxCount || r.Mode > Direct:
+	case r.Tenant == 0 || r.Count == 0 || r.Count > stamp.MaxCount || r.Mode > Locate:
 		return Malformed
 	case Foreign(r.Cluster, cluster):
 		return WrongCluster

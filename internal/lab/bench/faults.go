@@ -48,6 +48,7 @@ var faults = map[string]fault{
 	}},
 
 	"rolling-restart": {act: rollingRestart},
+	"change-members":  {act: changeMembers},
 	"stampede":        {act: stampede},
 	"noise":           {network: true, harmless: true, act: noise},
 }
@@ -183,6 +184,36 @@ func killStore(ctx context.Context, s *faultEnv) error {
 func rollingRestart(ctx context.Context, s *faultEnv) error {
 	for _, p := range s.cluster.Processes() {
 		if err := errors.Join(terminate(ctx, s.addVictim(p)), p.Start(), p.WaitReady(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// changeMembers grows the store by two members and shrinks it again. It then kills the leader, and replaces that and
+// every other member by one at a new address. Clients and servers keep the addresses that they began with.
+func changeMembers(ctx context.Context, s *faultEnv) error {
+	c, first := s.cluster, s.storeShare(len(s.cluster.Members()))
+	var extra []*cluster.Process
+	for len(c.Members()) < 5 {
+		p, err := c.NewMember()
+		if err == nil {
+			err = c.AddMember(ctx, p)
+		}
+		if err != nil {
+			return err
+		}
+		extra = append(extra, p)
+	}
+	for _, p := range extra {
+		if err := c.RemoveMember(ctx, p); err != nil {
+			return err
+		}
+		p.Kill()
+	}
+	s.leader.Kill()
+	for _, p := range slices.Backward(first) {
+		if err := c.ReplaceMember(ctx, p); err != nil {
 			return err
 		}
 	}

@@ -98,8 +98,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	defer c.Close()
 	r := &run{
-		Config: config, cluster: c, admin: admin.Client{Members: c.Store(), Credentials: c.Credentials()},
-		clients: newClients(c.Store(), c.Credentials()), deck: deck,
+		Config: config, cluster: c,
+		clients: newClients(c.Store, c.Credentials()), deck: deck,
 		oldDisks: map[*cluster.Process][]byte{}, highest: map[uint64]history.Call{}, began: bench.Now(),
 	}
 	defer r.clients.close()
@@ -150,6 +150,7 @@ func (r *run) play(ctx context.Context, number int) (*Episode, []history.Call) {
 		return e, nil
 	}
 	stage := r.newStage(random, before)
+	r.admin, e.storeBefore = admin.Client{Members: stage.members, Credentials: r.cluster.Credentials()}, stage.members
 	e.Faults = r.deck.deal(stage)
 	stop, err := r.clients.offer(ctx, r.Config, random.Uint64())
 	if err != nil {

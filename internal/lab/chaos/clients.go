@@ -30,7 +30,7 @@ var loadNames = []string{"library", "HTTP", "new client"}
 // clients are the callers of a run. The main load's clients are reused from one episode to the next, so they keep
 // their routes and anchors.
 type clients struct {
-	store       []string
+	store       func() []string // The store's present members. A library client is given them only when it is first dialed.
 	credentials *trust.Credentials
 	http        *http.Client
 
@@ -39,7 +39,7 @@ type clients struct {
 	dialed int
 }
 
-func newClients(store []string, credentials *trust.Credentials) *clients {
+func newClients(store func() []string, credentials *trust.Credentials) *clients {
 	return &clients{store: store, credentials: credentials, http: newHTTPClient(credentials)}
 }
 
@@ -91,7 +91,7 @@ func (c *clients) lend(ctx context.Context) (bench.Client, error) {
 	if c.dialed%confirmedOdds == 0 {
 		options = append(options, tso.WithConfirmedRequests())
 	}
-	client, err := bench.Oracle(c.store, c.credentials, options...)(ctx)
+	client, err := bench.Oracle(c.store(), c.credentials, options...)(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +130,7 @@ func (oneShot) Close() error     { return nil }
 // dialNewcomer makes every call through a new client, which knows only the store's addresses.
 func (c *clients) dialNewcomer(context.Context) (bench.Client, error) {
 	return oneShot(func(ctx context.Context, tenant uint64) (uint64, history.Outcome, error) {
-		client, err := bench.Oracle(c.store, c.credentials)(ctx)
+		client, err := bench.Oracle(c.store(), c.credentials)(ctx)
 		if err != nil {
 			return 0, history.GaveUp, err
 		}

@@ -28,8 +28,9 @@ type Episode struct {
 	Recovery time.Duration
 	Slowest  string // The name of the load that made that call.
 
-	members    map[uint64][]string // The servers that were in each tenant's group throughout. Nil if transfers leave that in doubt.
-	firstError error               // The error of the first call that failed.
+	members     map[uint64][]string // The servers that were in each tenant's group throughout. Nil if transfers leave that in doubt.
+	storeBefore []string            // The store's members when the episode began, if they may have changed since.
+	firstError  error               // The error of the first call that failed.
 
 	mu         sync.Mutex
 	Transfers  []Transfer

@@ -43,8 +43,9 @@ type answer struct {
 // dialHTTP asks as a script would: it starts at the store, and tries again after a refusal or silence.
 func (c *clients) dialHTTP(context.Context) (bench.Client, error) {
 	return oneShot(func(ctx context.Context, tenant uint64) (uint64, history.Outcome, error) {
-		for turn := rand.IntN(len(c.store)); ctx.Err() == nil; turn++ {
-			switch a := c.follow(ctx, fmt.Sprintf("%s://%s/v1/tenants/%d/timestamps", c.credentials.Scheme(), c.store[turn%len(c.store)], tenant)); a.status {
+		for turn := rand.IntN(len(c.store())); ctx.Err() == nil; turn++ {
+			store := c.store()
+			switch a := c.follow(ctx, fmt.Sprintf("%s://%s/v1/tenants/%d/timestamps", c.credentials.Scheme(), store[turn%len(store)], tenant)); a.status {
 			case http.StatusOK:
 				return a.First, history.Issued, nil
 			case http.StatusNotFound:

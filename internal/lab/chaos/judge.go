@@ -87,8 +87,12 @@ func (e *Episode) owed(tenant uint64, during span, store []string) bool {
 			impaired = append(impaired, without(f.Impaired, impaired)...)
 		}
 	}
-	majority := len(without(store, impaired)) > len(store)/2
-	member := len(without(impaired, store)) < groupSize || len(without(e.members[tenant], impaired)) > 0
+	// The judge does not know when each step of a replacement took effect, so it asks for a majority at every step.
+	majority := true
+	for _, members := range memberships(e.storeBefore, store) {
+		majority = majority && (members == nil || len(without(members, impaired)) > len(members)/2)
+	}
+	member := len(without(impaired, slices.Concat(store, e.storeBefore))) < groupSize || len(without(e.members[tenant], impaired)) > 0
 	return majority && member
 }
 

@@ -74,6 +74,9 @@ var kinds = []kind{
 	{"old-disk", "disk", false, func(s *stage) *Fault { return s.swapDisk(oldDisk) }},
 	{"torn-disk", "disk", false, func(s *stage) *Fault { return s.swapDisk(tornDisk) }},
 	{"corrupt-disk", "disk", false, func(s *stage) *Fault { return s.swapDisk(corruptDisk) }},
+
+	{"replace-leader", "kill", false, func(s *stage) *Fault { return s.replaceMember(s.leader(), false) }},
+	{"replace-dead-member", "kill", false, func(s *stage) *Fault { return s.replaceMember(s.some(1, s.members), true) }},
 }
 
 func without(all, some []string) []string {

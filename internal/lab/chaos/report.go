@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	_ "embed"
 	"fmt"
 	"html/template"
@@ -113,7 +114,7 @@ func (t *timeline) drawLanes() {
 		for _, f := range e.Faults {
 			title := fmt.Sprintf("episode %d: %s (%s)", e.Number, f.Kind, f.Victims)
 			for _, address := range f.Impaired {
-				draw(f.span, byAddress[address], f.Family, title)
+				draw(f.span, cmp.Or(byAddress[address], network), f.Family, title)
 			}
 			if f.Impaired == nil {
 				draw(f.span, network, f.Family, title)

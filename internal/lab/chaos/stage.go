@@ -26,6 +26,7 @@ type stage struct {
 	operators int      // How many operators make transfers during the episode.
 	taken     []string // Processes that a fault will stop or pause. No second fault may do so.
 	badDisks  int
+	replacing bool // A fault replaces a member of the store.
 }
 
 func (r *run) newStage(random *rand.Rand, status cluster.Status) *stage {

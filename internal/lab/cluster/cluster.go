@@ -55,15 +55,16 @@ const defaultSize = 3
 type Cluster struct {
 	config  Config
 	ownsDir bool
-	members []*Process
 	network *Network // Nil without Config.Network.
 
 	authority *trust.Authority // Nil without Config.Secure.
 	operator  *trust.Credentials
 
-	mu      sync.Mutex
-	servers []*Process
-	ports   ports
+	mu        sync.Mutex
+	members   []*Process
+	outsiders []*Process // See members.go.
+	servers   []*Process
+	ports     ports
 }
 
 // Start starts a cluster and waits until it is ready. It has no groups until
@@ -134,30 +135,43 @@ func (c *Cluster) layOut() (err error) {
 
 func (c *Cluster) layOutMembers() error {
 	for i := range cmp.Or(c.config.Members, defaultSize) {
-		address, err := c.ports.take(c.config.MemberPort, i)
+		p, err := c.layOutMember(i)
 		if err != nil {
 			return err
 		}
-		p, err := c.newProcess(fmt.Sprintf("store-%d", i+1), "store", address)
-		if err != nil {
-			return err
-		}
-		p.DataDir = filepath.Join(c.config.Dir, p.Name)
 		c.members = append(c.members, p)
 	}
 	share := len(c.config.MemberCPUs) / len(c.members)
 	for i, p := range c.members {
 		p.cpus = c.config.MemberCPUs[i*share : (i+1)*share]
-		p.Args = append(p.Args, "--peers", c.StoreFlag(), "--data", p.DataDir)
-		if c.config.Lease != 0 {
-			p.Args = append(p.Args, "--lease", c.config.Lease.String())
-		}
-		p.Args = append(p.Args, c.config.MemberFlags...)
+		c.addMemberFlags(p, c.StoreFlag())
 	}
 	return nil
 }
 
+func (c *Cluster) layOutMember(i int) (*Process, error) {
+	address, err := c.ports.take(c.config.MemberPort, i)
+	if err != nil {
+		return nil, err
+	}
+	p, err := c.newProcess(fmt.Sprintf("store-%d", i+1), "store", address)
+	if err != nil {
+		return nil, err
+	}
+	p.DataDir = filepath.Join(c.config.Dir, p.Name)
+	return p, nil
+}
+
+func (c *Cluster) addMemberFlags(p *Process, peers string) {
+	p.Args = append(p.Args, "--peers", peers, "--data", p.DataDir)
+	if c.config.Lease != 0 {
+		p.Args = append(p.Args, "--lease", c.config.Lease.String())
+	}
+	p.Args = append(p.Args, c.config.MemberFlags...)
+}
+
 func (c *Cluster) layOutServer() (*Process, error) {
+	store := c.StoreFlag()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	i := len(c.servers)
@@ -169,7 +183,7 @@ func (c *Cluster) layOutServer() (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.Args = append(p.Args, "--store", c.StoreFlag())
+	p.Args = append(p.Args, "--store", store)
 	if c.config.Zones > 0 {
 		p.Args = append(p.Args, "--zone", fmt.Sprintf("zone-%d", i%c.config.Zones+1))
 	}
@@ -239,7 +253,11 @@ func (c *Cluster) Dir() string { return c.config.Dir }
 func (c *Cluster) Network() *Network { return c.network }
 
 // Members returns the store's members, running or not.
-func (c *Cluster) Members() []*Process { return slices.Clone(c.members) }
+func (c *Cluster) Members() []*Process {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.members)
+}
 
 // Servers returns the timestamp servers, running or not.
 func (c *Cluster) Servers() []*Process {
@@ -249,11 +267,11 @@ func (c *Cluster) Servers() []*Process {
 }
 
 // Processes returns the members, then the servers.
-func (c *Cluster) Processes() []*Process { return slices.Concat(c.members, c.Servers()) }
+func (c *Cluster) Processes() []*Process { return slices.Concat(c.Members(), c.Servers()) }
 
 // Process returns the process at an address, or nil.
 func (c *Cluster) Process(address string) *Process {
-	for _, p := range c.Processes() {
+	for _, p := range slices.Concat(c.Processes(), c.Outsiders()) {
 		if p.Address == address {
 			return p
 		}
@@ -263,9 +281,9 @@ func (c *Cluster) Process(address string) *Process {
 
 // Store returns the members' addresses, which is what a client dials.
 func (c *Cluster) Store() []string {
-	addresses := make([]string, len(c.members))
-	for i, p := range c.members {
-		addresses[i] = p.Address
+	var addresses []string
+	for _, p := range c.Members() {
+		addresses = append(addresses, p.Address)
 	}
 	return addresses
 }
@@ -275,7 +293,7 @@ func (c *Cluster) StoreFlag() string { return strings.Join(c.Store(), ",") }
 
 // Close kills every process, and removes the directory if it was temporary.
 func (c *Cluster) Close() error {
-	for _, p := range slices.Backward(c.Processes()) {
+	for _, p := range slices.Backward(slices.Concat(c.Outsiders(), c.Processes())) {
 		p.Kill()
 	}
 	if c.network != nil {

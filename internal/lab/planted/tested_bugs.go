@@ -13,6 +13,8 @@ const (
 	sleepingPrimary = "TestPrimaryThatSleptThroughItsLeaseKnowsIt"
 )
 
+const simulator = "internal/lab/sim"
+
 // testedBugs are those that the simulator's seeds cannot catch: most are in shells, which it replaces.
 var testedBugs = []bug{
 	// Disks.
@@ -49,6 +51,36 @@ var testedBugs = []bug{
 		"unix.CLOCK_BOOTTIME", "unix.CLOCK_MONOTONIC").caughtBy("test", sleepingPrimary),
 	plant("leases are timed by the wall clock", "base/clock/now_linux.go",
 		"unix.CLOCK_BOOTTIME", "unix.CLOCK_REALTIME").caughtBy("test", "TestLeaseEndsOnTimeThoughWallClocksAreStepped"),
+
+	// Changes of the store's members. A seed rarely lines up two changes with the right cut.
+	plant("a member grants a round from an earlier membership", "core/store/grants.go",
+		" || staleMembers {", " || staleMembers && false {").
+		caughtBy(simulator, "TestPrimaryThatMissedTwoChangesGetsNoLeaseFromTheOldMembers"),
+	plant("a newcomer's grant counts toward a lease", "core/server/renew.go",
+		"slices.Index(s.store.counted, from)", "slices.Index(s.store.members, m)").
+		and("core/server/renew.go", "return heard >= lease.Majority(len(members))", "return heard >= 1 || len(members) < 0").
+		caughtBy(simulator, "TestNewcomersGrantMakesNoLease"),
+	plant("a change of members does not wait for the leases from before the last", "core/store/members.go",
+		"lease.GrantLength(m.longestLease())", "0").
+		caughtBy(simulator, "TestSecondChangeWaitsForLeasesFromBeforeTheFirst"),
+	plant("a change of members waits only for a majority to save the last", "core/store/members.go",
+		"case len(current.Unsaved) > 0:", "case len(current.Unsaved) > 1:").
+		caughtBy(simulator, "TestOneOldDiskAndAMemberThatMissedAChangeStartNoSecondStore"),
+	plant("nothing waits for a removed member to save its removal", "core/store/members.go",
+		"\tif why := m.lacksMajority(next); why", "\tnext.Unsaved = next.Members\n\tif why := m.lacksMajority(next); why").
+		caughtBy(simulator, "TestOneOldDiskAndAMemberThatMissedItsRemovalStartNoSecondStore"),
+	plant("an offset is used before a removed member has saved its removal", "core/store/saved.go",
+		` && m.catalog.Membership.Leaving == ""`, "").
+		caughtBy(simulator, "TestAdvanceWaitsForARemovedMemberToSaveItsRemoval"),
+	plant("a restart goes by the members on the command line", "core/store/peers.go",
+		"if m.latest.Updated.Before(heard.Updated) {", "if m.latest.Updated.Before(heard.Updated) && (m.start.proven || heard.Changes == 0 || heard.Joining == m.config.Self) {").
+		and("core/store/peers.go", "return one.Applied != another.Applied && one.Logged.Before(another.Updated)", "return false").
+		and("core/store/peers.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !m.start.proven && c.Boots[m.config.Self] != m.start.nonce { membership = m.latest }").
+		and("core/store/lead.go", "&m.catalog.Membership, m.membershipReport()", "&m.latest, m.membershipReport()").
+		caughtBy(simulator, "TestOneOldDiskAndAMemberThatSavedTheChangesStartNoSecondStore"),
+	plant("a client never learns the new members", "core/client/locate.go",
+		"c.SetStore(slices.Clone(route.Members))", "").
+		caughtBy(simulator, "TestThoseWhoMissedEveryChangeFindTheNewMembers"),
 
 	// The lock between a member's core and its grant path.
 	plant("the grant path lets go of its lock between checking and recording", "core/store/grants.go",

@@ -18,6 +18,7 @@ type clientShell struct {
 	*client.Core
 	machine *Machine
 	waiting int
+	learned map[ids.Address]time.Duration // When the client learned each address of the store that is not on its command line.
 }
 
 // Call is one call of the client library. The embedded record is complete once Ended is true.
@@ -31,7 +32,7 @@ type Call struct {
 
 func startClient(m *Machine) process {
 	w := m.world
-	return &clientShell{machine: m, Core: client.New(client.Config{Store: w.store, Confirmed: w.setup.Confirmed, Transports: w.setup.Transports, Rand: w.newRand()})}
+	return &clientShell{machine: m, learned: map[ids.Address]time.Duration{}, Core: client.New(client.Config{Store: m.storeFlag, Confirmed: w.setup.Confirmed, Transports: w.setup.Transports, Rand: w.newRand()})}
 }
 
 // Call makes a client ask for a tenant's timestamps, and give up after timeout.
@@ -64,6 +65,11 @@ func (p *clientShell) terminate() { p.machine.exitWhen(func() bool { return true
 func (p *clientShell) flush(now clock.Instant) {
 	p.Flush(now)
 	m, w := p.machine, p.machine.world
+	for _, address := range p.Store() {
+		if p.learned[address] == 0 && !slices.Contains(m.storeFlag, address) {
+			p.learned[address] = w.now
+		}
+	}
 	for _, send := range p.Sends {
 		to, requests := w.at[send.To], slices.Clone(send.Requests)
 		if send.Datagram {
@@ -87,6 +93,18 @@ func (p *clientShell) flush(now clock.Instant) {
 		p.end(call)
 	}
 	p.Sends, p.Done = p.Sends[:0], p.Done[:0]
+}
+
+// knownSince returns since when the client has had the address of one of some store members, or never. It has none if it
+// was started, or was idle or cut off, while all the members that it knew were replaced.
+func (p *clientShell) knownSince(members []*Machine) time.Duration {
+	since := never
+	for _, m := range members {
+		if slices.Contains(p.Store(), m.Address) {
+			since = min(since, p.learned[m.Address])
+		}
+	}
+	return since
 }
 
 func (p *clientShell) end(call *Call) {

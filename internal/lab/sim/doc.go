@@ -37,6 +37,8 @@
 //     no advance is forced, and --lease is not changed.
 //  4. If a disk is old while a majority have forgotten, every copy of an entry may be gone.
 //     Timestamps still do not go back, provided also that no tenant has been advanced.
+//  5. One run in four changes the store's members (members.go). In such a run one disk at most has forgotten at a time,
+//     and if it may be old, a disk that the operator declares destroyed really is.
 //
 // # When service is owed
 //

@@ -19,6 +19,9 @@ type drive struct {
 	saving  *save
 	last    ids.Position // Of the last entry in file. Before the cluster has formed, its era is zero.
 
+	logged   catalog.Membership // The last result of the membership method, and the value of last then.
+	loggedAt ids.Position
+
 	slow time.Duration // Added to each sync.
 	hung bool          // Saves never finish. This also models a full disk, whose saves are retried for ever.
 
@@ -137,6 +140,17 @@ func (m *Machine) SwapDisk(file []byte) {
 	m.world.tracef("swap the disk of %v for one that ends at %v", m, lastOf(image))
 	m.drive.file, m.drive.last, m.drive.forgot = file, lastOf(image), true
 	m.drive.old = m.drive.old || image.Snapshot != nil
+}
+
+// membership returns the last membership in the drive's log, committed or not.
+func (d *drive) membership() catalog.Membership {
+	if d.loggedAt != d.last {
+		d.logged, d.loggedAt = catalog.Membership{}, d.last
+		if c := d.catalog(); c != nil {
+			d.logged = c.Membership
+		}
+	}
+	return d.logged
 }
 
 // catalog returns the catalog that a restart of the store from this drive would begin with, by applying all

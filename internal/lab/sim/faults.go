@@ -39,15 +39,16 @@ var faults = []fault{
 type moment int
 
 const (
-	elected    moment = iota // A store member has become leader.
-	rejoining                // A store member is being admitted back into the store.
-	restarting               // The store has begun a new era.
-	sealed                   // A transfer has sealed tenants in their group.
-	revoking                 // The store has begun to revoke a server's lease.
-	promoted                 // A group has a new primary.
-	resized                  // A server has asked for a lease of at most half, or at least twice, the length that it holds.
-	woke                     // A paused process has resumed.
-	moments                  // The number of moments.
+	elected      moment = iota // A store member has become leader.
+	rejoining                  // A store member is being admitted back into the store.
+	restarting                 // The store has begun a new era.
+	sealed                     // A transfer has sealed tenants in their group.
+	revoking                   // The store has begun to revoke a server's lease.
+	promoted                   // A group has a new primary.
+	resized                    // A server has asked for a lease of at most half, or at least twice, the length that it holds.
+	woke                       // A paused process has resumed.
+	reconfigured               // The store's members have changed.
+	moments                    // The number of moments.
 )
 
 func (r *run) startFaults() {
@@ -62,7 +63,7 @@ func (r *run) drawVictim() *Machine {
 		return pick(r.rand, r.victims...)
 	}
 	m := pick(r.rand, r.Leader(), r.Primary(r.drawTenant()), r.Primary(r.drawTenant()),
-		pick(r.rand, r.Members...), pick(r.rand, r.Servers...), pick(r.rand, r.machines...))
+		pick(r.rand, r.followers()...), pick(r.rand, r.Servers...), pick(r.rand, r.machines...))
 	if m == nil {
 		return pick(r.rand, r.Members...)
 	}
@@ -355,14 +356,18 @@ type diskCopy struct {
 func (r *run) copyDisk(m *Machine) diskCopy { return diskCopy{m.Backup(), r.now} }
 
 func (r *run) backUp() {
-	for _, m := range r.Members {
+	for _, m := range r.stores {
 		r.backups[m] = append(r.backups[m], r.copyDisk(m))
 	}
 }
 
 // mayForget reports whether m's disk can lose data without exceeding this run's limit on such disks.
 func (r *run) mayForget(m *Machine) bool {
-	forgetful := where(r.Members, func(other *Machine) bool { return other == m || other.drive.forgot || !other.drive.formed })
+	followers := r.followers()
+	forgetful := where(r.stores, func(other *Machine) bool {
+		d := other.drive
+		return other == m || d.old || d.forgot && slices.Contains(followers, other) || !d.formed && slices.Contains(r.Members, other)
+	})
 	return len(forgetful) <= r.mix.maxForgetful
 }
 
@@ -442,7 +447,7 @@ func (r *run) restartTwice(*Machine) func() {
 	laggards, swapped, holders := members[:r.majority()-1], members[r.majority()-1:r.majority()], members[r.majority():]
 	backup, sides := r.copyDisk(swapped[0]), [][]*Machine{holders, laggards}
 	restartWith := func(side []*Machine) {
-		r.powerOff(slices.Concat(r.Members, r.Servers))
+		r.powerOff(slices.Concat(r.stores, r.Servers))
 		if r.mix.oldDisks && r.mayForget(swapped[0]) {
 			r.putBack(swapped[0], backup)
 		}
@@ -480,7 +485,7 @@ func (r *run) drawWallStep() time.Duration {
 }
 
 // wrongClock returns the one machine of this run whose wall clock may be wrong by itself: a store member, or a server.
-func (r *run) wrongClock() *Machine { return r.machines[r.setup.Seed%uint64(len(r.Members)+1)] }
+func (r *run) wrongClock() *Machine { return r.machines[r.setup.Seed%uint64(r.setup.Members+1)] }
 
 // stepWall steps the wall clock of wrongClock's machine, forward or back. The undo corrects the clock, sometimes
 // during a reboot.
@@ -499,7 +504,7 @@ func (r *run) stepWall(*Machine) func() {
 // stepWalls steps many wall clocks together. In a run whose restarts may lose entries, only one clock may ever go
 // back, so all clocks step forward and stay there.
 func (r *run) stepWalls(*Machine) func() {
-	step, machines := r.drawWallStep(), slices.Concat(r.Members, r.Servers)
+	step, machines := r.drawWallStep(), slices.Concat(r.stores, r.Servers)
 	if r.mix.losesEntries {
 		step = step.Abs()
 		r.commonWallError += step

@@ -84,8 +84,8 @@ func overheard(speaker func(*World) *Machine) (messages []*msg.Message) {
 	}
 	messages = append(messages,
 		&msg.Message{Requests: []wire.Request{{Tenant: 2, Count: 1}}}, &msg.Message{Replies: []wire.Reply{{Verdict: wire.Issued}}},
-		&msg.Message{Detour: &msg.Detour{From: w.store[0], To: w.store[1], Message: &msg.Message{Join: &msg.Join{}}}},
-		&msg.Message{Join: &msg.Join{Nonce: 7}}, &msg.Message{Forward: &catalog.Command{Boot: &catalog.Boot{Member: w.store[0], Nonce: 7}}})
+		&msg.Message{Detour: &msg.Detour{From: addressesOf(w.Members)[0], To: addressesOf(w.Members)[1], Message: &msg.Message{Join: &msg.Join{}}}},
+		&msg.Message{Join: &msg.Join{Nonce: 7}}, &msg.Message{Forward: &catalog.Command{Boot: &catalog.Boot{Member: addressesOf(w.Members)[0], Nonce: 7}}})
 	heard := map[string]bool{}
 	w.Disturb([]*Machine{speaker(w)}, w.machines, Noise{Only: func(m *msg.Message) bool {
 		if m == nil {

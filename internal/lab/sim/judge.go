@@ -37,6 +37,10 @@ type judge struct {
 	seen   struct {
 		applied, changed ids.Position
 	}
+	membership     catalog.Membership // Of latest.
+	formerMembers  []ids.Address      // Before the last change.
+	changesMembers bool               // An operator has asked for a change.
+
 	checksums map[ids.Position]uint32
 	terms     map[ids.Revision]uint64
 	// excused is true once the store has restarted from disks that may have lost committed entries.
@@ -135,6 +139,7 @@ func (w *World) noteBegun(op catalog.Operation) {
 // noteSubmitted starts to track the tenants that an operation is about to create, delete or advance.
 func (w *World) noteSubmitted(request catalog.RequestID, op catalog.Operation) {
 	j := &w.judge
+	j.changesMembers = j.changesMembers || op.Kind == catalog.AddMember || op.Kind == catalog.RemoveMember
 	for _, tenant := range op.Tenants {
 		if op.Kind == catalog.Create || op.Kind == catalog.Delete {
 			j.absences[tenant] = new(w.absenceOf(tenant))
@@ -203,7 +208,7 @@ func (w *World) noteWallClocks() {
 	for _, m := range w.Servers {
 		leads[0] = max(leads[0], m.wallError)
 	}
-	for _, m := range w.Members {
+	for _, m := range w.stores {
 		leads = append(leads, m.wallError)
 	}
 	slices.Sort(leads)
@@ -244,6 +249,7 @@ func (w *World) adoptLatest(m *Machine, c *catalog.Catalog) {
 		j.excused = j.excused || w.mayHaveLostEntries()
 		w.onMoment(restarting, m)
 	}
+	w.adoptMembership(m, c.Membership)
 	if c.Changed == before.changed {
 		return
 	}
@@ -265,7 +271,7 @@ func (w *World) adoptLatest(m *Machine, c *catalog.Catalog) {
 
 // mayHaveLostEntries reports whether a restart of the store at this moment is allowed to lose what was committed.
 func (w *World) mayHaveLostEntries() bool {
-	forgot := where(w.Members, func(m *Machine) bool { return m.drive.forgot })
+	forgot := where(w.stores, func(m *Machine) bool { return m.drive.forgot })
 	old := slices.ContainsFunc(forgot, func(m *Machine) bool { return m.drive.old })
 	return old && (!w.setup.Strict || len(forgot) >= w.majority())
 }

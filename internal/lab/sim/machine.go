@@ -31,6 +31,9 @@ type Machine struct {
 	off     bool    // The machine has no power, so it does not even refuse connections.
 	leaving bool    // The process has received SIGTERM.
 	drive   *drive  // Nil unless the machine is a store member.
+	retired bool    // Nothing starts the machine again.
+
+	storeFlag []ids.Address // The store's addresses on the process's command line, which never changes.
 
 	mended   time.Duration // When the process last started or resumed, or the disk was repaired.
 	throttle throttle
@@ -53,7 +56,7 @@ type Machine struct {
 }
 
 func (w *World) addMachine(name string, launch func(*Machine) process) *Machine {
-	m := &Machine{Address: ids.Address(name), world: w, index: len(w.machines), launch: launch, off: true}
+	m := &Machine{Address: ids.Address(name), world: w, index: len(w.machines), launch: launch, off: true, storeFlag: addressesOf(w.Members)}
 	m.rate = 1 + w.setup.Skew*pick(w.rand, -1, 1, 2*w.rand.Float64()-1)
 	w.machines, w.at[m.Address] = append(w.machines, m), m
 	return m
@@ -119,7 +122,7 @@ func (m *Machine) timerFired(now clock.Instant) {
 
 // Start starts the machine's process, unless it runs already. After a loss of power the clock starts anywhere.
 func (m *Machine) Start() {
-	if m.process != nil {
+	if m.process != nil || m.retired {
 		return
 	}
 	m.world.tracef("start %v", m)

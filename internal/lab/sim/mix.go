@@ -41,6 +41,8 @@ type mix struct {
 	withoutUDP bool          // See blockUDP.
 	watchPause time.Duration // The time between the calls of a client that asks throughout. Zero if there is no such client.
 
+	changesMembers bool // An operator adds and removes store members throughout the fault phase.
+
 	kinds        []catalog.Kind
 	operationGap time.Duration
 	advances     bool    // Operators advance tenants.
@@ -119,11 +121,18 @@ func (r *run) drawMix() mix {
 		maxForgetful: pick(r.rand, r.majority()-1, r.majority()-1, s.Members-1),
 		oldDisks:     r.chance(0.5),
 	}
+	m.changesMembers = drawsMemberChanges(s.Seed) && !m.early
+	if m.changesMembers {
+		m.length, m.maxForgetful = m.length+6*time.Second, 1 // Adding a member takes over a second.
+	}
 	m.losesCopies = m.oldDisks && m.maxForgetful >= r.majority()
 	m.losesEntries = m.losesCopies || m.oldDisks && !s.Strict
 	m.faults = shuffled(r.rand, faults)[:1+r.rand.IntN(len(faults)/2)]
-	for moment := range m.aim {
+	for moment := range reconfigured {
 		m.aim[moment] = pick(r.rand, 0, 0, 0.1, 0.5)
+	}
+	if m.changesMembers {
+		m.aim[reconfigured] = pick(r.rand, 0, 0.5, 1)
 	}
 	m.kinds = append(some(r.rand, kinds), catalog.Move)
 	m.advances = !m.losesCopies

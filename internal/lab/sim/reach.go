@@ -35,7 +35,7 @@ const (
 	observeInterval = 50 * time.Millisecond
 )
 
-// quorum is a set of store members that is a majority or more.
+// quorum is a set of store members, which is owed service while it vouches for the log.
 type quorum struct {
 	members []*Machine
 	doubted time.Duration // When the members were last seen unable to vouch for the log.
@@ -63,9 +63,23 @@ type groupMember struct {
 // startTiming begins to judge the calls that are made with ask.
 func (r *run) startTiming() {
 	r.After(0, r.observe)
-	for subset := range uint(1 << len(r.Members)) {
-		if bits.OnesCount(subset) >= r.majority() {
-			r.quorums = append(r.quorums, &quorum{members: where(r.Members, func(m *Machine) bool { return subset>>m.index&1 == 1 })})
+	r.updateQuorums()
+}
+
+// updateQuorums lists the subsets of the store's machines that could be a majority. A subset that was listed before keeps its record.
+func (r *run) updateQuorums() {
+	followers, before := r.followers(), r.quorums
+	if slices.Equal(followers, r.quorumsOf) {
+		return
+	}
+	r.quorums, r.quorumsOf = nil, followers
+	for subset := range uint(1 << len(followers)) {
+		q := &quorum{doubted: r.now, members: where(followers, func(m *Machine) bool { return subset>>slices.Index(followers, m)&1 == 1 })}
+		if i := slices.IndexFunc(before, func(old *quorum) bool { return slices.Equal(old.members, q.members) }); i >= 0 {
+			q = before[i]
+		}
+		if bits.OnesCount(subset) >= catalog.MinMembers {
+			r.quorums = append(r.quorums, q)
 		}
 	}
 }
@@ -91,6 +105,7 @@ func (r *run) waitBegan(call *timedCall) time.Duration {
 func (r *run) observe() {
 	r.After(observeInterval, r.observe)
 	r.waiting = slices.DeleteFunc(r.waiting, (*timedCall).over)
+	r.updateQuorums()
 	for _, q := range r.quorums {
 		if !r.vouches(q.members) {
 			q.doubted = r.now
@@ -123,14 +138,18 @@ func (r *run) judgeWait(call *timedCall) {
 // the tenant's group have been reachable, and those machines. The time is never if they are not reachable now.
 func (r *run) reachableSince(call *timedCall) (earliest time.Duration, reachable []*Machine) {
 	earliest = never
-	from := max(r.waitBegan(call), min(call.suspended, r.linkedSince(r.Members)))
+	from := max(r.waitBegan(call), min(call.suspended, r.linkedSince(r.followers())))
 	for _, q := range r.quorums {
+		known := call.process.(*clientShell).knownSince(q.members)
+		if len(q.members) < r.majority() || known == never {
+			continue
+		}
 		for _, member := range call.servers {
 			machines := append(slices.Clone(q.members), call.client)
 			if member.server != nil {
 				machines = append(machines, member.server)
 			}
-			if since := max(from, q.doubted, member.since, r.linkedSince(machines)); since < earliest {
+			if since := max(from, known, q.doubted, member.since, r.linkedSince(machines)); since < earliest {
 				earliest, reachable = since, machines
 			}
 		}
@@ -195,21 +214,27 @@ func (t *linkFault) isBypassed(from, to *Machine) bool {
 
 // vouches reports whether some store members can be sure enough of the log to serve from it. If they cannot, then
 // entries may have been committed that they know nothing of.
-func (w *World) vouches(members []*Machine) bool {
-	var disks, serving int
+func (w *World) vouches(machines []*Machine) bool {
 	var latest ids.Position
-	for _, m := range members {
-		if ids.EraOf(m.drive.last.Term) != 0 {
-			disks++
+	for _, m := range machines {
+		if slices.Contains(w.Members, m) { // Only a member can be elected.
+			latest = ids.Later(latest, m.drive.last)
 		}
-		if p := m.member(); p != nil && !m.leaving && p.Serving() {
-			serving++
-		}
-		latest = ids.Later(latest, m.drive.last)
 	}
-	// With --strict, the operator has said that no disk is to be believed until it has been compared with all others.
-	believed := !w.setup.Strict || serving >= w.majority() || len(members) == len(w.Members)
-	return disks >= w.majority() && !latest.Before(w.judge.seen.applied) && believed
+	if len(machines) < w.majority() || latest.Before(w.judge.seen.applied) {
+		return false
+	}
+	hasDisk := func(m *Machine) bool { return ids.EraOf(m.drive.last.Term) != 0 }
+	serving := func(m *Machine) bool { return m.member() != nil && !m.leaving && m.member().Serving() }
+	for _, members := range w.memberships(machines) {
+		everyone := !slices.ContainsFunc(members, func(m *Machine) bool { return !slices.Contains(machines, m) })
+		// With --strict, the operator has said that no disk is to be believed until it has been compared with all others.
+		believed := !w.setup.Strict || holdsMajority(members, machines, serving) || everyone
+		if !holdsMajority(members, machines, hasDisk) || !believed {
+			return false
+		}
+	}
+	return true
 }
 
 // observeTenant brings a call's record of its tenant up to date. The record was last right at the time before.

@@ -119,7 +119,7 @@ func (r *run) newClients(tenants int) (clients []*Machine) {
 
 // chooseMembers returns the fewest store members that can vouch for the log, or nil if even all cannot.
 func (r *run) chooseMembers() []*Machine {
-	members := shuffled(r.rand, r.Members)
+	members := shuffled(r.rand, r.followers())
 	for n := r.majority(); n <= len(members); n++ {
 		if r.vouches(members[:n]) {
 			return members[:n]

@@ -40,7 +40,7 @@ func startMember(m *Machine) process {
 	w := m.world
 	p := &member{machine: m, submitted: map[catalog.RequestID]func(catalog.Outcome){}}
 	p.Member = assert.Must(store.New(store.Config{
-		Self: m.Address, Peers: w.store, Lease: w.setup.Lease, Strict: w.setup.Strict,
+		Self: m.Address, Peers: m.storeFlag, Lease: w.setup.Lease, Strict: w.setup.Strict,
 		CompactBytes: w.setup.CompactBytes, Placement: w.setup.Placement, GrantLock: &grantLock{member: p}, Rand: w.newRand(), Log: m.logger(),
 	}, m.clock(), m.drive.open()))
 	return p
@@ -111,7 +111,7 @@ func startServer(m *Machine) process {
 		zone = fmt.Sprint("zone", m.index%w.setup.Zones)
 	}
 	return &timestampServer{machine: m, Server: assert.Must(server.New(server.Config{
-		Self: m.Address, Zone: zone, Busy: w.setup.Busy, Store: w.store, Rand: w.newRand(), Log: m.logger(),
+		Self: m.Address, Zone: zone, Busy: w.setup.Busy, Store: m.storeFlag, Rand: w.newRand(), Log: m.logger(),
 	}))}
 }
 

@@ -17,14 +17,15 @@ type Result struct {
 	Size Size  // The size that was passed to Run.
 	Err  error // The first promise that was broken.
 
-	Digest    uint64 // Equal for runs that went exactly alike.
-	Simulated time.Duration
-	Events    int
-	Faults    int
-	Issued    int  // Calls that got timestamps.
-	Owed      bool // Some majority could vouch for the log when the faults ended.
-	Excused   bool // The store restarted from disks that were allowed to lose entries.
-	Suspended bool // A call found its tenant suspended, by a restart in the middle of an advance.
+	Digest        uint64 // Equal for runs that went exactly alike.
+	Simulated     time.Duration
+	Events        int
+	Faults        int
+	Issued        int    // Calls that got timestamps.
+	Owed          bool   // Some majority could vouch for the log when the faults ended.
+	Excused       bool   // The store restarted from disks that were allowed to lose entries.
+	MemberChanges uint64 // How often the store's members changed.
+	Suspended     bool   // A call found its tenant suspended, by a restart in the middle of an advance.
 }
 
 // Replay returns the command that repeats the run.
@@ -43,8 +44,9 @@ type run struct {
 	phase int // Counts the phases of the run. What one phase has scheduled with later does not happen in the next.
 
 	// See reach.go.
-	quorums []*quorum
-	waiting []*timedCall
+	quorums   []*quorum
+	quorumsOf []*Machine // The followers that quorums are the subsets of.
+	waiting   []*timedCall
 
 	owed, suspended bool // See Result.
 
@@ -79,6 +81,7 @@ func Run(seed uint64, size Size, trace io.Writer) Result {
 	result := Result{
 		Seed: seed, Size: size, Err: r.Verdict(),
 		Digest: r.digest, Simulated: r.now, Events: r.events, Faults: r.faults, Owed: r.owed, Excused: r.judge.excused, Suspended: r.suspended,
+		MemberChanges: r.judge.membership.Changes,
 	}
 	for _, call := range r.judge.calls {
 		if call.Outcome == history.Issued {
@@ -109,9 +112,13 @@ func (r *run) play() {
 		}
 	}
 	r.startFaults()
+	if r.mix.changesMembers {
+		r.changeMembers()
+	}
 	for r.end = r.now + r.mix.length; r.now < r.end && r.failure == nil; {
 		r.Run(r.end - r.now)
 	}
+	r.endMemberChanges()
 	if r.mix.outage != 0 {
 		r.holdOutage()
 	}

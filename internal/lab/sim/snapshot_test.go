@@ -26,7 +26,7 @@ type restorable struct {
 func startRestorable(m *Machine) process {
 	seed := m.world.rand.Uint64()
 	newCore := func(kernel *rand.PCG) *server.Server {
-		return assert.Must(server.New(server.Config{Self: m.Address, Store: m.world.store, Rand: rand.New(kernel), Log: m.logger()}))
+		return assert.Must(server.New(server.Config{Self: m.Address, Store: m.storeFlag, Rand: rand.New(kernel), Log: m.logger()}))
 	}
 	kernel := rand.NewPCG(seed, 0)
 	return &restorable{timestampServer: &timestampServer{machine: m, Server: newCore(rand.NewPCG(seed, 0))}, snapshot: newCore(kernel), kernel: kernel}

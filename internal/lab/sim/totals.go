@@ -9,6 +9,7 @@ import (
 type Totals struct {
 	Runs, Failures, Owed, Excused, Suspended int
 	Events, Faults, Issued                   int
+	MemberChanges                            uint64
 	Simulated                                time.Duration
 }
 
@@ -27,11 +28,12 @@ func (t *Totals) Add(r Result) {
 	t.Events += r.Events
 	t.Faults += r.Faults
 	t.Issued += r.Issued
+	t.MemberChanges += r.MemberChanges
 	t.Simulated += r.Simulated
 }
 
 func (t Totals) String() string {
-	return fmt.Sprintf("%d runs, %d failed; %v simulated, %d events, %d faults, %d calls served; "+
+	return fmt.Sprintf("%d runs, %d failed; %v simulated, %d events, %d faults, %d changes of members, %d calls served; "+
 		"service was owed at the end of %d, %d restarted the store from an old disk, and %d suspended a tenant during its advance",
-		t.Runs, t.Failures, t.Simulated.Round(time.Second), t.Events, t.Faults, t.Issued, t.Owed, t.Excused, t.Suspended)
+		t.Runs, t.Failures, t.Simulated.Round(time.Second), t.Events, t.Faults, t.MemberChanges, t.Issued, t.Owed, t.Excused, t.Suspended)
 }

@@ -50,7 +50,7 @@ type Setup struct {
 
 // World is a cluster, its clients, and everything between them.
 type World struct {
-	Members, Servers, Clients []*Machine
+	Members, Servers, Clients []*Machine // Members follows the latest catalog.
 
 	setup    Setup
 	rand     *rand.Rand
@@ -58,7 +58,7 @@ type World struct {
 	queue    queue
 	machines []*Machine
 	at       map[ids.Address]*Machine
-	store    []ids.Address
+	stores   []*Machine // Every machine that has ever run a store process.
 
 	network  network
 	judge    judge
@@ -83,10 +83,11 @@ func NewWorld(setup Setup) *World {
 		onMoment: func(moment, *Machine) {},
 		onWork:   func(*Machine, bool) {},
 	}
-	for i := range setup.Members {
-		m := w.addMachine(fmt.Sprintf("store%d", i+1), startMember)
-		m.drive = &drive{machine: m}
-		w.Members, w.store = append(w.Members, m), append(w.store, m.Address)
+	for range setup.Members {
+		w.Members = append(w.Members, w.addStore())
+	}
+	for _, m := range w.Members {
+		m.storeFlag = addressesOf(w.Members)
 	}
 	for i := range setup.Servers {
 		w.Servers = append(w.Servers, w.addMachine(fmt.Sprintf("server%d", i+1), startServer))
@@ -100,7 +101,7 @@ func NewWorld(setup Setup) *World {
 	return w
 }
 
-// NewClient starts a client that knows only the store's addresses.
+// NewClient starts a client that knows only the addresses of the store's present members.
 func (w *World) NewClient() *Machine {
 	m := w.addMachine(fmt.Sprintf("client%d", len(w.Clients)+1), startClient)
 	w.Clients = append(w.Clients, m)

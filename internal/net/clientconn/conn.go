@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
@@ -33,11 +34,22 @@ type Config struct {
 }
 
 // RoleAt returns the role that the process at an address must have.
-func (c Config) RoleAt(address ids.Address) trust.Role {
-	if slices.Contains(c.Store, address) {
+func (c *Conn) RoleAt(address ids.Address) trust.Role {
+	if slices.Contains(*c.store.Load(), address) {
 		return trust.Store
 	}
 	return trust.Server
+}
+
+// SetStore replaces the addresses of the store's members, if they have changed.
+func (c *Conn) SetStore(members []ids.Address) {
+	if slices.Equal(*c.store.Load(), members) {
+		return
+	}
+	c.store.Store(new(members))
+	if c.tickets != nil {
+		c.tickets.SetMembers(members)
+	}
 }
 
 // Handler is told what a Conn receives. Its methods are called from any goroutine, and may call Send but not Close.
@@ -50,7 +62,7 @@ type Handler interface {
 
 // Conn is one client's socket and streams. It is safe for concurrent use.
 type Conn struct {
-	config  Config
+	store   atomic.Pointer[[]ids.Address]
 	handler Handler
 	socket  *net.UDPConn  // Nil if only streams are used.
 	tickets *ticket.Cache // Nil without TLS, or without a socket.
@@ -74,11 +86,12 @@ var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 func New(config Config, handler Handler) (*Conn, error) {
 	life, end := context.WithCancel(context.Background())
 	c := &Conn{
-		config: config, handler: handler, end: end,
+		handler: handler, end: end,
 		streams: stream.NewPool(config.Credentials, handler),
 		names:   resolve.New(life, net.IPv6unspecified, func(string, error) {}), // To the core, a failed lookup is silence.
 		delayed: map[ids.Address]client.Send{},
 	}
+	c.store.Store(&config.Store)
 	if config.StreamsOnly {
 		return c, nil
 	}
@@ -108,12 +121,14 @@ func (c *Conn) DatagramBytes() int {
 // Send sends some requests in the ways that the core chose, and keeps no reference to them. It never blocks for long.
 // It may drop the requests, so the caller needs a timer of its own.
 func (c *Conn) Send(send client.Send) {
-	role := c.config.RoleAt(send.To)
+	role := c.RoleAt(send.To)
 	if send.Datagram {
 		c.sendDatagram(send, role)
 	}
 	// A stream to the store needs the same handshake as a ticket, so it would only slow down a ticket being fetched.
-	if send.Stream && (role != trust.Store || !c.lacksTicket()) {
+	// But a client that has lost track of the store can get no ticket until a server has told it where the store is.
+	locates := send.Requests[0].Mode == wire.Locate
+	if send.Stream && (role != trust.Store || !c.lacksTicket()) || locates && c.lacksTicket() {
 		c.streams.Send(send.To, role, send.Requests...)
 	}
 }

@@ -45,7 +45,7 @@ func ReplyToProto(r wire.Reply) *tsov1.ReserveStreamResponse {
 		Id: uint64(r.ID), Cluster: uint64(r.Cluster), Verdict: tsov1.Verdict(r.Verdict), Reason: tsov1.Reason(r.Reason),
 		First: uint64(r.First), Forwarded: r.Forwarded, Route: RouteToProto(r.Route),
 		Incarnation: uint64(r.Incarnation), ClockNs: int64(r.Clock), ToleranceNs: int64(r.Tolerance),
-		WasParked: r.WasParked, Forwarder: string(r.Forwarder),
+		WasParked: r.WasParked, Forwarder: string(r.Forwarder), Membership: uint32(r.Membership),
 	}
 }
 
@@ -59,7 +59,7 @@ func ReplyFromProto(p *tsov1.ReserveStreamResponse) wire.Reply {
 		ID: wire.RequestID(p.Id), Cluster: ids.ClusterID(p.Cluster), Verdict: verdict, Reason: wire.Reason(p.Reason),
 		First: stamp.Timestamp(p.First), Forwarded: p.Forwarded, Route: RouteFromProto(p.Route),
 		Incarnation: ids.Incarnation(p.Incarnation), Clock: clock.Instant(p.ClockNs), Tolerance: time.Duration(p.ToleranceNs),
-		WasParked: p.WasParked, Forwarder: ids.Address(p.Forwarder),
+		WasParked: p.WasParked, Forwarder: ids.Address(p.Forwarder), Membership: uint8(p.Membership),
 	}
 }
 

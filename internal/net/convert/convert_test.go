@@ -94,12 +94,13 @@ func TestVerdictsAndReasonsHaveThePublishedNumbers(t *testing.T) {
 func TestModesHaveThePublishedNumbersAndOthersAreMalformed(t *testing.T) {
 	for mode, want := range map[tsov1.Mode]wire.Mode{
 		tsov1.Mode_MODE_UNSPECIFIED: wire.Forward, tsov1.Mode_MODE_STANDBY: wire.Standby, tsov1.Mode_MODE_DIRECT: wire.Direct,
+		tsov1.Mode_MODE_LOCATE: wire.Locate,
 	} {
 		if got := RequestFromProto(&tsov1.ReserveStreamRequest{Mode: mode}).Mode; got != want {
 			t.Errorf("%v was read as %d", mode, got)
 		}
 	}
-	for _, mode := range []tsov1.Mode{-1, 3, 256} {
+	for _, mode := range []tsov1.Mode{-1, 4, 256} {
 		if req := RequestFromProto(&tsov1.ReserveStreamRequest{Tenant: 1, Count: 1, Mode: mode}); req.Vet(0) != wire.Malformed {
 			t.Errorf("mode %d was accepted as %d", mode, req.Mode)
 		}

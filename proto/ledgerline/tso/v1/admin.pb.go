@@ -93,6 +93,9 @@ type ChangeRequest struct {
 	//	*ChangeRequest_ResumeBalancer
 	//	*ChangeRequest_Rebalance
 	//	*ChangeRequest_FinalizeUpgrade
+	//	*ChangeRequest_AddMember
+	//	*ChangeRequest_RemoveMember
+	//	*ChangeRequest_RemoveServer
 	//	*ChangeRequest_RevokeCertificate
 	Operation     isChangeRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -303,6 +306,33 @@ func (x *ChangeRequest) GetFinalizeUpgrade() *FinalizeUpgrade {
 	return nil
 }
 
+func (x *ChangeRequest) GetAddMember() *AddMember {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeRequest_AddMember); ok {
+			return x.AddMember
+		}
+	}
+	return nil
+}
+
+func (x *ChangeRequest) GetRemoveMember() *RemoveMember {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeRequest_RemoveMember); ok {
+			return x.RemoveMember
+		}
+	}
+	return nil
+}
+
+func (x *ChangeRequest) GetRemoveServer() *RemoveServer {
+	if x != nil {
+		if x, ok := x.Operation.(*ChangeRequest_RemoveServer); ok {
+			return x.RemoveServer
+		}
+	}
+	return nil
+}
+
 func (x *ChangeRequest) GetRevokeCertificate() *RevokeCertificate {
 	if x != nil {
 		if x, ok := x.Operation.(*ChangeRequest_RevokeCertificate); ok {
@@ -384,6 +414,18 @@ type ChangeRequest_FinalizeUpgrade struct {
 	FinalizeUpgrade *FinalizeUpgrade `protobuf:"bytes,40,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
 }
 
+type ChangeRequest_AddMember struct {
+	AddMember *AddMember `protobuf:"bytes,60,opt,name=add_member,json=addMember,proto3,oneof"`
+}
+
+type ChangeRequest_RemoveMember struct {
+	RemoveMember *RemoveMember `protobuf:"bytes,61,opt,name=remove_member,json=removeMember,proto3,oneof"`
+}
+
+type ChangeRequest_RemoveServer struct {
+	RemoveServer *RemoveServer `protobuf:"bytes,62,opt,name=remove_server,json=removeServer,proto3,oneof"`
+}
+
 type ChangeRequest_RevokeCertificate struct {
 	RevokeCertificate *RevokeCertificate `protobuf:"bytes,18,opt,name=revoke_certificate,json=revokeCertificate,proto3,oneof"`
 }
@@ -421,6 +463,12 @@ func (*ChangeRequest_ResumeBalancer) isChangeRequest_Operation() {}
 func (*ChangeRequest_Rebalance) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_FinalizeUpgrade) isChangeRequest_Operation() {}
+
+func (*ChangeRequest_AddMember) isChangeRequest_Operation() {}
+
+func (*ChangeRequest_RemoveMember) isChangeRequest_Operation() {}
+
+func (*ChangeRequest_RemoveServer) isChangeRequest_Operation() {}
 
 func (*ChangeRequest_RevokeCertificate) isChangeRequest_Operation() {}
 
@@ -1965,8 +2013,10 @@ type Store struct {
 	SaveUs int64 `protobuf:"varint,9,opt,name=save_us,json=saveUs,proto3" json:"save_us,omitempty"`
 	// Names the rules and formats that are in force. Zero until the cluster has formed.
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What an operator's change of members is waiting for, if one is.
+	MemberChange  string `protobuf:"bytes,20,opt,name=member_change,json=memberChange,proto3" json:"member_change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
@@ -2069,6 +2119,13 @@ func (x *Store) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Store) GetMemberChange() string {
+	if x != nil {
+		return x.MemberChange
+	}
+	return ""
+}
+
 // Member is one process of the store.
 type Member struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2077,7 +2134,10 @@ type Member struct {
 	// The member is reachable, and has proven since it started that its disk lost no entry.
 	Voter bool `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
 	// As last heard. Empty if the reporter has not heard from the member.
-	Build         *Build `protobuf:"bytes,40,opt,name=build,proto3" json:"build,omitempty"`
+	Build *Build `protobuf:"bytes,40,opt,name=build,proto3" json:"build,omitempty"`
+	// The member is being added, or has just been removed. It follows the log, but is no voter.
+	Joining       bool `protobuf:"varint,20,opt,name=joining,proto3" json:"joining,omitempty"`
+	Leaving       bool `protobuf:"varint,21,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2138,6 +2198,20 @@ func (x *Member) GetBuild() *Build {
 		return x.Build
 	}
 	return nil
+}
+
+func (x *Member) GetJoining() bool {
+	if x != nil {
+		return x.Joining
+	}
+	return false
+}
+
+func (x *Member) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
 }
 
 // Server is a timestamp server.
@@ -3039,14 +3113,166 @@ func (x *Event) GetKey() uint64 {
 	return 0
 }
 
+// Makes a running store process a member of the store.
+type AddMember struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Members whose disks have been destroyed. If one is down or failing, the change does not wait for it.
+	Destroyed     []string `protobuf:"bytes,2,rep,name=destroyed,proto3" json:"destroyed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddMember) Reset() {
+	*x = AddMember{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddMember) ProtoMessage() {}
+
+func (x *AddMember) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddMember.ProtoReflect.Descriptor instead.
+func (*AddMember) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *AddMember) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *AddMember) GetDestroyed() []string {
+	if x != nil {
+		return x.Destroyed
+	}
+	return nil
+}
+
+// Removes a member of the store, or calls off its addition.
+type RemoveMember struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// As in AddMember. To remove a member that is down, list it here too.
+	Destroyed     []string `protobuf:"bytes,2,rep,name=destroyed,proto3" json:"destroyed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveMember) Reset() {
+	*x = RemoveMember{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveMember) ProtoMessage() {}
+
+func (x *RemoveMember) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveMember.ProtoReflect.Descriptor instead.
+func (*RemoveMember) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *RemoveMember) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *RemoveMember) GetDestroyed() []string {
+	if x != nil {
+		return x.Destroyed
+	}
+	return nil
+}
+
+// Forgets a timestamp server that has stopped.
+type RemoveServer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveServer) Reset() {
+	*x = RemoveServer{}
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveServer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveServer) ProtoMessage() {}
+
+func (x *RemoveServer) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveServer.ProtoReflect.Descriptor instead.
+func (*RemoveServer) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *RemoveServer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\"#\n" +
 	"\tNotLeader\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\xcb\n" +
-	"\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x9a\f\n" +
 	"\rChangeRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x0e\n" +
 	"\x02id\x18\x11 \x01(\x06R\x02id\x12-\n" +
@@ -3069,7 +3295,11 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x0epause_balancer\x18\x0e \x01(\v2 .ledgerline.tso.v1.PauseBalancerH\x00R\rpauseBalancer\x12L\n" +
 	"\x0fresume_balancer\x18\x0f \x01(\v2!.ledgerline.tso.v1.ResumeBalancerH\x00R\x0eresumeBalancer\x12<\n" +
 	"\trebalance\x18\x10 \x01(\v2\x1c.ledgerline.tso.v1.RebalanceH\x00R\trebalance\x12O\n" +
-	"\x10finalize_upgrade\x18( \x01(\v2\".ledgerline.tso.v1.FinalizeUpgradeH\x00R\x0ffinalizeUpgrade\x12U\n" +
+	"\x10finalize_upgrade\x18( \x01(\v2\".ledgerline.tso.v1.FinalizeUpgradeH\x00R\x0ffinalizeUpgrade\x12=\n" +
+	"\n" +
+	"add_member\x18< \x01(\v2\x1c.ledgerline.tso.v1.AddMemberH\x00R\taddMember\x12F\n" +
+	"\rremove_member\x18= \x01(\v2\x1f.ledgerline.tso.v1.RemoveMemberH\x00R\fremoveMember\x12F\n" +
+	"\rremove_server\x18> \x01(\v2\x1f.ledgerline.tso.v1.RemoveServerH\x00R\fremoveServer\x12U\n" +
 	"\x12revoke_certificate\x18\x12 \x01(\v2$.ledgerline.tso.v1.RevokeCertificateH\x00R\x11revokeCertificateB\v\n" +
 	"\toperation\"W\n" +
 	"\x0eChangeResponse\x12\x14\n" +
@@ -3162,7 +3392,7 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x04R\x04rate\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\x04R\arefused\x12*\n" +
-	"\x11longest_parked_us\x18\x04 \x01(\x03R\x0flongestParkedUs\"\xc4\x02\n" +
+	"\x11longest_parked_us\x18\x04 \x01(\x03R\x0flongestParkedUs\"\xe9\x02\n" +
 	"\x05Store\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breporter\x18\x02 \x01(\tR\breporter\x12\x16\n" +
@@ -3173,12 +3403,15 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\aunix_ms\x18\a \x01(\x03R\x06unixMs\x12&\n" +
 	"\x0fclock_offset_ms\x18\b \x01(\x03R\rclockOffsetMs\x12\x17\n" +
 	"\asave_us\x18\t \x01(\x03R\x06saveUs\x12'\n" +
-	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\"\x86\x01\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12#\n" +
+	"\rmember_change\x18\x14 \x01(\tR\fmemberChange\"\xba\x01\n" +
 	"\x06Member\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12.\n" +
-	"\x05build\x18( \x01(\v2\x18.ledgerline.tso.v1.BuildR\x05build\"\x9a\x02\n" +
+	"\x05build\x18( \x01(\v2\x18.ledgerline.tso.v1.BuildR\x05build\x12\x18\n" +
+	"\ajoining\x18\x14 \x01(\bR\ajoining\x12\x18\n" +
+	"\aleaving\x18\x15 \x01(\bR\aleaving\"\x9a\x02\n" +
 	"\x06Server\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
@@ -3250,7 +3483,15 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x06groups\x18\n" +
 	" \x03(\x04R\x06groups\x12\x18\n" +
 	"\aservers\x18\v \x03(\tR\aservers\x12\x10\n" +
-	"\x03key\x18\f \x01(\x06R\x03key2\x9d\x03\n" +
+	"\x03key\x18\f \x01(\x06R\x03key\"C\n" +
+	"\tAddMember\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
+	"\tdestroyed\x18\x02 \x03(\tR\tdestroyed\"F\n" +
+	"\fRemoveMember\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
+	"\tdestroyed\x18\x02 \x03(\tR\tdestroyed\"(\n" +
+	"\fRemoveServer\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress2\x9d\x03\n" +
 	"\x05Admin\x12M\n" +
 	"\x06Status\x12 .ledgerline.tso.v1.StatusRequest\x1a!.ledgerline.tso.v1.StatusResponse\x12S\n" +
 	"\bActivity\x12\".ledgerline.tso.v1.ActivityRequest\x1a#.ledgerline.tso.v1.ActivityResponse\x12M\n" +
@@ -3270,7 +3511,7 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*NotLeader)(nil),         // 0: ledgerline.tso.v1.NotLeader
 	(*ChangeRequest)(nil),     // 1: ledgerline.tso.v1.ChangeRequest
@@ -3314,6 +3555,9 @@ var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*ActivityResponse)(nil),  // 39: ledgerline.tso.v1.ActivityResponse
 	(*Usage)(nil),             // 40: ledgerline.tso.v1.Usage
 	(*Event)(nil),             // 41: ledgerline.tso.v1.Event
+	(*AddMember)(nil),         // 42: ledgerline.tso.v1.AddMember
+	(*RemoveMember)(nil),      // 43: ledgerline.tso.v1.RemoveMember
+	(*RemoveServer)(nil),      // 44: ledgerline.tso.v1.RemoveServer
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
@@ -3333,40 +3577,43 @@ var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
 	18, // 14: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
 	19, // 15: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
 	20, // 16: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
-	12, // 17: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
-	33, // 18: ledgerline.tso.v1.ChangeResponse.plan:type_name -> ledgerline.tso.v1.Transfer
-	29, // 19: ledgerline.tso.v1.StatusResponse.store:type_name -> ledgerline.tso.v1.Store
-	31, // 20: ledgerline.tso.v1.StatusResponse.servers:type_name -> ledgerline.tso.v1.Server
-	32, // 21: ledgerline.tso.v1.StatusResponse.groups:type_name -> ledgerline.tso.v1.Group
-	33, // 22: ledgerline.tso.v1.StatusResponse.transfers:type_name -> ledgerline.tso.v1.Transfer
-	27, // 23: ledgerline.tso.v1.StatusResponse.failovers:type_name -> ledgerline.tso.v1.Failover
-	28, // 24: ledgerline.tso.v1.StatusResponse.samples:type_name -> ledgerline.tso.v1.Sample
-	26, // 25: ledgerline.tso.v1.StatusResponse.offsets:type_name -> ledgerline.tso.v1.Offset
-	24, // 26: ledgerline.tso.v1.StatusResponse.limits:type_name -> ledgerline.tso.v1.Limit
-	25, // 27: ledgerline.tso.v1.StatusResponse.throttled:type_name -> ledgerline.tso.v1.Throttled
-	30, // 28: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
-	21, // 29: ledgerline.tso.v1.Member.build:type_name -> ledgerline.tso.v1.Build
-	21, // 30: ledgerline.tso.v1.Server.build:type_name -> ledgerline.tso.v1.Build
-	28, // 31: ledgerline.tso.v1.ActivityResponse.samples:type_name -> ledgerline.tso.v1.Sample
-	40, // 32: ledgerline.tso.v1.ActivityResponse.tenants:type_name -> ledgerline.tso.v1.Usage
-	40, // 33: ledgerline.tso.v1.ActivityResponse.groups:type_name -> ledgerline.tso.v1.Usage
-	40, // 34: ledgerline.tso.v1.ActivityResponse.servers:type_name -> ledgerline.tso.v1.Usage
-	41, // 35: ledgerline.tso.v1.ActivityResponse.events:type_name -> ledgerline.tso.v1.Event
-	22, // 36: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	38, // 37: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
-	1,  // 38: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	34, // 39: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
-	36, // 40: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
-	23, // 41: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	39, // 42: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
-	2,  // 43: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	35, // 44: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
-	37, // 45: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
-	41, // [41:46] is the sub-list for method output_type
-	36, // [36:41] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	42, // 17: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
+	43, // 18: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
+	44, // 19: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
+	12, // 20: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
+	33, // 21: ledgerline.tso.v1.ChangeResponse.plan:type_name -> ledgerline.tso.v1.Transfer
+	29, // 22: ledgerline.tso.v1.StatusResponse.store:type_name -> ledgerline.tso.v1.Store
+	31, // 23: ledgerline.tso.v1.StatusResponse.servers:type_name -> ledgerline.tso.v1.Server
+	32, // 24: ledgerline.tso.v1.StatusResponse.groups:type_name -> ledgerline.tso.v1.Group
+	33, // 25: ledgerline.tso.v1.StatusResponse.transfers:type_name -> ledgerline.tso.v1.Transfer
+	27, // 26: ledgerline.tso.v1.StatusResponse.failovers:type_name -> ledgerline.tso.v1.Failover
+	28, // 27: ledgerline.tso.v1.StatusResponse.samples:type_name -> ledgerline.tso.v1.Sample
+	26, // 28: ledgerline.tso.v1.StatusResponse.offsets:type_name -> ledgerline.tso.v1.Offset
+	24, // 29: ledgerline.tso.v1.StatusResponse.limits:type_name -> ledgerline.tso.v1.Limit
+	25, // 30: ledgerline.tso.v1.StatusResponse.throttled:type_name -> ledgerline.tso.v1.Throttled
+	30, // 31: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
+	21, // 32: ledgerline.tso.v1.Member.build:type_name -> ledgerline.tso.v1.Build
+	21, // 33: ledgerline.tso.v1.Server.build:type_name -> ledgerline.tso.v1.Build
+	28, // 34: ledgerline.tso.v1.ActivityResponse.samples:type_name -> ledgerline.tso.v1.Sample
+	40, // 35: ledgerline.tso.v1.ActivityResponse.tenants:type_name -> ledgerline.tso.v1.Usage
+	40, // 36: ledgerline.tso.v1.ActivityResponse.groups:type_name -> ledgerline.tso.v1.Usage
+	40, // 37: ledgerline.tso.v1.ActivityResponse.servers:type_name -> ledgerline.tso.v1.Usage
+	41, // 38: ledgerline.tso.v1.ActivityResponse.events:type_name -> ledgerline.tso.v1.Event
+	22, // 39: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	38, // 40: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
+	1,  // 41: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	34, // 42: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	36, // 43: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	23, // 44: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	39, // 45: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
+	2,  // 46: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	35, // 47: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	37, // 48: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	44, // [44:49] is the sub-list for method output_type
+	39, // [39:44] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_admin_proto_init() }
@@ -3392,6 +3639,9 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		(*ChangeRequest_ResumeBalancer)(nil),
 		(*ChangeRequest_Rebalance)(nil),
 		(*ChangeRequest_FinalizeUpgrade)(nil),
+		(*ChangeRequest_AddMember)(nil),
+		(*ChangeRequest_RemoveMember)(nil),
+		(*ChangeRequest_RemoveServer)(nil),
 		(*ChangeRequest_RevokeCertificate)(nil),
 	}
 	type x struct{}
@@ -3400,7 +3650,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

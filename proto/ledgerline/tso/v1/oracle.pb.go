@@ -31,6 +31,8 @@ const (
 	Mode_MODE_STANDBY Mode = 1
 	// Redirect to the primary.
 	Mode_MODE_DIRECT Mode = 2
+	// Issue nothing, but redirect with a route that lists some of the store's members, and names no group.
+	Mode_MODE_LOCATE Mode = 3
 )
 
 // Enum value maps for Mode.
@@ -39,11 +41,13 @@ var (
 		0: "MODE_UNSPECIFIED",
 		1: "MODE_STANDBY",
 		2: "MODE_DIRECT",
+		3: "MODE_LOCATE",
 	}
 	Mode_value = map[string]int32{
 		"MODE_UNSPECIFIED": 0,
 		"MODE_STANDBY":     1,
 		"MODE_DIRECT":      2,
+		"MODE_LOCATE":      3,
 	}
 )
 
@@ -540,7 +544,9 @@ type ReserveStreamResponse struct {
 	WasParked bool `protobuf:"varint,12,opt,name=was_parked,json=wasParked,proto3" json:"was_parked,omitempty"`
 	// With the values of a very busy tenant: the server (host:port) that this client should ask
 	// for that tenant during the next few seconds.
-	Forwarder     string `protobuf:"bytes,13,opt,name=forwarder,proto3" json:"forwarder,omitempty"`
+	Forwarder string `protobuf:"bytes,13,opt,name=forwarder,proto3" json:"forwarder,omitempty"`
+	// Zero until the store's members first change, and different after each change. MODE_LOCATE finds the new members.
+	Membership    uint32 `protobuf:"varint,20,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +663,13 @@ func (x *ReserveStreamResponse) GetForwarder() string {
 		return x.Forwarder
 	}
 	return ""
+}
+
+func (x *ReserveStreamResponse) GetMembership() uint32 {
+	if x != nil {
+		return x.Membership
+	}
+	return 0
 }
 
 // Route says where a tenant is served. Clients should cache routes: a stale route costs a hop, never a wrong answer.
@@ -803,7 +816,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\bzone_tag\x18\x0e \x01(\rR\azoneTag\x12\x1a\n" +
 	"\bqueueing\x18\x0f \x01(\bR\bqueueingJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vR\x05quietR\tthrottled\"\xbc\x03\n" +
+	"\x10\vR\x05quietR\tthrottled\"\xdc\x03\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +
@@ -818,18 +831,22 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	" \x01(\x03R\vtoleranceNs\x12\x1d\n" +
 	"\n" +
 	"was_parked\x18\f \x01(\bR\twasParked\x12\x1c\n" +
-	"\tforwarder\x18\r \x01(\tR\tforwarderJ\x04\b\v\x10\fR\tparked_ns\"h\n" +
+	"\tforwarder\x18\r \x01(\tR\tforwarder\x12\x1e\n" +
+	"\n" +
+	"membership\x18\x14 \x01(\rR\n" +
+	"membershipJ\x04\b\v\x10\fR\tparked_ns\"h\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12/\n" +
 	"\x04seen\x18\x02 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12\x18\n" +
 	"\amembers\x18\x03 \x03(\tR\amembers\":\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision*?\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision*P\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fMODE_STANDBY\x10\x01\x12\x0f\n" +
-	"\vMODE_DIRECT\x10\x02*\xdc\x01\n" +
+	"\vMODE_DIRECT\x10\x02\x12\x0f\n" +
+	"\vMODE_LOCATE\x10\x03*\xdc\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eVERDICT_ISSUED\x10\x01\x12\x16\n" +

@@ -1,0 +1,107 @@
+package catalog
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+const (
+	// A store forms with 3 or 5 members. It has one fewer or one more while a member is being replaced.
+	MinMembers = 2
+	MaxMembers = 6
+)
+
+// Membership says which processes make up the store. The store's leader decides each step of a change
+// (see members.go in package store), and the catalog records it. The slices are replaced, never changed in place.
+type Membership struct {
+	Members []ids.Address `cbor:"1,keyasint"`           // Sorted. Every majority is a majority of these.
+	Since   ids.Position  `cbor:"2,keyasint"`           // The entry that last changed Members, or formed the cluster.
+	Changes uint64        `cbor:"3,keyasint,omitempty"` // How often Members has changed.
+
+	// These two follow the log, but count toward no majority.
+	Joining ids.Address `cbor:"4,keyasint,omitempty"` // A newcomer that is catching up.
+	Leaving ids.Address `cbor:"5,keyasint,omitempty"` // The member that the last change removed, until it has saved that change.
+
+	// Unsaved lists the members, and Leaving, that have yet to save the last change.
+	Unsaved []ids.Address `cbor:"6,keyasint,omitempty"`
+
+	// Updated is the last entry that altered any field, or opened an era. Of two memberships, the one that was updated
+	// later is in force, even if a restart from old disks has undone a change.
+	Updated ids.Position `cbor:"7,keyasint"`
+}
+
+// Has reports whether an address is a member's.
+func (m *Membership) Has(address ids.Address) bool { return slices.Contains(m.Members, address) }
+
+// Followers returns the addresses of all who follow the log: the members first, and then Joining and Leaving.
+func (m *Membership) Followers() []ids.Address {
+	all := slices.Concat(m.Members, []ids.Address{m.Joining, m.Leaving})
+	return slices.DeleteFunc(all, func(a ids.Address) bool { return a == "" })
+}
+
+// Follows reports whether an address is among the Followers.
+func (m *Membership) Follows(address ids.Address) bool {
+	return m.Has(address) || address != "" && (address == m.Joining || address == m.Leaving)
+}
+
+// Tag is what replies tell clients of the membership. It is zero until the members first change, and then differs after each change.
+func (m *Membership) Tag() uint8 {
+	if m.Changes == 0 {
+		return 0
+	}
+	return uint8((m.Changes-1)%math.MaxUint8) + 1
+}
+
+// Verify checks a membership that came from a disk or from another process.
+func (m *Membership) Verify() error {
+	followers := m.Followers()
+	switch {
+	case len(m.Members) < MinMembers || len(m.Members) > MaxMembers || !slices.IsSorted(m.Members):
+		return errors.New("the store has too few or too many members, or they are out of order")
+	case slices.Contains(m.Members, "") || len(sortedSet(m.Followers())) != len(followers):
+		return errors.New("a store member has no address, or is listed twice")
+	case slices.ContainsFunc(followers, func(a ids.Address) bool { return len(a) > ids.MaxNameBytes }):
+		return errors.New("a store member's address is too long")
+	case len(m.Unsaved) > len(followers):
+		return errors.New("too many store members are awaited")
+	}
+	return nil
+}
+
+// updateMembership takes one step of a change. The step was derived from the membership whose Updated it still
+// carries, and is ignored if that membership is no longer in force.
+func (c *Catalog) updateMembership(next Membership) {
+	old := c.Membership
+	if next.Updated != old.Updated || next.Verify() != nil {
+		return
+	}
+	next.Since, next.Changes, next.Updated = old.Since, old.Changes, c.Applied
+	if !slices.Equal(next.Members, old.Members) {
+		next.Since, next.Changes = c.Applied, old.Changes+1
+	}
+	c.Membership, c.change.forceDelta = next, true
+	maps.DeleteFunc(c.Boots, func(address ids.Address, _ ids.Nonce) bool { return !next.Follows(address) })
+}
+
+// checkMemberChange returns an error if no amount of waiting would make an AddMember or a RemoveMember possible.
+func (c *Catalog) checkMemberChange(op Operation) *Error {
+	switch m := &c.Membership; {
+	case op.Server == "" || len(op.Server) > ids.MaxNameBytes:
+		return refuse("give its host:port", "%.200q is no member's address", op.Server)
+	case op.Kind == AddMember && !m.Has(op.Server) && len(m.Members) >= MaxMembers:
+		return refuse("remove one first", "the store has %d members, which is the most that it can have", MaxMembers)
+	case op.Kind == RemoveMember && m.Has(op.Server) && len(m.Members) <= MinMembers:
+		return refuse("add one first", "the store has %d members, which is the fewest that it can have", MinMembers)
+	}
+	return nil
+}
+
+// AwaitsMembers reports whether op is an AddMember or a RemoveMember that has yet to take effect.
+func (c *Catalog) AwaitsMembers(op Operation) bool {
+	wanted := op.Kind == AddMember && !c.Membership.Has(op.Server) || op.Kind == RemoveMember && c.Membership.Follows(op.Server)
+	return wanted && !c.isCompleted(op)
+}

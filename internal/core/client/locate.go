@@ -1,0 +1,85 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// The store's members can all be replaced while a client runs. Every reply carries a tag that changes when they do. A
+// client that sees a new tag asks the same process for the members' addresses, long before it needs them. A client
+// that was idle meanwhile finds the store silent, and then asks the servers that it knows, in turn.
+
+// locator is what the client knows of changes to the store's members.
+type locator struct {
+	tag     uint8        // Of the addresses in use. Zero stands for the configured ones.
+	seen    ids.Position // Of the membership that they came from.
+	asked   clock.Instant
+	agreed  clock.Instant  // When a server's reply last carried the same tag.
+	servers []*destination // Every server that the client has known.
+	turn    int
+
+	// The request to send at the next Flush, if to is not nil.
+	to      *destination
+	address ids.Address
+	tenant  ids.TenantID // One that this client's certificate covers.
+}
+
+// Store returns the addresses at which the client looks for the store. A change replaces the slice.
+func (c *Core) Store() []ids.Address { return c.config.Store }
+
+// noteMembership plans to ask for the store's addresses, if a reply shows that they have changed.
+func (c *Core) noteMembership(g *datagram, e *entry, reply *wire.Reply) {
+	l := &c.locator
+	if reply.Membership == l.tag && g.to != c.store {
+		l.agreed = c.now
+	}
+	if reply.Membership == l.tag || reply.Membership == 0 || e.attempt == nil || wire.Foreign(reply.Cluster, c.cluster) || reply.Verdict == wire.WrongCluster {
+		return
+	}
+	if l.asked.TryReset(maxBackoff, c.now) {
+		l.to, l.address, l.tenant = g.to, g.address, e.attempt.tenant.id
+	}
+}
+
+// noteSilentStore plans to ask a server for the store's addresses, because none of the known ones has answered.
+func (c *Core) noteSilentStore() {
+	l := &c.locator
+	if len(l.servers) == 0 || len(c.waiting) == 0 || c.config.Forwarder || c.store.silentFor(c.now) < maxTimeout {
+		return
+	}
+	if l.agreed.Within(maxTimeout, c.now) {
+		return // The store has not moved, but is down.
+	}
+	if l.asked.TryReset(maxTimeout, c.now) {
+		l.turn = (l.turn + 1) % len(l.servers)
+		l.to, l.address, l.tenant = l.servers[l.turn], l.servers[l.turn].address, c.waiting[0].id
+	}
+}
+
+// locate sends the request that has been planned, in a datagram of its own. If it is lost, another will be planned.
+func (c *Core) locate() {
+	l := &c.locator
+	if l.to == nil {
+		return
+	}
+	g, first := c.newDatagram(l.to), len(c.requests)
+	g.address, l.to = l.address, nil
+	c.addRequest(g, entry{locates: true}, wire.Request{Tenant: l.tenant, Count: 1, Mode: wire.Locate})
+	c.launch(g, c.requests[first:])
+	c.Sends[len(c.Sends)-1].Bytes = min(wire.DatagramBytes(1, wire.FullRoom), c.config.DatagramBytes)
+}
+
+// learnStore takes in the answer to that request.
+func (c *Core) learnStore(reply *wire.Reply) {
+	l, route := &c.locator, reply.Route
+	if reply.Verdict != wire.Redirected || reply.Membership == 0 || len(route.Members) == 0 || wire.Foreign(reply.Cluster, c.cluster) || !l.seen.Before(route.Seen) {
+		return
+	}
+	l.tag, l.seen = reply.Membership, route.Seen
+	c.SetStore(slices.Clone(route.Members))
+	c.store.streams = slices.DeleteFunc(c.store.streams, func(s *streamChoice) bool { return !slices.Contains(route.Members, s.address) })
+	c.resume(c.store, c.store.address)
+}

@@ -1,0 +1,205 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+)
+
+// The leader changes the store's members one at a time, in these log entries:
+//
+//	to add      the newcomer becomes Joining: it joins as any starting member does, and servers begin to renew with it;
+//	            once it has caught up, it becomes a member
+//	to remove   the member becomes Leaving: it counts no longer, but follows the log until it has saved that
+//	after both  members are struck off Unsaved as they report that their disks hold the change
+//
+// Majorities of two memberships are sure to share a member only if the memberships are one change apart. Raft needs no
+// more than that, but leases are not in the log, and a disk may come back from the past. So the next change waits
+// until nothing can still act on the membership before the last:
+//
+//   - No lease. A member grants no round that a server began from an earlier membership (see GrantPath.grant). So once a
+//     majority has applied a change, leases from the old members can only run out. spec/members.pml models this.
+//   - No disk. Every member, and one just removed, must have saved the change, unless the operator has declared its
+//     disk destroyed. Otherwise that disk and one old copy of another could restart a second store beside the real
+//     one. spec/disks.pml models this, and the rules for a restart in peers.go.
+//
+// The leader takes a step only while an operator repeats the command, so a command that has given up changes nothing later.
+
+// memberChange is what a leader knows of the change of members that is under way.
+type memberChange struct {
+	since   ids.Position  // The membership that applied is about.
+	applied clock.Instant // When this leader first saw that a majority had applied that membership, or zero.
+
+	operation catalog.Operation // The latest command.
+	waitsFor  string            // Why it could not go on.
+	asked     clock.Instant     // When it last tried.
+}
+
+// changeMembers takes the next step toward an AddMember or a RemoveMember, and returns what the operation waits for.
+// The operation itself follows the step through the log, and the catalog calls it Busy until the last step.
+func (m *Member) changeMembers(op catalog.Operation) (waitsFor string) {
+	if _, err := m.Plan(op); err != nil {
+		return "" // The catalog will refuse it too.
+	}
+	change := &m.role.duties.members
+	change.operation = op
+	change.waitsFor, change.asked = fmt.Sprintf("%s %s is waiting: %s", op.Kind, op.Server, m.stepToward(op)), m.now
+	return change.waitsFor
+}
+
+// stepToward proposes an operation's next entry, if it may, and returns what the operation now waits for.
+func (m *Member) stepToward(op catalog.Operation) (waitsFor string) {
+	const committing = "the store is committing a step of it"
+	current := m.catalog.Membership
+	if !m.caughtUp() || !m.hasLatestMembership() || m.role.duties.membership {
+		return committing
+	}
+	next := withoutUnsaved(current, func(address ids.Address) bool { return slices.Contains(op.Members, address) && !m.sound(address) })
+	switch {
+	case op.Kind == catalog.AddMember:
+		next, waitsFor = m.stepToAdd(next, op.Server)
+	case current.Has(op.Server):
+		next, waitsFor = m.stepToRemove(next, op)
+	case current.Joining == op.Server:
+		next.Joining = ""
+	case next.Leaving != "":
+		waitsFor = "it has not saved its removal yet"
+	}
+	if waitsFor != "" {
+		return waitsFor
+	}
+	m.proposeOnce(&m.role.duties.membership, &catalog.Command{Membership: &next})
+	return committing
+}
+
+func (m *Member) stepToAdd(next catalog.Membership, newcomer ids.Address) (_ catalog.Membership, waitsFor string) {
+	if next.Joining != newcomer && next.Leaving != newcomer {
+		if m.stranger(newcomer) == nil && !m.reachableAt(newcomer) {
+			return next, "the leader hears nothing from that address. Start `tso store` there, with --peers naming the members and itself"
+		}
+		next.Joining = newcomer
+		return next, ""
+	}
+	if why := cmp.Or(m.unsettled(next), m.unfit(m.peerAt(newcomer))); why != "" {
+		return next, why
+	}
+	next.Members, next.Joining = slices.Sorted(slices.Values(append(slices.Clone(next.Members), newcomer))), ""
+	next.Unsaved = next.Members
+	return next, m.lacksMajority(next)
+}
+
+func (m *Member) stepToRemove(next catalog.Membership, op catalog.Operation) (_ catalog.Membership, waitsFor string) {
+	if why := m.unsettled(next); why != "" {
+		return next, why
+	}
+	next.Unsaved, next.Leaving = next.Members, op.Server
+	next.Members = slices.DeleteFunc(slices.Clone(next.Members), func(a ids.Address) bool { return a == op.Server })
+	if why := m.lacksMajority(next); why != "" {
+		return next, why
+	}
+	if op.Server == m.self.address {
+		m.handOverLead()
+		return next, "the leader is handing over to another member"
+	}
+	return next, ""
+}
+
+// unsettled says why the last change does not allow another yet, or returns "".
+func (m *Member) unsettled(current catalog.Membership) string {
+	change := &m.role.duties.members
+	switch {
+	case len(current.Unsaved) > 0:
+		return fmt.Sprintf("%v have yet to save the last change. Bring back any that is down, or remove it first, or destroy its disk and name it with --destroyed", current.Unsaved)
+	case change.since != current.Since || change.applied == 0:
+		return "a majority has yet to apply the last change"
+	case change.applied.Within(lease.GrantLength(m.longestLease()), m.now):
+		return "leases from before the last change may not have run out"
+	}
+	return ""
+}
+
+// unfit says why a newcomer cannot count as a member yet, or returns "".
+func (m *Member) unfit(p *peer) string {
+	switch heartbeat := &p.heartbeat; {
+	case !m.reachable(p):
+		return "it and the leader do not hear each other"
+	case !heartbeat.Proven || !heartbeat.CanCommit || heartbeat.Committed.Before(m.catalog.Membership.Updated):
+		return "it is catching up with the log. If this lasts, its own log says why"
+	case heartbeat.Build.Newest < m.catalog.Version:
+		return fmt.Sprintf("it runs %s, which cannot run cluster version %d", heartbeat.Build.Name, m.catalog.Version)
+	case !m.healthy(p):
+		return "its disk is slow, or it has not had steady links with a majority for a second"
+	case heartbeat.ServersHeard < m.serversHeard():
+		return fmt.Sprintf("only %d servers reach it, and %d reach the leader", heartbeat.ServersHeard, m.serversHeard())
+	}
+	return ""
+}
+
+// lacksMajority says why the store would stop under a membership, or returns "".
+func (m *Member) lacksMajority(next catalog.Membership) string {
+	failing := slices.DeleteFunc(slices.Clone(next.Members), m.sound)
+	if len(next.Members)-len(failing) >= lease.Majority(len(next.Members)) {
+		return ""
+	}
+	return fmt.Sprintf("it would leave the store without a healthy majority, since %v are down or failing", failing)
+}
+
+// sound reports whether the process at an address is proven and healthy.
+func (m *Member) sound(address ids.Address) bool {
+	p := m.peerAt(address)
+	return p != nil && m.voter(p) && m.healthy(p)
+}
+
+// serversHeard counts the live servers that have renewed with this member within the last second.
+func (m *Member) serversHeard() (n int) {
+	for _, c := range m.contacts.all {
+		if s := m.catalog.Incarnation(c.address, c.incarnation); s != nil && s.State == catalog.Live && c.round != 0 && c.heard.Within(time.Second, m.now) {
+			n++
+		}
+	}
+	return n
+}
+
+// settleMembers follows the spread of the last change, whether or not an operator is waiting.
+func (m *Member) settleMembers() {
+	current, change := m.catalog.Membership, &m.role.duties.members
+	if change.since != current.Since {
+		change.since, change.applied = current.Since, 0
+	}
+	if change.applied == 0 && m.count(func(p *peer) bool { return p.heartbeat.Membership.Applied == current.Since }) >= m.majority() {
+		change.applied = m.now
+	}
+	if len(current.Unsaved) == 0 {
+		return
+	}
+	next := withoutUnsaved(current, func(address ids.Address) bool {
+		return m.reachableAt(address) && m.peerAt(address).heartbeat.Membership.Saved == current.Since
+	})
+	if len(next.Unsaved) < len(current.Unsaved) {
+		m.proposeOnce(&m.role.duties.membership, &catalog.Command{Membership: &next})
+	}
+}
+
+// withoutUnsaved returns a membership that no longer waits for the addresses that match.
+func withoutUnsaved(membership catalog.Membership, match func(ids.Address) bool) catalog.Membership {
+	membership.Unsaved = slices.DeleteFunc(slices.Clone(membership.Unsaved), match)
+	if !slices.Contains(membership.Unsaved, membership.Leaving) {
+		membership.Leaving = ""
+	}
+	return membership
+}
+
+// memberChangeWait says what an operator's change of members is waiting for, or returns "".
+func (m *Member) memberChangeWait() string {
+	// A command that waits is repeated twice a second.
+	if change := &m.role.duties.members; change.asked.Within(time.Second, m.now) && m.catalog.AwaitsMembers(change.operation) {
+		return change.waitsFor
+	}
+	return ""
+}

@@ -1,0 +1,42 @@
+package chaos
+
+import (
+	"context"
+	"os"
+
+	"github.com/ledgerline/tso/internal/lab/cluster"
+)
+
+// replaceMember replaces a member by one at a new address, while the episode's other faults go on. If the member is to
+// be dead, it first loses its process and its disk. An episode has one replacement at most.
+func (s *stage) replaceMember(victims []string, dead bool) *Fault {
+	// A dead member counts as a bad disk. A strict store that had to restart without it would wait for ever.
+	dead = dead && !s.Strict && s.badDisks < len(s.members)/2
+	if s.replacing {
+		return nil
+	}
+	f := s.onProcesses(victims, func(ctx context.Context, p *cluster.Process, _ func()) error {
+		if dead {
+			p.Kill()
+			if err := os.RemoveAll(p.DataDir); err != nil {
+				return err
+			}
+		}
+		return s.cluster.ReplaceMember(ctx, p)
+	})
+	if f == nil {
+		return nil
+	}
+	s.replacing = true
+	if dead {
+		s.badDisks++
+	} else {
+		f.Impaired = nil
+	}
+	return f
+}
+
+// memberships returns the sets of members that an episode has passed through, given those before and after it.
+func memberships(before, after []string) [][]string {
+	return [][]string{before, append(without(after, before), before...), after}
+}

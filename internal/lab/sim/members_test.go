@@ -1,0 +1,241 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+func addMember(m *Machine) catalog.Operation {
+	return catalog.Operation{Kind: catalog.AddMember, Server: m.Address}
+}
+
+// removeMember waits for the member to save its removal, and removeDead declares its disk destroyed instead.
+func removeMember(m *Machine) catalog.Operation {
+	return catalog.Operation{Kind: catalog.RemoveMember, Server: m.Address}
+}
+
+func removeDead(m *Machine) catalog.Operation {
+	return catalog.Operation{Kind: catalog.RemoveMember, Server: m.Address, Members: []ids.Address{m.Address}}
+}
+
+func (s scenario) replace(old *Machine) {
+	s.t.Helper()
+	s.do(addMember(s.NewMember()))
+	s.do(removeDead(old))
+	old.Retire()
+}
+
+// try repeats an operation for some time, whether or not the store will allow it.
+func (s scenario) try(d time.Duration, op catalog.Operation) bool {
+	_, ok := s.Do(d, op)
+	return ok
+}
+
+// halfAdd begins to add a newcomer, and gives up once the newcomer has caught up.
+func (s scenario) halfAdd() *Machine {
+	newcomer := s.NewMember()
+	s.Run(200 * ms)
+	s.begin(addMember(newcomer))
+	s.Run(2 * time.Second)
+	s.expect(s.Catalog().Membership.Joining == newcomer.Address, "the newcomer is not joining")
+	return newcomer
+}
+
+// askBothSides has the first client, and then another, ask for tenant 1 again and again. Two primaries would be caught out of order.
+func (s scenario) askBothSides(d time.Duration) {
+	for end := s.now + d; s.now < end && s.failure == nil; s.Run(20 * ms) {
+		s.Clients[0].Call(1, 1, 100*ms)
+		s.Clients[1].Call(1, 1, 100*ms)
+	}
+}
+
+func (s scenario) cutOff(side ...*Machine) (heal func()) { return s.Cut(side, s.Others(side...)) }
+
+func TestNobodyNoticesTheStoreGrowShrinkAndBeReplaced(t *testing.T) {
+	s := newScenario(t, withLease(lease.Min))
+	s.Run(time.Second)
+	first, epoch, calls := s.Members, s.group(1).Epoch, len(s.judge.calls)
+	fourth := s.NewMember()
+	s.do(addMember(fourth))
+	fifth := s.NewMember()
+	s.do(addMember(fifth))
+	s.expect(len(s.Members) == 5, "the store has %v", s.Members)
+	s.do(removeMember(fourth))
+	s.do(removeMember(fifth))
+	s.Leader().Retire()
+	for _, old := range slices.Concat(where(first, func(m *Machine) bool { return m.retired }), where(first, (*Machine).running)) {
+		s.replace(old)
+	}
+	s.served()
+	s.expect(len(s.Members) == 3 && !slices.ContainsFunc(first, func(m *Machine) bool { return slices.Contains(s.Members, m) }), "the store has %v", s.Members)
+	s.expect(s.group(1).Epoch == epoch, "a group has changed its primary")
+	longest := history.LongestWaits(s.judge.calls[calls:]).Longest()
+	s.expect(longest.Wait() <= 10*ms, "a caller waited %v: %v", longest.Wait(), longest)
+	for _, client := range s.Clients {
+		s.expect(slices.Equal(slices.Sorted(slices.Values(client.process.(*clientShell).Store())), addressesOf(s.Members)), "%v has not learned the members", client)
+	}
+}
+
+func TestThoseWhoMissedEveryChangeFindTheNewMembers(t *testing.T) {
+	s := newScenario(t)
+	idle, cut, stopped := s.NewClient(), s.Servers[0], s.Servers[1]
+	for tenant := range ids.TenantID(3) {
+		s.get(idle, tenant+1)
+	}
+	heal := s.cutOff(cut)
+	stopped.Kill()
+	for _, old := range s.Members {
+		s.replace(old)
+	}
+	heal()
+	stopped.Start()
+	s.until("both servers are live", func() bool {
+		return s.Catalog().Servers[cut.Address].State == catalog.Live && s.Catalog().Servers[stopped.Address].State == catalog.Live
+	})
+
+	s.Primary(3).Kill() // The only server that the client would ask about a tenant that has no route.
+	call := idle.Call(99, 1, recoveryLimit)
+	s.Await(2*recoveryLimit, func() bool { return call.Ended })
+	s.expect(call.Outcome == history.Unknown, "the idle client did not find the store: %v", call.Call)
+}
+
+func TestMemberWithAnEmptyDiskRejoinsMembersThatItsCommandLineDoesNotName(t *testing.T) {
+	s := newScenario(t)
+	first := s.Members
+	s.replace(first[1])
+	s.replace(first[2])
+	first[0].SwapDisk(nil)
+	first[0].Start()
+	s.until("the member has joined", func() bool { return first[0].member().Ready() == nil })
+}
+
+func TestChangeWaitsRatherThanLeaveTheStoreWithoutAMajority(t *testing.T) {
+	s := newScenario(t)
+	followers := s.followers()
+	followers[0].Kill()
+	s.Run(time.Second)
+	s.expect(!s.try(2*time.Second, removeMember(followers[1])), "the last live follower was removed")
+	said := s.Leader().member().Status(s.Leader().do).MemberChange
+	s.expect(strings.Contains(said, "without a healthy majority"), "the status says %q", said)
+}
+
+func TestNewcomerThatServersCannotReachIsNotAdded(t *testing.T) {
+	s := newScenario(t)
+	s.follower().Kill() // Every lease would need the newcomer's grant.
+	newcomer := s.NewMember()
+	heal := s.Cut([]*Machine{newcomer}, s.Servers[:1])
+	s.expect(!s.try(4*time.Second, addMember(newcomer)), "the newcomer was added")
+	heal()
+	s.do(addMember(newcomer))
+}
+
+func TestNewcomersGrantMakesNoLease(t *testing.T) {
+	s := newOrderScenario(t)
+	s.cutOff(s.halfAdd(), s.follower(), s.Primary(1), s.Clients[0])
+	s.askBothSides(2 * time.Second)
+}
+
+// The primary's view still shows the first three members. Two of those go on granting, while two of the latest three revoke it.
+func TestPrimaryThatMissedTwoChangesGetsNoLeaseFromTheOldMembers(t *testing.T) {
+	s := newOrderScenario(t)
+	primary, removed, kept := s.Primary(1), s.followers()[0], s.followers()[1]
+	newcomer := s.halfAdd()
+	s.Cut([]*Machine{removed}, where(s.Others(removed), func(m *Machine) bool { return m != primary }))
+	s.Run(time.Second)
+	s.Disturb(s.stores, []*Machine{primary}, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Grant == nil }})
+	s.do(addMember(newcomer))
+	s.do(removeDead(removed))
+	s.cutOff(primary, removed, kept, s.Clients[0])
+	s.askBothSides(2 * time.Second)
+}
+
+// The primary's long lease comes from two members, and neither is among the two that revoke it two changes later.
+func TestSecondChangeWaitsForLeasesFromBeforeTheFirst(t *testing.T) {
+	s := newOrderScenario(t, withLease(lease.Max))
+	primary, leader, removed := s.Primary(1), s.Leader(), s.follower()
+	newcomer := s.halfAdd()
+	s.Cut([]*Machine{primary}, []*Machine{leader, newcomer})
+	s.Run(2 * lease.Max)
+	s.get(s.Clients[0], 1)
+	s.cutOff(primary, s.Clients[0])
+	s.do(addMember(newcomer))
+	s.try(500*ms, removeMember(removed))
+	s.askBothSides(2 * lease.Max)
+}
+
+// restartBeside starts a store from an old disk and the disk of a member that has been cut off, beside the real store.
+func (s scenario) restartBeside(missed, reverted *Machine, old []byte) {
+	server := where(s.Servers, func(m *Machine) bool { return m != s.Primary(1) })[0]
+	s.HealNetwork()
+	s.cutOff(missed, reverted, server, s.Clients[0])
+	reverted.SwapDisk(old)
+	each([]*Machine{missed, server, s.Clients[0]}, (*Machine).Kill)
+	each([]*Machine{missed, server, s.Clients[0], reverted}, (*Machine).Start)
+	s.askBothSides(8 * time.Second)
+}
+
+func TestOneOldDiskAndAMemberThatMissedAChangeStartNoSecondStore(t *testing.T) {
+	s := newOrderScenario(t)
+	missed, reverted := s.followers()[0], s.followers()[1]
+	old := reverted.Backup()
+	s.cutOff(missed)
+	s.do(addMember(s.NewMember()))
+	s.try(3*time.Second, addMember(s.NewMember()))
+	s.restartBeside(missed, reverted, old)
+}
+
+func TestOneOldDiskAndAMemberThatMissedItsRemovalStartNoSecondStore(t *testing.T) {
+	s := newOrderScenario(t)
+	missed, reverted := s.followers()[0], s.followers()[1]
+	old := reverted.Backup()
+	s.cutOff(missed)
+	s.try(time.Second, removeMember(missed))
+	newcomer := s.NewMember()
+	s.Cut([]*Machine{missed}, []*Machine{newcomer})
+	s.try(3*time.Second, addMember(newcomer))
+	s.restartBeside(missed, reverted, old)
+}
+
+func TestOneOldDiskAndAMemberThatSavedTheChangesStartNoSecondStore(t *testing.T) {
+	s := newOrderScenario(t)
+	current, reverted := s.followers()[0], s.followers()[1]
+	old := reverted.Backup()
+	s.do(addMember(s.NewMember()))
+	s.do(addMember(s.NewMember()))
+	era := s.Catalog().Era
+	s.restartBeside(current, reverted, old)
+	s.expect(s.Catalog().Era == era, "the store has restarted")
+}
+
+func TestAdvanceWaitsForARemovedMemberToSaveItsRemoval(t *testing.T) {
+	s := newScenario(t)
+	removed := s.follower()
+	removed.HangDisk()
+	s.expect(!s.try(time.Second, removeMember(removed)), "the removal was confirmed, though the member has not saved it")
+	advance := s.advance(2, time.Hour)
+	s.expect(!s.try(time.Second, advance), "the advance was confirmed")
+	s.do(removeDead(removed))
+	s.do(advance)
+}
+
+func TestForgottenServerLeavesItsGroupsAndMayRegisterAgain(t *testing.T) {
+	s := newScenario(t)
+	server := s.Primary(1)
+	forget := catalog.Operation{Kind: catalog.RemoveServer, Server: server.Address}
+	s.expect(!s.try(2*time.Second, forget), "a running server was forgotten")
+	server.Kill()
+	s.do(forget)
+	listed := s.Catalog().GroupsWhere(func(g *catalog.Group) bool { return slices.Contains(g.Members, server.Address) })
+	s.expect(s.Catalog().Servers[server.Address] == nil && listed == nil, "the server is still in the catalog")
+	server.Start()
+	s.until("the server has registered", func() bool { return s.Catalog().Servers[server.Address] != nil })
+	s.served()
+}

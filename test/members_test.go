@@ -1,0 +1,146 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+)
+
+func (r *rig) newMember() *cluster.Process {
+	r.t.Helper()
+	p, err := r.NewMember()
+	r.must(err)
+	return p
+}
+
+// hasVoters fails unless the status comes to list exactly the cluster's members, all as voters.
+func (r *rig) hasVoters(count int) {
+	r.t.Helper()
+	r.await("the members are all voters", func(s cluster.Status) bool {
+		other := func(m cluster.Member) bool { return !m.Voter || !slices.Contains(r.Store(), m.Address) }
+		return len(s.Store.Members) == count && !slices.ContainsFunc(s.Store.Members, other)
+	})
+}
+
+func TestStoreGrowsToFiveMembersAndShrinksBack(t *testing.T) {
+	r := start(t, shape{ahead: true})
+	first := r.Members()
+	r.must(r.AddMember(deadline(t, patience), r.newMember()))
+	fifth := r.newMember()
+	r.must(r.AddMember(deadline(t, patience), fifth))
+	r.hasVoters(5)
+	if said := r.run("member add %s", fifth.Address); !strings.Contains(said, "Destroy every copy") {
+		t.Errorf("the command does not warn of old copies of disks: %s", said)
+	}
+
+	// Five members outlive two of the first three, and those come back with their first command lines.
+	first[0].Kill()
+	first[1].Kill()
+	r.primary(1).Kill()
+	r.servesAll()
+	r.restart(slices.DeleteFunc(r.Processes(), (*cluster.Process).Running)...)
+
+	for range 2 {
+		leader := r.leader()
+		r.must(r.RemoveMember(deadline(t, patience), leader))
+		r.run("member remove %s", leader.Address)
+		awaitLog(t, leader, "not one of the store's members")
+	}
+	r.hasVoters(3)
+}
+
+func TestEveryMemberIsReplacedByOneAtANewAddress(t *testing.T) {
+	replaceEveryMember(t, cluster.Config{})
+}
+
+// Tickets last so briefly here that the clients need new ones from members that they were never told of.
+func TestEveryMemberIsReplacedByOneAtANewAddressUnderTLS(t *testing.T) {
+	longTest(t)
+	replaceEveryMember(t, cluster.Config{Secure: true, MemberFlags: []string{"--ticket-life", "4s"}})
+}
+
+func replaceEveryMember(t *testing.T, config cluster.Config) {
+	r := start(t, shape{Config: config, ahead: true})
+	first := r.Members()
+	first[0].Kill()
+	for _, p := range first {
+		r.must(r.ReplaceMember(deadline(t, patience), p))
+		r.must(os.RemoveAll(p.DataDir))
+	}
+	r.hasVoters(3)
+
+	// Only the store can say that a tenant is unknown, so the client must have learned where the store now is.
+	if _, err := r.library.Next(deadline(t, promise), 1_000_000); !errors.Is(err, tso.ErrUnknownTenant) {
+		t.Errorf("asking for an unknown tenant gave %v", err)
+	}
+	r.primary(1).Kill()
+	r.servesAll()
+
+	// The first newcomer's command line names only itself and members that are gone.
+	for _, p := range r.Members() {
+		p.Kill()
+	}
+	for _, p := range r.Members() {
+		r.must(p.Start())
+	}
+	r.servesAll()
+}
+
+func TestRemovedMemberShowsTheWayToTheStore(t *testing.T) {
+	r := start(t, shape{idle: true})
+	old := r.Members()[0]
+	r.must(r.AddMember(deadline(t, patience), r.newMember()))
+	r.must(r.RemoveMember(deadline(t, patience), old))
+	old.Kill()
+	r.must(old.Start())
+
+	client, err := tso.Dial(deadline(t, patience), []string{old.Address})
+	r.must(err)
+	defer client.Close()
+	_, err = client.Next(deadline(t, promise), 1)
+	r.must(err)
+	r.run("tenant create 1000 --store %s", old.Address)
+	server := r.Servers()[0]
+	server.Kill()
+	server.Args[slices.Index(server.Args, "--store")+1] = old.Address
+	r.restart(server)
+
+	r.must(r.AddMember(deadline(t, patience), old))
+	r.hasVoters(4)
+}
+
+func TestMemberThatCannotJoinSaysWhy(t *testing.T) {
+	r := start(t, shape{idle: true})
+	newcomer := r.newMember()
+	rejects(t, r.Cluster, "member add --timeout 6s "+newcomer.Address, "hears nothing from that address")
+	r.must(newcomer.Start())
+	awaitLog(t, newcomer, "add it with `tso member add")
+
+	rejects(t, r.Cluster, "member add nonsense", "not a host:port")
+	r.must(r.RemoveMember(deadline(t, patience), r.Members()[0]))
+	rejects(t, r.Cluster, "member remove "+r.Members()[0].Address, "the fewest")
+}
+
+func TestServerThatHasLeftIsForgotten(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{Servers: 4}})
+	server := r.primary(1)
+	r.run("server drain %s", server.Address)
+	rejects(t, r.Cluster, "server remove "+server.Address, "is running")
+	server.Kill()
+	r.run("server remove %s", server.Address)
+	r.run("server remove %s", server.Address)
+	if said := r.run("status --json"); strings.Contains(said, `"address":"`+server.Address) {
+		t.Errorf("the status still lists the server: %s", said)
+	}
+	for _, g := range r.status().Groups {
+		if slices.Contains(g.Members, server.Address) {
+			t.Errorf("group %d still lists the server", g.ID)
+		}
+	}
+	r.restart(server)
+}
