@@ -33,6 +33,8 @@ no entry of their own, so they are noted afterwards, and that note can be lost w
 One list would let a round of the balancer, or a stranger's denied calls, push out an operator's command. Each kind has its own, so that cannot happen at any rate. Denied calls are also limited to one in
 10 s at each member, since each costs a write to every disk.
 
+The price is in snapshots: at 2,000 groups, full lists take one from 240 to 830 KB, and from 1.5 to 2.6 ms.
+
 ## What we got wrong
 
 - **The status was already too slow.** We had measured it only at 2,000 groups. At 100,000 it kept the member's core for 55 to 75 ms, four times a second while a page was open. It now copies

@@ -99,7 +99,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.promoteSuccessors(vacant, c.anyServer())
 		c.recordAdopted(vacant)
 	case cmd.Note != nil:
-		c.record(*cmd.Note)
+		c.recordNote(*cmd.Note)
 	case cmd.Saved != nil:
 		c.useSaved(cmd.Saved)
 	case cmd.Membership != nil:

@@ -15,8 +15,8 @@ import (
 // so no change of leader can separate the two. No decision rests on the history, and a backup leaves it out.
 
 const (
-	// MaxEvents is how many events of each kind are kept. All kinds together are then about as large as the rest of
-	// a catalog of 2,000 groups.
+	// MaxEvents is how many events of each kind are kept. With events of usual length, all kinds together then add
+	// 600 KB and a millisecond to a snapshot.
 	MaxEvents = 500
 	// maxEventIDs is how many tenants, and how many groups, one event lists: all the groups of a busy server.
 	maxEventIDs = 128
@@ -137,6 +137,16 @@ func (c *Catalog) recordCommand(op Operation) {
 		e.Groups = append([]ids.GroupID{op.Target}, op.Groups...)
 	}
 	c.record(e)
+}
+
+// recordNote records an event that the leader has worded. If the leader has refused a repeat of a command that was
+// waiting, the note ends that command's event.
+func (c *Catalog) recordNote(e Event) {
+	if e.Result == Refused && c.History.commandAt(e.ID) >= 0 {
+		c.recordResult(e.ID, &Error{Problem: e.Reason})
+	} else {
+		c.record(e)
+	}
 }
 
 // recordResult completes the event of the command with the given ID.

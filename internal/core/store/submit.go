@@ -70,7 +70,7 @@ func (m *Member) checkProcess(op catalog.Operation) *catalog.Error {
 func (m *Member) noteRefusal(op catalog.Operation, why *catalog.Error) {
 	if op.Event != nil {
 		e := *op.Event
-		e.Result, e.Reason = catalog.Refused, why.Error()
+		e.ID, e.Result, e.Reason = op.ID, catalog.Refused, why.Problem
 		m.forward(&catalog.Command{Note: &e})
 	}
 }
