@@ -98,12 +98,14 @@ func (s *fixture) flap(address ids.Address, times int) {
 }
 
 func TestFlappingServerWaitsLongerEachTime(t *testing.T) {
-	s := begin(t, 3, 1, 30, 600)
-	s.pass(30)
-	s.flap("s1", 4)
-	s.wantStill(39, "s1 has failed four times")
-	s.pass(2)
-	s.wantPrimaries("s1", 10, 10)
+	for failures, seconds := range map[int]int{2: 2, 3: 9, 4: 39, 5: 159} {
+		s := begin(t, 3, 1, 30, 600)
+		s.pass(30)
+		s.flap("s1", failures)
+		s.wantStill(seconds, fmt.Sprintf("s1 has failed %d times", failures))
+		s.pass(2)
+		s.wantPrimaries("s1", 10, 10)
+	}
 }
 
 func TestServerThatFailsOnlyNowAndThenGetsItsShareBackAtOnce(t *testing.T) {

@@ -207,7 +207,9 @@ func (r *run) leaveFaulty(m *Machine, servers []*Machine) {
 // flap does and undoes a fault, for the rest of the phase.
 func (r *run) flap(m *Machine, f fault, period time.Duration) {
 	undo := f(r, m)
-	r.lastFault = r.now
+	if m.drive == nil {
+		r.lastFault = r.now // A server's new lease must be waited out. A store member that is not needed may cost nothing.
+	}
 	r.later(r.about(period), func() {
 		undo()
 		r.later(r.about(period), func() { r.flap(m, f, period) })
