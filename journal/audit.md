@@ -229,3 +229,33 @@ All four overloads passed, the hardest in 26 s of its 30; that one has failed as
 
 Only a unit test covers a primary that is hidden from both its clients and a *strained* standby, whose claim now takes 2.5 s longer.
 And the rule for advances changed once more after the log's version rose to 2, so no build from before 4e387e9 may be mixed with a later one.
+
+## After the work on failover
+
+An independent check of commit 6cfaf37, with a harness of its own. Each run was made once. **The real processes gave no wrong answer. Reading found one, and the simulator confirmed it.**
+
+Six clusters of six servers ran side by side on eight cores: the adaptive lease and fixed ones of 30 ms, 40 ms and 3 s; three and five members; half of them under TLS.
+Each met 36 kinds of episode: kills, pauses of 20 ms to 11 s, cuts in one or both directions, slow links, no UDP, old and empty disks, restarts of the store, and transfers.
+Callers used the Go client, HTTP, gRPC and TiKV's client, and a leased stream asked each server directly. The checker caught a doctored record, and a build whose leases last 300 ms too long.
+
+| promise | verdict on 245 episodes, 5,206,382 calls and 6,346 confirmed operations |
+|---|---|
+| 1 to 4: no duplicate, order, no guess, "unknown tenant" | held |
+| 5: service within 10 s | held; 6.6 s at worst, for TiKV's client, and 6.0 s for the others |
+| 6 to 8: operations, 775 advances, disks | held; no other tenant ran over 6.0 s ahead |
+| 9 and 10; frozen clocks; `--strict`; overload; random loss and delay; the figures | **not checked** from outside. The cores were busy, so adaptive leases were mostly well above 30 ms |
+
+**A backward timestamp under the adaptive lease.** A leased reply leaves under a lease of 250 ms while the grants for one of 30 ms are on their way. Those grants confirm an earlier request of the
+same client, whose reply overtakes the leased one and becomes its anchor. The new anchor hides a first freeze of the primary's clock, which used up the long lease. The long lease's tolerance hides
+a second, of 21 ms, and by then a successor has answered. `spec/freeze.pml` has one request at a time, and so cannot see this. Fixed leases and confirmed requests are not affected.
+
+Reading found no way back through the grant path's lock, a follower that keeps its log in a restart, or the larger room after a restart.
+
+| change to a test | verdict |
+|---|---|
+| `TestFlappingServerWaitsLongerEachTime` | It follows a new rule, under which failures during a probation do not count. It checked one length, and now checks four |
+| `TestServerOnProbationIsRelieved…`; the power cuts; who may send a grant | As strict. A missing sync of a new directory still fails the power cuts, and a grant can no longer share a message |
+| Half of a member's simulated pauses spare its grant path | As strict: whole pauses remain, and brief ones were added |
+| A flapping store member restarted the clock of the calls after a healing | **Looser** than before. Only a flapping server does so again; 4,383 fresh seeds pass |
+| "Reachable" in `sim/reach.go` | A fair reading, and stricter during faults. But it takes a group's members from the catalog, so it would excuse a store that dropped a group's only reachable member. It demands service up to 25 ms a message and 100 ms a sync, which is less than the guarantees claim |
+| Leases over 1 s are not besieged, and a siege ends before the last operation | No looser than the old runs, which had no siege. But both were chosen after runs had failed, so [those misses](promise.md) are open and no test shows them |
