@@ -249,6 +249,10 @@ Callers used the Go client, HTTP, gRPC and TiKV's client, and a leased stream as
 same client, whose reply overtakes the leased one and becomes its anchor. The new anchor hides a first freeze of the primary's clock, which used up the long lease. The long lease's tolerance hides
 a second, of 21 ms, and by then a successor has answered. `spec/freeze.pml` has one request at a time, and so cannot see this. Fixed leases and confirmed requests are not affected.
 
+The first cure was for a reply to carry the tolerance of the shortest lease that was held or asked for. It passed the story, but by our reasoning it left a hole: the short round
+could have run out altogether before the leased reply left. So the client now checks a reply against the anchor that it had when the request left. That anchor's round was granted
+before the request was sent, which is the only case that the model had ever shown to be safe. The model has the overlap now, and gives a wrong answer without this rule (`earlier_anchor`).
+
 Reading found no way back through the grant path's lock, a follower that keeps its log in a restart, or the larger room after a restart.
 
 | change to a test | verdict |

@@ -1,5 +1,6 @@
 /* The primary's clock may stop at any time, for any time, and the primary wakes believing
- * in its lease. The client opts out of confirmation, and checks that clock against its own. */
+ * in its lease. The client opts out of confirmation, and checks that clock against its own.
+ * One request at a time is enough while earlier_anchor is kept: a leased request then depends only on a confirmed one that ended before it. */
 
 #define MEMBERS   1 /* lease.pml and confirm.pml cover majorities. */
 #define SHORT     1
@@ -16,6 +17,7 @@ mtype = {
 	own_anchor,        /* The check uses an anchor from the same incarnation. */
 	confirmed_anchor,  /* Only a confirmed reply sets an anchor. */
 	anchor_at_send,    /* An anchor's c0 is the client's clock when the request was sent. */
+	earlier_anchor,    /* The check uses an anchor that was set before the leased request was sent. */
 	young_anchor,      /* An anchor is not used once it can have drifted by more than DRIFT. */
 	lag_from_reply,    /* TOLERANCE is that of the lease in the reply being checked, not of the lease in the anchor's. */
 	age_from_reply,    /* So is DRIFT. */
@@ -31,6 +33,7 @@ mtype = {
 
 byte request = IDLE, before;
 bool leased;          /* The request opts out of confirmation. */
+bool overtaken;       /* A confirmed request still waits at the primary, while a leased one is under way. */
 bool fresh, won;      /* fresh: the open round began after the request arrived. won: a majority granted such a round. */
 
 /* c and s are the client's and the primary's clocks, and c0 and s0 are their readings in the anchor.
@@ -47,8 +50,8 @@ byte aged;   /* The same, when a leased request was sent. */
 byte held, in_reply, in_anchor;
 
 #define anchoring (request != IDLE && !leased)
-#define past_s0 (anchored || anchoring && request >= ARRIVED)
-#define past_c0 (anchored || anchoring)
+#define past_s0 (anchored || overtaken || anchoring && request >= ARRIVED)
+#define past_c0 (anchored || overtaken || anchoring)
 #define unread (leased && (request == SENT || !kept(same_reading)))
 
 /* One tick of the members' and the client's clocks is n of the primary's. */
@@ -68,7 +71,7 @@ inline finish() {
 	:: !anchored -> drop_anchor()
 	:: else
 	fi;
-	request = IDLE; before = 0; leased = false; fresh = false; won = false; shown = 0; aged = 0; in_reply = 0
+	request = IDLE; before = 0; leased = false; overtaken = false; fresh = false; won = false; shown = 0; aged = 0; in_reply = 0
 }
 
 #define kept_pace (shown <= TOLERANCE((kept(lag_from_reply) -> in_reply : in_anchor)))
@@ -83,8 +86,8 @@ active proctype world() {
 	:: d_step { tick(1) }
 	:: d_step { gained < (kept(young_anchor) -> DRIFT(LONG) : FAR) -> gained = gained + past_s0; tick(2) }
 
-	:: d_step { begin_round(SHORT); fresh = request == ARRIVED }
-	:: d_step { begin_round(LONG); fresh = request == ARRIVED }
+	:: d_step { begin_round(SHORT); fresh = request == ARRIVED || overtaken }
+	:: d_step { begin_round(LONG); fresh = request == ARRIVED || overtaken }
 	:: d_step {
 		round_won -> round = (kept(latest_round) -> round : max(round, lease));
 		held = asked; take_lease(); won = won || fresh; fresh = false
@@ -104,6 +107,11 @@ active proctype world() {
 		request == IDLE && last < CEILING -> request = SENT; before = highest;
 		leased = true; shown = max(lag, 0); aged = gained
 	}
+	:: d_step {
+		request == ARRIVED && !kept(earlier_anchor) -> request = SENT; before = highest;
+		leased = true; shown = max(lag, 0); aged = gained; overtaken = true
+	}
+	:: d_step { overtaken && won -> overtaken = false; anchored = true }
 	:: d_step { request == SENT && leased && lease > 0 -> answer() }
 	:: d_step { request == ANSWERED && leased && trusted -> receive(last, before); finish() }
 	:: d_step { request == ANSWERED && !kept(confirmed_anchor) -> drop_anchor(); anchored = true; finish() }

@@ -24,6 +24,9 @@ const driftDivisor = 5000
 //
 // How far the clocks may part depends on the length of the primary's lease, which changes. So a reply is checked
 // by the tolerance that it carries itself, and never by that of the reply which set the anchor.
+//
+// A reply is checked against the anchor that we had when its request left. An anchor vouches only for the lease of the
+// round that confirmed it, and for later ones. One that was set meanwhile may be newer than the lease in the reply.
 type anchor struct {
 	incarnation  ids.Incarnation
 	ours, theirs clock.Instant
@@ -56,15 +59,17 @@ func (d *destination) checkClock(now clock.Instant, g *datagram, e *entry, reply
 		return true // The forwarder's own request was confirmed. That tells us nothing about its clock, so it sets no anchor.
 	}
 	a.tolerance = reply.Tolerance
-	switch {
-	case !e.leased:
+	if !e.leased {
 		if g.sent > a.ours {
 			*a = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, tolerance: reply.Tolerance, luck: uint8(g.id >> 8)}
 		}
 		return true
-	case reply.Incarnation == a.incarnation && a.usable(g.sent) && a.keptPace(g.sent, now, reply.Clock):
-		return true
 	}
-	*a = anchor{tolerance: reply.Tolerance}
-	return false
+	then := g.anchor
+	then.tolerance = reply.Tolerance
+	trusted := reply.Incarnation == then.incarnation && then.usable(g.sent) && then.keptPace(g.sent, now, reply.Clock)
+	if !trusted && a.ours == then.ours {
+		*a = anchor{tolerance: reply.Tolerance}
+	}
+	return trusted
 }

@@ -15,6 +15,7 @@ type datagram struct {
 	to      *destination
 	address ids.Address
 	sent    clock.Instant
+	anchor  anchor // The destination's, when the datagram was sent.
 	timer   timer
 
 	entries []entry
@@ -58,7 +59,7 @@ func (c *Core) newDatagram(to *destination) *datagram {
 	for c.datagrams[id] != nil {
 		id = firstID(wire.RequestID(c.config.Rand.Uint64()))
 	}
-	*g = datagram{id: id, to: to, address: to.address, sent: c.now, timer: g.timer, entries: g.entries[:0]}
+	*g = datagram{id: id, to: to, address: to.address, sent: c.now, anchor: to.anchor, timer: g.timer, entries: g.entries[:0]}
 	c.datagrams[id] = g
 	return g
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -179,4 +180,71 @@ func TestBriefFreezeUnderAShortLeaseFoolsNoClientThatAnchoredUnderALongOne(t *te
 	s.askOften(1, 500*ms)
 	heal()
 	s.served()
+}
+
+// A leased reply leaves under a long lease, while the grants of a short one are on their way. Those grants then confirm
+// an earlier request, whose reply overtakes the leased one and becomes its anchor. That anchor hides the freeze that used
+// up the long lease, so the leased reply must not be checked against it.
+func TestLeasedReplyIsNotCheckedAgainstALaterAnchor(t *testing.T) {
+	s := newOrderScenario(t, withLease(adaptive))
+	s.untilLeasesAreShortest()
+	each(s.Clients, (*Machine).Kill) // Their requests would begin early rounds.
+	old := s.Primary(1)
+	fooled, witness := s.NewClient(), s.NewClient()
+	primary, toFooled := []*Machine{old}, []*Machine{fooled}
+	s.get(fooled, 1)
+	s.get(witness, 1)
+	s.Run(15 * time.Second) // The anchor is now due for a refresh, but still usable.
+	defer s.Cut(toFooled, s.Others(fooled, old))()
+	defer s.Cut([]*Machine{witness}, primary)()
+
+	// A stall that the rest of the cluster does not notice makes the primary's lease long for one round.
+	rest := s.Others(append(slices.Clone(s.Clients), old)...)
+	each(rest, (*Machine).Freeze)
+	old.Pause()
+	s.Run(400 * ms)
+	each(append(rest, old), (*Machine).Resume)
+	s.until("the lease is long", func() bool { return leaseOf(old) == lease.AdaptiveCap })
+
+	// The first freeze uses up the long lease. The store stalls for a part of it, and so suspects nothing.
+	old.Freeze()
+	each(s.Members, (*Machine).Pause)
+	s.Run(160 * ms)
+	each(s.Members, (*Machine).Resume)
+	s.Run(70 * ms)
+	old.Resume()
+
+	// The refresh goes with a call whose own reply is lost, and waits for the next round.
+	healReplies := s.Disturb(primary, toFooled, Noise{Loss: 1})
+	fooled.Call(1, 1, ms)
+
+	// The second freeze begins as that round asks for a short lease, and the store waits the short lease out.
+	asked := false
+	deliverGrants := s.Disturb(s.Members, primary, Noise{Stall: true, Only: func(m *msg.Message) bool { return asked && m.Grant != nil }})
+	s.Disturb(primary, s.Members, Noise{Only: func(m *msg.Message) bool {
+		asked = asked || m != nil && m.Renew != nil && m.Renew.Length == lease.Min
+		return false
+	}})
+	s.until("it asks for a short lease", func() bool { return asked })
+	defer s.Disturb(primary, s.Others(old, fooled), Noise{Loss: 1})()
+	defer s.Disturb(s.Members, primary, Noise{Loss: 1})()
+	old.Freeze()
+	fromSuccessor := witness.Call(1, 1, recoveryLimit)
+	s.Run(lease.Tolerance(lease.AdaptiveCap) - ms)
+	old.Resume()
+	s.until("the successor answers", func() bool { return fromSuccessor.Ended })
+	s.Run(10 * us) // The next call is sent strictly later.
+
+	healReplies()
+	replied := false
+	healLag := s.Disturb(primary, toFooled, Noise{Lag: 5 * ms, Only: func(*msg.Message) bool {
+		replied = true
+		return true
+	}})
+	fooled.Call(1, 1, 100*ms)
+	s.until("the old primary replies", func() bool { return replied })
+	s.expect(leaseOf(old) == lease.AdaptiveCap, "the reply did not leave under the long lease")
+	healLag()
+	deliverGrants()
+	s.Run(200 * ms)
 }
