@@ -42,7 +42,8 @@ type Credentials struct {
 	dir       string // Empty if there is nothing to reload.
 	log       *slog.Logger
 	reloading sync.Mutex
-	loaded    time.Time
+	loaded    time.Time     // When the last read of the files began.
+	reading   chan struct{} // Closed when the read under way ends. Nil if there is none.
 }
 
 // contents is an immutable snapshot of the credentials.
@@ -101,18 +102,34 @@ func (c *Credentials) reload() *contents {
 	if c.dir == "" {
 		return c.current.Load()
 	}
-	if c.reloading.TryLock() { // With TryLock, a hung disk delays one handshake and not all of them.
-		if time.Since(c.loaded) >= reloadInterval {
-			c.loaded = time.Now()
-			if files, err := read(c.dir); err == nil {
-				c.current.Store(files)
-			} else {
-				c.log.Warn("cannot reload the certificates; keeping the old ones", "dir", c.dir, "reason", err)
-			}
+	c.reloading.Lock()
+	if c.reading == nil && time.Since(c.loaded) >= reloadInterval {
+		c.loaded, c.reading = time.Now(), make(chan struct{})
+		go c.readAgain()
+	}
+	reading, began := c.reading, c.loaded
+	c.reloading.Unlock()
+	// Every handshake waits for the read, since the old contents may be hours old. The wait ends reloadInterval after
+	// the read began, so a hung disk delays only the first handshakes.
+	if reading != nil {
+		select {
+		case <-reading:
+		case <-time.After(time.Until(began.Add(reloadInterval))):
 		}
-		c.reloading.Unlock()
 	}
 	return c.current.Load()
+}
+
+func (c *Credentials) readAgain() {
+	if files, err := read(c.dir); err == nil {
+		c.current.Store(files)
+	} else {
+		c.log.Warn("cannot reload the certificates; keeping the old ones", "dir", c.dir, "reason", err)
+	}
+	c.reloading.Lock()
+	defer c.reloading.Unlock()
+	close(c.reading)
+	c.reading = nil
 }
 
 // config returns a configuration for one handshake.
