@@ -122,11 +122,12 @@ func connect(t *testing.T, network string, to *peer) net.Conn {
 }
 
 func TestMessagesArriveInOrderAndASnapshotFits(t *testing.T) {
+	// Filling this can stall the process for longer than a message may wait for its connection, so it comes first.
+	snapshot := bytes.Repeat([]byte("snapshot"), MaxPayloadBytes/8)
 	a, b := start(t, anyPort), start(t, anyPort)
 	for i := range 5000 {
 		a.Send(b.Address(), []byte(strconv.Itoa(i)))
 	}
-	snapshot := bytes.Repeat([]byte("snapshot"), MaxPayloadBytes/8)
 	a.Send(b.Address(), snapshot)
 	for i := range 5000 {
 		b.expect(t, a, strconv.Itoa(i))
