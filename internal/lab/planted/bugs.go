@@ -101,6 +101,12 @@ var bugs = []bug{
 	plant("the horizon of a restored cluster stands still while the store is down", "core/catalog/horizon.go",
 		"h.RestoredLimit+now.Past(h.RestoredAt)/2", "h.RestoredLimit"),
 
+	// Changes of the store's members; tested_bugs.go has more.
+	plant("Raft goes on counting the members that it began with", "core/store/peers.go",
+		"if old.Members != nil {", "if false {"),
+	plant("a server goes on counting the members that it began with", "core/server/renew.go",
+		"if slices.Equal(s.store.counted, membership.Members) {", "if s.store.counted != nil { s.store.setMembers(s.store.counted);"),
+
 	// Offsets.
 	plant("a primary adds no offset", "core/server/ask.go",
 		"First: first + offset,", "First: first + offset*0,"),

@@ -171,11 +171,18 @@ func TestSecondChangeWaitsForLeasesFromBeforeTheFirst(t *testing.T) {
 	s.askBothSides(2 * lease.Max)
 }
 
+func (s scenario) newMemberHiddenFrom(m *Machine) *Machine {
+	newcomer := s.NewMember()
+	s.Cut([]*Machine{m}, []*Machine{newcomer})
+	return newcomer
+}
+
 // restartBeside starts a store from an old disk and the disk of a member that has been cut off, beside the real store.
 func (s scenario) restartBeside(missed, reverted *Machine, old []byte) {
 	server := where(s.Servers, func(m *Machine) bool { return m != s.Primary(1) })[0]
 	s.HealNetwork()
 	s.cutOff(missed, reverted, server, s.Clients[0])
+	s.Run(10 * ms) // A message that was still on its way would give the real store away.
 	reverted.SwapDisk(old)
 	each([]*Machine{missed, server, s.Clients[0]}, (*Machine).Kill)
 	each([]*Machine{missed, server, s.Clients[0], reverted}, (*Machine).Start)
@@ -187,8 +194,8 @@ func TestOneOldDiskAndAMemberThatMissedAChangeStartNoSecondStore(t *testing.T) {
 	missed, reverted := s.followers()[0], s.followers()[1]
 	old := reverted.Backup()
 	s.cutOff(missed)
-	s.do(addMember(s.NewMember()))
-	s.try(3*time.Second, addMember(s.NewMember()))
+	s.do(addMember(s.newMemberHiddenFrom(missed)))
+	s.try(3*time.Second, addMember(s.newMemberHiddenFrom(missed)))
 	s.restartBeside(missed, reverted, old)
 }
 
@@ -198,9 +205,7 @@ func TestOneOldDiskAndAMemberThatMissedItsRemovalStartNoSecondStore(t *testing.T
 	old := reverted.Backup()
 	s.cutOff(missed)
 	s.try(time.Second, removeMember(missed))
-	newcomer := s.NewMember()
-	s.Cut([]*Machine{missed}, []*Machine{newcomer})
-	s.try(3*time.Second, addMember(newcomer))
+	s.try(3*time.Second, addMember(s.newMemberHiddenFrom(missed)))
 	s.restartBeside(missed, reverted, old)
 }
 
