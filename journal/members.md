@@ -50,4 +50,18 @@ Our first version failed a test on real processes: a client that was idle throug
 
 - A removal was committed, but only the removed member knew that when the power failed. The two that remained needed its vote, which it may not give.
   A member that has been told of a committed change, and finds it in its own log, now restarts with it applied.
+- A restart lost a removal, and a newcomer whose `--peers` lacked the removed member then refused its own disk. A disk is now refused at the start only if it shares no member with `--peers`.
 - The answer to a client's search for the store looked like good news, and ended the slow probing that an outage calls for: 1,374 datagrams, against 320 before the outage.
+
+## Waits
+
+`tso bench --fault change-members --servers 4 --rate 5000 --clients 16` grows the store from three to five and back, kills the leader, and replaces all three members: ten changes in about 11 s.
+These runs shared a machine with a load average of 50 to 120 on 32 cores, so the steady waits are long, and the leases probably were too. No run had a failover.
+
+| | longest wait before, ms | longest wait during, ms |
+|---|---|---|
+| Go client | 10.7, 6.9, 8.4 | 15.0, 7.6, 13.6 |
+| Go client, under TLS | 9.7, 11.1 | 13.3, 12.6 |
+| HTTP | 18.5 | 21.3 |
+
+In the simulator, the same sequence under a lease of 30 ms keeps every wait within 10 ms.

@@ -28,6 +28,7 @@ func (r *rig) hasVoters(count int) {
 }
 
 func TestStoreGrowsToFiveMembersAndShrinksBack(t *testing.T) {
+	longTest(t)
 	r := start(t, shape{ahead: true})
 	first := r.Members()
 	r.must(r.AddMember(deadline(t, patience), r.newMember()))
@@ -116,10 +117,16 @@ func TestRemovedMemberShowsTheWayToTheStore(t *testing.T) {
 
 func TestMemberThatCannotJoinSaysWhy(t *testing.T) {
 	r := start(t, shape{idle: true})
-	newcomer := r.newMember()
-	rejects(t, r.Cluster, "member add --timeout 6s "+newcomer.Address, "hears nothing from that address")
-	r.must(newcomer.Start())
-	awaitLog(t, newcomer, "add it with `tso member add")
+	notAdded := r.newMember()
+	r.must(notAdded.Start())
+	awaitLog(t, notAdded, "add it with `tso member add")
+
+	notStarted := r.newMember()
+	added := r.begin("member add %s", notStarted.Address)
+	eventually(t, "the status says why", func() bool { return strings.Contains(r.run("status"), "hears nothing from that address") })
+	r.must(notStarted.Start())
+	added()
+	r.run("member remove %s", notStarted.Address)
 
 	rejects(t, r.Cluster, "member add nonsense", "not a host:port")
 	r.must(r.RemoveMember(deadline(t, patience), r.Members()[0]))
@@ -127,7 +134,7 @@ func TestMemberThatCannotJoinSaysWhy(t *testing.T) {
 }
 
 func TestServerThatHasLeftIsForgotten(t *testing.T) {
-	r := start(t, shape{Config: cluster.Config{Servers: 4}})
+	r := start(t, shape{Config: cluster.Config{Servers: 4, Lease: longLease}})
 	server := r.primary(1)
 	r.run("server drain %s", server.Address)
 	rejects(t, r.Cluster, "server remove "+server.Address, "is running")

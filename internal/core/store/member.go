@@ -130,8 +130,9 @@ func New(config Config, now clock.Instant, image raftlog.Image) (*Member, error)
 		return nil, err
 	}
 	m.load(image, c)
-	unlisted := func(a ids.Address) bool { return !slices.Contains(config.Peers, a) }
-	if c.Membership.Changes == 0 && slices.ContainsFunc(c.Membership.Members, unlisted) {
+	// After a change of members, a command line and a disk may have nothing in common. Other members then show up a wrong disk.
+	listed := func(a ids.Address) bool { return a != config.Self && slices.Contains(config.Peers, a) }
+	if c.Cluster != 0 && c.Membership.Changes == 0 && !slices.ContainsFunc(c.Membership.Members, listed) {
 		return nil, fmt.Errorf("the data directory belongs to a cluster whose members are %v, not %v; "+
 			"check --peers and --data", c.Membership.Members, config.Peers)
 	}

@@ -101,8 +101,11 @@ func holdsMajority(members, machines []*Machine, match func(*Machine) bool) bool
 func drawsMemberChanges(seed uint64) bool { return rand.New(rand.NewPCG(seed, 3)).IntN(4) == 0 }
 
 // changeMembers runs one `tso member` command after another until the phase ends. Each is repeated until it is
-// confirmed, or its operator gives up and leaves it half done.
+// confirmed, or its operator gives up and leaves it half done. Now and then the operator also forgets a server.
 func (r *run) changeMembers() {
+	if r.chance(0.3) {
+		r.Submit(catalog.Operation{Kind: catalog.RemoveServer, Server: pick(r.rand, r.Servers...).Address}, func(catalog.Outcome) {})
+	}
 	op, subject := r.drawMemberChange()
 	r.requests++
 	op.ID = uint64(r.requests)
