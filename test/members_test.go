@@ -133,6 +133,20 @@ func TestMemberThatCannotJoinSaysWhy(t *testing.T) {
 	rejects(t, r.Cluster, "member remove "+r.Members()[0].Address, "the fewest")
 }
 
+func TestNewcomerWithAnotherClustersDiskStopsAndSaysSo(t *testing.T) {
+	r := start(t, shape{idle: true})
+	other := startCluster(t, cluster.Config{Servers: 1})
+	donor := other.Members()[0]
+	// After a change of members, a disk that does not match --peers is no longer refused out of hand.
+	r.must(other.RemoveMember(deadline(t, patience), donor))
+	donor.Kill()
+
+	newcomer := r.newMember()
+	r.must(os.Rename(donor.DataDir, newcomer.DataDir))
+	r.must(newcomer.Start())
+	awaitLog(t, newcomer, "check --peers and --data")
+}
+
 func TestServerThatHasLeftIsForgotten(t *testing.T) {
 	r := start(t, shape{Config: cluster.Config{Servers: 4, Lease: longLease}})
 	server := r.primary(1)

@@ -20,8 +20,7 @@ type duties struct {
 	balancer     balancer
 	members      memberChange
 
-	// The latest RemoveServer's ID, and when it first came. A server that has only just been stopped looks alive, so
-	// the command is refused only if the server goes on renewing.
+	// The latest RemoveServer's ID, and when it first came.
 	removing      uint64
 	removingSince clock.Instant
 

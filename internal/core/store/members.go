@@ -80,8 +80,8 @@ func (m *Member) stepToward(op catalog.Operation) (waitsFor string) {
 
 func (m *Member) stepToAdd(next catalog.Membership, newcomer ids.Address) (_ catalog.Membership, waitsFor string) {
 	if next.Joining != newcomer && next.Leaving != newcomer {
-		if m.stranger(newcomer) == nil && !m.reachableAt(newcomer) {
-			return next, "the leader hears nothing from that address. Start `tso store` there, with --peers naming the members and itself"
+		if !m.hearsStranger(newcomer) && !m.reachableAt(newcomer) {
+			return next, "the leader hears nothing from that address. Start `tso store` there, on an empty directory, with --peers naming the members and itself"
 		}
 		next.Joining = newcomer
 		return next, ""

@@ -33,7 +33,6 @@ const maxStrangers = 16
 type stranger struct {
 	address ids.Address
 	heard   clock.Instant
-	foreign bool // It belongs to another cluster.
 }
 
 // raftID derives a member's ID in Raft from its address. An address that is removed and added again keeps its ID, which
@@ -105,26 +104,22 @@ func (m *Member) tellMembership(to ids.Address) {
 	}
 }
 
-// handleStranger answers a heartbeat from a process that is not a peer.
+// handleStranger answers a heartbeat from a process that is not a peer. To a process of another cluster, the
+// answer's cluster ID shows its mistake.
 func (m *Member) handleStranger(from ids.Address, cluster ids.ClusterID, heartbeat *msg.Heartbeat) {
 	m.strangers = slices.DeleteFunc(m.strangers, func(s stranger) bool { return s.address == from || !s.heard.Within(reachTimeout, m.now) })
 	foreign := wire.Foreign(cluster, m.catalog.Cluster)
-	if len(m.strangers) < maxStrangers {
-		m.strangers = append(m.strangers, stranger{from, m.now, foreign})
+	if !foreign && len(m.strangers) < maxStrangers {
+		m.strangers = append(m.strangers, stranger{from, m.now})
 	}
 	if foreign || heartbeat.Membership.Latest.Before(m.latest.Updated) {
 		m.tellMembership(from)
 	}
 }
 
-// stranger returns the stranger at an address, or nil if none has been heard lately.
-func (m *Member) stranger(address ids.Address) *stranger {
-	for i, s := range m.strangers {
-		if s.address == address && s.heard.Within(reachTimeout, m.now) {
-			return &m.strangers[i]
-		}
-	}
-	return nil
+// hearsStranger reports whether a stranger at an address has been heard lately.
+func (m *Member) hearsStranger(address ids.Address) bool {
+	return slices.ContainsFunc(m.strangers, func(s stranger) bool { return s.address == address && s.heard.Within(reachTimeout, m.now) })
 }
 
 // tellSilentServers tells the members' addresses to the servers in the catalog that are silent. Such a server may have

@@ -34,12 +34,10 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if !m.Leading() || !m.serving() {
 		return m.NotLeader()
 	}
-	if op.Kind == catalog.RemoveServer && m.role.duties.removing != op.ID {
-		m.role.duties.removing, m.role.duties.removingSince = op.ID, m.now
-	}
-	if err := m.checkProcess(op); err != nil {
-		m.noteRefusal(op, err)
-		return err
+	if op.Kind == catalog.RemoveServer {
+		if err := m.refuseIfRunning(op); err != nil {
+			return err
+		}
 	}
 	if m.catalog.AwaitsMembers(op) {
 		op.Reason = m.changeMembers(op)
@@ -56,23 +54,23 @@ func (m *Member) Note(now clock.Instant, e catalog.Event) {
 	}
 }
 
-// checkProcess refuses an operation on a process for what the leader hears from that process, which the catalog cannot know.
-func (m *Member) checkProcess(op catalog.Operation) *catalog.Error {
-	switch stranger := m.stranger(op.Server); {
-	case op.Kind == catalog.AddMember && stranger != nil && stranger.foreign:
-		return &catalog.Error{Problem: fmt.Sprintf("%s belongs to another cluster", op.Server), Next: "start it on an empty data directory"}
-	case op.Kind == catalog.RemoveServer && m.renewedSince(op.Server, m.role.duties.removingSince.Add(time.Second)):
-		return &catalog.Error{Problem: fmt.Sprintf("server %s is running", op.Server), Next: "drain it and stop it first"}
+// refuseIfRunning refuses a RemoveServer, and records that, if the server has gone on renewing for a second since the
+// command first came. The catalog would only call the command Busy, since a server that has just stopped looks alive too.
+func (m *Member) refuseIfRunning(op catalog.Operation) *catalog.Error {
+	d := &m.role.duties
+	if d.removing != op.ID || d.removingSince == 0 {
+		d.removing, d.removingSince = op.ID, m.now
 	}
-	return nil
-}
-
-func (m *Member) noteRefusal(op catalog.Operation, why *catalog.Error) {
+	if !m.renewedSince(op.Server, d.removingSince.Add(time.Second)) {
+		return nil
+	}
+	refusal := &catalog.Error{Problem: fmt.Sprintf("server %s is running", op.Server), Next: "drain it and stop it first"}
 	if op.Event != nil {
 		e := *op.Event
-		e.ID, e.Result, e.Reason = op.ID, catalog.Refused, why.Problem
+		e.Result, e.Reason = catalog.Refused, refusal.Problem
 		m.forward(&catalog.Command{Note: &e})
 	}
+	return refusal
 }
 
 // renewedSince reports whether the live server at an address has renewed its lease since a moment.

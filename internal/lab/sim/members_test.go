@@ -137,24 +137,6 @@ func TestNewcomerThatServersCannotReachIsNotAdded(t *testing.T) {
 	s.do(addMember(newcomer))
 }
 
-func TestNewcomerWithAnotherClustersDiskIsRefusedByName(t *testing.T) {
-	s := newScenario(t)
-	setup := s.setup
-	setup.Seed++
-	other := scenario{NewWorld(setup), t}
-	other.Form()
-
-	newcomer := s.NewMember()
-	s.Cut([]*Machine{newcomer}, s.Servers)
-	s.Disturb(s.Members, []*Machine{newcomer}, Noise{Loss: 1}) // Or it would learn of its mistake, and stop.
-	newcomer.SwapDisk(other.Members[0].Backup())
-	newcomer.Start()
-	s.Run(time.Second)
-	leader := s.Leader()
-	err := leader.member().Submit(leader.clock(), 1, addMember(newcomer))
-	s.expect(err != nil && strings.Contains(err.Error(), "another cluster"), "the command gave %v", err)
-}
-
 func TestNewcomersGrantMakesNoLease(t *testing.T) {
 	s := newOrderScenario(t)
 	s.cutOff(s.halfAdd(), s.follower(), s.Primary(1), s.Clients[0])
