@@ -39,7 +39,7 @@ func (c *Catalog) checkFinalize(members MemberBuilds) *Error {
 	if target == c.Version {
 		return nil
 	}
-	for _, member := range c.Membership.Members {
+	for _, member := range c.Membership.Followers() { // A newcomer counts, since its promotion may be the next entry.
 		build, up := members[member]
 		if !up {
 			return refuse("start it from the newer build, or remove it from the store", "store member %s is down, so its build is not known", member)

@@ -62,6 +62,15 @@ func TestTheVersionRisesOnlyOnceEveryProcessCanRunIt(t *testing.T) {
 	s.do(finalize(2, 2)) // A repeat succeeds.
 }
 
+func TestANewcomerToTheStoreHoldsTheVersionBack(t *testing.T) {
+	s := formedAt(t, 1)
+	joining := s.Membership
+	joining.Joining = "m4"
+	s.commit(Command{Membership: &joining})
+	s.refusesFor(finalize(2, 2, 2, 1), "store member m4 runs build-1")
+	s.do(finalize(2, 2, 2, 2))
+}
+
 func TestAnOlderBuildRegistersOnlyUntilTheVersionRises(t *testing.T) {
 	s := smallAt(t, 1)
 	s.restartAs(2, "s1", "s2", "s3", "s4")

@@ -23,8 +23,8 @@ func (m *Member) withMemberBuilds(op catalog.Operation) catalog.Operation {
 		return op
 	}
 	op.MemberBuilds = catalog.MemberBuilds{}
-	for _, p := range m.members {
-		if p == m.self || m.voter(p) {
+	for _, p := range m.peers {
+		if p == m.self || m.voter(p) && m.catalog.Membership.Follows(p.address) {
 			op.MemberBuilds[p.address] = p.heartbeat.Build
 		}
 	}
