@@ -1,0 +1,40 @@
+name: CI
+
+on:
+  push:
+    branches: [main]
+    tags: ["v*"]
+  pull_request:
+
+permissions:
+  contents: read
+
+jobs:
+  test:
+    runs-on: ubuntu-latest
+    # .ci/run installs Debian's packages, as root.
+    container: golang:1.26
+    timeout-minutes: 120
+    steps:
+      - uses: actions/checkout@v4
+      # Go asks git about the checkout, which belongs to another user.
+      - run: git config --global --add safe.directory "$GITHUB_WORKSPACE"
+      - run: .ci/run
+
+  release:
+    if: startsWith(github.ref, 'refs/tags/v')
+    needs: test
+    runs-on: ubuntu-latest
+    permissions:
+      contents: write
+    steps:
+      - uses: actions/checkout@v4
+        with:
+          fetch-depth: 0
+      - uses: actions/setup-go@v5
+        with:
+          go-version: "1.26"
+      - run: ./release.sh
+      - run: gh release create "$GITHUB_REF_NAME" --draft --notes "See CHANGELOG.md. Built with $(go env GOVERSION)." dist/*.tar.gz dist/checksums.txt
+        env:
+          GH_TOKEN: ${{ github.token }}
