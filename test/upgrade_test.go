@@ -29,7 +29,7 @@ const (
 )
 
 // withoutVersion2 lists the edits, as pairs of old and new text, that turn this source into that of a build from before
-// version 2. Such a build has neither the version nor its rule.
+// version 2. Such a build has neither the version nor its rule. A later version needs only the edit of Newest changed.
 var withoutVersion2 = map[string][]string{
 	"internal/base/version/version.go": {
 		"GuardedCreate Cluster = 2\n", "\n",

@@ -1,4 +1,4 @@
-// Asker is the client library in a process of its own, so that a test can give it a faulty clock.
+// Asker is the client library in a process of its own, so that a test can give it a faulty clock or an older build.
 // For each line of its input it prints a timestamp of tenant 1. Its arguments are the store's addresses.
 package main
 
@@ -16,8 +16,12 @@ import (
 func main() {
 	confirmed := flag.Bool("confirmed", false, "use WithConfirmedRequests")
 	streams := flag.Bool("streams", false, "use WithStreamsOnly")
+	certificates := flag.String("certificates", "", "use WithCertificates")
 	flag.Parse()
 	var options []tso.Option
+	if *certificates != "" {
+		options = append(options, tso.WithCertificates(*certificates))
+	}
 	if *confirmed {
 		options = append(options, tso.WithConfirmedRequests())
 	}

@@ -27,7 +27,7 @@ func tenantCreate() *cobra.Command {
 With --above their timestamps exceed a value, which is how a database moves here
 from another oracle: stop using that oracle, and give the highest timestamp that it
 can have issued. Nothing can undo it, so check the value with "tso decode" first.
-A tenant that exists already is advanced, as by "tso tenant advance".`,
+A jump of over a day needs --force. A tenant that exists already is advanced, as by "tso tenant advance".`,
 		Example: `  tso tenant create 121 122
   tso tenant create 123 --group 2
   tso tenant create 124 --above 471600000000000000`,

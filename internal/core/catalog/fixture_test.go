@@ -29,6 +29,7 @@ type fixture struct {
 	drawn    uint64 // The last incarnation or request ID.
 	outcomes map[RequestID][]Outcome
 	build    version.Build // Of the servers that register from now on.
+	kept     *keptLog      // See released_test.go.
 
 	// apply, if set, takes the place of Apply and Verify. A large catalog is too slow to verify after every entry.
 	apply func(ids.Position, *Command) Result
@@ -39,7 +40,7 @@ func formed(t testing.TB, zones ...string) *fixture { return formedAt(t, version
 
 // formedAt is formed for a cluster whose processes all run a build that knows no version after v.
 func formedAt(t testing.TB, v version.Cluster, zones ...string) *fixture {
-	s := &fixture{Catalog: New(), t: t, now: dawn, term: 1, outcomes: map[RequestID][]Outcome{}, build: buildFor(v)}
+	s := &fixture{Catalog: New(), t: t, now: dawn, term: 1, outcomes: map[RequestID][]Outcome{}, build: buildFor(v), kept: newKeptLog(t)}
 	s.commit(Command{Restart: &Restart{Cluster: 7, Version: v, Peers: []ids.Address{"m1", "m2", "m3"}}})
 	for i, zone := range zones {
 		s.register(ids.Address(fmt.Sprint("s", i+1)), zone)
@@ -64,14 +65,17 @@ func (s *fixture) commit(cmd Command) Result {
 	s.t.Helper()
 	cmd.Time = s.now
 	var logged Command
-	if err := codec.Decode(codec.Encode(cmd), &logged); err != nil {
+	entry := codec.Encode(cmd)
+	if err := codec.Decode(entry, &logged); err != nil {
 		s.t.Fatal(err)
 	}
 	apply := s.applyAndVerify
 	if s.apply != nil {
 		apply = s.apply
 	}
-	result := apply(ids.Position{Term: s.term, Revision: s.Applied.Revision + 1}, &logged)
+	at := ids.Position{Term: s.term, Revision: s.Applied.Revision + 1}
+	s.kept.add(at, entry)
+	result := apply(at, &logged)
 	for _, outcome := range result.Outcomes {
 		s.outcomes[outcome.Request] = append(s.outcomes[outcome.Request], outcome)
 	}

@@ -1,0 +1,62 @@
+# Upgrades, and what a release keeps
+
+## The problem
+
+Each member works out the catalog from the log by its own build's rules. So every change of a rule raised the version of the log and of the
+frames, and an operator crossed it by an outage, a restore and a restart of every client. A review counted that among the things that keep the oracle from running for years.
+No test had ever mixed two builds.
+
+## A version in the catalog
+
+The design is etcd's and CockroachDB's: a number in the replicated state, with new behaviour behind a test of that number. These choices were reasoned, not measured.
+
+- **An operator raises it.** etcd raises its version by itself once the last member is upgraded, which ends the chance to roll back at the moment when the new build is least tried.
+- **The target is the newest version that any running process knows,** and every process must know it. Had it been the newest that all know, an operator who had
+  missed one server would have been told that there was nothing to do.
+- **Servers' builds are in the catalog, and members' builds are in the entry.** A registration is a log entry, so its check and the finalize are ordered, and no older
+  incarnation can slip between them. A member that restarts the store commits nothing of its own, so the leader takes members' builds from heartbeats. A member can
+  then be rolled back between its heartbeat and the commit. It stops at the entry, which costs one member and no timestamp.
+- **A member that is down blocks the finalize, with no flag to skip it.** A server that is down does not, since it is revoked.
+- **An older member learns of the version from the log, and not from heartbeats.** A restart from old disks can lose a finalize. A heartbeat from one member that
+  still had the lost entry would then have stopped every older member of a working store.
+- **The version may go back** in such a restart. Offsets avoid that with two entries, but a copy of an old disk defeats those too, and here there is nothing to protect:
+  every build runs every earlier version. The price is a rule for contributors, that a change which a restart must allow for takes two releases.
+- **A build has no oldest version.** Old rules stay in the code until that becomes a burden.
+- **A log entry with an unknown field stops the member.** Skipping the field would be the silent divergence that all this is meant to prevent.
+
+## Two real builds
+
+Version 2 makes `tenant create --above` need `--force` for a jump of over a day. The gap was real: an advance had that guard, and deleting a tenant does not undo its jump.
+It also suits a test, since a member that applied the wrong rule would lack a tenant that the others have.
+
+Version 1 was never released, and CI has no history. So the test compiles the older build from the present source, through an overlay that deletes version 2 and its rule.
+A flag that lowered the version was ruled out: both builds would then hold the same rule, and a missing gate would go unseen. The test rolls six processes forward,
+back and forward again under load, and after each of the first twelve restarts creates a tenant that only version 1 accepts. In the first run, on a busy machine, the longest of 12,538 calls took 148 ms.
+
+## What a release keeps
+
+A disk and a backup show only that the new build can read them. They hold few kinds of entry, and no message. So a release also keeps:
+
+- **The logs of the catalog's own tests,** with a digest of every entry's effect. They cover 84% of the package's statements, replay in under a second, and need no upkeep:
+  a new rule's test is recorded with the next release.
+- **A list of the fields of every format.** A new field must say which version brings it.
+- **Its source,** 0.6 MB, since `tso` alone is 29 MB and would suit one platform. CI builds the release's `tso` and client from it.
+
+Each of these changes was made by hand, without a gate:
+
+| change | caught by |
+|---|---|
+| version 2's rule at every version; a constant of the probation; the reserve after a restart | the logs. The disk caught only the last |
+| a new field in an entry; a field of heartbeats renumbered | the list of fields |
+| a new operation | the list of operations |
+| a new version of the log file; of backups | the disk; the backup |
+| two fields of a renewal exchanged; a new version of frames | rolling from the release |
+| a new version of clients' datagrams; of tickets | the release's client. The test counts datagrams, since a client falls back on streams in silence |
+| the rule tests the build's version, not the catalog's | rolling through version 2: the upgraded member lacked the tenant |
+
+Not caught: a field that has its tag but is set too early, on a path that no rolling test takes. The simulator runs one build, so mixed builds meet only the faults in `test/upgrade_test.go`.
+
+## The release
+
+GoReleaser 2.17.0 builds it; 2.18 needs a newer Go than the project's. Its archives take their times from the commit and have a fixed owner. Two clones in different directories,
+the second with an empty build cache, another time zone and another umask, gave the same checksums for all four archives. Only the binary for Linux on amd64 was run.
