@@ -147,6 +147,17 @@ func TestNewcomerWithAnotherClustersDiskStopsAndSaysSo(t *testing.T) {
 	awaitLog(t, newcomer, "check --peers and --data")
 }
 
+// An operator who is told that a member was removed goes on to destroy its disk.
+func TestRemovingAMemberByAnotherNameDoesNotClaimSuccess(t *testing.T) {
+	r := start(t, shape{idle: true})
+	address := r.Members()[0].Address
+	alias := "localhost" + address[strings.LastIndex(address, ":"):]
+	if said := r.run("member remove %s", alias); !strings.Contains(said, "nothing was removed") || !strings.Contains(said, address) {
+		t.Errorf("the command said: %s", said)
+	}
+	r.hasVoters(3)
+}
+
 func TestServerThatHasLeftIsForgotten(t *testing.T) {
 	r := start(t, shape{Config: cluster.Config{Servers: 4, Lease: longLease}})
 	server := r.primary(1)

@@ -1,10 +1,14 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/node"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -30,7 +34,7 @@ members learn of it by themselves, and keep their command lines.
 		req.Operation = &tsov1.ChangeRequest_AddMember{AddMember: &tsov1.AddMember{Address: args[0], Destroyed: destroyed}}
 		return fmt.Sprintf("added %s to the store\n%s", args[0], oldCopies), node.CheckAddress(args[0])
 	})
-	remove := change(&cobra.Command{
+	remove := changeAfterLooking(&cobra.Command{
 		Use:   "remove ADDRESS",
 		Short: "Remove a member from the store",
 		Long: `Remove takes a member out of the store, whether it is running or dead. Afterwards stop it, and
@@ -42,12 +46,32 @@ One that is down or failing cannot. To remove it is to declare that its disk has
 ` + oldCopies,
 		Example: `  tso member remove 127.0.0.1:7001`,
 		Args:    cobra.ExactArgs(1),
-	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	}, func(ctx context.Context, store admin.Client, req *tsov1.ChangeRequest, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_RemoveMember{RemoveMember: &tsov1.RemoveMember{Address: args[0], Destroyed: append(destroyed, args[0])}}
-		return fmt.Sprintf("removed %s from the store\nStop it and destroy its data directory, above all if it was down and so has not saved its removal.\n%s", args[0], oldCopies), node.CheckAddress(args[0])
+		if err := node.CheckAddress(args[0]); err != nil {
+			return "", err
+		}
+		return describeRemoval(ctx, store, args[0])
 	})
 	for _, cmd := range []*cobra.Command{add, remove} {
 		cmd.Flags().StringSliceVar(&destroyed, "destroyed", nil, "do not wait for these members to save the last change: they are down, and you have destroyed their disks")
 	}
 	root.AddCommand(family("member", "Add and remove members of the store", add, remove))
+}
+
+// describeRemoval returns what to say once an address is no member's. Removing an address that never was one succeeds,
+// so that the command is safe to repeat. But the address may be another name for a member, whose disk must be kept.
+func describeRemoval(ctx context.Context, store admin.Client, address string) (string, error) {
+	before, err := store.Report(ctx)
+	if err != nil {
+		return "", err
+	}
+	var members []string
+	for _, m := range before.Store.Members {
+		members = append(members, m.Address)
+	}
+	if !slices.Contains(members, address) {
+		return fmt.Sprintf("nothing was removed: %s is not among the store's members, which are %s", address, strings.Join(members, ", ")), nil
+	}
+	return fmt.Sprintf("removed %s from the store\nStop it and destroy its data directory, above all if it was down and so has not saved its removal.\n%s", address, oldCopies), nil
 }

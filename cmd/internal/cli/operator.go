@@ -102,10 +102,17 @@ func (r result) print(cmd *cobra.Command, asJSON bool) error {
 // change makes cmd an operator's command that changes the cluster. The describe function fills in the request, and
 // returns the sentence to print once the change is complete.
 func change(cmd *cobra.Command, describe func(req *tsov1.ChangeRequest, args []string) (string, error)) *cobra.Command {
+	return changeAfterLooking(cmd, func(_ context.Context, _ admin.Client, req *tsov1.ChangeRequest, args []string) (string, error) {
+		return describe(req, args)
+	})
+}
+
+// changeAfterLooking is like change, for a command whose sentence depends on the cluster's state beforehand.
+func changeAfterLooking(cmd *cobra.Command, describe func(context.Context, admin.Client, *tsov1.ChangeRequest, []string) (string, error)) *cobra.Command {
 	req := &tsov1.ChangeRequest{}
 	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "check the change and print its plan, but change nothing")
 	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		effect, err := describe(req, args)
+		effect, err := describe(ctx, store, req, args)
 		if err != nil {
 			return result{}, err
 		}

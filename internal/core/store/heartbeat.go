@@ -132,15 +132,20 @@ func (m *Member) handleHeartbeat(p *peer, cluster ids.ClusterID, heartbeat *msg.
 	}
 }
 
-// noteForeign records that p belongs to another cluster. If most of --peers do, then this member is the one that
-// is misconfigured, and it must stop.
+// noteForeign records that p belongs to another cluster. If most of the members do, then this process is the one that
+// is misconfigured, and it must stop. Only an outsider goes by its --peers: a member's may name addresses that left the
+// store long ago, and that another cluster has taken since.
 func (m *Member) noteForeign(p *peer, why string) {
 	if !p.foreign {
 		m.config.Log.Error("ignoring a member of another cluster", "member", p.address, "why", why)
 	}
 	p.foreign = true
-	listed := slices.DeleteFunc(m.addresses(func(p *peer) bool { return p.foreign }), func(a ids.Address) bool { return !slices.Contains(m.config.Peers, a) })
-	if len(listed) >= lease.Majority(len(m.config.Peers)) {
+	expected := m.latest.Members
+	if m.Outsider() {
+		expected = m.config.Peers
+	}
+	foreign := slices.DeleteFunc(m.addresses(func(p *peer) bool { return p.foreign }), func(a ids.Address) bool { return !slices.Contains(expected, a) })
+	if len(foreign) >= lease.Majority(len(expected)) {
 		m.failure = fmt.Errorf("this member is not of the same cluster as %s: %s; check --peers and --data", p.address, why)
 	}
 }

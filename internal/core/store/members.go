@@ -80,6 +80,9 @@ func (m *Member) stepToward(op catalog.Operation) (waitsFor string) {
 
 func (m *Member) stepToAdd(next catalog.Membership, newcomer ids.Address) (_ catalog.Membership, waitsFor string) {
 	if next.Joining != newcomer && next.Leaving != newcomer {
+		if m.reachableAt(next.Joining) { // Two commands that took the place from each other would never finish.
+			return next, fmt.Sprintf("%s is being added. Finish that first, or call it off with `tso member remove`", next.Joining)
+		}
 		if !m.hearsStranger(newcomer) && !m.reachableAt(newcomer) {
 			return next, "the leader hears nothing from that address. Start `tso store` there, on an empty directory, with --peers naming the members and itself"
 		}
