@@ -93,9 +93,9 @@ type charged interface {
 // peerInfo.
 type peerInfo struct {
 	trust.Identity
-	conn       charged        // Nil if the peer is unauthenticated.
-	calls      chan struct{}  // A semaphore for the gRPC calls in progress. Nil unless the peer is unauthenticated.
-	assignment *pd.Assignment // Nil if the peer is unauthenticated.
+	conn  charged        // Nil if the peer is unauthenticated.
+	calls chan struct{}  // A semaphore for the gRPC calls in progress. Nil unless the peer is unauthenticated.
+	pd    *pd.Connection // Nil if the peer is unauthenticated.
 }
 
 func (peerInfo) AuthType() string { return "tso" }
@@ -105,7 +105,7 @@ func (peerInfo) AuthType() string { return "tso" }
 func peerOfConn(conn net.Conn) peerInfo {
 	known, ok := conn.(charged)
 	if ok && known.Identity().Role != trust.Unauthenticated {
-		return peerInfo{Identity: known.Identity(), conn: known, assignment: new(pd.Assignment)}
+		return peerInfo{Identity: known.Identity(), conn: known, pd: new(pd.Connection)}
 	}
 	stranger := newUnauthenticatedPeer()
 	stranger.Revoked = ok && known.Identity().Revoked

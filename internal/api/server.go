@@ -192,7 +192,7 @@ func newGRPCServer(c Config, plain *plainCalls, closing <-chan struct{}, maxMess
 	}
 	pd.Register(server, pd.Config{
 		Ask:        plain.ask,
-		Assignment: func(ctx context.Context) *pd.Assignment { return peerOfCall(ctx).assignment },
+		Connection: func(ctx context.Context) *pd.Connection { return peerOfCall(ctx).pd },
 		Member:     c.Member,
 		Closing:    closing,
 	})

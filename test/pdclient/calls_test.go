@@ -2,12 +2,17 @@ package pdclient
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	pd "github.com/tikv/pd/client"
+	"github.com/tikv/pd/client/clients/tso"
 
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
@@ -19,12 +24,17 @@ var answerable = []string{"GetTS", "GetTSAsync", "GetLocalTS", "GetLocalTSAsync"
 // with its own tenant's next value. This tries every call, so it covers those that a new version adds.
 func TestEveryCallThatTheOracleCannotAnswerFails(t *testing.T) {
 	r := startIdle(t, cluster.Config{})
-	client := r.dial(1)
+	r.failsAllBut(t, r.dial(1), answerable...)
+}
+
+// failsAllBut makes every call of a client, and demands a prompt error from all that are not named.
+func (r *rig) failsAllBut(t *testing.T, client pd.Client, names ...string) {
+	t.Helper()
 	for method := range reflect.TypeFor[pd.RPCClient]().Methods() {
 		ctx := r.within(promise)
 		results := reflect.ValueOf(client).MethodByName(method.Name).Call(emptyArguments(ctx, method.Type))
 		switch {
-		case slices.Contains(answerable, method.Name):
+		case slices.Contains(names, method.Name):
 		case !failed(results):
 			t.Errorf("%s succeeded, and returned %v", method.Name, results[0])
 		case ctx.Err() != nil:
@@ -47,10 +57,14 @@ func emptyArguments(ctx context.Context, call reflect.Type) []reflect.Value {
 	return arguments
 }
 
-// failed reports whether a call returned an error, or a watch that ends without an event.
+// failed reports whether a call returned an error, a future that ends in an error, or a watch that ends without an event.
 func failed(results []reflect.Value) bool {
 	if _, isError := results[len(results)-1].Interface().(error); isError {
 		return true
+	}
+	if future, isFuture := results[0].Interface().(tso.TSFuture); isFuture {
+		_, _, err := future.Wait()
+		return err != nil
 	}
 	if results[0].Kind() != reflect.Chan {
 		return false
@@ -66,5 +80,90 @@ func TestOnlyATenantThatExistsIsLoadedAsAKeyspace(t *testing.T) {
 		if keyspace, err := client.LoadKeyspace(r.within(promise), strconv.Itoa(tenant)); (err == nil) != exists {
 			t.Errorf("LoadKeyspace(%d) = %v, %v", tenant, keyspace, err)
 		}
+	}
+}
+
+// The clients have default options, under which a constructor retries any error for 100 s.
+func TestAClientWithoutATenantIsToldWhyAtOnce(t *testing.T) {
+	r := startIdle(t, cluster.Config{})
+	r.run("tenant create %d", math.MaxUint32) // A client without a keyspace sends this ID.
+	byName := func(name string) constructor {
+		return func(ctx context.Context) (pd.Client, error) {
+			return pd.NewClientWithAPIContext(ctx, pd.NewAPIContextV2(name), r.Store(), pd.SecurityOption{})
+		}
+	}
+	byID := func(id uint32) constructor {
+		return func(ctx context.Context) (pd.Client, error) {
+			return pd.NewClientWithKeyspace(ctx, id, r.Store(), pd.SecurityOption{})
+		}
+	}
+	withNone := func(ctx context.Context) (pd.Client, error) {
+		return pd.NewClientWithContext(ctx, r.Store(), pd.SecurityOption{})
+	}
+	for name, c := range map[string]struct {
+		construct constructor
+		reason    string
+	}{
+		"no keyspace":              {withNone, "needs a keyspace"},
+		"keyspace 0":               {byID(0), "needs a keyspace"},
+		"the default name":         {byName(""), "needs a keyspace"},
+		"a name that is no number": {byName("billing"), "needs a keyspace"},
+		"an unknown ID":            {byID(99), "there is no tenant 99"},
+		"an unknown name":          {byName("99"), "there is no tenant 99"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx := r.within(promise)
+			client, err := c.construct(ctx)
+			if err != nil || ctx.Err() != nil {
+				t.Fatalf("the constructor returned %v, and its context %v", err, ctx.Err())
+			}
+			defer client.Close()
+			for range 3 {
+				if _, _, err := client.GetTS(ctx); err == nil || !strings.Contains(err.Error(), c.reason) {
+					t.Fatalf("GetTS returned %v; want an error that says %q", err, c.reason)
+				}
+			}
+			if keyspace, err := client.LoadKeyspace(ctx, "billing"); err == nil {
+				t.Errorf("LoadKeyspace found %v", keyspace)
+			}
+			r.failsAllBut(t, client, "GetAllMembers", "Get", "LoadResourceGroups")
+		})
+	}
+}
+
+type constructor func(context.Context) (pd.Client, error)
+
+func TestAClientMadeBeforeItsTenantIsServedOnceTheTenantExists(t *testing.T) {
+	r := startIdle(t, cluster.Config{})
+	const tenant = tenants + 1
+	client := r.dial(tenant)
+	if r.ask(r.within(promise), client, 0, tenant) == nil {
+		t.Fatal("a tenant that does not exist got a timestamp")
+	}
+	r.run("tenant create %d", tenant)
+	for ctx := r.within(promise); r.ask(ctx, client, 0, tenant) != nil; time.Sleep(callPause) {
+		if ctx.Err() != nil {
+			t.Fatalf("the tenant was not served within %v", promise)
+		}
+	}
+}
+
+func TestTheCallsThatDescribeTheClusterAreTrue(t *testing.T) {
+	r := startIdle(t, cluster.Config{})
+	client := r.dial(1)
+	members, err := client.GetAllMembers(r.within(promise))
+	r.must(err)
+	var names []string
+	for _, member := range members {
+		names = append(names, member.Name)
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(names)), slices.Sorted(slices.Values(r.Store()))) {
+		t.Errorf("the members are %v; want %v", names, r.Store())
+	}
+	if leader := client.GetLeaderURL(); !slices.Contains(r.Store(), strings.TrimPrefix(leader, "http://")) {
+		t.Errorf("the leader's URL is %s, which is no member's", leader)
+	}
+	if id := fmt.Sprintf("%016x", client.GetClusterID(r.within(promise))); !strings.Contains(r.run("status --json"), id) {
+		t.Errorf("the cluster's ID is not %s", id)
 	}
 }

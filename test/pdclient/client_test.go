@@ -7,7 +7,6 @@ import (
 	"time"
 
 	pd "github.com/tikv/pd/client"
-	"github.com/tikv/pd/client/opt"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/lab/cluster"
@@ -119,11 +118,10 @@ func TestACertificateLimitsTiKVsClientToItsTenants(t *testing.T) {
 	}
 }
 
-// askOnce makes a client for one call. Its context ends it: Close panics in a client that found no group.
+// askOnce makes a client for one call.
 func (r *rig) askOnce(tenant uint32, security pd.SecurityOption) error {
-	client, err := pd.NewClientWithKeyspace(r.within(patience), tenant, r.Store(), security, opt.WithMaxErrorRetry(1))
-	if err != nil {
-		return err
-	}
+	client, err := pd.NewClientWithKeyspace(r.within(patience), tenant, r.Store(), security)
+	r.must(err)
+	defer client.Close()
 	return r.ask(r.within(promise), client, 0, tenant)
 }

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/proto/pd/keyspacepb"
 	"github.com/ledgerline/tso/proto/pd/meta_storagepb"
@@ -20,12 +19,11 @@ type discovery struct {
 	pdpb.UnimplementedPDServer
 	keyspacepb.UnimplementedKeyspaceServer
 	meta_storagepb.UnimplementedMetaStorageServer
-	member Member
-	ask    Ask
+	Config
 }
 
 func (d *discovery) header() (Membership, *pdpb.ResponseHeader, error) {
-	m, err := d.member.Membership()
+	m, err := d.Member.Membership()
 	if err != nil {
 		return m, nil, notPrimary(err.Error())
 	}
@@ -50,7 +48,8 @@ func (d *discovery) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.
 
 // GetClusterInfo selects the service mode in which requests name a keyspace. The client then asks one of TsoUrls
 // where its keyspace is served. The member lists only itself, as the one process that is certainly up.
-func (d *discovery) GetClusterInfo(context.Context, *pdpb.GetClusterInfoRequest) (*pdpb.GetClusterInfoResponse, error) {
+func (d *discovery) GetClusterInfo(ctx context.Context, _ *pdpb.GetClusterInfoRequest) (*pdpb.GetClusterInfoResponse, error) {
+	d.Connection(ctx).started.Store(true)
 	m, header, err := d.header()
 	if err != nil {
 		return nil, err
@@ -68,24 +67,37 @@ func (d *discovery) GetMinTS(context.Context, *pdpb.GetMinTSRequest) (*pdpb.GetM
 }
 
 // LoadKeyspace serves clients that know their keyspace by name. A tenant's name is its ID in decimal.
+//
+// An unknown name is an error, except in the client's constructor, which would retry any error for 100 s. The
+// constructor is given a tombstone, PD's record of a keyspace that does not exist, and the client's first request
+// for a timestamp then fails with the reason.
 func (d *discovery) LoadKeyspace(ctx context.Context, p *keyspacepb.LoadKeyspaceRequest) (*keyspacepb.LoadKeyspaceResponse, error) {
 	_, header, err := d.header()
 	if err != nil {
 		return nil, err
 	}
-	id, err := strconv.ParseUint(p.Name, 10, 32)
-	if err != nil {
-		return nil, status.Errorf(codes.InvalidArgument, "%q names no keyspace: the name is a tenant's ID, in decimal", p.Name)
-	}
-	req := wire.Request{Tenant: ids.TenantID(id), Count: 1, Mode: wire.Direct}
-	reply, err := d.ask(ctx, req) // A member issues nothing, but redirects for a tenant that exists.
-	if err != nil {
+	keyspace := &keyspacepb.KeyspaceMeta{Id: keyspaceNamed(p.Name), Name: p.Name}
+	req := wire.Request{Tenant: tenantOf(keyspace.Id), Count: 1, Mode: wire.Direct}
+	reply, err := d.Ask(ctx, req) // A member issues nothing, but redirects for a tenant that exists.
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if reply.Verdict != wire.Redirected {
+	case reply.Verdict == wire.Redirected:
+	case lasting(req, reply) && !d.Connection(ctx).started.Load():
+		keyspace.State = keyspacepb.KeyspaceState_TOMBSTONE
+	default:
 		return nil, refusal(req, reply)
 	}
-	return &keyspacepb.LoadKeyspaceResponse{Header: header, Keyspace: &keyspacepb.KeyspaceMeta{Id: uint32(id), Name: p.Name}}, nil
+	return &keyspacepb.LoadKeyspaceResponse{Header: header, Keyspace: keyspace}, nil
+}
+
+// keyspaceNamed returns the ID that a name spells, or 0, which is no tenant's.
+func keyspaceNamed(name string) uint32 {
+	id, err := strconv.ParseUint(name, 10, 32)
+	if err != nil {
+		return 0
+	}
+	return uint32(id)
 }
 
 // Get always returns an empty result. Newer clients call Get at startup to look for PD's other services, and would

@@ -8,6 +8,7 @@ package pd
 import (
 	"context"
 	"math"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -23,6 +24,15 @@ import (
 
 // noKeyspace is the keyspace ID sent by a client that was created without a keyspace.
 const noKeyspace = math.MaxUint32
+
+// tenantOf returns a keyspace's tenant. A client without a keyspace gets tenant 0, which never exists, and not the
+// tenant whose ID happens to equal noKeyspace.
+func tenantOf(keyspace uint32) ids.TenantID {
+	if keyspace == noKeyspace {
+		return 0
+	}
+	return ids.TenantID(keyspace)
+}
 
 // Ask makes one request of this process, and waits for the reply. A redirect lists the live servers of the tenant's
 // group, with the primary first if it is one of them.
@@ -44,17 +54,24 @@ type Member interface {
 // Config holds the parts of the process that the PD services call.
 type Config struct {
 	Ask Ask
-	// Assignment returns the Assignment of the connection on which a call came.
-	Assignment func(context.Context) *Assignment
+	// Connection returns the state of the connection on which a call came.
+	Connection func(context.Context) *Connection
 	Member     Member // Nil on a timestamp server.
 	Closing    <-chan struct{}
+}
+
+// Connection is what this process remembers about one PD client's connection. The zero value is ready to use.
+type Connection struct {
+	assignment Assignment
+	// started is set by GetClusterInfo, which a client first calls at the end of its constructor.
+	started atomic.Bool
 }
 
 // Register adds PD's services to a process's gRPC server.
 func Register(server grpc.ServiceRegistrar, c Config) {
 	tsopb.RegisterTSOServer(server, &timestamps{Config: c})
 	if c.Member != nil {
-		d := &discovery{member: c.Member, ask: c.Ask}
+		d := &discovery{Config: c}
 		pdpb.RegisterPDServer(server, d)
 		keyspacepb.RegisterKeyspaceServer(server, d)
 		meta_storagepb.RegisterMetaStorageServer(server, d)
@@ -67,9 +84,16 @@ func notPrimary(why string) error {
 	return status.Error(codes.Unavailable, "not primary: "+why)
 }
 
+// lasting reports whether a reply refuses a tenant for a reason that only an operator can remove.
+func lasting(req wire.Request, reply wire.Reply) bool {
+	return req.Tenant == 0 || reply.Verdict == wire.UnknownTenant || reply.Verdict == wire.Forbidden
+}
+
 // refusal returns the error for a reply that holds no timestamps.
 func refusal(req wire.Request, reply wire.Reply) error {
 	switch {
+	case req.Tenant == 0:
+		return status.Error(codes.InvalidArgument, "the client needs a keyspace that is a tenant's ID, from 1: as a number, or in decimal as a name")
 	case reply.Verdict == wire.Refused:
 		return notPrimary(reply.Reason.String())
 	case reply.Verdict == wire.Redirected:
@@ -78,8 +102,6 @@ func refusal(req wire.Request, reply wire.Reply) error {
 		return status.Errorf(codes.PermissionDenied, "this certificate is limited to other tenants than %d", req.Tenant)
 	case reply.Verdict == wire.WrongCluster:
 		return status.Error(codes.FailedPrecondition, "another cluster now has this address; make a new client to join it")
-	case req.Tenant == 0 || req.Tenant == noKeyspace:
-		return status.Error(codes.InvalidArgument, "the client needs a keyspace: give it a tenant's ID, from 1")
 	case reply.Verdict == wire.UnknownTenant:
 		return status.Errorf(codes.NotFound, "there is no tenant %d; make it with `tso tenant create %[1]d`", req.Tenant)
 	}

@@ -19,18 +19,31 @@ type timestamps struct {
 }
 
 // FindGroupByKeyspaceID lists the servers of the tenant's group. It calls primary the one that this client should use.
+//
+// An error here never reaches the client's caller: the constructor retries for 100 s, and then returns a client that
+// can only say "tso client is nil". An error on a stream does reach the caller. So for a tenant that cannot be served,
+// a store member names itself, and gives the reason on the stream. If the tenant is created later, the member answers
+// "not primary", and the client asks here again.
 func (t *timestamps) FindGroupByKeyspaceID(ctx context.Context, p *tsopb.FindGroupByKeyspaceIDRequest) (*tsopb.FindGroupByKeyspaceIDResponse, error) {
-	req := wire.Request{Cluster: ids.ClusterID(p.GetHeader().GetClusterId()), Tenant: ids.TenantID(p.KeyspaceId), Count: 1, Mode: wire.Direct}
+	req := wire.Request{Cluster: ids.ClusterID(p.GetHeader().GetClusterId()), Tenant: tenantOf(p.KeyspaceId), Count: 1, Mode: wire.Direct}
 	reply, err := t.Ask(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	if len(reply.Route.Members) == 0 {
+	servers := reply.Route.Members
+	if t.Member != nil && lasting(req, reply) {
+		m, err := t.Member.Membership()
+		if err != nil {
+			return nil, notPrimary(err.Error())
+		}
+		servers = []ids.Address{m.Self}
+	}
+	if len(servers) == 0 {
 		return nil, refusal(req, reply)
 	}
-	chosen := t.Assignment(ctx).lookUp(time.Now(), reply.Route.Members)
+	chosen := t.Connection(ctx).assignment.lookUp(time.Now(), servers)
 	group := &tsopb.KeyspaceGroup{Id: uint32(reply.Route.Group)} // The client only logs the ID, so truncation is harmless.
-	for _, address := range reply.Route.Members {
+	for _, address := range servers {
 		group.Members = append(group.Members, &tsopb.KeyspaceGroupMember{Address: url(address), IsPrimary: address == chosen})
 	}
 	return &tsopb.FindGroupByKeyspaceIDResponse{Header: &tsopb.ResponseHeader{ClusterId: uint64(reply.Cluster)}, KeyspaceGroup: group}, nil
@@ -78,7 +91,7 @@ func receive(stream tsopb.TSO_TsoServer, requests chan<- *tsopb.TsoRequest) erro
 func (t *timestamps) answer(ctx context.Context, p *tsopb.TsoRequest) (*tsopb.TsoResponse, error) {
 	h := p.GetHeader()
 	last, err := t.reserve(ctx, wire.Request{
-		Cluster: ids.ClusterID(h.GetClusterId()), Tenant: ids.TenantID(h.GetKeyspaceId()), Count: p.Count,
+		Cluster: ids.ClusterID(h.GetClusterId()), Tenant: tenantOf(h.GetKeyspaceId()), Count: p.Count,
 	})
 	if err != nil {
 		return nil, err

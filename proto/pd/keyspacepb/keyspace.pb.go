@@ -24,6 +24,52 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type KeyspaceState int32
+
+const (
+	KeyspaceState_ENABLED   KeyspaceState = 0
+	KeyspaceState_TOMBSTONE KeyspaceState = 3
+)
+
+// Enum value maps for KeyspaceState.
+var (
+	KeyspaceState_name = map[int32]string{
+		0: "ENABLED",
+		3: "TOMBSTONE",
+	}
+	KeyspaceState_value = map[string]int32{
+		"ENABLED":   0,
+		"TOMBSTONE": 3,
+	}
+)
+
+func (x KeyspaceState) Enum() *KeyspaceState {
+	p := new(KeyspaceState)
+	*p = x
+	return p
+}
+
+func (x KeyspaceState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (KeyspaceState) Descriptor() protoreflect.EnumDescriptor {
+	return file_pd_keyspacepb_keyspace_proto_enumTypes[0].Descriptor()
+}
+
+func (KeyspaceState) Type() protoreflect.EnumType {
+	return &file_pd_keyspacepb_keyspace_proto_enumTypes[0]
+}
+
+func (x KeyspaceState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use KeyspaceState.Descriptor instead.
+func (KeyspaceState) EnumDescriptor() ([]byte, []int) {
+	return file_pd_keyspacepb_keyspace_proto_rawDescGZIP(), []int{0}
+}
+
 type LoadKeyspaceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
@@ -124,6 +170,7 @@ type KeyspaceMeta struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	State         KeyspaceState          `protobuf:"varint,3,opt,name=state,proto3,enum=keyspacepb.KeyspaceState" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +219,13 @@ func (x *KeyspaceMeta) GetName() string {
 	return ""
 }
 
+func (x *KeyspaceMeta) GetState() KeyspaceState {
+	if x != nil {
+		return x.State
+	}
+	return KeyspaceState_ENABLED
+}
+
 var File_pd_keyspacepb_keyspace_proto protoreflect.FileDescriptor
 
 const file_pd_keyspacepb_keyspace_proto_rawDesc = "" +
@@ -182,10 +236,14 @@ const file_pd_keyspacepb_keyspace_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"z\n" +
 	"\x14LoadKeyspaceResponse\x12,\n" +
 	"\x06header\x18\x01 \x01(\v2\x14.pdpb.ResponseHeaderR\x06header\x124\n" +
-	"\bkeyspace\x18\x02 \x01(\v2\x18.keyspacepb.KeyspaceMetaR\bkeyspace\"2\n" +
+	"\bkeyspace\x18\x02 \x01(\v2\x18.keyspacepb.KeyspaceMetaR\bkeyspace\"c\n" +
 	"\fKeyspaceMeta\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name2]\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12/\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x19.keyspacepb.KeyspaceStateR\x05state*+\n" +
+	"\rKeyspaceState\x12\v\n" +
+	"\aENABLED\x10\x00\x12\r\n" +
+	"\tTOMBSTONE\x10\x032]\n" +
 	"\bKeyspace\x12Q\n" +
 	"\fLoadKeyspace\x12\x1f.keyspacepb.LoadKeyspaceRequest\x1a .keyspacepb.LoadKeyspaceResponseB/Z-github.com/ledgerline/tso/proto/pd/keyspacepbb\x06proto3"
 
@@ -201,23 +259,26 @@ func file_pd_keyspacepb_keyspace_proto_rawDescGZIP() []byte {
 	return file_pd_keyspacepb_keyspace_proto_rawDescData
 }
 
+var file_pd_keyspacepb_keyspace_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_pd_keyspacepb_keyspace_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_pd_keyspacepb_keyspace_proto_goTypes = []any{
-	(*LoadKeyspaceRequest)(nil),  // 0: keyspacepb.LoadKeyspaceRequest
-	(*LoadKeyspaceResponse)(nil), // 1: keyspacepb.LoadKeyspaceResponse
-	(*KeyspaceMeta)(nil),         // 2: keyspacepb.KeyspaceMeta
-	(*pdpb.ResponseHeader)(nil),  // 3: pdpb.ResponseHeader
+	(KeyspaceState)(0),           // 0: keyspacepb.KeyspaceState
+	(*LoadKeyspaceRequest)(nil),  // 1: keyspacepb.LoadKeyspaceRequest
+	(*LoadKeyspaceResponse)(nil), // 2: keyspacepb.LoadKeyspaceResponse
+	(*KeyspaceMeta)(nil),         // 3: keyspacepb.KeyspaceMeta
+	(*pdpb.ResponseHeader)(nil),  // 4: pdpb.ResponseHeader
 }
 var file_pd_keyspacepb_keyspace_proto_depIdxs = []int32{
-	3, // 0: keyspacepb.LoadKeyspaceResponse.header:type_name -> pdpb.ResponseHeader
-	2, // 1: keyspacepb.LoadKeyspaceResponse.keyspace:type_name -> keyspacepb.KeyspaceMeta
-	0, // 2: keyspacepb.Keyspace.LoadKeyspace:input_type -> keyspacepb.LoadKeyspaceRequest
-	1, // 3: keyspacepb.Keyspace.LoadKeyspace:output_type -> keyspacepb.LoadKeyspaceResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: keyspacepb.LoadKeyspaceResponse.header:type_name -> pdpb.ResponseHeader
+	3, // 1: keyspacepb.LoadKeyspaceResponse.keyspace:type_name -> keyspacepb.KeyspaceMeta
+	0, // 2: keyspacepb.KeyspaceMeta.state:type_name -> keyspacepb.KeyspaceState
+	1, // 3: keyspacepb.Keyspace.LoadKeyspace:input_type -> keyspacepb.LoadKeyspaceRequest
+	2, // 4: keyspacepb.Keyspace.LoadKeyspace:output_type -> keyspacepb.LoadKeyspaceResponse
+	4, // [4:5] is the sub-list for method output_type
+	3, // [3:4] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_pd_keyspacepb_keyspace_proto_init() }
@@ -230,13 +291,14 @@ func file_pd_keyspacepb_keyspace_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pd_keyspacepb_keyspace_proto_rawDesc), len(file_pd_keyspacepb_keyspace_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_pd_keyspacepb_keyspace_proto_goTypes,
 		DependencyIndexes: file_pd_keyspacepb_keyspace_proto_depIdxs,
+		EnumInfos:         file_pd_keyspacepb_keyspace_proto_enumTypes,
 		MessageInfos:      file_pd_keyspacepb_keyspace_proto_msgTypes,
 	}.Build()
 	File_pd_keyspacepb_keyspace_proto = out.File
