@@ -64,6 +64,13 @@ func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tso
 	if err != nil {
 		return nil, adminError(err)
 	}
+	if op.Kind == catalog.Delete {
+		bound, err := s.store.BoundOfDeleted(op.Tenants)
+		if err != nil {
+			return nil, adminError(err)
+		}
+		return &tsov1.ChangeResponse{Bound: uint64(bound)}, nil
+	}
 	return &tsov1.ChangeResponse{Group: uint64(outcome.Group)}, nil
 }
 

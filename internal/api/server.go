@@ -26,6 +26,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/share"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -81,6 +82,8 @@ type Store interface {
 	Rebalance(ctx context.Context, dryRun bool) ([]catalog.Operation, error)
 	// Backup returns a backup that holds every operation confirmed before the call.
 	Backup() (*catalog.Backup, error)
+	// BoundOfDeleted returns a value that no timestamp of some deleted tenants exceeds, or zero if one of them exists.
+	BoundOfDeleted(tenants []ids.TenantID) (stamp.Timestamp, error)
 	// ConfirmLead returns nil if this member leads the store and has applied every entry committed before the call.
 	ConfirmLead() error
 	Status() store.Status

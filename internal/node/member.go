@@ -304,6 +304,14 @@ func (n *memberNode) Backup() (backup *catalog.Backup, err error) {
 	return backup, err
 }
 
+func (n *memberNode) BoundOfDeleted(tenants []ids.TenantID) (bound stamp.Timestamp, err error) {
+	err = n.readCurrent(func() *catalog.Error {
+		bound = n.member.Catalog().BoundOfDeleted(tenants)
+		return nil
+	})
+	return bound, err
+}
+
 // readCurrent calls read under the lock, once a majority has confirmed that this member's catalog is current.
 func (n *memberNode) readCurrent(read func() *catalog.Error) error {
 	done := make(chan error, 1)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -126,6 +127,12 @@ func changeAfterLooking(cmd *cobra.Command, describe func(context.Context, admin
 			return planned(effect, admin.Transfers(done.Plan)), nil
 		case done.Group != 0:
 			return result{fmt.Sprintf("%s: group %d", effect, done.Group), map[string]any{"group": done.Group}}, nil
+		case done.Bound != 0:
+			when := stamp.Timestamp(done.Bound).Time().UTC().Format(millisecondLayout)
+			return result{
+				fmt.Sprintf("%s; no timestamp exceeded %d (%s)", effect, done.Bound, when),
+				map[string]any{"done": true, "bound": strconv.FormatUint(done.Bound, 10)},
+			}, nil
 		}
 		return result{effect, map[string]any{"done": true}}, nil
 	})

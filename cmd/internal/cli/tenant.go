@@ -53,8 +53,11 @@ A jump of over a day needs --force. A tenant that exists already is advanced, as
 
 func tenantDelete() *cobra.Command {
 	return change(&cobra.Command{
-		Use:     "delete TENANT...",
-		Short:   "Stop serving tenants",
+		Use:   "delete TENANT...",
+		Short: "Stop serving tenants",
+		Long: `Delete stops serving tenants, and then prints a bound that none of their timestamps
+exceeded. To move a database to another oracle, start that oracle above the bound.
+Repeat the command to read a bound again.`,
 		Example: `  tso tenant delete 121 122`,
 		Args:    cobra.MinimumNArgs(1),
 	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/apitest"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -71,6 +72,8 @@ func (m *member) ConfirmLead() error {
 }
 
 func (m *member) Backup() (*catalog.Backup, error) { return nil, &store.NotLeaderError{} }
+
+func (m *member) BoundOfDeleted([]ids.TenantID) (stamp.Timestamp, error) { return 0, nil }
 
 func (m *member) Rebalance(context.Context, bool) ([]catalog.Operation, error) { return nil, nil }
 

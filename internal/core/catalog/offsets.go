@@ -47,6 +47,19 @@ func (v *View) OffsetOf(tenant ids.TenantID) (offset stamp.Timestamp, suspended 
 	return max(v.LeastOffset, record.InUse), record.Suspended
 }
 
+// BoundOfDeleted returns a value that no timestamp of some deleted tenants exceeds, or zero if one of them exists.
+func (c *Catalog) BoundOfDeleted(tenants []ids.TenantID) (bound stamp.Timestamp) {
+	for _, tenant := range tenants {
+		if c.Owners[tenant] != 0 {
+			return 0
+		}
+		offset, _ := c.OffsetOf(tenant)
+		// A suspended tenant may have been served with the announced offset, by an entry that a restart lost.
+		bound = max(bound, c.Watermark+max(offset, c.Offsets[tenant].Announced))
+	}
+	return bound
+}
+
 // floorFor returns the group value above which a tenant's timestamps exceed a target, with the offset that is in use.
 func (c *Catalog) floorFor(tenant ids.TenantID, target stamp.Timestamp) stamp.Timestamp {
 	offset, _ := c.OffsetOf(tenant)

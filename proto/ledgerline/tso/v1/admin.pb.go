@@ -478,7 +478,10 @@ type ChangeResponse struct {
 	Group uint64 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// For a dry run, the transfers that the operation needs: none if the operation has already taken effect, or gives
 	// no tenant a new issuer. For a Rebalance, the transfers that were made.
-	Plan          []*Transfer `protobuf:"bytes,2,rep,name=plan,proto3" json:"plan,omitempty"`
+	Plan []*Transfer `protobuf:"bytes,2,rep,name=plan,proto3" json:"plan,omitempty"`
+	// For a DeleteTenants, a value that no timestamp of those tenants exceeds. It is zero if one of them has been created
+	// again meanwhile.
+	Bound         uint64 `protobuf:"varint,70,opt,name=bound,proto3" json:"bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +528,13 @@ func (x *ChangeResponse) GetPlan() []*Transfer {
 		return x.Plan
 	}
 	return nil
+}
+
+func (x *ChangeResponse) GetBound() uint64 {
+	if x != nil {
+		return x.Bound
+	}
+	return 0
 }
 
 // Init makes groups 1 to `groups` on the registered servers, and tenants 1 to `tenants`.
@@ -3301,10 +3311,11 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\rremove_member\x18= \x01(\v2\x1f.ledgerline.tso.v1.RemoveMemberH\x00R\fremoveMember\x12F\n" +
 	"\rremove_server\x18> \x01(\v2\x1f.ledgerline.tso.v1.RemoveServerH\x00R\fremoveServer\x12U\n" +
 	"\x12revoke_certificate\x18\x12 \x01(\v2$.ledgerline.tso.v1.RevokeCertificateH\x00R\x11revokeCertificateB\v\n" +
-	"\toperation\"W\n" +
+	"\toperation\"m\n" +
 	"\x0eChangeResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12/\n" +
-	"\x04plan\x18\x02 \x03(\v2\x1b.ledgerline.tso.v1.TransferR\x04plan\"8\n" +
+	"\x04plan\x18\x02 \x03(\v2\x1b.ledgerline.tso.v1.TransferR\x04plan\x12\x14\n" +
+	"\x05bound\x18F \x01(\x04R\x05bound\"8\n" +
 	"\x04Init\x12\x16\n" +
 	"\x06groups\x18\x01 \x01(\x04R\x06groups\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\"k\n" +
