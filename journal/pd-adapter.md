@@ -46,3 +46,9 @@ The client's source has one other fallback on that word: without `GetClusterInfo
 A test now makes every call of the client, and demands an error from all but the seven that have a true answer.
 One more answer was false, and was our own:
 `LoadKeyspace` described any number as a keyspace. It now looks the tenant up.
+
+**A keyspace that is no tenant.** We answered the client's lookup with an error that gave the reason. Its source shows that nobody sees that
+error: the constructor retries for 100 s, and then returns a client whose every call says "tso client is nil". No wording stops the retries.
+So a member now names itself as the tenant's server, and gives the reason on the stream. The constructor by name retries `LoadKeyspace` in the same
+way, but a direct caller needs the error. A connection that has not yet called `GetClusterInfo` belongs to a constructor, and gets a tombstone.
+All six cases in the test now end within 40 ms.
