@@ -2,8 +2,8 @@
 # Checks formatting, runs vet and staticcheck, and runs the tests. It needs only Go.
 #
 #   ./test.sh                 every test but the long ones, which skip under `go test -short`
-#   ./test.sh --long          every test, under the race detector, and then TiKV's client
-#                             and the status page in a browser. CI runs this
+#   ./test.sh --long          every test, under the race detector, and then TiKV's client, the
+#                             example bank and the status page in a browser. CI runs this
 #   ./test.sh -run Merge -v   other arguments go to `go test`
 set -eu
 cd "$(dirname "$0")"
@@ -50,6 +50,10 @@ go test -vet=off -count=1 ./internal/core/catalog "$@"
 echo "== TiKV's client"
 go vet -C test/pdclient ./...
 go test -C test/pdclient $race -vet=off -count=1 ./... "$@"
+
+echo "== the example bank, on Badger"
+go vet -C examples/bank ./...
+go test -C examples/bank $race -vet=off -count=1 ./... "$@"
 
 echo "== the status page, in a browser"
 go vet -C test/browser ./...

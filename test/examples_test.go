@@ -4,9 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -46,36 +44,6 @@ func (e *example) number() (n uint64) {
 		e.t.Fatalf("the example printed %q, and ended with %v: %s", line, e.Wait(), &e.stderr)
 	}
 	return n
-}
-
-func TestBankStaysBalancedWhileServersDie(t *testing.T) {
-	r := start(t, shape{idle: true})
-	program := filepath.Join(t.TempDir(), "bank")
-	if out, err := exec.Command("go", "build", "-o", program, "../examples/bank").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	bank := r.startExample(program, "-store", r.StoreFlag())
-	var transfers uint64
-	goesOn := func() {
-		t.Helper()
-		r.servesAll()
-		for range 2 { // The first report may be from before.
-			for before := transfers; transfers == before; {
-				transfers = bank.number()
-			}
-		}
-	}
-
-	goesOn()
-	r.pushAhead(1)
-	for range 2 {
-		r.primary(1).Kill()
-		goesOn()
-	}
-	r.must(bank.Process.Signal(os.Interrupt))
-	if err := bank.Wait(); err != nil {
-		t.Errorf("the bank ended with %v: %s", err, &bank.stderr)
-	}
 }
 
 func TestPythonClientKeepsThePromisesThroughFaults(t *testing.T) {

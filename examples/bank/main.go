@@ -1,8 +1,8 @@
-// Command bank moves money between accounts under snapshot isolation, and keeps
+// Command bank moves money between accounts in Badger, under snapshot isolation, and keeps
 // checking that none is made or lost. Kill the oracle's servers while it runs.
 //
 //	go run ./cmd/tso dev
-//	go run ./examples/bank
+//	go run -C examples/bank .
 package main
 
 import (
@@ -18,26 +18,24 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dgraph-io/badger/v4"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/tso"
 )
 
 const (
-	accountCount   = 20
-	openingBalance = 100
-	tellers        = 4
+	tellers = 4
 
 	pause          = time.Millisecond // Between one node's transactions.
 	reportInterval = 500 * time.Millisecond
 )
 
 type bank struct {
-	accounts  [accountCount]account
-	transfers atomic.Int64
-
-	audits   int
-	reported time.Time
+	*ledger
+	store  []string
+	tenant tso.TenantID
+	audits atomic.Int64
 }
 
 func main() {
@@ -47,59 +45,61 @@ func main() {
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	var b bank
-	nodes, running := errgroup.WithContext(ctx)
-	node := func(work func(context.Context, clock) error) {
-		nodes.Go(func() error { return runNode(running, strings.Split(*store, ","), tso.TenantID(*tenant), work) })
+	ledger, err := openLedger()
+	if err != nil {
+		log.Fatal(err)
 	}
-	node(b.audit)
-	for range tellers {
-		node(b.transferAtRandom)
-	}
-	if err := nodes.Wait(); !errors.Is(err, context.Canceled) {
+	defer ledger.db.Close()
+	b := bank{ledger: ledger, store: strings.Split(*store, ","), tenant: tso.TenantID(*tenant)}
+	if err := b.run(ctx); !errors.Is(err, context.Canceled) {
 		log.Fatal(err)
 	}
 }
 
+// run runs the tellers and the auditor until ctx ends or an audit fails.
+func (b *bank) run(ctx context.Context) error {
+	nodes, ctx := errgroup.WithContext(ctx)
+	for range tellers {
+		nodes.Go(func() error { return b.runNode(ctx, pause, b.transferAtRandom) })
+	}
+	nodes.Go(func() error { return b.runNode(ctx, pause, b.auditAndCount) })
+	nodes.Go(func() error { return b.runNode(ctx, reportInterval, b.reportAndTidy) })
+	return nodes.Wait()
+}
+
 // runNode repeats work with a client of its own, as a separate machine would. Failovers need no code here: during a
 // failover, Next simply takes longer.
-func runNode(ctx context.Context, store []string, tenant tso.TenantID, work func(context.Context, clock) error) error {
-	client, err := tso.Dial(ctx, store)
+func (b *bank) runNode(ctx context.Context, interval time.Duration, work func(context.Context, clock) error) error {
+	client, err := tso.Dial(ctx, b.store)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	now := func(ctx context.Context) (tso.Timestamp, error) { return client.Next(ctx, tenant) }
+	now := func(ctx context.Context) (tso.Timestamp, error) { return client.Next(ctx, b.tenant) }
 	for err == nil {
+		time.Sleep(interval)
 		err = work(ctx, now)
-		time.Sleep(pause)
 	}
 	return err
 }
 
 func (b *bank) transferAtRandom(ctx context.Context, now clock) error {
 	pick := rand.Perm(accountCount)
-	err := transfer(ctx, now, &b.accounts[pick[0]], &b.accounts[pick[1]], 1+rand.IntN(openingBalance))
-	if err == nil {
-		b.transfers.Add(1)
-	} else if !errors.Is(err, errConflict) {
+	if err := b.transfer(ctx, now, pick[0], pick[1], 1+rand.IntN(openingBalance)); !errors.Is(err, badger.ErrConflict) {
 		return err
 	}
 	return nil
 }
 
-func (b *bank) audit(ctx context.Context, now clock) error {
-	sum, err := total(ctx, now, b.accounts[:])
-	if err != nil {
-		return err
+func (b *bank) auditAndCount(ctx context.Context, now clock) error {
+	err := b.audit(ctx, now)
+	if err == nil {
+		b.audits.Add(1)
 	}
-	if sum != accountCount*openingBalance {
-		return fmt.Errorf("the accounts hold %d, not %d", sum, accountCount*openingBalance)
-	}
-	b.audits++
-	if time.Since(b.reported) > reportInterval {
-		b.reported = time.Now()
-		fmt.Printf("%d transfers, %d audits: the accounts still hold %d\n", b.transfers.Load(), b.audits, sum)
-	}
-	return nil
+	return err
+}
+
+func (b *bank) reportAndTidy(ctx context.Context, now clock) error {
+	fmt.Printf("%d transfers, %d audits: the accounts still hold %d\n", b.transfers.Load(), b.audits.Load(), accountCount*openingBalance)
+	return b.forgetHistory(ctx, now)
 }
