@@ -49,6 +49,8 @@ One more answer was false, and was our own:
 
 **A keyspace that is no tenant.** We answered the client's lookup with an error that gave the reason. Its source shows that nobody sees that
 error: the constructor retries for 100 s, and then returns a client whose every call says "tso client is nil". No wording stops the retries.
-So a member now names itself as the tenant's server, and gives the reason on the stream. The constructor by name retries `LoadKeyspace` in the same
+So the client is now sent to a store member, which gives the reason on the stream. At first each member named itself, and in half of the runs the
+first call ended with "context canceled": a new client turns from its first address to the lowest, was given another server, and dropped its stream.
+Every member now names the lowest. The constructor by name retries `LoadKeyspace` in the same
 way, but a direct caller needs the error. A connection that has not yet called `GetClusterInfo` belongs to a constructor, and gets a tombstone.
-All six cases in the test now end within 40 ms.
+Before, the constructor by name used up the test's 10 s, and a client without a keyspace was served as tenant 4294967295.

@@ -118,9 +118,9 @@ func TestAClientWithoutATenantIsToldWhyAtOnce(t *testing.T) {
 				t.Fatalf("the constructor returned %v, and its context %v", err, ctx.Err())
 			}
 			defer client.Close()
-			for range 3 {
+			for call := range 3 {
 				if _, _, err := client.GetTS(ctx); err == nil || !strings.Contains(err.Error(), c.reason) {
-					t.Fatalf("GetTS returned %v; want an error that says %q", err, c.reason)
+					t.Fatalf("GetTS %d returned %v; want an error that says %q", call, err, c.reason)
 				}
 			}
 			if keyspace, err := client.LoadKeyspace(ctx, "billing"); err == nil {

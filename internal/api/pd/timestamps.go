@@ -3,6 +3,7 @@ package pd
 import (
 	"context"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -22,8 +23,8 @@ type timestamps struct {
 //
 // An error here never reaches the client's caller: the constructor retries for 100 s, and then returns a client that
 // can only say "tso client is nil". An error on a stream does reach the caller. So for a tenant that cannot be served,
-// a store member names itself, and gives the reason on the stream. If the tenant is created later, the member answers
-// "not primary", and the client asks here again.
+// the client is sent to a store member, which gives the reason on the stream. If the tenant is created later, that
+// member answers "not primary", and the client asks here again.
 func (t *timestamps) FindGroupByKeyspaceID(ctx context.Context, p *tsopb.FindGroupByKeyspaceIDRequest) (*tsopb.FindGroupByKeyspaceIDResponse, error) {
 	req := wire.Request{Cluster: ids.ClusterID(p.GetHeader().GetClusterId()), Tenant: tenantOf(p.KeyspaceId), Count: 1, Mode: wire.Direct}
 	reply, err := t.Ask(ctx, req)
@@ -36,7 +37,8 @@ func (t *timestamps) FindGroupByKeyspaceID(ctx context.Context, p *tsopb.FindGro
 		if err != nil {
 			return nil, notPrimary(err.Error())
 		}
-		servers = []ids.Address{m.Self}
+		// Every member must name the same one, because a client that is given another server cancels its calls.
+		servers = slices.Sorted(slices.Values(m.Peers))
 	}
 	if len(servers) == 0 {
 		return nil, refusal(req, reply)
