@@ -35,6 +35,12 @@ func Encode(v any) []byte {
 	return append([]byte{version}, assert.Must(encoder.Marshal(v))...)
 }
 
+// Part is a value that is already encoded. Encode copies it into any record that holds it.
+type Part = cbor.RawMessage
+
+// EncodePart returns v as a Part.
+func EncodePart(v any) Part { return assert.Must(encoder.Marshal(v)) }
+
 // Decode fills v from data, and keeps no reference to data.
 func Decode(data []byte, v any) error {
 	if len(data) == 0 {

@@ -54,10 +54,15 @@ func (c *Catalog) register(address ids.Address, incarnation ids.Incarnation, r *
 	c.changedServer(s)
 	// The new incarnation takes back only the groups that its address led last. Otherwise, after every server had been
 	// down, the first one up would take every group of which it is a member.
+	var previous Group
 	for _, g := range c.ledBy(s) {
 		assert.That(g.Primary == "", "a revoked server was still a primary")
 		c.promote(g, address)
-		c.change.resumed = append(c.change.resumed, Resumed{Group: g.ID, Epoch: g.Epoch, Floor: g.Floor, Ceiling: g.Ceiling})
+		resumed := Resumed{Group: g.ID, Epoch: g.Epoch}
+		if g.Floor != previous.Floor || g.Ceiling != previous.Ceiling {
+			resumed.Floor, resumed.Ceiling = g.Floor, g.Ceiling
+		}
+		c.change.resumed, previous = append(c.change.resumed, resumed), *g
 	}
 	c.change.groups = nil // Resumed says all that has changed in them.
 }

@@ -102,9 +102,10 @@ type Delta struct {
 
 // Resumed says that a vacant group's last primary has registered again, and leads the group in a new epoch.
 type Resumed struct {
-	_              struct{} `cbor:",toarray"`
-	Group          ids.GroupID
-	Epoch          ids.Epoch
+	_     struct{} `cbor:",toarray"`
+	Group ids.GroupID
+	Epoch ids.Epoch
+	// Both are zero if they equal those of the group before, as they nearly always do. They would be most of the delta.
 	Floor, Ceiling stamp.Timestamp
 }
 
@@ -167,10 +168,14 @@ func (v *View) followGroups(d *Delta) {
 			g.Floor, g.Ceiling = d.RestartFloor, d.RestartFloor+lastReserve
 		}
 	}
+	var floor, ceiling stamp.Timestamp
 	for _, r := range d.Resumed {
+		if r.Ceiling != 0 {
+			floor, ceiling = r.Floor, r.Ceiling
+		}
 		if g := v.Groups[r.Group]; g != nil && len(g.Members) > 0 {
 			g.Primary, g.Epoch, g.Promoted, g.Revision = g.Members[0], r.Epoch, revision, revision
-			g.Floor, g.Ceiling = r.Floor, r.Ceiling
+			g.Floor, g.Ceiling = floor, ceiling
 		}
 	}
 	for _, g := range d.Groups {

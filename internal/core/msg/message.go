@@ -50,13 +50,9 @@ type Message struct {
 	// Between any two processes. The shells handle this message, and no core sees it: see package fallback.
 	Unheard *Unheard `cbor:"20,keyasint,omitempty"`
 
-	encoded []byte // See Freeze.
-}
-
-// Freeze encodes m once, so that sending it to many processes does not encode it again. It returns the size in bytes.
-func (m *Message) Freeze() int {
-	m.encoded = codec.Encode(m)
-	return len(m.encoded)
+	// A message of deltas is encoded when it is made: see deltas.go.
+	encoded       []byte
+	encodedDeltas []codec.Part
 }
 
 // Encode returns m's bytes, which the caller must not change.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -11,9 +12,8 @@ import (
 )
 
 const (
-	// These bound the feed. A server whose view is older than the feed's first delta gets the whole view.
-	maxFeedDeltas = 1024
-	maxFeedBytes  = 4 << 20
+	// maxFeedBytes bounds the feed. A server whose view is older than the feed's first delta gets the whole view.
+	maxFeedBytes = 4 << 20
 
 	// Deltas are sent again if they go unconfirmed for their transit time plus half the server's lease, or plus
 	// resendTimeout if that is less. A successor may be waiting for them.
@@ -26,7 +26,7 @@ const (
 	// maxTransit caps the transit time, and so the extra wait for a server that will never catch up.
 	maxTransit = 5 * time.Second
 
-	// A delta larger than maxBatchedBytes always goes in a message by itself, and so is never encoded again.
+	// A delta larger than maxBatchedBytes always goes in a message by itself, and so is never copied.
 	maxBatchedBytes = 8 << 10
 )
 
@@ -49,8 +49,19 @@ type encoded struct {
 }
 
 func encode(d *catalog.Delta) encoded {
-	message := &msg.Message{Cluster: d.Cluster, Deltas: []catalog.Delta{*d}}
-	return encoded{d.Previous, d.Position, message, message.Freeze()}
+	message := msg.FrozenDelta(d)
+	return encoded{d.Previous, d.Position, message, len(message.Encode())}
+}
+
+// add appends the catalog's latest change, drops the oldest that no longer fit, and returns the change as encoded.
+func (f *feed) add(d *catalog.Delta) encoded {
+	latest := encode(d)
+	f.deltas, f.bytes = append(f.deltas, latest), f.bytes+latest.bytes
+	for f.bytes > maxFeedBytes && len(f.deltas) > 1 {
+		f.bytes -= f.deltas[0].bytes
+		f.deltas[0], f.deltas = encoded{}, f.deltas[1:]
+	}
+	return latest
 }
 
 // transitOf returns the transit time of some deltas.
@@ -79,26 +90,41 @@ func (m *Member) measureTransit(c *contact) time.Duration {
 }
 
 // publish adds a change to the feed, and sends it to the servers whose upstream this member is.
+//
+// As in Nagle's algorithm, a server that has yet to confirm earlier deltas gets the change with its next renewal, in one
+// message with any others, unless the change concerns that server. Otherwise a change to every server, such as a restart
+// of the store makes, would cost messages in proportion to the square of the fleet's size.
 func (m *Member) publish(d *catalog.Delta) {
-	f := &m.feed
-	latest := encode(d)
-	f.deltas, f.bytes = append(f.deltas, latest), f.bytes+latest.bytes
-	f.deliveredBy = max(f.deliveredBy, m.now.Add(m.transitOf(latest)))
-	for len(f.deltas) > maxFeedDeltas || f.bytes > maxFeedBytes && len(f.deltas) > 1 {
-		f.bytes -= f.deltas[0].bytes
-		f.deltas[0], f.deltas = encoded{}, f.deltas[1:]
-	}
+	latest := m.feed.add(d)
+	m.feed.deliveredBy = max(m.feed.deliveredBy, m.now.Add(m.transitOf(latest)))
 	for i := range d.Servers {
 		m.expectRenewals(&d.Servers[i])
 	}
 	m.Grants.updateServers(m.standing(), d.Servers)
 	m.recordServerChanges(d)
 	m.logOffsets(d)
+	concerned := concernedBy(d)
 	for _, c := range m.contacts.all {
-		if c.follows && m.serving() && c.heard.Within(time.Second, m.now) && !m.revokedBefore(c, d.Position.Revision) {
+		// A primary that has just confirmed a seal waits for the transfer's end, which may not name it.
+		due := c.follows && (!c.view.Before(c.sent) || concerned[c.address] || c.fencedAt.Within(fenceInterval, m.now))
+		if due && m.serving() && c.heard.Within(time.Second, m.now) && !m.revokedBefore(c, d.Position.Revision) {
 			m.sendDeltas(c, ids.Later(c.view, c.sent))
 		}
 	}
+}
+
+// concernedBy returns the servers that a delta changes, and the members of the groups that it changes.
+func concernedBy(d *catalog.Delta) map[ids.Address]bool {
+	concerned := map[ids.Address]bool{}
+	for i := range d.Servers {
+		concerned[d.Servers[i].Address] = true
+	}
+	for i := range d.Groups {
+		for _, member := range d.Groups[i].Members {
+			concerned[member] = true
+		}
+	}
+	return concerned
 }
 
 // revokedBefore reports whether an entry before a revision revoked an incarnation. If the server is running, it has a
@@ -111,10 +137,12 @@ func (m *Member) revokedBefore(c *contact, revision ids.Revision) bool {
 	return s.State == catalog.Revoked && s.Revision < revision
 }
 
-// catchUp sends the deltas that a server lacks, unless they may still be on their way.
+// catchUp sends the deltas that a server lacks, apart from those that may still be on their way.
 func (m *Member) catchUp(c *contact) {
-	if m.now >= c.resendAt || !c.view.Before(c.sent) {
+	if m.now >= c.resendAt {
 		m.sendDeltas(c, c.view)
+	} else {
+		m.sendDeltas(c, ids.Later(c.view, c.sent))
 	}
 }
 
@@ -145,11 +173,11 @@ func batch(deltas []encoded) (_ *msg.Message, rest []encoded) {
 	if small <= 1 {
 		return deltas[0].message, deltas[1:]
 	}
-	message := &msg.Message{Cluster: deltas[0].message.Cluster}
-	for _, d := range deltas[:small] {
-		message.Deltas = append(message.Deltas, d.message.Deltas...)
+	parts := make([]*msg.Message, small)
+	for i, d := range deltas[:small] {
+		parts[i] = d.message
 	}
-	return message, deltas[small:]
+	return msg.JoinDeltas(parts), deltas[small:]
 }
 
 // prepareDeltas returns the deltas that bring a view up to date. If the feed does not reach back to the view, the
@@ -175,12 +203,12 @@ func (m *Member) deltasAfter(view ids.Position) ([]encoded, bool) {
 	if view == m.catalog.Changed {
 		return nil, true
 	}
-	for i, d := range slices.Backward(m.feed.deltas) {
-		if d.previous == view && view != (ids.Position{}) {
-			return m.feed.deltas[i:], true
-		}
+	deltas := m.feed.deltas
+	i := sort.Search(len(deltas), func(i int) bool { return !deltas[i].previous.Before(view) })
+	if i == len(deltas) || deltas[i].previous != view || view == (ids.Position{}) {
+		return nil, false
 	}
-	return nil, false
+	return deltas[i:], true
 }
 
 // sendRaised tells a server which of its ceilings were saved. Only the server that asked is told: sending every raise

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 )
@@ -173,9 +174,15 @@ func (l *log) store(w raftlog.Write) {
 
 // Replay returns the catalog as of an image's commit index.
 func Replay(image raftlog.Image) (*catalog.Catalog, error) {
+	c, _, err := replay(image)
+	return c, err
+}
+
+// replay is Replay, and also returns the deltas of the last maxTransit, which some servers may not have received.
+func replay(image raftlog.Image) (_ *catalog.Catalog, recent []*catalog.Delta, _ error) {
 	c, err := catalog.Load(image.Snapshot.Data)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, e := range image.Entries {
 		if e.GetIndex() > image.HardState.GetCommit() {
@@ -183,11 +190,16 @@ func Replay(image raftlog.Image) (*catalog.Catalog, error) {
 		}
 		command, err := commandOf(e)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		c.Apply(positionOf(e), command)
+		if d := c.Apply(positionOf(e), command).Delta; d != nil {
+			recent = append(recent, d)
+		}
+		for len(recent) > 0 && c.Time.Past(recent[0].Time) > stamp.Span(maxTransit) {
+			recent = recent[1:]
+		}
 	}
-	return c, nil
+	return c, recent, nil
 }
 
 // load makes an image this member's log. The catalog c must be the result of Replay on that image.

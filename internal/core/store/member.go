@@ -117,11 +117,14 @@ func New(config Config, now clock.Instant, image raftlog.Image) (*Member, error)
 	if image.Snapshot == nil {
 		image = m.genesis()
 	}
-	c, err := Replay(image)
+	c, recent, err := replay(image)
 	if err != nil {
 		return nil, err
 	}
 	m.load(image, c)
+	for _, d := range recent {
+		m.feed.add(d) // Otherwise a server that was one delta behind when the store died would need the whole view.
+	}
 	if peers := m.catalog.Peers; peers != nil && !slices.Equal(peers, config.Peers) {
 		return nil, fmt.Errorf("the data directory belongs to a cluster whose members are %v, not %v; "+
 			"check --peers and --data", peers, config.Peers)

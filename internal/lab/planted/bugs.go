@@ -91,7 +91,7 @@ var bugs = []bug{
 	plant("a follower keeps committed entries that a restart has lost", "core/store/raft.go",
 		"(m.role.wantsLog || m.assumesCommitted(message))", "false"),
 	plant("a server that resumes a group is not told its floor", "core/catalog/view.go",
-		"g.Floor, g.Ceiling = r.Floor, r.Ceiling", "g.Floor, g.Ceiling = 0, r.Ceiling"),
+		"g.Floor, g.Ceiling = floor, ceiling", "g.Floor, g.Ceiling = 0*floor, ceiling"),
 	plant("a restart does not wait for the leases", "core/store/lead.go",
 		"p.heartbeat.SinceLastGrant >= wait", "wait > 0"),
 	plant("a restart does not make up for lost entries", "core/catalog/horizon.go",

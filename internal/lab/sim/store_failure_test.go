@@ -132,3 +132,48 @@ func TestQuietClientsOfALargeFleetSendLessInAnOutageOfTheStoreThanBefore(t *test
 	}
 	s.expect(s.Verdict() == nil, "%v", s.Verdict())
 }
+
+// newFleet returns a formed cluster of 60 servers with one group each, and no clients' calls.
+func newFleet(t *testing.T) scenario {
+	t.Parallel()
+	size := Size{Servers: 60, Groups: 60, Tenants: 60, Clients: 1}
+	s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
+	s.Form()
+	s.served()
+	return s
+}
+
+// Every server was once sent each registration in a message of its own, which is the square of the fleet's size in all.
+func TestRestartSendsAServerFarFewerMessagesThanThereAreServers(t *testing.T) {
+	s, messages := newFleet(t), 0
+	s.Disturb(s.Members, s.Servers, Noise{Only: func(m *msg.Message) bool {
+		if m != nil && m.Deltas != nil {
+			messages++
+		}
+		return false
+	}})
+	s.restartStore()
+	s.served()
+	perServer := messages / len(s.Servers)
+	s.expect(perServer < len(s.Servers)/4, "each of %d servers was sent %d messages of deltas", len(s.Servers), perServer)
+}
+
+func TestServersThatMissedTheLastChangeBeforeARestartAreNotSentTheWholeView(t *testing.T) {
+	s, wholeViews := newFleet(t), 0
+	heal := s.Disturb(s.Members, s.Servers, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Deltas != nil }})
+	primary := s.Primary(1)
+	primary.PowerOff()
+	s.failOver(1, primary)
+	s.Run(200 * ms) // Later entries carry the news that the failover is committed to the members' disks.
+	each(s.Members, (*Machine).PowerOff)
+	heal()
+	s.Disturb(s.Members, s.Servers, Noise{Only: func(m *msg.Message) bool {
+		if m != nil && m.Deltas != nil && m.Deltas[0].Whole {
+			wholeViews++
+		}
+		return false
+	}})
+	each(s.Members, (*Machine).Start)
+	s.served()
+	s.expect(wholeViews == 0, "the members sent %d whole views", wholeViews)
+}

@@ -16,7 +16,7 @@ import (
 // The checksum is a CRC32C of everything else.
 const (
 	kindPeer = 0xF5 // No HTTP request, TLS record or UTF-8 text begins with this byte.
-	version  = 7    // Raise it whenever the Raft log's version rises: members with different rules must not follow one leader.
+	version  = 8    // Raise it whenever the Raft log's version rises: members with different rules must not follow one leader.
 
 	versionAt     = 1
 	senderSizeAt  = 2
