@@ -77,6 +77,9 @@ type Input struct {
 type Plan struct {
 	Operations []catalog.Operation
 	Uneven     bool // The round could not finish evening primaries, so the next must go on.
+	// Urgent says that some of the handovers cannot wait: they fill a server that is far below its share, or relieve one
+	// that is congested or draining.
+	Urgent bool
 	// provisional says that some server is about to take its share. Those that came back just before it may be given too
 	// much meanwhile, so this round's handovers begin no cooldown.
 	provisional bool

@@ -11,8 +11,9 @@ import (
 
 const (
 	balanceInterval = time.Second
-	// The balancer plans every hurriedInterval while it has handovers left over, and just after a server has registered.
-	// The other servers may be overloaded until that server has its share again.
+	// The balancer plans every hurriedInterval while it has urgent handovers left over, and just after a server has registered.
+	// The other servers may be overloaded until that server has its share again. Finer balancing is not hurried: while
+	// the load shifts it has no end, and every handover costs the group's clients a redirect.
 	hurriedInterval = balanceInterval / 10
 )
 
@@ -83,7 +84,7 @@ func (m *Member) startedRound(plan placement.Plan) {
 	for _, op := range plan.Operations {
 		count[op.Kind]++
 	}
-	if plan.Uneven && count[catalog.Handover] > 0 {
+	if plan.Uneven && plan.Urgent {
 		m.role.duties.balancer.hurried = m.now
 	}
 	if len(count) > 0 {
