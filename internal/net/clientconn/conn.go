@@ -121,7 +121,11 @@ func (c *Conn) Send(send client.Send) {
 func (c *Conn) lacksTicket() bool { return c.tickets != nil && !c.tickets.HasTicket() }
 
 func (c *Conn) sendDatagram(send client.Send, role trust.Role) {
-	peer, resolved := c.names.Address(string(send.To))
+	addressOf := c.names.AnsweringAddress
+	if send.Ignored {
+		addressOf = c.names.Address
+	}
+	peer, resolved := addressOf(string(send.To))
 	if !resolved {
 		c.delay(send)
 		to := send.To // The closure must not capture send, which would then be allocated at every call.

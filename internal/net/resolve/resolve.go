@@ -13,11 +13,14 @@ import (
 )
 
 const (
-	nameLifetime  = time.Second // A name in use is looked up this often: a restarted peer may have moved.
-	lookupTimeout = 10 * time.Second
-	maxNames      = 8192
-	idleLifetime  = time.Minute // How long a name must be unused before it may be evicted.
-	maxWaiting    = 64          // The most callbacks that may wait for one lookup.
+	nameLifetime = time.Second // A name in use is looked up this often: a restarted peer may have moved.
+	// answeringLifetime applies to a peer that still answers. It is half of the 10 s in which a tenant must be served,
+	// because another process may be answering at the peer's old address.
+	answeringLifetime = 5 * time.Second
+	lookupTimeout     = 10 * time.Second
+	maxNames          = 8192
+	idleLifetime      = time.Minute // How long a name must be unused before it may be evicted.
+	maxWaiting        = 64          // The most callbacks that may wait for one lookup.
 )
 
 // Resolver turns peers' host names into addresses without ever making its caller wait. The last answer stays in use
@@ -53,6 +56,16 @@ func New(life context.Context, local net.IP, failed func(peer string, err error)
 // Address returns the last known address of peer, and starts a lookup in the background if the answer is missing or
 // old.
 func (r *Resolver) Address(peer string) (address netip.AddrPort, known bool) {
+	return r.address(peer, nameLifetime)
+}
+
+// AnsweringAddress is Address for a peer that has not fallen silent, and looks the name up less often. A client asks
+// each server of a large fleet about once a second, and would otherwise make a lookup for nearly every request.
+func (r *Resolver) AnsweringAddress(peer string) (address netip.AddrPort, known bool) {
+	return r.address(peer, answeringLifetime)
+}
+
+func (r *Resolver) address(peer string, lifetime time.Duration) (address netip.AddrPort, known bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	last := r.names[peer]
@@ -70,7 +83,10 @@ func (r *Resolver) Address(peer string) (address netip.AddrPort, known bool) {
 		last = &answer{}
 		r.names[peer] = last
 	}
-	if !last.pending && time.Since(last.at) > nameLifetime {
+	if !last.address.IsValid() {
+		lifetime = nameLifetime
+	}
+	if !last.pending && time.Since(last.at) > lifetime {
 		last.pending = true
 		go r.refresh(peer, last)
 	}
