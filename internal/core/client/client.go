@@ -129,7 +129,7 @@ type Send struct {
 	Bytes    int            // The size to pad the datagram to, so that there is room for the replies.
 
 	Datagram, Stream bool
-	// Ignored says that the destination has answered no datagram for a second, or last answered on a stream. Perhaps it cannot read the client's ticket.
+	// Ignored says that the destination has answered no datagram for a second, or last answered on a stream. Perhaps it has moved, or cannot read the client's ticket.
 	Ignored bool
 }
 
@@ -160,6 +160,7 @@ type Core struct {
 
 	congestion congestion
 	outage     outage
+	recovery   recovery
 	streams    streamState
 	timers     timers
 }
@@ -175,7 +176,7 @@ func New(config Config) *Core {
 		servers:   map[ids.Address]*destination{},
 		datagrams: map[wire.RequestID]*datagram{},
 	}
-	c.outage.timer.fire = c.nextTurn
+	c.outage.timer.fire, c.recovery.timer.fire = c.nextTurn, c.releaseNext
 	c.store = c.newDestination("")
 	c.SetStore(config.Store)
 	return c

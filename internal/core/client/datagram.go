@@ -145,6 +145,7 @@ func (c *Core) Receive(now clock.Instant, reply *wire.Reply, streamed bool) {
 	if !g.heard {
 		g.heard = true
 		c.congestion.countReply(onTime)
+		c.recovery.noteDelay(now, now.Sub(g.sent)-d.roundTrip.least)
 	}
 	c.noteTransport(g, reply.Verdict, streamed)
 	if d.silentSince != 0 && d != c.store && !streamed {

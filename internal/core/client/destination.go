@@ -20,6 +20,7 @@ type destination struct {
 	prompt, overdue queue
 	listed          bool // In Core.sendable.
 	inLine          bool // In outage.line.
+	held            bool // In recovery.held, and not yet released.
 	// While ride runs, overdue tenants leave only in a datagram that is sent for a prompt one. It runs only under congestion.
 	ride timer
 
@@ -111,6 +112,9 @@ func (c *Core) backoff(d *destination) time.Duration {
 
 // enqueue puts an attempt in its destination's queue, if it has calls that it has not asked for.
 func (c *Core) enqueue(a *attempt, overdue bool) {
+	if a.to != nil && a.to.held {
+		c.releaseHeld(a.to)
+	}
 	if a.to == nil || a.queue != nil || a.asked >= a.tenant.calls.end {
 		return
 	}
@@ -154,7 +158,7 @@ func (c *Core) mayTransmit(d *destination) bool {
 	waiting := d.prompt.length + min(d.overdue.length, max(maxOverdue-d.parked, 0))
 	limit := window
 	switch {
-	case waiting == 0 || d.parked >= maxParked || d.pause.running(), d.prompt.length == 0 && d.ride.running():
+	case waiting == 0 || d.held || d.parked >= maxParked || d.pause.running(), d.prompt.length == 0 && d.ride.running():
 		return false
 	case d.failures > 0 || d.roundTrip.gap() > 0:
 		limit = 1
@@ -245,7 +249,7 @@ func (c *Core) launch(g *datagram, requests []wire.Request) {
 	if gap := d.roundTrip.gap(); gap > 0 && !full {
 		c.timers.set(&d.pause, c.now.Add(gap))
 	}
-	timeout := max(c.backoff(d), c.congestionWait(d))
+	timeout := max(c.backoff(d), c.congestionWait(d), c.recovery.wait(c.now))
 	if !send.Datagram {
 		timeout = maxTimeout // A stream loses nothing unless it breaks, and Unreachable reports that.
 	}

@@ -29,6 +29,10 @@ func (o *outage) begun(now clock.Instant) bool {
 func (c *Core) noteForOutage(from *destination, reply *wire.Reply) {
 	switch o := &c.outage; {
 	case reply.Verdict == wire.Refused && (reply.WasParked || from == c.store): // Old news, or none.
+	case c.recovery.recent(c.now): // No outage begins until every tenant of the last one has had its chance.
+		if from == c.recovery.last && reply.Reason != wire.NoLease {
+			c.releaseNext()
+		}
 	case reply.Reason == wire.NoLease:
 		o.since = cmp.Or(o.since, c.now)
 	case o.begun(c.now):
@@ -73,8 +77,8 @@ func (c *Core) nextTurn() {
 	}
 }
 
-// endOutage sends each waiting tenant to its primary alone, since copies would triple a burst that is large already. A
-// tenant that is not served climbs straight back to the rung that its wait calls for, before another outage can begin.
+// endOutage sends each waiting tenant to its primary alone, at the pace that recovery.go sets. A
+// tenant that is not served there climbs straight back to the rung that its wait calls for, before another outage can begin.
 func (c *Core) endOutage() {
 	o := &c.outage
 	for _, d := range o.line {
@@ -86,13 +90,15 @@ func (c *Core) endOutage() {
 	for _, d := range c.servers {
 		d.anchor = anchor{} // After a restart of the store every server is a new incarnation, whose leased replies would be discarded.
 	}
+	var backlog []*tenant
 	for _, t := range c.waiting {
 		if t.rung > askPrimary && len(t.members) > 0 {
 			t.rung = askPrimary
 			t.attempts[askPrimary].rewind()
 			c.resume(t.members[0], t.members[0].address)
 			c.aim(t)
-			c.timers.set(&t.climb, c.now.Add(maxBackoff/2))
+			backlog = append(backlog, t)
 		}
 	}
+	c.beginRecovery(backlog)
 }

@@ -155,7 +155,7 @@ func (c *Core) aim(t *tenant) {
 func (c *Core) patience(t *tenant) time.Duration {
 	switch first := t.attempts[askPrimary].to; t.rung {
 	case askPrimary:
-		return c.hedgeDelay(first)
+		return max(c.hedgeDelay(first), 2*c.recovery.wait(c.now))
 	case askStandby:
 		return min(3*c.hedgeDelay(first), c.hedgeDelay(first)+maxBackoff/2)
 	}
