@@ -45,6 +45,7 @@ The store itself was back in 0.8 s. Around that were four kinds of waste, and ea
 | log entries in the 2 s after the restart | Every group that was asked found itself low on values, and asked for a raise ten times a second. | The same. | 10,200 | 1,800 |
 
 The 23 million messages are far more than those machines could carry, so we take them for the main cause of the 13 s. That is an inference: the client has changed since that run.
+[A later run on VMs](fleet-restart.md) showed that these changes were not enough.
 The 1,024 values also explain why busy groups stood still for a second after every restart.
 
 **The room is now 32 ms of timestamps, not 8.** With 8, calls for 65,536 values that had piled up still used it all under many seeds of one scenario, since a repeated or discarded
