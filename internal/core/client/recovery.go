@@ -77,7 +77,7 @@ func (c *Core) releaseNext() {
 			continue
 		}
 		c.releaseHeld(d)
-		if c.now < r.releaseAllAt() {
+		if c.now < r.releaseAllAt() && d.prompt.length > 0 { // If its tenants were served meanwhile, it has nothing to reply to.
 			r.last = d
 			c.timers.set(&r.timer, min(c.now.Add(maxBackoff/2), r.releaseAllAt()))
 			return
