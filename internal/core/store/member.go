@@ -125,11 +125,14 @@ func New(config Config, now clock.Instant, image raftlog.Image) (*Member, error)
 	if image.Snapshot == nil {
 		image = m.genesis()
 	}
-	c, err := Replay(image)
+	c, recent, err := replay(image)
 	if err != nil {
 		return nil, err
 	}
 	m.load(image, c)
+	for _, d := range recent {
+		m.feed.add(d) // Otherwise a server that was one delta behind when the store died would need the whole view.
+	}
 	// After a change of members, a command line and a disk may have nothing in common. Other members then show up a wrong disk.
 	listed := func(a ids.Address) bool { return a != config.Self && slices.Contains(config.Peers, a) }
 	if c.Cluster != 0 && c.Membership.Changes == 0 && !slices.ContainsFunc(c.Membership.Members, listed) {
