@@ -47,6 +47,9 @@ type round struct {
 	Input
 	plan  Plan
 	spent map[catalog.Kind]int
+	// refilling says that a server has come back and leads nothing yet. The groups that it needs may all have moved
+	// lately, and the others may be overloaded until it has them, so this round ignores the planner's own cooldown.
+	refilling bool
 
 	groups  []*group
 	servers []*server           // By address.
@@ -117,6 +120,7 @@ func (p *Planner) survey(in Input) *round {
 	for _, s := range r.servers {
 		s.capacity.noteFailures(s)
 		p.capacities[s.Address] = s.capacity
+		r.refilling = r.refilling || s.eligible && s.Flaps > 0 && len(s.leads) == 0
 	}
 	return r
 }
@@ -147,7 +151,7 @@ func (r *round) eligible(s *catalog.Server) bool {
 // movable reports whether a group may be changed merely to improve the balance.
 func (r *round) movable(g *group) bool {
 	changed := max(g.Touched, g.moved)
-	if primary := g.members[0]; primary != nil && primary.overloaded() {
+	if primary := g.members[0]; primary != nil && primary.overloaded() || r.refilling {
 		changed = g.Touched // The planner gave this server more than it can carry, and need not wait to undo that.
 	}
 	return !g.taken && (r.eager() || r.Now.Past(changed) >= cooldown)

@@ -23,6 +23,8 @@ const (
 
 // contacts are the server incarnations that renew with this member, or that the catalog says should.
 type contacts struct {
+	sharedTrouble clock.Instant // When two servers last had many bad renewals at once; see health.go.
+
 	byIncarnation map[ids.Incarnation]*contact
 	all           []*contact    // The same contacts in a fixed order, which keeps the core deterministic.
 	swept         clock.Instant // When sweepContacts last ran.

@@ -24,7 +24,7 @@ import (
 //	                server has been ready throughout
 //	failing         far more of its renewals are bad than of any other   suspect
 //	                server's, for half the lease's cap. If others are
-//	                in trouble too: than of the best server's, for 2 s,
+//	                or just were in trouble too: than of the best server's, for 2 s,
 //	                and it is no busier than a healthy server
 //	degraded        no renewal for 3 intervals; or it cannot serve; or   give it no groups; for a lease more,
 //	                more of its renewals are bad than of the best        choose it last as a successor
@@ -81,6 +81,9 @@ const (
 	loneMargin     = 2 * degradedMargin
 	sharedMargin   = 3 * degradedMargin
 	sharedPatience = 2 * time.Second
+	// For sharedMemory after two servers were in trouble together, no server counts as lone. After an overload, bursts
+	// fill one server's queue after another's, and each revocation would cause the next.
+	sharedMemory = 5 * sharedPatience
 )
 
 // suspectAfterSilence is the silence after which a server is suspected. It is just short
@@ -192,6 +195,9 @@ func (m *Member) surveyFleet() fleetHealth {
 func (m *Member) judgeServers() (suspects, released []ids.Incarnation) {
 	m.sweepContacts()
 	fleet := m.surveyFleet()
+	if fleet.secondWorst > sharedMargin {
+		m.contacts.sharedTrouble = m.now
+	}
 	for _, c := range m.contacts.all {
 		switch s := m.catalog.Incarnation(c.address, c.incarnation); {
 		case s == nil:
@@ -241,7 +247,7 @@ func (m *Member) failing(c *contact, s *catalog.Server, fleet fleetHealth) bool 
 		return false
 	}
 	lasted := c.lastBad.Sub(c.worseSince)
-	lone := c.bad.worseThan(fleet.secondWorst, loneMargin)
+	lone := c.bad.worseThan(fleet.secondWorst, loneMargin) && !m.contacts.sharedTrouble.Within(sharedMemory, m.now)
 	shared := c.bad.worseThan(fleet.best, sharedMargin) && c.currentRate(m.now) <= fleet.bearableRate
 	return lone && lasted > lease.Timeout(s.Lease) || shared && lasted > sharedPatience
 }
