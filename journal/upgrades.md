@@ -26,12 +26,18 @@ The design is etcd's and CockroachDB's: a number in the replicated state, with n
 
 ## Two real builds
 
-Version 2 makes `tenant create --above` need `--force` for a jump of over a day. The gap was real: an advance had that guard, and deleting a tenant does not undo its jump.
-It also suits a test, since a member that applied the wrong rule would lack a tenant that the others have.
+Version 2 pins a group that is split off from a pinned group. The gap was real: a split let the balancer move tenants that an operator had told it to leave alone.
+The rule also suits a test, since a member that applied the wrong rule would report a pin that the others lack.
+
+**The first choice of rule was wrong.** It made `tenant create --above` need `--force` for a jump of over a day, as an advance does. But that command is how a database
+moves in, and it had been promised to take any legal timestamp. A new cluster forms at the newest version, so every script that relied on the promise would have failed.
+Three existing tests did fail, and were given `--force`, when they should have been read as the warning. The rule was removed before any release, and those tests are as they were.
+A gate makes a change safe to roll in; it does not make the change compatible with what callers rely on. Two other rules were considered, by reasoning only.
+Letting a merge's target take a source's pin would pin tenants that nobody had pinned. Gating a new command would test a refusal, and not two results of one entry.
 
 Version 1 was never released, and CI has no history. So the test compiles the older build from the present source, through an overlay that deletes version 2 and its rule.
 A flag that lowered the version was ruled out: both builds would then hold the same rule, and a missing gate would go unseen. The test rolls six processes forward,
-back and forward again under load, and after each of the first twelve restarts creates a tenant that only version 1 accepts. In the first run, on a busy machine, the longest of 12,538 calls took 148 ms.
+back and forward again under load, and after each of the first twelve restarts splits a pinned group and asks every member whether the new group is pinned. In the first run, with the first rule and on a busy machine, the longest of 12,538 calls took 148 ms.
 
 ## What a release keeps
 
@@ -52,7 +58,7 @@ Each of these changes was made by hand, without a gate:
 | a new version of the log file; of backups | the disk; the backup |
 | two fields of a renewal exchanged; a new version of frames | rolling from the release |
 | a new version of clients' datagrams; of tickets | the release's client. The test counts datagrams, since a client falls back on streams in silence |
-| the rule tests the build's version, not the catalog's | rolling through version 2: the upgraded member lacked the tenant |
+| the rule tests the build's version, not the catalog's | rolling through version 2: the upgraded member alone pinned the new group |
 
 Not caught: a field that has its tag but is set too early, on a path that no rolling test takes. The simulator runs one build, so mixed builds meet only the faults in `test/upgrade_test.go`.
 

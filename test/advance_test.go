@@ -58,7 +58,7 @@ func TestTenantCreatedAboveAValueStartsAboveIt(t *testing.T) {
 	for i, above := range []uint64{r.get(1) + hour/3600, r.get(1) + hour, r.get(1) + century} {
 		tenant := uint64(1000 + i)
 		for range 2 {
-			r.run("tenant create %d --group 1 --above %d --force=%t", tenant, above, i == 2)
+			r.run("tenant create %d --group 1 --above %d", tenant, above)
 			if got := r.get(tenant); got <= above || got > above+hour {
 				t.Errorf("created above %d, tenant %d got %d", above, tenant, got)
 			}

@@ -22,21 +22,19 @@ import (
 )
 
 const (
-	olderName = "before-guarded-create"
+	olderName = "before-inherited-pin"
 	tooOld    = "this build can run version 1 at most"
-	// twoDays is a jump that `tenant create --above` makes without --force at version 1, and refuses from version 2.
-	twoDays = 48 * hour
 )
 
 // withoutVersion2 lists the edits, as pairs of old and new text, that turn this source into that of a build from before
 // version 2. Such a build has neither the version nor its rule. A later version needs only the edit of Newest changed.
 var withoutVersion2 = map[string][]string{
 	"internal/base/version/version.go": {
-		"GuardedCreate Cluster = 2\n", "\n",
-		"Newest = GuardedCreate", "Newest = First",
+		"InheritedPin Cluster = 2\n", "\n",
+		"Newest = InheritedPin", "Newest = First",
 	},
-	"internal/core/catalog/offsets.go": {
-		" || c.Version >= version.GuardedCreate", "",
+	"internal/core/catalog/transfer.go": {
+		"if c.Version >= version.InheritedPin {\n\t\t\ttarget.Pinned = source.Pinned\n\t\t}", "",
 		`"github.com/ledgerline/tso/internal/base/version"`, "",
 	},
 }
@@ -156,30 +154,50 @@ func (r *rig) stopsAsTooOld(older string, p *cluster.Process) {
 	}
 }
 
-// everyMemberHas waits until each member's own catalog has an offset for a tenant.
-func (r *rig) everyMemberHas(tenant uint64) {
+// everyMemberReports waits until each member's own catalog meets a condition.
+func (r *rig) everyMemberReports(what string, holds func(*tsov1.StatusResponse) bool) {
 	r.t.Helper()
 	for _, member := range r.Members() {
 		conn, err := grpc.NewClient(member.Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		r.must(err)
-		eventually(r.t, fmt.Sprintf("%v has the offset of tenant %d", member, tenant), func() bool {
+		eventually(r.t, fmt.Sprintf("%v reports %s", member, what), func() bool {
 			status, _ := tsov1.NewAdminClient(conn).Status(deadline(r.t, promise), &tsov1.StatusRequest{})
-			return slices.ContainsFunc(status.GetOffsets(), func(o *tsov1.Offset) bool { return o.Tenant == tenant && o.OffsetMs > 0 })
+			return holds(status)
 		})
 		conn.Close()
 	}
 }
 
+// createFarAhead creates a tenant two days ahead, which takes an offset that every member must save.
+func (r *rig) createFarAhead(tenant uint64) {
+	r.t.Helper()
+	r.insist("tenant create %d --above %d", tenant, r.get(1)+48*hour)
+	r.everyMemberReports(fmt.Sprint("the offset of tenant ", tenant), func(status *tsov1.StatusResponse) bool {
+		return slices.ContainsFunc(status.GetOffsets(), func(o *tsov1.Offset) bool { return o.Tenant == tenant && o.OffsetMs > 0 })
+	})
+	r.tenants = append(r.tenants, tenant)
+}
+
+// splitPinnedGroup splits a tenant off from group 1, which is pinned. It checks whether each member has pinned the new
+// group, and then merges that group back.
+func (r *rig) splitPinnedGroup(wantPinned bool) {
+	r.t.Helper()
+	child := r.split(1, 4)
+	r.everyMemberReports(fmt.Sprintf("group %d with pinned=%t", child, wantPinned), func(status *tsov1.StatusResponse) bool {
+		return slices.ContainsFunc(status.GetGroups(), func(g *tsov1.Group) bool { return g.Id == child && g.Pinned == wantPinned })
+	})
+	r.run("group merge %d --into 1", child)
+}
+
 func TestUpgradeRollsAndRollsBackUntilItIsFinalized(t *testing.T) {
 	older := olderBuild(t)
 	r := start(t, shape{Config: cluster.Config{Binary: older}, ahead: true})
-	far, tenant := r.get(1)+twoDays, uint64(1000)
-	// A newer member that followed its own rule would refuse this command, and so part from the older members.
+	tenant := uint64(1000)
 	behavesAsVersion1 := func() {
+		// A newer member that followed its own rule would pin the new group, and so part from the older members.
+		r.splitPinnedGroup(false)
 		tenant++
-		r.insist("tenant create %d --above %d", tenant, far)
-		r.everyMemberHas(tenant)
-		r.tenants = append(r.tenants, tenant)
+		r.createFarAhead(tenant)
 		r.run("tenant move 1 --to %d", 1+tenant%3)
 		r.servesAll()
 		r.expectVersion(1)
@@ -214,10 +232,8 @@ func TestUpgradeRollsAndRollsBackUntilItIsFinalized(t *testing.T) {
 	r.stopsAsTooOld(older, lastServer)
 	r.restartAs(binary, lastServer)
 
-	create := fmt.Sprintf("tenant create %d --above %d", tenant+1, far)
-	rejects(t, r.Cluster, create, "a jump of over a day")
-	r.run("%s --force", create)
-	r.everyMemberHas(tenant + 1)
+	r.splitPinnedGroup(true)
+	r.createFarAhead(tenant + 1)
 }
 
 // finalized returns a cluster that began at version 1, and each member's log from just before the upgrade was finalized.

@@ -42,6 +42,7 @@ func groupSplit() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "split GROUP --tenants TENANT,...",
 		Short: "Move some of a group's tenants to a new group",
+		Long:  `Split moves some of a group's tenants to a new group. If the group is pinned, so is the new one.`,
 		Example: `  tso group split 1 --tenants 7,13
   tso group split 1 --tenants 7,13 --json     # prints {"group": NEW}`,
 		Args: cobra.ExactArgs(1),

@@ -27,7 +27,7 @@ func tenantCreate() *cobra.Command {
 With --above their timestamps exceed a value, which is how a database moves here
 from another oracle: stop using that oracle, and give the highest timestamp that it
 can have issued. Nothing can undo it, so check the value with "tso decode" first.
-A jump of over a day needs --force. A tenant that exists already is advanced, as by "tso tenant advance".`,
+A tenant that exists already is advanced, as by "tso tenant advance".`,
 		Example: `  tso tenant create 121 122
   tso tenant create 123 --group 2
   tso tenant create 124 --above 471600000000000000`,
@@ -35,7 +35,7 @@ A jump of over a day needs --force. A tenant that exists already is advanced, as
 	}
 	cmd.Flags().Var(&group, "group", "the group to put them in (default: the smallest)")
 	cmd.Flags().StringVar(&above, "above", "0", "a `TIMESTAMP` that all of theirs must exceed")
-	cmd.Flags().BoolVar(&force, "force", false, "allow an --above over a day ahead, or one in the future while a store member is down")
+	cmd.Flags().BoolVar(&force, "force", false, "allow an --above that lies in the future while a store member is down")
 	completeFlag(cmd, "group", completeGroups)
 	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		tenants, tenantsErr := parseIDs("tenant", args)

@@ -20,11 +20,12 @@ type Cluster uint32
 // The cluster versions. Once a version has been released, its meaning never changes.
 const (
 	First Cluster = 1
-	// GuardedCreate makes `tenant create --above` need --force for a jump of over a day, as `tenant advance` does.
-	GuardedCreate Cluster = 2
+	// InheritedPin pins a group that is split off from a pinned group. In the first version the new group was never
+	// pinned, so the balancer could move tenants that an operator had told it to leave alone.
+	InheritedPin Cluster = 2
 
 	// Newest is the highest version that this build can run.
-	Newest = GuardedCreate
+	Newest = InheritedPin
 )
 
 // MaxNameBytes bounds a build's name, which travels in heartbeats and is kept in the catalog.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // A tenant's timestamp is its group's value plus the tenant's own offset, which is zero unless the tenant has been
@@ -138,7 +137,7 @@ func (c *Catalog) checkOffsets(op Operation, needs []need, absent ids.Address) *
 		case op.Force && absent != "":
 			return refuse("bring it back, or repeat the command to go on without it",
 				"the store restarted during the advance of tenant %d, which is suspended until store member %s has saved it", tenant, absent)
-		case !op.Force && c.guardsJump(tenant) && need.shortfall > maxUnforcedJump:
+		case !op.Force && c.Owners[tenant] != 0 && need.shortfall > maxUnforcedJump:
 			return refuse("nothing can undo it, so check the value with `tso decode`, then add --force",
 				"%d is a jump of over a day for tenant %d, to %s", op.To, tenant, op.To.Time().UTC().Format("2006-01-02 15:04"))
 		case absent != "" && c.announced[tenant]:
@@ -150,12 +149,6 @@ func (c *Catalog) checkOffsets(op Operation, needs []need, absent ids.Address) *
 		}
 	}
 	return nil
-}
-
-// guardsJump reports whether a long jump of a tenant needs --force. In the first version a new tenant was exempt,
-// although deleting the tenant does not undo its jump either.
-func (c *Catalog) guardsJump(tenant ids.TenantID) bool {
-	return c.Owners[tenant] != 0 || c.Version >= version.GuardedCreate
 }
 
 // announce records the offsets that take the tenants in needs to op.To, unless offsets as high are already announced.

@@ -78,7 +78,7 @@ func TestTenantsAreCreatedAboveAnyValue(t *testing.T) {
 	for _, above := range []stamp.Timestamp{1, dawn + stamp.Second, dawn + hour + 5, dawn + century} {
 		s := small(t)
 		op := create(0, 50, 51)
-		op.To, op.Force = above, above > dawn+maxUnforcedJump
+		op.To = above
 		s.do(op)
 		if least := min(s.least(50), s.least(51)); least < above || s.least(2) > dawn+Lead {
 			t.Errorf("created above %d: they start at %d, and a neighbour at %d", above, least, s.least(2))

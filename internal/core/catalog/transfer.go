@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
 // transferTimeout is how long a transfer waits for its destination before it is dropped.
@@ -192,6 +193,9 @@ func (c *Catalog) carry(t *Transfer) {
 	case Split:
 		target = c.newGroup(source.Members, source.Primary)
 		target.SplitFrom = source.ID
+		if c.Version >= version.InheritedPin {
+			target.Pinned = source.Pinned
+		}
 		c.absorb(target, source, t.Tenants)
 	case Handover:
 		c.promote(source, t.Server)

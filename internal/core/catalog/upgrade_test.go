@@ -84,18 +84,28 @@ func TestAnOlderBuildRegistersOnlyUntilTheVersionRises(t *testing.T) {
 	s.unchangedBy("an older build's registration", func() { s.register("s4", "") })
 }
 
-func TestALongJumpOfANewTenantNeedsForceFromVersion2(t *testing.T) {
-	jump := func(tenant ids.TenantID) Operation {
-		return Operation{Kind: Create, Tenants: []ids.TenantID{tenant}, To: dawn + 25*hour}
-	}
+func TestASplitPassesOnItsSourcesPinFromVersion2(t *testing.T) {
 	s := smallAt(t, 1)
 	s.restartAs(2, "s1", "s2", "s3", "s4")
-	s.do(jump(100))
+	s.do(create(1, 100, 101, 102))
+	s.do(Operation{Kind: Pin, Groups: []ids.GroupID{1}})
+	early := s.do(split(1, 100)).Group
+	if s.Groups[early].Pinned {
+		t.Error("at version 1, a split pinned the new group")
+	}
 
 	s.do(finalize(2, 2, 2))
-	s.do(jump(100)) // A repeat is no jump.
-	s.refusesFor(jump(101), "a jump of over a day")
-	s.do(forced(jump(101)))
+	s.do(split(1, 100))
+	if s.Groups[early].Pinned {
+		t.Error("the repeat of a split from version 1 pinned the group that the split had made")
+	}
+	if late := s.do(split(1, 101)).Group; !s.Groups[late].Pinned {
+		t.Error("at version 2, a group that was split off from a pinned group is not pinned")
+	}
+	s.do(Operation{Kind: Unpin, Groups: []ids.GroupID{1}})
+	if free := s.do(split(1, 102)).Group; s.Groups[free].Pinned {
+		t.Error("a group that was split off from an unpinned group is pinned")
+	}
 }
 
 func TestABackupIsRestoredOnlyAtItsVersionOrALaterOne(t *testing.T) {

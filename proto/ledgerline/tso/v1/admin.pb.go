@@ -599,7 +599,7 @@ type CreateTenants struct {
 	Group uint64 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// The tenants' timestamps will exceed this value. A tenant that exists already is advanced to it.
 	Above uint64 `protobuf:"varint,3,opt,name=above,proto3" json:"above,omitempty"`
-	// As in AdvanceTenant. At cluster version 1, a new tenant needs it only while a store member is down.
+	// As in AdvanceTenant. A new tenant needs it only while a store member is down.
 	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
