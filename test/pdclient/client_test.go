@@ -125,3 +125,17 @@ func (r *rig) askOnce(tenant uint32, security pd.SecurityOption) error {
 	defer client.Close()
 	return r.ask(r.within(promise), client, 0, tenant)
 }
+
+// The client lists the members only now and then, so the removed ones are left running to show it the way.
+func TestTiKVsClientOutlivesTheMembersThatItWasGiven(t *testing.T) {
+	r := start(t)
+	for _, old := range r.Members() {
+		r.step("a member is replaced", func() {
+			newcomer, err := r.NewMember()
+			r.must(err)
+			r.must(r.AddMember(r.within(time.Minute), newcomer))
+			r.must(r.RemoveMember(r.within(time.Minute), old))
+		})
+	}
+	r.step("a primary dies", func() { r.primary(1).Kill() })
+}
