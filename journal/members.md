@@ -25,7 +25,8 @@ the fourth's grant from the moment that it is added, so a handshake or a firewal
 - **An offset waits for a removed member** to save its removal, for the same reason.
 
 One rule, that a member shuns a restart whose log lacks its own membership, gave no counterexample with two entries before the last restart. It needs four: an addition, a removal,
-a restart that elects a leader but never opens its era, and an announcement. The search follows that one order too. With three entries in any order, it took 404 s and found nothing (10.9 million states).
+a restart that elects a leader but never opens its era, and an announcement. The search follows that one order too. With three entries in any order, a search took 404 s and found nothing (10.9 million states).
+That was before the model let a member be told that its last entry is committed.
 
 Two disks from before a change can still start a second store, and nothing inside the store can see it. The guarantees and the commands say to destroy such copies.
 
