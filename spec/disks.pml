@@ -25,7 +25,7 @@ mtype = {
 	truly_destroyed, /* A disk that the operator has declared destroyed is never started again. */
 	latest_known,    /* A member takes no part in a restart from a log that lacks the membership which it has applied. */
 	latest_majority, /* A restart needs a majority of the last membership in the elected log, committed or not. */
-	removed_abstain, /* A member that has applied its own removal does not vote in a restart. */
+	removed_abstain, /* A member that has applied its own removal does not vote in a restart, unless the candidate has applied its return. */
 	offsets_wait,    /* An offset is not put in use until a removed member has saved its removal. */
 	one_old_disk     /* A disk goes back in time only if every other old disk has taken a leader's log since. */
 };
@@ -128,7 +128,8 @@ inline destroy() {
  * has applied, which may be one behind its log. */
 #define lacks(v) (log[applied(m)].since != log[applied(v)].since && rank(log[disk[m]].changed) < rank(log[applied(v)].changed))
 #define agrees(v) (disk[v] != 0 && !(lacks(v) && kept(latest_known)))
-#define abstains(v) (has(log[applied(v)].previous & ~log[applied(v)].members, v) && kept(removed_abstain))
+#define added_again(v) (has(log[applied(m)].members, v) && rank(log[applied(v)].changed) < rank(log[applied(m)].since))
+#define abstains(v) (has(log[applied(v)].previous & ~log[applied(v)].members, v) && !added_again(v) && kept(removed_abstain))
 #define votes(v) (rank(disk[v]) <= rank(disk[m]) && !abstains(v))
 #define elected(set) (has(set & log[applied(m)].members, m) && !(set & ~willing) && majority(set & voters, log[applied(m)].members))
 #define may_open(set) (majority(set, log[disk[m]].members) || !kept(latest_majority))

@@ -258,5 +258,7 @@ func (m *Member) shunsRestart(p *peer, message *pb.Message) bool {
 	// A removed member's log may lack an offset that the remaining members have put in use, so its vote vouches for nothing.
 	asksVote := message.GetType() == pb.MsgVote || message.GetType() == pb.MsgPreVote
 	removed := m.catalog.Membership.Leaving == m.self.address || m.catalog.Cluster != 0 && !m.catalog.Membership.Follows(m.self.address)
-	return asksVote && removed || lacksMembership(p.heartbeat.Membership, m.membershipReport())
+	// But if the candidate has applied this member's return, then this disk is merely an old one, like any from before the removal.
+	addedAgain := m.latest.Has(m.self.address) && p.heartbeat.Membership.Applied == m.latest.Since
+	return asksVote && removed && !addedAgain || lacksMembership(p.heartbeat.Membership, m.membershipReport())
 }

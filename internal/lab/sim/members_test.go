@@ -244,3 +244,18 @@ func TestForgottenServerLeavesItsGroupsAndMayRegisterAgain(t *testing.T) {
 	s.until("the server has registered", func() bool { return s.Catalog().Servers[server.Address] != nil })
 	s.served()
 }
+
+func TestMemberThatWasAddedAgainVotesFromTheDiskOfItsRemoval(t *testing.T) {
+	s := newScenario(t)
+	returning, dead := s.Members[0], s.Members[1]
+	s.do(removeMember(returning))
+	s.Run(time.Second)
+	removedDisk := returning.Backup()
+	s.do(addMember(returning))
+	s.Run(time.Second)
+	dead.Kill()
+	returning.SwapDisk(removedDisk)
+	returning.Start()
+	s.Run(time.Second) // The leases run out.
+	s.served()
+}
