@@ -209,7 +209,7 @@ func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
 	m.tickRejoin()
 	m.tickRaft()
 	m.tickHeartbeat()
-	m.finishReads()
+	m.tickReads()
 	m.lead()
 	m.sample()
 	m.settle()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -22,7 +23,8 @@ const (
 // reads are questions that a stale catalog could answer wrongly, such as whether a tenant exists. Each read waits
 // until this member's catalog holds all that was committed when the read arrived. This is Raft's ReadIndex.
 type reads struct {
-	waiting []*read
+	waiting []*read       // In the order of their arrival.
+	asked   clock.Instant // When the leader was last asked for an index.
 }
 
 type read struct {
@@ -68,7 +70,23 @@ func (m *Member) ask(request wire.Request, asker msg.Asker) {
 func (m *Member) read(done func(current bool)) {
 	token := binary.BigEndian.AppendUint64(nil, m.config.Rand.Uint64()) // Random, so that no answer to an earlier read can match.
 	m.reads.waiting = append(m.reads.waiting, &read{done: done, arrived: m.now, token: token})
-	m.node.ReadIndex(token)
+	m.askForIndex()
+}
+
+// askForIndex asks the leader to confirm an index for the latest read. That index serves the earlier reads too.
+func (m *Member) askForIndex() {
+	m.reads.asked = m.now
+	m.node.ReadIndex(m.reads.waiting[len(m.reads.waiting)-1].token)
+}
+
+// tickReads ends the reads that have waited too long, and repeats the question for the others. Raft repeats neither
+// that question nor its answer, and a client that is refused may try two dead members before the next live one.
+func (m *Member) tickReads() {
+	m.finishReads()
+	waiting := m.reads.waiting
+	if len(waiting) > 0 && waiting[len(waiting)-1].index == 0 && !m.reads.asked.Within(heartbeatInterval, m.now) {
+		m.askForIndex()
+	}
 }
 
 // redirect answers from the catalog as it stands. A stale route costs the client only one more redirect.
@@ -94,10 +112,9 @@ func (m *Member) answer(request wire.Request, asker msg.Asker, reply wire.Reply)
 
 func (m *Member) resolveReads(confirmed []raft.ReadState) {
 	for _, state := range confirmed {
-		for _, r := range m.reads.waiting {
-			if bytes.Equal(r.token, state.RequestCtx) {
-				r.index = ids.Revision(state.Index)
-			}
+		answered := slices.IndexFunc(m.reads.waiting, func(r *read) bool { return bytes.Equal(r.token, state.RequestCtx) })
+		for _, r := range m.reads.waiting[:answered+1] {
+			r.index = cmp.Or(r.index, ids.Revision(state.Index))
 		}
 	}
 	m.finishReads()

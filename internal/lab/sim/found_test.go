@@ -8,7 +8,9 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/history"
 )
 
 // These scenarios retell what seeds have found; see journal/simulator.md.
@@ -455,4 +457,17 @@ func TestServerThatSawLostEntriesIsGivenTheNewErasView(t *testing.T) {
 	s.Run(time.Second)
 	survivor.Resume()
 	s.until("it has registered again", func() bool { return s.Catalog().Servers[survivor.Address].State == catalog.Live })
+}
+
+// Seed 76018053 at f8d728e: one lost message cost a read 500 ms and a refusal, and the client then tried dead members.
+func TestReadSurvivesALostMessage(t *testing.T) {
+	s := newScenario(t, func(setup *Setup) { setup.Transports = client.StreamsOnly })
+	follower, asker := s.follower(), s.NewClient()
+	asker.storeFlag = []ids.Address{follower.Address}
+	asker.Kill()
+	asker.Start()
+	s.After(20*ms, s.Disturb([]*Machine{follower}, s.Members, Noise{Loss: 1}))
+	call := asker.Call(99, 1, recoveryLimit)
+	s.until("the call ends", func() bool { return call.Ended })
+	s.expect(call.Outcome == history.Unknown && call.Wait() < 200*ms, "the first read did not succeed: %v", call.Call)
 }
