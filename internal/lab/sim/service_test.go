@@ -178,3 +178,32 @@ func TestCrowdOfServersThatLoseTheirLeasesIsNotDeposedOneAfterAnother(t *testing
 	s.served()
 	s.expect(s.Catalog().Changed == before, "servers were deposed for a trouble that they shared, and that passed")
 }
+
+// Seeded runs demand service at 25 ms a message and 100 ms a sync. The guarantees claim more for these two failures.
+func TestServiceReturnsOnSlowLinksAndDisks(t *testing.T) {
+	slowdowns := map[string]func(s scenario){
+		"round trips of 150 ms": func(s scenario) { s.Disturb(s.machines, s.machines, Noise{Lag: 75 * ms}) },
+		"syncs of 300 ms":       func(s scenario) { each(s.Members, func(m *Machine) { m.SlowDisk(300 * ms) }) },
+	}
+	failures := map[string]func(s scenario){
+		"the leader dies": func(s scenario) { s.Leader().Kill() },
+		"two members return from a blackout": func(s scenario) {
+			each(s.Members, (*Machine).Kill)
+			each(s.Members[:2], (*Machine).Start)
+		},
+	}
+	for slowdown, slowDown := range slowdowns {
+		for failure, fail := range failures {
+			t.Run(slowdown+", the primary dies and "+failure, func(t *testing.T) {
+				s := newScenario(t, withLease(adaptive))
+				asker := s.NewClient()
+				slowDown(s)
+				s.Run(5 * time.Second)
+				s.until("the cluster has settled", func() bool { return s.Leader() != nil && s.Primary(2) != nil })
+				s.Primary(2).Kill()
+				fail(s)
+				s.get(asker, 2)
+			})
+		}
+	}
+}
