@@ -86,7 +86,10 @@ func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
 	case s.current.holder == nil:
 		s.config.Log.Info("registered", "lease", self.Lease, "adaptive", self.Adaptive, "revision", self.Revision)
 		s.current.holder, renewNow = lease.NewHolder(len(s.view.Membership.Members)), true
-		s.current.asked, s.current.adaptive = self.Lease, self.Adaptive
+		s.current.asked = self.Lease
+		if !self.Adaptive {
+			s.current.fixed = self.Lease
+		}
 		s.current.unansweredSince = 0
 		s.chooseRandomUpstream()
 		// A random phase keeps servers that start together from raising together.

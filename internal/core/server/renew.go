@@ -190,9 +190,7 @@ func (s *Server) beginRound(early bool) {
 			// The clients' queue counts as the longest delay. To fail a congested server over would only congest others.
 			s.estimator.Observe(s.now, lease.AdaptiveCap)
 		}
-		if s.current.adaptive {
-			s.current.asked = s.estimator.Length(s.now, h.Delay(s.now), len(s.view.Servers))
-		}
+		s.current.asked = s.lengthToAsk()
 		renew.Round, renew.Length = h.Begin(s.now, renew.Nonce, s.current.asked), s.current.asked
 	}
 	for i, m := range s.store.members {
@@ -202,6 +200,18 @@ func (s *Server) beginRound(early bool) {
 		m.window.NoteSent(renew.Round)
 		renew.Follow, renew.Missed = m == s.store.upstream, s.current.rounds.missedBy(i)
 		s.send(m.address, &msg.Message{Renew: new(renew)})
+	}
+}
+
+// lengthToAsk returns the length of lease that a round which begins now should ask for.
+func (s *Server) lengthToAsk() time.Duration {
+	switch c := &s.current; {
+	case c.fixed == 0:
+		return s.estimator.Length(s.now, c.holder.Delay(s.now), len(s.view.Servers))
+	case c.returned.Within(lease.ReturnPeriod, s.now):
+		return min(c.fixed, lease.ReturnCap)
+	default:
+		return c.fixed
 	}
 }
 

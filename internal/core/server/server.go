@@ -87,7 +87,8 @@ type incarnationState struct {
 	incarnation ids.Incarnation
 	holder      *lease.Holder // Nil until the view shows this incarnation.
 	asked       time.Duration // The length of lease that the last round asked for.
-	adaptive    bool          // If not, every round asks for the same length.
+	fixed       time.Duration // The length that the operator has set, or zero if the lease is adaptive.
+	returned    clock.Instant // When this incarnation last asked to replace an earlier one, or zero if it is the first.
 	rounds      routineRounds // See missed.go.
 	primaries   map[ids.GroupID]*primary
 	silent      map[ids.Address]silence // See claim.go.
@@ -210,6 +211,9 @@ func (s *Server) register() {
 	}
 	if s.current.lastProposal.TryReset(proposalInterval, s.now) {
 		s.current.unansweredSince = cmp.Or(s.current.unansweredSince, s.now)
+		if old != nil {
+			s.current.returned = s.now
+		}
 		s.propose(catalog.Proposal{Register: &catalog.Register{Zone: s.config.Zone, Seen: s.view.Changed, Build: version.Named(s.config.BuildName)}})
 	}
 }

@@ -135,13 +135,14 @@ func (m *Member) handleRenew(renew *renewal) {
 }
 
 // leaseOf returns the length of lease that a server last asked for, which also says how often it renews. Until a server
-// has seen itself registered, it asks for nothing and renews as if under lease.AdaptiveCap.
+// has seen itself registered, it asks for nothing and renews as if under lease.AdaptiveCap. It holds no
+// long lease yet, so its silence is not borne for as long as one.
 func (m *Member) leaseOf(c *contact, s *catalog.Server) time.Duration {
 	switch {
 	case s == nil:
 		return max(m.config.Lease, lease.AdaptiveCap)
 	case c.length <= 0:
-		return max(s.Lease, lease.AdaptiveCap)
+		return min(max(s.Lease, lease.AdaptiveCap), lease.ReturnCap)
 	}
 	return min(c.length, s.Lease)
 }

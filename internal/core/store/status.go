@@ -61,7 +61,7 @@ type ServerStatus struct {
 	catalog.Server
 	Alive     bool          // Live, and heard from lately.
 	Ready     bool          // Alive, says that it can serve, and keeps up with the catalog.
-	Length    time.Duration // Of the lease that the server last asked for.
+	Length    time.Duration // Of the lease that the server last asked for, or that --lease has fixed.
 	Silence   time.Duration // The time since the server's last renewal.
 	Primaries int           // How many groups the server is primary of.
 	Rate      float64       // Requests a second, over those groups.
@@ -202,5 +202,9 @@ func (m *Member) serverStatus(s *catalog.Server) ServerStatus {
 		return ServerStatus{Server: *s, Length: s.Lease, Silence: m.bestTime().Time().Sub(s.Since.Time())}
 	}
 	alive := s.State == catalog.Live && c.heard.Within(s.Lease, m.now)
-	return ServerStatus{Server: *s, Alive: alive, Ready: alive && c.ready, Length: min(m.leaseOf(c, s), s.Lease), Silence: m.now.Sub(c.heard)}
+	length := s.Lease
+	if s.Adaptive {
+		length = m.leaseOf(c, s)
+	}
+	return ServerStatus{Server: *s, Alive: alive, Ready: alive && c.ready, Length: length, Silence: m.now.Sub(c.heard)}
 }

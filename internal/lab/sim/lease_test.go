@@ -248,3 +248,25 @@ func TestLeasedReplyIsNotCheckedAgainstALaterAnchor(t *testing.T) {
 	deliverGrants()
 	s.Run(200 * ms)
 }
+
+// Seed 500079867 at f8d728e: after a restart of the store, each successor that failed cost another 3 s.
+func TestSuccessorsThatFailInTurnDoNotEachCostALongLease(t *testing.T) {
+	s := newScenario(t, withLease(lease.Max), func(setup *Setup) { setup.Servers = 3 })
+	s.expect(leaseOf(s.Primary(2)) == lease.Max, "a first incarnation has a lease of %v", leaseOf(s.Primary(2)))
+	each(s.Members, (*Machine).Kill)
+	s.Run(lease.Max)
+	began, era := s.now, s.Catalog().Era
+	each(s.Members[:2], (*Machine).Start)
+	for range len(s.Servers) - 1 {
+		s.until("the group has a primary with a lease", func() bool {
+			primary := s.Primary(2)
+			return s.Catalog().Era != era && primary != nil && primary.running() && primary.process.(*timestampServer).Ready(primary.clock()) == nil
+		})
+		s.Primary(2).Kill()
+	}
+	s.get(s.NewClient(), 2)
+	s.expect(s.now-began <= recoveryLimit, "service took %v", s.now-began)
+	healthy := s.Primary(2)
+	s.Run(lease.ReturnPeriod)
+	s.expect(leaseOf(healthy) == lease.Max, "a server that has returned keeps a lease of %v", leaseOf(healthy))
+}
