@@ -52,7 +52,7 @@ Our first version failed a test on real processes: a client that was idle throug
 - A removal was committed, but only the removed member knew that when the power failed. The two that remained needed its vote, which it may not give.
   A member that has been told of a committed change, and finds it in its own log, now restarts with it applied.
 - A restart lost a removal, and a newcomer whose `--peers` lacked the removed member then refused its own disk. A disk is now refused at the start only if it shares no member with `--peers`.
-- A member was removed and added again, and then started from a copy of its disk from in between. It would not vote, and a store of two waited for ever (seed 600005140 at e7674b8).
+- A member was removed and added again, and then started from a copy of its disk from in between. It would not vote, and a store of two waited for ever (seeds 600005140 and 600022402 at e7674b8).
   It now votes for a candidate that has applied its return. A still older copy could always vote, and `spec/disks.pml` has the new rule.
 - The answer to a client's search for the store looked like good news, and ended the slow probing that an outage calls for: 1,374 datagrams, against 320 before the outage.
 

@@ -11,7 +11,11 @@ to one another. `internal/lab/sim/reach.go` asks that of every call of a seeded 
 
 - **The same machines throughout.** If any majority and any member would do at each moment, faults could always strike the machine that is about to serve, and no design could keep the promise.
 - **Each call has its own 10 s.** Counted from the healing alone, a primary that died at 9.9 s would break the promise. So that outages are timed from their start, most runs have a client that asks throughout.
-  The old, stricter check stays too: the calls after the healing are timed from the latest fault, except on a sluggish network or one without UDP, which the old runs did not have.
+  The old, stricter check stays too: the calls after the healing are timed from the latest fault, except where UDP is blocked. There the second round may begin after 6.6 s, and a client
+  may give datagrams 5 s, so no build could pass. The first round begins at the healing in every run, and that is the one that the promise covers.
+- **The store cannot shed a member.** A server that the store drops from a group during a call still counts, unless it had been revoked, or an operator had drained it or chosen the group's members.
+  We first counted every former member. That failed 3 runs. In two (17 and 434, with every lease at 3 s) an operator had drained the server, which the promise does not cover. In the third (1671) the store had
+  replaced a revoked standby, which then returned as the only server that the client could reach. No client asks a server outside the group, so the guarantees list that as a known miss.
 - **Judge only when a call has waited.** Machines and links record when they were last mended, so a run pays almost nothing for the judge.
 
 Two conditions still stop the clock, because an answer could be wrong: the majority cannot vouch for the log, or a restart has suspended the tenant. The clauses for flapping servers,
@@ -54,12 +58,14 @@ Seeds marked * are from harsher builds, with a bar of 7 to 9 s, or with UDP alwa
 | from 74000000, with it | 25,000 | 5 |
 | from 76000000, at commit 208142f, after all these fixes | 25,000 | **1** |
 
-No run gave a duplicate or backward timestamp. Eight cores ran about 95 seeds a second. Three findings are open:
+No run gave a duplicate or backward timestamp. Eight cores ran about 95 seeds a second. Three findings were left:
 
-- In 76018053, the one failure, a call for a tenant that does not exist got no "unknown tenant" in 10 s. Three of five members were up, all sluggish, and their reads kept
-  timing out. The promise covers only tenants that exist, but the judge demands this answer too.
-- In 75003450*, with UDP blocked, sluggish links and a 3 s lease, a healed server went unheard for 8 s. We did not find out why, and later changes reshuffled the seed.
-- In 75000777*, one operator's `create` was not confirmed within 10 s while other commands poured in. We did not find out why. The old runs had no other commands at that point, so a siege now ends before that check.
+- In 76018053, the one failure, a call for a tenant that does not exist got no "unknown tenant" in 10 s. Raft repeats neither a read's question to the leader nor the answer. Three reads in a row timed out on links that lost 2%,
+  and the client also spent a second on each dead member. A member now repeats the question every 50 ms (`TestReadSurvivesALostMessage`).
+- In 75003450*, with UDP blocked, sluggish links and a 3 s lease, a healed server went unheard for 8 s. Later changes reshuffled the seed, but 381* (below) looks the same, and its cause is known.
+  Copies of old datagrams kept arriving after UDP had been blocked. The fallback takes any datagram as proof that UDP works, so renewals did not move to TCP. That is **not mended**: a datagram would have to show that it is recent.
+- In 75000777*, one operator's `create` was not confirmed within 10 s while other commands poured in. We did not find out why. For a while the siege ended before that check, which hid the miss.
+  The check is made during the siege again.
 
 ## How slow is reachable
 
@@ -82,12 +88,27 @@ We had expected the adaptive lease's cap of 250 ms to be the limit, and a higher
 chain of round trips and syncs. Every restart would also wait out the higher cap. So the cap stays, and the guarantees say how slow a reachable machine may be. Seeded runs demand service
 on links that lose 2% and add up to 25 ms each way (a tenth of the lease, if that is less), with 100 ms added to each sync.
 
-## Not mended: successors that fail in turn, under a long fixed lease
+Those figures were not a test, and `TestServiceReturnsOnSlowLinksAndDisks` showed two of them to be too good. It runs the same two failures with a constant delay.
 
-A primary that may still hold a lease must be waited out. Under `--lease 3s` that is 3.3 s, so a restart and two failed successors use up the 10 s. While every lease was besieged,
-4 of 24,000 runs missed in a siege under a 3 s lease, and the two that we read (3662 and 3809) were such chains. We see two cures, and built neither:
+- At 150 ms, two members that returned from a blackout elected nobody, under one seed of four. We reasoned that their turns, 67 ms apart, were shorter than a message took, so that every term split the vote.
+  A split now doubles the turns and a second one triples them, and twelve seeds pass.
+- At 400 ms a sync, the blackout took over 10 s under one seed of twelve. We did not mend that. The guarantees now claim 300 ms, and the test checks that.
 
-- Servers could ask for short leases for a while after any revocation. But an operator who fixes a long lease does so because the machines stall, and would get a cascade.
+## Successors that fail in turn
+
+A primary that may still hold a lease must be waited out. Under `--lease 3s` that is 3.3 s, so a restart and two failed successors used up the 10 s. While every lease was besieged,
+4 of 24,000 runs missed in a siege under a 3 s lease, and the two that we read (3662 and 3809) were such chains. So was 500079867 at f8d728e, with no siege.
+For a while runs with a lease over 1 s were not besieged, which only hid the misses. All are besieged again. We reasoned about four cures, and built the last:
+
+- Every server could ask for short leases for a while after any revocation. But an operator who fixes a long lease does so because the machines stall, and would get a cascade.
 - A new primary could answer only confirmed requests until the log says otherwise, so that it need not be waited out. That adds a rule on which safety depends, for a setting that is not the default.
+- A new incarnation at an address could end the old one's lease. But the old process may be paused on another machine, so that would be a guess.
+- **A server that returns asks for at most 1 s, for 10 s.** Every server returns after a restart of the store, and so does one that keeps failing. Safety already holds for a lease of any length
+  up to the cap, and a restart still waits out the cap. We did not take the adaptive cap of 250 ms, since a server on a slow link could then never earn its long lease.
 
-So the judge has no excuse for this, but runs with a lease over 1 s are not besieged. Their other machines are still left flapping or lossy. The guarantees list it as a known miss.
+The store also bears the silence of a server that has not yet asked for a lease for 1 s at most. In `TestSuccessorsThatFailInTurnDoNotEachCostALongLease`, service took over 10 s without these rules.
+
+Of 2,000 runs that all began with a lease of 3 s, nine in ten of them drawn for a siege, one then failed: seed 381*, which is no such chain. We did not run those seeds without the rules.
+
+**This shortens the chain, and does not make it impossible.** A server that has been healthy holds the whole lease, and the store cannot know which member will stay healthy.
+Seed 600024431 at e7674b8 missed under a lease of 0.86 s: two leaders were cut off during a restart, and then three primaries failed in turn. The guarantees list this as a known miss.

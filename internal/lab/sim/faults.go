@@ -475,7 +475,7 @@ func (r *run) changeLease(m *Machine) func() {
 		return nil
 	}
 	r.setup.Lease = drawLease(r.rand)
-	r.shortestLease, r.longestLease = min(r.shortestLease, r.setup.leaseCap()), max(r.longestLease, r.setup.leaseCap())
+	r.shortestLease = min(r.shortestLease, r.setup.leaseCap())
 	r.tracef("set --lease to %v", r.setup.Lease)
 	return r.bounce(r.memberNear(m))
 }

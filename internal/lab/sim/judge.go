@@ -51,6 +51,8 @@ type judge struct {
 	wanted   map[ids.TenantID]wanted
 	advances map[ids.TenantID]advances
 
+	reassigned map[ids.GroupID]bool // The groups whose members an operator has chosen.
+
 	wallsAhead  time.Duration        // The furthest ahead that two machines' wall clocks have been at once.
 	biasedAhead time.Duration        // The furthest that BiasTime has put a server ahead.
 	lifts       map[ids.GroupID]lift // See greed.go.
@@ -90,14 +92,15 @@ type confirmedAdvance struct {
 
 func newJudge() judge {
 	return judge{
-		latest:    catalog.New(),
-		checksums: map[ids.Position]uint32{},
-		terms:     map[ids.Revision]uint64{},
-		initial:   absence{until: never},
-		absences:  map[ids.TenantID]*absence{},
-		wanted:    map[ids.TenantID]wanted{},
-		advances:  map[ids.TenantID]advances{},
-		lifts:     map[ids.GroupID]lift{},
+		latest:     catalog.New(),
+		checksums:  map[ids.Position]uint32{},
+		terms:      map[ids.Revision]uint64{},
+		initial:    absence{until: never},
+		absences:   map[ids.TenantID]*absence{},
+		wanted:     map[ids.TenantID]wanted{},
+		reassigned: map[ids.GroupID]bool{},
+		advances:   map[ids.TenantID]advances{},
+		lifts:      map[ids.GroupID]lift{},
 	}
 }
 
@@ -140,6 +143,11 @@ func (w *World) noteBegun(op catalog.Operation) {
 func (w *World) noteSubmitted(request catalog.RequestID, op catalog.Operation) {
 	j := &w.judge
 	j.changesMembers = j.changesMembers || op.Kind == catalog.AddMember || op.Kind == catalog.RemoveMember
+	if op.Kind == catalog.Assign || op.Kind == catalog.Handover {
+		for _, group := range op.Groups {
+			j.reassigned[group] = true
+		}
+	}
 	for _, tenant := range op.Tenants {
 		if op.Kind == catalog.Create || op.Kind == catalog.Delete {
 			j.absences[tenant] = new(w.absenceOf(tenant))

@@ -48,7 +48,8 @@ type timedCall struct {
 	process process // The call is gone once the client runs another process.
 
 	backdated bool          // The wait counts from the start of the latest fault, if that is earlier than the call; see demand.
-	servers   []groupMember // The members of the tenant's group.
+	group     ids.GroupID   // The tenant's group, or zero if it has none.
+	servers   []groupMember // The servers that have been members of that group during the call.
 	suspended time.Duration // When the tenant was last seen suspended.
 	due       time.Duration // The call cannot have broken the promise before this time.
 }
@@ -56,8 +57,9 @@ type timedCall struct {
 // groupMember is a server that has belonged to a tenant's group since some time. For a tenant that does not exist the
 // server is nil, because the store alone must say so.
 type groupMember struct {
-	server *Machine
-	since  time.Duration
+	server  *Machine
+	since   time.Duration
+	dropped bool // The store has taken it out of the group, and need not have.
 }
 
 // startTiming begins to judge the calls that are made with ask.
@@ -243,7 +245,7 @@ func (w *World) vouches(machines []*Machine) bool {
 // saved the announcement.
 func (r *run) observeTenant(call *timedCall, before time.Duration) {
 	c, tenant := r.Catalog(), ids.TenantID(call.Tenant)
-	call.servers = r.groupMembers(c, tenant, call.servers, before)
+	r.noteMembers(c, call, before)
 	if _, suspended := c.OffsetOf(tenant); !suspended {
 		return
 	}
@@ -254,21 +256,35 @@ func (r *run) observeTenant(call *timedCall, before time.Duration) {
 	}
 }
 
-// groupMembers returns the members of a tenant's group. Those that are not in known joined at the time before.
-func (w *World) groupMembers(c *catalog.Catalog, tenant ids.TenantID, known []groupMember, before time.Duration) (members []groupMember) {
-	if c.Initial.Groups == 0 {
-		return nil // There are no tenants yet.
-	}
-	addresses := []ids.Address{""}
-	if g := c.GroupOf(tenant); g != nil {
-		addresses = g.Members
-	}
-	for _, address := range addresses {
-		member := groupMember{w.at[address], before}
-		if i := slices.IndexFunc(known, func(k groupMember) bool { return k.server == member.server }); i >= 0 {
-			member = known[i]
+// noteMembers brings a call's record of its group's members up to date. New ones count as having joined at the time before.
+//
+// The store must not escape the promise by dropping the group's only reachable member. So a server that the catalog no
+// longer lists stays in the record, unless the tenant has left the group, or the server had to be dropped: it had been
+// revoked, or an operator had drained it or chosen other members.
+func (w *World) noteMembers(c *catalog.Catalog, call *timedCall, before time.Duration) {
+	var group ids.GroupID
+	var listed []*Machine
+	if g := c.GroupOf(ids.TenantID(call.Tenant)); g != nil {
+		group = g.ID
+		for _, address := range g.Members {
+			listed = append(listed, w.at[address])
 		}
-		members = append(members, member)
+	} else if c.Initial.Groups != 0 { // Until then there are no tenants.
+		listed = []*Machine{nil}
 	}
-	return members
+	var members []groupMember
+	for _, known := range call.servers {
+		stays := slices.Contains(listed, known.server)
+		sameGroup := group != 0 && group == call.group
+		known.dropped = !stays && sameGroup && (known.dropped || c.Servers[known.server.Address].Available() && !w.judge.reassigned[group])
+		if stays || known.dropped {
+			members = append(members, known)
+		}
+	}
+	for _, server := range listed {
+		if !slices.ContainsFunc(members, func(known groupMember) bool { return known.server == server }) {
+			members = append(members, groupMember{server: server, since: before})
+		}
+	}
+	call.group, call.servers = group, members
 }

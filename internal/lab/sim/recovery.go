@@ -19,10 +19,6 @@ const (
 	tenantsPerClient = 200
 	// noTimeout is the timeout of a call that waits for as long as it takes.
 	noTimeout = day
-	// longestSiegeLease is the longest lease under which a run is besieged. A primary that fails must be waited out,
-	// and in a siege each successor may fail in turn. Under a longer lease that does take over 10 s, as
-	// docs/guarantees.md says.
-	longestSiegeLease = time.Second
 )
 
 // faultsOfOne are the faults that harm only their victim and the victim's own links.
@@ -74,7 +70,7 @@ func (r *run) healJustEnough() {
 		r.leaveFaulty(m, servers)
 	}
 	r.lastFault, r.end = r.now, r.now
-	if r.mix.siege != 0 && len(rest) > 0 && r.longestLease <= longestSiegeLease {
+	if r.mix.siege != 0 && len(rest) > 0 {
 		r.besiege(rest)
 	}
 	r.demand(tenants, first, oldClients)
@@ -83,9 +79,6 @@ func (r *run) healJustEnough() {
 	r.demand(tenants, second, oldClients)
 	r.Run(r.end - r.now)
 	r.awaitCalls()
-	if r.victims != nil {
-		r.nextPhase("the siege ends") // Other operators' commands could keep this one waiting.
-	}
 	r.demandOperation(members)
 }
 
@@ -231,13 +224,14 @@ func (r *run) besiege(machines []*Machine) {
 
 // demand asks for every tenant from a new client, and for as many tenants as they can take from the old clients.
 //
-// These calls are held to more than the promise. While no new fault begins, their wait counts from the last one that
-// did, so that service must not merely return within 10 s but return to stay. That would not be fair on a network
-// that costs each new client seconds.
+// The first round of these calls begins at the healing, and so tests the promise itself. A later round is held to
+// more: while no new fault begins, its wait counts from the last one that did, so that service must not merely return
+// within 10 s but return to stay. Where UDP is blocked that cannot be asked, since the round may begin after 6.6 s, and
+// a client may give datagrams 5 s before it dials.
 func (r *run) demand(tenants []ids.TenantID, newcomers, oldClients []*Machine) {
 	const spread = 2 * time.Millisecond
 	ask := func(m *Machine, tenant ids.TenantID) {
-		r.After(r.about(spread/2), func() { r.ask(m, tenant, 1, noTimeout).backdated = !r.mix.sluggish && !r.mix.withoutUDP })
+		r.After(r.about(spread/2), func() { r.ask(m, tenant, 1, noTimeout).backdated = !r.mix.withoutUDP })
 	}
 	for i, tenant := range tenants {
 		ask(newcomers[i%len(newcomers)], tenant)

@@ -50,7 +50,7 @@ type run struct {
 
 	owed, suspended bool // See Result.
 
-	shortestLease, longestLease time.Duration // The extremes of the cap on leases, which changeLease alters.
+	shortestLease time.Duration // The least cap on leases, which changeLease alters.
 
 	commonWallError time.Duration // How far every machine's wall clock has been stepped permanently.
 
@@ -76,7 +76,7 @@ func Run(seed uint64, size Size, trace io.Writer) Result {
 		fmt.Fprintf(trace, "%+v\n", setup)
 	}
 	setup.Trace = trace
-	r := &run{World: NewWorld(setup), backups: map[*Machine][]diskCopy{}, longestLease: setup.leaseCap(), shortestLease: setup.leaseCap()}
+	r := &run{World: NewWorld(setup), backups: map[*Machine][]diskCopy{}, shortestLease: setup.leaseCap()}
 	r.guard(r.play)
 	result := Result{
 		Seed: seed, Size: size, Err: r.Verdict(),
