@@ -24,8 +24,9 @@ import (
 //	                server has been ready throughout
 //	failing         far more of its renewals are bad than of any other   suspect
 //	                server's, for half the lease's cap. If others are
-//	                or just were in trouble too: than of the best server's, for 2 s,
-//	                and it is no busier than a healthy server
+//	                in trouble too, or just were: than of the best
+//	                server's, for 2 s, and it is no busier than a
+//	                healthy server
 //	degraded        no renewal for 3 intervals; or it cannot serve; or   give it no groups; for a lease more,
 //	                more of its renewals are bad than of the best        choose it last as a successor
 //	                server's. Every incarnation begins so.
