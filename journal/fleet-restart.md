@@ -37,6 +37,7 @@ A member now keeps the last deltas from replaying its log. The feed is also boun
 forwarded. Generators sent two to four times their usual datagrams, and the servers' machines stayed 90% busy for the rest of the run. A client now sends its backlog at the pace of the replies,
 and takes late replies for a queue until they have stopped (`internal/core/client/recovery.go`). The price is that a failover in that time can cost a client 1 s.
 The build that we measured waited 100 ms for a primary whose tenants had already been served. An existing scenario showed that in 18 seeds of 40, and we mended it after the runs.
+That build also began a recovery after any outage, and a quiet client can take one server's lapse for an outage. Two scenarios of overload failed for it, so now a call must have waited for 1 s.
 
 **A client looked a name up for nearly every request.** A name was good for 1 s, and a client of a large fleet asks each server about that often. Lookups took 15 to 17% of a generator's CPU
 in the recovery, though they only read `/etc/hosts`. A name is now good for 5 s while its server answers, and the share in a later profile was 5%.

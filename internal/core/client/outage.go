@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -90,6 +91,8 @@ func (c *Core) endOutage() {
 	for _, d := range c.servers {
 		d.anchor = anchor{} // After a restart of the store every server is a new incarnation, whose leased replies would be discarded.
 	}
+	// A quiet client may take one server's lapse for an outage. Only one in which a call has climbed the whole ladder needs a recovery.
+	long := slices.ContainsFunc(c.waiting, func(t *tenant) bool { return t.rung == askStore })
 	var backlog []*tenant
 	for _, t := range c.waiting {
 		if t.rung > askPrimary && len(t.members) > 0 {
@@ -97,8 +100,11 @@ func (c *Core) endOutage() {
 			t.attempts[askPrimary].rewind()
 			c.resume(t.members[0], t.members[0].address)
 			c.aim(t)
+			c.timers.set(&t.climb, c.now.Add(maxBackoff/2))
 			backlog = append(backlog, t)
 		}
 	}
-	c.beginRecovery(backlog)
+	if long {
+		c.beginRecovery(backlog)
+	}
 }

@@ -77,6 +77,19 @@ func TestRecoveryLastsForAsLongAsRepliesAreLate(t *testing.T) {
 	s.sentTo("standby")
 }
 
+func TestOneLapsedLeaseBeginsNoRecovery(t *testing.T) {
+	s := begin(t)
+	call := s.call(1)
+	s.park(s.sentTo("primary"), wire.NoLease)
+	s.cancel(call)
+	s.pass(time.Second)
+	s.call(1)
+	s.live(10*ms, s.serveAll)
+	s.call(1)
+	s.pass(100 * ms)
+	s.sentTo("standby")
+}
+
 func TestStandbysAreAskedAfterAnOutageThoughNoPrimaryReplies(t *testing.T) {
 	s := afterOutage(t)
 	s.live(3*time.Second, func(to ids.Address, r wire.Request) {
