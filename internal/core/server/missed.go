@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -16,7 +17,7 @@ import (
 type routineRounds struct {
 	pending  []routineRound // Oldest first.
 	missed   uint           // One bit for each member whose grant had not come when the latest round fell due.
-	failedAt clock.Instant  // When a round last fell due without a majority.
+	failedAt clock.Instant  // When a round last fell due without a majority, or began with none in hearing.
 }
 
 type routineRound struct {
@@ -35,9 +36,15 @@ func (s *Server) renewRoutinely() {
 		}
 	}
 	s.renew()
-	if h != nil {
-		r.pending = append(r.pending, routineRound{round: h.Next() - 1, due: s.now.Add(lease.Timeout(s.current.asked))})
+	if h == nil {
+		return
 	}
+	round := routineRound{round: h.Next() - 1, due: s.now.Add(lease.Timeout(s.current.asked))}
+	if s.store.isolated {
+		// The round asks for no grants, so it can miss none. To report it would make one short break look like a bad link.
+		round.granted, r.failedAt = math.MaxUint, s.now
+	}
+	r.pending = append(r.pending, round)
 }
 
 func (r *routineRounds) noteGrant(member int, round lease.Round) {
