@@ -37,7 +37,7 @@ A member now keeps the last deltas from replaying its log. The feed is also boun
 forwarded. Generators sent two to four times their usual datagrams, and the servers' machines stayed 90% busy for the rest of the run. A client now sends its backlog at the pace of the replies,
 and takes late replies for a queue until they have stopped (`internal/core/client/recovery.go`). The price is that a failover in that time can cost a client 1 s.
 The build that we measured waited 100 ms for a primary whose tenants had already been served. An existing scenario showed that in 18 seeds of 40, and we mended it after the runs.
-That build also began a recovery after any outage, and a quiet client can take one server's lapse for an outage. Two scenarios of overload failed for it, so now a call must have waited for 1 s.
+That build also began a recovery after any outage, and a quiet client can take one server's lapse for an outage. Two scenarios of overload met that case, so now a call must have waited for 1 s.
 
 **A client looked a name up for nearly every request.** A name was good for 1 s, and a client of a large fleet asks each server about that often. Lookups took 15 to 17% of a generator's CPU
 in the recovery, though they only read `/etc/hosts`. A name is now good for 5 s while its server answers, and the share in a later profile was 5%.
@@ -45,8 +45,12 @@ in the recovery, though they only read `/etc/hosts`. A name is now good for 5 s 
 **The balancer made 640 handovers a second.** We took that for a failure to settle, and were wrong: under a steady load it stops, in its own tests at this size and on the VMs. But it hurried whenever it had work left, and
 a load that is shifting, or swollen by copies, always leaves work. It now hurries only for a server that is far below its share, congested or draining. After the restart it made under 60 handovers a second.
 
+**Found on the way.** A break of 150 ms in one server's link caused a failover in 42 seeds of 900, before these changes too. The server's first round afterwards asks for no grants,
+and was reported as missed. It no longer is, and none of 200 seeds fails.
+
 ## Left as it is
 
+- `TestOverloadOfManyQuietClientsEndsWhenALostZoneReturns` fails under some seeds: of seeds 1 to 12, under 1 before these changes, and under 3 and 12 after them. We have not found the cause.
 - The store's leader still changed once during the registrations in two of the last three runs, which delays the rest of them by about 0.3 s. Each member sends its servers tens of megabytes then; we did not prove that this is the cause.
 - An anchor that was set through a queue fails its check once the queue has drained, which costs its client one more request (reasoned).
 - Outside a recovery, a client takes no reply that is over 200 ms late as a sign of congestion. An overload of that depth from another cause may therefore still feed itself; we did not test that.
