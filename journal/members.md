@@ -54,6 +54,9 @@ Our first version failed a test on real processes: a client that was idle throug
 - A restart lost a removal, and a newcomer whose `--peers` lacked the removed member then refused its own disk. A disk is now refused at the start only if it shares no member with `--peers`.
 - A member was removed and added again, and then started from a copy of its disk from in between. It would not vote, and a store of two waited for ever (seeds 600005140 and 600022402 at e7674b8).
   It now votes for a candidate that has applied its return. A still older copy could always vote, and `spec/disks.pml` has the new rule.
+- Entries that followed a removal into the log were committed by the old majority, since Raft counts by the membership that it has applied. One of them was then on only one of the
+  remaining members, whose disk went back, and a `--strict` restart lost it (seed 600019123 at e7674b8). To wait for the removed member would not help, since its log cannot be elected.
+  So a leader now proposes nothing until it has applied the update. Servers and operators repeat their proposals anyway.
 - The answer to a client's search for the store looked like good news, and ended the slow probing that an outage calls for: 1,374 datagrams, against 320 before the outage.
 
 ## Waits

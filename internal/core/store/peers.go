@@ -225,10 +225,24 @@ func (m *Member) membershipReport() msg.MembershipReport {
 // loggedMembership returns the last entry in the saved log that updates the membership, whether or not it is known to be
 // committed. Only a restart needs to know, so a member that is serving does not look beyond its catalog.
 func (m *Member) loggedMembership() ids.Position {
-	l, applied := &m.log, m.catalog.Membership.Updated
 	if m.serving() {
-		return applied
+		return m.catalog.Membership.Updated
 	}
+	return m.searchLogForMembership()
+}
+
+// membershipPending reports whether a leader's log holds an update of the membership that the leader has not applied.
+// The leader proposes nothing meanwhile. Raft would commit such a proposal by a majority of the old members, but a
+// restart that finds the update waits only for the new ones, of which a single one might hold the proposal.
+func (m *Member) membershipPending() bool {
+	if m.catalog.Applied.Term == m.log.hard.GetTerm() {
+		return m.role.duties.membership
+	}
+	return m.searchLogForMembership() != m.catalog.Membership.Updated
+}
+
+func (m *Member) searchLogForMembership() ids.Position {
+	l, applied := &m.log, m.catalog.Membership.Updated
 	first, last := uint64(m.catalog.Applied.Revision)+1, assert.Must(l.storage.LastIndex())
 	stored := ids.Position{Term: assert.Must(l.storage.Term(last)), Revision: ids.Revision(last)}
 	if l.searched != stored && first <= last {

@@ -384,7 +384,7 @@ func (m *Member) forward(command *catalog.Command) {
 // takes effect later, when Raft has committed it and settle passes it to apply.
 func (m *Member) propose(command *catalog.Command) bool {
 	stamped := *command
-	if !m.stampTime(&stamped) {
+	if m.membershipPending() || !m.stampTime(&stamped) {
 		return false
 	}
 	if command.NamesSuccessors() {

@@ -259,3 +259,20 @@ func TestMemberThatWasAddedAgainVotesFromTheDiskOfItsRemoval(t *testing.T) {
 	s.Run(time.Second) // The leases run out.
 	s.served()
 }
+
+// Seed 600019123 at e7674b8: the old majority committed entries after a removal, and a strict restart lost them.
+func TestNothingAfterARemovalIsCommittedByTheOldMajority(t *testing.T) {
+	s := newScenario(t, func(setup *Setup) { setup.Strict = true })
+	s.Run(2 * time.Second)
+	leaving, hung := s.followers()[0], s.followers()[1]
+	hung.HangDisk()
+	s.Leader().SlowDisk(20 * ms)
+	s.begin(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{98}}) // The next entries share one sync, behind this one.
+	s.begin(removeMember(leaving))
+	s.begin(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{99}})
+	s.until("the member is removed", func() bool { return len(s.Members) == 2 })
+	s.Run(time.Second)
+	s.expect(s.Catalog().Applied == s.Catalog().Membership.Since, "only one of the two members has saved entry %d", s.Catalog().Applied.Revision)
+	hung.RepairDisk()
+	s.served()
+}
