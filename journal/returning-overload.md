@@ -111,17 +111,17 @@ would then cost a bad link's tenants 2 s.
 ## Deposing the overloaded
 
 The two stories in `quiet_clients_test.go` still failed under some seeds, and each unrelated change drew different ones. In the traces a busy server was revoked or claimed
-just after the overload. That left five servers with the load of six, and so led to the next. We made three changes, and counted failures under seeds 1 to 48.
+just after the overload. That left five servers with the load of six, and so led to the next. We tried four changes, and counted failures under seeds 1 to 48.
 
 | change | seeds that fail |
 |---|---|
 | A server that has come back gets its share, though the groups have all moved within the cooldown | 6 |
-| and a standby whose own rounds failed is slow to claim for 3 s, not 1 s | 5 |
+| and, not shipped: a standby whose own rounds failed is slow to claim for 3 s, not 1 s | 5 |
 | and, not shipped: no server is lone for 6 s after another was revoked | 4 |
 | instead: no server is lone for 10 s after two were in heavy trouble together | 1 |
 
-The last two that we shipped are thresholds, and not the rule that we wanted: we found no evidence that tells a full port from a bad link. Seed 26 still fails the
-story of the zone, with the short queue. The price is that a link which turns bad within 10 s of an overload is replaced after 2 s.
+The slower claim delayed a claim that another story needs. The first and last changes shipped, and together with the [work on a large fleet](fleet-restart.md) they pass all 48 seeds.
+The last is a threshold, and not the rule that we wanted: we found no evidence that tells a full port from a bad link. Its price is that a link which turns bad within 10 s of an overload is replaced after 2 s.
 
 ## Seventeen constants
 

@@ -90,7 +90,7 @@ func (c *Core) hedgeDelay(d *destination) time.Duration {
 // halfLease returns half the lease that the server's last reply showed, or hedgeAfter if that is less or none has.
 // Leases change, so if that reply is old, another server's recent one is the better guide.
 func (c *Core) halfLease(d *destination) time.Duration {
-	if c.lastIssuer != nil && !d.issued.Within(maxTimeout, c.now) {
+	if c.lastIssuer != nil && !d.issued.Within(maxBackoff, c.now) {
 		d = c.lastIssuer
 	}
 	return cmp.Or(min(4*d.anchor.tolerance, hedgeAfter), hedgeAfter) // The tolerance is an eighth of a short lease.

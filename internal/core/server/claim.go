@@ -72,7 +72,7 @@ func (s *Server) claimUnreachable() {
 		return
 	}
 	wait := claimWait
-	if s.congestion.high() || s.congestion.wasHigh || s.current.rounds.failedAt.Within(congestedClaimWait, s.now) {
+	if s.congestion.high() || s.congestion.wasHigh || s.current.rounds.failedAt.Within(remoteLimit, s.now) {
 		wait = congestedClaimWait
 	}
 	var claims []catalog.Claim
