@@ -186,7 +186,9 @@ func (c *Core) destinationFor(t *tenant, r rung) *destination {
 		return nil
 	case r == askStore:
 		return c.store
-	case len(t.members) == 0 && t.rung == askPrimary && !t.onlyPrimary:
+	case len(t.members) == 0 && t.rung == askPrimary && !c.config.Forwarder:
+		// A forwarder's own view has no route, so the tenant is unlikely to exist. Such requests would only fill the
+		// window that other tenants need.
 		return c.lastIssuer
 	case int(r) >= len(t.members):
 		return nil

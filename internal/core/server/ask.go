@@ -41,6 +41,7 @@ type pending struct {
 
 	reason   wire.Reason // Why the request waits.
 	parked   bool
+	account  ids.TenantID // Whose parked requests this one counts among; see accountFor.
 	call     *client.Call // Set once the request has been forwarded; see forward.go.
 	answered bool
 }
@@ -124,20 +125,31 @@ func (s *Server) ask(request wire.Request, asker msg.Asker) (parked bool) {
 		p.round = s.current.holder.Next()
 	}
 	next := s.tryAnswer(&p)
-	switch {
-	case next == answered:
+	if next == answered {
 		return false
-	case !s.parked.hasRoom(p.Tenant, next):
+	}
+	p.account = s.accountFor(p.Tenant)
+	switch {
+	case !s.parked.hasRoom(p.account, next):
 		s.answer(&p, wire.Reply{Verdict: wire.Refused, Reason: wire.Overloaded})
 		return false
 	case p.Acknowledge:
 		s.acknowledge(&p)
 	}
 	p.parked = true
-	s.parked.count(p.Tenant, 1)
+	s.parked.count(p.account, 1)
 	s.park(new(p), next) // Only a parked request is copied to the heap.
 	s.renewEarlyIfNeeded()
 	return true
+}
+
+// accountFor returns the ID under which a tenant's parked requests are counted. All the tenants that the view lacks
+// share the ID 0, or a client could have another share of the list for each ID that it makes up.
+func (s *Server) accountFor(tenant ids.TenantID) ids.TenantID {
+	if s.view.GroupOf(tenant) == nil {
+		return 0
+	}
+	return tenant
 }
 
 // acknowledge tells a client that its request is parked, so that the client's other tenants need not wait behind it.
@@ -243,7 +255,7 @@ func (s *Server) answer(p *pending, reply wire.Reply) nextStep {
 	s.Outbox.Answer(p.asker, reply)
 	p.answered = true
 	if p.parked {
-		s.parked.count(p.Tenant, -1)
+		s.parked.count(p.account, -1)
 	}
 	if p.reason != 0 {
 		s.traffic.recordEnd(p, reply.Verdict, s.now.Sub(p.arrived))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -292,13 +293,23 @@ func TestATroubledPrimarysClientsCannotFloodItThroughAStandby(t *testing.T) {
 	}
 }
 
+// overfill makes as many requests to forward as the server can park, and some more. A quarter are for tenants that do
+// not exist, a quarter for tenant 2, and the rest for one tenant each.
+func (s *fixture) overfill(extra int) {
+	tenants := s.addTenants(maxParked/2 + extra)
+	for i := range ids.TenantID(maxParked / 4) {
+		s.ask(wire.Request{Tenant: 1<<40 + i})
+		s.ask(wire.Request{Tenant: 2})
+	}
+	for _, tenant := range tenants {
+		s.ask(wire.Request{Tenant: tenant})
+	}
+}
+
 func TestForwarderKeepsABoundedNumberOfRequestsAndThenNone(t *testing.T) {
 	const extra = 1000
 	s := begin(t)
-	for tenant := range ids.TenantID(maxParked + extra) {
-		// The first half are for tenant 2, which may have no more, and the others for tenants that do not exist.
-		s.ask(wire.Request{Tenant: 2 + 2*tenant*min(tenant/(maxParked/2), 1)})
-	}
+	s.overfill(extra)
 	refused := s.takeAnswers()
 	if len(refused) != extra || refused[0].Reason != wire.Overloaded {
 		t.Fatalf("refused %d requests at once; want %d", len(refused), extra)
@@ -330,9 +341,8 @@ func TestOneTenantsFloodLeavesAForwarderRoomForOthers(t *testing.T) {
 func TestFullForwarderStillServesItsOwnTenants(t *testing.T) {
 	s := begin(t)
 	s.pass(time.Millisecond)
-	for tenant := range ids.TenantID(maxParked) {
-		s.ask(wire.Request{Tenant: 2 + 2*tenant*min(tenant/(maxParked/2), 1)})
-	}
+	s.overfill(1)
+	s.expect(wire.Refused)
 	s.ask(wire.Request{Tenant: 1})
 	s.live(2*s.interval(), members...)
 	s.expect(wire.Issued)
@@ -376,5 +386,48 @@ func TestForwardingCostsNoMoreFromALongLineThanFromAShortOne(t *testing.T) {
 	const longest = maxParked / 2 // That one tenant may have.
 	if short, long := bytesPerRequest(256), bytesPerRequest(longest); long > 2*short {
 		t.Errorf("a request allocates %d bytes from a line of %d, and %d from one of 256", long, longest, short)
+	}
+}
+
+// The requests that a primary cannot route would fill the forwarder's window for that primary, which all tenants share.
+func TestFloodForTenantsThatDoNotExistDelaysNoNeighbourAtAForwarder(t *testing.T) {
+	const neighbour, neighboursID, missing = 2, 7, 1000
+	for _, tenants := range []ids.TenantID{1, 1 << 20} {
+		s := begin(t)
+		network := func(to ids.Address, request wire.Request) {
+			reply := wire.Reply{Verdict: wire.UnknownTenant}
+			switch {
+			case request.Tenant == neighbour:
+				reply = values(5)
+			case to == "other":
+				reply.Verdict = wire.Redirected
+			}
+			s.after(time.Millisecond, func() { s.reply(to, request, reply) })
+		}
+		next, asked, longest := ids.TenantID(0), clock.Instant(0), time.Duration(0)
+		for range 2000 {
+			if asked == 0 {
+				asked = s.at
+				s.ask(wire.Request{ID: neighboursID, Tenant: neighbour})
+			}
+			for range 200 {
+				next++
+				s.Ask(s.at, wire.Request{Tenant: missing + next%tenants, Count: stamp.MaxCount}, nil)
+			}
+			s.run(time.Millisecond, network)
+			longest = max(longest, s.at.Sub(asked))
+			for _, reply := range s.takeAnswers() {
+				if reply.ID != neighboursID {
+					continue
+				}
+				if reply.Verdict != wire.Issued {
+					t.Fatalf("under a flood for %d tenants, the neighbour got %+v", tenants, reply)
+				}
+				asked = 0
+			}
+		}
+		if longest > 10*time.Millisecond || s.claimed {
+			t.Errorf("under a flood for %d tenants, the neighbour waited %v; its primary was claimed from: %t", tenants, longest, s.claimed)
+		}
 	}
 }
