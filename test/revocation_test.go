@@ -367,9 +367,12 @@ func TestReplacingAndRevokingTheAuthorityEndsAllThatAThiefGot(t *testing.T) {
 		stolen = append(stolen, r.secrets(via)...)
 	}
 
-	for what, open := range ways {
-		if open() {
-			t.Errorf("after the restarts, the thief gets in by %s", what)
+	// The thief's client may be backing off, so one brief try would prove little.
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); {
+		for what, open := range ways {
+			if open() {
+				t.Fatalf("after the restarts, the thief gets in by %s", what)
+			}
 		}
 	}
 	inUse := r.secrets(load(certificatesOf(r.Servers()[0]), nil).Transport(trust.Store))

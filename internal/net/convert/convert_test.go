@@ -41,8 +41,9 @@ func TestEveryFieldSurvivesTheRoundTrip(t *testing.T) {
 	keepsRequest := func(leased, patient, acknowledge, queueing bool) bool {
 		req := filled[wire.Request]()
 		req.Leased, req.Patient, req.Acknowledge, req.Queueing = leased, patient, acknowledge, queueing
+		got := RequestFromProto(RequestToProto(req))
 		req.Combined = 0 // Only a server may say that a request stands for several.
-		return RequestFromProto(RequestToProto(req)) == req
+		return got == req
 	}
 	if err := quick.Check(keepsRequest, nil); err != nil {
 		t.Error(err)
