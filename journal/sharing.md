@@ -45,7 +45,7 @@ The bars were: a wait within 100 ms of that, no server revoked, under 200 MiB, a
 | 250,000 forged tickets a second | 18 → 6 | 0 → 0 | 36 → 33 | 10 → 10 |
 | 400,000 datagrams a second under an unknown key, at a server's socket for grants | 31 → 12 | **2** → 0 | 28 → 28 | 10 → 10 |
 
-**Two attacks miss the bar for memory.** A certificate whose connections and calls look like an honest fleet's gets a fleet's memory, at about 50 KiB a connection and 35 KiB a call.
+**Two attacks missed the bar for memory,** until [the review below](#an-independent-review). A certificate whose connections and calls looked like an honest fleet's got a fleet's memory, at about 50 KiB a connection and 35 KiB a call.
 Full pools would take over 1.5 GiB, by arithmetic, and more if the peer also leaves its replies unread. We chose that over a quota that would turn the fleet away.
 The floods of forbidden requests and forged tickets did not overload the server, so they say nothing of faster ones.
 
@@ -59,3 +59,38 @@ The last was served after 12.4 and 7.8 s before, and after 10.4 and 8.7 s now. A
 - **Forbidden requests** are shed like others, under one ID of their own. Under the ID that they name, they would have used up that tenant's share.
 - **DNS rebinding** is refused under `--insecure` and at the profiler. We cannot tell a load balancer's name from an attacker's, so `--http-host` lists such names.
 - **Metrics** are refused to a client that is limited to some tenants. Asking for an operator's certificate would have given every scraper the power to delete tenants.
+
+## An independent review
+
+The review read the request path, forwarding above all, and attacked it as above, with the cluster on 2 cores. It found no way to a wrong timestamp, to another tenant's
+values or route, or to a crash. It did find that **a stranger could still take 815 MiB**, because 32 KiB on the wire can be thousands of headers in memory. And one
+connection could take a gigabyte, by never opening its window for replies. So a count of connections or calls says little about memory.
+
+Pools now hold bytes too. A connection is charged for itself, its calls, their headers and its unwritten replies. We did not measure the heap instead, because a large catalog
+would then evict clients. The price is a flag: 8,000 streams at one process look just like the attack, and do not fit 200 MiB whatever we do.
+
+| attack | largest process, MiB |
+|---|---|
+| a stranger's 2,000 HTTP requests with 4,000 short headers each | **815** → 32 |
+| a stranger's 8,000 health checks with 400 headers each | **342** → 59 |
+| 1,000 streams whose replies are never read | **928** → 118 |
+| connections that begin gRPC (4,600 were opened in the time) | **629** above → 162 |
+| 40,000 unfinished calls of 16 kB, which are now too large | **599** above → 48 |
+| 40,000 unfinished calls of 1 kB | 122 |
+| 40,000 idle streams | 167 |
+| 400,000 finished calls whose replies are never read | 113 |
+| 100,000 requests a second, each for another tenant that does not exist | **212** → 148 |
+| idle streams, a stranger's health checks and its unfinished handshakes, all at once | **222** |
+
+In each run no server was revoked, every new client was served, and the longest wait was at most 81 ms. Each figure is from one run. With the default, 4,000 Go clients on one certificate were all served,
+as were 400 gRPC connections with four callers each at one server, and none lost a connection for memory.
+
+Our first version still reached 425 MiB with idle streams. An evicted connection went on starting the calls that TLS had buffered, and then queued for admission before it freed them. We had also charged a stream as little as a call.
+
+**Made-up tenants.** A certificate for a range of IDs had a share of a forwarder's parked requests for each ID, and filled the list. With that mended, a neighbour in the core's test still waited 201 ms:
+the forwarder asked a primary about each ID, and those requests filled the window for that primary. Unknown tenants now have one share, and a forwarder asks only the store about them.
+
+Floods of positions from the future, of large forwarded requests with false reports of queueing, and of an unknown tenant at the store cost others at most 15 ms, and 54 MiB in all. Locate, the tags for client and zone, the limits
+and the room for replies were only read. [security.md](../docs/security.md) lists what remains.
+
+Of the tests that this work had changed, one had been overwritten by accident and three had become looser. All four are mended.

@@ -21,7 +21,6 @@ import (
 	"github.com/ledgerline/tso/internal/api/pd"
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
-	"github.com/ledgerline/tso/internal/base/share"
 )
 
 // timestampRoles are the roles that may request timestamps.
@@ -82,18 +81,20 @@ func authorize(who trust.Identity, call string) error {
 	}
 }
 
-// charged is a connection whose listener has established who is at the other end, and who is charged for it.
+// charged is a connection whose listener has established who is at the other end, and limits its memory.
 type charged interface {
 	net.Conn
+	CloseWrite() error // net/http looks for this method.
 	Identity() trust.Identity
-	Party() share.Party
+	// Charge changes the memory that the connection is charged for. If memory runs out, Charge closes this connection or another.
+	Charge(bytes int) (open bool)
 }
 
 // peerInfo identifies the other end of a connection. The context of every call on the connection carries the
 // peerInfo.
 type peerInfo struct {
 	trust.Identity
-	conn  charged        // Nil if the peer is unauthenticated.
+	conn  charged
 	calls chan struct{}  // A semaphore for the gRPC calls in progress. Nil unless the peer is unauthenticated.
 	pd    *pd.Connection // Nil if the peer is unauthenticated.
 }
@@ -108,7 +109,7 @@ func peerOfConn(conn net.Conn) peerInfo {
 		return peerInfo{Identity: known.Identity(), conn: known, pd: new(pd.Connection)}
 	}
 	stranger := newUnauthenticatedPeer()
-	stranger.Revoked = ok && known.Identity().Revoked
+	stranger.conn, stranger.Revoked = known, ok && known.Identity().Revoked
 	return stranger
 }
 
@@ -145,28 +146,28 @@ func (grpcIdentity) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthIn
 	return conn, peerOfConn(conn), nil
 }
 
-// guardGRPC authorizes a gRPC call, and counts it against a limit: a stranger's against its connection's own, and any
-// other in the pool of all calls. gRPC runs this check before allocating a goroutine or a buffer for the call.
-//
-// A call that loses its place in the pool loses its whole connection, because gRPC frees the replies that a peer has
-// not read only then. The client sees UNAVAILABLE, and retries.
-func guardGRPC(ctx context.Context, call *tap.Info, calls *share.Pool) (context.Context, error) {
+// guardGRPC authorizes a gRPC call, and charges the call to its connection. gRPC runs this check before allocating a
+// goroutine or a buffer for the call.
+func guardGRPC(ctx context.Context, call *tap.Info) (context.Context, error) {
 	who := peerOfCall(ctx)
 	if err := authorize(who.Identity, call.FullMethodName); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
-	if who.Role != trust.Unauthenticated {
-		place := calls.Take(who.conn.Party(), func() { who.conn.Close() })
-		context.AfterFunc(ctx, place.Release)
-		return ctx, nil
+	if who.Role == trust.Unauthenticated {
+		select {
+		case who.calls <- struct{}{}:
+			context.AfterFunc(ctx, func() { <-who.calls })
+		default:
+			return nil, status.Errorf(codes.ResourceExhausted, "a connection without a certificate may have %d calls under way", maxUnauthenticatedCalls)
+		}
 	}
-	select {
-	case who.calls <- struct{}{}:
-		context.AfterFunc(ctx, func() { <-who.calls })
-		return ctx, nil
-	default:
-		return nil, status.Errorf(codes.ResourceExhausted, "a connection without a certificate may have %d calls under way", maxUnauthenticatedCalls)
+	size := bytesForCall(call.Header)
+	open := who.conn.Charge(size)
+	if !open {
+		return nil, status.Error(codes.Unavailable, "the connection has been closed") // It may have buffered hundreds more calls.
 	}
+	context.AfterFunc(ctx, func() { who.conn.Charge(-size) })
+	return ctx, nil
 }
 
 // guardHTTP authorizes each HTTP request. It also rejects cross-origin requests, so that a web page open in an

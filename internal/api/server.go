@@ -19,13 +19,11 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/grpc/tap"
 
 	"github.com/ledgerline/tso/internal/api/pd"
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/share"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store"
@@ -43,9 +41,8 @@ const (
 	maxRequestBytes   = 16 << 10
 	MaxOperationBytes = maxRequestBytes + 10*catalog.MaxCommandTenants // An ID takes 10 bytes at most.
 	maxCallsPerConn   = 1024
-	// maxCalls limits the gRPC calls under way over all clients' connections. It is two for each node of the largest
-	// supported fleet.
-	maxCalls = 16384
+	// maxClientMessageBytes is many times the size of any request that a client has reason to send.
+	maxClientMessageBytes = 1 << 10
 	// maxUnauthenticatedCalls replaces maxCallsPerConn on a connection with no certificate. The limit is low because
 	// a peer can start a call with a few bytes, and each call costs the server a goroutine.
 	maxUnauthenticatedCalls = 4
@@ -132,14 +129,14 @@ func Serve(httpListener, grpcListener net.Listener, c Config) *Server {
 	if c.Store != nil {
 		maxOperatorBytes = MaxOperationBytes
 	}
-	s.operators, s.others = newGRPCServer(c, plain, open.Done(), maxOperatorBytes), newGRPCServer(c, plain, open.Done(), maxRequestBytes)
+	s.operators, s.others = newGRPCServer(c, plain, open.Done(), maxOperatorBytes), newGRPCServer(c, plain, open.Done(), maxClientMessageBytes)
 	operators, others := splitOperators(grpcListener)
 	logExit := func(protocol string, err error) {
 		if open.Err() == nil && !errors.Is(err, net.ErrClosed) {
 			c.Log.Error("stopped serving", "protocol", protocol, "reason", err)
 		}
 	}
-	s.serving.Go(func() { logExit("HTTP", s.http.Serve(httpListener)) })
+	s.serving.Go(func() { logExit("HTTP", s.http.Serve(lineLimitedListener{httpListener})) })
 	s.serving.Go(func() { logExit("gRPC", s.operators.Serve(operators)) })
 	s.serving.Go(func() { logExit("gRPC", s.others.Serve(others)) })
 	return s
@@ -173,11 +170,9 @@ func newHTTPServer(c Config, plain *plainCalls, closing <-chan struct{}) *http.S
 }
 
 func newGRPCServer(c Config, plain *plainCalls, closing <-chan struct{}, maxMessageBytes int) *grpc.Server {
-	calls := share.NewPool(maxCalls)
-	guard := func(ctx context.Context, call *tap.Info) (context.Context, error) { return guardGRPC(ctx, call, calls) }
-	server := grpc.NewServer(
+	server := grpc.NewServer(append(chargeReplies(),
 		grpc.Creds(newGRPCIdentity()),
-		grpc.InTapHandle((&denials{store: c.Store, log: c.Log}).watch(guard)),
+		grpc.InTapHandle((&denials{store: c.Store, log: c.Log}).watch(guardGRPC)),
 		grpc.ConnectionTimeout(openingTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: idleTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
@@ -188,7 +183,7 @@ func newGRPCServer(c Config, plain *plainCalls, closing <-chan struct{}, maxMess
 		grpc.WriteBufferSize(bufferBytes),
 		grpc.StaticStreamWindowSize(callWindowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
-	)
+	)...)
 	tsov1.RegisterOracleServer(server, &oracleService{oracle: c.Oracle, plain: plain, closing: closing})
 	if c.Store != nil {
 		tsov1.RegisterAdminServer(server, &adminService{store: c.Store, log: c.Log, credentials: c.Credentials})

@@ -18,6 +18,8 @@ type Network struct {
 	Insecure  bool     // Allows listening beyond loopback without TLS.
 	Hosts     []string // Further names by which HTTP clients may reach the process without TLS.
 
+	ClientMemoryMiB uint32 // What clients' connections may hold in all. Zero chooses a default.
+
 	Credentials *trust.Credentials
 	TicketLife  time.Duration // How long the tickets that a store member issues are valid.
 }

@@ -89,7 +89,7 @@ func (s *shell) listen(network Network, readers int, receive func([]transport.Ar
 	s.network = network
 	s.endpoint, err = transport.Listen(transport.Config{
 		Listen: network.Listen, Advertise: network.Advertise, Receive: s.onceInformed(receive), Requests: s.newReader, Readers: readers, Log: s.log,
-		Credentials: network.Credentials, Admit: s.admit,
+		Credentials: network.Credentials, Admit: s.admit, ClientMemory: int(network.ClientMemoryMiB) << 20,
 	})
 	return err
 }

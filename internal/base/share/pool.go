@@ -5,56 +5,96 @@ import (
 	"sync"
 )
 
-// Pool has a fixed number of places, and is safe for concurrent use.
+// Pool has a fixed amount of one resource, such as files or bytes, and is safe for concurrent use. Parties hold the
+// resource in places, and a place may grow and shrink.
 //
-// A newcomer is never refused. If the pool is full, the party with the most places loses its oldest. That is so even if the
-// newcomer belongs to the same party, because the places may have been leaked, or taken by another host behind the same NAT.
+// Nobody is ever refused. If the pool is full, the party that holds the most loses its oldest place. That is so even if the
+// same party is asking for more, because its places may have been leaked, or taken by another host behind the same NAT.
 type Pool struct {
 	mu   sync.Mutex
 	free int
-	held map[Party]*list.List // Of *Place, oldest first. No list is empty.
+	held map[Party]*holding // No holding is empty.
 }
 
-// Place is one place in a Pool.
+// holding is all that one party holds.
+type holding struct {
+	party  Party
+	places list.List // Of *Place, oldest first.
+	size   int       // The sum of the places' sizes.
+}
+
+// Place is a part of a Pool.
 type Place struct {
 	pool    *Pool
-	party   Party
+	holding *holding
+	size    int
 	evict   func()
 	element *list.Element // Nil once the place has been released or lost.
 }
 
-// NewPool returns an empty pool, which must have at least one place.
-func NewPool(places int) *Pool { return &Pool{free: places, held: map[Party]*list.List{}} }
+// NewPool returns an empty pool, whose size must be at least one.
+func NewPool(size int) *Pool { return &Pool{free: size, held: map[Party]*holding{}} }
 
-// Take gives a party a place. If the party later loses the place, the Take that needs it calls evict, which must not block.
+// Take gives a party a place of size one. If the party later loses the place, the call that needs the room calls evict,
+// which must not block.
 func (p *Pool) Take(party Party, evict func()) *Place {
-	place := &Place{pool: p, party: party, evict: evict}
 	p.mu.Lock()
-	var lost *Place
-	if p.free == 0 {
-		lost = p.oldestOfLargestParty()
-		p.remove(lost)
-	}
-	if p.held[party] == nil {
-		p.held[party] = list.New()
-	}
-	place.element = p.held[party].PushBack(place)
 	p.free--
-	p.mu.Unlock()
-	if lost != nil {
-		lost.evict()
+	lost := p.makeRoom()
+	h := p.held[party]
+	if h == nil {
+		h = &holding{party: party}
+		p.held[party] = h
 	}
+	place := &Place{pool: p, holding: h, size: 1, evict: evict}
+	place.element = h.places.PushBack(place)
+	h.size++
+	p.mu.Unlock()
+	evictAll(lost)
 	return place
 }
 
+// Grow changes the place's size by an amount, which may be negative. Growing may cost the party this very place. Grow
+// reports whether the place is still held, and does nothing to one that has been released or lost.
+func (place *Place) Grow(amount int) (held bool) {
+	p := place.pool
+	p.mu.Lock()
+	if place.element != nil {
+		place.size += amount
+		place.holding.size += amount
+		p.free -= amount
+	}
+	lost := p.makeRoom()
+	held = place.element != nil
+	p.mu.Unlock()
+	evictAll(lost)
+	return held
+}
+
+// makeRoom removes places until the pool is no longer overdrawn, and returns them.
+func (p *Pool) makeRoom() (lost []*Place) {
+	for p.free < 0 {
+		place := p.oldestOfLargestParty()
+		p.remove(place)
+		lost = append(lost, place)
+	}
+	return lost
+}
+
+func evictAll(lost []*Place) {
+	for _, place := range lost {
+		place.evict()
+	}
+}
+
 func (p *Pool) oldestOfLargestParty() *Place {
-	var largest *list.List
-	for _, places := range p.held {
-		if largest == nil || places.Len() > largest.Len() {
-			largest = places
+	var largest *holding
+	for _, h := range p.held {
+		if largest == nil || h.size > largest.size {
+			largest = h
 		}
 	}
-	return largest.Front().Value.(*Place)
+	return largest.places.Front().Value.(*Place)
 }
 
 // Release frees the place. It does nothing if the place has already been released or lost.
@@ -67,11 +107,12 @@ func (place *Place) Release() {
 }
 
 func (p *Pool) remove(place *Place) {
-	places := p.held[place.party]
-	places.Remove(place.element)
+	h := place.holding
+	h.places.Remove(place.element)
 	place.element = nil
-	if places.Len() == 0 {
-		delete(p.held, place.party)
+	h.size -= place.size
+	p.free += place.size
+	if h.places.Len() == 0 {
+		delete(p.held, h.party)
 	}
-	p.free++
 }

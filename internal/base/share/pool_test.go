@@ -28,6 +28,26 @@ func TestAFullPoolEvictsTheOldestPlaceOfTheLargestParty(t *testing.T) {
 	}
 }
 
+func TestThePartyWithTheLargestPlacesGivesWayAndNotTheOneWithTheMost(t *testing.T) {
+	pool, evicted := NewPool(100), map[Party]int{}
+	take := func(party Party) *Place { return pool.Take(party, func() { evicted[party]++ }) }
+	for range 10 {
+		take("fleet")
+	}
+	heavy := take("heavy")
+	heavy.Grow(80)
+	heavy.Grow(-80)
+	heavy.Grow(89)
+	if len(evicted) > 0 {
+		t.Fatalf("evicted %v while there was room", evicted)
+	}
+	heavy.Grow(1)
+	heavy.Grow(-90) // The place is lost, so there is nothing to refund.
+	if evicted["heavy"] != 1 || evicted["fleet"] != 0 || pool.free != 90 {
+		t.Errorf("evicted %v, which left %d free", evicted, pool.free)
+	}
+}
+
 func TestAHostIsOnePartyWhicheverOfItsAddressesItUses(t *testing.T) {
 	for pair, same := range map[[2]string]bool{
 		{"2001:db8::1", "2001:db8::ffff:2"}:      true,

@@ -66,12 +66,16 @@ func (e *Endpoint) route(c *inboundConn) {
 
 // dispatch puts a client's connection under admission control, and hands it to its protocol's listener.
 func (e *Endpoint) dispatch(c *inboundConn, to *protocolListener) {
+	kind := e.pools.strangers
 	switch {
 	case c.identity.Role.In(trust.Client): // Without TLS, everyone has this role.
-		c.settle(e.pools.clients)
+		kind = e.pools.clients
+		c.settle(kind)
 	case c.identity.Role.In(trust.Certified):
-		c.settle(e.pools.cluster)
+		kind = e.pools.cluster
+		c.settle(kind)
 	}
+	c.takeMemory(kind.memory)
 	c.admit = e.admit
 	if c.admit != nil {
 		c.admit(c.party)

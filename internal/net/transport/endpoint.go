@@ -56,6 +56,8 @@ type Config struct {
 	// Admit, if set, is the admission control for HTTP and gRPC. It is called for each new connection and after each
 	// read, and blocks until the connection may go on.
 	Admit func(share.Party)
+	// ClientMemory is how many bytes clients' HTTP and gRPC connections may hold in all. Zero chooses a default.
+	ClientMemory int
 
 	Log *slog.Logger
 }
@@ -122,7 +124,7 @@ func Listen(config Config) (*Endpoint, error) {
 		closing:   make(chan struct{}),
 		links:     map[string]*link{},
 
-		pools:       newPools(fileLimit()),
+		pools:       newPools(fileLimit(), config.clientMemory()),
 		credentials: config.Credentials,
 		keys:        newKeys(),
 		handshakes:  newHandshakeSlots(),

@@ -24,6 +24,16 @@ const (
 	// maxUnauthenticatedBytes is the most that an unauthenticated connection may send, in any protocol. It is enough
 	// for a handshake or a health probe, and keeps large inputs from unauthenticated peers away from every decoder.
 	maxUnauthenticatedBytes = 32 << 10
+
+	// connectionBytes is the memory of an idle HTTP or gRPC connection, as measured, with room for the garbage collector.
+	connectionBytes = 64 << 10
+	// DefaultClientMemory is the default for Config.ClientMemory under TLS. It keeps a small process under 200 MiB.
+	DefaultClientMemory = 128 << 20
+	// trustedMemory is for the cluster's own processes and operators, and is the default for clients without TLS, when
+	// everyone is trusted. It has room for a stream and a call from each node of the largest supported fleet.
+	trustedMemory = 1536 << 20
+	// strangersMemory has room for over a hundred health checks at once.
+	strangersMemory = 16 << 20
 )
 
 var errUnauthenticatedLimit = errors.New("the peer sent more than a connection without a certificate may")
@@ -43,19 +53,38 @@ func (l *limitedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// pools limit the number of a port's connections. Each kind of party has a pool of its own, so that no kind can take
-// another's room. Package share says who loses a connection when a pool is full.
+// pools limit a port's connections. Each kind of party has resources of its own, so that no kind can take another's
+// room. Package share says who loses a connection when a pool is full.
 type pools struct {
-	strangers *share.Pool // Connections that have not both shown a certificate and begun a protocol. Without TLS, beginning is enough.
-	clients   *share.Pool
-	cluster   *share.Pool // Store members, servers and operators.
+	strangers resources // Connections that have not both shown a certificate and begun a protocol. Without TLS, beginning is enough.
+	clients   resources
+	cluster   resources // Store members, servers and operators.
+}
+
+type resources struct {
+	files  *share.Pool // Every connection takes one.
+	memory *share.Pool // In bytes. Only HTTP and gRPC connections are charged.
 }
 
 // newPools divides a number of open files among the pools, in sixteenths. It leaves one sixteenth for the process's own
 // files and outgoing connections.
-func newPools(files int) pools {
+func newPools(files, clientMemory int) pools {
 	part := max(files/16, 1)
-	return pools{strangers: share.NewPool(part), cluster: share.NewPool(4 * part), clients: share.NewPool(10 * part)}
+	return pools{
+		strangers: resources{share.NewPool(part), share.NewPool(strangersMemory)},
+		clients:   resources{share.NewPool(10 * part), share.NewPool(clientMemory)},
+		cluster:   resources{share.NewPool(4 * part), share.NewPool(trustedMemory)},
+	}
+}
+
+func (c Config) clientMemory() int {
+	switch {
+	case c.ClientMemory > 0:
+		return c.ClientMemory
+	case c.Credentials == nil:
+		return trustedMemory
+	}
+	return DefaultClientMemory
 }
 
 // fileLimit returns how many files the pools may count on. If the pools were larger than the kernel allows, a hoard of
@@ -77,9 +106,10 @@ type inboundConn struct {
 	identity trust.Identity
 	admit    func(share.Party) // Config.Admit for a client's connection, and nil for a peer's.
 
-	party   share.Party // Who is charged for the connection.
-	place   atomic.Pointer[share.Place]
-	open    context.Context // Ends when this process closes the socket.
+	party   share.Party                 // Who is charged for the connection.
+	place   atomic.Pointer[share.Place] // Among the files.
+	memory  atomic.Pointer[share.Place] // Nil until the connection has begun HTTP or gRPC.
+	open    context.Context             // Ends when this process closes the socket.
 	cancel  context.CancelFunc
 	log     *rateLimitedLog
 	expiry  *time.Timer            // Closes the socket at unauthenticatedTimeout, or later when the certificate expires.
@@ -95,13 +125,13 @@ func (e *Endpoint) addStranger(socket *net.TCPConn, source share.Party) *inbound
 	c.Conn = &c.limited
 	c.open, c.cancel = context.WithCancel(context.Background())
 	c.expiry = time.AfterFunc(unauthenticatedTimeout, c.hangUp)
-	c.takePlace(e.pools.strangers)
+	c.takePlace(e.pools.strangers.files)
 	return c
 }
 
 // settle moves an authenticated connection from the strangers' pool to another, and charges it to its certificate if it
 // has one. The connection may then send any amount, and stay open until its certificate expires.
-func (c *inboundConn) settle(pool *share.Pool) {
+func (c *inboundConn) settle(kind resources) {
 	c.limited.allowance = math.MaxInt64
 	c.expiry.Stop()
 	if c.identity.Role != trust.Unchecked.Role {
@@ -109,7 +139,7 @@ func (c *inboundConn) settle(pool *share.Pool) {
 		c.expiry.Reset(time.Until(c.identity.Expires))
 	}
 	c.place.Load().Release()
-	c.takePlace(pool)
+	c.takePlace(kind.files)
 }
 
 func (c *inboundConn) takePlace(pool *share.Pool) {
@@ -120,14 +150,25 @@ func (c *inboundConn) takePlace(pool *share.Pool) {
 	}))
 }
 
+// takeMemory charges a connection that has begun HTTP or gRPC for the memory that it needs while idle.
+func (c *inboundConn) takeMemory(pool *share.Pool) {
+	c.memory.Store(pool.Take(c.party, func() {
+		c.log.warn("connections hold too much memory; closed one of the party that holds the most. An honest fleet needs a larger --client-memory", "party", c.party)
+		c.hangUp()
+	}))
+	c.Charge(connectionBytes)
+}
+
+// Charge changes the memory that the connection is charged for, by a number of bytes that may be negative. If memory
+// runs out, Charge closes this connection or another. It reports whether this one is still open. Closing a connection
+// refunds all its charges.
+func (c *inboundConn) Charge(bytes int) (open bool) { return c.memory.Load().Grow(bytes) }
+
 // hangUp closes the socket. The goroutine that reads the connection will get an error, and call Close.
 func (c *inboundConn) hangUp() {
 	c.cancel()
 	c.socket.Close()
 }
-
-// Party returns who is charged for what the connection uses.
-func (c *inboundConn) Party() share.Party { return c.party }
 
 // Identity returns who is at the other end. Package api decides what each identity may do.
 func (c *inboundConn) Identity() trust.Identity { return c.identity }
@@ -139,9 +180,10 @@ func (c *inboundConn) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	n, err := c.Conn.Read(p)
-	// A failed read waits for admission too, because closing a connection is also work. The exception is a timeout,
-	// which net/http causes on purpose after every request, to cancel its background read.
-	if c.admit != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+	// A failed read waits for admission too, because closing a connection is also work. One exception is a timeout,
+	// which net/http causes on purpose after every request, to cancel its background read. The other is a connection that
+	// this process has closed, whose memory already counts as free.
+	if c.admit != nil && !errors.Is(err, os.ErrDeadlineExceeded) && c.open.Err() == nil {
 		c.admit(c.party)
 	}
 	return n, err
@@ -163,6 +205,9 @@ func (c *inboundConn) Close() error {
 	}
 	c.expiry.Stop()
 	c.place.Load().Release()
+	if memory := c.memory.Load(); memory != nil {
+		memory.Release()
+	}
 	c.cancel()
 	return c.socket.Close()
 }

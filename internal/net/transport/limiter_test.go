@@ -37,7 +37,7 @@ func TestACertificateThatHoardsConnectionsLosesOnlyItsOwn(t *testing.T) {
 	const files, clientPlaces = 32, 20
 	authority := assert.Must(trust.OpenAuthority(t.TempDir()))
 	member := listen(t, anyPort)
-	member.credentials, member.pools = credentialsOf(authority, trust.Store, member.Address()), newPools(files)
+	member.credentials, member.pools = credentialsOf(authority, trust.Store, member.Address()), newPools(files, DefaultClientMemory)
 	member.Start()
 	go func() {
 		for {
@@ -90,6 +90,16 @@ func TestAStrangerMaySendOnlyItsAllowance(t *testing.T) {
 	conn := assert.Must(member.HTTP().Accept())
 	defer conn.Close()
 	if n, err := io.Copy(io.Discard, conn); n != maxUnauthenticatedBytes || !errors.Is(err, errUnauthenticatedLimit) {
+		t.Errorf("read %d bytes, and then %v", n, err)
+	}
+}
+
+func TestAStrangersAllowanceCoversWhatItSendsUnderTLS(t *testing.T) {
+	member := certified(t, assert.Must(trust.OpenAuthority(t.TempDir())), anyPort, trust.Store, "")
+	go tls.Client(connect(t, "tcp", member), &tls.Config{InsecureSkipVerify: true}).Write(make([]byte, 4*maxUnauthenticatedBytes))
+	conn := assert.Must(member.HTTP().Accept())
+	defer conn.Close()
+	if n, err := io.Copy(io.Discard, conn); n > maxUnauthenticatedBytes || !errors.Is(err, errUnauthenticatedLimit) {
 		t.Errorf("read %d bytes, and then %v", n, err)
 	}
 }
