@@ -281,5 +281,6 @@ func (w *World) adoptLatest(m *Machine, c *catalog.Catalog) {
 func (w *World) mayHaveLostEntries() bool {
 	forgot := where(w.stores, func(m *Machine) bool { return m.drive.forgot })
 	old := slices.ContainsFunc(forgot, func(m *Machine) bool { return m.drive.old })
-	return old && (!w.setup.Strict || len(forgot) >= w.majority())
+	members := where(forgot, func(m *Machine) bool { return slices.Contains(w.Members, m) }) // A removed member's disk stays destroyed.
+	return old && (!w.setup.Strict || len(members) >= w.majority())
 }
