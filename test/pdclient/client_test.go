@@ -2,6 +2,7 @@ package pdclient
 
 import (
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -85,6 +86,30 @@ func TestTiKVsClientIsServedThoughItsPrimaryIsHiddenFromIt(t *testing.T) {
 	}
 }
 
+// The client's own member stays, so no failure tells the client to list the members again. A client that kept its first
+// list would have lost the store for good once that member had been replaced too.
+// Under TLS the client lists the members on one connection, and makes its other calls to the same member on another.
+func TestTiKVsClientLearnsOfEveryChangeOfMembers(t *testing.T) {
+	r := startIdle(t, cluster.Config{Secure: true})
+	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), securityIn(r.Credentials().Dir()))
+	r.must(err)
+	defer client.Close()
+	newcomer, err := r.NewMember()
+	r.must(err)
+	r.must(r.AddMember(r.within(patience), newcomer))
+	for added := time.Now(); !slices.Contains(client.GetServiceDiscovery().GetServiceURLs(), "http://"+newcomer.Address); time.Sleep(callPause) {
+		if time.Since(added) > promise {
+			t.Fatalf("%v after %v was added, the client knows only %v", promise, newcomer, client.GetServiceDiscovery().GetServiceURLs())
+		}
+	}
+
+	r.primary(1).Kill()
+	ctx := r.within(promise)
+	for r.ask(ctx, client, 0, 1) != nil {
+		r.must(ctx.Err())
+	}
+}
+
 func TestAKeyspacesNameIsItsTenantsID(t *testing.T) {
 	r := start(t)
 	const tenant = 2
@@ -108,13 +133,17 @@ func TestACertificateLimitsTiKVsClientToItsTenants(t *testing.T) {
 	r.must(err)
 	dir, err := r.Certify(trust.Identity{Role: trust.Client, Name: "billing", Tenants: own})
 	r.must(err)
-	security := pd.SecurityOption{
-		CAPath: filepath.Join(dir, trust.AuthorityFile), CertPath: filepath.Join(dir, trust.CertificateFile), KeyPath: filepath.Join(dir, trust.KeyFile),
-	}
+	security := securityIn(dir)
 
 	r.must(r.askOnce(2, security))
 	if r.askOnce(3, security) == nil {
 		t.Error("the client got another tenant's timestamp")
+	}
+}
+
+func securityIn(dir string) pd.SecurityOption {
+	return pd.SecurityOption{
+		CAPath: filepath.Join(dir, trust.AuthorityFile), CertPath: filepath.Join(dir, trust.CertificateFile), KeyPath: filepath.Join(dir, trust.KeyFile),
 	}
 }
 

@@ -2,6 +2,7 @@ package pd
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	"google.golang.org/grpc/codes"
@@ -48,11 +49,19 @@ func (d *discovery) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.
 
 // GetClusterInfo selects the service mode in which requests name a keyspace. The client then asks one of TsoUrls
 // where its keyspace is served. The member lists only itself, as the one process that is certainly up.
+//
+// The client makes this call every 3 s, and lists the members again if the call fails; otherwise it lists them once a
+// minute. So the first call after a change of members fails, or every member on the client's list could be replaced
+// unnoticed. Only the first may fail: the client may list the members on another connection, where this one cannot see it.
 func (d *discovery) GetClusterInfo(ctx context.Context, _ *pdpb.GetClusterInfoRequest) (*pdpb.GetClusterInfoResponse, error) {
 	d.Connection(ctx).started.Store(true)
 	m, header, err := d.header()
 	if err != nil {
 		return nil, err
+	}
+	before := d.Connection(ctx).members.Swap(&m.Peers)
+	if before != nil && !slices.Equal(*before, m.Peers) {
+		return nil, notPrimary("the store's members have changed; list them again")
 	}
 	return &pdpb.GetClusterInfoResponse{
 		Header: header, ServiceModes: []pdpb.ServiceMode{pdpb.ServiceMode_API_SVC_MODE}, TsoUrls: []string{url(m.Self)},

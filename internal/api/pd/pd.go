@@ -65,6 +65,8 @@ type Connection struct {
 	assignment Assignment
 	// started is set by GetClusterInfo, which a client first calls at the end of its constructor.
 	started atomic.Bool
+	// members are the store's members at the last GetClusterInfo, or nil before the first.
+	members atomic.Pointer[[]ids.Address]
 }
 
 // Register adds PD's services to a process's gRPC server.
