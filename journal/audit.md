@@ -263,3 +263,30 @@ Reading found no way back through the grant path's lock, a follower that keeps i
 | A flapping store member restarted the clock of the calls after a healing | **Looser** than before. Only a flapping server does so again; 4,383 fresh seeds pass |
 | "Reachable" in `sim/reach.go` | A fair reading, and stricter during faults. But it takes a group's members from the catalog, so it would excuse a store that dropped a group's only reachable member. It demands service up to 25 ms a message and 100 ms a sync, which is less than the guarantees claim |
 | Leases over 1 s are not besieged, and a siege ends before the last operation | No looser than the old runs, which had no siege. But both were chosen after runs had failed, so [those misses](promise.md) are open and no test shows them |
+
+## Changing the members, and upgrades
+
+A reviewer who wrote neither read both against the models, and replaced members on real processes every few seconds, with and without TLS. The replacements overlapped kills, pauses, cuts,
+restarts of the store, and old and empty disks; removed members kept running or came back. Clients knew only the first addresses. In 427 episodes and 1,310,736 calls, no timestamp was a duplicate or went back,
+and no confirmed operation was lost. Nor did 687 simulated runs fail that all changed members, half of them with two operators at once, and with several empty disks allowed.
+Upgrades were only read, and nothing was found. A restore after a change of members was not run.
+
+| found | mended by |
+|---|---|
+| TiKV's client lost the store for good if every member was replaced within a minute. Each later failover then cost it 60 s | Its poll fails once after each change, so it lists the members again. In 105 episodes since, it waited 2.3 s at most, and other clients 1.2 s |
+| Two additions at once took the newcomer's place from each other, and neither finished | The second waits while the first newcomer runs |
+| The guide added a dead member's successor first. Until the removal, losing the new disk left a store that never recovered | The guide removes a dead member first |
+| A member stopped for good if another cluster had taken two old addresses on its command line | It counts only the members that it knows of |
+| Removing a member by another name, such as `localhost`, removed nothing, and told the operator to destroy its disk | The command says that nothing was removed, and lists the members |
+
+Our first cure for TiKV's client failed its poll until the same connection had listed the members. That passed a test without TLS, and cost a call 26 s in an episode with TLS, where the client uses two connections.
+
+**Not mended.** A Go client under TLS that is idle while every member is replaced and its certificate revoked waited 5.0 and 7.2 s for its next timestamp.
+
+| change to a test | verdict |
+|---|---|
+| The simulator's excuse for a strict store that lost entries | **Looser**: it counted the destroyed disks of removed members for ever. It counts members again, and 2,226 fresh seeds pass |
+| One seed in four changes members, and then lets only one disk forget at a time | The other seeds have the old faults, so several forgetful disks are drawn a quarter less often |
+| No service is owed to a client that knows no reachable member's address | No effect without a change of members. With one, it would excuse a client that failed to learn; two stories and a planted bug cover that |
+| Chaos owes service only if every membership of an episode had a majority | As strict in episodes with no replacement |
+| Tests that create a tenant far ahead now force it | They follow the rule of cluster version 2 |
