@@ -63,7 +63,7 @@ No run gave a duplicate or backward timestamp. Eight cores ran about 95 seeds a 
 - In 76018053, the one failure, a call for a tenant that does not exist got no "unknown tenant" in 10 s. Raft repeats neither a read's question to the leader nor the answer. Three reads in a row timed out on links that lost 2%,
   and the client also spent a second on each dead member. A member now repeats the question every 50 ms (`TestReadSurvivesALostMessage`).
 - In 75003450*, with UDP blocked, sluggish links and a 3 s lease, a healed server went unheard for 8 s. Later changes reshuffled the seed, but 381* (below) looks the same, and its cause is known.
-  Copies of old datagrams kept arriving after UDP had been blocked. The fallback takes any datagram as proof that UDP works, so renewals did not move to TCP. That is **not mended**: a datagram would have to show that it is recent.
+  Copies of old datagrams kept arriving after UDP had been blocked. The fallback takes any datagram as proof that UDP works, so renewals did not move to TCP. Seed 2612 at 5fb5230 missed in the same way. That is **not mended**: a datagram would have to show that it is recent.
 - In 75000777*, one operator's `create` was not confirmed within 10 s while other commands poured in. We did not find out why. For a while the siege ended before that check, which hid the miss.
   The check is made during the siege again.
 
