@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -157,9 +158,21 @@ func TestALimitedClientReachesNoOtherTenantByAnyProtocol(t *testing.T) {
 		}
 		conn := assert.Must(stream.Connect(p.Address, limited, trust.Process))
 		defer conn.Close()
-		_, err := tsopb.NewTSOClient(conn).FindGroupByKeyspaceID(deadline(t, promise), &tsopb.FindGroupByKeyspaceIDRequest{KeyspaceId: 4})
-		if status.Code(err) != codes.PermissionDenied {
-			t.Errorf("%v answered PD's client with %v", p, err)
+		// A member sends PD's client to the store, where the stream gives the reason. It must reveal nothing of the route.
+		pd := tsopb.NewTSOClient(conn)
+		found, err := pd.FindGroupByKeyspaceID(deadline(t, promise), &tsopb.FindGroupByKeyspaceIDRequest{KeyspaceId: 4})
+		if status.Code(err) != codes.PermissionDenied && (err != nil || !slices.Contains(r.Store(), p.Address) || found.KeyspaceGroup.Id != 0) {
+			t.Errorf("%v answered PD's client with %v, %v", p, found, err)
+		}
+		for _, named := range found.GetKeyspaceGroup().GetMembers() {
+			if !slices.Contains(r.Store(), strings.TrimPrefix(named.Address, "http://")) {
+				t.Errorf("%v told PD's client of the server %s", p, named.Address)
+			}
+		}
+		pdRequests := assert.Must(pd.Tso(deadline(t, promise)))
+		r.must(pdRequests.Send(&tsopb.TsoRequest{Header: &tsopb.RequestHeader{KeyspaceId: 4}, Count: 1}))
+		if _, err := pdRequests.Recv(); status.Code(err) != codes.PermissionDenied {
+			t.Errorf("%v answered PD's stream with %v", p, err)
 		}
 		// A server that forwards these asks the primary under its own certificate, so it must check them itself.
 		_, err = tsov1.NewOracleClient(conn).Reserve(deadline(t, promise), &tsov1.ReserveRequest{Tenant: 4, Count: 1})
