@@ -89,6 +89,8 @@ Our first version still reached 425 MiB with idle streams. An evicted connection
 
 **Made-up tenants.** A certificate for a range of IDs had a share of a forwarder's parked requests for each ID, and filled the list. With that mended, a neighbour in the core's test still waited 201 ms:
 the forwarder asked a primary about each ID, and those requests filled the window for that primary. Unknown tenants now have one share, and a forwarder asks only the store about them.
+A flood for a tenant whose requests the primary parks, as during a move, filled the same window. That cost a neighbour 23 ms in the core's test, whose round trip is 1 ms, and by arithmetic
+nearly 200 ms on a quicker network. A forwarder now treats such a tenant as overdue, and overdue tenants have only a sixteenth of the window.
 
 Floods of positions from the future, of large forwarded requests with false reports of queueing, and of an unknown tenant at the store cost others at most 15 ms, and 54 MiB in all. Locate, the tags for client and zone, the limits
 and the room for replies were only read. [security.md](../docs/security.md) lists what remains.

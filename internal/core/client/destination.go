@@ -205,7 +205,7 @@ func (c *Core) transmit(d *destination) {
 		// Some calls may not have fitted one request. A tenant above the first rung leaves them until the oldest are served,
 		// because its requests are copied to several servers, and each copy that is answered uses up values.
 		if t.rung == askPrimary {
-			c.enqueue(a, from == &d.overdue)
+			c.enqueue(a, from == &d.overdue || c.stalled(t))
 		}
 	}
 	if len(g.entries) == 0 {

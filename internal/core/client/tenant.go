@@ -97,10 +97,14 @@ func (c *Core) add(t *tenant, call *Call) {
 		t.index, c.waiting = len(c.waiting), append(c.waiting, t)
 		c.restart(t)
 	case t.rung == askPrimary:
-		c.enqueue(&t.attempts[askPrimary], false)
+		c.enqueue(&t.attempts[askPrimary], c.stalled(t))
 	}
 	// On a higher rung the call waits for the next retry or the next answer, so that trouble does not multiply requests.
 }
+
+// stalled reports whether a forwarder should treat a tenant's new calls as overdue, because the primary is parking the
+// tenant's requests. A flood of them would otherwise take all of maxParked, which other clients' tenants need.
+func (c *Core) stalled(t *tenant) bool { return c.config.Forwarder && t.reason.Stalling() }
 
 // restart takes a tenant to the bottom of the ladder, with a fresh wait.
 func (c *Core) restart(t *tenant) {

@@ -330,7 +330,7 @@ func (s *Server) refuse(p *pending) {
 	reason := p.reason
 	if p.call != nil {
 		_, why := s.forwarder.Cancel(p.call)
-		if why == wire.Sealed || why == wire.Suspended || why == wire.CeilingReached {
+		if why.Stalling() {
 			reason = why
 		}
 	}

@@ -389,45 +389,74 @@ func TestForwardingCostsNoMoreFromALongLineThanFromAShortOne(t *testing.T) {
 	}
 }
 
+// expectNoDelayBeside asks for one tenant again and again, during a flood of 200,000 requests a second that are too large to combine.
+// The function answer gives the flood's replies.
+func (s *fixture) expectNoDelayBeside(flood func() wire.Request, answer func(to ids.Address) wire.Reply) {
+	s.Helper()
+	const neighbour, neighboursID = 2, 7
+	network := func(to ids.Address, request wire.Request) {
+		reply := values(5)
+		switch {
+		case request.Tenant != neighbour:
+			reply = answer(to)
+		case to != "other":
+			return // Only the primary has values.
+		}
+		s.after(time.Millisecond, func() { s.reply(to, request, reply) })
+	}
+	asked, longest := clock.Instant(0), time.Duration(0)
+	for range 2000 {
+		if asked == 0 {
+			asked = s.at
+			s.ask(wire.Request{ID: neighboursID, Tenant: neighbour})
+		}
+		for range 200 {
+			request := flood()
+			request.Count = stamp.MaxCount
+			s.Ask(s.at, request, nil)
+		}
+		s.run(time.Millisecond, network)
+		longest = max(longest, s.at.Sub(asked))
+		for _, reply := range s.takeAnswers() {
+			if reply.ID != neighboursID {
+				continue
+			}
+			if reply.Verdict != wire.Issued {
+				s.Fatalf("the neighbour got %+v", reply)
+			}
+			asked = 0
+		}
+	}
+	if longest > 10*time.Millisecond || s.claimed {
+		s.Errorf("the neighbour waited %v; its group was claimed: %t", longest, s.claimed)
+	}
+}
+
 // The requests that a primary cannot route would fill the forwarder's window for that primary, which all tenants share.
 func TestFloodForTenantsThatDoNotExistDelaysNoNeighbourAtAForwarder(t *testing.T) {
-	const neighbour, neighboursID, missing = 2, 7, 1000
 	for _, tenants := range []ids.TenantID{1, 1 << 20} {
+		next := ids.TenantID(0)
+		flood := func() wire.Request {
+			next++
+			return wire.Request{Tenant: 1000 + next%tenants}
+		}
+		begin(t).expectNoDelayBeside(flood, func(to ids.Address) wire.Reply {
+			if to == "other" {
+				return wire.Reply{Verdict: wire.Redirected}
+			}
+			return wire.Reply{Verdict: wire.UnknownTenant}
+		})
+	}
+}
+
+// So would the requests that a primary parks.
+func TestFloodForAStalledTenantDelaysNoNeighbourAtAForwarder(t *testing.T) {
+	for _, mode := range []wire.Mode{wire.Forward, wire.Standby} {
 		s := begin(t)
-		network := func(to ids.Address, request wire.Request) {
-			reply := wire.Reply{Verdict: wire.UnknownTenant}
-			switch {
-			case request.Tenant == neighbour:
-				reply = values(5)
-			case to == "other":
-				reply.Verdict = wire.Redirected
-			}
-			s.after(time.Millisecond, func() { s.reply(to, request, reply) })
-		}
-		next, asked, longest := ids.TenantID(0), clock.Instant(0), time.Duration(0)
-		for range 2000 {
-			if asked == 0 {
-				asked = s.at
-				s.ask(wire.Request{ID: neighboursID, Tenant: neighbour})
-			}
-			for range 200 {
-				next++
-				s.Ask(s.at, wire.Request{Tenant: missing + next%tenants, Count: stamp.MaxCount}, nil)
-			}
-			s.run(time.Millisecond, network)
-			longest = max(longest, s.at.Sub(asked))
-			for _, reply := range s.takeAnswers() {
-				if reply.ID != neighboursID {
-					continue
-				}
-				if reply.Verdict != wire.Issued {
-					t.Fatalf("under a flood for %d tenants, the neighbour got %+v", tenants, reply)
-				}
-				asked = 0
-			}
-		}
-		if longest > 10*time.Millisecond || s.claimed {
-			t.Errorf("under a flood for %d tenants, the neighbour waited %v; its primary was claimed from: %t", tenants, longest, s.claimed)
-		}
+		request := s.overdue(4)
+		request.Mode = mode
+		s.expectNoDelayBeside(func() wire.Request { return request }, func(ids.Address) wire.Reply {
+			return wire.Reply{Verdict: wire.Parked, Reason: wire.Suspended}
+		})
 	}
 }

@@ -112,6 +112,9 @@ const (
 // Throttling reports whether the reason is that the tenant takes too much. No other server would answer differently.
 func (r Reason) Throttling() bool { return r == OverShare || r == OverLimit }
 
+// Stalling reports whether the reason is that the tenant or its group must wait, while the same server serves others.
+func (r Reason) Stalling() bool { return r == Sealed || r == Suspended || r == CeilingReached }
+
 func (r Reason) String() string {
 	switch r {
 	case NoLease:
