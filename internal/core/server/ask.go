@@ -342,7 +342,8 @@ func (s *Server) limitFor(p *pending, usual time.Duration) time.Duration {
 	switch plain := p.Mode == wire.Forward && !p.Acknowledge; {
 	case plain && s.current.holder != nil:
 		// A plain client (HTTP, unary gRPC or PD) has no retry logic of its own, so its request is kept through a failover.
-		return max(remoteLimit, lease.GrantLength(s.current.asked)*3/2)
+		// The primary may hold the whole of a fixed lease, even while this server asks for less. An adaptive one fits remoteLimit.
+		return max(remoteLimit, lease.GrantLength(s.current.fixed)*3/2)
 	case plain || p.call != nil:
 		return remoteLimit
 	}
