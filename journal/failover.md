@@ -3,7 +3,7 @@
 **Problem.** When a server died, its tenants waited 3.3 s in our first version, and 6.5 to 8.6 s with PD's stock client.
 Unless a line says otherwise, figures are from a quiet 32-core machine with 5 members, 20 servers, a victim with 120
 primaries, 2,000 clients and 100,000 requests a second. [docs/performance.md](../docs/performance.md#a-server-fails)
-has the whole table, and `experiments/failover/row.sh` measures a row.
+has the present figures, and `experiments/failover/row.sh` measures a row.
 
 ## The parts of the wait
 
@@ -105,3 +105,61 @@ the quiet machine. All runs are here. Most of the gain is the default lease: wit
 |---|---|---|
 | tag `baseline` | 3,285; 3,314; 3,268 | 7; 7; 5 |
 | e52e375 | 280; 269; 292 | 3; 4; 3 |
+
+## The table with a fixed 250 ms lease
+
+These figures are from before [the lease adapted](adaptive-lease.md). Each is the longest wait of any tenant.
+The table is from an otherwise idle 32-core AMD EPYC VM with Linux
+6.18, on loopback and without TLS: 5 members, 20 servers, 2,000 groups, 40,000 tenants, 2,000 clients, a 250 ms
+lease, and a victim with 120 primaries. Every answer was checked; in the runs shown there was no violation, no unanswered call and no
+needless failover. A row has 10 trials unless it says otherwise, and gives the median trial and the worst, in ms.
+
+```sh
+go build ./cmd/tso && experiments/failover/row.sh ./tso kill 100000   # at commit 358dda6; * at e52e375
+```
+
+| event (`--fault`) | rate | bar | its tenants | all others | before the fault |
+|---|---|---|---|---|---|
+| a server is killed (`kill`) | 100,000 | 500 / 1,000 | **308 / 329** | 19 / 26 | 17 / 52 |
+| is paused, or dies silently (`pause`) | 100,000 | 500 / 1,000 | **307 / 310** | 14 / 19 | 11 / 21 |
+| is cut off (`cut`) * | 30,000 | 500 / 1,000 | **302 / 306** | 8 / 15 | 10 / 13 |
+| is killed, with `--lease 3s` | 100,000 | 3,500 | **3,375 / 3,391** | 14 / 23 | 16 / 31 |
+| a server and the store's leader (`kill-with-leader`) | 100,000 | 1,500 | **303 / 319** | 14 / 19 | 14 / 19 |
+| a zone of three, with 2 members (`kill-zone`) | 100,000 | 1,500 | **329 / 372** | 28 / 45 | 14 / 18 |
+| the successor dies as it takes over (`kill-successor`) | 100,000 | 1,500 | **305 / 559** | 18 / 29 | 15 / 21 |
+| only clients cannot reach it (`cut-clients`) * | 30,000 | 1,000 | **76 / 80** | 9 / 17 | 8 / 13 |
+| SIGTERM (`term`) | 100,000 | 50 more | **22 / 30** | 13 / 18 | 13 / 17 |
+| the store's leader is paused (`pause-leader`) | 100,000 | 50 more | | **13 / 17** | 13 / 17 |
+| is killed (`kill-leader`) * | 100,000 | 50 more | | **15 / 22** | 15 / 19 |
+| its disk fails (`stop-leader-disk`) † | 100,000 | 50 more | | **22 / 27** | 22 / 28 |
+| every process restarts in turn (`rolling-restart`, 6 trials) † | 100,000 | 50 more | **28 / 33** | | 18 / 21 |
+| a majority of the store returns from a 2 s cut (`cut-store`, 1,000 clients) * | 30,000 | 1,000 | **321 / 462** from then | | 9 / 11 |
+| from being dead for 3 s (`kill-store`, 5 trials) * | 30,000 | 5,000 | **1,741 / 1,867** from then | | 6 / 8 |
+| 1,000 more clients start at once (`stampede`, 3 trials) * | 100,000 | undisturbed | | **33 / 75**: a miss | 14 / 17 |
+
+† At 35ec198, in two and three runs; the median is that of the worst run. Five kills there gave 303 / 306. An earlier run
+of each fell over 15 s behind and was stopped, while the VM's host withheld 370 to 500 s of CPU.
+
+**Since then** the client has learnt to [throttle itself](pace.md), and is sparing with quick retries. Commits e7536b1 and aac1452, alternately, three runs
+of three trials; each run's worst trial, in ms:
+
+| event | before | after |
+|---|---|---|
+| `kill` | 304, 304, 306 | 310, 305, 299 |
+| `kill-zone`: its tenants; all others | 346, 386, 326; 32, 41, 33 | 413, 331, 401; 33, 85, 201 |
+| `cut-clients` | 80, 80, 77 | **237, 235, 241** |
+| `term` | 26, 24, 25 | 55, 31, 25 |
+| 8,000 clients at 50,000/s: p99 above the floor; server µs | 0.23, 0.13, 0.16; 11.0, 9.6, 10.1 | 0.28, 0.78, 0.25; 10.4, 11.2, 10.4 |
+| p99.9 at 1% loss | 10.8, 10.6, 10.7 | 10.7, 10.7, 10.7 |
+
+At 5301fbc, `kill` gave 312, 310 and 308; `kill-zone` 401, 401 and 331; `cut-clients` 234 to 240; and `term` 34, 29 and 54. At 50,000/s, p99 was 0.22, 0.33 and 0.56 above the
+floor's, at 1.22 to 1.26 times its CPU. With 300 clients, alternately with tag `baseline`, a kill cost 285, 269 and 271 ms against 3,295, 3,285 and 3,332.
+
+- The generator shares the machine, and tops out near 165,000/s; the waits before the fault are mostly its own. Two
+  kills at 150,000/s gave 313 and 326 ms. Cuts go through a proxy in the generator, so they need a lower rate.
+- A wait of 250 ms takes `--lease 200ms`. [The lease](#the-lease) says why that was not the default.
+- `kill-store` at 100,000/s, and the election in `kill-with-leader` and `kill-zone`, have [later figures](store-failures.md).
+- The new clients of `stampede` share the generator's process.
+- `cut-store` with 2,000 clients ran the generator and its proxy out of their 20,000 files.
+- `stop-leader-disk` makes every write fail. A write that hangs is tested only in the simulator.
+- In most trials of `kill-successor` the successor seems to have answered before it died, so read the worst.
