@@ -96,3 +96,35 @@ Floods of positions from the future, of large forwarded requests with false repo
 and the room for replies were only read. [security.md](../docs/security.md) lists what remains.
 
 Of the tests that this work had changed, one had been overwritten by accident and three had become looser. All four are mended.
+
+## An honest fleet
+
+A later review started 6,000 Go clients at once, with one address and one certificate, and only 2,796 were served in 90 s. So we compared the builds from before and after
+this work, with `experiments/stampede/secure.sh`. The cluster had 4 cores and the clients 8, on a machine whose load average was 75 to 135. A client asked once a second.
+Each figure is a run, and is the seconds until the last client was served.
+
+| the crowd, under TLS | before | after | after, with `--client-memory` raised |
+|---|---|---|---|
+| 8,000 Go clients, 3 members | 2.9 | 3.0 | |
+| the same, 5 members | 3.4, 3.8, 3.6 | 5.6, 3.6, 4.0 | |
+| the same, 3 members, and the whole cluster on one core | 214 unserved at 20 s | 18.4 | |
+| 6,000 Go clients in one process | 2.2 | 2.7 | |
+| 2,000 with streams only, one tenant each, 20 servers | 2.8 | 2.4 | |
+| 2,000 with streams only, ten tenants each, so nearly 2,000 streams at each of 3 servers | 3.5 | **6.8** | 4.3 |
+| rounds of ten calls that those finished, a second | 1,568 | **688** | 1,426 |
+| 3,000 HTTPS clients with keep-alive, one server | 1.0 | 1.4 | 1.3, 1.2, 1.1 |
+| connections that those lost in 10 s | 0 | **28,650** | 3,189, 2,561 |
+| 8,000 with streams only, one tenant each, 20 servers: unserved at 15 s | 0, 0, 1,359 | 660, 597, 3,650 | 3,061, 788, 889 |
+| 2,000 with streams only, 40 tenants each, 20 servers: unfinished at 15 s | all | all | |
+
+We could not reproduce the review's burst, and do not know its cause. Go clients that use datagrams start about as quickly as before, and no process ran short of memory for them.
+
+Clients that keep connections do suffer beyond the default. Closing the oldest connection is the worst rule for clients that come back in turn, so a pool that holds
+two thirds of them made nearly every request reconnect. With more memory, HTTPS clients still lost about 3,000 connections, as many in 5 s as in 10. The log
+blamed the count of connections. So those were lost at the start, from the pool for strangers, which has 1,250 places when a process may open 20,000 files.
+
+The last two rows overloaded the cluster's cores on both builds, and leases lapsed. Still, the old build served all 8,000 in two runs of three and the new one in none of six,
+whatever its memory. The smaller pool for strangers may be why. That needs a quiet machine to settle.
+
+We kept the default and the rule, and [operations.md](../docs/operations.md#a-large-fleet-under-tls) now says what to set. The alternatives were only reasoned. A default that holds 8,000 streams lets one
+certificate take over a gigabyte. Closing the newest connection would keep most clients steady, but would shut the rest out for good, and let leaked connections do the same.

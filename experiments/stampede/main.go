@@ -1,5 +1,5 @@
 // Stampede loads a cluster through one protocol, with many connections that all start at once and never back off.
-// It is the load behind journal/admission.md; run.sh gives it a cluster.
+// It is the load behind journal/admission.md; run.sh gives it a cluster, and secure.sh one under TLS.
 package main
 
 import (
@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 )
+
+var tenants = flag.Uint64("tenants", 1000, "each client asks for one of 1 to this")
 
 // counts are the totals over all clients.
 type counts struct {
@@ -46,10 +48,9 @@ func (c *client) got(useful bool) {
 func (c *client) address() string { return c.to[rand.IntN(len(c.to))] }
 
 func main() {
-	protocol := flag.String("protocol", "library", "library, stream, unary, pd, http or http-new")
+	protocol := flag.String("protocol", "library", "library, datagrams, stream, unary, pd, http or http-new")
 	to := flag.String("to", "", "the addresses to load; for the library, the store's")
 	clients := flag.Int("clients", 4000, "each has a connection of its own")
-	tenants := flag.Uint64("tenants", 1000, "each client asks for one of 1 to this")
 	duration := flag.Duration("for", 10*time.Second, "how long")
 	flag.Parse()
 	converse := protocols[*protocol]

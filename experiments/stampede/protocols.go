@@ -3,11 +3,16 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"flag"
 	"fmt"
 	"io"
+	"log"
+	"log/slog"
 	"net"
 	"net/http"
+	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,36 +20,63 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 	"github.com/ledgerline/tso/proto/pd/tsopb"
 )
 
-var depth = flag.Uint64("depth", 16, "requests that a stream keeps outstanding")
+var (
+	depth        = flag.Uint64("depth", 16, "requests that a stream keeps outstanding")
+	workingSet   = flag.Uint64("working-set", 1, "tenants that a library asks for each second")
+	pause        = flag.Duration("pause", 0, "how long an HTTP client waits between requests")
+	certificates = flag.String("tls", "", "a client's directory of certificates, for the library and HTTP")
+)
+
+// credentials are nil without -tls.
+var credentials = sync.OnceValue(func() *trust.Credentials {
+	if *certificates == "" {
+		return nil
+	}
+	loaded, err := trust.Load(*certificates, slog.Default())
+	if err != nil {
+		log.Fatal(err)
+	}
+	return loaded
+})
 
 // protocols holds, for each protocol, a function that sends requests on one connection until the connection
 // breaks.
 var protocols = map[string]func(context.Context, *client) error{
-	"library":  overLibrary,
-	"stream":   overGRPC(overStream),
-	"unary":    overGRPC(overUnary),
-	"pd":       overGRPC(overPD),
-	"http":     func(_ context.Context, c *client) error { return overHTTP(c, "keep-alive") },
-	"http-new": func(_ context.Context, c *client) error { return overHTTP(c, "close") },
+	"library":   overLibrary(tso.WithStreamsOnly()),
+	"datagrams": overLibrary(),
+	"stream":    overGRPC(overStream),
+	"unary":     overGRPC(overUnary),
+	"pd":        overGRPC(overPD),
+	"http":      func(_ context.Context, c *client) error { return overHTTP(c, "keep-alive") },
+	"http-new":  func(_ context.Context, c *client) error { return overHTTP(c, "close") },
 }
 
-// overLibrary makes one call a second. The other protocols send as fast as they can.
-func overLibrary(ctx context.Context, c *client) error {
-	library, err := tso.Dial(ctx, c.to, tso.WithStreamsOnly())
-	if err != nil {
-		return err
-	}
-	defer library.Close()
-	for ; ; time.Sleep(time.Second) {
-		if _, err := library.Next(ctx, tso.TenantID(c.tenant)); err != nil {
+// overLibrary asks for its working set once a second. The other protocols send as fast as they can.
+func overLibrary(options ...tso.Option) func(context.Context, *client) error {
+	return func(ctx context.Context, c *client) error {
+		options := slices.Clone(options)
+		if *certificates != "" {
+			options = append(options, tso.WithCertificates(*certificates))
+		}
+		library, err := tso.Dial(ctx, c.to, options...)
+		if err != nil {
 			return err
 		}
-		c.got(true)
+		defer library.Close()
+		for ; ; time.Sleep(time.Second) {
+			for i := range *workingSet {
+				if _, err := library.Next(ctx, tso.TenantID(1+(c.tenant+i)%*tenants)); err != nil {
+					return err
+				}
+			}
+			c.got(true)
+		}
 	}
 }
 
@@ -98,13 +130,17 @@ func overPD(ctx context.Context, c *client, conn *grpc.ClientConn) error {
 }
 
 func overHTTP(c *client, connection string) error {
-	conn, err := net.Dial("tcp", c.address())
+	address := c.address()
+	conn, err := net.Dial("tcp", address)
 	if err != nil {
 		return err
 	}
+	if credentials() != nil {
+		conn = tls.Client(conn, credentials().Dialing(address, trust.Process))
+	}
 	defer conn.Close()
 	request := fmt.Appendf(nil, "POST /v1/tenants/%d/timestamps HTTP/1.1\r\nHost: localhost\r\nConnection: %s\r\n\r\n", c.tenant, connection)
-	for responses := bufio.NewReader(conn); ; {
+	for responses := bufio.NewReader(conn); ; time.Sleep(*pause) {
 		if _, err := conn.Write(request); err != nil {
 			return err
 		}
