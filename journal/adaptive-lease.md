@@ -4,7 +4,7 @@
 A trial with a 40 ms lease gave 55 ms. But busy machines stall for longer than 40 ms, and one default has to suit both kinds.
 
 All figures are from one 32-core VM with 5 members, 20 servers, 2,000 groups and 2,000 clients, through `experiments/failover/row.sh` or `tso bench`.
-They are of builds from the day of the change, with few trials. Nothing here was measured across machines.
+They are of builds from the day of the change, with few trials. Only the last section was measured across machines.
 
 ## The model came first
 
@@ -90,3 +90,19 @@ Each of these cost more than the short lease itself, and each has a scenario in 
   The time by which its tick is late no longer counts as anyone's silence.
 
 A hedge after one round trip and one timeout, instead of two timeouts, made no difference (54 / 59 against 55 / 58), and was dropped.
+
+## On busy virtual machines
+
+Three fleets of 7 four-core servers and 5 two-core members each carried 350,000 requests/s (the peak's rate for a server; Zipf 0.7), at commit 1c3e8cd.
+Each lease ran for 200 s on each fleet, in rotation, so for ten minutes in all. Every call was answered, with no violation and no needless failover.
+
+| lease | longest wait, ms | p99.9, ms | late tenant-seconds | a dead server, seven in turn, ms |
+|---|---|---|---|---|
+| fixed, 250 ms | 167, 227, 139 | 24, 25, 24 | 3,408, 872, 819 | 298 to 347 |
+| adaptive | 115, 218, 206 | 18, **41, 33** | 39, **7,638**, 668 | 134, **315**, 102, 75, 59, 66, 72 |
+| fixed, 40 ms | 190, 228, 123 | 30, 43, 24 | 2,117, 5,811, 77 | 199, 219, 74, 79, 70, 83, 90 |
+
+The adaptive lease's longest wait is no worse than the long lease's. **Its p99.9 is worse in two fleets, and its late tenant-seconds are worse in total: 8,345 against 5,099.**
+One run gives most of that. The hosts' noise changed from minute to minute, and the order of the leases differs between fleets, so these runs cannot tell the three apart in steady state.
+
+So the case for adapting rests on `noise`, where the fixed short lease has several times as many late tenant-seconds. On these machines we could not show that it beats the fixed short lease.

@@ -126,3 +126,9 @@ and six servers whose networks take 850 packets a second and drop the rest, so t
 
 We aimed for 3 s. Such quiet clients have nothing to put in a shared datagram. The last row suggests that copies to standbys, and their forwarding, feed the relapses and the
 longest waits, but are not what makes recovery slow. It is no fix, since it would more than double a failover. We did not find what starts a relapse.
+
+## A narrower window under congestion
+
+At 3M/s on the 45 machines, one run each at commit af7baf9: p99 was 93 ms as shipped (the thin echo's was 71), 78 with every window narrowed to 1 while the client sees congestion (58),
+and 326 with a gap of at least 20 ms as well (185, and the generators lagged). The echo moved with the figure, so that may have been the hosts. We tried to repeat the first two in twelve runs on fleets a third of the size,
+but gave each generator three times as many clients. The generators saturated, two runs left calls unanswered, and neither build was ahead. So the narrower window is not shipped.

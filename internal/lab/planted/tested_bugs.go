@@ -118,7 +118,7 @@ var testedBugs = []bug{
 		"lease.Tolerance(holder.Length())", "lease.Tolerance(max(holder.Length(), lease.AdaptiveCap))").
 		caughtBy("internal/lab/sim", briefFreeze),
 	plant("a client allows the lag that its anchor's lease did", "core/client/anchor.go",
-		"\tthen.tolerance = reply.Tolerance\n", "").
+		"\tthen.tolerance = reply.Tolerance\n", "").and("core/client/anchor.go", "\ta.tolerance = reply.Tolerance\n", "").
 		caughtBy("internal/core/client", ownTolerance).caughtBy("internal/lab/sim", briefFreeze),
 	plant("a client checks a reply against an anchor that was set after its request left", "core/client/anchor.go",
 		"then := g.anchor", "then := *a").caughtBy("internal/lab/sim", "TestLeasedReplyIsNotCheckedAgainstALaterAnchor"),
