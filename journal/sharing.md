@@ -124,7 +124,17 @@ two thirds of them made nearly every request reconnect. With more memory, HTTPS 
 blamed the count of connections. So those were lost at the start, from the pool for strangers, which has 1,250 places when a process may open 20,000 files.
 
 The last two rows overloaded the cluster's cores on both builds, and leases lapsed. Still, the old build served all 8,000 in two runs of three and the new one in none of six,
-whatever its memory. The smaller pool for strangers may be why. That needs a quiet machine to settle.
+whatever its memory. We suspected the smaller pool for strangers, whose oldest connections may be those whose handshakes have been paid for. So we ran four variants in turn, three times:
+
+| 8,000 with streams only, one tenant each, 3 servers | unserved at 12 s |
+|---|---|
+| before | 847, 2,786, 4,320 |
+| after | 6,687, 6,743, 6,339 |
+| after, with `--client-memory 1536` | 5,452, 4,474, 6,446 |
+| that, and 10,000 places for strangers in place of 1,250 | 5,002, 1,388, 753 |
+
+**So a fleet on streams starts more slowly than it did when CPU is short, even with enough memory,** and the pool for strangers is the likely cause. The runs are noisy, and no
+variant met 10 s. This is not mended: a larger pool must first be tried against the attacks above, since each stranger costs memory.
 
 We kept the default and the rule, and [operations.md](../docs/operations.md#a-large-fleet-under-tls) now says what to set. The alternatives were only reasoned. A default that holds 8,000 streams lets one
 certificate take over a gigabyte. Closing the newest connection would keep most clients steady, but would shut the rest out for good, and let leaked connections do the same.
