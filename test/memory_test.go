@@ -94,6 +94,11 @@ func TestACertificateThatHoardsMemoryLosesOnlyItsOwnConnections(t *testing.T) {
 		}
 		expectClosed(t, name, conns[0])
 		checkModest(name)
+		// The hoarder's other connections are still open, so there may be no room for this call until one gives way.
+		if _, err := health.NewHealthClient(conn).Check(t.Context(), &health.HealthCheckRequest{}); err != nil {
+			t.Fatalf("after %s, the modest client's new call failed: %v", name, err)
+		}
+		checkModest("its own new call")
 		for _, conn := range conns {
 			conn.Close()
 		}

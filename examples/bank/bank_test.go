@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -51,6 +53,27 @@ func TestEveryAuditBalancesThroughKillsPausesMovesAndMerges(t *testing.T) {
 	must(t, c.Disturb(ctx, goesOn))
 	goesOn("the last step")
 	t.Logf("%d transfers, %d audits", b.transfers.Load(), b.audits.Load())
+}
+
+func TestTheProgramReportsUntilItIsInterrupted(t *testing.T) {
+	ctx, c := startCluster(t)
+	program := filepath.Join(t.TempDir(), "bank")
+	if out, err := exec.Command("go", "build", "-o", program, ".").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	bank := exec.CommandContext(ctx, program, "-store", strings.Join(c.Store(), ","))
+	bank.Stderr = os.Stderr
+	stdout, err := bank.StdoutPipe()
+	must(t, err)
+	must(t, bank.Start())
+	reports := bufio.NewScanner(stdout)
+	for !strings.Contains(reports.Text(), " transfers") || strings.HasPrefix(reports.Text(), "0 ") {
+		if !reports.Scan() {
+			t.Fatalf("the bank ended with %v before it reported a transfer", bank.Wait())
+		}
+	}
+	must(t, bank.Process.Signal(os.Interrupt))
+	must(t, bank.Wait())
 }
 
 // The bank is worth running only if bad timestamps would show in it. Timestamps that are fetched ahead are unique, and

@@ -96,8 +96,12 @@ func (p *clientShell) flush(now clock.Instant) {
 }
 
 // knownSince returns since when the client has had the address of one of some store members, or never. It has none if it
-// was started, or was idle or cut off, while all the members that it knew were replaced.
+// was started, or was idle or cut off, while all the members that it knew were replaced. If the members never change,
+// the client's own list is not consulted, so a client that loses an address is not excused.
 func (p *clientShell) knownSince(members []*Machine) time.Duration {
+	if !p.machine.world.judge.changesMembers {
+		return 0
+	}
 	since := never
 	for _, m := range members {
 		if slices.Contains(p.Store(), m.Address) {

@@ -278,9 +278,13 @@ func (w *World) adoptLatest(m *Machine, c *catalog.Catalog) {
 }
 
 // mayHaveLostEntries reports whether a restart of the store at this moment is allowed to lose what was committed.
+//
+// A removed member is never proven again, so its disk counts as forgotten for ever. That disk excuses nothing once
+// every member has saved the removal.
 func (w *World) mayHaveLostEntries() bool {
-	forgot := where(w.stores, func(m *Machine) bool { return m.drive.forgot })
+	involved := slices.Concat(append(w.memberships(w.followers()), w.followers())...)
+	forgot := where(w.stores, func(m *Machine) bool { return m.drive.forgot && slices.Contains(involved, m) })
 	old := slices.ContainsFunc(forgot, func(m *Machine) bool { return m.drive.old })
-	members := where(forgot, func(m *Machine) bool { return slices.Contains(w.Members, m) }) // A removed member's disk stays destroyed.
+	members := where(forgot, func(m *Machine) bool { return slices.Contains(w.Members, m) })
 	return old && (!w.setup.Strict || len(members) >= w.majority())
 }
