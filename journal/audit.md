@@ -290,3 +290,33 @@ Our first cure for TiKV's client failed its poll until the same connection had l
 | No service is owed to a client that knows no reachable member's address | No effect without a change of members. With one, it would excuse a client that failed to learn; two stories and a planted bug cover that |
 | Chaos owes service only if every membership of an episode had a majority | As strict in episodes with no replacement |
 | Tests that create a tenant far ahead now force it | They follow the rule of cluster version 2 |
+
+## After members, limits and revocation
+
+An independent check of commit b63e939. **No duplicate, reversal or guess, and no confirmed operation was lost.**
+
+Seven clusters of six servers ran side by side on eight cores: the adaptive lease and `--lease 3s`, each with and without TLS; two with `--strict`, one of them with five members; and one
+that mixed two builds and then finalized the upgrade. They met 42 kinds of episode: kills, pauses, cuts, old and empty disks, transfers, and the removal of a server. 75 episodes replaced a member, whose
+certificate was then revoked if it had one. 73 lost packets at random: 2% with up to 20 ms of delay, or 10% with up to 60 ms. Callers used the Go client, HTTP, gRPC and TiKV's client, beside a greedy tenant
+and a limited one. Each cluster ended with a backup and a restore at its new members' addresses. The checker caught a swapped value, a copied value and a false advance in each record.
+
+| promise | verdict on 423 episodes, 3,750,251 calls and 10,906 confirmed operations |
+|---|---|
+| 1 to 4: no duplicate, order, no guess, "unknown tenant" | held; order held across the restores too |
+| 5: service within 10 s | held; 8.0 s at worst for TiKV's client, when the primary died and the store's leader could hear nothing, and 5.6 s for the others. Not timed at 10% loss, while the store was down or a strict one lacked a member, or for the greedy and limited tenants |
+| 6 to 8 and 10: operations, 1,212 advances, disks, backups | held. The backups were taken while no other command ran |
+| 11: closeness to real time | held; 6.0 s ahead at most, and within 16 ms in 34,051 calls made 18 s after the last fault |
+| The interface's commands, each once, and each change repeated | held. Reflection, `tso-lab chaos` and runs of `bench`, `check` and `echo` were left out |
+| 9; frozen clocks, and so the client's check of them; power cuts; overload; the rate that a limit allows; the figures | **not checked** from outside. Busy cores often kept adaptive leases well above 30 ms |
+
+A first start of six clusters was abandoned after two minutes, and its record was not judged. The harness had two mistakes: it waited for a pinned group's standby to be replaced, which a pin prevents,
+and it started a member with two addresses in `--peers`, which is refused even while the store has two members.
+
+| change to a test | verdict |
+|---|---|
+| `TestALimitedClientReachesNoOtherTenantByAnyProtocol` | As strict, by reading. A member may now answer a lookup, but only with the store's addresses, and the stream must be refused |
+| The forwarder's bounds | As strict: two tests fail without the bound on the whole list. The longest line is halved, as is what one tenant may park |
+| `test/memory_test.go`, for the test of hoarded calls | Stricter, and fails if calls are not charged. But the modest client no longer began a call after the hoard; it does again |
+| The simulator's judge | **Looser** twice. A removed member's old disk excused lost entries for ever, and a client that lost an address of the store was excused though no member changed. Both are tightened, and 1,964 fresh seeds pass |
+| The bank | Stricter on timestamps, but it runs only under `./test.sh --long`. Nothing ran the program itself any more; a test does again |
+| `test/upgrade_test.go` | As strict under version 2's new rule: it fails if a newer member follows that rule too early |
