@@ -112,3 +112,16 @@ Of 2,000 runs that all began with a lease of 3 s, nine in ten of them drawn for 
 
 **This shortens the chain, and does not make it impossible.** A server that has been healthy holds the whole lease, and the store cannot know which member will stay healthy.
 Seed 600024431 at e7674b8 missed under a lease of 0.86 s: two leaders were cut off during a restart, and then three primaries failed in turn. The guarantees list this as a known miss.
+
+## The latest hunts
+
+We aim at a million fresh seeds without a miss, and are not there. No seed in either hunt gave a wrong timestamp.
+
+| commit | seeds | misses of the 10 s |
+|---|---|---|
+| f8d728e, when the judge still had its three late exceptions and the members never changed | 148,294 from 500000000 | 1 |
+| b63e939 | 52,588 from 700000000 | 5 |
+
+- In 700008734 the balancer replaced a standby, and so dropped from the group the only server that the client could reach.
+- In 700005296 a server started after nine changes of members, and never registered. We think that it could reach none of the addresses on its command line.
+- 700014685, 700033853 and 700040750 are not traced.
