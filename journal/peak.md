@@ -56,7 +56,7 @@ patience. Eighteen seconds after the zone came back the backlog still stood at o
 ## The third and fourth runs held
 
 With [pacing](pace.md), the full size ran twice on one set of machines, through every fault, with all answered and no wait over 7.8 s.
-[The figures](../docs/performance.md#the-peak). Those machines were the worst that we have had. The echo floor, which resent every 100 ms, buried
+[The figures](#the-figures-of-those-runs). Those machines were the worst that we have had. The echo floor, which resent every 100 ms, buried
 itself on them: waits of a minute and more. With its resends backed off it still lost 7%. So there is no floor to compare with, and p99 was 178 ms.
 
 Between the runs we had the balancer give slow servers less. Steady p99 went from 220 to 178 ms, and the longest wait from 5.3 to 3.9 s; that is one
@@ -66,3 +66,44 @@ We suspected that pacing itself made the tail, by taking a stalled host for a qu
 stalled a quarter of the time, p99 was 60 ms with it and 56 without. So we left its threshold alone. We did not try it on those machines.
 
 For the record, the run at a third of the size had a steady p99 of 30 ms against its floor's 12, and waits of 0.3 to 1.3 s for single faults.
+
+## The figures of those runs
+
+3 million requests a second, as starts and commits, from 8,000 clients that all begin in the same second; 60 servers, 2,000 groups, 40,000 tenants.
+Members and servers are on 4-core AMD EPYC VMs in three zones, and clients on 56 of 8 cores. Their network runs in software on those cores,
+and **their hosts were busy**: at one look they withheld from none to 45% of a server's CPU. Popularity is Zipf 0.7, because at 1.0 one tenant alone exceeds such a VM.
+
+Two runs on the same machines, of 440 and 465 s: first at commit 2d9913d, and then with slow servers [given less](pace.md#machines-differ).
+Each cell is the second run, with the first in brackets. **All 2.7 billion requests were answered, and no check found a violation.**
+
+| | p50, ms | p99, ms | longest wait of any tenant, ms | messages a request | the failover itself, ms |
+|---|---|---|---|---|---|
+| five minutes of steady load ‡ | 16 (17) | 178 (251) | 3,922 (7,804) | 1.045 (1.033) | |
+| a server with 120 primaries loses power | 16 (17) | 163 (262) | **1,115** (2,586) | 1.05 (1.04) | 308 (304) |
+| a primary is paused for 4 s | 16 (17) | 211 (194) | **2,039** (2,356) | 1.05 (1.04) | 301 (301) |
+| a group an hour ahead is merged into one whose primary is killed | 16 (16) | 149 (163) | **1,489** (1,924) | 1.05 (1.05) | 302 (301) |
+| the store's leader is killed (first run: and its successor) | 16 (16) | 143 (170) | 1,117 (1,327) | 1.05 (1.04) | |
+| a zone of 20 servers and 2 members is cut off for 10 s | 24 (19) | 387 (355) | 3,237 (3,261) | 1.05 (1.05) | 303–511 (345–368) |
+| the 25 s after it returns (first run: 17 s) | 20 (19) | 220 (274) | 3,224 (2,827) | 1.04 (1.03) | |
+| the echo floor, for 17 s: **93% answered** within its 2 s of patience | 14 | over 2,000 | | 1.32 | |
+
+‡ The second run's begin after 30 s. The first run's include its start; without that, p99 was 220 and the longest wait 5,299.
+
+| bar | |
+|---|---|
+| 99.9% answered; no duplicate or reversal; no tenant over 10 s | met |
+| one dead server costs under 1 s | **missed**, at 1.1 s. But waits of a second or more came in steady state too, so the run cannot show what the death added to its 308 ms |
+| p99 within twice the floor's | **not shown.** The floor could not carry the load on these machines. On others of the kind its p99 was 21 ms, and 178 is eight times that |
+
+We put the long tail down to the busy hosts, without proof. On quieter VMs of the same kind, six servers at 55,000 a second each had a
+p99 of 23 and 17 ms, against the floor's 21 and 17. A server took 14 µs a request and at most 36 MiB, and a member 0.3 to 0.4 of a core. The second run had no
+needless failover, and the first had one, of the server whose host took 45%. Clocks were bounded to 13 ms (20); 1.3 million handoffs
+between machines were checked. Retries and the sharing of requests both count in "messages a request".
+
+![Rate and waits through the second run](peak.svg)
+
+```sh
+tso bench --store $MEMBERS --tenants 40000 --clients 8000 --rate 3000000 --skew 0.7 --duration 465s \
+  --seed $T --start $T --share $I/56 --generators $GENERATORS --report $I.report   # on each client machine
+tso check *.report --window steady=30s,330s --window crash=342s,352s --plot peak.svg
+```
