@@ -46,6 +46,13 @@ func certificatesOf(p *cluster.Process) string { return p.Args[slices.Index(p.Ar
 
 func certificateIn(dir string) string { return filepath.Join(dir, trust.CertificateFile) }
 
+// withholdRevokedFiles leaves the members with only the store to go by, as if nobody had copied revoked.crt to them.
+func withholdRevokedFiles(c *cluster.Cluster) {
+	for _, p := range c.Members() {
+		assert.NoError(os.RemoveAll(filepath.Join(certificatesOf(p), trust.RevokedFile)))
+	}
+}
+
 // steal copies a directory of credentials.
 func (r *rig) steal(dir string) *trust.Credentials {
 	copied := r.t.TempDir()
@@ -59,6 +66,7 @@ func (r *rig) revoke(file string, ways map[string]func() (open bool)) {
 		eventually(r.t, "the thief gets in by "+what, open)
 	}
 	r.run("cert revoke %s", file)
+	withholdRevokedFiles(r.Cluster)
 	late := time.Now().Add(promise)
 	for what, open := range ways {
 		for began := time.Now(); open(); began = time.Now() {
@@ -180,6 +188,7 @@ func TestRevokedClientIsRefusedByEveryProtocolAndAfterARestart(t *testing.T) {
 	}
 	r.revoke(certificateIn(thief.Dir()), ways)
 	r.run("cert revoke %s", certificateIn(thief.Dir()))
+	withholdRevokedFiles(r.Cluster)
 	refusedBy := func(processes ...*cluster.Process) {
 		t.Helper()
 		for _, p := range processes {
@@ -210,6 +219,7 @@ func TestRevocationIsOnAMajorityOfDisksWhenTheCommandReturns(t *testing.T) {
 	c := startCluster(t, secure) // With no groups, nothing else is written to the log.
 	thief := load(c.Certify(trust.Identity{Role: trust.Operator, Name: "thief"}))
 	assert.Must(c.Run(deadline(t, patience), "cert", "revoke", certificateIn(thief.Dir())))
+	withholdRevokedFiles(c)
 	for _, p := range c.Processes() {
 		p.Kill()
 	}
@@ -419,4 +429,15 @@ func TestMetricsSayWhenCertificatesExpire(t *testing.T) {
 			return strings.Contains(string(assert.Must(io.ReadAll(response.Body))), line)
 		})
 	}
+}
+
+// The secrets that a key has fetched outlive its certificate.
+func TestRevokingAServersExpiredCertificateEndsForgedTickets(t *testing.T) {
+	longTest(t)
+	r := start(t, shape{Config: secure, idle: true})
+	expires := time.Now().Add(5 * time.Second)
+	thief := load(r.Certify(trust.Identity{Role: trust.Server, Name: "127.0.0.1:1", Expires: expires}))
+	stolen := r.secrets(thief.Transport(trust.Store))[0]
+	time.Sleep(time.Until(expires) + time.Second)
+	r.revoke(certificateIn(thief.Dir()), map[string]func() bool{"a forged ticket": r.byTicket(forge(stolen))})
 }

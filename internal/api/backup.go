@@ -29,6 +29,9 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	if err != nil {
 		return err
 	}
+	if s.credentials != nil { // This member may know of keys that were revoked after the backup was taken.
+		op.Backup.RevokedKeys = append(op.Backup.RevokedKeys, s.credentials.Revoked.List()...)
+	}
 	op.ID, op.Event = commandID(0), eventFor(stream.Context(), fmt.Sprintf("restore a backup of cluster %016x", op.Backup.Cluster))
 	if _, err := s.store.Submit(stream.Context(), op); err != nil {
 		return adminError(err)

@@ -31,12 +31,7 @@ func (s *adminService) revokeCertificate(ctx context.Context, p *tsov1.ChangeReq
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "cannot revoke that: %v", err)
 	}
-	key := ids.RevokedKey{
-		Key:         holder.Key,
-		Until:       holder.Expires.Add(ticket.MaxSecretLife).UnixMilli(),
-		KnewSecrets: holder.Role.In(trust.Process | trust.Issuer), // An authority can make a process's certificate.
-	}
-	op := catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{key}}
+	op := catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{ticket.RevocationOf(holder)}}
 	op.ID, op.Event = commandID(p.Id), eventFor(ctx, revocationOf(holder).String())
 
 	s.revoking.Lock()

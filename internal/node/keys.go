@@ -8,10 +8,25 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/net/transport"
 )
+
+// callerDelay is how long a process that has just started waits before it asks a caller which keys are revoked. The
+// members that the process knows of have that long to answer first, since a caller may be a thief.
+const callerDelay = 2 * time.Second
+
+// maxCallers leaves room for all the store's members, and as many former ones.
+const maxCallers = 2 * catalog.MaxMembers
+
+// caller is a store member that sent this process a message before the process knew which keys are revoked.
+type caller struct {
+	address    ids.Address
+	firstHeard clock.Instant
+}
 
 // refuseKeys makes the process refuse the keys that its catalog or view lists as revoked. It runs under the core's lock
 // after every event, so the keys are refused before any request is served from the same view.
@@ -22,16 +37,16 @@ func (s *shell) refuseKeys(list *catalog.KeyList) {
 	}
 }
 
-// followStore makes the keyring follow the store members that the core talks to, and no others. It runs under the
-// core's lock at every tick, since the members can change.
-func (s *shell) followStore(members func() []ids.Address) {
+// followStore makes the keyring follow the store members that the core talks to. It runs under the core's lock at every
+// tick, since the members can change.
+func (s *shell) followStore(now clock.Instant, members func() []ids.Address) {
 	if s.keyring == nil {
 		return
 	}
 	if s.following == nil {
 		s.following = map[ids.Address]context.CancelFunc{}
 	}
-	current := members()
+	current := slices.Concat(members(), s.callersToAsk(now))
 	for _, member := range current {
 		if s.following[member] == nil {
 			ctx, stop := context.WithCancel(s.endpoint.Life())
@@ -67,8 +82,34 @@ func (s *shell) onceInformed(receive func([]transport.Arrival)) func([]transport
 	return func(arrivals []transport.Arrival) {
 		if s.keyring == nil || s.keyring.Informed() {
 			receive(arrivals)
+		} else {
+			s.noteCallers(clock.Now(), arrivals)
 		}
 	}
+}
+
+// noteCallers remembers the store members whose messages were dropped.
+func (s *shell) noteCallers(now clock.Instant, dropped []transport.Arrival) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, a := range dropped {
+		known := slices.ContainsFunc(s.callers, func(c caller) bool { return c.address == ids.Address(a.From) })
+		if a.Role == trust.Store && !known && len(s.callers) < maxCallers {
+			s.callers = append(s.callers, caller{ids.Address(a.From), now})
+		}
+	}
+}
+
+// callersToAsk returns the callers to fetch the revoked keys from, while no member has sent them. All the members that
+// this process knows of may have been replaced, and it can learn of the new ones only from their messages. The process
+// dials the address in a caller's certificate, so a stolen key is of no use without that address.
+func (s *shell) callersToAsk(now clock.Instant) (addresses []ids.Address) {
+	for _, c := range s.callers {
+		if !s.keyring.Informed() && !c.firstHeard.Within(callerDelay, now) {
+			addresses = append(addresses, c.address)
+		}
+	}
+	return addresses
 }
 
 func (s *shell) exportCertificates() {

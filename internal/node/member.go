@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/page"
 	"github.com/ledgerline/tso/internal/api/pd"
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/entropy"
@@ -66,6 +67,10 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	if err := config.Validate(); err != nil {
 		return err
 	}
+	revoked, err := ticket.RevocationsKeptWith(network.Credentials)
+	if err != nil {
+		return err
+	}
 	d, image, err := disk.Open(dir, config.Log)
 	if err != nil {
 		return err
@@ -79,6 +84,9 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 		return err
 	}
 	tickets := n.requireTickets(trust.Store)
+	if tickets != nil {
+		tickets.Revoke(time.Now(), revoked) // The disk may be empty or old. Other processes learn these keys from the keyring.
+	}
 	n.member, err = store.New(config, clock.Now(), image)
 	if err != nil {
 		return err
@@ -119,7 +127,7 @@ func (n *memberNode) exportGauges() {
 
 func (n *memberNode) tickMember(now clock.Instant) {
 	n.member.Tick(now, stamp.At(time.Now()))
-	n.followStore(n.member.Peers)
+	n.followStore(now, n.member.Peers)
 	n.createSecrets()
 }
 

@@ -82,7 +82,7 @@ func RunServer(ctx context.Context, network Network, config server.Config, proto
 
 func (n *serverNode) tickServer(now clock.Instant) {
 	n.server.Tick(now, stamp.At(time.Now()))
-	n.followStore(n.server.Store)
+	n.followStore(now, n.server.Store)
 }
 
 // takeEffects runs after every event.

@@ -75,6 +75,7 @@ type shell struct {
 	warnedAt  clock.Instant // When an unreadable message was last logged.
 	counts    counts
 	following map[ids.Address]context.CancelFunc // The store members whose secrets the keyring follows.
+	callers   []caller
 	closed    bool
 
 	keysRevision ids.Revision // Of the last list of revoked keys that the keyring was given.

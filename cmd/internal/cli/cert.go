@@ -1,22 +1,21 @@
 package cli
 
 import (
-	"crypto/x509"
-	"encoding/pem"
-	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
-	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+	"github.com/ledgerline/tso/internal/base/ids"
 )
+
+const defaultCertDir = "certs"
 
 type certOptions struct {
 	dir                                           string
@@ -32,8 +31,9 @@ func init() {
 		Long: `Make certificates, each in a directory of its own to copy to its holder and name with --tls.
 
 The first run makes an authority too. Later runs use it again, to add holders or to renew
-them: a running process or client picks up the new files by itself. Keep the directory
-"authority" off the cluster's machines. docs/security.md says how to use another authority.`,
+them: a running process or client picks up the new files by itself. The old key works
+until it expires or is revoked; tso cert list shows it. Keep the directory "authority" off
+the cluster's machines. docs/security.md says how to use another authority.`,
 		Example: `  tso cert --members 10.0.0.1:7001,10.0.0.2:7001,10.0.0.3:7001 --servers 10.0.1.1:7101,10.0.1.2:7101 --operator alice
   tso cert --client billing=7,100-199 --client reports     # billing may ask only for those tenants
   tso status --tls certs/operator-alice`,
@@ -41,7 +41,7 @@ them: a running process or client picks up the new files by itself. Keep the dir
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&o.dir, "dir", "certs", "where the authority is, and the certificates go")
+	flags.StringVar(&o.dir, "dir", defaultCertDir, "where the authority is, and the certificates go")
 	flags.StringSliceVar(&o.members, "members", nil, "store members, by the addresses that they advertise")
 	flags.StringSliceVar(&o.aliases, "aliases", nil, "other host names that those members are reached by, such as a load balancer's")
 	flags.StringSliceVar(&o.servers, "servers", nil, "timestamp servers, by the addresses that they advertise")
@@ -49,51 +49,57 @@ them: a running process or client picks up the new files by itself. Keep the dir
 	flags.StringArrayVar(&o.operators, "operator", nil, "an operator's `NAME`; may be repeated")
 	flags.DurationVar(&o.life, "life", trust.DefaultLife, "how long the certificates last")
 	cmd.MarkFlagsOneRequired("members", "servers", "client", "operator")
-	cmd.AddCommand(revokeCommand())
+	cmd.AddCommand(certList(), certRevoke())
 	root.AddCommand(cmd)
 }
 
-func revokeCommand() *cobra.Command {
-	return change(&cobra.Command{
-		Use:   "revoke FILE",
-		Short: "Make the cluster refuse a certificate, its connections and its tickets",
-		Long: `Revoke makes every process refuse the key in a certificate within 10 seconds, and after any restart.
-FILE is a tls.crt, or an authority's certificate. Nothing can undo a revocation.
+func certList() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List every certificate that was issued, with its key ID",
+		Long: `List shows every certificate that tso cert has issued in a directory, the oldest first. It asks no cluster.
 
-Revoking a server, a store member or an authority also retires the secrets that tickets are made from.
-Clients get new tickets by themselves. To keep the holder running, give it a new certificate first:
-copy the old tls.crt, run tso cert again, and revoke the copy.`,
-		Example: `  tso cert revoke certs/client-billing/tls.crt --tls certs/operator-alice`,
-		Args:    cobra.ExactArgs(1),
-	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
-		certificate, holder, err := readCertificate(args[0])
+A certificate is current, replaced, expired or revoked. One that a renewal has replaced STILL WORKS,
+until it expires or is revoked.`,
+		Example: `  tso cert list
+  tso cert list --json | jq -r '.certificates[] | select(.state == "replaced") | .key_id'`,
+		Args: cobra.NoArgs,
+	}
+	dir := cmd.Flags().String("dir", defaultCertDir, "where tso cert put the certificates")
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		issued, err := trust.Register(*dir).Issued()
 		if err != nil {
-			return "", fmt.Errorf("%s: %w", args[0], err)
+			return fmt.Errorf("%w\nname tso cert's directory with --dir", err)
 		}
-		req.Operation = &tsov1.ChangeRequest_RevokeCertificate{RevokeCertificate: &tsov1.RevokeCertificate{Der: certificate.Raw}}
-		return fmt.Sprintf("revoked the key %v of %v", holder.Key, holder), nil
-	})
+		return listCertificates(issued).print(cmd, *asJSON)
+	}
+	return cmd
 }
 
-// readCertificate returns the first certificate in a PEM file. Those after it are its intermediate authorities.
-func readCertificate(path string) (*x509.Certificate, trust.Identity, error) {
-	file, err := os.ReadFile(path)
-	if err != nil {
-		return nil, trust.Identity{}, err
+func listCertificates(issued []trust.Certificate) result {
+	newest := map[string]ids.KeyID{}
+	for _, c := range issued {
+		newest[c.DirName()] = c.Key
 	}
-	block, rest := pem.Decode(file)
-	if block == nil || block.Type != "CERTIFICATE" {
-		return nil, trust.Identity{}, fmt.Errorf("this is not a certificate in PEM; name a %s", trust.CertificateFile)
+	var text strings.Builder
+	rows, table := []map[string]string{}, tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprint(table, "KEY ID\tROLE\tNAME\tEXPIRES\tSTATE")
+	for _, c := range issued {
+		state, expires := "current", c.Expires.UTC().Format(time.RFC3339)
+		switch {
+		case c.Revoked:
+			state = "revoked"
+		case c.Expires.Before(time.Now()):
+			state = "expired"
+		case c.Key != newest[c.DirName()]:
+			state = "replaced"
+		}
+		fmt.Fprintf(table, "\n%v\t%v\t%s\t%s\t%s", c.Key, c.Role, c.Name, expires, state)
+		rows = append(rows, map[string]string{"key_id": c.Key.String(), "role": c.Role.String(), "name": c.Name, "expires": expires, "state": state})
 	}
-	certificate, err := x509.ParseCertificate(block.Bytes)
-	if err != nil {
-		return nil, trust.Identity{}, err
-	}
-	if next, _ := pem.Decode(rest); certificate.IsCA && next != nil {
-		return nil, trust.Identity{}, errors.New("the file holds several authorities; name a file that holds only the one to revoke")
-	}
-	holder, err := trust.Describe(certificate)
-	return certificate, holder, err
+	table.Flush()
+	return result{text.String(), map[string]any{"certificates": rows}}
 }
 
 func (o certOptions) identities() (all []trust.Identity, err error) {

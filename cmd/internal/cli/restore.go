@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/backup"
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
@@ -62,12 +63,17 @@ func (r restoration) run(ctx context.Context, client admin.Client, path string) 
 		return result{}, fmt.Errorf("the old cluster is still running, at %s; two clusters would issue the same timestamps\n"+
 			"stop all of it for good, then retry", strings.Join(survivors, ", "))
 	}
+	revoked, err := ticket.RevocationsKeptWith(client.Credentials)
+	if err != nil {
+		return result{}, err
+	}
+	b.RevokedKeys = append(b.RevokedKeys, revoked...) // Some may have been revoked after the backup was taken.
 	report := contentsJSON(b)
 	if r.dryRun {
 		report["dry_run"] = true
 		return result{"dry run: nothing has changed\nwould have restored " + contents(b), report}, nil
 	}
-	return result{fmt.Sprintf(restored, contents(b)), report}, client.Restore(ctx, file, advancedTo)
+	return result{fmt.Sprintf(restored, contents(b)), report}, client.Restore(ctx, backup.Encode(b), advancedTo)
 }
 
 // stated returns the value of --advanced-to. It fails unless the operator gave both that flag and
@@ -101,5 +107,6 @@ const restored = `restored %s
 next:
   - make again any tenant created since; it will continue above its past
   - delete again any tenant deleted since
+  - revoke again any key revoked since, unless it is in your revoked.crt or the members'
   - restart clients, which refuse a cluster with a new ID
   - take a backup of this cluster`

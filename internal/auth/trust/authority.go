@@ -16,7 +16,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 )
 
@@ -34,8 +33,8 @@ const (
 
 // Authority is a certificate authority. It writes each set of credentials to a directory of its own.
 type Authority struct {
-	dir  string
-	root tls.Certificate
+	register Register
+	root     tls.Certificate
 }
 
 // OpenAuthority returns the authority in dir, and creates one if there is none.
@@ -46,11 +45,15 @@ func OpenAuthority(dir string) (a *Authority, err error) {
 			Subject: pkix.Name{CommonName: "tso authority " + rand.Text()[:8]}, NotAfter: time.Now().Add(authorityLife),
 			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 		}
-		if err := certify(home, template, template, nil); err != nil {
+		certificate, secret, err := certify(template, template, nil)
+		if err == nil {
+			err = install(home, certificate, secret)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	a = &Authority{dir: dir}
+	a = &Authority{register: Register(dir)}
 	a.root, err = tls.LoadX509KeyPair(filepath.Join(home, CertificateFile), filepath.Join(home, KeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the authority in %s: %w", home, err)
@@ -80,8 +83,15 @@ func (a *Authority) Issue(id Identity, aliases ...string) (dir string, err error
 			}
 		}
 	}
-	dir = filepath.Join(a.dir, id.Role.String()+"-"+strings.ReplaceAll(id.Name, ":", "-"))
-	if err := certify(dir, template, a.root.Leaf, a.root.PrivateKey); err != nil {
+	certificate, secret, err := certify(template, a.root.Leaf, a.root.PrivateKey)
+	if err == nil {
+		err = a.register.add(IssuedFile, certificate) // First, so that no key exists that cannot be revoked.
+	}
+	dir = a.register.dirOf(id)
+	if err == nil {
+		err = errors.Join(install(dir, certificate, secret), a.register.copyRevokedTo(id))
+	}
+	if err != nil {
 		return "", err
 	}
 	// Append to an existing file: while one authority replaces another, the file lists both.
@@ -92,11 +102,11 @@ func (a *Authority) Issue(id Identity, aliases ...string) (dir string, err error
 	return dir, err
 }
 
-// certify writes a new key and its certificate. With no signer, the certificate is self-signed.
-func certify(dir string, template, parent *x509.Certificate, signer crypto.PrivateKey) error {
+// certify makes a new key and its certificate. With no signer, the certificate is self-signed.
+func certify(template, parent *x509.Certificate, signer crypto.PrivateKey) (certificate, secret []byte, _ error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if signer == nil {
 		signer = key
@@ -104,7 +114,12 @@ func certify(dir string, template, parent *x509.Certificate, signer crypto.Priva
 	template.NotBefore = time.Now().Add(-backdate)
 	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
 	secret, secretErr := x509.MarshalPKCS8PrivateKey(key)
-	if err := errors.Join(certificateErr, secretErr, os.MkdirAll(dir, 0o700)); err != nil {
+	return certificate, secret, errors.Join(certificateErr, secretErr)
+}
+
+// install writes a certificate and its key to a directory, in place of any that it held.
+func install(dir string, certificate, secret []byte) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	if err := replace(dir, KeyFile, encode("PRIVATE KEY", secret), 0o600); err != nil {

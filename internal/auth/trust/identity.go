@@ -82,6 +82,11 @@ func (id Identity) String() string {
 	return id.Role.String() + " " + id.Name
 }
 
+// DirName returns the name of the directory in which an Authority puts the identity's credentials.
+func (id Identity) DirName() string {
+	return id.Role.String() + "-" + strings.ReplaceAll(id.Name, ":", "-")
+}
+
 func (id Identity) uri() *url.URL {
 	uri := &url.URL{Scheme: scheme, Host: id.Role.String(), Path: "/" + id.Name}
 	if id.Tenants != nil {

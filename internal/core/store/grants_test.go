@@ -153,3 +153,12 @@ func TestRenewalsThatTheCoreTakesTogetherStillCountAsSteady(t *testing.T) {
 		t.Errorf("a server that renewed on time for 2 s has been ready for %v", ready)
 	}
 }
+
+// Every server knows every incarnation from its view. One that could say Stopped for another would end that one's grants early.
+func TestServerCannotRenewOrStopAnothersIncarnation(t *testing.T) {
+	g := newGranting(t)
+	renew := &msg.Renew{Incarnation: renewerIncarnation, Round: 1, Length: 30 * time.Millisecond, View: g.catalog.Changed, Stopped: true}
+	if response := g.Grants.Answer(g.at, "s:1", g.catalog.Cluster, renew); response.Send || response.Wake {
+		t.Errorf("s:1 spoke as %s, and got %+v", renewer, response)
+	}
+}

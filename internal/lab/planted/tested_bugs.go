@@ -169,7 +169,7 @@ var testedBugs = []bug{
 		"s.version == version", "version != 0").caughtBy("internal/auth/ticket", "TestRevokingAClientEndsItsCachedTicketAndNoOther"),
 	plant("a revoked peer's datagram keys stay good", "net/transport/keys.go",
 		" && !ks.revoked.Covers(k.peer)", "").caughtBy("internal/net/transport", "TestARevokedPeersDatagramKeysAreUnusable"),
-	plant("revoking a server retires no secret", "api/revoke.go",
+	plant("revoking a server retires no secret", "auth/ticket/revoked.go",
 		"holder.Role.In(trust.Process | trust.Issuer)", "false").caughtBy("test", "TestRevokingAServerEndsForgedTicketsWhileHonestClientsCarryOn"),
 	plant("secrets are learned from a member that missed a revocation", "auth/ticket/keyring.go",
 		"k.KnewSecrets && k.Until > now.UnixMilli() &&", "false &&").caughtBy("internal/auth/ticket", "TestNoSecretThatARevokedProcessCanKnowIsUsedAgain"),
@@ -177,6 +177,17 @@ var testedBugs = []bug{
 		"for range 2 {", "for range 1 {").caughtBy("test", "TestRevocationIsOnAMajorityOfDisksWhenTheCommandReturns"),
 	plant("a server that missed a revocation still forwards", "core/server/forward.go",
 		"if keysRevision < s.view.RevokedKeys.Revision {", "if false {").caughtBy("test", "TestServerThatIsCutOffFromTheStoreForwardsNothingForARevokedClient"),
+	plant("a member ignores the revocations that are kept with its certificate", "node/member.go",
+		"tickets.Revoke(time.Now(), revoked)", "_ = revoked").caughtBy("test", "TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore"),
+	plant("a server may renew or stop another's incarnation", "core/store/grants.go",
+		"case h == nil || h.address != from:", "case h == nil:").caughtBy("internal/core/store", "TestServerCannotRenewOrStopAnothersIncarnation"),
+	plant("datagram keys outlive the revoked authority that signed the peer", "net/transport/keys.go",
+		"!ks.revoked.Covers(k.peer)", "!ks.revoked.Has(k.peer.Key)").caughtBy("internal/net/transport", "TestDatagramKeysEndWithTheAuthorityThatSignedThePeer"),
+	plant("a member takes the revoked keys on its own disk for the current list", "auth/ticket/keyring.go",
+		"added := r.revoked.Add(now, keys)", "added := r.revoked.Add(now, keys); r.informed.Store(true)").
+		caughtBy("internal/node", "TestMemberWithAnOldListOfRevokedKeysHearsNoPeer"),
+	plant("a revocation ends when the certificate does", "auth/ticket/revoked.go",
+		"holder.Expires.Add(MaxSecretLife)", "holder.Expires").caughtBy("test", "TestRevokingAServersExpiredCertificateEndsForgedTickets"),
 
 	// These were written by someone who had not seen the tests. journal/shell-bugs.md says how the tests fared.
 	plant("a cancelled call leaves its wake-up to the next", "../client.go",

@@ -210,3 +210,13 @@ func TestARevokedPeersDatagramKeysAreUnusable(t *testing.T) {
 		t.Error("a key is still usable")
 	}
 }
+
+func TestDatagramKeysEndWithTheAuthorityThatSignedThePeer(t *testing.T) {
+	material, peer := make([]byte, 40), trust.Identity{Name: "peer:1", Key: 7, Issuers: []ids.KeyID{8}, Expires: time.Now().Add(time.Hour)}
+	ks, theirs := newKeys(), keyFrom(material, peer)
+	ks.addIncoming(keyFrom(material, peer))
+	ks.revoked.Add(time.Now(), []ids.RevokedKey{{Key: 8, Until: peer.Expires.UnixMilli()}})
+	if _, _, err := ks.decrypt(encryptCopy(theirs, nil)); err == nil {
+		t.Error("a peer of the revoked authority can still send datagrams")
+	}
+}

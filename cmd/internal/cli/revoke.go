@@ -1,0 +1,179 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+// revocation is one run of `tso cert revoke`.
+type revocation struct {
+	dir    string
+	dryRun bool
+
+	register trust.Register // Empty if none was found.
+	issued   []trust.Certificate
+}
+
+func certRevoke() *cobra.Command {
+	var r revocation
+	cmd := &cobra.Command{
+		Use:   "revoke NAME|KEY-ID|FILE",
+		Short: "Make the cluster refuse a certificate, its connections and its tickets",
+		Long: `Revoke makes every process refuse a key within 10 seconds. Nothing can undo it.
+
+A NAME revokes every key that was issued under that name, the newest too. A KEY-ID, as tso cert list
+shows it, revokes one. So does a FILE, which is a tls.crt or an authority's certificate; but a FILE
+is refused while an earlier key of the same name is unrevoked. To keep a holder running, give it a
+new certificate first, and revoke the old key by its ID.
+
+The key is also added to revoked.crt, in the directories of the members and operators under --dir.
+Copy that file to the members, so that they refuse the key even if they lose their disks.`,
+		Example: `  tso cert revoke billing --tls certs/operator-alice
+  tso cert revoke 5c1f0e7a93b2d846 --tls certs/operator-alice
+  tso cert revoke certs/client-billing/tls.crt --tls certs/operator-alice`,
+		Args: cobra.ExactArgs(1),
+	}
+	cmd.Flags().StringVar(&r.dir, "dir", "", "where tso cert put the certificates (default: around --tls or FILE, or else certs)")
+	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "check the revocation, but change nothing")
+	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
+		return r.run(ctx, store, args[0], cmd.ErrOrStderr())
+	})
+}
+
+func (r revocation) run(ctx context.Context, store admin.Client, what string, advice io.Writer) (result, error) {
+	if err := r.findRegister(store.Credentials, what); err != nil {
+		return result{}, err
+	}
+	chosen, err := r.choose(what)
+	if err != nil {
+		return result{}, err
+	}
+	var lines, keys []string
+	// The newest goes first. It is the one in use, so if the store refuses any, it does so before anything has changed.
+	for _, c := range slices.Backward(chosen) {
+		if err := r.revoke(ctx, store, c); err != nil {
+			return result{}, fmt.Errorf("the key %v of %v: %w", c.Key, c.Identity, err)
+		}
+		lines, keys = append(lines, fmt.Sprintf("revoked the key %v of %v", c.Key, c.Identity)), append(keys, c.Key.String())
+	}
+	switch {
+	case r.dryRun:
+		return planned(strings.Join(lines, "; "), nil), nil
+	case r.register == "":
+		fmt.Fprintf(advice, "No list of issued certificates could be read (see --dir), so any other key of %v STILL WORKS.\n"+
+			"Append %s to %s in each member's --tls directory, so that the revocation outlives the members' disks.\n", chosen[0].Identity, what, trust.RevokedFile)
+	default:
+		fmt.Fprintf(advice, "Copy %s to each member's --tls directory, so that the revocation outlives the members' disks.\n", filepath.Join(string(r.register), trust.RevokedFile))
+	}
+	return result{strings.Join(lines, "\n"), map[string]any{"done": true, "keys": keys}}, nil
+}
+
+// revoke records a revocation only once the store has confirmed it, since the store refuses one that would lock the operator out.
+func (r revocation) revoke(ctx context.Context, store admin.Client, c trust.Certificate) error {
+	operation := &tsov1.ChangeRequest_RevokeCertificate{RevokeCertificate: &tsov1.RevokeCertificate{Der: c.X509.Raw}}
+	_, err := store.Change(ctx, &tsov1.ChangeRequest{Operation: operation, DryRun: r.dryRun})
+	if err != nil || r.dryRun || r.register == "" {
+		return err
+	}
+	if err := r.register.AddRevoked(c); err != nil {
+		return fmt.Errorf("the cluster refuses it now, but recording that failed: %w\nmend that, and repeat the command", err)
+	}
+	return nil
+}
+
+// findRegister looks for the register that lists the operator's own certificate. Any other may be of another cluster,
+// where the same names have other keys.
+func (r *revocation) findRegister(operator *trust.Credentials, file string) error {
+	if operator == nil {
+		return nil
+	}
+	self, err := operator.Self()
+	if err != nil {
+		return fmt.Errorf("--tls %s: %w", operator.Dir(), err)
+	}
+	places := []string{filepath.Join(operator.Dir(), ".."), filepath.Join(file, "..", ".."), defaultCertDir}
+	if r.dir != "" {
+		places = []string{r.dir}
+	}
+	for _, dir := range places {
+		issued, err := trust.Register(dir).Issued()
+		if err != nil && r.dir != "" { // A guess that cannot be read must not hold up an urgent revocation by FILE.
+			return err
+		}
+		if err == nil && slices.ContainsFunc(issued, func(c trust.Certificate) bool { return c.Key == self.Key }) {
+			r.register, r.issued = trust.Register(dir), issued
+			return nil
+		}
+	}
+	if r.dir != "" {
+		return fmt.Errorf("--dir %s did not issue the certificate in --tls, so it may be another cluster's", r.dir)
+	}
+	return nil
+}
+
+// choose returns the certificates that the command's argument means, the oldest first.
+func (r revocation) choose(what string) ([]trust.Certificate, error) {
+	if info, err := os.Stat(what); err == nil && !info.IsDir() {
+		c, err := r.chooseFile(what)
+		return []trust.Certificate{c}, err
+	}
+	if r.register == "" {
+		return nil, fmt.Errorf("there is no file %s, and no list of issued certificates to look it up in\ngive --tls, and name tso cert's directory with --dir", what)
+	}
+	var chosen []trust.Certificate
+	for _, c := range r.issued {
+		if what != c.Name && what != c.DirName() && what != c.Key.String() {
+			continue
+		}
+		if chosen != nil && chosen[0].Role != c.Role {
+			return nil, fmt.Errorf("%s has two roles; say %s or %s", what, chosen[0].DirName(), c.DirName())
+		}
+		chosen = append(chosen, c)
+	}
+	if chosen == nil {
+		return nil, fmt.Errorf("%s is no file, and no name or key ID in `tso cert list --dir %s`", what, r.register)
+	}
+	return chosen, nil
+}
+
+// chooseFile returns the certificate in a file. A renewal overwrites the file, so the operator may mean a key that the
+// file held before. chooseFile therefore fails if such a key can still do harm.
+func (r revocation) chooseFile(path string) (none trust.Certificate, _ error) {
+	all, err := trust.ReadCertificates(path)
+	if err != nil {
+		return none, err
+	}
+	// A holder's certificate may be followed by its intermediate authorities.
+	isHolders := func(c trust.Certificate) bool { return c.Role != trust.Issuer }
+	if len(all) == 0 || len(all) > 1 && (!isHolders(all[0]) || slices.ContainsFunc(all[1:], isHolders)) {
+		return none, fmt.Errorf("%s holds %d certificates; name a file that holds only the one to revoke", path, len(all))
+	}
+	c := all[0]
+	var earlier []string
+	for _, other := range r.issued {
+		if other.Key == c.Key {
+			break
+		}
+		if other.DirName() == c.DirName() && !other.Revoked && ticket.RevocationOf(other.Identity).Until > time.Now().UnixMilli() {
+			earlier = append(earlier, other.Key.String())
+		}
+	}
+	if earlier != nil {
+		return none, fmt.Errorf("nothing was revoked: %s holds the key %v, but %v also has earlier keys, which would go on working: %s\n"+
+			"revoke one key with `tso cert revoke KEY-ID`, or all with `tso cert revoke %s`", path, c.Key, c.Identity, strings.Join(earlier, ", "), c.DirName())
+	}
+	return c, nil
+}
