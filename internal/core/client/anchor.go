@@ -22,6 +22,10 @@ const driftDivisor = 5000
 // Our own clock can lose time too, when our machine is paused or restored from a snapshot.
 // That would hide a later freeze of the primary, so it also ends the anchor.
 //
+// But the two losses can cancel: our freeze hides a later one of the primary, from the requests sent early in it. And a primary that
+// is restored from a snapshot can answer an old request with values that it has since given to others. Either way the
+// reply comes long after the reading in it. So a leased reply must also be fresh: see maxAge.
+//
 // How far the clocks may part depends on the length of the primary's lease, which changes. So a reply is checked
 // by the tolerance that it carries itself, and never by that of the reply which set the anchor.
 //
@@ -45,11 +49,16 @@ func (a *anchor) ageing(now clock.Instant) bool {
 	return !a.ours.Within(a.life()/4+a.life()/2/math.MaxUint8*time.Duration(a.luck), now)
 }
 
-// keptPace reports whether the server's clock, as read for a reply, fits between our sending the request and receiving the reply.
-func (a *anchor) keptPace(sent, received, theirs clock.Instant) bool {
-	elapsed := theirs.Sub(a.theirs)
-	theyLost, weLost := sent.Sub(a.ours)-elapsed, elapsed-received.Sub(a.ours)
-	return theyLost <= a.tolerance && weLost <= a.tolerance
+// maxAge is how long after the server's reading a leased reply may arrive: eight tolerances, which is at most a
+// lease, or on a slower path the request's timeout. A wait in the server's socket comes before the reading, and does not count.
+func (a *anchor) maxAge(g *datagram) time.Duration { return max(8*a.tolerance, g.timeout) }
+
+// keptPace reports whether the server's clock, as read for a reply, fits between our sending the request and receiving the reply,
+// and is no older than maxAge.
+func (a *anchor) keptPace(g *datagram, received, theirs clock.Instant) bool {
+	read := a.ours.Add(theirs.Sub(a.theirs)) // By our clock.
+	theyLost, weLost, age := g.sent.Sub(read), read.Sub(received), received.Sub(read)
+	return theyLost <= a.tolerance && weLost <= a.tolerance && age <= a.maxAge(g)
 }
 
 // checkClock reports whether the values in a reply may be used, and sets or drops the destination's anchor.
@@ -67,7 +76,7 @@ func (d *destination) checkClock(now clock.Instant, g *datagram, e *entry, reply
 	}
 	then := g.anchor
 	then.tolerance = reply.Tolerance
-	trusted := reply.Incarnation == then.incarnation && then.usable(g.sent) && then.keptPace(g.sent, now, reply.Clock)
+	trusted := reply.Incarnation == then.incarnation && then.usable(g.sent) && then.keptPace(g, now, reply.Clock)
 	if !trusted && a.ours == then.ours {
 		*a = anchor{tolerance: reply.Tolerance}
 	}

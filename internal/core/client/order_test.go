@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -216,5 +217,65 @@ func TestRequestsInFlightNeverShareAnID(t *testing.T) {
 	}
 	if n := count(sent); n.datagrams < 2 || len(distinct) != n.requests {
 		t.Errorf("%d requests in %d datagrams have %d IDs", n.requests, n.datagrams, len(distinct))
+	}
+}
+
+// The primary freezes just after it sends the reply that sets the anchor, and that reply is on its way for as long.
+func TestSlowConfirmedReplyHidesNoFreeze(t *testing.T) {
+	s := newFixture(t, Config{})
+	s.call(1)
+	s.redirect(s.sentTo("store"), 10, "primary")
+	confirmed, reply := s.sentTo("primary"), s.values(100)
+	s.at, s.frozen = s.at.Add(500*ms), 500*ms
+	s.reply(confirmed, reply)
+
+	call := s.call(1)
+	s.issue(s.sentTo("primary"), 101)
+	s.expect(call, 0)
+}
+
+// The tolerance is that of a lease of 200 ms.
+func TestLeasedReplyCountsOnlyWithinALeaseOfItsReading(t *testing.T) {
+	for onTheWay, want := range map[time.Duration]stamp.Timestamp{150 * ms: 200, 201 * ms: 0} {
+		s := begin(t)
+		call := s.call(1)
+		request, reply := s.sentTo("primary"), s.values(200)
+		s.pass(onTheWay)
+		s.reply(request, reply)
+		s.expect(call, want)
+	}
+}
+
+func TestClientFarFromItsPrimaryStillTakesLeasedReplies(t *testing.T) {
+	s := newFixture(t, Config{})
+	s.know(1, "primary")
+	for i := range 20 {
+		call := s.call(1)
+		for len(s.sent) == 0 {
+			s.pass(ms)
+		}
+		request := s.sentTo("primary")
+		s.at = s.at.Add(40 * ms)
+		reply := s.values(200)
+		reply.Tolerance = 4 * ms // The lease is shorter than the round trip.
+		s.at = s.at.Add(40 * ms)
+		s.reply(request, reply)
+		s.expect(call, 200)
+		if i > 0 && !request.Leased {
+			t.Fatalf("request %d is confirmed", i)
+		}
+	}
+}
+
+// Without TLS a server can answer at one of the store's addresses, and so the store can have an anchor to refresh.
+func TestAnchorRefreshAtAStoreAddressSurvivesAnotherCluster(t *testing.T) {
+	s := newFixture(t, Config{})
+	s.call(1)
+	s.issue(s.sentTo("store"), 100)
+	s.pass(tolerance * driftDivisor * 9 / 10)
+	call := s.call(2)
+	s.live(time.Second, func(_ ids.Address, r wire.Request) { s.reply(r, wire.Reply{Verdict: wire.WrongCluster}) })
+	if !errors.Is(call.Err, ErrWrongCluster) {
+		t.Errorf("the call has ended with %v; want %v", call.Err, ErrWrongCluster)
 	}
 }

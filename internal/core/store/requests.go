@@ -45,11 +45,11 @@ func (m *Member) ask(request wire.Request, asker msg.Asker) {
 	switch verdict := request.Vet(m.catalog.Cluster); {
 	case verdict != 0:
 		m.answer(request, asker, wire.Reply{Verdict: verdict})
-	case request.Mode == wire.Locate:
-		m.answer(request, asker, msg.Locate(&m.latest, request.ID))
+	case request.Mode == wire.Locate && !m.mustConfirm(request):
+		m.redirect(request, asker)
 	case !m.serving():
 		m.refuse(request, asker, wire.NoStore)
-	case m.catalog.GroupOf(request.Tenant) != nil:
+	case !m.mustConfirm(request):
 		m.redirect(request, asker)
 	case m.role.leader == nil:
 		m.refuse(request, asker, wire.NoStore)
@@ -64,6 +64,17 @@ func (m *Member) ask(request wire.Request, asker msg.Asker) {
 			}
 		})
 	}
+}
+
+// mustConfirm reports whether the answer to a request has to come from a catalog that is known to be current. That is so
+// if the answer would contradict the client, which then takes the store's word: that a tenant is unknown, that
+// the client's position is too late, or that there is a route at a position where a server told the client of none.
+func (m *Member) mustConfirm(request wire.Request) bool {
+	if request.Mode == wire.Locate {
+		return m.latest.Updated.Before(request.Seen)
+	}
+	changed := m.catalog.Changed
+	return m.catalog.GroupOf(request.Tenant) == nil || changed.Before(request.Seen) || changed == request.Seen && request.Group == 0
 }
 
 // read calls done once the catalog is current, or once it has waited too long for that.
@@ -92,6 +103,8 @@ func (m *Member) tickReads() {
 // redirect answers from the catalog as it stands. A stale route costs the client only one more redirect.
 func (m *Member) redirect(request wire.Request, asker msg.Asker) {
 	switch g := m.catalog.GroupOf(request.Tenant); {
+	case request.Mode == wire.Locate:
+		m.answer(request, asker, msg.Locate(&m.latest, request.ID))
 	case g == nil:
 		m.answer(request, asker, wire.Reply{Verdict: wire.UnknownTenant})
 	case g.Primary == "":

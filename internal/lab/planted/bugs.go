@@ -51,7 +51,7 @@ var bugs = []bug{
 	plant("a confirmed request waits for no round", "core/server/ask.go",
 		"case !p.Leased && !holder.Confirmed(p.round):", "case false:"),
 	plant("a client does not check the primary's clock", "core/client/anchor.go",
-		" && then.keptPace(g.sent, now, reply.Clock)", ""),
+		" && then.keptPace(g, now, reply.Clock)", ""),
 	plant("a server goes on issuing after it says that it has stopped", "core/server/server.go",
 		"clear(s.current.primaries)", ""),
 
@@ -67,7 +67,7 @@ var bugs = []bug{
 	plant("a command overtakes an unfinished one on the same tenant", "core/catalog/conflicts.go",
 		"return busy(\"an earlier %s from group %d has not ended\", t.Kind, t.Source)", "if op.Kind != Create { return busy(\"\") }"),
 	plant("a stale catalog says that a tenant is unknown", "core/store/requests.go",
-		"case m.catalog.GroupOf(request.Tenant) != nil:", "case true:"),
+		"return m.catalog.GroupOf(request.Tenant) == nil || ", "return "),
 
 	// Ask after the call.
 	plant("a caller joins a request in flight", "core/client/datagram.go",

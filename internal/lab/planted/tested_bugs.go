@@ -122,8 +122,22 @@ var testedBugs = []bug{
 		caughtBy("internal/core/client", ownTolerance).caughtBy("internal/lab/sim", briefFreeze),
 	plant("a client checks a reply against an anchor that was set after its request left", "core/client/anchor.go",
 		"then := g.anchor", "then := *a").caughtBy("internal/lab/sim", "TestLeasedReplyIsNotCheckedAgainstALaterAnchor"),
+	plant("an anchor takes the client's clock at the reply, not at the request", "core/client/anchor.go",
+		"ours: g.sent,", "ours: now,").
+		caughtBy("internal/core/client", "TestSlowConfirmedReplyHidesNoFreeze").caughtBy(simulator, "TestFreezeWhileAnAnchorIsOnItsWayFoolsNoClient"),
+	plant("a client takes a leased reply however old it is", "core/client/anchor.go",
+		" && age <= a.maxAge(g)", " && (age <= a.maxAge(g) || true)").
+		caughtBy(simulator, "TestFreezeOfAClientHidesNoLaterFreezeOfItsPrimaryThatIsALeaseLonger").
+		caughtBy(simulator, "TestServerRestoredLongAfterItsLeaseRepeatsNothingToALeasedRequest"),
 	plant("a client trusts an anchor for as long as the anchor's lease allowed", "core/client/anchor.go",
 		" && then.usable(g.sent)", "").caughtBy("internal/core/client", ownTolerance),
+
+	// Routes.
+	plant("a client never verifies an address that only servers have named", "core/client/verify.go",
+		"d.named, d.namedFor = byServers, t", "d.named = byStore").
+		caughtBy("internal/core/client", "TestRoutesThatAThiefPlantedAreGoneWithinTenSeconds"),
+	plant("a member contradicts a client's route without the leader", "core/store/requests.go",
+		" || changed.Before(request.Seen)", "").caughtBy(simulator, "TestStaleMemberDoesNotKeepAClientFromTheOthers"),
 
 	// Confirmation.
 	plant("datagrams are never confirmed", "node/datagrams.go",

@@ -1,0 +1,198 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// A client believes the store above any server. A server's key can be stolen, and a client does not know which keys
+// are revoked, so nothing that a server says may last for long unless the store agrees.
+//
+// A client follows a server's route at once. It then verifies the route, by asking the store for the same tenant, if the route
+// names an address that the store has never named to it, or if the tenant goes unserved. So a healthy client costs the store
+// at most one request for each server, however many tenants it has, and however often they move.
+//
+// A member that is cut off has old routes, which must not replace later ones. So every request carries the position of
+// the client's route, and a member answers with an earlier position only once the leader has confirmed its catalog.
+
+// namer says who has told the client of a server's address.
+type namer uint8
+
+const (
+	byNobody  namer = iota // No route that the client still believes has named it. A very busy tenant's forwarder may be such a server.
+	byServers              // It is in verifier.addresses.
+	byStore
+)
+
+// verifier holds what the client has yet to verify with the store.
+type verifier struct {
+	addresses []*destination // Servers that only servers have named.
+	unserved  []*tenant
+	timer     timer // Runs while there is anything to verify, even in an idle client: its next call must not go to a thief.
+	due       bool  // Send at the next Flush.
+}
+
+// learnFrom takes in the route that a reply names, and reports whether the route is news.
+func (c *Core) learnFrom(from *destination, t *tenant, e *entry, route wire.Route) bool {
+	switch {
+	case len(route.Members) == 0:
+		return false
+	case from == c.store:
+		c.noteNamedByStore(route)
+		if t.contradictedBy(route, e) {
+			c.distrustServers()
+		}
+		return c.learn(t, route)
+	case from.named == byNobody || !c.learn(t, route):
+		return false
+	}
+	for _, d := range t.members {
+		if d.named == byNobody {
+			d.named, d.namedFor = byServers, t
+			c.verifier.addresses = append(c.verifier.addresses, d)
+			c.planVerification()
+		}
+	}
+	return true
+}
+
+func (c *Core) noteNamedByStore(route wire.Route) {
+	for _, address := range route.Members {
+		c.findOrAddServer(address).named = byStore
+	}
+}
+
+// contradictedBy reports whether the store's answer to a request shows that the route which the request followed was false.
+func (t *tenant) contradictedBy(route wire.Route, e *entry) bool {
+	switch {
+	case t.seen != e.seen: // The tenant has left that route already.
+		return false
+	case route.Seen == t.seen:
+		return !slices.EqualFunc(t.members, route.Members, func(d *destination, address ids.Address) bool { return d.address == address })
+	}
+	return route.Seen.Before(t.seen)
+}
+
+// distrustServers forgets all that a thief could have planted: every route's position, and every use of an address that
+// the store has not named. A thief can plant thousands of routes, and verifying them one by one would take minutes.
+func (c *Core) distrustServers() {
+	unverified := func(d *destination) bool { return d != nil && d.named != byStore }
+	for _, d := range c.verifier.addresses {
+		if unverified(d) {
+			d.named = byNobody
+		}
+	}
+	if unverified(c.lastIssuer) {
+		c.lastIssuer = nil
+	}
+	distrust := func(t *tenant) {
+		t.seen = ids.Position{}
+		if unverified(t.forwarder) {
+			t.forwarder = nil
+		}
+		if slices.ContainsFunc(t.members, unverified) {
+			c.forgetRoute(t, t.seen)
+		}
+	}
+	for _, t := range c.waiting { // These come first, because the order in which they ask again must not be a map's.
+		distrust(t)
+		if len(t.members) == 0 {
+			c.climb(t)
+		} else {
+			c.aim(t)
+		}
+	}
+	for _, cache := range []map[tenantKey]*tenant{c.tenants, c.olderTenants} {
+		for _, t := range cache {
+			distrust(t)
+		}
+	}
+}
+
+// noteUnanswered notes that a request for a tenant was lost or put off. The ladder takes most such tenants to the store within a
+// second. A false route can keep a tenant below that rung, so one that stays unserved for pathLife has its route verified.
+func (c *Core) noteUnanswered(t *tenant) {
+	t.unservedSince = cmp.Or(t.unservedSince, c.now)
+	if t.longUnserved(c.now) && !t.toVerify {
+		t.toVerify, c.verifier.unserved = true, append(c.verifier.unserved, t)
+		c.planVerification()
+	}
+}
+
+func (t *tenant) longUnserved(now clock.Instant) bool {
+	return t.unservedSince != 0 && !t.unservedSince.Within(pathLife, now) && t.rung != askStore
+}
+
+// planVerification starts the timer, unless it runs. The wait is random, because a new server is named to every client at once.
+func (c *Core) planVerification() {
+	if v := &c.verifier; !v.timer.running() {
+		c.timers.set(&v.timer, c.now.Add(maxTimeout/2+time.Duration(c.config.Rand.Int64N(int64(maxTimeout)))))
+	}
+}
+
+// verify sends one datagram of questions to the store, if it is due. Those that get no answer are asked again later.
+func (c *Core) verify() {
+	v := &c.verifier
+	if !v.due {
+		return
+	}
+	v.due = false
+	questions := c.openQuestions()
+	if len(questions) == 0 && !c.locator.unverified {
+		return
+	}
+	g, first := c.newDatagram(c.store), len(c.requests)
+	if c.locator.unverified {
+		c.addLocateRequest(g)
+	}
+	// The order is random, so that tenants for which the store has no route just now do not keep the others out.
+	c.config.Rand.Shuffle(len(questions), func(i, j int) { questions[i], questions[j] = questions[j], questions[i] })
+	room := max(wire.RequestsThatFit(c.config.DatagramBytes, c.requestRoom)-len(g.entries), 0)
+	for _, e := range questions[:min(len(questions), room)] {
+		t := e.verifies
+		c.addRequest(g, e, wire.Request{Tenant: t.id, Count: 1, Group: t.group, Seen: t.seen, Mode: wire.Direct})
+	}
+	c.launch(g, c.requests[first:])
+	c.planVerification()
+}
+
+// openQuestions drops what needs no verifying any more, and returns an entry for each of the rest.
+func (c *Core) openQuestions() (questions []entry) {
+	v := &c.verifier
+	v.addresses = slices.DeleteFunc(v.addresses, func(d *destination) bool { return d.named != byServers })
+	for i, d := range v.addresses {
+		if i == 0 || d.namedFor != v.addresses[i-1].namedFor { // One answer serves all the addresses of a route.
+			questions = append(questions, entry{verifies: d.namedFor, address: d})
+		}
+	}
+	v.unserved = slices.DeleteFunc(v.unserved, func(t *tenant) bool {
+		t.toVerify = t.longUnserved(c.now)
+		return !t.toVerify
+	})
+	for _, t := range v.unserved {
+		questions = append(questions, entry{verifies: t})
+	}
+	return questions
+}
+
+// takeVerification applies the store's answer to one of those questions.
+func (c *Core) takeVerification(e *entry, reply *wire.Reply) {
+	t := e.verifies
+	if reply.RoomNeeded > 0 {
+		return
+	}
+	t.unservedSince = 0
+	c.noteNamedByStore(reply.Route)
+	if e.address != nil && e.address.named == byServers {
+		c.distrustServers() // Or the route has changed meanwhile, which is rare, and costs only some redirects.
+	}
+	c.learnFrom(c.store, t, e, reply.Route)
+	if v := &c.verifier; e.address != nil && v.timer.running() {
+		c.timers.set(&v.timer, min(v.timer.at, c.now.Add(maxBackoff))) // The store is up, so the other addresses need not wait long.
+	}
+}
