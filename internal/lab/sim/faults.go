@@ -207,14 +207,6 @@ func (r *run) pause(m *Machine) func() {
 	return m.Resume
 }
 
-func (r *run) freeze(m *Machine) func() {
-	if _, isClient := m.process.(*clientShell); !r.mix.freezes || isClient && !r.setup.Confirmed {
-		return r.pause(m)
-	}
-	m.Freeze()
-	return m.Resume
-}
-
 // stutter pauses or freezes a machine a few times, too briefly to be an outage. Adaptive leases grow, and later shrink.
 func (r *run) stutter(m *Machine) func() {
 	for range 1 + r.rand.IntN(4) {

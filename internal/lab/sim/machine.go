@@ -48,6 +48,8 @@ type Machine struct {
 	wallError time.Duration
 	timeBias  time.Duration // See BiasTime.
 
+	beforeThaw func() // See run.freeze.
+
 	paused  bool
 	stalled bool                  // The pause is only of a store member's core: see Stall.
 	backlog []func(clock.Instant) // What has arrived during the pause.
@@ -186,7 +188,12 @@ func (m *Machine) Freeze() {
 	m.base, m.since, m.frozen = m.clock(), m.world.now, m.paused
 }
 
-func (m *Machine) thaw() { m.base, m.since, m.frozen = m.clock(), m.world.now, false }
+func (m *Machine) thaw() {
+	if m.frozen && m.beforeThaw != nil {
+		m.beforeThaw()
+	}
+	m.base, m.since, m.frozen = m.clock(), m.world.now, false
+}
 
 // Resume ends a pause, a stall or a freeze. The events that arrived meanwhile may run in any order, as they would in
 // goroutines.

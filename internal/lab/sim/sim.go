@@ -50,6 +50,8 @@ type run struct {
 
 	owed, suspended bool // See Result.
 
+	freezes freezes
+
 	shortestLease time.Duration // The least cap on leases, which changeLease alters.
 
 	commonWallError time.Duration // How far every machine's wall clock has been stepped permanently.

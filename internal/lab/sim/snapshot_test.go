@@ -9,6 +9,8 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -86,4 +88,41 @@ func TestFleetRestoredFromSnapshotsRepeatsNothingThatItIssuedSince(t *testing.T)
 			})
 		}
 	}
+}
+
+// The snapshot holds a request in its socket, and a lease that its restored clock still believes in.
+func TestServerRestoredLongAfterItsLeaseRepeatsNothingToALeasedRequest(t *testing.T) {
+	s := newScenario(t, withLease(adaptive))
+	each(s.Clients, (*Machine).Kill)
+	old := s.Primary(2)
+	old.Kill()
+	old.launch = startRestorable
+	old.Start()
+	s.Run(5 * time.Second)
+	s.do(handover(s.group(2).ID, old))
+	s.Run(3 * time.Second)
+	first, second := s.NewClient(), s.NewClient()
+	s.get(first, 2)
+	s.get(second, 2)
+	s.Run(5 * time.Second) // The group is back at real time.
+	s.expect(old.process.(*restorable).Lease() == lease.Min, "the lease is long")
+
+	// The second client's request is still unread when the snapshot is taken. The original answers the first client, and dies.
+	side, taken := []*Machine{old}, s.now
+	deliver := s.Disturb([]*Machine{second}, side, Noise{Stall: true})
+	defer s.Cut([]*Machine{second}, s.Others(second, old))()
+	second.Call(2, 1, recoveryLimit)
+	old.process.(*restorable).taken = old.clock()
+	call := first.Call(2, 4096, recoveryLimit)
+	s.until("the original answers", func() bool { return call.Ended })
+	defer s.Cut(side, s.Others(second, old))()
+	old.Pause()
+	s.Run(taken + time.Second - s.now)
+	s.expect(s.Catalog().Servers[old.Address].State == catalog.Revoked, "it has not been revoked")
+
+	old.backlog = nil
+	old.Resume()
+	old.process.(*restorable).restore(true)
+	deliver()
+	s.Run(time.Second)
 }

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/core/lease"
+)
+
+// freezeClientAndThenPrimary freezes a client, and seconds later its primary, which is replaced meanwhile. The client
+// sends a request early in the primary's freeze, after another client has had a value from the successor.
+func (s scenario) freezeClientAndThenPrimary(client, primary time.Duration) {
+	s.untilLeasesAreShortest()
+	old, fooled, witness := s.Primary(1), s.NewClient(), s.NewClient()
+	s.get(fooled, 1)
+	fooled.Freeze() // As in a live migration.
+	s.Run(client)
+	fooled.Resume()
+	s.Run(3 * time.Second)
+
+	heal, began := s.cutOff(old, fooled), s.now
+	old.Freeze()
+	s.get(witness, 1)
+	s.Run(ms)
+	fooled.Call(1, 1, recoveryLimit)
+	s.Run(began + primary - s.now)
+	old.Resume()
+	s.Run(100 * ms)
+	heal()
+	s.Run(2 * time.Second)
+}
+
+func TestFreezeOfAClientHidesNoLaterFreezeOfItsPrimaryThatIsALeaseLonger(t *testing.T) {
+	for _, longer := range []time.Duration{lease.Min + ms, 800 * ms} {
+		t.Run(fmt.Sprint(longer), func(t *testing.T) {
+			newOrderScenario(t, withLease(adaptive)).freezeClientAndThenPrimary(200*ms, 200*ms+longer)
+		})
+	}
+}
+
+func TestNoFreezesFoolAClientWhoseRequestsAreConfirmed(t *testing.T) {
+	for _, longer := range []time.Duration{0, lease.Min / 2, 800 * ms} {
+		t.Run(fmt.Sprint(longer), func(t *testing.T) {
+			confirmed := func(setup *Setup) { setup.Confirmed = true }
+			newOrderScenario(t, withLease(adaptive), confirmed).freezeClientAndThenPrimary(200*ms, 200*ms+longer)
+		})
+	}
+}
+
+// The primary freezes just after it sends the reply that sets an anchor, and that reply is on its way for as long.
+func TestFreezeWhileAnAnchorIsOnItsWayFoolsNoClient(t *testing.T) {
+	s := newOrderScenario(t)
+	old, fooled, witness := s.Primary(1), s.NewClient(), s.NewClient()
+	deliver := s.Disturb([]*Machine{old}, []*Machine{fooled}, Noise{Stall: true})
+	first := fooled.Call(1, 1, recoveryLimit)
+	s.Run(5 * ms)
+
+	heal := s.cutOff(old, fooled)
+	old.Freeze()
+	s.get(witness, 1)
+	old.Resume()
+	deliver()
+	s.until("the anchor is set", func() bool { return first.Ended })
+	fooled.Call(1, 1, recoveryLimit)
+	s.Run(100 * ms)
+	heal()
+	s.Run(2 * time.Second)
+}
