@@ -1,5 +1,7 @@
 /* The primary's clock may stop at any time, for any time, and the primary wakes believing
  * in its lease. The client opts out of confirmation, and checks that clock against its own.
+ * The client's clock may stop first, between its requests. No client can detect a later stop of the primary that is about as long,
+ * so the model then lets the primary stop only for longer, by more than AGE and DRIFT.
  * One request at a time is enough while earlier_anchor is kept: a leased request then depends only on a confirmed one that ended before it. */
 
 #define MEMBERS   1 /* lease.pml and confirm.pml cover majorities. */
@@ -7,6 +9,8 @@
 #define LONG      2
 #define TOLERANCE(length) (length - 1) /* How far the client lets the primary's clock fall behind its own. */
 #define DRIFT(length)     (length - 1) /* How far the primary's clock can run ahead before an anchor is too old. */
+#define AGE(length)       (length)     /* How long after the primary's reading a leased reply may arrive. */
+#define MOST_LOST 2                    /* How long the client's clock may stop under one anchor. */
 #define MARGIN(length)    (TOLERANCE(length) + DRIFT(length))
 
 #include "judge.pml"
@@ -21,6 +25,7 @@ mtype = {
 	young_anchor,      /* An anchor is not used once it can have drifted by more than DRIFT. */
 	lag_from_reply,    /* TOLERANCE is that of the lease in the reply being checked, not of the lease in the anchor's. */
 	age_from_reply,    /* So is DRIFT. */
+	fresh_reply,       /* A leased reply counts only within AGE of the reading in it. */
 	granted_length,    /* The lease in a reply is that of the latest granted round, not of the latest round begun. */
 	latest_round,      /* A granted round replaces the lease, even if the old lease would have ended later. */
 	same_reading       /* A reply carries the same clock reading that was checked against the lease. */
@@ -45,6 +50,9 @@ short lag;   /* (c - c0) - (s - s0) as of now. */
 short shown; /* The same, with c a leased request's sending and s the reading in its reply. */
 byte gained; /* Ticks that the primary's clock has run ahead since s0. */
 byte aged;   /* The same, when a leased request was sent. */
+bool old;    /* The reply is older than AGE even if it arrives at once. A delay could only make the client accept less. */
+byte lost;   /* Ticks that the client's clock has missed since c0. */
+byte asleep; /* Ticks for which the primary must still stay stopped. */
 
 /* The lengths of the primary's lease, and of the leases in the latest reply and in the reply that set the anchor. */
 byte held, in_reply, in_anchor;
@@ -62,29 +70,33 @@ inline tick(n) {
 	shown = (unread -> max(shown - n, 0) : shown)
 }
 
-inline drop_anchor() { anchored = false; lag = 0; gained = 0; in_anchor = 0 }
+inline drop_anchor() { anchored = false; lag = 0; gained = 0; lost = 0; asleep = 0; in_anchor = 0 }
 
-inline answer() { last++; request = ANSWERED; in_reply = (kept(granted_length) -> held : max(held, asked)) }
+inline answer() {
+	last++; request = ANSWERED; in_reply = (kept(granted_length) -> held : max(held, asked));
+	old = leased && lost > 0 && lag > AGE(in_reply) /* The other rules must suffice while the client's clock runs. */
+}
 
 inline finish() {
 	if
 	:: !anchored -> drop_anchor()
 	:: else
 	fi;
-	request = IDLE; before = 0; leased = false; overtaken = false; fresh = false; won = false; shown = 0; aged = 0; in_reply = 0
+	request = IDLE; before = 0; leased = false; overtaken = false; fresh = false; won = false; shown = 0; aged = 0; old = false; in_reply = 0
 }
 
 #define kept_pace (shown <= TOLERANCE((kept(lag_from_reply) -> in_reply : in_anchor)))
 #define young (aged <= DRIFT((kept(age_from_reply) -> in_reply : in_anchor)) || !kept(young_anchor))
-#define trusted (kept_pace && young && (anchored || !kept(own_anchor)) || !kept(clock_check))
+#define trusted (kept_pace && young && (!old || !kept(fresh_reply)) && (anchored || !kept(own_anchor)) || !kept(clock_check))
 
 active proctype world() {
 	do
 	:: store()
 
-	:: d_step { tick(0) }
-	:: d_step { tick(1) }
-	:: d_step { gained < (kept(young_anchor) -> DRIFT(LONG) : FAR) -> gained = gained + past_s0; tick(2) }
+	:: d_step { asleep = (asleep > 0 -> asleep - 1 : (lost > 0 -> lost + AGE(LONG) + DRIFT(LONG) : 0)); tick(0) }
+	:: d_step { asleep == 0 -> tick(1) }
+	:: d_step { request == IDLE && anchored && lag <= 0 && asleep == 0 && lost < MOST_LOST -> tick(1); lag--; lost++ }
+	:: d_step { asleep == 0 && gained < (kept(young_anchor) -> DRIFT(LONG) : FAR) -> gained = gained + past_s0; tick(2) }
 
 	:: d_step { begin_round(SHORT); fresh = request == ARRIVED || overtaken }
 	:: d_step { begin_round(LONG); fresh = request == ARRIVED || overtaken }
@@ -112,7 +124,7 @@ active proctype world() {
 		leased = true; shown = max(lag, 0); aged = gained; overtaken = true
 	}
 	:: d_step { overtaken && won -> overtaken = false; anchored = true }
-	:: d_step { request == SENT && leased && lease > 0 -> answer() }
+	:: d_step { request == SENT && leased && lease > 0 && asleep == 0 -> answer() }
 	:: d_step { request == ANSWERED && leased && trusted -> receive(last, before); finish() }
 	:: d_step { request == ANSWERED && !kept(confirmed_anchor) -> drop_anchor(); anchored = true; finish() }
 
