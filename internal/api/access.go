@@ -60,6 +60,7 @@ var access = map[string]trust.Role{
 	"GET /{$}":                          trust.Operator,
 	"/ledgerline.tso.v1.Admin/Status":   trust.Operator,
 	"/ledgerline.tso.v1.Admin/Activity": trust.Operator,
+	"/ledgerline.tso.v1.Admin/Position": trust.Operator,
 	"/ledgerline.tso.v1.Admin/Change":   trust.Operator,
 	"/ledgerline.tso.v1.Admin/Backup":   trust.Operator,
 	"/ledgerline.tso.v1.Admin/Restore":  trust.Operator,

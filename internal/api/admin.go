@@ -39,6 +39,19 @@ func (s *adminService) Status(_ context.Context, p *tsov1.StatusRequest) (*tsov1
 	return StatusToProto(s.store.Status()), nil
 }
 
+func (s *adminService) Position(context.Context, *tsov1.PositionRequest) (*tsov1.PositionResponse, error) {
+	applied := s.store.Position()
+	return &tsov1.PositionResponse{Position: &tsov1.LogPosition{Term: applied.Term, Revision: uint64(applied.Revision)}}, nil
+}
+
+// basisOf returns the position that a request is based on, or nil if the request names none.
+func basisOf(p *tsov1.ChangeRequest) *ids.Position {
+	if p.BasedOn == nil {
+		return nil
+	}
+	return &ids.Position{Term: p.BasedOn.Term, Revision: ids.Revision(p.BasedOn.Revision)}
+}
+
 func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
 	if p.GetRebalance() != nil {
 		return s.rebalance(ctx, p)
@@ -50,7 +63,7 @@ func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tso
 	if op.Kind == "" {
 		return nil, status.Error(codes.InvalidArgument, "the request holds no operation that this store knows")
 	}
-	op.ID, op.Event = commandID(p.Id), eventFor(ctx, describe(p))
+	op.ID, op.Basis, op.Event = commandID(p.Id), basisOf(p), eventFor(ctx, describe(p))
 	if p.DryRun {
 		plan, err := s.store.Plan(op)
 		if err != nil {
@@ -76,7 +89,7 @@ func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tso
 
 func (s *adminService) rebalance(ctx context.Context, p *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
 	began := time.Now()
-	ops, err := s.store.Rebalance(ctx, p.DryRun)
+	ops, err := s.store.Rebalance(ctx, basisOf(p), p.DryRun)
 	s.audit(ctx, p, time.Since(began), err)
 	if !p.DryRun {
 		s.note(ctx, describe(p), err)
@@ -110,7 +123,10 @@ func adminError(err error) error {
 	if notLeader, ok := errors.AsType[*store.NotLeaderError](err); ok {
 		return errorWithDetail(codes.Unavailable, err.Error(), &tsov1.NotLeader{Leader: string(notLeader.Leader)})
 	}
-	if _, impossible := errors.AsType[*catalog.Error](err); impossible {
+	switch refusal, refused := errors.AsType[*catalog.Error](err); {
+	case refused && refusal.Superseded:
+		return status.Error(codes.Aborted, err.Error())
+	case refused:
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return status.FromContextError(err).Err()

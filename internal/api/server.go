@@ -70,13 +70,15 @@ type Oracle interface {
 // Store is the interface that a store member offers to operators. A method fails with a *catalog.Error for an
 // impossible operation, a *store.NotLeaderError, or the context's error.
 type Store interface {
+	// Position returns the position of the last entry that this member has applied.
+	Position() ids.Position
 	// Submit waits until op is complete.
 	Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error)
 	// Plan returns the transfers that op needs, and changes nothing.
 	Plan(op catalog.Operation) ([]*catalog.Transfer, error)
 	// Rebalance runs the balancer until no move remains, and returns the operations performed. A dry run returns the
 	// first round of operations, and changes nothing.
-	Rebalance(ctx context.Context, dryRun bool) ([]catalog.Operation, error)
+	Rebalance(ctx context.Context, basis *ids.Position, dryRun bool) ([]catalog.Operation, error)
 	// Backup returns a backup that holds every operation confirmed before the call.
 	Backup() (*catalog.Backup, error)
 	// BoundOfDeleted returns a value that no timestamp of some deleted tenants exceeds, or zero if one of them exists.

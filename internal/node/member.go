@@ -210,6 +210,12 @@ func (n *memberNode) Hears(server ids.Address) (heard bool) {
 	return heard
 }
 
+// Position implements api.Store.
+func (n *memberNode) Position() (applied ids.Position) {
+	n.do(func(clock.Instant) { applied = n.member.Catalog().Applied })
+	return applied
+}
+
 // Submit implements api.Store. While the catalog refuses the operation as busy, Submit repeats it until ctx ends.
 func (n *memberNode) Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error) {
 	for pause := firstBusyPause; ; pause = min(2*pause, longestBusyPause) {
@@ -237,12 +243,12 @@ func sleep(ctx context.Context, d time.Duration) error {
 }
 
 // Rebalance implements api.Store.
-func (n *memberNode) Rebalance(ctx context.Context, dryRun bool) (done []catalog.Operation, err error) {
+func (n *memberNode) Rebalance(ctx context.Context, basis *ids.Position, dryRun bool) (done []catalog.Operation, err error) {
 	if dryRun {
 		if err := n.ConfirmLead(); err != nil {
 			return nil, err
 		}
-		n.do(func(now clock.Instant) { done, err = n.member.Rebalance(now, 0, placement.Thorough) })
+		n.do(func(now clock.Instant) { done, err = n.member.Rebalance(now, 0, nil, placement.Thorough) })
 		return done, err
 	}
 	// Only the first round is thorough. Measured load is noisy, so thorough rounds would find something to move for
@@ -250,7 +256,7 @@ func (n *memberNode) Rebalance(ctx context.Context, dryRun bool) (done []catalog
 	for mode := placement.Thorough; ; mode = placement.Eager {
 		var ops []catalog.Operation
 		_, err := n.submit(ctx, func(now clock.Instant, request catalog.RequestID) (err error) {
-			ops, err = n.member.Rebalance(now, request, mode)
+			ops, err = n.member.Rebalance(now, request, basis, mode)
 			if err == nil && len(ops) == 0 {
 				n.conclude(request, submission{})
 			}

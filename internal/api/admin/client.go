@@ -33,12 +33,18 @@ type Client struct {
 	Credentials *trust.Credentials
 }
 
-// Change returns once the operation is complete. If ctx ends first, the operation may still take effect.
+// Change returns once the operation is complete. If ctx ends first, the operation may still take effect, but
+// cannot undo a later one: each attempt is based on the position that its member had reached just before.
 func (c Client) Change(ctx context.Context, req *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
-	req = proto.CloneOf(req)
-	req.Id = entropy.Uint64() | 1
+	id := entropy.Uint64() | 1
 	return hedgedCall(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.ChangeResponse, error) {
-		return member.Change(ctx, req, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
+		reached, err := member.Position(ctx, &tsov1.PositionRequest{})
+		if err != nil {
+			return nil, err
+		}
+		attempt := proto.CloneOf(req)
+		attempt.Id, attempt.BasedOn = id, reached.Position
+		return member.Change(ctx, attempt, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
 	})
 }
 

@@ -57,7 +57,9 @@ func (m *member) Activity(store.Subject) store.Activity { return store.Activity{
 func (m *member) Note(catalog.Event) {}
 
 func (m *member) Plan(op catalog.Operation) ([]*catalog.Transfer, error) {
-	plan, err := catalog.New().Plan(op, "")
+	c := catalog.New()
+	c.Applied = m.Position()
+	plan, err := c.Plan(op, "")
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +77,11 @@ func (m *member) Backup() (*catalog.Backup, error) { return nil, &store.NotLeade
 
 func (m *member) BoundOfDeleted([]ids.TenantID) (stamp.Timestamp, error) { return 0, nil }
 
-func (m *member) Rebalance(context.Context, bool) ([]catalog.Operation, error) { return nil, nil }
+func (m *member) Rebalance(context.Context, *ids.Position, bool) ([]catalog.Operation, error) {
+	return nil, nil
+}
+
+func (m *member) Position() ids.Position { return ids.Position{Term: 2, Revision: 8} }
 
 func (m *member) Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error) {
 	if m.leader.Load() != m {
@@ -138,6 +144,7 @@ func TestEveryOperationReachesTheStoreWhole(t *testing.T) {
 			t.Fatalf("%s: %v", text, err)
 		}
 		got := <-leader.submitted
+		want.Basis = new(leader.Position())
 		if want.ID, want.Event = got.ID, got.Event; got.ID == 0 || got.Event == nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s was submitted as %+v", text, got)
 		}

@@ -66,6 +66,7 @@ func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context,
 			case codes.DeadlineExceeded: // The deadline is ctx's own, and the member noticed it first.
 			default:
 				failures[a.from] = s
+				reached = reached || s.Code() == codes.Aborted // Another operator's command came between.
 				if hint := notLeader(s); hint != nil {
 					reached = true
 					include(hint.Leader)

@@ -134,10 +134,18 @@ func validOffset(offset stamp.Timestamp) bool { return offset <= stamp.Max+1 && 
 // Trim returns an operation with the same outcome as op, but without a backup's contents if this cluster already has
 // groups. Such a restore is a repeat or a mistake, and a log entry of tens of megabytes would delay every tenant.
 func (c *Catalog) Trim(op Operation) Operation {
-	if op.Backup != nil && c.Initial.Groups != 0 {
-		op.Backup = &Backup{Cluster: op.Backup.Cluster, Revision: op.Backup.Revision}
+	if c.Initial.Groups != 0 {
+		op.Backup = op.Backup.withoutContents()
 	}
 	return op
+}
+
+// withoutContents returns only what identifies a backup, or nil for nil.
+func (b *Backup) withoutContents() *Backup {
+	if b == nil {
+		return nil
+	}
+	return &Backup{Cluster: b.Cluster, Revision: b.Revision}
 }
 
 func (c *Catalog) checkRestore(op Operation) *Error {

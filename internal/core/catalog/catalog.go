@@ -5,9 +5,9 @@
 // carry. Both run only after the old issuer has stopped, and both lift the new issuer's floor to the old ceiling as it
 // stands at that log entry.
 //
-// Start with Apply, and with the records in records.go. servers.go and successors.go handle failover, plan.go and
-// operation.go handle operators' commands, and transfer.go moves tenants. horizon.go and offsets.go keep timestamps
-// rising after a restart that has lost log entries.
+// Start with Apply, and with the records in records.go. servers.go and successors.go handle failover, plan.go,
+// operation.go and accepted.go handle operators' commands, and transfer.go moves tenants. horizon.go and offsets.go keep
+// timestamps rising after a restart that has lost log entries.
 package catalog
 
 import (
@@ -37,9 +37,12 @@ type Ledger struct {
 	Initial   Initial     `cbor:"6,keyasint"`
 	Origin    Origin      `cbor:"14,keyasint,omitzero"`
 	LastGroup ids.GroupID `cbor:"7,keyasint"`
-	Transfers []*Transfer `cbor:"8,keyasint"`            // Oldest first.
-	Merges    []Merged    `cbor:"9,keyasint"`            // The latest maxMerges, so that a repeated merge is recognised.
-	Completed []uint64    `cbor:"15,keyasint,omitempty"` // The IDs of the latest maxCompleted operations.
+	Transfers []*Transfer `cbor:"8,keyasint"` // Oldest first.
+	Merges    []Merged    `cbor:"9,keyasint"` // The latest maxMerges, so that a repeated merge is recognised.
+
+	// Accepted holds operators' latest commands, oldest first. LastDropped is when the one before them was accepted.
+	Accepted    []Accepted   `cbor:"16,keyasint,omitempty"`
+	LastDropped ids.Position `cbor:"17,keyasint,omitzero"`
 
 	// Watermark is at or above every group value that a deleted tenant was given. Every new tenant starts above the
 	// watermark.

@@ -60,10 +60,10 @@ func (c *Catalog) groupsOf(tenants []ids.TenantID) map[ids.GroupID]bool {
 	return owners
 }
 
-// overlap reports whether two sorted sets have a tenant in common.
-func overlap(a, b []ids.TenantID) bool {
+// overlap reports whether two sorted sets have an ID in common.
+func overlap[ID ids.TenantID | ids.GroupID](a, b []ID) bool {
 	if len(a) > len(b) {
 		a, b = b, a
 	}
-	return slices.ContainsFunc(a, func(tenant ids.TenantID) bool { return contains(b, tenant) })
+	return slices.ContainsFunc(a, func(id ID) bool { return contains(b, id) })
 }

@@ -103,8 +103,8 @@ func Largest(t testing.TB) *Catalog {
 	}
 	s.ask(splits...)
 	s.settle()
-	for range maxCompleted + 1 {
-		s.ask(Operation{Kind: Pause, ID: s.drawn})
+	for range maxAccepted + 1 {
+		s.ask(Operation{Kind: Pause, ID: s.drawn, Tenants: span(firstTenant, maxAcceptedNames/maxAccepted), Target: fullGroup, Server: longName(0)})
 	}
 	advanced := forced(Operation{Kind: Advance, Tenants: span(firstTenant, MaxOffsets), To: stamp.Max / 2})
 	s.do(advanced)
@@ -129,8 +129,8 @@ func Largest(t testing.TB) *Catalog {
 	for _, transfer := range s.Transfers {
 		queued += len(transfer.Tenants)
 	}
-	got := []int{len(s.Groups), len(s.Owners), len(s.announced), len(s.Servers), len(s.Transfers), queued, len(s.Merges), len(s.Completed)}
-	want := []int{MaxGroups, MaxTenants, MaxOffsets, ids.MaxServers, maxTransfers + maxClaims, maxTransferTenants, maxMerges, maxCompleted}
+	got := []int{len(s.Groups), len(s.Owners), len(s.announced), len(s.Servers), len(s.Transfers), queued, len(s.Merges), len(s.Accepted)}
+	want := []int{MaxGroups, MaxTenants, MaxOffsets, ids.MaxServers, maxTransfers + maxClaims, maxTransferTenants, maxMerges, maxAccepted}
 	if !slices.Equal(got, want) {
 		t.Fatalf("the catalog's tables have %v entries; want %v", got, want)
 	}
@@ -172,6 +172,7 @@ func (s *fixture) clone(t testing.TB) *fixture {
 	for address, groups := range c.led {
 		c.led[address] = maps.Clone(groups)
 	}
+	c.Accepted = slices.Clone(c.Accepted)
 	for kind, list := range c.History.ByKind {
 		c.History.ByKind[kind] = slices.Clone(list)
 	}

@@ -19,8 +19,9 @@ const (
 	maxClaims = MaxCommandGroups
 	// maxMerges is how many merges are remembered, so that a repeated merge is recognised.
 	maxMerges = MaxCommandGroups
-	// maxCompleted is how many completed commands are remembered, so that a delayed copy of one is ignored.
-	maxCompleted = 4096
+	// maxAccepted is how many commands are remembered, and maxAcceptedNames how many tenants and groups they may name in all.
+	maxAccepted      = 4096
+	maxAcceptedNames = maxTransferTenants
 )
 
 // These limits keep the work of one entry far below a lease. Store members grant no lease, and

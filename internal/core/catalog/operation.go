@@ -70,6 +70,8 @@ type Operation struct {
 
 	// ID identifies one command of an operator, and is the same in every retry. Zero means no ID.
 	ID uint64 `cbor:"12,keyasint,omitempty"`
+	// Basis is a position that the log had reached when this attempt was sent; see accepted.go. Nil skips that check.
+	Basis *ids.Position `cbor:"14,keyasint,omitempty"`
 
 	MemberBuilds MemberBuilds `cbor:"40,keyasint,omitempty"`
 
@@ -98,6 +100,8 @@ type Error struct {
 	Next    string
 	// Busy says that the operation only has to wait for something that is under way. The submitter should retry.
 	Busy bool
+	// Superseded says that the operation's Basis is too old. Only the operator may retry, and with a later Basis.
+	Superseded bool
 }
 
 func (e *Error) Error() string { return e.Problem + "; " + e.Next }
@@ -114,13 +118,20 @@ func (op Operation) normalized() Operation {
 
 func (c *Catalog) submit(s *Submit) {
 	outcome := Outcome{Request: s.Request}
-	var id uint64
+	var id uint64 // Of the command whose event gets the outcome.
 	for _, op := range s.Operations {
+		op = op.normalized()
+		if err := c.checkID(op); err != nil {
+			outcome.Err = err
+			continue
+		}
 		id = op.ID
-		if err := c.start(s, op); err != nil {
+		if c.isCompleted(op) {
+			outcome.Group = c.acceptedAs(op.ID).Made
+		} else if err := c.start(s, op); err != nil {
 			outcome.Err = err
 		} else if op.Kind == Split {
-			outcome.Group = c.splitResult(op.normalized())
+			outcome.Group = c.splitResult(op)
 		}
 	}
 	c.conclude(outcome, id)
@@ -135,9 +146,7 @@ func (c *Catalog) conclude(outcome Outcome, id uint64) {
 	c.change.outcomes = append(c.change.outcomes, outcome)
 	c.recordResult(id, outcome.Err)
 	if outcome.Err == nil {
-		if id != 0 && !slices.Contains(c.Completed, id) {
-			c.Completed = append(c.Completed[max(0, len(c.Completed)+1-maxCompleted):], id)
-		}
+		c.complete(outcome)
 		return
 	}
 	for _, t := range c.Transfers {
@@ -152,19 +161,10 @@ func (c *Catalog) unfinished(request RequestID) bool {
 	return slices.ContainsFunc(c.Transfers, func(t *Transfer) bool { return t.Request == request && !t.ended })
 }
 
-func (c *Catalog) isCompleted(op Operation) bool {
-	return op.ID != 0 && slices.Contains(c.Completed, op.ID)
-}
-
-// start checks op, applies the part that takes effect at once, and queues op's transfers.
+// start checks a normalized operation, applies the part that takes effect at once, and queues its transfers.
 func (c *Catalog) start(s *Submit, op Operation) *Error {
-	if c.isCompleted(op) {
-		return nil // Ignore a delayed copy, which could undo what the operator has done since.
-	}
-	op = op.normalized()
 	c.recordCommand(op)
-	op.Event = nil // Or every transfer would hold a copy.
-	if err := c.checkConflicts(op); err != nil {
+	if err := cmp.Or(c.checkBasis(op), c.checkConflicts(op)); err != nil {
 		return err
 	}
 	needs := c.needOffsets(op)
@@ -182,6 +182,7 @@ func (c *Catalog) start(s *Submit, op Operation) *Error {
 		c.announce(op, needs)
 		return busy("the store's members have not all saved the advance of tenant %d yet", needs[0].tenant)
 	}
+	c.accept(op, s.Request)
 	for _, t := range transfers {
 		t.Request, t.Queued = s.Request, c.Time
 	}

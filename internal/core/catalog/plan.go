@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -13,6 +14,9 @@ const seeStatus = "`tso status` lists what there is"
 // group. Plan changes nothing. The argument absent names a store member that is down, or is empty.
 func (c *Catalog) Plan(op Operation, absent ids.Address) ([]*Transfer, *Error) {
 	op = op.normalized()
+	if err := cmp.Or(c.checkID(op), c.checkBasis(op)); err != nil {
+		return nil, err
+	}
 	return c.plan(op, c.needOffsets(op), absent)
 }
 
@@ -81,6 +85,8 @@ func (c *Catalog) checkOperands(op Operation) *Error {
 	switch {
 	case len(op.Tenants) > MaxCommandTenants || len(op.Groups) > MaxCommandGroups:
 		return refuse("send them in parts", "one command can name %d tenants or %d groups at most", MaxCommandTenants, MaxCommandGroups)
+	case len(op.Server) > ids.MaxNameBytes:
+		return refuse("give its host:port", "%.200q is too long for an address", op.Server)
 	case op.is(Create, Delete, Move, Split, Advance, Limit) && len(op.Tenants) == 0:
 		return refuse("name at least one", "%s needs tenants", op.Kind)
 	case op.is(Pin, Unpin, Assign, Split, Merge, Handover) && len(op.Groups) == 0:

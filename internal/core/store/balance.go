@@ -57,7 +57,8 @@ func (m *Member) balance() {
 
 // Rebalance starts one round at an operator's request, even while the balancer is paused, and returns the round's
 // operations. If there are any, their outcome appears in Outcomes. If request is zero, Rebalance only plans.
-func (m *Member) Rebalance(now clock.Instant, request catalog.RequestID, mode placement.Mode) ([]catalog.Operation, error) {
+// Every operation gets the request's basis, so that a late request undoes no later command.
+func (m *Member) Rebalance(now clock.Instant, request catalog.RequestID, basis *ids.Position, mode placement.Mode) ([]catalog.Operation, error) {
 	m.now = now
 	defer m.settle()
 	if !m.caughtUp() || m.time() == 0 {
@@ -66,6 +67,9 @@ func (m *Member) Rebalance(now clock.Instant, request catalog.RequestID, mode pl
 	plan := m.planRound(mode)
 	if request == 0 || len(plan.Operations) == 0 {
 		return plan.Operations, nil
+	}
+	for i := range plan.Operations {
+		plan.Operations[i].Basis = basis
 	}
 	if err := m.submit(request, plan.Operations...); err != nil {
 		return nil, err

@@ -40,8 +40,8 @@ func (d *duties) applied(command *catalog.Command) {
 	case command.Submit == nil:
 	case command.Submit.Request == 0: // Only the balancer submits operations without waiting for their outcome.
 		d.rebalance = false
-	case d.submissions.proposed > 0: // With none outstanding, the command came from an earlier leader.
-		d.submissions.proposed--
+	default:
+		d.submissions.proposed = slices.DeleteFunc(d.submissions.proposed, func(s *catalog.Submit) bool { return s.Request == command.Submit.Request })
 	}
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -19,11 +20,18 @@ const (
 
 // submissions are operators' commands that the leader has taken, and the catalog does not show yet.
 type submissions struct {
-	waiting  []*catalog.Submit
-	proposed int
+	waiting, proposed []*catalog.Submit
 }
 
-func (s *submissions) any() bool { return len(s.waiting)+s.proposed > 0 }
+func (s *submissions) any() bool { return len(s.waiting)+len(s.proposed) > 0 }
+
+// mayBeSuperseded reports whether a command other than op names op's address, and the catalog does not show it yet.
+func (s *submissions) mayBeSuperseded(op catalog.Operation) bool {
+	rival := func(other *catalog.Submit) bool {
+		return other.Operations[0].Server == op.Server && other.Operations[0].ID != op.ID
+	}
+	return slices.ContainsFunc(s.waiting, rival) || slices.ContainsFunc(s.proposed, rival)
+}
 
 // Submit proposes an operator's operation. The outcome appears in Outcomes, unless this member stops leading first, in
 // which case the operator repeats the operation at the new leader. An operation whose outcome is Busy must be repeated
@@ -39,7 +47,8 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 			return err
 		}
 	}
-	if m.catalog.AwaitsMembers(op) {
+	// A step of a change of members enters the log before the catalog has checked op, so the leader checks instead.
+	if m.catalog.AwaitsMembers(op) && !m.role.duties.submissions.mayBeSuperseded(op) {
 		op.Reason = m.changeMembers(op)
 	}
 	return m.submit(request, op)
@@ -136,15 +145,15 @@ func (m *Member) submit(request catalog.RequestID, ops ...catalog.Operation) err
 
 func (m *Member) proposeWaiting() {
 	s := &m.role.duties.submissions
-	for len(s.waiting) > 0 && s.proposed < maxProposed {
+	for len(s.waiting) > 0 && len(s.proposed) < maxProposed {
 		next := s.waiting[0]
 		next.Absent, next.Operations[0] = m.absentMember(), m.withMemberBuilds(m.catalog.Trim(next.Operations[0]))
-		if next.Operations[0].Kind == catalog.Restore && (s.proposed > 0 || !m.caughtUp()) {
+		if next.Operations[0].Kind == catalog.Restore && (len(s.proposed) > 0 || !m.caughtUp()) {
 			return // The log may hold a copy of this restore already, and has room for only one whole backup.
 		}
 		if !m.propose(&catalog.Command{Submit: next}) {
 			return
 		}
-		s.waiting, s.proposed = s.waiting[1:], s.proposed+1
+		s.waiting, s.proposed = s.waiting[1:], append(s.proposed, next)
 	}
 }

@@ -66,6 +66,10 @@ var bugs = []bug{
 		"c.Watermark = max(c.Watermark, source.Ceiling)", ""),
 	plant("a command overtakes an unfinished one on the same tenant", "core/catalog/conflicts.go",
 		"return busy(\"an earlier %s from group %d has not ended\", t.Kind, t.Source)", "if op.Kind != Create { return busy(\"\") }"),
+	plant("a command that arrives late undoes a later one", "core/catalog/accepted.go",
+		"if op.Basis == nil {", "if true {"),
+	plant("any command under a completed ID is confirmed", "core/catalog/accepted.go",
+		"earlier.Digest != op.digest()", "false"),
 	plant("a stale catalog says that a tenant is unknown", "core/store/requests.go",
 		"return m.catalog.GroupOf(request.Tenant) == nil || ", "return "),
 

@@ -52,6 +52,20 @@ var testedBugs = []bug{
 	plant("leases are timed by the wall clock", "base/clock/now_linux.go",
 		"unix.CLOCK_BOOTTIME", "unix.CLOCK_REALTIME").caughtBy("test", "TestLeaseEndsOnTimeThoughWallClocksAreStepped"),
 
+	// Commands, and what servers have seen of them.
+	plant("a server tells a forwarder that a tenant is unknown", "core/server/ask.go",
+		"\tcase g == nil:\n", "\tcase g == nil && p.fromPeer: return s.answer(p, wire.Reply{Verdict: wire.UnknownTenant})\n\tcase g == nil:\n").
+		caughtBy(simulator, "TestTenantThatWasCreatedAgainIsNotCalledUnknownThroughAForwarder"),
+	plant("one saved announcement puts every announced offset in use", "core/catalog/offsets.go",
+		"\t\tif saved.covers(record) {", "\t\tif all {").
+		and("core/catalog/offsets.go", "useSaved(saved *Saved) {", "useSaved(saved *Saved) { all := c.Awaits(*saved)").
+		caughtBy(simulator, "TestAdvanceIsNotUsedBecauseAnotherTenantsWasSaved"),
+	plant("a late change of members overtakes a command in the log", "core/store/submit.go",
+		" && !m.role.duties.submissions.mayBeSuperseded(op)", "").caughtBy(simulator, "TestLateChangeOfMembersTakesNoStep"),
+	plant("the operator's client names no basis", "api/admin/client.go",
+		"attempt.Id, attempt.BasedOn = id, reached.Position", "attempt.Id, _ = id, reached").
+		caughtBy("test", "TestCommandThatArrivesAfterItTimedOutUndoesNoLaterOne"),
+
 	// Changes of the store's members. A seed rarely lines up two changes with the right cut.
 	plant("a member grants a round from an earlier membership", "core/store/grants.go",
 		" || staleMembers {", " || staleMembers && false {").

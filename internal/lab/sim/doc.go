@@ -23,7 +23,7 @@
 // # When answers must be right
 //
 // Always: whatever is lost, repeated, reordered, delayed, cut, paused, killed or switched
-// off, and whatever the wall clocks read. Seeded runs assume only the following.
+// off, whatever the wall clocks read, and though commands arrive late or repeat an ID (late.go). Seeded runs assume only the following.
 //
 //  1. Monotonic clocks run within 4% of each other. One may freeze during a pause if all
 //     run within 200 ppm, or if clients ask for confirmed replies. Unless they do, a client's

@@ -16,10 +16,19 @@ const (
 )
 
 // Submit gives an operation to a member that believes it leads, if there is one. It calls then with the outcome,
-// unless the member stops leading first. While the outcome is Busy, Submit retries for a short time.
+// unless the member stops leading first. While the outcome is Busy or Superseded, Submit retries for a short time.
 func (w *World) Submit(op catalog.Operation, then func(catalog.Outcome)) {
 	w.noteBegun(op)
-	w.attempt(op, firstBusyPause, then)
+	w.attempt(w.named(op), firstBusyPause, then)
+}
+
+// named returns op with an ID of its own, unless it has one.
+func (w *World) named(op catalog.Operation) catalog.Operation {
+	if op.ID == 0 {
+		w.requests++
+		op.ID = uint64(w.requests)
+	}
+	return op
 }
 
 func (w *World) attempt(op catalog.Operation, pause time.Duration, then func(catalog.Outcome)) {
@@ -33,9 +42,12 @@ func (w *World) attempt(op catalog.Operation, pause time.Duration, then func(cat
 	traced.Backup = nil // The pointer would make the trace differ from run to run.
 	w.tracef("operation %d at %v: %+v", request, m, traced)
 	w.noteSubmitted(request, op)
+	basis := new(w.Catalog().Applied)
 	m.do(func(now clock.Instant) {
 		p := m.member()
-		if err := p.Submit(now, request, op); err != nil {
+		based := op
+		based.Basis = basis
+		if err := p.Submit(now, request, based); err != nil {
 			w.tracef("operation %d: %v", request, err)
 			return
 		}
@@ -44,7 +56,7 @@ func (w *World) attempt(op catalog.Operation, pause time.Duration, then func(cat
 			switch {
 			case outcome.Err == nil:
 				w.noteConfirmed(request, op)
-			case outcome.Err.Busy && pause < repeatInterval/2:
+			case (outcome.Err.Busy || outcome.Err.Superseded) && pause < repeatInterval/2:
 				w.After(pause, func() { w.attempt(op, 2*pause, then) })
 				return
 			}
@@ -55,8 +67,7 @@ func (w *World) attempt(op catalog.Operation, pause time.Duration, then func(cat
 
 // Do repeats an operation until it succeeds, and reports whether that was within limit.
 func (w *World) Do(limit time.Duration, op catalog.Operation) (outcome catalog.Outcome, ok bool) {
-	w.requests++
-	op.ID = uint64(w.requests)
+	op = w.named(op)
 	w.noteBegun(op)
 	for end := w.now + limit; !ok && w.now < end && w.failure == nil; {
 		w.After(0, func() {

@@ -137,13 +137,17 @@ func (r *run) operate() {
 	if m := r.Leader(); m != nil && r.chance(0.03) {
 		r.requests++
 		request := r.requests
-		m.do(func(now clock.Instant) { _, _ = m.member().Rebalance(now, request, placement.Thorough) })
+		m.do(func(now clock.Instant) { _, _ = m.member().Rebalance(now, request, nil, placement.Thorough) })
 	}
 	op := r.drawOperation(pick(r.rand, r.mix.kinds...))
 	if op.Kind == catalog.Create && r.chance(0.3) {
 		op.Tenants = []ids.TenantID{r.newTenant()}
 	}
-	r.Submit(op, func(catalog.Outcome) {
+	submit := r.Submit
+	if r.chance(0.3) {
+		submit = r.operateUntidily
+	}
+	submit(op, func(catalog.Outcome) {
 		for _, tenant := range op.Tenants {
 			r.probe(tenant)
 		}

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Admin_Status_FullMethodName   = "/ledgerline.tso.v1.Admin/Status"
 	Admin_Activity_FullMethodName = "/ledgerline.tso.v1.Admin/Activity"
+	Admin_Position_FullMethodName = "/ledgerline.tso.v1.Admin/Position"
 	Admin_Change_FullMethodName   = "/ledgerline.tso.v1.Admin/Change"
 	Admin_Backup_FullMethodName   = "/ledgerline.tso.v1.Admin/Backup"
 	Admin_Restore_FullMethodName  = "/ledgerline.tso.v1.Admin/Restore"
@@ -39,6 +40,8 @@ type AdminClient interface {
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	// Activity says who is busy and what has happened, in the whole cluster or around one tenant, group or server.
 	Activity(ctx context.Context, in *ActivityRequest, opts ...grpc.CallOption) (*ActivityResponse, error)
+	// Position returns how far this member has followed the store's log, for ChangeRequest.based_on. Any member answers.
+	Position(ctx context.Context, in *PositionRequest, opts ...grpc.CallOption) (*PositionResponse, error)
 	// Change returns once the operation is complete.
 	//
 	// An operation describes a desired state, so repeating an operation that has taken effect is harmless. After a
@@ -47,7 +50,8 @@ type AdminClient interface {
 	// the same tenants or groups.
 	//
 	// An impossible operation fails with FAILED_PRECONDITION, and a message that says what is wrong and what to do
-	// next.
+	// next. A request whose based_on is too old fails with ABORTED: if the change is still wanted, send it again with the
+	// same id and a new Position.
 	Change(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*ChangeResponse, error)
 	// Backup returns what Restore needs.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (*BackupResponse, error)
@@ -79,6 +83,16 @@ func (c *adminClient) Activity(ctx context.Context, in *ActivityRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ActivityResponse)
 	err := c.cc.Invoke(ctx, Admin_Activity_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Position(ctx context.Context, in *PositionRequest, opts ...grpc.CallOption) (*PositionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PositionResponse)
+	err := c.cc.Invoke(ctx, Admin_Position_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +145,8 @@ type AdminServer interface {
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	// Activity says who is busy and what has happened, in the whole cluster or around one tenant, group or server.
 	Activity(context.Context, *ActivityRequest) (*ActivityResponse, error)
+	// Position returns how far this member has followed the store's log, for ChangeRequest.based_on. Any member answers.
+	Position(context.Context, *PositionRequest) (*PositionResponse, error)
 	// Change returns once the operation is complete.
 	//
 	// An operation describes a desired state, so repeating an operation that has taken effect is harmless. After a
@@ -139,7 +155,8 @@ type AdminServer interface {
 	// the same tenants or groups.
 	//
 	// An impossible operation fails with FAILED_PRECONDITION, and a message that says what is wrong and what to do
-	// next.
+	// next. A request whose based_on is too old fails with ABORTED: if the change is still wanted, send it again with the
+	// same id and a new Position.
 	Change(context.Context, *ChangeRequest) (*ChangeResponse, error)
 	// Backup returns what Restore needs.
 	Backup(context.Context, *BackupRequest) (*BackupResponse, error)
@@ -162,6 +179,9 @@ func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*Status
 }
 func (UnimplementedAdminServer) Activity(context.Context, *ActivityRequest) (*ActivityResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Activity not implemented")
+}
+func (UnimplementedAdminServer) Position(context.Context, *PositionRequest) (*PositionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Position not implemented")
 }
 func (UnimplementedAdminServer) Change(context.Context, *ChangeRequest) (*ChangeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Change not implemented")
@@ -229,6 +249,24 @@ func _Admin_Activity_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Position_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PositionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Position(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Position_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Position(ctx, req.(*PositionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Change_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangeRequest)
 	if err := dec(in); err != nil {
@@ -286,6 +324,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Activity",
 			Handler:    _Admin_Activity_Handler,
+		},
+		{
+			MethodName: "Position",
+			Handler:    _Admin_Position_Handler,
 		},
 		{
 			MethodName: "Change",

@@ -1,0 +1,129 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// An operator's command can reach the log more than once, and long after its operator has given up and sent others.
+// So the catalog remembers the commands that it has accepted lately, and applies three rules:
+//
+//   - A copy of a command that has completed gets the same outcome again, and changes nothing.
+//   - A command that bears the ID of a different command is refused.
+//   - A command is superseded, and refused, if another that names the same thing was accepted after the command's Basis.
+//
+// A sender that still waits repeats a superseded command with a later Basis. So only abandoned commands fail this way.
+
+// Accepted is the record of an operator's command that the catalog has accepted, even if the command changed nothing.
+type Accepted struct {
+	ID     uint64       `cbor:"1,keyasint"`
+	Digest uint64       `cbor:"2,keyasint"` // Of all that the command asked for.
+	At     ids.Position `cbor:"3,keyasint"`
+
+	// What the command named, as in Operation.
+	Kind    Kind           `cbor:"4,keyasint"`
+	Tenants []ids.TenantID `cbor:"5,keyasint,omitempty"`
+	Groups  []ids.GroupID  `cbor:"6,keyasint,omitempty"`
+	Target  ids.GroupID    `cbor:"7,keyasint,omitempty"`
+	Server  ids.Address    `cbor:"8,keyasint,omitempty"`
+
+	Request RequestID   `cbor:"9,keyasint,omitempty"` // The attempt that was accepted last, until it has succeeded.
+	Done    bool        `cbor:"10,keyasint,omitempty"`
+	Made    ids.GroupID `cbor:"11,keyasint,omitempty"` // The group that a split made.
+}
+
+// digest returns a hash of what a normalized operation asks for. It leaves out what may differ between two attempts.
+func (op Operation) digest() uint64 {
+	op.Basis, op.MemberBuilds, op.Event, op.Reason = nil, nil, nil, ""
+	op.Backup = op.Backup.withoutContents()
+	sum := sha256.Sum256(codec.Encode(op))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// acceptedAs returns the record of the command with an ID, or nil.
+func (c *Catalog) acceptedAs(id uint64) *Accepted {
+	for i := range c.Accepted {
+		if c.Accepted[i].ID == id {
+			return &c.Accepted[i]
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) isCompleted(op Operation) bool {
+	earlier := c.acceptedAs(op.ID)
+	return earlier != nil && earlier.Done
+}
+
+// checkID returns an error if a normalized operation bears the ID of a different command.
+func (c *Catalog) checkID(op Operation) *Error {
+	if earlier := c.acceptedAs(op.ID); earlier != nil && earlier.Digest != op.digest() {
+		return refuse("give each command a random ID of its own", "ID %d belongs to a different command, an earlier %s", op.ID, earlier.Kind)
+	}
+	return nil
+}
+
+// checkBasis returns an error if a normalized operation is superseded, or if the catalog cannot tell.
+func (c *Catalog) checkBasis(op Operation) *Error {
+	if op.Basis == nil {
+		return nil
+	}
+	superseded := func(problem string) *Error {
+		return &Error{Problem: problem, Next: "if it is still wanted, repeat it with the store's present position", Superseded: true}
+	}
+	if op.Basis.Before(c.LastDropped) || c.Applied.Before(*op.Basis) {
+		return superseded("the command is based on a position that the store does not remember")
+	}
+	for _, later := range slices.Backward(c.Accepted) {
+		if !op.Basis.Before(later.At) {
+			break
+		}
+		if later.ID != op.ID && later.namesSameAs(op) {
+			return superseded("the command could undo a later " + string(later.Kind))
+		}
+	}
+	return nil
+}
+
+// namesSameAs reports whether the command and a normalized operation name the same tenant, group, server or store
+// member, or the balancer. A common destination does not count: neither of two moves into one group can undo the other.
+func (a *Accepted) namesSameAs(op Operation) bool {
+	sameGroup := overlap(a.Groups, op.Groups) || contains(a.Groups, op.Target) || contains(op.Groups, a.Target)
+	sameAddress := a.Server != "" && a.Server == op.Server && (a.Kind != Handover || op.Kind != Handover)
+	balancer := (a.Kind == Pause || a.Kind == Resume) && op.is(Pause, Resume)
+	return overlap(a.Tenants, op.Tenants) || sameGroup || sameAddress || balancer
+}
+
+// accept records a normalized operation that has passed every check, and drops the oldest records if there is no room.
+func (c *Catalog) accept(op Operation, request RequestID) {
+	if op.ID == 0 {
+		return // The balancer must not supersede an operator.
+	}
+	c.Accepted = slices.DeleteFunc(c.Accepted, func(a Accepted) bool { return a.ID == op.ID })
+	c.Accepted = append(c.Accepted, Accepted{
+		ID: op.ID, Digest: op.digest(), At: c.Applied, Request: request,
+		// The lists are copied because one that was sent with many duplicates holds far more memory than its length says.
+		Kind: op.Kind, Tenants: slices.Clone(op.Tenants), Groups: slices.Clone(op.Groups), Target: op.Target, Server: op.Server,
+	})
+	names := 0
+	for i, a := range slices.Backward(c.Accepted) {
+		names += len(a.Tenants) + len(a.Groups)
+		if len(c.Accepted)-i > maxAccepted || names > maxAcceptedNames {
+			c.LastDropped, c.Accepted = a.At, slices.Delete(c.Accepted, 0, i+1)
+			return
+		}
+	}
+}
+
+// complete records that a request has succeeded.
+func (c *Catalog) complete(outcome Outcome) {
+	for i := range c.Accepted {
+		if a := &c.Accepted[i]; a.Request == outcome.Request {
+			a.Request, a.Done, a.Made = 0, true, outcome.Group
+		}
+	}
+}
