@@ -6,7 +6,7 @@ again. The delete had never reached the store, so its ID was new, and it undid t
 
 **Choice.** The catalog keeps a record of each recent command: a digest of its content, and what it named. Each attempt at a command carries its *basis*, a position that
 the log had reached just before. An attempt is refused if another command has named the same thing since. The `tso` command then repeats it with a new basis, so the
-rule stops only attempts that nobody waits for. With either check taken out, the simulator finds an undone operation within PLANTEDSEEDS seeds.
+rule stops only attempts that nobody waits for. With either check taken out, the simulator finds an undone operation within its first 7 seeds.
 
 **Options** (reasoned; only the choice was built).
 

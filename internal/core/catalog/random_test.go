@@ -203,17 +203,21 @@ func (w *checker) demand(ok bool, format string, args ...any) {
 	}
 }
 
-func (w *checker) commit(cmd Command) {
+// commitWithTwin commits a command, and demands that a member which has just loaded a snapshot gets the same result.
+func (w *checker) commitWithTwin(cmd Command) Result {
 	twin, err := Load(w.Snapshot())
 	w.demand(err == nil, "the snapshot does not load: %v", err)
-	before := twin.Whole()
-
 	result := w.fixture.commit(cmd)
 	cmd.Time = w.now
 	twinResult := twin.Apply(w.Applied, &cmd)
 	w.demand(bytes.Equal(twin.Snapshot(), w.Snapshot()) && bytes.Equal(codec.Encode(twinResult), codec.Encode(result)),
 		"a member that loaded a snapshot parted from the others on %s", show(cmd))
+	return result
+}
 
+func (w *checker) commit(cmd Command) {
+	before := w.Whole()
+	result := w.commitWithTwin(cmd)
 	if cmd.Submit != nil && !w.Restarting() {
 		w.submitted = append(w.submitted, cmd.Submit.Request)
 	}

@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/api/apitest"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/placement"
+	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/lab/distort"
+	grpcstream "github.com/ledgerline/tso/internal/net/stream"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+// No series of commands may stop a member or a server, now or when the members next start. The commands come through the
+// real gRPC service, or past it and straight to the leader, among servers' proposals. They repeat IDs, and have empty and huge fields.
+func FuzzSequencesOfCommands(f *testing.F) {
+	for _, seed := range distort.Seeds(8, 600) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		choices := distort.New(data[:min(len(data), 2000)])
+		c := &careless{World: smallWorld(), draw: rand.New(choices)}
+		address, _ := apitest.Serve(t, apitest.AnyPort, api.Config{Oracle: apitest.NewOracle(), Store: leaderAPI{World: c.World}})
+		conn := assert.Must(grpcstream.Connect(address, nil, trust.Store))
+		defer conn.Close()
+		for !choices.Spent() && c.failure == nil {
+			switch c.draw.IntN(4) {
+			case 0:
+				c.deliver(c.operation())
+			case 1:
+				c.propose()
+			default:
+				_, err := tsov1.NewAdminClient(conn).Change(t.Context(), c.request())
+				if code := status.Code(err); code == codes.Internal || code == codes.Unknown {
+					t.Fatalf("the operator got no usable answer: %.300v", err)
+				}
+			}
+			c.Run(pick(c.draw, 0, 0, ms, 20*ms))
+		}
+		c.Run(time.Second)
+		c.look()
+		each(c.Members, (*Machine).Kill)
+		each(c.Members, (*Machine).Start)
+		c.Run(2 * time.Second)
+		if c.failure != nil {
+			t.Fatal(c.failure)
+		}
+	})
+}
+
+// careless draws commands that name what exists, and then distorts them.
+type careless struct {
+	*World
+	draw *rand.Rand
+}
+
+func (c *careless) distort(pointer any) {
+	for range pick(c.draw, 0, 0, 1, 1, 3) {
+		distort.Field(c.draw, pointer)
+	}
+}
+
+func (c *careless) number() uint64       { return 1 + c.draw.Uint64N(pick[uint64](c.draw, 3, 8)) }
+func (c *careless) address() ids.Address { return pick(c.draw, c.Others(c.Clients...)...).Address }
+func (c *careless) id() uint64           { return pick(c.draw, 0, 1, 2, uint64(c.requests), uint64(c.requests)) }
+
+// request draws any operation that the API has, from its descriptor.
+func (c *careless) request() *tsov1.ChangeRequest {
+	applied := c.Catalog().Applied
+	request := &tsov1.ChangeRequest{Id: c.id(), BasedOn: &tsov1.LogPosition{Term: applied.Term, Revision: uint64(applied.Revision)}}
+	operations := request.ProtoReflect().Descriptor().Oneofs().ByName("operation").Fields()
+	operation := request.ProtoReflect().Mutable(operations.Get(c.draw.IntN(operations.Len()))).Message()
+	for i := range operation.Descriptor().Fields().Len() {
+		field := operation.Descriptor().Fields().Get(i)
+		value := protoreflect.ValueOf(c.number())
+		switch field.Kind() {
+		case protoreflect.StringKind:
+			value = protoreflect.ValueOf(string(c.address()))
+		case protoreflect.Uint64Kind:
+		default:
+			continue
+		}
+		if field.IsList() {
+			operation.Mutable(field).List().Append(value)
+		} else {
+			operation.Set(field, value)
+		}
+	}
+	c.distort(request)
+	return request
+}
+
+func (c *careless) operation() catalog.Operation {
+	op := catalog.Operation{
+		Kind: pick(c.draw, append([]catalog.Kind{
+			catalog.Restore, catalog.Limit, catalog.Finalize, catalog.RemoveServer, catalog.AddMember, catalog.RemoveMember, catalog.RevokeKeys,
+		}, kinds...)...),
+		ID: c.id(), Tenants: []ids.TenantID{ids.TenantID(c.number())}, Groups: []ids.GroupID{ids.GroupID(c.number())}, Target: ids.GroupID(c.number()),
+		Server: c.address(), Members: []ids.Address{c.address(), c.address()}, To: pick(c.draw, 0, stamp.At(origin.Add(time.Hour))), Event: &catalog.Event{},
+	}
+	c.distort(&op)
+	return op
+}
+
+// propose sends a member a proposal in the name of a real server.
+func (c *careless) propose() {
+	server, g := pick(c.draw, c.Catalog().ServersWhere(nil)...), pick(c.draw, c.Catalog().GroupsWhere(nil)...)
+	p := pick(c.draw,
+		catalog.Proposal{Leave: true}, catalog.Proposal{Fenced: c.Catalog().Applied.Revision},
+		catalog.Proposal{Claim: []catalog.Claim{{Group: g.ID, Epoch: g.Epoch}}},
+		catalog.Proposal{Raise: []catalog.Raise{{Group: g.ID, Epoch: g.Epoch, Ceiling: g.Ceiling}}},
+		catalog.Proposal{Register: &catalog.Register{Seen: c.Catalog().Changed, Lease: server.Lease, Build: server.Build}})
+	p.Server, p.Incarnation = server.Address, server.Incarnation
+	if p.Register != nil {
+		p.Server, p.Incarnation = pick(c.draw, p.Server, "newcomer:1"), ids.Incarnation(c.number())
+	}
+	c.distort(&p)
+	to, message := pick(c.draw, c.Members...), &msg.Message{Cluster: c.Catalog().Cluster, Proposal: &p}
+	to.do(func(now clock.Instant) { to.member().Step(now, p.Server, message) })
+}
+
+// look asks every member what `tso status` and `tso events` would.
+func (c *careless) look() {
+	for _, m := range c.Members {
+		admin.NewReport(api.StatusToProto(m.member().Status(m.do)))
+		var finish func() store.Activity
+		m.do(func(now clock.Instant) { finish = m.member().Activity(now, store.Subject{}) })
+		finish()
+	}
+}
+
+// leaderAPI is the shell between the gRPC service and a simulated leader. It waits for outcomes only briefly, so that commands overlap.
+type leaderAPI struct {
+	api.Store // The calls that Change does not make.
+	*World
+}
+
+func (l leaderAPI) atLeader(do func(*member, clock.Instant) error) error {
+	m, err := l.Leader(), error(&store.NotLeaderError{})
+	if m != nil {
+		l.requests++
+		m.do(func(now clock.Instant) { err = do(m.member(), now) })
+	}
+	return err
+}
+
+func (l leaderAPI) Submit(_ context.Context, op catalog.Operation) (outcome catalog.Outcome, err error) {
+	ended := false
+	err = l.atLeader(func(p *member, now clock.Instant) error {
+		p.submitted[l.requests] = func(o catalog.Outcome) { outcome, ended = o, true }
+		return p.Submit(now, l.requests, op)
+	})
+	switch {
+	case err != nil:
+		return outcome, err
+	case !l.Await(4*ms, func() bool { return ended }):
+		return outcome, context.DeadlineExceeded
+	case outcome.Err != nil:
+		return outcome, outcome.Err
+	}
+	return outcome, nil
+}
+
+func (l leaderAPI) Plan(op catalog.Operation) (plan []*catalog.Transfer, err error) {
+	err = l.atLeader(func(p *member, _ clock.Instant) error {
+		var refusal *catalog.Error
+		plan, refusal = p.Plan(op)
+		if refusal != nil {
+			return refusal
+		}
+		return nil
+	})
+	return plan, err
+}
+
+func (l leaderAPI) Rebalance(_ context.Context, basis *ids.Position, _ bool) (ops []catalog.Operation, err error) {
+	err = l.atLeader(func(p *member, now clock.Instant) (err error) {
+		ops, err = p.Rebalance(now, l.requests, basis, placement.Thorough)
+		return err
+	})
+	return ops, err
+}
+
+func (l leaderAPI) BoundOfDeleted(tenants []ids.TenantID) (stamp.Timestamp, error) {
+	return l.Catalog().BoundOfDeleted(tenants), nil
+}
+
+func (l leaderAPI) Note(e catalog.Event) {
+	_ = l.atLeader(func(p *member, now clock.Instant) error { p.Note(now, e); return nil })
+}
