@@ -13,18 +13,15 @@ one, looks exactly like a member whose clock is ten minutes fast.
 2. Wait for the third member. Safe, but every tenant waits, though a majority and a server are up.
 3. Ask the servers. No tenant is served without one, so waiting for one costs nothing.
 
-We chose 3, in `internal/core/store/time.go`. The two mistakes are not equally bad, so there are two times. A restart or a restore takes the latest
-that any server vouches for. Other entries move to the faster clock only if most servers agree. Nothing is sent while the members' clocks agree.
+We chose 3, in `internal/core/store/time.go`. The two mistakes are not equally bad, so there are two times. Ordinary entries take the earliest that the time
+can be, and a restart or a restore takes the latest. Nothing is sent while the members' clocks agree. [Which servers count](shared-clocks.md) was decided later.
 
 We first meant to put the server's clock in each renewal. But a renewal can arrive late, which reads as a slow clock, and slow is the unsafe
 direction. So a member asks, and counts only an answer to a recent question of its own.
-
-A review of the design pointed out that a server on a member's machine has that member's clock. We first let such servers count if no other had answered, and a second review sent timestamps back with one reverted machine that ran both.
-They now vouch for nothing. If only they answer, a restart takes the faster clock: it is safe, but a fast clock can then drag it.
 
 **The second finding** was that a slow clock, put right at a reboot, left every tenant 64 s ahead, and a later restore 38 s too low. The horizon
 had counted the correction as time passing. It no longer takes any step of the wall clock for elapsed time ([offsets.md](offsets.md#the-horizon-needs-no-steps)).
 
 **Checks.** The simulator now sets one machine's clock wrong either way, in runs that lose entries too, and reverts a disk and a clock together.
 Its judge allowed a drag of 10 minutes, and any drag once most clocks had been wrong. It now allows 7.5 s, plus what two clocks have been ahead.
-A restart that takes the slower clock is caught at seed 634, and one that takes the faster at seed 32.
+It catches a restart that takes the slower clock, and one that takes the faster.

@@ -1,10 +1,7 @@
 // Package ids defines the names that clients, servers and the store use for things: tenants, groups, processes and log entries.
 package ids
 
-import (
-	"cmp"
-	"strings"
-)
+import "cmp"
 
 type (
 	// TenantID names a tenant, from 1.
@@ -27,14 +24,6 @@ type (
 	// whose disks cannot be proven to be current.
 	Era uint64
 )
-
-// Host returns the address without its port.
-func (a Address) Host() string {
-	if colon := strings.LastIndexByte(string(a), ':'); colon >= 0 {
-		return string(a[:colon])
-	}
-	return string(a)
-}
 
 // eraShift allows 16 million elections in an era. One more election would begin a new era, which costs an unnecessary
 // restart but is safe.

@@ -131,8 +131,8 @@ type Heartbeat struct {
 	// recent.
 	Echoes []Origin        `cbor:"3,keyasint,omitempty"`
 	Wall   stamp.Timestamp `cbor:"4,keyasint"` // The sender's wall clock.
-	// ServerWall is the fastest server's wall clock. It is zero unless the members' clocks disagree.
-	ServerWall stamp.Timestamp `cbor:"17,keyasint,omitempty"`
+	// HasServerClock says that a server has told the sender its wall clock. The sender asks only while the members' clocks disagree.
+	HasServerClock bool `cbor:"17,keyasint,omitempty"`
 
 	Proven    bool         `cbor:"5,keyasint,omitempty"` // The sender has joined or restarted the store since it last started.
 	CanCommit bool         `cbor:"6,keyasint,omitempty"` // The sender has a leader, and entries are being committed.

@@ -101,7 +101,7 @@ func (m *Member) Ready() error {
 	case m.Outsider():
 		return m.outsiderError()
 	case !m.serving() && m.clocksDisagree() && m.latestTime() == 0:
-		return errors.New("the store must restart, a member is missing, and the others' clocks disagree: it waits for a server's clock to decide")
+		return errors.New("the store must restart, a member is missing, and the others' clocks disagree: it waits for the servers' clocks to decide")
 	case !m.start.proven:
 		return fmt.Errorf("this member is not proven yet: %s", m.joinWait())
 	case !m.serving():

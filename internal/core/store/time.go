@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,20 +15,24 @@ import (
 
 // The store's time is the median of its members' wall clocks, so a minority of wrong clocks cannot move it.
 //
-// While a member is missing, the median is only known to lie between two of the other clocks. If those
-// two disagree, one is wrong, and the members alone cannot tell which. So the members ask for the servers'
-// clocks. A server vouches for a time if its own clock has reached that time:
+// While a member is missing, the median is only known to lie between two of the other clocks. If those two disagree,
+// one is wrong, and the members alone cannot tell which. So they ask the servers, and the median of the servers' clocks
+// chooses a time between the two. No single server counts for more than its vote: its key may be stolen, or it may
+// share the wrong clock, and neither a host name nor anything else would show that.
 //
-//	ordinary entries     take the slower clock, unless most servers vouch for a later time.
-//	                     A time that is too late would drag timestamps ahead for good.
-//	restart and restore  take the latest time that any server vouches for, and wait until one has answered.
-//	                     They bound lost entries by the clock, so a time that is too early would send timestamps back.
+// While too few servers answer, the time stays uncertain:
 //
-// Servers only ever choose a time between two members' clocks. A server on a member's host shares
-// that member's clock, so it can vouch for nothing: if only such servers answer, a restart takes the faster clock.
+//	ordinary entries     take the earliest time that it can be. A time that is too late would drag timestamps ahead for good.
+//	restart and restore  bound lost entries by the clock, so a time that is too early would send timestamps back.
+//	                     They wait serverClockWait for more servers, and then take the latest time that it can be.
 
-// wallTimeout is how long a reading of another machine's wall clock is extrapolated.
-const wallTimeout = 5 * time.Second
+const (
+	// wallTimeout is how long a reading of another machine's wall clock is extrapolated.
+	wallTimeout = 5 * time.Second
+	// serverClockWait runs from the first server's answer, since no tenant can be served before that. It must leave
+	// enough of the promised 10 s for the restart itself.
+	serverClockWait = 2 * absentWait
+)
 
 // wallReading is what another machine's wall clock read at one moment of this member's monotonic clock.
 type wallReading struct {
@@ -45,53 +50,63 @@ func (r wallReading) extrapolate(now clock.Instant) stamp.Timestamp {
 
 // serverClocks sums up the servers' wall clocks, as of the last tick. It is empty while the members' clocks agree.
 type serverClocks struct {
-	fastest  wallReading // The latest time that any server has reached.
-	majority wallReading // The time that most live servers have reached.
+	least, most    wallReading   // The bounds on their median. Both are missing unless most servers have answered.
+	answered       bool          // At least one server has answered this member.
+	uncertainSince clock.Instant // Since when servers have answered, but have not settled the time.
 }
 
-// medianBounds returns the least and the most that the median of all members' clocks can be.
-// Both are zero unless a majority of the members have been heard.
-func (m *Member) medianBounds() (least, most stamp.Timestamp) {
+// medianBounds returns the least and the most that the median of some clocks can be, given the readings of those that
+// were heard. Both are zero unless a majority were heard. It sorts the readings.
+func medianBounds(walls []stamp.Timestamp, clocks int) (least, most stamp.Timestamp) {
+	majority := lease.Majority(clocks)
+	if len(walls) < majority {
+		return 0, 0
+	}
+	slices.Sort(walls)
+	return walls[len(walls)-majority], walls[majority-1]
+}
+
+// boundsByMembers returns the bounds on the median of the members' clocks.
+func (m *Member) boundsByMembers() (least, most stamp.Timestamp) {
 	walls := make([]stamp.Timestamp, 0, catalog.MaxMembers)
 	for _, p := range m.members {
 		if wall := (wallReading{p.heartbeat.Wall, p.heard}).extrapolate(m.now); wall != 0 {
 			walls = append(walls, wall)
 		}
 	}
-	if len(walls) < m.majority() {
-		return 0, 0
-	}
-	slices.Sort(walls)
-	return walls[len(walls)-m.majority()], walls[m.majority()-1]
+	return medianBounds(walls, len(m.members))
 }
 
-func (m *Member) clocksDisagree() bool {
-	least, most := m.medianBounds()
-	return most-least > catalog.ClockSkew
+// timeBounds returns the members' bounds, narrowed by the servers' clocks.
+func (m *Member) timeBounds() (least, most stamp.Timestamp) {
+	least, most = m.boundsByMembers()
+	if m.serverClocks.most.extrapolate(m.now) == 0 {
+		return least, most
+	}
+	clamp := func(r wallReading) stamp.Timestamp { return min(max(least, r.extrapolate(m.now)), most) }
+	return clamp(m.serverClocks.least), clamp(m.serverClocks.most)
 }
+
+func disagree(least, most stamp.Timestamp) bool { return most-least > catalog.ClockSkew }
+
+func (m *Member) clocksDisagree() bool { return disagree(m.boundsByMembers()) }
 
 // time returns the store's time, erring early: the true time is no earlier. It is zero if too few members have been
 // heard.
 func (m *Member) time() stamp.Timestamp {
-	least, most := m.medianBounds()
-	return min(max(least, m.serverClocks.majority.extrapolate(m.now)), most)
+	least, _ := m.timeBounds()
+	return least
 }
 
-// latestTime returns the store's time, erring late: the true time is no later. It is zero if no such time is known
-// yet.
+// latestTime returns the store's time, erring late: the true time is no later. It is zero if too few members have been
+// heard, and while this member waits for the servers' clocks.
 func (m *Member) latestTime() stamp.Timestamp {
-	least, most := m.medianBounds()
-	if !m.clocksDisagree() {
-		return most
-	}
-	var fastest stamp.Timestamp
-	for _, p := range m.peers {
-		fastest = max(fastest, wallReading{p.heartbeat.ServerWall, p.heard}.extrapolate(m.now))
-	}
-	if fastest == 0 {
+	least, most := m.timeBounds()
+	since := m.serverClocks.uncertainSince
+	if disagree(least, most) && (since == 0 || since.Within(serverClockWait, m.now)) {
 		return 0
 	}
-	return min(max(least, fastest), most)
+	return most
 }
 
 // stampTime puts the time on a command that the leader is about to propose, and reports whether the time is known.
@@ -127,36 +142,30 @@ func (m *Member) handleClockAnswer(from ids.Address, answer *msg.ClockAnswer) {
 	}
 }
 
-// tallyServerClocks brings serverClocks up to date.
+// tallyServerClocks brings serverClocks up to date. Each address has one vote, however many incarnations answer from
+// it. The majority is of every server that the catalog lists or that answers, so the first few to start cannot decide.
 func (m *Member) tallyServerClocks() {
+	since := cmp.Or(m.serverClocks.uncertainSince, m.now)
 	m.serverClocks = serverClocks{}
 	if !m.clocksDisagree() {
 		return
 	}
-	var fastest stamp.Timestamp
-	var live []stamp.Timestamp // Zero for a server that has not answered.
-	anyAnswer := false
+	var walls []stamp.Timestamp
+	voted, servers := map[ids.Address]bool{}, len(m.catalog.Servers)
 	for _, c := range m.contacts.all {
-		wall := c.clock.extrapolate(m.now)
-		anyAnswer = anyAnswer || wall != 0
-		if m.sharesHost(c) {
-			continue
-		}
-		fastest = max(fastest, wall)
-		if s := m.catalog.Incarnation(c.address, c.incarnation); s != nil && s.State == catalog.Live {
-			live = append(live, wall)
+		if wall := c.clock.extrapolate(m.now); wall != 0 && !voted[c.address] {
+			voted[c.address], walls = true, append(walls, wall)
+			if m.catalog.Servers[c.address] == nil {
+				servers++
+			}
 		}
 	}
-	if anyAnswer && fastest == 0 {
-		fastest = stamp.Max
-	}
-	m.serverClocks.fastest = wallReading{fastest, m.now}
-	if len(live) > 0 {
-		slices.Sort(live)
-		m.serverClocks.majority = wallReading{live[len(live)-lease.Majority(len(live))], m.now}
-	}
-}
+	least, most := medianBounds(walls, max(servers, 2)) // Not even a cluster's only server decides alone.
+	m.serverClocks = serverClocks{least: wallReading{least, m.now}, most: wallReading{most, m.now}, answered: len(walls) > 0}
 
-func (m *Member) sharesHost(c *contact) bool {
-	return slices.ContainsFunc(m.members, func(p *peer) bool { return p.address.Host() == c.address.Host() })
+	// A leader that hears no server must not hold up a restart for the members that do.
+	answered := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.HasServerClock }) > 0
+	if answered && disagree(m.timeBounds()) {
+		m.serverClocks.uncertainSince = since
+	}
 }

@@ -26,11 +26,14 @@ var bugs = []bug{
 	plant("a primary ignores a floor that rises under it", "core/server/groups.go",
 		"p.Lift(g.Floor, g.Ceiling)", "p.Lift(0, g.Ceiling)"),
 	plant("time is taken from the fastest clock", "core/store/time.go",
-		"walls[len(walls)-m.majority()], walls[m.majority()-1]", "walls[len(walls)-1], walls[len(walls)-1]"),
+		"walls[len(walls)-majority], walls[majority-1]", "walls[len(walls)-1], walls[len(walls)-1]"),
 	plant("a restart of a bare majority takes the slower clock", "core/store/time.go",
 		"if command.BoundsThePast() {", "if false {"),
 	plant("a restart of a bare majority takes the faster clock", "core/store/time.go",
-		"return min(max(least, fastest), most)", "return max(least, most)"),
+		"\treturn most\n", "\t_, most = m.boundsByMembers()\n\treturn most\n"),
+	plant("one server can vouch for the wrong clock that it shares with a member", "core/store/time.go",
+		"medianBounds(walls, max(servers, 2))", "medianBounds(walls, 1)").
+		and("core/store/time.go", "return clamp(m.serverClocks.least), clamp(m.serverClocks.most)", "return clamp(m.serverClocks.least), clamp(m.serverClocks.least)"),
 	plant("a tenant may take any share of its group's values", "core/allocator/share.go",
 		"if own > share {", "if false {"),
 

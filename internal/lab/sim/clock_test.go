@@ -108,3 +108,88 @@ func TestServerOnTheRevertedMachineDoesNotVouchForItsSlowClock(t *testing.T) {
 	each(others, (*Machine).Start)
 	s.served()
 }
+
+// In the remaining scenarios, nothing tells the store which servers share a member's clock.
+
+func TestServersThatShareAFastMembersClockDragNothingAlong(t *testing.T) {
+	for sharers := 1; sharers <= 2; sharers++ {
+		t.Run(fmt.Sprint(sharers, " of 5 servers"), func(t *testing.T) {
+			s := newScenario(t, func(s *Setup) { s.Servers = 5 })
+			down, fast := s.followers()[0], s.followers()[1]
+			each(s.Servers[:sharers], func(m *Machine) { m.ShareWall(fast) })
+			fast.SetWall(day)
+			down.PowerOff()
+			s.Run(10 * time.Second) // Its last clock reading is forgotten.
+			fast.Kill()
+			fast.Start()
+			s.Run(5 * time.Second)
+			s.expectRealTime()
+		})
+	}
+}
+
+// The machine is reverted, disk and clock, in a blackout. Its servers are up before the others.
+func TestServersThatShareARevertedMembersClockSendNothingBack(t *testing.T) {
+	for _, c := range []struct {
+		sharers int
+		alone   time.Duration
+	}{{1, 3 * time.Second}, {2, 3 * time.Second}, {2, time.Minute}} {
+		t.Run(fmt.Sprint(c.sharers, " of 4 servers, for ", c.alone), func(t *testing.T) {
+			s := newScenario(t)
+			down, reverted, sharers := s.followers()[0], s.followers()[1], s.Servers[4-c.sharers:]
+			each(sharers, func(m *Machine) { m.ShareWall(reverted) })
+			snapshot, taken := reverted.Backup(), s.now
+			down.PowerOff()
+			s.Run(2 * time.Minute)
+			s.served()
+
+			each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+			s.Run(time.Second)
+			reverted.SwapDisk(snapshot)
+			reverted.SetWall(taken - s.now)
+			each(append([]*Machine{down, reverted}, sharers...), (*Machine).Start)
+			s.Run(c.alone)
+			each(s.Servers, (*Machine).Start)
+			s.served()
+		})
+	}
+}
+
+// A thief with a server's key can claim any time, answer first, and do so as any number of incarnations.
+func TestOneServerCannotMoveTheTimeUnderManyIncarnations(t *testing.T) {
+	for _, wrongBy := range []time.Duration{day, -day} {
+		t.Run(wrongBy.String(), func(t *testing.T) {
+			s := newScenario(t)
+			thief := s.Servers[3]
+			thief.ShareWall(s.Members[0])
+			s.Members[0].SetWall(wrongBy)
+			each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+			each(s.Members[:2], (*Machine).Start)
+			for range 6 {
+				thief.Kill()
+				thief.Start()
+				s.Run(500 * ms)
+			}
+			s.expect(!s.Members[1].member().Serving(), "one server has decided the time of a restart")
+			each(s.Servers, (*Machine).Start)
+			s.served()
+			s.expectRealTime()
+		})
+	}
+}
+
+// One server cannot say which clock is right, so the restart takes the faster. Here that is the right one.
+func TestOneServerIsEnoughForServiceThoughTheMembersClocksDisagree(t *testing.T) {
+	s := newScenario(t)
+	survivor := s.standby(2)
+	s.Members[0].SetWall(-day)
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	each([]*Machine{s.Members[0], s.Members[1], survivor}, (*Machine).Start)
+	s.get(s.Clients[0], 2)
+}
+
+func (s scenario) expectRealTime() {
+	s.t.Helper()
+	lead := s.get(s.Clients[0], 2).Time().Sub(origin.Add(s.now))
+	s.expect(lead.Abs() < maxLead, "tenant 2 is %v from real time", lead)
+}

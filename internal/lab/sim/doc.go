@@ -15,7 +15,8 @@
 //     and is not served by a call that began after its deletion.
 //   - A call that begins after an advance was confirmed gets a value beyond it.
 //   - No timestamp is over 7.5 s ahead of true time, beyond that tenant's own advances, the lead of
-//     a restored backup, and the lead that two machines' wall clocks have had at once.
+//     a restored backup, and the lead that two machines' wall clocks have had at once. One fast clock counts only in a
+//     restart that could not outvote it; see walls.go.
 //   - No committed entry is lost, and no confirmed create or delete is undone, except as allowed below.
 //   - Catalogs are equal at equal positions and pass Verify, and nothing panics.
 //   - Service returns within 10 s, as set out below.

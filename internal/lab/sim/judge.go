@@ -209,20 +209,6 @@ func (w *World) record(call history.Call) {
 	w.judgeLead(call)
 }
 
-// noteWallClocks records the lead of the second fastest wall clock, which timestamps are allowed to follow. One
-// fast clock must not move timestamps ahead. Nor may servers' clocks alone, so all servers count as one clock.
-func (w *World) noteWallClocks() {
-	leads := []time.Duration{0}
-	for _, m := range w.Servers {
-		leads[0] = max(leads[0], m.wallError)
-	}
-	for _, m := range w.stores {
-		leads = append(leads, m.wallError)
-	}
-	slices.Sort(leads)
-	w.judge.wallsAhead = max(w.judge.wallsAhead, leads[len(leads)-2])
-}
-
 func (w *World) majority() int { return lease.Majority(len(w.Members)) }
 
 // inspect checks a member's catalog after the member has applied entries.

@@ -50,6 +50,10 @@ type Machine struct {
 
 	beforeThaw func() // See run.freeze.
 
+	// See walls.go.
+	wallOwner *Machine      // The machine whose wall clock this one reads, or nil if it has its own.
+	outvoted  time.Duration // When this store member was last in no doubt about a fast wall clock.
+
 	paused  bool
 	stalled bool                  // The pause is only of a store member's core: see Stall.
 	backlog []func(clock.Instant) // What has arrived during the pause.
@@ -213,13 +217,6 @@ func (m *Machine) Resume() {
 		m.do(event)
 	}
 	w.onMoment(woke, m)
-}
-
-// SetWall sets how far the machine's wall clock is ahead of true time.
-func (m *Machine) SetWall(ahead time.Duration) {
-	m.world.tracef("set the wall clock of %v %v ahead", m, ahead)
-	m.wallError = ahead
-	m.world.noteWallClocks()
 }
 
 // BiasTime adds a bias to the store's time as a server hears it. Order must not depend on that time. But servers

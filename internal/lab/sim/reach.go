@@ -107,6 +107,7 @@ func (r *run) waitBegan(call *timedCall) time.Duration {
 func (r *run) observe() {
 	r.After(observeInterval, r.observe)
 	r.waiting = slices.DeleteFunc(r.waiting, (*timedCall).over)
+	r.observeWalls()
 	r.updateQuorums()
 	for _, q := range r.quorums {
 		if !r.vouches(q.members) {

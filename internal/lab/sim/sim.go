@@ -101,6 +101,7 @@ func (r *run) play() {
 			m.BiasTime(pick(r.rand, time.Hour, -time.Hour, 0))
 		}
 	}
+	r.drawSharedWall()
 	r.startTiming()
 	r.startWorkload()
 	if !r.mix.early {

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/core/lease"
+)
+
+// This file has the wall clocks: who shares one, and how far a fast one may drag timestamps (promise 9).
+
+const (
+	// clockReadTime is how long a member needs a working link to a server in order to read its wall clock.
+	clockReadTime = time.Second
+	// clockPatience is how long a restart must wait for most servers' clocks: 4 s, by a clock that may run fast.
+	clockPatience = 3800 * ms
+)
+
+// SetWall sets how far the machine's wall clock is ahead of true time. It does nothing to a machine that reads another's
+// wall clock.
+func (m *Machine) SetWall(ahead time.Duration) {
+	if m.wallOwner != nil {
+		return
+	}
+	m.world.tracef("set the wall clock of %v %v ahead", m, ahead)
+	for _, reader := range m.world.machines {
+		if reader == m || reader.wallOwner == m {
+			reader.wallError = ahead
+		}
+	}
+	m.world.noteWallClocks()
+}
+
+// ShareWall makes a machine read another's wall clock from now on, as two pods on one node do. Nothing tells the cores.
+func (m *Machine) ShareWall(owner *Machine) {
+	m.world.tracef("%v shares the wall clock of %v", m, owner)
+	m.wallOwner, m.wallError = owner, owner.wallError
+}
+
+// drawSharedWall has a server share the wall clock that may be wrong, in half of the runs in which that is a member's.
+func (r *run) drawSharedWall() {
+	if m := r.wrongClock(); m.drive != nil && r.setup.Seed/uint64(r.setup.Members+1)%2 == 0 {
+		r.Servers[0].ShareWall(m)
+	}
+}
+
+// noteWallClocks records the lead of the second fastest wall clock, which timestamps are allowed to follow. One
+// fast clock must not move timestamps ahead. Nor may servers' clocks alone, so all servers count as one clock. That is
+// the second fastest of theirs, because the fastest may be a member's too, or a thief's.
+func (w *World) noteWallClocks() {
+	leads := append(wallErrors(w.stores), max(0, secondLargest(append(wallErrors(w.Servers), 0))))
+	w.judge.wallsAhead = max(w.judge.wallsAhead, secondLargest(leads))
+}
+
+func wallErrors(machines []*Machine) (errors []time.Duration) {
+	for _, m := range machines {
+		errors = append(errors, m.wallError)
+	}
+	return errors
+}
+
+func secondLargest(values []time.Duration) time.Duration {
+	slices.Sort(values)
+	return values[max(0, len(values)-2)]
+}
+
+// observeWalls allows for the one case in which a single fast clock may drag timestamps: the store is restarting, and for
+// clockPatience some member has had too few other clocks within reach to outvote the fast one.
+func (r *run) observeWalls() {
+	fastest := slices.Max(wallErrors(r.stores))
+	restarting := slices.ContainsFunc(r.stores, func(m *Machine) bool { return m.member() != nil && !m.member().Serving() })
+	for _, m := range r.stores {
+		switch {
+		case fastest <= r.judge.wallsAhead || m.member() == nil || r.canOutvote(m):
+			m.outvoted = r.now
+		case restarting && r.now-m.outvoted >= clockPatience && slices.Contains(r.followers(), m):
+			r.tracef("%v cannot outvote a wall clock that is %v ahead", m, fastest)
+			r.judge.wallsAhead = fastest
+		}
+	}
+}
+
+// canOutvote reports whether a member can read a clock that is not fast from most members, or from most servers.
+func (r *run) canOutvote(m *Machine) bool {
+	right := func(other *Machine) bool {
+		return other.wallError <= r.judge.wallsAhead && r.linkedSince([]*Machine{m, other}) <= r.now-clockReadTime
+	}
+	return len(where(r.Members, right)) >= r.majority() || len(where(r.Servers, right)) >= lease.Majority(max(2, len(r.Servers)))
+}

@@ -1,0 +1,26 @@
+# Servers that share a member's clock
+
+2027-01-05. When the two members of a bare majority disagree about the time, [servers' clocks decide](store-time.md). A restart believed any one server
+whose host name was not a member's. In Kubernetes every pod has its own name, so a review had a server vouch for its own machine's wrong clock:
+timestamps went **24 h ahead, or 52 s back**. Now most servers must agree, and names play no part. If they do not within 4 s, a restart takes the faster clock.
+
+**What cannot be known.** Take a slow member, a fast member, and one server that agrees with the slow one. Either the fast clock is wrong, or the slow machine was reverted
+with that server on it. The two look the same. So with one server, a restart must risk going back, or risk a drag, or wait. The first is never allowed.
+
+**Options.** Only the last was built; the others are reasoned.
+
+| rule | why not, or what it costs |
+|---|---|
+| Compare host names, as before; or kernel boot IDs | Pods have their own names. Virtual machines have their own kernels, and still take their time from one hypervisor. Neither stops a stolen key |
+| Any two servers, or most of those that answer | The servers on the reverted machine start with its member, so they answer first. Two of them would send timestamps back |
+| Most listed servers, and wait for them without limit | It never drags and needs no timer. But three machines that each run a member and a server would stop, with one machine down and two clocks a second apart. That breaks the 10 s |
+| **Most listed servers, or after 4 s the faster clock** | It never goes back, and keeps the 10 s. A fast clock drags timestamps if most servers are late |
+
+The servers' clocks now go through the same median as the members', and a member no longer passes on a server's reading, only that it has one.
+
+**What got worse.** One server on a machine of its own used to prevent a drag, and now most servers are needed. So a blackout can drag timestamps if one member is missing,
+another's clock is fast, and most servers start over 4 s after the first. The judge has to allow that (`observeWalls`). And going back now takes slow clocks on most servers,
+where it took them on all that were reachable. The 4 s are twice a restart's own wait, and leave 6 s for the restart; we tried no other length.
+
+**Checks.** In about three seeded runs of eight, a server shares the clock of the member whose clock may be wrong. The judge used to excuse any drag once a member and one server were both fast,
+which is the very case; it now takes two servers.
