@@ -53,13 +53,9 @@ func backupOfDirectory(dir string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := store.Replay(image)
+	b, err := store.BackupOf(image)
 	if err != nil {
-		return nil, err
-	}
-	b, refusal := c.Backup()
-	if refusal != nil {
-		return nil, fmt.Errorf("%s holds no groups; try another member's directory", dir)
+		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	return backup.Encode(b), nil
 }

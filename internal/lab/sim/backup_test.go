@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store"
+)
+
+// backupOfDisk does what `tso backup --from-data` does.
+func backupOfDisk(m *Machine) *catalog.Backup {
+	image, _, err := raftlog.Decode(m.Backup())
+	assert.NoError(err)
+	return assert.Must(store.BackupOf(image))
+}
+
+// The member saves an operation's entry, and is cut off before it hears that the entry is committed.
+func TestBackupOfADiskHoldsEveryConfirmedOperationThatTheDiskHolds(t *testing.T) {
+	key := ids.RevokedKey{Key: 7, Until: origin.Add(day).UnixMilli()}
+	for name, c := range map[string]struct {
+		op   catalog.Operation
+		isIn func(*catalog.Backup) bool
+	}{
+		"an advance": {
+			catalog.Operation{Kind: catalog.Advance, Tenants: []ids.TenantID{2}, To: stamp.At(origin.Add(time.Hour))},
+			func(b *catalog.Backup) bool {
+				return slices.ContainsFunc(b.Offsets, func(o catalog.SavedOffset) bool { return o.Tenant == 2 })
+			},
+		},
+		"a revocation": {
+			catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{key}},
+			func(b *catalog.Backup) bool { return slices.Contains(b.RevokedKeys, key) },
+		},
+		"a new tenant": {
+			catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{99}},
+			func(b *catalog.Backup) bool { return b.Tenants() == 7 },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			survivor := s.follower()
+			s.begin(c.op)
+			s.until("the survivor has saved the entry", func() bool {
+				b, _ := survivor.drive.catalog().Backup()
+				return c.isIn(b)
+			})
+			s.Disturb(s.Others(survivor), []*Machine{survivor}, Noise{Loss: 1})
+			s.do(c.op)
+			s.expect(c.isIn(backupOfDisk(survivor)), "the backup lacks it")
+		})
+	}
+}
+
+// A leader that is cut off saves a delete which is never committed, while the others go on serving the tenant.
+func TestBackupOfADiskBoundsEveryTimestampThoughItsLastEntriesWereNeverCommitted(t *testing.T) {
+	s := newScenario(t)
+	deposed := s.Leader()
+	s.Cut([]*Machine{deposed}, s.Others(deposed))
+	s.begin(catalog.Operation{Kind: catalog.Delete, Tenants: []ids.TenantID{1}})
+	s.Run(time.Minute)
+	last, b := s.get(s.Clients[0], 2), backupOfDisk(deposed)
+	s.expect(b.Floor(stamp.At(origin.Add(s.now)))-catalog.RestoreSlack > last, "a restore would start too low")
+}
