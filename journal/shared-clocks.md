@@ -18,6 +18,9 @@ with that server on it. The two look the same. So with one server, a restart mus
 
 The servers' clocks now go through the same median as the members', and a member no longer passes on a server's reading, only that it has one.
 
+**A wrong first version** asked the servers only once the members could not outvote the clock. One member then waited its 4 s, and the leader, which had only just forgotten a dead member's clock,
+waited 4 s more. That missed the 10 s once in 3,000 seeded runs with extra faults of clocks. The servers are now asked as soon as any two members disagree.
+
 **What got worse.** One server on a machine of its own used to prevent a drag, and now most servers are needed. So a blackout can drag timestamps if one member is missing,
 another's clock is fast, and most servers start over 4 s after the first. The judge has to allow that (`observeWalls`). And going back now takes slow clocks on most servers,
 where it took them on all that were reachable. The 4 s are twice a restart's own wait, and leave 6 s for the restart; we tried no other length.

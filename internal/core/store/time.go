@@ -52,7 +52,7 @@ func (r wallReading) extrapolate(now clock.Instant) stamp.Timestamp {
 type serverClocks struct {
 	least, most    wallReading   // The bounds on their median. Both are missing unless most servers have answered.
 	answered       bool          // At least one server has answered this member.
-	uncertainSince clock.Instant // Since when servers have answered, but have not settled the time.
+	uncertainSince clock.Instant // Since when servers have answered, but most have not agreed on the time.
 }
 
 // medianBounds returns the least and the most that the median of some clocks can be, given the readings of those that
@@ -66,20 +66,20 @@ func medianBounds(walls []stamp.Timestamp, clocks int) (least, most stamp.Timest
 	return walls[len(walls)-majority], walls[majority-1]
 }
 
-// boundsByMembers returns the bounds on the median of the members' clocks.
-func (m *Member) boundsByMembers() (least, most stamp.Timestamp) {
+// memberClocks returns what the members' clocks read now, for those that were heard within wallTimeout.
+func (m *Member) memberClocks() []stamp.Timestamp {
 	walls := make([]stamp.Timestamp, 0, catalog.MaxMembers)
 	for _, p := range m.members {
 		if wall := (wallReading{p.heartbeat.Wall, p.heard}).extrapolate(m.now); wall != 0 {
 			walls = append(walls, wall)
 		}
 	}
-	return medianBounds(walls, len(m.members))
+	return walls
 }
 
-// timeBounds returns the members' bounds, narrowed by the servers' clocks.
+// timeBounds returns the bounds on the median of the members' clocks, narrowed by the servers' clocks.
 func (m *Member) timeBounds() (least, most stamp.Timestamp) {
-	least, most = m.boundsByMembers()
+	least, most = medianBounds(m.memberClocks(), len(m.members))
 	if m.serverClocks.most.extrapolate(m.now) == 0 {
 		return least, most
 	}
@@ -89,7 +89,12 @@ func (m *Member) timeBounds() (least, most stamp.Timestamp) {
 
 func disagree(least, most stamp.Timestamp) bool { return most-least > catalog.ClockSkew }
 
-func (m *Member) clocksDisagree() bool { return disagree(m.boundsByMembers()) }
+// clocksDisagree reports whether any two members' clocks disagree. The servers are asked from then on, even if a third
+// member settles the matter, so that losing that member in the middle of a restart does not begin a new wait.
+func (m *Member) clocksDisagree() bool {
+	walls := m.memberClocks()
+	return len(walls) > 0 && disagree(slices.Min(walls), slices.Max(walls))
+}
 
 // time returns the store's time, erring early: the true time is no earlier. It is zero if too few members have been
 // heard.
@@ -126,7 +131,7 @@ func (m *Member) stampTime(command *catalog.Command) bool {
 	return true
 }
 
-// askClock asks a server for its wall clock, if the members need that to settle a disagreement.
+// askClock asks a server for its wall clock, if the members may need that to settle a disagreement.
 func (m *Member) askClock(c *contact) {
 	if m.clocksDisagree() && !c.clock.at.Within(wallTimeout/5, m.now) {
 		m.send(c.address, &msg.Message{ClockQuery: new(m.origin())})
@@ -165,7 +170,7 @@ func (m *Member) tallyServerClocks() {
 
 	// A leader that hears no server must not hold up a restart for the members that do.
 	answered := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.HasServerClock }) > 0
-	if answered && disagree(m.timeBounds()) {
+	if answered && (most == 0 || disagree(least, most)) {
 		m.serverClocks.uncertainSince = since
 	}
 }

@@ -30,7 +30,7 @@ var bugs = []bug{
 	plant("a restart of a bare majority takes the slower clock", "core/store/time.go",
 		"if command.BoundsThePast() {", "if false {"),
 	plant("a restart of a bare majority takes the faster clock", "core/store/time.go",
-		"\treturn most\n", "\t_, most = m.boundsByMembers()\n\treturn most\n"),
+		"\treturn most\n", "\t_, most = medianBounds(m.memberClocks(), len(m.members))\n\treturn most\n"),
 	plant("one server can vouch for the wrong clock that it shares with a member", "core/store/time.go",
 		"medianBounds(walls, max(servers, 2))", "medianBounds(walls, 1)").
 		and("core/store/time.go", "return clamp(m.serverClocks.least), clamp(m.serverClocks.most)", "return clamp(m.serverClocks.least), clamp(m.serverClocks.least)"),

@@ -188,6 +188,20 @@ func TestOneServerIsEnoughForServiceThoughTheMembersClocksDisagree(t *testing.T)
 	s.get(s.Clients[0], 2)
 }
 
+// The member that starts has never heard the third, and waits for the servers' clocks. The other, which is to lead, still has
+// the third's clock and forgets it only after that wait. If it then began a wait of its own, service would take over 10 s.
+func TestMemberThatForgetsAThirdClockDuringARestartDoesNotWaitAnew(t *testing.T) {
+	s := newScenario(t)
+	leader, starter, lost, survivor := s.Leader(), s.followers()[0], s.followers()[1], s.standby(2)
+	starter.SetWall(-day)
+	starter.PowerOff()
+	s.Run(10 * time.Second)
+	each(append(where(s.Servers, func(m *Machine) bool { return m != survivor }), lost), (*Machine).PowerOff)
+	each([]*Machine{leader, starter}, func(m *Machine) { m.SlowDisk(2 * tolerableSync) })
+	starter.Start()
+	s.get(s.Clients[0], 2)
+}
+
 func (s scenario) expectRealTime() {
 	s.t.Helper()
 	lead := s.get(s.Clients[0], 2).Time().Sub(origin.Add(s.now))

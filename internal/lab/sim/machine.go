@@ -51,8 +51,8 @@ type Machine struct {
 	beforeThaw func() // See run.freeze.
 
 	// See walls.go.
-	wallOwner *Machine      // The machine whose wall clock this one reads, or nil if it has its own.
-	outvoted  time.Duration // When this store member was last in no doubt about a fast wall clock.
+	wallOwner         *Machine      // The machine whose wall clock this one reads, or nil if it has its own.
+	lacksServersSince time.Duration // Since when this store member has been unable to read most servers' wall clocks, or zero.
 
 	paused  bool
 	stalled bool                  // The pause is only of a store member's core: see Stall.

@@ -64,26 +64,30 @@ func secondLargest(values []time.Duration) time.Duration {
 	return values[max(0, len(values)-2)]
 }
 
-// observeWalls allows for the one case in which a single fast clock may drag timestamps: the store is restarting, and for
-// clockPatience some member has had too few other clocks within reach to outvote the fast one.
+// observeWalls allows for the one case in which a single fast clock may drag timestamps. The store is restarting, and
+// some member can outvote that clock neither with most members nor, though it has waited clockPatience, with most servers.
 func (r *run) observeWalls() {
-	fastest := slices.Max(wallErrors(r.stores))
-	restarting := slices.ContainsFunc(r.stores, func(m *Machine) bool { return m.member() != nil && !m.member().Serving() })
-	for _, m := range r.stores {
+	fastest := slices.Max(wallErrors(r.Members))
+	restarting := slices.ContainsFunc(r.Members, func(m *Machine) bool { return m.member() != nil && !m.member().Serving() })
+	for _, m := range r.Members {
 		switch {
-		case fastest <= r.judge.wallsAhead || m.member() == nil || r.canOutvote(m):
-			m.outvoted = r.now
-		case restarting && r.now-m.outvoted >= clockPatience && slices.Contains(r.followers(), m):
+		case m.member() == nil || r.readsRightClocks(m, r.Servers):
+			m.lacksServersSince = 0
+		case m.lacksServersSince == 0:
+			if slices.ContainsFunc(r.Servers, (*Machine).running) {
+				m.lacksServersSince = r.now
+			}
+		case fastest > r.judge.wallsAhead && restarting && r.now-m.lacksServersSince >= clockPatience && !r.readsRightClocks(m, r.Members):
 			r.tracef("%v cannot outvote a wall clock that is %v ahead", m, fastest)
 			r.judge.wallsAhead = fastest
 		}
 	}
 }
 
-// canOutvote reports whether a member can read a clock that is not fast from most members, or from most servers.
-func (r *run) canOutvote(m *Machine) bool {
-	right := func(other *Machine) bool {
+// readsRightClocks reports whether most of some machines, and at least two, are linked to a member and are not fast.
+func (r *run) readsRightClocks(m *Machine, machines []*Machine) bool {
+	right := where(machines, func(other *Machine) bool {
 		return other.wallError <= r.judge.wallsAhead && r.linkedSince([]*Machine{m, other}) <= r.now-clockReadTime
-	}
-	return len(where(r.Members, right)) >= r.majority() || len(where(r.Servers, right)) >= lease.Majority(max(2, len(r.Servers)))
+	})
+	return len(right) >= lease.Majority(max(2, len(machines)))
 }
