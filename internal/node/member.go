@@ -57,7 +57,8 @@ type submission struct {
 }
 
 // RunMember runs a store member on a data directory until ctx ends. A member that is the leader then resigns.
-func RunMember(ctx context.Context, network Network, dir string, config store.Config) (err error) {
+// Each function in started is called once the member runs; tests use this.
+func RunMember(ctx context.Context, network Network, dir string, config store.Config, started ...func(api.Oracle)) (err error) {
 	config.Self, err = network.checkedAddress(trust.Store)
 	if err != nil {
 		return err
@@ -104,6 +105,9 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	n.registry.MustRegister(observer)
 	n.start(api.Config{Oracle: n, Store: n, Member: n, Tickets: tickets, Page: page.New(observer.report, observer.activity)})
 	defer n.close()
+	for _, notify := range started {
+		notify(n)
+	}
 	n.log.Info("store member started", "address", config.Self, "data", dir)
 
 	select {

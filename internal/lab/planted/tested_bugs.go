@@ -113,6 +113,15 @@ var testedBugs = []bug{
 	plant("the grant path waits for the core's lock", "node/leases.go",
 		"\tresponse := n.member", "\tn.mu.Lock(); n.mu.Unlock()\n\tresponse := n.member").
 		caughtBy("internal/node", "TestARenewalIsAnsweredWhileTheCoreIsBusy"),
+	plant("a member dates its grants by its core's last tick", "node/leases.go",
+		"now, batch, others := clock.Now(),", "now, batch, others := clock.Instant(n.ticked.Load()),").
+		and("node/member.go", "\tmember *store.Member\n", "\tmember *store.Member\nticked atomic.Int64\n").
+		and("node/member.go", "\tn.member.Tick(now,", "n.ticked.Store(int64(now)); n.member.Tick(now,").
+		and("node/member.go", "import (", `import ("sync/atomic"`).
+		caughtBy("internal/node", "TestNoTimestampGoesBackWhenAPrimaryIsCutOffAsEveryMembersCoreEndsAStall"),
+	plant("the grant path dates its grants by its core's last step", "core/store/grants.go",
+		"g.grantor.Grant(now, s,", "g.grantor.Grant(standing.at, s,").
+		caughtBy(simulator, "TestPrimaryThatIsCutOffAsEveryMembersCoreEndsAStallIsWaitedOut"),
 	// Leases that change their length.
 	plant("a short grant replaces a long lease's", "core/lease/grantor.go",
 		"max(g.expiry[s.Incarnation], now.Add(GrantLength(length)))", "now.Add(GrantLength(length))").

@@ -1,0 +1,130 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/server"
+	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// While every member's core is stalled, as in a long step, the grant paths keep the primary's lease alive. The primary is
+// cut off just as the stall ends. The members must wait out the grants that they made during the stall.
+//
+// The whole cluster runs in this process, because only the core's lock can stall a core and spare its grant path.
+func TestNoTimestampGoesBackWhenAPrimaryIsCutOffAsEveryMembersCoreEndsAStall(t *testing.T) {
+	members, servers := startCluster(t)
+	primary, successor := servers[0], servers[1]
+	waitUntil(t, "a primary serves", func() bool {
+		primary, successor = successor, primary
+		return askLeased(primary) != 0
+	})
+
+	for _, n := range members {
+		n.mu.Lock()
+	}
+	time.Sleep(lease.Max / 3)
+	confirmed := make(chan wire.Reply, 1) // A confirmed request renews the lease, so the cut leaves the primary all of it.
+	primary.Ask(wire.Request{ID: 1, Tenant: 1, Count: 1}, func(reply wire.Reply) { confirmed <- reply })
+	<-confirmed
+	primary.mu.Lock() // From here on the primary sends and receives nothing, and only this test asks it.
+	defer primary.mu.Unlock()
+	for _, n := range members {
+		n.mu.Unlock()
+	}
+
+	var first stamp.Timestamp
+	waitUntil(t, "the successor serves", func() bool {
+		first = askLeased(successor)
+		return first != 0
+	})
+	if second := askLeasedLocked(primary); second != 0 && second <= first {
+		t.Errorf("the successor issued %d, and then the old primary issued %d, which is %v earlier", first, second, first.Time().Sub(second.Time()))
+	}
+}
+
+// askLeased asks a server for tenant 1's next timestamp, and returns zero unless the server issues one at once.
+func askLeased(n *serverNode) stamp.Timestamp {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return askLeasedLocked(n)
+}
+
+func askLeasedLocked(n *serverNode) stamp.Timestamp {
+	n.server.Ask(clock.Now(), wire.Request{ID: 1, Tenant: 1, Count: 1, Leased: true}, func(wire.Reply) {})
+	var issued stamp.Timestamp
+	for _, answer := range n.outbox.Answers {
+		if answer.Reply.Verdict == wire.Issued && !answer.Reply.Forwarded && !answer.Reply.WasParked {
+			issued = answer.Reply.First
+		}
+	}
+	n.outbox.Answers = nil
+	return issued
+}
+
+// startCluster runs three members and two servers, with one group and one tenant under the longest lease, until the test ends.
+func startCluster(t *testing.T) (members []*memberNode, servers []*serverNode) {
+	addresses := freeAddresses(5)
+	peers := addresses[:3]
+	startedMember, startedServer := make(chan *memberNode), make(chan *serverNode)
+	run := func(address ids.Address, process func(context.Context, Network) error) {
+		ctx, stop := context.WithCancel(context.Background())
+		var running sync.WaitGroup
+		running.Go(func() { assert.NoError(process(ctx, Network{Listen: string(address)})) })
+		t.Cleanup(func() { stop(); running.Wait() })
+	}
+	for _, address := range peers {
+		dir := t.TempDir()
+		run(address, func(ctx context.Context, network Network) error {
+			return RunMember(ctx, network, dir, store.Config{Peers: peers, Lease: lease.Max, Log: quiet}, func(n api.Oracle) { startedMember <- n.(*memberNode) })
+		})
+		members = append(members, <-startedMember)
+	}
+	for _, address := range addresses[3:] {
+		run(address, func(ctx context.Context, network Network) error {
+			return RunServer(ctx, network, server.Config{Store: peers, Log: quiet}, func(n api.Oracle) { startedServer <- n.(*serverNode) })
+		})
+		servers = append(servers, <-startedServer)
+	}
+	waitUntil(t, "the servers are ready", func() bool { return servers[0].Ready() == nil && servers[1].Ready() == nil })
+	turn := 0
+	waitUntil(t, "init succeeds", func() bool {
+		turn++
+		_, err := members[turn%len(members)].Submit(t.Context(), catalog.Operation{Kind: catalog.Init, Initial: catalog.Initial{Groups: 1, Tenants: 1}})
+		return err == nil
+	})
+	return members, servers
+}
+
+// freeAddresses draws ports below those that the kernel gives to outgoing connections, which could take one before it is bound.
+func freeAddresses(n int) (addresses []ids.Address) {
+	for len(addresses) < n {
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 2000+rand.IntN(4000))); err == nil {
+			defer listener.Close()
+			addresses = append(addresses, ids.Address(listener.Addr().String()))
+		}
+	}
+	return addresses
+}
+
+func waitUntil(t *testing.T, what string, happened func() bool) {
+	t.Helper()
+	for end := time.Now().Add(testPatience); !happened(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("still waiting until %s", what)
+		}
+	}
+}
