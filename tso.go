@@ -59,8 +59,8 @@ type settings struct {
 
 // WithConfirmedRequests makes the primary check with the store before every answer,
 // at the cost of one more round trip. Ordinarily the client checks the primary's
-// clock against its own instead, which fails only if both machines' clocks freeze
-// together, as when one hypervisor pauses both.
+// clock against its own instead, which fails if both machines' clocks freeze for
+// about the same length of time, as when one hypervisor pauses both.
 func WithConfirmedRequests() Option { return func(s *settings) { s.core.Confirmed = true } }
 
 // WithStreamsOnly makes the client use gRPC streams and no datagrams. Where UDP is

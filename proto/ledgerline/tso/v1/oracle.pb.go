@@ -538,6 +538,7 @@ type ReserveStreamResponse struct {
 	// anchor's, (c - c0) - (s - s0) <= tolerance, and the anchor is too young for honest
 	// clocks to have drifted by the tolerance. Otherwise it asks again, confirmed.
 	// The tolerance changes with the lease; use that of the response being checked.
+	// docs/protocol.md adds two checks for when the client's own clock may freeze.
 	ClockNs     int64 `protobuf:"varint,9,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	ToleranceNs int64 `protobuf:"varint,10,opt,name=tolerance_ns,json=toleranceNs,proto3" json:"tolerance_ns,omitempty"`
 	// The request waited in the server, so its round trip tells nothing about the network.
