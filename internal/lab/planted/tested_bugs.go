@@ -93,7 +93,7 @@ var testedBugs = []bug{
 		and("core/store/lead.go", "&m.catalog.Membership, m.membershipReport()", "&m.latest, m.membershipReport()").
 		caughtBy(simulator, "TestOneOldDiskAndAMemberThatSavedTheChangesStartNoSecondStore"),
 	plant("a client never learns the new members", "core/client/locate.go",
-		"c.SetStore(slices.Clone(route.Members))", "").and("core/client/locate.go", "slices.Concat(route.Members, others)", "append(others[:0], l.verified...)").
+		"useless := reply.Verdict", "useless := true || reply.Verdict").
 		caughtBy(simulator, "TestThoseWhoMissedEveryChangeFindTheNewMembers"),
 
 	// The lock between a member's core and its grant path.
