@@ -70,7 +70,7 @@ func distortList(r *rand.Rand, v reflect.Value) {
 	switch choice := r.IntN(8); {
 	case choice == 0:
 		v.SetZero()
-	case choice == 1 && v.Len() > 0 && v.Type().Elem().Kind() != reflect.Struct:
+	case choice == 1 && v.Len() > 0:
 		for v.Len() < huge {
 			v.Set(reflect.AppendSlice(v, v))
 		}
