@@ -28,3 +28,10 @@ in the log, so the leader takes no step while another command for the same addre
 
 **A wrong first try.** The simulator at first delivered a "copy" of a command whose original had found no leader. The judge had not heard of that command, and called its tenant a ghost.
 A copy now follows an original.
+
+## Fuzzing sequences
+
+The older fuzz targets applied one entry, and the crash needed two. `FuzzSequencesOfEntries` (the catalog, with a snapshot loaded before every entry) and `FuzzSequencesOfCommands`
+(the gRPC service, a leader's core, and servers' proposals) now read the fuzzer's bytes as choices, draw sensible commands, and distort their fields. With the old crash put back, both found it within a minute.
+They found no other crash. They did find that one server whose `--zone` is not UTF-8 made `tso status` fail for everyone, since gRPC refuses such a string; such a name is now refused.
+Run them with `-fuzzminimizetime 0`: with 5 s for minimizing, each tried about 60 inputs in a minute, and with none 2,000 and 4,800.

@@ -41,7 +41,7 @@ func (s *adminService) Status(_ context.Context, p *tsov1.StatusRequest) (*tsov1
 
 func (s *adminService) Position(context.Context, *tsov1.PositionRequest) (*tsov1.PositionResponse, error) {
 	applied := s.store.Position()
-	return &tsov1.PositionResponse{Position: &tsov1.LogPosition{Term: applied.Term, Revision: uint64(applied.Revision)}}, nil
+	return &tsov1.PositionResponse{Position: &tsov1.Position{Term: applied.Term, Revision: uint64(applied.Revision)}}, nil
 }
 
 // basisOf returns the position that a request is based on, or nil if the request names none.

@@ -1,7 +1,10 @@
 // Package ids defines the names that clients, servers and the store use for things: tenants, groups, processes and log entries.
 package ids
 
-import "cmp"
+import (
+	"cmp"
+	"unicode/utf8"
+)
 
 type (
 	// TenantID names a tenant, from 1.
@@ -61,6 +64,11 @@ const GroupSize = 3
 
 // MaxNameBytes bounds an address and a zone, so that a route fits a datagram.
 const MaxNameBytes = 128
+
+// ValidName reports whether a text may be an address or a zone. It must be UTF-8, or gRPC would refuse every status that holds it.
+func ValidName[Name ~string](name Name) bool {
+	return len(name) <= MaxNameBytes && utf8.ValidString(string(name))
+}
 
 // MaxServers bounds the servers of a cluster, counting those that have failed lately.
 const MaxServers = 8192

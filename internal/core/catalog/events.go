@@ -98,7 +98,7 @@ func (c *Catalog) record(e Event) {
 	e.Number, e.Time = h.Count, c.Time
 	e.What, e.Reason, e.By, e.From = shorten(e.What), shorten(e.Reason), shorten(e.By), shorten(e.From)
 	e.Tenants, e.Groups = firstIDs(e.Tenants), firstIDs(e.Groups)
-	e.Servers = slices.DeleteFunc(firstIDs(e.Servers), func(a ids.Address) bool { return a == "" || len(a) > ids.MaxNameBytes })
+	e.Servers = slices.DeleteFunc(firstIDs(e.Servers), func(a ids.Address) bool { return a == "" || !ids.ValidName(a) })
 	list := h.ByKind[e.Kind]
 	h.ByKind[e.Kind] = append(list[max(0, len(list)+1-MaxEvents):], &e)
 }

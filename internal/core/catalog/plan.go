@@ -85,8 +85,8 @@ func (c *Catalog) checkOperands(op Operation) *Error {
 	switch {
 	case len(op.Tenants) > MaxCommandTenants || len(op.Groups) > MaxCommandGroups:
 		return refuse("send them in parts", "one command can name %d tenants or %d groups at most", MaxCommandTenants, MaxCommandGroups)
-	case len(op.Server) > ids.MaxNameBytes:
-		return refuse("give its host:port", "%.200q is too long for an address", op.Server)
+	case !ids.ValidName(op.Server):
+		return refuse("give its host:port", "%.200q is no address", op.Server)
 	case op.is(Create, Delete, Move, Split, Advance, Limit) && len(op.Tenants) == 0:
 		return refuse("name at least one", "%s needs tenants", op.Kind)
 	case op.is(Pin, Unpin, Assign, Split, Merge, Handover) && len(op.Groups) == 0:

@@ -11,7 +11,7 @@ import (
 )
 
 // No log may reach an assertion, break an invariant, or leave a snapshot that does not load. The entries repeat IDs, and
-// have empty and huge fields that no shell would let through.
+// have empty and huge fields that no shell would let through. Fuzz with -fuzzminimizetime 0.
 func FuzzSequencesOfEntries(f *testing.F) {
 	for i, seed := range distort.Seeds(16, 1500) {
 		f.Add(seed, i%4 != 0)

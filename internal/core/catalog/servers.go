@@ -35,10 +35,10 @@ func (c *Catalog) applyProposal(p *Proposal) {
 
 // CanRegister reports whether Apply would accept a registration.
 func (c *Catalog) CanRegister(address ids.Address, incarnation ids.Incarnation, r *Register) bool {
-	if incarnation == 0 || address == "" || max(len(address), len(r.Zone)) > ids.MaxNameBytes || ids.EraOf(r.Seen.Term) != c.Era {
+	if incarnation == 0 || address == "" || !ids.ValidName(address) || !ids.ValidName(r.Zone) || ids.EraOf(r.Seen.Term) != c.Era {
 		return false
 	}
-	if r.Build.Newest < c.Version || len(r.Build.Name) > version.MaxNameBytes {
+	if r.Build.Newest < c.Version || len(r.Build.Name) > version.MaxNameBytes || !ids.ValidName(r.Build.Name) {
 		return false
 	}
 	if old := c.Servers[address]; old != nil {

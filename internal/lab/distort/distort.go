@@ -47,7 +47,7 @@ func distort(r *rand.Rand, v reflect.Value) {
 	case reflect.Uint8, reflect.Uint32, reflect.Uint64:
 		v.SetUint(pick(r, 0, 1, 2, v.Uint()+1, v.Uint()-1, math.MaxInt64, math.MaxUint64))
 	case reflect.String:
-		v.SetString(pick(r, "", "?", strings.Repeat("x", huge)))
+		v.SetString(pick(r, "", "?", "\xff", strings.Repeat("€", huge)))
 	case reflect.Pointer:
 		if v.IsNil() {
 			v.Set(reflect.New(v.Type().Elem()))

@@ -62,6 +62,10 @@ var testedBugs = []bug{
 		caughtBy(simulator, "TestAdvanceIsNotUsedBecauseAnotherTenantsWasSaved"),
 	plant("a late change of members overtakes a command in the log", "core/store/submit.go",
 		" && !m.role.duties.submissions.mayBeSuperseded(op)", "").caughtBy(simulator, "TestLateChangeOfMembersTakesNoStep"),
+	plant("a command under a completed ID reaches code that trusts it", "core/catalog/accepted.go",
+		"earlier.Digest != op.digest()", "false").
+		and("core/catalog/operation.go", "outcome.Group = c.acceptedAs(op.ID).Made", "if op.Kind == Split { c.splitResult(op) }").
+		caughtBy("test", "TestIDThatReturnsWithAnotherCommandIsRefusedAndStopsNoMember"),
 	plant("the operator's client names no basis", "api/admin/client.go",
 		"attempt.Id, attempt.BasedOn = id, reached.Position", "attempt.Id, _ = id, reached").
 		caughtBy("test", "TestCommandThatArrivesAfterItTimedOutUndoesNoLaterOne"),

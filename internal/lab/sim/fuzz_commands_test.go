@@ -2,12 +2,14 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/ledgerline/tso/internal/api"
@@ -29,6 +31,7 @@ import (
 
 // No series of commands may stop a member or a server, now or when the members next start. The commands come through the
 // real gRPC service, or past it and straight to the leader, among servers' proposals. They repeat IDs, and have empty and huge fields.
+// Fuzz with -fuzzminimizetime 0.
 func FuzzSequencesOfCommands(f *testing.F) {
 	for _, seed := range distort.Seeds(8, 600) {
 		f.Add(seed)
@@ -54,7 +57,7 @@ func FuzzSequencesOfCommands(f *testing.F) {
 			c.Run(pick(c.draw, 0, 0, ms, 20*ms))
 		}
 		c.Run(time.Second)
-		c.look()
+		look(t, tsov1.NewAdminClient(conn))
 		each(c.Members, (*Machine).Kill)
 		each(c.Members, (*Machine).Start)
 		c.Run(2 * time.Second)
@@ -83,7 +86,7 @@ func (c *careless) id() uint64           { return pick(c.draw, 0, 1, 2, uint64(c
 // request draws any operation that the API has, from its descriptor.
 func (c *careless) request() *tsov1.ChangeRequest {
 	applied := c.Catalog().Applied
-	request := &tsov1.ChangeRequest{Id: c.id(), BasedOn: &tsov1.LogPosition{Term: applied.Term, Revision: uint64(applied.Revision)}}
+	request := &tsov1.ChangeRequest{Id: c.id(), BasedOn: &tsov1.Position{Term: applied.Term, Revision: uint64(applied.Revision)}}
 	operations := request.ProtoReflect().Descriptor().Oneofs().ByName("operation").Fields()
 	operation := request.ProtoReflect().Mutable(operations.Get(c.draw.IntN(operations.Len()))).Message()
 	for i := range operation.Descriptor().Fields().Len() {
@@ -96,13 +99,18 @@ func (c *careless) request() *tsov1.ChangeRequest {
 		default:
 			continue
 		}
-		if field.IsList() {
+		switch {
+		case c.draw.IntN(6) == 0: // The field stays empty.
+		case field.IsList():
 			operation.Mutable(field).List().Append(value)
-		} else {
+		default:
 			operation.Set(field, value)
 		}
 	}
 	c.distort(request)
+	if _, err := proto.Marshal(request); err != nil {
+		return c.request() // Its text is not UTF-8, so no client can send it.
+	}
 	return request
 }
 
@@ -135,19 +143,19 @@ func (c *careless) propose() {
 	to.do(func(now clock.Instant) { to.member().Step(now, p.Server, message) })
 }
 
-// look asks every member what `tso status` and `tso events` would.
-func (c *careless) look() {
-	for _, m := range c.Members {
-		admin.NewReport(api.StatusToProto(m.member().Status(m.do)))
-		var finish func() store.Activity
-		m.do(func(now clock.Instant) { finish = m.member().Activity(now, store.Subject{}) })
-		finish()
+// look demands that `tso status` and `tso events` would still work.
+func look(t *testing.T, member tsov1.AdminClient) {
+	seen, statusErr := member.Status(t.Context(), &tsov1.StatusRequest{})
+	_, activityErr := member.Activity(t.Context(), &tsov1.ActivityRequest{})
+	if err := errors.Join(statusErr, activityErr); err != nil {
+		t.Fatal(err)
 	}
+	admin.NewReport(seen)
 }
 
 // leaderAPI is the shell between the gRPC service and a simulated leader. It waits for outcomes only briefly, so that commands overlap.
 type leaderAPI struct {
-	api.Store // The calls that Change does not make.
+	api.Store // The calls that the target does not make.
 	*World
 }
 
@@ -195,6 +203,14 @@ func (l leaderAPI) Rebalance(_ context.Context, basis *ids.Position, _ bool) (op
 		return err
 	})
 	return ops, err
+}
+
+func (l leaderAPI) Status() store.Status { return l.Members[0].member().Status(l.Members[0].do) }
+
+func (l leaderAPI) Activity(of store.Subject) store.Activity {
+	var finish func() store.Activity
+	l.Members[0].do(func(now clock.Instant) { finish = l.Members[0].member().Activity(now, of) })
+	return finish()
 }
 
 func (l leaderAPI) BoundOfDeleted(tenants []ids.TenantID) (stamp.Timestamp, error) {

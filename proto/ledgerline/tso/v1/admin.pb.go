@@ -105,7 +105,7 @@ func (*PositionRequest) Descriptor() ([]byte, []int) {
 
 type PositionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      *LogPosition           `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Position      *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,64 +140,11 @@ func (*PositionResponse) Descriptor() ([]byte, []int) {
 	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *PositionResponse) GetPosition() *LogPosition {
+func (x *PositionResponse) GetPosition() *Position {
 	if x != nil {
 		return x.Position
 	}
 	return nil
-}
-
-// LogPosition names one entry of the store's log. A revision alone would not, since a restart from old disks reuses revisions.
-type LogPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LogPosition) Reset() {
-	*x = LogPosition{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LogPosition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LogPosition) ProtoMessage() {}
-
-func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
-func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *LogPosition) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *LogPosition) GetRevision() uint64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
 }
 
 type ChangeRequest struct {
@@ -211,7 +158,7 @@ type ChangeRequest struct {
 	// What Position returned before this attempt was sent. The attempt is refused if, since then, another change has named
 	// one of its tenants, groups, servers or members, or if both pause or resume the balancer. Without this field the
 	// store does not check, so an attempt that timed out and arrives late can undo a later change.
-	BasedOn *LogPosition `protobuf:"bytes,19,opt,name=based_on,json=basedOn,proto3" json:"based_on,omitempty"`
+	BasedOn *Position `protobuf:"bytes,19,opt,name=based_on,json=basedOn,proto3" json:"based_on,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*ChangeRequest_Init
@@ -242,7 +189,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +201,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +214,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChangeRequest) GetDryRun() bool {
@@ -284,7 +231,7 @@ func (x *ChangeRequest) GetId() uint64 {
 	return 0
 }
 
-func (x *ChangeRequest) GetBasedOn() *LogPosition {
+func (x *ChangeRequest) GetBasedOn() *Position {
 	if x != nil {
 		return x.BasedOn
 	}
@@ -633,7 +580,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +592,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +605,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeResponse) GetGroup() uint64 {
@@ -694,7 +641,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +653,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +666,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Init) GetGroups() uint64 {
@@ -752,7 +699,7 @@ type CreateTenants struct {
 
 func (x *CreateTenants) Reset() {
 	*x = CreateTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +711,7 @@ func (x *CreateTenants) String() string {
 func (*CreateTenants) ProtoMessage() {}
 
 func (x *CreateTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +724,7 @@ func (x *CreateTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenants.ProtoReflect.Descriptor instead.
 func (*CreateTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateTenants) GetTenants() []uint64 {
@@ -818,7 +765,7 @@ type DeleteTenants struct {
 
 func (x *DeleteTenants) Reset() {
 	*x = DeleteTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +777,7 @@ func (x *DeleteTenants) String() string {
 func (*DeleteTenants) ProtoMessage() {}
 
 func (x *DeleteTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +790,7 @@ func (x *DeleteTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenants.ProtoReflect.Descriptor instead.
 func (*DeleteTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeleteTenants) GetTenants() []uint64 {
@@ -864,7 +811,7 @@ type MoveTenants struct {
 
 func (x *MoveTenants) Reset() {
 	*x = MoveTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +823,7 @@ func (x *MoveTenants) String() string {
 func (*MoveTenants) ProtoMessage() {}
 
 func (x *MoveTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +836,7 @@ func (x *MoveTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTenants.ProtoReflect.Descriptor instead.
 func (*MoveTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MoveTenants) GetTenants() []uint64 {
@@ -920,7 +867,7 @@ type AdvanceTenant struct {
 
 func (x *AdvanceTenant) Reset() {
 	*x = AdvanceTenant{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +879,7 @@ func (x *AdvanceTenant) String() string {
 func (*AdvanceTenant) ProtoMessage() {}
 
 func (x *AdvanceTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +892,7 @@ func (x *AdvanceTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceTenant.ProtoReflect.Descriptor instead.
 func (*AdvanceTenant) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AdvanceTenant) GetTenant() uint64 {
@@ -982,7 +929,7 @@ type LimitTenants struct {
 
 func (x *LimitTenants) Reset() {
 	*x = LimitTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +941,7 @@ func (x *LimitTenants) String() string {
 func (*LimitTenants) ProtoMessage() {}
 
 func (x *LimitTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +954,7 @@ func (x *LimitTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitTenants.ProtoReflect.Descriptor instead.
 func (*LimitTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LimitTenants) GetTenants() []uint64 {
@@ -1042,7 +989,7 @@ type MergeGroups struct {
 
 func (x *MergeGroups) Reset() {
 	*x = MergeGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1001,7 @@ func (x *MergeGroups) String() string {
 func (*MergeGroups) ProtoMessage() {}
 
 func (x *MergeGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1014,7 @@ func (x *MergeGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeGroups.ProtoReflect.Descriptor instead.
 func (*MergeGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MergeGroups) GetSources() []uint64 {
@@ -1095,7 +1042,7 @@ type SplitGroup struct {
 
 func (x *SplitGroup) Reset() {
 	*x = SplitGroup{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1054,7 @@ func (x *SplitGroup) String() string {
 func (*SplitGroup) ProtoMessage() {}
 
 func (x *SplitGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1067,7 @@ func (x *SplitGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitGroup.ProtoReflect.Descriptor instead.
 func (*SplitGroup) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SplitGroup) GetGroup() uint64 {
@@ -1149,7 +1096,7 @@ type HandOverGroups struct {
 
 func (x *HandOverGroups) Reset() {
 	*x = HandOverGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1108,7 @@ func (x *HandOverGroups) String() string {
 func (*HandOverGroups) ProtoMessage() {}
 
 func (x *HandOverGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1121,7 @@ func (x *HandOverGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverGroups.ProtoReflect.Descriptor instead.
 func (*HandOverGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HandOverGroups) GetGroups() []uint64 {
@@ -1202,7 +1149,7 @@ type RevokeCertificate struct {
 
 func (x *RevokeCertificate) Reset() {
 	*x = RevokeCertificate{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1161,7 @@ func (x *RevokeCertificate) String() string {
 func (*RevokeCertificate) ProtoMessage() {}
 
 func (x *RevokeCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1174,7 @@ func (x *RevokeCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificate.ProtoReflect.Descriptor instead.
 func (*RevokeCertificate) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevokeCertificate) GetDer() []byte {
@@ -1247,7 +1194,7 @@ type PinGroups struct {
 
 func (x *PinGroups) Reset() {
 	*x = PinGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1206,7 @@ func (x *PinGroups) String() string {
 func (*PinGroups) ProtoMessage() {}
 
 func (x *PinGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1219,7 @@ func (x *PinGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinGroups.ProtoReflect.Descriptor instead.
 func (*PinGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PinGroups) GetGroups() []uint64 {
@@ -1292,7 +1239,7 @@ type UnpinGroups struct {
 
 func (x *UnpinGroups) Reset() {
 	*x = UnpinGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1251,7 @@ func (x *UnpinGroups) String() string {
 func (*UnpinGroups) ProtoMessage() {}
 
 func (x *UnpinGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1264,7 @@ func (x *UnpinGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinGroups.ProtoReflect.Descriptor instead.
 func (*UnpinGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UnpinGroups) GetGroups() []uint64 {
@@ -1337,7 +1284,7 @@ type DrainServer struct {
 
 func (x *DrainServer) Reset() {
 	*x = DrainServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1296,7 @@ func (x *DrainServer) String() string {
 func (*DrainServer) ProtoMessage() {}
 
 func (x *DrainServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1309,7 @@ func (x *DrainServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainServer.ProtoReflect.Descriptor instead.
 func (*DrainServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainServer) GetAddress() string {
@@ -1382,7 +1329,7 @@ type UndrainServer struct {
 
 func (x *UndrainServer) Reset() {
 	*x = UndrainServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1341,7 @@ func (x *UndrainServer) String() string {
 func (*UndrainServer) ProtoMessage() {}
 
 func (x *UndrainServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1354,7 @@ func (x *UndrainServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainServer.ProtoReflect.Descriptor instead.
 func (*UndrainServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UndrainServer) GetAddress() string {
@@ -1426,7 +1373,7 @@ type PauseBalancer struct {
 
 func (x *PauseBalancer) Reset() {
 	*x = PauseBalancer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1385,7 @@ func (x *PauseBalancer) String() string {
 func (*PauseBalancer) ProtoMessage() {}
 
 func (x *PauseBalancer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1398,7 @@ func (x *PauseBalancer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseBalancer.ProtoReflect.Descriptor instead.
 func (*PauseBalancer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 // ResumeBalancer starts automatic placement again.
@@ -1463,7 +1410,7 @@ type ResumeBalancer struct {
 
 func (x *ResumeBalancer) Reset() {
 	*x = ResumeBalancer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1422,7 @@ func (x *ResumeBalancer) String() string {
 func (*ResumeBalancer) ProtoMessage() {}
 
 func (x *ResumeBalancer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1435,7 @@ func (x *ResumeBalancer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeBalancer.ProtoReflect.Descriptor instead.
 func (*ResumeBalancer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 // Rebalance runs the balancer until it has nothing left to do, even while it is paused,
@@ -1501,7 +1448,7 @@ type Rebalance struct {
 
 func (x *Rebalance) Reset() {
 	*x = Rebalance{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1460,7 @@ func (x *Rebalance) String() string {
 func (*Rebalance) ProtoMessage() {}
 
 func (x *Rebalance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1473,7 @@ func (x *Rebalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalance.ProtoReflect.Descriptor instead.
 func (*Rebalance) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 // FinalizeUpgrade raises the cluster's version to the newest that its processes can run. It fails if some cannot, or if a
@@ -1539,7 +1486,7 @@ type FinalizeUpgrade struct {
 
 func (x *FinalizeUpgrade) Reset() {
 	*x = FinalizeUpgrade{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1498,7 @@ func (x *FinalizeUpgrade) String() string {
 func (*FinalizeUpgrade) ProtoMessage() {}
 
 func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1511,7 @@ func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgrade.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgrade) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 // Build describes the binary that a process runs.
@@ -1580,7 +1527,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1539,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1552,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Build) GetName() string {
@@ -1632,7 +1579,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1591,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1604,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatusRequest) GetLeaderOnly() bool {
@@ -1695,7 +1642,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1654,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1667,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StatusResponse) GetStore() *Store {
@@ -1819,7 +1766,7 @@ type Limit struct {
 
 func (x *Limit) Reset() {
 	*x = Limit{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1778,7 @@ func (x *Limit) String() string {
 func (*Limit) ProtoMessage() {}
 
 func (x *Limit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1791,7 @@ func (x *Limit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limit.ProtoReflect.Descriptor instead.
 func (*Limit) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Limit) GetTenant() uint64 {
@@ -1880,7 +1827,7 @@ type Throttled struct {
 
 func (x *Throttled) Reset() {
 	*x = Throttled{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1839,7 @@ func (x *Throttled) String() string {
 func (*Throttled) ProtoMessage() {}
 
 func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1852,7 @@ func (x *Throttled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
 func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Throttled) GetTenant() uint64 {
@@ -1937,7 +1884,7 @@ type Offset struct {
 
 func (x *Offset) Reset() {
 	*x = Offset{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +1896,7 @@ func (x *Offset) String() string {
 func (*Offset) ProtoMessage() {}
 
 func (x *Offset) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +1909,7 @@ func (x *Offset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offset.ProtoReflect.Descriptor instead.
 func (*Offset) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Offset) GetTenant() uint64 {
@@ -2011,7 +1958,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +1970,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +1983,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Failover) GetServer() string {
@@ -2090,7 +2037,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2049,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2062,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Sample) GetUnixMs() int64 {
@@ -2176,7 +2123,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2135,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2148,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Store) GetCluster() uint64 {
@@ -2299,7 +2246,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2258,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2271,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Member) GetAddress() string {
@@ -2394,7 +2341,7 @@ type Server struct {
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2353,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2366,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Server) GetAddress() string {
@@ -2514,7 +2461,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2473,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2486,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Group) GetId() uint64 {
@@ -2624,7 +2571,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2583,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2596,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Transfer) GetKind() string {
@@ -2716,7 +2663,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2675,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2688,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type BackupResponse struct {
@@ -2753,7 +2700,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2712,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2725,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BackupResponse) GetFile() []byte {
@@ -2800,7 +2747,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2759,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2772,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RestoreRequest) GetPart() []byte {
@@ -2850,7 +2797,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2809,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2822,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type ActivityRequest struct {
@@ -2893,7 +2840,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +2852,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +2865,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ActivityRequest) GetLeaderOnly() bool {
@@ -2965,7 +2912,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +2924,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +2937,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ActivityResponse) GetSamples() []*Sample {
@@ -3050,7 +2997,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3009,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3022,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Usage) GetTenant() uint64 {
@@ -3156,7 +3103,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3115,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3128,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Event) GetNumber() uint64 {
@@ -3280,7 +3227,7 @@ type AddMember struct {
 
 func (x *AddMember) Reset() {
 	*x = AddMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3239,7 @@ func (x *AddMember) String() string {
 func (*AddMember) ProtoMessage() {}
 
 func (x *AddMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3252,7 @@ func (x *AddMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMember.ProtoReflect.Descriptor instead.
 func (*AddMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AddMember) GetAddress() string {
@@ -3334,7 +3281,7 @@ type RemoveMember struct {
 
 func (x *RemoveMember) Reset() {
 	*x = RemoveMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[46]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3293,7 @@ func (x *RemoveMember) String() string {
 func (*RemoveMember) ProtoMessage() {}
 
 func (x *RemoveMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[46]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3306,7 @@ func (x *RemoveMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMember.ProtoReflect.Descriptor instead.
 func (*RemoveMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RemoveMember) GetAddress() string {
@@ -3386,7 +3333,7 @@ type RemoveServer struct {
 
 func (x *RemoveServer) Reset() {
 	*x = RemoveServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[47]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3345,7 @@ func (x *RemoveServer) String() string {
 func (*RemoveServer) ProtoMessage() {}
 
 func (x *RemoveServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[47]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3358,7 @@ func (x *RemoveServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServer.ProtoReflect.Descriptor instead.
 func (*RemoveServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RemoveServer) GetAddress() string {
@@ -3425,19 +3372,16 @@ var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\"#\n" +
+	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"#\n" +
 	"\tNotLeader\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x11\n" +
-	"\x0fPositionRequest\"N\n" +
-	"\x10PositionResponse\x12:\n" +
-	"\bposition\x18\x01 \x01(\v2\x1e.ledgerline.tso.v1.LogPositionR\bposition\"=\n" +
-	"\vLogPosition\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xd5\f\n" +
+	"\x0fPositionRequest\"K\n" +
+	"\x10PositionResponse\x127\n" +
+	"\bposition\x18\x01 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\bposition\"\xd2\f\n" +
 	"\rChangeRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x0e\n" +
-	"\x02id\x18\x11 \x01(\x06R\x02id\x129\n" +
-	"\bbased_on\x18\x13 \x01(\v2\x1e.ledgerline.tso.v1.LogPositionR\abasedOn\x12-\n" +
+	"\x02id\x18\x11 \x01(\x06R\x02id\x126\n" +
+	"\bbased_on\x18\x13 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\abasedOn\x12-\n" +
 	"\x04init\x18\x02 \x01(\v2\x17.ledgerline.tso.v1.InitH\x00R\x04init\x12I\n" +
 	"\x0ecreate_tenants\x18\x03 \x01(\v2 .ledgerline.tso.v1.CreateTenantsH\x00R\rcreateTenants\x12I\n" +
 	"\x0edelete_tenants\x18\x04 \x01(\v2 .ledgerline.tso.v1.DeleteTenantsH\x00R\rdeleteTenants\x12C\n" +
@@ -3675,111 +3619,111 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
 	(*NotLeader)(nil),         // 0: ledgerline.tso.v1.NotLeader
 	(*PositionRequest)(nil),   // 1: ledgerline.tso.v1.PositionRequest
 	(*PositionResponse)(nil),  // 2: ledgerline.tso.v1.PositionResponse
-	(*LogPosition)(nil),       // 3: ledgerline.tso.v1.LogPosition
-	(*ChangeRequest)(nil),     // 4: ledgerline.tso.v1.ChangeRequest
-	(*ChangeResponse)(nil),    // 5: ledgerline.tso.v1.ChangeResponse
-	(*Init)(nil),              // 6: ledgerline.tso.v1.Init
-	(*CreateTenants)(nil),     // 7: ledgerline.tso.v1.CreateTenants
-	(*DeleteTenants)(nil),     // 8: ledgerline.tso.v1.DeleteTenants
-	(*MoveTenants)(nil),       // 9: ledgerline.tso.v1.MoveTenants
-	(*AdvanceTenant)(nil),     // 10: ledgerline.tso.v1.AdvanceTenant
-	(*LimitTenants)(nil),      // 11: ledgerline.tso.v1.LimitTenants
-	(*MergeGroups)(nil),       // 12: ledgerline.tso.v1.MergeGroups
-	(*SplitGroup)(nil),        // 13: ledgerline.tso.v1.SplitGroup
-	(*HandOverGroups)(nil),    // 14: ledgerline.tso.v1.HandOverGroups
-	(*RevokeCertificate)(nil), // 15: ledgerline.tso.v1.RevokeCertificate
-	(*PinGroups)(nil),         // 16: ledgerline.tso.v1.PinGroups
-	(*UnpinGroups)(nil),       // 17: ledgerline.tso.v1.UnpinGroups
-	(*DrainServer)(nil),       // 18: ledgerline.tso.v1.DrainServer
-	(*UndrainServer)(nil),     // 19: ledgerline.tso.v1.UndrainServer
-	(*PauseBalancer)(nil),     // 20: ledgerline.tso.v1.PauseBalancer
-	(*ResumeBalancer)(nil),    // 21: ledgerline.tso.v1.ResumeBalancer
-	(*Rebalance)(nil),         // 22: ledgerline.tso.v1.Rebalance
-	(*FinalizeUpgrade)(nil),   // 23: ledgerline.tso.v1.FinalizeUpgrade
-	(*Build)(nil),             // 24: ledgerline.tso.v1.Build
-	(*StatusRequest)(nil),     // 25: ledgerline.tso.v1.StatusRequest
-	(*StatusResponse)(nil),    // 26: ledgerline.tso.v1.StatusResponse
-	(*Limit)(nil),             // 27: ledgerline.tso.v1.Limit
-	(*Throttled)(nil),         // 28: ledgerline.tso.v1.Throttled
-	(*Offset)(nil),            // 29: ledgerline.tso.v1.Offset
-	(*Failover)(nil),          // 30: ledgerline.tso.v1.Failover
-	(*Sample)(nil),            // 31: ledgerline.tso.v1.Sample
-	(*Store)(nil),             // 32: ledgerline.tso.v1.Store
-	(*Member)(nil),            // 33: ledgerline.tso.v1.Member
-	(*Server)(nil),            // 34: ledgerline.tso.v1.Server
-	(*Group)(nil),             // 35: ledgerline.tso.v1.Group
-	(*Transfer)(nil),          // 36: ledgerline.tso.v1.Transfer
-	(*BackupRequest)(nil),     // 37: ledgerline.tso.v1.BackupRequest
-	(*BackupResponse)(nil),    // 38: ledgerline.tso.v1.BackupResponse
-	(*RestoreRequest)(nil),    // 39: ledgerline.tso.v1.RestoreRequest
-	(*RestoreResponse)(nil),   // 40: ledgerline.tso.v1.RestoreResponse
-	(*ActivityRequest)(nil),   // 41: ledgerline.tso.v1.ActivityRequest
-	(*ActivityResponse)(nil),  // 42: ledgerline.tso.v1.ActivityResponse
-	(*Usage)(nil),             // 43: ledgerline.tso.v1.Usage
-	(*Event)(nil),             // 44: ledgerline.tso.v1.Event
-	(*AddMember)(nil),         // 45: ledgerline.tso.v1.AddMember
-	(*RemoveMember)(nil),      // 46: ledgerline.tso.v1.RemoveMember
-	(*RemoveServer)(nil),      // 47: ledgerline.tso.v1.RemoveServer
+	(*ChangeRequest)(nil),     // 3: ledgerline.tso.v1.ChangeRequest
+	(*ChangeResponse)(nil),    // 4: ledgerline.tso.v1.ChangeResponse
+	(*Init)(nil),              // 5: ledgerline.tso.v1.Init
+	(*CreateTenants)(nil),     // 6: ledgerline.tso.v1.CreateTenants
+	(*DeleteTenants)(nil),     // 7: ledgerline.tso.v1.DeleteTenants
+	(*MoveTenants)(nil),       // 8: ledgerline.tso.v1.MoveTenants
+	(*AdvanceTenant)(nil),     // 9: ledgerline.tso.v1.AdvanceTenant
+	(*LimitTenants)(nil),      // 10: ledgerline.tso.v1.LimitTenants
+	(*MergeGroups)(nil),       // 11: ledgerline.tso.v1.MergeGroups
+	(*SplitGroup)(nil),        // 12: ledgerline.tso.v1.SplitGroup
+	(*HandOverGroups)(nil),    // 13: ledgerline.tso.v1.HandOverGroups
+	(*RevokeCertificate)(nil), // 14: ledgerline.tso.v1.RevokeCertificate
+	(*PinGroups)(nil),         // 15: ledgerline.tso.v1.PinGroups
+	(*UnpinGroups)(nil),       // 16: ledgerline.tso.v1.UnpinGroups
+	(*DrainServer)(nil),       // 17: ledgerline.tso.v1.DrainServer
+	(*UndrainServer)(nil),     // 18: ledgerline.tso.v1.UndrainServer
+	(*PauseBalancer)(nil),     // 19: ledgerline.tso.v1.PauseBalancer
+	(*ResumeBalancer)(nil),    // 20: ledgerline.tso.v1.ResumeBalancer
+	(*Rebalance)(nil),         // 21: ledgerline.tso.v1.Rebalance
+	(*FinalizeUpgrade)(nil),   // 22: ledgerline.tso.v1.FinalizeUpgrade
+	(*Build)(nil),             // 23: ledgerline.tso.v1.Build
+	(*StatusRequest)(nil),     // 24: ledgerline.tso.v1.StatusRequest
+	(*StatusResponse)(nil),    // 25: ledgerline.tso.v1.StatusResponse
+	(*Limit)(nil),             // 26: ledgerline.tso.v1.Limit
+	(*Throttled)(nil),         // 27: ledgerline.tso.v1.Throttled
+	(*Offset)(nil),            // 28: ledgerline.tso.v1.Offset
+	(*Failover)(nil),          // 29: ledgerline.tso.v1.Failover
+	(*Sample)(nil),            // 30: ledgerline.tso.v1.Sample
+	(*Store)(nil),             // 31: ledgerline.tso.v1.Store
+	(*Member)(nil),            // 32: ledgerline.tso.v1.Member
+	(*Server)(nil),            // 33: ledgerline.tso.v1.Server
+	(*Group)(nil),             // 34: ledgerline.tso.v1.Group
+	(*Transfer)(nil),          // 35: ledgerline.tso.v1.Transfer
+	(*BackupRequest)(nil),     // 36: ledgerline.tso.v1.BackupRequest
+	(*BackupResponse)(nil),    // 37: ledgerline.tso.v1.BackupResponse
+	(*RestoreRequest)(nil),    // 38: ledgerline.tso.v1.RestoreRequest
+	(*RestoreResponse)(nil),   // 39: ledgerline.tso.v1.RestoreResponse
+	(*ActivityRequest)(nil),   // 40: ledgerline.tso.v1.ActivityRequest
+	(*ActivityResponse)(nil),  // 41: ledgerline.tso.v1.ActivityResponse
+	(*Usage)(nil),             // 42: ledgerline.tso.v1.Usage
+	(*Event)(nil),             // 43: ledgerline.tso.v1.Event
+	(*AddMember)(nil),         // 44: ledgerline.tso.v1.AddMember
+	(*RemoveMember)(nil),      // 45: ledgerline.tso.v1.RemoveMember
+	(*RemoveServer)(nil),      // 46: ledgerline.tso.v1.RemoveServer
+	(*Position)(nil),          // 47: ledgerline.tso.v1.Position
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
-	3,  // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.LogPosition
-	3,  // 1: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.LogPosition
-	6,  // 2: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
-	7,  // 3: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
-	8,  // 4: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
-	9,  // 5: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
-	10, // 6: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
-	11, // 7: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
-	12, // 8: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
-	13, // 9: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
-	14, // 10: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
-	16, // 11: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
-	17, // 12: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
-	18, // 13: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
-	19, // 14: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
-	20, // 15: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
-	21, // 16: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
-	22, // 17: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
-	23, // 18: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
-	45, // 19: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
-	46, // 20: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
-	47, // 21: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
-	15, // 22: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
-	36, // 23: ledgerline.tso.v1.ChangeResponse.plan:type_name -> ledgerline.tso.v1.Transfer
-	32, // 24: ledgerline.tso.v1.StatusResponse.store:type_name -> ledgerline.tso.v1.Store
-	34, // 25: ledgerline.tso.v1.StatusResponse.servers:type_name -> ledgerline.tso.v1.Server
-	35, // 26: ledgerline.tso.v1.StatusResponse.groups:type_name -> ledgerline.tso.v1.Group
-	36, // 27: ledgerline.tso.v1.StatusResponse.transfers:type_name -> ledgerline.tso.v1.Transfer
-	30, // 28: ledgerline.tso.v1.StatusResponse.failovers:type_name -> ledgerline.tso.v1.Failover
-	31, // 29: ledgerline.tso.v1.StatusResponse.samples:type_name -> ledgerline.tso.v1.Sample
-	29, // 30: ledgerline.tso.v1.StatusResponse.offsets:type_name -> ledgerline.tso.v1.Offset
-	27, // 31: ledgerline.tso.v1.StatusResponse.limits:type_name -> ledgerline.tso.v1.Limit
-	28, // 32: ledgerline.tso.v1.StatusResponse.throttled:type_name -> ledgerline.tso.v1.Throttled
-	33, // 33: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
-	24, // 34: ledgerline.tso.v1.Member.build:type_name -> ledgerline.tso.v1.Build
-	24, // 35: ledgerline.tso.v1.Server.build:type_name -> ledgerline.tso.v1.Build
-	31, // 36: ledgerline.tso.v1.ActivityResponse.samples:type_name -> ledgerline.tso.v1.Sample
-	43, // 37: ledgerline.tso.v1.ActivityResponse.tenants:type_name -> ledgerline.tso.v1.Usage
-	43, // 38: ledgerline.tso.v1.ActivityResponse.groups:type_name -> ledgerline.tso.v1.Usage
-	43, // 39: ledgerline.tso.v1.ActivityResponse.servers:type_name -> ledgerline.tso.v1.Usage
-	44, // 40: ledgerline.tso.v1.ActivityResponse.events:type_name -> ledgerline.tso.v1.Event
-	25, // 41: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	41, // 42: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
+	47, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
+	47, // 1: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
+	5,  // 2: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
+	6,  // 3: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
+	7,  // 4: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
+	8,  // 5: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
+	9,  // 6: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
+	10, // 7: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
+	11, // 8: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
+	12, // 9: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
+	13, // 10: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
+	15, // 11: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
+	16, // 12: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
+	17, // 13: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
+	18, // 14: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
+	19, // 15: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
+	20, // 16: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
+	21, // 17: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
+	22, // 18: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
+	44, // 19: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
+	45, // 20: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
+	46, // 21: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
+	14, // 22: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
+	35, // 23: ledgerline.tso.v1.ChangeResponse.plan:type_name -> ledgerline.tso.v1.Transfer
+	31, // 24: ledgerline.tso.v1.StatusResponse.store:type_name -> ledgerline.tso.v1.Store
+	33, // 25: ledgerline.tso.v1.StatusResponse.servers:type_name -> ledgerline.tso.v1.Server
+	34, // 26: ledgerline.tso.v1.StatusResponse.groups:type_name -> ledgerline.tso.v1.Group
+	35, // 27: ledgerline.tso.v1.StatusResponse.transfers:type_name -> ledgerline.tso.v1.Transfer
+	29, // 28: ledgerline.tso.v1.StatusResponse.failovers:type_name -> ledgerline.tso.v1.Failover
+	30, // 29: ledgerline.tso.v1.StatusResponse.samples:type_name -> ledgerline.tso.v1.Sample
+	28, // 30: ledgerline.tso.v1.StatusResponse.offsets:type_name -> ledgerline.tso.v1.Offset
+	26, // 31: ledgerline.tso.v1.StatusResponse.limits:type_name -> ledgerline.tso.v1.Limit
+	27, // 32: ledgerline.tso.v1.StatusResponse.throttled:type_name -> ledgerline.tso.v1.Throttled
+	32, // 33: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
+	23, // 34: ledgerline.tso.v1.Member.build:type_name -> ledgerline.tso.v1.Build
+	23, // 35: ledgerline.tso.v1.Server.build:type_name -> ledgerline.tso.v1.Build
+	30, // 36: ledgerline.tso.v1.ActivityResponse.samples:type_name -> ledgerline.tso.v1.Sample
+	42, // 37: ledgerline.tso.v1.ActivityResponse.tenants:type_name -> ledgerline.tso.v1.Usage
+	42, // 38: ledgerline.tso.v1.ActivityResponse.groups:type_name -> ledgerline.tso.v1.Usage
+	42, // 39: ledgerline.tso.v1.ActivityResponse.servers:type_name -> ledgerline.tso.v1.Usage
+	43, // 40: ledgerline.tso.v1.ActivityResponse.events:type_name -> ledgerline.tso.v1.Event
+	24, // 41: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	40, // 42: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
 	1,  // 43: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
-	4,  // 44: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	37, // 45: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
-	39, // 46: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
-	26, // 47: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	42, // 48: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
+	3,  // 44: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	36, // 45: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	38, // 46: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	25, // 47: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	41, // 48: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
 	2,  // 49: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
-	5,  // 50: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	38, // 51: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
-	40, // 52: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	4,  // 50: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	37, // 51: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	39, // 52: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
 	47, // [47:53] is the sub-list for method output_type
 	41, // [41:47] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
@@ -3792,7 +3736,8 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 	if File_ledgerline_tso_v1_admin_proto != nil {
 		return
 	}
-	file_ledgerline_tso_v1_admin_proto_msgTypes[4].OneofWrappers = []any{
+	file_ledgerline_tso_v1_oracle_proto_init()
+	file_ledgerline_tso_v1_admin_proto_msgTypes[3].OneofWrappers = []any{
 		(*ChangeRequest_Init)(nil),
 		(*ChangeRequest_CreateTenants)(nil),
 		(*ChangeRequest_DeleteTenants)(nil),
@@ -3821,7 +3766,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
