@@ -21,11 +21,9 @@ bool story;
 mtype = {
 	every_member,    /* The next change waits until every member has saved this one, and not just a majority. */
 	removed_member,  /* It also waits for the member that this one removed. */
-	as_committed,    /* A member has saved a change only once its disk also says that the change is committed. */
 	truly_destroyed, /* A disk that the operator has declared destroyed is never started again. */
-	latest_known,    /* A member takes no part in a restart from a log that lacks the membership which it has applied. */
-	latest_majority, /* A restart needs a majority of the last membership in the elected log, committed or not. */
-	removed_abstain, /* A member that has applied its own removal does not vote in a restart, unless the candidate has applied its return. */
+	agree_on_latest, /* In a restart, members vote only if they agree on the latest membership, and for no log that is older than it. */
+	latest_members,  /* Only members of that membership vote, and a log that holds it counts their votes by it, committed or not. */
 	offsets_wait,    /* An offset is not put in use until a removed member has saved its removal. */
 	one_old_disk     /* A disk goes back in time only if every other old disk has taken a leader's log since. */
 };
@@ -42,7 +40,9 @@ typedef Log {
 	unsigned previous : 4; /* The members before the last change. */
 	unsigned unsaved : 4;  /* Those that have yet to save the last change. */
 	unsigned since : 3;    /* The log that made that change. */
-	unsigned changed : 3;  /* The later of that log and the one that opened the last era. */
+	unsigned prior : 3;    /* The log that made the change before. That change has settled. */
+	unsigned lineage : 7;  /* The logs that made all the changes. */
+	unsigned changed : 3;  /* The later of since and the log that opened the last era. */
 	unsigned announced : 1
 };
 Log log[STORY_ENTRIES + 1];
@@ -59,7 +59,7 @@ bool used;    /* The announced offset is in use. */
 #define applied(m) (has(sure, m) -> disk[m] : log[disk[m]].base)
 
 /* These last only for one step. */
-byte m, n, k, set, willing, voters;
+byte m, n, k, set, latest, willing;
 hidden byte was_disk, was_sure, was_old, was_running;
 
 inline choose(v, least, most) {
@@ -73,7 +73,8 @@ inline choose(v, least, most) {
 inline copy(to, from) {
 	log[to].era = log[from].era; log[to].announced = log[from].announced;
 	log[to].members = log[from].members; log[to].previous = log[from].previous; log[to].unsaved = log[from].unsaved;
-	log[to].since = log[from].since; log[to].changed = log[from].changed
+	log[to].since = log[from].since; log[to].changed = log[from].changed;
+	log[to].prior = log[from].prior; log[to].lineage = log[from].lineage
 }
 
 inline append(parent, known) { last++; copy(last, parent); log[last].base = known }
@@ -97,6 +98,7 @@ inline change() {
 		fi;
 		append(head, head); head = last;
 		log[head].previous = log[head].members; log[head].members = log[head].members ^ 1 << m;
+		log[head].prior = log[head].since; log[head].lineage = log[head].lineage | 1 << head;
 		log[head].unsaved = log[head].members | log[head].previous; log[head].since = head; log[head].changed = head
 	:: else
 	fi
@@ -124,17 +126,18 @@ inline destroy() {
 	fi
 }
 
-/* In a restart, the processes in set enter a new era and elect m. A candidate counts votes by the membership that it
- * has applied, which may be one behind its log. */
-#define lacks(v) (log[applied(m)].since != log[applied(v)].since && rank(log[disk[m]].changed) < rank(log[applied(v)].changed))
-#define agrees(v) (disk[v] != 0 && !(lacks(v) && kept(latest_known)))
-#define added_again(v) (has(log[applied(m)].members, v) && rank(log[applied(v)].changed) < rank(log[applied(m)].since))
-#define abstains(v) (has(log[applied(v)].previous & ~log[applied(v)].members, v) && !added_again(v) && kept(removed_abstain))
-#define votes(v) (rank(disk[v]) <= rank(disk[m]) && !abstains(v))
-#define elected(set) (has(set & log[applied(m)].members, m) && !(set & ~willing) && majority(set & voters, log[applied(m)].members))
-#define may_open(set) (majority(set, log[disk[m]].members) || !kept(latest_majority))
+/* In a restart, the processes in set enter a new era and elect the log of m, which m may have handed over to one of them.
+ * They go by one latest membership, of which any process may have told them. A log is stale if it lacks a settled change. */
+#define includes(a, b) has(log[a].lineage, log[b].prior)
+#define accepts(v) (includes(latest, applied(v)) && (!includes(applied(v), latest) || rank(latest) >= rank(log[applied(v)].changed)))
+#define stale(v) (!includes(counted(v), latest))
+#define counted(v) (has(log[disk[v]].lineage & ~log[applied(v)].lineage, log[latest].since) && kept(latest_members) -> disk[v] : applied(v))
+#define votes(v) (disk[v] != 0 && (rank(disk[v]) <= rank(disk[m]) || stale(v)) && (accepts(v) || !kept(agree_on_latest)) && (has(log[latest].members, v) || !kept(latest_members)))
+#define stands (has(commits, latest) && log[latest].changed == latest && disk[m] != 0 && accepts(m) && !stale(m) && rank(disk[m]) >= rank(latest))
+#define elected(set) (!(set & ~willing) && majority(set, log[counted(m)].members))
+#define may_open(set) (majority(set, log[disk[m]].members) || !kept(latest_members))
 
-inline canvass() { willing = each(agrees); voters = each(votes) }
+inline canvass() { willing = (stands -> each(votes) : 0) }
 
 #define may_go_back(v) (!(old & ~(1 << (v))) || !kept(one_old_disk))
 
@@ -151,14 +154,18 @@ inline restart() {
 		:: else
 		fi
 	fi;
-	choose(m, 0, ADDRESSES - 1); canvass(); choose(set, 3, 15);
+	choose(m, 0, ADDRESSES - 1); choose(latest, 1, last); canvass(); choose(set, 3, (willing -> 15 : 3));
 	if
 	:: elected(set) && !(old & ~set) ->
-		running = running & ~set; n = disk[m]; k = applied(m);
+		running = running & ~set; n = disk[m]; k = counted(m);
+		if
+		:: has(set, m)
+		:: else -> choose(m, 0, ADDRESSES - 1); m = (has(set, m) -> m : (has(set, 0) -> 0 : (has(set, 1) -> 1 : 2)))
+		fi;
 		append(n, k); log[last].era = last; write(m, last, 0);
 		if
 		:: skip
-		:: !story && (majority(set, log[n].members) || !kept(latest_majority)) -> log[last].changed = last; log[last].base = n; head = last; committed = n; commits = commits | 1 << n; running = set
+		:: !story && (majority(set, log[n].members) || !kept(latest_members)) -> log[last].changed = last; log[last].base = n; head = last; committed = n; commits = commits | 1 << n; running = set
 		fi
 	:: else
 	fi
@@ -171,13 +178,18 @@ inline restart() {
  * another. If the new era lacked an offset, the tenant's timestamps would go back too. */
 inline judge_restarts() {
 	for (m : 0 .. ADDRESSES - 1) {
-		canvass();
-		for (set : 3 .. 15) {
-			if
-			:: elected(set) && may_open(set) && (survives(running & ~set) || used && !log[disk[m]].announced) ->
-				receive(2, highest); receive(1, highest)
-			:: else
-			fi
+		for (latest : 1 .. last) {
+			canvass(); set = willing; /* Every subset of the willing is tried. */
+			do
+			:: set == 0 -> break
+			:: else ->
+				if
+				:: elected(set) && may_open(set) && (survives(running & ~set) || used && !log[disk[m]].announced) ->
+					receive(2, highest); receive(1, highest)
+				:: else
+				fi;
+				set = (set - 1) & willing
+			od
 		}
 	}
 }
@@ -199,7 +211,8 @@ inline judge() {
 }
 
 #define follows(v) (disk[v] == head && has(running, v))
-#define saved(v) (has(running, v) && log[(kept(as_committed) -> applied(v) : disk[v])].since == log[head].since)
+/* A disk must also say that the change is committed. That is slack: within these bounds, latest_members would be enough. */
+#define saved(v) (has(running, v) && log[applied(v)].since == log[head].since)
 
 /* The leader acts as soon as it may, since acting later allows nothing more. */
 inline lead() {
@@ -215,13 +228,13 @@ inline lead() {
 	fi
 }
 
-inline clear() { m = 0; n = 0; k = 0; set = 0; willing = 0; voters = 0 }
+inline clear() { m = 0; n = 0; k = 0; set = 0; latest = 0; willing = 0 }
 
 active proctype world() {
 	atomic {
 		last = 1; head = 1; committed = 1; commits = 2;
 		if :: set = 7; story = true :: set = 7 :: set = 15 fi;
-		log[1].members = set; log[1].previous = set; log[1].base = 1; log[1].since = 1; log[1].changed = 1;
+		log[1].members = set; log[1].previous = set; log[1].base = 1; log[1].since = 1; log[1].changed = 1; log[1].prior = 1; log[1].lineage = 2;
 		disk[0] = 1; disk[1] = 1; disk[2] = 1; disk[3] = has(set, 3); sure = set; running = set; set = 0
 	};
 end:	do

@@ -1,5 +1,5 @@
 /* The two promises, judged only from what one tenant's clients send and receive.
- * These are the only assertions in any model. */
+ * Only starts.pml has another assertion. */
 
 /* Each model lists its rules. With -DDROP=rule, the model breaks that one rule. */
 #ifndef DROP
