@@ -63,6 +63,7 @@ var access = map[string]trust.Role{
 	"/ledgerline.tso.v1.Admin/Position": trust.Operator,
 	"/ledgerline.tso.v1.Admin/Change":   trust.Operator,
 	"/ledgerline.tso.v1.Admin/Backup":   trust.Operator,
+	"/ledgerline.tso.v1.Admin/Overrule": trust.Operator,
 	"/ledgerline.tso.v1.Admin/Restore":  trust.Operator,
 }
 

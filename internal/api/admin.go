@@ -87,6 +87,12 @@ func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tso
 	return &tsov1.ChangeResponse{Group: uint64(outcome.Group)}, nil
 }
 
+func (s *adminService) Overrule(ctx context.Context, p *tsov1.OverruleRequest) (*tsov1.OverruleResponse, error) {
+	overruled := s.store.Overrule(convert.Strings[ids.Address](p.Addresses))
+	s.log.Warn("an operator overruled witnesses", "by", identityOf(ctx), "witnesses", overruled)
+	return &tsov1.OverruleResponse{Addresses: convert.Strings[string](overruled)}, nil
+}
+
 func (s *adminService) rebalance(ctx context.Context, p *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
 	began := time.Now()
 	ops, err := s.store.Rebalance(ctx, basisOf(p), p.DryRun)

@@ -85,6 +85,8 @@ type Store interface {
 	BoundOfDeleted(tenants []ids.TenantID) (stamp.Timestamp, error)
 	// ConfirmLead returns nil if this member leads the store and has applied every entry committed before the call.
 	ConfirmLead() error
+	// Overrule makes this member disregard some witnesses, or all that it hears, and returns their addresses.
+	Overrule(witnesses []ids.Address) []ids.Address
 	Status() store.Status
 	Activity(of store.Subject) store.Activity
 	// Note adds an event to the cluster's history, without waiting for the event to be saved.

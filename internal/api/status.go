@@ -22,6 +22,9 @@ func StatusToProto(s store.Status) *tsov1.StatusResponse {
 			UnixMs: s.Time.Time().UnixMilli(), ClockOffsetMs: s.ClockOffset.Milliseconds(), SaveUs: s.SaveTime.Microseconds(),
 			ClusterVersion: uint32(s.Version),
 			MemberChange:   s.MemberChange,
+			Witnesses: convert.Each(s.Witnesses, func(w store.Witness) *tsov1.Witness {
+				return &tsov1.Witness{Address: string(w.Address), Remembers: w.Remembers}
+			}),
 		},
 		Servers:        convert.Each(s.Servers, serverToProto),
 		Groups:         convert.Each(s.Groups, groupToProto),

@@ -352,6 +352,12 @@ func (n *memberNode) readCurrent(read func() *catalog.Error) error {
 	}
 }
 
+// Overrule implements api.Store.
+func (n *memberNode) Overrule(witnesses []ids.Address) (overruled []ids.Address) {
+	n.do(func(now clock.Instant) { overruled = n.member.Overrule(now, witnesses) })
+	return overruled
+}
+
 // Status implements api.Store.
 func (n *memberNode) Status() store.Status { return n.member.Status(n.do) }
 

@@ -21,7 +21,7 @@ var senders = map[string]trust.Role{
 	"Probe": trust.Store, "Detour": trust.Store, "Grant": trust.Store, "Deltas": trust.Store, "Raised": trust.Store,
 	"ClockQuery": trust.Store, "Watch": trust.Store, "Membership": trust.Store,
 
-	"Renew": trust.Server, "Proposal": trust.Server, "Requests": trust.Server, "KeysRevision": trust.Server, "ClockAnswer": trust.Server,
+	"Testimony": trust.Server, "Renew": trust.Server, "Proposal": trust.Server, "Requests": trust.Server, "KeysRevision": trust.Server, "ClockAnswer": trust.Server,
 
 	"Replies": trust.Process, "Load": trust.Process, "Unheard": trust.Process,
 }

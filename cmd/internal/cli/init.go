@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -8,6 +9,8 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
+
+const overruleUsage = "go ahead though running processes remember an earlier cluster"
 
 func init() {
 	var layout tsov1.Init
@@ -21,7 +24,13 @@ tenants 1 to T. Tenant t goes in group (t-1)%G+1. Start the servers first.`,
 	}
 	cmd.Flags().Uint64Var(&layout.Groups, "groups", 0, "groups to make")
 	cmd.Flags().Uint64Var(&layout.Tenants, "tenants", 0, "tenants to make")
-	root.AddCommand(change(require(cmd, "groups"), func(req *tsov1.ChangeRequest, _ []string) (string, error) {
+	overrule := cmd.Flags().Bool("overrule", false, overruleUsage)
+	root.AddCommand(changeAfterLooking(require(cmd, "groups"), func(ctx context.Context, store admin.Client, req *tsov1.ChangeRequest, _ []string) (string, error) {
+		if *overrule && !req.DryRun {
+			if err := store.OverruleAll(ctx); err != nil {
+				return "", err
+			}
+		}
 		req.Operation = &tsov1.ChangeRequest_Init{Init: &layout}
 		return fmt.Sprintf("initialised with %s in %s", admin.Count(int(layout.Tenants), "tenant"), admin.Count(int(layout.Groups), "group")), nil
 	}))

@@ -14,8 +14,8 @@ import (
 )
 
 // oldCopies is the one hazard of a change of members that the store cannot guard against; see docs/guarantees.md.
-const oldCopies = `Destroy every copy or snapshot of a store disk that was made before this change. If a majority
-of the earlier members were ever started from such disks, they would run as a second store.`
+const oldCopies = `Destroy every copy or snapshot of a store disk that was made before this change. If a majority of the
+earlier members started from such disks, cut off from the rest, they would run as a second store.`
 
 func init() {
 	var destroyed []string
@@ -33,6 +33,21 @@ members learn of it by themselves, and keep their command lines.
 	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_AddMember{AddMember: &tsov1.AddMember{Address: args[0], Destroyed: destroyed}}
 		return fmt.Sprintf("added %s to the store\n%s", args[0], oldCopies), node.CheckAddress(args[0])
+	})
+	overrule := operate(&cobra.Command{
+		Use:   "overrule ADDRESS...",
+		Short: "Let the store restart though a process remembers what its disks lack",
+		Long: `A witness is a running member or server that remembers a cluster, a membership or a log entry which the
+store's disks lack. The store does not restart while it hears one, and tso status lists them.
+
+Overrule a witness only if it is lying, as a stolen server might, or if what it remembers is gone for
+good. Commands that only the witness remembers are then undone, and if one was an advance, that
+tenant's timestamps go back. Give --store every member; each disregards the witness for ten minutes.`,
+		Example: `  tso member overrule 127.0.0.1:7101`,
+		Args:    cobra.MinimumNArgs(1),
+	}, func(ctx context.Context, store admin.Client, args []string) (result, error) {
+		overruled, err := store.Overrule(ctx, args)
+		return result{"overruled " + strings.Join(overruled, ", "), map[string]any{"overruled": overruled}}, err
 	})
 	remove := changeAfterLooking(&cobra.Command{
 		Use:   "remove ADDRESS",
@@ -56,7 +71,7 @@ One that is down or failing cannot. To remove it is to declare that its disk has
 	for _, cmd := range []*cobra.Command{add, remove} {
 		cmd.Flags().StringSliceVar(&destroyed, "destroyed", nil, "do not wait for these members to save the last change: they are down, and you have destroyed their disks")
 	}
-	root.AddCommand(family("member", "Add and remove members of the store", add, remove))
+	root.AddCommand(family("member", "Add and remove members of the store", add, remove, overrule))
 }
 
 // describeRemoval returns what to say once an address is no member's. Removing an address that never was one succeeds,

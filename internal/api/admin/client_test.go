@@ -56,6 +56,8 @@ func (m *member) Activity(store.Subject) store.Activity { return store.Activity{
 
 func (m *member) Note(catalog.Event) {}
 
+func (m *member) Overrule([]ids.Address) []ids.Address { return nil }
+
 func (m *member) Plan(op catalog.Operation) ([]*catalog.Transfer, error) {
 	c := catalog.New()
 	c.Applied = m.Position()

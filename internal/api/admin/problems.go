@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -66,6 +67,8 @@ func (r Report) Faults() []string {
 	if r.Store.MemberChange != "" {
 		p = append(p, "The "+r.Store.MemberChange+".")
 	}
+	note(&p, "The store's disks lack what is remembered by %s. Bring back the disks that have it, or restore a backup; do not `tso init`. See `tso member overrule --help`.",
+		"running peer", slices.Sorted(maps.Keys(r.Store.Witnesses)))
 	servers := func(state string) []string {
 		return pick(r.Servers, func(s Server) (string, bool) { return s.Address, s.State() == state })
 	}
@@ -101,8 +104,8 @@ func (r Report) Faults() []string {
 	if r.Store.Leader != "" && len(r.Servers) == 0 {
 		p = append(p, "No server has registered. Start some with `tso serve`.")
 	}
-	if r.Store.Leader != "" && len(r.Groups) == 0 {
-		p = append(p, "There are no groups yet. Make them with `tso init`.")
+	if r.Store.Leader != "" && len(r.Groups) == 0 && len(r.Store.Witnesses) == 0 {
+		p = append(p, "There are no groups yet. Make them with `tso init` or, if this cluster replaces a lost one, with `tso restore`.")
 	}
 	return p
 }

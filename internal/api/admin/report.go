@@ -41,6 +41,8 @@ type Store struct {
 	Time     time.Time `json:"time"`
 	// MemberChange says what an operator's change of members is waiting for, if one is.
 	MemberChange string `json:"member_change,omitempty"`
+	// Witnesses maps each process that the store is waiting on to what that process remembers.
+	Witnesses map[string]string `json:"witnesses,omitempty"`
 
 	ClusterVersion uint32 `json:"cluster_version"`
 
@@ -118,7 +120,10 @@ type Failover struct {
 // NewReport diagnoses a status.
 func NewReport(p *tsov1.StatusResponse) Report {
 	store, alive := p.GetStore(), map[string]bool{}
-	now := store.GetUnixMs()
+	now, witnesses := store.GetUnixMs(), map[string]string{}
+	for _, w := range store.GetWitnesses() {
+		witnesses[w.Address] = w.Remembers
+	}
 	r := Report{
 		Store: Store{
 			Cluster: fmt.Sprintf("%016x", store.GetCluster()), Reporter: store.GetReporter(), Leader: store.GetLeader(),
@@ -127,7 +132,7 @@ func NewReport(p *tsov1.StatusResponse) Report {
 			Members: list(store.GetMembers(), func(m *tsov1.Member) Member {
 				return Member{m.Address, m.Voter, m.Reachable, memberState(m, store.Leader), buildOf(m.Build)}
 			}),
-			ClusterVersion: store.GetClusterVersion(),
+			ClusterVersion: store.GetClusterVersion(), Witnesses: witnesses,
 		},
 		Transfers:      Transfers(p.Transfers),
 		BalancerPaused: p.BalancerPaused,

@@ -13,14 +13,17 @@ const (
 	// A store forms with 3 or 5 members. It has one fewer or one more while a member is being replaced.
 	MinMembers = 2
 	MaxMembers = 6
+	// maxEarlier keeps a Membership within one datagram.
+	maxEarlier = 2 * MaxMembers
 )
 
 // Membership says which processes make up the store. The store's leader decides each step of a change
 // (see members.go in package store), and the catalog records it. The slices are replaced, never changed in place.
 type Membership struct {
-	Members []ids.Address `cbor:"1,keyasint"`           // Sorted. Every majority is a majority of these.
-	Since   ids.Position  `cbor:"2,keyasint"`           // The entry that last changed Members, or formed the cluster.
-	Changes uint64        `cbor:"3,keyasint,omitempty"` // How often Members has changed.
+	Members []ids.Address  `cbor:"1,keyasint"`           // Sorted. Every majority is a majority of these.
+	Since   ids.Position   `cbor:"2,keyasint"`           // The entry that last changed Members, or formed the cluster.
+	Changes uint64         `cbor:"3,keyasint,omitempty"` // How often Members has changed.
+	Earlier []ids.Position `cbor:"8,keyasint,omitempty"` // The entries that made the changes before the last, oldest first.
 
 	// These two follow the log, but count toward no majority.
 	Joining ids.Address `cbor:"4,keyasint,omitempty"` // A newcomer that is catching up.
@@ -29,8 +32,7 @@ type Membership struct {
 	// Unsaved lists the members, and Leaving, that have yet to save the last change.
 	Unsaved []ids.Address `cbor:"6,keyasint,omitempty"`
 
-	// Updated is the last entry that altered any field, or opened an era. Of two memberships, the one that was updated
-	// later is in force, even if a restart from old disks has undone a change.
+	// Updated is the last entry that altered any field, or opened an era.
 	Updated ids.Position `cbor:"7,keyasint"`
 }
 
@@ -46,6 +48,32 @@ func (m *Membership) Followers() []ids.Address {
 // Follows reports whether an address is among the Followers.
 func (m *Membership) Follows(address ids.Address) bool {
 	return m.Has(address) || address != "" && (address == m.Joining || address == m.Leaving)
+}
+
+// settled returns the entry that made the last change which every member has saved, or zero if there is none. A change
+// begins only when the one before it has settled.
+func (m *Membership) settled() ids.Position {
+	switch {
+	case m.Changes > 0 && len(m.Unsaved) == 0:
+		return m.Since
+	case len(m.Earlier) > 0:
+		return m.Earlier[len(m.Earlier)-1]
+	}
+	return ids.Position{}
+}
+
+// Includes reports whether m's history has every change that has settled in another membership of the same cluster.
+func (m *Membership) Includes(other *Membership) bool {
+	change := other.settled()
+	forgotten := len(m.Earlier) == maxEarlier && change.Before(m.Earlier[0])
+	return change == ids.Position{} || change == m.Since || slices.Contains(m.Earlier, change) || forgotten
+}
+
+// Supersedes reports whether m is in force rather than another membership of the same cluster. That is normally the one
+// updated later. A restart from one old disk may so undo a change that has not settled, which is safe, because majorities
+// one change apart share a member. But nothing undoes a settled change: a store that lacks one is a second store.
+func (m *Membership) Supersedes(other *Membership) bool {
+	return m.Includes(other) && (other.Updated.Before(m.Updated) || !other.Includes(m))
 }
 
 // Tag is what replies tell clients of the membership. It is zero until the members first change, and then differs after each change.
@@ -66,8 +94,8 @@ func (m *Membership) Verify() error {
 		return errors.New("a store member has no address, or is listed twice")
 	case slices.ContainsFunc(followers, func(a ids.Address) bool { return len(a) > ids.MaxNameBytes }):
 		return errors.New("a store member's address is too long")
-	case len(m.Unsaved) > len(followers):
-		return errors.New("too many store members are awaited")
+	case len(m.Unsaved) > len(followers) || len(m.Earlier) > maxEarlier:
+		return errors.New("too many store members are awaited, or too many changes are listed")
 	}
 	return nil
 }
@@ -79,9 +107,12 @@ func (c *Catalog) updateMembership(next Membership) {
 	if next.Updated != old.Updated || next.Verify() != nil {
 		return
 	}
-	next.Since, next.Changes, next.Updated = old.Since, old.Changes, c.Applied
+	next.Since, next.Changes, next.Earlier, next.Updated = old.Since, old.Changes, old.Earlier, c.Applied
 	if !slices.Equal(next.Members, old.Members) {
 		next.Since, next.Changes = c.Applied, old.Changes+1
+		if old.Changes > 0 {
+			next.Earlier = append(slices.Clone(old.Earlier[max(len(old.Earlier)+1-maxEarlier, 0):]), old.Since)
+		}
 	}
 	c.Membership, c.change.forceDelta = next, true
 	maps.DeleteFunc(c.Boots, func(address ids.Address, _ ids.Nonce) bool { return !next.Follows(address) })

@@ -34,6 +34,8 @@ type Message struct {
 	Renew       *Renew            `cbor:"-"` // Renew and Grant have a format of their own: see layout.go.
 	Proposal    *catalog.Proposal `cbor:"8,keyasint,omitempty"`
 	ClockAnswer *ClockAnswer      `cbor:"18,keyasint,omitempty"`
+	// Testimony is the membership in the server's view, for a store process that seems not to know of it or of its cluster.
+	Testimony *catalog.Membership `cbor:"31,keyasint,omitempty"`
 
 	// From a store member to a server.
 	ClockQuery *Origin         `cbor:"17,keyasint,omitempty"` // Asks for the server's wall clock.
@@ -98,7 +100,8 @@ func (m *Message) Urgent() bool {
 	if m.Detour != nil && m.Detour.Message != nil {
 		return m.Detour.Message.Urgent()
 	}
-	return m.Heartbeat != nil || m.Membership != nil || m.AboutLease() || m.Requests != nil || m.Replies != nil || m.ClockQuery != nil || m.ClockAnswer != nil
+	return m.Heartbeat != nil || m.Membership != nil || m.Testimony != nil || m.AboutLease() ||
+		m.Requests != nil || m.Replies != nil || m.ClockQuery != nil || m.ClockAnswer != nil
 }
 
 // Unheard tells the receiver that none of its datagrams has reached the sender lately.
@@ -137,7 +140,7 @@ type Heartbeat struct {
 	Proven    bool         `cbor:"5,keyasint,omitempty"` // The sender has joined or restarted the store since it last started.
 	CanCommit bool         `cbor:"6,keyasint,omitempty"` // The sender has a leader, and entries are being committed.
 	Term      uint64       `cbor:"7,keyasint"`
-	Last      ids.Position `cbor:"8,keyasint"` // The last entry in the sender's log.
+	Last      ids.Position `cbor:"8,keyasint"` // The last entry that the sender has saved.
 	Committed ids.Position `cbor:"9,keyasint"` // The last entry that the sender has applied.
 
 	// Suspects are the live incarnations that the sender would revoke.
@@ -151,8 +154,9 @@ type Heartbeat struct {
 	// Steady lists the members of Direct whose links have worked for a while without a break.
 	Steady []ids.Address `cbor:"14,keyasint,omitempty"`
 	// Healthy says that the sender's disk keeps up, and that the sender has steady links with a majority.
-	Healthy bool `cbor:"15,keyasint,omitempty"`
-	InRaft  bool `cbor:"16,keyasint,omitempty"` // The sender takes part in Raft, having joined or begun a restart.
+	Healthy   bool `cbor:"15,keyasint,omitempty"`
+	HasGroups bool `cbor:"18,keyasint,omitempty"` // The sender's cluster has been initialised or restored.
+	InRaft    bool `cbor:"16,keyasint,omitempty"` // The sender takes part in Raft, having joined or begun a restart.
 
 	Build      version.Build    `cbor:"40,keyasint"`
 	Membership MembershipReport `cbor:"30,keyasint"`
@@ -166,9 +170,8 @@ type MembershipReport struct {
 
 	Latest  ids.Position // Updated, of the latest membership that the process has heard of.
 	Applied ids.Position // Since, of the membership in its catalog.
-	Updated ids.Position // Updated, of the same.
 	Saved   ids.Position // Since, of the membership that its disk knows to be committed.
-	Logged  ids.Position // The last entry in its log, committed or not, that updates the membership.
+	Stale   bool         // Its catalog lacks a settled change of the latest membership, so its log counts for nothing.
 }
 
 // Origin says which start of a member's process sent a message, and when by that process's monotonic clock.
@@ -180,7 +183,7 @@ type Origin struct {
 
 // Join asks a store member for a JoinReply, which carries its log.
 type Join struct {
-	// Nonce must be committed before the log is sent. It is zero if the sender only needs the log of a new era.
+	// Nonce must be committed before the log is sent. It is zero if the sender is in Raft already, and only needs a later log.
 	Nonce ids.Nonce `cbor:"1,keyasint,omitempty"`
 }
 
@@ -197,7 +200,7 @@ type Renew struct {
 	// View is how far the sender has followed the catalog. It confirms that the sender has seen every seal up to
 	// there.
 	View ids.Position
-	// Committed is the latest committed entry that the sender has heard of. A restart elects no leader that lacks it.
+	// Committed is the latest committed entry that the sender has seen. A restart elects no leader that lacks it.
 	Committed ids.Position
 
 	Ready  bool // The sender knows of nothing that keeps it from serving.

@@ -35,11 +35,15 @@ type primary struct {
 // follow applies deltas to the view. Each delta changes the view and the allocators in the same step, so no request
 // ever sees a tenant without the floor that came with the tenant. Afterwards follow retries the parked requests, which
 // is how a successor gives its first answers.
-func (s *Server) follow(deltas []catalog.Delta) {
+func (s *Server) follow(from ids.Address, deltas []catalog.Delta) {
 	before, groupsBefore := s.view.Changed, len(s.current.primaries)
 	renewNow := false
 	for i := range deltas {
 		d := &deltas[i]
+		if d.Whole && d.Membership != nil && !d.Membership.Includes(&s.view.Membership) {
+			s.testify(from) // The view is a second store's, however late it is.
+			break
+		}
 		if err := d.Version.Check(); err != nil && s.view.Changed.Before(d.Position) {
 			s.failure = err
 			break

@@ -37,7 +37,7 @@ type storeLink struct {
 	roundWanted bool          // A confirmed request waits for a round that has not begun.
 	isolated    bool          // The last round asked for no grants.
 	behindSince clock.Instant // Since when a member has known of a change that the view lacks.
-	committed   ids.Position  // The latest log entry that this server has heard of.
+	committed   ids.Position  // The latest log entry that this server has seen take effect.
 
 	// The store's time, and when this server received it. Timestamps follow the store's time, never this machine's
 	// wall clock.
@@ -52,6 +52,8 @@ type storeLink struct {
 type member struct {
 	address   ids.Address
 	heard     clock.Instant // When the member last answered a renewal.
+	changed   ids.Position  // How far the member's view goes.
+	testified clock.Instant // When the member was last told which cluster this server remembers.
 	canCommit bool          // The member has a leader, and entries are being committed.
 	transit   time.Duration // The member's estimate of how long the deltas that this server lacks take to arrive.
 
@@ -120,8 +122,17 @@ func (s *Server) handleMembership(from ids.Address, told *catalog.Membership) {
 	l := &s.store
 	lastResort := !slices.ContainsFunc(l.members, func(m *member) bool { return m.heard.Within(firstViewTimeout, s.now) }) && !l.began.Within(firstViewTimeout, s.now)
 	believed := s.view.Cluster != 0 || l.member(from) != nil || lastResort
-	if !believed || !s.view.Membership.Updated.Before(told.Updated) || told.Verify() != nil {
+	switch own := &s.view.Membership; {
+	case !believed || told.Updated == own.Updated || told.Verify() != nil:
 		return
+	case !told.Supersedes(own):
+		s.testify(from)
+		return
+	case told.Updated.Before(own.Updated):
+		// No delta can take a view back, so the server forgets its view, as a new process would.
+		s.config.Log.Error("this server has followed a second store, started from old disks; registering anew with the real one", "members", told.Members)
+		s.view, l.counted, l.committed = catalog.NewView(), nil, ids.Position{}
+		s.reincarnate()
 	}
 	known := slices.Clone(l.counted)
 	if known == nil {
@@ -133,6 +144,12 @@ func (s *Server) handleMembership(from ids.Address, told *catalog.Membership) {
 		}
 	}
 	l.setMembers(known)
+}
+
+// testify tells a store process which cluster and which members this server remembers. That keeps empty disks from
+// forming a new cluster, and old ones from restarting an earlier store: see witnesses.go in package store.
+func (s *Server) testify(to ids.Address) {
+	s.send(to, &msg.Message{Testimony: new(s.view.Membership)})
 }
 
 // realTime estimates the store's time now. The result is zero until a grant has carried the time.
@@ -244,7 +261,7 @@ func (s *Server) handleGrant(from ids.Address, grant *msg.Grant) {
 		s.reincarnateIfRestored(grant.Completed)
 		return
 	}
-	m.heard, m.canCommit, m.transit = s.now, grant.CanCommit, grant.Transit
+	m.heard, m.changed, m.canCommit, m.transit = s.now, grant.Changed, grant.CanCommit, grant.Transit
 	m.window.NoteGranted(grant.Round)
 	if grant.Revoking {
 		s.stop() // A revocation is final, and stopping now spares the successors a wait for the lease to run out.
@@ -252,9 +269,10 @@ func (s *Server) handleGrant(from ids.Address, grant *msg.Grant) {
 	if grant.Time != 0 {
 		s.store.time, s.store.timeAt = min(grant.Time, stamp.Max), s.now
 	}
-	s.store.committed = ids.Later(s.store.committed, grant.Changed)
-	if s.store.behindSince == 0 && s.view.Changed.Before(grant.Changed) {
-		s.store.behindSince = s.now
+	if slices.ContainsFunc(s.store.members, func(m *member) bool { return s.view.Changed.Before(m.changed) && s.heardRecently(m) }) {
+		s.store.behindSince = cmp.Or(s.store.behindSince, s.now)
+	} else {
+		s.store.behindSince = 0
 	}
 	if s.store.upstream == nil {
 		s.nextUpstream()
@@ -366,9 +384,16 @@ func (s *Server) propose(p catalog.Proposal) {
 	}
 }
 
-// handleForeign records a message from a store that belongs to another cluster.
+// handleForeign handles a message from a process that belongs to another cluster, or to none yet.
 func (s *Server) handleForeign(from ids.Address, message *msg.Message) {
-	if s.store.member(from) == nil {
+	m := s.store.member(from)
+	if m == nil {
+		return
+	}
+	if m.testified.TryReset(proposalInterval, s.now) {
+		s.testify(from)
+	}
+	if message.Cluster == 0 {
 		return
 	}
 	s.store.lastForeign = s.now

@@ -41,9 +41,10 @@ type contact struct {
 	length  time.Duration // Of the lease that round asked for.
 	stopped bool          // The server has said that it will never issue again.
 
-	view     ids.Position  // How far the server says that it has followed the catalog.
-	fenced   ids.Revision  // The view's revision when passFence last proposed it.
-	fencedAt clock.Instant // When passFence did so.
+	view      ids.Position  // How far the server says that it has followed the catalog.
+	committed ids.Position  // The latest entry that the server says it has seen take effect.
+	fenced    ids.Revision  // The view's revision when passFence last proposed it.
+	fencedAt  clock.Instant // When passFence did so.
 
 	follows  bool          // This member is the server's upstream: the member that sends it deltas.
 	sent     ids.Position  // How far the deltas sent to the server go.
@@ -52,7 +53,7 @@ type contact struct {
 
 	clock wallReading // The server's wall clock, which is asked for only while the members' clocks disagree.
 
-	told clock.Instant // When this process, as an outsider, last told the server where the members are.
+	told clock.Instant // When this process last told the server where the members are.
 
 	// See stats.go.
 	rate      uint64          // Requests a second, in the server's latest load report.
@@ -98,9 +99,7 @@ func (m *Member) TakeRenewals(now clock.Instant) {
 }
 
 func (m *Member) takeRenewals() {
-	var committed ids.Position
-	m.contacts.taken, committed = m.Grants.swapInbox(m.contacts.taken[:0])
-	m.noteCommitted(committed)
+	m.contacts.taken = m.Grants.swapInbox(m.contacts.taken[:0])
 	for i := range m.contacts.taken {
 		m.handleRenew(&m.contacts.taken[i])
 	}
@@ -114,7 +113,7 @@ func (m *Member) handleRenew(renew *renewal) {
 		return
 	}
 	arrived := min(renew.arrived, m.now) // The grant path may have read the clock after this event did.
-	c.round = renew.Round
+	c.round, c.committed = renew.Round, renew.Committed
 	if renew.Stopped && !c.stopped {
 		c.stopped, m.tickAt = true, min(m.tickAt, m.now) // The server's successors are waiting for this news.
 	}
@@ -127,7 +126,8 @@ func (m *Member) handleRenew(renew *renewal) {
 	m.observeRenewal(c, s, arrived, renew, transit)
 	c.length = renew.Length
 	m.askClock(c)
-	if m.Outsider() && c.told.TryReset(joinInterval, m.now) {
+	// A server whose view is from a later era than this member's may be following a second store.
+	if (m.Outsider() || m.stale() || ids.EraOf(renew.View.Term) > m.catalog.Era) && c.told.TryReset(joinInterval, m.now) {
 		m.tellMembership(c.address)
 	}
 	if c.follows && m.serving() {

@@ -33,8 +33,7 @@ type GrantPath struct {
 	standing standing
 	holders  map[ids.Incarnation]*holder
 
-	inbox     []renewal    // One for each incarnation at most.
-	committed ids.Position // The latest entry that any renewal has called committed.
+	inbox []renewal // One for each incarnation at most.
 }
 
 // Locker is a lock, such as a sync.Mutex. The shell provides it, so that the simulator can decide who gets it next.
@@ -111,14 +110,10 @@ func (g *GrantPath) Answer(now clock.Instant, from ids.Address, cluster ids.Clus
 	g.lock.Lock()
 	defer g.lock.Unlock()
 	r := Response{Cluster: g.standing.cluster}
-	if r.Cluster == 0 {
+	if r.Cluster == 0 || wire.Foreign(cluster, r.Cluster) {
+		r.Send = cluster != 0 // The cluster ID on an empty answer shows the server that this is not the store it knew.
 		return r
 	}
-	if wire.Foreign(cluster, r.Cluster) {
-		r.Send = true // The cluster ID on an empty answer shows the server its mistake.
-		return r
-	}
-	g.committed = ids.Later(g.committed, renew.Committed)
 	h := g.holders[renew.Incarnation]
 	if h == nil && len(g.holders) < maxContacts {
 		h = &holder{address: from}
@@ -188,7 +183,7 @@ func (g *GrantPath) keepForCore(now clock.Instant, h *holder, renew *msg.Renew) 
 
 func (m *Member) standing() standing {
 	return standing{
-		at: m.now, cluster: m.catalog.Cluster, serving: m.serving(), restartAwaited: m.restartAwaited(), membersSince: m.catalog.Membership.Since,
+		at: m.now, cluster: m.cluster, serving: m.serving() && !m.hearsRival(), restartAwaited: m.restartAwaited(), membersSince: m.catalog.Membership.Since,
 		canCommit: m.canCommit(), time: wallReading{m.time(), m.now}, changed: m.catalog.Changed, deliveredBy: m.feed.deliveredBy,
 	}
 }
@@ -254,13 +249,12 @@ func (g *GrantPath) setServer(s *catalog.Server) {
 	h.address, *h.server = s.Address, *s
 }
 
-// swapInbox replaces the inbox with an empty one. It returns the old inbox, and the latest entry that any renewal has
-// called committed.
-func (g *GrantPath) swapInbox(empty []renewal) (taken []renewal, committed ids.Position) {
+// swapInbox replaces the inbox with an empty one, and returns the old inbox.
+func (g *GrantPath) swapInbox(empty []renewal) (taken []renewal) {
 	g.lock.Lock()
 	defer g.lock.Unlock()
 	taken, g.inbox = g.inbox, empty
-	return taken, g.committed
+	return taken
 }
 
 func (g *GrantPath) setTransit(incarnation ids.Incarnation, transit time.Duration) {

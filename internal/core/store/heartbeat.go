@@ -68,9 +68,6 @@ func (m *Member) count(match func(*peer) bool) (n int) {
 
 func (m *Member) all(match func(*peer) bool) bool { return m.count(match) == len(m.members) }
 
-// knowsCluster reports whether this member has heard of a cluster that has formed, from its disk or from a member.
-func (m *Member) knowsCluster() bool { return m.latest.Updated != ids.Position{} }
-
 func (m *Member) origin() msg.Origin { return msg.Origin{Nonce: m.start.nonce, Sent: m.now} }
 
 // tickHeartbeat brings this member's heartbeat up to date, and sends it if it is due or has news that others wait for.
@@ -81,14 +78,14 @@ func (m *Member) tickHeartbeat() {
 		Origin: m.origin(), Membership: m.membershipReport(), Wall: old.Wall, HasServerClock: m.serverClocks.answered,
 		Direct: m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Healthy: m.selfHealthy(),
 		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, CanCommit: m.canCommit(), SinceLastGrant: m.sinceLastGrant(),
-		Term: m.log.hard.GetTerm(), Last: m.log.last, Committed: m.catalog.Applied, Build: version.Named(m.config.BuildName),
+		Term: m.log.hard.GetTerm(), Last: m.log.lastSaved(), HasGroups: len(m.catalog.Groups) > 0, Committed: m.catalog.Applied, Build: version.Named(m.config.BuildName),
 	}
 	for _, p := range m.peers {
 		if p != m.self {
 			heartbeat.Echoes = append(heartbeat.Echoes, p.echo)
 		}
 	}
-	if !m.knowsCluster() {
+	if m.cluster == 0 {
 		heartbeat.Peers = m.config.Peers
 	}
 	if m.latest.Joining == m.self.address {
@@ -97,7 +94,7 @@ func (m *Member) tickHeartbeat() {
 	if m.serving() {
 		heartbeat.Suspects, heartbeat.Released = m.judgeServers()
 	}
-	m.self.heartbeat, m.self.cluster = heartbeat, m.catalog.Cluster
+	m.self.heartbeat, m.self.cluster = heartbeat, m.cluster
 	if heartbeat.Proven != old.Proven || heartbeat.CanCommit != old.CanCommit || heartbeat.Membership != old.Membership ||
 		!slices.Equal(heartbeat.Direct, old.Direct) ||
 		!slices.Equal(heartbeat.Suspects, old.Suspects) || !slices.Equal(heartbeat.Released, old.Released) {
@@ -114,11 +111,10 @@ func (m *Member) tickHeartbeat() {
 }
 
 func (m *Member) handleHeartbeat(p *peer, cluster ids.ClusterID, heartbeat *msg.Heartbeat) {
-	if !m.knowsCluster() && heartbeat.Peers != nil && !slices.Equal(heartbeat.Peers, m.config.Peers) {
+	if m.cluster == 0 && heartbeat.Peers != nil && !slices.Equal(heartbeat.Peers, m.config.Peers) {
 		m.noteForeign(p, fmt.Sprintf("its --peers are %v, and ours are %v", heartbeat.Peers, m.config.Peers))
 		return
 	}
-	m.noteCommitted(heartbeat.Committed)
 	if !m.fresh(p, heartbeat) {
 		if !m.reachable(p) {
 			p.echo = heartbeat.Origin // Once p sees this echo, it counts this member's heartbeats as fresh.

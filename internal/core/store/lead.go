@@ -7,7 +7,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/lease"
 )
 
 // duties is the work that a leader has in progress. A new leader starts with none, because all lasting progress is in
@@ -19,6 +18,7 @@ type duties struct {
 	submissions  submissions
 	balancer     balancer
 	members      memberChange
+	sawEveryLog  bool // See seesEveryLog.
 
 	// The latest RemoveServer's ID, and when it first came.
 	removing      uint64
@@ -71,31 +71,6 @@ func (m *Member) proposeOnce(pending *bool, command *catalog.Command) {
 	if !*pending {
 		*pending = m.propose(command)
 	}
-}
-
-// openEra proposes the Restart entry that opens a new era, once no server can hold a lease from an earlier one. A
-// member stops granting when it enters the era. So when a majority has entered and all their grants have run out,
-// every lease has ended, even that of a server which only lost entries knew of. The majority must be of the last
-// membership in the leader's log, and of members that know of no later one: see peers.go.
-func (m *Member) openEra() {
-	d := &m.role.duties
-	era, wait := ids.EraOf(m.catalog.Applied.Term), lease.GrantLength(m.longestLease())
-	members, own := &m.catalog.Membership, m.membershipReport()
-	released := 0
-	for _, address := range members.Members {
-		p := m.peerAt(address)
-		if ids.EraOf(p.heartbeat.Term) == era && p.heartbeat.SinceLastGrant >= wait && !lacksMembership(own, p.heartbeat.Membership) {
-			released++
-		}
-	}
-	restart := &catalog.Restart{}
-	if m.catalog.Cluster == 0 {
-		restart.Cluster, restart.Peers = ids.ClusterID(m.config.Rand.Uint64()|1), m.config.Peers
-		restart.Version = m.firstVersion()
-	} else if released < lease.Majority(len(members.Members)) {
-		return
-	}
-	m.proposeOnce(&d.restart, &catalog.Command{Restart: restart})
 }
 
 func (m *Member) longestLease() time.Duration {

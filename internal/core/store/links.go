@@ -32,6 +32,12 @@ func (m *Member) nextHop(p *peer) *peer {
 	return nil
 }
 
+// connected reports whether messages of every kind pass both ways between this member and p, directly or by a detour.
+func (m *Member) connected(p *peer) bool {
+	hears := func(via *peer) bool { return m.heardDirectly(via) && (via == p || m.linkWorks(via, p)) }
+	return p == m.self || m.reachable(p) && m.nextHop(p) != nil && slices.ContainsFunc(m.peers, hears)
+}
+
 // sendPeer sends a message to a member, by a detour if only a detour is known to work.
 func (m *Member) sendPeer(p *peer, message *msg.Message) {
 	if via := m.nextHop(p); via != nil && via != p {
@@ -46,7 +52,7 @@ func (m *Member) sendPeer(p *peer, message *msg.Message) {
 func (m *Member) sendHeartbeat(p *peer, heartbeat *msg.Heartbeat) {
 	m.send(p.address, &msg.Message{Heartbeat: heartbeat})
 	m.send(p.address, &msg.Message{Probe: &heartbeat.Origin})
-	if p.heartbeat.Membership.Latest.Before(m.latest.Updated) || !m.reachable(p) && m.latest.Changes > 0 {
+	if !m.agrees(p) || !m.reachable(p) && m.latest.Changes > 0 {
 		m.tellMembership(p.address)
 	}
 	if m.linkWorks(p, m.self) {
@@ -60,7 +66,7 @@ func (m *Member) sendHeartbeat(p *peer, heartbeat *msg.Heartbeat) {
 }
 
 func (m *Member) detour(via, to *peer, message *msg.Message) {
-	message.Cluster = m.catalog.Cluster
+	message.Cluster = m.cluster
 	m.send(via.address, &msg.Message{Detour: &msg.Detour{From: m.self.address, To: to.address, Message: message}})
 }
 

@@ -44,7 +44,6 @@ type log struct {
 	saveTime       time.Duration // How long the last batch took to save.
 
 	savedMembership ids.Position // Since, of the membership that the disk knows to be committed.
-	searched, found ids.Position // The last result of loggedMembership, and where the log ended then.
 
 	grownBytes, snapshotBytes int // The size of the entries since the last snapshot, and of that snapshot.
 }
@@ -60,9 +59,18 @@ func (l *log) idle() bool { return len(l.queued)+len(l.saving) == 0 }
 // matchesDisk reports whether storage holds the same log as the disk. An empty disk lacks the genesis snapshot, and
 // writes that end after the member has left Raft reach the disk alone.
 func (l *log) matchesDisk() bool {
+	return l.idle() && l.lastSaved() == l.last && l.last != genesis
+}
+
+func (l *log) lastSaved() ids.Position {
 	last := assert.Must(l.storage.LastIndex())
-	stored := ids.Position{Term: assert.Must(l.storage.Term(last)), Revision: ids.Revision(last)}
-	return l.idle() && stored == l.last && stored != genesis
+	return ids.Position{Term: assert.Must(l.storage.Term(last)), Revision: ids.Revision(last)}
+}
+
+// holds reports whether the saved log has an entry, and has not compacted it.
+func (l *log) holds(entry ids.Position) bool {
+	term, err := l.storage.Term(uint64(entry.Revision))
+	return err == nil && term == entry.Term
 }
 
 // syncTime is how long the last batch took to save, or the present one has taken if that is longer.
@@ -229,14 +237,6 @@ func commandOf(e *pb.Entry) (*catalog.Command, error) {
 		return command, nil // A new leader's first entry.
 	}
 	return command, codec.DecodeExactly(e.Data, command)
-}
-
-// savedTerm returns the term of the last entry that the image method would return.
-func (m *Member) savedTerm() uint64 {
-	if last := assert.Must(m.log.storage.LastIndex()); last > uint64(m.catalog.Applied.Revision) {
-		return assert.Must(m.log.storage.Term(last))
-	}
-	return m.catalog.Applied.Term
 }
 
 // image returns the saved log as a snapshot of the catalog and the entries after it.

@@ -7,7 +7,7 @@
 //
 // Start reading at Step and Tick in member.go. A failover runs from handleRenew in contacts.go, through the rules in
 // health.go, to revoke in lead.go, and then through apply in raft.go to publish in feed.go. How a member starts is in
-// rejoin.go, how members are added and removed is in members.go, and where the store's time comes from is in time.go.
+// join.go and restart.go, how members are added and removed is in members.go, and where the store's time comes from is in time.go.
 package store
 
 import (
@@ -96,15 +96,17 @@ type Member struct {
 	node    *raft.RawNode // Nil until this member may take part in Raft.
 	log     log
 	role    role
-	start   start // See rejoin.go.
+	start   start // See join.go.
 
 	// See peers.go.
+	cluster   ids.ClusterID      // From the disk, or from members that list this one. Zero until then.
 	latest    catalog.Membership // The latest committed membership that this member has heard of, or else its --peers.
 	peers     []*peer            // Every process that this member exchanges heartbeats with, and itself, by address.
 	members   []*peer            // The peers that are members in latest, and so count toward a majority.
 	self      *peer
 	strangers []stranger
 
+	hearsay      hearsay // See witnesses.go.
 	contacts     contacts
 	serverClocks serverClocks // See time.go.
 	feed         feed
@@ -121,6 +123,7 @@ func New(config Config, now clock.Instant, image raftlog.Image) (*Member, error)
 	m := &Member{config: config, now: now, Grants: newGrantPath(config.GrantLock, now)}
 	m.start = start{nonce: m.newNonce()}
 	m.contacts.byIncarnation = map[ids.Incarnation]*contact{}
+	m.hearsay = hearsay{testimony: map[ids.Address]testimony{}, overruled: map[ids.Address]clock.Instant{}}
 	m.latest.Members = config.Peers
 	if image.Snapshot == nil {
 		image = m.genesis()
@@ -162,8 +165,12 @@ func (m *Member) Step(now clock.Instant, from ids.Address, message *msg.Message)
 
 func (m *Member) stepPeer(p *peer, message *msg.Message) {
 	switch {
-	case wire.Foreign(message.Cluster, m.catalog.Cluster):
-		m.noteForeign(p, fmt.Sprintf("it belongs to cluster %x, and this data directory to cluster %x", message.Cluster, m.catalog.Cluster))
+	case wire.Foreign(message.Cluster, m.cluster):
+		m.hear(p.address, testimony{cluster: message.Cluster})
+		// A cluster with no groups may have formed from this one's lost disks, and must not make the surviving disks go away.
+		if m.Outsider() || message.Heartbeat != nil && message.Heartbeat.HasGroups {
+			m.noteForeign(p, fmt.Sprintf("it belongs to cluster %x, and this data directory to cluster %x", message.Cluster, m.cluster))
+		}
 	case message.Detour != nil:
 		m.handleDetour(p, message.Detour)
 	case message.Heartbeat != nil:
@@ -183,6 +190,8 @@ func (m *Member) stepPeer(p *peer, message *msg.Message) {
 
 func (m *Member) stepServer(from ids.Address, message *msg.Message) {
 	switch {
+	case message.Testimony != nil && message.Testimony.Verify() == nil:
+		m.hear(from, testimony{cluster: message.Cluster, membership: *message.Testimony})
 	case m.catalog.Cluster == 0 || wire.Foreign(message.Cluster, m.catalog.Cluster):
 	case message.Proposal != nil && message.Proposal.Server == from && m.serving():
 		m.handleProposal(*message.Proposal)
@@ -209,7 +218,9 @@ func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
 	m.takeRenewals()
 	m.contacts.excuseStall(now, due) // After the renewals, some of which arrived before the stall.
 	m.tallyServerClocks()
-	m.tickRejoin()
+	m.tickHearsay()
+	m.tickJoin()
+	m.tickRestart()
 	m.tickRaft()
 	m.tickHeartbeat()
 	m.tickReads()
@@ -225,13 +236,13 @@ func (m *Member) Err() error { return m.failure }
 // Catalog returns the member's catalog, to be read before the next event.
 func (m *Member) Catalog() *catalog.Catalog { return m.catalog }
 
-// serving reports whether this member may act on its catalog. The member must be proven (see rejoin.go), and the
+// serving reports whether this member may act on its catalog. The member must be proven (see join.go), and the
 // catalog must already show the end of any restart of the store that has begun.
 func (m *Member) serving() bool {
 	return m.failure == nil && m.start.proven && !m.catalog.Restarting() && ids.EraOf(m.log.hard.GetTerm()) == m.catalog.Era
 }
 
 func (m *Member) send(to ids.Address, message *msg.Message) {
-	message.Cluster = m.catalog.Cluster
+	message.Cluster = m.cluster
 	m.Outbox.Send(to, message)
 }

@@ -19,9 +19,14 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// A member's command line and its disk may both name members that are long gone. So processes tell each other the
-// latest committed membership that they know of, and each member talks to, and counts, the members of that one. Raft
-// alone goes by the membership in the member's own catalog.
+// A member's command line and its disk may both name members that are long gone. So members tell each other the
+// latest committed membership that they know of, and each talks to, and counts, the members of that one. Raft alone
+// goes by the membership in the member's own catalog. Three rules say what a member believes; spec/starts.pml models them.
+//
+//   - A cluster's name comes first. A membership counts only if it comes from this member's cluster, and a member with
+//     an empty disk takes a cluster's name only from members that list it.
+//   - A membership replaces another only if it supersedes it, which a later era alone does not: see catalog.Membership.
+//   - Only a member is believed. What a server remembers can make the store wait, and no more: see witnesses.go.
 //
 // A process that the latest membership does not list is an outsider: a newcomer that has not been added, or a member
 // that has been removed. It stays out of Raft and grants nothing, but tells servers and clients where the members are.
@@ -36,7 +41,7 @@ type stranger struct {
 }
 
 // raftID derives a member's ID in Raft from its address. An address that is removed and added again keeps its ID, which
-// is as safe as any other start: see rejoin.go.
+// is as safe as any other start: see join.go.
 func raftID(address ids.Address) uint64 {
 	hash := fnv.New64a()
 	hash.Write([]byte(address))
@@ -50,18 +55,29 @@ func (m *Member) Peers() []ids.Address { return m.addresses(anyone) }
 func (m *Member) Members() []ids.Address { return m.latest.Members }
 
 // Outsider reports whether this process is not, or is no longer, one of the store's.
-func (m *Member) Outsider() bool { return !m.latest.Follows(m.config.Self) }
+func (m *Member) Outsider() bool { return !m.latest.Follows(m.config.Self) || m.unlistedBy() != nil }
+
+// agrees reports whether p goes by the same latest membership as this member.
+func (m *Member) agrees(p *peer) bool {
+	return p == m.self || p.heartbeat.Membership.Latest == m.latest.Updated
+}
+
+// stale reports whether this member's catalog is from before the cluster formed, or lacks a change of members that has
+// settled. Its disk is then an old one or a second store's, so its log must be replaced, however late that log is.
+func (m *Member) stale() bool {
+	return m.catalog.Cluster != m.cluster || !m.catalog.Membership.Includes(&m.latest)
+}
 
 // hasLatestMembership reports whether this member's catalog holds the latest membership that the member has heard of.
 func (m *Member) hasLatestMembership() bool { return m.latest.Updated == m.catalog.Membership.Updated }
 
-// learnMembership takes in a committed membership, unless this member knows a later one.
-func (m *Member) learnMembership(heard catalog.Membership) {
-	if m.latest.Updated.Before(heard.Updated) {
-		if m.knowsCluster() && m.latest.Since != heard.Since {
+// learnMembership takes in a committed membership of this member's cluster, if it supersedes the latest.
+func (m *Member) learnMembership(cluster ids.ClusterID, heard catalog.Membership) {
+	if heard.Supersedes(&m.latest) {
+		if m.cluster != 0 && m.latest.Since != heard.Since {
 			m.config.Log.Info("the store's members have changed", "members", heard.Members)
 		}
-		m.latest = heard
+		m.cluster, m.latest = cluster, heard
 	}
 	m.updatePeers()
 }
@@ -88,12 +104,17 @@ func (m *Member) updatePeers() {
 	m.peers, m.members, m.self = peers, members, peers[slices.Index(addresses, m.config.Self)]
 }
 
-// handleMembership takes in the membership that another process knows of. An empty disk does not say which cluster is
-// its own, so such a member does not listen to outsiders: one may be left over from an earlier cluster at these addresses.
+// handleMembership takes in the membership that another store process knows of.
 func (m *Member) handleMembership(from ids.Address, cluster ids.ClusterID, heard *catalog.Membership) {
-	concerned := heard.Follows(from) && (m.peerAt(from) != nil || heard.Follows(m.self.address))
-	if cluster != 0 && (cluster == m.catalog.Cluster || m.catalog.Cluster == 0 && concerned) && heard.Verify() == nil {
-		m.learnMembership(*heard)
+	if cluster == 0 || heard.Verify() != nil || m.overruled(from) {
+		return
+	}
+	listed := m.cluster == 0 && heard.Follows(m.self.address) && heard.Follows(from)
+	if cluster == m.cluster || listed {
+		m.learnMembership(cluster, *heard)
+	}
+	if cluster != m.cluster || !m.latest.Includes(heard) {
+		m.hear(from, testimony{cluster: cluster, membership: *heard, fromMember: true})
 	}
 }
 
@@ -108,11 +129,13 @@ func (m *Member) tellMembership(to ids.Address) {
 // answer's cluster ID shows its mistake.
 func (m *Member) handleStranger(from ids.Address, cluster ids.ClusterID, heartbeat *msg.Heartbeat) {
 	m.strangers = slices.DeleteFunc(m.strangers, func(s stranger) bool { return s.address == from || !s.heard.Within(reachTimeout, m.now) })
-	foreign := wire.Foreign(cluster, m.catalog.Cluster)
-	if !foreign && len(m.strangers) < maxStrangers {
+	foreign := wire.Foreign(cluster, m.cluster)
+	if foreign {
+		m.hear(from, testimony{cluster: cluster})
+	} else if len(m.strangers) < maxStrangers {
 		m.strangers = append(m.strangers, stranger{from, m.now})
 	}
-	if foreign || heartbeat.Membership.Latest.Before(m.latest.Updated) {
+	if foreign || heartbeat.Membership.Latest != m.latest.Updated {
 		m.tellMembership(from)
 	}
 }
@@ -123,11 +146,9 @@ func (m *Member) hearsStranger(address ids.Address) bool {
 }
 
 // tellSilentServers tells the members' addresses to the servers in the catalog that are silent. Such a server may have
-// been cut off, or stopped, while every member that it knows of was replaced.
+// been cut off, or stopped, while every member that it knows of was replaced. Or it is this member that is out of date,
+// and the server, which renews with later members, answers with its testimony.
 func (m *Member) tellSilentServers() {
-	if m.latest.Changes == 0 {
-		return
-	}
 	heard := map[ids.Address]bool{}
 	for _, c := range m.contacts.all {
 		heard[c.address] = heard[c.address] || c.heard.Within(time.Second, m.now)
@@ -139,14 +160,18 @@ func (m *Member) tellSilentServers() {
 
 // outsiderError says why an outsider does nothing, and what its operator can do.
 func (m *Member) outsiderError() error {
+	members := m.latest.Members
+	if other := m.unlistedBy(); other != nil {
+		members = other
+	}
 	return fmt.Errorf("this process is not one of the store's members, %v: add it with `tso member add %s`; or, if it was removed, stop it and destroy its data directory",
-		m.latest.Members, m.self.address)
+		members, m.self.address)
 }
 
 // applyMembership acts on an entry that has updated the catalog's membership, which was old before.
 func (m *Member) applyMembership(old catalog.Membership) {
 	current := m.catalog.Membership
-	m.learnMembership(current)
+	m.learnMembership(m.catalog.Cluster, current)
 	if old.Members != nil { // The entry that forms the cluster lists the members with which Raft began.
 		m.reconfigureRaft(old, current)
 	}
@@ -210,69 +235,21 @@ func (s startingStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return hard, s.members, err
 }
 
-// A restart of the store must not go back to an earlier membership, whose majority could run beside the real store. So
-// a member takes no part in a new era whose leader's log lacks the membership that the member has applied: it does not
-// vote for that leader, follow it, or count toward opening its era. Once an era has opened, its log lacks nothing that is still in force.
-
 // membershipReport returns what this member's heartbeats say about memberships.
 func (m *Member) membershipReport() msg.MembershipReport {
-	applied := &m.catalog.Membership
-	return msg.MembershipReport{
-		Latest: m.latest.Updated, Applied: applied.Since, Updated: applied.Updated, Saved: m.log.savedMembership, Logged: m.loggedMembership(),
-	}
-}
-
-// loggedMembership returns the last entry in the saved log that updates the membership, whether or not it is known to be
-// committed. Only a restart needs to know, so a member that is serving does not look beyond its catalog.
-func (m *Member) loggedMembership() ids.Position {
-	if m.serving() {
-		return m.catalog.Membership.Updated
-	}
-	return m.searchLogForMembership()
+	return msg.MembershipReport{Latest: m.latest.Updated, Applied: m.catalog.Membership.Since, Saved: m.log.savedMembership, Stale: m.stale()}
 }
 
 // membershipPending reports whether a leader's log holds an update of the membership that the leader has not applied.
 // The leader proposes nothing meanwhile. Raft would commit such a proposal by a majority of the old members, but a
 // restart that finds the update waits only for the new ones, of which a single one might hold the proposal.
 func (m *Member) membershipPending() bool {
-	if m.catalog.Applied.Term == m.log.hard.GetTerm() {
+	first, last := m.catalog.Applied.Revision+1, m.log.lastSaved().Revision
+	if m.catalog.Applied.Term == m.log.hard.GetTerm() || first > last {
 		return m.role.duties.membership
 	}
-	return m.searchLogForMembership() != m.catalog.Membership.Updated
-}
-
-func (m *Member) searchLogForMembership() ids.Position {
-	l, applied := &m.log, m.catalog.Membership.Updated
-	first, last := uint64(m.catalog.Applied.Revision)+1, assert.Must(l.storage.LastIndex())
-	stored := ids.Position{Term: assert.Must(l.storage.Term(last)), Revision: ids.Revision(last)}
-	if l.searched != stored && first <= last {
-		l.searched, l.found = stored, ids.Position{}
-		for _, e := range assert.Must(l.storage.Entries(first, last+1, math.MaxUint64)) {
-			if command, _ := commandOf(e); command.Membership != nil || command.Restart != nil {
-				l.found = positionOf(e)
-			}
-		}
-	}
-	if l.searched != stored {
-		return applied
-	}
-	return ids.Later(applied, l.found)
-}
-
-// lacksMembership reports whether the log of one member lacks the membership that another has applied.
-func lacksMembership(one, another msg.MembershipReport) bool {
-	return one.Applied != another.Applied && one.Logged.Before(another.Updated)
-}
-
-// shunsRestart reports whether this member must ignore a message by which p would lead it in a new era.
-func (m *Member) shunsRestart(p *peer, message *pb.Message) bool {
-	if ids.EraOf(message.GetTerm()) <= m.catalog.Era || raft.IsResponseMsg(message.GetType()) {
-		return false
-	}
-	// A removed member's log may lack an offset that the remaining members have put in use, so its vote vouches for nothing.
-	asksVote := message.GetType() == pb.MsgVote || message.GetType() == pb.MsgPreVote
-	removed := m.catalog.Membership.Leaving == m.self.address || m.catalog.Cluster != 0 && !m.catalog.Membership.Follows(m.self.address)
-	// But if the candidate has applied this member's return, then this disk is merely an old one, like any from before the removal.
-	addedAgain := m.latest.Has(m.self.address) && p.heartbeat.Membership.Applied == m.latest.Since
-	return asksVote && removed && !addedAgain || lacksMembership(p.heartbeat.Membership, m.membershipReport())
+	return slices.ContainsFunc(assert.Must(m.log.storage.Entries(uint64(first), uint64(last)+1, math.MaxUint64)), func(e *pb.Entry) bool {
+		command, _ := commandOf(e)
+		return command.Membership != nil || command.Restart != nil
+	})
 }

@@ -49,7 +49,8 @@ type role struct {
 	raftHeartbeat clock.Instant // When this member, as leader, last ticked Raft.
 	progress      clock.Instant // When an entry was last applied, or none was waiting.
 
-	wantsLog bool // This member has asked the leader of a later era for its whole log, and asks until the log comes.
+	outranked clock.Instant // Since when another member has had a later log, in a restart with no leader.
+	wantsLog  bool          // This member has asked the leader of a later era for its whole log, and asks until the log comes.
 
 	duties duties // Used only while this member leads; see lead.go.
 }
@@ -135,11 +136,8 @@ func (m *Member) tickRaft() {
 	myTurn := m.now >= m.nextTurn(m.role.looked, timeout)
 	m.role.looked, m.tickAt = m.now, min(m.tickAt, m.nextTurn(m.now, timeout))
 	// A member whose disk is busy or hung does not campaign, since it would only delay a better candidate.
-	if myTurn && m.log.idle() {
-		m.warnIfLogIncomplete(m.log.hard.GetTerm(), m.log.last)
-		if m.electable(m.log.hard.GetTerm(), m.log.last) {
-			_ = m.node.Campaign()
-		}
+	if myTurn && m.log.idle() && !m.stale() && m.electable(m.log.hard.GetTerm(), m.log.last) {
+		_ = m.node.Campaign()
 	}
 }
 
@@ -192,11 +190,8 @@ func (m *Member) stepRaft(from *peer, sent *msg.Raft) {
 	if !m.timely(from, sent.Origin, limit) {
 		return
 	}
-	if ids.EraOf(message.GetTerm()) > m.catalog.Era && m.worksWithoutLaterEra() {
-		return // The sender's restart is not needed, and the sender will withdraw from it.
-	}
-	if m.shunsRestart(from, message) {
-		return
+	if m.beginsEra(message.GetTerm()) && (!m.agrees(from) || m.worksWithoutLaterEra()) {
+		return // One of the two has yet to hear of the latest members, or the sender's restart is not needed.
 	}
 	switch message.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
@@ -204,7 +199,6 @@ func (m *Member) stepRaft(from *peer, sent *msg.Raft) {
 			return
 		}
 		last := ids.Position{Term: message.GetLogTerm(), Revision: ids.Revision(message.GetIndex())}
-		m.warnIfLogIncomplete(message.GetTerm(), last)
 		if !m.electable(message.GetTerm(), last) {
 			return
 		}
@@ -295,7 +289,7 @@ func (m *Member) setLeader(id uint64) {
 		m.resetElection()
 	}
 	m.role.leader, m.role.progress = leader, m.now
-	m.role.duties = duties{}
+	m.role.duties = duties{sawEveryLog: leader == m.self && m.seesEveryLog()}
 	m.role.duties.balancer.planner = placement.New(m.config.Placement)
 	if leader != nil {
 		m.config.Log.Info("the store has a leader", "leader", leader.address)
@@ -361,7 +355,7 @@ func (m *Member) apply(e *pb.Entry) {
 // replaceCatalog switches to a catalog that came from a snapshot or a loaded log, not from applying one more entry.
 func (m *Member) replaceCatalog(c *catalog.Catalog) {
 	m.catalog, m.feed, m.log.savedMembership = c, feed{}, c.Membership.Since
-	m.learnMembership(c.Membership)
+	m.learnMembership(c.Cluster, c.Membership)
 	servers := c.ServersWhere(nil)
 	for _, s := range servers {
 		m.expectRenewals(s)

@@ -47,7 +47,7 @@ func (m *Member) ask(request wire.Request, asker msg.Asker) {
 		m.answer(request, asker, wire.Reply{Verdict: verdict})
 	case request.Mode == wire.Locate && !m.mustConfirm(request):
 		m.redirect(request, asker)
-	case !m.serving():
+	case !m.serving() || len(m.catalog.Groups) == 0: // A store with no groups may be awaiting a restore.
 		m.refuse(request, asker, wire.NoStore)
 	case !m.mustConfirm(request):
 		m.redirect(request, asker)

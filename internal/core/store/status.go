@@ -28,6 +28,8 @@ type Status struct {
 
 	MemberChange string // What an operator's change of members is waiting for, if one is.
 
+	Witnesses []Witness
+
 	Time        stamp.Timestamp // The store's time or, if no majority is heard, this member's wall clock.
 	ClockOffset time.Duration   // How far this member's wall clock is ahead of Time.
 	SaveTime    time.Duration   // How long this member's last write took, or the one under way if that is longer.
@@ -100,6 +102,10 @@ func (m *Member) Ready() error {
 	switch {
 	case m.Outsider():
 		return m.outsiderError()
+	case m.hearsRival():
+		return fmt.Errorf("this member grants no leases, because it hears a second store of its cluster: %s", describe(m.Witnesses()))
+	case !m.serving() && len(m.committingPeers()) == 0 && len(m.Witnesses()) > 0:
+		return fmt.Errorf("the store waits, because it lacks what running processes remember: %s", describe(m.Witnesses()))
 	case !m.serving() && m.clocksDisagree() && m.latestTime() == 0:
 		return errors.New("the store must restart, a member is missing, and the others' clocks disagree: it waits for the servers' clocks to decide")
 	case !m.start.proven:
@@ -118,9 +124,11 @@ func (m *Member) joinWait() string {
 	switch {
 	case len(m.committingPeers()) > 0:
 		return "it is waiting to join the others"
+	case m.stale():
+		return fmt.Sprintf("its disk is from before a change of members, so it waits for a log from one of %v", m.latest.Members)
 	case len(silent) > 0:
 		return fmt.Sprintf("it is waiting to join the others, and cannot exchange heartbeats with %v", silent)
-	case !m.knowsCluster() && !m.mayForm():
+	case m.cluster == 0 && !m.mayForm():
 		return fmt.Sprintf("no cluster has formed for it to join, and a new one needs 3 or 5 --peers, not %d", len(m.config.Peers))
 	}
 	return "it is waiting for the others to elect a leader, or for enough disks to restart the store from"
@@ -163,7 +171,7 @@ func (m *Member) statusWithoutGroups(now clock.Instant) Status {
 			Joining: address == m.latest.Joining, Leaving: address == m.latest.Leaving, Build: p.heartbeat.Build,
 		})
 	}
-	status.MemberChange = m.memberChangeWait()
+	status.MemberChange, status.Witnesses = m.memberChangeWait(), m.Witnesses()
 	for _, s := range c.Servers {
 		if !s.LongGone(status.Time) {
 			status.Servers = append(status.Servers, m.serverStatus(s))

@@ -39,6 +39,9 @@ func (s *submissions) mayBeSuperseded(op catalog.Operation) bool {
 func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog.Operation) error {
 	m.now = now
 	defer m.settle()
+	if err := m.refuseIfRemembered(op); err != nil {
+		return err
+	}
 	if !m.Leading() || !m.serving() {
 		return m.NotLeader()
 	}

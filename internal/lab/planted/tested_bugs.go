@@ -91,10 +91,10 @@ var testedBugs = []bug{
 		` && m.catalog.Membership.Leaving == ""`, "").
 		caughtBy(simulator, "TestAdvanceWaitsForARemovedMemberToSaveItsRemoval"),
 	plant("a restart goes by the members on the command line", "core/store/peers.go",
-		"if m.latest.Updated.Before(heard.Updated) {", "if m.latest.Updated.Before(heard.Updated) && (m.start.proven || heard.Changes == 0 || heard.Joining == m.config.Self) {").
-		and("core/store/peers.go", "return one.Applied != another.Applied && one.Logged.Before(another.Updated)", "return false").
+		"if heard.Supersedes(&m.latest) {", "if heard.Supersedes(&m.latest) && (m.start.proven || heard.Changes == 0 || heard.Joining == m.config.Self) {").
+		and("core/store/witnesses.go", "return slices.CompactFunc(found,", "return slices.CompactFunc(found[:0],").
 		and("core/store/peers.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !m.start.proven && c.Boots[m.config.Self] != m.start.nonce { membership = m.latest }").
-		and("core/store/lead.go", "&m.catalog.Membership, m.membershipReport()", "&m.latest, m.membershipReport()").
+		and("core/store/restart.go", "members := &m.catalog.Membership", "members := &m.latest").
 		caughtBy(simulator, "TestOneOldDiskAndAMemberThatSavedTheChangesStartNoSecondStore"),
 	plant("a client never learns the new members", "core/client/locate.go",
 		"useless := reply.Verdict", "useless := true || reply.Verdict").

@@ -147,6 +147,9 @@ func (m *Machine) post(outbox *msg.Outbox) {
 	w := m.world
 	for _, out := range outbox.Messages {
 		to, message := w.at[out.To], out.Message
+		if to == nil {
+			continue // A fuzzer has made the address up.
+		}
 		if w.setup.Encode {
 			message = assert.Must(msg.Decode(message.Encode()))
 		}

@@ -25,6 +25,7 @@ const (
 	Admin_Change_FullMethodName   = "/ledgerline.tso.v1.Admin/Change"
 	Admin_Backup_FullMethodName   = "/ledgerline.tso.v1.Admin/Backup"
 	Admin_Restore_FullMethodName  = "/ledgerline.tso.v1.Admin/Restore"
+	Admin_Overrule_FullMethodName = "/ledgerline.tso.v1.Admin/Overrule"
 )
 
 // AdminClient is the client API for Admin service.
@@ -59,6 +60,9 @@ type AdminClient interface {
 	// large and is therefore sent in parts. The caller must make sure that the old cluster has stopped for good: see
 	// docs/recovery.md.
 	Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreRequest, RestoreResponse], error)
+	// Overrule makes the member that is called disregard some witnesses for ten minutes. It needs no leader, so call
+	// every member.
+	Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*OverruleResponse, error)
 }
 
 type adminClient struct {
@@ -132,6 +136,16 @@ func (c *adminClient) Restore(ctx context.Context, opts ...grpc.CallOption) (grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_RestoreClient = grpc.ClientStreamingClient[RestoreRequest, RestoreResponse]
 
+func (c *adminClient) Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*OverruleResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OverruleResponse)
+	err := c.cc.Invoke(ctx, Admin_Overrule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -164,6 +178,9 @@ type AdminServer interface {
 	// large and is therefore sent in parts. The caller must make sure that the old cluster has stopped for good: see
 	// docs/recovery.md.
 	Restore(grpc.ClientStreamingServer[RestoreRequest, RestoreResponse]) error
+	// Overrule makes the member that is called disregard some witnesses for ten minutes. It needs no leader, so call
+	// every member.
+	Overrule(context.Context, *OverruleRequest) (*OverruleResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -191,6 +208,9 @@ func (UnimplementedAdminServer) Backup(context.Context, *BackupRequest) (*Backup
 }
 func (UnimplementedAdminServer) Restore(grpc.ClientStreamingServer[RestoreRequest, RestoreResponse]) error {
 	return status.Error(codes.Unimplemented, "method Restore not implemented")
+}
+func (UnimplementedAdminServer) Overrule(context.Context, *OverruleRequest) (*OverruleResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Overrule not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -310,6 +330,24 @@ func _Admin_Restore_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_RestoreServer = grpc.ClientStreamingServer[RestoreRequest, RestoreResponse]
 
+func _Admin_Overrule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OverruleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Overrule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Overrule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Overrule(ctx, req.(*OverruleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -336,6 +374,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Backup",
 			Handler:    _Admin_Backup_Handler,
+		},
+		{
+			MethodName: "Overrule",
+			Handler:    _Admin_Overrule_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

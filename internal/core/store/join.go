@@ -1,0 +1,230 @@
+package store
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// Raft assumes that a disk never forgets, but a disk restored from an old copy looks like any other. So a member
+// starts unproven and stays out of Raft. It becomes proven in one of two ways.
+//
+// Joining. The other members, without this one, commit its random nonce. Then one of them sends its own log, which
+// replaces this member's. Every entry that this member acknowledged before it started lies before the nonce, so
+// nothing is forgotten. Any candidate that it voted for has either won already, or lacks the nonce and cannot win.
+// What this member's disk held, whether old, torn or nothing, plays no part.
+//
+// Restart. If no leader can be elected without this member, it has to use the disk that it has: see restart.go.
+
+const (
+	joinInterval = 200 * time.Millisecond
+	warnInterval = 5 * time.Second
+	// logTransitPerByte is about twice the time that it takes to encode, send, load and save one byte of a snapshot.
+	logTransitPerByte = 100 * time.Nanosecond
+)
+
+// start is this member's progress from starting to being proven.
+type start struct {
+	nonce  ids.Nonce
+	proven bool
+
+	joined     clock.Instant // When this member last sent a Join.
+	joins      int           // How many Joins it has sent, so that it asks the other members in turn.
+	installing bool          // A replacement log, or the term of a restart, is being saved.
+
+	stuckSince clock.Instant // Since when a restart has been possible, and joining has not.
+	era        ids.Era       // The era of the restart that this member began, or zero if it began none.
+
+	warned    clock.Instant // When a problem with a log was last logged.
+	explained clock.Instant // When warnIfWaiting last logged.
+}
+
+var genesis = ids.Position{Term: 1, Revision: 1}
+
+// genesis returns the log that stands for an empty disk.
+func (m *Member) genesis() raftlog.Image {
+	c := catalog.New()
+	c.Applied = genesis
+	return raftlog.Image{
+		Snapshot:  m.snapshotOf(c),
+		HardState: &pb.HardState{Term: new(genesis.Term), Commit: new(uint64(genesis.Revision))},
+	}
+}
+
+// updateProven marks this member proven once the catalog shows its nonce, or the restart that it began.
+func (m *Member) updateProven() {
+	joined := m.catalog.Boots[m.self.address] == m.start.nonce
+	restarted := m.start.era != 0 && m.catalog.Era >= m.start.era
+	if !m.start.proven && (joined || restarted) {
+		m.start.proven = true
+		m.updatePeers()
+		m.config.Log.Info("this member is proven", "revision", m.catalog.Applied.Revision)
+	}
+}
+
+// tickJoin takes this member out of Raft if it has no place there, and asks to join while it is outside.
+func (m *Member) tickJoin() {
+	followsSecondStore := m.stale() && (m.Leading() || !m.restarting())
+	if m.node != nil && (m.Outsider() || followsSecondStore || m.restartIsUnneeded()) {
+		m.withdraw()
+	}
+	m.warnIfWaiting()
+	if m.node != nil || m.start.installing || m.Outsider() {
+		return
+	}
+	if committing := m.committingPeers(); len(committing) > 0 {
+		m.join(committing[m.start.joins%len(committing)], m.start.nonce)
+	}
+}
+
+// warnIfWaiting logs now and then why this member grants no leases.
+func (m *Member) warnIfWaiting() {
+	switch {
+	case m.serving() && !m.hearsRival():
+		m.start.explained = 0
+	case m.start.explained == 0 && !m.Outsider():
+		m.start.explained = m.now // An ordinary start takes a moment, and needs no explanation.
+	case m.start.explained.TryReset(warnInterval, m.now):
+		m.config.Log.Warn("not taking part in the store", "why", m.Ready())
+	}
+}
+
+// committingPeers returns the other members that could get a joining member's nonce committed. Those that this member
+// hears directly come first, because the others would send their whole log by a detour.
+func (m *Member) committingPeers() (found []*peer) {
+	for _, direct := range []bool{true, false} {
+		for _, p := range m.peers {
+			if p != m.self && m.reachable(p) && p.heartbeat.CanCommit && m.heardDirectly(p) == direct {
+				found = append(found, p)
+			}
+		}
+	}
+	return found
+}
+
+func (m *Member) join(p *peer, nonce ids.Nonce) {
+	if m.start.joined.TryReset(joinInterval, m.now) {
+		m.start.joins++
+		m.sendPeer(p, &msg.Message{Join: &msg.Join{Nonce: nonce}})
+	}
+}
+
+// handleJoin gets a joining member's nonce committed, or sends it the log. The joining member repeats its Join while a
+// large log is on its way, and all other events wait while a log is encoded. So a repeat is ignored until the log must have been
+// lost.
+func (m *Member) handleJoin(p *peer, join *msg.Join) {
+	onItsWay := p.logSentAt.Within(time.Duration(m.catalog.ApproximateBytes())*logTransitPerByte, m.now)
+	switch {
+	case join.Nonce == 0: // The log comes from memory, so a slow disk does not hold it up.
+		if !onItsWay && (!m.Leading() || m.log.lastSaved().Term == m.log.hard.GetTerm()) {
+			m.sendLog(p)
+		}
+	case m.node == nil:
+	case m.catalog.Boots[p.address] == join.Nonce:
+		if !onItsWay {
+			m.sendLog(p)
+		}
+	case m.serving():
+		p.joining = join.Nonce
+		m.forward(&catalog.Command{Boot: &catalog.Boot{Member: p.address, Nonce: join.Nonce}})
+	}
+}
+
+// applyBoot acts on a joining member's nonce being committed. The member that received the Join sends its log. The
+// other members only note that a log is on its way.
+func (m *Member) applyBoot(boot *catalog.Boot) {
+	p := m.peerAt(boot.Member)
+	if p == nil || m.catalog.Boots[p.address] != boot.Nonce {
+		return
+	}
+	p.logSentAt = m.now
+	if p.joining == boot.Nonce {
+		p.joining = 0
+		m.sendLog(p)
+	}
+}
+
+func (m *Member) sendLog(p *peer) {
+	image := m.image()
+	image.HardState.Vote = nil // The vote is this member's, and must not become the receiver's.
+	p.logSentAt = m.now
+	m.sendPeer(p, &msg.Message{JoinReply: raftlog.Encode(raftlog.Write(image))})
+}
+
+// handleJoinReply installs another member's log, if it holds this member's nonce or must replace this member's log.
+func (m *Member) handleJoinReply(from *peer, data []byte) {
+	if m.start.installing {
+		return
+	}
+	var c *catalog.Catalog
+	image, _, err := raftlog.Decode(data)
+	if err == nil && m.node != nil && !m.yieldsTo(image) {
+		return // This member does not need the log, which could take seconds to load.
+	}
+	if err == nil {
+		c, err = Replay(image)
+	}
+	if err != nil {
+		m.stopIfTooNew(err)
+		if m.start.warned.TryReset(warnInterval, m.now) {
+			m.config.Log.Error("cannot read the log that another member sent", "member", from.address, "reason", err)
+		}
+		return
+	}
+	switch {
+	case wire.Foreign(c.Cluster, m.cluster) || !c.Membership.Includes(&m.latest):
+		return // The sender is of a second store, and has yet to hear so.
+	case m.node != nil:
+		if image.HardState.GetTerm() <= m.log.hard.GetTerm() {
+			image.HardState.Term, image.HardState.Vote = m.log.hard.Term, m.log.hard.Vote
+		}
+	case c.Boots[m.self.address] == m.start.nonce:
+		m.config.Log.Info("joined the other members", "through", from.address, "revision", c.Applied.Revision)
+	default:
+		return
+	}
+	m.learnMembership(c.Cluster, c.Membership) // No other cluster may claim an empty member while the log is being saved.
+	m.install(image, c)
+}
+
+// yieldsTo reports whether another member's log must replace this member's: it is a later log that has been handed
+// over in a restart, or it is from a later era.
+func (m *Member) yieldsTo(image raftlog.Image) bool {
+	if m.restarting() && m.role.leader == nil {
+		return m.ownLog().Before(lastOf(image))
+	}
+	return image.HardState.GetTerm() >= m.log.hard.GetTerm() && ids.EraOf(lastOf(image).Term) > ids.EraOf(m.log.last.Term)
+}
+
+// install replaces the log and its catalog, and takes part in Raft once the new log is saved.
+func (m *Member) install(image raftlog.Image, c *catalog.Catalog) {
+	m.enterRaftAfter(raftlog.Write(image), func() { m.load(image, c) })
+}
+
+// enterRaftAfter saves a write, calls saved, and then takes part in Raft afresh.
+func (m *Member) enterRaftAfter(w raftlog.Write, saved func()) {
+	m.node, m.role, m.start.installing = nil, role{}, true
+	m.log.enqueue(&w, func() {
+		m.start.installing = false
+		saved()
+		m.startRaft()
+	})
+}
+
+// withdraw leaves Raft, because this member has been removed, is stale, or began a needless restart. The member may have voted,
+// so it counts as having started again, and needs a new nonce.
+func (m *Member) withdraw() {
+	m.config.Log.Info("the store works without this member", "removed", m.Outsider(), "stale", m.stale())
+	m.node, m.role = nil, role{}
+	m.start = start{nonce: m.newNonce()}
+	m.updatePeers()
+}
+
+func (m *Member) newNonce() ids.Nonce { return ids.Nonce(m.config.Rand.Uint64() | 1) }

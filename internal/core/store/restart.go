@@ -1,0 +1,246 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+)
+
+// When no leader can be elected without members that are not proven, the store restarts from the disks that it has.
+// Forming a cluster is a restart in which every disk is empty. A restart has three steps:
+//
+//  1. Enter. Once a majority of disks is present, each member enters Raft under a term in a new era (restart). The term
+//     spreads to every member that hears it and agrees on the latest membership.
+//  2. Elect. Even a majority of disks may lack committed entries, so only the latest log within reach may win, and only if
+//     no running process remembers more (electable). A member that holds that log, but does not win, hands it over.
+//  3. Open. When all earlier leases have run out, the leader's Restart entry makes up for what may be lost (openEra).
+//
+// spec/disks.pml and spec/starts.pml model these rules.
+
+const (
+	// eraGrain is the span of wall-clock time that one era number stands for. Members that restart one after another
+	// each take the next number. The span must be short, or era numbers would outrun the clock, and the number of a
+	// lost era could be used again.
+	eraGrain = 10 * stamp.Millisecond
+
+	// listenTime is how long members listen for witnesses before a restart, when no member is missing.
+	listenTime = 500 * time.Millisecond
+	// absentWait is how long a majority waits before a restart, for the missing members or for an election that needs
+	// no unproven member. It must also exceed catalog.ClockSkew, or a second restart could set lower floors than the
+	// first.
+	absentWait = 2 * time.Second
+	// handOverWait gives the holder of the latest log a few turns to win. That is cheaper than copying its log.
+	handOverWait = 3 * electionTimeout
+)
+
+// beginsEra reports whether a term lies in an era that this member has not seen opened.
+func (m *Member) beginsEra(term uint64) bool { return ids.EraOf(term) > m.catalog.Era }
+
+// restarting reports whether this member has entered such an era.
+func (m *Member) restarting() bool { return m.beginsEra(m.log.hard.GetTerm()) }
+
+func (m *Member) tickRestart() {
+	switch {
+	case m.start.installing:
+	case m.node == nil:
+		m.restartIfStuck()
+	case !m.restarting() || m.Leading():
+	case m.log.holds(m.latest.Since) && m.catalog.Applied.Revision < m.latest.Since.Revision:
+		// Another member has said that this change is committed. Raft must count by it: the old members may have no majority left.
+		m.reenter(&pb.HardState{Term: m.log.hard.Term, Vote: m.log.hard.Vote, Commit: new(uint64(m.latest.Since.Revision))})
+	default:
+		m.askForLaterLog()
+	}
+}
+
+// restartIfStuck restarts the store if joining it stays impossible.
+func (m *Member) restartIfStuck() {
+	wait, possible := m.restartWait()
+	// A leader that depends on an unhealthy member comes and goes, so such a leader does not start the wait afresh.
+	if !possible || len(m.committingPeers()) > 0 && m.healthyMajority(inRaft) {
+		m.start.stuckSince = 0
+		return
+	}
+	m.start.stuckSince = cmp.Or(m.start.stuckSince, m.now)
+	if m.now.Sub(m.start.stuckSince) >= wait && m.needsNewcomers(inRaft) && m.latestTime() != 0 {
+		m.restart()
+	}
+}
+
+// restartWait reports whether a restart can go ahead with this member's disk, and how long to wait first.
+func (m *Member) restartWait() (wait time.Duration, possible bool) {
+	if m.time() == 0 || !m.latest.Has(m.self.address) || m.Outsider() {
+		return 0, false
+	}
+	if m.all(func(p *peer) bool { return m.reachable(p) && p.cluster == 0 }) {
+		return listenTime, m.mayForm() && len(m.Witnesses()) == 0
+	}
+	everyone := m.all(m.reachable)
+	disks := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.Last != genesis })
+	// Disks from before the cluster formed would form a second cluster, so they wait for every member, as in strict
+	// mode.
+	formed := m.count(func(p *peer) bool { return m.reachable(p) && p.cluster != 0 }) > 0
+	possible = m.log.last != genesis && disks >= m.majority() && (everyone || formed && !m.config.Strict)
+	if everyone && m.count(m.voter) < m.majority() {
+		return listenTime, possible
+	}
+	return absentWait, possible
+}
+
+// mayForm reports whether this member's command line describes a new cluster, and not a newcomer to one.
+func (m *Member) mayForm() bool {
+	return slices.Equal(m.latest.Members, m.config.Peers) && (len(m.members) == 3 || len(m.members) == 5)
+}
+
+// restart enters Raft with this member's own disk, under the first term of a new era.
+func (m *Member) restart() {
+	// Lost entries may have had terms that no reachable member has seen. An era taken from the clock is above those
+	// terms too.
+	era := ids.Era(m.latestTime() / eraGrain)
+	for _, p := range m.peers {
+		era = max(era, ids.EraOf(p.heartbeat.Term)+1)
+	}
+	m.start.era = era
+	if m.catalog.Cluster != 0 {
+		m.config.Log.Warn("no leader can be had without this member; restarting the store from its disks",
+			"reachable", m.count(m.reachable), "members", len(m.members))
+	}
+	m.reenter(&pb.HardState{Term: new(era.FirstTerm()), Commit: new(uint64(m.catalog.Applied.Revision))})
+}
+
+// reenter takes part in Raft afresh with this member's own log, under another term or commit index.
+func (m *Member) reenter(hard *pb.HardState) {
+	applied := hard.GetCommit() == uint64(m.catalog.Applied.Revision)
+	if applied && m.log.matchesDisk() { // Only the term needs saving. Writing a large log again would take seconds.
+		w := raftlog.Write{HardState: hard}
+		m.enterRaftAfter(w, func() { m.log.store(w) })
+		return
+	}
+	image, c := m.image(), m.catalog
+	image.HardState = hard
+	if !applied {
+		c = assert.Must(Replay(image))
+	}
+	m.install(image, c)
+}
+
+// worksWithoutLaterEra reports whether the store works in this member's era, and has no need of members that are in a
+// later one. A member that comes late to a restart brings such an era, and entering it would only cost every server
+// its lease again. The test rests on this member's own state, because just after a restart the heartbeats do not yet
+// show any member as proven or healthy.
+func (m *Member) worksWithoutLaterEra() bool {
+	return m.serving() && m.canCommit() && !m.needsNewcomers(func(p *peer) bool {
+		return inRaft(p) && ids.EraOf(p.heartbeat.Term) == m.catalog.Era
+	})
+}
+
+// restartIsUnneeded reports whether this member is in a restart, while a healthy majority commits entries in an
+// earlier era.
+func (m *Member) restartIsUnneeded() bool {
+	return slices.ContainsFunc(m.peers, func(p *peer) bool {
+		era := ids.EraOf(p.heartbeat.Term)
+		return era < ids.EraOf(m.log.hard.GetTerm()) && m.healthyMajority(func(q *peer) bool {
+			// This member's own heartbeat is a tick old, and may be from before it entered the new era.
+			return q != m.self && q.heartbeat.Proven && q.heartbeat.CanCommit && ids.EraOf(q.heartbeat.Term) == era
+		})
+	})
+}
+
+// needsNewcomers reports whether the store cannot commit, or has a healthy majority only by counting newcomers. A
+// newcomer is a member for which in returns false.
+func (m *Member) needsNewcomers(in func(*peer) bool) bool {
+	return !m.canCommit() && len(m.committingPeers()) == 0 || m.healthyMajority(anyone) && !m.healthyMajority(in)
+}
+
+// restartAwaited reports whether some member is waiting to begin a restart.
+func (m *Member) restartAwaited() bool {
+	waiting := func(p *peer) bool { return m.reachable(p) && !p.heartbeat.Proven }
+	return m.count(waiting) > 0 && m.needsNewcomers(proven)
+}
+
+// electable reports whether a candidate whose log ends at last may lead in a term. Outside a restart, Raft's own rule is enough.
+func (m *Member) electable(term uint64, last ids.Position) bool {
+	switch {
+	case !m.beginsEra(term):
+		return true
+	case !m.latest.Has(m.self.address): // A removed member may lack an offset that the others have put in use.
+		return false
+	case m.config.Strict && !m.all(m.connected):
+		return false
+	}
+	return !last.Before(m.latest.Updated) && m.holderOfLogAfter(last) == nil && len(m.witnessesAgainst(last)) == 0
+}
+
+// ownLog returns where this member's log ends, for comparison with others. A stale log is as good as none.
+func (m *Member) ownLog() ids.Position {
+	if m.stale() {
+		return genesis
+	}
+	return m.log.last
+}
+
+// holderOfLogAfter returns the other member with the latest log that this member could fetch, or nil if no such log goes beyond last.
+func (m *Member) holderOfLogAfter(last ids.Position) (holder *peer) {
+	for _, p := range m.peers {
+		if m.credible(p) && m.connected(p) && last.Before(p.heartbeat.Last) {
+			holder, last = p, p.heartbeat.Last
+		}
+	}
+	return holder
+}
+
+// askForLaterLog fetches a later log whose holder does not win, because its disk is slow or it is no longer a member.
+func (m *Member) askForLaterLog() {
+	holder := m.holderOfLogAfter(m.ownLog())
+	if holder == nil || m.role.leader != nil {
+		m.role.outranked = 0
+		return
+	}
+	m.role.outranked = cmp.Or(m.role.outranked, m.now)
+	if !m.role.outranked.Within(handOverWait, m.now) {
+		m.join(holder, 0)
+	}
+}
+
+// seesEveryLog reports whether a new leader's log is the latest of all the members', and has not been through an earlier
+// election of this restart, which may have passed over some.
+func (m *Member) seesEveryLog() bool {
+	return !m.beginsEra(m.log.last.Term) && m.all(m.connected) && m.holderOfLogAfter(m.log.last) == nil
+}
+
+// openEra proposes the Restart entry that opens a new era, once no server can hold a lease from an earlier one. A
+// member stops granting when it enters the era. So when a majority has entered and all their grants have run out,
+// every lease has ended, even that of a server which only lost entries knew of. The majority must be of the last
+// membership in the leader's log.
+func (m *Member) openEra() {
+	d := &m.role.duties
+	era, wait := ids.EraOf(m.catalog.Applied.Term), lease.GrantLength(m.longestLease())
+	if !d.sawEveryLog {
+		wait = lease.GrantLength(lease.Max) // Lost entries may have registered a lease of any length.
+	}
+	members := &m.catalog.Membership
+	released := 0
+	for _, address := range members.Members {
+		p := m.peerAt(address)
+		if ids.EraOf(p.heartbeat.Term) == era && p.heartbeat.SinceLastGrant >= wait && m.agrees(p) {
+			released++
+		}
+	}
+	restart := &catalog.Restart{}
+	if m.catalog.Cluster == 0 {
+		restart.Cluster, restart.Peers = ids.ClusterID(m.config.Rand.Uint64()|1), m.config.Peers
+		restart.Version = m.firstVersion()
+	} else if released < lease.Majority(len(members.Members)) {
+		return
+	}
+	m.proposeOnce(&d.restart, &catalog.Command{Restart: restart})
+}

@@ -1,0 +1,213 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// Disks can forget, but a running process does not. A witness is a member or a server, heard lately, that remembers
+// what the disks at hand lack: a cluster, a membership, or a committed entry. While it hears a witness, the store does not
+// form, does not elect a leader in a restart, and takes no `tso init` or `tso restore`.
+//
+// A witness may be left over from a cluster that is gone for good, or may lie. So its word changes nothing that lasts,
+// a server's word never stops a store that is running, and an operator can overrule it.
+
+const (
+	// witnessTime is how long a witness counts after it was last heard.
+	witnessTime = absentWait
+	// overruleTime is how long an operator's overruling lasts. An address may be an honest witness's later on.
+	overruleTime = 10 * time.Minute
+	// namedWitnesses keeps an error short when a whole fleet bears witness.
+	namedWitnesses = ids.GroupSize
+)
+
+// Witness is a process that the store is waiting on.
+type Witness struct {
+	Address   ids.Address
+	Remembers string
+}
+
+// hearsay is what this member has been told, and does not act on. Heartbeats and renewals carry the rest of the evidence.
+type hearsay struct {
+	testimony map[ids.Address]testimony
+	overruled map[ids.Address]clock.Instant // When an operator overruled each address.
+	checked   clock.Instant                 // When this member last asked the members that a testimony names.
+	asked     clock.Instant                 // When it last asked the servers that its catalog names.
+}
+
+// testimony is the cluster that a process remembers and, if it has said so, that cluster's membership.
+type testimony struct {
+	cluster    ids.ClusterID
+	membership catalog.Membership
+	fromMember bool
+	heard      clock.Instant
+}
+
+// hear records a testimony. If the testimony may be of this member's cluster, hear also sends a heartbeat to the members
+// that it names. They answer with their membership, which this member can believe.
+func (m *Member) hear(from ids.Address, t testimony) {
+	h := &m.hearsay
+	if t.cluster == 0 || m.overruled(from) || len(h.testimony) >= maxContacts {
+		return
+	}
+	t.heard = m.now
+	h.testimony[from] = t
+	if (m.cluster == 0 || m.cluster == t.cluster) && h.checked.TryReset(heartbeatInterval, m.now) {
+		for _, address := range t.membership.Members {
+			if m.peerAt(address) == nil {
+				m.send(address, &msg.Message{Heartbeat: new(m.self.heartbeat)})
+			}
+		}
+	}
+}
+
+// tickHearsay forgets old testimony, and asks for fresh. A server that knows later members does not renew here, so it
+// must be asked. Members that are serving ask less often, in sweepContacts.
+func (m *Member) tickHearsay() {
+	h := &m.hearsay
+	maps.DeleteFunc(h.testimony, func(_ ids.Address, t testimony) bool { return !t.heard.Within(witnessTime, m.now) })
+	if !m.serving() && !m.Outsider() && len(m.committingPeers()) == 0 && h.asked.TryReset(joinInterval, m.now) {
+		m.tellSilentServers()
+	}
+}
+
+// lacks reports whether a testimony has a settled change of this cluster's members that this member has never heard of.
+func (m *Member) lacks(t testimony) bool {
+	return t.cluster == m.cluster && !m.latest.Includes(&t.membership)
+}
+
+// hearsRival reports whether this member hears a member of a second store that neither store can yield to, because each
+// has changed its members since they parted. Both then stop granting, since they would issue the same timestamps.
+func (m *Member) hearsRival() bool {
+	for _, t := range m.hearsay.testimony {
+		if t.fromMember && m.lacks(t) {
+			return true
+		}
+	}
+	return false
+}
+
+// unlistedBy returns the members of a cluster that has answered this empty member without listing it, or nil.
+func (m *Member) unlistedBy() []ids.Address {
+	if m.cluster != 0 {
+		return nil
+	}
+	for _, address := range m.config.Peers {
+		if t := m.hearsay.testimony[address]; t.fromMember {
+			return t.membership.Members
+		}
+	}
+	return nil
+}
+
+// credible reports whether what another member says about its log counts in a restart.
+func (m *Member) credible(p *peer) bool {
+	return p != m.self && p.heard.Within(witnessTime, m.now) && m.agrees(p) && !p.heartbeat.Membership.Stale && !m.overruled(p.address)
+}
+
+// witnessesAgainst returns the processes that remember what a log which ends at last lacks, by address.
+func (m *Member) witnessesAgainst(last ids.Position) (found []Witness) {
+	for address, t := range m.hearsay.testimony {
+		switch {
+		case m.lacks(t) || t.cluster == m.cluster && last.Before(t.membership.Updated):
+			found = append(found, Witness{address, fmt.Sprintf("the members %v", t.membership.Members)})
+		case t.cluster != m.cluster && len(m.catalog.Groups) == 0 && (m.cluster == 0 || m.serving()):
+			found = append(found, Witness{address, fmt.Sprintf("cluster %016x", t.cluster)})
+		}
+	}
+	saw := func(address ids.Address, committed ids.Position) {
+		if last.Before(committed) && !m.overruled(address) {
+			found = append(found, Witness{address, fmt.Sprintf("revision %d", committed.Revision)})
+		}
+	}
+	for _, p := range m.peers {
+		if m.credible(p) {
+			saw(p.address, p.heartbeat.Committed)
+		}
+	}
+	for _, c := range m.contacts.all {
+		if c.heard.Within(witnessTime, m.now) {
+			saw(c.address, c.committed)
+		}
+	}
+	slices.SortStableFunc(found, func(a, b Witness) int { return cmp.Compare(a.Address, b.Address) })
+	return slices.CompactFunc(found, func(a, b Witness) bool { return a.Address == b.Address })
+}
+
+// Witnesses returns the processes that the store is waiting on, as far as this member knows.
+func (m *Member) Witnesses() []Witness {
+	best := m.ownLog()
+	switch holder := m.holderOfLogAfter(best); {
+	case m.serving(): // A server may be ahead of this member for a moment, and that means nothing.
+		best.Term = math.MaxUint64
+	case holder != nil && m.log.last != genesis:
+		best = holder.heartbeat.Last
+	}
+	return m.witnessesAgainst(best)
+}
+
+// Overrule makes this member disregard some witnesses for overruleTime, or all the present ones if none is named. It
+// returns their addresses. A member with an empty disk also forgets the cluster that it has been told of.
+func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) []ids.Address {
+	m.now = now
+	defer m.settle()
+	h := &m.hearsay
+	if len(addresses) == 0 {
+		for _, w := range m.Witnesses() {
+			addresses = append(addresses, w.Address)
+		}
+	}
+	maps.DeleteFunc(h.overruled, func(address ids.Address, _ clock.Instant) bool { return !m.overruled(address) })
+	for _, address := range addresses {
+		h.overruled[address] = now
+		delete(h.testimony, address)
+	}
+	if m.log.last == genesis && m.node == nil && !m.start.installing {
+		m.cluster, m.latest = 0, catalog.Membership{Members: m.config.Peers}
+		m.updatePeers()
+	}
+	return addresses
+}
+
+func (m *Member) overruled(address ids.Address) bool {
+	return m.hearsay.overruled[address].Within(overruleTime, m.now)
+}
+
+// refuseIfRemembered refuses to start a cluster's life beside processes that remember an earlier one. Members that cannot
+// form for that reason refuse too, so that the operator is told at once.
+func (m *Member) refuseIfRemembered(op catalog.Operation) *catalog.Error {
+	empty := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.Last == genesis }) >= m.majority()
+	if op.Kind != catalog.Init && op.Kind != catalog.Restore || len(m.catalog.Groups) > 0 || !empty && !m.Leading() {
+		return nil
+	}
+	witnesses := m.Witnesses()
+	if len(witnesses) == 0 {
+		return nil
+	}
+	return &catalog.Error{
+		Problem: "this store is new, but running processes remember an earlier one: " + describe(witnesses),
+		Next: "if that one had tenants, use `tso restore` and never `tso init`, which would send their timestamps back. " +
+			"Restart or stop those processes first, or give --overrule",
+	}
+}
+
+func describe(witnesses []Witness) string {
+	var parts []string
+	for _, w := range witnesses[:min(len(witnesses), namedWitnesses)] {
+		parts = append(parts, fmt.Sprintf("%s remembers %s", w.Address, w.Remembers))
+	}
+	if more := len(witnesses) - len(parts); more > 0 {
+		parts = append(parts, fmt.Sprintf("and %d more, which `tso status --json` lists", more))
+	}
+	return strings.Join(parts, ", ")
+}

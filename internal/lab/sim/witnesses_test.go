@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+func (s scenario) confirmACreateAndAnAdvance() {
+	s.do(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{99}})
+	s.do(s.advance(2, time.Hour))
+	s.served()
+	s.judge.excused = true // Only what clients get is judged.
+}
+
+// No link is cut, and no process of the real cluster stops. Two snapshots of former members are booted.
+func TestOldDisksOfAnEarlierMembershipTakeNoServerFromTheRunningStore(t *testing.T) {
+	s := newScenario(t)
+	s.replace(s.Members[0])
+	s.Run(time.Second)
+	former := s.Members
+	snapshots := [][]byte{former[0].Backup(), former[1].Backup()}
+	each(former, s.replace)
+	s.confirmACreateAndAnAdvance()
+	present := addressesOf(s.Members)
+
+	for i, snapshot := range snapshots {
+		former[i].retired = false
+		former[i].SwapDisk(snapshot)
+		former[i].Start()
+	}
+	s.Run(20 * time.Second)
+	for _, m := range s.Servers {
+		if store := m.process.(*timestampServer).Store(); !slices.Equal(store, present) {
+			t.Errorf("%v has left %v for %v", m, present, store)
+		}
+	}
+}
+
+// A dead member is replaced by the book, and is later repaired. One other disk goes back. Those two are cut off for 4 s.
+func TestOldDisksOfAnEarlierMembershipOverwriteNoCurrentLog(t *testing.T) {
+	s := newScenario(t)
+	current, dead, reverted := s.Leader(), s.followers()[0], s.followers()[1]
+	snapshot := reverted.Backup()
+	dead.PowerOff()
+	s.do(removeDead(dead))
+	successor := s.NewMember()
+	s.do(addMember(successor))
+	s.confirmACreateAndAnAdvance()
+
+	heal := s.cutOff(dead, reverted)
+	s.Run(10 * ms)
+	reverted.SwapDisk(snapshot)
+	each([]*Machine{dead, reverted}, (*Machine).Start)
+	s.Run(4 * time.Second)
+	heal()
+	s.Run(20 * time.Second)
+	if current.drive.catalog().Owners[99] == 0 {
+		t.Errorf("%v never failed, and its disk has lost a confirmed create", current)
+	}
+	if successor.member().Outsider() {
+		t.Errorf("%v was never removed: %v", successor, successor.member().Ready())
+	}
+}
+
+// The members that restart have never heard of the long lease that a server, cut off from them, still holds.
+func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
+	s := newScenario(t)
+	holder, down, reverted := s.Leader(), s.followers()[0], s.followers()[1]
+	snapshot, before := reverted.Backup(), s.setup.Lease
+	down.PowerOff()
+	s.setup.Lease = lease.Max
+	each([]*Machine{holder, reverted}, func(m *Machine) { m.Kill(); m.Start() })
+	s.Run(20 * time.Second)
+	spare := s.Primary(2)
+	s.do(handover(s.group(2).ID, s.standby(2)))
+	s.served()
+
+	// One virtual machine goes back, command line and all, and the member that was down returns.
+	s.setup.Lease = before
+	side := []*Machine{down, reverted, spare, s.Clients[1]}
+	s.cutOff(side...)
+	s.Run(10 * ms)
+	reverted.SwapDisk(snapshot)
+	spare.Kill()
+	each(side, (*Machine).Start)
+	s.judge.excused = true // Only what clients get is judged.
+	for end := s.now + 5*time.Second; s.now < end; s.Run(20 * ms) {
+		s.Clients[0].Call(2, 1, 100*ms)
+		s.Clients[1].Call(2, 1, 100*ms)
+	}
+}
+
+// All three members hear each other, and the one that holds the operation merely syncs slowly.
+func TestRestartLosesNothingThatAReachableMemberHolds(t *testing.T) {
+	s := newScenario(t)
+	holder, laggard, reverted := s.Leader(), s.followers()[0], s.followers()[1]
+	snapshot := reverted.Backup()
+	laggard.PowerOff()
+	s.do(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{99}})
+	all := slices.Concat(s.Members, s.Servers)
+	each(all, (*Machine).PowerOff)
+	s.Run(time.Second)
+	reverted.SwapDisk(snapshot)
+	holder.SlowDisk(time.Second)
+	each(all, (*Machine).Start)
+	s.Run(10 * time.Second)
+	s.expect(s.Catalog().Owners[99] != 0, "a confirmed create is undone")
+}
+
+// A removal is in the logs of the leader and of the member that it removes, and is not committed. That member wins the
+// restart, commits its own removal and steps down. The other two hold the entry, and must learn that it is committed.
+func TestRestartThatARemovedMemberLeadsEnds(t *testing.T) {
+	for name, lose := range map[string]func(leader *Machine){
+		"the leader stays dead":        (*Machine).Kill,
+		"the leader has an empty disk": func(leader *Machine) { leader.SwapDisk(nil); leader.Start() },
+	} {
+		for seed := range uint64(20) {
+			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
+				s := newScenario(t, withLease(adaptive), func(setup *Setup) { setup.Seed, setup.Latency = seed, ms })
+				s.do(addMember(s.NewMember()))
+				s.Run(2 * time.Second)
+				leader, leaving := s.Leader(), s.followers()[0]
+				heal := s.cutOff(s.followers()[1:]...)
+				s.begin(removeMember(leaving))
+				s.Run(50 * ms)
+				s.expect(leaving.drive.membership().Leaving == leaving.Address, "the removal is not in the log, so this test proves nothing")
+				leaving.Kill()
+				lose(leader)
+				heal()
+				s.Run(time.Second)
+				leaving.Start()
+
+				began, call := s.now, s.Clients[0].Call(1, 1, time.Minute)
+				s.Await(2*time.Minute, func() bool { return call.Ended })
+				s.expect(s.now-began <= recoveryLimit, "the call ended after %v: %v", s.now-began, call.Outcome)
+			})
+		}
+	}
+}
+
+// secondStore replaces a dead member by the book. It then starts that member's disk and an old copy of another, cut off
+// from all but one new server, and waits until that server has a lease from them.
+func (s scenario) secondStore() (members []*Machine, server *Machine, heal func()) {
+	dead, reverted, server := s.followers()[0], s.followers()[1], s.Servers[3]
+	snapshot := reverted.Backup()
+	dead.PowerOff()
+	s.do(removeDead(dead))
+	s.do(addMember(s.NewMember()))
+	s.confirmACreateAndAnAdvance()
+
+	side := []*Machine{dead, reverted, server}
+	heal = s.cutOff(side...)
+	server.Kill()
+	s.Run(time.Second)
+	reverted.SwapDisk(snapshot)
+	dead.retired = false
+	each(side, (*Machine).Start)
+	s.until("the second store grants a lease", func() bool { return server.process.(*timestampServer).Ready(server.clock()) == nil })
+	server.Pause() // No client may reach it, since nothing could keep two stores in order.
+	return side[:2], server, heal
+}
+
+func TestSecondStoresMemberAndServerReturnToTheRealOne(t *testing.T) {
+	s := newScenario(t)
+	members, server, heal := s.secondStore()
+	heal()
+	s.until("the old disk has been replaced", func() bool { return members[1].drive.catalog().Owners[99] != 0 })
+	server.Resume()
+	s.until("the server registers with the real store", func() bool { return s.Catalog().Servers[server.Address].State == catalog.Live })
+	s.expect(members[0].member().Outsider(), "the removed member still counts itself a member")
+
+	// Nothing that the second store committed may keep the real one from restarting.
+	each(s.Members, (*Machine).Kill)
+	each(s.Members, (*Machine).Start)
+	s.served()
+}
+
+// The thief names members of its own, in a change that seems to have settled long after anything that the store has seen.
+func TestLyingServerStopsNoRunningStoreAndCanBeOverruledInARestart(t *testing.T) {
+	s := newScenario(t)
+	thief, endOfTime := s.Servers[3], ids.Position{Term: math.MaxUint64}
+	lie := &msg.Message{Cluster: s.Catalog().Cluster, Testimony: &catalog.Membership{Members: []ids.Address{"x", "y"}, Changes: 1, Since: endOfTime, Updated: endOfTime}}
+	var keepLying func()
+	keepLying = func() {
+		each(s.Members, func(m *Machine) { thief.send(m, lie) })
+		s.After(100*ms, keepLying)
+	}
+	keepLying()
+	s.undisturbed(3*time.Second, recoveryLimit)
+
+	each(s.Members, (*Machine).Kill)
+	each(s.Members, (*Machine).Start)
+	s.Run(3 * time.Second)
+	each(s.Members, func(m *Machine) {
+		witnesses := m.member().Witnesses()
+		s.expect(len(witnesses) == 1 && witnesses[0].Address == thief.Address, "%v waits on %v", m, witnesses)
+		m.do(func(now clock.Instant) { m.member().Overrule(now, []ids.Address{thief.Address}) })
+	})
+	s.served()
+}
