@@ -12,11 +12,7 @@ import (
 // Calls pile up for as long as the store is down. The clients' retries once grew with them, and kept the servers down too.
 func TestCallsThatWaitedOutALongOutageAreAnsweredSoonAndDeposeNobody(t *testing.T) {
 	t.Parallel()
-	const callsPerClient = 100
-	outage := 5 * time.Minute
-	if testing.Short() {
-		outage = 20 * time.Second
-	}
+	const callsPerClient, outage = 100, 5 * time.Minute
 	size := Size{Servers: 6, Groups: 60, Tenants: 1200, Clients: 20}
 	s := scenario{NewWorld(Setup{Size: size, Seed: 1, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms, Sync: ms}), t}
 	s.Form()
