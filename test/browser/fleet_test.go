@@ -4,9 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +13,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
@@ -39,11 +38,14 @@ func TestAnOperatorFindsWhoIsBusyAndWhoDidWhat(t *testing.T) {
 		}
 	}
 	run("group", "pin", "42", "1999")
-	lost := c.Process(status.Group(busiest).Primary)
-	servers := slices.DeleteFunc(c.Servers(), func(p *cluster.Process) bool { return p == lost })
+	client, err := tso.Dial(t.Context(), c.Store())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { client.Close() })
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.2, 1, 30_000)
-	go keepAsking(t.Context(), servers, 5*time.Millisecond, func() uint64 { return (busiest-1+zipf.Uint64()*7919)%(quiet-1) + 1 })
-	go keepAsking(t.Context(), servers, 200*time.Millisecond, func() uint64 { return quiet })
+	go keepAsking(t.Context(), client, time.Millisecond, func() uint64 { return (busiest-1+zipf.Uint64()*7919)%(quiet-1) + 1 })
+	go keepAsking(t.Context(), client, 200*time.Millisecond, func() uint64 { return quiet })
 
 	follower := slices.DeleteFunc(c.Members(), func(p *cluster.Process) bool { return p.Address == status.Store.Leader })[0]
 	tab.do(chromedp.EmulateViewport(1440, 900))
@@ -58,6 +60,7 @@ func TestAnOperatorFindsWhoIsBusyAndWhoDidWhat(t *testing.T) {
 	tab.shows("#events", "move tenants 2042 --to 8 done")
 	tab.shows("#events", "there is no group 9999")
 	time.Sleep(*linger)
+	lost := c.Process(status.Group(busiest).Primary)
 	lost.Kill()
 	tab.click(`#events nav a[href*="failover"]`)
 	tab.shows("#events", lost.Address+" failed, as primary of")
@@ -90,18 +93,15 @@ func TestAnOperatorFindsWhoIsBusyAndWhoDidWhat(t *testing.T) {
 	tab.await("the page is small", `performance.getEntriesByType("resource").every(r => r.decodedBodySize < 100_000)`)
 }
 
-// keepAsking asks some server for the next tenant at each interval, until ctx ends. It skips a turn while many calls wait.
-func keepAsking(ctx context.Context, servers []*cluster.Process, interval time.Duration, next func() uint64) {
-	waiting := make(chan struct{}, 64)
+// keepAsking begins a call for the next tenant at each interval, until ctx ends. It skips a turn while many calls wait.
+func keepAsking(ctx context.Context, client *tso.Client, interval time.Duration, next func() uint64) {
+	waiting := make(chan struct{}, 256)
 	for ; ctx.Err() == nil; time.Sleep(interval) {
 		select {
 		case waiting <- struct{}{}:
-			url := fmt.Sprintf("http://%s/v1/tenants/%d/timestamps", servers[rand.IntN(len(servers))].Address, next())
+			tenant := tso.TenantID(next())
 			go func() {
-				if response, err := http.Post(url, "", nil); err == nil {
-					io.Copy(io.Discard, response.Body)
-					response.Body.Close()
-				}
+				client.Next(ctx, tenant)
 				<-waiting
 			}()
 		default:
