@@ -112,15 +112,14 @@ func TestOneEncryptedDatagramGetsEachTenantsOwnVerdictAndIsNeverOutgrown(t *test
 	}
 }
 
-// Forwarded requests share a socket with the store's grants. That socket's queue stays short only because each
-// forwarder has a window, and because the socket's reader takes the core's lock once for a whole batch.
+// Renewals and grants need the core's lock, for which the flood keeps every reader waiting: see lockForClients in package node.
 // A tenth of the flood is for tenants that do not exist, which is forwarded to the store, where renewals arrive.
 func TestFloodOfForwardedRequestsCostsNoServerItsLease(t *testing.T) {
 	longTest(t)
 	const tenants = 2000
 	var config cluster.Config // The default lease.
 	if raceDetector() {
-		config.Lease = longLease
+		config.Lease = time.Second // The detector makes a batch of requests take four times as long.
 	}
 	r := start(t, shape{Config: config, groups: 12, tenants: tenants})
 	r.expectNoChange(func() {

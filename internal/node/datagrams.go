@@ -77,7 +77,7 @@ func (s *shell) newReader(socket *udp.Socket) transport.Requests {
 // handle answers one batch of datagrams. backlog says that the socket has more waiting.
 func (r *reader) handle(packets []udp.Packet, backlog bool) {
 	r.parseBatch(packets)
-	r.shell.lockSoon()
+	r.shell.lockForClients()
 	r.answers = r.shell.step(r.answers[:0], r.askAll)
 	others := r.collectAnswers()
 	for i := range r.used {

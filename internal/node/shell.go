@@ -34,7 +34,7 @@ const (
 	// warnInterval is the least time between two warnings about bad input.
 	warnInterval = 5 * time.Second
 
-	// lockTries is how often lockSoon tries the core's lock before it sleeps. The tries take tens of microseconds in all.
+	// lockTries is how often lockSoon tries a lock before it sleeps. The tries take tens of microseconds in all.
 	lockTries = 100_000
 
 	// maxReaders limits the goroutines that read clients' datagrams. More would only contend for the core's lock.
@@ -68,6 +68,8 @@ type shell struct {
 
 	admission admission
 	paths     paths
+
+	nextReader sync.Mutex // Held by the one reader of clients' datagrams that waits for mu.
 
 	mu        sync.Mutex // The core's lock. It also guards the fields below.
 	timer     *time.Timer
@@ -139,15 +141,24 @@ func (s *shell) do(event func(now clock.Instant)) {
 	deliver(s.step(usual[:0], event))
 }
 
-// lockSoon takes the core's lock for a socket's reader. It spins at first, because sleeping and waking would take longer
+// lockForClients takes the core's lock for a reader of clients' datagrams. The readers first queue among themselves, so
+// that only one of them waits for the core's lock at a time. Otherwise, in a flood, each renewal and each grant would
+// wait there for a batch from every reader.
+func (s *shell) lockForClients() {
+	lockSoon(&s.nextReader)
+	lockSoon(&s.mu)
+	s.nextReader.Unlock()
+}
+
+// lockSoon takes a lock for a socket's reader. It spins at first, because sleeping and waking would take longer
 // than another reader's batch, and the readers that spin would take the lock in the meantime.
-func (s *shell) lockSoon() {
+func lockSoon(mu *sync.Mutex) {
 	for range lockTries {
-		if s.mu.TryLock() {
+		if mu.TryLock() {
 			return
 		}
 	}
-	s.mu.Lock()
+	mu.Lock()
 }
 
 // deliver sends answers back by the paths on which their requests arrived. It does not keep the slice.
@@ -256,7 +267,7 @@ func (s *shell) receive(arrivals []transport.Arrival) {
 		messages[i], errs[i] = readMessage(a.Role, a.Payload)
 	}
 	if messages[0] != nil && messages[0].Grant != nil {
-		s.lockSoon() // Confirmed requests wait for grants.
+		lockSoon(&s.mu) // Confirmed requests wait for grants.
 	} else {
 		s.mu.Lock()
 	}
