@@ -393,12 +393,12 @@ func (s *Server) handleForeign(from ids.Address, message *msg.Message) {
 	if m.testified.TryReset(proposalInterval, s.now) {
 		s.testify(from)
 	}
-	if message.Cluster == 0 {
-		return
+	if message.Cluster == 0 && s.hearsMajority() {
+		return // One member is being given a new disk.
 	}
 	s.store.lastForeign = s.now
 	if s.store.lastForeignLog.TryReset(10*time.Second, s.now) {
-		s.config.Log.Error("the store belongs to another cluster; restart this server if it should join that one",
+		s.config.Log.Error("the store has empty disks or belongs to another cluster; restart this server if it should join a new cluster",
 			"member", from, "its_cluster", message.Cluster, "our_cluster", s.view.Cluster)
 	}
 }
