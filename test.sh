@@ -42,7 +42,8 @@ if [ "$(go env CGO_ENABLED)" != 1 ] && [ "$(go env GOOS)" != darwin ]; then
 	echo "The race detector needs a C compiler here; testing without it."
 	race=
 fi
-go test $race -vet=off -count=1 -timeout=15m ./... "$@"
+# With fewer than eight cores, ./test runs one cluster at a time and takes about 20 minutes. Each test has limits of its own.
+go test $race -vet=off -count=1 -timeout=45m ./... "$@"
 
 echo "== the catalog at its limits, which is too slow under the race detector"
 go test -vet=off -count=1 ./internal/core/catalog "$@"
