@@ -266,7 +266,11 @@ func (m *Member) degradedServers() (found []ids.Incarnation) {
 		longest = max(longest, m.readyFor(s))
 	}
 	for _, s := range live {
-		if m.readyFor(s) < min(s.Lease, longest/2) {
+		recovery := s.Lease
+		if c := m.contacts.byIncarnation[s.Incarnation]; c != nil {
+			recovery = m.leaseOf(c, s)
+		}
+		if m.readyFor(s) < min(recovery, longest/2) {
 			found = append(found, s.Incarnation)
 		}
 	}

@@ -270,3 +270,19 @@ func TestSuccessorsThatFailInTurnDoNotEachCostALongLease(t *testing.T) {
 	s.Run(lease.ReturnPeriod)
 	s.expect(leaseOf(healthy) == lease.Max, "a server that has returned keeps a lease of %v", leaseOf(healthy))
 }
+
+// On a busy machine most servers have had some delay within the lease's cap, which is eight times the shortest lease.
+func TestServerThatWasDelayedTwoLeasesAgoInheritsItsShareOfADeadServersGroups(t *testing.T) {
+	s := newScenario(t, withLease(adaptive), withGroups(48), func(s *Setup) { s.Servers, s.Zones = 4, 4 })
+	s.untilLeasesAreShortest()
+	dead, delayed := s.Servers[0], s.Servers[1]
+	led := s.Catalog().Leads(delayed.Address)
+	delayed.Pause()
+	s.Run(lease.Min * 3 / 5)
+	delayed.Resume()
+	s.Run(lease.Min)
+	s.Run(leaseOf(delayed))
+	dead.Kill()
+	s.until("the dead server's groups have failed over", func() bool { return s.Catalog().Leads(dead.Address) == 0 })
+	s.expect(s.Catalog().Leads(delayed.Address) > led, "%v inherited no group", delayed)
+}
