@@ -47,7 +47,7 @@ import (
 //	unhealthy       a save takes 300 ms, or it lacks steady links both   if a healthy majority can elect
 //	                ways with a majority                                 another, neither follow nor elect it,
 //	                                                                     and do not wait for it to save an
-//	                                                                     advance or to offer a better log
+//	                                                                     advance
 //	stalled         entries have waited 1.5 s and none was applied       report CanCommit as false, so that
 //	                                                                     servers and joining members look
 //	                                                                     elsewhere

@@ -109,6 +109,7 @@ func (m *Member) committingPeers() (found []*peer) {
 	return found
 }
 
+// join asks p for its log, which must hold the nonce unless that is zero.
 func (m *Member) join(p *peer, nonce ids.Nonce) {
 	if m.start.joined.TryReset(joinInterval, m.now) {
 		m.start.joins++
@@ -122,7 +123,7 @@ func (m *Member) join(p *peer, nonce ids.Nonce) {
 func (m *Member) handleJoin(p *peer, join *msg.Join) {
 	onItsWay := p.logSentAt.Within(time.Duration(m.catalog.ApproximateBytes())*logTransitPerByte, m.now)
 	switch {
-	case join.Nonce == 0: // The log comes from memory, so a slow disk does not hold it up.
+	case join.Nonce == 0: // The sender is in Raft already, and needs only a later log. That comes from memory, however slow the disk.
 		if !onItsWay && (!m.Leading() || m.log.lastSaved().Term == m.log.hard.GetTerm()) {
 			m.sendLog(p)
 		}
@@ -181,7 +182,7 @@ func (m *Member) handleJoinReply(from *peer, data []byte) {
 	switch {
 	case wire.Foreign(c.Cluster, m.cluster) || !c.Membership.Includes(&m.latest):
 		return // The sender is of a second store, and has yet to hear so.
-	case m.node != nil:
+	case m.node != nil: // Raft's term must never fall, and a vote in that term must not be forgotten.
 		if image.HardState.GetTerm() <= m.log.hard.GetTerm() {
 			image.HardState.Term, image.HardState.Vote = m.log.hard.Term, m.log.hard.Vote
 		}

@@ -27,7 +27,7 @@ import (
 //     majority has applied a change, leases from the old members can only run out. spec/members.pml models this.
 //   - No disk. Every member, and one just removed, must have saved the change, unless the operator has declared its
 //     disk destroyed. Otherwise that disk and one old copy of another could restart a second store beside the real
-//     one. spec/disks.pml models this, and the rules for a restart in peers.go.
+//     one. spec/disks.pml models this, together with the rules in restart.go.
 //
 // The leader takes a step only while an operator repeats the command, so a command that has given up changes nothing later.
 

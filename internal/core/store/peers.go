@@ -106,7 +106,7 @@ func (m *Member) updatePeers() {
 
 // handleMembership takes in the membership that another store process knows of.
 func (m *Member) handleMembership(from ids.Address, cluster ids.ClusterID, heard *catalog.Membership) {
-	if cluster == 0 || heard.Verify() != nil || m.overruled(from) {
+	if cluster == 0 || heard.Verify() != nil || heard.Updated == m.hearsay.disowned && m.overruled(m.self.address) {
 		return
 	}
 	listed := m.cluster == 0 && heard.Follows(m.self.address) && heard.Follows(from)
@@ -151,7 +151,9 @@ func (m *Member) hearsStranger(address ids.Address) bool {
 func (m *Member) tellSilentServers() {
 	heard := map[ids.Address]bool{}
 	for _, c := range m.contacts.all {
-		heard[c.address] = heard[c.address] || c.heard.Within(time.Second, m.now)
+		// A contact counts as heard when it is made, and a restart will not wait a second for that to wear off.
+		untried := c.round == 0 && m.start.stuckSince != 0
+		heard[c.address] = heard[c.address] || !untried && c.heard.Within(time.Second, m.now)
 	}
 	for _, s := range m.catalog.ServersWhere(func(s *catalog.Server) bool { return !heard[s.Address] }) {
 		m.tellMembership(s.Address)

@@ -177,7 +177,7 @@ func (m *Member) electable(term uint64, last ids.Position) bool {
 	case m.config.Strict && !m.all(m.connected):
 		return false
 	}
-	return !last.Before(m.latest.Updated) && m.holderOfLogAfter(last) == nil && len(m.witnessesAgainst(last)) == 0
+	return m.holderOfLogAfter(last) == nil && len(m.witnessesAgainst(last)) == 0
 }
 
 // ownLog returns where this member's log ends, for comparison with others. A stale log is as good as none.
@@ -211,10 +211,14 @@ func (m *Member) askForLaterLog() {
 	}
 }
 
-// seesEveryLog reports whether a new leader's log is the latest of all the members', and has not been through an earlier
-// election of this restart, which may have passed over some.
+// seesEveryLog reports whether a new leader has compared its log with every member's, and found none later. It has not
+// if a member is missing, stale or overruled. Nor can it tell if its log holds an entry of this restart, because
+// the earlier leader that wrote the entry may have passed over some log.
 func (m *Member) seesEveryLog() bool {
-	return !m.beginsEra(m.log.last.Term) && m.all(m.connected) && m.holderOfLogAfter(m.log.last) == nil
+	compared := func(p *peer) bool {
+		return p == m.self || m.connected(p) && (m.credible(p) || p.heartbeat.Last == genesis)
+	}
+	return !m.beginsEra(m.log.last.Term) && m.all(compared) && m.holderOfLogAfter(m.log.last) == nil
 }
 
 // openEra proposes the Restart entry that opens a new era, once no server can hold a lease from an earlier one. A

@@ -41,8 +41,8 @@ type Witness struct {
 type hearsay struct {
 	testimony map[ids.Address]testimony
 	overruled map[ids.Address]clock.Instant // When an operator overruled each address.
-	checked   clock.Instant                 // When this member last asked the members that a testimony names.
-	asked     clock.Instant                 // When it last asked the servers that its catalog names.
+	disowned  ids.Position                  // Updated, of the membership that an operator has made this member forget.
+	asked     clock.Instant                 // When this member last asked the servers that its catalog names.
 }
 
 // testimony is the cluster that a process remembers and, if it has said so, that cluster's membership.
@@ -51,24 +51,26 @@ type testimony struct {
 	membership catalog.Membership
 	fromMember bool
 	heard      clock.Instant
+	checked    clock.Instant // When this member last asked the members that the same process named.
 }
 
 // hear records a testimony. If the testimony may be of this member's cluster, hear also sends a heartbeat to the members
-// that it names. They answer with their membership, which this member can believe.
+// that it names. They answer with their membership, which this member can believe. Each witness has a timer of its own
+// for that, so a liar neither crowds out the others nor has this member dial many addresses.
 func (m *Member) hear(from ids.Address, t testimony) {
 	h := &m.hearsay
 	if t.cluster == 0 || m.overruled(from) || len(h.testimony) >= maxContacts {
 		return
 	}
-	t.heard = m.now
-	h.testimony[from] = t
-	if (m.cluster == 0 || m.cluster == t.cluster) && h.checked.TryReset(heartbeatInterval, m.now) {
+	t.heard, t.checked = m.now, h.testimony[from].checked
+	if (m.cluster == 0 || m.cluster == t.cluster) && t.checked.TryReset(reachTimeout, m.now) {
 		for _, address := range t.membership.Members {
 			if m.peerAt(address) == nil {
 				m.send(address, &msg.Message{Heartbeat: new(m.self.heartbeat)})
 			}
 		}
 	}
+	h.testimony[from] = t
 }
 
 // tickHearsay forgets old testimony, and asks for fresh. A server that knows later members does not renew here, so it
@@ -117,6 +119,9 @@ func (m *Member) credible(p *peer) bool {
 
 // witnessesAgainst returns the processes that remember what a log which ends at last lacks, by address.
 func (m *Member) witnessesAgainst(last ids.Position) (found []Witness) {
+	if last.Before(m.latest.Updated) { // The member that said so may be gone, which leaves this one as the only witness.
+		found = append(found, Witness{m.self.address, fmt.Sprintf("hearing of revision %d", m.latest.Updated.Revision)})
+	}
 	for address, t := range m.hearsay.testimony {
 		switch {
 		case m.lacks(t) || t.cluster == m.cluster && last.Before(t.membership.Updated):
@@ -145,7 +150,10 @@ func (m *Member) witnessesAgainst(last ids.Position) (found []Witness) {
 }
 
 // Witnesses returns the processes that the store is waiting on, as far as this member knows.
-func (m *Member) Witnesses() []Witness {
+func (m *Member) Witnesses() []Witness { return m.witnessesAgainst(m.bestLog()) }
+
+// bestLog returns where the log ends that this member would restart from.
+func (m *Member) bestLog() ids.Position {
 	best := m.ownLog()
 	switch holder := m.holderOfLogAfter(best); {
 	case m.serving(): // A server may be ahead of this member for a moment, and that means nothing.
@@ -153,11 +161,12 @@ func (m *Member) Witnesses() []Witness {
 	case holder != nil && m.log.last != genesis:
 		best = holder.heartbeat.Last
 	}
-	return m.witnessesAgainst(best)
+	return best
 }
 
 // Overrule makes this member disregard some witnesses for overruleTime, or all the present ones if none is named. It
-// returns their addresses. A member with an empty disk also forgets the cluster that it has been told of.
+// returns their addresses. If one of them is a member, this member also forgets a membership that its best log lacks,
+// and disregards it for as long. The members would otherwise go on repeating that membership to each other.
 func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) []ids.Address {
 	m.now = now
 	defer m.settle()
@@ -172,9 +181,11 @@ func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) []ids.Addr
 		h.overruled[address] = now
 		delete(h.testimony, address)
 	}
-	if m.log.last == genesis && m.node == nil && !m.start.installing {
+	namesMember := slices.ContainsFunc(addresses, func(a ids.Address) bool { return m.peerAt(a) != nil })
+	if namesMember && m.bestLog().Before(m.latest.Updated) && !m.start.installing {
+		h.disowned, h.overruled[m.self.address] = m.latest.Updated, now
 		m.cluster, m.latest = 0, catalog.Membership{Members: m.config.Peers}
-		m.updatePeers()
+		m.learnMembership(m.catalog.Cluster, m.catalog.Membership)
 	}
 	return addresses
 }

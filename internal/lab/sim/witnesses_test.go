@@ -207,3 +207,101 @@ func TestLyingServerStopsNoRunningStoreAndCanBeOverruledInARestart(t *testing.T)
 	})
 	s.served()
 }
+
+// replaceAllMembers replaces every member by the book, and returns the former ones, switched off and with the disks that they had before.
+func (s scenario) replaceAllMembers() (former []*Machine) {
+	former = s.Members
+	snapshots := [][]byte{former[0].Backup(), former[1].Backup(), former[2].Backup()}
+	each(former, s.replace)
+	s.confirmACreateAndAnAdvance()
+	for i, snapshot := range snapshots {
+		former[i].retired = false
+		former[i].SwapDisk(snapshot)
+	}
+	return former
+}
+
+// With every member present a restart waits only half a second, and the servers must be asked in that time. They renew
+// only with the later members, which are down.
+func TestAllDisksOfAnEarlierMembershipDoNotRestartBesideRunningServers(t *testing.T) {
+	s := newScenario(t)
+	former := s.replaceAllMembers()
+	present := s.Members
+	each(present, (*Machine).PowerOff)
+	each(former, (*Machine).Start)
+	s.expect(!s.Await(5*time.Second, func() bool { return s.Leader() != nil }), "the old disks have elected a leader")
+	each(present, (*Machine).Start)
+	s.served()
+}
+
+// A member passes on what it has heard, so two members can go on remembering a restart after its last copy is lost.
+func TestMembersThatHeardOfALostEntryAreNamedAndCanBeOverruled(t *testing.T) {
+	s := newScenario(t)
+	holder, reverted := s.Members[0], s.Members[1:]
+	snapshots := [][]byte{reverted[0].Backup(), reverted[1].Backup()}
+	s.restartStore()
+	s.served()
+	s.judge.excused = true // Only what clients get is judged.
+	each(slices.Concat(s.Servers, reverted), (*Machine).Kill)
+	for i, snapshot := range snapshots {
+		reverted[i].SwapDisk(snapshot)
+		reverted[i].Start()
+	}
+	s.Run(200 * ms)
+	holder.Retire()
+	each(s.Servers, (*Machine).Start)
+	s.Run(6 * time.Second)
+
+	witnesses := reverted[0].member().Witnesses()
+	s.expect(len(witnesses) == 1, "the store waits on %v, and says: %v", witnesses, reverted[0].member().Ready())
+	each(reverted, func(m *Machine) {
+		m.do(func(now clock.Instant) { m.member().Overrule(now, []ids.Address{witnesses[0].Address}) })
+		s.Run(200 * ms) // Time for the other member to repeat what this one has just forgotten.
+	})
+	s.served()
+}
+
+// Only the servers can lead an old disk to the present members, and a thief testifies far more often than they do.
+func TestLyingServerDoesNotKeepAnOldDiskFromAskingTheRealMembers(t *testing.T) {
+	s := newScenario(t)
+	old, thief := s.replaceAllMembers()[0], s.Servers[3]
+	lie := &msg.Message{Cluster: s.Catalog().Cluster, Testimony: &catalog.Membership{Members: []ids.Address{"x", "y"}}}
+	old.Start()
+	for end := s.now + recoveryLimit; s.now < end && !old.member().Outsider(); s.Run(ms / 50) {
+		thief.send(old, lie)
+	}
+	s.expect(old.member().Outsider(), "the old disk has not learned that it was removed")
+}
+
+// As in TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut, but the member that holds those entries is present, and overruled.
+func TestLeaseThatOnlyAnOverruledMemberKnowsOfIsWaitedOut(t *testing.T) {
+	s := newScenario(t)
+	holder, down, reverted := s.Leader(), s.followers()[0], s.followers()[1]
+	snapshot, before := reverted.Backup(), s.setup.Lease
+	down.PowerOff()
+	s.setup.Lease = lease.Max
+	each([]*Machine{holder, reverted}, func(m *Machine) { m.Kill(); m.Start() })
+	s.Run(20 * time.Second)
+	spare := s.Primary(2)
+	s.do(handover(s.group(2).ID, s.standby(2)))
+	s.served()
+
+	s.setup.Lease = before
+	side := []*Machine{holder, down, reverted, spare, s.Clients[1]}
+	s.cutOff(side...)
+	s.Run(10 * ms)
+	holder.HangDisk()
+	reverted.SwapDisk(snapshot)
+	spare.Kill()
+	each(side[1:], (*Machine).Start)
+	s.Run(100 * ms)
+	each([]*Machine{down, reverted}, func(m *Machine) {
+		m.do(func(now clock.Instant) { m.member().Overrule(now, []ids.Address{holder.Address, spare.Address}) })
+	})
+	s.judge.excused = true // Only what clients get is judged.
+	for end := s.now + 5*time.Second; s.now < end; s.Run(20 * ms) {
+		s.Clients[0].Call(2, 1, 100*ms)
+		s.Clients[1].Call(2, 1, 100*ms)
+	}
+	s.get(s.Clients[1], 2)
+}
