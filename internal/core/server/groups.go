@@ -162,7 +162,8 @@ func (s *Server) raise(groups ...ids.GroupID) {
 
 // handleRaised lets the allocators use the ceilings that the store has saved.
 func (s *Server) handleRaised(raised *msg.Raised) {
-	if raised.Incarnation != s.current.incarnation {
+	// An incarnation lives in one era. An answer from another is a second store's, at an address that the two share.
+	if raised.Incarnation != s.current.incarnation || ids.EraOf(raised.Position.Term) != ids.EraOf(s.view.Changed.Term) {
 		return
 	}
 	if s.current.saved.Before(raised.Position) { // A delayed duplicate does not prove that the store still hears this server.

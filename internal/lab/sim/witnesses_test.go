@@ -305,3 +305,22 @@ func TestLeaseThatOnlyAnOverruledMemberKnowsOfIsWaitedOut(t *testing.T) {
 	}
 	s.get(s.Clients[1], 2)
 }
+
+// One address is a member's in both stores, so a server of the real store may send its raises there. An answer names a
+// position in the second store's log, which the real store will never reach.
+func TestSecondStoresAnswerMakesNoServerAWitnessAgainstTheRealOne(t *testing.T) {
+	s := newScenario(t)
+	members, server, heal := s.secondStore()
+	real := where(s.stores, func(m *Machine) bool { return !slices.Contains(members, m) })
+	server.Kill()
+	heal()
+	s.Cut(members, slices.Concat(real, s.Clients))
+	heal = s.Cut(real, s.Servers)
+	s.Run(3 * time.Second)
+
+	each(members, (*Machine).Retire)
+	heal()
+	each(real, (*Machine).Kill)
+	each(real, (*Machine).Start)
+	s.served()
+}
