@@ -59,6 +59,17 @@ the membership, so after two restarts in a row the store waited on an entry that
 Members used to wait 1.5 s for a better log, and not at all for an unhealthy member's. Now no lesser log is elected while the holder is
 connected. If the holder has not won after 600 ms, the others copy its log from its memory.
 
+## What a review of these rules found
+
+Each has a scenario in `internal/lab/sim/witnesses_test.go` that failed first.
+
+- With every old disk present, the restart came at 0.5 s, and the servers were first asked at 1 s.
+- A leader counted an overruled member's log as seen, did not wait out the lease in it, and sent a tenant back.
+- Two members went on telling each other of a lost entry. Status named no witness, and overruling did nothing.
+- A second store's answer to a raise made a real server a witness against every later restart.
+- A client that had learned a second store's addresses never found the real one again.
+- One lying server took every turn at having its testimony checked.
+
 ## What it costs
 
 - A new cluster forms 0.5 s later.

@@ -261,6 +261,34 @@ func TestMembersThatHeardOfALostEntryAreNamedAndCanBeOverruled(t *testing.T) {
 	s.served()
 }
 
+// An operator removes a member of a second store, so each store has a settled change that the other lacks.
+func TestRivalStoresBothStopUntilOneIsSwitchedOff(t *testing.T) {
+	s := newScenario(t)
+	absent := s.Leader()
+	members, server, heal := s.secondStore()
+	remove := s.named(removeDead(absent))
+	s.until("the second store's change has settled", func() bool {
+		each(members, func(m *Machine) {
+			m.do(func(now clock.Instant) { _ = m.member().Submit(now, math.MaxUint32, remove) })
+		})
+		s.Run(100 * ms)
+		membership := members[0].member().Catalog().Membership
+		return membership.Changes == 1 && len(membership.Unsaved) == 0
+	})
+	heal()
+	s.Run(time.Second)
+	server.Resume()
+	leased := func(m *Machine) bool { return m.process.(*timestampServer).Ready(m.clock()) == nil }
+	s.expect(!s.Await(recoveryLimit, func() bool { return slices.ContainsFunc(s.Servers, leased) }), "a server has a lease")
+	s.expect(absent.member().Ready() != nil, "the real store says that all is well")
+
+	each(members, (*Machine).Retire)
+	server.Kill() // It remembers the second store, and so would be a witness in the next restart.
+	server.Start()
+	s.served()
+	s.expect(absent.drive.catalog().Owners[99] != 0, "the real store has lost a confirmed create")
+}
+
 // Only the servers can lead an old disk to the present members, and a thief testifies far more often than they do.
 func TestLyingServerDoesNotKeepAnOldDiskFromAskingTheRealMembers(t *testing.T) {
 	s := newScenario(t)
