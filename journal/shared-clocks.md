@@ -16,14 +16,19 @@ with that server on it. The two look the same. So with one server, a restart mus
 | Most listed servers, and wait for them without limit | It never drags and needs no timer. But three machines that each run a member and a server would stop, with one machine down and two clocks a second apart. That breaks the 10 s |
 | **Most listed servers, or after 4 s the faster clock** | It never goes back, and keeps the 10 s. A fast clock drags timestamps if most servers are late |
 
-The servers' clocks now go through the same median as the members', and a member no longer passes on a server's reading, only that it has one.
+The servers' clocks now go through the same median as the members', and a member no longer passes on a server's reading, only that it hears a server.
 
 **A wrong first version** asked the servers only once the members could not outvote the clock. One member then waited its 4 s, and the leader, which had only just forgotten a dead member's clock,
 waited 4 s more. That missed the 10 s once in 3,000 seeded runs with extra faults of clocks. The servers are now asked as soon as any two members disagree.
+A second miss, in 6,000 such runs, had a clock wrong by just the 1 s that counts as agreeing. The one member that heard a server saw no disagreement and asked nothing, so the others never began their wait.
+Any renewal now begins it.
 
 **What got worse.** One server on a machine of its own used to prevent a drag, and now most servers are needed. So a blackout can drag timestamps if one member is missing,
 another's clock is fast, and most servers start over 4 s after the first. The judge has to allow that (`observeWalls`). And going back now takes slow clocks on most servers,
 where it took them on all that were reachable. The 4 s are twice a restart's own wait, and leave 6 s for the restart; we tried no other length.
 
 **Checks.** In about three seeded runs of eight, a server shares the clock of the member whose clock may be wrong. The judge used to excuse any drag once a member and one server were both fast,
-which is the very case; it now takes two servers.
+which is the very case; it now takes two servers. The old bug, planted, is caught at seed 193.
+
+In 3,000 runs with extra faults of clocks and no excuse in the judge, made before the second miss was mended, the old rule dragged timestamps 6 times and the new one 7 times. So the new rule does not make drags rarer.
+What it gains is that no minority of servers can send timestamps back. With the excuse, the judge allowed a fast member's lead in 186 of 6,000 such runs, so it is wider than it need be.

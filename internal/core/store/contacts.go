@@ -24,6 +24,7 @@ const (
 // contacts are the server incarnations that renew with this member, or that the catalog says should.
 type contacts struct {
 	sharedTrouble clock.Instant // When two servers last had many bad renewals at once; see health.go.
+	renewed       clock.Instant // When any server last sent a renewal; see time.go.
 
 	byIncarnation map[ids.Incarnation]*contact
 	all           []*contact    // The same contacts in a fixed order, which keeps the core deterministic.
@@ -125,6 +126,7 @@ func (m *Member) handleRenew(renew *renewal) {
 	}
 	m.observeRenewal(c, s, arrived, renew, transit)
 	c.length = renew.Length
+	m.contacts.renewed = m.now
 	m.askClock(c)
 	// A server whose view is from a later era than this member's may be following a second store.
 	if (m.Outsider() || m.stale() || ids.EraOf(renew.View.Term) > m.catalog.Era) && c.told.TryReset(joinInterval, m.now) {

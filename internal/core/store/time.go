@@ -29,7 +29,7 @@ import (
 const (
 	// wallTimeout is how long a reading of another machine's wall clock is extrapolated.
 	wallTimeout = 5 * time.Second
-	// serverClockWait runs from the first server's answer, since no tenant can be served before that. It must leave
+	// serverClockWait runs from when a server is first heard, since no tenant can be served before that. It must leave
 	// enough of the promised 10 s for the restart itself.
 	serverClockWait = 2 * absentWait
 )
@@ -51,8 +51,7 @@ func (r wallReading) extrapolate(now clock.Instant) stamp.Timestamp {
 // serverClocks sums up the servers' wall clocks, as of the last tick. It is empty while the members' clocks agree.
 type serverClocks struct {
 	least, most    wallReading   // The bounds on their median. Both are missing unless most servers have answered.
-	answered       bool          // At least one server has answered this member.
-	uncertainSince clock.Instant // Since when servers have answered, but most have not agreed on the time.
+	uncertainSince clock.Instant // Since when a server has been running, and most have not agreed on the time.
 }
 
 // medianBounds returns the least and the most that the median of some clocks can be, given the readings of those that
@@ -166,11 +165,11 @@ func (m *Member) tallyServerClocks() {
 		}
 	}
 	least, most := medianBounds(walls, max(servers, 2)) // Not even a cluster's only server decides alone.
-	m.serverClocks = serverClocks{least: wallReading{least, m.now}, most: wallReading{most, m.now}, answered: len(walls) > 0}
+	m.serverClocks = serverClocks{least: wallReading{least, m.now}, most: wallReading{most, m.now}}
 
-	// A leader that hears no server must not hold up a restart for the members that do.
-	answered := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.HasServerClock }) > 0
-	if answered && (most == 0 || disagree(least, most)) {
+	// A member that hears no server must not hold up a restart for the members that do.
+	anyServer := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.HearsServer }) > 0
+	if anyServer && (most == 0 || disagree(least, most)) {
 		m.serverClocks.uncertainSince = since
 	}
 }

@@ -27,8 +27,6 @@ var bugs = []bug{
 		"p.Lift(g.Floor, g.Ceiling)", "p.Lift(0, g.Ceiling)"),
 	plant("time is taken from the fastest clock", "core/store/time.go",
 		"walls[len(walls)-majority], walls[majority-1]", "walls[len(walls)-1], walls[len(walls)-1]"),
-	plant("a restart of a bare majority takes the slower clock", "core/store/time.go",
-		"if command.BoundsThePast() {", "if false {"),
 	plant("a restart of a bare majority takes the faster clock", "core/store/time.go",
 		"\treturn most\n", "\t_, most = medianBounds(m.memberClocks(), len(m.members))\n\treturn most\n"),
 	plant("one server can vouch for the wrong clock that it shares with a member", "core/store/time.go",

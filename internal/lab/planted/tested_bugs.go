@@ -41,6 +41,8 @@ var testedBugs = []bug{
 		caughtBy("test", "TestNothingIsAcknowledgedWhileMostDisksHang"),
 
 	// Leases and clocks.
+	plant("a restart of a bare majority takes the slower clock", "core/store/time.go",
+		"if command.BoundsThePast() {", "if false {").caughtBy(simulator, "TestServersThatShareARevertedMembersClockSendNothingBack"),
 	plant("a member's shell says that it started long ago", "node/member.go",
 		"store.New(config, clock.Now(), image)", "store.New(config, 1, image)").
 		caughtBy("test", "TestRestartedStoreHonoursTheLeaseThatItForgot"),

@@ -207,3 +207,15 @@ func (s scenario) expectRealTime() {
 	lead := s.get(s.Clients[0], 2).Time().Sub(origin.Add(s.now))
 	s.expect(lead.Abs() < maxLead, "tenant 2 is %v from real time", lead)
 }
+
+// One member's clock is slow by just ClockSkew, so with the delay of a heartbeat the other sees a disagreement and it sees
+// none. The only server reaches the slow member alone, as one whose command line names no other does.
+func TestRestartGoesAheadThoughOnlyAMemberThatSeesNoDisagreementHearsAServer(t *testing.T) {
+	s := newScenario(t, func(s *Setup) { s.Latency = 20 * ms })
+	slow, other := s.Members[0], s.Members[1]
+	slow.SetWall(-time.Second)
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	s.Cut(s.Servers, []*Machine{other})
+	each([]*Machine{slow, other, s.Servers[0]}, (*Machine).Start)
+	s.until("both members serve", func() bool { return slow.member().Serving() && other.member().Serving() })
+}

@@ -38,9 +38,23 @@ func (m *Machine) ShareWall(owner *Machine) {
 }
 
 // drawSharedWall has a server share the wall clock that may be wrong, in half of the runs in which that is a member's.
+// One such run in eight also restarts the store under that clock, since the other faults seldom do.
 func (r *run) drawSharedWall() {
-	if m := r.wrongClock(); m.drive != nil && r.setup.Seed/uint64(r.setup.Members+1)%2 == 0 {
-		r.Servers[0].ShareWall(m)
+	m, draw := r.wrongClock(), r.setup.Seed/uint64(r.setup.Members+1)
+	if m.drive == nil || draw%2 != 0 {
+		return
+	}
+	r.Servers[0].ShareWall(m)
+	if draw%16 == 0 {
+		r.mix.faults = append(r.mix.faults, (*run).loseEntriesUnderWrongClock)
+	}
+}
+
+func (r *run) loseEntriesUnderWrongClock(victim *Machine) func() {
+	restart := r.loseEntries(victim)
+	return func() {
+		restart()
+		r.wrongClock().SetWall(r.commonWallError + pick(r.rand, day, -day))
 	}
 }
 
