@@ -1,5 +1,5 @@
 // Package faulty gives a real process a clock that a test can stop, slow and step, and a disk
-// that forgets what was not synced. It needs Linux, but no root.
+// that forgets what was not synced. DeadNeighbours gives a test a subnet of dead machines. It needs Linux, but no root.
 //
 // The product has no switch for any of this, and does not import this package. Build compiles the
 // product through an overlay, in which each call that reads a clock or syncs a file comes here

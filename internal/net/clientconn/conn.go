@@ -20,11 +20,8 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/resolve"
 	"github.com/ledgerline/tso/internal/net/stream"
+	"github.com/ledgerline/tso/internal/net/udp"
 )
-
-// receiveBufferBytes is the size that the socket asks for. The kernel may allow less, and uses memory only for
-// replies that are waiting to be read.
-const receiveBufferBytes = 4 << 20
 
 // Config describes a Conn.
 type Config struct {
@@ -64,7 +61,7 @@ type Handler interface {
 type Conn struct {
 	store   atomic.Pointer[[]ids.Address]
 	handler Handler
-	socket  *net.UDPConn  // Nil if only streams are used.
+	socket  *udp.Polled   // Nil if only streams are used.
 	tickets *ticket.Cache // Nil without TLS, or without a socket.
 	streams *stream.Pool
 	names   *resolve.Resolver
@@ -95,12 +92,11 @@ func New(config Config, handler Handler) (*Conn, error) {
 	if config.StreamsOnly {
 		return c, nil
 	}
-	socket, err := net.ListenUDP("udp", nil)
+	socket, err := udp.OpenPolled()
 	if err != nil {
 		c.Close()
 		return nil, err
 	}
-	_ = socket.SetReadBuffer(receiveBufferBytes) // If the system refuses, its default size will do.
 	c.socket = socket
 	if config.Credentials != nil {
 		c.tickets = ticket.NewCache(config.Credentials, config.Store)
@@ -118,7 +114,7 @@ func (c *Conn) DatagramBytes() int {
 	return wire.MaxDatagramBytes - c.tickets.Overhead()
 }
 
-// Send sends some requests in the ways that the core chose, and keeps no reference to them. It never blocks for long.
+// Send sends some requests in the ways that the core chose, and keeps no reference to them. It never blocks.
 // It may drop the requests, so the caller needs a timer of its own.
 func (c *Conn) Send(send client.Send) {
 	role := c.RoleAt(send.To)
@@ -171,7 +167,7 @@ func (c *Conn) sendDatagram(send client.Send, role trust.Role) {
 }
 
 func (c *Conn) write(packet []byte, peer netip.AddrPort) {
-	_, _ = c.socket.WriteToUDPAddrPort(packet, peer) // A failure is the same as a loss on the way.
+	_ = c.socket.WriteTo(packet, peer) // A failure is the same as a loss on the way.
 }
 
 // delay keeps a copy of a datagram that cannot be sent yet.
@@ -206,7 +202,7 @@ func (c *Conn) read() {
 	packet := make([]byte, wire.MaxDatagramBytes)
 	var replies []wire.Reply
 	for {
-		n, _, err := c.socket.ReadFromUDPAddrPort(packet)
+		n, err := c.socket.Read(packet)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}

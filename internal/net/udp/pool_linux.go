@@ -53,27 +53,31 @@ func (p *readerPool) noteRead(s *Socket, b *Batch) {
 }
 
 // resize installs a BPF program that steers packets at random to the given number of sockets. The program applies to
-// the whole port, so s may be any of the port's sockets.
-func (p *readerPool) resize(s *Socket, active int) {
+// the whole port, so s may be any of the port's sockets. It returns true if it installed one.
+func (p *readerPool) resize(s *Socket, active int) bool {
 	active = min(active, p.size)
 	if active == p.active {
-		return
+		return false
 	}
 	p.active = active
 	const random = 0xfffff000 + 56 // SKF_AD_OFF + SKF_AD_RANDOM
-	steer := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 0}}
+	program := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 0}}
 	for socket, first := range p.reserved {
-		steer = append(steer,
+		program = append(program,
 			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(first), Jf: 1},
 			unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: uint32(socket)})
 	}
-	steer = append(steer,
+	program = append(program,
 		unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: random},
 		unix.SockFilter{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(active)},
 		unix.SockFilter{Code: unix.BPF_ALU | unix.BPF_ADD | unix.BPF_K, K: uint32(len(p.reserved))},
 		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_A})
 	// If the kernel refuses the program, it spreads packets by sender instead. That still works: any reader can
 	// handle any packet.
-	_ = unix.SetsockoptSockFprog(s.fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
-		&unix.SockFprog{Len: uint16(len(steer)), Filter: &steer[0]})
+	return steer(s.owner, program)
+}
+
+// steer installs the program that chooses among the sockets on fd's port, and returns whether the kernel took it.
+func steer(fd int, program []unix.SockFilter) bool {
+	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}) == nil
 }

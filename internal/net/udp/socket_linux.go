@@ -29,11 +29,10 @@ const (
 // extra system calls would be a quarter of the whole cost. A blocked reader keeps its processor (the Go scheduler's
 // P), so GOMAXPROCS must exceed the number of sockets.
 type Socket struct {
-	fd     int
-	ipv6   bool
+	sender
 	pool   *readerPool // Nil unless the socket belongs to a reader pool.
 	closed atomic.Bool
-	inUse  sync.RWMutex // Keeps Close from freeing fd under a system call.
+	inUse  sync.RWMutex // Keeps Close from freeing the socket under a read.
 }
 
 // Listen binds several sockets to one port. Each byte of reserved gets a socket, which receives the packets that begin
@@ -51,9 +50,12 @@ func Listen(address *net.UDPAddr, reserved []byte, shared int) (sockets []*Socke
 		sockets = append(sockets, s)
 	}
 	pool := &readerPool{reserved: reserved, size: shared}
-	pool.resize(sockets[0], 1)
-	for _, s := range sockets[len(reserved):] {
-		s.pool = pool
+	steered := pool.resize(sockets[0], 1)
+	for i, s := range sockets {
+		s.steered = steered
+		if i >= len(reserved) {
+			s.pool = pool
+		}
 	}
 	return sockets, nil
 }
@@ -61,9 +63,9 @@ func Listen(address *net.UDPAddr, reserved []byte, shared int) (sockets []*Socke
 // Open binds a socket to a free port.
 func Open() (*Socket, error) { return listen(&net.UDPAddr{}, net.ListenConfig{}) }
 
-func sharePort(_, _ string, raw syscall.RawConn) error {
-	return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
-}
+func sharePort(_, _ string, raw syscall.RawConn) error { return raw.Control(allowSharing) }
+
+func allowSharing(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) }
 
 // listen lets package net choose the address family, and then takes the socket from it.
 func listen(address *net.UDPAddr, config net.ListenConfig) (*Socket, error) {
@@ -72,26 +74,24 @@ func listen(address *net.UDPAddr, config net.ListenConfig) (*Socket, error) {
 		return nil, err
 	}
 	defer conn.Close()
-	raw, err := conn.(*net.UDPConn).SyscallConn()
+	s := new(Socket)
+	if err := s.sendFrom(conn.(*net.UDPConn)); err != nil {
+		return nil, err
+	}
+	s.owner, err = unix.FcntlInt(uintptr(s.owner), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{ipv6: conn.LocalAddr().(*net.UDPAddr).IP.To4() == nil}
-	if err := raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
-		return nil, err
-	}
-	if err != nil {
-		return nil, err
-	}
+	s.fd = s.owner
 	for force, ordinary := range map[int]int{unix.SO_RCVBUFFORCE: unix.SO_RCVBUF, unix.SO_SNDBUFFORCE: unix.SO_SNDBUF} {
-		if unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, force, bufferBytes) != nil {
-			_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, ordinary, bufferBytes)
+		if unix.SetsockoptInt(s.owner, unix.SOL_SOCKET, force, bufferBytes) != nil {
+			_ = unix.SetsockoptInt(s.owner, unix.SOL_SOCKET, ordinary, bufferBytes)
 		}
 	}
 	// When a socket has a timeout, a signal ends a read instead of restarting it. The garbage collector depends on
 	// this to stop a reader that is blocked in a raw system call.
 	timeout := unix.NsecToTimeval(readTimeout.Nanoseconds())
-	return s, errors.Join(unix.SetsockoptTimeval(s.fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &timeout), unix.SetNonblock(s.fd, false))
+	return s, errors.Join(unix.SetsockoptTimeval(s.owner, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &timeout), unix.SetNonblock(s.owner, false))
 }
 
 // systemBatch holds the arguments of recvmmsg and sendmmsg.
@@ -153,47 +153,11 @@ func (s *Socket) Read(b *Batch) error {
 //go:noinline
 func (s *Socket) receive(sys *systemBatch, idle bool) (n uintptr, errno unix.Errno) {
 	if idle {
-		n, _, errno = unix.Syscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&sys.headers[0])), BatchSize, unix.MSG_WAITFORONE, 0, 0)
+		n, _, errno = unix.Syscall6(unix.SYS_RECVMMSG, uintptr(s.owner), uintptr(unsafe.Pointer(&sys.headers[0])), BatchSize, unix.MSG_WAITFORONE, 0, 0)
 	} else {
-		n, _, errno = unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&sys.headers[0])), BatchSize, unix.MSG_WAITFORONE, 0, 0)
+		n, _, errno = unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.owner), uintptr(unsafe.Pointer(&sys.headers[0])), BatchSize, unix.MSG_WAITFORONE, 0, 0)
 	}
 	return n, errno
-}
-
-// Write sends b's packets and empties it. It never waits: what cannot leave now is dropped.
-func (s *Socket) Write(b *Batch) {
-	sys := &b.system
-	for i, p := range b.Packets {
-		sys.setBuffer(i, p.Data)
-		s.encodeAddress(&sys.peers[i], p.Peer)
-	}
-	s.inUse.RLock()
-	defer s.inUse.RUnlock()
-	for sent := 0; sent < len(b.Packets) && !s.closed.Load(); {
-		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&sys.headers[sent])), uintptr(len(b.Packets)-sent), unix.MSG_DONTWAIT, 0, 0)
-		if errno != 0 {
-			n = 1 // Skip the packet that failed, and send the rest.
-		}
-		sent += int(n)
-	}
-	b.Packets = nil
-}
-
-// WriteTo sends one packet, or says why not. It never waits.
-func (s *Socket) WriteTo(data []byte, peer netip.AddrPort) error {
-	var raw unix.RawSockaddrInet6
-	s.encodeAddress(&raw, peer)
-	s.inUse.RLock()
-	defer s.inUse.RUnlock()
-	if s.closed.Load() {
-		return net.ErrClosed
-	}
-	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)),
-		unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&raw)), unix.SizeofSockaddrInet6)
-	if errno != 0 {
-		return errno
-	}
-	return nil
 }
 
 // Close frees the socket, and ends a Read that is waiting.
@@ -201,10 +165,11 @@ func (s *Socket) Close() error {
 	if s.closed.Swap(true) {
 		return nil
 	}
-	_ = unix.Shutdown(s.fd, unix.SHUT_RD) // This fails with ENOTCONN, but still wakes the reader.
+	s.stop()
+	_ = unix.Shutdown(s.owner, unix.SHUT_RD) // This fails with ENOTCONN, but still wakes the reader.
 	s.inUse.Lock()
 	defer s.inUse.Unlock()
-	return unix.Close(s.fd)
+	return unix.Close(s.owner)
 }
 
 func peerOf(raw *unix.RawSockaddrInet6) netip.AddrPort {
@@ -213,14 +178,6 @@ func peerOf(raw *unix.RawSockaddrInet6) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4(v4.Addr), swapped(v4.Port))
 	}
 	return netip.AddrPortFrom(netip.AddrFrom16(raw.Addr).Unmap(), swapped(raw.Port))
-}
-
-func (s *Socket) encodeAddress(raw *unix.RawSockaddrInet6, peer netip.AddrPort) {
-	if ip := peer.Addr().Unmap(); !s.ipv6 && ip.Is4() {
-		*(*unix.RawSockaddrInet4)(unsafe.Pointer(raw)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Port: swapped(peer.Port()), Addr: ip.As4()}
-		return
-	}
-	*raw = unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: swapped(peer.Port()), Addr: peer.Addr().As16()}
 }
 
 // swapped converts a port to or from the network's byte order.

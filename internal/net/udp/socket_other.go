@@ -10,7 +10,17 @@ import (
 
 // Socket is a UDP socket. One goroutine may read it, and any may write. This portable version moves one packet in
 // each system call.
-type Socket struct{ conn *net.UDPConn }
+type Socket struct{ sender }
+
+// sender needs no spare sockets here: on macOS and the BSDs a datagram never waits in a socket's send buffer.
+type sender struct{ conn *net.UDPConn }
+
+func (s *sender) sendFrom(conn *net.UDPConn) error {
+	s.conn = conn
+	return nil
+}
+
+func (s *sender) stop() {}
 
 type systemBatch struct{}
 
@@ -21,7 +31,7 @@ func Listen(address *net.UDPAddr, _ []byte, _ int) ([]*Socket, error) {
 		return nil, err
 	}
 	_ = conn.SetReadBuffer(bufferBytes) // A smaller buffer only loses more of a burst.
-	return []*Socket{{conn}}, nil
+	return []*Socket{{sender{conn}}}, nil
 }
 
 // Open binds a socket to a free port.
@@ -55,7 +65,7 @@ func (s *Socket) Write(b *Batch) {
 }
 
 // WriteTo sends one packet, or says why not.
-func (s *Socket) WriteTo(data []byte, peer netip.AddrPort) error {
+func (s *sender) WriteTo(data []byte, peer netip.AddrPort) error {
 	_, err := s.conn.WriteToUDPAddrPort(data, peer)
 	return err
 }

@@ -1,0 +1,34 @@
+package udp
+
+import "net"
+
+// receiveBufferBytes is the size that a Polled socket asks for. The kernel may allow less, and uses memory only for
+// packets that are waiting to be read.
+const receiveBufferBytes = 4 << 20
+
+// Polled is a socket for a library. Its reader waits in Go's network poller, and so holds no processor. One goroutine
+// may read it, and any may write.
+type Polled struct {
+	sender
+	conn *net.UDPConn
+}
+
+// OpenPolled binds a socket to a free port.
+func OpenPolled() (*Polled, error) {
+	conn, err := net.ListenUDP("udp", nil)
+	if err != nil {
+		return nil, err
+	}
+	_ = conn.SetReadBuffer(receiveBufferBytes) // If the system refuses, its default size will do.
+	p := &Polled{conn: conn}
+	return p, p.sendFrom(conn)
+}
+
+// Read waits for a packet, and returns its size.
+func (p *Polled) Read(packet []byte) (int, error) { return p.conn.Read(packet) }
+
+// Close frees the socket, and ends a Read that is waiting.
+func (p *Polled) Close() error {
+	p.stop()
+	return p.conn.Close()
+}
