@@ -68,7 +68,7 @@ Each has a scenario in `internal/lab/sim/witnesses_test.go` that failed first.
 - Two members went on telling each other of a lost entry. Status named no witness, and overruling did nothing.
 - A second store's answer to a raise made a real server a witness against every later restart.
 - A client that had learned a second store's addresses never found the real one again.
-- One lying server took every turn at having its testimony checked.
+- One lying server took every turn at having its testimony checked. With 16,384 made-up incarnations, it also kept every other server from registering.
 
 ## What it costs
 

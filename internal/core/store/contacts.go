@@ -19,6 +19,8 @@ const (
 	// contactTimeout is the silence after which an incarnation that is revoked, or never registered, is forgotten.
 	contactTimeout = 10 * time.Second
 	maxContacts    = 2 * ids.MaxServers
+	// maxContactsAtAddress keeps one stolen key from using up maxContacts. It allows a start every 40 ms.
+	maxContactsAtAddress = 256
 )
 
 // contacts are the server incarnations that renew with this member, or that the catalog says should.

@@ -29,9 +29,10 @@ import (
 type GrantPath struct {
 	lock Locker // Guards all the other fields.
 
-	grantor  *lease.Grantor
-	standing standing
-	holders  map[ids.Incarnation]*holder
+	grantor   *lease.Grantor
+	standing  standing
+	holders   map[ids.Incarnation]*holder
+	holdersAt map[ids.Address]int // How many holders each address has.
 
 	inbox []renewal // One for each incarnation at most.
 }
@@ -101,7 +102,7 @@ func newGrantPath(lock Locker, now clock.Instant) *GrantPath {
 	if lock == nil {
 		lock = noLock{}
 	}
-	return &GrantPath{lock: lock, grantor: lease.NewGrantor(now), holders: map[ids.Incarnation]*holder{}}
+	return &GrantPath{lock: lock, grantor: lease.NewGrantor(now), holders: map[ids.Incarnation]*holder{}, holdersAt: map[ids.Address]int{}}
 }
 
 // Answer handles a renewal, and may be called while the core handles another event. The caller must read now after the
@@ -115,9 +116,8 @@ func (g *GrantPath) Answer(now clock.Instant, from ids.Address, cluster ids.Clus
 		return r
 	}
 	h := g.holders[renew.Incarnation]
-	if h == nil && len(g.holders) < maxContacts {
-		h = &holder{address: from}
-		g.holders[renew.Incarnation] = h
+	if h == nil && len(g.holders) < maxContacts && g.holdersAt[from] < maxContactsAtAddress {
+		h = g.addHolder(from, renew.Incarnation)
 	}
 	switch {
 	case h == nil || h.address != from:
@@ -239,14 +239,33 @@ func (g *GrantPath) setServer(s *catalog.Server) {
 	if h == nil && s.State == catalog.Revoked {
 		return
 	}
-	if h == nil {
-		h = new(holder)
-		g.holders[s.Incarnation] = h
+	if h == nil || h.address != s.Address {
+		h = g.addHolder(s.Address, s.Incarnation)
 	}
 	if h.server == nil {
 		h.server = new(catalog.Server)
 	}
-	h.address, *h.server = s.Address, *s
+	*h.server = *s
+}
+
+// addHolder makes an incarnation's record, in place of any that it had. The caller holds the lock.
+func (g *GrantPath) addHolder(address ids.Address, incarnation ids.Incarnation) *holder {
+	g.dropHolder(incarnation)
+	g.holders[incarnation] = &holder{address: address}
+	g.holdersAt[address]++
+	return g.holders[incarnation]
+}
+
+func (g *GrantPath) dropHolder(incarnation ids.Incarnation) {
+	h := g.holders[incarnation]
+	if h == nil {
+		return
+	}
+	delete(g.holders, incarnation)
+	g.holdersAt[h.address]--
+	if g.holdersAt[h.address] == 0 {
+		delete(g.holdersAt, h.address)
+	}
 }
 
 // swapInbox replaces the inbox with an empty one, and returns the old inbox.
@@ -269,7 +288,7 @@ func (g *GrantPath) setTransit(incarnation ids.Incarnation, transit time.Duratio
 func (g *GrantPath) forget(incarnation ids.Incarnation) {
 	g.lock.Lock()
 	defer g.lock.Unlock()
-	delete(g.holders, incarnation)
+	g.dropHolder(incarnation)
 }
 
 // sweep forgets the grants that have run out.

@@ -352,3 +352,19 @@ func TestSecondStoresAnswerMakesNoServerAWitnessAgainstTheRealOne(t *testing.T) 
 	each(real, (*Machine).Start)
 	s.served()
 }
+
+// Members keep a record of each incarnation that renews, and have room for only so many.
+func TestLyingServerCannotCrowdOutOthersWithMadeUpIncarnations(t *testing.T) {
+	s := newScenario(t)
+	thief, honest := s.Servers[3], s.Servers[:3]
+	for i := range 2 * ids.MaxServers {
+		renew := &msg.Message{Renew: &msg.Renew{Incarnation: ids.Incarnation(i + 1)}}
+		each(s.Members, func(m *Machine) { thief.send(m, renew) })
+	}
+	s.Run(100 * ms)
+	before := s.Catalog().Applied.Revision
+	each(honest, (*Machine).Kill)
+	each(honest, (*Machine).Start)
+	back := func(r *catalog.Server) bool { return r.State == catalog.Live && r.Revision > before }
+	s.expect(s.Await(recoveryLimit/2, func() bool { return len(s.Catalog().ServersWhere(back)) == len(honest) }), "a server cannot register")
+}
