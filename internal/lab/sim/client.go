@@ -86,6 +86,8 @@ func (p *clientShell) flush(now clock.Instant) {
 			call.Outcome, call.First = history.Issued, uint64(done.First)
 		case errors.Is(done.Err, client.ErrUnknownTenant):
 			call.Outcome = history.Unknown
+		case errors.Is(done.Err, client.ErrWrongCluster) && m.memory.metOtherStore:
+			call.Outcome = history.Failed
 		default:
 			call.Outcome = history.Failed
 			w.failf("permanent error: %v: %v", m, done.Err)

@@ -18,6 +18,8 @@
 //     a restored backup, and the lead that two machines' wall clocks have had at once. One fast clock counts only in a
 //     restart that could not outvote it; see walls.go.
 //   - No committed entry is lost, and no confirmed create or delete is undone, except as allowed below.
+//   - No restart elects a log, and no new cluster forms or takes an init, while a process in reach remembers more. No process
+//     goes over to a store that lacks a change of members which it has seen settled (witnesses.go).
 //   - Catalogs are equal at equal positions and pass Verify, and nothing panics.
 //   - Service returns within 10 s, as set out below.
 //
@@ -33,13 +35,15 @@
 //     until its member is proven again. At least one disk has not forgotten.
 //  3. A disk is "old" if it has forgotten but still reads as a log, which damage to its last
 //     record also causes. A restart of the store may lose committed entries if a disk is old,
-//     and the store is not strict or a majority of disks have forgotten. Timestamps still do
-//     not go back, provided that no more than one machine's wall clock is set back,
-//     no advance is forced, and --lease is not changed.
+//     the store is not strict or a majority of disks have forgotten, and no process in reach
+//     remembers them. Timestamps still do not go back, provided that no more than one machine's
+//     wall clock is set back and no advance is forced.
 //  4. If a disk is old while a majority have forgotten, every copy of an entry may be gone.
-//     Timestamps still do not go back, provided also that no tenant has been advanced.
+//     Timestamps still do not go back, provided also that no tenant has been advanced and --lease is not changed.
 //  5. One run in four changes the store's members (members.go). In such a run one disk at most has forgotten at a time,
 //     and if it may be old, a disk that the operator declares destroyed really is.
+//  6. Two disks of an earlier membership may start a second store while no process in reach knows better (plots.go). A call
+//     is not judged if such a store, or a server that follows it, answered anyone during the call.
 //
 // # When service is owed
 //

@@ -19,7 +19,7 @@ type drive struct {
 	saving  *save
 	last    ids.Position // Of the last entry in file. Before the cluster has formed, its era is zero.
 
-	logged   catalog.Membership // The last result of the membership method, and the value of last then.
+	logged   catalog.View // The last result of the view method, and the value of last then.
 	loggedAt ids.Position
 
 	slow time.Duration // Added to each sync.
@@ -29,6 +29,7 @@ type drive struct {
 	// forgot is true from when the drive loses something that was synced until its member is proven again.
 	forgot bool
 	old    bool // The loss cannot be detected: the drive still holds a valid log.
+	former bool // The drive is that of a former member, which has been started again. It cannot count toward a real majority.
 }
 
 // save is a write that has begun and is not yet synced.
@@ -143,14 +144,16 @@ func (m *Machine) SwapDisk(file []byte) {
 }
 
 // membership returns the last membership in the drive's log, committed or not.
-func (d *drive) membership() catalog.Membership {
+func (d *drive) membership() catalog.Membership { return d.view().Membership }
+
+func (d *drive) view() *catalog.View {
 	if d.loggedAt != d.last {
-		d.logged, d.loggedAt = catalog.Membership{}, d.last
+		d.logged, d.loggedAt = catalog.View{}, d.last
 		if c := d.catalog(); c != nil {
-			d.logged = c.Membership
+			d.logged = c.View
 		}
 	}
-	return d.logged
+	return &d.logged
 }
 
 // catalog returns the catalog that a restart of the store from this drive would begin with, by applying all

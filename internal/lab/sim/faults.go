@@ -358,7 +358,7 @@ func (r *run) mayForget(m *Machine) bool {
 	followers := r.followers()
 	forgetful := where(r.stores, func(other *Machine) bool {
 		d := other.drive
-		return other == m || d.old || d.forgot && slices.Contains(followers, other) || !d.formed && slices.Contains(r.Members, other)
+		return other == m || d.old && !d.former || d.forgot && slices.Contains(followers, other) || !d.formed && slices.Contains(r.Members, other)
 	})
 	return len(forgetful) <= r.mix.maxForgetful
 }
@@ -463,7 +463,7 @@ func (r *run) restartTwice(*Machine) func() {
 
 // changeLease restarts a member with another --lease, which the others take up when they next start.
 func (r *run) changeLease(m *Machine) func() {
-	if r.mix.losesEntries {
+	if r.mix.losesCopies {
 		return nil
 	}
 	r.setup.Lease = drawLease(r.rand)

@@ -39,8 +39,10 @@ type judge struct {
 	}
 	membership     catalog.Membership // Of latest.
 	formerMembers  []ids.Address      // Before the last change.
+	formerUpdated  ids.Position       // Of that membership.
 	changesMembers bool               // An operator has asked for a change.
 
+	lineage   lineage // See witnesses.go.
 	checksums map[ids.Position]uint32
 	terms     map[ids.Revision]uint64
 	// excused is true once the store has restarted from disks that may have lost committed entries.
@@ -93,6 +95,7 @@ type confirmedAdvance struct {
 func newJudge() judge {
 	return judge{
 		latest:     catalog.New(),
+		lineage:    lineage{bases: map[uint64]ids.Position{}, declared: map[ids.Address]bool{}},
 		checksums:  map[ids.Position]uint32{},
 		terms:      map[ids.Revision]uint64{},
 		initial:    absence{until: never},
@@ -142,7 +145,12 @@ func (w *World) noteBegun(op catalog.Operation) {
 // noteSubmitted starts to track the tenants that an operation is about to create, delete or advance.
 func (w *World) noteSubmitted(request catalog.RequestID, op catalog.Operation) {
 	j := &w.judge
-	j.changesMembers = j.changesMembers || op.Kind == catalog.AddMember || op.Kind == catalog.RemoveMember
+	if op.Kind == catalog.AddMember || op.Kind == catalog.RemoveMember {
+		j.changesMembers = true
+		for _, address := range op.Members {
+			j.lineage.declared[address] = true
+		}
+	}
 	if op.Kind == catalog.Assign || op.Kind == catalog.Handover {
 		for _, group := range op.Groups {
 			j.reassigned[group] = true
@@ -179,6 +187,9 @@ func (w *World) noteConfirmed(request catalog.RequestID, op catalog.Operation) {
 // record adds a call to the history, and runs the checks that need no other call.
 func (w *World) record(call history.Call) {
 	j, tenant, first := &w.judge, ids.TenantID(call.Tenant), stamp.Timestamp(call.First)
+	if call.Sent < j.lineage.secondAnswered {
+		call.Outcome, call.First = history.GaveUp, 0 // The answer may be that of a second store, of which nothing is promised.
+	}
 	j.calls = append(j.calls, call)
 	w.addToDigest(call.First)
 	if w.setup.Trace != nil {
@@ -237,7 +248,7 @@ func (w *World) inspect(m *Machine, c *catalog.Catalog) {
 // adoptLatest makes c the latest catalog, and checks that c undoes no confirmed operation.
 func (w *World) adoptLatest(m *Machine, c *catalog.Catalog) {
 	j, before := &w.judge, w.judge.seen
-	j.latest = c
+	j.latest, j.lineage.cluster = c, c.Cluster
 	j.seen.applied, j.seen.changed = c.Applied, c.Changed
 	if ids.EraOf(c.Applied.Term) != ids.EraOf(before.applied.Term) {
 		j.excused = j.excused || w.mayHaveLostEntries()
@@ -250,10 +261,12 @@ func (w *World) adoptLatest(m *Machine, c *catalog.Catalog) {
 	w.noteFloors(c)
 	j.initial.update(c.Initial.Groups != 0, w.now)
 	for tenant, a := range j.absences {
+		// A restart that loses a create takes effect when its era opens. Until then, a primary may hold an earlier lease.
+		exists := c.Owners[tenant] != 0 || c.Restarting() && a.until != never
 		if c.Applied.Revision != before.applied.Revision+1 {
 			a.update(false, w.now) // The tenant may have been deleted and created again in the entries that the judge did not see.
 		}
-		a.update(c.Owners[tenant] != 0, w.now)
+		a.update(exists, w.now)
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(j.wanted)) {
 		if want := j.wanted[tenant]; want.confirmed && want.exists != (c.Owners[tenant] != 0) && !j.excused {

@@ -32,8 +32,10 @@ type Machine struct {
 	leaving bool    // The process has received SIGTERM.
 	drive   *drive  // Nil unless the machine is a store member.
 	retired bool    // Nothing starts the machine again.
+	stray   bool    // The machine is a store member of another cluster, and not among World.stores.
 
-	storeFlag []ids.Address // The store's addresses on the process's command line, which never changes.
+	storeFlag []ids.Address // The store's addresses on the process's command line.
+	memory    memory        // Of the process.
 
 	mended   time.Duration // When the process last started or resumed, or the disk was repaired.
 	throttle throttle
@@ -136,7 +138,7 @@ func (m *Machine) Start() {
 		m.off = false
 		m.base, m.since = clock.Instant(m.world.between(time.Second, 1000*time.Hour)), m.world.now
 	}
-	m.paths = fallback.Paths{}
+	m.paths, m.memory = fallback.Paths{}, memory{started: m.world.now}
 	m.process, m.armed, m.mended = m.launch(m), clock.Never, m.world.now
 	m.arm(m.clock())
 }
@@ -209,7 +211,7 @@ func (m *Machine) Resume() {
 	w.tracef("resume %v", m)
 	m.thaw()
 	m.paused, m.stalled, m.backlog = false, false, nil
-	m.mended = w.now
+	m.mended, m.memory.woke = w.now, w.now
 	if w.chance(0.5) {
 		backlog = shuffled(w.rand, backlog)
 	}

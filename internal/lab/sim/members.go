@@ -22,7 +22,7 @@ func (w *World) NewMember() *Machine {
 }
 
 func (w *World) addStore() *Machine {
-	m := w.addMachine(fmt.Sprintf("store%d", len(w.stores)+1), startMember)
+	m := w.addMachine(fmt.Sprintf("store%d", len(w.machines)-len(w.Servers)-len(w.Clients)+1), startMember)
 	m.drive = &drive{machine: m}
 	w.stores = append(w.stores, m)
 	return m
@@ -64,8 +64,9 @@ func (w *World) adoptMembership(m *Machine, latest catalog.Membership) {
 	w.tracef("  catalog %d: the store has %+v", latest.Updated.Revision, latest)
 	changed := j.membership.Members != nil && latest.Since != j.membership.Since
 	if changed {
-		j.formerMembers = j.membership.Members
+		j.formerMembers, j.formerUpdated = j.membership.Members, j.membership.Updated
 	}
+	j.lineage.noteMembership(j.membership, latest)
 	j.membership, w.Members = latest, w.storesAt(latest.Members)
 	if changed {
 		w.onMoment(reconfigured, m)
@@ -80,11 +81,13 @@ func (w *World) memberships(machines []*Machine) [][]*Machine {
 	if !j.changesMembers {
 		return sets
 	}
+	// A restart that has lost a change is a change too, until its era opens.
+	undoing := j.membership.Updated.Before(j.formerUpdated)
 	for _, m := range machines {
-		if slices.Contains(j.membership.Unsaved, m.Address) && j.formerMembers != nil {
+		if (undoing || slices.Contains(j.membership.Unsaved, m.Address)) && j.formerMembers != nil {
 			sets = append(sets, w.storesAt(j.formerMembers))
 		}
-		if logged := m.drive.membership(); j.membership.Updated.Before(logged.Updated) {
+		if logged := m.drive.membership(); j.membership.Updated.Before(logged.Updated) && m.drive.holdsRealLog() {
 			sets = append(sets, w.storesAt(logged.Members))
 		}
 	}

@@ -41,7 +41,8 @@ type mix struct {
 	withoutUDP bool          // See blockUDP.
 	watchPause time.Duration // The time between the calls of a client that asks throughout. Zero if there is no such client.
 
-	changesMembers bool // An operator adds and removes store members throughout the fault phase.
+	plot           *plot // Nil in most runs.
+	changesMembers bool  // An operator adds and removes store members throughout the fault phase.
 
 	kinds        []catalog.Kind
 	operationGap time.Duration
@@ -122,11 +123,15 @@ func (r *run) drawMix() mix {
 		oldDisks:     r.chance(0.5),
 	}
 	m.changesMembers = drawsMemberChanges(s.Seed) && !m.early
+	if p := drawPlot(s.Seed); p != nil && !m.early {
+		m.plot = p
+		p.limit(&m)
+	}
 	if m.changesMembers {
 		m.length, m.maxForgetful = m.length+6*time.Second, 1 // Adding a member takes over a second.
 	}
 	m.losesCopies = m.oldDisks && m.maxForgetful >= r.majority()
-	m.losesEntries = m.losesCopies || m.oldDisks && !s.Strict
+	m.losesEntries = m.losesEntries || m.losesCopies || m.oldDisks && !s.Strict
 	m.faults = shuffled(r.rand, faults)[:1+r.rand.IntN(len(faults)/2)]
 	for moment := range reconfigured {
 		m.aim[moment] = pick(r.rand, 0, 0, 0.1, 0.5)

@@ -156,13 +156,19 @@ func (m *Machine) post(outbox *msg.Outbox) {
 		if message.JoinReply != nil {
 			w.onMoment(rejoining, to)
 		}
+		if message.Replies != nil {
+			m.noteAnswer(message.Cluster)
+		}
 		m.send(to, message)
 	}
 	for rest := outbox.Answers; len(rest) > 0; {
 		var together []msg.Answer
 		together, rest = msg.SplitByAsker(rest)
+		m.noteAnswer(together[0].Reply.Cluster)
 		to, answers := together[0].Asker.(*sender), slices.Clone(together)
+		foreign := m.drive != nil && wire.Foreign(answers[0].Reply.Cluster, w.judge.lineage.cluster)
 		w.transmit(m, to.Machine, to.kind, len(answers), func(now clock.Instant) {
+			to.memory.metOtherStore = to.memory.metOtherStore || foreign
 			for i := range answers {
 				to.process.(*clientShell).Receive(now, &answers[i].Reply, to.kind == stream)
 			}

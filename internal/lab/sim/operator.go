@@ -80,7 +80,7 @@ func (w *World) Do(limit time.Duration, op catalog.Operation) (outcome catalog.O
 
 // Leader returns a running member that believes it leads the store, or nil.
 func (w *World) Leader() *Machine {
-	leaders := where(w.stores, func(m *Machine) bool { return m.running() && m.member().Leading() })
+	leaders := where(w.stores, func(m *Machine) bool { return m.running() && m.member().Leading() && m.drive.holdsNoOtherLog() })
 	if len(leaders) == 0 {
 		return nil
 	}

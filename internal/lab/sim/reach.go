@@ -169,7 +169,7 @@ func (r *run) linkedSince(machines []*Machine) (since time.Duration) {
 		since = max(since, m.mended)
 	}
 	for _, fault := range r.network.history {
-		if fault.healed > since && r.breaksLinks(fault.Noise) && fault.liesBetween(machines) {
+		if fault.healed > since && fault.exceeds(r.delayLimit()) && fault.liesBetween(machines) {
 			since = fault.healed
 		}
 	}
@@ -181,9 +181,9 @@ func (m *Machine) up() bool {
 	return m.running() && !m.leaving && (m.drive == nil || !m.drive.hung && m.drive.slow <= tolerableSync)
 }
 
-// breaksLinks reports whether noise is worse than a working link may be.
-func (r *run) breaksLinks(n Noise) bool {
-	return n.Stall || n.Loss > tolerableLoss || n.Lag > r.delayLimit() || n.Late > 0 && n.Lag+n.Delay > r.delayLimit()
+// exceeds reports whether noise is worse than a working link may be, if that may add some delay.
+func (n Noise) exceeds(delay time.Duration) bool {
+	return n.Stall || n.Loss > tolerableLoss || n.Lag > delay || n.Late > 0 && n.Lag+n.Delay > delay
 }
 
 // delayLimit is the most that a working link adds to a message's delay. It is less under a short --lease, since a
@@ -220,15 +220,19 @@ func (t *linkFault) isBypassed(from, to *Machine) bool {
 func (w *World) vouches(machines []*Machine) bool {
 	var latest ids.Position
 	for _, m := range machines {
-		if slices.Contains(w.Members, m) { // Only a member can be elected.
+		if slices.Contains(w.Members, m) && m.drive.holdsRealLog() { // Only a member can be elected.
 			latest = ids.Later(latest, m.drive.last)
 		}
 	}
 	if len(machines) < w.majority() || latest.Before(w.judge.seen.applied) {
 		return false
 	}
-	hasDisk := func(m *Machine) bool { return ids.EraOf(m.drive.last.Term) != 0 }
-	serving := func(m *Machine) bool { return m.member() != nil && !m.leaving && m.member().Serving() }
+	hasDisk := func(m *Machine) bool {
+		return m.drive.holdsRealLog() || w.judge.lineage.secondStore && ids.EraOf(m.drive.last.Term) != 0
+	}
+	serving := func(m *Machine) bool {
+		return m.member() != nil && !m.leaving && m.member().Serving() && !m.memory.elsewhere
+	}
 	for _, members := range w.memberships(machines) {
 		everyone := !slices.ContainsFunc(members, func(m *Machine) bool { return !slices.Contains(machines, m) })
 		// With --strict, the operator has said that no disk is to be believed until it has been compared with all others.

@@ -66,13 +66,20 @@ func (p *member) flush(clock.Instant) {
 			p.Saved(now)
 		})
 	}
+	c := p.Catalog()
+	m.judgeMemory(&c.View, c.Applied)
+	for _, out := range p.Outbox.Messages {
+		if !p.leading {
+			m.noteCandidacy(out.Message)
+		}
+	}
 	m.post(&p.Outbox)
-	if c := p.Catalog(); c.Applied != p.applied {
+	if c.Applied != p.applied && !m.memory.elsewhere {
 		p.applied = c.Applied
 		w.inspect(m, c)
 	}
-	if m.drive.forgot && p.Ready() == nil {
-		m.drive.forgot, m.drive.old = false, false
+	if (m.drive.forgot || m.drive.former) && !m.memory.elsewhere && p.Ready() == nil {
+		m.drive.forgot, m.drive.old, m.drive.former = false, false, false
 	}
 	for _, outcome := range p.Outcomes {
 		if conclude := p.submitted[outcome.Request]; conclude != nil {
@@ -84,11 +91,16 @@ func (p *member) flush(clock.Instant) {
 	if p.Leading() != p.leading {
 		p.leading = !p.leading
 		if p.leading {
+			w.judgeElection(m)
 			w.onMoment(elected, m)
 		}
 		clear(p.submitted)
 	}
-	if err := p.Err(); err != nil {
+	if err := p.Err(); err != nil && w.mayStop(m, err) {
+		w.tracef("%v stops: %v", m, err)
+		m.Kill()
+		w.After(time.Second, m.Start) // As its supervisor would.
+	} else if err != nil {
 		w.failf("member stopped: %v: %v", m, err)
 	}
 }
@@ -134,6 +146,7 @@ func (p *timestampServer) flush(clock.Instant) {
 			break
 		}
 	}
+	p.machine.judgeMemory(p.View(), p.View().Changed)
 	p.machine.post(&p.Outbox)
 }
 

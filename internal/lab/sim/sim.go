@@ -24,6 +24,8 @@ type Result struct {
 	Issued        int    // Calls that got timestamps.
 	Owed          bool   // Some majority could vouch for the log when the faults ended.
 	Excused       bool   // The store restarted from disks that were allowed to lose entries.
+	SecondStore   bool   // Old disks started a second store, with no witness in reach.
+	Plot          string // See plots.go.
 	MemberChanges uint64 // How often the store's members changed.
 	Suspended     bool   // A call found its tenant suspended, by a restart in the middle of an advance.
 }
@@ -61,6 +63,7 @@ type run struct {
 	lastTenant, created ids.TenantID // Tenants above lastTenant are created once and never deleted. created counts them.
 
 	backups    map[*Machine][]diskCopy
+	prepared   time.Duration // When the plot had been prepared.
 	end        time.Duration // When the fault phase ends.
 	quietUntil time.Duration // No fault begins before this time.
 	victims    []*Machine    // If set, faults spare all other machines.
@@ -83,7 +86,10 @@ func Run(seed uint64, size Size, trace io.Writer) Result {
 	result := Result{
 		Seed: seed, Size: size, Err: r.Verdict(),
 		Digest: r.digest, Simulated: r.now, Events: r.events, Faults: r.faults, Owed: r.owed, Excused: r.judge.excused, Suspended: r.suspended,
-		MemberChanges: r.judge.membership.Changes,
+		MemberChanges: r.judge.membership.Changes, SecondStore: r.judge.lineage.secondStore,
+	}
+	if r.mix.plot != nil {
+		result.Plot = r.mix.plot.name
 	}
 	for _, call := range r.judge.calls {
 		if call.Outcome == history.Issued {
@@ -113,6 +119,9 @@ func (r *run) play() {
 		if r.mix.headStart {
 			r.Do(time.Second, r.advance(r.drawTenant()))
 		}
+	}
+	if r.mix.plot != nil {
+		r.startPlot(r.mix.plot)
 	}
 	r.startFaults()
 	if r.mix.changesMembers {

@@ -7,10 +7,10 @@ import (
 
 // Totals sums the results of many runs.
 type Totals struct {
-	Runs, Failures, Owed, Excused, Suspended int
-	Events, Faults, Issued                   int
-	MemberChanges                            uint64
-	Simulated                                time.Duration
+	Runs, Failures, Owed, Excused, SecondStores, Suspended int
+	Events, Faults, Issued                                 int
+	MemberChanges                                          uint64
+	Simulated                                              time.Duration
 }
 
 // Add counts one run.
@@ -24,6 +24,7 @@ func (t *Totals) Add(r Result) {
 	count(&t.Failures, r.Err != nil)
 	count(&t.Owed, r.Owed)
 	count(&t.Excused, r.Excused)
+	count(&t.SecondStores, r.SecondStore)
 	count(&t.Suspended, r.Suspended)
 	t.Events += r.Events
 	t.Faults += r.Faults
@@ -34,6 +35,6 @@ func (t *Totals) Add(r Result) {
 
 func (t Totals) String() string {
 	return fmt.Sprintf("%d runs, %d failed; %v simulated, %d events, %d faults, %d changes of members, %d calls served; "+
-		"service was owed at the end of %d, %d restarted the store from an old disk, and %d suspended a tenant during its advance",
-		t.Runs, t.Failures, t.Simulated.Round(time.Second), t.Events, t.Faults, t.MemberChanges, t.Issued, t.Owed, t.Excused, t.Suspended)
+		"service was owed at the end of %d, %d restarted the store from an old disk, %d started a second store, and %d suspended a tenant during its advance",
+		t.Runs, t.Failures, t.Simulated.Round(time.Second), t.Events, t.Faults, t.MemberChanges, t.Issued, t.Owed, t.Excused, t.SecondStores, t.Suspended)
 }

@@ -1,0 +1,275 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// This file judges restarts of the store, and the forming of a new one. It uses three terms.
+//
+//   - A change of members is settled once every disk has saved it or has been declared destroyed. The forming of the
+//     cluster counts as the first such change.
+//   - The real store is the one whose log holds every settled change. Another store is a second store, which old disks
+//     have restarted from an earlier membership, or another cluster altogether.
+//   - A witness against a log is a running process that remembers a committed entry which that log lacks.
+//
+// No log may be elected while a witness against it is in reach, and no process that knows of a settled change may go over
+// to a store that lacks it.
+
+// witnessTime is how long a witness must have been in reach, and have remembered the entry, for the judge to count it.
+const witnessTime = time.Second
+
+// lineage is the judge's own record of the real store's history. It rests on elections and catalogs, and on nothing that
+// the processes tell one another.
+type lineage struct {
+	cluster  ids.ClusterID
+	bases    map[uint64]ids.Position // For each term, where its leader's log ended at the election.
+	settled  []ids.Position          // The entries that made the settled changes, in order.
+	declared map[ids.Address]bool    // The disks that an operator has declared destroyed.
+
+	secondStore, newCluster bool // Each is true once such a store has been elected, with no witness in reach.
+
+	secondAnswered time.Duration // When a process of a second store last answered a request.
+}
+
+// memory is what a process remembers of the real store.
+type memory struct {
+	started, woke time.Duration // When the process started, and when it last resumed.
+	recent        []recall      // The last that is older than witnessTime, and all since.
+	candidacy     candidacy     // A member's latest.
+	elsewhere     bool          // The process now follows another store.
+	metOtherStore bool          // A client has had an answer from the store of another cluster.
+}
+
+// candidacy is the term in which a member has asked for votes, and where its log ended then.
+type candidacy struct {
+	term uint64
+	log  ids.Position
+}
+
+// recall is what a process remembered from some moment on.
+type recall struct {
+	from      time.Duration
+	committed ids.Position // The last entry that the process knew to be committed.
+	logged    ids.Position // The last entry on its disk, if it has one.
+	settled   ids.Position // The latest change that it had seen settled.
+}
+
+// shared returns the last entry that two logs have in common. A log is named by its last entry.
+func (l *lineage) shared(a, b ids.Position) ids.Position {
+	for a.Term != b.Term {
+		if a.Term < b.Term {
+			a, b = b, a
+		}
+		a = l.bases[a.Term]
+	}
+	a.Revision = min(a.Revision, b.Revision)
+	return a
+}
+
+func (l *lineage) holds(log, entry ids.Position) bool { return l.shared(log, entry) == entry }
+
+// lacksSettledChange reports whether a view lacks a settled change, of those that were made before a position.
+func (l *lineage) lacksSettledChange(v *catalog.View, before ids.Position) bool {
+	return slices.ContainsFunc(l.settled, func(change ids.Position) bool {
+		return change.Before(before) && !l.holds(v.Membership.Since, change)
+	})
+}
+
+// isElsewhere reports whether a view, as of a position, is that of another store, and not merely behind the real one.
+func (l *lineage) isElsewhere(v *catalog.View, at ids.Position) bool {
+	if v.Cluster == 0 && l.newCluster && ids.EraOf(at.Term) != 0 {
+		return !l.holds(l.settled[0], at) // A cluster has no name until its first entries are applied.
+	}
+	return wire.Foreign(v.Cluster, l.cluster) || l.lacksSettledChange(v, at)
+}
+
+// noteMembership records the changes that the real store's next membership shows to be settled.
+func (l *lineage) noteMembership(old, next catalog.Membership) {
+	settle := func(change ids.Position) {
+		if !slices.Contains(l.settled, change) {
+			l.settled = append(l.settled, change)
+		}
+	}
+	if next.Changes > old.Changes && old.Members != nil && l.holds(next.Since, old.Since) {
+		settle(old.Since) // One entry can settle a change and make the next.
+	}
+	if len(next.Unsaved) == 0 {
+		settle(next.Since)
+	}
+}
+
+// judgeMemory records what a process remembers after an event, and checks that it has not gone over to another store.
+func (m *Machine) judgeMemory(v *catalog.View, committed ids.Position) {
+	w, l, mem := m.world, &m.world.judge.lineage, &m.memory
+	before := mem.at(w.now)
+	now := recall{from: w.now, committed: committed, settled: before.settled}
+	if m.drive != nil {
+		now.logged = m.drive.last
+	}
+	if before.committed == now.committed && before.logged == now.logged {
+		return
+	}
+	for len(mem.recent) > 1 && mem.recent[1].from <= w.now-witnessTime {
+		mem.recent = mem.recent[1:]
+	}
+	mem.elsewhere = m.stray || l.isElsewhere(v, committed)
+	switch {
+	case m.stray:
+	case mem.elsewhere && now.settled != (ids.Position{}) && (v.Cluster != l.cluster || !l.holds(v.Membership.Since, now.settled)):
+		w.failf("changed store: %v had seen the change of members at %v settled, and now follows %v at %v", m, now.settled, v.Membership.Members, committed)
+	case mem.elsewhere && !l.secondStore && !l.newCluster && v.Cluster == l.cluster:
+		w.failf("second store: %v follows %v at %v, which lacks a settled change", m, v.Membership.Members, committed)
+	case !mem.elsewhere && len(v.Membership.Unsaved) == 0:
+		now.settled = v.Membership.Since
+	}
+	mem.recent = append(mem.recent, now)
+}
+
+// noteCandidacy records a message of a member that does not lead, if it asks for a vote.
+func (m *Machine) noteCandidacy(message *msg.Message) {
+	passedOn := message.Detour != nil && message.Detour.From != m.Address
+	if sent := raftOf(message); sent.GetType() == pb.MsgVote && !passedOn {
+		m.memory.candidacy = candidacy{sent.GetTerm(), ids.Position{Term: sent.GetLogTerm(), Revision: ids.Revision(sent.GetIndex())}}
+	}
+}
+
+// raftOf returns the Raft message that a message carries, directly or by a detour, or nil.
+func raftOf(m *msg.Message) *pb.Message {
+	if m != nil && m.Detour != nil {
+		m = m.Detour.Message
+	}
+	if m == nil || m.Raft == nil {
+		return nil
+	}
+	carried := new(pb.Message)
+	if proto.Unmarshal(m.Raft.Data, carried) != nil {
+		return nil
+	}
+	return carried
+}
+
+// judgeElection checks the log with which a member has just been elected.
+func (w *World) judgeElection(winner *Machine) {
+	if winner.stray {
+		return
+	}
+	l := &w.judge.lineage
+	term, log, c := winner.memory.candidacy.term, winner.memory.candidacy.log, winner.drive.catalog()
+	begins := ids.EraOf(log.Term) < ids.EraOf(term) // This is the election of a restart, or of forming.
+	other := l.cluster != 0 && c.Cluster != l.cluster || l.lacksSettledChange(&c.View, ids.Position{Term: term})
+	if !other {
+		l.bases[term] = log
+	}
+	if !begins || term < w.judge.seen.applied.Term && !other {
+		return
+	}
+	if witnesses := w.witnesses(winner, log, c); len(witnesses) > 0 {
+		w.failf("ignored witness: %v was elected with a log that ends at %v, though %v remember more and are in reach", winner, log, witnesses)
+	}
+	switch {
+	case !other:
+	case c.Cluster != l.cluster:
+		l.newCluster = true
+	case w.mayStartSecondStore(c.Membership.Members):
+		l.secondStore = true
+	default:
+		w.failf("second store: %v was elected by %v, of which fewer than two have old disks", winner, c.Membership.Members)
+	}
+}
+
+// mayStartSecondStore reports whether one of some members has an old disk, and another an old or a "destroyed" one.
+func (w *World) mayStartSecondStore(members []ids.Address) bool {
+	old := where(w.storesAt(members), func(m *Machine) bool { return m.drive.old })
+	either := where(w.storesAt(members), func(m *Machine) bool { return m.drive.old || w.judge.lineage.declared[m.Address] })
+	return len(old) >= 1 && len(either) >= 2
+}
+
+// witnesses returns the witnesses in a member's reach against its log, which ends at a position and gives the catalog c.
+func (w *World) witnesses(member *Machine, log ids.Position, c *catalog.Catalog) []*Machine {
+	l, since := &w.judge.lineage, w.now-witnessTime
+	lacks := func(remembered ids.Position) bool {
+		committed := l.shared(remembered, w.judge.seen.applied)
+		// A later log that lacks the entry has been through an election already, which was judged then.
+		return ids.EraOf(committed.Term) != 0 && log.Before(committed)
+	}
+	return where(slices.Concat(w.stores, w.Servers), func(m *Machine) bool {
+		if m == member || !m.awakeSince(since) || m.memory.elsewhere || !w.inTouch(member, m, c, since) {
+			return false
+		}
+		then, now := m.memory.at(since), m.memory.at(w.now)
+		remembers := func(r recall) bool {
+			lacksChange := r.settled != ids.Position{} && !l.holds(c.Membership.Since, r.settled)
+			return lacksChange || lacks(r.committed) || c.Membership.Has(m.Address) && lacks(r.logged)
+		}
+		return remembers(then) && remembers(now)
+	})
+}
+
+// inTouch reports whether one of a member and another process knows the other's address, and their link has worked since
+// a time. The member may have started later than that: it must listen before it acts.
+func (w *World) inTouch(member, m *Machine, c *catalog.Catalog, since time.Duration) bool {
+	var talksTo []ids.Address
+	switch p := m.process.(type) {
+	case *timestampServer:
+		talksTo = p.Store()
+	case interface{ Peers() []ids.Address }:
+		talksTo = p.Peers()
+	}
+	known := c.Servers[m.Address] != nil || c.Membership.Has(m.Address) || slices.Contains(talksTo, member.Address)
+	cut := slices.ContainsFunc(w.network.history, func(t *linkFault) bool {
+		between := t.from.has(member) && t.to.has(m) || t.from.has(m) && t.to.has(member)
+		return between && t.healed > since && t.exceeds(tolerableDelay)
+	})
+	return known && !cut && member.memory.woke <= since
+}
+
+// awakeSince reports whether the machine's process has run without a pause since a time.
+func (m *Machine) awakeSince(since time.Duration) bool {
+	return m.running() && max(m.memory.started, m.memory.woke) <= since
+}
+
+// at returns what the process remembered at a time within witnessTime of now.
+func (mem *memory) at(time time.Duration) recall {
+	for _, r := range slices.Backward(mem.recent) {
+		if r.from <= time {
+			return r
+		}
+	}
+	return recall{}
+}
+
+// noteAnswer records that a machine has answered a request, a client's or a forwarder's.
+func (m *Machine) noteAnswer(cluster ids.ClusterID) {
+	if l := &m.world.judge.lineage; m.memory.elsewhere && cluster == l.cluster {
+		l.secondAnswered = m.world.now
+	}
+}
+
+// holdsRealLog reports whether a drive holds a log of the real store, however short.
+func (d *drive) holdsRealLog() bool { return ids.EraOf(d.last.Term) != 0 && d.holdsNoOtherLog() }
+
+func (d *drive) holdsNoOtherLog() bool {
+	l := &d.machine.world.judge.lineage
+	return !l.secondStore && !l.newCluster || !l.isElsewhere(d.view(), d.last)
+}
+
+// mayStop reports whether a store process may exit with an error, as it must if it was started in the wrong cluster. It
+// may if it has no log and most of its --peers are forming a cluster with other --peers, or if the real store does not
+// list it and another cluster is about.
+func (w *World) mayStop(m *Machine, err error) bool {
+	if strings.Contains(err.Error(), "its --peers are") {
+		return !m.drive.holdsRealLog()
+	}
+	strays := slices.ContainsFunc(w.machines, func(m *Machine) bool { return m.stray })
+	return (strays || w.judge.lineage.newCluster) && !m.stray && !slices.Contains(w.Members, m)
+}
