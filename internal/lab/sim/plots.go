@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -225,10 +226,25 @@ func (r *run) bootEarlierMembership() {
 	}
 }
 
+// formStrayCluster starts three empty members of another cluster, on former members' machines and on new ones.
+func (w *World) formStrayCluster(former []*Machine) (strays []*Machine) {
+	for len(former) < 3 {
+		former = append(former, w.addStore())
+	}
+	strays = former[:3]
+	for _, m := range strays {
+		m.SwapDisk(nil)
+		m.RepairDisk()
+		m.stray, m.retired, m.storeFlag = true, false, addressesOf(strays)
+		m.Start()
+	}
+	w.stores = where(w.stores, func(m *Machine) bool { return !m.stray })
+	return strays
+}
+
 // startStrayCluster forms another cluster that uses former members' addresses. Then, again and again, it empties the disk of
 // a member whose command line may name them.
 func (r *run) startStrayCluster() {
-	strays := r.formerMembers()
 	// A server has no disk, so only its command line says which cluster it is of. The operator brings that up to date.
 	for _, m := range r.Servers {
 		m.storeFlag = addressesOf(r.Members)
@@ -236,17 +252,8 @@ func (r *run) startStrayCluster() {
 			r.bounce(m)
 		}
 	}
-	for len(strays) < 3 {
-		strays = append(strays, r.addStore())
-	}
-	strays = strays[:3]
-	for _, m := range strays {
-		m.SwapDisk(nil)
-		m.stray, m.retired, m.storeFlag = true, false, addressesOf(strays)
-		delete(r.backups, m)
-	}
-	r.stores = where(r.stores, func(m *Machine) bool { return !m.stray })
-	r.heal(strays)
+	strays := r.formStrayCluster(r.formerMembers())
+	maps.DeleteFunc(r.backups, func(m *Machine, _ []diskCopy) bool { return m.stray })
 	r.later(pick(r.rand, 0, 2*time.Second), r.Cut(strays, r.Others(strays...)))
 	r.extendForLongFault(6 * time.Second)
 	r.every(1500*ms, func() {
