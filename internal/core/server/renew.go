@@ -30,6 +30,7 @@ type storeLink struct {
 	// addresses that do not count toward a lease: a newcomer's, and any that the server has only been told of.
 	members       []*member
 	counted       []ids.Address // The view's members, or nil before the first view.
+	told          ids.ClusterID // The cluster that last told the server of addresses. Only that cluster is believed at them.
 	upstream      *member
 	upstreamSince clock.Instant
 	began         clock.Instant // When the server sent its first renewal.
@@ -118,7 +119,7 @@ func (s *Server) followMembership() (changed bool) {
 // handleMembership takes in the addresses of members that this server may not know of. They count toward no lease, but
 // one of them can become the upstream, and bring the view up to date. A server that has no view yet believes a
 // stranger only as a last resort, since the stranger may be of another cluster that once had a server at this address.
-func (s *Server) handleMembership(from ids.Address, told *catalog.Membership) {
+func (s *Server) handleMembership(from ids.Address, cluster ids.ClusterID, told *catalog.Membership) {
 	l := &s.store
 	lastResort := !slices.ContainsFunc(l.members, func(m *member) bool { return m.heard.Within(firstViewTimeout, s.now) }) && !l.began.Within(firstViewTimeout, s.now)
 	believed := s.view.Cluster != 0 || l.member(from) != nil || lastResort
@@ -144,6 +145,7 @@ func (s *Server) handleMembership(from ids.Address, told *catalog.Membership) {
 		}
 	}
 	l.setMembers(known)
+	l.told = cluster
 }
 
 // testify tells a store process which cluster and which members this server remembers. That keeps empty disks from

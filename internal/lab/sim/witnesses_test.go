@@ -45,6 +45,25 @@ func TestOldDisksOfAnEarlierMembershipTakeNoServerFromTheRunningStore(t *testing
 	}
 }
 
+// The server's command line is right. But the first member to answer it has an old disk, which names former members.
+func TestNewServerJoinsNoOtherClusterAtAddressesThatAnOldDiskNames(t *testing.T) {
+	s := newScenario(t)
+	kept, strays, server := s.Members[0], slices.Clone(s.Members[1:]), s.Servers[0]
+	snapshot := kept.Backup()
+	each(strays, s.replace)
+	strays = s.formStrayCluster(strays)
+	s.Run(3 * time.Second)
+	s.expect(strays[0].member().Ready() == nil, "the other cluster has not formed")
+
+	each(s.Members, (*Machine).Kill)
+	each(s.Servers, (*Machine).Kill)
+	kept.SwapDisk(snapshot)
+	server.storeFlag = addressesOf(s.Members)
+	each([]*Machine{kept, server}, (*Machine).Start)
+	s.Run(3 * time.Second)
+	s.expect(!server.memory.elsewhere, "%v has joined the other cluster", server)
+}
+
 // A dead member is replaced by the book, and is later repaired. One other disk goes back. Those two are cut off for 4 s.
 func TestOldDisksOfAnEarlierMembershipOverwriteNoCurrentLog(t *testing.T) {
 	s := newScenario(t)
