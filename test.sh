@@ -45,8 +45,8 @@ fi
 # With fewer than eight cores, ./test runs one cluster at a time and takes about 20 minutes. Each test has limits of its own.
 go test $race -vet=off -count=1 -timeout=45m ./... "$@"
 
-echo "== the catalog at its limits, which is too slow under the race detector"
-go test -vet=off -count=1 ./internal/core/catalog "$@"
+echo "== what the race detector leaves out: counts of allocations, and the catalog at its limits"
+go test -vet=off -count=1 . ./internal/base/entropy ./internal/core/catalog "$@"
 
 echo "== TiKV's client"
 go vet -C test/pdclient ./...
