@@ -47,6 +47,7 @@ func TestEmptyMemberRejoinsThoughAnotherClusterHasTakenTheAddressesOnItsCommandL
 
 // The other cluster answers a moment late: once the member has asked to join, and before it has saved the log.
 func TestEmptyMemberDoesNotGiveItsStoreAnotherClustersMembers(t *testing.T) {
+	longTest(t)
 	r, kept, others := besideAnotherCluster(t)
 	for try := range 40 {
 		kept.Kill()
