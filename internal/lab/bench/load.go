@@ -17,9 +17,8 @@ import (
 const (
 	// maxConnecting is how many clients set themselves up at a time.
 	maxConnecting = 64
-	// deadlineStep is the granularity of calls' deadlines, and so how much longer than Workload.Patience a caller may
-	// wait.
-	deadlineStep = 10 * time.Millisecond
+	// Calls' deadlines are rounded up to one of deadlineSteps parts of Workload.Patience.
+	deadlineSteps = 50
 	// callsPerPage bounds the copying, and so the pause, when a node's record grows.
 	callsPerPage = 4096
 )
@@ -48,7 +47,6 @@ type Load struct {
 	ctx      context.Context  // Ends when the load is abandoned.
 	running  sync.WaitGroup   // The pacer and every call.
 	end      atomic.Int64     // A reading of Now. Requests that are due at or after it are not sent.
-	deadline atomic.Pointer[deadline]
 
 	inFlight atomic.Int64
 	answered atomic.Int64
@@ -63,6 +61,8 @@ type node struct {
 	id     uint32
 	client Client
 	closed bool
+
+	deadline atomic.Pointer[deadline]
 
 	mu    sync.Mutex
 	pages [][]history.Call // The pages that are full. The calls field is the current page.
@@ -151,7 +151,7 @@ func (l *Load) connect(ctx context.Context, dial Dialer, n *node, workingSet []u
 
 // call makes one request, and records it.
 func (l *Load) call(n *node, tenant uint64, due time.Duration) (call history.Call, err error) {
-	ctx := l.getOrCreateDeadline(due)
+	ctx := l.getOrCreateDeadline(n, due)
 	l.inFlight.Add(1)
 	call, err = ask(ctx, n.client, tenant, due)
 	call.Client = n.id
@@ -179,20 +179,20 @@ func (l *Load) Ask(tenant uint64) (history.Call, bool) {
 	return call, err == nil
 }
 
-// deadline is a context that many calls share. A context and a timer for each
-// call would be the generator's largest cost.
+// deadline is a context that many calls of one node share. A context and a timer for each call would be the generator's
+// largest cost. With one for all nodes, every core would wait for the lock of its channel when a backlog leaves.
 type deadline struct {
 	ctx    context.Context
 	cancel context.CancelFunc // Never needed: ctx ends by itself, soon enough.
 	covers time.Duration      // Calls that are due up to this time may use ctx.
 }
 
-func (l *Load) getOrCreateDeadline(due time.Duration) context.Context {
-	d := l.deadline.Load()
+func (l *Load) getOrCreateDeadline(n *node, due time.Duration) context.Context {
+	d := n.deadline.Load()
 	if d == nil || due > d.covers {
-		d = &deadline{covers: due + deadlineStep}
+		d = &deadline{covers: due + l.workload.Patience/deadlineSteps}
 		d.ctx, d.cancel = context.WithTimeout(l.ctx, d.covers+l.workload.Patience-Now())
-		l.deadline.Store(d)
+		n.deadline.Store(d)
 	}
 	return d.ctx
 }
