@@ -41,8 +41,13 @@ func (c *Catalog) CanRegister(address ids.Address, incarnation ids.Incarnation, 
 	if r.Build.Newest < c.Version || len(r.Build.Name) > version.MaxNameBytes || !ids.ValidName(r.Build.Name) {
 		return false
 	}
+	for _, s := range c.Servers {
+		if s.Incarnation == incarnation {
+			return false
+		}
+	}
 	if old := c.Servers[address]; old != nil {
-		return old.State == Revoked && old.Incarnation != incarnation && r.Seen.Revision >= old.Revision
+		return old.State == Revoked && r.Seen.Revision >= old.Revision
 	}
 	return r.Seen.Revision >= c.Forgotten && len(c.Servers) < ids.MaxServers
 }

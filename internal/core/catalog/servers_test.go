@@ -124,3 +124,11 @@ func TestNewEraAcceptsNothingBeforeItsRestartAndNoSecondOne(t *testing.T) {
 	s.newEra()
 	s.unchangedBy("a second restart", func() { s.commit(Command{Restart: &Restart{}}) })
 }
+
+// Members keep grants by incarnation. A thief who shared one could take the other server's renewals, and end its lease early.
+func TestNoServerRegistersAnothersIncarnation(t *testing.T) {
+	s := small(t)
+	s.unchangedBy("a registration under another server's incarnation", func() {
+		s.commit(Command{Proposal: &Proposal{Server: "thief", Incarnation: s.Servers["s1"].Incarnation, Register: &Register{Seen: s.Changed, Build: s.build}}})
+	})
+}

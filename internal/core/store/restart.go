@@ -128,7 +128,12 @@ func (m *Member) reenter(hard *pb.HardState) {
 	image, c := m.image(), m.catalog
 	image.HardState = hard
 	if !applied {
-		c = assert.Must(Replay(image))
+		replayed, err := Replay(image)
+		m.stopIfTooNew(err)
+		if m.failure != nil {
+			return
+		}
+		c = assert.Must(replayed, err)
 	}
 	m.install(image, c)
 }
