@@ -112,6 +112,28 @@ var bugs = []bug{
 	plant("a server goes on counting the members that it began with", "core/server/renew.go",
 		"if slices.Equal(s.store.counted, membership.Members) {", "if s.store.counted != nil { s.store.setMembers(s.store.counted);"),
 
+	// Forming, learning of members, and restarting. The plots in package sim catch these.
+	plant("empty disks form a cluster though servers remember one", "core/store/witnesses.go",
+		"(m.cluster == 0 || m.serving()):", "m.serving():"),
+	plant("a new cluster takes an init though servers remember another", "core/store/submit.go",
+		"m.refuseIfRemembered(op); err != nil", "m.refuseIfRemembered(op); false"),
+	plant("a store without groups calls tenants unknown", "core/store/requests.go",
+		" || len(m.catalog.Groups) == 0:", ":"),
+	plant("an empty member believes a cluster that does not list it", "core/store/peers.go",
+		"m.cluster == 0 && heard.Follows(m.self.address) &&", "m.cluster == 0 &&"),
+	plant("a later era undoes a settled change of members", "core/catalog/members.go",
+		"change := other.settled()", "change := ids.Position{}"),
+	plant("a server follows a second store", "core/server/groups.go",
+		"!d.Membership.Includes(&s.view.Membership)", "false"),
+	plant("a restart does not ask the servers that its disk names", "core/store/witnesses.go",
+		"m.tellSilentServers()", ""),
+	plant("a restart passes over the best log if its disk is slow", "core/store/restart.go",
+		"m.credible(p) && m.connected(p) &&", "m.credible(p) && m.connected(p) && p.heartbeat.InRaft && m.healthy(p) &&"),
+	plant("a restart waits only for the leases that its log knows of", "core/store/restart.go",
+		"if !d.sawEveryLog {", "if false {"),
+	plant("a restart counts votes by members that it knows to be replaced", "core/store/restart.go",
+		"case m.log.holds(m.latest.Since) &&", "case false &&"),
+
 	// Offsets.
 	plant("a primary adds no offset", "core/server/ask.go",
 		"First: first + offset,", "First: first + offset*0,"),
