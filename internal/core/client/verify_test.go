@@ -81,6 +81,21 @@ func TestRoutesThatAThiefPlantedAreGoneWithinTenSeconds(t *testing.T) {
 	}
 }
 
+// The client then uses so many other tenants that it keeps this one's route only in the older half of its cache.
+func TestRouteThatAThiefPlantedForAnIdleTenantIsGoneWithinTenSeconds(t *testing.T) {
+	s := begin(t)
+	s.call(1)
+	s.redirect(s.sentTo("primary"), 11, "thief")
+	s.live(100*ms, s.afterTheft)
+	for tenant := range ids.TenantID(maxTenants) {
+		s.core.Learn(s.at, &Call{Tenant: 2 + tenant}, route(10, "primary", "standby"))
+	}
+	s.live(10*time.Second, s.afterTheft)
+	call := s.call(1)
+	s.live(400*ms, s.afterTheft)
+	s.expect(call, honestValue)
+}
+
 func TestFalseRouteAtTheTruePositionDoesNotLast(t *testing.T) {
 	for _, members := range [][]ids.Address{nil, {"standby"}} {
 		s := newFixture(t, Config{})

@@ -274,4 +274,36 @@ var testedBugs = []bug{
 		"return node.RunMember(", "config.Strict = false; return node.RunMember(").caughtBy("test", "TestStrictStoreRestartsOnlyWithEveryMember"),
 	plant("a server's certificate is good at any port of its host", "auth/trust/credentials.go",
 		"alias := id.Role == Store && ", "alias := id.Role.In(Process) && ").caughtBy("internal/auth/trust", "TestADialerChecksTheRoleAndTheWholeAddress"),
+
+	// So were these, in the rules for old disks, late commands, clocks and stolen keys. journal/blind-bugs.md has the score.
+	plant("a witness's position is compared by its revision alone", "core/store/witnesses.go",
+		"if last.Before(committed) &&", "if last.Revision < committed.Revision &&").
+		caughtBy(simulator, "TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember"),
+	plant("a new store ignores witnesses once it has formed", "core/store/witnesses.go",
+		"len(m.catalog.Groups) == 0 && (m.cluster == 0 || m.serving()):", "m.cluster == 0:").
+		caughtBy(simulator, "TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit"),
+	plant("no change of members counts as settled during the next", "core/catalog/members.go",
+		"case len(m.Earlier) > 0:", "case false:").
+		caughtBy(simulator, "TestSecondStoreOverwritesNoLogWhileAChangeOfMembersIsUnfinished"),
+	plant("a late command may name a later one's target", "core/catalog/accepted.go",
+		" || contains(op.Groups, a.Target)", "").
+		caughtBy("internal/core/catalog", "TestLateCommandUndoesNoLaterOneEvenIfThatChangedNothing"),
+	plant("of several forgotten commands, the oldest is noted", "core/catalog/accepted.go",
+		"c.LastDropped, c.Accepted = a.At,", "c.LastDropped = c.Accepted[0].At; c.Accepted =").
+		caughtBy(simulator, "TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten"),
+	plant("a majority of the listed servers' clocks is enough", "core/store/time.go",
+		"servers++", "").caughtBy(simulator, "TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock"),
+	plant("a backup of a disk skips the last entries of an earlier term", "core/store/backup.go",
+		"image.HardState = &pb.HardState{Commit: new(uint64(lastOf(image).Revision))}",
+		"if last := lastOf(image); last.Term == image.HardState.GetTerm() { image.HardState = &pb.HardState{Commit: new(uint64(last.Revision))} }").
+		caughtBy(simulator, "TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince"),
+	plant("a thief's routes stay in the older half of the cache", "core/client/verify.go",
+		"{c.tenants, c.olderTenants}", "{c.tenants}").
+		caughtBy("internal/core/client", "TestRouteThatAThiefPlantedForAnIdleTenantIsGoneWithinTenSeconds"),
+	plant("a late reply widens the window that judges it", "core/client/anchor.go",
+		"max(8*a.tolerance, g.timeout)", "max(8*a.tolerance, g.to.roundTrip.timeout())").
+		caughtBy(simulator, "TestFreezeOfAClientHidesNoLaterFreezeOfItsPrimaryThatIsALeaseLonger"),
+	plant("one revoked key makes every key of its name look revoked", "auth/trust/register.go",
+		"return other.Key == c.Key ||", "return other.DirName() == c.DirName() ||").
+		caughtBy("test", "TestKeyThatARenewalReplacedStaysListedAndCanBeRevoked"),
 }

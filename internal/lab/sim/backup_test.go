@@ -13,12 +13,14 @@ import (
 	"github.com/ledgerline/tso/internal/core/store"
 )
 
-// backupOfDisk does what `tso backup --from-data` does.
-func backupOfDisk(m *Machine) *catalog.Backup {
+func imageOfDisk(m *Machine) raftlog.Image {
 	image, _, err := raftlog.Decode(m.Backup())
 	assert.NoError(err)
-	return assert.Must(store.BackupOf(image))
+	return image
 }
+
+// backupOfDisk does what `tso backup --from-data` does.
+func backupOfDisk(m *Machine) *catalog.Backup { return assert.Must(store.BackupOf(imageOfDisk(m))) }
 
 // The member saves an operation's entry, and is cut off before it hears that the entry is committed.
 func TestBackupOfADiskHoldsEveryConfirmedOperationThatTheDiskHolds(t *testing.T) {
@@ -55,6 +57,23 @@ func TestBackupOfADiskHoldsEveryConfirmedOperationThatTheDiskHolds(t *testing.T)
 			s.expect(c.isIn(backupOfDisk(survivor)), "the backup lacks it")
 		})
 	}
+}
+
+// The member has not heard that the entry is committed, and the last thing that it saves is its vote for the next leader.
+func TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince(t *testing.T) {
+	s := newScenario(t)
+	leader, survivor := s.Leader(), s.follower()
+	each(where(s.Members, func(m *Machine) bool { return m != survivor }), func(m *Machine) { m.SlowDisk(20 * ms) })
+	s.begin(create(99))
+	s.until("the survivor has saved the entry", func() bool { return survivor.drive.catalog().Owners[99] != 0 })
+	heal := s.Disturb(s.Others(survivor), []*Machine{survivor}, Noise{Loss: 1})
+	s.do(create(99))
+	leader.PowerOff()
+	s.Run(10 * ms)
+	heal()
+	term := s.Catalog().Applied.Term
+	s.until("the survivor has voted", func() bool { return imageOfDisk(survivor).HardState.GetTerm() > term })
+	s.expect(backupOfDisk(survivor).Tenants() == 7, "the backup lacks the new tenant")
 }
 
 // A leader that is cut off saves a delete which is never committed, while the others go on serving the tenant.

@@ -155,6 +155,29 @@ func TestServersThatShareARevertedMembersClockSendNothingBack(t *testing.T) {
 	}
 }
 
+// The sharers are most of the servers that the old disks list, but few of those that run.
+func TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock(t *testing.T) {
+	s := newScenario(t, func(s *Setup) { s.Servers = 3 })
+	down, reverted := s.followers()[0], s.followers()[1]
+	each(s.Servers[1:], func(m *Machine) { m.ShareWall(reverted) })
+	snapshot := reverted.Backup()
+	down.PowerOff()
+	for i := range 3 {
+		s.Servers = append(s.Servers, s.addMachine(fmt.Sprint("added", i), startServer))
+	}
+	s.Run(time.Second)
+	s.served()
+
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	s.Run(time.Second)
+	reverted.SwapDisk(snapshot)
+	reverted.SetWall(day)
+	each(append([]*Machine{down, reverted}, s.Servers...), (*Machine).Start)
+	s.served()
+	s.Run(5 * time.Second)
+	s.expectRealTime()
+}
+
 // A thief with a server's key can claim any time, answer first, and do so as any number of incarnations.
 func TestOneServerCannotMoveTheTimeUnderManyIncarnations(t *testing.T) {
 	for _, wrongBy := range []time.Duration{day, -day} {

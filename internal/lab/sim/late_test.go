@@ -27,6 +27,23 @@ func TestLateDeleteDoesNotUndoACreateThoughTheStoreHasRestarted(t *testing.T) {
 	s.served()
 }
 
+// Two huge commands leave the catalog no room to remember the create, nor the commands before it.
+func TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten(t *testing.T) {
+	s := newScenario(t)
+	deliver := s.Abandon(remove(2))
+	s.do(create(2))
+	strangers := make([]ids.TenantID, catalog.MaxCommandTenants)
+	for i := range strangers {
+		strangers[i] = ids.TenantID(100 + i)
+	}
+	s.do(remove(strangers...))
+	s.do(remove(strangers...))
+	s.expect(len(s.Catalog().Accepted) == 2, "the create is remembered, so this test proves nothing")
+	deliver()
+	s.Run(time.Second)
+	s.served()
+}
+
 func TestLateChangeOfMembersTakesNoStep(t *testing.T) {
 	for name, settle := range map[string]time.Duration{"after the later command": time.Second, "while that is in the log": 0} {
 		t.Run(name, func(t *testing.T) {

@@ -90,6 +90,73 @@ func TestOldDisksOfAnEarlierMembershipOverwriteNoCurrentLog(t *testing.T) {
 	}
 }
 
+// A deposed leader's log is the longer, but its last entries were never committed. It restarts with an old disk beside
+// it, and only the servers remember what the next leader committed.
+func TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember(t *testing.T) {
+	s := newScenario(t)
+	deposed, holder, reverted := s.Leader(), s.followers()[0], s.followers()[1]
+	snapshot, heal := reverted.Backup(), s.cutOff(deposed)
+	for range 100 {
+		deposed.do(func(now clock.Instant) { deposed.member().Note(now, catalog.Event{Kind: catalog.CommandEvent}) })
+	}
+	s.Run(50 * ms)
+	deposed.PowerOff()
+	s.do(create(99))
+	s.get(s.Clients[0], 99)
+	s.expect(s.Catalog().Applied.Revision < deposed.drive.catalog().Applied.Revision, "its log is not the longer, so this test proves nothing")
+
+	each(s.Members, (*Machine).PowerOff)
+	heal()
+	s.Run(10 * ms)
+	reverted.SwapDisk(snapshot)
+	each([]*Machine{deposed, reverted}, (*Machine).Start)
+	s.Run(10 * time.Second)
+	holder.Start()
+	s.judge.excused = true // Only what clients get is judged.
+	s.get(s.Clients[0], 99)
+}
+
+// Every disk is lost. The empty members form a cluster while the one server that remembers the old cluster is cut off.
+func TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit(t *testing.T) {
+	s := newScenario(t)
+	old, leftover := s.Catalog().Cluster, s.Servers[0]
+	s.judge.excused = true // Only what clients get is judged.
+	heal := s.cutOff(leftover)
+	each(s.Others(leftover), (*Machine).Kill)
+	s.Run(10 * ms)
+	each(s.Members, func(m *Machine) { m.SwapDisk(nil) })
+	each(slices.Concat(s.Members, s.Servers), (*Machine).Start)
+	s.until("a new cluster has formed", func() bool { return s.Catalog().Cluster != old && len(s.Catalog().Servers) == 3 })
+	heal()
+	s.Run(time.Second)
+	if s.try(time.Second, s.initOperation()) {
+		t.Errorf("the store took an init, and tenant 1 now gets %v", s.get(s.NewClient(), 1).Time())
+	}
+}
+
+// The real store has settled two changes that the old disks lack, and is in the middle of a third.
+func TestSecondStoreOverwritesNoLogWhileAChangeOfMembersIsUnfinished(t *testing.T) {
+	s := newScenario(t)
+	dead, reverted := s.followers()[0], s.followers()[1]
+	snapshot := reverted.Backup()
+	dead.PowerOff()
+	s.do(removeDead(dead))
+	s.do(addMember(s.NewMember()))
+	s.confirmACreateAndAnAdvance()
+	reverted.PowerOff()
+	s.expect(!s.try(5*time.Second, removeMember(reverted)), "the removal was confirmed, though the member has not saved it")
+	s.expect(s.Catalog().Membership.Leaving == reverted.Address, "the removal has not begun, so this test proves nothing")
+
+	heal := s.cutOff(dead, reverted)
+	reverted.SwapDisk(snapshot)
+	dead.retired = false
+	each([]*Machine{dead, reverted}, (*Machine).Start)
+	s.Run(6 * time.Second)
+	heal()
+	s.Run(10 * time.Second)
+	s.served()
+}
+
 // The members that restart have never heard of the long lease that a server, cut off from them, still holds.
 func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
 	s := newScenario(t)
