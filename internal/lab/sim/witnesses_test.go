@@ -119,17 +119,19 @@ func TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember(t *testing.T) {
 // Every disk is lost. The empty members form a cluster while the one server that remembers the old cluster is cut off.
 func TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit(t *testing.T) {
 	s := newScenario(t)
-	old, leftover := s.Catalog().Cluster, s.Servers[0]
+	leftover := s.Servers[0]
 	s.judge.excused = true // Only what clients get is judged.
 	heal := s.cutOff(leftover)
 	each(s.Others(leftover), (*Machine).Kill)
 	s.Run(10 * ms)
 	each(s.Members, func(m *Machine) { m.SwapDisk(nil) })
 	each(slices.Concat(s.Members, s.Servers), (*Machine).Start)
-	s.until("a new cluster has formed", func() bool { return s.Catalog().Cluster != old && len(s.Catalog().Servers) == 3 })
+	s.until("a new cluster has formed", func() bool { return len(s.Members[0].member().Catalog().Servers) == 3 })
 	heal()
 	s.Run(time.Second)
-	if s.try(time.Second, s.initOperation()) {
+	each(s.Members, func(m *Machine) { m.do(func(now clock.Instant) { _ = m.member().Submit(now, 1, s.initOperation()) }) })
+	s.Run(time.Second)
+	if len(s.Members[0].member().Catalog().Groups) > 0 {
 		t.Errorf("the store took an init, and tenant 1 now gets %v", s.get(s.NewClient(), 1).Time())
 	}
 }
