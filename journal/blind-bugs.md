@@ -20,6 +20,8 @@ Each miss now has a test, and all are planted in `internal/lab/planted/tested_bu
 
 The harmless bug read a slice in the statement that also shifted it. Go shifted it first, so the catalog only refused more late commands than it had to.
 
+The simulator's judge has since learned to check witnesses, and stops two of those runs earlier, as an ignored witness and as a changed store.
+
 Each miss needed one more circumstance than the test of its rule had: a witness that is heard late, a change that is unfinished, servers that
 an old disk does not list, an election after the entry, or a full cache. The new tests were written with the bugs in view, so four of nine remains the
 measure of the next unknown bug. [The earlier trial](shell-bugs.md#fourteen-bugs-written-blind) gave six of fourteen.
