@@ -81,6 +81,14 @@ func (s scenario) expect(ok bool, complaint string, args ...any) {
 	}
 }
 
+// Run lets time pass, and ends the test if the judge has failed it. Time stops then, so a loop that waits for it would never end.
+func (s scenario) Run(d time.Duration) {
+	s.World.Run(d)
+	if s.failure != nil {
+		s.t.FailNow()
+	}
+}
+
 // until lets time pass until something has happened, which it must within 10 s.
 func (s scenario) until(what string, happened func() bool) {
 	s.t.Helper()

@@ -31,10 +31,11 @@ const witnessTime = time.Second
 // lineage is the judge's own record of the real store's history. It rests on elections and catalogs, and on nothing that
 // the processes tell one another.
 type lineage struct {
-	cluster  ids.ClusterID
-	bases    map[uint64]ids.Position // For each term, where its leader's log ended at the election.
-	settled  []ids.Position          // The entries that made the settled changes, in order.
-	declared map[ids.Address]bool    // The disks that an operator has declared destroyed.
+	cluster   ids.ClusterID
+	bases     map[uint64]ids.Position // For each term, where its leader's log ended at the election.
+	settled   []ids.Position          // The entries that made the settled changes, in order.
+	overruled []*Machine              // The witnesses that an operator has overruled.
+	declared  map[ids.Address]bool    // The disks that an operator has declared destroyed.
 
 	secondStore, newCluster bool // Each is true once such a store has been elected, with no witness in reach.
 
@@ -167,7 +168,7 @@ func (w *World) judgeElection(winner *Machine) {
 	term, log, c := winner.memory.candidacy.term, winner.memory.candidacy.log, winner.drive.catalog()
 	begins := ids.EraOf(log.Term) < ids.EraOf(term) // This is the election of a restart, or of forming.
 	other := l.cluster != 0 && c.Cluster != l.cluster || l.lacksSettledChange(&c.View, ids.Position{Term: term})
-	if !other {
+	if !other || c.Cluster == l.cluster {
 		l.bases[term] = log
 	}
 	if !begins || term < w.judge.seen.applied.Term && !other {
@@ -203,7 +204,7 @@ func (w *World) witnesses(member *Machine, log ids.Position, c *catalog.Catalog)
 		return ids.EraOf(committed.Term) != 0 && log.Before(committed)
 	}
 	return where(slices.Concat(w.stores, w.Servers), func(m *Machine) bool {
-		if m == member || !m.awakeSince(since) || m.memory.elsewhere || !w.inTouch(member, m, c, since) {
+		if m == member || slices.Contains(l.overruled, m) || !m.awakeSince(since) || m.memory.elsewhere || !w.inTouch(member, m, c, since) {
 			return false
 		}
 		then, now := m.memory.at(since), m.memory.at(w.now)

@@ -414,6 +414,7 @@ func TestLeaseThatOnlyAnOverruledMemberKnowsOfIsWaitedOut(t *testing.T) {
 	each([]*Machine{down, reverted}, func(m *Machine) {
 		m.do(func(now clock.Instant) { m.member().Overrule(now, []ids.Address{holder.Address, spare.Address}) })
 	})
+	s.judge.lineage.overruled = []*Machine{holder, spare}
 	s.judge.excused = true // Only what clients get is judged.
 	for end := s.now + 5*time.Second; s.now < end; s.Run(20 * ms) {
 		s.Clients[0].Call(2, 1, 100*ms)
