@@ -171,7 +171,8 @@ func (w *World) judgeElection(winner *Machine) {
 	if !other || c.Cluster == l.cluster {
 		l.bases[term] = log
 	}
-	if !begins || term < w.judge.seen.applied.Term && !other {
+	// A cluster that has formed by accident may restart. It must take no init: see initNewCluster.
+	if !begins || term < w.judge.seen.applied.Term && !other || wire.Foreign(c.Cluster, l.cluster) {
 		return
 	}
 	if witnesses := w.witnesses(winner, log, c); len(witnesses) > 0 {
