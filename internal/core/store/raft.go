@@ -354,6 +354,11 @@ func (m *Member) apply(e *pb.Entry) {
 
 // replaceCatalog switches to a catalog that came from a snapshot or a loaded log, not from applying one more entry.
 func (m *Member) replaceCatalog(c *catalog.Catalog) {
+	if m.catalog != nil && c.Changed.Before(m.catalog.Changed) {
+		// This member followed a second store. Its records of servers hold positions there, which no server will ever reach.
+		m.contacts.all = nil
+		clear(m.contacts.byIncarnation)
+	}
 	m.catalog, m.feed, m.log.savedMembership = c, feed{}, c.Membership.Since
 	m.learnMembership(c.Cluster, c.Membership)
 	servers := c.ServersWhere(nil)

@@ -272,6 +272,19 @@ func TestSecondStoresMemberAndServerReturnToTheRealOne(t *testing.T) {
 	s.served()
 }
 
+// While the member followed the second store, it expected the real store's servers to catch up with that one's log.
+func TestMemberThatHasLeftASecondStoreTakesPartInFailovers(t *testing.T) {
+	s := newScenario(t)
+	members, _, heal := s.secondStore()
+	returned := members[1]
+	heal()
+	s.until("the old disk has been replaced", func() bool { return returned.drive.catalog().Owners[99] != 0 })
+	s.Run(5 * time.Second)
+	where(s.followers(), func(m *Machine) bool { return m != returned })[0].Kill()
+	s.Primary(1).Kill()
+	s.served()
+}
+
 // The thief names members of its own, in a change that seems to have settled long after anything that the store has seen.
 func TestLyingServerStopsNoRunningStoreAndCanBeOverruledInARestart(t *testing.T) {
 	s := newScenario(t)
