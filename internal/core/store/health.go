@@ -26,7 +26,7 @@ import (
 //	                server's, for half the lease's cap. If others are
 //	                in trouble too, or just were: than of the best
 //	                server's, for 2 s, and it is no busier than a
-//	                healthy server
+//	                healthy server, or has been behind for those 2 s
 //	degraded        no renewal for 3 intervals; or it cannot serve; or   give it no groups; for a lease more,
 //	                more of its renewals are bad than of the best        choose it last as a successor
 //	                server's. Every incarnation begins so.
@@ -242,14 +242,16 @@ func (m *Member) silentAt(c *contact, s *catalog.Server, fleet fleetHealth) cloc
 //
 // If load is the cause, a revocation passes the load on, and can bring the other servers down one after another. So
 // only a lone server in trouble is replaced quickly. Otherwise it must be worse for a while, and must serve no more
-// than some healthy server does, which shows that its load is not too much. A busier one is left to the balancer.
+// than some healthy server does, which shows that its load is not too much. A busier one is left to the balancer,
+// unless its view is stuck: it then confirms no seal, so the balancer can take nothing from it.
 func (m *Member) failing(c *contact, s *catalog.Server, fleet fleetHealth) bool {
 	if c.worseSince == 0 {
 		return false
 	}
 	lasted := c.lastBad.Sub(c.worseSince)
 	lone := c.bad.worseThan(fleet.secondWorst, loneMargin) && !m.contacts.sharedTrouble.Within(sharedMemory, m.now)
-	shared := c.bad.worseThan(fleet.best, sharedMargin) && c.currentRate(m.now) <= fleet.bearableRate
+	stuck := !c.keptUpAt.Within(behindLimit+sharedPatience, m.now)
+	shared := c.bad.worseThan(fleet.best, sharedMargin) && (stuck || c.currentRate(m.now) <= fleet.bearableRate)
 	return lone && lasted > lease.Timeout(s.Lease) || shared && lasted > sharedPatience
 }
 
