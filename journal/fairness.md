@@ -53,6 +53,9 @@ A whole request costs about 13,000 ns. Nothing is allocated, and tenants are cou
 An operator's limit uses the same place in `issue`, the same refusal, the same pause in the client and the same report. Only the counter differs. A count that halves would
 forgive a debt too quickly: under 100 values a second, a request for 65,536 would pass about every 3 s. So a limit is a leaky bucket, which may go into debt, because a combined request can be larger than any bucket.
 
+That debt once refused a tenant at half its limit for up to 74 s after an outage. Unused values are now kept for 10 minutes (2027-01-05). We reasoned that a cap on the debt
+would not help many clients with a small backlog each, and that credit for a primary's own downtime would miss clients that were cut off from it.
+
 A forwarder says how many requests it has combined, or a limit on requests would not hold behind a load balancer. It passes a refusal on at once. If it paused as
 a client does, it would gather callers for 200 ms and then have them all served by one request.
 

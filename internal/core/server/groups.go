@@ -78,6 +78,9 @@ func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
 	if d.Membership != nil {
 		renewNow = s.followMembership()
 	}
+	if !d.Whole {
+		s.resetAllowances(d.Limits)
+	}
 	switch self := s.view.Incarnation(s.config.Self, s.current.incarnation); {
 	case self == nil && s.current.holder == nil:
 		return renewNow

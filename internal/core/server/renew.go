@@ -286,6 +286,9 @@ func (s *Server) handleGrant(from ids.Address, grant *msg.Grant) {
 		place := slices.Index(s.store.counted, from)
 		if place >= 0 && h.CountGrant(place, grant.Round, grant.Nonce) {
 			s.estimator.Observe(s.now, delay)
+			if lapsed && delay > limitBurst {
+				clear(s.allowances) // Several copies of each waiting request may be parked, and all of them are charged.
+			}
 			s.retryParked(&s.parked.unconfirmed)
 			if lapsed {
 				s.retryBlocked()

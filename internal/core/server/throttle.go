@@ -15,50 +15,63 @@ import (
 // A primary throttles a tenant that is over its operator's limit, or over its share of the group's values (see package
 // allocator). It refuses such a request at once, because parked ones would crowd out other tenants' requests.
 
-// limitBurst is how far ahead of its limit a tenant may run. Limits are stated for a second.
-const limitBurst = time.Second
+const (
+	// limitBurst is how far ahead of its limit a tenant may run. Limits are stated for a second.
+	limitBurst = time.Second
+	// limitCredit is for how long a tenant keeps the values that it has left unused. The calls of an outage are served
+	// together when it ends, and must not become a debt. Requests earn no credit, since those calls are combined.
+	limitCredit = 10 * time.Minute
+)
 
 // allowance enforces one tenant's limit. It keeps a leaky bucket for requests and one for values, each as the instant
-// at which the bucket will be empty (the generic cell rate algorithm).
+// up to which the tenant has used what the limit allows (the generic cell rate algorithm).
 //
 // A request is served whenever neither bucket is full, even if it makes one overflow. Clients and forwarders combine
 // calls, so a request may be larger than the bucket, and could otherwise never be served.
+//
+// A server that has no record of a tenant gives it the whole credit, since the server may have started after an outage.
 type allowance struct {
 	rates            catalog.Rates
 	requests, values clock.Instant
 }
 
-func (a allowance) emptyAt() clock.Instant { return max(a.requests, a.values) }
-
-// fill returns when a bucket will be empty once an amount has been added to it.
-func fill(emptyAt, now clock.Instant, amount, perSecond uint32) clock.Instant {
+// fill returns a bucket with an amount added to it. What the tenant left unused before the instant since is forfeit.
+func fill(usedUntil, since clock.Instant, amount, perSecond uint32) clock.Instant {
 	if perSecond == 0 {
-		return 0
+		return since
 	}
-	return max(emptyAt, now).Add(time.Duration(amount) * time.Second / time.Duration(perSecond))
+	return max(usedUntil, since).Add(time.Duration(amount) * time.Second / time.Duration(perSecond))
 }
 
-// overLimit reports whether a tenant has used up what its limit allows. A change of the limit empties the buckets.
+// overLimit reports whether a tenant has used up what its limit allows.
 func (s *Server) overLimit(tenant ids.TenantID, rates catalog.Rates) bool {
 	a := s.allowances[tenant]
-	return a.rates == rates && a.emptyAt() >= s.now.Add(limitBurst)
+	return a.rates == rates && max(a.requests, a.values) >= s.now.Add(limitBurst)
 }
 
 // chargeLimit counts a request that has been served against its tenant's limit.
 func (s *Server) chargeLimit(p *pending, rates catalog.Rates) {
-	a := s.allowances[p.Tenant]
+	a, creditSince := s.allowances[p.Tenant], s.now.Add(-limitCredit)
 	if a.rates != rates {
-		a = allowance{rates: rates}
+		a = allowance{rates: rates, values: creditSince}
 	}
 	a.requests = fill(a.requests, s.now, p.ClientRequests(), rates.Requests)
-	a.values = fill(a.values, s.now, p.Count, rates.Values)
+	a.values = fill(a.values, creditSince, p.Count, rates.Values)
 	s.allowances[p.Tenant] = a
 }
 
-// forgetAllowances drops the allowances whose buckets are empty, or whose limits have changed.
+// resetAllowances leaves the tenants whose limits an operator has just set with neither debt nor credit.
+func (s *Server) resetAllowances(changed []catalog.TenantLimit) {
+	for _, limit := range changed {
+		s.allowances[limit.Tenant] = allowance{rates: limit.Rates, values: s.now}
+	}
+}
+
+// forgetAllowances drops the allowances that have the whole credit, or whose limits have changed or ended.
 func (s *Server) forgetAllowances() {
 	maps.DeleteFunc(s.allowances, func(tenant ids.TenantID, a allowance) bool {
-		return a.emptyAt() <= s.now || a.rates != s.view.Limits[tenant]
+		rates, limited := s.view.Limits[tenant]
+		return !limited || a.rates != rates || a.requests <= s.now && a.values <= s.now.Add(-limitCredit)
 	})
 }
 
