@@ -33,7 +33,7 @@ func (p *paths) noteArrival(now clock.Instant, a *transport.Arrival) {
 	if a.Datagram {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.state.NoteReceived(now, ids.Address(a.From))
+		p.state.NoteReceived(now, ids.Address(a.From), a.Serial)
 	}
 }
 

@@ -4,7 +4,7 @@
 // Silence alone does not start the copies: the peer may be dead, paused or overloaded, and copies would only add to
 // its load. Copies start when the peer sends a notice on the link, which shows that the peer is running and yet
 // receives no datagrams from this process. A notice expires unless repeated, and the peer stops repeating it once a
-// datagram arrives.
+// fresh datagram arrives: one that was sent after all the others that have arrived.
 package fallback
 
 import (
@@ -35,7 +35,8 @@ type Paths struct {
 }
 
 type path struct {
-	received       clock.Instant // When the peer's last datagram arrived.
+	serial         uint64        // Of the peer's last fresh datagram.
+	received       clock.Instant // When that datagram arrived.
 	awaitedSince   clock.Instant // When the first datagram after that was sent to the peer. Zero if none was.
 	noticeSent     clock.Instant // When the peer was last sent a notice.
 	noticeReceived clock.Instant // When the peer's last notice arrived.
@@ -48,17 +49,23 @@ func (ps *Paths) NoteSent(now clock.Instant, to ids.Address) (copied bool, notic
 	if p.awaitedSince == 0 {
 		p.awaitedSince = now
 	}
-	if !p.awaitedSince.Within(noticeInterval, now) && !p.noticeSent.Within(noticeInterval, now) {
-		p.noticeSent = now
-		notice = &msg.Message{Unheard: &msg.Unheard{}}
+	copied = p.noticeReceived.Within(copyTime, now)
+	if p.awaitedSince.Within(noticeInterval, now) || p.noticeSent.Within(noticeInterval, now) {
+		return copied, nil
 	}
-	return p.noticeReceived.Within(copyTime, now), notice
+	// A peer that only answers notices gives them no more often than it is sent a datagram, which may be seldom.
+	answered := p.noticeReceived > p.noticeSent
+	p.noticeSent = now
+	return copied || answered, &msg.Message{Unheard: &msg.Unheard{}}
 }
 
-// NoteReceived records a datagram from a peer.
-func (ps *Paths) NoteReceived(now clock.Instant, from ids.Address) {
+// NoteReceived records a datagram from a peer. The serials of a peer's datagrams rise, so a late one or a copy shows
+// itself, and proves nothing about the path now. They can fall when the peer restarts, so they are kept only for a time.
+func (ps *Paths) NoteReceived(now clock.Instant, from ids.Address, serial uint64) {
 	p := ps.getOrCreatePath(now, from)
-	p.received, p.awaitedSince = now, 0
+	if serial > p.serial || !p.received.Within(forgetTime, now) {
+		p.serial, p.received, p.awaitedSince = serial, now, 0
+	}
 }
 
 // HandleNotice records a peer's notice, and returns a notice to send back, or nil. Without the reply, a process that

@@ -58,7 +58,7 @@ func (p *pair) post(from *end) (arrived bool) {
 	if from.peer.paused || p.random.Float64() < from.loss {
 		return copied && !from.peer.paused
 	}
-	from.peer.NoteReceived(p.now, other)
+	from.peer.NoteReceived(p.now, other, uint64(p.now))
 	return true
 }
 

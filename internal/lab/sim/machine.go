@@ -37,9 +37,10 @@ type Machine struct {
 	storeFlag []ids.Address // The store's addresses on the process's command line.
 	memory    memory        // Of the process.
 
-	mended   time.Duration // When the process last started or resumed, or the disk was repaired.
-	throttle throttle
-	paths    fallback.Paths // Of the process.
+	mended      time.Duration // When the process last started or resumed, or the disk was repaired.
+	throttle    throttle
+	paths       fallback.Paths // Of the process.
+	firstSerial uint64         // Where the serials of the process's datagrams begin, as in package transport.
 
 	// The monotonic clock. It read `base` at the true time `since`, and has run at `rate` from then on, unless it is
 	// frozen.
@@ -139,6 +140,7 @@ func (m *Machine) Start() {
 		m.base, m.since = clock.Instant(m.world.between(time.Second, 1000*time.Hour)), m.world.now
 	}
 	m.paths, m.memory = fallback.Paths{}, memory{started: m.world.now}
+	m.firstSerial = uint64(m.wall().Time().UnixNano())
 	m.process, m.armed, m.mended = m.launch(m), clock.Never, m.world.now
 	m.arm(m.clock())
 }

@@ -14,8 +14,9 @@ func (m *Machine) send(to *Machine, message *msg.Message) {
 		w.transmit(m, to, message, entries, deliver)
 		return
 	}
+	serial := m.firstSerial + uint64(w.now-m.memory.started)
 	w.transmit(m, to, message, entries, func(now clock.Instant) {
-		to.paths.NoteReceived(now, m.Address)
+		to.paths.NoteReceived(now, m.Address, serial)
 		deliver(now)
 	})
 	copied, notice := m.paths.NoteSent(m.clock(), to.Address)

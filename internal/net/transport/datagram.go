@@ -47,11 +47,11 @@ func (e *Endpoint) buildDatagram(buffer []byte, to string, payload []byte) (data
 	case !known || size > cap(buffer) || e.credentials != nil && key == nil:
 		return nil, address, false
 	case key == nil:
-		return append(appendHead(buffer, e.advertise, payload), payload...), address, true
+		return append(appendHead(buffer, e.advertise, nextSerial(), payload), payload...), address, true
 	case key.needsRenewal():
 		e.rekey(to)
 	}
-	return key.encrypt(append(appendHead(buffer[:encryptedHeadBytes], e.advertise, payload), payload...)), address, true
+	return key.encrypt(append(appendHead(buffer[:encryptedHeadBytes], e.advertise, nextSerial(), payload), payload...)), address, true
 }
 
 // readDatagrams reads one socket until it closes. Of each batch, it delivers peers' datagrams first, and then clients'.

@@ -13,6 +13,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -66,7 +67,8 @@ type Config struct {
 type Arrival struct {
 	From     string // The peer's advertised address.
 	Role     trust.Role
-	Datagram bool // It came as a datagram, and not on a link.
+	Datagram bool   // It came as a datagram, and not on a link.
+	Serial   uint64 // Higher for the sender's later messages, unless it has restarted with an earlier wall clock.
 	Payload  []byte
 }
 
@@ -223,7 +225,7 @@ func (e *Endpoint) appendArrival(list []Arrival, frame []byte, from trust.Identi
 	if e.credentials != nil && string(sender) != from.Name {
 		return list, fmt.Errorf("%w: %v spoke as %q", errImpostor, from, sender)
 	}
-	return append(list, Arrival{e.senderNames.intern(sender), from.Role, datagram, payload}), nil
+	return append(list, Arrival{e.senderNames.intern(sender), from.Role, datagram, binary.BigEndian.Uint64(frame[serialAt:]), payload}), nil
 }
 
 // senderNames remembers the addresses of recent senders, so that receiving a message allocates no string.

@@ -56,7 +56,7 @@ func (x *Express) Finish() {
 // AppendPlainExpress appends an express datagram as it is without TLS. Together with OpenPlainExpress, it lets a benchmark
 // stand in for thousands of peers without an Endpoint for each.
 func AppendPlainExpress(to []byte, sender string, payload []byte) []byte {
-	return append(appendHead(append(to, kindExpress), sender, payload), payload...)
+	return append(appendHead(append(to, kindExpress), sender, nextSerial(), payload), payload...)
 }
 
 // OpenPlainExpress returns the sender and the payload of an express datagram that is not encrypted.

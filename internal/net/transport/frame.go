@@ -7,22 +7,24 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"time"
 )
 
 // A frame is one message, on a stream or alone in a datagram. Numbers are big-endian.
 //
-//	kind (1) | version (1) | sender size (1) | payload size (4) | checksum (4) | sender | payload
+//	kind (1) | version (1) | sender size (1) | payload size (4) | serial (8) | checksum (4) | sender | payload
 //
-// The checksum is a CRC32C of everything else.
+// The checksum is a CRC32C of everything else. The serial rises from frame to frame: see nextSerial.
 const (
 	kindPeer = 0xF5 // No HTTP request, TLS record or UTF-8 text begins with this byte.
-	version  = 8
+	version  = 9
 
 	versionAt     = 1
 	senderSizeAt  = 2
 	payloadSizeAt = 3
-	checksumAt    = 7
-	headerBytes   = 11
+	serialAt      = 7
+	checksumAt    = 15
+	headerBytes   = 19
 
 	maxSenderBytes  = 255
 	MaxPayloadBytes = 192 << 20 // Room for the largest snapshot, and the entries after it.
@@ -34,13 +36,19 @@ var (
 	errMalformed = errors.New("malformed frame")
 
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	started    = time.Now()
 )
 
+// nextSerial returns the wall clock at the start of the process, plus the time since by the monotonic clock. So serials
+// never fall within one process, and seldom from one process to the next at its address.
+func nextSerial() uint64 { return uint64(started.UnixNano()) + uint64(time.Since(started)) }
+
 // appendHead appends all of a frame except the payload, so that a link can send the payload without copying.
-func appendHead(to []byte, sender string, payload []byte) []byte {
+func appendHead(to []byte, sender string, serial uint64, payload []byte) []byte {
 	start := len(to)
 	to = append(to, kindPeer, version, byte(len(sender)))
 	to = binary.BigEndian.AppendUint32(to, uint32(len(payload)))
+	to = binary.BigEndian.AppendUint64(to, serial)
 	to = append(to, 0, 0, 0, 0)
 	to = append(to, sender...)
 	head := to[start:]

@@ -13,7 +13,7 @@ import (
 )
 
 func frameOf(sender string, payload []byte) []byte {
-	return append(appendHead(nil, sender, payload), payload...)
+	return append(appendHead(nil, sender, 1, payload), payload...)
 }
 
 func TestEveryFlippedBitAndEveryTruncationIsRefused(t *testing.T) {
@@ -76,7 +76,7 @@ func FuzzFrames(f *testing.F) {
 		frame, stream := data, bytes.NewReader(data)
 		for {
 			sender, payload, err := decodeFrame(frame)
-			if err == nil && !bytes.Equal(frameOf(string(sender), payload), frame) {
+			if err == nil && !bytes.Equal(append(appendHead(nil, string(sender), binary.BigEndian.Uint64(frame[serialAt:]), payload), payload...), frame) {
 				t.Fatalf("%q was accepted as %q from %q", frame, payload, sender)
 			}
 			if frame, err = readFrame(stream, nil); err == io.EOF || errors.Is(err, errMalformed) {

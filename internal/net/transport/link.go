@@ -250,7 +250,7 @@ func (l *link) write(batch []message, bytes int) error {
 	parts := make(net.Buffers, 0, 2*len(batch))
 	for _, m := range batch {
 		start := len(heads)
-		heads = appendHead(heads, l.advertise, m.payload)
+		heads = appendHead(heads, l.advertise, nextSerial(), m.payload)
 		parts = append(parts, heads[start:], m.payload)
 	}
 	if err := l.conn.SetWriteDeadline(time.Now().Add(timeToMove(bytes))); err != nil {

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+// In each of these scenarios, an earlier build kept a tenant waiting for over 10 s although it was owed service.
+
+// The store's connections to a server fail, so its view is stuck, and a tenant is then moved into one of its groups.
+// A busy server in trouble is normally left to the balancer, but a handover needs the very view that is stuck.
+func TestBusiestPrimaryWhoseViewIsStuckIsReplacedThoughAnotherServerIsStuckToo(t *testing.T) {
+	for name, c := range map[string]struct{ other, otherBusy bool }{
+		"it alone is stuck":               {false, false},
+		"a quiet server is stuck too":     {true, false},
+		"the second busiest is stuck too": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, withLease(adaptive), func(setup *Setup) { setup.Servers, setup.Groups, setup.Tenants = 9, 9, 18 })
+			s.do(catalog.Operation{Kind: catalog.Resume})
+			each(s.Clients, (*Machine).Kill) // Their large calls would soon use up the stuck server's values, and so its load.
+			client := s.NewClient()
+			keepBusy := func(tenant ids.TenantID) { // 170 requests a second, which is too little for the balancer to split.
+				var ask func()
+				ask = func() {
+					client.Call(tenant, 1, recoveryLimit)
+					s.After(s.about(6*ms), ask)
+				}
+				ask()
+			}
+			const hot = ids.TenantID(2)
+			var others []ids.TenantID // Tenants whose primaries are outside the hot tenant's group.
+			for tenant := ids.TenantID(3); tenant <= 9; tenant++ {
+				if !slices.Contains(s.group(hot).Members, s.Primary(tenant).Address) {
+					others = append(others, tenant)
+				}
+			}
+			second, moved := others[0], others[1]
+			keepBusy(hot)
+			if c.otherBusy {
+				keepBusy(second)
+			}
+			s.Run(30 * time.Second)
+
+			old := s.Primary(hot)
+			stuck := []*Machine{old}
+			if c.other {
+				stuck = append(stuck, s.Primary(second))
+			}
+			s.expect(!slices.Contains(stuck, s.Primary(moved)) && !slices.Contains(stuck, s.standby(hot)), "the scenario has missed its point")
+			s.Disturb(s.Members, stuck, Noise{Loss: 1, Only: connections})
+			s.do(move(s.group(hot).ID, moved))
+
+			s.get(s.NewClient(), moved)
+		})
+	}
+}
+
+// The calls of an outage are all served when it ends. The tenant has never asked for over half of its limit.
+func TestBacklogOfAnOutageIsNoDebtAgainstATenantsLimit(t *testing.T) {
+	for name, outage := range map[string]func(s scenario) (heal func()){
+		"the store is cut off":     func(s scenario) func() { return s.Cut(s.Members, s.Servers) },
+		"some clients are cut off": func(s scenario) func() { return s.Cut(s.Clients[4:], s.Others(s.Clients[4:]...)) },
+		"every server is started anew": func(s scenario) func() {
+			each(s.Servers, (*Machine).PowerOff)
+			return func() { each(s.Servers, (*Machine).Start) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, withLease(adaptive))
+			each(s.Clients, (*Machine).Kill)
+			s.do(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{2}, Rates: catalog.Rates{Values: 100}})
+			for range 5 {
+				client := s.NewClient()
+				var ask func()
+				ask = func() {
+					client.Call(2, 1, noTimeout)
+					s.After(100*ms, ask)
+				}
+				ask()
+			}
+			s.Run(5 * time.Second)
+			heal := outage(s)
+			s.Run(time.Minute)
+			heal()
+			began := s.now
+			s.Run(3 * time.Second)
+			for _, client := range s.Clients[3:] {
+				s.get(client, 2)
+			}
+			s.expect(s.now-began <= recoveryLimit, "service took %v", s.now-began)
+		})
+	}
+}
+
+// Members tell a silent server their addresses only once a second.
+func TestServerThatKnowsOnlyFormerMembersIsFound(t *testing.T) {
+	for _, blocked := range []bool{false, true} {
+		t.Run(fmt.Sprint("UDP is blocked: ", blocked), func(t *testing.T) {
+			s := newScenario(t, func(setup *Setup) { setup.Fallback, setup.Latency = true, ms/10 })
+			server := s.Servers[0]
+			each(s.Members, s.replace)
+			server.Kill()
+			s.Run(2 * time.Second)
+			if blocked {
+				s.disturb(server, Noise{Loss: 1, Only: datagrams})
+			}
+			server.Start()
+			s.until("the server has registered", func() bool { return s.Catalog().Servers[server.Address].State == catalog.Live })
+		})
+	}
+}
+
+func TestLateCopiesOfDatagramsDoNotKeepProcessesFromFallingBackOnTCP(t *testing.T) {
+	s := newScenario(t, withLease(adaptive), func(setup *Setup) { setup.Fallback = true })
+	heal := s.Disturb(s.machines, s.machines, Noise{Repeat: 1, Delay: time.Minute, Only: datagrams})
+	s.Run(20 * time.Second)
+	heal()
+	s.Disturb(s.machines, s.machines, Noise{Loss: 1, Only: datagrams})
+	s.Run(time.Second) // Every lease has run out.
+	s.served()
+}
