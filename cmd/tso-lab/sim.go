@@ -12,6 +12,9 @@ import (
 	"github.com/ledgerline/tso/internal/lab/sim"
 )
 
+// ballastBytes is how much larger each worker's heap is made to look to the garbage collector.
+const ballastBytes = 32 << 20
+
 func simCommand() *cobra.Command {
 	var (
 		seed                        uint64
@@ -40,6 +43,8 @@ whatever else fails. A broken promise is printed with the command that replays i
 			if !cmd.Flags().Changed("seed") {
 				seed = rand.Uint64N(1e15)
 			}
+			// A run keeps little memory and allocates fast, so the collector would otherwise run all the time.
+			defer runtime.KeepAlive(make([]byte, min(count, workers)*ballastBytes))
 			out, began := cmd.OutOrStdout(), time.Now()
 			var tally sim.Totals
 			report := func(result sim.Result) bool {

@@ -4,8 +4,11 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
@@ -19,7 +22,7 @@ type drive struct {
 	saving  *save
 	last    ids.Position // Of the last entry in file. Before the cluster has formed, its era is zero.
 
-	logged   catalog.View // The last result of the view method, and the value of last then.
+	logged   *catalog.Catalog // What the log leads to, as of the entry loggedAt. It may be nil.
 	loggedAt ids.Position
 
 	slow time.Duration // Added to each sync.
@@ -36,6 +39,7 @@ type drive struct {
 type save struct {
 	record   []byte
 	replaces bool
+	entries  []*pb.Entry
 	last     ids.Position // What drive.last becomes.
 	waiting  bool         // The save's time has passed, and only a hung drive keeps it from finishing.
 	saved    func(clock.Instant)
@@ -53,7 +57,7 @@ func (d *drive) open() raftlog.Image {
 
 func (d *drive) save(writes []raftlog.Write, saved func(clock.Instant)) {
 	w, sum := d.machine.world, raftlog.Sum(writes...)
-	s := &save{record: raftlog.Encode(sum), replaces: sum.Snapshot != nil, saved: saved, last: d.last}
+	s := &save{record: raftlog.Encode(sum), replaces: sum.Snapshot != nil, entries: sum.Entries, saved: saved, last: d.last}
 	if s.replaces || len(sum.Entries) > 0 {
 		s.last = lastOf(raftlog.Image(sum))
 	}
@@ -69,8 +73,26 @@ func (d *drive) save(writes []raftlog.Write, saved func(clock.Instant)) {
 func (d *drive) finish() {
 	s := d.saving
 	d.write(len(s.record))
+	if !s.replaces {
+		d.extendLogged(s.entries)
+	}
 	d.last = s.last
 	d.machine.do(s.saved)
+}
+
+// extendLogged applies entries that follow the log's last. That spares the judge a replay of the log after every save.
+func (d *drive) extendLogged(entries []*pb.Entry) {
+	if d.logged == nil || d.loggedAt != d.last || len(entries) == 0 || entries[0].GetIndex() != uint64(d.last.Revision)+1 {
+		return
+	}
+	for _, e := range entries {
+		d.loggedAt = ids.Position{Term: e.GetTerm(), Revision: ids.Revision(e.GetIndex())}
+		command := new(catalog.Command)
+		if len(e.Data) > 0 {
+			assert.NoError(codec.Decode(e.Data, command))
+		}
+		d.logged.Apply(d.loggedAt, command)
+	}
 }
 
 // write ends the current save after the given number of bytes. A save that replaces the file is renamed into place
@@ -148,12 +170,12 @@ func (d *drive) membership() catalog.Membership { return d.view().Membership }
 
 func (d *drive) view() *catalog.View {
 	if d.loggedAt != d.last {
-		d.logged, d.loggedAt = catalog.View{}, d.last
-		if c := d.catalog(); c != nil {
-			d.logged = c.View
-		}
+		d.logged, d.loggedAt = d.catalog(), d.last
 	}
-	return &d.logged
+	if d.logged == nil {
+		return new(catalog.View)
+	}
+	return &d.logged.View
 }
 
 // catalog returns the catalog that a restart of the store from this drive would begin with, by applying all
