@@ -17,7 +17,9 @@ import (
 )
 
 // perfect is an oracle that costs nothing.
-type perfect struct{ outage *atomic.Pointer[chan struct{}] }
+type perfect struct {
+	outage *atomic.Pointer[chan struct{}]
+}
 
 func (p perfect) Next(context.Context, uint64) (uint64, history.Outcome, error) {
 	if repaired := p.outage.Load(); repaired != nil {
