@@ -1,5 +1,5 @@
 // Package placement is the balancer: from the catalog and the servers' load reports, it plans handovers, splits,
-// merges and changes of standbys. The store's leader runs a round of planning at least once a second. Start with Planner.Plan.
+// merges and changes of standbys. The store's leader runs a round of planning once a second. Start with Planner.Plan.
 //
 // No guarantee depends on this package. The planner asks only for operations that an operator could ask for, and the
 // catalog checks each one again, so a stale or poor plan costs an unnecessary transfer at worst.
@@ -77,12 +77,6 @@ type Input struct {
 type Plan struct {
 	Operations []catalog.Operation
 	Uneven     bool // The round could not finish evening primaries, so the next must go on.
-	// Urgent says that some of the handovers cannot wait: they fill a server that is far below its share, or relieve one
-	// that is congested or draining.
-	Urgent bool
-	// provisional says that some server is about to take its share. Those that came back just before it may be given too
-	// much meanwhile, so this round's handovers begin no cooldown.
-	provisional bool
 }
 
 // Planner remembers what the catalog does not: loads, and the planner's own recent moves. A new leader starts with a
@@ -123,9 +117,7 @@ func (p *Planner) NoteStarted(plan Plan, now stamp.Timestamp) {
 	for _, op := range plan.Operations {
 		switch g := p.byID[op.Groups[0]]; op.Kind {
 		case catalog.Handover:
-			if !plan.provisional {
-				g.moved = now
-			}
+			g.moved = now
 		case catalog.Split:
 			g.load = load{}
 		case catalog.Merge:

@@ -115,19 +115,8 @@ func (r *round) bestHandover(from, to *server, eligible func(*group) bool) (best
 	return best
 }
 
-// underfull reports whether a server is far below its share. It does not use the server's
-// weight, which leaves out the light groups at first.
-func (r *round) underfull(s *server) bool {
-	weight := s.handicap
-	for _, g := range s.leads {
-		weight += g.weight
-	}
-	return weight < underfull*r.level
-}
-
 func (r *round) handOver(g *group, from, to *server) {
 	r.start(g, catalog.Operation{Kind: catalog.Handover, Server: to.Address, Reason: handoverReason(from, to)})
-	r.plan.Urgent = r.plan.Urgent || from.Draining || from.overloaded() || r.underfull(to)
 	i := slices.Index(from.leads, g)
 	from.leads, from.weight = slices.Delete(from.leads, i, i+1), from.weight-g.weight
 	to.leads, to.weight = append(to.leads, g), to.weight+g.weight

@@ -47,9 +47,6 @@ type round struct {
 	Input
 	plan  Plan
 	spent map[catalog.Kind]int
-	// refilling says that a server has come back and leads nothing yet. The groups that it needs may all have moved
-	// lately, and the others may be overloaded until it has them, so this round ignores the planner's own cooldown.
-	refilling bool
 
 	groups  []*group
 	servers []*server           // By address.
@@ -84,9 +81,6 @@ func (p *Planner) survey(in Input) *round {
 		if s.eligible {
 			r.zones[s.Zone] = struct{}{}
 		}
-		if s.Available() && s.Flaps <= 1 && !s.Steady(in.Now) {
-			r.plan.provisional = true
-		}
 	}
 	p.Refresh(c)
 	r.groups = p.groups
@@ -120,7 +114,6 @@ func (p *Planner) survey(in Input) *round {
 	for _, s := range r.servers {
 		s.capacity.noteFailures(s)
 		p.capacities[s.Address] = s.capacity
-		r.refilling = r.refilling || s.eligible && s.Flaps > 0 && len(s.leads) == 0
 	}
 	return r
 }
@@ -151,7 +144,7 @@ func (r *round) eligible(s *catalog.Server) bool {
 // movable reports whether a group may be changed merely to improve the balance.
 func (r *round) movable(g *group) bool {
 	changed := max(g.Touched, g.moved)
-	if primary := g.members[0]; primary != nil && primary.overloaded() || r.refilling {
+	if primary := g.members[0]; primary != nil && primary.overloaded() {
 		changed = g.Touched // The planner gave this server more than it can carry, and need not wait to undo that.
 	}
 	return !g.taken && (r.eager() || r.Now.Past(changed) >= cooldown)

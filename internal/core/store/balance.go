@@ -9,26 +9,14 @@ import (
 	"github.com/ledgerline/tso/internal/core/placement"
 )
 
-const (
-	balanceInterval = time.Second
-	// The balancer plans every hurriedInterval while it has urgent handovers left over, and just after a server has registered.
-	// The other servers may be overloaded until that server has its share again. Finer balancing is not hurried: while
-	// the load shifts it has no end, and every handover costs the group's clients a redirect.
-	hurriedInterval = balanceInterval / 10
-)
+// balanceInterval is the time between rounds, whatever is left to do. Every handover costs the group's clients a redirect,
+// so a server that returns gets its share gradually.
+const balanceInterval = time.Second
 
 // balancer runs the placement planner. Every member feeds its planner the servers' load, but only the leader plans.
 type balancer struct {
 	planner *placement.Planner
 	planned clock.Instant
-	hurried clock.Instant // When there was last a reason to hurry. The hurry lasts for balanceInterval.
-}
-
-func (b *balancer) interval(now clock.Instant) time.Duration {
-	if b.hurried.Within(balanceInterval, now) {
-		return hurriedInterval
-	}
-	return balanceInterval
 }
 
 // balance runs a routine round of the balancer, if one is due. A round takes one log entry, or none if nothing needs
@@ -38,7 +26,7 @@ func (m *Member) balance() {
 	if m.catalog.BalancerPaused || d.rebalance || m.time() == 0 {
 		return
 	}
-	if !d.balancer.planned.TryReset(d.balancer.interval(m.now), m.now) {
+	if !d.balancer.planned.TryReset(balanceInterval, m.now) {
 		return
 	}
 	mode := placement.Routine
@@ -87,9 +75,6 @@ func (m *Member) startedRound(plan placement.Plan) {
 	count := map[catalog.Kind]int{}
 	for _, op := range plan.Operations {
 		count[op.Kind]++
-	}
-	if plan.Uneven && plan.Urgent {
-		m.role.duties.balancer.hurried = m.now
 	}
 	if len(count) > 0 {
 		m.config.Log.Info("balancing", "handovers", count[catalog.Handover], "new_standbys", count[catalog.Assign],

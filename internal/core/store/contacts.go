@@ -83,9 +83,6 @@ func (m *Member) getOrCreateContact(address ids.Address, incarnation ids.Incarna
 func (m *Member) expectRenewals(s *catalog.Server) {
 	if s.State != catalog.Revoked {
 		c := m.getOrCreateContact(s.Address, s.Incarnation)
-		if c.registered == 0 {
-			m.role.duties.balancer.hurried = m.now
-		}
 		c.address, c.registered = s.Address, cmp.Or(c.registered, m.now)
 	}
 	if s.State == catalog.Revoking {

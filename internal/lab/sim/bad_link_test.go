@@ -81,7 +81,7 @@ func TestOneShortBreakInAServersLinkCausesNoFailover(t *testing.T) {
 	s.undisturbed(2*time.Second, 500*ms)
 }
 
-func TestServerThatStalledTakesItsLoadBackAtOnceEveryTime(t *testing.T) {
+func TestServerThatStalledTakesItsLoadBackEveryTime(t *testing.T) {
 	s := newScenario(t, withLease(0), withGroups(40))
 	withBalancer(s)
 	stalled := s.Primary(1)
@@ -90,13 +90,13 @@ func TestServerThatStalledTakesItsLoadBackAtOnceEveryTime(t *testing.T) {
 		s.Run(500 * ms)
 		s.expect(s.Catalog().Leads(stalled.Address) == 0, "it has kept its groups, so the scenario has missed its point")
 		stalled.Resume()
-		s.Run(time.Second)
+		s.Run(2 * time.Second) // Its probation, and then the balancer's next round.
 		s.expect(s.Catalog().Leads(stalled.Address) >= 8, "it leads %d groups, and its share is 10", s.Catalog().Leads(stalled.Address))
 		s.Run(35 * time.Second)
 	}
 }
 
-func TestZoneThatReturnsTakesItsLoadBackAtOnce(t *testing.T) {
+func TestZoneThatReturnsTakesItsLoadBackGradually(t *testing.T) {
 	s := newScenario(t, withLease(0), withGroups(700), func(s *Setup) { s.Servers = 21 })
 	withBalancer(s)
 	zone := where(s.Servers, func(m *Machine) bool { return m.index%s.setup.Zones == 0 })
@@ -105,7 +105,15 @@ func TestZoneThatReturnsTakesItsLoadBackAtOnce(t *testing.T) {
 	for i, m := range zone {
 		s.After(time.Duration(i)*100*ms, m.Resume) // The first to return must not be left with more than its share.
 	}
-	s.Run(2 * time.Second)
+	for second, before := 1, 0; second <= 6; second++ {
+		s.Run(time.Second)
+		led := 0
+		for _, m := range zone {
+			led += s.Catalog().Leads(m.Address)
+		}
+		s.expect(led-before <= 64, "the zone was given %d groups in second %d, and each costs its clients a redirect", led-before, second)
+		before = led
+	}
 	for _, m := range zone {
 		leads := s.Catalog().Leads(m.Address)
 		s.expect(leads >= 30 && leads <= 36, "%v leads %d groups, and its share is 33", m, leads)
