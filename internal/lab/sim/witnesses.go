@@ -273,5 +273,5 @@ func (w *World) mayStop(m *Machine, err error) bool {
 		return !m.drive.holdsRealLog()
 	}
 	strays := slices.ContainsFunc(w.machines, func(m *Machine) bool { return m.stray })
-	return (strays || w.judge.lineage.newCluster) && !m.stray && !slices.Contains(w.Members, m)
+	return (strays || w.judge.lineage.newCluster) && !slices.Contains(w.Members, m)
 }
