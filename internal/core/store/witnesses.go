@@ -126,6 +126,8 @@ func (m *Member) witnessesAgainst(last ids.Position) (found []Witness) {
 		switch {
 		case m.lacks(t) || t.cluster == m.cluster && last.Before(t.membership.Updated):
 			found = append(found, Witness{address, fmt.Sprintf("the members %v", t.membership.Members)})
+		case m.cluster == 0 && !last.Before(t.membership.Updated):
+			// The log may hold the entry that formed that very cluster, and not know it to be committed.
 		case t.cluster != m.cluster && len(m.catalog.Groups) == 0 && (m.cluster == 0 || m.serving()):
 			found = append(found, Witness{address, fmt.Sprintf("cluster %016x", t.cluster)})
 		}

@@ -285,6 +285,28 @@ func TestMemberThatHasLeftASecondStoreTakesPartInFailovers(t *testing.T) {
 	s.served()
 }
 
+// The servers remember the cluster, and every disk holds the entry that formed it. But no disk knows that entry to be committed.
+func TestClusterSurvivesABlackoutJustAfterItHasFormed(t *testing.T) {
+	t.Parallel()
+	w := NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1}, Seed: *scenarioSeed, Members: 3, Latency: ms / 4, Sync: 200 * ms})
+	remembers := func(m *Machine) bool { return m.process.(*timestampServer).View().Cluster != 0 }
+	w.Await(recoveryLimit, func() bool { return w.Catalog().Cluster != 0 })
+	each(w.Members, (*Machine).HangDisk)
+	if !w.Await(recoveryLimit, func() bool { return slices.ContainsFunc(w.Servers, remembers) }) {
+		t.Fatal("no server has heard of the cluster")
+	}
+	for _, m := range w.Members {
+		m.drive.saving = nil // None of the write reaches the disk.
+		m.PowerOff()
+		m.RepairDisk()
+		m.Start()
+	}
+	w.Form()
+	if err := w.Verdict(); err != nil {
+		t.Error(err)
+	}
+}
+
 // The thief names members of its own, in a change that seems to have settled long after anything that the store has seen.
 func TestLyingServerStopsNoRunningStoreAndCanBeOverruledInARestart(t *testing.T) {
 	s := newScenario(t)
