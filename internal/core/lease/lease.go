@@ -19,12 +19,12 @@ const (
 	Min = 30 * time.Millisecond
 	Max = 3 * time.Second
 
-	// A server that returns, after a failure or a restart of the store, asks for no more than ReturnCap until it has
-	// been registered for ReturnPeriod. Each primary that fails must be waited out, and a failing server can return any
-	// number of times. ReturnPeriod is the time within which service is promised, so no server costs one outage two
-	// long leases. ReturnCap is twice the longest Timeout, so a server that keeps a longer lease can keep this one.
-	ReturnCap    = time.Second
-	ReturnPeriod = 10 * time.Second
+	// Each primary that fails must be waited out, and its successor may fail too. So a server asks for no more than
+	// TroubleCap for TroublePeriod after it has known of a failure: its own, another server's revocation, or a primary's
+	// silence. TroublePeriod is the time within which service is promised, so one outage costs only one long lease.
+	// TroubleCap is twice the longest Timeout, so a server that keeps a longer lease can keep this one.
+	TroubleCap    = time.Second
+	TroublePeriod = 10 * time.Second
 
 	renewalsPerLease = 6
 	// maxInterval keeps a long lease from delaying the other information that renewals carry, such as confirmations of

@@ -50,7 +50,7 @@ func (s *Server) extendSilence(primary *catalog.Server, asked clock.Instant) sil
 	}
 	quiet.latest = s.now
 	if quiet.askedAgain == 0 && asked.Sub(quiet.since) >= claimWait {
-		quiet.askedAgain = asked
+		quiet.askedAgain, s.troubled = asked, s.now
 	}
 	s.current.silent[primary.Address] = quiet
 	return quiet

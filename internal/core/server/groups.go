@@ -78,6 +78,9 @@ func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
 	if d.Membership != nil {
 		renewNow = s.followMembership()
 	}
+	if slices.ContainsFunc(d.Servers, func(other catalog.Server) bool { return other.State == catalog.Revoking }) {
+		s.troubled = s.now
+	}
 	if !d.Whole {
 		s.resetAllowances(d.Limits)
 	}

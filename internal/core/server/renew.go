@@ -227,8 +227,8 @@ func (s *Server) lengthToAsk() time.Duration {
 	switch c := &s.current; {
 	case c.fixed == 0:
 		return s.estimator.Length(s.now, c.holder.Delay(s.now), len(s.view.Servers))
-	case c.returned.Within(lease.ReturnPeriod, s.now):
-		return min(c.fixed, lease.ReturnCap)
+	case s.troubled.Within(lease.TroublePeriod, s.now):
+		return min(c.fixed, lease.TroubleCap)
 	default:
 		return c.fixed
 	}

@@ -27,6 +27,7 @@ const (
 type contacts struct {
 	sharedTrouble clock.Instant // When two servers last had many bad renewals at once; see health.go.
 	renewed       clock.Instant // When any server last sent a renewal; see time.go.
+	renewingSince clock.Instant // Since when renewals have come with no long break; see vacant.go.
 
 	byIncarnation map[ids.Incarnation]*contact
 	all           []*contact    // The same contacts in a fixed order, which keeps the core deterministic.
@@ -113,7 +114,7 @@ func (m *Member) handleRenew(renew *renewal) {
 		return
 	}
 	arrived := min(renew.arrived, m.now) // The grant path may have read the clock after this event did.
-	c.round, c.committed = renew.Round, renew.Committed
+	c.committed = renew.Committed
 	if renew.Stopped && !c.stopped {
 		c.stopped, m.tickAt = true, min(m.tickAt, m.now) // The server's successors are waiting for this news.
 	}
@@ -124,7 +125,10 @@ func (m *Member) handleRenew(renew *renewal) {
 		m.Grants.setTransit(c.incarnation, transit)
 	}
 	m.observeRenewal(c, s, arrived, renew, transit)
-	c.length = renew.Length
+	c.round, c.length = renew.Round, renew.Length
+	if !m.contacts.renewed.Within(adoptWait, m.now) {
+		m.contacts.renewingSince = m.now
+	}
 	m.contacts.renewed = m.now
 	m.askClock(c)
 	// A server whose view is from a later era than this member's may be following a second store.
@@ -145,7 +149,7 @@ func (m *Member) leaseOf(c *contact, s *catalog.Server) time.Duration {
 	case s == nil:
 		return max(m.config.Lease, lease.AdaptiveCap)
 	case c.length <= 0:
-		return min(max(s.Lease, lease.AdaptiveCap), lease.ReturnCap)
+		return min(max(s.Lease, lease.AdaptiveCap), lease.TroubleCap)
 	}
 	return min(c.length, s.Lease)
 }

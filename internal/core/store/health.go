@@ -26,7 +26,8 @@ import (
 //	                server's, for half the lease's cap. If others are
 //	                in trouble too, or just were: than of the best
 //	                server's, for 2 s, and it is no busier than a
-//	                healthy server, or has been behind for those 2 s
+//	                healthy server. One that has stopped, or whose view
+//	                is stuck, does not get those 2 s
 //	degraded        no renewal for 3 intervals; or it cannot serve; or   give it no groups; for a lease more,
 //	                more of its renewals are bad than of the best        choose it last as a successor
 //	                server's. Every incarnation begins so.
@@ -54,8 +55,8 @@ import (
 //	hung            the leader is stalled, and a save takes it 1.5 s     the leader sends no Raft messages
 //
 // To suspect a server is to list it in this member's heartbeats. The leader starts to revoke a server that a
-// majority of members list (see revoke). A renewal is bad if the server says that it cannot serve, or that this
-// member's last grant was lost or late, or if the server's view is behind. So one measure covers a link that is lossy,
+// majority of members list (see revoke). A renewal is bad if the server says that it cannot serve, hears no majority,
+// or got this member's last grant late or never, or if the server's view is behind. So one measure covers a link that is lossy,
 // slow or deaf, a server that cannot save its ceilings, and one that does not follow the catalog.
 //
 // Both grounds for suspicion compare a server with the others, so a fault of this member or of the whole network condemns nobody.
@@ -113,9 +114,10 @@ type serverHealth struct {
 type badShare float64
 
 // add takes in a renewal that arrived some time after the previous one. A renewal stands for that time, so that the
-// extra rounds between routine ones add no weight; but for one interval at most, since silence is judged separately.
-func (b *badShare) add(bad bool, elapsed, interval time.Duration) {
-	weight := badShare(min(elapsed, interval)) / badShare(averagedRenewals*interval)
+// extra rounds between routine ones add no weight; but only for the rounds that were sent in it, and for a few at
+// most, since silence is judged separately.
+func (b *badShare) add(bad bool, elapsed, interval time.Duration, rounds lease.Round) {
+	weight := badShare(min(elapsed, time.Duration(min(rounds, missedRenewals))*interval)) / badShare(averagedRenewals*interval)
 	*b -= *b * weight
 	if bad {
 		*b += weight
@@ -137,8 +139,8 @@ func (m *Member) observeRenewal(c *contact, s *catalog.Server, arrived clock.Ins
 	}
 	ready := renew.Ready && c.keptUpAt.Within(behindLimit, m.now) && (s == nil || s.State == catalog.Live)
 	if s != nil {
-		bad := !ready || renew.Missed
-		c.bad.add(bad, max(arrived.Sub(c.heard), 0), lease.Interval(m.leaseOf(c, s)))
+		bad := !ready || renew.Missed || renew.Isolated
+		c.bad.add(bad, max(arrived.Sub(c.heard), 0), lease.Interval(m.leaseOf(c, s)), max(renew.Round-c.round, 1))
 		if bad {
 			c.lastBad = m.now
 		}
@@ -242,17 +244,18 @@ func (m *Member) silentAt(c *contact, s *catalog.Server, fleet fleetHealth) cloc
 //
 // If load is the cause, a revocation passes the load on, and can bring the other servers down one after another. So
 // only a lone server in trouble is replaced quickly. Otherwise it must be worse for a while, and must serve no more
-// than some healthy server does, which shows that its load is not too much. A busier one is left to the balancer,
-// unless its view is stuck: it then confirms no seal, so the balancer can take nothing from it.
+// than some healthy server does, which shows that its load is not too much. A busier one is left to the balancer.
+// But the balancer can take nothing from a server that has stopped, or whose view is stuck so that it confirms no seal.
 func (m *Member) failing(c *contact, s *catalog.Server, fleet fleetHealth) bool {
 	if c.worseSince == 0 {
 		return false
 	}
 	lasted := c.lastBad.Sub(c.worseSince)
 	lone := c.bad.worseThan(fleet.secondWorst, loneMargin) && !m.contacts.sharedTrouble.Within(sharedMemory, m.now)
-	stuck := !c.keptUpAt.Within(behindLimit+sharedPatience, m.now)
-	shared := c.bad.worseThan(fleet.best, sharedMargin) && (stuck || c.currentRate(m.now) <= fleet.bearableRate)
-	return lone && lasted > lease.Timeout(s.Lease) || shared && lasted > sharedPatience
+	behind, bearable := c.heard.Sub(c.keptUpAt), c.currentRate(m.now) <= fleet.bearableRate
+	useless := c.stopped || bearable && behind > behindLimit || behind > behindLimit+sharedPatience
+	shared := c.bad.worseThan(fleet.best, sharedMargin) && bearable
+	return (lone || useless) && lasted > lease.Timeout(s.Lease) || shared && lasted > sharedPatience
 }
 
 // degradedServers returns the live servers that have not shown for a lease that they are free of trouble. That includes

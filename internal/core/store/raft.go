@@ -88,12 +88,12 @@ func (m *Member) resetElection() { m.role.quietSince = m.now }
 
 // leaderTimeout returns the silence after which this member gives up its leader, or an election that is under way.
 func (m *Member) leaderTimeout() time.Duration {
+	term := m.log.hard.GetTerm()
+	elections := term - max(m.log.last.Term, ids.EraOf(term).FirstTerm()) // Nobody campaigns in an era's first term.
 	switch heartbeat := &m.self.heartbeat; {
-	case m.log.hard.GetTerm() > m.log.last.Term: // An election is under way, and a vote takes two syncs in a row.
+	case term > m.log.last.Term && elections > 0: // An election is under way, and a vote takes two syncs in a row.
 		// Turns that are shorter than a message takes can split the vote in every term, so a split makes them longer.
 		// Three times as long, a turn outlasts the one-way delay of any link that can keep an adaptive lease.
-		term := m.log.hard.GetTerm()
-		elections := term - max(m.log.last.Term, ids.EraOf(term).FirstTerm())
 		return max(electionTimeout+3*min(m.log.saveTime, time.Second), electionTimeout*time.Duration(min(elections, 3)))
 	case len(heartbeat.Suspects)+len(heartbeat.Released) > 0:
 		return urgentTimeout

@@ -182,7 +182,11 @@ func (m *Member) electable(term uint64, last ids.Position) bool {
 	case m.config.Strict && !m.all(m.connected):
 		return false
 	}
-	return m.holderOfLogAfter(last) == nil && len(m.witnessesAgainst(last)) == 0
+	// A log that holds an entry of this restart began with the latest log. Raft's own rule guards what was added since,
+	// so a leader that cannot get its entries across does not become the only one who may lead.
+	holder := m.holderOfLogAfter(last)
+	ofThisRestart := func(p ids.Position) bool { return ids.EraOf(p.Term) == ids.EraOf(term) }
+	return (holder == nil || ofThisRestart(last) && ofThisRestart(holder.heartbeat.Last)) && len(m.witnessesAgainst(last)) == 0
 }
 
 // ownLog returns where this member's log ends, for comparison with others. A stale log is as good as none.

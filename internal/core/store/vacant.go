@@ -1,8 +1,10 @@
 package store
 
 import (
+	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -24,7 +26,18 @@ func (m *Member) adoptVacant() {
 		d.vacantSince = 0
 	case d.vacantSince == 0:
 		d.vacantSince = m.now
-	case m.now.Sub(d.vacantSince) >= adoptWait:
+	case m.now.Sub(d.vacantSince) >= adoptWait || m.primariesAreGone():
 		m.proposeOnce(&d.adopt, &catalog.Command{Adopt: &struct{}{}})
 	}
+}
+
+// primariesAreGone reports whether the vacant groups' last primaries have all been silent for adoptWait, while other
+// servers renewed. Servers renew throughout a restart of the store, so a dead one need not be waited for afterwards.
+func (m *Member) primariesAreGone() bool {
+	heard := map[ids.Address]bool{}
+	for _, c := range m.contacts.all {
+		heard[c.address] = heard[c.address] || c.heard.Within(adoptWait, m.now)
+	}
+	mayReturn := func(g *catalog.Group) bool { return heard[g.Members[0]] }
+	return !m.contacts.renewingSince.Within(adoptWait, m.now) && !slices.ContainsFunc(m.catalog.Vacant(), mayReturn)
 }

@@ -267,7 +267,7 @@ func TestSuccessorsThatFailInTurnDoNotEachCostALongLease(t *testing.T) {
 	s.get(s.NewClient(), 2)
 	s.expect(s.now-began <= recoveryLimit, "service took %v", s.now-began)
 	healthy := s.Primary(2)
-	s.Run(lease.ReturnPeriod)
+	s.Run(lease.TroublePeriod)
 	s.expect(leaseOf(healthy) == lease.Max, "a server that has returned keeps a lease of %v", leaseOf(healthy))
 }
 

@@ -325,7 +325,7 @@ func (r *run) loseLongerLease() {
 	members := shuffled(r.rand, r.Members)
 	laggards, reverted, holders := members[:r.majority()-1], members[r.majority()-1], members[r.majority():]
 	backup, short := r.copyDisk(reverted), r.setup.Lease
-	wait := lease.ReturnPeriod + 2*lease.Max + 2*time.Second // By then every server asks for the long lease.
+	wait := lease.TroublePeriod + 2*lease.Max + 2*time.Second // By then every server asks for the long lease.
 	r.extendForLongFault(wait + 8*time.Second)
 	r.quietUntil = r.now + wait
 	r.powerOff(laggards)

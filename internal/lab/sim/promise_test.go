@@ -8,6 +8,9 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/history"
 )
 
 // In each of these scenarios, an earlier build kept a tenant waiting for over 10 s although it was owed service.
@@ -123,5 +126,38 @@ func TestLateCopiesOfDatagramsDoNotKeepProcessesFromFallingBackOnTCP(t *testing.
 	heal()
 	s.Disturb(s.machines, s.machines, Noise{Loss: 1, Only: datagrams})
 	s.Run(time.Second) // Every lease has run out.
+	s.served()
+}
+
+// The primary fails slowly, and dies just before it would have given its lease back. Its successor dies as it takes over.
+func TestTwoPrimariesThatDieInTurnDoNotEachCostALongLease(t *testing.T) {
+	s := newScenario(t, withLease(lease.Max))
+	first, client := s.Primary(2), s.NewClient()
+	s.Cut([]*Machine{first}, slices.Concat(s.Clients, s.Servers))
+	s.Disturb(s.Members, []*Machine{first}, Noise{Loss: 1, Only: func(m *msg.Message) bool { return !m.AboutLease() || m.Grant.Revoking }})
+	each(s.Members, func(m *Machine) { m.SlowDisk(250 * ms) })
+	call := client.Call(2, 1, recoveryLimit)
+	s.until("the revocation begins", func() bool { return s.Catalog().Servers[first.Address].State == catalog.Revoking })
+	first.Kill()
+	s.failOver(2, first)
+	s.Primary(2).Kill()
+	s.until("the call ends", func() bool { return call.Ended })
+	s.expect(call.Outcome == history.Issued, "not served: %v", call.Call)
+}
+
+// Only the latest log may win a restart, and the leader's own entry, which opens the era, makes its log the latest.
+func TestRestartEndsThoughItsLeaderCannotGetItsLastEntryAcross(t *testing.T) {
+	s := newScenario(t, withLease(lease.Max))
+	each(s.Members, (*Machine).Kill)
+	each(s.Members, (*Machine).Start)
+	s.until("a leader is elected", func() bool { return s.Leader() != nil })
+	s.Run(time.Second)
+	leader := s.Leader()
+	elected := leader.drive.last
+	s.Disturb([]*Machine{leader}, s.Members, Noise{Loss: 1, Only: func(m *msg.Message) bool { // As a very lossy link would, for seconds.
+		const heartbeatBytes = 64
+		return m.JoinReply != nil || m.Raft != nil && (len(m.Raft.Data) > heartbeatBytes || leader.drive.last != elected)
+	}})
+	s.until("the era has opened", func() bool { return s.Catalog().Era == ids.EraOf(elected.Term) })
 	s.served()
 }

@@ -130,8 +130,8 @@ func (r *run) judgeWait(call *timedCall) {
 	call.due = min(since, r.now) + recoveryLimit
 	switch {
 	case call.due <= r.now:
-		r.failf("no service: %v has had no answer for tenant %d, though %v have been reachable since %v; its group is %+v",
-			call.client, call.Tenant, machines, since, r.Catalog().GroupOf(ids.TenantID(call.Tenant)))
+		r.failf("no service: %v has had no answer for tenant %d, though %v have been reachable since %v; it asked for %d at %v; its group is %+v",
+			call.client, call.Tenant, machines, since, call.Count, call.Due, r.Catalog().GroupOf(ids.TenantID(call.Tenant)))
 	case call.due < r.now+observeInterval:
 		r.After(call.due-r.now, func() { r.judgeWait(call) })
 	}

@@ -183,7 +183,7 @@ func TestCrowdOfServersThatLoseTheirLeasesIsNotDeposedOneAfterAnother(t *testing
 func TestServiceReturnsOnSlowLinksAndDisks(t *testing.T) {
 	slowdowns := map[string]func(s scenario){
 		"round trips of 150 ms": func(s scenario) { s.Disturb(s.machines, s.machines, Noise{Lag: 75 * ms}) },
-		"syncs of 300 ms":       func(s scenario) { each(s.Members, func(m *Machine) { m.SlowDisk(300 * ms) }) },
+		"syncs of 400 ms":       func(s scenario) { each(s.Members, func(m *Machine) { m.SlowDisk(400 * ms) }) },
 	}
 	failures := map[string]func(s scenario){
 		"the leader dies": func(s scenario) { s.Leader().Kill() },
