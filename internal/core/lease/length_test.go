@@ -52,13 +52,17 @@ func TestDelayLengthensTheLeaseAtOnceAndIsForgottenByHalves(t *testing.T) {
 	h.expect(t, "after 12 s", Min)
 }
 
-func TestLeaseGrowsDuringAnOutageButNotAfterIt(t *testing.T) {
+// The clients' backlog arrives just after an outage, and would stall a server for longer than a short lease.
+func TestLeaseGrowsDuringAnOutageAndShrinksSoonAfterIt(t *testing.T) {
 	h := settled()
 	if got := h.Length(at(h.now), time.Second, 3); got != AdaptiveCap {
 		t.Errorf("asks for %v after a second without a grant", got)
 	}
 	h.Observe(at(h.now), time.Second)
-	h.expect(t, "after the outage", Min)
+	h.quiet(300 * ms)
+	h.expect(t, "while the backlog arrives", AdaptiveCap)
+	h.quiet(100 * ms)
+	h.expect(t, "0.4 s after the outage", Min)
 }
 
 func TestLargeFleetDoesNotFloodTheStore(t *testing.T) {
