@@ -78,12 +78,11 @@ func secondLargest(values []time.Duration) time.Duration {
 	return values[max(0, len(values)-2)]
 }
 
-// observeWalls allows for the one case in which a single fast clock may drag timestamps. The store is restarting, and
-// some member can outvote that clock neither with most members nor, though it has waited clockPatience, with most servers.
+// observeWalls finds the members that can outvote a fast clock neither with most members nor, though they have waited
+// clockPatience, with most servers.
 func (r *run) observeWalls() {
-	fastest := slices.Max(wallErrors(r.Members))
-	restarting := slices.ContainsFunc(r.Members, func(m *Machine) bool { return m.member() != nil && !m.member().Serving() })
 	for _, m := range r.Members {
+		m.cannotOutvote = false
 		switch {
 		case m.member() == nil || r.readsRightClocks(m, r.Servers):
 			m.lacksServersSince = 0
@@ -91,10 +90,18 @@ func (r *run) observeWalls() {
 			if slices.ContainsFunc(r.Servers, (*Machine).running) {
 				m.lacksServersSince = r.now
 			}
-		case fastest > r.judge.wallsAhead && restarting && r.now-m.lacksServersSince >= clockPatience && !r.readsRightClocks(m, r.Members):
-			r.tracef("%v cannot outvote a wall clock that is %v ahead", m, fastest)
-			r.judge.wallsAhead = fastest
+		default:
+			m.cannotOutvote = r.now-m.lacksServersSince >= clockPatience && !r.readsRightClocks(m, r.Members)
 		}
+	}
+}
+
+// noteLeadsRestart allows for the one case in which a single fast clock may drag timestamps: the member that leads a
+// restart of the store cannot outvote that clock.
+func (w *World) noteLeadsRestart(m *Machine) {
+	if fastest := slices.Max(wallErrors(w.Members)); m.cannotOutvote && fastest > w.judge.wallsAhead {
+		w.tracef("%v cannot outvote a wall clock that is %v ahead", m, fastest)
+		w.judge.wallsAhead = fastest
 	}
 }
 
