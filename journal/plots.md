@@ -42,5 +42,5 @@ The last search, of 8,000 fresh seeds, gave no wrong answer and one miss of the 
 
 ## What is not judged
 
-- A call during which a second store answered anyone. Such a store started in 43 of those 8,000 runs.
+- A call during which a second store answered its client. Such a store started in 43 of those 8,000 runs.
 - The other cluster never has tenants or servers. A process whose command line names only that cluster could not tell it from its own.

@@ -43,7 +43,7 @@
 //  5. One run in four changes the store's members (members.go). In such a run one disk at most has forgotten at a time,
 //     and if it may be old, a disk that the operator declares destroyed really is.
 //  6. Two disks of an earlier membership may start a second store while no process in reach knows better (plots.go). A call
-//     is not judged if such a store, or a server that follows it, answered anyone during the call.
+//     is not judged if such a store, or a server that follows it, answered its client during the call, directly or by a forwarder.
 //
 // # When service is owed
 //

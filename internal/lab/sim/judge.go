@@ -187,7 +187,7 @@ func (w *World) noteConfirmed(request catalog.RequestID, op catalog.Operation) {
 // record adds a call to the history, and runs the checks that need no other call.
 func (w *World) record(call history.Call) {
 	j, tenant, first := &w.judge, ids.TenantID(call.Tenant), stamp.Timestamp(call.First)
-	if call.Sent < j.lineage.secondAnswered {
+	if call.Sent < w.machines[call.Client].secondAnswered {
 		call.Outcome, call.First = history.GaveUp, 0 // The answer may be that of a second store, of which nothing is promised.
 	}
 	j.calls = append(j.calls, call)

@@ -37,6 +37,8 @@ type Machine struct {
 	storeFlag []ids.Address // The store's addresses on the process's command line.
 	memory    memory        // Of the process.
 
+	secondAnswered time.Duration // When a second store last answered this machine, or a forwarder that has answered it since.
+
 	mended      time.Duration // When the process last started or resumed, or the disk was repaired.
 	throttle    throttle
 	paths       fallback.Paths // Of the process.

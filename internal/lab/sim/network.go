@@ -157,15 +157,15 @@ func (m *Machine) post(outbox *msg.Outbox) {
 			w.onMoment(rejoining, to)
 		}
 		if message.Replies != nil {
-			m.noteAnswer(message.Cluster)
+			m.noteAnswer(to, message.Cluster)
 		}
 		m.send(to, message)
 	}
 	for rest := outbox.Answers; len(rest) > 0; {
 		var together []msg.Answer
 		together, rest = msg.SplitByAsker(rest)
-		m.noteAnswer(together[0].Reply.Cluster)
 		to, answers := together[0].Asker.(*sender), slices.Clone(together)
+		m.noteAnswer(to.Machine, answers[0].Reply.Cluster)
 		foreign := m.drive != nil && wire.Foreign(answers[0].Reply.Cluster, w.judge.lineage.cluster)
 		w.transmit(m, to.Machine, to.kind, len(answers), func(now clock.Instant) {
 			to.memory.metOtherStore = to.memory.metOtherStore || foreign

@@ -38,8 +38,6 @@ type lineage struct {
 	declared  map[ids.Address]bool    // The disks that an operator has declared destroyed.
 
 	secondStore, newCluster bool // Each is true once such a store has been elected, with no witness in reach.
-
-	secondAnswered time.Duration // When a process of a second store last answered a request.
 }
 
 // memory is what a process remembers of the real store.
@@ -250,10 +248,11 @@ func (mem *memory) at(time time.Duration) recall {
 	return recall{}
 }
 
-// noteAnswer records that a machine has answered a request, a client's or a forwarder's.
-func (m *Machine) noteAnswer(cluster ids.ClusterID) {
-	if l := &m.world.judge.lineage; m.memory.elsewhere && cluster == l.cluster {
-		l.secondAnswered = m.world.now
+// noteAnswer records that a machine has answered a client or a forwarder. The answer may be one that it passes on.
+func (m *Machine) noteAnswer(to *Machine, cluster ids.ClusterID) {
+	to.secondAnswered = max(to.secondAnswered, m.secondAnswered)
+	if m.memory.elsewhere && cluster == m.world.judge.lineage.cluster {
+		to.secondAnswered = m.world.now
 	}
 }
 
