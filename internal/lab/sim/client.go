@@ -86,7 +86,7 @@ func (p *clientShell) flush(now clock.Instant) {
 			call.Outcome, call.First = history.Issued, uint64(done.First)
 		case errors.Is(done.Err, client.ErrUnknownTenant):
 			call.Outcome = history.Unknown
-		case errors.Is(done.Err, client.ErrWrongCluster) && m.memory.metOtherStore:
+		case errors.Is(done.Err, client.ErrWrongCluster) && m.memory.metOtherStore == w.now:
 			call.Outcome = history.Failed
 		default:
 			call.Outcome = history.Failed

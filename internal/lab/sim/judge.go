@@ -262,7 +262,7 @@ func (w *World) adoptLatest(m *Machine, c *catalog.Catalog) {
 	j.initial.update(c.Initial.Groups != 0, w.now)
 	for tenant, a := range j.absences {
 		// A restart that loses a create takes effect when its era opens. Until then, a primary may hold an earlier lease.
-		exists := c.Owners[tenant] != 0 || c.Restarting() && a.until != never
+		exists := c.Owners[tenant] != 0 || j.excused && c.Restarting() && a.until != never
 		if c.Applied.Revision != before.applied.Revision+1 {
 			a.update(false, w.now) // The tenant may have been deleted and created again in the entries that the judge did not see.
 		}

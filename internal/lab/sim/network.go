@@ -168,7 +168,9 @@ func (m *Machine) post(outbox *msg.Outbox) {
 		m.noteAnswer(to.Machine, answers[0].Reply.Cluster)
 		foreign := m.drive != nil && wire.Foreign(answers[0].Reply.Cluster, w.judge.lineage.cluster)
 		w.transmit(m, to.Machine, to.kind, len(answers), func(now clock.Instant) {
-			to.memory.metOtherStore = to.memory.metOtherStore || foreign
+			if foreign {
+				to.memory.metOtherStore = w.now
+			}
 			for i := range answers {
 				to.process.(*clientShell).Receive(now, &answers[i].Reply, to.kind == stream)
 			}

@@ -46,7 +46,7 @@ type memory struct {
 	recent        []recall      // The last that is older than witnessTime, and all since.
 	candidacy     candidacy     // A member's latest.
 	elsewhere     bool          // The process now follows another store.
-	metOtherStore bool          // A client has had an answer from the store of another cluster.
+	metOtherStore time.Duration // When a client last had an answer from the store of another cluster.
 }
 
 // candidacy is the term in which a member has asked for votes, and where its log ended then.
