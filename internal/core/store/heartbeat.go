@@ -30,6 +30,7 @@ type peer struct {
 	broken        clock.Instant // When direct or probed was last found overdue.
 	heartbeatSent clock.Instant // When this member last sent its heartbeat. Used only in Member.self.
 	foreign       bool          // The member belongs to another cluster.
+	otherPeers    bool          // The member knows of no cluster, and its --peers differ from this member's.
 
 	joining      ids.Nonce     // The nonce of the member's Join, while it waits for this member to answer.
 	logSentAt    clock.Instant // When the member was last sent a log, by this member or probably by another.
@@ -112,7 +113,11 @@ func (m *Member) tickHeartbeat() {
 
 func (m *Member) handleHeartbeat(p *peer, cluster ids.ClusterID, heartbeat *msg.Heartbeat) {
 	if m.cluster == 0 && heartbeat.Peers != nil && !slices.Equal(heartbeat.Peers, m.config.Peers) {
-		m.noteForeign(p, fmt.Sprintf("its --peers are %v, and ours are %v", heartbeat.Peers, m.config.Peers))
+		// Neither need be wrong: both may have lost their disks since a change of members. So this member waits.
+		if !p.otherPeers {
+			m.config.Log.Error("ignoring an empty member with other --peers", "member", p.address, "theirs", heartbeat.Peers, "ours", m.config.Peers)
+		}
+		p.otherPeers = true
 		return
 	}
 	if !m.fresh(p, heartbeat) {
@@ -122,7 +127,7 @@ func (m *Member) handleHeartbeat(p *peer, cluster ids.ClusterID, heartbeat *msg.
 		return
 	}
 	p.heartbeat, p.echo, p.heard = *heartbeat, heartbeat.Origin, m.now
-	p.cluster, p.foreign = cluster, false
+	p.cluster, p.foreign, p.otherPeers = cluster, false, false
 	if len(heartbeat.Suspects)+len(heartbeat.Released) > 0 {
 		m.lead() // This heartbeat may complete a majority for a revocation, which should not wait for the next tick.
 	}

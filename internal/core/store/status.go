@@ -126,6 +126,8 @@ func (m *Member) joinWait() string {
 		return "it is waiting to join the others"
 	case m.stale():
 		return fmt.Sprintf("its disk is from before a change of members, so it waits for a log from one of %v", m.latest.Members)
+	case m.cluster == 0 && m.count(func(p *peer) bool { return p.otherPeers }) > 0:
+		return "it has found no cluster, and can form none with members whose --peers differ from its own; its log names them"
 	case len(silent) > 0:
 		return fmt.Sprintf("it is waiting to join the others, and cannot exchange heartbeats with %v", silent)
 	case m.cluster == 0 && !m.mayForm():

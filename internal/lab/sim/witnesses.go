@@ -265,12 +265,8 @@ func (d *drive) holdsNoOtherLog() bool {
 }
 
 // mayStop reports whether a store process may exit with an error, as it must if it was started in the wrong cluster. It
-// may if it has no log and most of its --peers are forming a cluster with other --peers, or if the real store does not
-// list it and another cluster is about.
+// may only for that reason, if the real store does not list it and another cluster is about.
 func (w *World) mayStop(m *Machine, err error) bool {
-	if strings.Contains(err.Error(), "its --peers are") {
-		return !m.drive.holdsRealLog()
-	}
 	strays := slices.ContainsFunc(w.machines, func(m *Machine) bool { return m.stray })
-	return (strays || w.judge.lineage.newCluster) && !slices.Contains(w.Members, m)
+	return (strays || w.judge.lineage.newCluster) && !slices.Contains(w.Members, m) && strings.Contains(err.Error(), "not of the same cluster")
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +44,36 @@ func TestOldDisksOfAnEarlierMembershipTakeNoServerFromTheRunningStore(t *testing
 			t.Errorf("%v has left %v for %v", m, present, store)
 		}
 	}
+}
+
+// The first three members' volumes fail to mount for a while. Their command lines do not name the fourth, which has lost its disk.
+func TestEmptyMemberWaitsThoughItsPeersHaveOtherCommandLines(t *testing.T) {
+	s := newScenario(t)
+	first, fourth := s.Members, s.NewMember()
+	s.do(addMember(fourth))
+	s.Run(time.Second)
+	each(s.Members, (*Machine).Kill)
+	disks := [][]byte{first[0].Backup(), first[1].Backup(), first[2].Backup()}
+	each(s.Members, func(m *Machine) { m.SwapDisk(nil); m.Start() })
+	s.Run(3 * time.Second)
+
+	for i, m := range first {
+		m.SwapDisk(disks[i])
+		m.Start()
+	}
+	s.served()
+	s.until("the fourth has rejoined", func() bool { return fourth.member().Ready() == nil })
+}
+
+func TestMemberWithMistypedPeersSaysWhyNoClusterForms(t *testing.T) {
+	s := scenario{NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Members: 3, Zones: 3, Latency: ms, Sync: ms}), t}
+	odd := s.Members[0]
+	odd.Kill()
+	odd.storeFlag = []ids.Address{odd.Address, s.Members[1].Address, "typo"}
+	odd.Start()
+	s.Run(3 * time.Second)
+	why := fmt.Sprint(odd.member().Ready())
+	s.expect(strings.Contains(why, "--peers differ"), "its status says: %s", why)
 }
 
 // The server's command line is right. But the first member to answer it has an old disk, which names former members.
