@@ -91,7 +91,7 @@ func (c *Catalog) raise(s *Server, wanted []Raise) {
 	}
 }
 
-// claim starts the handovers that a standby asks for. Clients are waiting for these groups, so the handovers go to the
+// claim starts the handovers that a standby, or a server that clients have asked as a last resort, asks for. Clients are waiting for these groups, so the handovers go to the
 // front of the queue.
 func (c *Catalog) claim(s *Server, claims []Claim) {
 	if len(claims) == 0 || s.State != Live {
@@ -105,7 +105,7 @@ func (c *Catalog) claim(s *Server, claims []Claim) {
 	var handovers []*Transfer
 	for _, claim := range claims {
 		g := c.Groups[claim.Group]
-		if g == nil || g.Epoch != claim.Epoch || g.Primary == s.Address || !slices.Contains(g.Members, s.Address) || handingOver[g.ID] {
+		if g == nil || g.Epoch != claim.Epoch || g.Primary == s.Address || handingOver[g.ID] {
 			continue
 		}
 		if len(c.Transfers)+len(handovers) >= maxTransfers+maxClaims {
@@ -139,12 +139,16 @@ func (c *Catalog) beginRevoking(incarnations []ids.Incarnation) {
 // majority of members have reported that their grants have run out; the catalog cannot check that.
 func (c *Catalog) finishRevoking(r *Revocation) {
 	revoked := c.serversInState(r.Incarnations, Revoking)
+	among := membersOnly
 	for _, s := range revoked {
+		if s.recentFlaps(c.Time) > 0 && among == nil {
+			among = c.anyServer() // A vacant group would go back to this server each time that it returns.
+		}
 		c.recordLoss(FailoverEvent, s, "failed", r.Reasons[s.Incarnation])
 		c.recordFlap(s, 1)
 		c.revoke(s)
 	}
-	c.failOver(membersOnly, revoked...)
+	c.failOver(among, revoked...)
 }
 
 // recordFlap begins a new probation for a server that has failed, and raises its count of failures to least. A failure

@@ -39,7 +39,7 @@ func (c *Catalog) successor(g *Group, among candidates) *Server {
 			found = append(found, s)
 		}
 	}
-	if !slices.ContainsFunc(found, (*Server).Available) {
+	if !slices.ContainsFunc(found, func(s *Server) bool { return s.Available() && s.recentFlaps(c.Time) == 0 }) {
 		found = slices.DeleteFunc(append(found, among...), func(s *Server) bool { return !eligible(s) })
 	}
 	if len(found) == 0 {

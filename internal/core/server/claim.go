@@ -13,6 +13,9 @@ import (
 // A primary may keep its lease although neither its clients nor its standbys can reach it. A standby then claims the
 // group, and the store hands it over. One stall is no reason to do that, so two forwarded requests must
 // go unanswered: one that begins the silence, and a later one.
+//
+// A server outside the group claims it only if none of the group's servers answers, and only for a Go client, which has
+// tried those servers itself. Plain clients ask anyone, so for them one server with a bad link would claim every group.
 
 const (
 	// A standby claims when a primary has been silent for claimWait, and a request that arrives after that has no reply
@@ -56,7 +59,7 @@ func (s *Server) extendSilence(primary *catalog.Server, asked clock.Instant) sil
 	return quiet
 }
 
-// claimUnreachable asks the store for the groups of which this server is a standby, and whose primary is silent.
+// claimUnreachable asks the store for the groups whose requests wait here because their primary is silent.
 func (s *Server) claimUnreachable() {
 	if s.current.holder == nil || s.current.holder.Delay(s.now) >= claimWait {
 		// The trouble may be ours, or everyone's, so silence until now counts against nobody. A briefer lapse cannot explain
@@ -82,11 +85,13 @@ func (s *Server) claimUnreachable() {
 			continue
 		}
 		g := s.view.GroupOf(p.Tenant)
-		if g == nil || claimed[g.ID] || g.Primary == "" || g.Primary == s.config.Self || !slices.Contains(g.Members, s.config.Self) {
+		if g == nil || claimed[g.ID] || g.Primary == "" || g.Primary == s.config.Self {
 			continue
 		}
 		asked := max(p.arrived, s.now.Add(-remoteLimit)) // A plain client's request may be kept for longer, and then counts anew.
-		if s.forwarder.HasAnsweredSince(g.Primary, asked) {
+		answers := func(a ids.Address) bool { return s.forwarder.HasAnsweredSince(a, asked) }
+		lastResort := p.Acknowledge && !p.fromPeer && !slices.ContainsFunc(g.Members, answers)
+		if answers(g.Primary) || !slices.Contains(g.Members, s.config.Self) && !lastResort {
 			continue
 		}
 		quiet := s.extendSilence(s.view.Servers[g.Primary], asked)

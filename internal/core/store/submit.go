@@ -16,11 +16,15 @@ const (
 	// nothing yet, and so delays no tenant.
 	maxProposed = 16
 	maxWaiting  = 8192
+	// backlogLimit is how long submissions may keep waiting before all of them are refused as busy. If operators outpace
+	// a slow disk, the queue would otherwise grow until every command's caller had given up before its turn.
+	backlogLimit = 2 * time.Second
 )
 
 // submissions are operators' commands that the leader has taken, and the catalog does not show yet.
 type submissions struct {
 	waiting, proposed []*catalog.Submit
+	waitingSince      clock.Instant // When waiting was last empty.
 }
 
 func (s *submissions) any() bool { return len(s.waiting)+len(s.proposed) > 0 }
@@ -141,6 +145,9 @@ func (m *Member) submit(request catalog.RequestID, ops ...catalog.Operation) err
 	if len(s.waiting) >= maxWaiting {
 		return &catalog.Error{Problem: fmt.Sprintf("%d commands are waiting already", maxWaiting), Next: "retry in a moment"}
 	}
+	if len(s.waiting) == 0 {
+		s.waitingSince = m.now
+	}
 	s.waiting = append(s.waiting, &catalog.Submit{Request: request, Operations: ops})
 	m.proposeWaiting()
 	return nil
@@ -148,6 +155,13 @@ func (m *Member) submit(request catalog.RequestID, ops ...catalog.Operation) err
 
 func (m *Member) proposeWaiting() {
 	s := &m.role.duties.submissions
+	if !s.waitingSince.Within(backlogLimit, m.now) {
+		for _, late := range s.waiting {
+			refusal := &catalog.Error{Problem: "commands come faster than the store can save them", Next: "repeat the command in a moment", Busy: true}
+			m.Outcomes = append(m.Outcomes, catalog.Outcome{Request: late.Request, Err: refusal})
+		}
+		s.waiting = nil
+	}
 	for len(s.waiting) > 0 && len(s.proposed) < maxProposed {
 		next := s.waiting[0]
 		next.Absent, next.Operations[0] = m.absentMember(), m.withMemberBuilds(m.catalog.Trim(next.Operations[0]))

@@ -26,18 +26,22 @@ func (m *Member) adoptVacant() {
 		d.vacantSince = 0
 	case d.vacantSince == 0:
 		d.vacantSince = m.now
-	case m.now.Sub(d.vacantSince) >= adoptWait || m.primariesAreGone():
+	case m.now.Sub(d.vacantSince) >= adoptWait || m.absenteesAreGone():
 		m.proposeOnce(&d.adopt, &catalog.Command{Adopt: &struct{}{}})
 	}
 }
 
-// primariesAreGone reports whether the vacant groups' last primaries have all been silent for adoptWait, while other
-// servers renewed. Servers renew throughout a restart of the store, so a dead one need not be waited for afterwards.
-func (m *Member) primariesAreGone() bool {
-	heard := map[ids.Address]bool{}
+// absenteesAreGone reports whether the vacant groups' servers that are not live have all been silent for adoptWait, while
+// others renewed. Servers renew throughout a restart of the store, so a dead one need not be waited for afterwards.
+func (m *Member) absenteesAreGone() bool {
+	returning := map[ids.Address]bool{}
 	for _, c := range m.contacts.all {
-		heard[c.address] = heard[c.address] || c.heard.Within(adoptWait, m.now)
+		if s := m.catalog.Servers[c.address]; c.heard.Within(adoptWait, m.now) && (s == nil || s.State != catalog.Live) {
+			returning[c.address] = true
+		}
 	}
-	mayReturn := func(g *catalog.Group) bool { return heard[g.Members[0]] }
-	return !m.contacts.renewingSince.Within(adoptWait, m.now) && !slices.ContainsFunc(m.catalog.Vacant(), mayReturn)
+	awaits := func(g *catalog.Group) bool {
+		return slices.ContainsFunc(g.Members, func(a ids.Address) bool { return returning[a] })
+	}
+	return !m.contacts.renewingSince.Within(adoptWait, m.now) && !slices.ContainsFunc(m.catalog.Vacant(), awaits)
 }

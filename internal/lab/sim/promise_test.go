@@ -161,3 +161,45 @@ func TestRestartEndsThoughItsLeaderCannotGetItsLastEntryAcross(t *testing.T) {
 	s.until("the era has opened", func() bool { return s.Catalog().Era == ids.EraOf(elected.Term) })
 	s.served()
 }
+
+// A server that registers takes back its vacant groups, and this one returns sooner than they would be adopted.
+func TestServerThatKeepsFailingDoesNotKeepAGroupWhoseStandbysAreDead(t *testing.T) {
+	s := newScenario(t, withLease(adaptive))
+	flapper := s.Primary(2)
+	for _, standby := range s.group(2).Members[1:] {
+		s.at[standby].Kill()
+	}
+	s.onMoment = func(m moment, subject *Machine) {
+		if m == promoted && subject == flapper {
+			s.After(0, func() { flapper.Kill(); flapper.Start() })
+		}
+	}
+	flapper.Kill()
+	flapper.Start()
+	s.get(s.NewClient(), 2)
+}
+
+// The store cannot tell which servers a client reaches, so it may drop the only one from the group.
+func TestFormerStandbyTakesAGroupFromServersThatOnlyTheStoreReaches(t *testing.T) {
+	s := newScenario(t, withLease(adaptive))
+	former, client := s.standby(2), s.NewClient()
+	s.get(client, 2)
+	hidden := where(s.Servers, func(m *Machine) bool { return m != former && m != s.Primary(2) })
+	hidden = slices.Insert(hidden, 0, s.Primary(2))
+	s.do(catalog.Operation{Kind: catalog.Assign, Groups: []ids.GroupID{s.group(2).ID}, Members: addressesOf(hidden)})
+	each(s.Clients[:3], (*Machine).Kill)
+	s.get(client, 2)
+	s.Cut(hidden, []*Machine{former, client})
+	s.get(client, 2)
+}
+
+// Seed 222247 at d90de2f: commands came faster than slow disks could save them, so each waited longer than the last.
+func TestCommandIsDoneThoughOthersComeFasterThanTheStoreCanSaveThem(t *testing.T) {
+	s := newScenario(t)
+	each(s.Members, func(m *Machine) { m.SlowDisk(100 * ms) })
+	for i := range 5000 {
+		s.After(time.Duration(i)*5*ms, func() { s.begin(catalog.Operation{Kind: catalog.Pause}) })
+	}
+	s.Run(15 * time.Second)
+	s.do(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{100}})
+}
