@@ -49,7 +49,7 @@ In the simulator, one seed each. The load is doubled for 10 s, and then watched 
 
 ## The decision
 
-The client watches for both kinds of waste, and either one sets its [congestion wait](../docs/client.md#when-a-datagram-leaves). The wait is 20 times the delay,
+The client watches for both kinds of waste, and either one sets its congestion wait (since [replaced](retry-budget.md)). The wait is 20 times the delay,
 because 10 times was too little for a queue of 17 packets. With 15% loss, a hidden primary or a dead one there is no queue, and nothing changes:
 p99 was 50, 51 and 60 ms in the simulator, against 50, 51 and 90 before.
 

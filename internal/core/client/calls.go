@@ -33,6 +33,9 @@ type slot struct {
 
 func (l *callList) empty() bool { return l.live == 0 }
 
+// oldest returns the first place of the oldest call. There must be one.
+func (l *callList) oldest() place { return l.slots[0].from }
+
 func (l *callList) push(call *Call) {
 	call.start = l.end
 	l.end += place(call.Count)

@@ -48,9 +48,8 @@ func TestClientOf24ServersSendsUnder100DatagramsASecondInALongOutage(t *testing.
 	}
 }
 
-// After every process has restarted, nobody can read a client's ticket. A stream is slow to be tried where datagrams
-// have worked, but the new ticket must not wait for that.
-func TestSilentStoreCastsDoubtOnTheTicketBeforeAStreamIsTried(t *testing.T) {
+// After every process has restarted, nobody can read a client's ticket.
+func TestSilentStoreCastsDoubtOnTheTicket(t *testing.T) {
 	core := client.New(client.Config{Store: []ids.Address{"store"}, Rand: rand.New(rand.NewPCG(1, 1))})
 	now := clock.Instant(time.Hour)
 	core.Begin(now, &client.Call{Tenant: 1, Count: 1})
@@ -59,11 +58,9 @@ func TestSilentStoreCastsDoubtOnTheTicketBeforeAStreamIsTried(t *testing.T) {
 	})
 
 	core.Begin(now, &client.Call{Tenant: 2, Count: 1})
-	ignored, streamed := false, false
-	runEachMillisecond(core, now, 1500*time.Millisecond, func(_ clock.Instant, send client.Send) {
-		ignored, streamed = ignored || send.Ignored, streamed || send.Stream
-	})
-	if !ignored || streamed {
-		t.Errorf("after 1.5 s of silence, Ignored is %v and Stream is %v; want only Ignored", ignored, streamed)
+	ignored := false
+	runEachMillisecond(core, now, 1500*time.Millisecond, func(_ clock.Instant, send client.Send) { ignored = ignored || send.Ignored })
+	if !ignored {
+		t.Error("after 1.5 s of silence, the shell has not been told that its datagrams are ignored")
 	}
 }

@@ -1,11 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
-	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -14,7 +11,7 @@ import (
 // are revoked, so nothing that a server says may last for long unless the store agrees.
 //
 // A client follows a server's route at once. It then verifies the route, by asking the store for the same tenant, if the route
-// names an address that the store has never named to it, or if the tenant goes unserved. So a healthy client costs the store
+// names an address that the store has never named to it. A tenant that goes unserved asks the store anyway. So a healthy client costs the store
 // at most one request for each server, however many tenants it has, and however often they move.
 //
 // A member that is cut off has old routes, which must not replace later ones. So every request carries the position of
@@ -32,9 +29,9 @@ const (
 // verifier holds what the client has yet to verify with the store.
 type verifier struct {
 	addresses []*destination // Servers that only servers have named.
-	unserved  []*tenant
-	timer     timer // Runs while there is anything to verify, even in an idle client: its next call must not go to a thief.
-	due       bool  // Send at the next Flush.
+	timer     timer          // Runs while there is anything to verify, even in an idle client: its next call must not go to a thief.
+	answered  bool           // The store has answered since the last questions were sent. If not, another member gets the next.
+	due       bool           // Send at the next Flush.
 }
 
 // learnFrom takes in the route that a reply names, and reports whether the route is news.
@@ -90,6 +87,9 @@ func (c *Core) distrustServers() {
 	if unverified(c.lastIssuer) {
 		c.lastIssuer = nil
 	}
+	if unverified(c.search.relay) {
+		c.search.relay = nil
+	}
 	distrust := func(t *tenant) {
 		t.seen = ids.Position{}
 		if unverified(t.forwarder) {
@@ -101,11 +101,6 @@ func (c *Core) distrustServers() {
 	}
 	for _, t := range c.waiting { // These come first, because the order in which they ask again must not be a map's.
 		distrust(t)
-		if len(t.members) == 0 {
-			c.climb(t)
-		} else {
-			c.aim(t)
-		}
 	}
 	for _, cache := range []map[tenantKey]*tenant{c.tenants, c.olderTenants} {
 		for _, t := range cache {
@@ -114,24 +109,10 @@ func (c *Core) distrustServers() {
 	}
 }
 
-// noteUnanswered notes that a request for a tenant was lost or put off. The ladder takes most such tenants to the store within a
-// second. A false route can keep a tenant below that rung, so one that stays unserved for pathLife has its route verified.
-func (c *Core) noteUnanswered(t *tenant) {
-	t.unservedSince = cmp.Or(t.unservedSince, c.now)
-	if t.longUnserved(c.now) && !t.toVerify {
-		t.toVerify, c.verifier.unserved = true, append(c.verifier.unserved, t)
-		c.planVerification()
-	}
-}
-
-func (t *tenant) longUnserved(now clock.Instant) bool {
-	return t.unservedSince != 0 && !t.unservedSince.Within(pathLife, now) && t.rung != askStore
-}
-
 // planVerification starts the timer, unless it runs. The wait is random, because a new server is named to every client at once.
 func (c *Core) planVerification() {
 	if v := &c.verifier; !v.timer.running() {
-		c.timers.set(&v.timer, c.now.Add(maxTimeout/2+time.Duration(c.config.Rand.Int64N(int64(maxTimeout)))))
+		c.timers.set(&v.timer, c.now.Add(slowestStep+c.randomUpTo(maxTimeout)))
 	}
 }
 
@@ -146,6 +127,10 @@ func (c *Core) verify() {
 	if len(questions) == 0 && !c.locator.unverified {
 		return
 	}
+	if !v.answered {
+		c.tryNextMember()
+	}
+	v.answered = false
 	g, first := c.newDatagram(c.store), len(c.requests)
 	if c.locator.unverified {
 		c.addLocateRequest(g)
@@ -154,7 +139,7 @@ func (c *Core) verify() {
 	c.config.Rand.Shuffle(len(questions), func(i, j int) { questions[i], questions[j] = questions[j], questions[i] })
 	room := max(wire.RequestsThatFit(c.config.DatagramBytes, c.requestRoom)-len(g.entries), 0)
 	for _, e := range questions[:min(len(questions), room)] {
-		t := e.verifies
+		t := e.tenant
 		c.addRequest(g, e, wire.Request{Tenant: t.id, Count: 1, Group: t.group, Seen: t.seen, Mode: wire.Direct})
 	}
 	c.launch(g, c.requests[first:])
@@ -167,32 +152,25 @@ func (c *Core) openQuestions() (questions []entry) {
 	v.addresses = slices.DeleteFunc(v.addresses, func(d *destination) bool { return d.named != byServers })
 	for i, d := range v.addresses {
 		if i == 0 || d.namedFor != v.addresses[i-1].namedFor { // One answer serves all the addresses of a route.
-			questions = append(questions, entry{verifies: d.namedFor, address: d})
+			questions = append(questions, entry{tenant: d.namedFor, verifies: d})
 		}
-	}
-	v.unserved = slices.DeleteFunc(v.unserved, func(t *tenant) bool {
-		t.toVerify = t.longUnserved(c.now)
-		return !t.toVerify
-	})
-	for _, t := range v.unserved {
-		questions = append(questions, entry{verifies: t})
 	}
 	return questions
 }
 
 // takeVerification applies the store's answer to one of those questions.
 func (c *Core) takeVerification(e *entry, reply *wire.Reply) {
-	t := e.verifies
+	v := &c.verifier
+	v.answered = true
 	if reply.RoomNeeded > 0 {
 		return
 	}
-	t.unservedSince = 0
 	c.noteNamedByStore(reply.Route)
-	if e.address != nil && e.address.named == byServers {
+	if e.verifies.named == byServers {
 		c.distrustServers() // Or the route has changed meanwhile, which is rare, and costs only some redirects.
 	}
-	c.learnFrom(c.store, t, e, reply.Route)
-	if v := &c.verifier; e.address != nil && v.timer.running() {
+	c.learnFrom(c.store, e.tenant, e, reply.Route)
+	if v.timer.running() {
 		c.timers.set(&v.timer, min(v.timer.at, c.now.Add(maxBackoff))) // The store is up, so the other addresses need not wait long.
 	}
 }

@@ -153,7 +153,8 @@ var bugs = []bug{
 		"return wire.Standby", "return wire.Direct"),
 	// Only an outage of minutes shows this one.
 	plant("a client's retries grow ever rarer during an outage", "core/client/destination.go",
-		"d.failures == 0 {\n\t\treturn timeout\n\t}", "d.failures == 0 { return timeout }; if d.silentFor(c.now) > 40*time.Second { return d.silentFor(c.now) / 2 }"),
+		"\treturn c.backoff(d, d.failures)\n", "if quiet := c.streams.silent[d.address].since; quiet != 0 && c.now.Sub(quiet) > 40*time.Second { return c.now.Sub(quiet) / 2 }\nreturn c.backoff(d, d.failures)\n").
+		and("core/client/search.go", "c.now.Sub(s.began)/spread, slowestStep)", "c.now.Sub(s.began)/spread, time.Hour)"),
 	// This one ends when the operators do, so it shows only if calls are timed while commands and faults go on.
 	plant("under a short lease, commands put off every failover", "core/store/lead.go",
 		"m.revoke()", "if m.config.Lease > time.Second || !m.role.duties.busy.Within(time.Second, m.now) { m.revoke() }").

@@ -212,7 +212,7 @@ func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
 	spare.Kill()
 	each(side, (*Machine).Start)
 	s.judge.excused = true // Only what clients get is judged.
-	for end := s.now + 5*time.Second; s.now < end; s.Run(20 * ms) {
+	for end := s.now + 5*time.Second; s.now < end && s.failure == nil; s.Run(20 * ms) {
 		s.Clients[0].Call(2, 1, 100*ms)
 		s.Clients[1].Call(2, 1, 100*ms)
 	}
@@ -482,7 +482,7 @@ func TestLeaseThatOnlyAnOverruledMemberKnowsOfIsWaitedOut(t *testing.T) {
 	})
 	s.judge.lineage.overruled = []*Machine{holder, spare}
 	s.judge.excused = true // Only what clients get is judged.
-	for end := s.now + 5*time.Second; s.now < end; s.Run(20 * ms) {
+	for end := s.now + 5*time.Second; s.now < end && s.failure == nil; s.Run(20 * ms) {
 		s.Clients[0].Call(2, 1, 100*ms)
 		s.Clients[1].Call(2, 1, 100*ms)
 	}

@@ -1,0 +1,153 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// These tests are about what trouble costs.
+
+// congested returns a client whose retries have been lost, and whose last reply came late. Tenant 2 has other servers.
+func congested(t *testing.T) *fixture {
+	s := begin(t)
+	s.know(2, "other", "standby")
+	call := s.call(1)
+	s.live(900*ms, silence)
+	s.cancel(call)
+	s.know(3, "slow")
+	s.core.servers["slow"].quickest = ms
+	s.call(3)
+	request := s.sentTo("slow")
+	s.pass(40 * ms)
+	s.issue(request, 200)
+	s.take()
+	return s
+}
+
+func TestLossesAndLateRepliesHoldBackRetriesAndCopiesEverywhere(t *testing.T) {
+	s := congested(t)
+	s.call(2)
+	if sent := s.live(400*ms, silence); sent.datagrams > 3 {
+		t.Errorf("sent %d datagrams for one call; want the first, and one for each 200 ms", sent.datagrams)
+	}
+	s.pass(2 * time.Second)
+	s.sentTo("standby")
+}
+
+func TestDelayWithoutLossHoldsBackNoCopy(t *testing.T) {
+	s := begin(t)
+	s.know(2, "other", "standby")
+	s.serveAfter(40*ms, false)
+	s.call(2)
+	s.pass(250 * ms) // Nothing is known of the way to this primary, so each try takes over 50 ms.
+	s.sentTo("standby")
+}
+
+func TestPromptRepliesEndTheThrift(t *testing.T) {
+	s := congested(t)
+	for range 40 {
+		s.call(3)
+		s.live(5*ms, s.serveAll)
+	}
+	s.know(4, "slow", "spare")
+	s.call(4)
+	s.pass(100 * ms)
+	s.sentTo("spare")
+}
+
+func TestPrimaryWithoutALeaseBringsInAStandbyAtOnce(t *testing.T) {
+	s := begin(t)
+	s.call(1)
+	s.park(s.sentTo("primary"), wire.NoLease)
+	s.pass(20 * ms)
+	s.sentTo("standby")
+}
+
+const fleet, backlog = 60, 2000
+
+// afterOutage returns a client like one at the peak, whose tenants have waited for 20 s at servers without leases.
+func afterOutage(t *testing.T) *fixture {
+	s := newFixture(t, Config{})
+	s.callFleet(fleet)
+	s.live(10*ms, s.serveAll)
+	for i := range backlog {
+		s.know(ids.TenantID(1000+i), server(i%fleet), server((i+1+i/fleet)%fleet), server((i+40)%fleet))
+		s.call(ids.TenantID(1000 + i))
+	}
+	s.live(20*time.Second, func(to ids.Address, r wire.Request) {
+		if to != "store" {
+			s.refuse(r, wire.NoLease)
+		}
+	})
+	return s
+}
+
+func TestTenantsThatWaitThroughAnOutageRunNoTimers(t *testing.T) {
+	if running := len(afterOutage(t).core.timers); running > backlog/10 {
+		t.Errorf("%d timers run for %d tenants", running, backlog)
+	}
+}
+
+func TestBacklogOfAnOutageLeavesOnceAndAtThePaceOfTheReplies(t *testing.T) {
+	for _, roundTrip := range []time.Duration{ms, 40 * ms} {
+		s, requests := afterOutage(t), 0
+		for began := s.at; s.waiting > 0; {
+			if s.at.Sub(began) > 3*time.Second {
+				t.Fatalf("with a round trip of %v, %d calls still wait after 3 s", roundTrip, s.waiting)
+			}
+			sent := s.take()
+			s.pass(roundTrip)
+			for _, send := range sent {
+				requests += len(send.Requests)
+				for _, r := range send.Requests {
+					s.serveAll(send.To, r)
+				}
+			}
+		}
+		if requests > backlog*5/4 || s.mostSent > 16 {
+			t.Errorf("with a round trip of %v, %d tenants sent %d requests, and up to %d datagrams at once", roundTrip, backlog, requests, s.mostSent)
+		}
+	}
+}
+
+func TestFailoverJustAfterAnOutageIsAsQuickAsAnyOther(t *testing.T) {
+	s := afterOutage(t)
+	s.live(500*ms, s.serveAll)
+	s.expectAllServed()
+	s.call(100)
+	s.pass(50 * ms)
+	if !slices.ContainsFunc(s.sent, func(send Send) bool { return send.Requests[0].Mode == wire.Standby }) {
+		t.Errorf("sent only %+v", s.sent)
+	}
+}
+
+func TestStandbysAreAskedAfterAnOutageFromWhichAZoneDoesNotReturn(t *testing.T) {
+	s, dead := afterOutage(t), map[ids.Address]bool{}
+	for i := range fleet / 3 {
+		dead[server(i)] = true
+	}
+	s.live(7*time.Second, func(to ids.Address, r wire.Request) {
+		if !dead[to] && to != "store" {
+			s.forward(r, 200)
+		}
+	})
+	s.expectAllServed()
+}
+
+func TestOneServerOfSixtyThatReturnsIsFoundInTime(t *testing.T) {
+	s := afterOutage(t)
+	s.live(7*time.Second, func(to ids.Address, r wire.Request) { // A lease of 3 s may have to be waited out first.
+		if to == server(7) {
+			s.forward(r, 200)
+		}
+	})
+	for _, tenant := range s.core.waiting {
+		if slices.Contains(tenant.members, s.core.servers[server(7)]) {
+			t.Fatalf("tenant %d still waits", tenant.id)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+)
+
+// delayEstimate follows how much longer round trips take than the quickest, as TCP follows round trips (RFC 6298).
+type delayEstimate struct {
+	mean, deviation, latest time.Duration
+	sampled                 clock.Instant
+}
+
+func (e *delayEstimate) sample(now clock.Instant, delay time.Duration) {
+	e.deviation += ((e.mean - delay).Abs() - e.deviation) / deviationMemory
+	e.mean += (delay - e.mean) / meanMemory
+	e.latest, e.sampled = delay, now
+}
+
+// standing is the delay of a queue that is no mere noise, and has not drained. An old sample says nothing about a queue.
+func (e *delayEstimate) standing(now clock.Instant) time.Duration {
+	if !e.sampled.Within(replyLife, now) {
+		return 0
+	}
+	return min(e.mean, e.latest)
+}
+
+// bound is the delay to allow for. Once a queue has drained, its memory can cost a failover no more than firstTimeout a try.
+func (e *delayEstimate) bound(now clock.Instant) time.Duration {
+	return min(e.mean+deviations*e.deviation, queueMargin*e.standing(now)+firstTimeout)
+}
+
+// sample takes in a datagram's round trip, and reports whether it met no queue. Every request has its own ID, so no sample is ambiguous.
+func (c *Core) sample(g *datagram) (prompt bool) {
+	d, took := g.to, max(c.now.Sub(g.sent), 1)
+	d.quickest = min(cmp.Or(d.quickest, took)+(took-d.quickest)/quickestMemory, took) // A delay that lasts is a longer path, and no queue.
+	delay := took - d.quickest
+	if delay > maxBackoff {
+		delay = c.timeout(d) // More likely a stall than a queue. If it lasts, the timeout still grows.
+	}
+	d.delay.sample(c.now, delay)
+	if d != c.store {
+		c.delay.sample(c.now, delay)
+	}
+	return delay <= d.noise()
+}
+
+// ownTimeout is how long a reply may take, by this destination's round trips alone.
+func (d *destination) ownTimeout(now clock.Instant) time.Duration {
+	return d.allowing(d.delay.bound(now))
+}
+
+// timeout allows for the delays of all servers too, because a quiet client asks each too seldom to learn about each in time.
+func (c *Core) timeout(d *destination) time.Duration {
+	return d.allowing(max(d.delay.bound(c.now), c.delay.bound(c.now)))
+}
+
+func (d *destination) allowing(delay time.Duration) time.Duration {
+	return min(max(cmp.Or(d.quickest+d.quickest/spread, firstTimeout)+delay, minTimeout), maxTimeout)
+}
+
+// backoff is the timeout of a flight or of a tenant, after so many have passed. It doubles once the primary has had its tries.
+func (c *Core) backoff(d *destination, timeouts int) time.Duration {
+	timeout := c.timeout(d)
+	if d.lost.Within(replyLife, c.now) {
+		timeout = max(timeout, min(gapsPerRetry*d.gap(c.now), maxBackoff))
+	}
+	if timeouts < primaryTries {
+		return timeout
+	}
+	for ; timeouts >= primaryTries && timeout < maxBackoff; timeouts-- {
+		timeout = min(timeout+timeout, maxBackoff)
+	}
+	return timeout + c.randomUpTo(timeout/spread) // So that clients fall out of step.
+}
+
+func (c *Core) randomUpTo(d time.Duration) time.Duration {
+	return time.Duration(c.config.Rand.Int64N(int64(d)))
+}
+
+// gap is the least time between flights to a destination behind a queue. The calls that gather meanwhile share a datagram.
+func (d *destination) gap(now clock.Instant) time.Duration {
+	return min(gapSlope*max(d.delay.standing(now)-d.noise(), 0), slowestStep)
+}
+
+// noise is the longest delay that is no sign of a queue. Longer paths are noisier.
+func (d *destination) noise() time.Duration { return max(minQueue, d.quickest) }

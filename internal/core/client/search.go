@@ -1,0 +1,136 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// search is the last resort, of which the whole client has one. A tenant joins it when nobody on its route serves it.
+// Each step takes one such tenant, asks one other server to forward for it, and dials a stream to one process
+// that answers no datagrams. A server that serves the tenant in either way becomes the relay, which all late tenants then ask.
+type search struct {
+	tenants []*tenant // In the order of their turns.
+	began   clock.Instant
+	steps   int
+	timer   timer
+	due     bool // Take a step at the next Flush.
+
+	relay   *destination
+	relayed clock.Instant // When the relay was last needed.
+}
+
+// stranded reports whether a tenant needs the search. A member that answers and has a lease is given time, since it forwards by itself.
+func (c *Core) stranded(t *tenant) bool {
+	if t.calls.empty() || t.since == 0 || c.config.Forwarder {
+		return false
+	}
+	waited, relay := c.waited(t), c.relay()
+	switch {
+	case waited >= pathLife && !t.reason.Stalling():
+		return true
+	case c.streams.lastDatagram.Within(maxTimeout, c.now): // UDP works, so the usual rule below applies.
+	case relay != nil && relay.failing(c.now):
+		return true // The client has lost its one stream.
+	case c.streams.lastDatagram == 0 || relay != nil:
+		return waited >= slowestStep && t.routeFailing(c.now)
+	}
+	return waited >= maxTimeout && t.routeFailing(c.now)
+}
+
+func (c *Core) joinSearch(t *tenant) {
+	s := &c.search
+	t.searching, s.tenants = true, append(s.tenants, t)
+	if !s.timer.running() && !s.due {
+		s.began, s.steps, s.due = c.now, 0, true
+	}
+}
+
+// stepSearch takes the next step, if it is due. Steps slow down, because a search that lasts is most likely in an outage.
+func (c *Core) stepSearch() {
+	s := &c.search
+	for s.due && len(s.tenants) > 0 {
+		t := s.tenants[0]
+		s.tenants, t.searching = s.tenants[1:], c.stranded(t)
+		if !t.searching {
+			c.wake(t)
+			continue
+		}
+		s.tenants, s.steps, s.due = append(s.tenants, t), s.steps+1, false
+		helper := c.nextHelper(t)
+		to, address := c.nextToDial(t, helper)
+		if to != nil {
+			c.probe(t, to, address).Stream = true
+		}
+		if helper != nil && helper != to {
+			c.probe(t, helper, helper.address)
+		}
+		c.timers.set(&s.timer, c.now.Add(min(slowestStep/spread+c.now.Sub(s.began)/spread, slowestStep)))
+	}
+	s.due = false
+}
+
+// nextHelper returns the server off a tenant's route to ask next, if there is one. The route's former members come
+// first, then servers that have answered lately, and then any other. Each rests after its turn.
+func (c *Core) nextHelper(t *tenant) (helper *destination) {
+	best := -1
+	for i, offset := 0, c.config.Rand.IntN(len(c.known)+1); i < len(c.known); i++ {
+		d, rank := c.known[(offset+i)%len(c.known)], 0
+		switch {
+		case d.named == byNobody || slices.Contains(t.members, d) || d.searched.Within(probeRound, c.now):
+			continue
+		case slices.Contains(t.former, d):
+			rank = len(c.known)
+		case d.answered.Within(pathLife, c.now) && !d.leaseless:
+			rank = 1
+		}
+		if rank > best {
+			helper, best = d, rank
+		}
+	}
+	if helper != nil {
+		helper.searched = c.now
+	}
+	return helper
+}
+
+// probe sends a request for a tenant's oldest calls in a datagram of its own.
+func (c *Core) probe(t *tenant, to *destination, address ids.Address) *Send {
+	g, first := c.newDatagram(to), len(c.requests)
+	g.address, g.searches, g.copies = address, true, true
+	c.addCalls(g, t, t.calls.next(0))
+	return c.launch(g, c.requests[first:])
+}
+
+// noteRelay takes in that a server has just served a tenant. It becomes the relay if the client could not have done that by UDP to the route.
+func (c *Core) noteRelay(g *datagram, t *tenant, streamed bool) {
+	s, d, relay := &c.search, g.to, c.relay()
+	if slices.Contains(t.members, d) && (!streamed || c.config.Transports == StreamsOnly) || d.named == byNobody {
+		return
+	}
+	found := d != relay && (g.searches || streamed && c.streams.keeps(d.address) && (relay == nil || relay.failing(c.now)))
+	if found || d == relay {
+		s.relay, s.relayed = d, c.now
+	}
+	if !found {
+		return
+	}
+	c.timers.set(&s.timer, c.now.Add(maxBackoff)) // The other tenants try the relay before the next step.
+	for _, t := range c.waiting {
+		if c.udpBlocked() {
+			t.asked = 0
+			c.restart(t)
+		} else if t.searching {
+			c.timers.set(&t.timer, c.now)
+		}
+	}
+}
+
+// relay returns the relay, unless it has not been needed for some time and can be reached without a stream.
+func (c *Core) relay() *destination {
+	if s := &c.search; s.relay != nil && (s.relayed.Within(pathLife, c.now) || c.streams.keeps(s.relay.address)) {
+		return s.relay
+	}
+	return nil
+}
