@@ -28,7 +28,7 @@ type fault func(r *run, victim *Machine) (undo func())
 var faults = []fault{
 	(*run).crash, (*run).bounce, (*run).terminate, (*run).blackout, (*run).storeBlackout, (*run).strandAndRestartStore, (*run).hideRevocation,
 	(*run).pause, (*run).freeze, (*run).stutter,
-	(*run).isolate, (*run).strand, (*run).partition, (*run).cutLinks, (*run).firewall, (*run).cutFromClients, (*run).blockClientsUDP,
+	(*run).isolate, (*run).strand, (*run).partition, (*run).cutLinks, (*run).firewall, (*run).cutFromClients, (*run).blockClientsTransport,
 	(*run).blockMessageKind, (*run).noise, (*run).replayLate,
 	(*run).slowDisk, (*run).hangDisk, (*run).swapDisk, (*run).swapDisk, (*run).revertToSnapshot, (*run).loseEntries, (*run).restartTwice,
 	(*run).stepWall, (*run).stepWalls, (*run).changeLease,
@@ -259,10 +259,12 @@ func (r *run) cutFromClients(m *Machine) func() {
 	return r.sever([]*Machine{m}, pick(r.rand, r.Clients, slices.Concat(r.Clients, r.Servers)))
 }
 
-// blockClientsUDP drops the datagrams between some clients and one machine, or all machines. Streams still pass.
-func (r *run) blockClientsUDP(m *Machine) func() {
-	return r.severOnly(clientDatagrams, some(r.rand, r.Clients), pick(r.rand, []*Machine{m}, slices.Concat(r.Members, r.Servers)))
+// blockClientsTransport drops either the datagrams or the streams between some clients and one machine, or all machines.
+func (r *run) blockClientsTransport(m *Machine) func() {
+	return r.severOnly(pick(r.rand, clientDatagrams, clientDatagrams, streams), some(r.rand, r.Clients), pick(r.rand, []*Machine{m}, slices.Concat(r.Members, r.Servers)))
 }
+
+func streams(m *msg.Message) bool { return m == stream }
 
 func clientDatagrams(m *msg.Message) bool { return m == nil }
 

@@ -53,8 +53,6 @@ type judge struct {
 	wanted   map[ids.TenantID]wanted
 	advances map[ids.TenantID]advances
 
-	reassigned map[ids.GroupID]bool // The groups whose members an operator has chosen.
-
 	wallsAhead  time.Duration        // The furthest ahead that two machines' wall clocks have been at once.
 	biasedAhead time.Duration        // The furthest that BiasTime has put a server ahead.
 	lifts       map[ids.GroupID]lift // See greed.go.
@@ -94,16 +92,15 @@ type confirmedAdvance struct {
 
 func newJudge() judge {
 	return judge{
-		latest:     catalog.New(),
-		lineage:    lineage{bases: map[uint64]ids.Position{}, declared: map[ids.Address]bool{}},
-		checksums:  map[ids.Position]uint32{},
-		terms:      map[ids.Revision]uint64{},
-		initial:    absence{until: never},
-		absences:   map[ids.TenantID]*absence{},
-		wanted:     map[ids.TenantID]wanted{},
-		reassigned: map[ids.GroupID]bool{},
-		advances:   map[ids.TenantID]advances{},
-		lifts:      map[ids.GroupID]lift{},
+		latest:    catalog.New(),
+		lineage:   lineage{bases: map[uint64]ids.Position{}, declared: map[ids.Address]bool{}},
+		checksums: map[ids.Position]uint32{},
+		terms:     map[ids.Revision]uint64{},
+		initial:   absence{until: never},
+		absences:  map[ids.TenantID]*absence{},
+		wanted:    map[ids.TenantID]wanted{},
+		advances:  map[ids.TenantID]advances{},
+		lifts:     map[ids.GroupID]lift{},
 	}
 }
 
@@ -149,11 +146,6 @@ func (w *World) noteSubmitted(request catalog.RequestID, op catalog.Operation) {
 		j.changesMembers = true
 		for _, address := range op.Members {
 			j.lineage.declared[address] = true
-		}
-	}
-	if op.Kind == catalog.Assign || op.Kind == catalog.Handover {
-		for _, group := range op.Groups {
-			j.reassigned[group] = true
 		}
 	}
 	for _, tenant := range op.Tenants {

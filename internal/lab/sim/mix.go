@@ -35,11 +35,13 @@ type mix struct {
 	longest  time.Duration    // The longest that one fault lasts.
 	aim      [moments]float64 // For each moment, the chance that a fault is aimed at it.
 
-	outage     time.Duration // How long the last faults are left in place; see holdOutage.
-	siege      time.Duration // How long, at least, faults go on against the machines that are not healed; see besiege.
-	sluggish   bool          // See makeSluggish.
-	withoutUDP bool          // See blockUDP.
-	watchPause time.Duration // The time between the calls of a client that asks throughout. Zero if there is no such client.
+	outage               time.Duration // How long the last faults are left in place; see holdOutage.
+	siege                time.Duration // How long, at least, faults go on against the machines that are not healed; see besiege.
+	sluggish             bool          // See makeSluggish.
+	withoutUDP           bool          // See blockUDP.
+	withoutStreams       bool          // After the healing, some links of clients lose TCP and nothing else.
+	deadline, retryPause time.Duration // Of callers who repeat their calls; see insist. Zero if they wait instead.
+	watchPause           time.Duration // The time between the calls of a client that asks throughout. Zero if there is no such client.
 
 	plot           *plot // Nil in most runs.
 	changesMembers bool  // An operator adds and removes store members throughout the fault phase.
@@ -111,6 +113,13 @@ func (r *run) drawMix() mix {
 	m.watchPause = pick(r.rand, 0, 100*ms, 100*ms, 500*ms)
 	m.withoutUDP = s.Fallback && r.chance(0.2)
 	m.sluggish = r.chance(0.1)
+	m.withoutStreams = !m.withoutUDP && s.Transports != client.StreamsOnly && r.chance(0.1)
+	if r.chance(0.25) {
+		m.deadline, m.retryPause = r.between(100*ms, time.Second), pick(r.rand, us, 100*ms)
+		if m.sluggish {
+			m.deadline += 8 * tolerableDelay // A forwarded call crosses that many links, if it waits for a round in flight.
+		}
+	}
 	if r.chance(0.01) {
 		m.outage = r.between(time.Minute, 5*time.Minute)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/history"
 )
 
 // This file judges the promise of service: if a majority of the store and one member of a tenant's group are
@@ -41,9 +42,11 @@ type quorum struct {
 	doubted time.Duration // When the members were last seen unable to vouch for the log.
 }
 
-// timedCall is a call that the judge holds to the promise.
+// timedCall is a call that the judge holds to the promise, or a series of calls by one caller, who repeats each that times out.
 type timedCall struct {
-	*Call
+	*Call   // The latest.
+	began   time.Duration
+	repeats bool
 	client  *Machine
 	process process // The call is gone once the client runs another process.
 
@@ -57,9 +60,8 @@ type timedCall struct {
 // groupMember is a server that has belonged to a tenant's group since some time. For a tenant that does not exist the
 // server is nil, because the store alone must say so.
 type groupMember struct {
-	server  *Machine
-	since   time.Duration
-	dropped bool // The store has taken it out of the group, and need not have.
+	server *Machine
+	since  time.Duration
 }
 
 // startTiming begins to judge the calls that are made with ask.
@@ -88,19 +90,40 @@ func (r *run) updateQuorums() {
 
 // ask makes a call from a running client, and times it.
 func (r *run) ask(m *Machine, tenant ids.TenantID, count uint32, timeout time.Duration) *timedCall {
-	call := &timedCall{Call: m.Call(tenant, count, timeout), client: m, process: m.process}
+	call := &timedCall{Call: m.Call(tenant, count, timeout), began: r.now, client: m, process: m.process}
 	r.observeTenant(call, 0)
 	r.waiting = append(r.waiting, call)
 	return call
 }
 
-func (c *timedCall) over() bool { return c.Ended || c.client.process != c.process }
+// insist asks for one timestamp until it is given: in one call or, in some runs, in a series of calls with short deadlines.
+func (r *run) insist(m *Machine, tenant ids.TenantID) *timedCall {
+	if r.mix.deadline == 0 {
+		return r.ask(m, tenant, 1, noTimeout)
+	}
+	series := r.ask(m, tenant, 1, r.mix.deadline)
+	var repeat func(*Call)
+	repeat = func(*Call) {
+		r.After(r.about(r.mix.retryPause), func() {
+			if !series.over() {
+				series.Call = m.Call(tenant, 1, r.mix.deadline)
+				series.then = repeat
+			}
+		})
+	}
+	series.repeats, series.then = true, repeat
+	return series
+}
+
+func (c *timedCall) over() bool {
+	return c.Ended && !(c.repeats && c.Outcome == history.GaveUp) || c.client.process != c.process
+}
 
 func (r *run) waitBegan(call *timedCall) time.Duration {
 	if call.backdated {
-		return min(call.Due, r.lastFault)
+		return min(call.began, r.lastFault)
 	}
-	return call.Due
+	return call.began
 }
 
 // observe judges the calls that are waiting, and runs again after observeInterval.
@@ -131,7 +154,7 @@ func (r *run) judgeWait(call *timedCall) {
 	switch {
 	case call.due <= r.now:
 		r.failf("no service: %v has had no answer for tenant %d, though %v have been reachable since %v; it asked for %d at %v; its group is %+v",
-			call.client, call.Tenant, machines, since, call.Count, call.Due, r.Catalog().GroupOf(ids.TenantID(call.Tenant)))
+			call.client, call.Tenant, machines, since, call.Count, call.began, r.Catalog().GroupOf(ids.TenantID(call.Tenant)))
 	case call.due < r.now+observeInterval:
 		r.After(call.due-r.now, func() { r.judgeWait(call) })
 	}
@@ -148,19 +171,20 @@ func (r *run) reachableSince(call *timedCall) (earliest time.Duration, reachable
 			continue
 		}
 		for _, member := range call.servers {
-			machines := append(slices.Clone(q.members), call.client)
+			machines := slices.Clone(q.members)
 			if member.server != nil {
 				machines = append(machines, member.server)
 			}
-			if since := max(from, known, q.doubted, member.since, r.linkedSince(machines)); since < earliest {
-				earliest, reachable = since, machines
+			since := max(from, known, q.doubted, member.since, r.linkedSince(machines), r.clientLinkedSince(call.client, machines))
+			if since < earliest {
+				earliest, reachable = since, append(machines, call.client)
 			}
 		}
 	}
 	return earliest, reachable
 }
 
-// linkedSince returns the time since which all the machines have been up, with working links between them, or never.
+// linkedSince returns the time since which some servers and store members have all been up, with working links between them, or never.
 func (r *run) linkedSince(machines []*Machine) (since time.Duration) {
 	for _, m := range machines {
 		if !m.up() {
@@ -169,9 +193,31 @@ func (r *run) linkedSince(machines []*Machine) (since time.Duration) {
 		since = max(since, m.mended)
 	}
 	for _, fault := range r.network.history {
-		if fault.healed > since && fault.exceeds(r.delayLimit()) && fault.liesBetween(machines) {
+		if fault.healed > since && fault.exceeds(r.delayLimit()) && fault.liesBetween(machines) && !fault.isBypassed() {
 			since = fault.healed
 		}
+	}
+	return since
+}
+
+// clientLinkedSince is like linkedSince, for a client and its links to some machines. On each link, the client needs
+// only one of datagrams and streams.
+func (r *run) clientLinkedSince(m *Machine, machines []*Machine) time.Duration {
+	since := r.linkedSince([]*Machine{m})
+	for _, other := range machines {
+		worksSince := func(kind *msg.Message) (since time.Duration) {
+			for _, fault := range r.network.history {
+				if fault.exceeds(r.delayLimit()) && (fault.Only == nil || fault.Only(kind)) && fault.liesBetween([]*Machine{m, other}) {
+					since = max(since, fault.healed)
+				}
+			}
+			return since
+		}
+		either := worksSince(stream)
+		if r.setup.Transports != client.StreamsOnly {
+			either = min(either, worksSince(nil))
+		}
+		since = max(since, either)
 	}
 	return since
 }
@@ -194,7 +240,7 @@ func (r *run) delayLimit() time.Duration { return min(tolerableDelay, r.shortest
 func (t *linkFault) liesBetween(machines []*Machine) bool {
 	for _, from := range machines {
 		for _, to := range machines {
-			if from != to && t.from.has(from) && t.to.has(to) && !t.isBypassed(from, to) {
+			if from != to && t.from.has(from) && t.to.has(to) {
 				return true
 			}
 		}
@@ -202,17 +248,10 @@ func (t *linkFault) liesBetween(machines []*Machine) bool {
 	return false
 }
 
-// isBypassed reports whether the fault spares connections, and the two machines can use those instead. A fault that
+// isBypassed reports whether the fault spares connections, and servers and members can use those instead. A fault that
 // blocks only one kind of datagram cannot be bypassed, since a process would see no reason to.
-func (t *linkFault) isBypassed(from, to *Machine) bool {
-	w := t.world
-	if t.Only == nil || t.Only(stream) {
-		return false
-	}
-	if slices.Contains(w.Clients, from) || slices.Contains(w.Clients, to) {
-		return w.setup.Transports != client.DatagramsOnly
-	}
-	return w.setup.Fallback && t.Only(&msg.Message{Heartbeat: &msg.Heartbeat{}})
+func (t *linkFault) isBypassed() bool {
+	return t.Only != nil && !t.Only(stream) && t.world.setup.Fallback && t.Only(&msg.Message{Heartbeat: &msg.Heartbeat{}})
 }
 
 // vouches reports whether some store members can be sure enough of the log to serve from it. If they cannot, then
@@ -264,8 +303,7 @@ func (r *run) observeTenant(call *timedCall, before time.Duration) {
 // noteMembers brings a call's record of its group's members up to date. New ones count as having joined at the time before.
 //
 // The store must not escape the promise by dropping the group's only reachable member. So a server that the catalog no
-// longer lists stays in the record, unless the tenant has left the group, or the server had to be dropped: it had been
-// revoked, or an operator had drained it or chosen other members.
+// longer lists stays in the record, unless the tenant has left the group.
 func (w *World) noteMembers(c *catalog.Catalog, call *timedCall, before time.Duration) {
 	var group ids.GroupID
 	var listed []*Machine
@@ -279,10 +317,7 @@ func (w *World) noteMembers(c *catalog.Catalog, call *timedCall, before time.Dur
 	}
 	var members []groupMember
 	for _, known := range call.servers {
-		stays := slices.Contains(listed, known.server)
-		sameGroup := group != 0 && group == call.group
-		known.dropped = !stays && sameGroup && (known.dropped || c.Servers[known.server.Address].Available() && !w.judge.reassigned[group])
-		if stays || known.dropped {
+		if slices.Contains(listed, known.server) || group != 0 && group == call.group {
 			members = append(members, known)
 		}
 	}

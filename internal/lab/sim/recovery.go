@@ -65,6 +65,9 @@ func (r *run) healJustEnough() {
 	if r.mix.withoutUDP {
 		r.blockUDP(some(r.rand, r.machines))
 	}
+	if r.mix.withoutStreams {
+		r.severOnly(streams, r.Clients, some(r.rand, r.machines))
+	}
 	rest := r.Others(healed...)
 	for _, m := range rest {
 		r.leaveFaulty(m, servers)
@@ -73,10 +76,10 @@ func (r *run) healJustEnough() {
 	if r.mix.siege != 0 && len(rest) > 0 {
 		r.besiege(rest)
 	}
-	r.demand(tenants, first, oldClients)
+	r.demand(tenants, first, oldClients, r.insist)
 	r.Run(2 * lease.GrantLength(r.setup.leaseCap()))
 	// The second round shows that the first was not served from a lease that was about to end.
-	r.demand(tenants, second, oldClients)
+	r.demand(tenants, second, oldClients, func(m *Machine, tenant ids.TenantID) *timedCall { return r.ask(m, tenant, 1, noTimeout) })
 	r.Run(r.end - r.now)
 	r.awaitCalls()
 	r.demandOperation(members)
@@ -226,12 +229,11 @@ func (r *run) besiege(machines []*Machine) {
 //
 // The first round of these calls begins at the healing, and so tests the promise itself. A later round is held to
 // more: while no new fault begins, its wait counts from the last one that did, so that service must not merely return
-// within 10 s but return to stay. Where UDP is blocked that cannot be asked, since the round may begin after 6.6 s, and
-// a client may give datagrams 5 s before it dials.
-func (r *run) demand(tenants []ids.TenantID, newcomers, oldClients []*Machine) {
+// within 10 s but return to stay.
+func (r *run) demand(tenants []ids.TenantID, newcomers, oldClients []*Machine, call func(*Machine, ids.TenantID) *timedCall) {
 	const spread = 2 * time.Millisecond
 	ask := func(m *Machine, tenant ids.TenantID) {
-		r.After(r.about(spread/2), func() { r.ask(m, tenant, 1, noTimeout).backdated = !r.mix.withoutUDP })
+		r.After(r.about(spread/2), func() { call(m, tenant).backdated = true })
 	}
 	for i, tenant := range tenants {
 		ask(newcomers[i%len(newcomers)], tenant)

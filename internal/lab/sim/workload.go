@@ -53,7 +53,7 @@ func (r *run) watch(m *Machine) {
 		var again func()
 		again = func() {
 			if m.running() && (last == nil || last.over()) {
-				last = r.ask(m, tenant, 1, noTimeout)
+				last = r.insist(m, tenant)
 			}
 			r.After(r.about(r.mix.watchPause), again)
 		}
