@@ -50,7 +50,7 @@ func (r wallReading) extrapolate(now clock.Instant) stamp.Timestamp {
 
 // serverClocks sums up the servers' wall clocks, as of the last tick. It is empty while the members' clocks agree.
 type serverClocks struct {
-	least, most    wallReading   // The bounds on their median. Both are missing unless most servers have answered.
+	least, most    wallReading   // The bounds on their median. Both are missing unless most servers have answered lately.
 	uncertainSince clock.Instant // Since when a server has been running, and most have not agreed on the time.
 }
 
@@ -150,8 +150,9 @@ func (m *Member) handleClockAnswer(from ids.Address, answer *msg.ClockAnswer) {
 // it. The majority is of every server that the catalog lists or that answers, so the first few to start cannot decide.
 func (m *Member) tallyServerClocks() {
 	since := cmp.Or(m.serverClocks.uncertainSince, m.now)
-	m.serverClocks = serverClocks{}
+	m.serverClocks.uncertainSince = 0
 	if !m.clocksDisagree() {
+		m.serverClocks = serverClocks{}
 		return
 	}
 	var walls []stamp.Timestamp
@@ -165,7 +166,10 @@ func (m *Member) tallyServerClocks() {
 		}
 	}
 	least, most := medianBounds(walls, max(servers, 2)) // Not even a cluster's only server decides alone.
-	m.serverClocks = serverClocks{least: wallReading{least, m.now}, most: wallReading{most, m.now}}
+	// If a vote is lost, the last result stands until it is too old. That outlasts the wait which now begins, so a restart is not held up midway.
+	if most != 0 {
+		m.serverClocks = serverClocks{least: wallReading{least, m.now}, most: wallReading{most, m.now}}
+	}
 
 	// A member that hears no server must not hold up a restart for the members that do.
 	anyServer := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.HearsServer }) > 0
