@@ -39,7 +39,6 @@ type judge struct {
 	}
 	membership     catalog.Membership // Of latest.
 	formerMembers  []ids.Address      // Before the last change.
-	formerUpdated  ids.Position       // Of that membership.
 	changesMembers bool               // An operator has asked for a change.
 
 	lineage   lineage // See witnesses.go.

@@ -64,7 +64,7 @@ func (w *World) adoptMembership(m *Machine, latest catalog.Membership) {
 	w.tracef("  catalog %d: the store has %+v", latest.Updated.Revision, latest)
 	changed := j.membership.Members != nil && latest.Since != j.membership.Since
 	if changed {
-		j.formerMembers, j.formerUpdated = j.membership.Members, j.membership.Updated
+		j.formerMembers = j.membership.Members
 	}
 	j.lineage.noteMembership(j.membership, latest)
 	j.membership, w.Members = latest, w.storesAt(latest.Members)
@@ -81,10 +81,8 @@ func (w *World) memberships(machines []*Machine) [][]*Machine {
 	if !j.changesMembers {
 		return sets
 	}
-	// A restart that has lost a change is a change too, until its era opens.
-	undoing := j.membership.Updated.Before(j.formerUpdated)
 	for _, m := range machines {
-		if (undoing || slices.Contains(j.membership.Unsaved, m.Address)) && j.formerMembers != nil {
+		if slices.Contains(j.membership.Unsaved, m.Address) && j.formerMembers != nil {
 			sets = append(sets, w.storesAt(j.formerMembers))
 		}
 		if logged := m.drive.membership(); j.membership.Updated.Before(logged.Updated) && m.drive.holdsRealLog() {
