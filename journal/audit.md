@@ -320,3 +320,21 @@ and it started a member with two addresses in `--peers`, which is refused even w
 | The simulator's judge | **Looser** twice. A removed member's old disk excused lost entries for ever, and a client that lost an address of the store was excused though no member changed. Both are tightened, and 1,964 fresh seeds pass |
 | The bank | Stricter on timestamps, but it runs only under `./test.sh --long`. Nothing ran the program itself any more; a test does again |
 | `test/upgrade_test.go` | As strict under version 2's new rule: it fails if a newer member follows that rule too early |
+
+## The tests that changed with witnesses, plots and shared clocks
+
+2027-01-05. An independent check read every change to a test or a judge from d90de2f to 330546d. After its fixes 4,000 fresh seeds passed, and the seeds still caught the three planted bugs of a fast clock.
+Of 5,000 more on a later build, two missed the 10 s, and one failed a member that had only started from the disk of a lost era, which looks like the judge's error. Those three are not mended.
+
+| change to a test | verdict |
+|---|---|
+| The flood's lease, the five minutes of outage, the browser's load | Each is as strict as before it was loosened |
+| One fast clock may drag timestamps in a restart | **Too wide**: it applied in 51 of 3,000 runs. Only the restart's leader counts now, and it applies in 9 |
+| Calls are not judged while a second store answers; `ErrWrongCluster` is allowed | **Too wide.** Only the client that got such an answer is excused now, and only for the calls that it could affect |
+| An empty member may exit if its peers have other `--peers` | **Against promise 8**, in 15 of 3,000 runs. The member now waits, and the excuse is gone |
+| A restart that lost a change of members needs both majorities | No guarantee says so, and none of 8,000 seeds needed it. It is gone |
+| A server's freeze becomes a pause if a client's could hide it | The guarantees except that. It spares 129 of 952 freezes under leased requests, and clients now freeze too |
+| A returning server gets its load in 2 s, not 1, and a zone in 6 s, not 2 | Looser on purpose, with a new bound on the pace. No promise rests on either |
+| The load's deadlines round up by 2%; `test.sh` allows 45 minutes | The 10 s are judged from recorded waits, so they are unchanged |
+| `FuzzClient` lets an idle client verify for 5 s | Needed: one seed takes 4.85 s. Beyond its 400 seeds, 7 of 12,000 fail, and 9 did before |
+| `disks.pml` has two rules in place of four | It follows the new restart, with the same judge. `as_committed` is kept, but no longer shown to be needed |

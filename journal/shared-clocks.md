@@ -31,4 +31,4 @@ where it took them on all that were reachable. The 4 s are twice a restart's own
 which is the very case; it now takes two servers. The old bug, planted, is caught at seed 193.
 
 In 3,000 runs with extra faults of clocks and no excuse in the judge, made before the second miss was mended, the old rule dragged timestamps 6 times and the new one 7 times. So the new rule does not make drags rarer.
-What it gains is that no minority of servers can send timestamps back. With the excuse, the judge allowed a fast member's lead in 186 of 6,000 such runs, so it is wider than it need be.
+What it gains is that no minority of servers can send timestamps back. With the excuse, the judge allowed a fast member's lead in 186 of 6,000 such runs, so it was wider than it need be. It now applies only to the member that leads the restart.
