@@ -31,7 +31,9 @@ func (s *Server) renewRoutinely() {
 	h, r := s.current.holder, &s.current.rounds
 	for len(r.pending) > 0 && s.now >= r.pending[0].due {
 		r.missed, r.pending = ^r.pending[0].granted, r.pending[1:]
-		if members := len(s.store.counted); bits.OnesCount(^r.missed&(1<<members-1)) < lease.Majority(members) {
+		members := len(s.store.counted)
+		granted := bits.OnesCount(^r.missed & (1<<members - 1))
+		if granted < lease.Majority(members) && granted+1 < s.membersHeard() { // While a bare majority is up, one lost packet means nothing.
 			r.failedAt = s.now
 		}
 	}

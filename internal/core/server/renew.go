@@ -314,17 +314,25 @@ func (s *Server) reincarnateIfRestored(completed lease.Round) {
 // heardRecently reports whether m has answered lately, allowing for two lost rounds.
 func (s *Server) heardRecently(m *member) bool { return m.heard.Within(3*s.interval(), s.now) }
 
-func (s *Server) hearsMajority() bool {
-	heard, members := 0, s.store.members
-	if s.store.counted != nil {
-		members = members[:len(s.store.counted)]
+// voters returns the members whose grants count or, before the first view, all that the server knows of.
+func (l *storeLink) voters() []*member {
+	if l.counted == nil {
+		return l.members
 	}
-	for _, m := range members {
+	return l.members[:len(l.counted)]
+}
+
+func (s *Server) membersHeard() (heard int) {
+	for _, m := range s.store.voters() {
 		if s.heardRecently(m) {
 			heard++
 		}
 	}
-	return heard >= lease.Majority(len(members))
+	return heard
+}
+
+func (s *Server) hearsMajority() bool {
+	return s.membersHeard() >= lease.Majority(len(s.store.voters()))
 }
 
 // checkUpstream changes to another upstream if the current one is silent, has no leader, or fails to deliver deltas or
