@@ -227,7 +227,7 @@ func (s *Server) lengthToAsk() time.Duration {
 	switch c := &s.current; {
 	case c.fixed == 0:
 		return s.estimator.Length(s.now, c.holder.Delay(s.now), len(s.view.Servers))
-	case s.troubled.Within(lease.TroublePeriod, s.now) || s.store.isolated: // An isolated server's renewals may arrive late, after its death.
+	case s.troubled.Within(lease.TroublePeriod, s.now):
 		return min(c.fixed, lease.TroubleCap)
 	default:
 		return c.fixed

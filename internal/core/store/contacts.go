@@ -126,6 +126,9 @@ func (m *Member) handleRenew(renew *renewal) {
 	}
 	m.observeRenewal(c, s, arrived, renew, transit)
 	c.round, c.length = renew.Round, renew.Length
+	if renew.Isolated { // It was granted nothing. The renewals of a stalled link arrive late, and must not each buy a long silence.
+		c.length = min(c.length, lease.TroubleCap)
+	}
 	if !m.contacts.renewed.Within(adoptWait, m.now) {
 		m.contacts.renewingSince = m.now
 	}

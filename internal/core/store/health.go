@@ -21,7 +21,8 @@ import (
 //	--------------  -------------------------------------------------    --------------------------------------
 //	OF A SERVER
 //	silent          no renewal for 9/10 of its lease, while some other   suspect
-//	                server has been ready throughout
+//	                server has been ready throughout, or a new process
+//	                is ready at its address
 //	failing         far more of its renewals are bad than of any other   suspect
 //	                server's, for half the lease's cap. If others are
 //	                in trouble too, or just were: than of the best
@@ -169,6 +170,7 @@ func (m *Member) renewsOnTime(c *contact, s *catalog.Server, now clock.Instant) 
 // fleetHealth is the state of all servers together, against which each one is judged.
 type fleetHealth struct {
 	longestReady      time.Duration // The longest that any server has now been ready.
+	restarted         []ids.Address // Where a ready incarnation waits to register.
 	best, secondWorst badShare      // Among the live servers that were heard lately.
 	bearableRate      uint64        // The most requests a second that any of them serves without being degraded.
 }
@@ -179,6 +181,9 @@ func (m *Member) surveyFleet() fleetHealth {
 		s := m.catalog.Incarnation(c.address, c.incarnation)
 		if c.ready && m.renewsOnTime(c, s, m.now) {
 			fleet.longestReady = max(fleet.longestReady, m.now.Sub(c.readinessSince))
+			if old := m.catalog.Servers[c.address]; s == nil && old != nil && old.State == catalog.Live {
+				fleet.restarted = append(fleet.restarted, c.address)
+			}
 		}
 		if s == nil || s.State != catalog.Live || !c.heard.Within(lease.Timeout(s.Lease), m.now) {
 			continue
@@ -232,9 +237,13 @@ func (h *serverHealth) compare(now clock.Instant, best badShare) {
 // silentAt returns when a live server counts as silent, unless it renews first.
 //
 // Silence counts only for as long as some server has been ready. So after a revocation there is a server
-// to take over, and a cut at this member, which silences all servers alike, condemns none.
+// to take over, and a cut at this member, which silences all servers alike, condemns none. A new process at the
+// server's own address shows both things at once, however briefly it has been ready.
 func (m *Member) silentAt(c *contact, s *catalog.Server, fleet fleetHealth) clock.Instant {
-	silence := min(m.now.Sub(c.heard)-c.excused, fleet.longestReady, m.now.Sub(c.registered))
+	silence := min(m.now.Sub(c.heard)-c.excused, m.now.Sub(c.registered))
+	if !slices.Contains(fleet.restarted, c.address) {
+		silence = min(silence, fleet.longestReady)
+	}
 	// A server cannot renew while it applies a large change. The limit keeps a stream of changes from hiding a dead one.
 	applying := min(m.feed.deliveredBy, c.heard.Add(maxTransit))
 	return max(m.now.Add(suspectAfterSilence(m.leaseOf(c, s))-silence), applying)

@@ -166,14 +166,15 @@ func (m *Member) tallyServerClocks() {
 		}
 	}
 	least, most := medianBounds(walls, max(servers, 2)) // Not even a cluster's only server decides alone.
-	// If a vote is lost, the last result stands until it is too old. That outlasts the wait which now begins, so a restart is not held up midway.
-	if most != 0 {
+	// If a vote is lost, the last decision stands until it is too old. That outlasts the wait which now begins, so a restart is not held up midway.
+	decided := func(least, most stamp.Timestamp) bool { return most != 0 && !disagree(least, most) }
+	if last := m.serverClocks; decided(least, most) || !decided(last.least.extrapolate(m.now), last.most.extrapolate(m.now)) {
 		m.serverClocks = serverClocks{least: wallReading{least, m.now}, most: wallReading{most, m.now}}
 	}
 
 	// A member that hears no server must not hold up a restart for the members that do.
 	anyServer := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.HearsServer }) > 0
-	if anyServer && (most == 0 || disagree(least, most)) {
+	if anyServer && !decided(least, most) {
 		m.serverClocks.uncertainSince = since
 	}
 }

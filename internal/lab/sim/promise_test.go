@@ -203,3 +203,12 @@ func TestCommandIsDoneThoughOthersComeFasterThanTheStoreCanSaveThem(t *testing.T
 	s.Run(15 * time.Second)
 	s.do(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{100}})
 }
+
+// A server that has not registered renews often, so a few lost grants make it unready for a moment.
+func TestOnlyServerIsServingAgainSoonAfterItRestartsOnALossyLink(t *testing.T) {
+	s := newScenario(t, withLease(lease.Max), func(setup *Setup) { setup.Servers = 1 })
+	s.Disturb(s.Members, s.Servers, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m.Grant != nil && s.now%(2*time.Second) < 150*ms }})
+	s.Servers[0].Kill()
+	s.Servers[0].Start()
+	s.served()
+}
