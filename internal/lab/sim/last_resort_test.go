@@ -48,6 +48,7 @@ func TestClientIsServedThoughTheStoreHasDroppedTheOnlyStandbyThatItReaches(t *te
 	standby.Start()
 	s.Run(time.Second)
 	s.expect(!slices.Contains(s.group(2).Members, standby.Address), "the standby is still in the group")
+	s.get(client, 2) // So the client learns the new route.
 	s.Cut([]*Machine{client}, where(s.Servers, func(m *Machine) bool { return m != standby }))
 	s.get(client, 2)
 }
