@@ -151,3 +151,17 @@ func TestOneServerOfSixtyThatReturnsIsFoundInTime(t *testing.T) {
 		}
 	}
 }
+
+// After an outage thousands of tenants have had calls cancelled, and each will be called for again some time.
+func TestWaitThatWasAbandonedLongAgoCostsTheNextCallNothing(t *testing.T) {
+	s := begin(t)
+	call := s.call(1)
+	s.live(3*time.Second, silence)
+	s.cancel(call)
+	s.neighbour(2)
+	s.live(time.Minute, s.serveAll)
+	s.call(1)
+	if sent := s.live(5*ms, s.serveAll); sent.datagrams != 1 || s.waiting > 0 {
+		t.Errorf("sent %+v, and %d calls wait", sent, s.waiting)
+	}
+}
