@@ -279,3 +279,17 @@ func TestAnchorRefreshAtAStoreAddressSurvivesAnotherCluster(t *testing.T) {
 		t.Errorf("the call has ended with %v; want %v", call.Err, ErrWrongCluster)
 	}
 }
+
+// The refresh is answered late, and its anchor hides a freeze that came before it. A leased reply from under the old anchor is overtaken by it.
+func TestLeasedReplyIsCheckedAgainstTheAnchorThatItsRequestHad(t *testing.T) {
+	s := begin(t)
+	s.pass(tolerance * driftDivisor * 3 / 4)
+	s.frozen = 10 * tolerance
+	s.cancel(s.call(1))
+	refresh := s.take()[0].Requests[1]
+	call := s.call(1)
+	leased := s.sentTo("primary")
+	s.issue(refresh, 200)
+	s.issue(leased, 201)
+	s.expect(call, 0)
+}

@@ -105,6 +105,7 @@ func TestThoseWhoMissedEveryChangeFindTheNewMembers(t *testing.T) {
 	call := idle.Call(99, 1, recoveryLimit)
 	s.Await(2*recoveryLimit, func() bool { return call.Ended })
 	s.expect(call.Outcome == history.Unknown, "the idle client did not find the store: %v", call.Call)
+	s.expect(slices.Contains(idle.process.(*clientShell).Store(), s.Leader().Address), "only a server that forwards has helped the idle client")
 }
 
 func TestMemberWithAnEmptyDiskRejoinsMembersThatItsCommandLineDoesNotName(t *testing.T) {

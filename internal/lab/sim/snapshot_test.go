@@ -111,7 +111,7 @@ func TestServerRestoredLongAfterItsLeaseRepeatsNothingToALeasedRequest(t *testin
 	side, taken := []*Machine{old}, s.now
 	deliver := s.Disturb([]*Machine{second}, side, Noise{Stall: true})
 	defer s.Cut([]*Machine{second}, s.Others(second, old))()
-	second.Call(2, 1, recoveryLimit)
+	unread := second.Call(2, 1, recoveryLimit)
 	old.process.(*restorable).taken = old.clock()
 	call := first.Call(2, 4096, recoveryLimit)
 	s.until("the original answers", func() bool { return call.Ended })
@@ -125,4 +125,5 @@ func TestServerRestoredLongAfterItsLeaseRepeatsNothingToALeasedRequest(t *testin
 	old.process.(*restorable).restore(true)
 	deliver()
 	s.Run(time.Second)
+	s.expect(!unread.Ended, "the client took a value from the restored server") // Whether that value is a repeat depends on the millisecond.
 }
