@@ -79,6 +79,14 @@ type buffers struct{ plain, sealed [wire.MaxDatagramBytes]byte }
 
 var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 
+// inbox is the memory in which one datagram is read and parsed.
+type inbox struct {
+	packet  [wire.MaxDatagramBytes]byte
+	replies []wire.Reply
+}
+
+var spareInboxes = sync.Pool{New: func() any { return new(inbox) }}
+
 // New returns a Conn. It sends nothing until Send is called.
 func New(config Config, handler Handler) (*Conn, error) {
 	life, end := context.WithCancel(context.Background())
@@ -197,23 +205,43 @@ func (c *Conn) sendAllDelayed() {
 	}
 }
 
-// read passes the socket's datagrams to the handler until Close. It drops any that is malformed or forged.
+// read passes the socket's datagrams to the handler until Close.
 func (c *Conn) read() {
-	packet := make([]byte, wire.MaxDatagramBytes)
-	var replies []wire.Reply
+	in := new(inbox)
 	for {
-		n, err := c.socket.Read(packet)
+		n, err := c.socket.Read(in.packet[:])
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err != nil {
-			continue
-		}
-		datagram, from := c.open(packet[:n])
-		replies, err = wire.ParseReplies(replies[:0], datagram)
 		if err == nil {
-			c.handler.ReceiveDatagram(from, replies)
+			c.deliver(in, n)
 		}
+	}
+}
+
+// Drain passes the datagrams that are waiting in the socket to the handler, on the caller's goroutine, up to a limit.
+func (c *Conn) Drain() {
+	if c.socket == nil {
+		return
+	}
+	in := spareInboxes.Get().(*inbox)
+	defer spareInboxes.Put(in)
+	for range udp.BatchSize {
+		n, found := c.socket.TryRead(in.packet[:])
+		if !found {
+			return
+		}
+		c.deliver(in, n)
+	}
+}
+
+// deliver passes a packet of n bytes to the handler, unless the packet is malformed or forged.
+func (c *Conn) deliver(in *inbox, n int) {
+	datagram, from := c.open(in.packet[:n])
+	var err error
+	in.replies, err = wire.ParseReplies(in.replies[:0], datagram)
+	if err == nil {
+		c.handler.ReceiveDatagram(from, in.replies)
 	}
 }
 

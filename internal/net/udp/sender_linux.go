@@ -72,6 +72,17 @@ func (s *sender) WriteTo(data []byte, peer netip.AddrPort) error {
 	return errno
 }
 
+// TryRead reads a packet if one is waiting. It may be called while another goroutine waits in Read.
+func (p *Polled) TryRead(packet []byte) (n int, found bool) {
+	p.mu.RLock() // Keeps Close from freeing the socket.
+	defer p.mu.RUnlock()
+	if p.fd < 0 {
+		return 0, false
+	}
+	n, err := unix.Read(p.owner, packet)
+	return n, err == nil
+}
+
 // send makes a system call on the sending socket. If that socket's buffer is full, it makes the call again on a spare.
 func (s *sender) send(call func(fd uintptr) (n, _ uintptr, errno unix.Errno)) (uintptr, unix.Errno) {
 	s.mu.RLock()

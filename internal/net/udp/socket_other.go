@@ -22,6 +22,9 @@ func (s *sender) sendFrom(conn *net.UDPConn) error {
 
 func (s *sender) stop() {}
 
+// TryRead finds nothing in this portable version, and leaves every packet to Read.
+func (p *Polled) TryRead([]byte) (n int, found bool) { return 0, false }
+
 type systemBatch struct{}
 
 // Listen binds one socket for all packets: only Linux can steer them among several.
