@@ -5,21 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/faulty"
 )
-
-// datagramReplies is a Handler that passes on the IDs of the replies in datagrams.
-type datagramReplies struct {
-	streamedReplies
-	ids chan wire.RequestID
-}
-
-func (d datagramReplies) ReceiveDatagram(_ trust.Role, replies []wire.Reply) { d.ids <- replies[0].ID }
 
 // Two zones have lost power. The kernel keeps the datagrams for their 40 servers while it waits for ARP, and charges them to the socket.
 func TestDeadNeighboursCostALiveServerNoRequestAndNoReply(t *testing.T) {
@@ -28,8 +19,8 @@ func TestDeadNeighboursCostALiveServerNoRequestAndNoReply(t *testing.T) {
 		return
 	}
 	live := assert.Must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.ParseIP(faulty.BridgeHost)}))
-	handler := datagramReplies{ids: make(chan wire.RequestID, 1)}
-	c := assert.Must(New(Config{}, handler))
+	replies := make(chan wire.RequestID, 1)
+	c := assert.Must(New(Config{}, onDatagram{receive: func(id wire.RequestID) { replies <- id }}))
 	defer c.Close()
 	deadline := time.Now().Add(10 * time.Second)
 	assert.NoError(live.SetReadDeadline(deadline))
@@ -39,16 +30,13 @@ func TestDeadNeighboursCostALiveServerNoRequestAndNoReply(t *testing.T) {
 		for _, to := range append(dead, live.LocalAddr().String()) {
 			c.Send(client.Send{To: ids.Address(to), Requests: []wire.Request{{ID: id, Tenant: 1, Count: 1}}, Datagram: true})
 		}
-		_, from, err := live.ReadFromUDPAddrPort(packet)
+		_, from, err := live.ReadFrom(packet)
 		if err != nil {
 			t.Fatalf("request %d did not reach the live server: %v", id, err)
 		}
-		var reply wire.ReplyEncoder
-		reply.Reset(packet)
-		reply.Add(&wire.Reply{ID: id, Verdict: wire.Parked}, wire.UsualRoom)
-		assert.Must(live.WriteToUDPAddrPort(reply.Finish(), from))
+		sendReply(live, from, id)
 		select {
-		case <-handler.ids:
+		case <-replies:
 		case <-time.After(time.Until(deadline)):
 			t.Fatalf("reply %d did not reach the client", id)
 		}

@@ -1,0 +1,33 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// The store is down, and the servers say so in datagrams, though slowly. Every client of the fleet is in the same position.
+func TestClientSeldomDialsWhileServersAnswerDatagrams(t *testing.T) {
+	s := begin(t)
+	s.call(1)
+	toServers, toStore := 0, 0
+	for range 40 {
+		sends := s.record(500*time.Millisecond, silence)
+		for _, send := range sends {
+			isServer := send.To != "store"
+			switch {
+			case send.Stream && isServer:
+				toServers++
+			case send.Stream:
+				toStore++
+			}
+			if isServer {
+				s.park(send.Requests[0], wire.NoLease)
+			}
+		}
+	}
+	if toServers > 0 || toStore == 0 || toStore > 12 {
+		t.Errorf("in 20 s the client dialled servers %d times, and the store %d times", toServers, toStore)
+	}
+}
