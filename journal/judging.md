@@ -100,7 +100,7 @@ A server used to wait 10 s after a failure, doubled by each further one within t
 
 - The first probation is now 0.6 s, and each failure within 30 s of the last probation's end makes it four times as long. A failure during a probation only restarts it. Otherwise a few seconds
   on a bad link, in which a server is revoked again and again, would cost it minutes (reasoned).
-- The balancer plans ten times a second while a server is coming back. Its handovers then begin no cooldown: with one, the first of seven servers to return was left with 44 groups, for a share of 33.
+- The balancer plans ten times a second while a server is coming back ([no longer](busy-recovery.md#load-returns-gradually)). Its handovers then begin no cooldown: with one, the first of seven servers to return was left with 44 groups, for a share of 33.
 - A server that is too weak for its share was deposed before it could report congestion, and was given the same share again, for ever. A second failure now lowers its capacity by a quarter.
 
 Three of nine servers are paused for 10 s, while all are 75% busy. Before, they had no groups for 11 s after their return, and p99 was still 48 ms at 13 s. Now they have their share after 1.2 s. p99 is under 50 ms
