@@ -29,8 +29,9 @@ type storeLink struct {
 	// members are the configured addresses at first. Later they are the view's members, in order, and after them the
 	// addresses that do not count toward a lease: a newcomer's, and any that the server has only been told of.
 	members       []*member
-	counted       []ids.Address // The view's members, or nil before the first view.
-	told          ids.ClusterID // The cluster that last told the server of addresses. Only that cluster is believed at them.
+	counted       []ids.Address      // The view's members, or nil before the first view.
+	told          ids.ClusterID      // The cluster that last told the server of addresses. Only that cluster is believed at them.
+	realStore     catalog.Membership // For which this server has left a second store, if it has. Every later view must include it.
 	upstream      *member
 	upstreamSince clock.Instant
 	began         clock.Instant // When the server sent its first renewal.
@@ -132,7 +133,7 @@ func (s *Server) handleMembership(from ids.Address, cluster ids.ClusterID, told 
 	case told.Updated.Before(own.Updated):
 		// No delta can take a view back, so the server forgets its view, as a new process would.
 		s.config.Log.Error("this server has followed a second store, started from old disks; registering anew with the real one", "members", told.Members)
-		s.view, l.counted, l.committed = catalog.NewView(), nil, ids.Position{}
+		s.view, l.counted, l.committed, l.realStore = catalog.NewView(), nil, ids.Position{}, *told
 		s.reincarnate()
 	}
 	known := slices.Clone(l.counted)

@@ -523,3 +523,18 @@ func TestLyingServerCannotCrowdOutOthersWithMadeUpIncarnations(t *testing.T) {
 	back := func(r *catalog.Server) bool { return r.State == catalog.Live && r.Revision > before }
 	s.expect(s.Await(recoveryLimit/2, func() bool { return len(s.Catalog().ServersWhere(back)) == len(honest) }), "a server cannot register")
 }
+
+// The second store stays cut off from the real one, and keeps offering its view to the server that has left it.
+func TestServerThatHasLeftASecondStoreDoesNotGoBackWhileTheRealOneRestarts(t *testing.T) {
+	s := newScenario(t)
+	second, server, heal := s.secondStore()
+	others := where(s.Members, func(m *Machine) bool { return !slices.Contains(second, m) })
+	each(others, (*Machine).Kill)
+	heal()
+	s.Cut(second, s.Others(second[0], second[1], server))
+	s.Cut([]*Machine{server}, slices.Concat(s.Clients, s.Servers))
+	server.Resume()
+	each(others, (*Machine).Start)
+	s.Run(time.Second)
+	s.served()
+}
