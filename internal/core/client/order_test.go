@@ -293,3 +293,25 @@ func TestLeasedReplyIsCheckedAgainstTheAnchorThatItsRequestHad(t *testing.T) {
 	s.issue(leased, 201)
 	s.expect(call, 0)
 }
+
+func TestAnotherClusterAtOneOfTheStoresAddressesFailsNoCallWhileTheRealStoreAnswers(t *testing.T) {
+	s := newFixture(t, Config{Store: []ids.Address{"real", "taken"}})
+	call := s.call(1)
+	answer := func(realIsUp bool) func(ids.Address, wire.Request) {
+		return func(to ids.Address, r wire.Request) {
+			if to == "taken" {
+				s.reply(r, wire.Reply{Verdict: wire.WrongCluster})
+			} else if realIsUp {
+				s.reply(r, wire.Reply{Verdict: wire.Refused, Reason: wire.NoPrimary})
+			}
+		}
+	}
+	s.live(10*time.Second, answer(true))
+	if call.Err != nil {
+		t.Fatalf("the call has ended with %v", call.Err)
+	}
+	s.live(10*time.Second, answer(false))
+	if !errors.Is(call.Err, ErrWrongCluster) {
+		t.Errorf("the call has ended with %v; want %v", call.Err, ErrWrongCluster)
+	}
+}
