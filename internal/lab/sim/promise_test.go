@@ -212,3 +212,23 @@ func TestOnlyServerIsServingAgainSoonAfterItRestartsOnALossyLink(t *testing.T) {
 	s.Servers[0].Start()
 	s.served()
 }
+
+// After a silence, a copy leaves only when the client has a token, so most replies come after their call's deadline.
+func TestCallerWithShortDeadlinesIsServedThroughAStandbyThatAnswersJustTooLate(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, func(setup *Setup) { setup.Seed += seed })
+			each(s.Clients, (*Machine).Kill)
+			client, standby := s.NewClient(), s.standby(2)
+			s.get(client, 2)
+			s.Disturb(s.machines, s.machines, Noise{Lag: 20 * ms})
+			s.Cut(where(s.Servers, func(m *Machine) bool { return m != standby }), s.Clients)
+			s.After(3*time.Second, s.Cut([]*Machine{standby}, s.Clients))
+			for end, call := s.now+3*time.Second+recoveryLimit, new(Call); !call.Ended || call.Outcome != history.Issued; {
+				s.expect(s.now < end, "not served")
+				call = client.Call(2, 1, 170*ms)
+				s.until("the call ends", func() bool { return call.Ended })
+			}
+		})
+	}
+}
