@@ -14,8 +14,8 @@ import (
 // group, and the store hands it over. One stall is no reason to do that, so two forwarded requests must
 // go unanswered: one that begins the silence, and a later one.
 //
-// A server outside the group claims it only if none of the group's servers answers, and only for a Go client, which has
-// tried those servers itself. Plain clients ask anyone, so for them one server with a bad link would claim every group.
+// A server outside the group claims it only for a Go client, which has tried the group's servers itself, and only if one
+// request has gone unserved for all that time, by the standbys too. Plain clients ask anyone, so for them one server with a bad link would claim every group.
 
 const (
 	// A standby claims when a primary has been silent for claimWait, and a request that arrives after that has no reply
@@ -89,14 +89,16 @@ func (s *Server) claimUnreachable() {
 			continue
 		}
 		asked := max(p.arrived, s.now.Add(-remoteLimit)) // A plain client's request may be kept for longer, and then counts anew.
-		answers := func(a ids.Address) bool { return s.forwarder.HasAnsweredSince(a, asked) }
-		lastResort := p.Acknowledge && !p.fromPeer && !slices.ContainsFunc(g.Members, answers)
-		if answers(g.Primary) || !slices.Contains(g.Members, s.config.Self) && !lastResort {
+		if s.forwarder.HasAnsweredSince(g.Primary, asked) {
 			continue
 		}
-		quiet := s.extendSilence(s.view.Servers[g.Primary], asked)
 		chance := max(lastChance, s.forwarder.Timeout(g.Primary))
-		if quiet.askedAgain != 0 && !max(quiet.askedAgain, quiet.since.Add(wait)).Within(chance, s.now) {
+		due := p.Acknowledge && !p.fromPeer && !p.arrived.Within(wait+chance, s.now)
+		if slices.Contains(g.Members, s.config.Self) {
+			quiet := s.extendSilence(s.view.Servers[g.Primary], asked)
+			due = quiet.askedAgain != 0 && !max(quiet.askedAgain, quiet.since.Add(wait)).Within(chance, s.now)
+		}
+		if due {
 			claims, claimed[g.ID] = append(claims, catalog.Claim{Group: g.ID, Epoch: g.Epoch}), true
 		}
 	}
