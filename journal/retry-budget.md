@@ -40,7 +40,7 @@ We aimed for 1,400 lines and missed. The sketch had 1,455, but lacked verified r
 | no timeout while earlier datagrams are being answered | Jitter's p99: 68 ms became 87. |
 | no timeout before the request has left | Normal after a zone returns: 6.5 s. |
 | the window of two | Failover where UDP is blocked: 38 ms became 99. Failover at 75% got better, 209 ms. |
-| slow retries behind a queue that overflows | Failover at 75%: 554 ms. With it, `TestOverloadOfManyQuietClientsEndsWhenALostZoneReturns` fails under 1 seed of 32; the old client failed under 3. |
+| slow retries behind a queue that overflows | Failover at 75%: 554 ms. |
 | the search | Blocked UDP is never found. But quiet clients are normal after 6.5 s and not 10, so the search is the cause of the last row above. |
 | a needed copy, or a full datagram, pays for the next; no gap after a full datagram | Nothing on the scoreboard. They were added for a lone server, late replies and calls too large to share, which `budget_test.go`, `search_test.go` and `load_test.go` cover. |
 | the store is not hurried while it only confirms primaries without leases | Nothing on the scoreboard, whose store has no limit at the peak. It came with the 2 s rule, and together they cut 42,000 requests to the store to 370. |
@@ -54,6 +54,10 @@ We aimed for 1,400 lines and missed. The sketch had 1,455, but lacked verified r
 - Sparing the search's probes, and its copies, brought quiet clients back in 9 s. We left that out: it takes three more conditions, each of which narrows the last resort.
 
 ## Not done
+
+**`TestOverloadOfManyQuietClientsEndsWhenALostZoneReturns` is marginal.** The old client failed it under 3 seeds of 32. The client of the tables above failed under 4 of 48, the default seed among them.
+Not giving a copy's token back while its primary is heard left 3 of 48, which is no cure, so we left it out.
+In the run that we looked at, some servers kept 23 to 25 of the 120 groups for seconds. A much longer gap after a loss left none of 48 failing, but took jitter's p99 to 211 ms.
 
 The search has a pace of its own, and takes no tokens: a turn in the budget's line can take 3 s, and a call may need several steps (reasoned). A client made `WithStreamsOnly` still has a stream to each process.
 The search can ask only servers that the client has known. A client that has gone to a relay's stream stays there until some datagram is answered, so it may keep the extra hop where only that server's UDP is blocked.
