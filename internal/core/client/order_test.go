@@ -311,6 +311,10 @@ func TestAnotherClusterAtOneOfTheStoresAddressesFailsNoCallWhileTheRealStoreAnsw
 		t.Fatalf("the call has ended with %v", call.Err)
 	}
 	s.live(10*time.Second, answer(false))
+	if call.Err != nil {
+		t.Fatalf("the real store may only be down, and the call has ended with %v", call.Err)
+	}
+	s.live(10*time.Second, func(_ ids.Address, r wire.Request) { s.reply(r, wire.Reply{Verdict: wire.WrongCluster}) })
 	if !errors.Is(call.Err, ErrWrongCluster) {
 		t.Errorf("the call has ended with %v; want %v", call.Err, ErrWrongCluster)
 	}

@@ -86,7 +86,7 @@ func (p *clientShell) flush(now clock.Instant) {
 			call.Outcome, call.First = history.Issued, uint64(done.First)
 		case errors.Is(done.Err, client.ErrUnknownTenant):
 			call.Outcome = history.Unknown
-		case errors.Is(done.Err, client.ErrWrongCluster) && m.memory.metOtherStore == w.now:
+		case errors.Is(done.Err, client.ErrWrongCluster) && m.memory.metOtherStore == w.now && !slices.ContainsFunc(p.Store(), w.isRealMember):
 			call.Outcome = history.Failed
 		default:
 			call.Outcome = history.Failed
@@ -111,6 +111,12 @@ func (p *clientShell) knownSince(members []*Machine) time.Duration {
 		}
 	}
 	return since
+}
+
+// isRealMember reports whether a member of the real store is running at an address.
+func (w *World) isRealMember(address ids.Address) bool {
+	m := w.at[address]
+	return slices.Contains(w.Members, m) && m.member() != nil && m.member().Catalog().Cluster == w.judge.lineage.cluster
 }
 
 func (p *clientShell) end(call *Call) {

@@ -126,6 +126,7 @@ func (m *Machine) judgeMemory(v *catalog.View, committed ids.Position) {
 	case m.stray:
 	case mem.elsewhere && now.settled != (ids.Position{}) && (v.Cluster != l.cluster || !l.holds(v.Membership.Since, now.settled)):
 		w.failf("changed store: %v had seen the change of members at %v settled, and now follows %v at %v", m, now.settled, v.Membership.Members, committed)
+	case mem.elsewhere && m.member() != nil && !m.member().Serving(): // It has only loaded an old disk.
 	case mem.elsewhere && !l.secondStore && !l.newCluster && v.Cluster == l.cluster:
 		w.failf("second store: %v follows %v at %v, which lacks a settled change", m, v.Membership.Members, committed)
 	case !mem.elsewhere && len(v.Membership.Unsaved) == 0:
