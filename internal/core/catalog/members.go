@@ -50,9 +50,9 @@ func (m *Membership) Follows(address ids.Address) bool {
 	return m.Has(address) || address != "" && (address == m.Joining || address == m.Leaving)
 }
 
-// settled returns the entry that made the last change which every member has saved, or zero if there is none. A change
+// Settled returns the entry that made the last change which every member has saved, or zero if there is none. A change
 // begins only when the one before it has settled.
-func (m *Membership) settled() ids.Position {
+func (m *Membership) Settled() ids.Position {
 	switch {
 	case m.Changes > 0 && len(m.Unsaved) == 0:
 		return m.Since
@@ -64,7 +64,7 @@ func (m *Membership) settled() ids.Position {
 
 // Includes reports whether m's history has every change that has settled in another membership of the same cluster.
 func (m *Membership) Includes(other *Membership) bool {
-	change := other.settled()
+	change := other.Settled()
 	forgotten := len(m.Earlier) == maxEarlier && change.Before(m.Earlier[0])
 	return change == ids.Position{} || change == m.Since || slices.Contains(m.Earlier, change) || forgotten
 }

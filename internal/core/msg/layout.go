@@ -34,6 +34,7 @@ func (r *Renew) layout(c *cursor) {
 	number(c, &r.Completed)
 	c.position(&r.View)
 	c.position(&r.Committed)
+	c.position(&r.Members)
 	c.flags(&r.Ready, &r.Follow, &r.Isolated, &r.Stopped, &r.Missed)
 }
 

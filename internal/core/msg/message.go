@@ -202,6 +202,8 @@ type Renew struct {
 	View ids.Position
 	// Committed is the latest committed entry that the sender has seen. A restart elects no leader that lacks it.
 	Committed ids.Position
+	// Members is the entry that made the membership in the sender's view. It shows up a server of a second store.
+	Members ids.Position
 
 	Ready  bool // The sender knows of nothing that keeps it from serving.
 	Follow bool // The receiver is the sender's upstream, and should send it deltas.

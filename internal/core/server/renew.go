@@ -201,7 +201,7 @@ func (s *Server) beginRound(early bool) {
 	s.store.roundWanted, s.store.began = false, cmp.Or(s.store.began, s.now)
 	s.store.isolated = !s.hearsMajority()
 	renew := msg.Renew{
-		Incarnation: s.current.incarnation, View: s.view.Changed, Committed: s.store.committed,
+		Incarnation: s.current.incarnation, View: s.view.Changed, Committed: s.store.committed, Members: s.view.Membership.Since,
 		Ready: s.readyToServe(), Isolated: s.store.isolated, Stopped: s.current.stopped,
 	}
 	if h := s.current.holder; h != nil {

@@ -115,6 +115,9 @@ func (m *Member) handleRenew(renew *renewal) {
 	}
 	arrived := min(renew.arrived, m.now) // The grant path may have read the clock after this event did.
 	c.committed = renew.Committed
+	if renew.Members.Before(m.latest.Settled()) {
+		c.committed = ids.Position{} // The server is far behind, or has followed a second store and may be unable to hear so.
+	}
 	if renew.Stopped && !c.stopped {
 		c.stopped, m.tickAt = true, min(m.tickAt, m.now) // The server's successors are waiting for this news.
 	}

@@ -78,7 +78,7 @@ var testedBugs = []bug{
 		caughtBy(simulator, "TestPrimaryThatMissedTwoChangesGetsNoLeaseFromTheOldMembers"),
 	plant("a newcomer's grant counts toward a lease", "core/server/renew.go",
 		"slices.Index(s.store.counted, from)", "slices.Index(s.store.members, m)").
-		and("core/server/renew.go", "return heard >= lease.Majority(len(members))", "return heard >= 1 || len(members) < 0").
+		and("core/server/renew.go", "return s.membersHeard() >= lease.Majority(len(s.store.voters()))", "return s.membersHeard() >= 1").
 		caughtBy(simulator, "TestNewcomersGrantMakesNoLease"),
 	plant("a change of members does not wait for the leases from before the last", "core/store/members.go",
 		"lease.GrantLength(m.longestLease())", "0").

@@ -299,6 +299,7 @@ func TestSecondStoresMemberAndServerReturnToTheRealOne(t *testing.T) {
 
 	// Nothing that the second store committed may keep the real one from restarting.
 	each(s.Members, (*Machine).Kill)
+	s.Run(time.Second) // The leases run out.
 	each(s.Members, (*Machine).Start)
 	s.served()
 }
@@ -336,6 +337,21 @@ func TestClusterSurvivesABlackoutJustAfterItHasFormed(t *testing.T) {
 	if err := w.Verdict(); err != nil {
 		t.Error(err)
 	}
+}
+
+// The server can be heard, but hears nothing, so nobody can tell it that it has followed a second store.
+func TestDeafServerOfASecondStoreIsNoWitnessAgainstTheRealOne(t *testing.T) {
+	s := newScenario(t)
+	members, server, heal := s.secondStore()
+	s.Disturb(s.Others(server), []*Machine{server}, Noise{Loss: 1})
+	heal()
+	s.Cut([]*Machine{server}, s.Clients)
+	s.until("the old disk has been replaced", func() bool { return members[1].drive.catalog().Owners[99] != 0 })
+	server.Resume()
+	each(s.Members, (*Machine).Kill)
+	s.Run(time.Second) // The leases run out.
+	each(s.Members, (*Machine).Start)
+	s.served()
 }
 
 // The thief names members of its own, in a change that seems to have settled long after anything that the store has seen.
