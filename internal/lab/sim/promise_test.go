@@ -226,7 +226,7 @@ func TestCallerWithShortDeadlinesIsServedThroughAStandbyThatAnswersJustTooLate(t
 			s.After(3*time.Second, s.Cut([]*Machine{standby}, s.Clients))
 			for end, call := s.now+3*time.Second+recoveryLimit, new(Call); !call.Ended || call.Outcome != history.Issued; {
 				s.expect(s.now < end, "not served")
-				call = client.Call(2, 1, 170*ms)
+				call = client.Call(2, 1, 130*ms)
 				s.until("the call ends", func() bool { return call.Ended })
 			}
 		})
