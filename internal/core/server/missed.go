@@ -17,7 +17,7 @@ import (
 type routineRounds struct {
 	pending  []routineRound // Oldest first.
 	missed   uint           // One bit for each member whose grant had not come when the latest round fell due.
-	failedAt clock.Instant  // When a round last fell due without a majority, or began with none in hearing.
+	failedAt clock.Instant  // When a round last fell due without a majority, or began with none in hearing, by more than one lost grant.
 }
 
 type routineRound struct {
@@ -44,7 +44,10 @@ func (s *Server) renewRoutinely() {
 	round := routineRound{round: h.Next() - 1, due: s.now.Add(lease.Timeout(s.current.asked))}
 	if s.store.isolated {
 		// The round asks for no grants, so it can miss none. To report it would make one short break look like a bad link.
-		round.granted, r.failedAt = math.MaxUint, s.now
+		round.granted = math.MaxUint
+		if s.membersHeard()+1 < lease.Majority(len(s.store.counted)) {
+			r.failedAt = s.now
+		}
 	}
 	r.pending = append(r.pending, round)
 }
