@@ -11,11 +11,9 @@ to one another. `internal/lab/sim/reach.go` asks that of every call of a seeded 
 
 - **The same machines throughout.** If any majority and any member would do at each moment, faults could always strike the machine that is about to serve, and no design could keep the promise.
 - **Each call has its own 10 s.** Counted from the healing alone, a primary that died at 9.9 s would break the promise. So that outages are timed from their start, most runs have a client that asks throughout.
-  The old, stricter check stays too: the calls after the healing are timed from the latest fault, except where UDP is blocked. There the second round may begin after 6.6 s, and a client
-  may give datagrams 5 s, so no build could pass. The first round begins at the healing in every run, and that is the one that the promise covers.
-- **The store cannot shed a member.** A server that the store drops from a group during a call still counts, unless it had been revoked, or an operator had drained it or chosen the group's members.
-  We first counted every former member. That failed 3 runs. In two (17 and 434, with every lease at 3 s) an operator had drained the server, which the promise does not cover. In the third (1671) the store had
-  replaced a revoked standby, which then returned as the only server that the client could reach. No client asks a server outside the group, so the guarantees list that as a known miss.
+  The old, stricter check stays too: the calls after the healing are timed from the latest fault, so a second round that begins after 6.6 s has only 3.4 s.
+- **The store cannot shed a member.** A server that leaves a group during a call still counts, whoever dropped it.
+- **A caller's retries are one wait.** In a quarter of the runs, callers repeat calls with deadlines of 0.1 to 1.2 s, and the judge times the series.
 - **Judge only when a call has waited.** Machines and links record when they were last mended, so a run pays almost nothing for the judge.
 
 Two conditions still stop the clock, because an answer could be wrong: the majority cannot vouch for the log, or a restart has suspended the tenant. The clauses for flapping servers,
@@ -23,7 +21,7 @@ changed groups and unformed clusters are gone, since the definition covers them.
 
 Random faults seldom spare the same machines for 10 s, so runs now draw more. One in a hundred leaves its last faults in place for one to five minutes. After the healing, four in ten
 are *besieged*: operators carry on, and faults go on against the other machines, aimed at each one that is elected or given a group. One in ten has sluggish links and disks.
-One in ten has UDP blocked between some machines, for which the simulator now runs the fallback on TCP.
+One in ten has UDP blocked between some machines, for which the simulator now runs the fallback on TCP. In nearly as many, some links of clients lose only TCP.
 
 Two planted bugs show the difference. The old judge caught neither in 2,000 seeds.
 
@@ -63,7 +61,7 @@ No run gave a duplicate or backward timestamp. Eight cores ran about 95 seeds a 
 - In 76018053, the one failure, a call for a tenant that does not exist got no "unknown tenant" in 10 s. Raft repeats neither a read's question to the leader nor the answer. Three reads in a row timed out on links that lost 2%,
   and the client also spent a second on each dead member. A member now repeats the question every 50 ms (`TestReadSurvivesALostMessage`).
 - In 75003450*, with UDP blocked, sluggish links and a 3 s lease, a healed server went unheard for 8 s. Later changes reshuffled the seed, but 381* (below) looks the same, and its cause is known.
-  Copies of old datagrams kept arriving after UDP had been blocked. The fallback takes any datagram as proof that UDP works, so renewals did not move to TCP. Seed 2612 at 5fb5230 missed in the same way. That is **not mended**: a datagram would have to show that it is recent.
+  Copies of old datagrams kept arriving after UDP had been blocked. The fallback takes any datagram as proof that UDP works, so renewals did not move to TCP. Seed 2612 at 5fb5230 missed in the same way. Frames now carry a serial: see below.
 - In 75000777*, one operator's `create` was not confirmed within 10 s while other commands poured in. We did not find out why. For a while the siege ended before that check, which hid the miss.
   The check is made during the siege again.
 
@@ -92,7 +90,7 @@ Those figures were not a test, and `TestServiceReturnsOnSlowLinksAndDisks` showe
 
 - At 150 ms, two members that returned from a blackout elected nobody, under one seed of four. We reasoned that their turns, 67 ms apart, were shorter than a message took, so that every term split the vote.
   A split now doubles the turns and a second one triples them, and twelve seeds pass.
-- At 400 ms a sync, the blackout took over 10 s under one seed of twelve. We did not mend that. The guarantees now claim 300 ms, and the test checks that.
+- At 400 ms a sync, the blackout took over 10 s under one seed of twelve. That is mended below.
 
 ## Successors that fail in turn
 
@@ -110,18 +108,44 @@ The store also bears the silence of a server that has not yet asked for a lease 
 
 Of 2,000 runs that all began with a lease of 3 s, nine in ten of them drawn for a siege, one then failed: seed 381*, which is no such chain. We did not run those seeds without the rules.
 
-**This shortens the chain, and does not make it impossible.** A server that has been healthy holds the whole lease, and the store cannot know which member will stay healthy.
-Seed 600024431 at e7674b8 missed under a lease of 0.86 s: two leaders were cut off during a restart, and then three primaries failed in turn. The guarantees list this as a known miss.
+That shortened the chain. Seed 600024431 at e7674b8 still missed under a lease of 0.86 s, so the rule has since been widened, below.
+
+## Hunting below the bar
+
+2027-01-05. **Problem:** one run in 7,000 missed, and a million runs were too dear to learn from. **Choice:** force a hard corner (a 3 s lease, a siege, sluggish links, no UDP),
+lower the bar to 7 to 9 s, and trace what comes near. **Deciding figure:** most runs near the bar showed a wait with no bound, and not a long chain. Tests are in `internal/lab/sim/promise_test.go`.
+
+| cause | rule now | evidence |
+|---|---|---|
+| Two busy servers with stuck views were left to the balancer, which needs their views | A stuck or stopped server is replaced, however busy | a test |
+| Late copies of datagrams passed for proof that UDP works | Only a datagram with a higher serial counts | a test |
+| A message sent once a second always just missed its copy on TCP (700005296) | A peer that answered the last notice gets the copy | a test |
+| A successor held a long lease too | Every server holds 1 s for 10 s after it knows of any failure. We had rejected that for fear of a cascade; but a failover after 1 s costs less than the stall that causes it (reasoned) | a test |
+| A server that kept failing took its groups back before any other could adopt them | After a second failure any live server may succeed it | a test |
+| The store dropped the one server that a client reached, and the primary was hidden from that server too | A server that a Go client asks as a last resort may claim the group | a test; 920005823 |
+| A restarted server waited for its old incarnation's silence, which counted only while some server stayed ready | A new process at the address is proof enough | a test |
+| A lossy leader's own entry made its log the only one that could win the restart | Raft's rule alone guards entries of the same restart | a test |
+| A server that had left a second store took that store's view again | It remembers the real membership | a test |
+| Commands outpaced slow disks, and the queue grew without end (222247 at d90de2f) | A queue that lasts 2 s is refused as busy | a test |
+| A restart's first election waited for syncs that nobody was making, and its end for a dead primary | Neither waits | at 400 ms a sync, 3 misses in 150 seeds became none |
+| A lossy server's isolated rounds counted as good, so 28% loss measured just at the threshold (`-sim.seed 201`) | They count as bad, and lost rounds add weight | at 90% loss, the 99th percentile of eviction fell from 7.2 to 6.0 s; at 15% loss everywhere, 8 runs of 200 depose a server, against 7 |
+| Under a bare majority one lost grant passed for congestion, so a claim waited 3 s | It takes two | at 2% loss, the slowest of 200 claims fell from 3.2 to 1.5 s |
+| A standby's answers came just after each deadline | Such an answer pays for the next copy | the slowest of 400 fell from 13.9 to 2.7 s |
+| A caller's pauses cost all but the first destination their turn for a token | The turn is kept | two seeds |
+| A lost vote on the time began a second wait for the servers' clocks | The last decision stands for 5 s more | two seeds |
+
+Seed 700040750 at d90de2f was a call of the second round, which had waited only 3.4 s, while a standby with a one-way link claimed the group from a healthy primary.
+
+Two things that we reasoned about and left. A member that starts during a restart cannot join until the era opens, so losing the leader just then costs a second restart. And a member that
+goes on granting until it enters a restart makes the wait for the longest lease begin 2 s late.
 
 ## The latest hunts
 
-We aim at a million fresh seeds without a miss, and are not there. No seed in either hunt gave a wrong timestamp.
-
-| commit | seeds | misses of the 10 s |
+| build | seeds | misses of the 10 s |
 |---|---|---|
-| f8d728e, when the judge still had its three late exceptions and the members never changed | 148,294 from 500000000 | 1 |
 | b63e939 | 52,588 from 700000000 | 5 |
+| while the rules above were being added | 18,569 from 910000000, 920000000 and 930000000 | 2, both mended |
+| e63c290, with every run forced into a siege under a 3 s lease, on sluggish links and disks | 6,000 | 3 |
 
-- In 700008734 the balancer replaced a standby, and so dropped from the group the only server that the client could reach.
-- In 700005296 a server started after nine changes of members, and never registered. We think that it could reach none of the addresses on its command line.
-- 700014685, 700033853 and 700040750 are not traced.
+About one run in 200 draws that corner. One of its runs also sent a timestamp back, by three faults that the guarantees now list: a restart followed a clock
+that was a day fast and that it could not outvote, and then an old disk made a second restart forget the first.

@@ -30,10 +30,10 @@ type routineRound struct {
 func (s *Server) renewRoutinely() {
 	h, r := s.current.holder, &s.current.rounds
 	for len(r.pending) > 0 && s.now >= r.pending[0].due {
+		before := r.granters(len(s.store.counted))
 		r.missed, r.pending = ^r.pending[0].granted, r.pending[1:]
-		members := len(s.store.counted)
-		granted := bits.OnesCount(^r.missed & (1<<members - 1))
-		if granted < lease.Majority(members) && granted+1 < s.membersHeard() { // While a bare majority is up, one lost packet means nothing.
+		// While only a bare majority grants, one lost packet fails a round, and means nothing.
+		if granted := r.granters(len(s.store.counted)); granted < lease.Majority(len(s.store.counted)) && (granted == 0 || granted+1 < before) {
 			r.failedAt = s.now
 		}
 	}
@@ -61,3 +61,8 @@ func (r *routineRounds) noteGrant(member int, round lease.Round) {
 }
 
 func (r *routineRounds) missedBy(member int) bool { return r.missed&(1<<member) != 0 }
+
+// granters counts the members whose grants had come when the latest round fell due.
+func (r *routineRounds) granters(members int) int {
+	return bits.OnesCount(^r.missed & (1<<members - 1))
+}
