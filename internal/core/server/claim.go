@@ -89,16 +89,16 @@ func (s *Server) claimUnreachable() {
 			continue
 		}
 		asked := max(p.arrived, s.now.Add(-remoteLimit)) // A plain client's request may be kept for longer, and then counts anew.
-		if s.forwarder.HasAnsweredSince(g.Primary, asked) {
+		standby := slices.Contains(g.Members, s.config.Self)
+		if s.forwarder.HasAnsweredSince(g.Primary, asked) || !standby && (!p.Acknowledge || p.fromPeer) {
 			continue
 		}
-		chance := max(lastChance, s.forwarder.Timeout(g.Primary))
-		due := p.Acknowledge && !p.fromPeer && !p.arrived.Within(wait+chance, s.now)
-		if slices.Contains(g.Members, s.config.Self) {
-			quiet := s.extendSilence(s.view.Servers[g.Primary], asked)
-			due = quiet.askedAgain != 0 && !max(quiet.askedAgain, quiet.since.Add(wait)).Within(chance, s.now)
+		quiet := s.extendSilence(s.view.Servers[g.Primary], asked)
+		chance, lastAsked := max(lastChance, s.forwarder.Timeout(g.Primary)), quiet.askedAgain
+		if !standby {
+			lastAsked = p.arrived.Add(wait)
 		}
-		if due {
+		if lastAsked != 0 && s.now.Sub(max(lastAsked, quiet.since.Add(wait))) >= chance {
 			claims, claimed[g.ID] = append(claims, catalog.Claim{Group: g.ID, Epoch: g.Epoch}), true
 		}
 	}
