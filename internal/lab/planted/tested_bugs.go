@@ -150,7 +150,8 @@ var testedBugs = []bug{
 		"\tthen.tolerance = reply.Tolerance\n", "").and("core/client/anchor.go", "\ta.tolerance = reply.Tolerance\n", "").
 		caughtBy("internal/core/client", ownTolerance).caughtBy("internal/lab/sim", briefFreeze),
 	plant("a client checks a reply against an anchor that was set after its request left", "core/client/anchor.go",
-		"then := g.anchor", "then := *a").caughtBy("internal/core/client", "TestLeasedReplyIsCheckedAgainstTheAnchorThatItsRequestHad"),
+		"then := g.anchor", "then := *a").caughtBy(simulator, "TestLeasedReplyIsNotCheckedAgainstALaterAnchor").
+		caughtBy("internal/core/client", "TestLeasedReplyIsCheckedAgainstTheAnchorThatItsRequestHad"),
 	plant("an anchor takes the client's clock at the reply, not at the request", "core/client/anchor.go",
 		"ours: g.sent,", "ours: now,").
 		caughtBy("internal/core/client", "TestSlowConfirmedReplyHidesNoFreeze").caughtBy(simulator, "TestFreezeWhileAnAnchorIsOnItsWayFoolsNoClient"),

@@ -198,13 +198,14 @@ func TestLeasedReplyIsNotCheckedAgainstALaterAnchor(t *testing.T) {
 	defer s.Cut(toFooled, s.Others(fooled, old))()
 	defer s.Cut([]*Machine{witness}, primary)()
 
-	// A stall that the rest of the cluster does not notice makes the primary's lease long for one round.
+	// A stall that the rest of the cluster does not notice makes the primary's lease long for 0.4 s.
 	rest := s.Others(append(slices.Clone(s.Clients), old)...)
 	each(rest, (*Machine).Freeze)
 	old.Pause()
 	s.Run(400 * ms)
 	each(append(rest, old), (*Machine).Resume)
 	s.until("the lease is long", func() bool { return leaseOf(old) == lease.AdaptiveCap })
+	s.Run(380 * ms) // The last round that asks for a long lease has just been granted.
 
 	// The first freeze uses up the long lease. The store stalls for a part of it, and so suspects nothing.
 	old.Freeze()
@@ -225,7 +226,7 @@ func TestLeasedReplyIsNotCheckedAgainstALaterAnchor(t *testing.T) {
 		asked = asked || m != nil && m.Renew != nil && m.Renew.Length == lease.Min
 		return false
 	}})
-	s.until("it asks for a short lease", func() bool { return asked })
+	s.expect(s.Await(50*ms, func() bool { return asked }), "the next round did not ask for a short lease, so the scenario has missed its point")
 	defer s.Disturb(primary, s.Others(old, fooled), Noise{Loss: 1})()
 	defer s.Disturb(s.Members, primary, Noise{Loss: 1})()
 	old.Freeze()
