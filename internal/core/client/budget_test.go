@@ -31,19 +31,33 @@ func congested(t *testing.T) *fixture {
 func TestLossesAndLateRepliesHoldBackRetriesAndCopiesEverywhere(t *testing.T) {
 	s := congested(t)
 	s.call(2)
-	if sent := s.live(400*ms, silence); sent.datagrams > 3 {
-		t.Errorf("sent %d datagrams for one call; want the first, and one for each 200 ms", sent.datagrams)
+	if sent := s.live(400*ms, silence); sent.datagrams > 2 {
+		t.Errorf("sent %d datagrams for one call; want the first, and one retry at most", sent.datagrams)
 	}
-	s.pass(2 * time.Second)
+	s.pass(time.Second)
 	s.sentTo("standby")
 }
 
 func TestDelayWithoutLossHoldsBackNoCopy(t *testing.T) {
-	s := begin(t)
-	s.know(2, "other", "standby")
-	s.serveAfter(40*ms, false)
+	for measured, limit := range map[bool]time.Duration{true: 50 * ms, false: 150 * ms} { // Each try at an unmeasured primary takes over 50 ms.
+		s := begin(t)
+		s.know(2, "other", "standby")
+		if measured {
+			s.call(2)
+			s.issue(s.sentTo("other"), 200)
+		}
+		s.serveAfter(40*ms, false)
+		s.call(2)
+		s.pass(limit)
+		s.sentTo("standby")
+	}
+}
+
+func TestTwoIdleSecondsEndTheThrift(t *testing.T) {
+	s := congested(t)
+	s.pass(2*time.Second + ms)
 	s.call(2)
-	s.pass(250 * ms) // Nothing is known of the way to this primary, so each try takes over 50 ms.
+	s.pass(150 * ms)
 	s.sentTo("standby")
 }
 
@@ -93,11 +107,11 @@ func TestTenantsThatWaitThroughAnOutageRunNoTimers(t *testing.T) {
 }
 
 func TestBacklogOfAnOutageLeavesOnceAndAtThePaceOfTheReplies(t *testing.T) {
-	for _, roundTrip := range []time.Duration{ms, 40 * ms} {
+	for roundTrip, mostRequests := range map[time.Duration]int{ms: 2300, 40 * ms: 2300, 150 * ms: 2800} {
 		s, requests := afterOutage(t), 0
 		for began := s.at; s.waiting > 0; {
-			if s.at.Sub(began) > 3*time.Second {
-				t.Fatalf("with a round trip of %v, %d calls still wait after 3 s", roundTrip, s.waiting)
+			if s.at.Sub(began) > 2*time.Second {
+				t.Fatalf("with a round trip of %v, %d calls still wait after 2 s", roundTrip, s.waiting)
 			}
 			sent := s.take()
 			s.pass(roundTrip)
@@ -108,7 +122,7 @@ func TestBacklogOfAnOutageLeavesOnceAndAtThePaceOfTheReplies(t *testing.T) {
 				}
 			}
 		}
-		if requests > backlog*5/4 || s.mostSent > 16 {
+		if requests > mostRequests || s.mostSent > 8 {
 			t.Errorf("with a round trip of %v, %d tenants sent %d requests, and up to %d datagrams at once", roundTrip, backlog, requests, s.mostSent)
 		}
 	}
@@ -130,12 +144,41 @@ func TestStandbysAreAskedAfterAnOutageFromWhichAZoneDoesNotReturn(t *testing.T) 
 	for i := range fleet / 3 {
 		dead[server(i)] = true
 	}
-	s.live(7*time.Second, func(to ids.Address, r wire.Request) {
+	s.live(3*time.Second, func(to ids.Address, r wire.Request) {
 		if !dead[to] && to != "store" {
 			s.forward(r, 200)
 		}
 	})
 	s.expectAllServed()
+}
+
+// Each tenant has three servers of its own, as in a large fleet, and only one of its standbys returns.
+func TestStandbysAreAskedAfterAnOutageThoughNoPrimaryReplies(t *testing.T) {
+	s := begin(t)
+	for i := 2; i < 42; i++ {
+		s.know(ids.TenantID(i), server(100+i), server(i), server(200+i))
+		s.call(ids.TenantID(i))
+	}
+	s.live(2*time.Second, func(_ ids.Address, r wire.Request) { s.park(r, wire.NoLease) })
+	s.live(3*time.Second, func(to ids.Address, r wire.Request) {
+		if to == server(int(r.Tenant)) {
+			s.forward(r, 200)
+		}
+	})
+	s.expectAllServed()
+}
+
+func TestOneLapsedLeaseSlowsNoLaterFailover(t *testing.T) {
+	s := begin(t)
+	call := s.call(1)
+	s.park(s.sentTo("primary"), wire.NoLease)
+	s.cancel(call)
+	s.pass(time.Second)
+	s.call(1)
+	s.live(10*ms, s.serveAll)
+	s.call(1)
+	s.pass(100 * ms)
+	s.sentTo("standby")
 }
 
 func TestOneServerOfSixtyThatReturnsIsFoundInTime(t *testing.T) {

@@ -105,7 +105,7 @@ func TestZoneThatReturnsTakesItsLoadBackGradually(t *testing.T) {
 	for i, m := range zone {
 		s.After(time.Duration(i)*100*ms, m.Resume) // The first to return must not be left with more than its share.
 	}
-	for second, before := 1, 0; second <= 6; second++ {
+	for second, before := 1, 0; second <= 5; second++ {
 		s.Run(time.Second)
 		led := 0
 		for _, m := range zone {
