@@ -147,5 +147,6 @@ goes on granting until it enters a restart makes the wait for the longest lease 
 | while the rules above were being added | 18,569 from 910000000, 920000000 and 930000000 | 2, both mended |
 | e63c290, with every run forced into a siege under a 3 s lease, on sluggish links and disks | 6,000 | 3 |
 
-About one run in 200 draws that corner. One of its runs also sent a timestamp back, by three faults that the guarantees now list: a restart followed a clock
+About one run in 200 draws that corner. In its misses, a restart, a failing or hidden primary and, in two, a backlog of large calls or of 200 tenants each took a few seconds.
+One of its runs also sent a timestamp back, by three faults that the guarantees now list: a restart followed a clock
 that was a day fast and that it could not outvote, and then an old disk made a second restart forget the first.
