@@ -252,7 +252,7 @@ func (mem *memory) at(time time.Duration) recall {
 // noteAnswer records that a machine has answered a client or a forwarder. The answer may be one that it passes on.
 func (m *Machine) noteAnswer(to *Machine, cluster ids.ClusterID) {
 	to.secondAnswered = max(to.secondAnswered, m.secondAnswered)
-	if m.memory.elsewhere && cluster == m.world.judge.lineage.cluster {
+	if l := &m.world.judge.lineage; l.secondStore && m.memory.elsewhere && cluster == l.cluster {
 		to.secondAnswered = m.world.now
 	}
 }
