@@ -334,7 +334,20 @@ Of 5,000 more on a later build, two missed the 10 s, and one failed a member tha
 | An empty member may exit if its peers have other `--peers` | **Against promise 8**, in 15 of 3,000 runs. The member now waits, and the excuse is gone |
 | A restart that lost a change of members needs both majorities | No guarantee says so, and none of 8,000 seeds needed it. It is gone |
 | A server's freeze becomes a pause if a client's could hide it | The guarantees except that. It spares 129 of 952 freezes under leased requests, and clients now freeze too |
-| A returning server gets its load in 2 s, not 1, and a zone in 6 s, not 2 | Looser on purpose, with a new bound on the pace. No promise rests on either |
+| A returning server gets its load in 2 s, not 1, and a zone in 5 s, not 2 | Looser on purpose, with a new bound on the pace. No promise rests on either |
 | The load's deadlines round up by 2%; `test.sh` allows 45 minutes | The 10 s are judged from recorded waits, so they are unchanged |
 | `FuzzClient` lets an idle client verify for 5 s | Needed: one seed takes 4.85 s. Beyond its 400 seeds, 7 of 12,000 fail, and 9 did before |
 | `disks.pml` has two rules in place of four | It follows the new restart, with the same judge. `as_committed` is kept, but no longer shown to be needed |
+
+## The tests that changed with the retry budget
+
+2027-01-05. Another independent check read the changes from 330546d on. After its fixes 2,000 fresh seeds passed. The test of a cut-off client fails on d90de2f, with 85 dials in 10 s where 20 are allowed.
+
+| change to a test | verdict |
+|---|---|
+| The judge's excuses for a dropped standby, and for blocked UDP | Gone, and nothing stands in for them. On slow links, a caller with short deadlines is given 200 ms more for each try |
+| A member that has only loaded an old disk is no second store | Right, since its election is still judged. But its answers could have spared a client's calls; they no longer do |
+| The story of a later anchor | It had **stopped catching its bug** when the lease began to stay long after an outage. It gives a backward timestamp again, under 8 seeds of 8 |
+| The client's [replaced tests](retry-budget.md#tests-that-pinned-old-rules) | Several limits were **looser than needed**, and three scenarios were lost. Those are restored, and the limits are close to what the client does |
+| What the new client cannot meet | Under congestion it sends two datagrams in 400 ms, not one, and stays thrifty for 2 idle seconds, not 1. It asks an unmeasured primary's standby after 140 ms, not 100. It dials after 1 s of silence, not 5, and at first 125 ms apart, not 500. With replies of 150 ms, the old test's backlog of 40 tenants takes 103 datagrams, not 40 |
+| A stalled server has 2 s to get its load back | Needed: 1.6 s fails under 5 seeds of 12 |

@@ -75,7 +75,7 @@ The balancer planned ten times a second for a returning server, waived its coold
 | gradual, and no balancing while a third of the servers are congested | | 75, 71 |
 
 With a later draft of the client, at 79% busy, gradual gave 65 and 44. We did not ship the last row's rule: one run does not show a clear gain, and it would keep relief from the overloaded servers that need it most.
-A server already gets nothing until it has been free of trouble for 0.5 s. The price is that one zone of a fleet of 21 servers has its share within 6 s, not 2.
+A server already gets nothing until it has been free of trouble for 0.5 s. The price is that one zone of a fleet of 21 servers has its share within 5 s, not 2.
 
 ## Two things that a review saw
 

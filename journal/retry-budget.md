@@ -69,19 +69,18 @@ These were changed or replaced, all in `internal/core/client`.
 
 | was | what it protected is now in |
 |---|---|
-| `QueueAtOneServerHoldsBackRetriesAndCopiesAtAll` (one datagram in 400 ms) | `LossesAndLateRepliesHoldBackRetriesAndCopiesEverywhere` (three) |
-| `DelayWithoutLossHoldsBackNoCopy` (100 ms) | the same name, with 250 ms for a primary never measured; the scoreboard's jitter |
+| `QueueAtOneServerHoldsBackRetriesAndCopiesAtAll` (one datagram in 400 ms) | `LossesAndLateRepliesHoldBackRetriesAndCopiesEverywhere` (two) |
+| `DelayWithoutLossHoldsBackNoCopy` (100 ms) | the same name, with 150 ms for a primary never measured; the scoreboard's jitter |
 | `CopyRidesWithAnotherCallUnderCongestion` | nothing: the ride is gone. The simulator's quiet fleets cover overload |
-| `CongestionIsForgottenAfterPromptRepliesOrAnIdleSecond` | `PromptRepliesEndTheThrift`, `QueueOfLongAgoDoesNotHoldUpAFailover` |
+| `CongestionIsForgottenAfterPromptRepliesOrAnIdleSecond` | `PromptRepliesEndTheThrift`, `TwoIdleSecondsEndTheThrift`, `QueueOfLongAgoDoesNotHoldUpAFailover` |
 | `LapsedLeaseIsCongestionOnlyTogetherWithLoss` | `PrimaryWithoutALeaseBringsInAStandbyAtOnce`; the lossy half is gone |
-| `BacklogOfAnOutageLeavesAtThePaceOfTheReplies`, `LateRepliesAfterAnOutageBringNoRetriesOrCopies`, `RecoveryLastsForAsLongAsRepliesAreLate` | `BacklogOfAnOutageLeavesOnceAndAtThePaceOfTheReplies`: 2,000 tenants, replies after 1 and 40 ms (it was 150), and up to a quarter more requests |
-| `OneLapsedLeaseBeginsNoRecovery` | `FailoverJustAfterAnOutageIsAsQuickAsAnyOther` |
-| `StandbysAreAskedAfterAnOutageThoughNoPrimaryReplies` (3 s, 40 tenants) | `StandbysAreAskedAfterAnOutageFromWhichAZoneDoesNotReturn`, `OneServerOfSixtyThatReturnsIsFoundInTime` (7 s, 2,000) |
+| `BacklogOfAnOutageLeavesAtThePaceOfTheReplies`, `LateRepliesAfterAnOutageBringNoRetriesOrCopies`, `RecoveryLastsForAsLongAsRepliesAreLate` | `BacklogOfAnOutageLeavesOnceAndAtThePaceOfTheReplies`: 2,000 tenants, up to 15% more requests, or 40% if replies take 150 ms |
+| `OneLapsedLeaseBeginsNoRecovery` | `OneLapsedLeaseSlowsNoLaterFailover`, `FailoverJustAfterAnOutageIsAsQuickAsAnyOther` |
 | `OutageMakesAClientTryOneStreamAtATimeAndEachPeerInTurn` | `SearchDialsEachOfTheRoutesServersAndThenTheStore`, `CutOffClientDialsOnlyTwiceASecondAndOnlySilentProcesses`; the first dials are closer together |
 | `AnOverloadedServersClientsDoNotRushToDialIt` (5 s) | `ClientDialsNobodyInAShortSilenceOrWhileAStandbyAnswers` (1 s, or 5 s while a standby answers) |
 | `WhichStreamedRepliesBringAStreamToOtherServers` | `WhereUDPIsBlockedOneStreamServesEveryTenantUntilItFails`, `OnlyAFreshDatagramShowsThatUDPWorks` |
 | `SilentStoreCastsDoubtOnTheTicketBeforeAStreamIsTried` | `SilentStoreCastsDoubtOnTheTicket`; a stream is now tried by then |
-| `GapGrowsWithTheQueue`, `CallsGatherOnlyWhileRequestsStandInAQueue` | the same names, with the new gap; "about 55 ms" became "calls gather" |
+| `GapGrowsWithTheQueue`, `CallsGatherOnlyWhileRequestsStandInAQueue` | the same names, with the new gap; "about 55 ms" became 93 |
 | `TenantsThatFindOneGroupDoNotAskAgainForEachOther` | the same name; it allows for the one request that verifies an address |
 
 Five more only set or read other fields of the core: `EachEventDoesBoundedWork…`, `ClientLeavesAMemberThatRefuses…`, `BacklogIsNotHeldBack…`, `SilentPrimaryIsDialled…`, and the fuzzer's check of an idle client.
