@@ -2,7 +2,7 @@
 
 2027-01-05. When the two members of a bare majority disagree about the time, [servers' clocks decide](store-time.md). A restart believed any one server
 whose host name was not a member's. In Kubernetes every pod has its own name, so a review had a server vouch for its own machine's wrong clock:
-timestamps went **24 h ahead, or 52 s back**. Now most servers must agree, and names play no part. If they do not within 4 s, a restart takes the faster clock.
+timestamps went **24 h ahead, or 52 s back**. Now most servers must agree, and names play no part. If they do not, a restart waits for as long as the clocks differ; [the last section](#waiting-the-doubt-out) replaces the 4 s described below.
 
 **What cannot be known.** Take a slow member, a fast member, and one server that agrees with the slow one. Either the fast clock is wrong, or the slow machine was reverted
 with that server on it. The two look the same. So with one server, a restart must risk going back, or risk a drag, or wait. The first is never allowed.
@@ -32,3 +32,14 @@ which is the very case; it now takes two servers. The old bug, planted, is caugh
 
 In 3,000 runs with extra faults of clocks and no excuse in the judge, made before the second miss was mended, the old rule dragged timestamps 6 times and the new one 7 times. So the new rule does not make drags rarer.
 What it gains is that no minority of servers can send timestamps back. With the excuse, the judge allowed a fast member's lead in 186 of 6,000 such runs, so it was wider than it need be. It now applies only to the member that leads the restart.
+
+## Waiting the doubt out
+
+"It never goes back" was wrong. A forced search of the simulator found a restart that followed a clock a day fast, and a second restart, from an old disk, that
+knew nothing of the first. Timestamps went back a day. No rule can both follow an unverified clock and survive that, so a restart no longer follows one.
+
+It waits instead, as Spanner's commit wait does. If two clocks differ by D and nothing has been issued for D, then the slower clock has passed all that the faster
+can have allowed, whichever is right. That needs no timer, and it removed the 4 s, a field of the heartbeat, and two exceptions: the drag for good, and this reversal.
+
+**What got worse.** With one server and a clock that is a day wrong, service used to return in 10 s, and now waits for an operator or more servers. The 10 s are not owed
+in that case, and the judge says so (`tellsTime`). Clocks 5 s apart still meet them. Two scenarios that used a day now use seconds, one with a tied vote now waits, and two new ones keep the larger errors.

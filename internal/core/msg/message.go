@@ -134,8 +134,6 @@ type Heartbeat struct {
 	// recent.
 	Echoes []Origin        `cbor:"3,keyasint,omitempty"`
 	Wall   stamp.Timestamp `cbor:"4,keyasint"` // The sender's wall clock.
-	// HearsServer says that some server has lately sent the sender a renewal.
-	HearsServer bool `cbor:"17,keyasint,omitempty"`
 
 	Proven    bool         `cbor:"5,keyasint,omitempty"` // The sender has joined or restarted the store since it last started.
 	CanCommit bool         `cbor:"6,keyasint,omitempty"` // The sender has a leader, and entries are being committed.

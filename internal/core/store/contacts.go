@@ -26,7 +26,7 @@ const (
 // contacts are the server incarnations that renew with this member, or that the catalog says should.
 type contacts struct {
 	sharedTrouble clock.Instant // When two servers last had many bad renewals at once; see health.go.
-	renewed       clock.Instant // When any server last sent a renewal; see time.go.
+	renewed       clock.Instant // When any server last sent a renewal.
 	renewingSince clock.Instant // Since when renewals have come with no long break; see vacant.go.
 
 	byIncarnation map[ids.Incarnation]*contact

@@ -71,8 +71,9 @@ func (m *Member) restartIfStuck() {
 		return
 	}
 	m.start.stuckSince = cmp.Or(m.start.stuckSince, m.now)
-	if m.now.Sub(m.start.stuckSince) >= wait && m.needsNewcomers(inRaft) && m.latestTime() != 0 {
-		m.restart()
+	latest, doubt := m.latestTime()
+	if m.now.Sub(m.start.stuckSince)-doubt >= wait && m.needsNewcomers(inRaft) {
+		m.restart(latest)
 	}
 }
 
@@ -102,10 +103,10 @@ func (m *Member) mayForm() bool {
 }
 
 // restart enters Raft with this member's own disk, under the first term of a new era.
-func (m *Member) restart() {
+func (m *Member) restart(latest stamp.Timestamp) {
 	// Lost entries may have had terms that no reachable member has seen. An era taken from the clock is above those
 	// terms too.
-	era := ids.Era(m.latestTime() / eraGrain)
+	era := ids.Era(latest / eraGrain)
 	for _, p := range m.peers {
 		era = max(era, ids.EraOf(p.heartbeat.Term)+1)
 	}
@@ -240,11 +241,12 @@ func (m *Member) openEra() {
 	if !d.sawEveryLog {
 		wait = lease.GrantLength(lease.Max) // Lost entries may have registered a lease of any length.
 	}
+	_, doubt := m.latestTime() // Nothing may have been issued within it: see time.go.
 	members := &m.catalog.Membership
 	released := 0
 	for _, address := range members.Members {
 		p := m.peerAt(address)
-		if ids.EraOf(p.heartbeat.Term) == era && p.heartbeat.SinceLastGrant >= wait && m.agrees(p) {
+		if ids.EraOf(p.heartbeat.Term) == era && p.heartbeat.SinceLastGrant-doubt >= wait && m.agrees(p) {
 			released++
 		}
 	}

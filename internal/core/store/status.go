@@ -99,6 +99,7 @@ func (m *Member) Serving() bool { return m.serving() }
 // Ready returns nil if this member is serving and knows of a leader, or else an error that says what it is waiting
 // for.
 func (m *Member) Ready() error {
+	_, doubt := m.latestTime()
 	switch {
 	case m.Outsider():
 		return m.outsiderError()
@@ -106,8 +107,8 @@ func (m *Member) Ready() error {
 		return fmt.Errorf("this member grants no leases, because it hears a second store of its cluster: %s", describe(m.Witnesses()))
 	case !m.serving() && len(m.committingPeers()) == 0 && len(m.Witnesses()) > 0:
 		return fmt.Errorf("the store waits, because it lacks what running processes remember: %s", describe(m.Witnesses()))
-	case !m.serving() && m.clocksDisagree() && m.latestTime() == 0:
-		return errors.New("the store must restart, a member is missing, and the others' clocks disagree: it waits for the servers' clocks to decide")
+	case !m.serving() && doubt > 0:
+		return fmt.Errorf("the store must restart, a member is missing, and the others' clocks disagree: it waits %v, unless most servers' clocks decide or the wrong clock is put right", doubt.Round(time.Second))
 	case !m.start.proven:
 		return fmt.Errorf("this member is not proven yet: %s", m.joinWait())
 	case !m.serving():

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -23,16 +22,13 @@ import (
 // While too few servers answer, the time stays uncertain:
 //
 //	ordinary entries     take the earliest time that it can be. A time that is too late would drag timestamps ahead for good.
-//	restart and restore  bound lost entries by the clock, so a time that is too early would send timestamps back.
-//	                     They wait serverClockWait for more servers, and then take the latest time that it can be.
+//	a restart            bounds lost entries by the clock, so a time that is too early would send timestamps back. It cannot
+//	                     take the faster clock either, since a later restart may forget that it did. So it waits for as long
+//	                     as the two clocks differ: by then the slower one has passed all that the faster can have allowed.
+//	a restore            waits until the time is certain.
 
-const (
-	// wallTimeout is how long a reading of another machine's wall clock is extrapolated.
-	wallTimeout = 5 * time.Second
-	// serverClockWait runs from when a server is first heard, since no tenant can be served before that. It must leave
-	// enough of the promised 10 s for the restart itself.
-	serverClockWait = 2 * absentWait
-)
+// wallTimeout is how long a reading of another machine's wall clock is extrapolated.
+const wallTimeout = 5 * time.Second
 
 // wallReading is what another machine's wall clock read at one moment of this member's monotonic clock.
 type wallReading struct {
@@ -50,8 +46,7 @@ func (r wallReading) extrapolate(now clock.Instant) stamp.Timestamp {
 
 // serverClocks sums up the servers' wall clocks, as of the last tick. It is empty while the members' clocks agree.
 type serverClocks struct {
-	least, most    wallReading   // The bounds on their median. Both are missing unless most servers have answered lately.
-	uncertainSince clock.Instant // Since when a server has been running, and most have not agreed on the time.
+	least, most wallReading // The bounds on their median. Both are missing unless most servers have answered lately.
 }
 
 // medianBounds returns the least and the most that the median of some clocks can be, given the readings of those that
@@ -89,7 +84,7 @@ func (m *Member) timeBounds() (least, most stamp.Timestamp) {
 func disagree(least, most stamp.Timestamp) bool { return most-least > catalog.ClockSkew }
 
 // clocksDisagree reports whether any two members' clocks disagree. The servers are asked from then on, even if a third
-// member settles the matter, so that losing that member in the middle of a restart does not begin a new wait.
+// member settles the matter, so that their answers are at hand if that member is lost.
 func (m *Member) clocksDisagree() bool {
 	walls := m.memberClocks()
 	return len(walls) > 0 && disagree(slices.Min(walls), slices.Max(walls))
@@ -102,22 +97,23 @@ func (m *Member) time() stamp.Timestamp {
 	return least
 }
 
-// latestTime returns the store's time, erring late: the true time is no later. It is zero if too few members have been
-// heard, and while this member waits for the servers' clocks.
-func (m *Member) latestTime() stamp.Timestamp {
+// latestTime returns the store's time, erring late by at most ClockSkew. The true time was no later than that a while
+// ago, and doubt says how long; it is zero if the clocks agree. The time is zero if too few members have been heard.
+func (m *Member) latestTime() (_ stamp.Timestamp, doubt time.Duration) {
 	least, most := m.timeBounds()
-	since := m.serverClocks.uncertainSince
-	if disagree(least, most) && (since == 0 || since.Within(serverClockWait, m.now)) {
-		return 0
-	}
-	return most
+	latest := min(most, least+catalog.ClockSkew)
+	return latest, most.Time().Sub(latest.Time())
 }
 
 // stampTime puts the time on a command that the leader is about to propose, and reports whether the time is known.
 func (m *Member) stampTime(command *catalog.Command) bool {
 	command.Time = m.time()
 	if command.BoundsThePast() {
-		command.Time = m.latestTime()
+		latest, doubt := m.latestTime()
+		if doubt > 0 && command.Restart == nil { // openEra has waited the doubt out.
+			return false
+		}
+		command.Time = latest
 	}
 	if command.Time == 0 {
 		return false
@@ -149,8 +145,6 @@ func (m *Member) handleClockAnswer(from ids.Address, answer *msg.ClockAnswer) {
 // tallyServerClocks brings serverClocks up to date. Each address has one vote, however many incarnations answer from
 // it. The majority is of every server that the catalog lists or that answers, so the first few to start cannot decide.
 func (m *Member) tallyServerClocks() {
-	since := cmp.Or(m.serverClocks.uncertainSince, m.now)
-	m.serverClocks.uncertainSince = 0
 	if !m.clocksDisagree() {
 		m.serverClocks = serverClocks{}
 		return
@@ -166,15 +160,9 @@ func (m *Member) tallyServerClocks() {
 		}
 	}
 	least, most := medianBounds(walls, max(servers, 2)) // Not even a cluster's only server decides alone.
-	// If a vote is lost, the last decision stands until it is too old. That outlasts the wait which now begins, so a restart is not held up midway.
+	// If a vote is lost, the last decision stands until it is too old. So a restart is not held up midway.
 	decided := func(least, most stamp.Timestamp) bool { return most != 0 && !disagree(least, most) }
 	if last := m.serverClocks; decided(least, most) || !decided(last.least.extrapolate(m.now), last.most.extrapolate(m.now)) {
 		m.serverClocks = serverClocks{least: wallReading{least, m.now}, most: wallReading{most, m.now}}
-	}
-
-	// A member that hears no server must not hold up a restart for the members that do.
-	anyServer := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.HearsServer }) > 0
-	if anyServer && !decided(least, most) {
-		m.serverClocks.uncertainSince = since
 	}
 }

@@ -28,7 +28,7 @@ var bugs = []bug{
 	plant("time is taken from the fastest clock", "core/store/time.go",
 		"walls[len(walls)-majority], walls[majority-1]", "walls[len(walls)-1], walls[len(walls)-1]"),
 	plant("a restart of a bare majority takes the faster clock", "core/store/time.go",
-		"\treturn most\n", "\t_, most = medianBounds(m.memberClocks(), len(m.members))\n\treturn most\n"),
+		"latest := min(most, least+catalog.ClockSkew)", "least, most = medianBounds(m.memberClocks(), len(m.members)); latest := max(least, most)"),
 	plant("one server can vouch for the wrong clock that it shares with a member", "core/store/time.go",
 		"medianBounds(walls, max(servers, 2))", "medianBounds(walls, 1)").
 		and("core/store/time.go", "return clamp(m.serverClocks.least), clamp(m.serverClocks.most)", "return clamp(m.serverClocks.least), clamp(m.serverClocks.least)"),
@@ -100,7 +100,7 @@ var bugs = []bug{
 	plant("a server that resumes a group is not told its floor", "core/catalog/view.go",
 		"g.Floor, g.Ceiling = floor, ceiling", "g.Floor, g.Ceiling = 0*floor, ceiling"),
 	plant("a restart does not wait for the leases", "core/store/restart.go",
-		"p.heartbeat.SinceLastGrant >= wait", "wait > 0"),
+		"p.heartbeat.SinceLastGrant-doubt >= wait", "wait+doubt > 0"),
 	plant("a restart does not make up for lost entries", "core/catalog/horizon.go",
 		"c.lift(g, max(g.Ceiling, floor))", "c.lift(g, g.Ceiling)"),
 	plant("the horizon of a restored cluster stands still while the store is down", "core/catalog/horizon.go",

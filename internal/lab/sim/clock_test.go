@@ -150,6 +150,9 @@ func TestServersThatShareARevertedMembersClockSendNothingBack(t *testing.T) {
 			each(append([]*Machine{down, reverted}, sharers...), (*Machine).Start)
 			s.Run(c.alone)
 			each(s.Servers, (*Machine).Start)
+			if 2*c.sharers == len(s.Servers) { // The servers' vote is tied, so the restart waits out the difference of the clocks.
+				s.Run(-reverted.wallError - c.alone)
+			}
 			s.served()
 		})
 	}
@@ -201,22 +204,58 @@ func TestOneServerCannotMoveTheTimeUnderManyIncarnations(t *testing.T) {
 	}
 }
 
-// One server cannot say which clock is right, so the restart takes the faster. Here that is the right one.
-func TestOneServerIsEnoughForServiceThoughTheMembersClocksDisagree(t *testing.T) {
+// One server cannot say which clock is right, so the restart waits until it does not matter.
+func TestOneServerIsEnoughForServiceThoughTheMembersClocksAreSecondsApart(t *testing.T) {
+	for _, wrongBy := range []time.Duration{5 * time.Second, -5 * time.Second} {
+		t.Run(wrongBy.String(), func(t *testing.T) {
+			s := newScenario(t)
+			survivor := s.standby(2)
+			s.Members[0].SetWall(wrongBy)
+			each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+			each([]*Machine{s.Members[0], s.Members[1], survivor}, (*Machine).Start)
+			s.get(s.Clients[0], 2)
+		})
+	}
+}
+
+// Both disks are a minute behind, and so is one clock. The only server that runs cannot say which.
+func TestRestartThatCannotTellTheTimeWaitsUntilTheSlowerClockIsSafe(t *testing.T) {
 	s := newScenario(t)
-	survivor := s.standby(2)
-	s.Members[0].SetWall(-day)
+	down, reverted := s.followers()[0], s.followers()[1]
+	snapshot, taken := reverted.Backup(), s.now
+	down.PowerOff()
+	s.Run(time.Minute)
+	s.served()
 	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
-	each([]*Machine{s.Members[0], s.Members[1], survivor}, (*Machine).Start)
+	reverted.SwapDisk(snapshot)
+	reverted.SetWall(taken - s.now)
+	each([]*Machine{down, reverted, s.Servers[1]}, (*Machine).Start)
+	s.Run(time.Minute)
 	s.get(s.Clients[0], 2)
 }
 
-// The member that starts has never heard the third, and waits for the servers' clocks. The other, which is to lead, still has
-// the third's clock and forgets it only after that wait. If it then began a wait of its own, service would take over 10 s.
+// Had the first restart followed the fast clock, the second, which knows nothing of it, would send timestamps back a day.
+func TestRestartFollowsNoFastClockThatALaterOneCouldForget(t *testing.T) {
+	s := newScenario(t)
+	fast, reverted, absent := s.Members[0], s.Members[1], s.Members[2]
+	snapshot := reverted.Backup()
+	fast.SetWall(day)
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	each([]*Machine{fast, reverted, s.Servers[1]}, (*Machine).Start)
+	s.Run(20 * time.Second)
+
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	reverted.SwapDisk(snapshot)
+	each(append([]*Machine{reverted, absent}, s.Servers...), (*Machine).Start)
+	s.served()
+}
+
+// The member that starts has never heard the third, and waits its doubt out. The other, which is to lead, still has the
+// third's clock and forgets it only after that wait. If it then began a wait of its own, service would take over 10 s.
 func TestMemberThatForgetsAThirdClockDuringARestartDoesNotWaitAnew(t *testing.T) {
 	s := newScenario(t)
 	leader, starter, lost, survivor := s.Leader(), s.followers()[0], s.followers()[1], s.standby(2)
-	starter.SetWall(-day)
+	starter.SetWall(-3 * time.Second)
 	starter.PowerOff()
 	s.Run(10 * time.Second)
 	each(append(where(s.Servers, func(m *Machine) bool { return m != survivor }), lost), (*Machine).PowerOff)

@@ -56,9 +56,7 @@ type Machine struct {
 	beforeThaw func() // See run.freeze.
 
 	// See walls.go.
-	wallOwner         *Machine      // The machine whose wall clock this one reads, or nil if it has its own.
-	lacksServersSince time.Duration // Since when this store member has been unable to read most servers' wall clocks, or zero.
-	cannotOutvote     bool          // See observeWalls.
+	wallOwner *Machine // The machine whose wall clock this one reads, or nil if it has its own.
 
 	paused  bool
 	stalled bool                  // The pause is only of a store member's core: see Stall.

@@ -19,8 +19,8 @@ import (
 // store and the same member of its tenant's group have been up and linked to one another. Nothing else matters: every
 // other machine and link may fail in any way, as often as it likes.
 //
-// An answer could be wrong in only two cases, so only these stop the clock: the majority cannot vouch for the log
-// (see vouches), or the tenant is suspended and a store member is out of reach (see observeTenant).
+// An answer could be wrong in only three cases, so only these stop the clock: the majority cannot vouch for the log
+// (see vouches), it must restart and cannot tell the time (see tellsTime), or the tenant is suspended and a store member is out of reach (see observeTenant).
 
 const (
 	// recoveryLimit is the time within which the product promises service.
@@ -130,10 +130,9 @@ func (r *run) waitBegan(call *timedCall) time.Duration {
 func (r *run) observe() {
 	r.After(observeInterval, r.observe)
 	r.waiting = slices.DeleteFunc(r.waiting, (*timedCall).over)
-	r.observeWalls()
 	r.updateQuorums()
 	for _, q := range r.quorums {
-		if !r.vouches(q.members) {
+		if !r.vouches(q.members) || !r.tellsTime(q.members) {
 			q.doubted = r.now
 		}
 	}

@@ -251,7 +251,7 @@ func (r *run) demandOperation(members []*Machine) {
 		op = r.initOperation() // A restart from old disks has lost the Init, so there is no group to create a tenant in.
 	}
 	_, done := r.Do(recoveryLimit, op)
-	if !done && r.vouches(members) {
+	if !done && r.vouches(members) && r.tellsTime(members) {
 		r.failf("no store: it accepted no operation within %v", recoveryLimit)
 	}
 }

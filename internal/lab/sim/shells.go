@@ -68,9 +68,6 @@ func (p *member) flush(clock.Instant) {
 	}
 	c := p.Catalog()
 	m.judgeMemory(&c.View, c.Applied)
-	if c.Restarting() && p.Leading() {
-		w.noteLeadsRestart(m)
-	}
 	for _, out := range p.Outbox.Messages {
 		if !p.leading {
 			m.noteCandidacy(out.Message)

@@ -9,13 +9,6 @@ import (
 
 // This file has the wall clocks: who shares one, and how far a fast one may drag timestamps (promise 9).
 
-const (
-	// clockReadTime is how long a member needs a working link to a server in order to read its wall clock.
-	clockReadTime = time.Second
-	// clockPatience is how long a restart must wait for most servers' clocks: 4 s, by a clock that may run fast.
-	clockPatience = 3800 * ms
-)
-
 // SetWall sets how far the machine's wall clock is ahead of true time. It does nothing to a machine that reads another's
 // wall clock.
 func (m *Machine) SetWall(ahead time.Duration) {
@@ -78,37 +71,16 @@ func secondLargest(values []time.Duration) time.Duration {
 	return values[max(0, len(values)-2)]
 }
 
-// observeWalls finds the members that can outvote a fast clock neither with most members nor, though they have waited
-// clockPatience, with most servers.
-func (r *run) observeWalls() {
-	for _, m := range r.Members {
-		m.cannotOutvote = false
-		switch {
-		case m.member() == nil || r.readsRightClocks(m, r.Servers):
-			m.lacksServersSince = 0
-		case m.lacksServersSince == 0:
-			if slices.ContainsFunc(r.Servers, (*Machine).running) {
-				m.lacksServersSince = r.now
-			}
-		default:
-			m.cannotOutvote = r.now-m.lacksServersSince >= clockPatience && !r.readsRightClocks(m, r.Members)
-		}
+// tellsTime reports whether some store members know the time well enough to restart the store, or have no need to. They do if
+// their clocks agree, or those of most servers in their reach, and at least two.
+func (r *run) tellsTime(members []*Machine) bool {
+	serving := func(m *Machine) bool { return m.member() != nil && m.member().Serving() }
+	walls := wallErrors(members)
+	if slices.Max(walls)-slices.Min(walls) <= time.Second || holdsMajority(r.Members, members, serving) {
+		return true
 	}
-}
-
-// noteLeadsRestart allows for the one case in which a single fast clock may drag timestamps: the member that leads a
-// restart of the store cannot outvote that clock.
-func (w *World) noteLeadsRestart(m *Machine) {
-	if fastest := slices.Max(wallErrors(w.Members)); m.cannotOutvote && fastest > w.judge.wallsAhead {
-		w.tracef("%v cannot outvote a wall clock that is %v ahead", m, fastest)
-		w.judge.wallsAhead = fastest
-	}
-}
-
-// readsRightClocks reports whether most of some machines, and at least two, are linked to a member and are not fast.
-func (r *run) readsRightClocks(m *Machine, machines []*Machine) bool {
-	right := where(machines, func(other *Machine) bool {
-		return other.wallError <= r.judge.wallsAhead && r.linkedSince([]*Machine{m, other}) <= r.now-clockReadTime
-	})
-	return len(right) >= lease.Majority(max(2, len(machines)))
+	servers := wallErrors(where(r.Servers, func(m *Machine) bool { return r.linkedSince(append([]*Machine{m}, members...)) != never }))
+	slices.Sort(servers)
+	majority := lease.Majority(max(2, len(r.Servers)))
+	return len(servers) >= majority && servers[majority-1]-servers[len(servers)-majority] <= time.Second
 }
