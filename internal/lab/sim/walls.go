@@ -12,6 +12,7 @@ import (
 // SetWall sets how far the machine's wall clock is ahead of true time. It does nothing to a machine that reads another's
 // wall clock.
 func (m *Machine) SetWall(ahead time.Duration) {
+	m.world.judge.wallSet = m.world.now
 	if m.wallOwner != nil {
 		return
 	}
@@ -72,11 +73,12 @@ func secondLargest(values []time.Duration) time.Duration {
 }
 
 // tellsTime reports whether some store members know the time well enough to restart the store, or have no need to. They do if
-// their clocks agree, or those of most servers in their reach, and at least two.
+// their clocks agree, or those of most servers in their reach, and at least two; or if they have waited the difference out.
 func (r *run) tellsTime(members []*Machine) bool {
 	serving := func(m *Machine) bool { return m.member() != nil && m.member().Serving() }
 	walls := wallErrors(members)
-	if slices.Max(walls)-slices.Min(walls) <= time.Second || holdsMajority(r.Members, members, serving) {
+	apart, waited := slices.Max(walls)-slices.Min(walls), r.now-max(r.linkedSince(members), r.judge.wallSet)
+	if apart <= max(time.Second, waited) || holdsMajority(r.Members, members, serving) {
 		return true
 	}
 	servers := wallErrors(where(r.Servers, func(m *Machine) bool { return r.linkedSince(append([]*Machine{m}, members...)) != never }))
