@@ -39,7 +39,7 @@ What it gains is that no minority of servers can send timestamps back. With the 
 knew nothing of the first. Timestamps went back a day. No rule can both follow an unverified clock and survive that, so a restart no longer follows one.
 
 It waits instead, as Spanner's commit wait does. If two clocks differ by D and nothing has been issued for D, then the slower clock has passed all that the faster
-can have allowed, whichever is right. That needs no timer, and it removed the 4 s, a field of the heartbeat, and two exceptions: the drag for good, and this reversal.
+can have allowed, whichever is right. The wait is 5% longer, since a monotonic clock may run fast. That needs no timer, and it removed the 4 s, a field of the heartbeat, and two exceptions: the drag for good, and this reversal.
 
 **What got worse.** With one server and a clock that is a day wrong, service used to return in 10 s, and now waits for an operator or more servers. The 10 s are not owed
 in that case, and the judge says so (`tellsTime`). Clocks 5 s apart still meet them. Two scenarios that used a day now use seconds, one with a tied vote now waits, and two new ones keep the larger errors.

@@ -72,7 +72,7 @@ func (m *Member) restartIfStuck() {
 	}
 	m.start.stuckSince = cmp.Or(m.start.stuckSince, m.now)
 	latest, doubt := m.latestTime()
-	if m.now.Sub(m.start.stuckSince)-doubt >= wait && m.needsNewcomers(inRaft) {
+	if surely(m.now.Sub(m.start.stuckSince)-wait) >= doubt && m.needsNewcomers(inRaft) {
 		m.restart(latest)
 	}
 }
@@ -246,7 +246,7 @@ func (m *Member) openEra() {
 	released := 0
 	for _, address := range members.Members {
 		p := m.peerAt(address)
-		if ids.EraOf(p.heartbeat.Term) == era && p.heartbeat.SinceLastGrant-doubt >= wait && m.agrees(p) {
+		if ids.EraOf(p.heartbeat.Term) == era && surely(p.heartbeat.SinceLastGrant-wait) >= doubt && m.agrees(p) {
 			released++
 		}
 	}

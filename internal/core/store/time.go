@@ -105,6 +105,9 @@ func (m *Member) latestTime() (_ stamp.Timestamp, doubt time.Duration) {
 	return latest, most.Time().Sub(latest.Time())
 }
 
+// surely returns the least true time that can have passed during d on a monotonic clock, which may run fast.
+func surely(d time.Duration) time.Duration { return d - d/20 }
+
 // stampTime puts the time on a command that the leader is about to propose, and reports whether the time is known.
 func (m *Member) stampTime(command *catalog.Command) bool {
 	command.Time = m.time()
@@ -119,8 +122,7 @@ func (m *Member) stampTime(command *catalog.Command) bool {
 		return false
 	}
 	if previous := m.role.duties.stamped; previous != 0 {
-		surely := m.now.Sub(previous) * 19 / 20 // This member's monotonic clock may run fast.
-		command.Elapsed = stamp.Timestamp(surely.Microseconds()) * stamp.Millisecond / 1000
+		command.Elapsed = stamp.Timestamp(surely(m.now.Sub(previous)).Microseconds()) * stamp.Millisecond / 1000
 	}
 	m.role.duties.stamped = m.now
 	return true

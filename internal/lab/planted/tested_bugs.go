@@ -43,6 +43,11 @@ var testedBugs = []bug{
 	// Leases and clocks.
 	plant("a restart of a bare majority takes the slower clock", "core/store/time.go",
 		"if command.BoundsThePast() {", "if false {").caughtBy(simulator, "TestServersThatShareARevertedMembersClockSendNothingBack"),
+	plant("a restart does not wait out its doubt", "core/store/time.go",
+		"return latest, most.Time().Sub(latest.Time())", "return latest, 0").
+		caughtBy(simulator, "TestRestartThatCannotTellTheTimeWaitsUntilTheSlowerClockIsSafe"),
+	plant("a restart trusts a fast monotonic clock to time its doubt", "core/store/time.go",
+		"return d - d/20", "return d").caughtBy(simulator, "TestRestartWaitsOutALongDoubtThoughMonotonicClocksRunFast"),
 	plant("a member's shell says that it started long ago", "node/member.go",
 		"store.New(config, clock.Now(), image)", "store.New(config, 1, image)").
 		caughtBy("test", "TestRestartedStoreHonoursTheLeaseThatItForgot"),

@@ -151,7 +151,7 @@ func TestServersThatShareARevertedMembersClockSendNothingBack(t *testing.T) {
 			s.Run(c.alone)
 			each(s.Servers, (*Machine).Start)
 			if 2*c.sharers == len(s.Servers) { // The servers' vote is tied, so the restart waits out the difference of the clocks.
-				s.Run(-reverted.wallError - c.alone)
+				s.Run(doubtWait(reverted.wallError) - c.alone)
 			}
 			s.served()
 		})
@@ -232,6 +232,39 @@ func TestRestartThatCannotTellTheTimeWaitsUntilTheSlowerClockIsSafe(t *testing.T
 	each([]*Machine{down, reverted, s.Servers[1]}, (*Machine).Start)
 	s.Run(time.Minute)
 	s.get(s.Clients[0], 2)
+}
+
+// The members time their wait by monotonic clocks that run fast, which would cut a wait of ten minutes short by 23 s.
+func TestRestartWaitsOutALongDoubtThoughMonotonicClocksRunFast(t *testing.T) {
+	s := newScenario(t)
+	down, reverted := s.followers()[0], s.followers()[1]
+	snapshot := reverted.Backup()
+	down.PowerOff()
+	s.Run(time.Minute)
+	s.served()
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	reverted.SwapDisk(snapshot)
+	reverted.SetWall(-10 * time.Minute)
+	down.rate, reverted.rate = 1.04, 1.04
+	each([]*Machine{down, reverted, s.Servers[1]}, (*Machine).Start)
+	s.Await(doubtWait(reverted.wallError), down.member().Serving)
+	s.get(s.Clients[0], 2)
+}
+
+// One member waits before it enters the restart. The survivor must not go on granting meanwhile, or it would then wait as long again.
+func TestRestartBesideASurvivorWaitsOutItsDoubtOnlyOnce(t *testing.T) {
+	for _, wrongBy := range []time.Duration{20 * time.Second, -20 * time.Second} {
+		t.Run(wrongBy.String(), func(t *testing.T) {
+			s := newScenario(t)
+			starter, lost, server := s.followers()[0], s.followers()[1], s.standby(2)
+			each(append(where(s.Servers, func(m *Machine) bool { return m != server }), lost, starter), (*Machine).PowerOff)
+			s.Run(10 * time.Second) // The lost member's clock is forgotten.
+			starter.SetWall(wrongBy)
+			starter.Start()
+			s.Run(doubtWait(wrongBy))
+			s.get(s.Clients[0], 2)
+		})
+	}
 }
 
 // Had the first restart followed the fast clock, the second, which knows nothing of it, would send timestamps back a day.

@@ -20,7 +20,7 @@ import (
 // other machine and link may fail in any way, as often as it likes.
 //
 // An answer could be wrong in only three cases, so only these stop the clock: the majority cannot vouch for the log
-// (see vouches), it must restart and cannot tell the time (see tellsTime), or the tenant is suspended and a store member is out of reach (see observeTenant).
+// (see vouches), it must restart and cannot tell the time (see waitsOutClocks), or the tenant is suspended and a store member is out of reach (see observeTenant).
 
 const (
 	// recoveryLimit is the time within which the product promises service.
@@ -40,6 +40,9 @@ const (
 type quorum struct {
 	members []*Machine
 	doubted time.Duration // When the members were last seen unable to vouch for the log.
+
+	spread    time.Duration // How far the members' wall clocks differ.
+	waitBegan time.Duration // Since when they have had nothing to wait for but that difference; see waitsOutClocks.
 }
 
 // timedCall is a call that the judge holds to the promise, or a series of calls by one caller, who repeats each that times out.
@@ -132,7 +135,7 @@ func (r *run) observe() {
 	r.waiting = slices.DeleteFunc(r.waiting, (*timedCall).over)
 	r.updateQuorums()
 	for _, q := range r.quorums {
-		if !r.vouches(q.members) || !r.tellsTime(q.members) {
+		if r.waitsOutClocks(q) || !r.vouches(q.members) {
 			q.doubted = r.now
 		}
 	}

@@ -86,3 +86,18 @@ func (r *run) tellsTime(members []*Machine) bool {
 	majority := lease.Majority(max(2, len(r.Servers)))
 	return len(servers) >= majority && servers[majority-1]-servers[len(servers)-majority] <= time.Second
 }
+
+// waitsOutClocks reports whether members that cannot tell the time may still be waiting for the difference of their clocks to pass.
+func (r *run) waitsOutClocks(q *quorum) bool {
+	walls := wallErrors(q.members)
+	spread, tells := slices.Max(walls)-slices.Min(walls), r.tellsTime(q.members)
+	if tells || spread != q.spread || !r.vouches(q.members) {
+		q.spread, q.waitBegan = spread, r.now
+	}
+	return !tells && r.now-max(q.waitBegan, r.linkedSince(q.members)) < doubtWait(spread)
+}
+
+// doubtWait is how long a restart may wait for two clocks that differ: their difference less a second, and a margin for its own clock's rate.
+func doubtWait(difference time.Duration) time.Duration {
+	return (difference.Abs() - time.Second) * 20 / 19
+}
