@@ -352,3 +352,6 @@ Of 5,000 more on a later build, two missed the 10 s, and one failed a member tha
 | What the new client cannot meet | Under congestion it sends two datagrams in 400 ms, not one, and stays thrifty for 2 idle seconds, not 1. It asks an unmeasured primary's standby after 140 ms, not 100. It dials after 1 s of silence, not 5, and at first 125 ms apart, not 500. With replies of 150 ms, the old test's backlog of 40 tenants takes 103 datagrams, not 40 |
 | A stalled server has 2 s to get its load back | Needed: 1.6 s fails under 5 seeds of 12 |
 | A restart that cannot tell the time owes no service | **A new exception** to promise 5, in place of one to promise 9. Three stories were loosened for it: two had clocks a day apart and now have 5 and 3 s, and a tied vote may wait. The judge's excuse had no end; it now lasts only for as long as the clocks differ, and 1,500 fresh seeds pass |
+
+A check of [waiting the doubt out](shared-clocks.md#waiting-the-doubt-out) **sent a timestamp back**: monotonic clocks 4% fast cut a wait of ten minutes short. The wait now has a margin of 5%, and so has the scenario of a tied vote.
+The judge's `tellsTime` was **too wide**, since it excused clocks 2 s apart for ever; it now excuses only the wait. Two planted bugs in `time.go` were no longer caught by their tests, and are restated so that they are.

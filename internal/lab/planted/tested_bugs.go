@@ -42,7 +42,9 @@ var testedBugs = []bug{
 
 	// Leases and clocks.
 	plant("a restart of a bare majority takes the slower clock", "core/store/time.go",
-		"if command.BoundsThePast() {", "if false {").caughtBy(simulator, "TestServersThatShareARevertedMembersClockSendNothingBack"),
+		"return latest, most.Time().Sub(latest.Time())", "return min(least, latest), 0").caughtBy(simulator, "TestServersThatShareARevertedMembersClockSendNothingBack"),
+	plant("a restore does not wait until the time is certain", "core/store/time.go",
+		"if command.BoundsThePast() {", "if false {").caughtBy(simulator, "TestRestoreWaitsUntilTheTimeIsCertain"),
 	plant("a restart does not wait out its doubt", "core/store/time.go",
 		"return latest, most.Time().Sub(latest.Time())", "return latest, 0").
 		caughtBy(simulator, "TestRestartThatCannotTellTheTimeWaitsUntilTheSlowerClockIsSafe"),
@@ -298,7 +300,7 @@ var testedBugs = []bug{
 		"c.LastDropped, c.Accepted = a.At,", "c.LastDropped = c.Accepted[0].At; c.Accepted =").
 		caughtBy(simulator, "TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten"),
 	plant("a majority of the listed servers' clocks is enough", "core/store/time.go",
-		"servers++", "").caughtBy(simulator, "TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock"),
+		"servers++", "walls = walls[:len(walls)-1]").caughtBy(simulator, "TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock"),
 	plant("a backup of a disk skips the last entries of an earlier term", "core/store/backup.go",
 		"image.HardState = &pb.HardState{Commit: new(uint64(lastOf(image).Revision))}",
 		"if last := lastOf(image); last.Term == image.HardState.GetTerm() { image.HardState = &pb.HardState{Commit: new(uint64(last.Revision))} }").

@@ -267,6 +267,23 @@ func TestRestartBesideASurvivorWaitsOutItsDoubtOnlyOnce(t *testing.T) {
 	}
 }
 
+// A restore bounds what was issued since the backup by the clock, so it must not go by one that may be slow.
+func TestRestoreWaitsUntilTheTimeIsCertain(t *testing.T) {
+	t.Parallel()
+	s := scenario{NewWorld(Setup{
+		Size: Size{Servers: 3, Groups: 1, Tenants: 1},
+		Seed: *scenarioSeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, Restored: time.Second,
+	}), t}
+	s.until("the servers register", func() bool { return len(s.Catalog().Servers) == len(s.Servers) })
+	each(append([]*Machine{s.Members[2]}, s.Servers[1:]...), (*Machine).PowerOff)
+	s.Members[0].SetWall(day)
+	s.Run(10 * time.Second) // The third member's clock is forgotten.
+	_, done := s.Do(recoveryLimit, s.initOperation())
+	s.expect(!done, "a backup was restored while the clocks disagreed")
+	each(s.Servers[1:], (*Machine).Start)
+	s.do(s.initOperation())
+}
+
 // Had the first restart followed the fast clock, the second, which knows nothing of it, would send timestamps back a day.
 func TestRestartFollowsNoFastClockThatALaterOneCouldForget(t *testing.T) {
 	s := newScenario(t)
