@@ -133,6 +133,22 @@ func TestMemberThatCannotJoinSaysWhy(t *testing.T) {
 	rejects(t, r.Cluster, "member remove "+r.Members()[0].Address, "the fewest")
 }
 
+// The disk and the command line have no other member in common, as if the disk were another cluster's.
+func TestMemberReturnsOnADiskFromBeforeEveryChangeWithItsPeersUpToDate(t *testing.T) {
+	r := start(t, shape{idle: true})
+	first := r.Members()
+	old, err := os.ReadFile(logOf(first[0]))
+	r.must(err)
+	for _, p := range first[1:] {
+		r.must(r.ReplaceMember(deadline(t, patience), p))
+	}
+	first[0].Kill()
+	r.must(os.WriteFile(logOf(first[0]), old, 0o600))
+	first[0].Args[slices.Index(first[0].Args, "--peers")+1] = strings.Join(r.Store(), ",")
+	r.restart(first[0])
+	r.hasVoters(3)
+}
+
 func TestNewcomerWithAnotherClustersDiskStopsAndSaysSo(t *testing.T) {
 	r := start(t, shape{idle: true})
 	other := startCluster(t, cluster.Config{Servers: 1})

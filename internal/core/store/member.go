@@ -136,12 +136,6 @@ func New(config Config, now clock.Instant, image raftlog.Image) (*Member, error)
 	for _, d := range recent {
 		m.feed.add(d) // Otherwise a server that was one delta behind when the store died would need the whole view.
 	}
-	// After a change of members, a command line and a disk may have nothing in common. Other members then show up a wrong disk.
-	listed := func(a ids.Address) bool { return a != config.Self && slices.Contains(config.Peers, a) }
-	if c.Cluster != 0 && c.Membership.Changes == 0 && !slices.ContainsFunc(c.Membership.Members, listed) {
-		return nil, fmt.Errorf("the data directory belongs to a cluster whose members are %v, not %v; "+
-			"check --peers and --data", c.Membership.Members, config.Peers)
-	}
 	return m, nil
 }
 
