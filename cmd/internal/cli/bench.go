@@ -92,6 +92,7 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&w.WorkingSet, "working-set", usual.WorkingSet, "tenants drawn, by popularity, for each client")
 	flags.DurationVar(&w.Hold, "hold", usual.Hold, "time from a transaction's start to its commit")
 	flags.DurationVar(&w.Patience, "patience", usual.Patience, "how long a caller waits before it gives up")
+	flags.IntVar(&w.BatchAbove, "batch-above", 0, "let a client's new transactions for a tenant share calls while this many calls are in flight (default: never)")
 	flags.Uint64Var(&w.Seed, "seed", 0, "repeat the traffic of an earlier run (default: a fresh seed)")
 }
 

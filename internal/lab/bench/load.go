@@ -67,6 +67,8 @@ type node struct {
 	mu    sync.Mutex
 	pages [][]history.Call // The pages that are full. The calls field is the current page.
 	calls []history.Call
+	// backlog has, for each tenant, the due times of the transactions that will share the next call. See backlog.go.
+	backlog map[uint64][]time.Duration
 }
 
 func (n *node) record(call history.Call) {
@@ -112,7 +114,7 @@ func (l *Load) connectAll(dial Dialer, workingSets [][]uint64, atOnce int) error
 	group.SetLimit(atOnce)
 	first, _ := l.workload.Share.clients(l.workload.Clients)
 	for i := range l.nodes {
-		n := &node{id: uint32(first + i)}
+		n := &node{id: uint32(first + i), backlog: map[uint64][]time.Duration{}}
 		l.nodes[i] = n
 		for _, tenant := range workingSets[i] {
 			l.users[tenant] = n
@@ -156,13 +158,17 @@ func (l *Load) call(n *node, tenant uint64, due time.Duration) (call history.Cal
 	call, err = ask(ctx, n.client, tenant, due)
 	call.Client = n.id
 	l.inFlight.Add(-1)
+	l.finish(n, call, err)
+	return call, err
+}
 
+// finish records a call that has ended.
+func (l *Load) finish(n *node, call history.Call, err error) {
 	if watch := l.watcher.Load(); watch != nil {
 		(*watch)(call)
 	}
 	n.record(call)
 	l.count(call, err)
-	return call, err
 }
 
 // Watch registers a function that is called with every call as soon as the call ends, on the caller's goroutine.

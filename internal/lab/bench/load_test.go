@@ -97,3 +97,62 @@ func TestStartFailsIfAFirstRequestDoes(t *testing.T) {
 		t.Errorf("Start = %v; want %v", err, refusal)
 	}
 }
+
+// reserving is a counter that can also hand out several values at once, once it has been repaired.
+type reserving struct {
+	counter
+	repaired chan struct{}
+	calls    atomic.Int64
+}
+
+func (r *reserving) Reserve(_ context.Context, _ uint64, count int) (uint64, history.Outcome, error) {
+	<-r.repaired
+	r.calls.Add(1)
+	return r.last.Add(uint64(count)) - uint64(count) + 1, history.Issued, nil
+}
+
+func TestABacklogSharesCallsAndEveryRequestIsStillRecorded(t *testing.T) {
+	w := oneTenant()
+	w.BatchAbove = 10
+	stalled := &reserving{repaired: make(chan struct{})}
+	stalled.before = func(_ context.Context, value uint64) error {
+		if value > 1 {
+			<-stalled.repaired
+		}
+		return nil
+	}
+	load, err := Start(t.Context(), func(context.Context) (Client, error) { return stalled, nil }, w)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const pileUp = 100
+	for node, waiting := load.nodes[0], 0; waiting < pileUp; time.Sleep(time.Millisecond) {
+		node.mu.Lock()
+		waiting = len(node.backlog[1])
+		node.mu.Unlock()
+	}
+	repair := Now()
+	close(stalled.repaired)
+	calls := load.Stop()
+	if v := history.Check(calls); v != nil {
+		t.Error(v)
+	}
+	if made := stalled.last.Load(); uint64(len(calls)) != made || len(calls) < 2*pileUp {
+		t.Errorf("%d values were issued and %d recorded; want both the same, and two for each of %d transactions", made, len(calls), pileUp)
+	}
+	if shared := stalled.calls.Load(); shared > pileUp/2 {
+		t.Errorf("a backlog of %d transactions took %d calls", pileUp, shared)
+	}
+	overdue := 0
+	for _, call := range calls {
+		if call.Sent < call.Due {
+			t.Fatalf("sent before it was due at %v: %v", call.Due, call)
+		}
+		if call.Due < repair {
+			overdue++
+		}
+	}
+	if overdue < pileUp {
+		t.Errorf("%d requests count as due before the repair, of at least %d", overdue, pileUp)
+	}
+}

@@ -42,7 +42,11 @@ type oracleClient struct{ *tso.Client }
 func (c oracleClient) Messages() uint64 { return c.Stats().Messages }
 
 func (c oracleClient) Next(ctx context.Context, tenant uint64) (uint64, history.Outcome, error) {
-	timestamp, err := c.Client.Next(ctx, tso.TenantID(tenant))
+	return c.Reserve(ctx, tenant, 1)
+}
+
+func (c oracleClient) Reserve(ctx context.Context, tenant uint64, count int) (uint64, history.Outcome, error) {
+	timestamp, err := c.Client.Reserve(ctx, tso.TenantID(tenant), count)
 	switch {
 	case err == nil:
 		return uint64(timestamp), history.Issued, nil

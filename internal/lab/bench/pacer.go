@@ -47,7 +47,10 @@ func (l *Load) pace(arrivals *schedule, timer *timer) {
 			l.commitIfStarted(open[0])
 			open = open[1:]
 		default:
-			open = append(open, l.begin(next, due))
+			joined := l.joinBacklog(l.nodes[next.client], next.tenant, due)
+			if !joined {
+				open = append(open, l.begin(next, due))
+			}
 			next = arrivals.next()
 		}
 	}

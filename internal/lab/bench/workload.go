@@ -30,6 +30,7 @@ type Workload struct {
 	WorkingSet int           // Tenants drawn for each client; a popular one is drawn repeatedly.
 	Hold       time.Duration // From a transaction's start being due to its commit being due.
 	Patience   time.Duration // From a request being due to its caller giving up.
+	BatchAbove int           // Calls in flight, above which new transactions share calls; 0 means never. See backlog.go.
 	Share      Share         // The part of the workload that one generator offers.
 }
 
