@@ -1,4 +1,4 @@
-# ./release.sh runs GoReleaser with this file. Every time and owner below is fixed, so that one commit and one version of Go
+# tools/release.sh runs GoReleaser with this file. Every time and owner below is fixed, so that one commit and one version of Go
 # give the same bytes on any machine.
 version: 2
 project_name: tso

@@ -5,9 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
 	"time"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
 // These are the addresses of `tso dev`. Under `go test`, the examples get a cluster of their own.
@@ -58,4 +63,35 @@ func ExampleClient_Reserve() {
 	// Output:
 	// true <nil>
 	// true
+}
+
+func TestMain(m *testing.M) {
+	if err := runAgainstCluster(m); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runAgainstCluster(m *testing.M) error {
+	dir, err := os.MkdirTemp("", "tso-client-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	binary := filepath.Join(dir, "tso")
+	if out, err := exec.Command("go", "build", "-o", binary, "./cmd/tso").CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	c, err := cluster.Start(ctx, cluster.Config{Binary: binary})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.Init(ctx, 3, 6); err != nil {
+		return err
+	}
+	store = c.Store()
+	m.Run()
+	return nil
 }

@@ -24,7 +24,6 @@ fi
 # go test would repeat some of vet's checks, so it is given -vet=off below.
 echo "== vet"
 go vet ./...
-GOOS=linux go vet -C experiments/tcp .
 
 echo "== staticcheck"
 go tool -modfile=tools/staticcheck/go.mod staticcheck ./...
@@ -46,7 +45,7 @@ fi
 go test $race -vet=off -count=1 -timeout=45m ./... "$@"
 
 echo "== what the race detector leaves out: counts of allocations, and the catalog at its limits"
-go test -vet=off -count=1 . ./internal/base/entropy ./internal/core/catalog "$@"
+go test -vet=off -count=1 ./test/client ./internal/base/entropy ./internal/core/catalog "$@"
 
 echo "== TiKV's client"
 go vet -C test/pdclient ./...

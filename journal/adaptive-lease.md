@@ -33,7 +33,7 @@ Repeated at bc2e129, after the client had gained its [congestion wait](returning
 | adaptive, the present rule | 391 | 532 | 1,138 | 4,184 | 5 | 0 |
 
 We had expected the fixed short lease to lose through needless failovers. It had none. It lost because its lease kept lapsing, and tenants waited for
-the next grant. Cheaper failovers would not have helped that. So the lease adapts, and the fixed one is in [experiments](../experiments/fixed-lease).
+the next grant. Cheaper failovers would not have helped that. So the lease adapts, and the fixed one is `--lease 40ms` ([how to repeat it](../experiments/README.md#in-the-history)).
 
 ## The rule
 

@@ -5,7 +5,7 @@ version 29 to 30 µs of CPU a request and 560 MiB, with a p99 near 300 ms on two
 
 ## Three transports (measured)
 
-We built datagrams, and [frames over TCP](../experiments/tcp) on an epoll loop a core, around the same two cores, and
+We built datagrams, and [frames over TCP](../experiments/README.md#in-the-history) on an epoll loop a core, around the same two cores, and
 ran them against the stream. The TCP server takes the core's lock for each request, not for each batch.
 
 **Across machines.** A 4-core server, a 2-core store, and 8,000 clients on four 8-core machines, at 50,000/s. The network

@@ -51,6 +51,6 @@ of the time, by an hour either way, so one issues just below its ceilings and th
 floor" at seed 16, and "a successor starts from the old floor" at seed 6. Real processes get a group to its ceiling by an advance that needs
 no offset. That lasts for only two or three seconds: an independent check found that the tests of merges under faults now caught a dropped floor in 8
 of 19 cases, and not in all. Those tests, and the failover tests, therefore start from a backup that is an hour ahead, and catch it in all 19 again.
-A second check did the same for `tso bench transfers`, the tests of TiKV's client, and the tests of full and swapped disks. Chaos has only the short lead.
+A second check did the same for `tso-lab bench transfers`, the tests of TiKV's client, and the tests of full and swapped disks. Chaos has only the short lead.
 
 Six planted bugs cover offsets. The rarest, a restart that uses an announced offset, took 2,906 seeds.

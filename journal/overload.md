@@ -1,7 +1,7 @@
 # Overload
 
 A server that is offered too much should go on serving most of what it can, keep its memory and its lease, and not let
-one tenant's flood take its neighbours' service. `tso bench limit overload` and `flood` offer twice the measured
+one tenant's flood take its neighbours' service. `tso-lab bench limit overload` and `flood` offer twice the measured
 capacity as bare datagrams that never back off, beside an ordinary load. [The figures](../docs/performance.md#a-request).
 
 ## The shape (reasoned, not measured)

@@ -30,7 +30,7 @@ tenant, 30,000 requests a second from 100 clients. They were in force in every r
 
 ## Window or gap
 
-We meant to ship one of the two, and ship both, because each failed where the other worked. [experiments/limits](../experiments/limits) has each alone.
+We meant to ship one of the two, and ship both, because each failed where the other worked. [Two patches](../experiments/README.md#in-the-history) have each alone.
 
 **In the simulator** (`TestOverloadAfterALostZoneIsBorneAndEndsWithItsCause`; a zone is lost, and the rest are offered 105% of their packets).
 Each client asks each server six times a second, so calls seldom meet in a window. Cells are the median, p99 and longest wait in ms, in the 5 s after the loss.

@@ -2,7 +2,7 @@
 
 **Problem.** A process does everything under one lock, and a lease of 250 ms survives a wait of about 200. At 600
 servers, 20,000 groups and 400,000 tenants, which steps come near that? I read the cores for work that grows with size,
-and built two gauges: `tso bench size` for real processes, and `BenchmarkCost`, which times every step in the simulator.
+and built two gauges: `tso-lab bench size` for real processes, and `BenchmarkCost`, which times every step in the simulator.
 
 | found | how | change | before | after |
 |---|---|---|---|---|

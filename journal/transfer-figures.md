@@ -5,8 +5,8 @@ the longest wait of tenants that a trial never touches is given too: it is the m
 groups, 40,000 tenants and 200 clients, with Zipf 1.0. No history had a violation or an unanswered call.
 
 ```sh
-tso bench transfers move moves drain merge-pairs merge-all --servers 20 --server-procs 2 --clients 200   # 10,000/s
-tso bench transfers balance --servers 60 --server-procs 1 --clients 200 --working-set 200 --rate 20000
+tso-lab bench transfers move moves drain merge-pairs merge-all --servers 20 --server-procs 2 --clients 200   # 10,000/s
+tso-lab bench transfers balance --servers 60 --server-procs 1 --clients 200 --working-set 200 --rate 20000
 ```
 
 Longest waits are in milliseconds. Sources were an hour ahead.

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/lab/history"
@@ -62,46 +63,63 @@ func TestCheckPassesARecordedRunAndCatchesAPlantedDuplicate(t *testing.T) {
 	rejects(t, r.Cluster, "check "+recorded+" "+planted, calls[0].String())
 }
 
-func TestBenchMeasuresGrantsAndConfirmedRequests(t *testing.T) {
+var buildLab = sync.OnceValue(func() error { return goBuild(".", "-o", binary+"-lab", "../cmd/tso-lab") })
+
+// labBinary returns tso-lab. Call it before t.Parallel, like olderBuild.
+func labBinary(t *testing.T) string {
+	t.Helper()
 	longTest(t)
+	if err := buildLab(); err != nil {
+		t.Fatal(err)
+	}
+	return binary + "-lab"
+}
+
+func TestBenchMeasuresGrantsAndConfirmedRequests(t *testing.T) {
+	lab := labBinary(t)
 	t.Parallel()
 	for args, wanted := range map[string][]string{
 		"leases --holders 5 --groups 6 --tenants 60": {"routine_round_p50_ms", "confirming_round_p50_ms", "grant_to_echo_cpu"},
 		"http --servers 3":                           {"bare_p50_ms", "primary_p50_ms", "forwarded_p50_ms"},
 	} {
-		cmd := exec.CommandContext(deadline(t, patience), binary, words("bench %s --lease 3s --duration 1s --json", args)...)
+		cmd := exec.CommandContext(deadline(t, patience), lab, words("bench %s --lease 3s --duration 1s --json", args)...)
 		cmd.Env = append(os.Environ(), environment...)
 		output, err := cmd.Output()
 		var figures map[string]float64
 		err = errors.Join(err, json.Unmarshal(output, &figures))
 		for _, name := range wanted {
 			if err != nil || figures[name] <= 0 {
-				t.Errorf("tso bench %s printed %s, %v; want a figure for %s", args, output, err, name)
+				t.Errorf("tso-lab bench %s printed %s, %v; want a figure for %s", args, output, err, name)
 			}
 		}
 	}
 }
 
 func TestBenchTimesADrain(t *testing.T) {
+	lab := labBinary(t)
 	t.Parallel()
-	cmd := exec.CommandContext(deadline(t, patience), binary, words("bench transfers drain --servers 3 --groups 6 --tenants 60 %s", smallLoad)...)
+	cmd := exec.CommandContext(deadline(t, patience), lab, words("bench transfers drain --servers 3 --groups 6 --tenants 60 %s", smallLoad)...)
 	cmd.Env = append(os.Environ(), environment...)
 	output, err := cmd.Output()
 	var figures map[string]float64
 	if err := errors.Join(err, json.Unmarshal(output, &figures)); err != nil || figures["drain.primaries"] != 6 || figures["drain.took_ms"] == 0 {
-		t.Errorf("tso bench transfers printed %s, %v; want the time that 6 primaries took", output, err)
+		t.Errorf("tso-lab bench transfers printed %s, %v; want the time that 6 primaries took", output, err)
 	}
 }
 
 func TestBenchMeasuresTheFloorAndWhatClientsCost(t *testing.T) {
-	longTest(t)
+	lab := labBinary(t)
 	t.Parallel()
 	for command, wanted := range map[string]string{
 		"--echo":      "server_cpu_times_floor",
 		"limit first": "wait_p99_ms",
 		"limit idle":  "server_cores",
 	} {
-		cmd := exec.CommandContext(deadline(t, patience), binary, words("bench %s --servers 1 --groups 6 --tenants 60 %s", command, smallLoad)...)
+		program := binary
+		if strings.HasPrefix(command, "limit") {
+			program = lab
+		}
+		cmd := exec.CommandContext(deadline(t, patience), program, words("bench %s --servers 1 --groups 6 --tenants 60 %s", command, smallLoad)...)
 		cmd.Env = append(os.Environ(), environment...)
 		output, err := cmd.Output()
 		var figures map[string]float64

@@ -46,7 +46,7 @@ const (
 )
 
 func forEachRelease(t *testing.T, test func(t *testing.T, dir string)) {
-	dirs := assert.Must(filepath.Glob("../testdata/releases/v*"))
+	dirs := assert.Must(filepath.Glob("testdata/releases/v*"))
 	if len(dirs) == 0 {
 		t.Fatal("testdata/releases holds no release")
 	}

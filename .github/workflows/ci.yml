@@ -34,7 +34,7 @@ jobs:
       - uses: actions/setup-go@v5
         with:
           go-version: "1.26"
-      - run: ./release.sh
+      - run: tools/release.sh
       - run: gh release create "$GITHUB_REF_NAME" --draft --notes "See CHANGELOG.md. Built with $(go env GOVERSION)." dist/*.tar.gz dist/checksums.txt
         env:
           GH_TOKEN: ${{ github.token }}

@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	pictures = flag.String("pictures", "", "a directory for a picture of each view; docs/status-page.png is one")
+	pictures = flag.String("pictures", "", "a directory for a picture of each view; docs/images/status-page.png is one")
 	linger   = flag.Duration("linger", 0, "how long to let the charts fill before each picture")
 )
 

@@ -19,18 +19,18 @@ import (
 
 const benchStatusTimeout = 10 * time.Second
 
-// benchOptions holds the flags of `tso bench`. Benchmarks compare releases by running the same command line on each,
-// so an existing flag must keep its name, meaning and default.
-type benchOptions struct {
+// BenchOptions holds the flags of `tso bench`, which those of `tso-lab bench` share. Benchmarks compare releases by
+// running the same command line on each, so an existing flag must keep its name, meaning and default.
+type BenchOptions struct {
 	bench.Config
-	tenants     int
+	Tenants     int
 	historyPath string
-	asJSON      bool
+	AsJSON      bool
 	share       shareOptions
 }
 
 func init() {
-	var options benchOptions
+	var options BenchOptions
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Put a database's load on a cluster, time it, and check every answer",
@@ -60,9 +60,9 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	options.addLoadFlags(flags)
+	options.AddLoadFlags(flags)
 	flags.StringVar(&options.historyPath, "history", "", "save every call in this file, for tso check")
-	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")
+	flags.BoolVar(&options.AsJSON, "json", false, "print the figures as one JSON object")
 	flags.StringSliceVar(&options.Rivals.EchoAt, "echo-at", nil, "afterwards put the same load on these running tso echo servers, and compare")
 	flags.StringSliceVar(&options.ThinEcho.Addresses, "thin-echo", nil, "meanwhile put a light load on these running tso echo servers, and give its waits too")
 	flags.Float64Var(&options.ThinEcho.Rate, "thin-rate", 0, "the thin echo's requests a second, from all clients together (default: 2% of --rate)")
@@ -72,22 +72,22 @@ and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 	flags.StringSliceVar(&options.Store, "store", nil, "load the running cluster with these store addresses, instead of starting one")
 	options.share.addFlags(cmd)
 	tlsFlag(flags, &options.Credentials)
-	options.clusterFlags().VisitAll(func(flag *pflag.Flag) {
+	options.ClusterFlags().VisitAll(func(flag *pflag.Flag) {
 		flags.AddFlag(flag)
 		cmd.MarkFlagsMutuallyExclusive("share", flag.Name)
 		cmd.MarkFlagsMutuallyExclusive("store", flag.Name)
 	})
-	cmd.AddCommand(benchTransfersCommand(), benchLimitCommand(), benchSizeCommand(), benchLeasesCommand(), benchHTTPCommand())
 	root.AddCommand(cmd)
 }
 
-func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
+// AddLoadFlags adds the flags that shape the load.
+func (o *BenchOptions) AddLoadFlags(flags *pflag.FlagSet) {
 	w, usual := &o.Workload, bench.NewWorkload(0, 0, 0)
 	flags.Float64Var(&w.Rate, "rate", 10_000, "requests a second, from all clients together")
 	flags.DurationVar(&o.Duration, "duration", 10*time.Second, "how long the timed load lasts")
 	flags.DurationVar(&o.Warmup, "warmup", 2*time.Second, "load before the timed load, which is checked but not timed")
 	flags.IntVar(&w.Clients, "clients", 500, "database nodes, each with a client of its own")
-	flags.IntVar(&o.tenants, "tenants", 40_000, "use tenants 1 to this; with --store, by default all that exist")
+	flags.IntVar(&o.Tenants, "tenants", 40_000, "use tenants 1 to this; with --store, by default all that exist")
 	flags.Float64Var(&w.Skew, "skew", usual.Skew, "Zipf exponent of the tenants' popularity; 0 is even")
 	flags.IntVar(&w.WorkingSet, "working-set", usual.WorkingSet, "tenants drawn, by popularity, for each client")
 	flags.DurationVar(&w.Hold, "hold", usual.Hold, "time from a transaction's start to its commit")
@@ -96,8 +96,8 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&w.Seed, "seed", 0, "repeat the traffic of an earlier run (default: a fresh seed)")
 }
 
-// clusterFlags returns the flags that apply only when the benchmark starts a cluster of its own.
-func (o *benchOptions) clusterFlags() *pflag.FlagSet {
+// ClusterFlags returns the flags that apply only when the benchmark starts a cluster of its own.
+func (o *BenchOptions) ClusterFlags() *pflag.FlagSet {
 	c, flags := &o.Cluster, pflag.NewFlagSet("cluster", pflag.ContinueOnError)
 	flags.SortFlags = false
 	flags.IntVar(&c.Members, "members", 3, "store members: 3 or 5")
@@ -119,12 +119,12 @@ func (o *benchOptions) clusterFlags() *pflag.FlagSet {
 	return flags
 }
 
-// complete validates the options, and chooses the tenants and the seed if no flag did.
-func (o *benchOptions) complete(cmd *cobra.Command) (err error) {
-	if err := validateSize(o.Cluster); err != nil {
+// Complete validates the options, and chooses the tenants and the seed if no flag did.
+func (o *BenchOptions) Complete(cmd *cobra.Command) (err error) {
+	if err := ValidateSize(o.Cluster); err != nil {
 		return err
 	}
-	fresh := bench.NewWorkload(0, o.tenants, 0)
+	fresh := bench.NewWorkload(0, o.Tenants, 0)
 	o.Workload.Tenants = fresh.Tenants
 	if len(o.Store) > 0 && !cmd.Flags().Changed("tenants") {
 		o.Workload.Tenants, err = tenantsOf(cmd.Context(), admin.Client{Members: o.Store, Credentials: o.Credentials})
@@ -139,19 +139,20 @@ func (o *benchOptions) complete(cmd *cobra.Command) (err error) {
 	return nil
 }
 
-func (o *benchOptions) print(cmd *cobra.Command, figures bench.Figures) error {
-	if o.asJSON {
+// Print writes the figures to stdout.
+func (o *BenchOptions) Print(cmd *cobra.Command, figures bench.Figures) error {
+	if o.AsJSON {
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(figures)
 	}
 	_, err := fmt.Fprint(cmd.OutOrStdout(), figures)
 	return err
 }
 
-func runBench(cmd *cobra.Command, options benchOptions) error {
+func runBench(cmd *cobra.Command, options BenchOptions) error {
 	if options.share.share != "" {
 		return runShare(cmd, options)
 	}
-	if err := options.complete(cmd); err != nil {
+	if err := options.Complete(cmd); err != nil {
 		return err
 	}
 	result, err := bench.Run(cmd.Context(), options.Config)
@@ -162,7 +163,7 @@ func runBench(cmd *cobra.Command, options benchOptions) error {
 	if options.historyPath != "" {
 		saveErr = history.WriteFile(options.historyPath, result.Calls)
 	}
-	return errors.Join(result.Verdict, saveErr, options.print(cmd, result.Figures))
+	return errors.Join(result.Verdict, saveErr, options.Print(cmd, result.Figures))
 }
 
 // tenantsOf lists a running cluster's tenants in order of ID, so that a seed gives the same traffic however the

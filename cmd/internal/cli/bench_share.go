@@ -37,13 +37,13 @@ func (o *shareOptions) addFlags(cmd *cobra.Command) {
 
 // shareConfig builds this generator's configuration. The tenants come from --tenants and never from the store,
 // because a thousand generators would all query the store at once.
-func (o benchOptions) shareConfig(cmd *cobra.Command) (c fleet.Config, err error) {
+func (o BenchOptions) shareConfig(cmd *cobra.Command) (c fleet.Config, err error) {
 	c = o.share.Config
 	c.Workload = o.Workload
 	c.Duration = o.Duration
 	c.ReportBytes = o.share.reportKiB << 10
 	c.Progress = cmd.ErrOrStderr()
-	c.Workload.Tenants = bench.NewWorkload(0, o.tenants, 0).Tenants
+	c.Workload.Tenants = bench.NewWorkload(0, o.Tenants, 0).Tenants
 	c.ThinEcho, c.Busiest = o.ThinEcho, o.Busiest
 	switch echoes := o.Rivals.EchoAt; {
 	case !cmd.Flags().Changed("seed"):
@@ -63,7 +63,7 @@ func (o benchOptions) shareConfig(cmd *cobra.Command) (c fleet.Config, err error
 	return c, err
 }
 
-func runShare(cmd *cobra.Command, options benchOptions) error {
+func runShare(cmd *cobra.Command, options BenchOptions) error {
 	config, err := options.shareConfig(cmd)
 	if err != nil {
 		return err

@@ -59,8 +59,9 @@ disks. Kill any of them to watch a failover; it is started again a little later.
 	root.AddCommand(cmd)
 }
 
-// validateSize checks the flags that size a local cluster.
-func validateSize(o cluster.Config) error {
+// ValidateSize checks the flags that size a local cluster.
+// ValidateSize refuses a cluster that cannot work.
+func ValidateSize(o cluster.Config) error {
 	switch {
 	case o.Members != 3 && o.Members != 5:
 		return fmt.Errorf("--members is %d; the store has 3 or 5", o.Members)
@@ -71,7 +72,7 @@ func validateSize(o cluster.Config) error {
 }
 
 func runDev(ctx context.Context, out io.Writer, options devOptions) (err error) {
-	if err := validateSize(options.Config); err != nil {
+	if err := ValidateSize(options.Config); err != nil {
 		return err
 	}
 	if options.Dir != "" && options.MemberPort == 0 {

@@ -15,7 +15,7 @@ var chapters = []struct {
 }{
 	{"Run a cluster:", []string{"dev", "store", "serve", "init", "cert"}},
 	{"Look at one:", []string{"status", "top", "events", "get", "decode"}},
-	{"Change one:", []string{"tenant", "group", "server", "rebalance", "balancer", "upgrade", "backup", "restore"}},
+	{"Change one:", []string{"tenant", "group", "server", "member", "rebalance", "balancer", "upgrade", "backup", "restore"}},
 	{"Put it to the test:", []string{"bench", "check"}},
 }
 

@@ -39,6 +39,9 @@ func Main() {
 func LabMain(commands ...*cobra.Command) {
 	for _, cmd := range root.Commands() {
 		cmd.Hidden = true
+		if cmd.Name() == "bench" { // tso-lab has its own.
+			root.RemoveCommand(cmd)
+		}
 	}
 	root.Use = "tso-lab"
 	root.Short = "Try to break the timestamp oracle"

@@ -23,10 +23,10 @@ import (
 // Each release keeps the logs that this package's tests committed, with a digest of what every entry did. A later build
 // must make the same of those logs, or its members would part from the release's during an upgrade.
 
-var keep = flag.String("keep", "", "record the tests' logs in this directory; see testdata/releases/keep.sh")
+var keep = flag.String("keep", "", "record the tests' logs in this directory; see test/testdata/releases/keep.sh")
 
 const (
-	releases  = "../../../testdata/releases"
+	releases  = "../../../test/testdata/releases"
 	rulesFile = "catalog-logs.gz"
 	needsGate = "this change needs a gate: see Formats in CONTRIBUTING.md"
 

@@ -1,4 +1,5 @@
-package tso_test
+// These tests use the Go client as a program does, against one small cluster that they share.
+package client_test
 
 import (
 	"context"
@@ -20,6 +21,9 @@ import (
 // binary is the tso command, built for these tests.
 var binary string
 
+// store holds the addresses of the shared cluster's members.
+var store []string
+
 func TestMain(m *testing.M) {
 	if err := runAgainstCluster(m); err != nil {
 		log.Fatal(err)
@@ -33,7 +37,7 @@ func runAgainstCluster(m *testing.M) error {
 	}
 	defer os.RemoveAll(dir)
 	binary = filepath.Join(dir, "tso")
-	if out, err := exec.Command("go", "build", "-o", binary, "./cmd/tso").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/tso").CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, out)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)

@@ -1,15 +1,16 @@
-package cli
+package main
 
 import (
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/cmd/internal/cli"
 	"github.com/ledgerline/tso/internal/lab/bench"
 )
 
 func benchLeasesCommand() *cobra.Command {
-	var options benchOptions
+	var options cli.BenchOptions
 	var config bench.LeasesConfig
 	cmd := &cobra.Command{
 		Use:   "leases",
@@ -25,19 +26,19 @@ renews as a server does, but has no groups and no view. Four phases follow:
   echo         the routine traffic again, with tso echo in each member's place
 
 A lapse is a holder that found its lease run out. A member's CPU is its whole process's.`,
-		Example: `  tso bench leases --holders 200
-  taskset -c 20-31 tso bench leases --members 5 --holders 2000 --member-cpus $(seq -s, 0 19)`,
+		Example: `  tso-lab bench leases --holders 200
+  taskset -c 20-31 tso-lab bench leases --members 5 --holders 2000 --member-cpus $(seq -s, 0 19)`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			config.Cluster.Servers, config.Progress = 1, cmd.ErrOrStderr()
-			if err := validateSize(config.Cluster); err != nil {
+			if err := cli.ValidateSize(config.Cluster); err != nil {
 				return err
 			}
 			figures, err := bench.RunLeases(cmd.Context(), config)
 			if err != nil {
 				return err
 			}
-			return options.print(cmd, figures)
+			return options.Print(cmd, figures)
 		},
 	}
 	flags := cmd.Flags()
@@ -49,6 +50,6 @@ A lapse is a holder that found its lease run out. A member's CPU is its whole pr
 	flags.DurationVar(&config.Cluster.Lease, "lease", 250*time.Millisecond, "length of each lease")
 	flags.IntSliceVar(&config.Cluster.MemberCPUs, "member-cpus", nil, "pin the members to these CPUs, in equal shares")
 	flags.DurationVar(&config.Duration, "duration", 5*time.Second, "how long each kind of traffic lasts")
-	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")
+	flags.BoolVar(&options.AsJSON, "json", false, "print the figures as one JSON object")
 	return cmd
 }

@@ -1,4 +1,4 @@
-package tso_test
+package client_test
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package cli
+package main
 
 import (
 	"errors"
@@ -6,11 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/cmd/internal/cli"
 	"github.com/ledgerline/tso/internal/lab/bench"
 )
 
 func benchTransfersCommand() *cobra.Command {
-	var options benchOptions
+	var options cli.BenchOptions
 	cmd := &cobra.Command{
 		Use:   "transfers [TRIAL...]",
 		Short: "Time moves, merges, a drain and the balancer, under load",
@@ -30,8 +31,8 @@ Every figure begins with its trial's name. The longest waits are those of the te
 that moved, of those that they joined, and of all others; "steady" is before the trial.
 Skew is the busiest server's load over the mean, or over that of its busiest tenant if
 that is more. It exits 1 on a duplicate or backward timestamp.`,
-		Example: `  tso bench transfers move drain --servers 20
-  tso bench transfers balance --servers 60 --clients 200 --rate 30000`,
+		Example: `  tso-lab bench transfers move drain --servers 20
+  tso-lab bench transfers balance --servers 60 --clients 200 --rate 30000`,
 		ValidArgs: bench.TrialNames(),
 		Args:      cobra.OnlyValidArgs,
 		RunE: func(cmd *cobra.Command, trials []string) error {
@@ -41,18 +42,18 @@ that is more. It exits 1 on a duplicate or backward timestamp.`,
 			return runTrials(cmd, options, trials)
 		},
 	}
-	flags, cluster := cmd.Flags(), options.clusterFlags()
+	flags, cluster := cmd.Flags(), options.ClusterFlags()
 	flags.SortFlags = false
-	options.addLoadFlags(flags)
+	options.AddLoadFlags(flags)
 	for _, name := range []string{"members", "servers", "zones", "groups", "lease", "secure", "server-procs"} {
 		flags.AddFlag(cluster.Lookup(name))
 	}
-	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")
+	flags.BoolVar(&options.AsJSON, "json", false, "print the figures as one JSON object")
 	return cmd
 }
 
-func runTrials(cmd *cobra.Command, options benchOptions, trials []string) error {
-	if err := options.complete(cmd); err != nil {
+func runTrials(cmd *cobra.Command, options cli.BenchOptions, trials []string) error {
+	if err := options.Complete(cmd); err != nil {
 		return err
 	}
 	var (
@@ -71,5 +72,5 @@ func runTrials(cmd *cobra.Command, options benchOptions, trials []string) error 
 		}
 		verdict = errors.Join(verdict, result.Verdict)
 	}
-	return errors.Join(verdict, options.print(cmd, figures))
+	return errors.Join(verdict, options.Print(cmd, figures))
 }

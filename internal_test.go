@@ -1,8 +1,14 @@
 package tso
 
+// These tests need the client's private parts. The others are in test/client.
+
 import (
+	"context"
+	"errors"
 	"net"
 	"testing"
+	"testing/cryptotest"
+	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
@@ -51,5 +57,56 @@ func TestRequestsSayWhichZoneTheClientIsIn(t *testing.T) {
 	go c.Next(t.Context(), 1)
 	if got, want := nextRequest().Zone, wire.ZoneTag("east"); got != want {
 		t.Errorf("the request's zone is %d; want %d", got, want)
+	}
+}
+
+// A restore from a snapshot brings back all of a process's memory, and only the kernel's generator is new.
+func TestOnlyTheKernelDecidesARequestID(t *testing.T) {
+	idWith := func(kernelSeed uint64) wire.RequestID {
+		c, nextRequest := dialSilentStore(t)
+		defer c.Close()
+		cryptotest.SetGlobalRandom(t, kernelSeed) // After Dial, so that nothing which the client drew then can count.
+		go c.Next(t.Context(), 1)
+		return nextRequest().ID
+	}
+	first := idWith(1)
+	if first == idWith(2) || first != idWith(1) {
+		t.Error("the ID of a request depends on the process's memory")
+	}
+}
+
+// endEvent wakes finished calls after it has freed the lock, and a call's context can end in between.
+// If the call then returned, its wake-up would reach the next call to use the same waiter, which has no timestamp yet.
+func TestCallThatIsCancelledAsItFinishesTakesItsOwnWakeUp(t *testing.T) {
+	c, err := Dial(t.Context(), []string{"127.0.0.1:1"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	returned := make(chan error)
+	go func() {
+		_, err := c.Next(ctx, 1)
+		returned <- err
+	}()
+	for c.Stats().Calls == 0 {
+		time.Sleep(time.Millisecond)
+	}
+
+	c.mu.Lock()
+	c.core.Fail(ErrForbidden)
+	finished := c.core.Done[0].Owner.(*waiter)
+	c.core.Done = nil
+	c.mu.Unlock()
+	cancel()
+
+	select {
+	case err := <-returned:
+		t.Fatalf("Next returned %v while its wake-up was still to come", err)
+	case <-time.After(100 * time.Millisecond):
+	}
+	finished.done <- struct{}{}
+	if err := <-returned; !errors.Is(err, ErrForbidden) {
+		t.Errorf("Next = %v; want the outcome that the core gave it", err)
 	}
 }

@@ -1,15 +1,16 @@
-package cli
+package main
 
 import (
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/cmd/internal/cli"
 	"github.com/ledgerline/tso/internal/lab/bench"
 )
 
 func benchHTTPCommand() *cobra.Command {
-	var options benchOptions
+	var options cli.BenchOptions
 	var config bench.HTTPConfig
 	cmd := &cobra.Command{
 		Use:   "http",
@@ -22,22 +23,22 @@ servers, and each sends one request after another. Three kinds of request follow
   bare        GET /healthz
   primary     a timestamp from the tenant's primary, which waits for a round of renewals
   forwarded   a timestamp from another server, which asks the primary`,
-		Example: `  tso bench http --members 5 --servers 60
-  tso bench http --members 5 --servers 60 --callers 60 --pause 5ms`,
+		Example: `  tso-lab bench http --members 5 --servers 60
+  tso-lab bench http --members 5 --servers 60 --callers 60 --pause 5ms`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			config.Cluster, config.Progress = options.Cluster, cmd.ErrOrStderr()
-			if err := validateSize(config.Cluster); err != nil {
+			if err := cli.ValidateSize(config.Cluster); err != nil {
 				return err
 			}
 			figures, err := bench.RunHTTP(cmd.Context(), config)
 			if err != nil {
 				return err
 			}
-			return options.print(cmd, figures)
+			return options.Print(cmd, figures)
 		},
 	}
-	flags, cluster := cmd.Flags(), options.clusterFlags()
+	flags, cluster := cmd.Flags(), options.ClusterFlags()
 	flags.SortFlags = false
 	for _, name := range []string{"members", "servers", "lease", "server-procs"} {
 		flags.AddFlag(cluster.Lookup(name))
@@ -46,6 +47,6 @@ servers, and each sends one request after another. Three kinds of request follow
 	flags.IntVar(&config.Callers, "callers", 1, "callers, each with a connection of its own")
 	flags.DurationVar(&config.Pause, "pause", 0, "mean time between a caller's requests")
 	flags.DurationVar(&config.Duration, "duration", 5*time.Second, "how long each kind of request lasts")
-	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")
+	flags.BoolVar(&options.AsJSON, "json", false, "print the figures as one JSON object")
 	return cmd
 }

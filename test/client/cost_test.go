@@ -1,6 +1,6 @@
 //go:build !race
 
-package tso_test
+package client_test
 
 import "testing"
 

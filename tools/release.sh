@@ -2,15 +2,15 @@
 # Builds the release that the checked-out commit is tagged as: archives for Linux and macOS, and their checksums, in dist/.
 # It needs Go and git, and publishes nothing. CONTRIBUTING.md has the steps of a release.
 #
-#   ./release.sh              the commit must have a tag such as v0.1.0, and the tree must be clean
-#   ./release.sh --snapshot   any commit; arguments go to `goreleaser release`
+#   tools/release.sh              the commit must have a tag such as v0.1.0, and the tree must be clean
+#   tools/release.sh --snapshot   any commit; arguments go to `goreleaser release`
 set -eu
-cd "$(dirname "$0")"
+cd "$(dirname "$0")/.."
 
 if [ $# -eq 0 ]; then
 	tag=$(git describe --tags --exact-match)
-	if [ ! -d "testdata/releases/$tag" ]; then
-		echo "Later builds could not be tested against $tag. Run testdata/releases/keep.sh $tag, commit, and move the tag." >&2
+	if [ ! -d "test/testdata/releases/$tag" ]; then
+		echo "Later builds could not be tested against $tag. Run test/testdata/releases/keep.sh $tag, commit, and move the tag." >&2
 		exit 1
 	fi
 fi

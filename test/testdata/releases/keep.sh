@@ -1,7 +1,7 @@
 #!/bin/sh
 # Keeps what later builds are tested against, in a directory beside this script. Run it last before a release is tagged.
 #
-#   testdata/releases/keep.sh v0.1.0
+#   test/testdata/releases/keep.sh v0.1.0
 #
 # Never run it again for a release that has been published: a test that fails against that release has found a change
 # that lacks its gate.
@@ -15,7 +15,7 @@ esac
 rm -rf "$1"
 mkdir "$1"
 dir=$PWD/$1
-cd ../..
+cd ../../..
 go test -count=1 ./internal/core/catalog -short -skip Released -keep "$dir"
 go test -count=1 ./test -run TestKeepThisRelease -keep "$dir"
 go test -count=1 ./internal/core/catalog ./test -short -run Released

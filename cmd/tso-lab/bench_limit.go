@@ -1,15 +1,16 @@
-package cli
+package main
 
 import (
 	"errors"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/cmd/internal/cli"
 	"github.com/ledgerline/tso/internal/lab/bench"
 )
 
 func benchLimitCommand() *cobra.Command {
-	var options benchOptions
+	var options cli.BenchOptions
 	cmd := &cobra.Command{
 		Use:   "limit NAME",
 		Short: "Measure a server at and beyond its capacity, and clients that are new, idle or very busy",
@@ -25,28 +26,28 @@ func benchLimitCommand() *cobra.Command {
 
 The first three need more cores for the load than for the server: pin them apart.
 It exits 1 on a duplicate or backward timestamp.`,
-		Example: `  taskset -c 2-15 tso bench limit flood --servers 1 --server-cpus 0,1 --server-procs 2 --duration 3s
-  tso bench limit busy-tenant --servers 1 --clients 32 --duration 2s
-  tso bench limit idle --clients 1000`,
+		Example: `  taskset -c 2-15 tso-lab bench limit flood --servers 1 --server-cpus 0,1 --server-procs 2 --duration 3s
+  tso-lab bench limit busy-tenant --servers 1 --clients 32 --duration 2s
+  tso-lab bench limit idle --clients 1000`,
 		ValidArgs: bench.LimitNames(),
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE: func(cmd *cobra.Command, name []string) error {
-			if err := options.complete(cmd); err != nil {
+			if err := options.Complete(cmd); err != nil {
 				return err
 			}
 			result, err := bench.RunLimit(cmd.Context(), name[0], options.Config)
 			if err != nil {
 				return err
 			}
-			return errors.Join(result.Verdict, options.print(cmd, result.Figures))
+			return errors.Join(result.Verdict, options.Print(cmd, result.Figures))
 		},
 	}
-	flags, cluster := cmd.Flags(), options.clusterFlags()
+	flags, cluster := cmd.Flags(), options.ClusterFlags()
 	flags.SortFlags = false
-	options.addLoadFlags(flags)
+	options.AddLoadFlags(flags)
 	for _, name := range []string{"members", "servers", "zones", "groups", "lease", "secure", "server-cpus", "server-procs"} {
 		flags.AddFlag(cluster.Lookup(name))
 	}
-	flags.BoolVar(&options.asJSON, "json", false, "print the figures as one JSON object")
+	flags.BoolVar(&options.AsJSON, "json", false, "print the figures as one JSON object")
 	return cmd
 }
