@@ -26,7 +26,7 @@ const (
 	TroubleCap    = time.Second
 	TroublePeriod = 10 * time.Second
 
-	renewalsPerLease = 6
+	triesPerLease = 6
 	// maxInterval keeps a long lease from delaying the other information that renewals carry, such as confirmations of
 	// seals.
 	maxInterval = 100 * time.Millisecond
@@ -42,8 +42,17 @@ func Tolerance(length time.Duration) time.Duration { return Margin(length) / 2 }
 // GrantLength is how long a grant lasts.
 func GrantLength(length time.Duration) time.Duration { return length + Margin(length) }
 
-// Interval is the time between renewals.
-func Interval(length time.Duration) time.Duration { return min(length/renewalsPerLease, maxInterval) }
+// RetryInterval is the time from a round of renewals that no majority has granted until the next round.
+func RetryInterval(length time.Duration) time.Duration { return min(length/triesPerLease, maxInterval) }
+
+// Interval is the time from a granted round until the next. A short lease skips every other try, which halves its cost.
+// No lease is renewed less often than one of AdaptiveCap for that, because the store judges a server by its renewals.
+func Interval(length time.Duration) time.Duration {
+	return max(RetryInterval(length), RetryInterval(min(2*length, AdaptiveCap)))
+}
+
+// Overdue is the silence, of a server or of a member, that two lost rounds in a row do not explain.
+func Overdue(length time.Duration) time.Duration { return Interval(length) + 2*RetryInterval(length) }
 
 // Timeout is how long a grant may take to arrive before it counts as late.
 func Timeout(length time.Duration) time.Duration { return min(length/2, 500*time.Millisecond) }

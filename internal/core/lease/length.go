@@ -12,12 +12,11 @@ const (
 	// memory is for how many leases of the length that it called for a delay counts in full. After that it counts half
 	// as much, and so on. Long delays are rarer than short ones, so they are remembered for longer.
 	memory = 32
-	// trial is how long a new server keeps to the cap, while it has seen too few delays to go by.
-	trial = time.Second
-	// backlogTrial is the same after an outage: time for the clients' next retries to arrive, and for their delay to be observed.
-	backlogTrial = 400 * time.Millisecond
-	// leasePerServer makes the leases of a large fleet longer, so that no member gets over 20,000 routine renewals a second.
-	leasePerServer = renewalsPerLease * time.Second / 20_000
+	// The clients' backlog follows an outage, and grows with it. It can stall a server that has met no delay before, so the
+	// server keeps to the cap for one part in backlogShare of the outage.
+	backlogShare = 50
+	// leasePerServer makes the leases of a large fleet longer, so that no member gets over 30,000 routine renewals a second.
+	leasePerServer = 100 * time.Microsecond
 )
 
 // Estimator chooses the length of an adaptive lease. A short lease makes a dead server cheap, because its successor
@@ -26,20 +25,24 @@ const (
 //
 // Safety does not depend on the choice: a lease of any length up to the cap is as safe as any other.
 type Estimator struct {
-	trialEnds clock.Instant // Zero until a delay has been observed.
-	wanted    time.Duration // The length that recent delays call for.
-	since     clock.Instant // When wanted was last raised or halved.
+	wanted      time.Duration // The length that recent delays call for.
+	since       clock.Instant // When wanted was last raised or halved.
+	granted     clock.Instant // When a round was last granted, to any incarnation.
+	backlogEnds clock.Instant
+}
+
+// NoteGranted takes in a round that a majority has just granted, and its delay.
+func (e *Estimator) NoteGranted(now clock.Instant, delay time.Duration) {
+	if outage := now.Sub(e.granted); e.granted != 0 && outage > AdaptiveCap {
+		e.backlogEnds = max(e.backlogEnds, now.Add(outage/backlogShare))
+	}
+	e.granted = now
+	e.Observe(now, delay)
 }
 
 // Observe takes in a delay that has ended. One that is longer than the cap was an outage: no lease could have lasted
-// through it, so it is no reason to make later failovers slower. But a backlog follows it, of which earlier delays say nothing.
+// through it, so it is no reason to make later failovers slower.
 func (e *Estimator) Observe(now clock.Instant, delay time.Duration) {
-	if e.trialEnds == 0 {
-		e.trialEnds = now.Add(trial)
-	}
-	if delay > AdaptiveCap {
-		e.trialEnds = max(e.trialEnds, now.Add(backlogTrial))
-	}
 	if !e.since.Within(memory*e.wanted, now) {
 		e.wanted, e.since = e.wanted/2, now
 	}
@@ -51,7 +54,7 @@ func (e *Estimator) Observe(now clock.Instant, delay time.Duration) {
 // Length returns the length to ask for, in a fleet of so many servers. It also counts the delay that has not ended
 // yet, so that the lease grows while no round is granted.
 func (e *Estimator) Length(now clock.Instant, delay time.Duration, servers int) time.Duration {
-	if e.trialEnds == 0 || now < e.trialEnds {
+	if now < e.backlogEnds {
 		return AdaptiveCap
 	}
 	length := max(Min, e.wanted, lengthFor(delay), time.Duration(servers)*leasePerServer)

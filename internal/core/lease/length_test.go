@@ -7,7 +7,7 @@ import (
 
 const ms = time.Millisecond
 
-// history is an estimator whose rounds have all been granted at once, since its trial ended.
+// history is an estimator whose rounds have all been granted at once.
 type history struct {
 	Estimator
 	now time.Duration
@@ -21,7 +21,7 @@ func settled() *history {
 
 func (h *history) quiet(d time.Duration) {
 	for end := h.now + d; h.now < end; h.now += 5 * ms {
-		h.Observe(at(h.now), ms)
+		h.NoteGranted(at(h.now), ms)
 	}
 }
 
@@ -32,13 +32,8 @@ func (h *history) expect(t *testing.T, when string, want time.Duration) {
 	}
 }
 
-func TestLeaseStartsAtTheCapAndShrinksWhereNothingIsDelayed(t *testing.T) {
-	h := new(history)
-	h.expect(t, "at the start", AdaptiveCap)
-	h.quiet(900 * ms)
-	h.expect(t, "after 0.9 s", AdaptiveCap)
-	h.quiet(200 * ms)
-	h.expect(t, "after 1.1 s", Min)
+func TestLeaseIsShortestWhereNothingIsDelayed(t *testing.T) {
+	settled().expect(t, "after 2 s", Min)
 }
 
 func TestDelayLengthensTheLeaseAtOnceAndIsForgottenByHalves(t *testing.T) {
@@ -58,17 +53,21 @@ func TestLeaseGrowsDuringAnOutageAndShrinksSoonAfterIt(t *testing.T) {
 	if got := h.Length(at(h.now), time.Second, 3); got != AdaptiveCap {
 		t.Errorf("asks for %v after a second without a grant", got)
 	}
-	h.Observe(at(h.now), time.Second)
+	h.now += 20 * time.Second
+	h.NoteGranted(at(h.now), 20*time.Second)
 	h.quiet(300 * ms)
 	h.expect(t, "while the backlog arrives", AdaptiveCap)
-	h.quiet(100 * ms)
-	h.expect(t, "0.4 s after the outage", Min)
+	h.quiet(105 * ms)
+	h.expect(t, "0.4 s after an outage of 20 s", Min)
+	h.now += 2 * time.Second
+	h.quiet(50 * ms)
+	h.expect(t, "50 ms after one of 2 s", Min)
 }
 
 func TestLargeFleetDoesNotFloodTheStore(t *testing.T) {
 	for _, servers := range []int{60, 200, 624} {
 		interval := Interval(settled().Length(at(time.Minute), 0, servers))
-		if rate := time.Duration(servers) * time.Second / interval; rate > 20_200 {
+		if rate := time.Duration(servers) * time.Second / interval; rate > 30_200 {
 			t.Errorf("%d servers send each member %d renewals a second", servers, rate)
 		}
 	}

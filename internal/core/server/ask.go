@@ -119,6 +119,7 @@ func (s *Server) Ask(now clock.Instant, request wire.Request, asker msg.Asker) {
 
 // ask answers or parks one request. If it parks, the caller must flush the forwarder, which may have a new call.
 func (s *Server) ask(request wire.Request, asker msg.Asker) (parked bool) {
+	s.lastAsked = s.now
 	p := pending{Request: request, asker: asker, arrived: s.now, round: 1}
 	_, p.fromPeer = asker.(msg.Peer)
 	if s.current.holder != nil {

@@ -15,6 +15,7 @@ import (
 // routineRounds follows the routine rounds until their grants are due. Early rounds are left out, because their number
 // depends on the load.
 type routineRounds struct {
+	latest   lease.Round
 	pending  []routineRound // Oldest first.
 	missed   uint           // One bit for each member whose grant had not come when the latest round fell due.
 	failedAt clock.Instant  // When a round last fell due without a majority, or began with none in hearing, by more than one lost grant.
@@ -41,7 +42,8 @@ func (s *Server) renewRoutinely() {
 	if h == nil {
 		return
 	}
-	round := routineRound{round: h.Next() - 1, due: s.now.Add(lease.Timeout(s.current.asked))}
+	r.latest = h.Next() - 1
+	round := routineRound{round: r.latest, due: s.now.Add(lease.Timeout(s.current.asked))}
 	if s.store.isolated {
 		// The round asks for no grants, so it can miss none. To report it would make one short break look like a bad link.
 		round.granted = math.MaxUint

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// unregisteredInterval is the time between the renewals of a server that has no lease to keep yet. The store
-	// expects them at least as often as under lease.AdaptiveCap.
-	unregisteredInterval = time.Second / 30
+	// idleAfter is how long after its last request a server is idle. Nobody waits for an idle server's failover, so
+	// it asks for the longest lease, which is the cheapest to keep.
+	idleAfter = 10 * time.Second
 	// firstViewTimeout is how long the upstream has to send the first view. The upstream must connect first.
 	firstViewTimeout = time.Second
 	// maxSeeds limits how many store addresses a server collects before the first view lists the real members.
@@ -172,15 +172,23 @@ func (s *Server) answerClockQueries(wall stamp.Timestamp) {
 	}
 }
 
-// interval is the time between routine renewals, and so between ticks.
-func (s *Server) interval() time.Duration {
+// pacingLease is the length of the lease that sets the pace of renewals.
+func (s *Server) pacingLease() time.Duration {
 	switch h := s.current.holder; {
 	case h == nil:
-		return unregisteredInterval
+		return lease.AdaptiveCap // The store expects this pace of a server that has no lease to keep yet.
 	case h.Holds(s.now):
-		return lease.Interval(min(s.current.asked, h.Length())) // Until a longer lease is granted, the short one must be kept alive.
+		return min(s.current.asked, h.Length()) // Until a longer lease is granted, the short one must be kept alive.
 	}
-	return lease.Interval(s.current.asked)
+	return s.current.asked
+}
+
+// interval is the time from the last routine round to the next, and so between ticks.
+func (s *Server) interval() time.Duration {
+	if h := s.current.holder; h != nil && h.Confirmed(s.current.rounds.latest) {
+		return lease.Interval(s.pacingLease())
+	}
+	return lease.RetryInterval(s.pacingLease())
 }
 
 // renewEarlyIfNeeded begins a round for the confirmed requests that wait for one, unless the last round is still
@@ -226,6 +234,8 @@ func (s *Server) beginRound(early bool) {
 // lengthToAsk returns the length of lease that a round which begins now should ask for.
 func (s *Server) lengthToAsk() time.Duration {
 	switch c := &s.current; {
+	case c.fixed == 0 && !s.lastAsked.Within(idleAfter, s.now):
+		return lease.AdaptiveCap
 	case c.fixed == 0:
 		return s.estimator.Length(s.now, c.holder.Delay(s.now), len(s.view.Servers))
 	case s.troubled.Within(lease.TroublePeriod, s.now):
@@ -286,7 +296,7 @@ func (s *Server) handleGrant(from ids.Address, grant *msg.Grant) {
 		lapsed, delay := !h.Holds(s.now), h.Delay(s.now)
 		place := slices.Index(s.store.counted, from)
 		if place >= 0 && h.CountGrant(place, grant.Round, grant.Nonce) {
-			s.estimator.Observe(s.now, delay)
+			s.estimator.NoteGranted(s.now, delay)
 			if lapsed && delay > limitBurst {
 				clear(s.allowances) // Several copies of each waiting request may be parked, and all of them are charged.
 			}
@@ -313,7 +323,9 @@ func (s *Server) reincarnateIfRestored(completed lease.Round) {
 }
 
 // heardRecently reports whether m has answered lately, allowing for two lost rounds.
-func (s *Server) heardRecently(m *member) bool { return m.heard.Within(3*s.interval(), s.now) }
+func (s *Server) heardRecently(m *member) bool {
+	return m.heard.Within(lease.Overdue(s.pacingLease()), s.now)
+}
 
 // voters returns the members whose grants count or, before the first view, all that the server knows of.
 func (l *storeLink) voters() []*member {

@@ -14,7 +14,7 @@ import (
 )
 
 // This file holds every rule by which a store member judges servers and members. The evidence about a server is its
-// renewals, which it sends once an interval (lease.Interval). The evidence about a member is its heartbeats and
+// renewals, which it sends once a lease.Interval (see also lease.Overdue). The evidence about a member is its heartbeats and
 // probes, which it sends every 50 ms. Transit time is the time allowed for a change to reach a server: see feed.go.
 //
 //	signal          threshold                                            action
@@ -29,10 +29,10 @@ import (
 //	                server's, for 2 s, and it is no busier than a
 //	                healthy server. One that has stopped, or whose view
 //	                is stuck, does not get those 2 s
-//	degraded        no renewal for 3 intervals; or it cannot serve; or   give it no groups; for a lease more,
+//	degraded        its renewal is overdue; or it cannot serve; or       give it no groups; for a lease more,
 //	                more of its renewals are bad than of the best        choose it last as a successor
 //	                server's. Every incarnation begins so.
-//	falling silent  no renewal for 3 intervals, but one within the       drop standbys' claims to its groups,
+//	falling silent  its renewal is overdue, but one came within the      drop standbys' claims to its groups,
 //	                length of a grant                                    which will soon fail over anyway
 //
 //	OF A MEMBER
@@ -71,12 +71,10 @@ import (
 
 // Thresholds for servers.
 const (
-	// missedRenewals is how many intervals of silence make a server doubtful. No server is revoked for so little.
-	missedRenewals = 3
 	// behindLimit is how long a server's view may lag the catalog. A lagging primary holds up transfers.
 	behindLimit = time.Second
 
-	// averagedRenewals is about how many routine renewals the share of bad ones is taken over: those of two leases.
+	// averagedRenewals is about how many routine renewals the share of bad ones is taken over.
 	averagedRenewals = 12
 	// A server is degraded when its share of bad renewals is degradedMargin above the best server's (see worseThan). It
 	// is failing at loneMargin if no other server is in trouble, and else at sharedMargin, after sharedPatience.
@@ -117,8 +115,9 @@ type badShare float64
 // add takes in a renewal that arrived some time after the previous one. A renewal stands for that time, so that the
 // extra rounds between routine ones add no weight; but only for the rounds that were sent in it, and for a few at
 // most, since silence is judged separately.
-func (b *badShare) add(bad bool, elapsed, interval time.Duration, rounds lease.Round) {
-	weight := badShare(min(elapsed, time.Duration(min(rounds, missedRenewals))*interval)) / badShare(averagedRenewals*interval)
+func (b *badShare) add(bad bool, elapsed, length time.Duration, rounds lease.Round) {
+	interval := lease.RetryInterval(length)
+	weight := badShare(min(elapsed, time.Duration(min(rounds, averagedRenewals))*interval, lease.Overdue(length))) / badShare(averagedRenewals*interval)
 	*b -= *b * weight
 	if bad {
 		*b += weight
@@ -126,7 +125,7 @@ func (b *badShare) add(bad bool, elapsed, interval time.Duration, rounds lease.R
 }
 
 // worseThan reports whether a server does worse than another by more than chance explains. Averages are noisier the
-// more is lost everywhere, so one renewal of the server is compared with six in a row, a whole lease's, of the other.
+// more is lost everywhere, so one renewal of the server is compared with six in a row of the other.
 func (b badShare) worseThan(other, margin badShare) bool {
 	threeGood := (1 - other) * (1 - other) * (1 - other)
 	return 1-b < (1-margin)*threeGood*threeGood
@@ -141,14 +140,14 @@ func (m *Member) observeRenewal(c *contact, s *catalog.Server, arrived clock.Ins
 	ready := renew.Ready && c.keptUpAt.Within(behindLimit, m.now) && (s == nil || s.State == catalog.Live)
 	if s != nil {
 		bad := !ready || renew.Missed || renew.Isolated
-		c.bad.add(bad, max(arrived.Sub(c.heard), 0), lease.Interval(m.leaseOf(c, s)), max(renew.Round-c.round, 1))
+		c.bad.add(bad, max(arrived.Sub(c.heard), 0), m.leaseOf(c, s), max(renew.Round-c.round, 1))
 		if bad {
 			c.lastBad = m.now
 		}
 	}
 	// Until a server has seen its registration it begins no round, and so shows nothing about its link.
 	untried := s != nil && renew.Round == 0
-	if ready != c.ready || ready && (untried || renew.gap >= missedRenewals*lease.Interval(m.leaseOf(c, s))) {
+	if ready != c.ready || ready && (untried || renew.gap >= lease.Overdue(m.leaseOf(c, s))) {
 		c.ready, c.readinessSince = ready, m.now
 	}
 	c.heard, c.excused = arrived, 0
@@ -164,7 +163,7 @@ func (cs *contacts) excuseStall(now, due clock.Instant) {
 
 // renewsOnTime reports whether a server's latest renewal is recent enough to be believed.
 func (m *Member) renewsOnTime(c *contact, s *catalog.Server, now clock.Instant) bool {
-	return c.heard.Within(missedRenewals*lease.Interval(m.leaseOf(c, s)), now)
+	return c.heard.Within(lease.Overdue(m.leaseOf(c, s)), now)
 }
 
 // fleetHealth is the state of all servers together, against which each one is judged.

@@ -17,10 +17,17 @@ func leaseOf(m *Machine) time.Duration { return m.process.(*timestampServer).Lea
 
 func (s scenario) untilLeasesAreShortest() {
 	s.t.Helper()
-	s.until("every lease is as short as it gets", func() bool {
-		return len(where(s.Servers, func(m *Machine) bool { return leaseOf(m) != lease.Min })) == 0
+	s.until("every primary's lease is as short as it gets", func() bool {
+		return !slices.ContainsFunc(s.Servers, func(m *Machine) bool { return s.Catalog().Leads(m.Address) > 0 && leaseOf(m) != lease.Min })
 	})
 	s.Run(lease.GrantLength(lease.AdaptiveCap)) // The longer grants run out.
+}
+
+// idle lets nobody ask until the servers hold long leases, which shrink as soon as the clients' next requests arrive.
+func (s scenario) idle() {
+	each(s.Clients, (*Machine).Pause)
+	s.Run(11 * time.Second)
+	each(s.Clients, (*Machine).Resume)
 }
 
 // askOften has every client ask for a tenant each millisecond, and returns the longest wait.
@@ -47,6 +54,17 @@ func TestDeadServerCostsItsTenantsLittleMoreThanTheShortestLease(t *testing.T) {
 			s.expect(longest > 0 && longest < 50*ms, "a caller waited %v", longest)
 		})
 	}
+}
+
+func TestIdleServerKeepsALongLeaseAndAnswersAtOnceAndThenKeepsAShortOne(t *testing.T) {
+	s := newScenario(t, withLease(adaptive))
+	s.idle()
+	s.expect(!slices.ContainsFunc(s.Servers, func(m *Machine) bool { return leaseOf(m) != lease.AdaptiveCap }), "an idle server has a short lease")
+	longest := s.askOften(2, lease.GrantLength(lease.AdaptiveCap)+lease.Interval(lease.AdaptiveCap))
+	s.expect(longest < 5*ms, "a first caller waited %v", longest)
+	s.Primary(2).Kill()
+	longest = s.askOften(2, time.Second)
+	s.expect(longest < 50*ms, "a caller waited %v", longest)
 }
 
 func TestClientThatLastHeardOfALongLeaseDoesNotWaitForOne(t *testing.T) {
@@ -147,6 +165,7 @@ func TestStallOfEveryMachineCostsNoServerItsGroups(t *testing.T) {
 
 func TestServerThatNeverHearsOfItsShorterLeaseIsWaitedOutInFull(t *testing.T) {
 	s := newOrderScenario(t, withLease(adaptive))
+	s.idle()
 	old, shrank := s.Primary(1), false
 	s.expect(leaseOf(old) == lease.AdaptiveCap, "the lease has shrunk already")
 	s.Disturb([]*Machine{old}, s.Members, Noise{Only: func(m *msg.Message) bool {
@@ -166,6 +185,7 @@ func TestServerThatNeverHearsOfItsShorterLeaseIsWaitedOutInFull(t *testing.T) {
 func TestBriefFreezeUnderAShortLeaseFoolsNoClientThatAnchoredUnderALongOne(t *testing.T) {
 	s := newOrderScenario(t, withLease(adaptive))
 	old := s.Primary(1)
+	s.idle()
 	s.expect(leaseOf(old) == lease.AdaptiveCap, "the lease has shrunk already")
 	s.untilLeasesAreShortest()
 	side := []*Machine{old, s.Clients[0]}
@@ -198,14 +218,15 @@ func TestLeasedReplyIsNotCheckedAgainstALaterAnchor(t *testing.T) {
 	defer s.Cut(toFooled, s.Others(fooled, old))()
 	defer s.Cut([]*Machine{witness}, primary)()
 
-	// A stall that the rest of the cluster does not notice makes the primary's lease long for 0.4 s.
-	rest := s.Others(append(slices.Clone(s.Clients), old)...)
-	each(rest, (*Machine).Freeze)
-	old.Pause()
-	s.Run(400 * ms)
-	each(append(rest, old), (*Machine).Resume)
-	s.until("the lease is long", func() bool { return leaseOf(old) == lease.AdaptiveCap })
-	s.Run(380 * ms) // The last round that asks for a long lease has just been granted.
+	// Nobody has asked the primary meanwhile, so its lease is long.
+	s.expect(leaseOf(old) == lease.AdaptiveCap, "the lease is short")
+	renewed := false
+	s.Disturb(s.Members, primary, Noise{Only: func(m *msg.Message) bool {
+		renewed = renewed || m != nil && m.Grant != nil
+		return false
+	}})
+	s.until("a round is granted", func() bool { return renewed })
+	s.Run(20 * ms)
 
 	// The first freeze uses up the long lease. The store stalls for a part of it, and so suspects nothing.
 	old.Freeze()
