@@ -185,8 +185,15 @@ func TestServerThatNeverHearsOfItsShorterLeaseIsWaitedOutInFull(t *testing.T) {
 func TestBriefFreezeUnderAShortLeaseFoolsNoClientThatAnchoredUnderALongOne(t *testing.T) {
 	s := newOrderScenario(t, withLease(adaptive))
 	old := s.Primary(1)
-	s.idle()
+	s.Clients[0].Kill()
+	each(s.Members, (*Machine).Pause) // A slow store makes the lease long.
+	s.Run(100 * ms)
+	each(s.Members, (*Machine).Resume)
+	s.Run(100 * ms)
+	s.Clients[0].Start()
+	s.get(s.Clients[0], 1)
 	s.expect(leaseOf(old) == lease.AdaptiveCap, "the lease has shrunk already")
+	s.Run(8 * time.Second)
 	s.untilLeasesAreShortest()
 	side := []*Machine{old, s.Clients[0]}
 	heal := s.Cut(side, s.Others(side...))
