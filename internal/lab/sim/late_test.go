@@ -93,7 +93,7 @@ func TestAdvanceIsNotUsedBecauseAnotherTenantsWasSaved(t *testing.T) {
 	lost.PowerOff()
 	lost.RepairDisk()
 	heal()
-	s.Run(100 * ms)
+	s.Run(time.Second) // The tenant's primary may have followed the catalog through the lost member.
 	s.get(s.Clients[0], 2)
 
 	swapped.SwapDisk(backup)
