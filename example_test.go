@@ -5,11 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"log/slog"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/lab/cluster"
@@ -63,6 +71,37 @@ func ExampleClient_Reserve() {
 	// Output:
 	// true <nil>
 	// true
+}
+
+// This exports the waits of calls, and so their number too, to Prometheus.
+func ExampleWithObserver() {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+
+	waits := promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "timestamp_wait_seconds", Help: "Waits for the oracle.", Buckets: prometheus.ExponentialBuckets(0.0001, 4, 9),
+	}, []string{"failed"})
+	client, err := tso.Dial(ctx, store, tso.WithLogger(slog.Default()), tso.WithObserver(func(call tso.Call) {
+		waits.WithLabelValues(strconv.FormatBool(call.Err != nil)).Observe(call.Wait.Seconds())
+	}))
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer client.Close()
+
+	client.Next(ctx, 1)
+	client.Next(ctx, 999_999)
+
+	scrape := httptest.NewRecorder()
+	promhttp.Handler().ServeHTTP(scrape, httptest.NewRequest("GET", "/metrics", nil))
+	for line := range strings.Lines(scrape.Body.String()) {
+		if strings.HasPrefix(line, "timestamp_wait_seconds_count") {
+			fmt.Print(line)
+		}
+	}
+	// Output:
+	// timestamp_wait_seconds_count{failed="false"} 1
+	// timestamp_wait_seconds_count{failed="true"} 1
 }
 
 func TestMain(m *testing.M) {

@@ -110,3 +110,29 @@ func TestCallThatIsCancelledAsItFinishesTakesItsOwnWakeUp(t *testing.T) {
 		t.Errorf("Next = %v; want the outcome that the core gave it", err)
 	}
 }
+
+// A forger that can disturb only TCP must not fail the calls of a client whose datagrams are being answered.
+func TestRejectionsEndNoCallWhileRepliesComeBetweenThem(t *testing.T) {
+	c, nextRequest := dialSilentStore(t)
+	ended := make(chan error, 1)
+	go func() {
+		_, err := c.Next(t.Context(), 1)
+		ended <- err
+	}()
+	member := c.core.Store()[0]
+	for range 3 {
+		id := nextRequest().ID
+		handler{c}.Failed(member, trust.ErrRevoked)
+		handler{c}.ReceiveDatagram(trust.Store, []wire.Reply{{ID: id, Verdict: wire.Parked}})
+	}
+	select {
+	case err := <-ended:
+		t.Fatalf("Next: %v; want it to go on waiting", err)
+	default:
+	}
+	handler{c}.Failed(member, trust.ErrRevoked)
+	handler{c}.Failed(member, trust.ErrRevoked)
+	if err := <-ended; !errors.Is(err, ErrRejected) {
+		t.Errorf("Next: %v; want %v", err, ErrRejected)
+	}
+}

@@ -14,7 +14,6 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/client"
-	"github.com/ledgerline/tso/internal/net/clientconn"
 )
 
 // TenantID names a tenant, from 1.
@@ -33,7 +32,7 @@ func (ts Timestamp) Counter() uint32 { return stamp.Timestamp(ts).Counter() }
 // MaxCount is the most timestamps that one call of Reserve can take.
 const MaxCount = stamp.MaxCount
 
-// These errors are permanent: a retry would fail too. Test for them with errors.Is. A call fails in
+// After one of these errors, an immediate retry would fail too. Test for them with errors.Is. A call fails in
 // only one other way: its context ends, and the error wraps the context's.
 var (
 	// ErrUnknownTenant means that the tenant did not exist at some moment during the call.
@@ -42,6 +41,9 @@ var (
 	ErrWrongCluster = client.ErrWrongCluster
 	// ErrForbidden means that the client's certificate is limited to other tenants.
 	ErrForbidden = client.ErrForbidden
+	// ErrRejected means that the client's certificate is revoked or expired, or that only one side uses TLS; the
+	// message says which. Keep the client: each call tries again, with the certificate's files as they are by then.
+	ErrRejected = trust.ErrRejected
 	// ErrInvalidCount means that Reserve was asked for fewer than 1 or more than MaxCount.
 	ErrInvalidCount = errors.New("tso: count must be from 1 to 65536")
 	// ErrClosed means that the client was closed.
@@ -52,9 +54,17 @@ var (
 type Option func(*settings)
 
 type settings struct {
-	core client.Config
-	conn clientconn.Config
-	err  error
+	core    client.Config
+	log     *slog.Logger
+	observe func(Call)
+	secure  func() (*trust.Credentials, error) // Nil without TLS. It runs after every option, so that it can use log.
+}
+
+func (s *settings) credentials() (*trust.Credentials, error) {
+	if s.secure == nil {
+		return nil, nil
+	}
+	return s.secure()
 }
 
 // WithConfirmedRequests makes the primary check with the store before every answer,
@@ -65,9 +75,7 @@ func WithConfirmedRequests() Option { return func(s *settings) { s.core.Confirme
 
 // WithStreamsOnly makes the client use gRPC streams and no datagrams. Where UDP is
 // blocked a client falls back to streams by itself; this spares it the second that takes.
-func WithStreamsOnly() Option {
-	return func(s *settings) { s.core.Transports, s.conn.StreamsOnly = client.StreamsOnly, true }
-}
+func WithStreamsOnly() Option { return func(s *settings) { s.core.Transports = client.StreamsOnly } }
 
 // WithZone names the zone in which the client runs, as `tso serve --zone` does for a server. When a
 // tenant is too busy for its primary alone, the client is then told to ask through a server in that zone.
@@ -76,14 +84,30 @@ func WithZone(zone string) Option { return func(s *settings) { s.core.Zone = zon
 // WithCertificates secures the client with the files ca.crt, tls.crt and tls.key in a
 // directory, as `tso cert` makes them. They are read again whenever they are replaced.
 func WithCertificates(dir string) Option {
-	return func(s *settings) { s.conn.Credentials, s.err = trust.Load(dir, slog.New(slog.DiscardHandler)) }
+	return func(s *settings) { s.secure = func() (*trust.Credentials, error) { return trust.Load(dir, s.log) } }
 }
 
 // WithTLS secures the client with a configuration's RootCAs, and its Certificates or
 // GetClientCertificate. The client checks each process's role and address by itself, so it
 // ignores ServerName and InsecureSkipVerify.
 func WithTLS(config *tls.Config) Option {
-	return func(s *settings) { s.conn.Credentials, s.err = trust.FromConfig(config) }
+	return func(s *settings) { s.secure = func() (*trust.Credentials, error) { return trust.FromConfig(config) } }
+}
+
+// WithLogger makes the client log what an operator may have to mend: connections that fail, certificates that cannot
+// be read again, and changes of the store's members. It logs nothing for a call, and by default nothing at all.
+func WithLogger(log *slog.Logger) Option { return func(s *settings) { s.log = log } }
+
+// WithObserver is the hook for metrics. Each call of Next or Reserve runs observe just before it returns, on the
+// caller's goroutine. So observe should be quick, and must be safe for concurrent use.
+func WithObserver(observe func(Call)) Option { return func(s *settings) { s.observe = observe } }
+
+// Call describes a call of Next or Reserve that has ended.
+type Call struct {
+	Tenant TenantID
+	Count  int
+	Wait   time.Duration
+	Err    error // What the call returns.
 }
 
 // Stats counts what a client has done.

@@ -20,6 +20,7 @@ import (
 
 func TestBadRequestGetsAClearErrorFromEveryProcess(t *testing.T) {
 	r := start(t, shape{})
+	agent := r.addAgent()
 	for _, request := range []struct {
 		tenant, query string
 		status        int
@@ -35,7 +36,7 @@ func TestBadRequestGetsAClearErrorFromEveryProcess(t *testing.T) {
 		{"18446744073709551617", "", http.StatusBadRequest, "tenant"},
 		{"7777", "", http.StatusNotFound, "tenant"},
 	} {
-		for _, p := range r.Processes() {
+		for _, p := range append(r.Processes(), agent) {
 			got := post(deadline(t, promise), request.tenant, request.query, p.Address)
 			if got.status != request.status || !strings.Contains(got.Error, request.mention) || got.First != 0 {
 				t.Errorf("%v answered %+v with %+v", p, request, got)
@@ -126,6 +127,11 @@ func TestBadFlagIsNamedAndStartsNothing(t *testing.T) {
 		{serve + " --listen nowhere", "--listen"},
 		{serve + " --advertise 0.0.0.0:7101", "--advertise"},
 		{serve + " --colour blue", "--colour"},
+		{"agent --store 127.0.0.1:1 --listen 0.0.0.0:7000", "loopback"},
+		{"agent --store 127.0.0.1:1 --listen :7000", "loopback"},
+		{"agent --store 127.0.0.1:1 --listen 192.0.2.1:7000", "loopback"},
+		{"agent --store 127.0.0.1:1 --listen unix:", "--listen"},
+		{"agent --store nowhere --listen 127.0.0.1:0", "nowhere"},
 		{"status --store nowhere", "--store"},
 		{"get acme", "acme"},
 		{"dev --members 2", "--members"},

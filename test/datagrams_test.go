@@ -28,7 +28,7 @@ func (r *rig) fetchTicket(as *trust.Credentials) *ticket.Cache {
 	tickets := ticket.NewCache(as, convert.Strings[ids.Address](r.Store()))
 	ctx, stop := context.WithCancel(r.t.Context())
 	defer stop()
-	go tickets.Keep(ctx, func() {})
+	go tickets.Keep(ctx, func() {}, func(ids.Address, error) {})
 	eventually(r.t, "a ticket has come", func() bool {
 		tickets.FetchIfDue()
 		return tickets.HasTicket()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -74,6 +75,35 @@ func TestPythonClientKeepsThePromisesThroughFaults(t *testing.T) {
 	stalled.Pause()
 	ask()
 	stalled.Resume()
+
+	fmt.Fprintln(client.in, len(r.tenants)+1)
+	if err := client.Wait(); err == nil || !strings.Contains(client.stderr.String(), "there is no tenant") {
+		t.Errorf("for an unknown tenant the client ended with %v: %s", err, &client.stderr)
+	}
+}
+
+func TestCppClientKeepsThePromisesThroughAnAgent(t *testing.T) {
+	longTest(t)
+	compiler, err := exec.LookPath("g++")
+	if err != nil {
+		t.Skip("g++ is not installed, so examples/cpp goes untested")
+	}
+	r := start(t, shape{ahead: true})
+	program, socket := filepath.Join(r.Dir(), "tso_client"), filepath.Join(r.Dir(), "agent.sock")
+	if out, err := exec.Command(compiler, "-std=c++17", "-Wall", "-Werror", "-o", program, "../examples/cpp/tso_client.cc").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	agent := r.startAgent("--listen", "unix:"+socket)
+	client := r.startExample(program, socket)
+	ask := func(string) {
+		sent := bench.Now()
+		fmt.Fprintln(client.in, 1)
+		r.record(history.Call{Client: exampleClient, Tenant: 1, Sent: sent, First: client.number(), Count: 1})
+	}
+	r.must(r.Disturb(deadline(t, 2*patience), ask))
+	agent.Kill()
+	r.must(agent.Start())
+	ask("a restart of the agent")
 
 	fmt.Fprintln(client.in, len(r.tenants)+1)
 	if err := client.Wait(); err == nil || !strings.Contains(client.stderr.String(), "there is no tenant") {

@@ -28,7 +28,7 @@ func TestImportsPointOneWay(t *testing.T) {
 	}
 	for pkg, imports := range goList(t, "Imports", internal+"...") {
 		for _, imported := range imports {
-			if layerOf(imported) > layerOf(pkg) || imported == module && !within(pkg, internal+"lab") {
+			if layerOf(imported) > layerOf(pkg) || imported == module && !within(pkg, internal+"lab") && pkg != internal+"node/agent" {
 				t.Errorf("%s imports %s, which lies above it", pkg, imported)
 			}
 		}
@@ -55,7 +55,7 @@ func TestTheCheckerSharesNoCodeWithWhatItJudges(t *testing.T) {
 
 func TestTheClientLibraryLinksNoServerCode(t *testing.T) {
 	forbid(t, "Deps", module, "every database node would carry it",
-		internal+"core/catalog", internal+"core/msg", internal+"api", internal+"node", internal+"lab", "go.etcd.io/raft")
+		internal+"core/catalog", internal+"core/msg", internal+"api", internal+"node", internal+"lab", "go.etcd.io/raft", "github.com/prometheus")
 }
 
 func TestTheShippedBinaryLinksNoSimulatorAndNoChaos(t *testing.T) {

@@ -91,7 +91,7 @@ func startCluster(t *testing.T, config cluster.Config) *cluster.Cluster {
 	}
 	t.Cleanup(func() {
 		c.Close()
-		for _, p := range slices.Concat(c.Processes(), c.Outsiders()) {
+		for _, p := range slices.Concat(c.Processes(), c.Outsiders(), c.Agents()) {
 			if log := p.Log(); strings.Contains(log, "DATA RACE") || strings.Contains(log, "\ngoroutine ") {
 				t.Errorf("%v crashed:\n%s", p, log)
 			} else if t.Failed() {

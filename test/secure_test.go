@@ -115,7 +115,7 @@ func TestNoCertificateAForeignOneAndAnExpiredOneGetNothing(t *testing.T) {
 	foreign := load(assert.Must(trust.OpenAuthority(t.TempDir())).Issue(trust.Identity{Role: trust.Operator, Name: "eve", Expires: time.Now().Add(time.Hour)}))
 	r.must(os.WriteFile(filepath.Join(foreign.Dir(), trust.AuthorityFile), assert.Must(os.ReadFile(filepath.Join(r.Credentials().Dir(), trust.AuthorityFile))), 0o600))
 	for mention, dir := range map[string]string{
-		"nothing answered":              "",
+		"pass --tls":                    "",
 		"unknown certificate authority": foreign.Dir(),
 		"expired certificate":           assert.Must(r.Certify(trust.Identity{Role: trust.Operator, Name: "rip", Expires: time.Now().Add(-time.Minute)})),
 	} {

@@ -183,8 +183,9 @@ func guardHTTP(routes *http.ServeMux, c Config) http.Handler {
 		}
 		_, pattern := routes.Handler(r)
 		err := cmp.Or(authorize(who, pattern), origins.Check(r))
-		// TLS makes rebinding useless, and a load balancer may check health under any name.
-		if c.Credentials == nil && access[pattern] != trust.Anyone {
+		// TLS makes rebinding useless, no browser reaches a Unix socket, and a load balancer may check health under any name.
+		_, overTCP := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+		if c.Credentials == nil && overTCP && access[pattern] != trust.Anyone {
 			err = cmp.Or(err, checkHost(r.Host, c.Hosts))
 		}
 		if err != nil {

@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/convert"
 )
 
 // plainCalls serves the clients that ask once and wait: those of HTTP, unary gRPC and PD. Their requests are always
@@ -18,14 +22,15 @@ type plainCalls struct {
 	rotation rotation
 }
 
-// ask makes one request and waits for the reply. A redirect names at least one server, and prefers live ones.
+// ask makes one request and waits for the reply. Unless the reply holds timestamps, ask also returns a gRPC status that
+// says why, from which each protocol makes its own error. A redirect names at least one server, and prefers live ones.
 func (c *plainCalls) ask(ctx context.Context, req wire.Request) (reply wire.Reply, err error) {
 	replies := make(chan wire.Reply, 1)
 	askAs(identityOf(ctx), c.oracle, req, func(reply wire.Reply) { replies <- reply })
 	select {
 	case reply = <-replies:
 	case <-ctx.Done():
-		return wire.Reply{}, ctx.Err()
+		return wire.Reply{}, status.FromContextError(ctx.Err()).Err()
 	}
 	switch {
 	case reply.Verdict != wire.Redirected:
@@ -34,7 +39,7 @@ func (c *plainCalls) ask(ctx context.Context, req wire.Request) (reply wire.Repl
 	case c.member != nil:
 		reply.Route.Members = liveServers(c.member, reply.Route.Members)
 	}
-	return reply, nil
+	return reply, c.explain(req, reply)
 }
 
 // reserve asks on behalf of an HTTP request or a unary gRPC call. A timestamp server forwards the request if it must.
@@ -43,6 +48,8 @@ func (c *plainCalls) reserve(ctx context.Context, req wire.Request) (wire.Reply,
 	reply, err := c.ask(ctx, req)
 	if reply.Verdict == wire.Redirected {
 		reply.Route.Members = c.rotation.next(time.Now(), reply.Route.Members)
+		message := fmt.Sprintf("a store member issues no timestamps; ask any server, such as %s", reply.Route.Members[0])
+		err = errorWithDetail(codes.FailedPrecondition, message, convert.RouteToProto(reply.Route))
 	}
 	return reply, err
 }
@@ -57,19 +64,28 @@ func askAs(who trust.Identity, oracle Oracle, req wire.Request, reply func(wire.
 	oracle.Ask(req, reply)
 }
 
-var malformed = fmt.Sprintf("the tenant must be a number from 1, and the count a number from 1 to %d", stamp.MaxCount)
+var errMalformed = status.Errorf(codes.InvalidArgument, "the tenant must be a number from 1, and the count a number from 1 to %d", stamp.MaxCount)
 
-// explain returns the error message for a reply that holds no timestamps.
-func explain(req wire.Request, reply wire.Reply) string {
+// explain returns the error for a reply, or nil if the reply holds timestamps.
+func (c *plainCalls) explain(req wire.Request, reply wire.Reply) error {
 	switch reply.Verdict {
+	case wire.Issued:
+		return nil
 	case wire.Redirected:
-		return fmt.Sprintf("a store member issues no timestamps; ask any server, such as %s", reply.Route.Members[0])
+		return status.Error(codes.Unavailable, "a store member issues no timestamps")
 	case wire.UnknownTenant:
-		return fmt.Sprintf("there is no tenant %d; make it with `tso tenant create`", req.Tenant)
+		return status.Errorf(codes.NotFound, "there is no tenant %d; make it with `tso tenant create %[1]d`", req.Tenant)
 	case wire.Forbidden:
-		return fmt.Sprintf("this certificate is limited to other tenants than %d", req.Tenant)
+		return status.Errorf(codes.PermissionDenied, "this certificate is limited to other tenants than %d", req.Tenant)
+	case wire.WrongCluster:
+		return status.Error(codes.FailedPrecondition, "another cluster now has this address; make a new client to join it")
 	case wire.Malformed:
-		return malformed
+		return errMalformed
 	}
-	return reply.Reason.String() + "; retry shortly"
+	if reply.Reason == wire.NoStore {
+		if why := c.oracle.Ready(); why != nil {
+			return status.Errorf(codes.Unavailable, "%v: %v", reply.Reason, why)
+		}
+	}
+	return status.Errorf(codes.Unavailable, "%v; retry shortly", reply.Reason)
 }

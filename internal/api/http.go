@@ -3,13 +3,16 @@ package api
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -17,10 +20,22 @@ import (
 
 const maxScrapes = 8
 
+// lastingErrors gives the HTTP status of each error that is not worth a retry.
+var lastingErrors = map[codes.Code]int{
+	codes.InvalidArgument: http.StatusBadRequest, codes.PermissionDenied: http.StatusForbidden, codes.NotFound: http.StatusNotFound,
+}
+
+// NewRegistry returns a registry for Config.Metrics, with the metrics of the Go runtime and of the process.
+func NewRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
 func routes(c Config, plain *plainCalls, closing <-chan struct{}) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/tenants/{id}/timestamps", func(w http.ResponseWriter, r *http.Request) {
-		serveTimestamps(w, r, plain, c.Credentials != nil)
+		serveTimestamps(w, r, plain, c.Credentials.Scheme())
 	})
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
@@ -40,41 +55,33 @@ func routes(c Config, plain *plainCalls, closing <-chan struct{}) *http.ServeMux
 	return mux
 }
 
-func serveTimestamps(w http.ResponseWriter, r *http.Request, plain *plainCalls, secure bool) {
+func serveTimestamps(w http.ResponseWriter, r *http.Request, plain *plainCalls, scheme string) {
 	// Only POST is allowed, because a cache that repeated the answer to a GET would repeat a timestamp.
 	if r.Method != http.MethodPost {
 		w.Header().Set("Allow", http.MethodPost)
 		writeError(w, http.StatusMethodNotAllowed, "timestamps are taken with POST")
 		return
 	}
+	var reply wire.Reply
 	req, err := parseRequest(r)
-	if err != nil {
-		writeError(w, http.StatusBadRequest, err.Error())
-		return
+	if err == nil {
+		reply, err = plain.reserve(r.Context(), req)
 	}
-	reply, err := plain.reserve(r.Context(), req)
-	if err != nil {
-		// The context was cancelled, but a client that only half-closed the connection still reads the response.
-		reply.Verdict = wire.Refused
-	}
-	switch reply.Verdict {
-	case wire.Issued:
+	failure := status.Convert(err)
+	switch {
+	case err == nil:
 		writeJSON(w, http.StatusOK, struct {
 			First uint64 `json:"first,string"`
 			Count uint32 `json:"count"`
 		}{uint64(reply.First), req.Count})
-	case wire.Redirected:
-		w.Header().Set("Location", location(secure, reply.Route.Members[0], req))
-		writeError(w, http.StatusTemporaryRedirect, explain(req, reply))
-	case wire.Forbidden:
-		writeError(w, http.StatusForbidden, explain(req, reply))
-	case wire.UnknownTenant:
-		writeError(w, http.StatusNotFound, explain(req, reply))
-	case wire.Malformed:
-		writeError(w, http.StatusBadRequest, explain(req, reply))
-	default:
+	case reply.Verdict == wire.Redirected:
+		w.Header().Set("Location", fmt.Sprintf("%s://%s/v1/tenants/%d/timestamps?count=%d", scheme, reply.Route.Members[0], req.Tenant, req.Count))
+		writeError(w, http.StatusTemporaryRedirect, failure.Message())
+	case lastingErrors[failure.Code()] != 0:
+		writeError(w, lastingErrors[failure.Code()], failure.Message())
+	default: // Even if the context was cancelled: a client that only half-closed the connection still reads the response.
 		w.Header().Set("Retry-After", "1")
-		writeError(w, http.StatusServiceUnavailable, explain(req, reply))
+		writeError(w, http.StatusServiceUnavailable, failure.Message())
 	}
 }
 
@@ -86,18 +93,9 @@ func parseRequest(r *http.Request) (wire.Request, error) {
 	tenant, tenantErr := strconv.ParseUint(r.PathValue("id"), 10, 64)
 	count, countErr := strconv.ParseUint(query.Get("count"), 10, 32)
 	if cmp.Or(queryErr, tenantErr, countErr) != nil {
-		return wire.Request{}, errors.New(malformed)
+		return wire.Request{}, errMalformed
 	}
 	return wire.Request{Tenant: ids.TenantID(tenant), Count: uint32(count)}, nil
-}
-
-// location returns the URL at which a server answers req.
-func location(secure bool, server ids.Address, req wire.Request) string {
-	scheme := "http"
-	if secure {
-		scheme = "https"
-	}
-	return fmt.Sprintf("%s://%s/v1/tenants/%d/timestamps?count=%d", scheme, server, req.Tenant, req.Count)
 }
 
 func writeError(w http.ResponseWriter, code int, message string) {

@@ -31,21 +31,9 @@ func (s *oracleService) Reserve(ctx context.Context, p *tsov1.ReserveRequest) (*
 	req := wire.Request{Tenant: ids.TenantID(p.Tenant), Count: p.Count}
 	reply, err := s.plain.reserve(ctx, req)
 	if err != nil {
-		return nil, status.FromContextError(err).Err()
+		return nil, err
 	}
-	switch reply.Verdict {
-	case wire.Issued:
-		return &tsov1.ReserveResponse{First: uint64(reply.First), Count: req.Count}, nil
-	case wire.Redirected:
-		return nil, errorWithDetail(codes.FailedPrecondition, explain(req, reply), convert.RouteToProto(reply.Route))
-	case wire.UnknownTenant:
-		return nil, status.Error(codes.NotFound, explain(req, reply))
-	case wire.Forbidden:
-		return nil, status.Error(codes.PermissionDenied, explain(req, reply))
-	case wire.Malformed:
-		return nil, status.Error(codes.InvalidArgument, explain(req, reply))
-	}
-	return nil, status.Error(codes.Unavailable, explain(req, reply))
+	return &tsov1.ReserveResponse{First: uint64(reply.First), Count: req.Count}, nil
 }
 
 // ReserveStream answers a stream of requests, in any order. It returns once no more requests can arrive and every

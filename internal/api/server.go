@@ -28,6 +28,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/transport"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -93,7 +94,7 @@ type Store interface {
 	Note(e catalog.Event)
 }
 
-// Member is what a store member knows that helps clients to find a server.
+// Member is what a store member knows that helps clients to find a server. An agent is the only member of its own store.
 type Member interface {
 	pd.Member
 	// Hears reports whether the timestamp server has recently renewed its lease with this member.
@@ -117,15 +118,14 @@ type Config struct {
 
 // Server is a running HTTP server together with two running gRPC servers.
 type Server struct {
-	http *http.Server
-	// gRPC has one limit on the size of a server's messages, and only operators may send large ones.
-	operators, others *grpc.Server
+	http              *http.Server
+	operators, others *grpc.Server // See transport.Listeners.
 	beginClosing      context.CancelFunc
 	serving           sync.WaitGroup
 }
 
-// Serve starts serving HTTP and gRPC on the two listeners, and returns at once.
-func Serve(httpListener, grpcListener net.Listener, c Config) *Server {
+// Serve starts serving HTTP and gRPC on the listeners, and returns at once.
+func Serve(listeners transport.Listeners, c Config) *Server {
 	open, beginClosing := context.WithCancel(context.Background())
 	plain := &plainCalls{oracle: c.Oracle, member: c.Member}
 	s := &Server{http: newHTTPServer(c, plain, open.Done()), beginClosing: beginClosing}
@@ -134,15 +134,14 @@ func Serve(httpListener, grpcListener net.Listener, c Config) *Server {
 		maxOperatorBytes = MaxOperationBytes
 	}
 	s.operators, s.others = newGRPCServer(c, plain, open.Done(), maxOperatorBytes), newGRPCServer(c, plain, open.Done(), maxClientMessageBytes)
-	operators, others := splitOperators(grpcListener)
 	logExit := func(protocol string, err error) {
 		if open.Err() == nil && !errors.Is(err, net.ErrClosed) {
 			c.Log.Error("stopped serving", "protocol", protocol, "reason", err)
 		}
 	}
-	s.serving.Go(func() { logExit("HTTP", s.http.Serve(lineLimitedListener{httpListener})) })
-	s.serving.Go(func() { logExit("gRPC", s.operators.Serve(operators)) })
-	s.serving.Go(func() { logExit("gRPC", s.others.Serve(others)) })
+	s.serving.Go(func() { logExit("HTTP", s.http.Serve(lineLimitedListener{listeners.HTTP})) })
+	s.serving.Go(func() { logExit("gRPC", s.operators.Serve(listeners.OperatorGRPC)) })
+	s.serving.Go(func() { logExit("gRPC", s.others.Serve(listeners.GRPC)) })
 	return s
 }
 

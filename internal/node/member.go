@@ -78,7 +78,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	}
 	n := &memberNode{self: config.Self, writes: make(chan []raftlog.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
 	n.renewalWaits = make(chan struct{}, 1)
-	n.shell = shell{tick: n.tickMember, after: n.takeEffects, log: config.Log, registry: newRegistry()}
+	n.shell = shell{tick: n.tickMember, after: n.takeEffects, log: config.Log, registry: api.NewRegistry()}
 	// Bind the port before reading the clock for store.New. Holding the port proves that the member's previous run
 	// has ended, so every lease grant of that run was made before the reading.
 	if err := n.listen(network, 1, n.receiveAtMember); err != nil {

@@ -45,7 +45,7 @@ func RunServer(ctx context.Context, network Network, config server.Config, proto
 	running, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	n := &serverNode{server: core, fail: fail}
-	n.shell = shell{core: core, outbox: &core.Outbox, tick: n.tickServer, after: n.takeEffects, log: config.Log, registry: newRegistry()}
+	n.shell = shell{core: core, outbox: &core.Outbox, tick: n.tickServer, after: n.takeEffects, log: config.Log, registry: api.NewRegistry()}
 	if err := n.listen(network, min(runtime.GOMAXPROCS(0), maxReaders), n.receive); err != nil {
 		return err
 	}

@@ -121,7 +121,7 @@ func (s *shell) start(config api.Config) {
 	config.Log, config.Metrics = s.log, s.registry
 	config.Credentials = s.network.Credentials
 	config.Hosts = append([]string{s.endpoint.Address()}, s.network.Hosts...)
-	s.apiServer = api.Serve(s.endpoint.HTTP(), s.endpoint.GRPC(), config)
+	s.apiServer = api.Serve(s.endpoint.Listeners, config)
 	s.endpoint.Start()
 }
 

@@ -62,6 +62,7 @@ type rig struct {
 	*cluster.Cluster
 	t        *testing.T
 	failures atomic.Int64
+	agent    []string // If set, clients are given this in place of the store's addresses.
 
 	mu     sync.Mutex
 	calls  []history.Call
@@ -85,6 +86,12 @@ func start(t *testing.T) *rig { return startLoaded(t, cluster.Config{}) }
 
 func startLoaded(t *testing.T, config cluster.Config) *rig {
 	r := startIdle(t, config)
+	r.load()
+	return r
+}
+
+func (r *rig) load() {
+	t := r.t
 	var load sync.WaitGroup
 	ctx, stop := context.WithCancel(context.Background())
 	for id := range uint32(len(r.served)) {
@@ -108,12 +115,15 @@ func startLoaded(t *testing.T, config cluster.Config) *rig {
 		}
 	})
 	r.step("the start", func() {})
-	return r
 }
 
 func (r *rig) dial(tenant uint32) pd.Client {
 	r.t.Helper()
-	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), tenant, r.Store(), pd.SecurityOption{})
+	addresses := r.agent
+	if addresses == nil {
+		addresses = r.Store()
+	}
+	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), tenant, addresses, pd.SecurityOption{})
 	r.must(err)
 	r.t.Cleanup(client.Close)
 	return client

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/node/agent"
 )
 
 func init() {
@@ -31,24 +32,16 @@ func init() {
 		if count == 0 || count > stamp.MaxCount {
 			return result{}, fmt.Errorf("--count is %d; it must be from 1 to %d", count, stamp.MaxCount)
 		}
-		first, err := reserve(ctx, store, tso.TenantID(tenant), count)
+		client, err := agent.Dial(ctx, store.Members, store.Credentials)
+		if err != nil {
+			return result{}, err
+		}
+		defer client.Close()
+		first, err := client.Reserve(ctx, tso.TenantID(tenant), int(count))
 		if errors.Is(err, tso.ErrUnknownTenant) {
 			err = fmt.Errorf("there is no tenant %d; make it with `tso tenant create %[1]d`", tenant)
 		}
 		decimal := fmt.Sprint(uint64(first))
 		return result{decimal, map[string]any{"first": decimal, "count": count}}, err
 	}))
-}
-
-func reserve(ctx context.Context, store admin.Client, tenant tso.TenantID, count uint32) (tso.Timestamp, error) {
-	var options []tso.Option
-	if store.Credentials != nil {
-		options = append(options, tso.WithCertificates(store.Credentials.Dir()))
-	}
-	client, err := tso.Dial(ctx, store.Members, options...)
-	if err != nil {
-		return 0, err
-	}
-	defer client.Close()
-	return client.Reserve(ctx, tenant, int(count))
 }

@@ -43,7 +43,9 @@ func describeDelay(ctx context.Context, store admin.Client) string {
 	ctx, cancel := context.WithTimeout(ctx, progressInterval/2)
 	defer cancel()
 	report, err := store.Report(ctx)
-	if err != nil {
+	if err != nil && ctx.Err() == nil {
+		return "" // A member has refused to give the status, as it does to a client's certificate.
+	} else if err != nil {
 		return "No store member answers."
 	}
 	news := report.Problems[:min(len(report.Problems), 1)]

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +63,7 @@ func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context,
 			case codes.OK:
 				return a.value, nil
 			case codes.FailedPrecondition, codes.InvalidArgument, codes.ResourceExhausted, codes.PermissionDenied:
-				return none, errors.New(s.Message())
+				return none, cmp.Or(trust.Rejection(a.err), errors.New(s.Message()))
 			case codes.DeadlineExceeded: // The deadline is ctx's own, and the member noticed it first.
 			default:
 				failures[a.from] = s
@@ -72,8 +73,9 @@ func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context,
 					include(hint.Leader)
 				}
 			}
-			if !reached && time.Since(began) > unreachableAfter && failures.allFailed() {
-				return none, failures.explain(ErrUnreachable)
+			rejection := trust.Rejection(a.err)
+			if !reached && failures.allFailed() && (rejection != nil || time.Since(began) > unreachableAfter) {
+				return none, failures.explain(cmp.Or(rejection, ErrUnreachable))
 			}
 		}
 	}

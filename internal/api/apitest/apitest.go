@@ -27,7 +27,7 @@ func Serve(t *testing.T, listen string, c api.Config) (address string, stop func
 		t.Fatal(err)
 	}
 	endpoint.Start()
-	server := api.Serve(endpoint.HTTP(), endpoint.GRPC(), c)
+	server := api.Serve(endpoint.Listeners, c)
 	stop = sync.OnceFunc(func() {
 		server.Close()
 		endpoint.Close()

@@ -89,13 +89,11 @@ func (d *discovery) LoadKeyspace(ctx context.Context, p *keyspacepb.LoadKeyspace
 	req := wire.Request{Tenant: tenantOf(keyspace.Id), Count: 1, Mode: wire.Direct}
 	reply, err := d.Ask(ctx, req) // A member issues nothing, but redirects for a tenant that exists.
 	switch {
-	case err != nil:
-		return nil, err
-	case reply.Verdict == wire.Redirected:
+	case err == nil || reply.Verdict == wire.Redirected:
 	case lasting(req, reply) && !d.Connection(ctx).started.Load():
 		keyspace.State = keyspacepb.KeyspaceState_TOMBSTONE
 	default:
-		return nil, refusal(req, reply)
+		return nil, refusal(req, err)
 	}
 	return &keyspacepb.LoadKeyspaceResponse{Header: header, Keyspace: keyspace}, nil
 }

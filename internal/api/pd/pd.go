@@ -2,7 +2,8 @@
 //
 // The PD client sees the store's members as PD (discovery.go), and the timestamp servers as PD's timestamp service
 // (timestamps.go). Any server answers for any keyspace, and assignment.go decides which one a client is told to use.
-// Every timestamp comes from a confirmed request, because the PD client keeps no anchor. Start reading at Register.
+// A server confirms every request, because the PD client keeps no anchor. An agent plays both parts by itself.
+// Start reading at Register.
 package pd
 
 import (
@@ -34,8 +35,8 @@ func tenantOf(keyspace uint32) ids.TenantID {
 	return ids.TenantID(keyspace)
 }
 
-// Ask makes one request of this process, and waits for the reply. A redirect lists the live servers of the tenant's
-// group, with the primary first if it is one of them.
+// Ask makes one request of this process, and waits for the reply. Unless the reply holds timestamps, there is also an
+// error. A redirect lists the live servers of the tenant's group, with the primary first if it is one of them.
 type Ask func(context.Context, wire.Request) (wire.Reply, error)
 
 // Membership is what a store member tells a client about the store.
@@ -91,23 +92,15 @@ func lasting(req wire.Request, reply wire.Reply) bool {
 	return req.Tenant == 0 || reply.Verdict == wire.UnknownTenant || reply.Verdict == wire.Forbidden
 }
 
-// refusal returns the error for a reply that holds no timestamps.
-func refusal(req wire.Request, reply wire.Reply) error {
-	switch {
+// refusal words an error from Ask for the PD client.
+func refusal(req wire.Request, err error) error {
+	switch s := status.Convert(err); {
 	case req.Tenant == 0:
 		return status.Error(codes.InvalidArgument, "the client needs a keyspace that is a tenant's ID, from 1: as a number, or in decimal as a name")
-	case reply.Verdict == wire.Refused:
-		return notPrimary(reply.Reason.String())
-	case reply.Verdict == wire.Redirected:
-		return notPrimary("a store member issues no timestamps")
-	case reply.Verdict == wire.Forbidden:
-		return status.Errorf(codes.PermissionDenied, "this certificate is limited to other tenants than %d", req.Tenant)
-	case reply.Verdict == wire.WrongCluster:
-		return status.Error(codes.FailedPrecondition, "another cluster now has this address; make a new client to join it")
-	case reply.Verdict == wire.UnknownTenant:
-		return status.Errorf(codes.NotFound, "there is no tenant %d; make it with `tso tenant create %[1]d`", req.Tenant)
+	case s.Code() == codes.Unavailable:
+		return notPrimary(s.Message())
 	}
-	return status.Errorf(codes.InvalidArgument, "cannot reserve %d timestamps at once", req.Count)
+	return err
 }
 
 // url formats an address for the PD client. The scheme is always http, because the client's own settings decide

@@ -27,12 +27,9 @@ type timestamps struct {
 // member answers "not primary", and the client asks here again.
 func (t *timestamps) FindGroupByKeyspaceID(ctx context.Context, p *tsopb.FindGroupByKeyspaceIDRequest) (*tsopb.FindGroupByKeyspaceIDResponse, error) {
 	req := wire.Request{Cluster: ids.ClusterID(p.GetHeader().GetClusterId()), Tenant: tenantOf(p.KeyspaceId), Count: 1, Mode: wire.Direct}
-	reply, err := t.Ask(ctx, req)
-	if err != nil {
-		return nil, err
-	}
+	reply, refused := t.Ask(ctx, req)
 	servers := reply.Route.Members
-	if t.Member != nil && lasting(req, reply) {
+	if t.Member != nil && (refused == nil || lasting(req, reply)) { // The only member that issues timestamps is an agent.
 		m, err := t.Member.Membership()
 		if err != nil {
 			return nil, notPrimary(err.Error())
@@ -41,7 +38,7 @@ func (t *timestamps) FindGroupByKeyspaceID(ctx context.Context, p *tsopb.FindGro
 		servers = slices.Sorted(slices.Values(m.Peers))
 	}
 	if len(servers) == 0 {
-		return nil, refusal(req, reply)
+		return nil, refusal(req, refused)
 	}
 	chosen := t.Connection(ctx).assignment.lookUp(time.Now(), servers)
 	group := &tsopb.KeyspaceGroup{Id: uint32(reply.Route.Group)} // The client only logs the ID, so truncation is harmless.
@@ -111,10 +108,7 @@ func (t *timestamps) reserve(ctx context.Context, req wire.Request) (stamp.Times
 	for {
 		reply, err := t.Ask(ctx, req)
 		if err != nil {
-			return 0, err
-		}
-		if reply.Verdict != wire.Issued {
-			return 0, refusal(req, reply)
+			return 0, refusal(req, err)
 		}
 		last := reply.First + stamp.Timestamp(req.Count) - 1
 		if last.Counter() >= reply.First.Counter() {

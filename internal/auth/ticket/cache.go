@@ -79,13 +79,12 @@ type Cache struct {
 	turn     int // The index of the member to ask. A fetch that outlasts its turn goes on beside the next one.
 	turnEnds time.Time
 	doubtGap time.Duration // See minDoubtGap.
-	errs     []error       // Why each member's last fetch failed, since the last ticket came.
 }
 
 // NewCache returns an empty Cache. The caller must run Keep. No ticket is fetched until the Cache is first used.
 func NewCache(credentials *trust.Credentials, members []ids.Address) *Cache {
 	places := max(len(members), ids.GroupSize) // A client learns as many members as a route has room for.
-	c := &Cache{credentials: credentials, members: members, turn: rand.IntN(len(members)), doubtGap: minDoubtGap, errs: make([]error, places)}
+	c := &Cache{credentials: credentials, members: members, turn: rand.IntN(len(members)), doubtGap: minDoubtGap}
 	for range places {
 		c.dials = append(c.dials, redial.New())
 	}
@@ -97,7 +96,6 @@ func (c *Cache) SetMembers(members []ids.Address) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.members, c.turnEnds = members[:min(len(members), len(c.dials))], time.Time{}
-	clear(c.errs)
 }
 
 func (c *Cache) address(member int) ids.Address {
@@ -192,34 +190,29 @@ func (c *Cache) Doubt() {
 	}
 }
 
-// LastError returns why the attempts to get a ticket have failed since the last one came, if any has.
-func (c *Cache) LastError() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return errors.Join(c.errs...)
-}
-
-// Keep fetches a ticket whenever one is asked for, until ctx ends. It calls filled after each successful fetch.
-func (c *Cache) Keep(ctx context.Context, filled func()) {
+// Keep fetches a ticket whenever one is asked for, until ctx ends. After each fetch it calls filled or failed.
+func (c *Cache) Keep(ctx context.Context, filled func(), failed func(member ids.Address, why error)) {
 	var loops sync.WaitGroup
 	for member, dials := range c.dials {
 		loops.Go(func() {
 			dials.Run(ctx, func() bool {
-				t, err := c.fetchFrom(ctx, member)
-				if err != nil {
-					c.noteFailure(member, err)
-					return false
+				address := c.address(member)
+				t, err := c.fetchFrom(ctx, member, address)
+				if err == nil {
+					c.put(t)
+					filled()
+				} else if ctx.Err() == nil {
+					c.endTurn(member)
+					failed(address, err)
 				}
-				c.put(t)
-				filled()
-				return true
+				return err == nil
 			})
 		})
 	}
 	loops.Wait()
 }
 
-func (c *Cache) fetchFrom(ctx context.Context, member int) (*clientTicket, error) {
+func (c *Cache) fetchFrom(ctx context.Context, member int, address ids.Address) (*clientTicket, error) {
 	via := c.credentials.Transport(trust.Store)
 	via.DisableKeepAlives = true
 	defer via.CloseIdleConnections()
@@ -230,7 +223,7 @@ func (c *Cache) fetchFrom(ctx context.Context, member int) (*clientTicket, error
 	}}
 	asked := time.Now()
 	var issued Issued
-	if _, _, err := fetch(httptrace.WithClientTrace(ctx, trace), via, c.address(member), TicketsPath, &issued); err != nil {
+	if _, _, err := fetch(httptrace.WithClientTrace(ctx, trace), via, address, TicketsPath, &issued); err != nil {
 		return nil, err
 	}
 	return newClientTicket(issued, asked)
@@ -243,11 +236,10 @@ func (c *Cache) extendTurn(member int) {
 	c.turn, c.turnEnds = member, time.Now().Add(handshakeTurn+rand.N(handshakeTurn))
 }
 
-// noteFailure ends the turn of a member whose fetch has failed.
-func (c *Cache) noteFailure(member int, err error) {
+// endTurn ends the turn of a member whose fetch has failed.
+func (c *Cache) endTurn(member int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.errs[member] = err
 	c.dials[member].Withdraw()
 	if c.turn == member {
 		c.turnEnds = time.Time{}
@@ -258,7 +250,6 @@ func (c *Cache) noteFailure(member int, err error) {
 func (c *Cache) put(t *clientTicket) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	clear(c.errs)
 	c.turnEnds = time.Time{}
 	for _, dials := range c.dials {
 		dials.Withdraw()

@@ -40,7 +40,7 @@ func connectionTimes(t *testing.T, count int, handle func(net.Conn)) (times []ti
 	cache := NewCache(assert.Must(trust.Load(dir, slog.New(slog.DiscardHandler))), members)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	go cache.Keep(ctx, func() {})
+	go cache.Keep(ctx, func() {}, func(ids.Address, error) {})
 	for len(times) < count {
 		cache.FetchIfDue()
 		select {

@@ -115,6 +115,9 @@ func (r Reason) Throttling() bool { return r == OverShare || r == OverLimit }
 // Stalling reports whether the reason is that the tenant or its group must wait, while the same server serves others.
 func (r Reason) Stalling() bool { return r == Sealed || r == Suspended || r == CeilingReached }
 
+// Error lets a reason be the cause of a call's failure.
+func (r Reason) Error() string { return r.String() }
+
 func (r Reason) String() string {
 	switch r {
 	case NoLease:

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/ticket"
@@ -220,11 +221,13 @@ func newTicketCache(ctx context.Context, store []string, credentials *trust.Cred
 			time.Sleep(10 * time.Millisecond)
 		}
 	}()
-	tickets.Keep(ctx, filled)
+	var failure atomic.Pointer[error]
+	failure.Store(new(error))
+	tickets.Keep(ctx, filled, func(_ ids.Address, why error) { failure.Store(&why) })
 	if tickets.HasTicket() {
 		return tickets, nil
 	}
-	return nil, errors.Join(ctx.Err(), tickets.LastError())
+	return nil, errors.Join(ctx.Err(), *failure.Load())
 }
 
 func (h *flooder) encrypt(buffer, datagram []byte) []byte {

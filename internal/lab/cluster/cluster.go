@@ -64,6 +64,7 @@ type Cluster struct {
 	members   []*Process
 	outsiders []*Process // See members.go.
 	servers   []*Process
+	agents    []*Process // See agents.go.
 	ports     ports
 }
 
@@ -271,7 +272,7 @@ func (c *Cluster) Processes() []*Process { return slices.Concat(c.Members(), c.S
 
 // Process returns the process at an address, or nil.
 func (c *Cluster) Process(address string) *Process {
-	for _, p := range slices.Concat(c.Processes(), c.Outsiders()) {
+	for _, p := range slices.Concat(c.Processes(), c.Outsiders(), c.Agents()) {
 		if p.Address == address {
 			return p
 		}
@@ -293,7 +294,7 @@ func (c *Cluster) StoreFlag() string { return strings.Join(c.Store(), ",") }
 
 // Close kills every process, and removes the directory if it was temporary.
 func (c *Cluster) Close() error {
-	for _, p := range slices.Backward(slices.Concat(c.Outsiders(), c.Processes())) {
+	for _, p := range slices.Backward(slices.Concat(c.Outsiders(), c.Processes(), c.Agents())) {
 		p.Kill()
 	}
 	if c.network != nil {

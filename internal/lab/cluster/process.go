@@ -16,7 +16,7 @@ import (
 // logTailLines is how much of its log the report of a process's exit quotes.
 const logTailLines = 10
 
-// Process is a store member or a server: one command line that may be run many
+// Process is a store member, a server or an agent: one command line that may be run many
 // times. Signalling a process that is not running does nothing.
 type Process struct {
 	Name    string

@@ -252,9 +252,8 @@ var testedBugs = []bug{
 		and("api/ask.go", "import (", `import ("sync"`).
 		and("api/ask.go", "\nfunc askAs(", "\nvar channels = sync.Pool{New: func() any { return make(chan wire.Reply, 1) }}\nfunc askAs(").
 		caughtBy("internal/api", "TestTheReplyToACallerThatGaveUpReachesNoOther"),
-	plant("a server without a store says that a tenant is unknown", "api/oracle.go",
-		"\tcase wire.UnknownTenant:\n",
-		"case wire.Refused: if reply.Reason == wire.NoStore { return nil, status.Error(codes.NotFound, explain(req, reply)) }\n\tcase wire.UnknownTenant:\n").
+	plant("a server without a store says that a tenant is unknown", "api/ask.go",
+		"if reply.Reason == wire.NoStore {", "if reply.Reason == wire.NoStore { return status.Error(codes.NotFound, \"\") }; if false {").
 		caughtBy("internal/api", "TestARefusalIsRetryableWhateverItsReason"),
 	plant("TiKV's client gets 16 bits of the counter", "api/pd/timestamps.go",
 		"Logical: int64(last.Counter())", "Logical: int64(uint16(last))").caughtBy("internal/api/pd", "TestEveryBitOfATimestampReachesTheClient"),

@@ -38,15 +38,16 @@ func (c *Conn) RoleAt(address ids.Address) trust.Role {
 	return trust.Server
 }
 
-// SetStore replaces the addresses of the store's members, if they have changed.
-func (c *Conn) SetStore(members []ids.Address) {
+// SetStore replaces the addresses of the store's members, and reports whether they have changed.
+func (c *Conn) SetStore(members []ids.Address) (changed bool) {
 	if slices.Equal(*c.store.Load(), members) {
-		return
+		return false
 	}
 	c.store.Store(new(members))
 	if c.tickets != nil {
 		c.tickets.SetMembers(members)
 	}
+	return true
 }
 
 // Handler is told what a Conn receives. Its methods are called from any goroutine, and may call Send but not Close.
@@ -54,6 +55,8 @@ type Handler interface {
 	// ReceiveDatagram is given the replies of one datagram, which are valid only during the call, and the role that
 	// their sender has proved. Without TLS a sender counts as having every role.
 	ReceiveDatagram(from trust.Role, replies []wire.Reply)
+	// Failed says why a member gave no ticket.
+	Failed(member ids.Address, why error)
 	stream.Handler
 }
 
@@ -108,7 +111,7 @@ func New(config Config, handler Handler) (*Conn, error) {
 	c.socket = socket
 	if config.Credentials != nil {
 		c.tickets = ticket.NewCache(config.Credentials, config.Store)
-		c.running.Go(func() { c.tickets.Keep(life, c.sendAllDelayed) })
+		c.running.Go(func() { c.tickets.Keep(life, c.sendAllDelayed, handler.Failed) })
 	}
 	c.running.Go(c.read)
 	return c, nil
@@ -259,14 +262,6 @@ func (c *Conn) open(packet []byte) (datagram []byte, from trust.Role) {
 		return datagram, trust.Store
 	}
 	return datagram, trust.Server
-}
-
-// TicketError returns why the last attempt to get a ticket failed, if it did.
-func (c *Conn) TicketError() error {
-	if c.tickets == nil {
-		return nil
-	}
-	return c.tickets.LastError()
 }
 
 // Close frees the sockets. The handler is not called after Close returns.

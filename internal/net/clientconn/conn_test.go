@@ -21,7 +21,8 @@ type streamedReplies chan wire.Reply
 
 func (streamedReplies) ReceiveDatagram(trust.Role, []wire.Reply)          {}
 func (s streamedReplies) ReceiveStreamed(_ ids.Address, reply wire.Reply) { s <- reply }
-func (streamedReplies) Unreachable(ids.Address)                           {}
+func (streamedReplies) Unreachable(ids.Address, error)                    {}
+func (streamedReplies) Failed(ids.Address, error)                         {}
 
 func newConn(t *testing.T) (*Conn, streamedReplies) {
 	replies := make(streamedReplies, 8)

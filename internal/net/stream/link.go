@@ -92,7 +92,7 @@ func (l *link) connect() (answered bool) {
 	answered, why := l.runStream()
 	lost := l.abandon()
 	if (lost || why != errIdle) && l.pool.life.Err() == nil {
-		l.pool.handler.Unreachable(l.to)
+		l.pool.handler.Unreachable(l.to, why)
 	}
 	return answered
 }

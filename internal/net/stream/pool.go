@@ -19,7 +19,7 @@ type Handler interface {
 	// ReceiveStreamed is given every reply, with the address that the stream was opened to.
 	ReceiveStreamed(from ids.Address, reply wire.Reply)
 	// Unreachable says that a stream broke or could not be opened, so the requests sent there will not be answered.
-	Unreachable(ids.Address)
+	Unreachable(at ids.Address, why error)
 }
 
 // Pool holds one client's connections. It is safe for concurrent use, and shares nothing with other pools.

@@ -36,7 +36,7 @@ func begin(t *testing.T) *scenario {
 }
 
 func (s *scenario) ReceiveStreamed(_ ids.Address, reply wire.Reply) { s.replies <- reply }
-func (s *scenario) Unreachable(at ids.Address)                      { s.broken <- at }
+func (s *scenario) Unreachable(at ids.Address, _ error)             { s.broken <- at }
 
 func (s *scenario) start(listen string) {
 	address, stop := apitest.Serve(s.T, listen, api.Config{Oracle: s.oracle})
@@ -128,7 +128,7 @@ func (r *resender) ReceiveStreamed(from ids.Address, _ wire.Reply) {
 	}
 }
 
-func (r *resender) Unreachable(ids.Address) { r.Error("Close was reported as a break") }
+func (r *resender) Unreachable(ids.Address, error) { r.Error("Close was reported as a break") }
 
 func TestCloseWaitsForAHandlerThatSends(t *testing.T) {
 	s := begin(t)

@@ -2,14 +2,12 @@ package transport
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"runtime"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -24,8 +22,6 @@ const (
 	maxArrivingBytes = 4 * MaxPayloadBytes // The most memory in partly received frames, over all streams.
 	// smallFrameBytes is the size up to which a frame is exempt from maxArrivingBytes.
 	smallFrameBytes = 16 << 10
-
-	http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 )
 
 func (e *Endpoint) acceptStreams() {
@@ -57,10 +53,8 @@ func (e *Endpoint) route(c *inboundConn) {
 			e.log.warn("dropped a connection", "source", c.RemoteAddr(), "reason", err)
 		}
 		c.Close()
-	case bytes.Equal(c.opening, []byte(http2Preface)):
-		e.dispatch(c, e.grpc)
 	default:
-		e.dispatch(c, e.http)
+		e.dispatch(c, e.choose(c.opening, c.identity))
 	}
 }
 
@@ -92,6 +86,8 @@ func (e *Endpoint) identify(c *inboundConn) error {
 		return err
 	case e.credentials == nil && c.opening[0] == kindTLS:
 		e.log.warn("refused a TLS connection: this process was started without --tls", "source", c.RemoteAddr())
+		// An answer that is not TLS tells the client what is wrong, which closing alone would not.
+		_, _ = io.WriteString(c, "HTTP/1.0 400 This process runs without TLS\r\n\r\n")
 		return errMalformed
 	case e.credentials == nil:
 		c.identity = trust.Unchecked
@@ -103,26 +99,6 @@ func (e *Endpoint) identify(c *inboundConn) error {
 		return c.sniff()
 	}
 	return nil
-}
-
-// sniff reads a connection's first bytes into c.opening. It stops once they are the HTTP/2 preface, or cannot become
-// it.
-func (c *inboundConn) sniff() error {
-	// The deadline is long because a peer may connect only to get a key for its datagrams, and then send nothing
-	// until its idle timeout.
-	if err := c.SetReadDeadline(time.Now().Add(2 * idleTimeout)); err != nil {
-		return err
-	}
-	opening, size := make([]byte, len(http2Preface)), 0
-	for size < len(opening) && strings.HasPrefix(http2Preface, string(opening[:size])) {
-		n, err := c.Conn.Read(opening[size:])
-		if err != nil {
-			return err
-		}
-		size += n
-	}
-	c.opening = opening[:size]
-	return c.SetReadDeadline(time.Time{})
 }
 
 // readPeer delivers a peer's frames until the stream ends. A malformed frame ends the stream too, because its size

@@ -74,6 +74,8 @@ type Arrival struct {
 
 // Endpoint is a process's port. It is safe for concurrent use.
 type Endpoint struct {
+	Listeners
+
 	advertise   string
 	receive     func([]Arrival)
 	log         *rateLimitedLog
@@ -81,7 +83,6 @@ type Endpoint struct {
 	udp         []*udp.Socket // One socket for peers, one for their express datagrams, and the others for clients.
 	requests    func(*udp.Socket) Requests
 	admit       func(share.Party)
-	http, grpc  *protocolListener
 	names       *resolve.Resolver
 	dialer      net.Dialer
 	senderNames senderNames
@@ -135,7 +136,7 @@ func Listen(config Config) (*Endpoint, error) {
 		e.keys.revoked = &e.credentials.Revoked
 	}
 	e.life, e.end = context.WithCancel(context.Background())
-	e.http, e.grpc = newProtocolListener(e.life, local), newProtocolListener(e.life, local)
+	e.Listeners = newListeners(e.life, local)
 	e.names = resolve.New(e.life, local.IP, func(peer string, err error) {
 		e.log.warn("cannot resolve a peer's address", "peer", peer, "reason", err)
 	})
@@ -182,15 +183,8 @@ func (e *Endpoint) DialsFrom() net.Addr { return e.dialer.LocalAddr }
 // Life returns a context that ends when the endpoint has closed.
 func (e *Endpoint) Life() context.Context { return e.life }
 
-// GRPC returns the listener for connections that open with the HTTP/2 preface. The connections from both GRPC and
-// HTTP have the methods Identity and Party, which say who is at the other end.
-func (e *Endpoint) GRPC() net.Listener { return e.grpc }
-
-// HTTP returns the listener for connections that are neither gRPC nor from a peer.
-func (e *Endpoint) HTTP() net.Listener { return e.http }
-
 // Close gives queued messages a brief chance to leave, then frees the port. It does not wait for calls of
-// Receive that are under way. Connections taken from HTTP and GRPC are for their servers to close.
+// Receive that are under way. Connections taken from the Listeners are for their servers to close.
 func (e *Endpoint) Close() error {
 	e.mu.Lock()
 	closed := e.links == nil

@@ -226,10 +226,10 @@ func TestGarbageIsLoggedOnceAndHarmsNobody(t *testing.T) {
 
 func TestHTTPAndGRPCShareThePort(t *testing.T) {
 	p := start(t, anyPort)
-	go http.Serve(p.HTTP(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, r.Method) }))
+	go http.Serve(p.HTTP, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, r.Method) }))
 	server := grpc.NewServer()
 	healthpb.RegisterHealthServer(server, health.NewServer())
-	go server.Serve(p.GRPC())
+	go server.Serve(p.OperatorGRPC)
 	defer server.Stop()
 	connect(t, "tcp", p) // Says nothing, and must hold up no one.
 
@@ -260,7 +260,7 @@ func TestPeersPassWhileClientsWaitTheirTurn(t *testing.T) {
 	defer client.Close()
 	heard := make(chan string, 2)
 	go func() {
-		if conn, err := b.HTTP().Accept(); err == nil {
+		if conn, err := b.HTTP.Accept(); err == nil {
 			defer conn.Close()
 			for buffer := make([]byte, 100); len(heard) < cap(heard); {
 				n, _ := conn.Read(buffer)

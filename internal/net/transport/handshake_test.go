@@ -94,7 +94,7 @@ func TestACrowdOfClientsDelaysNoHandshakeOfAProcess(t *testing.T) {
 			<-t.Context().Done()
 		}
 	})
-	go http.Serve(member.HTTP(), http.NotFoundHandler())
+	go http.Serve(member.HTTP, http.NotFoundHandler())
 	for range cap(stuck) {
 		go shakeHands(t.Context(), member, patience)
 	}

@@ -99,10 +99,9 @@ func fileLimit() int {
 
 // inboundConn is an accepted connection.
 type inboundConn struct {
-	net.Conn             // Either &limited, or a TLS connection over it.
+	opened               // Its Conn is either &limited, or a TLS connection over it.
 	limited  limitedConn // Wraps socket.
 	socket   *net.TCPConn
-	opening  []byte // The bytes that sniff consumed. Read returns them first.
 	identity trust.Identity
 	admit    func(share.Party) // Config.Admit for a client's connection, and nil for a peer's.
 
@@ -175,9 +174,7 @@ func (c *inboundConn) Identity() trust.Identity { return c.identity }
 
 func (c *inboundConn) Read(p []byte) (int, error) {
 	if len(c.opening) > 0 {
-		n := copy(p, c.opening)
-		c.opening = c.opening[n:]
-		return n, nil
+		return c.opened.Read(p)
 	}
 	n, err := c.Conn.Read(p)
 	// A failed read waits for admission too, because closing a connection is also work. One exception is a timeout,

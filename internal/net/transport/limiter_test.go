@@ -41,7 +41,7 @@ func TestACertificateThatHoardsConnectionsLosesOnlyItsOwn(t *testing.T) {
 	member.Start()
 	go func() {
 		for {
-			conn, err := member.HTTP().Accept()
+			conn, err := member.HTTP.Accept()
 			if err != nil {
 				return
 			}
@@ -87,7 +87,7 @@ func TestACertificateThatHoardsConnectionsLosesOnlyItsOwn(t *testing.T) {
 func TestAStrangerMaySendOnlyItsAllowance(t *testing.T) {
 	member := certified(t, assert.Must(trust.OpenAuthority(t.TempDir())), anyPort, trust.Store, "")
 	go connect(t, "tcp", member).Write(make([]byte, 4*maxUnauthenticatedBytes))
-	conn := assert.Must(member.HTTP().Accept())
+	conn := assert.Must(member.HTTP.Accept())
 	defer conn.Close()
 	if n, err := io.Copy(io.Discard, conn); n != maxUnauthenticatedBytes || !errors.Is(err, errUnauthenticatedLimit) {
 		t.Errorf("read %d bytes, and then %v", n, err)
@@ -97,7 +97,7 @@ func TestAStrangerMaySendOnlyItsAllowance(t *testing.T) {
 func TestAStrangersAllowanceCoversWhatItSendsUnderTLS(t *testing.T) {
 	member := certified(t, assert.Must(trust.OpenAuthority(t.TempDir())), anyPort, trust.Store, "")
 	go tls.Client(connect(t, "tcp", member), &tls.Config{InsecureSkipVerify: true}).Write(make([]byte, 4*maxUnauthenticatedBytes))
-	conn := assert.Must(member.HTTP().Accept())
+	conn := assert.Must(member.HTTP.Accept())
 	defer conn.Close()
 	if n, err := io.Copy(io.Discard, conn); n > maxUnauthenticatedBytes || !errors.Is(err, errUnauthenticatedLimit) {
 		t.Errorf("read %d bytes, and then %v", n, err)

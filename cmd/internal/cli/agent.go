@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/node/agent"
+)
+
+func init() {
+	var (
+		config    agent.Config
+		confirmed bool
+		zone      string
+	)
+	cmd := &cobra.Command{
+		Use:   "agent --listen A --store A,B,C",
+		Short: "Serve a database on this machine, in any language, through the Go client",
+		Long: `Answer HTTP, gRPC and TiKV's PD client on this machine, through the Go client. Callers then
+get its single round trip and quick failover. The agent keeps no state, and never redirects.
+Whoever can connect uses its certificate, so on a shared machine listen on a Unix socket.`,
+		Example: `  tso agent --listen 127.0.0.1:7000 --store 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003
+  tso agent --listen unix:/run/tso/agent.sock --store db1:7001,db2:7001,db3:7001 --tls certs/client-app`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config.Options = append(config.Options, tso.WithZone(zone))
+			if confirmed {
+				config.Options = append(config.Options, tso.WithConfirmedRequests())
+			}
+			return agent.Run(cmd.Context(), config)
+		},
+	}
+	cmd.Flags().StringVar(&config.Listen, "listen", "", "a loopback host:port, or unix:PATH")
+	cmd.Flags().StringSliceVar(&config.Store, "store", nil, "addresses of the store's members")
+	tlsFlag(cmd.Flags(), &config.Credentials)
+	cmd.Flags().BoolVar(&confirmed, "confirmed", false, "rely on no clock, not even this machine's, for one more round trip")
+	cmd.Flags().StringVar(&zone, "zone", "", "this machine's zone, in which a very busy tenant is given a forwarder")
+	root.AddCommand(withDiagnostics(require(cmd, "listen", "store"), &config.Log))
+}

@@ -1,0 +1,46 @@
+# A database's pod with `tso agent` beside it. This is a pattern to copy, and kustomization.yaml leaves it out. First:
+#
+#   tso cert --client database && kubectl create secret generic tso-client --from-file=certs/client-database
+apiVersion: v1
+kind: Pod
+metadata:
+  name: database
+spec:
+  enableServiceLinks: false # A Service named tso-store would otherwise set variables that look like ours.
+  securityContext:
+    fsGroup: 65532 # Lets the agent read its key, and the database use the socket.
+  initContainers:
+    # With this restartPolicy the agent starts before the database, and stops after it (Kubernetes 1.29 and later).
+    # It has no readiness probe: trouble with the oracle should not take every database out of its Service at once.
+    - name: tso-agent
+      restartPolicy: Always
+      image: tso
+      args: [agent]
+      env:
+        # For TiKV's client, which cannot use a socket, or to read /metrics by a port, listen at 127.0.0.1:7000 instead.
+        - {name: TSO_LISTEN, value: "unix:/run/tso/agent.sock"}
+        - name: TSO_STORE
+          value: tso-store-0.tso-store.tso.svc:7001,tso-store-1.tso-store.tso.svc:7001,tso-store-2.tso-store.tso.svc:7001
+        - {name: TSO_TLS, value: /etc/tso}
+        - {name: TSO_LOG_FORMAT, value: json}
+      resources:
+        # No limit on CPU: every transaction would wait while the agent is throttled.
+        requests: {cpu: 100m, memory: 64Mi}
+      securityContext:
+        runAsNonRoot: true
+        allowPrivilegeEscalation: false
+        readOnlyRootFilesystem: true
+        capabilities: {drop: [ALL]}
+      volumeMounts:
+        - {name: tso-socket, mountPath: /run/tso}
+        - {name: tso-tls, mountPath: /etc/tso, readOnly: true} # Only the agent sees the key, and it reads a renewed one by itself.
+  containers:
+    - name: database
+      image: your-database
+      volumeMounts:
+        - {name: tso-socket, mountPath: /run/tso}
+  volumes:
+    - name: tso-socket
+      emptyDir: {}
+    - name: tso-tls
+      secret: {secretName: tso-client, defaultMode: 0440}

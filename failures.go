@@ -1,0 +1,61 @@
+package tso
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// A process ignores a datagram that it cannot authenticate, so only a connection, for a ticket or a stream, shows a
+// client that it is unwelcome. The client makes no connection to find that out, but remembers how its others failed.
+
+// Failed records why a connection to a process failed. A rejection ends the waiting calls if most of the store's members
+// have already rejected the client, with no reply from anywhere since. So a forger cannot disturb a client that is being
+// served, and gains only that an unserved client's calls fail sooner: the next call tries again.
+func (h handler) Failed(address ids.Address, why error) {
+	rejection := trust.Rejection(why)
+	now := h.beginEvent()
+	if rejection != nil && h.rejectedByMost() {
+		h.core.Fail(rejection)
+	}
+	before := h.failures[address]
+	news := before == nil || rejection != nil && !errors.Is(before, ErrRejected)
+	if news {
+		h.failures[address] = cmp.Or(rejection, why)
+	}
+	h.endEvent(now)
+	if news {
+		h.log.Warn("a connection to the timestamp oracle failed", "address", address, "reason", cmp.Or(rejection, why))
+	}
+}
+
+func (c *Client) rejectedByMost() bool {
+	others := 0
+	for _, member := range c.core.Store() {
+		if !errors.Is(c.failures[member], ErrRejected) {
+			others++
+		}
+	}
+	return others < len(c.core.Store())-others
+}
+
+// timeoutError explains, as far as the client knows, why a call was still waiting when its context ended.
+func (c *Client) timeoutError(ctx context.Context, tenant TenantID, refused wire.Reason) error {
+	if refused != 0 {
+		return fmt.Errorf("tso: no timestamp for tenant %d, as %w: %w", tenant, refused, ctx.Err())
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var details string
+	for _, member := range c.core.Store() {
+		if why := c.failures[member]; why != nil {
+			details += fmt.Sprintf(" (%s: %v)", member, why)
+		}
+	}
+	return fmt.Errorf("tso: no timestamp for tenant %d, as nothing answered%s: %w", tenant, details, ctx.Err())
+}

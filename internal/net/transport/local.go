@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+)
+
+// Local returns the HTTP and gRPC connections of a listener from ListenLocally, until it is closed. Whoever can
+// connect is trusted, so the connections have neither TLS nor limits.
+func Local(listener net.Listener) Listeners {
+	listeners := newListeners(context.Background(), listener.Addr())
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			switch {
+			case errors.Is(err, net.ErrClosed):
+				return
+			case err != nil:
+				time.Sleep(acceptPause)
+			default:
+				go listeners.offerLocal(conn)
+			}
+		}
+	}()
+	return listeners
+}
+
+// ListenLocally listens for this machine alone, at a loopback host:port or at unix:PATH.
+func ListenLocally(address string) (net.Listener, error) {
+	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
+		return bindUnix(path)
+	}
+	at, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil || !at.IP.IsLoopback() {
+		return nil, fmt.Errorf("%q is neither a loopback host:port nor unix:PATH, and no other machine may connect", address)
+	}
+	return net.ListenTCP("tcp", at)
+}
+
+// bindUnix makes a socket that only the process's user and group may connect to. It replaces a socket that a killed
+// process has left behind, but neither one that is in use nor any other kind of file.
+func bindUnix(path string) (net.Listener, error) {
+	if file, err := os.Lstat(path); err == nil && file.Mode().Type() == fs.ModeSocket {
+		conn, err := net.Dial("unix", path)
+		if err == nil {
+			conn.Close()
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			os.Remove(path) // If this fails, so does Listen.
+		}
+	}
+	listener, err := net.Listen("unix", path)
+	if err != nil {
+		return nil, err
+	}
+	return listener, os.Chmod(path, 0o660)
+}
+
+func (l Listeners) offerLocal(conn net.Conn) {
+	c := &localConn{opened{Conn: conn}}
+	if c.sniff() != nil {
+		c.Close()
+		return
+	}
+	l.choose(c.opening, c.Identity()).offer(c)
+}
+
+// localConn is a connection that Local has accepted.
+type localConn struct{ opened }
+
+func (*localConn) Identity() trust.Identity { return trust.Unchecked }
+func (*localConn) Charge(int) (open bool)   { return true }
+func (c *localConn) CloseWrite() error      { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }

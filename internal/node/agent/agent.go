@@ -1,0 +1,150 @@
+// Package agent is `tso agent`: the Go client behind a server's HTTP, gRPC and PD handlers. It runs beside a database
+// that is not written in Go, and gives it the client's routing, batching and failover.
+//
+// The agent keeps no timestamps. Each request becomes a call of the client that begins after the request has arrived,
+// so the rule "ask after the call" holds for the agent's callers as it does for the client's. Start reading at Run.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/api/pd"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/redial"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/transport"
+)
+
+// patience is how long the agent keeps a request before it refuses. It outlasts a failover under a lease of 3 s.
+const patience = 5 * time.Second
+
+// Config describes an agent.
+type Config struct {
+	Listen      string
+	Store       []string
+	Credentials *trust.Credentials // For the cluster. The agent's own callers use no TLS.
+	Options     []tso.Option
+	Log         *slog.Logger
+}
+
+// agent implements api.Oracle and api.Member.
+type agent struct {
+	client *tso.Client
+	self   ids.Address
+	log    *slog.Logger
+
+	// trouble is why the agent is not ready, or nil. While it is set, the agent makes calls of its own, called
+	// probes. So the agent finds out that it is ready again even if nobody calls it.
+	trouble atomic.Pointer[error]
+	probes  *redial.Loop
+}
+
+// Dial returns a Go client that uses some credentials, which may be nil.
+func Dial(ctx context.Context, store []string, credentials *trust.Credentials, options ...tso.Option) (*tso.Client, error) {
+	if credentials != nil {
+		options = append(options, tso.WithCertificates(credentials.Dir()))
+	}
+	return tso.Dial(ctx, store, options...)
+}
+
+// Run runs an agent until ctx ends.
+func Run(ctx context.Context, c Config) error {
+	listener, err := transport.ListenLocally(c.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer listener.Close()
+	a := &agent{self: ids.Address(listener.Addr().String()), log: c.Log, probes: redial.New()}
+	metrics, observe := newMetrics(func() tso.Stats { return a.client.Stats() })
+	a.client, err = Dial(context.WithoutCancel(ctx), c.Store, c.Credentials, append(c.Options, tso.WithLogger(c.Log), tso.WithObserver(observe))...)
+	if err != nil {
+		return err
+	}
+	defer a.client.Close()
+
+	a.trouble.Store(new(errors.New("the store has not answered yet")))
+	a.probes.Request()
+	go a.probes.Run(ctx, func() bool {
+		a.answer(wire.Request{Tenant: tenantToProbe(c.Credentials), Count: 1})
+		return a.Ready() == nil
+	})
+	server := api.Serve(transport.Local(listener), api.Config{Oracle: a, Member: a, Metrics: metrics, Log: c.Log, Hosts: []string{c.Listen}})
+	defer server.Close()
+	c.Log.Info("agent started", "address", a.self)
+	<-ctx.Done()
+	return nil
+}
+
+// tenantToProbe returns a tenant that the credentials may ask for. Any answer will do, so the tenant need not exist.
+func tenantToProbe(credentials *trust.Credentials) ids.TenantID {
+	if credentials != nil {
+		if self, _ := credentials.Self(); self.Tenants != nil { // The probe itself will show what is wrong with a certificate.
+			return self.Tenants[0].First
+		}
+	}
+	return 1
+}
+
+func (a *agent) Ask(request wire.Request, reply func(wire.Reply)) {
+	go func() { reply(a.answer(request)) }()
+}
+
+// answer makes one call. It ignores the request's mode, since an agent never redirects.
+func (a *agent) answer(request wire.Request) wire.Reply {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	first, err := a.client.Reserve(ctx, tso.TenantID(request.Tenant), int(request.Count))
+	reply := wire.Reply{ID: request.ID, Cluster: ids.ClusterID(a.client.Cluster())} // Only now is the cluster sure to be known.
+	reply.Verdict = request.Vet(reply.Cluster)
+	switch {
+	case reply.Verdict != 0:
+		return reply
+	case err == nil:
+		// As with any forwarded reply, the caller has no clock to check.
+		reply.Verdict, reply.First, reply.Forwarded = wire.Issued, stamp.Timestamp(first), true
+	case errors.Is(err, tso.ErrUnknownTenant):
+		reply.Verdict = wire.UnknownTenant
+	case errors.Is(err, tso.ErrForbidden):
+		reply.Verdict = wire.Forbidden
+	case errors.As(err, &reply.Reason) && reply.Reason != wire.NoStore && reply.Cluster != 0:
+		reply.Verdict = wire.Refused // One tenant's trouble, such as its limit, is not the agent's.
+	default:
+		reply.Verdict, reply.Reason = wire.Refused, wire.NoStore // For this reason, the handlers quote Ready.
+		if before := a.trouble.Swap(&err); before == nil {
+			a.log.Warn("not ready", "reason", err)
+		}
+		a.probes.Request()
+		return reply
+	}
+	if before := a.trouble.Swap(nil); before != nil {
+		a.log.Info("ready")
+	}
+	return reply
+}
+
+func (a *agent) Ready() error {
+	if trouble := a.trouble.Load(); trouble != nil {
+		return *trouble
+	}
+	return nil
+}
+
+// Membership names the agent as the whole of PD. TiKV's client keeps the first cluster ID that it is given, so it must wait for the true one.
+func (a *agent) Membership() (pd.Membership, error) {
+	cluster := ids.ClusterID(a.client.Cluster())
+	if cluster == 0 {
+		return pd.Membership{}, fmt.Errorf("the agent has not reached its cluster: %v", a.Ready())
+	}
+	return pd.Membership{Cluster: cluster, Self: a.self, Peers: []ids.Address{a.self}}, nil
+}
+
+func (*agent) Hears(ids.Address) bool { return true }

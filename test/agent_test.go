@@ -1,0 +1,186 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/bench"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/net/stream"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+const agentClient = 103
+
+func (r *rig) addAgent(flags ...string) *cluster.Process {
+	r.t.Helper()
+	p, err := r.AddAgent(deadline(r.t, patience), flags...)
+	r.must(err)
+	return p
+}
+
+// startAgent does not wait until the agent is ready.
+func (r *rig) startAgent(flags ...string) *cluster.Process {
+	r.t.Helper()
+	p := assert.Must(r.NewAgent(flags...))
+	r.must(p.Start())
+	awaitLog(r.t, p, "agent started")
+	return p
+}
+
+// askAgent makes one HTTP request, with no retry.
+func (r *rig) askAgent(agent *cluster.Process, tenant uint64) answer {
+	sent := bench.Now()
+	a := postOnce(deadline(r.t, promise), timestampsURL(agent.Address, tenant))
+	if a.status == http.StatusOK {
+		r.recordHTTP(tenant, sent, a)
+	}
+	return a
+}
+
+func getText(address, path string) (status int, body string) {
+	response := assert.Must(http.Get("http://" + address + path))
+	defer response.Body.Close()
+	return response.StatusCode, string(assert.Must(io.ReadAll(response.Body)))
+}
+
+// No caller retries. Each gets its timestamp from the one request that it sent, on the connection that it had.
+func TestAgentHidesFailoversAndMovesFromEveryProtocol(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{Secure: true}, ahead: true})
+	agent := r.addAgent()
+	conn := assert.Must(stream.Connect(agent.Address, nil, trust.Process))
+	defer conn.Close()
+	oracle := tsov1.NewOracleClient(conn)
+	requests := assert.Must(oracle.ReserveStream(deadline(t, patience)))
+	var id uint64
+	ask := func(after string) {
+		t.Helper()
+		if a := r.askAgent(agent, 1); a.status != http.StatusOK {
+			t.Fatalf("after %s, HTTP got %+v", after, a)
+		}
+		sent := bench.Now()
+		unary, err := oracle.Reserve(deadline(t, promise), &tsov1.ReserveRequest{Tenant: 1, Count: 10})
+		r.must(err)
+		r.record(history.Call{Client: agentClient, Tenant: 1, Sent: sent, First: unary.First, Count: 10})
+
+		id, sent = id+1, bench.Now()
+		r.must(requests.Send(&tsov1.ReserveStreamRequest{Id: id, Tenant: 1, Count: 3, Mode: tsov1.Mode_MODE_DIRECT}))
+		streamed, err := requests.Recv()
+		if err != nil || streamed.Id != id || streamed.Verdict != tsov1.Verdict_VERDICT_ISSUED {
+			t.Fatalf("after %s, the stream got %v, %v", after, streamed, err)
+		}
+		r.record(history.Call{Client: agentClient, Tenant: 1, Sent: sent, First: streamed.First, Count: 3})
+	}
+	r.must(r.Disturb(deadline(t, 2*patience), ask))
+
+	r.must(requests.Send(&tsov1.ReserveStreamRequest{Tenant: 1, Count: 1, Cluster: 2}))
+	if reply, err := requests.Recv(); reply.GetVerdict() != tsov1.Verdict_VERDICT_WRONG_CLUSTER || reply.First != 0 {
+		t.Errorf("a request for another cluster got %v, %v", reply, err)
+	}
+	issued := fmt.Sprintf("tso_agent_wait_seconds_count{outcome=\"issued\"} %d\n", 3*id+2) // The first probe counts too.
+	if _, metrics := getText(agent.Address, "/metrics"); !strings.Contains(metrics, issued) {
+		t.Errorf("the metrics lack %q:\n%s", issued, metrics)
+	}
+	if status, err := agent.Terminate(deadline(t, promise)); status != 0 || err != nil {
+		t.Errorf("with a stream open, SIGTERM ended the agent with %d, %v", status, err)
+	}
+}
+
+func TestAgentStartsWhileTheStoreIsDownAndBecomesReadyUnasked(t *testing.T) {
+	r := start(t, shape{idle: true})
+	killAll(r.Members())
+	agent := r.startAgent()
+	if healthy, _ := getText(agent.Address, "/healthz"); healthy != http.StatusOK {
+		t.Errorf("/healthz answered %d", healthy)
+	}
+	if a := r.askAgent(agent, 1); a.status != http.StatusServiceUnavailable || !a.retryable() || !strings.Contains(a.Error, "connection refused") {
+		t.Errorf("a request got %+v; want a refusal that says why", a)
+	}
+	if ready, why := getText(agent.Address, "/readyz"); ready != http.StatusServiceUnavailable {
+		t.Errorf("/readyz answered %d %s", ready, why)
+	}
+	r.restart(r.Members()...)
+	r.must(agent.WaitReady(deadline(t, promise)))
+}
+
+func TestAgentKeepsToItsCertificatesTenantsAndFromWebPages(t *testing.T) {
+	r := start(t, shape{Config: secure, idle: true})
+	own := trust.Tenants{{First: 2, Last: 2}}
+	agent := r.addAgent("--confirmed", "--tls", assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "billing", Tenants: own})))
+	if allowed, other := r.askAgent(agent, 2), r.askAgent(agent, 1); allowed.status != http.StatusOK || other.status != http.StatusForbidden {
+		t.Errorf("its own tenant got %+v, and another %+v", allowed, other)
+	}
+	for _, header := range []string{"Host: rebound.example.com", "Sec-Fetch-Site: cross-site", "Origin: https://example.com"} {
+		if code := tryHTTP(t, nil, agent.Address, "POST /v1/tenants/2/timestamps", header); code != http.StatusForbidden {
+			t.Errorf("a request with %q got %d", header, code)
+		}
+	}
+	if code := tryHTTP(t, nil, agent.Address, "POST /v1/tickets"); code != http.StatusNotFound {
+		t.Errorf("a request for a ticket got %d", code)
+	}
+}
+
+func TestAgentReplacesOnlyASocketThatNobodyUses(t *testing.T) {
+	r := start(t, shape{idle: true})
+	path := filepath.Join(evidenceDir(t), "agent.sock") // The name of t.TempDir is too long for a socket.
+	second := fmt.Sprintf("agent --listen unix:%s --store %s", path, r.StoreFlag())
+	via := &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", path) }}
+	serves := func() bool {
+		response, err := (&http.Client{Transport: via, Timeout: promise}).Post("http://any.name/v1/tenants/1/timestamps", "", nil)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}
+
+	r.must(os.WriteFile(path, []byte("precious"), 0o600))
+	rejects(t, r.Cluster, second, "in use")
+	r.must(os.Remove(path))
+
+	agent := r.startAgent("--listen", "unix:"+path)
+	if mode := assert.Must(os.Stat(path)).Mode().Perm(); mode != 0o660 {
+		t.Errorf("the socket's mode is %o; other users must not connect", mode)
+	}
+	agent.Pause()
+	rejects(t, r.Cluster, second, "in use")
+	agent.Resume()
+	if !serves() {
+		t.Fatal("the first agent has lost its socket")
+	}
+
+	agent.Kill()
+	r.must(agent.Start())
+	eventually(t, "the agent serves on the socket that it left behind", serves)
+	if status, err := agent.Terminate(deadline(t, promise)); status != 0 || err != nil {
+		t.Errorf("SIGTERM ended the agent with %d, %v", status, err)
+	}
+	if _, err := os.Stat(path); err == nil {
+		t.Error("the socket outlived an orderly stop")
+	}
+}
+
+func TestAgentIsServedAgainOnceItsRevokedCertificateIsReplaced(t *testing.T) {
+	r := start(t, shape{Config: secure, idle: true})
+	agent := r.addAgent()
+	r.run("cert revoke %s", certificateIn(certificatesOf(agent)))
+	eventually(t, "a request is told of the revocation", func() bool { return strings.Contains(r.askAgent(agent, 1).Error, "revoked") })
+	if ready, why := getText(agent.Address, "/readyz"); ready != http.StatusServiceUnavailable || !strings.Contains(why, "revoked") {
+		t.Errorf("/readyz answered %d %s", ready, why)
+	}
+	awaitLog(t, agent, "revoked")
+
+	assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: agent.Name}))
+	time.Sleep(filesReloaded)
+	r.must(agent.WaitReady(deadline(t, promise)))
+	if a := r.askAgent(agent, 1); a.status != http.StatusOK {
+		t.Errorf("with a new certificate, a request got %+v", a)
+	}
+}
