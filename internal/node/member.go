@@ -252,15 +252,13 @@ func (n *memberNode) Rebalance(ctx context.Context, basis *ids.Position, dryRun 
 		if err := n.ConfirmLead(); err != nil {
 			return nil, err
 		}
-		n.do(func(now clock.Instant) { done, err = n.member.Rebalance(now, 0, nil, placement.Thorough) })
+		n.do(func(now clock.Instant) { done, err = n.member.Rebalance(now, 0, nil) })
 		return done, err
 	}
-	// Only the first round is thorough. Measured load is noisy, so thorough rounds would find something to move for
-	// ever.
-	for mode := placement.Thorough; ; mode = placement.Eager {
+	for {
 		var ops []catalog.Operation
 		_, err := n.submit(ctx, func(now clock.Instant, request catalog.RequestID) (err error) {
-			ops, err = n.member.Rebalance(now, request, basis, mode)
+			ops, err = n.member.Rebalance(now, request, basis)
 			if err == nil && len(ops) == 0 {
 				n.conclude(request, submission{})
 			}

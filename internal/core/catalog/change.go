@@ -9,8 +9,9 @@ import (
 
 // change collects what one entry does, to become its Result.
 type change struct {
-	degraded   []ids.Incarnation // Copied from the entry's Command.
-	forceDelta bool              // Servers must hear of this entry, even if no record changed.
+	degraded   []ids.Incarnation   // Copied from the entry's Command.
+	inherited  map[ids.Address]int // How many vacant groups each server has taken.
+	forceDelta bool                // Servers must hear of this entry, even if no record changed.
 	servers    []ids.Address
 	groups     []ids.GroupID
 	owners     []Owned

@@ -245,12 +245,12 @@ func (c *Catalog) initialize(initial Initial) {
 
 // layOut makes a cluster's first groups, which must be in order of ID, and assigns their primaries round robin.
 func (c *Catalog) layOut(groups []SavedGroup) {
-	spread := NewSpread(&c.View, (*Server).Available)
+	spread, servers := NewSpread(&c.View, (*Server).Available), c.ServersWhere((*Server).Available)
 	c.Owners = ownersFor(groups, func(g SavedGroup) []ids.TenantID { return g.Tenants })
 	for i, saved := range groups {
-		primary := spread.servers[i%len(spread.servers)].Address
+		primary := servers[i%len(servers)].Address
 		c.LastGroup = saved.ID - 1
-		g := c.newGroup(spread.Fill([]ids.Address{primary}), primary)
+		g := c.newGroup(spread.Fill(saved.ID, []ids.Address{primary}), primary)
 		g.Touched, g.Pinned = c.Time, saved.Pinned
 		c.lift(g, c.Watermark)
 		c.reassign(saved.Tenants, 0, g.ID)

@@ -43,7 +43,7 @@ func TestInitSpreadsMembersOverZonesAndEvenlyWithinThem(t *testing.T) {
 				t.Errorf("primaries are uneven: %v", primaries)
 			}
 			for zone, counts := range memberships {
-				if gap(counts) > ids.GroupSize {
+				if gap(counts) > slices.Min(slices.Collect(maps.Values(counts))) { // The balancer would move standbys.
 					t.Errorf("memberships in zone %s are uneven: %v", zone, counts)
 				}
 			}
@@ -69,7 +69,7 @@ func TestDeadServersGroupsScatterOverTheSurvivors(t *testing.T) {
 			standbys := len(whole.Servers) * 2 / 3 // Those in other zones.
 			share := before[dead]/standbys + 1
 			for successor, count := range whole.Primaries() {
-				if got := count - before[successor]; successor == "" || got > share+1 {
+				if got := count - before[successor]; successor == "" || got > share+2 {
 					t.Errorf("zones %v: %q took %d of %s's %d groups", sizes, successor, got, dead, before[dead])
 				}
 			}

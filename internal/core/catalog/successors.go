@@ -22,9 +22,11 @@ func (c *Catalog) anyServer() candidates {
 
 // promoteSuccessors gives each vacant group a primary, if a successor can be found.
 func (c *Catalog) promoteSuccessors(vacant []*Group, among candidates) {
+	c.change.inherited = map[ids.Address]int{}
 	for _, g := range vacant {
 		if successor := c.successor(g, among); successor != nil {
 			c.promote(g, successor.Address)
+			c.change.inherited[successor.Address]++
 		}
 	}
 }
@@ -62,7 +64,8 @@ func (c *Catalog) successor(g *Group, among candidates) *Server {
 			falseFirst(a.Draining && served, b.Draining && served),
 			falseFirst(degraded(a), degraded(b)),
 			cmp.Compare(failed(a), failed(b)),
-			falseFirst(a.Draining, b.Draining), // The balancer finishes a drain later.
+			falseFirst(a.Draining, b.Draining),                                        // The balancer finishes a drain later.
+			cmp.Compare(c.change.inherited[a.Address], c.change.inherited[b.Address]), // A server with few groups may have busy ones.
 			cmp.Compare(len(c.led[a.Address]), len(c.led[b.Address])))
 	})
 }

@@ -14,6 +14,9 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
+// The kinds of round.
+const routine, eager = false, true
+
 // fixture is a real catalog with a planner in charge of it, and servers that report and confirm at once.
 type fixture struct {
 	*catalog.Catalog
@@ -77,8 +80,8 @@ func (s *fixture) do(ops ...catalog.Operation) {
 	}
 }
 
-func (s *fixture) plan(mode Mode) Plan {
-	return s.planner.Plan(Input{Catalog: s.Catalog, Now: s.now, Mode: mode, ReadyFor: func(server *catalog.Server) time.Duration {
+func (s *fixture) plan(eager bool) []catalog.Operation {
+	return s.planner.Plan(Input{Catalog: s.Catalog, Now: s.now, Eager: eager, ReadyFor: func(server *catalog.Server) time.Duration {
 		if s.unheard[server.Address] {
 			return 0
 		}
@@ -87,12 +90,12 @@ func (s *fixture) plan(mode Mode) Plan {
 }
 
 // round returns the number of operations that it took.
-func (s *fixture) round(mode Mode) int {
-	plan := s.plan(mode)
-	s.planner.NoteStarted(plan, s.now)
-	s.do(plan.Operations...)
-	s.done = append(s.done, plan.Operations...)
-	return len(plan.Operations)
+func (s *fixture) round(eager bool) int {
+	plan := s.plan(eager)
+	s.planner.NoteStarted(plan)
+	s.do(plan...)
+	s.done = append(s.done, plan...)
+	return len(plan)
 }
 
 // pass lets seconds go by, and returns the number of operations in them.
@@ -100,7 +103,7 @@ func (s *fixture) pass(seconds int) (ops int) {
 	for range seconds {
 		s.now += stamp.Second
 		s.report()
-		ops += s.round(Routine)
+		ops += s.round(routine)
 	}
 	return ops
 }

@@ -18,8 +18,6 @@ const (
 
 	// QuietRate is the requests a second below which a server's load is mostly chance.
 	QuietRate = 100
-	// minIdleShare keeps idle groups from piling up on one server of a busy cluster.
-	minIdleShare = 0.05
 )
 
 // average is a number of requests a second, as reported lately.
@@ -71,14 +69,14 @@ func (p *Planner) Rate(id ids.GroupID) float64 {
 	return 0
 }
 
-// weigh gives each group a weight: the group's rate, plus a padding that is the same for all groups and grows as the
-// cluster falls quiet. One rule therefore evens out load in a busy cluster and numbers of groups in an idle one, with
-// no switch between two modes that could oscillate.
+// weigh gives each group a weight: the group's rate, plus a padding that is the same for all groups and adds up to
+// QuietRate for each server. One rule therefore evens out load in a busy cluster and numbers of groups in an idle one,
+// with no switch between two modes that could oscillate.
 func (r *round) weigh() {
 	var groups []*group
 	for _, s := range r.servers {
 		switch {
-		case s.eligible && (s.measured || r.eager()):
+		case s.eligible && (s.measured || r.Eager):
 			r.weighed = append(r.weighed, s)
 		case s.measured && s.Available() && len(s.leads) > 0:
 			// A server that has lately failed, or is in trouble, is given no groups. But it may need to give some away, since load may be its trouble.
@@ -90,22 +88,21 @@ func (r *round) weigh() {
 	if len(groups) == 0 || len(r.weighed) == 0 {
 		return
 	}
-	r.rate = setWeightsToRates(groups)
+	setWeightsToRates(groups)
 	level := fairShare(groups, len(r.donors))
-	idle := max(QuietRate-level, minIdleShare*level)
-	r.level = level + idle
+	r.level = level + QuietRate
 	for _, s := range r.donors {
 		s.handicap = s.capacity.handicap(level)
 		r.level += s.handicap / float64(len(r.donors))
 	}
 	for _, g := range groups {
-		g.weight += idle * float64(len(r.donors)) / float64(len(groups))
+		g.weight += QuietRate * float64(len(r.donors)) / float64(len(groups))
 	}
 }
 
-// setWeightsToRates sets each group's weight to its rate, and returns the sum. Only an eager round has groups that are
-// not measured yet. Such a group is given the mean rate, because its one or two reports may show only a burst.
-func setWeightsToRates(groups []*group) float64 {
+// setWeightsToRates sets each group's weight to its rate. Only an eager round has groups that are not measured yet.
+// Such a group is given the mean rate, because its one or two reports may show only a burst.
+func setWeightsToRates(groups []*group) {
 	var sum, measured float64
 	for _, g := range groups {
 		if g.measured() {
@@ -119,7 +116,6 @@ func setWeightsToRates(groups []*group) float64 {
 			g.weight = g.rate
 		}
 	}
-	return mean * float64(len(groups))
 }
 
 // fairShare returns the weight that each server would have if the load were even. A group that is heavier than this

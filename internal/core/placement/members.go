@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,20 +10,15 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
-const (
-	// goneAfter is how long a revoked server stays a member of its groups, so that a quick restart changes nothing.
-	goneAfter = 10 * stamp.Second
-	// membershipSlack is the difference between servers' numbers of memberships that is tolerated, as a share of the
-	// mean.
-	membershipSlack = 0.1
-)
+// goneAfter is how long a revoked server stays a member of its groups, so that a quick restart changes nothing.
+const goneAfter = 10 * stamp.Second
 
 // repair gives each group three members that can serve, in as many different zones as possible. repair ignores the
 // cooldown, because a change of standbys does not affect tenants.
 func (r *round) repair() {
-	var spread *catalog.Spread // Built only when needed, because building one is slow.
+	spread := catalog.NewSpread(&r.Catalog.View, r.eligible)
 	for _, g := range r.groups {
-		if g.taken || !r.withinBudget(catalog.Assign, maxAssigns) {
+		if g.taken || !r.withinBudget(catalog.Assign) {
 			continue
 		}
 		var room [2][ids.GroupSize]*server
@@ -30,11 +26,8 @@ func (r *round) repair() {
 		if len(kept) == ids.GroupSize {
 			continue
 		}
-		if spread == nil {
-			spread = catalog.NewSpread(&r.Catalog.View, r.eligible)
-		}
 		// If no better server can be found, the group keeps a member that should be replaced.
-		members := spread.Fill(addresses(kept))
+		members := spread.Fill(g.id, addresses(kept))
 		for _, s := range spare {
 			if len(members) < ids.GroupSize && !slices.Contains(members, s.Address) {
 				members = append(members, s.Address)
@@ -68,7 +61,7 @@ func (r *round) partitionMembers(g *group, kept, spare []*server) (_, _ []*serve
 	for _, s := range g.members[1:] {
 		switch {
 		case s == nil:
-		case s.Draining, s.State == catalog.Revoked && (r.eager() || r.Now.Past(s.Since) >= goneAfter):
+		case s.Draining, s.State == catalog.Revoked && (r.Eager || r.Now.Past(s.Since) >= goneAfter):
 			spare = append(spare, s)
 		case inZone(kept, s.Zone) && r.missesZone(g):
 			spare = append(spare, s)
@@ -100,80 +93,31 @@ func addresses(servers []*server) (found []ids.Address) {
 	return found
 }
 
-// evenMemberships moves standbys to the servers with the fewest memberships, so that a new server takes its share of
-// any failover. The step runs only in a round that changes nothing else, because other operations would make its
-// counts wrong.
-//
-// Each zone is also evened by itself, since zones of different sizes cannot be even with each other.
-func (r *round) evenMemberships() {
-	if len(r.plan.Operations) > 0 {
-		return
-	}
-	all, zones := new(pool), map[string]*pool{}
-	for zone := range r.zones {
-		zones[zone] = new(pool)
-	}
-	for _, s := range r.servers {
-		if s.eligible {
-			all.add(s)
-			zones[s.Zone].add(s)
-		}
+// shareStandbys gives a standby's place to the server of the same zone that is in the fewest groups, if that is well
+// under half as many. Chance seldom leaves such a gap, but a new server does, and would take no share of any failover.
+func (r *round) shareStandbys() {
+	emptiest := map[string]*server{}
+	for zone, servers := range r.zones {
+		emptiest[zone] = slices.MinFunc(servers, byMemberships)
 	}
 	for _, g := range r.groups {
 		for i, from := range g.members {
 			if i == 0 || from == nil || !from.eligible || !r.movable(g) {
 				continue
 			}
-			to := all.replacementFor(g, from)
-			if to == nil {
-				to = zones[from.Zone].replacementFor(g, from)
+			to := emptiest[from.Zone]
+			wideGap := from.memberships > 2*to.memberships+ids.GroupSize
+			if wideGap && g.lacks(to.Address) && r.withinBudget(catalog.Assign) {
+				members := slices.Clone(g.Members)
+				members[i] = to.Address
+				reason := fmt.Sprintf("the old standby was in %d groups, and the new one in %d", from.memberships, to.memberships)
+				r.start(g, catalog.Operation{Kind: catalog.Assign, Members: members, Reason: reason})
+				from.memberships--
+				to.memberships++
+				emptiest[to.Zone] = slices.MinFunc(r.zones[to.Zone], byMemberships)
 			}
-			if to == nil || !r.withinBudget(catalog.Assign, maxAssigns) {
-				continue
-			}
-			members := slices.Clone(g.Members)
-			members[i] = to.Address
-			reason := fmt.Sprintf("the old standby was in %d groups, and the new one in %d", from.memberships, to.memberships)
-			r.start(g, catalog.Operation{Kind: catalog.Assign, Members: members, Reason: reason})
-			from.memberships--
-			to.memberships++
-			all.recount()
-			zones[from.Zone].recount()
-			zones[to.Zone].recount()
 		}
 	}
 }
 
-// pool is a set of servers that should have equal numbers of memberships.
-type pool struct {
-	servers     []*server
-	memberships int
-	emptiest    *server
-}
-
-func (p *pool) add(s *server) {
-	p.servers, p.memberships = append(p.servers, s), p.memberships+s.memberships
-	if p.emptiest == nil || s.memberships < p.emptiest.memberships {
-		p.emptiest = s
-	}
-}
-
-func (p *pool) recount() {
-	servers := p.servers
-	*p = pool{servers: servers[:0]}
-	for _, s := range servers {
-		p.add(s)
-	}
-}
-
-// replacementFor returns the server that should take a standby's place in a group, or nil.
-func (p *pool) replacementFor(g *group, from *server) *server {
-	to, mean := p.emptiest, float64(p.memberships)/float64(len(p.servers))
-	if float64(from.memberships) <= mean || float64(from.memberships-to.memberships) <= max(1, membershipSlack*mean) {
-		return nil
-	}
-	if !g.lacks(to.Address) || to.Zone != from.Zone && inZone(g.members[:], to.Zone) {
-		return nil
-	}
-	return to
-}
+func byMemberships(a, b *server) int { return cmp.Compare(a.memberships, b.memberships) }

@@ -19,18 +19,15 @@ const (
 	DefaultGroupSize  = 20
 	DefaultMergeAfter = 10 * time.Minute
 
-	// cooldown is how long a group is left alone after an operator changed it or the planner moved it.
+	// cooldown is how long a group is left alone after an operator made or changed it.
 	cooldown = 20 * stamp.Second
 	// minReadyTime is how long a server must have been free of trouble before it is given work.
 	minReadyTime = 500 * time.Millisecond
 
-	// The most operations of each kind that one round starts. An eager round, for which an operator is waiting, may
-	// start eagerRounds times as many.
+	// A round starts at most maxAssigns changes of standbys. Handovers, splits and merges cost each group's clients a
+	// redirect, so it starts at most maxTransfers of each.
 	maxAssigns   = 256
-	maxHandovers = 64
-	maxSplits    = 4
-	maxMerges    = 16
-	eagerRounds  = 4
+	maxTransfers = 64
 )
 
 // Config says which groups are merged. The zero value merges none.
@@ -49,44 +46,25 @@ func (c Config) Validate() error {
 	return nil
 }
 
-// Mode says how much a round may do. No mode changes a pinned group.
-type Mode uint8
-
-const (
-	// Routine rounds wait out every grace period, and tolerate a small imbalance.
-	Routine Mode = iota
-	// Repair rounds only replace groups' missing or badly placed members.
-	Repair
-	// Eager rounds wait for nothing but MergeAfter: a merge cannot be taken back.
-	Eager
-	// Thorough rounds are eager, and even out the smallest imbalance too.
-	Thorough
-)
-
 // Input is the cluster as the leader sees it.
 type Input struct {
 	Catalog *catalog.Catalog
 	Now     stamp.Timestamp
-	Mode    Mode
+	// Eager says that an operator is waiting. The round then evens out even a small imbalance, and waits for nothing
+	// but MergeAfter, since a merge cannot be taken back. It still changes no pinned group.
+	Eager bool
 	// ReadyFor says for how long, without a break, the leader has heard that a server is ready. Zero means that the
 	// server is not ready.
 	ReadyFor func(*catalog.Server) time.Duration
 }
 
-// Plan is one round's operations. No two operations have the same source group.
-type Plan struct {
-	Operations []catalog.Operation
-	Uneven     bool // The round could not finish evening primaries, so the next must go on.
-}
-
-// Planner remembers what the catalog does not: loads, and the planner's own recent moves. A new leader starts with a
-// new Planner, which has measured enough to continue after a few seconds.
+// Planner remembers the loads, which the catalog does not. A new leader starts with a new Planner, which has measured
+// enough to continue after a few seconds.
 type Planner struct {
 	config Config
 	groups []*group // Sorted by ID, so that no round has to sort them.
 	byID   map[ids.GroupID]*group
 	newest ids.GroupID
-	uneven bool
 
 	capacities map[ids.Address]capacity
 }
@@ -96,30 +74,25 @@ func New(config Config) *Planner {
 	return &Planner{config: config, byID: map[ids.GroupID]*group{}, capacities: map[ids.Address]capacity{}}
 }
 
-// Plan plans one round. The plan does not affect later rounds unless it is passed to NoteStarted.
-func (p *Planner) Plan(in Input) Plan {
+// Plan returns one round's operations, no two of which have the same source group. They do not affect later rounds
+// unless they are passed to NoteStarted.
+func (p *Planner) Plan(in Input) []catalog.Operation {
 	r := p.survey(in)
-	r.plan.Uneven = p.uneven
 	r.repair()
-	if in.Mode != Repair {
-		r.weigh()
-		r.splitBusy()
-		r.mergeSmall(p.config)
-		r.evenPrimaries(p.uneven || in.Mode == Thorough)
-		r.evenMemberships()
-	}
+	r.weigh()
+	r.splitBusy()
+	r.mergeSmall(p.config)
+	r.evenPrimaries()
+	r.shareStandbys()
 	return r.plan
 }
 
-// NoteStarted notes that a plan has been submitted.
-func (p *Planner) NoteStarted(plan Plan, now stamp.Timestamp) {
-	p.uneven = plan.Uneven
-	for _, op := range plan.Operations {
-		switch g := p.byID[op.Groups[0]]; op.Kind {
-		case catalog.Handover:
-			g.moved = now
+// NoteStarted notes that a plan has been submitted, and forgets the loads of the groups whose tenants it changes.
+func (p *Planner) NoteStarted(plan []catalog.Operation) {
+	for _, op := range plan {
+		switch op.Kind {
 		case catalog.Split:
-			g.load = load{}
+			p.byID[op.Groups[0]].load = load{}
 		case catalog.Merge:
 			p.byID[op.Target].load = load{}
 		}

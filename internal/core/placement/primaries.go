@@ -11,43 +11,38 @@ import (
 // These thresholds are shares of round.level, the weight that each server should have. They give hysteresis: balancing
 // begins far from the level and ends close to it, so that noise alone never starts balancing again.
 const (
-	overfull  = 1.15
-	underfull = 0.8
-	evenGap   = 0.05
+	tolerance = 0.15 // Balancing begins when a server is so far above or below the level.
+	evenGap   = 0.05 // It ends when no two servers differ by more.
 
 	// A handover may move at most this share of the difference between two servers. The difference that remains is too
 	// small for the group to be moved straight back.
 	maxGapShare = 0.6
 	// A group above this weight is heavy: it may be too large to move once the servers are roughly even.
-	heavy = maxGapShare * (overfull - 1)
+	heavy = maxGapShare * tolerance
 )
 
-// evenPrimaries hands groups from the busiest servers to the least busy. The argument begun says that balancing is
-// already under way, and should continue until the servers are even.
+// evenPrimaries hands groups from the busiest servers to the least busy.
 //
 // Two heavy groups on one server would be stuck there, with no other server light enough to take one. So the heavy
 // groups are balanced first, as if the light groups were not there, and then the light groups fill the gaps.
-func (r *round) evenPrimaries(begun bool) {
+func (r *round) evenPrimaries() {
 	if len(r.weighed) == 0 {
 		return
 	}
-	hindered := len(r.plan.Operations) > 0 // Earlier steps of this round may have taken the groups that this step would pick.
 	isHeavy := func(g *group) bool { return g.weight > heavy*r.level }
 	r.sumWeights(func(g *group) bool { return isHeavy(g) || !r.movable(g) })
-	movedHeavy := r.offload(isHeavy, func(from, _ *server) bool { return from.weight > overfull*r.level })
+	movedHeavy := r.offload(isHeavy, func(from, _ *server) bool { return from.weight > (1+tolerance)*r.level })
 
 	every := func(*group) bool { return true }
 	r.sumWeights(every)
 	r.evacuate()
 	movedAny := r.offload(every, func(from, to *server) bool {
-		urgent := to.weight < underfull*r.level || from.overloaded()
-		return from.weight > overfull*r.level || urgent && from.weight > r.level
+		urgent := to.weight < (1-tolerance)*r.level || from.overloaded()
+		return from.weight > (1+tolerance)*r.level || urgent && from.weight > r.level
 	})
-	begun = begun || movedHeavy || movedAny
-	if begun {
+	if movedHeavy || movedAny || r.Eager {
 		r.offload(every, func(from, to *server) bool { return from.weight-to.weight > evenGap*r.level })
 	}
-	r.plan.Uneven = begun && (hindered || !r.withinBudget(catalog.Handover, maxHandovers))
 }
 
 // sumWeights sets each server's weight to its handicap plus the weights of its groups for which counts returns true.
@@ -67,7 +62,7 @@ func (r *round) sumWeights(counts func(*group) bool) {
 func (r *round) evacuate() {
 	for _, s := range r.servers {
 		for _, g := range slices.Backward(s.leads) {
-			if s.Draining && r.movable(g) && r.withinBudget(catalog.Handover, maxHandovers) {
+			if s.Draining && r.movable(g) && r.withinBudget(catalog.Handover) {
 				g.weight = max(g.rate, evenGap*r.level)
 				r.handOver(g, s, slices.MinFunc(r.weighed, byWeight))
 			}
@@ -78,7 +73,7 @@ func (r *round) evacuate() {
 // offload moves eligible groups from the heaviest server that has one to the lightest server, for as long as uneven is
 // true of the two. The result says whether any group was moved.
 func (r *round) offload(eligible func(*group) bool, uneven func(from, to *server) bool) (moved bool) {
-	for donors := slices.Clone(r.donors); len(donors) > 0 && r.withinBudget(catalog.Handover, maxHandovers); {
+	for donors := slices.Clone(r.donors); len(donors) > 0 && r.withinBudget(catalog.Handover); {
 		from, to := slices.MaxFunc(donors, byWeight), slices.MinFunc(r.weighed, byWeight)
 		if !uneven(from, to) {
 			break
@@ -96,20 +91,12 @@ func (r *round) offload(eligible func(*group) bool, uneven func(from, to *server
 
 func byWeight(a, b *server) int { return cmp.Compare(a.weight, b.weight) }
 
-// bestHandover returns the group that does most to close the gap between two servers, or nil. A group of which the
-// receiving server is already a standby counts double, since the group's members need not change.
+// bestHandover returns the group that does most to close the gap between two servers, or nil.
 func (r *round) bestHandover(from, to *server, eligible func(*group) bool) (best *group) {
-	var most float64
 	for _, g := range from.leads {
-		if g.weight > maxGapShare*(from.weight-to.weight) || !eligible(g) || !r.movable(g) {
-			continue
-		}
-		worth := g.weight
-		if slices.Contains(g.members[:], to) {
-			worth *= 2
-		}
-		if worth > most {
-			best, most = g, worth
+		fits := g.weight <= maxGapShare*(from.weight-to.weight)
+		if fits && eligible(g) && r.movable(g) && (best == nil || g.weight > best.weight) {
+			best = g
 		}
 	}
 	return best

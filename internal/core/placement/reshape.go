@@ -15,26 +15,28 @@ const (
 	busyTenants = 10
 	minBusyRate = 2 * QuietRate
 
-	// Merging leaves at least minGroupsPerServer groups for each server, and makes no group heavier than
-	// maxMergedShare of the level, so that load can still be balanced.
+	// Merging leaves at least minGroupsPerServer groups for each server, and makes no group heavy, so that load can
+	// still be balanced.
 	minGroupsPerServer = 8
-	maxMergedShare     = 0.25
 )
 
 // splitBusy gives a very busy tenant a group of its own, so that the other tenants of its group can be moved to other
 // servers.
 func (r *round) splitBusy() {
-	c := r.Catalog
-	if r.rate == 0 || len(c.Owners) == 0 {
-		return
+	c, rate := r.Catalog, 0.0
+	for _, g := range r.groups {
+		if !g.measured() {
+			return // The means are not known.
+		}
+		rate += g.rate
 	}
-	busy := max(busyShare*r.rate/float64(len(r.donors)), busyTenants*r.rate/float64(len(c.Owners)), minBusyRate)
+	busy := max(busyShare*rate/float64(len(r.donors)), busyTenants*rate/float64(len(c.Owners)), minBusyRate)
 	for _, s := range r.weighed {
 		for _, g := range s.leads {
 			if g.hottestLoad.rate < busy || !g.hottestLoad.measured() || !r.movable(g) {
 				continue
 			}
-			if c.Owners[g.hottest] == g.id && len(c.Tenants(g.id)) > 1 && r.withinBudget(catalog.Split, maxSplits) {
+			if c.Owners[g.hottest] == g.id && len(c.Tenants(g.id)) > 1 && r.withinBudget(catalog.Split) {
 				reason := fmt.Sprintf("the tenant had %.0f of its group's %.0f requests a second", g.hottestLoad.rate, g.rate)
 				r.start(g, catalog.Operation{Kind: catalog.Split, Tenants: []ids.TenantID{g.hottest}, Reason: reason})
 			}
@@ -51,15 +53,15 @@ func (r *round) mergeSmall(config Config) {
 		rate    float64
 	)
 	for _, g := range r.groups {
-		if surplus <= 0 || !r.withinBudget(catalog.Merge, maxMerges) {
+		if surplus <= 0 || !r.withinBudget(catalog.Merge) {
 			return
 		}
-		if g.taken || g.weight == 0 || !g.measured() || g.rate > maxMergedShare*r.level/2 || r.Now.Past(g.Touched) < stamp.Span(config.MergeAfter) {
+		if g.taken || g.weight == 0 || !g.measured() || g.rate > heavy*r.level || r.Now.Past(g.Touched) < stamp.Span(config.MergeAfter) {
 			continue
 		}
 		switch size := len(r.Catalog.Tenants(g.id)); {
 		case 2*size >= config.GroupSize, g.SplitFrom != 0 && size > 0:
-		case target == nil || tenants+size > config.GroupSize || rate+g.rate > maxMergedShare*r.level:
+		case target == nil || tenants+size > config.GroupSize || rate+g.rate > heavy*r.level:
 			target, tenants, rate = g, size, g.rate
 		default:
 			reason := fmt.Sprintf("both were small and quiet, with %d and %d tenants", size, tenants)

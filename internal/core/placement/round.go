@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -12,8 +11,6 @@ import (
 type group struct {
 	id ids.GroupID
 	load
-	moved stamp.Timestamp // When the planner last handed the group over.
-
 	surveyed
 }
 
@@ -38,23 +35,22 @@ type server struct {
 	weight      float64 // See evenPrimaries.
 }
 
-// overloaded reports whether the server is congested at a load that the others carry. That is no noise, so the
-// defences against noise, hysteresis and cooldown, do not delay its relief.
+// overloaded reports whether the server is congested at a load that the others carry. That is no noise, so
+// hysteresis does not delay its relief.
 func (s *server) overloaded() bool { return s.handicap > 0 && s.capacity.congested > 0 }
 
 // round is the working state of one call of Plan.
 type round struct {
 	Input
-	plan  Plan
+	plan  []catalog.Operation
 	spent map[catalog.Kind]int
 
 	groups  []*group
-	servers []*server           // By address.
-	zones   map[string]struct{} // The zones that have an eligible server.
+	servers []*server            // By address.
+	zones   map[string][]*server // The eligible servers of each zone that has any.
 
 	weighed []*server // The servers that are eligible and measured. Only these are given primaries.
 	donors  []*server // The servers that may give primaries away: weighed, and other measured servers that lead groups.
-	rate    float64   // The total requests a second of the donors.
 	level   float64   // The weight that each donor should have.
 }
 
@@ -73,13 +69,13 @@ func (p *Planner) discover(c *catalog.Catalog) {
 // survey builds a round's picture of the servers and groups from the catalog.
 func (p *Planner) survey(in Input) *round {
 	c := in.Catalog
-	r := &round{Input: in, spent: map[catalog.Kind]int{}, zones: map[string]struct{}{}}
+	r := &round{Input: in, spent: map[catalog.Kind]int{}, zones: map[string][]*server{}}
 	at := make(map[ids.Address]*server, len(c.Servers))
 	for _, record := range c.ServersWhere(nil) {
 		s := &server{Server: record, eligible: r.eligible(record), measured: true, capacity: p.capacities[record.Address]}
 		r.servers, at[s.Address] = append(r.servers, s), s
 		if s.eligible {
-			r.zones[s.Zone] = struct{}{}
+			r.zones[s.Zone] = append(r.zones[s.Zone], s)
 		}
 	}
 	p.Refresh(c)
@@ -132,10 +128,8 @@ func (p *Planner) Refresh(c *catalog.Catalog) {
 	})
 }
 
-func (r *round) eager() bool { return r.Mode >= Eager }
-
 func (r *round) eligible(s *catalog.Server) bool {
-	if r.eager() {
+	if r.Eager {
 		return s.Available() && r.ReadyFor(s) > 0
 	}
 	return s.Available() && r.ReadyFor(s) >= minReadyTime && s.Steady(r.Now)
@@ -143,24 +137,20 @@ func (r *round) eligible(s *catalog.Server) bool {
 
 // movable reports whether a group may be changed merely to improve the balance.
 func (r *round) movable(g *group) bool {
-	changed := max(g.Touched, g.moved)
-	if primary := g.members[0]; primary != nil && primary.overloaded() {
-		changed = g.Touched // The planner gave this server more than it can carry, and need not wait to undo that.
-	}
-	return !g.taken && (r.eager() || r.Now.Past(changed) >= cooldown)
+	return !g.taken && (r.Eager || r.Now.Past(g.Touched) >= cooldown)
 }
 
 // withinBudget reports whether the round may start one more operation of a kind.
-func (r *round) withinBudget(kind catalog.Kind, limit int) bool {
-	if r.eager() {
-		limit *= eagerRounds
+func (r *round) withinBudget(kind catalog.Kind) bool {
+	if kind == catalog.Assign {
+		return r.spent[kind] < maxAssigns
 	}
-	return r.spent[kind] < limit
+	return r.spent[kind] < maxTransfers
 }
 
 // start adds an operation on g to the plan, and keeps the rest of the round from using g.
 func (r *round) start(g *group, op catalog.Operation) {
 	op.Groups, op.Automatic, g.taken = []ids.GroupID{g.id}, true, true
-	r.plan.Operations = append(r.plan.Operations, op)
+	r.plan = append(r.plan, op)
 	r.spent[op.Kind]++
 }

@@ -23,63 +23,54 @@ type balancer struct {
 // to move.
 func (m *Member) balance() {
 	d := &m.role.duties
-	if m.catalog.BalancerPaused || d.rebalance || m.time() == 0 {
+	// While an operator's command is on its way, a round might undo a pin or a handover that is about to take effect.
+	if m.catalog.BalancerPaused || d.rebalance || d.submissions.any() || m.time() == 0 {
 		return
 	}
 	if !d.balancer.planned.TryReset(balanceInterval, m.now) {
 		return
 	}
-	mode := placement.Routine
-	if d.submissions.any() {
-		mode = placement.Repair // A routine round might undo an operator's pin or handover that is about to take effect.
+	if plan := m.planRound(false); len(plan) > 0 {
+		m.proposeOnce(&d.rebalance, &catalog.Command{Submit: &catalog.Submit{Operations: plan}})
+		m.startedRound(plan)
 	}
-	plan := m.planRound(mode)
-	if len(plan.Operations) > 0 {
-		m.proposeOnce(&d.rebalance, &catalog.Command{Submit: &catalog.Submit{Operations: plan.Operations}})
-		if !d.rebalance {
-			return
-		}
-	}
-	m.startedRound(plan)
 }
 
 // Rebalance starts one round at an operator's request, even while the balancer is paused, and returns the round's
 // operations. If there are any, their outcome appears in Outcomes. If request is zero, Rebalance only plans.
 // Every operation gets the request's basis, so that a late request undoes no later command.
-func (m *Member) Rebalance(now clock.Instant, request catalog.RequestID, basis *ids.Position, mode placement.Mode) ([]catalog.Operation, error) {
+func (m *Member) Rebalance(now clock.Instant, request catalog.RequestID, basis *ids.Position) ([]catalog.Operation, error) {
 	m.now = now
 	defer m.settle()
 	if !m.caughtUp() || m.time() == 0 {
 		return nil, m.NotLeader()
 	}
-	plan := m.planRound(mode)
-	if request == 0 || len(plan.Operations) == 0 {
-		return plan.Operations, nil
+	plan := m.planRound(true)
+	if request == 0 || len(plan) == 0 {
+		return plan, nil
 	}
-	for i := range plan.Operations {
-		plan.Operations[i].Basis = basis
+	for i := range plan {
+		plan[i].Basis = basis
 	}
-	if err := m.submit(request, plan.Operations...); err != nil {
+	if err := m.submit(request, plan...); err != nil {
 		return nil, err
 	}
 	m.startedRound(plan)
-	return plan.Operations, nil
+	return plan, nil
 }
 
-func (m *Member) planRound(mode placement.Mode) placement.Plan {
-	return m.role.duties.balancer.planner.Plan(placement.Input{Catalog: m.catalog, Now: m.time(), Mode: mode, ReadyFor: m.readyFor})
+func (m *Member) planRound(eager bool) []catalog.Operation {
+	return m.role.duties.balancer.planner.Plan(placement.Input{Catalog: m.catalog, Now: m.time(), Eager: eager, ReadyFor: m.readyFor})
 }
 
-func (m *Member) startedRound(plan placement.Plan) {
-	m.role.duties.balancer.planner.NoteStarted(plan, m.time())
+func (m *Member) startedRound(plan []catalog.Operation) {
+	m.role.duties.balancer.planner.NoteStarted(plan)
 	count := map[catalog.Kind]int{}
-	for _, op := range plan.Operations {
+	for _, op := range plan {
 		count[op.Kind]++
 	}
-	if len(count) > 0 {
-		m.config.Log.Info("balancing", "handovers", count[catalog.Handover], "new_standbys", count[catalog.Assign],
-			"splits", count[catalog.Split], "merges", count[catalog.Merge])
-	}
+	m.config.Log.Info("balancing", "handovers", count[catalog.Handover], "new_standbys", count[catalog.Assign],
+		"splits", count[catalog.Split], "merges", count[catalog.Merge])
 }
 
 // rate returns a group's requests a second.

@@ -22,7 +22,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
-	"github.com/ledgerline/tso/internal/core/placement"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/lab/distort"
 	grpcstream "github.com/ledgerline/tso/internal/net/stream"
@@ -199,7 +198,7 @@ func (l leaderAPI) Plan(op catalog.Operation) (plan []*catalog.Transfer, err err
 
 func (l leaderAPI) Rebalance(_ context.Context, basis *ids.Position, _ bool) (ops []catalog.Operation, err error) {
 	err = l.atLeader(func(p *member, now clock.Instant) (err error) {
-		ops, err = p.Rebalance(now, l.requests, basis, placement.Thorough)
+		ops, err = p.Rebalance(now, l.requests, basis)
 		return err
 	})
 	return ops, err

@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/placement"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
@@ -137,7 +136,7 @@ func (r *run) operate() {
 	if m := r.Leader(); m != nil && r.chance(0.03) {
 		r.requests++
 		request := r.requests
-		m.do(func(now clock.Instant) { _, _ = m.member().Rebalance(now, request, nil, placement.Thorough) })
+		m.do(func(now clock.Instant) { _, _ = m.member().Rebalance(now, request, nil) })
 	}
 	op := r.drawOperation(pick(r.rand, r.mix.kinds...))
 	if op.Kind == catalog.Create && r.chance(0.3) {
