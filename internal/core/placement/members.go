@@ -106,7 +106,7 @@ func (r *round) shareStandbys() {
 				continue
 			}
 			to := emptiest[from.Zone]
-			wideGap := from.memberships > 2*to.memberships+ids.GroupSize
+			wideGap := from.memberships > 2*(to.memberships+ids.GroupSize) // Among a few groups, any ratio may be chance.
 			if wideGap && g.lacks(to.Address) && r.withinBudget(catalog.Assign) {
 				members := slices.Clone(g.Members)
 				members[i] = to.Address
