@@ -15,8 +15,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -119,7 +120,7 @@ func (r *rig) roll(build string, between func()) {
 	}
 }
 
-func (r *rig) upgrade() (u admin.Upgrade) {
+func (r *rig) upgrade() (u report.Upgrade) {
 	r.t.Helper()
 	r.must(json.Unmarshal([]byte(r.run("upgrade status --json")), &u))
 	return u
@@ -127,7 +128,7 @@ func (r *rig) upgrade() (u admin.Upgrade) {
 
 func (r *rig) expectVersion(want version.Cluster) {
 	r.t.Helper()
-	if u := r.upgrade(); u.ClusterVersion != uint32(want) {
+	if u := r.upgrade(); u.ClusterVersion != want {
 		r.t.Fatalf("the cluster is not at version %d: %+v", want, u)
 	}
 }
@@ -155,14 +156,15 @@ func (r *rig) stopsAsTooOld(older string, p *cluster.Process) {
 }
 
 // everyMemberReports waits until each member's own catalog meets a condition.
-func (r *rig) everyMemberReports(what string, holds func(*tsov1.StatusResponse) bool) {
+func (r *rig) everyMemberReports(what string, holds func(report.Status) bool) {
 	r.t.Helper()
 	for _, member := range r.Members() {
 		conn, err := grpc.NewClient(member.Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		r.must(err)
 		eventually(r.t, fmt.Sprintf("%v reports %s", member, what), func() bool {
-			status, _ := tsov1.NewAdminClient(conn).Status(deadline(r.t, promise), &tsov1.StatusRequest{})
-			return holds(status)
+			response, _ := tsov1.NewAdminClient(conn).Status(deadline(r.t, promise), &tsov1.StatusRequest{})
+			var status report.Status
+			return json.Unmarshal([]byte(response.GetJson()), &status) == nil && holds(status)
 		})
 		conn.Close()
 	}
@@ -172,8 +174,8 @@ func (r *rig) everyMemberReports(what string, holds func(*tsov1.StatusResponse) 
 func (r *rig) createFarAhead(tenant uint64) {
 	r.t.Helper()
 	r.insist("tenant create %d --above %d", tenant, r.get(1)+48*hour)
-	r.everyMemberReports(fmt.Sprint("the offset of tenant ", tenant), func(status *tsov1.StatusResponse) bool {
-		return slices.ContainsFunc(status.GetOffsets(), func(o *tsov1.Offset) bool { return o.Tenant == tenant && o.OffsetMs > 0 })
+	r.everyMemberReports(fmt.Sprint("the offset of tenant ", tenant), func(status report.Status) bool {
+		return slices.ContainsFunc(status.Offsets, func(o report.Offset) bool { return uint64(o.Tenant) == tenant && o.OffsetMS > 0 })
 	})
 	r.tenants = append(r.tenants, tenant)
 }
@@ -183,8 +185,8 @@ func (r *rig) createFarAhead(tenant uint64) {
 func (r *rig) splitPinnedGroup(wantPinned bool) {
 	r.t.Helper()
 	child := r.split(1, 4)
-	r.everyMemberReports(fmt.Sprintf("group %d with pinned=%t", child, wantPinned), func(status *tsov1.StatusResponse) bool {
-		return slices.ContainsFunc(status.GetGroups(), func(g *tsov1.Group) bool { return g.Id == child && g.Pinned == wantPinned })
+	r.everyMemberReports(fmt.Sprintf("group %d with pinned=%t", child, wantPinned), func(status report.Status) bool {
+		return slices.ContainsFunc(status.Groups, func(g report.Group) bool { return uint64(g.ID) == child && g.Pinned == wantPinned })
 	})
 	r.run("group merge %d --into 1", child)
 }
@@ -211,7 +213,7 @@ func TestUpgradeRollsAndRollsBackUntilItIsFinalized(t *testing.T) {
 		r.restartAs(binary, p)
 	}
 	eventually(t, "upgrade status names the two older processes", func() bool {
-		return slices.Equal(r.upgrade().Waiting, []string{lastMember.Address, lastServer.Address})
+		return slices.Equal(r.upgrade().Waiting, []ids.Address{ids.Address(lastMember.Address), ids.Address(lastServer.Address)})
 	})
 	r.refusesToFinalize(lastMember.Address + " runs " + olderName)
 	lastMember.Kill()

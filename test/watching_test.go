@@ -9,8 +9,9 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
@@ -21,9 +22,9 @@ func printed[T any](r *rig, format string, args ...any) (value T) {
 	return value
 }
 
-func (r *rig) events(flags string) []admin.Event {
+func (r *rig) events(flags string) []report.Event {
 	r.t.Helper()
-	return printed[struct{ Events []admin.Event }](r, "events %s", flags).Events
+	return printed[struct{ Events []report.Event }](r, "events %s", flags).Events
 }
 
 func TestEventsSayWhoDidWhatAfterTheLeaderIsLost(t *testing.T) {
@@ -59,8 +60,8 @@ func TestEventsSayWhoDidWhatAfterTheLeaderIsLost(t *testing.T) {
 	if strings.Contains(history, "delete") {
 		t.Errorf("a dry run is among the events:\n%s", history)
 	}
-	if own := r.events("--tenant 7 --kind command"); !slices.ContainsFunc(own, func(e admin.Event) bool { return e.By == "operator alice" }) ||
-		slices.ContainsFunc(own, func(e admin.Event) bool { return e.Result == "refused" }) {
+	if own := r.events("--tenant 7 --kind command"); !slices.ContainsFunc(own, func(e report.Event) bool { return e.By == "operator alice" }) ||
+		slices.ContainsFunc(own, func(e report.Event) bool { return e.Result == "refused" }) {
 		t.Errorf("tenant 7's commands are %+v; want its move, and not another group's merge", own)
 	}
 }
@@ -100,21 +101,21 @@ func TestTopFindsTheBusiestTenantAndMeasuresAQuietOne(t *testing.T) {
 	}()
 	primary := r.primary(2).Address
 	eventually(t, "tenant 8, its group and its primary are the busiest", func() bool {
-		top := printed[admin.Top](r, "top --rows 1")
+		top := printed[report.Top](r, "top --rows 1")
 		return len(top.Tenants) == 1 && top.Tenants[0].Tenant == 8 && top.Tenants[0].Values > 4*top.Tenants[0].Rate &&
-			top.Groups[0].Group == 2 && top.Servers[0].Server == primary
+			top.Groups[0].Group == 2 && string(top.Servers[0].Server) == primary
 	})
 	eventually(t, "tenant 59 is seen to be idle", func() bool {
-		usage := printed[admin.Detail](r, "tenant show 59").Usage
+		usage := printed[report.Detail](r, "tenant show 59").Usage
 		return usage != nil && usage.Tenant == 59 && usage.Rate == 0
 	})
 	rejects(t, r.Cluster, "top --tenant 61", "there is no tenant 61")
 
-	tenants := printed[struct{ Tenants []admin.Tenant }](r, "tenant list --group 2").Tenants
-	if len(tenants) != tenantsPerGroup || tenants[2] != (admin.Tenant{ID: 8, Group: 2, Primary: primary}) {
+	tenants := printed[struct{ Tenants []report.Tenant }](r, "tenant list --group 2").Tenants
+	if len(tenants) != tenantsPerGroup || tenants[2] != (report.Tenant{ID: 8, Group: 2, Primary: ids.Address(primary)}) {
 		t.Errorf("group 2's tenants are %+v", tenants)
 	}
-	if groups := printed[struct{ Groups []admin.Group }](r, "group list --server %s", primary).Groups; len(groups) != 1 || groups[0].ID != 2 {
+	if groups := printed[struct{ Groups []report.Group }](r, "group list --server %s", primary).Groups; len(groups) != 1 || groups[0].ID != 2 {
 		t.Errorf("the groups of %s are %+v; want group 2", primary, groups)
 	}
 	if lines := strings.Count(strings.TrimSpace(r.run("tenant list")), "\n"); lines != 3*tenantsPerGroup {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -36,7 +38,23 @@ func (s *adminService) Status(_ context.Context, p *tsov1.StatusRequest) (*tsov1
 			return nil, adminError(err)
 		}
 	}
-	return StatusToProto(s.store.Status()), nil
+	return &tsov1.StatusResponse{Json: asJSON(s.store.Status())}, nil
+}
+
+func (s *adminService) Activity(_ context.Context, p *tsov1.ActivityRequest) (*tsov1.ActivityResponse, error) {
+	if p.LeaderOnly {
+		if err := s.store.ConfirmLead(); err != nil {
+			return nil, adminError(err)
+		}
+	}
+	of := report.Subject{Tenant: ids.TenantID(p.Tenant), Group: ids.GroupID(p.Group), Server: ids.Address(p.Server)}
+	return &tsov1.ActivityResponse{Json: asJSON(s.store.Activity(of))}, nil
+}
+
+// asJSON encodes a value of package report. If that fails, the result is empty, and the caller's decoder refuses it.
+func asJSON(value any) string {
+	text, _ := json.Marshal(value)
+	return string(text)
 }
 
 func (s *adminService) Position(context.Context, *tsov1.PositionRequest) (*tsov1.PositionResponse, error) {
@@ -69,7 +87,7 @@ func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tso
 		if err != nil {
 			return nil, adminError(err)
 		}
-		return &tsov1.ChangeResponse{Plan: convert.Each(plan, func(t *catalog.Transfer) *tsov1.Transfer { return transferToProto(*t) })}, nil
+		return &tsov1.ChangeResponse{Plan: asJSON(store.DescribeTransfers(plan, 0))}, nil
 	}
 	began := time.Now()
 	outcome, err := s.store.Submit(ctx, op)
@@ -103,9 +121,10 @@ func (s *adminService) rebalance(ctx context.Context, p *tsov1.ChangeRequest) (*
 	if err != nil {
 		return nil, adminError(err)
 	}
-	return &tsov1.ChangeResponse{Plan: convert.Each(ops, func(op catalog.Operation) *tsov1.Transfer {
-		return transferToProto(catalog.Transfer{Operation: op, Source: op.Groups[0]})
-	})}, nil
+	plan := convert.Each(ops, func(op catalog.Operation) *catalog.Transfer {
+		return &catalog.Transfer{Operation: op, Source: op.Groups[0]}
+	})
+	return &tsov1.ChangeResponse{Plan: asJSON(store.DescribeTransfers(plan, 0))}, nil
 }
 
 // audit logs an operator's command, its sender and its result. The command is logged whole, however long: a limit would let

@@ -16,7 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -92,7 +92,7 @@ func (s *adminService) majorityWithout(ctx context.Context, key ids.KeyID) bool 
 	defer cancel()
 	var dials sync.WaitGroup
 	var unaffected atomic.Int64
-	members := slices.DeleteFunc(s.store.Status().Members, func(m store.MemberStatus) bool { return m.Joining || m.Leaving })
+	members := slices.DeleteFunc(s.store.Status().Store.Members, func(m report.Member) bool { return !slices.Contains(report.MemberStates, m.State) })
 	for _, m := range members {
 		dials.Go(func() {
 			if !m.Voter {

@@ -26,7 +26,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/transport"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -88,8 +88,8 @@ type Store interface {
 	ConfirmLead() error
 	// Overrule makes this member disregard some witnesses, or all that it hears, and returns their addresses.
 	Overrule(witnesses []ids.Address) []ids.Address
-	Status() store.Status
-	Activity(of store.Subject) store.Activity
+	Status() report.Status
+	Activity(of report.Subject) report.Activity
 	// Note adds an event to the cluster's history, without waiting for the event to be saved.
 	Note(e catalog.Event)
 }

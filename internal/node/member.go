@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/placement"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/node/disk"
 )
@@ -103,7 +104,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	n.exportGauges()
 	observer := &observer{store: n}
 	n.registry.MustRegister(observer)
-	n.start(api.Config{Oracle: n, Store: n, Member: n, Tickets: tickets, Page: page.New(observer.report, observer.activity)})
+	n.start(api.Config{Oracle: n, Store: n, Member: n, Tickets: tickets, Page: page.New(observer.status, n.Activity)})
 	defer n.close()
 	for _, notify := range started {
 		notify(n)
@@ -357,14 +358,10 @@ func (n *memberNode) Overrule(witnesses []ids.Address) (overruled []ids.Address)
 }
 
 // Status implements api.Store.
-func (n *memberNode) Status() store.Status { return n.member.Status(n.do) }
+func (n *memberNode) Status() report.Status { return n.member.Status(n.do) }
 
 // Activity implements api.Store.
-func (n *memberNode) Activity(of store.Subject) store.Activity {
-	var finish func() store.Activity
-	n.do(func(now clock.Instant) { finish = n.member.Activity(now, of) })
-	return finish()
-}
+func (n *memberNode) Activity(of report.Subject) report.Activity { return n.member.Activity(n.do, of) }
 
 // Note implements api.Store.
 func (n *memberNode) Note(e catalog.Event) {

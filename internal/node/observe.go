@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ledgerline/tso/internal/api"
-	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 // A report is reused for reportMaxAge or, in a large cluster, for reuseFactor times as long as it took to make. Reuse
@@ -25,28 +25,24 @@ type observer struct {
 	store api.Store
 
 	mu      sync.Mutex
-	latest  admin.Report
+	latest  report.Status
 	expires time.Time
 }
 
-// report returns a recent Report. Callers share the Report, and must not change it.
-func (o *observer) report() admin.Report {
+// status returns a recent Status. Callers share the Status, and must not change it.
+func (o *observer) status() report.Status {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if began := time.Now(); began.After(o.expires) {
-		o.latest = admin.NewReport(api.StatusToProto(o.store.Status()))
+		o.latest = o.store.Status()
 		o.expires = time.Now().Add(min(max(reportMaxAge, reuseFactor*time.Since(began)), longestReuse))
 	}
 	return o.latest
 }
 
-func (o *observer) activity(of admin.Subject) admin.Activity {
-	return admin.NewActivity(api.ActivityOf(o.store, of.Request()))
-}
-
-var riskLabels = map[admin.Risk]string{
-	admin.NoPrimary: "no_primary", admin.LowCeiling: "low_ceiling", admin.NoStandby: "no_standby",
-	admin.FarAhead: "far_ahead", admin.OneStandby: "one_standby",
+var riskLabels = map[report.Risk]string{
+	report.NoPrimary: "no_primary", report.LowCeiling: "low_ceiling", report.NoStandby: "no_standby",
+	report.FarAhead: "far_ahead", report.OneStandby: "one_standby",
 }
 
 // Describe implements prometheus.Collector. Describing no metric makes this an unchecked collector, whose set of
@@ -55,16 +51,18 @@ func (*observer) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector. No label names a tenant, a group or a server.
 func (o *observer) Collect(out chan<- prometheus.Metric) {
-	r, to := o.report(), scrape(out)
+	r, to := o.status(), scrape(out)
 	to.gauge("tso_store_clock_offset_seconds", "How far this member's clock is ahead of the majority's.", r.Store.ClockOffset.Seconds())
 	to.gauge("tso_store_save_seconds", "How long this member's last write to its disk took, or the present one has taken.", r.Store.SaveTime.Seconds())
-	to.counter("tso_failovers_total", "Failovers that this member has seen.", float64(r.FailoverCount))
+	if r.Store.Leader != "" { // A member that has just started has yet to learn the count.
+		to.counter("tso_failovers_total", "Failovers since the cluster formed.", float64(r.FailoverCount))
+	}
 	if len(r.Failovers) > 0 {
-		to.gauge("tso_last_failover_seconds", "From the last failed server's last renewal until its standbys were promoted.", float64(r.Failovers[0].TookMS)/1000)
+		to.gauge("tso_last_failover_seconds", "From the last failed server's last renewal until its successors were proposed.", float64(r.Failovers[0].TookMS)/1000)
 	}
 	// Every member exports the ceilings, because it is while the store has no leader that ceilings run out.
 	if len(r.Groups) > 0 {
-		byLead := func(a, b admin.Group) int { return cmp.Compare(a.LeadMS, b.LeadMS) }
+		byLead := func(a, b report.Group) int { return cmp.Compare(a.LeadMS, b.LeadMS) }
 		to.gauge("tso_ceiling_lead_min_seconds", "How far the lowest ceiling is ahead of real time.", slices.MinFunc(r.Groups, byLead).Lead().Seconds())
 		to.gauge("tso_ceiling_lead_max_seconds", "How far the highest ceiling is ahead of real time.", slices.MaxFunc(r.Groups, byLead).Lead().Seconds())
 	}
@@ -75,7 +73,7 @@ func (o *observer) Collect(out chan<- prometheus.Metric) {
 
 // collectCluster exports the metrics of the whole cluster. Only the leader does so, so that a query need not choose
 // between members that disagree.
-func collectCluster(to scrape, r admin.Report) {
+func collectCluster(to scrape, r report.Status) {
 	tenants, _ := r.Totals()
 	to.gauge("tso_tenants", "Tenants.", float64(tenants))
 	to.gauge("tso_tenants_waiting", "Tenants whose groups have no live primary.", float64(r.Waiting()))
@@ -88,13 +86,13 @@ func collectCluster(to scrape, r admin.Report) {
 	for _, s := range r.Servers {
 		servers[s.State()]++
 	}
-	for _, state := range admin.ServerStates {
+	for _, state := range report.ServerStates {
 		to.gauge("tso_servers", "Timestamp servers. One that is down is forgotten after an hour.", servers[state], "state", state)
 	}
 	for _, m := range r.Store.Members {
 		members[m.State]++
 	}
-	for _, state := range admin.MemberStates {
+	for _, state := range report.MemberStates {
 		to.gauge("tso_store_members", "Store members, as the leader sees them.", members[state], "state", state)
 	}
 	var oldest time.Duration

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/node/disk"
 )
@@ -64,7 +65,7 @@ func taken(b *catalog.Backup) string { return b.Time.Time().UTC().Format(time.RF
 
 func contents(b *catalog.Backup) string {
 	return fmt.Sprintf("%s in %s, as of %s (cluster %016x, revision %d)",
-		admin.Count(b.Tenants(), "tenant"), admin.Count(len(b.Groups), "group"), taken(b), b.Cluster, b.Revision)
+		report.Count(b.Tenants(), "tenant"), report.Count(len(b.Groups), "group"), taken(b), b.Cluster, b.Revision)
 }
 
 func contentsJSON(b *catalog.Backup) map[string]any {

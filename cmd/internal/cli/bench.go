@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/net/convert"
 )
 
 const benchStatusTimeout = 10 * time.Second
@@ -175,8 +176,8 @@ func tenantsOf(ctx context.Context, store admin.Client) (tenants []uint64, err e
 	if err != nil {
 		return nil, err
 	}
-	for _, group := range admin.NewReport(status).Groups {
-		tenants = append(tenants, group.Tenants...)
+	for _, group := range status.Groups {
+		tenants = append(tenants, convert.IDs[uint64](group.Tenants)...)
 	}
 	if len(tenants) == 0 {
 		return nil, errors.New("the cluster has no tenants to load; create some with `tso init`")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 // shownEvents is how many events `tso events` prints for a person, unless it is given --all.
@@ -45,11 +46,11 @@ events of each kind, through changes of leader and restarts.
 			}
 		}
 		activity, err := store.Activity(ctx, *subject)
-		events := slices.DeleteFunc(activity.Events, func(e admin.Event) bool { return len(*kinds) > 0 && !slices.Contains(*kinds, e.Kind) })
+		events := slices.DeleteFunc(activity.Events, func(e report.Event) bool { return len(*kinds) > 0 && !slices.Contains(*kinds, e.Kind) })
 		slices.Reverse(events)
-		text := admin.EventsText(events)
+		text := report.EventsText(events)
 		if earlier := len(events) - shownEvents; earlier > 0 && !*all {
-			text = fmt.Sprintf("%s\n%d earlier events are left out; --all lists them, and --kind narrows them", admin.EventsText(events[earlier:]), earlier)
+			text = fmt.Sprintf("%s\n%d earlier events are left out; --all lists them, and --kind narrows them", report.EventsText(events[earlier:]), earlier)
 		}
 		return result{text, map[string]any{"events": events}}, err
 	}))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -33,7 +33,7 @@ func groupMerge() *cobra.Command {
 	return change(require(cmd, "into"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		sources, err := parseIDs("group", args)
 		req.Operation = &tsov1.ChangeRequest_MergeGroups{MergeGroups: &tsov1.MergeGroups{Sources: sources, Into: uint64(into)}}
-		return fmt.Sprintf("merged %s into group %d", admin.Some("group", sources), into), err
+		return fmt.Sprintf("merged %s into group %d", report.Some("group", sources), into), err
 	})
 }
 
@@ -52,7 +52,7 @@ func groupSplit() *cobra.Command {
 		group, groupErr := parseID("group", args[0])
 		tenants, tenantsErr := parseIDs("tenant", leaving)
 		req.Operation = &tsov1.ChangeRequest_SplitGroup{SplitGroup: &tsov1.SplitGroup{Group: group, Tenants: tenants}}
-		return fmt.Sprintf("split %s of group %d into a new group", admin.Some("tenant", tenants), group), cmp.Or(groupErr, tenantsErr)
+		return fmt.Sprintf("split %s of group %d into a new group", report.Some("tenant", tenants), group), cmp.Or(groupErr, tenantsErr)
 	})
 }
 
@@ -70,7 +70,7 @@ func groupHandover() *cobra.Command {
 	return change(require(cmd, "to"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		groups, err := parseIDs("group", args)
 		req.Operation = &tsov1.ChangeRequest_HandOverGroups{HandOverGroups: &tsov1.HandOverGroups{Groups: groups, To: to}}
-		return fmt.Sprintf("handed %s over to %s", admin.Some("group", groups), to), err
+		return fmt.Sprintf("handed %s over to %s", report.Some("group", groups), to), err
 	})
 }
 
@@ -84,7 +84,7 @@ func groupPin() *cobra.Command {
 	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		groups, err := parseIDs("group", args)
 		req.Operation = &tsov1.ChangeRequest_PinGroups{PinGroups: &tsov1.PinGroups{Groups: groups}}
-		return "pinned " + admin.Some("group", groups), err
+		return "pinned " + report.Some("group", groups), err
 	})
 }
 
@@ -97,6 +97,6 @@ func groupUnpin() *cobra.Command {
 	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		groups, err := parseIDs("group", args)
 		req.Operation = &tsov1.ChangeRequest_UnpinGroups{UnpinGroups: &tsov1.UnpinGroups{Groups: groups}}
-		return "unpinned " + admin.Some("group", groups), err
+		return "unpinned " + report.Some("group", groups), err
 	})
 }

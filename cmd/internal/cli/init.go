@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -32,6 +33,6 @@ tenants 1 to T. Tenant t goes in group (t-1)%G+1. Start the servers first.`,
 			}
 		}
 		req.Operation = &tsov1.ChangeRequest_Init{Init: &layout}
-		return fmt.Sprintf("initialised with %s in %s", admin.Count(int(layout.Tenants), "tenant"), admin.Count(int(layout.Groups), "group")), nil
+		return fmt.Sprintf("initialised with %s in %s", report.Count(int(layout.Tenants), "tenant"), report.Count(int(layout.Groups), "group")), nil
 	}))
 }

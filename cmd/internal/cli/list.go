@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 func tenantList() *cobra.Command {
@@ -16,9 +17,9 @@ func tenantList() *cobra.Command {
   tso tenant list --group 7
   tso tenant list --server 127.0.0.1:7101 --json | jq '.tenants[].id'`,
 	}
-	return listGroups(cmd, subjectFlags(cmd, "group", "server"), func(r admin.Report, groups []admin.Group) result {
+	return listGroups(cmd, subjectFlags(cmd, "group", "server"), func(r report.Status, groups []report.Group) result {
 		tenants := r.TenantsOf(groups)
-		return result{admin.TenantsText(tenants), map[string]any{"tenants": tenants}}
+		return result{report.TenantsText(tenants), map[string]any{"tenants": tenants}}
 	})
 }
 
@@ -30,20 +31,20 @@ func groupList() *cobra.Command {
   tso group list --server 127.0.0.1:7101     # those that it is primary of
   tso group list --json | jq '.groups[] | select(.pinned) | .id'`,
 	}
-	return listGroups(cmd, subjectFlags(cmd, "server"), func(_ admin.Report, groups []admin.Group) result {
-		return result{admin.GroupsText(groups), map[string]any{"groups": groups}}
+	return listGroups(cmd, subjectFlags(cmd, "server"), func(_ report.Status, groups []report.Group) result {
+		return result{report.GroupsText(groups), map[string]any{"groups": groups}}
 	})
 }
 
 // listGroups makes cmd a command that prints something about each of a subject's groups.
-func listGroups(cmd *cobra.Command, subject *admin.Subject, format func(admin.Report, []admin.Group) result) *cobra.Command {
+func listGroups(cmd *cobra.Command, subject *report.Subject, format func(report.Status, []report.Group) result) *cobra.Command {
 	cmd.Args, cmd.ValidArgsFunction = cobra.NoArgs, cobra.NoFileCompletions
 	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
-		report, err := store.Report(ctx)
+		status, err := store.Status(ctx)
 		if err != nil {
 			return result{}, err
 		}
-		groups, err := report.GroupsOf(*subject)
-		return format(report, groups), err
+		groups, err := status.GroupsOf(*subject)
+		return format(status, groups), err
 	})
 }

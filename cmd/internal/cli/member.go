@@ -77,13 +77,13 @@ One that is down or failing cannot. To remove it is to declare that its disk has
 // describeRemoval returns what to say once an address is no member's. Removing an address that never was one succeeds,
 // so that the command is safe to repeat. But the address may be another name for a member, whose disk must be kept.
 func describeRemoval(ctx context.Context, store admin.Client, address string) (string, error) {
-	before, err := store.Report(ctx)
+	before, err := store.Status(ctx)
 	if err != nil {
 		return "", err
 	}
 	var members []string
 	for _, m := range before.Store.Members {
-		members = append(members, m.Address)
+		members = append(members, string(m.Address))
 	}
 	if !slices.Contains(members, address) {
 		return fmt.Sprintf("nothing was removed: %s is not among the store's members, which are %s", address, strings.Join(members, ", ")), nil

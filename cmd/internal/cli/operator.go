@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -124,7 +125,7 @@ func changeAfterLooking(cmd *cobra.Command, describe func(context.Context, admin
 		case err != nil:
 			return result{}, err
 		case req.DryRun:
-			return planned(effect, admin.Transfers(done.Plan)), nil
+			return planned(effect, done.Plan)
 		case done.Group != 0:
 			return result{fmt.Sprintf("%s: group %d", effect, done.Group), map[string]any{"group": done.Group}}, nil
 		case done.Bound != 0:
@@ -139,13 +140,15 @@ func changeAfterLooking(cmd *cobra.Command, describe func(context.Context, admin
 }
 
 // planned returns the output of a dry run.
-func planned(effect string, plan []admin.Transfer) result {
+func planned(effect string, planJSON string) (result, error) {
+	var plan []report.Transfer
+	err := json.Unmarshal([]byte(planJSON), &plan)
 	var text strings.Builder
-	fmt.Fprintf(&text, "dry run: nothing has changed\nwould have: %s\nthat takes %s", effect, admin.Count(len(plan), "transfer"))
+	fmt.Fprintf(&text, "dry run: nothing has changed\nwould have: %s\nthat takes %s", effect, report.Count(len(plan), "transfer"))
 	for _, t := range plan {
 		fmt.Fprintf(&text, "\n  %v", t)
 	}
-	return result{text.String(), map[string]any{"dry_run": true, "transfers": plan}}
+	return result{text.String(), map[string]any{"dry_run": true, "transfers": plan}}, err
 }
 
 // family returns a command that only groups subcommands. The command rejects arguments, because cobra would otherwise

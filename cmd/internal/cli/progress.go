@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 const progressInterval = 2 * time.Second
@@ -42,15 +43,15 @@ func showProgress(ctx context.Context, out io.Writer, store admin.Client) (stop 
 func describeDelay(ctx context.Context, store admin.Client) string {
 	ctx, cancel := context.WithTimeout(ctx, progressInterval/2)
 	defer cancel()
-	report, err := store.Report(ctx)
+	status, err := store.Status(ctx)
 	if err != nil && ctx.Err() == nil {
 		return "" // A member has refused to give the status, as it does to a client's certificate.
 	} else if err != nil {
 		return "No store member answers."
 	}
-	news := report.Problems[:min(len(report.Problems), 1)]
-	if len(report.Transfers) > 0 {
-		news = append(news, admin.Count(len(report.Transfers), "transfer")+" to go.")
+	news := status.Problems[:min(len(status.Problems), 1)]
+	if len(status.Transfers) > 0 {
+		news = append(news, report.Count(len(status.Transfers), "transfer")+" to go.")
 	}
 	return strings.Join(news, " ")
 }

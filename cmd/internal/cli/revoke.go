@@ -71,7 +71,7 @@ func (r revocation) run(ctx context.Context, store admin.Client, what string, ad
 	}
 	switch {
 	case r.dryRun:
-		return planned(strings.Join(lines, "; "), nil), nil
+		return planned(strings.Join(lines, "; "), "[]")
 	case r.register == "":
 		fmt.Fprintf(advice, "No list of issued certificates could be read (see --dir), so any other key of %v STILL WORKS.\n"+
 			"Append %s to %s in each member's --tls directory, so that the revocation outlives the members' disks.\n", chosen[0].Identity, what, trust.RevokedFile)

@@ -8,6 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 func tenantShow() *cobra.Command {
@@ -16,7 +18,7 @@ func tenantShow() *cobra.Command {
 		Short: "Say where a tenant is, how it is served, and what has happened to it",
 		Example: `  tso tenant show 42
   tso tenant show 42 --json | jq -r .group.primary`,
-	}, func(s *admin.Subject, word string) error { return (*tenantFlag)(&s.Tenant).Set(word) })
+	}, func(s *report.Subject, word string) error { return (*tenantFlag)(&s.Tenant).Set(word) })
 }
 
 func groupShow() *cobra.Command {
@@ -24,7 +26,7 @@ func groupShow() *cobra.Command {
 		Use:     "show GROUP",
 		Short:   "Show a group's members, load, tenants and recent events",
 		Example: `  tso group show 7`,
-	}, func(s *admin.Subject, word string) error { return (*groupFlag)(&s.Group).Set(word) })
+	}, func(s *report.Subject, word string) error { return (*groupFlag)(&s.Group).Set(word) })
 }
 
 func serverShow() *cobra.Command {
@@ -32,18 +34,18 @@ func serverShow() *cobra.Command {
 		Use:     "show SERVER",
 		Short:   "Show a server's lease, load, groups and recent events",
 		Example: `  tso server show 127.0.0.1:7101`,
-	}, func(s *admin.Subject, word string) error {
-		s.Server = cmp.Or(word, `""`) // The empty subject would be the whole cluster.
+	}, func(s *report.Subject, word string) error {
+		s.Server = ids.Address(cmp.Or(word, `""`)) // The empty subject would be the whole cluster.
 		return nil
 	})
 }
 
 // show makes cmd a command that describes the subject that its one argument names.
-func show(cmd *cobra.Command, parse func(*admin.Subject, string) error) *cobra.Command {
+func show(cmd *cobra.Command, parse func(*report.Subject, string) error) *cobra.Command {
 	cmd.Args = cobra.ExactArgs(1)
 	all := cmd.Flags().Bool("all", false, "cut no list short")
 	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		var subject admin.Subject
+		var subject report.Subject
 		if err := parse(&subject, args[0]); err != nil {
 			return result{}, err
 		}
@@ -52,7 +54,7 @@ func show(cmd *cobra.Command, parse func(*admin.Subject, string) error) *cobra.C
 			return result{}, err
 		}
 		fetch := store.Activity
-		if detail.Tenant != 0 && !slices.Contains(detail.Group.Risks, admin.NoPrimary) {
+		if detail.Tenant != 0 && !slices.Contains(detail.Group.Risks, report.NoPrimary) {
 			fetch = store.Measure
 		}
 		activity, err := fetch(ctx, subject)
@@ -61,10 +63,10 @@ func show(cmd *cobra.Command, parse func(*admin.Subject, string) error) *cobra.C
 	})
 }
 
-func findDetail(ctx context.Context, store admin.Client, subject admin.Subject) (admin.Detail, error) {
-	report, err := store.Report(ctx)
+func findDetail(ctx context.Context, store admin.Client, subject report.Subject) (report.Detail, error) {
+	status, err := store.Status(ctx)
 	if err != nil {
-		return admin.Detail{}, err
+		return report.Detail{}, err
 	}
-	return report.Detail(subject)
+	return status.Detail(subject)
 }

@@ -24,7 +24,7 @@ member serves a live page at its own address.`,
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "list every server, group, transfer and recent failover")
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
-		report, err := store.Report(ctx)
-		return result{report.Text(all), report}, err
+		status, err := store.Status(ctx)
+		return result{status.Text(all), status}, err
 	}))
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -43,7 +43,7 @@ A tenant that exists already is advanced, as by "tso tenant advance".`,
 		req.Operation = &tsov1.ChangeRequest_CreateTenants{CreateTenants: &tsov1.CreateTenants{
 			Tenants: tenants, Group: uint64(group), Above: uint64(ts), Force: force,
 		}}
-		effect := "created " + admin.Some("tenant", tenants)
+		effect := "created " + report.Some("tenant", tenants)
 		if ts != 0 {
 			effect += fmt.Sprintf(" above %d (%s)", ts, ts.Time().UTC().Format(millisecondLayout))
 		}
@@ -63,7 +63,7 @@ Repeat the command to read a bound again.`,
 	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		tenants, err := parseIDs("tenant", args)
 		req.Operation = &tsov1.ChangeRequest_DeleteTenants{DeleteTenants: &tsov1.DeleteTenants{Tenants: tenants}}
-		return "deleted " + admin.Some("tenant", tenants), err
+		return "deleted " + report.Some("tenant", tenants), err
 	})
 }
 
@@ -81,7 +81,7 @@ func tenantMove() *cobra.Command {
 	return change(require(cmd, "to"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		tenants, err := parseIDs("tenant", args)
 		req.Operation = &tsov1.ChangeRequest_MoveTenants{MoveTenants: &tsov1.MoveTenants{Tenants: tenants, To: uint64(to)}}
-		return fmt.Sprintf("moved %s to group %d", admin.Some("tenant", tenants), to), err
+		return fmt.Sprintf("moved %s to group %d", report.Some("tenant", tenants), to), err
 	})
 }
 
@@ -108,7 +108,7 @@ Nothing can undo it, so check the value with "tso decode" first.`,
 }
 
 func tenantLimit() *cobra.Command {
-	var limit admin.Limit
+	var limit report.Limit
 	cmd := &cobra.Command{
 		Use:   "limit TENANT... [--requests N] [--values N]",
 		Short: "Cap the requests and values that tenants may take in a second",
@@ -128,9 +128,9 @@ use --values to cap its calls.`,
 	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		tenants, err := parseIDs("tenant", args)
 		req.Operation = &tsov1.ChangeRequest_LimitTenants{LimitTenants: &tsov1.LimitTenants{Tenants: tenants, Requests: limit.Requests, Values: limit.Values}}
-		if limit == (admin.Limit{}) {
-			return "removed the limit of " + admin.Some("tenant", tenants), err
+		if limit == (report.Limit{}) {
+			return "removed the limit of " + report.Some("tenant", tenants), err
 		}
-		return fmt.Sprintf("limited %s to %v", admin.Some("tenant", tenants), limit), err
+		return fmt.Sprintf("limited %s to %v", report.Some("tenant", tenants), limit), err
 	})
 }

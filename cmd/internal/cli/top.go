@@ -7,6 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 func init() {
@@ -23,12 +25,12 @@ the longest that a request waited inside its server, and how many were refused.
 		Args: cobra.NoArgs,
 	}
 	subject := subjectFlags(cmd, "tenant", "group", "server")
-	rows := cmd.Flags().Int("rows", 10, fmt.Sprintf("how many of each to show, %d at most", admin.MaxTop))
+	rows := cmd.Flags().Int("rows", 10, fmt.Sprintf("how many of each to show, %d at most", msg.BusiestTenants))
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
-		if *rows < 1 || *rows > admin.MaxTop {
-			return result{}, fmt.Errorf("--rows is %d; it takes 1 to %d, and `tso group list` has every group's rate", *rows, admin.MaxTop)
+		if *rows < 1 || *rows > msg.BusiestTenants {
+			return result{}, fmt.Errorf("--rows is %d; it takes 1 to %d, and `tso group list` has every group's rate", *rows, msg.BusiestTenants)
 		}
-		if *subject != (admin.Subject{}) {
+		if *subject != (report.Subject{}) {
 			if _, err := findDetail(ctx, store, *subject); err != nil {
 				return result{}, err
 			}
@@ -40,8 +42,8 @@ the longest that a request waited inside its server, and how many were refused.
 }
 
 // subjectFlags gives cmd some of the flags --tenant, --group and --server, of which one at most narrows what it prints.
-func subjectFlags(cmd *cobra.Command, names ...string) *admin.Subject {
-	subject := new(admin.Subject)
+func subjectFlags(cmd *cobra.Command, names ...string) *report.Subject {
+	subject := new(report.Subject)
 	for _, name := range names {
 		switch name {
 		case "tenant":
@@ -50,7 +52,7 @@ func subjectFlags(cmd *cobra.Command, names ...string) *admin.Subject {
 			cmd.Flags().Var((*groupFlag)(&subject.Group), name, "only what concerns this group")
 			completeFlag(cmd, name, completeGroups)
 		case "server":
-			cmd.Flags().StringVar(&subject.Server, name, "", "only what concerns this `SERVER`")
+			cmd.Flags().StringVar((*string)(&subject.Server), name, "", "only what concerns this `SERVER`")
 			completeFlag(cmd, name, completeServers)
 		}
 	}

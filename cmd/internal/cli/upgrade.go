@@ -17,8 +17,8 @@ func init() {
   tso upgrade status --json | jq .waiting     # the processes that still need the newer build`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
-		report, err := store.Report(ctx)
-		upgrade := report.Upgrade()
+		seen, err := store.Status(ctx)
+		upgrade := seen.Upgrade()
 		return result{upgrade.Text(), upgrade}, err
 	})
 	finalize := change(&cobra.Command{

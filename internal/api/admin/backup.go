@@ -2,13 +2,13 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
-	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -56,7 +56,7 @@ func (c Client) Survivors(ctx context.Context, b *catalog.Backup) []string {
 		asking.Go(func() {
 			old := c
 			old.Members = []string{string(address)}
-			if seen, err := old.Status(ctx); err == nil && ids.ClusterID(seen.GetStore().GetCluster()) == b.Cluster {
+			if seen, err := old.Status(ctx); err == nil && seen.Store.Cluster == fmt.Sprintf("%016x", b.Cluster) {
 				survivors[i] = string(address)
 			}
 		})

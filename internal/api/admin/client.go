@@ -1,15 +1,18 @@
-// Package admin is the client that operators' commands use to call the store, and the report that describes a
-// cluster's state.
+// Package admin is the client that operators' commands use to call the store.
 //
 // The client sends each call to all members at once, and retries until one gives a definite answer (hedged.go). Only
 // the leader gives one, and every operation is safe to repeat. A member that is paused or dies during a call
 // therefore adds no delay, and no timeout is needed to detect the failure.
 //
-// Start reading at Client.Change for commands, and at NewReport for `tso status`.
+// Start reading at Client.Change for commands, and at Client.Status for `tso status`.
 package admin
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,6 +20,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/entropy"
+	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -24,7 +28,8 @@ const (
 	// leaderTimeout is how long Status waits for the leader's answer before accepting any member's.
 	leaderTimeout = time.Second
 
-	MaxResponseBytes = 128 << 20 // Room for the status of the largest catalog.
+	// MaxResponseBytes is the most that protobuf allows. The status of the largest catalog has some hundreds of megabytes.
+	MaxResponseBytes = math.MaxInt32
 )
 
 // Client holds the addresses of the store's members. Each call makes its own connections.
@@ -48,26 +53,44 @@ func (c Client) Change(ctx context.Context, req *tsov1.ChangeRequest) (*tsov1.Ch
 	})
 }
 
-// Report fetches the cluster's status and diagnoses any problems.
-func (c Client) Report(ctx context.Context) (Report, error) {
-	seen, err := c.Status(ctx)
-	if err != nil {
-		return Report{}, err
+// Status returns the leader's status of the cluster. If no leader answers, Status returns any member's.
+func (c Client) Status(ctx context.Context) (report.Status, error) {
+	seen, err := preferLeader[report.Status](ctx, c, func(ctx context.Context, member tsov1.AdminClient, leaderOnly bool) (jsonResponse, error) {
+		return member.Status(ctx, &tsov1.StatusRequest{LeaderOnly: leaderOnly}, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
+	})
+	if store := seen.Store; store.Leader != "" && store.Leader != store.Reporter {
+		seen.Problems = slices.Insert(seen.Problems, 0, fmt.Sprintf("The store's leader did not answer, so this is only what %s last knew.", store.Reporter))
 	}
-	return NewReport(seen), nil
+	return seen, err
 }
 
-// Status returns the leader's status of the cluster. If no leader answers, Status returns any member's.
-func (c Client) Status(ctx context.Context) (*tsov1.StatusResponse, error) {
-	return preferLeader(ctx, c, func(ctx context.Context, member tsov1.AdminClient, leaderOnly bool) (*tsov1.StatusResponse, error) {
-		return member.Status(ctx, &tsov1.StatusRequest{LeaderOnly: leaderOnly}, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
+// Activity returns the leader's account of a subject. If no leader answers, Activity returns any member's.
+func (c Client) Activity(ctx context.Context, of report.Subject) (report.Activity, error) {
+	return preferLeader[report.Activity](ctx, c, func(ctx context.Context, member tsov1.AdminClient, leaderOnly bool) (jsonResponse, error) {
+		req := &tsov1.ActivityRequest{LeaderOnly: leaderOnly, Tenant: uint64(of.Tenant), Group: uint64(of.Group), Server: string(of.Server)}
+		return member.Activity(ctx, req, grpc.MaxCallRecvMsgSize(MaxResponseBytes))
 	})
 }
 
-// preferLeader makes a call that only the leader may answer and, if none does soon, a call that any member may.
-func preferLeader[T any](ctx context.Context, c Client, call func(_ context.Context, _ tsov1.AdminClient, leaderOnly bool) (T, error)) (T, error) {
-	ask := func(ctx context.Context, leaderOnly bool) (T, error) {
-		return hedgedCall(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (T, error) { return call(ctx, member, leaderOnly) })
+// Measure is Activity, but waits a moment for the first figures of a tenant, or a group's tenants, that were not being
+// reported. A primary reports once a second, and a tenant that it has just been asked about is in one of the next two reports.
+func (c Client) Measure(ctx context.Context, of report.Subject) (report.Activity, error) {
+	for began := time.Now(); ; time.Sleep(retryPause) {
+		a, err := c.Activity(ctx, of)
+		if err != nil || len(a.Tenants) > 0 || of.Tenant == 0 && of.Group == 0 || time.Since(began) > unreachableAfter {
+			return a, err
+		}
+	}
+}
+
+type jsonResponse interface{ GetJson() string }
+
+// preferLeader makes a call that only the leader may answer and, if none does soon, a call that any member may. It decodes the answer.
+func preferLeader[T any](ctx context.Context, c Client, call func(_ context.Context, _ tsov1.AdminClient, leaderOnly bool) (jsonResponse, error)) (decoded T, _ error) {
+	ask := func(ctx context.Context, leaderOnly bool) (jsonResponse, error) {
+		return hedgedCall(ctx, c, func(ctx context.Context, member tsov1.AdminClient) (jsonResponse, error) {
+			return call(ctx, member, leaderOnly)
+		})
 	}
 	timeout := leaderTimeout
 	if deadline, ok := ctx.Deadline(); ok {
@@ -75,8 +98,12 @@ func preferLeader[T any](ctx context.Context, c Client, call func(_ context.Cont
 	}
 	leaderCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if seen, err := ask(leaderCtx, true); err == nil {
-		return seen, nil
+	response, err := ask(leaderCtx, true)
+	if err != nil {
+		response, err = ask(ctx, false)
 	}
-	return ask(ctx, false)
+	if err == nil {
+		err = json.Unmarshal([]byte(response.GetJson()), &decoded)
+	}
+	return decoded, err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -44,15 +45,15 @@ func newLeader(t *testing.T, followers ...*member) *member {
 	return leader
 }
 
-func (m *member) Status() store.Status {
-	status := store.Status{Self: ids.Address(m.address)}
+func (m *member) Status() report.Status {
+	status := report.Status{Store: report.Store{Reporter: ids.Address(m.address)}}
 	if leader := m.leader.Load(); leader != nil {
-		status.Leader = ids.Address(leader.address)
+		status.Store.Leader = ids.Address(leader.address)
 	}
 	return status
 }
 
-func (m *member) Activity(store.Subject) store.Activity { return store.Activity{} }
+func (m *member) Activity(report.Subject) report.Activity { return report.Activity{} }
 
 func (m *member) Note(catalog.Event) {}
 
@@ -70,7 +71,7 @@ func (m *member) Plan(op catalog.Operation) ([]*catalog.Transfer, error) {
 
 func (m *member) ConfirmLead() error {
 	if m.leader.Load() != m {
-		return &store.NotLeaderError{Leader: m.Status().Leader}
+		return &store.NotLeaderError{Leader: m.Status().Store.Leader}
 	}
 	return nil
 }
@@ -87,7 +88,7 @@ func (m *member) Position() ids.Position { return ids.Position{Term: 2, Revision
 
 func (m *member) Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error) {
 	if m.leader.Load() != m {
-		return catalog.Outcome{}, &store.NotLeaderError{Leader: m.Status().Leader}
+		return catalog.Outcome{}, &store.NotLeaderError{Leader: m.Status().Store.Leader}
 	}
 	m.submitted <- op
 	select {
@@ -187,11 +188,11 @@ func TestStatusIsTheLeadersOrElseAnyones(t *testing.T) {
 	t.Parallel()
 	follower := newMember(t)
 	c := client(paused(t), dead, follower.address)
-	if got, err := c.Status(t.Context()); got.GetStore().GetReporter() != follower.address {
+	if got, err := c.Status(t.Context()); string(got.Store.Reporter) != follower.address {
 		t.Errorf("Status with no leader = %v, %v; want the follower's", got, err)
 	}
 	leader := newLeader(t, follower)
-	if got, err := c.Status(t.Context()); got.GetStore().GetReporter() != leader.address {
+	if got, err := c.Status(t.Context()); string(got.Store.Reporter) != leader.address {
 		t.Errorf("Status = %v, %v; want the leader's", got, err)
 	}
 }

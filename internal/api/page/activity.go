@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 const (
@@ -22,15 +22,15 @@ type ranking struct {
 }
 
 type ranked struct {
-	admin.Usage
+	report.Usage
 	Name string
 	Bar  int // The rate, as a percentage of the first row's.
 }
 
 // rankings returns a table for each kind of part that the subject has.
-func rankings(of admin.Subject, top admin.Top) []ranking {
+func rankings(of report.Subject, top report.Top) []ranking {
 	top = top.First(maxBusiest)
-	rank := func(noun string, list []admin.Usage, name func(admin.Usage) any) ranking {
+	rank := func(noun string, list []report.Usage, name func(report.Usage) any) ranking {
 		r := ranking{Noun: noun}
 		for _, u := range list {
 			r.Rows = append(r.Rows, ranked{u, fmt.Sprint(name(u)), int(100 * u.Rate / max(list[0].Rate, 1))})
@@ -38,9 +38,9 @@ func rankings(of admin.Subject, top admin.Top) []ranking {
 		return r
 	}
 	all := []ranking{
-		rank("tenant", top.Tenants, func(u admin.Usage) any { return u.Tenant }),
-		rank("group", top.Groups, func(u admin.Usage) any { return u.Group }),
-		rank("server", top.Servers, func(u admin.Usage) any { return u.Server }),
+		rank("tenant", top.Tenants, func(u report.Usage) any { return u.Tenant }),
+		rank("group", top.Groups, func(u report.Usage) any { return u.Group }),
+		rank("server", top.Servers, func(u report.Usage) any { return u.Server }),
 	}
 	switch {
 	case of.Tenant != 0:
@@ -69,12 +69,12 @@ type tab struct {
 // run is an event, together with the number of like events before it. One round of the balancer makes dozens, which
 // would otherwise hide the failover that caused them.
 type run struct {
-	admin.Event
+	report.Event
 	More int
 	Link string // To the tab of the event's kind.
 }
 
-func newHistory(s subject, events []admin.Event, kind string) history {
+func newHistory(s subject, events []report.Event, kind string) history {
 	link := func(kind string) string {
 		query := s.query()
 		if kind != "" {
@@ -107,7 +107,7 @@ func newHistory(s subject, events []admin.Event, kind string) history {
 }
 
 // runOf returns the run that an earlier event may be counted in, or nil. No run reaches across a command or a failover.
-func (h history) runOf(e admin.Event) *run {
+func (h history) runOf(e report.Event) *run {
 	for i, r := range slices.Backward(h.Runs) {
 		if r.Kind == "command" || r.Kind == "failover" {
 			break

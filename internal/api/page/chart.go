@@ -6,8 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerline/tso/internal/api/admin"
-	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 const (
@@ -33,10 +32,10 @@ type chart struct {
 // band is the horizontal range of a chart during which a failover was in progress.
 type band struct{ X, Width float64 }
 
-func charts(samples []*tsov1.Sample, failovers []admin.Failover, now time.Time) (rate, wait chart) {
-	rate = plot(samples, failovers, now, func(s *tsov1.Sample) float64 { return float64(s.Rate) }, compact[float64])
+func charts(samples []report.Sample, failovers []report.Failover, now time.Time) (rate, wait chart) {
+	rate = plot(samples, failovers, now, func(s report.Sample) float64 { return s.Rate }, compact[float64])
 	rate.Title = "Requests a second"
-	wait = plot(samples, failovers, now, func(s *tsov1.Sample) float64 { return float64(s.LongestParkedUs) / 1000 }, milliseconds)
+	wait = plot(samples, failovers, now, func(s report.Sample) float64 { return s.LongestWaitMS }, milliseconds)
 	wait.Title, wait.Note = "Longest wait inside a server", "none refused"
 	var refused uint64
 	for _, s := range samples {
@@ -55,16 +54,16 @@ func milliseconds(ms float64) string {
 	return compact(math.Round(10*ms)/10) + " ms"
 }
 
-func plot(samples []*tsov1.Sample, failovers []admin.Failover, now time.Time, value func(*tsov1.Sample) float64, label func(float64) string) chart {
+func plot(samples []report.Sample, failovers []report.Failover, now time.Time, value func(report.Sample) float64, label func(float64) string) chart {
 	if len(samples) == 0 {
 		return chart{Now: "–", Top: "–", Minutes: 1}
 	}
 	latest, minute := samples[len(samples)-1], time.Minute.Milliseconds()
-	c, end := chart{Now: label(value(latest))}, latest.UnixMs
+	c, end := chart{Now: label(value(latest))}, latest.Time.UnixMilli()
 	if now.UnixMilli()-end > maxGapMS {
 		c.Now, end = "–", now.UnixMilli()
 	}
-	c.Minutes = min(max(end-samples[0].UnixMs, 0)/minute+1, maxMinutes)
+	c.Minutes = min(max(end-samples[0].Time.UnixMilli(), 0)/minute+1, maxMinutes)
 	x := func(unixMS int64) float64 { return chartWidth * (1 - float64(end-unixMS)/float64(c.Minutes*minute)) }
 
 	var highest float64
@@ -77,24 +76,27 @@ func plot(samples []*tsov1.Sample, failovers []admin.Failover, now time.Time, va
 		n := unbroken(rest)
 		var points []string
 		for _, s := range rest[:n] {
-			points = append(points, fmt.Sprintf("%.0f,%.0f", x(s.UnixMs), chartHeight*(1-value(s)/top)))
+			points = append(points, fmt.Sprintf("%.0f,%.0f", x(s.Time.UnixMilli()), chartHeight*(1-value(s)/top)))
 		}
 		line := "M" + strings.Join(points, " ")
 		c.Line += line + "h0" // So that a lone sample is a dot.
-		c.Area += fmt.Sprintf("%s V%d H%.0f Z", line, chartHeight, x(rest[0].UnixMs))
+		c.Area += fmt.Sprintf("%s V%d H%.0f Z", line, chartHeight, x(rest[0].Time.UnixMilli()))
 		rest = rest[n:]
 	}
 	for _, f := range failovers {
 		began := x(f.Began.UnixMilli())
+		if began < 0 {
+			break // The history reaches further back than the chart.
+		}
 		c.Failovers = append(c.Failovers, band{math.Round(began), math.Ceil(max(x(f.Began.UnixMilli()+f.TookMS)-began, 3))})
 	}
 	return c
 }
 
 // unbroken returns how many samples come before the first gap.
-func unbroken(samples []*tsov1.Sample) int {
+func unbroken(samples []report.Sample) int {
 	n := 1
-	for n < len(samples) && samples[n].UnixMs-samples[n-1].UnixMs <= maxGapMS {
+	for n < len(samples) && samples[n].Time.UnixMilli()-samples[n-1].Time.UnixMilli() <= maxGapMS {
 		n++
 	}
 	return n

@@ -19,7 +19,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 // maxRows keeps the page the same size however much is wrong.
@@ -29,7 +29,7 @@ const maxRows = 5
 var files embed.FS
 
 var document = template.Must(template.New("page.html").Funcs(template.FuncMap{
-	"brief": admin.Brief, "count": count, "compact": compact[uint64], "rate": compact[float64], "wait": milliseconds,
+	"brief": report.Brief, "count": count, "compact": compact[uint64], "rate": compact[float64], "wait": milliseconds,
 	"zone":   zoneName,
 	"style":  func() (template.CSS, error) { return embedded[template.CSS]("page.css") },
 	"script": func() (template.JS, error) { return embedded[template.JS]("page.js") },
@@ -41,14 +41,14 @@ func embedded[T ~string](name string) (T, error) {
 }
 
 // New returns the page's handler. With ?tenant=N, ?group=N or ?server=ADDRESS, the page is about that subject.
-func New(report func() admin.Report, activity func(admin.Subject) admin.Activity) http.Handler {
+func New(status func() report.Status, activity func(report.Subject) report.Activity) http.Handler {
 	// Pages are rendered one at a time, so that any number of browsers take at most one core from lease renewals.
 	var drawing sync.Mutex
 	draw := func(query url.Values) []byte {
 		drawing.Lock()
 		defer drawing.Unlock()
 		var html bytes.Buffer
-		r := report()
+		r := status()
 		opened := open(r, query)
 		if err := document.Execute(&html, newTemplateData(r, opened, activity(opened.Subject), query)); err != nil {
 			return []byte("This page cannot be drawn; `tso status` says the same: " + template.HTMLEscapeString(err.Error()))
@@ -65,17 +65,16 @@ func New(report func() admin.Report, activity func(admin.Subject) admin.Activity
 
 // templateData is everything that the template renders.
 type templateData struct {
-	admin.Report
+	report.Status
 	Tone, Headline string // The tone is "good", "warn" or "bad".
-	Faults         []string
 	Tenants, Alive int
 
 	Rate, Wait chart
 	Zones      []zone
 	Builds     excerpt[build]
-	AtRisk     excerpt[admin.Group]
-	Moving     excerpt[admin.Transfer]
-	Failed     excerpt[admin.Failover]
+	AtRisk     excerpt[report.Group]
+	Moving     excerpt[report.Transfer]
+	Failed     excerpt[report.Failover]
 
 	Typed    string // The text of the search field.
 	Opened   subject
@@ -94,21 +93,20 @@ func first[T any](rows []T, limit int) excerpt[T] {
 	return excerpt[T]{rows[:shown], len(rows), len(rows) - shown}
 }
 
-func newTemplateData(r admin.Report, opened subject, a admin.Activity, query url.Values) templateData {
-	v := templateData{Report: r, Faults: r.Faults(), Moving: first(r.Transfers, maxRows), Failed: first(r.Failovers, maxRows), Opened: opened}
+func newTemplateData(r report.Status, opened subject, a report.Activity, query url.Values) templateData {
+	v := templateData{Status: r, Moving: first(r.Transfers, maxRows), Failed: first(r.Failovers, maxRows), Opened: opened}
 	v.Tenants, _ = r.Totals()
 	v.Typed, v.Rankings, v.History = query.Get("find"), rankings(opened.Subject, a.Top), newHistory(opened, a.Events, query.Get("events"))
-	if opened.Title == "" {
-		v.Rate, v.Wait = charts(r.Samples, r.Failovers, r.Store.Time)
-	} else {
-		v.Rate, v.Wait = charts(a.Samples, opened.Failovers, r.Store.Time)
-		v.Opened.Facts = opened.facts(a)
+	failovers := r.Failovers
+	if opened.Title != "" {
+		failovers, v.Opened.Facts = opened.Failovers, opened.facts(a)
 	}
+	v.Rate, v.Wait = charts(a.Samples, failovers, r.Store.Time)
 	v.Zones, v.Builds = zones(r, opened), first(builds(r), maxRows)
 	for _, z := range v.Zones {
 		v.Alive += z.Alive
 	}
-	v.AtRisk = first(admin.WorstFirst(slices.DeleteFunc(slices.Clone(r.Groups), func(g admin.Group) bool { return len(g.Risks) == 0 })), maxRows)
+	v.AtRisk = first(report.WorstFirst(slices.DeleteFunc(slices.Clone(r.Groups), func(g report.Group) bool { return len(g.Risks) == 0 })), maxRows)
 	switch waiting := r.Waiting(); {
 	case r.Store.Leader == "":
 		v.Tone, v.Headline = "bad", "This member knows of no leader"
@@ -116,7 +114,7 @@ func newTemplateData(r admin.Report, opened subject, a admin.Activity, query url
 		v.Tone, v.Headline = "bad", count(waiting, "tenant")+" waiting for a primary"
 	case len(r.Groups) == 0:
 		v.Tone, v.Headline = "warn", "Nothing to serve yet"
-	case len(v.Faults) > 0:
+	case len(r.Problems) > 0:
 		v.Tone, v.Headline = "warn", "Serving, but needs attention"
 	default:
 		v.Tone, v.Headline = "good", "All is well"
@@ -133,13 +131,13 @@ type zone struct {
 
 // tile is one server's box on the page.
 type tile struct {
-	admin.Server
+	report.Server
 	Load  int    // The server's load, as a percentage of the busiest server's.
 	Lease int    // The percentage of the server's lease that remains.
 	Role  string // See subject.role.
 }
 
-func zones(r admin.Report, opened subject) []zone {
+func zones(r report.Status, opened subject) []zone {
 	var busiest, most uint64
 	for _, s := range r.Servers {
 		busiest, most = max(busiest, s.Rate), max(most, uint64(s.Primaries))
@@ -166,7 +164,7 @@ func zones(r admin.Report, opened subject) []zone {
 // build is one version of the binary, and the processes that run it or last ran it.
 type build struct{ Version, Processes string }
 
-func builds(r admin.Report) (found []build) {
+func builds(r report.Status) (found []build) {
 	members, servers := map[string]int{}, map[string]int{}
 	for _, m := range r.Store.Members {
 		members[m.Version]++
@@ -184,14 +182,14 @@ func builds(r admin.Report) (found []build) {
 
 // ServersDiffer reports whether the servers run more than one build. Each server's tile then names its own.
 func (v templateData) ServersDiffer() bool {
-	return slices.ContainsFunc(v.Servers, func(s admin.Server) bool { return s.Version != v.Servers[0].Version })
+	return slices.ContainsFunc(v.Servers, func(s report.Server) bool { return s.Version != v.Servers[0].Version })
 }
 
 func zoneName(zone string) string { return cmp.Or(zone, "no zone") }
 
-// count is admin.Count with commas: "40,000 tenants".
+// count is report.Count with commas: "40,000 tenants".
 func count(n int, noun string) string {
-	digits, noun, _ := strings.Cut(admin.Count(n, noun), " ")
+	digits, noun, _ := strings.Cut(report.Count(n, noun), " ")
 	for at := len(digits) - 3; at > 0; at -= 3 {
 		digits = digits[:at] + "," + digits[at:]
 	}
@@ -212,7 +210,8 @@ var mention = regexp.MustCompile("`([^`]*)`|\\b(tenant|group) (\\d+)\\b|[^\\s,(]
 
 // Prose escapes a sentence for HTML. It renders the text between backquotes as code, and links to the tenants, groups and
 // servers that the sentence names.
-func (v templateData) Prose(sentence string) template.HTML {
+func (v templateData) Prose(text any) template.HTML {
+	sentence := fmt.Sprint(text)
 	escape, done := template.HTMLEscapeString, 0
 	var html strings.Builder
 	for _, at := range mention.FindAllStringSubmatchIndex(sentence, -1) {
@@ -224,7 +223,7 @@ func (v templateData) Prose(sentence string) template.HTML {
 			fmt.Fprintf(&html, "<code>%s</code>", escape(part(1)))
 		case at[4] >= 0:
 			fmt.Fprintf(&html, `<a href="?%s=%s">%s</a>`, part(2), part(3), part(0))
-		case slices.ContainsFunc(v.Servers, func(s admin.Server) bool { return s.Address == part(0) }):
+		case slices.ContainsFunc(v.Servers, func(s report.Server) bool { return string(s.Address) == part(0) }):
 			fmt.Fprintf(&html, `<a href="?server=%s">%s</a>`, url.QueryEscape(part(0)), escape(part(0)))
 		default:
 			html.WriteString(escape(part(0)))

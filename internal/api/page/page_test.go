@@ -5,21 +5,22 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/ledgerline/tso/internal/api/admin"
-	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
-func render(t *testing.T, status *tsov1.StatusResponse, query string) string {
+func render(t *testing.T, status report.Status, query string) string {
 	t.Helper()
-	return renderWith(t, status, &tsov1.ActivityResponse{}, query)
+	return renderWith(t, status, report.Activity{}, query)
 }
 
-func renderWith(t *testing.T, status *tsov1.StatusResponse, activity *tsov1.ActivityResponse, query string) string {
+func renderWith(t *testing.T, status report.Status, activity report.Activity, query string) string {
 	t.Helper()
 	w := httptest.NewRecorder()
-	report := func() admin.Report { return admin.NewReport(status) }
-	New(report, func(admin.Subject) admin.Activity { return admin.NewActivity(activity) }).ServeHTTP(w, httptest.NewRequest("GET", "/"+query, nil))
+	status.Diagnose()
+	New(func() report.Status { return status }, func(report.Subject) report.Activity { return activity }).ServeHTTP(w, httptest.NewRequest("GET", "/"+query, nil))
 	if html := w.Body.String(); !strings.Contains(html, "</html>") || strings.Contains(html, "ZgotmplZ") || strings.Contains(html, "NaN") {
 		t.Fatalf("the page is broken:\n%s", html)
 	}
@@ -27,7 +28,7 @@ func renderWith(t *testing.T, status *tsov1.StatusResponse, activity *tsov1.Acti
 }
 
 func TestAMemberThatKnowsNothingSaysSoAndDeniesNoTenant(t *testing.T) {
-	html := render(t, &tsov1.StatusResponse{Store: &tsov1.Store{Reporter: "a:1"}}, "?tenant=7")
+	html := render(t, report.Status{Store: report.Store{Reporter: "a:1"}}, "?tenant=7")
 	for _, want := range []string{"knows of no leader", "may be behind"} {
 		if !strings.Contains(html, want) {
 			t.Errorf("the page lacks %q:\n%s", want, html)
@@ -37,7 +38,7 @@ func TestAMemberThatKnowsNothingSaysSoAndDeniesNoTenant(t *testing.T) {
 
 func TestWhatServersAndVisitorsSayIsEscaped(t *testing.T) {
 	const attack = "`<img>`"
-	status := &tsov1.StatusResponse{Servers: []*tsov1.Server{{Address: attack, Zone: attack}}, Failovers: []*tsov1.Failover{{Server: attack}}}
+	status := report.Status{Servers: []report.Server{{Address: attack, Zone: attack}}, Failovers: []report.Failover{{Server: attack}}}
 	if html := render(t, status, "?tenant=%22%3E%3Cimg%3E"); strings.Contains(html, "<img") {
 		t.Errorf("markup got through:\n%s", html)
 	}
@@ -45,29 +46,30 @@ func TestWhatServersAndVisitorsSayIsEscaped(t *testing.T) {
 
 func TestThePageStaysSmallWhenEverythingIsWrong(t *testing.T) {
 	const maxBytes = 64 << 10
-	status := &tsov1.StatusResponse{Store: &tsov1.Store{Reporter: "a:1", Leader: "b:1"}}
+	status := report.Status{Store: report.Store{Reporter: "a:1", Leader: "b:1"}}
 	for i := range 60 {
-		status.Servers = append(status.Servers, &tsov1.Server{Address: fmt.Sprint("s:", i)})
-		status.Failovers = append(status.Failovers, &tsov1.Failover{Server: fmt.Sprint("s:", i)})
+		status.Servers = append(status.Servers, report.Server{Address: ids.Address(fmt.Sprint("s:", i))})
+		status.Failovers = append(status.Failovers, report.Failover{Server: ids.Address(fmt.Sprint("s:", i))})
 	}
-	for id := range uint64(2000) {
-		status.Groups = append(status.Groups, &tsov1.Group{Id: id, Tenants: make([]uint64, 20)})
-		status.Transfers = append(status.Transfers, &tsov1.Transfer{Kind: "merge", Source: id})
+	for id := range ids.GroupID(2000) {
+		status.Groups = append(status.Groups, report.Group{ID: id, Tenants: make([]ids.TenantID, 20)})
+		status.Transfers = append(status.Transfers, report.Transfer{Kind: "merge", Source: id})
 	}
+	var activity report.Activity
 	for i := range int64(300) {
-		status.Samples = append(status.Samples, &tsov1.Sample{UnixMs: 1000 * i, Rate: 3e6})
+		activity.Samples = append(activity.Samples, report.Sample{Time: time.Unix(i, 0), Load: report.Load{Rate: 3e6}})
 	}
-	html := render(t, status, "")
+	html := renderWith(t, status, activity, "")
 	if len(html) > maxBytes || !strings.Contains(html, "40,000 tenants waiting") || !strings.Contains(html, "<output>3M<") {
 		t.Errorf("want %d bytes at most, the waiting tenants and the rate; got %d:\n%s", maxBytes, len(html), html)
 	}
 }
 
 func TestWhatIsTypedOpensATenantAGroupOrAServer(t *testing.T) {
-	status := &tsov1.StatusResponse{
-		Store:   &tsov1.Store{Reporter: "a:1", Leader: "a:1"},
-		Servers: []*tsov1.Server{{Address: "s:1", Alive: true}},
-		Groups:  []*tsov1.Group{{Id: 7, Primary: "s:1", Members: []string{"s:1"}, Tenants: []uint64{42}}},
+	status := report.Status{
+		Store:   report.Store{Reporter: "a:1", Leader: "a:1"},
+		Servers: []report.Server{{Address: "s:1", Alive: true}},
+		Groups:  []report.Group{{ID: 7, Primary: "s:1", Members: []ids.Address{"s:1"}, Tenants: []ids.TenantID{42}}},
 	}
 	for typed, want := range map[string]string{
 		"42": "<h2>Tenant 42", "Tenant+42": "<h2>Tenant 42", "g7": "<h2>Group 7", "group+7": "<h2>Group 7", "s:1": "<h2>Server s:1",
@@ -80,10 +82,10 @@ func TestWhatIsTypedOpensATenantAGroupOrAServer(t *testing.T) {
 }
 
 func TestDuringAnUpgradeEachProcessNamesItsBuild(t *testing.T) {
-	old, next := &tsov1.Build{Name: "v1.0.0"}, &tsov1.Build{Name: "v1.1.0"}
-	html := render(t, &tsov1.StatusResponse{
-		Store:   &tsov1.Store{Members: []*tsov1.Member{{Address: "a:1", Reachable: true, Voter: true, Build: next}}},
-		Servers: []*tsov1.Server{{Address: "s:1", Build: old}, {Address: "s:2", Build: next}},
+	old, next := report.Build{Version: "v1.0.0"}, report.Build{Version: "v1.1.0"}
+	html := render(t, report.Status{
+		Store:   report.Store{Members: []report.Member{{Address: "a:1", State: "voter", Build: next}}},
+		Servers: []report.Server{{Address: "s:1", Build: old}, {Address: "s:2", Build: next}},
 	}, "")
 	for _, want := range []string{"voter · v1.1.0", "<small>v1.0.0</small>", "<code>v1.1.0</code><td>1 member and 1 server"} {
 		if !strings.Contains(html, want) {
@@ -94,14 +96,14 @@ func TestDuringAnUpgradeEachProcessNamesItsBuild(t *testing.T) {
 
 func TestEventsAreEscapedAndABalancersRoundHidesNoFailover(t *testing.T) {
 	const attack = `"><img>:1`
-	activity := &tsov1.ActivityResponse{Servers: []*tsov1.Usage{{Server: attack, Rate: 1}}}
+	activity := report.Activity{Top: report.Rank([]report.Usage{{Subject: report.Subject{Server: attack}, Load: report.Load{Rate: 1}}})}
 	for range 64 {
-		activity.Events = append(activity.Events, &tsov1.Event{Kind: "move", By: "balancer", What: "hand group 7 to " + attack})
+		activity.Events = append(activity.Events, report.Event{Kind: "move", By: "balancer", What: "hand group 7 to " + attack})
 	}
 	activity.Events = append(activity.Events,
-		&tsov1.Event{Kind: "denied", What: attack, By: attack, From: attack, Reason: attack},
-		&tsov1.Event{Kind: "failover", What: "s:1 failed"})
-	html := renderWith(t, &tsov1.StatusResponse{Servers: []*tsov1.Server{{Address: attack}}}, activity, "")
+		report.Event{Kind: "denied", What: attack, By: attack, From: attack, Reason: attack},
+		report.Event{Kind: "failover", What: "s:1 failed"})
+	html := renderWith(t, report.Status{Servers: []report.Server{{Address: attack}}}, activity, "")
 	if strings.Contains(html, "<img") || !strings.Contains(html, "and 63 more") || !strings.Contains(html, "s:1 failed") || !strings.Contains(html, `href="?group=7"`) {
 		t.Errorf("want no markup from events, the moves on one line, and the failover:\n%s", html)
 	}

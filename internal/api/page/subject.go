@@ -7,7 +7,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/net/convert"
 )
 
 // maxChips is how many of a group's tenants, or of a server's groups, the page links to.
@@ -15,8 +17,8 @@ const maxChips = 60
 
 // subject is the tenant, group or server that the page has been opened on. The zero subject is the whole cluster.
 type subject struct {
-	admin.Subject
-	admin.Detail
+	Subject report.Subject
+	report.Detail
 	Title   string // Empty for the whole cluster, and if the subject was not found.
 	Problem string // Why the subject was not found.
 
@@ -35,7 +37,7 @@ type chips struct {
 }
 
 // parseSubject reads ?tenant=, ?group= or ?server=, or else what was typed into the page: "42", "group 7", "g7" or an address.
-func parseSubject(query url.Values) (s admin.Subject, problem string) {
+func parseSubject(query url.Values) (s report.Subject, problem string) {
 	typed := strings.TrimSpace(query.Get("find"))
 	for _, noun := range []string{"tenant", "group", "server"} {
 		if value := query.Get(noun); value != "" {
@@ -43,22 +45,22 @@ func parseSubject(query url.Values) (s admin.Subject, problem string) {
 		}
 	}
 	if typed == "" || strings.Contains(typed, ":") {
-		return admin.Subject{Server: strings.TrimPrefix(typed, "server ")}, ""
+		return report.Subject{Server: ids.Address(strings.TrimPrefix(typed, "server "))}, ""
 	}
 	digits := strings.TrimLeft(strings.ToLower(typed), "abcdefghijklmnopqrstuvwxyz ")
 	noun := strings.TrimSpace(strings.TrimSuffix(strings.ToLower(typed), digits))
 	id, err := strconv.ParseUint(digits, 10, 64)
 	switch {
 	case err == nil && id != 0 && strings.HasPrefix("tenant", noun):
-		return admin.Subject{Tenant: id}, ""
+		return report.Subject{Tenant: ids.TenantID(id)}, ""
 	case err == nil && id != 0 && strings.HasPrefix("group", noun):
-		return admin.Subject{Group: id}, ""
+		return report.Subject{Group: ids.GroupID(id)}, ""
 	}
 	return s, "Type a tenant's ID, as in `42`, a group's, as in `g7`, or a server's address."
 }
 
 // open finds the subject that a query names. If there is no such subject, the page shows the whole cluster.
-func open(r admin.Report, query url.Values) subject {
+func open(r report.Status, query url.Values) subject {
 	asked, problem := parseSubject(query)
 	detail, err := r.Detail(asked)
 	if err != nil {
@@ -67,7 +69,7 @@ func open(r admin.Report, query url.Values) subject {
 	s := subject{Subject: asked, Detail: detail, Problem: problem}
 	if g := detail.Group; g != nil {
 		s.Title = fmt.Sprint("Group ", g.ID)
-		s.Chips = chips{fmt.Sprint("Tenants of group ", g.ID), "tenant", first(g.Tenants, maxChips), fmt.Sprint("tso tenant list --group ", g.ID)}
+		s.Chips = chips{fmt.Sprint("Tenants of group ", g.ID), "tenant", first(convert.IDs[uint64](g.Tenants), maxChips), fmt.Sprint("tso tenant list --group ", g.ID)}
 	}
 	if asked.Tenant != 0 {
 		s.Title = fmt.Sprint("Tenant ", asked.Tenant)
@@ -75,16 +77,16 @@ func open(r admin.Report, query url.Values) subject {
 	if asked.Server != "" {
 		var led []uint64
 		for _, g := range detail.Leads {
-			led = append(led, g.ID)
+			led = append(led, uint64(g.ID))
 		}
 		slices.Sort(led)
-		s.Title, s.Chips = "Server "+asked.Server, chips{"Groups that it leads", "group", first(led, maxChips), "tso group list --server " + asked.Server}
+		s.Title, s.Chips = "Server "+string(asked.Server), chips{"Groups that it leads", "group", first(led, maxChips), "tso group list --server " + string(asked.Server)}
 	}
 	return s
 }
 
 // facts returns the figures that head the subject's page.
-func (s subject) facts(a admin.Activity) (facts []fact) {
+func (s subject) facts(a report.Activity) (facts []fact) {
 	u := a.Own(s.Subject)
 	if u == nil {
 		facts = []fact{{"requests a second", "…"}}
@@ -93,7 +95,7 @@ func (s subject) facts(a admin.Activity) (facts []fact) {
 	}
 	switch g, server := s.Detail.Group, s.Detail.Server; {
 	case server != nil:
-		facts = append(facts, fact{"lease", admin.Brief(server.LeaseMS)}, fact{"zone", zoneName(server.Zone)}, fact{"version", server.Version})
+		facts = append(facts, fact{"lease", report.Brief(server.LeaseMS)}, fact{"zone", zoneName(server.Zone)}, fact{"version", server.Version})
 	case s.Subject.Tenant != 0 && u != nil:
 		facts = slices.Insert(facts, 1, fact{"timestamps a second", compact(u.Values)})
 	case s.Subject.Group != 0:
@@ -106,7 +108,7 @@ func (s subject) facts(a admin.Activity) (facts []fact) {
 }
 
 // role says what a server is to the subject: "found" if it is the subject or its primary, "standby", or nothing.
-func (s subject) role(server string) string {
+func (s subject) role(server ids.Address) string {
 	switch g := s.Detail.Group; {
 	case server == s.Subject.Server || g != nil && server == g.Primary:
 		return "found"
@@ -124,7 +126,7 @@ func (s subject) query() url.Values {
 	case s.Subject.Group != 0:
 		return url.Values{"group": {fmt.Sprint(s.Subject.Group)}}
 	case s.Subject.Server != "":
-		return url.Values{"server": {s.Subject.Server}}
+		return url.Values{"server": {string(s.Subject.Server)}}
 	}
 	return url.Values{}
 }

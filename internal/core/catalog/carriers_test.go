@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"maps"
 	"math"
 	"slices"
@@ -14,9 +15,11 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/backup"
 	"github.com/ledgerline/tso/internal/base/codec"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/net/transport"
 	"github.com/ledgerline/tso/internal/node"
@@ -76,17 +79,22 @@ func TestLargestCatalogFitsAllThatCarriesIt(t *testing.T) {
 	})
 
 	check("a status", func(t *testing.T) {
-		status := store.Status{Offsets: slices.Collect(maps.Values(c.Offsets))}
+		status := report.Status{Transfers: store.DescribeTransfers(c.Transfers, stamp.Max)}
+		for tenant := range c.Offsets {
+			status.Offsets = append(status.Offsets, report.Offset{Tenant: tenant, OffsetMS: math.MaxUint64})
+		}
 		for _, g := range c.Groups {
-			status.Groups = append(status.Groups, store.GroupStatus{Group: *g, Tenants: c.Tenants(g.ID), Rate: math.MaxUint32})
+			status.Groups = append(status.Groups, report.Group{ID: g.ID, Primary: g.Primary, Members: g.Members, Ceiling: g.Ceiling, Tenants: c.Tenants(g.ID), Rate: math.MaxUint32})
 		}
 		for _, s := range c.Servers {
-			status.Servers = append(status.Servers, store.ServerStatus{Server: *s, Silence: math.MaxInt64, Rate: math.MaxUint32})
+			status.Servers = append(status.Servers, report.Server{Address: s.Address, Zone: s.Zone, SilenceMS: math.MaxInt64, Build: report.BuildOf(s.Build)})
 		}
-		for _, transfer := range c.Transfers {
-			status.Transfers = append(status.Transfers, *transfer)
+		status.Diagnose()
+		text, err := json.Marshal(status)
+		if err != nil {
+			t.Fatal(err)
 		}
-		fits(t, proto.Size(api.StatusToProto(status)), admin.MaxResponseBytes)
+		fits(t, proto.Size(&tsov1.StatusResponse{Json: string(text)}), admin.MaxResponseBytes)
 	})
 
 	check("the messages of a server that leads every group", func(t *testing.T) {

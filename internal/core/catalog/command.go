@@ -64,8 +64,15 @@ type Boot struct {
 
 // Revocation names the incarnations that take one step toward Revoked together.
 type Revocation struct {
-	Incarnations []ids.Incarnation          `cbor:"1,keyasint"`
-	Reasons      map[ids.Incarnation]string `cbor:"2,keyasint,omitempty"` // For the history.
+	Incarnations []ids.Incarnation           `cbor:"1,keyasint"`
+	Failures     map[ids.Incarnation]Failure `cbor:"2,keyasint,omitempty"` // For the history.
+}
+
+// Failure is what the leader saw of a server that it revokes.
+type Failure struct {
+	_      struct{} `cbor:",toarray"`
+	Reason string
+	Took   time.Duration // Since the server was last known to be ready.
 }
 
 // Saved says how far the store's members have saved the log. Applying it puts in use the offsets whose announcements

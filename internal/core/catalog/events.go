@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
@@ -67,13 +68,25 @@ type Event struct {
 	Tenants []ids.TenantID `cbor:"10,keyasint,omitempty"`
 	Groups  []ids.GroupID  `cbor:"11,keyasint,omitempty"`
 	Servers []ids.Address  `cbor:"12,keyasint,omitempty"`
+
+	Failover *Failover `cbor:"14,keyasint,omitempty"` // Set if a server failed.
+}
+
+// Failover is the revocation of one server that did not leave of its own accord.
+type Failover struct {
+	_      struct{} `cbor:",toarray"`
+	Server ids.Address
+	Groups int           // How many groups the server was primary of.
+	Vacant int           // How many of those had no live standby.
+	Took   time.Duration // As in Failure.
 }
 
 // History holds the latest MaxEvents events of each kind, oldest first.
 type History struct {
-	_      struct{} `cbor:",toarray"`
-	Count  uint64
-	ByKind [eventKinds][]*Event
+	_         struct{} `cbor:",toarray"`
+	Count     uint64
+	Failovers uint64 // Counts the events that have a Failover.
+	ByKind    [eventKinds][]*Event
 }
 
 // Events returns every event in the history, in no particular order.
@@ -203,14 +216,24 @@ func (c *Catalog) recordAssign(op Operation, g *Group) {
 	c.record(e)
 }
 
-// recordLoss records that a server is about to lose its groups.
-func (c *Catalog) recordLoss(kind EventKind, s *Server, verb, reason string) {
+// lossOf returns an event that says that a server is about to lose its groups.
+func (c *Catalog) lossOf(kind EventKind, s *Server, verb, reason string) Event {
 	e := Event{Kind: kind, Reason: reason, Servers: []ids.Address{s.Address}}
 	for _, g := range c.ledBy(s) {
 		e.Groups = append(e.Groups, g.ID)
 	}
 	e.What = fmt.Sprintf("%s %s, as primary of %s", s.Address, verb, countGroups(len(e.Groups)))
-	c.record(e)
+	return e
+}
+
+// recordFailover records the loss of a server that failed, once its groups have been given to successors.
+func (c *Catalog) recordFailover(loss Event, s *Server, f Failure) {
+	if f.Reason != "" {
+		loss.Reason = fmt.Sprintf("%s; revoked after %v", f.Reason, f.Took.Round(time.Millisecond))
+	}
+	loss.Failover = &Failover{Server: s.Address, Groups: len(loss.Groups), Vacant: len(c.ledBy(s)), Took: f.Took}
+	c.History.Failovers++
+	c.record(loss)
 }
 
 // recordAdopted records those of some vacant groups that have just been given a primary.

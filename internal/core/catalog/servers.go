@@ -23,7 +23,7 @@ func (c *Catalog) applyProposal(p *Proposal) {
 	}
 	switch {
 	case p.Leave:
-		c.recordLoss(ServerEvent, s, "left", "it was asked to stop")
+		c.record(c.lossOf(ServerEvent, s, "left", "it was asked to stop"))
 		c.revoke(s)
 		c.failOver(c.anyServer(), s)
 	case p.Fenced != 0:
@@ -140,15 +140,19 @@ func (c *Catalog) beginRevoking(incarnations []ids.Incarnation) {
 func (c *Catalog) finishRevoking(r *Revocation) {
 	revoked := c.serversInState(r.Incarnations, Revoking)
 	among := membersOnly
+	var losses []Event
 	for _, s := range revoked {
 		if s.recentFlaps(c.Time) > 0 && among == nil {
 			among = c.anyServer() // A vacant group would go back to this server each time that it returns.
 		}
-		c.recordLoss(FailoverEvent, s, "failed", r.Reasons[s.Incarnation])
+		losses = append(losses, c.lossOf(FailoverEvent, s, "failed", ""))
 		c.recordFlap(s, 1)
 		c.revoke(s)
 	}
 	c.failOver(among, revoked...)
+	for i, s := range revoked {
+		c.recordFailover(losses[i], s, r.Failures[s.Incarnation])
+	}
 }
 
 // recordFlap begins a new probation for a server that has failed, and raises its count of failures to least. A failure

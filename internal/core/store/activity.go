@@ -2,14 +2,15 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 const (
@@ -24,80 +25,68 @@ const (
 	usageWindow = 5 * time.Second
 )
 
-// report is a server's load report, and when it arrived.
-type report struct {
+// loadReport is a server's load report, and when it arrived.
+type loadReport struct {
 	arrived clock.Instant
-	*msg.Load
+	total   report.Load // Of the whole server.
+	msg.Load
 }
 
-func (r report) records() int { return recordsPerReport + len(r.Groups) + len(r.Tenants) }
+func (r loadReport) records() int { return recordsPerReport + len(r.Groups) + len(r.Tenants) }
 
-// reports holds recent load reports as they came. Nothing in the list is ever overwritten, so a copy of the slice can
+// loadReports holds recent load reports as they came. Nothing in the list is ever overwritten, so a copy of the slice can
 // be read while the member goes on, and every figure is worked out only when an operator asks for it.
-type reports struct {
-	list    []report // Oldest first.
+type loadReports struct {
+	list    []loadReport // Oldest first.
 	records int
 }
 
-func (r *reports) add(latest report) {
+func (r *loadReports) add(latest loadReport) {
 	r.list, r.records = append(r.list, latest), r.records+latest.records()
 	for len(r.list) > 1 && (r.records > maxRecords || !r.list[0].arrived.Within(maxReportAge, latest.arrived)) {
 		r.list, r.records = r.list[1:], r.records-r.list[0].records()
 	}
 }
 
-// Subject is a tenant, a group or a server. The zero Subject is the whole cluster.
-type Subject struct {
-	Tenant ids.TenantID
-	Group  ids.GroupID // For a tenant, Activity fills in its group.
-	Server ids.Address
-}
-
-// Usage is the load of a tenant, a group or a server over the last usageWindow. A tenant's Subject also names its group
-// and its primary, and a group's names its primary.
-type Usage struct {
-	Subject
-	Rate   float64 // Requests a second.
-	Values float64 // Timestamps a second. Known only for a tenant.
-	msg.Traffic
-}
-
-// Activity is what a subject has been doing, and what has been done to it.
-type Activity struct {
-	Samples []Sample // Oldest first. None for the whole cluster, whose samples are in Status.
-
-	// The subject's own usage and that of its parts, busiest first.
-	Tenants, Groups, Servers []Usage
-
-	Events []*catalog.Event // Newest first.
-}
-
-// Activity copies what describes a subject, and returns a function that works out the figures outside any event. It also asks the primary of a tenant or a group to watch
-// the tenants, so that later calls have figures for them even if they are not among the busiest.
-func (m *Member) Activity(now clock.Instant, of Subject) (finish func() Activity) {
-	m.now = now
-	watch := m.catalog.Tenants(of.Group)
-	if of.Tenant != 0 {
-		of.Group, watch = m.catalog.Owners[of.Tenant], []ids.TenantID{of.Tenant}
-	}
-	if g := m.catalog.Groups[of.Group]; g != nil && g.Primary != "" && len(watch) > 0 {
-		m.send(g.Primary, &msg.Message{Watch: watch[:min(len(watch), msg.BusiestTenants)]})
-	}
-	reports, events, wall := m.stats.reports.list, m.catalog.History.Events(), m.bestTime()
-	return func() Activity {
-		a := Activity{Samples: of.samples(reports, now, wall)}
-		recent := len(reports)
-		for recent > 0 && reports[recent-1].arrived.Within(usageWindow, now) {
-			recent--
+// Activity describes a subject. Like Status, it is called outside any event and reads the member through run. It also asks
+// the primary of a tenant or a group to watch the tenants, so that later calls have figures for them even if they are not
+// among the busiest.
+func (m *Member) Activity(run func(event func(now clock.Instant)), of report.Subject) (a report.Activity) {
+	var past stats
+	var events []*catalog.Event
+	var now clock.Instant
+	var wall time.Time
+	run(func(at clock.Instant) {
+		m.now = at
+		watch := m.catalog.Tenants(of.Group)
+		if of.Tenant != 0 {
+			of.Group, watch = m.catalog.Owners[of.Tenant], []ids.TenantID{of.Tenant}
 		}
-		a.Tenants, a.Groups, a.Servers = of.usage(reports[recent:])
-		a.Events = slices.DeleteFunc(events, func(e *catalog.Event) bool { return !of.concernedBy(e) })
-		slices.SortFunc(a.Events, func(a, b *catalog.Event) int { return cmp.Compare(b.Number, a.Number) })
-		return a
-	}
+		if g := m.catalog.Groups[of.Group]; g != nil && g.Primary != "" && len(watch) > 0 {
+			m.send(g.Primary, &msg.Message{Watch: watch[:min(len(watch), msg.BusiestTenants)]})
+		}
+		past, events, now, wall = m.stats, m.catalog.History.Events(), at, m.bestTime().Time().UTC()
+	})
+	a.Top = usage(of, slices.DeleteFunc(slices.Clone(past.reports.list), func(r loadReport) bool { return !r.arrived.Within(usageWindow, now) }))
+	a.Samples = report.OrEmpty(past.samplesOf(of, now, wall))
+	events = slices.DeleteFunc(events, func(e *catalog.Event) bool { return !concerns(e, of) })
+	slices.SortFunc(events, func(a, b *catalog.Event) int { return cmp.Compare(b.Number, a.Number) })
+	a.Events = report.List(events, describeEvent)
+	return a
 }
 
-func (s Subject) concernedBy(e *catalog.Event) bool {
+func describeEvent(e *catalog.Event) report.Event {
+	described := report.Event{
+		Number: e.Number, Time: e.Time.Time().UTC(), Kind: catalog.EventKinds[e.Kind], What: e.What, Result: e.Result, Reason: e.Reason, By: e.By, From: e.From,
+		Tenants: report.OrEmpty(e.Tenants), Groups: report.OrEmpty(e.Groups), Servers: report.OrEmpty(e.Servers),
+	}
+	if e.Key != 0 {
+		described.Key = e.Key.String()
+	}
+	return described
+}
+
+func concerns(e *catalog.Event, s report.Subject) bool {
 	switch {
 	case s.Tenant != 0 && len(e.Tenants) > 0:
 		return slices.Contains(e.Tenants, s.Tenant)
@@ -107,107 +96,91 @@ func (s Subject) concernedBy(e *catalog.Event) bool {
 	return s.Server == "" || slices.Contains(e.Servers, s.Server)
 }
 
-// includes reports whether a part of the cluster is the subject, or lies within it.
-func (s Subject) includes(part Subject) bool {
+// own returns a subject with only the field that identifies it, which stays the same when a tenant or a group moves.
+func own(s report.Subject) report.Subject {
 	switch {
 	case s.Tenant != 0:
-		return part.Tenant == s.Tenant
+		return report.Subject{Tenant: s.Tenant}
 	case s.Group != 0:
-		return part.Group == s.Group
-	}
-	return s.Server == "" || part.Server == s.Server
-}
-
-// own returns the subject with only the field that identifies it, which stays the same when a tenant or a group moves.
-func (s Subject) own() Subject {
-	switch {
-	case s.Tenant != 0:
-		return Subject{Tenant: s.Tenant}
-	case s.Group != 0:
-		return Subject{Group: s.Group}
+		return report.Subject{Group: s.Group}
 	}
 	return s
 }
 
-// parts yields the report's figures for each tenant, for each group, and for the server.
-func (r report) parts(yield func(Usage) bool) {
-	traffic := func(w msg.Waits) msg.Traffic {
-		return msg.Traffic{Refused: uint64(w.Refused), LongestParked: time.Duration(w.LongestMicros) * time.Microsecond}
-	}
-	for _, t := range r.Tenants {
-		if !yield(Usage{Subject{t.Tenant, t.Group, r.Server}, float64(t.Rate), float64(t.Values), traffic(t.Waits)}) {
-			return
-		}
-	}
-	server := Usage{Subject: Subject{Server: r.Server}, Traffic: r.Traffic}
-	for _, g := range r.Groups {
-		server.Rate += float64(g.Rate)
-		if !yield(Usage{Subject{0, g.Group, r.Server}, float64(g.Rate), 0, traffic(g.Waits)}) {
-			return
-		}
-	}
-	yield(server)
+// includes reports whether a part of the cluster is the subject, or lies within it.
+func includes(s, part report.Subject) bool {
+	s = own(s)
+	return (s.Tenant == 0 || s.Tenant == part.Tenant) && (s.Group == 0 || s.Group == part.Group) && (s.Server == "" || s.Server == part.Server)
 }
 
-// samples returns one sample for each report that has figures for the subject. Wall is the store's time at now.
-func (s Subject) samples(reports []report, now clock.Instant, wall stamp.Timestamp) (samples []Sample) {
-	if s == (Subject{}) {
-		return nil
+func trafficLoad(t msg.Traffic) report.Load {
+	return report.Load{LongestWaitMS: tenths(t.LongestParked.Seconds() * 1000), Refused: t.Refused}
+}
+
+func tenths(n float64) float64 { return math.Round(10*n) / 10 }
+
+// parts yields the report's figures for each tenant, for each group, and for the server.
+func (r loadReport) parts(yield func(report.Subject, report.Load) bool) {
+	load := func(rate, values float64, w msg.Waits) report.Load {
+		return report.Load{Rate: rate, Values: values, LongestWaitMS: tenths(float64(w.LongestMicros) / 1000), Refused: uint64(w.Refused)}
 	}
-	for _, r := range reports {
-		for part := range r.parts {
-			if part.own() == s.own() {
-				samples = append(samples, Sample{Time: wall.Past(stamp.Span(now.Sub(r.arrived))), Rate: uint64(part.Rate + 0.5), Traffic: part.Traffic})
-				break
+	for _, t := range r.Tenants {
+		if !yield(report.Subject{Tenant: t.Tenant, Group: t.Group, Server: r.Server}, load(float64(t.Rate), float64(t.Values), t.Waits)) {
+			return
+		}
+	}
+	for _, g := range r.Groups {
+		if !yield(report.Subject{Group: g.Group, Server: r.Server}, load(float64(g.Rate), 0, g.Waits)) {
+			return
+		}
+	}
+	yield(report.Subject{Server: r.Server}, r.total)
+}
+
+// samplesOf returns the fleet's samples, or one sample for each report that has figures for a subject. Wall is the store's time at now.
+func (past stats) samplesOf(s report.Subject, now clock.Instant, wall time.Time) (samples []report.Sample) {
+	if s == (report.Subject{}) {
+		return past.samples
+	}
+	for _, r := range past.reports.list {
+		for part, load := range r.parts {
+			if own(part) == own(s) {
+				samples = append(samples, report.Sample{Time: wall.Add(r.arrived.Sub(now)), Load: load})
 			}
 		}
 	}
 	return samples
 }
 
-// usage averages the reports for the subject and each of its parts. A tenant that is missing from some of its primary's
+// usage averages the reports for a subject and each of its parts. A tenant that is missing from some of its primary's
 // reports, after the first that lists it, counts as idle in those.
-func (s Subject) usage(reports []report) (tenants, groups, servers []Usage) {
+func usage(s report.Subject, reports []loadReport) report.Top {
 	type sum struct {
-		Usage
+		report.Usage
 		reports int // The reports that the sum spans.
 		last    int // How many reports the server had sent when it last listed the part.
 	}
-	sums, sent := map[Subject]sum{}, map[ids.Address]int{}
+	sums, sent := map[report.Subject]sum{}, map[ids.Address]int{}
 	for _, r := range reports {
 		sent[r.Server]++
-		for part := range r.parts {
-			if !s.includes(part.Subject) {
+		for part, load := range r.parts {
+			if !includes(s, part) {
 				continue
 			}
-			total := sums[part.own()]
+			total := sums[own(part)]
 			if total.Server != r.Server {
 				total.last = sent[r.Server] - 1
 			}
-			total.Subject, total.Rate, total.Values = part.Subject, total.Rate+part.Rate, total.Values+part.Values
-			total.Refused, total.LongestParked = total.Refused+part.Refused, max(total.LongestParked, part.LongestParked)
-			total.reports, total.last = total.reports+sent[r.Server]-total.last, sent[r.Server]
-			sums[part.own()] = total
+			total.Add(load)
+			total.Subject, total.reports, total.last = part, total.reports+sent[r.Server]-total.last, sent[r.Server]
+			sums[own(part)] = total
 		}
 	}
+	var all []report.Usage
 	for _, total := range sums {
 		spanned := float64(total.reports + sent[total.Server] - total.last)
-		total.Rate, total.Values = total.Rate/spanned, total.Values/spanned
-		switch {
-		case total.Tenant != 0:
-			tenants = append(tenants, total.Usage)
-		case total.Group != 0:
-			groups = append(groups, total.Usage)
-		default:
-			servers = append(servers, total.Usage)
-		}
+		total.Rate, total.Values = tenths(total.Rate/spanned), tenths(total.Values/spanned)
+		all = append(all, total.Usage)
 	}
-	for _, list := range [][]Usage{tenants, groups, servers} {
-		slices.SortFunc(list, busiestFirst)
-	}
-	return tenants, groups, servers
-}
-
-func busiestFirst(a, b Usage) int {
-	return cmp.Or(cmp.Compare(b.Rate, a.Rate), cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Group, b.Group), cmp.Compare(a.Server, b.Server))
+	return report.Rank(all)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 func TestUsageAveragesRecentReportsAndFollowsAGroupThatMoves(t *testing.T) {
@@ -23,30 +24,31 @@ func TestUsageAveragesRecentReportsAndFollowsAGroupThatMoves(t *testing.T) {
 	second(msg.Load{Server: "s:1", Groups: group(300)})
 	second(msg.Load{Server: "s:1", Groups: group(400)})
 
-	a := m.Activity(now, Subject{Group: 1})()
-	if want := (Usage{Subject: Subject{Group: 1, Server: "s:1"}, Rate: 250}); len(a.Groups) != 1 || a.Groups[0] != want || len(a.Samples) != 5 {
+	run := func(event func(clock.Instant)) { event(now) }
+	a := m.Activity(run, report.Subject{Group: 1})
+	if want := (report.Usage{Subject: report.Subject{Group: 1, Server: "s:1"}, Load: report.Load{Rate: 250}}); len(a.Groups) != 1 || a.Groups[0] != want || len(a.Samples) != 5 {
 		t.Errorf("the group's usage is %+v, with %d samples; want %+v, with 5", a.Groups, len(a.Samples), want)
 	}
-	if len(a.Tenants) != 1 || a.Tenants[0].Rate != 30 || a.Tenants[0].LongestParked != 5*time.Millisecond {
+	if len(a.Tenants) != 1 || a.Tenants[0].Rate != 30 || a.Tenants[0].LongestWaitMS != 5 {
 		t.Errorf("the tenants' usage is %+v; want one second's burst spread over three", a.Tenants)
 	}
 	if sent := m.Outbox.Messages[len(m.Outbox.Messages)-1]; sent.To != m.catalog.Groups[1].Primary || len(sent.Message.Watch) != 20 {
 		t.Errorf("the member sent %+v to %s; want the primary asked to watch the group's tenants", sent.Message, sent.To)
 	}
-	if servers := m.Activity(now, Subject{})().Servers; len(servers) != 2 || servers[0].Server != "s:1" || servers[0].Rate != 300 {
+	if servers := m.Activity(run, report.Subject{}).Servers; len(servers) != 2 || servers[0].Server != "s:1" || servers[0].Rate != 300 {
 		t.Errorf("the servers' usage is %+v; want s:1 first", servers)
 	}
 }
 
 func TestLoadReportsTakeBoundedMemory(t *testing.T) {
-	var kept reports
+	var kept loadReports
 	for second := range clock.Instant(1000) {
-		kept.add(report{arrived: 1 + second*clock.Instant(time.Second), Load: &msg.Load{}})
+		kept.add(loadReport{arrived: 1 + second*clock.Instant(time.Second)})
 	}
 	if len(kept.list) != maxSamples {
 		t.Errorf("%d small reports are kept; want %d", len(kept.list), maxSamples)
 	}
-	huge := report{arrived: kept.list[maxSamples-1].arrived, Load: &msg.Load{Groups: make([]msg.GroupLoad, 100_000)}}
+	huge := loadReport{arrived: kept.list[maxSamples-1].arrived, Load: msg.Load{Groups: make([]msg.GroupLoad, 100_000)}}
 	for range 10 {
 		kept.add(huge)
 	}

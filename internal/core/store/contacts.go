@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
-	"github.com/ledgerline/tso/internal/core/msg"
 )
 
 const (
@@ -60,12 +59,9 @@ type contact struct {
 	told clock.Instant // When this process last told the server where the members are.
 
 	// See stats.go.
-	rate      uint64          // Requests a second, in the server's latest load report.
-	reported  clock.Instant   // When that report arrived.
-	throttled []msg.Throttled // The tenants that the report says were refused.
-	lastReady clock.Instant   // When the server was last known to be ready. Zero until its revocation begins.
-	groupsLed int             // How many groups it was primary of when its revocation began.
-	failure   string          // Why the revocation began.
+	load      loadReport    // The server's latest.
+	lastReady clock.Instant // When the server was last known to be ready. Zero until its revocation begins.
+	failure   string        // Why the revocation began.
 }
 
 func (m *Member) getOrCreateContact(address ids.Address, incarnation ids.Incarnation) *contact {

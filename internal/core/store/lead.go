@@ -101,7 +101,7 @@ func (m *Member) revoke() {
 	}
 	released := m.agreed(catalog.Revoking, func(p *peer) []ids.Incarnation { return p.heartbeat.Released })
 	if released != nil {
-		released.Reasons = m.failoverReasons(released.Incarnations)
+		released.Failures = m.failures(released.Incarnations)
 		m.proposeOnce(&m.role.duties.revoked, &catalog.Command{Revoked: released})
 	}
 }

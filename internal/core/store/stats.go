@@ -2,9 +2,7 @@ package store
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -12,48 +10,25 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 const (
 	sampleInterval = time.Second
 	maxSamples     = 300
-	maxFailovers   = 64
 
 	// loadReportTTL is how long a server's load report counts, so that it stands in for a next one that is a little
 	// late.
 	loadReportTTL = 1500 * time.Millisecond
-	// maxTimedChangeAge is the age beyond which a follower does not time a failover from a change. The follower is
-	// then catching up on old entries, and its clock says nothing of how long they took.
-	maxTimedChangeAge = stamp.Second
 )
 
-// stats is the recent load and failovers as this member saw them, kept for operators. It is not replicated, and no
-// decision rests on it.
+// stats is the recent load as this member saw it, kept for operators. It is not replicated, and no decision rests on it.
 type stats struct {
-	samples []Sample    // Oldest first.
-	recent  msg.Traffic // Since the last sample.
+	samples []report.Sample // Of the whole fleet, oldest first.
+	recent  report.Load     // The waits and refusals since the last sample.
 	sampled clock.Instant
 
-	reports reports // See activity.go.
-
-	failovers     []Failover // Completed failovers, oldest first.
-	failoverCount uint64
-}
-
-// Sample is about a second of the whole fleet's work.
-type Sample struct {
-	Time stamp.Timestamp
-	Rate uint64 // Requests served a second.
-	msg.Traffic
-}
-
-// Failover records the revocation of one server that did not leave of its own accord.
-type Failover struct {
-	Server ids.Address
-	Groups int             // How many groups the server was primary of.
-	Vacant int             // How many of those groups had no live standby.
-	Began  stamp.Timestamp // When the server was last known to be ready.
-	Took   time.Duration   // From Began until the standbys were promoted.
+	reports loadReports // See activity.go.
 }
 
 // handleLoad takes in a server's load report. Reports never enter the log, because a lost one is replaced in a second.
@@ -65,24 +40,26 @@ func (m *Member) handleLoad(load *msg.Load) {
 	if planner := m.role.duties.balancer.planner; planner != nil {
 		planner.Report(m.catalog, load)
 	}
-	c, recent := m.getOrCreateContact(s.Address, s.Incarnation), &m.stats.recent
-	c.rate, c.reported = 0, m.now
-	c.throttled = load.Throttled[:min(len(load.Throttled), msg.MaxThrottled)]
+	latest := loadReport{arrived: m.now, Load: *load, total: trafficLoad(load.Traffic)}
+	latest.Throttled = load.Throttled[:min(len(load.Throttled), msg.MaxThrottled)]
+	m.stats.recent.Add(latest.total)
 	for _, g := range load.Groups {
-		c.rate += uint64(g.Rate)
+		latest.total.Rate += float64(g.Rate)
 	}
-	m.stats.reports.add(report{arrived: m.now, Load: load})
-	recent.Refused += load.Traffic.Refused
-	recent.LongestParked = max(recent.LongestParked, load.Traffic.LongestParked)
+	m.getOrCreateContact(s.Address, s.Incarnation).load = latest
+	m.stats.reports.add(latest)
+}
+
+// currentLoad returns a server's latest load report, or an empty one if that is old.
+func (c *contact) currentLoad(now clock.Instant) loadReport {
+	if c.load.arrived.Within(loadReportTTL, now) {
+		return c.load
+	}
+	return loadReport{}
 }
 
 // currentRate returns the requests a second that a server has reported serving, or zero if its report is old.
-func (c *contact) currentRate(now clock.Instant) uint64 {
-	if c.reported.Within(loadReportTTL, now) {
-		return c.rate
-	}
-	return 0
-}
+func (c *contact) currentRate(now clock.Instant) uint64 { return uint64(c.currentLoad(now).total.Rate) }
 
 // sample adds a Sample to the stats, once every sampleInterval.
 func (m *Member) sample() {
@@ -90,22 +67,19 @@ func (m *Member) sample() {
 	if !past.sampled.TryReset(sampleInterval, m.now) {
 		return
 	}
-	sample := Sample{Time: m.bestTime(), Traffic: past.recent}
+	sample := report.Sample{Time: m.bestTime().Time().UTC(), Load: past.recent}
 	for _, c := range m.contacts.all {
-		sample.Rate += c.currentRate(m.now)
+		sample.Rate += c.currentLoad(m.now).total.Rate
 	}
-	past.samples, past.recent = appendBounded(past.samples, sample, maxSamples), msg.Traffic{}
+	past.samples, past.recent = append(past.samples[max(len(past.samples)+1-maxSamples, 0):], sample), report.Load{}
 	if planner := m.role.duties.balancer.planner; planner != nil && !m.Leading() {
 		planner.Refresh(m.catalog) // A follower never plans, so its planner would otherwise keep merged groups for ever.
 	}
 }
 
-// recordServerChanges times the failovers that a delta begins or ends. The leader also logs each server's new state.
+// recordServerChanges times the failovers that a delta begins. The leader also logs each server's new state.
 func (m *Member) recordServerChanges(d *catalog.Delta) {
 	if len(d.Servers) == 0 || !m.serving() {
-		return
-	}
-	if !m.Leading() && m.bestTime().Past(d.Time) > maxTimedChangeAge {
 		return
 	}
 	for _, s := range d.Servers {
@@ -116,7 +90,7 @@ func (m *Member) recordServerChanges(d *catalog.Delta) {
 		case s.State == catalog.Revoking && c.lastReady == 0:
 			m.beginFailover(c, m.leaseOf(c, &s), m.catalog.Leads(s.Address))
 		case s.State == catalog.Revoked && c.lastReady != 0:
-			m.endFailover(c, d)
+			m.leaderLog().Warn("failover done: standbys have taken over", "server", s.Address, "took", m.now.Sub(c.lastReady))
 		case s.State == catalog.Revoked:
 			m.leaderLog().Info("server is gone: it left, or the store restarted", "server", s.Address)
 		}
@@ -149,7 +123,7 @@ func (m *Member) logOffsets(d *catalog.Delta) {
 
 func (m *Member) beginFailover(c *contact, lease time.Duration, groups int) {
 	why := "it is silent"
-	c.lastReady, c.groupsLed = c.heard, groups
+	c.lastReady = c.heard
 	if c.worseSince != 0 && c.lastBad.Within(lease, m.now) {
 		why, c.lastReady = "it serves far worse than the others: check its link", min(c.lastReady, c.worseSince)
 	} else {
@@ -161,29 +135,15 @@ func (m *Member) beginFailover(c *contact, lease time.Duration, groups int) {
 	m.leaderLog().Warn("failover begins: waiting out the server's lease", "server", c.address, "why", why, "for", m.now.Sub(c.lastReady), "groups", groups)
 }
 
-// failoverReasons says, for the catalog's history, why each of some servers is being revoked.
-func (m *Member) failoverReasons(incarnations []ids.Incarnation) map[ids.Incarnation]string {
-	reasons := map[ids.Incarnation]string{}
+// failures says, for the catalog's history, why each of some servers is being revoked and how long that has taken.
+func (m *Member) failures(incarnations []ids.Incarnation) map[ids.Incarnation]catalog.Failure {
+	failures := map[ids.Incarnation]catalog.Failure{}
 	for _, incarnation := range incarnations {
 		if c := m.contacts.byIncarnation[incarnation]; c != nil && c.failure != "" {
-			reasons[incarnation] = fmt.Sprintf("%s; revoked after %v", c.failure, m.now.Sub(c.lastReady).Round(time.Millisecond))
+			failures[incarnation] = catalog.Failure{Reason: c.failure, Took: m.now.Sub(c.lastReady)}
 		}
 	}
-	return reasons
-}
-
-func (m *Member) endFailover(c *contact, d *catalog.Delta) {
-	took := m.now.Sub(c.lastReady)
-	f := Failover{Server: c.address, Groups: c.groupsLed, Began: m.bestTime().Past(stamp.Span(took)), Took: took}
-	for _, g := range d.Groups {
-		if g.Primary == "" && g.Members[0] == c.address {
-			f.Vacant++
-		}
-	}
-	past := &m.stats
-	past.failovers = appendBounded(past.failovers, f, maxFailovers)
-	past.failoverCount++
-	m.leaderLog().Warn("failover done: standbys have taken over", "server", f.Server, "groups", f.Groups, "left_without_primary", f.Vacant, "took", took)
+	return failures
 }
 
 var discardLog = slog.New(slog.DiscardHandler)
@@ -198,7 +158,3 @@ func (m *Member) leaderLog() *slog.Logger {
 
 // bestTime returns the store's time or, if no majority is heard, this member's own wall clock.
 func (m *Member) bestTime() stamp.Timestamp { return cmp.Or(m.time(), m.self.heartbeat.Wall) }
-
-func appendBounded[T any](list []T, item T, limit int) []T {
-	return append(slices.Delete(list, 0, max(len(list)+1-limit, 0)), item)
-}

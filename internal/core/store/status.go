@@ -11,70 +11,10 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
-	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/core/wire"
 )
-
-// Status is the cluster as one member sees it. It shares no memory that the member will change.
-type Status struct {
-	Cluster  ids.ClusterID
-	Self     ids.Address
-	Leader   ids.Address // Empty while there is none.
-	Members  []MemberStatus
-	Revision ids.Revision
-	Version  version.Cluster
-	Lease    time.Duration // The longest that a live server has last asked for, or the cap if none is live.
-
-	MemberChange string // What an operator's change of members is waiting for, if one is.
-
-	Witnesses []Witness
-
-	Time        stamp.Timestamp // The store's time or, if no majority is heard, this member's wall clock.
-	ClockOffset time.Duration   // How far this member's wall clock is ahead of Time.
-	SaveTime    time.Duration   // How long this member's last write took, or the one under way if that is longer.
-
-	Servers        []ServerStatus
-	Groups         []GroupStatus
-	Transfers      []catalog.Transfer
-	Offsets        []catalog.Offset
-	LeastOffset    stamp.Timestamp
-	Limits         map[ids.TenantID]catalog.Rates
-	Throttled      []msg.Throttled // The tenants that were refused in about the last second, for taking too much.
-	BalancerPaused bool
-
-	Samples       []Sample
-	Failovers     []Failover
-	FailoverCount uint64
-}
-
-// MemberStatus is one member of the store.
-type MemberStatus struct {
-	Address   ids.Address
-	Reachable bool
-	Voter     bool          // Reachable, proven, and counted toward majorities.
-	Build     version.Build // As last heard, or zero if the member has not been heard.
-
-	Joining, Leaving bool
-}
-
-// ServerStatus is one timestamp server.
-type ServerStatus struct {
-	catalog.Server
-	Alive     bool          // Live, and heard from lately.
-	Ready     bool          // Alive, says that it can serve, and keeps up with the catalog.
-	Length    time.Duration // Of the lease that the server last asked for, or that --lease has fixed.
-	Silence   time.Duration // The time since the server's last renewal.
-	Primaries int           // How many groups the server is primary of.
-	Rate      float64       // Requests a second, over those groups.
-}
-
-// GroupStatus is one group.
-type GroupStatus struct {
-	catalog.Group
-	Tenants []ids.TenantID
-	Rate    float64 // Requests a second.
-}
 
 // NotLeaderError refuses an operation at a member that cannot propose it now. The operation may or may not have begun,
 // and is safe to repeat.
@@ -137,85 +77,118 @@ func (m *Member) joinWait() string {
 	return "it is waiting for the others to elect a leader, or for enough disks to restart the store from"
 }
 
-// Status describes the cluster. Unlike other methods it is called outside any event, and passes its reads of the member
-// to run, which must execute each as an event. The reads are short and only copy, so other events wait little.
-func (m *Member) Status(run func(event func(now clock.Instant))) (status Status) {
+// Status describes the cluster, and shares no memory that the member will change. Unlike other methods it is called
+// outside any event, and passes its reads of the member to run, which must execute each as an event. The reads are short
+// and only copy, so other events wait little.
+func (m *Member) Status(run func(event func(now clock.Instant))) (status report.Status) {
 	copied := m.copyGroups(run)
 	run(func(now clock.Instant) {
+		m.now = now
 		m.refreshCopy(copied)
-		status = m.statusWithoutGroups(now)
+		status = m.statusWithoutGroups()
 	})
 	status.Groups = slices.Collect(maps.Values(copied.groups))
-	return status.sortAndSum()
-}
-
-func (m *Member) statusWithoutGroups(now clock.Instant) Status {
-	m.now = now
-	c, past := m.catalog, &m.stats
-	status := Status{
-		Cluster: c.Cluster, Self: m.self.address, Revision: c.Applied.Revision, BalancerPaused: c.BalancerPaused,
-		Time: m.bestTime(), ClockOffset: m.self.heartbeat.Wall.Time().Add(now.Sub(m.ticked)).Sub(m.bestTime().Time()), SaveTime: m.log.syncTime(now),
-		Samples: slices.Clone(past.samples), Failovers: slices.Clone(past.failovers), FailoverCount: past.failoverCount,
-		Offsets: slices.Collect(maps.Values(c.Offsets)), LeastOffset: c.LeastOffset, Version: c.Version,
-		Limits: maps.Clone(c.Limits),
-	}
-	for _, server := range m.contacts.all {
-		if server.reported.Within(loadReportTTL, now) {
-			status.Throttled = append(status.Throttled, server.throttled...)
-		}
-	}
-	if m.role.leader != nil && m.serving() {
-		status.Leader = m.role.leader.address
-	}
-	for _, address := range m.latest.Followers() {
-		p := m.peerAt(address)
-		status.Members = append(status.Members, MemberStatus{
-			Address: address, Reachable: m.reachable(p), Voter: m.voter(p) && m.latest.Has(address),
-			Joining: address == m.latest.Joining, Leaving: address == m.latest.Leaving, Build: p.heartbeat.Build,
-		})
-	}
-	status.MemberChange, status.Witnesses = m.memberChangeWait(), m.Witnesses()
-	for _, s := range c.Servers {
-		if !s.LongGone(status.Time) {
-			status.Servers = append(status.Servers, m.serverStatus(s))
-		}
-	}
-	for _, s := range status.Servers {
-		if s.State == catalog.Live {
-			status.Lease = max(status.Lease, s.Length)
-		}
-	}
-	status.Lease = cmp.Or(status.Lease, m.config.leaseCap())
-	for _, t := range c.Transfers {
-		status.Transfers = append(status.Transfers, *t)
-	}
+	status.Diagnose()
 	return status
 }
 
-func (s Status) sortAndSum() Status {
-	slices.SortFunc(s.Groups, func(a, b GroupStatus) int { return cmp.Compare(a.ID, b.ID) })
-	slices.SortFunc(s.Servers, func(a, b ServerStatus) int { return cmp.Compare(a.Address, b.Address) })
-	slices.SortFunc(s.Offsets, func(a, b catalog.Offset) int { return cmp.Compare(a.Tenant, b.Tenant) })
-	primaries, rates := map[ids.Address]int{}, map[ids.Address]float64{}
-	for _, g := range s.Groups {
-		primaries[g.Primary]++
-		rates[g.Primary] += g.Rate
+func (m *Member) statusWithoutGroups() report.Status {
+	c, now := m.catalog, m.bestTime()
+	status := report.Status{
+		Store: m.storeStatus(), BalancerPaused: c.BalancerPaused, LeastOffsetMS: uint64(c.LeastOffset / stamp.Millisecond),
+		Transfers: DescribeTransfers(c.Transfers, now), FailoverCount: c.History.Failovers,
 	}
-	for i, server := range s.Servers {
-		s.Servers[i].Primaries, s.Servers[i].Rate = primaries[server.Address], rates[server.Address]
+	for _, o := range c.Offsets {
+		offset := uint64(max(o.InUse, c.LeastOffset) / stamp.Millisecond)
+		status.Offsets = append(status.Offsets, report.Offset{Tenant: o.Tenant, OffsetMS: offset, Advancing: o.Announced != 0, Suspended: o.Suspended})
 	}
-	return s
+	for tenant, rates := range c.Limits {
+		status.Limits = append(status.Limits, report.Limit{Tenant: tenant, Requests: rates.Requests, Values: rates.Values})
+	}
+	for _, server := range m.contacts.all {
+		for _, t := range server.currentLoad(m.now).Throttled {
+			status.Throttled = append(status.Throttled, report.Throttled{Tenant: t.Tenant, ByLimit: t.Reason == wire.OverLimit})
+		}
+	}
+	for _, e := range slices.Backward(c.History.ByKind[catalog.FailoverEvent]) {
+		if f := e.Failover; f != nil {
+			status.Failovers = append(status.Failovers, report.Failover{
+				Server: f.Server, Groups: f.Groups, Vacant: f.Vacant, Began: e.Time.Past(stamp.Span(f.Took)).Time().UTC(), TookMS: f.Took.Milliseconds(),
+			})
+		}
+	}
+	for _, s := range c.Servers {
+		server := m.serverStatus(s)
+		if !s.LongGone(now) {
+			status.Servers = append(status.Servers, server)
+		}
+		if s.State == catalog.Live {
+			status.Store.LeaseMS = max(status.Store.LeaseMS, server.LeaseMS)
+		}
+	}
+	status.Store.LeaseMS = cmp.Or(status.Store.LeaseMS, m.config.leaseCap().Milliseconds())
+	return status
 }
 
-func (m *Member) serverStatus(s *catalog.Server) ServerStatus {
-	c := m.contacts.byIncarnation[s.Incarnation]
-	if c == nil {
-		return ServerStatus{Server: *s, Length: s.Lease, Silence: m.bestTime().Time().Sub(s.Since.Time())}
+func (m *Member) storeStatus() report.Store {
+	c, now := m.catalog, m.bestTime().Time().UTC()
+	store := report.Store{
+		Cluster: fmt.Sprintf("%016x", c.Cluster), Reporter: m.self.address, Revision: c.Applied.Revision, ClusterVersion: c.Version,
+		Time: now, ClockOffset: m.self.heartbeat.Wall.Time().Add(m.now.Sub(m.ticked)).Sub(now), SaveTime: m.log.syncTime(m.now),
+		MemberChange: m.memberChangeWait(), Witnesses: map[ids.Address]string{},
 	}
-	alive := s.State == catalog.Live && c.heard.Within(s.Lease, m.now)
-	length := s.Lease
-	if s.Adaptive {
-		length = m.leaseOf(c, s)
+	if m.role.leader != nil && m.serving() {
+		store.Leader = m.role.leader.address
 	}
-	return ServerStatus{Server: *s, Alive: alive, Ready: alive && c.ready, Length: length, Silence: m.now.Sub(c.heard)}
+	for _, w := range m.Witnesses() {
+		store.Witnesses[w.Address] = w.Remembers
+	}
+	for _, address := range m.latest.Followers() {
+		p := m.peerAt(address)
+		member := report.Member{Address: address, Reachable: m.reachable(p), Voter: m.voter(p) && m.latest.Has(address), Build: report.BuildOf(p.heartbeat.Build)}
+		switch {
+		case address == m.latest.Joining:
+			member.State = "joining"
+		case address == m.latest.Leaving:
+			member.State = "leaving"
+		case !member.Reachable:
+			member.State = "unreachable"
+		case !member.Voter:
+			member.State = "unproven"
+		case address == store.Leader:
+			member.State = "leader"
+		default:
+			member.State = "voter"
+		}
+		store.Members = append(store.Members, member)
+	}
+	return store
+}
+
+func (m *Member) serverStatus(s *catalog.Server) report.Server {
+	server := report.Server{Address: s.Address, Zone: s.Zone, Draining: s.Draining, Build: report.BuildOf(s.Build)}
+	length, silence := s.Lease, m.bestTime().Time().Sub(s.Since.Time())
+	if c := m.contacts.byIncarnation[s.Incarnation]; c != nil {
+		server.Alive = s.State == catalog.Live && c.heard.Within(s.Lease, m.now)
+		server.Ready, silence = server.Alive && c.ready, m.now.Sub(c.heard)
+		if s.Adaptive {
+			length = m.leaseOf(c, s)
+		}
+	}
+	server.LeaseMS, server.SilenceMS = length.Milliseconds(), silence.Milliseconds()
+	return server
+}
+
+// DescribeTransfers describes transfers that are under way at a time or, if the time is zero, only planned.
+func DescribeTransfers(transfers []*catalog.Transfer, now stamp.Timestamp) []report.Transfer {
+	return report.List(transfers, func(t *catalog.Transfer) report.Transfer {
+		state := "queued"
+		if t.Sealed != 0 {
+			state = "sealed"
+		}
+		return report.Transfer{
+			Kind: string(t.Kind), Source: t.Source, Target: t.Target, State: state, Tenants: report.OrEmpty(t.Tenants),
+			Server: t.Server, Members: t.Members, AgeMS: int64(now.Past(t.Queued) / stamp.Millisecond),
+		}
+	})
 }

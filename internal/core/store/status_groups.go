@@ -2,10 +2,12 @@ package store
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 // groupsPerEvent is how many groups Status copies in one event, which then takes about a millisecond. Copying the most
@@ -15,7 +17,7 @@ const groupsPerEvent = 2048
 // groupCopy is a copy of the catalog's groups that is made in many events, between which the catalog may change.
 type groupCopy struct {
 	began  ids.Position // The view's position when the copy began.
-	groups map[ids.GroupID]GroupStatus
+	groups map[ids.GroupID]report.Group
 }
 
 // copyGroups copies each group as it is at some moment during the call. See Status for run.
@@ -23,7 +25,7 @@ func (m *Member) copyGroups(run func(event func(clock.Instant))) groupCopy {
 	var copied groupCopy
 	var all []ids.GroupID
 	run(func(clock.Instant) { copied.began, all = m.catalog.Changed, m.groupIDs() })
-	copied.groups = make(map[ids.GroupID]GroupStatus, len(all))
+	copied.groups = make(map[ids.GroupID]report.Group, len(all))
 	for some := range slices.Chunk(all, groupsPerEvent) {
 		run(func(clock.Instant) { m.copyInto(copied, some) })
 	}
@@ -52,7 +54,10 @@ func (m *Member) groupIDs() []ids.GroupID {
 func (m *Member) copyInto(copied groupCopy, groups []ids.GroupID) {
 	for _, id := range groups {
 		if g := m.catalog.Groups[id]; g != nil {
-			copied.groups[id] = GroupStatus{Group: *g, Tenants: m.catalog.Tenants(id), Rate: m.rate(id)}
+			copied.groups[id] = report.Group{
+				ID: id, Primary: g.Primary, Members: g.Members, Ceiling: g.Ceiling, Epoch: g.Epoch, Pinned: g.Pinned,
+				Tenants: m.catalog.Tenants(id), Rate: uint64(math.Round(m.rate(id))),
+			}
 		} else {
 			delete(copied.groups, id)
 		}

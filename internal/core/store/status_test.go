@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/placement"
 	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 // fullSized returns a member that knows of 60 servers, 2,000 groups and 40,000 tenants.
@@ -58,11 +59,12 @@ func TestAFollowerKeepsTheLastMinutesOfLoadAndForgetsASilentServer(t *testing.T)
 	second("s:0")
 	second("s:0")
 
-	status := m.Status(func(event func(clock.Instant)) { event(now) })
-	if len(status.Samples) != maxSamples {
-		t.Fatalf("%d samples are kept; want %d", len(status.Samples), maxSamples)
+	run := func(event func(clock.Instant)) { event(now) }
+	status, samples := m.Status(run), m.Activity(run, report.Subject{}).Samples
+	if len(samples) != maxSamples {
+		t.Fatalf("%d samples are kept; want %d", len(samples), maxSamples)
 	}
-	if first, last := status.Samples[0], status.Samples[maxSamples-1]; first.Rate != 200 || first.Refused != 2 || last.Rate != 100 || last.Refused != 1 {
+	if first, last := samples[0], samples[maxSamples-1]; first.Rate != 200 || first.Refused != 2 || last.Rate != 100 || last.Refused != 1 {
 		t.Errorf("the samples run from %+v to %+v; want two servers' load, and then one's", first, last)
 	}
 	if rate := status.Groups[0].Rate; rate != 100 {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -153,14 +154,13 @@ func (t *trial) atOnce(ctx context.Context, requests ...*tsov1.ChangeRequest) er
 // pushAhead advances tenants to their groups' ceilings, and so seconds ahead of the other groups. Otherwise a transfer
 // that lost a ceiling would go unnoticed. The lead lasts, because a trial's cluster starts an hour ahead of every clock.
 func (t *trial) pushAhead(ctx context.Context, tenants ...uint64) error {
-	status, err := t.operator.Status(ctx, &tsov1.StatusRequest{})
+	status, err := admin.Client{Members: t.cluster.Store(), Credentials: t.cluster.Credentials()}.Status(ctx)
 	if err != nil {
 		return err
 	}
-	report := admin.NewReport(status)
 	var requests []*tsov1.ChangeRequest
 	for _, tenant := range tenants {
-		advance := &tsov1.AdvanceTenant{Tenant: tenant, To: report.CeilingOf(tenant)}
+		advance := &tsov1.AdvanceTenant{Tenant: tenant, To: uint64(status.CeilingOf(ids.TenantID(tenant)))}
 		requests = append(requests, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AdvanceTenant{AdvanceTenant: advance}})
 	}
 	return t.atOnce(ctx, requests...)

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -47,29 +49,29 @@ func (o *operator) work(ctx context.Context, stop <-chan struct{}) {
 	}
 }
 
-func (o *operator) transfer(ctx context.Context, status *tsov1.StatusResponse) {
+func (o *operator) transfer(ctx context.Context, status report.Status) {
 	source, target := pick(o.random, status.Groups), pick(o.random, status.Groups)
 	if source.Ceiling < target.Ceiling {
 		source, target = target, source
 	}
-	some := shuffled(o.random, source.Tenants)[:(len(source.Tenants)+1)/2]
+	some := shuffled(o.random, convert.IDs[uint64](source.Tenants))[:(len(source.Tenants)+1)/2]
 	server := pick(o.random, o.cluster.Servers()).Address
 	switch n := o.random.IntN(10); {
 	case n < 3 && len(some) > 0:
 		o.pushAhead(ctx, status, source)
 		o.try(ctx, "move", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_MoveTenants{
-			MoveTenants: &tsov1.MoveTenants{Tenants: some, To: target.Id}}})
+			MoveTenants: &tsov1.MoveTenants{Tenants: some, To: uint64(target.ID)}}})
 	case n < 6 && len(status.Groups) <= o.Groups && len(some) > 0:
 		o.pushAhead(ctx, status, source)
 		o.try(ctx, "split", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_SplitGroup{
-			SplitGroup: &tsov1.SplitGroup{Group: source.Id, Tenants: some}}})
-	case n < 6 && len(status.Groups) >= o.Groups && source != target:
+			SplitGroup: &tsov1.SplitGroup{Group: uint64(source.ID), Tenants: some}}})
+	case n < 6 && len(status.Groups) >= o.Groups && source.ID != target.ID:
 		o.pushAhead(ctx, status, source)
 		o.try(ctx, "merge", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_MergeGroups{
-			MergeGroups: &tsov1.MergeGroups{Sources: []uint64{source.Id}, Into: target.Id}}})
+			MergeGroups: &tsov1.MergeGroups{Sources: []uint64{uint64(source.ID)}, Into: uint64(target.ID)}}})
 	case n < 8:
 		o.try(ctx, "handover", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_HandOverGroups{
-			HandOverGroups: &tsov1.HandOverGroups{Groups: []uint64{source.Id, target.Id}, To: server}}})
+			HandOverGroups: &tsov1.HandOverGroups{Groups: []uint64{uint64(source.ID), uint64(target.ID)}, To: server}}})
 	case n < 9:
 		o.try(ctx, "drain", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_DrainServer{
 			DrainServer: &tsov1.DrainServer{Address: server}}})
@@ -83,12 +85,12 @@ func (o *operator) transfer(ctx context.Context, status *tsov1.StatusResponse) {
 // pushAhead advances one of a group's tenants twice. The first advance, to the ceiling, takes the whole group
 // seconds ahead of real time, so that a lost floor would show. The second goes an hour further, so that a lost
 // offset would show. In the first quarter of a run pushAhead does nothing.
-func (o *operator) pushAhead(ctx context.Context, status *tsov1.StatusResponse, g *tsov1.Group) {
+func (o *operator) pushAhead(ctx context.Context, status report.Status, g report.Group) {
 	if len(g.Tenants) == 0 || bench.Now()-o.began < o.Duration/4 {
 		return
 	}
-	tenant := pick(o.random, g.Tenants)
-	ceiling := admin.NewReport(status).CeilingOf(tenant)
+	tenant := uint64(pick(o.random, g.Tenants))
+	ceiling := uint64(status.CeilingOf(ids.TenantID(tenant)))
 	for _, to := range []uint64{ceiling, ceiling + uint64(push) + o.random.Uint64N(uint64(stamp.Second))} {
 		if o.try(ctx, "advance", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AdvanceTenant{
 			AdvanceTenant: &tsov1.AdvanceTenant{Tenant: tenant, To: to}}}) {
@@ -97,8 +99,8 @@ func (o *operator) pushAhead(ctx context.Context, status *tsov1.StatusResponse, 
 	}
 }
 
-func (o *operator) deleteAndCreate(ctx context.Context, status *tsov1.StatusResponse) {
-	if i := slices.IndexFunc(status.Groups, func(g *tsov1.Group) bool { return slices.Contains(g.Tenants, o.recreated) }); i >= 0 {
+func (o *operator) deleteAndCreate(ctx context.Context, status report.Status) {
+	if i := slices.IndexFunc(status.Groups, func(g report.Group) bool { return slices.Contains(g.Tenants, ids.TenantID(o.recreated)) }); i >= 0 {
 		o.pushAhead(ctx, status, status.Groups[i])
 	}
 	tenants, start := []uint64{o.recreated}, bench.Now()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"testing"
@@ -13,7 +14,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/ledgerline/tso/internal/api"
-	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/apitest"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
@@ -22,6 +22,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/lab/distort"
 	grpcstream "github.com/ledgerline/tso/internal/net/stream"
@@ -149,7 +150,9 @@ func look(t *testing.T, member tsov1.AdminClient) {
 	if err := errors.Join(statusErr, activityErr); err != nil {
 		t.Fatal(err)
 	}
-	admin.NewReport(seen)
+	if err := json.Unmarshal([]byte(seen.Json), new(report.Status)); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // leaderAPI is the shell between the gRPC service and a simulated leader. It waits for outcomes only briefly, so that commands overlap.
@@ -204,12 +207,10 @@ func (l leaderAPI) Rebalance(_ context.Context, basis *ids.Position, _ bool) (op
 	return ops, err
 }
 
-func (l leaderAPI) Status() store.Status { return l.Members[0].member().Status(l.Members[0].do) }
+func (l leaderAPI) Status() report.Status { return l.Members[0].member().Status(l.Members[0].do) }
 
-func (l leaderAPI) Activity(of store.Subject) store.Activity {
-	var finish func() store.Activity
-	l.Members[0].do(func(now clock.Instant) { finish = l.Members[0].member().Activity(now, of) })
-	return finish()
+func (l leaderAPI) Activity(of report.Subject) report.Activity {
+	return l.Members[0].member().Activity(l.Members[0].do, of)
 }
 
 func (l leaderAPI) BoundOfDeleted(tenants []ids.TenantID) (stamp.Timestamp, error) {

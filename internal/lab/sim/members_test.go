@@ -124,7 +124,7 @@ func TestChangeWaitsRatherThanLeaveTheStoreWithoutAMajority(t *testing.T) {
 	followers[0].Kill()
 	s.Run(time.Second)
 	s.expect(!s.try(2*time.Second, removeMember(followers[1])), "the last live follower was removed")
-	said := s.Leader().member().Status(s.Leader().do).MemberChange
+	said := s.Leader().member().Status(s.Leader().do).Store.MemberChange
 	s.expect(strings.Contains(said, "without a healthy majority"), "the status says %q", said)
 }
 

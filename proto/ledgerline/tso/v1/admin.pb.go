@@ -21,60 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Witness is a running process that remembers what the store's disks lack. The store does not form, restart, or take
-// Init or Restore while it hears one.
-type Witness struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Remembers     string                 `protobuf:"bytes,2,opt,name=remembers,proto3" json:"remembers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Witness) Reset() {
-	*x = Witness{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Witness) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Witness) ProtoMessage() {}
-
-func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
-func (*Witness) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Witness) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *Witness) GetRemembers() string {
-	if x != nil {
-		return x.Remembers
-	}
-	return ""
-}
-
 type OverruleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means every witness that the member hears now.
@@ -85,7 +31,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[1]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +43,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[1]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +56,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *OverruleRequest) GetAddresses() []string {
@@ -129,7 +75,7 @@ type OverruleResponse struct {
 
 func (x *OverruleResponse) Reset() {
 	*x = OverruleResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +87,7 @@ func (x *OverruleResponse) String() string {
 func (*OverruleResponse) ProtoMessage() {}
 
 func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +100,7 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *OverruleResponse) GetAddresses() []string {
@@ -175,7 +121,7 @@ type NotLeader struct {
 
 func (x *NotLeader) Reset() {
 	*x = NotLeader{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +133,7 @@ func (x *NotLeader) String() string {
 func (*NotLeader) ProtoMessage() {}
 
 func (x *NotLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +146,7 @@ func (x *NotLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotLeader.ProtoReflect.Descriptor instead.
 func (*NotLeader) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NotLeader) GetLeader() string {
@@ -218,7 +164,7 @@ type PositionRequest struct {
 
 func (x *PositionRequest) Reset() {
 	*x = PositionRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +176,7 @@ func (x *PositionRequest) String() string {
 func (*PositionRequest) ProtoMessage() {}
 
 func (x *PositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +189,7 @@ func (x *PositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionRequest.ProtoReflect.Descriptor instead.
 func (*PositionRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 type PositionResponse struct {
@@ -255,7 +201,7 @@ type PositionResponse struct {
 
 func (x *PositionResponse) Reset() {
 	*x = PositionResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +213,7 @@ func (x *PositionResponse) String() string {
 func (*PositionResponse) ProtoMessage() {}
 
 func (x *PositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +226,7 @@ func (x *PositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionResponse.ProtoReflect.Descriptor instead.
 func (*PositionResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PositionResponse) GetPosition() *Position {
@@ -332,7 +278,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +290,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +303,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeRequest) GetDryRun() bool {
@@ -712,8 +658,8 @@ type ChangeResponse struct {
 	// The group that a split made.
 	Group uint64 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// For a dry run, the transfers that the operation needs: none if the operation has already taken effect, or gives
-	// no tenant a new issuer. For a Rebalance, the transfers that were made.
-	Plan []*Transfer `protobuf:"bytes,2,rep,name=plan,proto3" json:"plan,omitempty"`
+	// no tenant a new issuer. For a Rebalance, the transfers that were made. A JSON list, like a status's "transfers".
+	Plan string `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
 	// For a DeleteTenants, a value that no timestamp of those tenants exceeds. It is zero if one of them has been created
 	// again meanwhile.
 	Bound         uint64 `protobuf:"varint,70,opt,name=bound,proto3" json:"bound,omitempty"`
@@ -723,7 +669,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +681,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +694,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeResponse) GetGroup() uint64 {
@@ -758,11 +704,11 @@ func (x *ChangeResponse) GetGroup() uint64 {
 	return 0
 }
 
-func (x *ChangeResponse) GetPlan() []*Transfer {
+func (x *ChangeResponse) GetPlan() string {
 	if x != nil {
 		return x.Plan
 	}
-	return nil
+	return ""
 }
 
 func (x *ChangeResponse) GetBound() uint64 {
@@ -784,7 +730,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +742,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +755,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Init) GetGroups() uint64 {
@@ -842,7 +788,7 @@ type CreateTenants struct {
 
 func (x *CreateTenants) Reset() {
 	*x = CreateTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +800,7 @@ func (x *CreateTenants) String() string {
 func (*CreateTenants) ProtoMessage() {}
 
 func (x *CreateTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +813,7 @@ func (x *CreateTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenants.ProtoReflect.Descriptor instead.
 func (*CreateTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateTenants) GetTenants() []uint64 {
@@ -908,7 +854,7 @@ type DeleteTenants struct {
 
 func (x *DeleteTenants) Reset() {
 	*x = DeleteTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +866,7 @@ func (x *DeleteTenants) String() string {
 func (*DeleteTenants) ProtoMessage() {}
 
 func (x *DeleteTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +879,7 @@ func (x *DeleteTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenants.ProtoReflect.Descriptor instead.
 func (*DeleteTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeleteTenants) GetTenants() []uint64 {
@@ -954,7 +900,7 @@ type MoveTenants struct {
 
 func (x *MoveTenants) Reset() {
 	*x = MoveTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +912,7 @@ func (x *MoveTenants) String() string {
 func (*MoveTenants) ProtoMessage() {}
 
 func (x *MoveTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +925,7 @@ func (x *MoveTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTenants.ProtoReflect.Descriptor instead.
 func (*MoveTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveTenants) GetTenants() []uint64 {
@@ -1010,7 +956,7 @@ type AdvanceTenant struct {
 
 func (x *AdvanceTenant) Reset() {
 	*x = AdvanceTenant{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +968,7 @@ func (x *AdvanceTenant) String() string {
 func (*AdvanceTenant) ProtoMessage() {}
 
 func (x *AdvanceTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +981,7 @@ func (x *AdvanceTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceTenant.ProtoReflect.Descriptor instead.
 func (*AdvanceTenant) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdvanceTenant) GetTenant() uint64 {
@@ -1072,7 +1018,7 @@ type LimitTenants struct {
 
 func (x *LimitTenants) Reset() {
 	*x = LimitTenants{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1030,7 @@ func (x *LimitTenants) String() string {
 func (*LimitTenants) ProtoMessage() {}
 
 func (x *LimitTenants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1043,7 @@ func (x *LimitTenants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitTenants.ProtoReflect.Descriptor instead.
 func (*LimitTenants) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LimitTenants) GetTenants() []uint64 {
@@ -1132,7 +1078,7 @@ type MergeGroups struct {
 
 func (x *MergeGroups) Reset() {
 	*x = MergeGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1090,7 @@ func (x *MergeGroups) String() string {
 func (*MergeGroups) ProtoMessage() {}
 
 func (x *MergeGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1103,7 @@ func (x *MergeGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeGroups.ProtoReflect.Descriptor instead.
 func (*MergeGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MergeGroups) GetSources() []uint64 {
@@ -1185,7 +1131,7 @@ type SplitGroup struct {
 
 func (x *SplitGroup) Reset() {
 	*x = SplitGroup{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1143,7 @@ func (x *SplitGroup) String() string {
 func (*SplitGroup) ProtoMessage() {}
 
 func (x *SplitGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1156,7 @@ func (x *SplitGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitGroup.ProtoReflect.Descriptor instead.
 func (*SplitGroup) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SplitGroup) GetGroup() uint64 {
@@ -1239,7 +1185,7 @@ type HandOverGroups struct {
 
 func (x *HandOverGroups) Reset() {
 	*x = HandOverGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1197,7 @@ func (x *HandOverGroups) String() string {
 func (*HandOverGroups) ProtoMessage() {}
 
 func (x *HandOverGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1210,7 @@ func (x *HandOverGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverGroups.ProtoReflect.Descriptor instead.
 func (*HandOverGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HandOverGroups) GetGroups() []uint64 {
@@ -1292,7 +1238,7 @@ type RevokeCertificate struct {
 
 func (x *RevokeCertificate) Reset() {
 	*x = RevokeCertificate{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1250,7 @@ func (x *RevokeCertificate) String() string {
 func (*RevokeCertificate) ProtoMessage() {}
 
 func (x *RevokeCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1263,7 @@ func (x *RevokeCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificate.ProtoReflect.Descriptor instead.
 func (*RevokeCertificate) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevokeCertificate) GetDer() []byte {
@@ -1337,7 +1283,7 @@ type PinGroups struct {
 
 func (x *PinGroups) Reset() {
 	*x = PinGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1295,7 @@ func (x *PinGroups) String() string {
 func (*PinGroups) ProtoMessage() {}
 
 func (x *PinGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1308,7 @@ func (x *PinGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinGroups.ProtoReflect.Descriptor instead.
 func (*PinGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PinGroups) GetGroups() []uint64 {
@@ -1382,7 +1328,7 @@ type UnpinGroups struct {
 
 func (x *UnpinGroups) Reset() {
 	*x = UnpinGroups{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1340,7 @@ func (x *UnpinGroups) String() string {
 func (*UnpinGroups) ProtoMessage() {}
 
 func (x *UnpinGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1353,7 @@ func (x *UnpinGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinGroups.ProtoReflect.Descriptor instead.
 func (*UnpinGroups) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UnpinGroups) GetGroups() []uint64 {
@@ -1427,7 +1373,7 @@ type DrainServer struct {
 
 func (x *DrainServer) Reset() {
 	*x = DrainServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1385,7 @@ func (x *DrainServer) String() string {
 func (*DrainServer) ProtoMessage() {}
 
 func (x *DrainServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1398,7 @@ func (x *DrainServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainServer.ProtoReflect.Descriptor instead.
 func (*DrainServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainServer) GetAddress() string {
@@ -1472,7 +1418,7 @@ type UndrainServer struct {
 
 func (x *UndrainServer) Reset() {
 	*x = UndrainServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1430,7 @@ func (x *UndrainServer) String() string {
 func (*UndrainServer) ProtoMessage() {}
 
 func (x *UndrainServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1443,7 @@ func (x *UndrainServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainServer.ProtoReflect.Descriptor instead.
 func (*UndrainServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UndrainServer) GetAddress() string {
@@ -1516,7 +1462,7 @@ type PauseBalancer struct {
 
 func (x *PauseBalancer) Reset() {
 	*x = PauseBalancer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1474,7 @@ func (x *PauseBalancer) String() string {
 func (*PauseBalancer) ProtoMessage() {}
 
 func (x *PauseBalancer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1487,7 @@ func (x *PauseBalancer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseBalancer.ProtoReflect.Descriptor instead.
 func (*PauseBalancer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 // ResumeBalancer starts automatic placement again.
@@ -1553,7 +1499,7 @@ type ResumeBalancer struct {
 
 func (x *ResumeBalancer) Reset() {
 	*x = ResumeBalancer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1511,7 @@ func (x *ResumeBalancer) String() string {
 func (*ResumeBalancer) ProtoMessage() {}
 
 func (x *ResumeBalancer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1524,7 @@ func (x *ResumeBalancer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeBalancer.ProtoReflect.Descriptor instead.
 func (*ResumeBalancer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 // Rebalance runs the balancer until it has nothing left to do, even while it is paused,
@@ -1591,7 +1537,7 @@ type Rebalance struct {
 
 func (x *Rebalance) Reset() {
 	*x = Rebalance{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1549,7 @@ func (x *Rebalance) String() string {
 func (*Rebalance) ProtoMessage() {}
 
 func (x *Rebalance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1562,7 @@ func (x *Rebalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalance.ProtoReflect.Descriptor instead.
 func (*Rebalance) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 // FinalizeUpgrade raises the cluster's version to the newest that its processes can run. It fails if some cannot, or if a
@@ -1629,7 +1575,7 @@ type FinalizeUpgrade struct {
 
 func (x *FinalizeUpgrade) Reset() {
 	*x = FinalizeUpgrade{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1587,7 @@ func (x *FinalizeUpgrade) String() string {
 func (*FinalizeUpgrade) ProtoMessage() {}
 
 func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,62 +1600,7 @@ func (x *FinalizeUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgrade.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgrade) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
-}
-
-// Build describes the binary that a process runs.
-type Build struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As `tso version` prints it.
-	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The highest cluster version that the build can run.
-	NewestClusterVersion uint32 `protobuf:"varint,2,opt,name=newest_cluster_version,json=newestClusterVersion,proto3" json:"newest_cluster_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
-}
-
-func (x *Build) Reset() {
-	*x = Build{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Build) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Build) ProtoMessage() {}
-
-func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Build.ProtoReflect.Descriptor instead.
-func (*Build) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *Build) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Build) GetNewestClusterVersion() uint32 {
-	if x != nil {
-		return x.NewestClusterVersion
-	}
-	return 0
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type StatusRequest struct {
@@ -1722,7 +1613,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1625,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1638,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StatusRequest) GetLeaderOnly() bool {
@@ -1758,34 +1649,16 @@ func (x *StatusRequest) GetLeaderOnly() bool {
 }
 
 type StatusResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Store   *Store                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
-	Servers []*Server              `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
-	Groups  []*Group               `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	// The transfers that have not ended, oldest first.
-	Transfers      []*Transfer `protobuf:"bytes,4,rep,name=transfers,proto3" json:"transfers,omitempty"`
-	BalancerPaused bool        `protobuf:"varint,5,opt,name=balancer_paused,json=balancerPaused,proto3" json:"balancer_paused,omitempty"`
-	// The latest failovers that this member has seen since it started, oldest first.
-	Failovers []*Failover `protobuf:"bytes,6,rep,name=failovers,proto3" json:"failovers,omitempty"`
-	// The number of failovers that this member has seen since it started.
-	FailoverCount uint64 `protobuf:"varint,7,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
-	// Samples of the last few minutes, oldest first.
-	Samples []*Sample `protobuf:"bytes,8,rep,name=samples,proto3" json:"samples,omitempty"`
-	// The offsets of the tenants that have been advanced, deleted ones included, by tenant.
-	Offsets []*Offset `protobuf:"bytes,9,rep,name=offsets,proto3" json:"offsets,omitempty"`
-	// The offset of every other tenant. Only a restore sets it.
-	LeastOffsetMs uint64 `protobuf:"varint,10,opt,name=least_offset_ms,json=leastOffsetMs,proto3" json:"least_offset_ms,omitempty"`
-	// The tenants that an operator has limited, by tenant.
-	Limits []*Limit `protobuf:"bytes,30,rep,name=limits,proto3" json:"limits,omitempty"`
-	// The tenants that were refused in about the last second for taking too much. Each server names 16 at most.
-	Throttled     []*Throttled `protobuf:"bytes,31,rep,name=throttled,proto3" json:"throttled,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What `tso status --json` prints. Later releases only add fields.
+	Json          string `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1670,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,1000 +1683,14 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
-func (x *StatusResponse) GetStore() *Store {
+func (x *StatusResponse) GetJson() string {
 	if x != nil {
-		return x.Store
-	}
-	return nil
-}
-
-func (x *StatusResponse) GetServers() []*Server {
-	if x != nil {
-		return x.Servers
-	}
-	return nil
-}
-
-func (x *StatusResponse) GetGroups() []*Group {
-	if x != nil {
-		return x.Groups
-	}
-	return nil
-}
-
-func (x *StatusResponse) GetTransfers() []*Transfer {
-	if x != nil {
-		return x.Transfers
-	}
-	return nil
-}
-
-func (x *StatusResponse) GetBalancerPaused() bool {
-	if x != nil {
-		return x.BalancerPaused
-	}
-	return false
-}
-
-func (x *StatusResponse) GetFailovers() []*Failover {
-	if x != nil {
-		return x.Failovers
-	}
-	return nil
-}
-
-func (x *StatusResponse) GetFailoverCount() uint64 {
-	if x != nil {
-		return x.FailoverCount
-	}
-	return 0
-}
-
-func (x *StatusResponse) GetSamples() []*Sample {
-	if x != nil {
-		return x.Samples
-	}
-	return nil
-}
-
-func (x *StatusResponse) GetOffsets() []*Offset {
-	if x != nil {
-		return x.Offsets
-	}
-	return nil
-}
-
-func (x *StatusResponse) GetLeastOffsetMs() uint64 {
-	if x != nil {
-		return x.LeastOffsetMs
-	}
-	return 0
-}
-
-func (x *StatusResponse) GetLimits() []*Limit {
-	if x != nil {
-		return x.Limits
-	}
-	return nil
-}
-
-func (x *StatusResponse) GetThrottled() []*Throttled {
-	if x != nil {
-		return x.Throttled
-	}
-	return nil
-}
-
-// Limit is the most that a tenant may take in a second. Zero means no limit.
-type Limit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        uint64                 `protobuf:"varint,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Requests      uint32                 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
-	Values        uint32                 `protobuf:"varint,3,opt,name=values,proto3" json:"values,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Limit) Reset() {
-	*x = Limit{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Limit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Limit) ProtoMessage() {}
-
-func (x *Limit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Limit.ProtoReflect.Descriptor instead.
-func (*Limit) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *Limit) GetTenant() uint64 {
-	if x != nil {
-		return x.Tenant
-	}
-	return 0
-}
-
-func (x *Limit) GetRequests() uint32 {
-	if x != nil {
-		return x.Requests
-	}
-	return 0
-}
-
-func (x *Limit) GetValues() uint32 {
-	if x != nil {
-		return x.Values
-	}
-	return 0
-}
-
-// Throttled is a tenant that its primary has refused.
-type Throttled struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Tenant uint64                 `protobuf:"varint,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// The tenant was over its Limit. Otherwise it was over its share of its group's values.
-	ByLimit       bool `protobuf:"varint,2,opt,name=by_limit,json=byLimit,proto3" json:"by_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Throttled) Reset() {
-	*x = Throttled{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Throttled) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Throttled) ProtoMessage() {}
-
-func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
-func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
-}
-
-func (x *Throttled) GetTenant() uint64 {
-	if x != nil {
-		return x.Tenant
-	}
-	return 0
-}
-
-func (x *Throttled) GetByLimit() bool {
-	if x != nil {
-		return x.ByLimit
-	}
-	return false
-}
-
-// Offset is how far a tenant's timestamps lie ahead of its group's values.
-type Offset struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Tenant   uint64                 `protobuf:"varint,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	OffsetMs uint64                 `protobuf:"varint,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
-	// A further advance takes effect once every store member has saved it.
-	Advancing bool `protobuf:"varint,3,opt,name=advancing,proto3" json:"advancing,omitempty"`
-	// The store has restarted since the advance began, so the tenant is not served until the advance takes effect.
-	Suspended     bool `protobuf:"varint,4,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Offset) Reset() {
-	*x = Offset{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Offset) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Offset) ProtoMessage() {}
-
-func (x *Offset) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Offset.ProtoReflect.Descriptor instead.
-func (*Offset) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
-}
-
-func (x *Offset) GetTenant() uint64 {
-	if x != nil {
-		return x.Tenant
-	}
-	return 0
-}
-
-func (x *Offset) GetOffsetMs() uint64 {
-	if x != nil {
-		return x.OffsetMs
-	}
-	return 0
-}
-
-func (x *Offset) GetAdvancing() bool {
-	if x != nil {
-		return x.Advancing
-	}
-	return false
-}
-
-func (x *Offset) GetSuspended() bool {
-	if x != nil {
-		return x.Suspended
-	}
-	return false
-}
-
-// Failover records the loss of a server that did not hand over its groups.
-type Failover struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Server string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
-	// The number of groups that the server was primary of.
-	Groups uint32 `protobuf:"varint,2,opt,name=groups,proto3" json:"groups,omitempty"`
-	// The number of those groups that had no live standby, and so waited longer.
-	Vacant uint32 `protobuf:"varint,3,opt,name=vacant,proto3" json:"vacant,omitempty"`
-	// When the server was last known to be ready.
-	BeganUnixMs int64 `protobuf:"varint,4,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
-	// The time from began_unix_ms until the standbys were promoted.
-	TookMs        int64 `protobuf:"varint,5,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Failover) Reset() {
-	*x = Failover{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Failover) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Failover) ProtoMessage() {}
-
-func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Failover.ProtoReflect.Descriptor instead.
-func (*Failover) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
-}
-
-func (x *Failover) GetServer() string {
-	if x != nil {
-		return x.Server
+		return x.Json
 	}
 	return ""
-}
-
-func (x *Failover) GetGroups() uint32 {
-	if x != nil {
-		return x.Groups
-	}
-	return 0
-}
-
-func (x *Failover) GetVacant() uint32 {
-	if x != nil {
-		return x.Vacant
-	}
-	return 0
-}
-
-func (x *Failover) GetBeganUnixMs() int64 {
-	if x != nil {
-		return x.BeganUnixMs
-	}
-	return 0
-}
-
-func (x *Failover) GetTookMs() int64 {
-	if x != nil {
-		return x.TookMs
-	}
-	return 0
-}
-
-// Sample summarises the work of all servers over about one second.
-type Sample struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	UnixMs int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// Requests served a second.
-	Rate uint64 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
-	// Requests that were parked in a server, and in the end refused.
-	Refused uint64 `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
-	// The longest that a request was parked in a server.
-	LongestParkedUs int64 `protobuf:"varint,4,opt,name=longest_parked_us,json=longestParkedUs,proto3" json:"longest_parked_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Sample) Reset() {
-	*x = Sample{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Sample) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Sample) ProtoMessage() {}
-
-func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Sample.ProtoReflect.Descriptor instead.
-func (*Sample) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
-}
-
-func (x *Sample) GetUnixMs() int64 {
-	if x != nil {
-		return x.UnixMs
-	}
-	return 0
-}
-
-func (x *Sample) GetRate() uint64 {
-	if x != nil {
-		return x.Rate
-	}
-	return 0
-}
-
-func (x *Sample) GetRefused() uint64 {
-	if x != nil {
-		return x.Refused
-	}
-	return 0
-}
-
-func (x *Sample) GetLongestParkedUs() int64 {
-	if x != nil {
-		return x.LongestParkedUs
-	}
-	return 0
-}
-
-// Store is the metadata store, as the member that answered sees it.
-type Store struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero until the cluster has formed.
-	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// The member that answered.
-	Reporter string `protobuf:"bytes,2,opt,name=reporter,proto3" json:"reporter,omitempty"`
-	// Empty while the store has no leader.
-	Leader  string    `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	Members []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
-	// Counts the entries committed to the store's log.
-	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The longest lease that any live server has last asked for.
-	LeaseMs int64 `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	// The time by a majority of the members' clocks or, without one, by the reporter's.
-	UnixMs int64 `protobuf:"varint,7,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// How far the reporter's clock is ahead of unix_ms.
-	ClockOffsetMs int64 `protobuf:"varint,8,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
-	// How long the reporter's last write to its disk took, or the present one has taken.
-	SaveUs int64 `protobuf:"varint,9,opt,name=save_us,json=saveUs,proto3" json:"save_us,omitempty"`
-	// Names the rules and formats that are in force. Zero until the cluster has formed.
-	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// What an operator's change of members is waiting for, if one is.
-	MemberChange  string     `protobuf:"bytes,20,opt,name=member_change,json=memberChange,proto3" json:"member_change,omitempty"`
-	Witnesses     []*Witness `protobuf:"bytes,21,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Store) Reset() {
-	*x = Store{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Store) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Store) ProtoMessage() {}
-
-func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Store.ProtoReflect.Descriptor instead.
-func (*Store) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
-}
-
-func (x *Store) GetCluster() uint64 {
-	if x != nil {
-		return x.Cluster
-	}
-	return 0
-}
-
-func (x *Store) GetReporter() string {
-	if x != nil {
-		return x.Reporter
-	}
-	return ""
-}
-
-func (x *Store) GetLeader() string {
-	if x != nil {
-		return x.Leader
-	}
-	return ""
-}
-
-func (x *Store) GetMembers() []*Member {
-	if x != nil {
-		return x.Members
-	}
-	return nil
-}
-
-func (x *Store) GetRevision() uint64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
-}
-
-func (x *Store) GetLeaseMs() int64 {
-	if x != nil {
-		return x.LeaseMs
-	}
-	return 0
-}
-
-func (x *Store) GetUnixMs() int64 {
-	if x != nil {
-		return x.UnixMs
-	}
-	return 0
-}
-
-func (x *Store) GetClockOffsetMs() int64 {
-	if x != nil {
-		return x.ClockOffsetMs
-	}
-	return 0
-}
-
-func (x *Store) GetSaveUs() int64 {
-	if x != nil {
-		return x.SaveUs
-	}
-	return 0
-}
-
-func (x *Store) GetClusterVersion() uint32 {
-	if x != nil {
-		return x.ClusterVersion
-	}
-	return 0
-}
-
-func (x *Store) GetMemberChange() string {
-	if x != nil {
-		return x.MemberChange
-	}
-	return ""
-}
-
-func (x *Store) GetWitnesses() []*Witness {
-	if x != nil {
-		return x.Witnesses
-	}
-	return nil
-}
-
-// Member is one process of the store.
-type Member struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Address   string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Reachable bool                   `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
-	// The member is reachable, and has proven since it started that its disk lost no entry.
-	Voter bool `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
-	// As last heard. Empty if the reporter has not heard from the member.
-	Build *Build `protobuf:"bytes,40,opt,name=build,proto3" json:"build,omitempty"`
-	// The member is being added, or has just been removed. It follows the log, but is no voter.
-	Joining       bool `protobuf:"varint,20,opt,name=joining,proto3" json:"joining,omitempty"`
-	Leaving       bool `protobuf:"varint,21,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Member) Reset() {
-	*x = Member{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Member) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Member) ProtoMessage() {}
-
-func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Member.ProtoReflect.Descriptor instead.
-func (*Member) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
-}
-
-func (x *Member) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *Member) GetReachable() bool {
-	if x != nil {
-		return x.Reachable
-	}
-	return false
-}
-
-func (x *Member) GetVoter() bool {
-	if x != nil {
-		return x.Voter
-	}
-	return false
-}
-
-func (x *Member) GetBuild() *Build {
-	if x != nil {
-		return x.Build
-	}
-	return nil
-}
-
-func (x *Member) GetJoining() bool {
-	if x != nil {
-		return x.Joining
-	}
-	return false
-}
-
-func (x *Member) GetLeaving() bool {
-	if x != nil {
-		return x.Leaving
-	}
-	return false
-}
-
-// Server is a timestamp server.
-type Server struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Zone    string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
-	// The server may hold a lease, and has sent a heartbeat recently.
-	Alive bool `protobuf:"varint,3,opt,name=alive,proto3" json:"alive,omitempty"`
-	// The number of groups that the server is primary of.
-	Primaries uint32 `protobuf:"varint,4,opt,name=primaries,proto3" json:"primaries,omitempty"`
-	Draining  bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
-	// Requests a second to the groups that the server is primary of.
-	Rate uint64 `protobuf:"varint,6,opt,name=rate,proto3" json:"rate,omitempty"`
-	// The server is alive, holds its lease, and keeps up with the catalog.
-	Ready bool `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`
-	// The time since the server's last lease renewal.
-	SilenceMs int64 `protobuf:"varint,8,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
-	// The length of the lease that the server last asked for.
-	LeaseMs       int64  `protobuf:"varint,9,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	Build         *Build `protobuf:"bytes,40,opt,name=build,proto3" json:"build,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Server) Reset() {
-	*x = Server{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Server) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Server) ProtoMessage() {}
-
-func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Server.ProtoReflect.Descriptor instead.
-func (*Server) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{36}
-}
-
-func (x *Server) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *Server) GetZone() string {
-	if x != nil {
-		return x.Zone
-	}
-	return ""
-}
-
-func (x *Server) GetAlive() bool {
-	if x != nil {
-		return x.Alive
-	}
-	return false
-}
-
-func (x *Server) GetPrimaries() uint32 {
-	if x != nil {
-		return x.Primaries
-	}
-	return 0
-}
-
-func (x *Server) GetDraining() bool {
-	if x != nil {
-		return x.Draining
-	}
-	return false
-}
-
-func (x *Server) GetRate() uint64 {
-	if x != nil {
-		return x.Rate
-	}
-	return 0
-}
-
-func (x *Server) GetReady() bool {
-	if x != nil {
-		return x.Ready
-	}
-	return false
-}
-
-func (x *Server) GetSilenceMs() int64 {
-	if x != nil {
-		return x.SilenceMs
-	}
-	return 0
-}
-
-func (x *Server) GetLeaseMs() int64 {
-	if x != nil {
-		return x.LeaseMs
-	}
-	return 0
-}
-
-func (x *Server) GetBuild() *Build {
-	if x != nil {
-		return x.Build
-	}
-	return nil
-}
-
-// Group is the tenants that share one allocator.
-type Group struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Empty while the group has no primary.
-	Primary string `protobuf:"bytes,2,opt,name=primary,proto3" json:"primary,omitempty"`
-	// The primary and the standbys.
-	Members []string `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	// The highest value that the group may issue before it saves a higher one. A tenant's offset comes on top.
-	Ceiling uint64   `protobuf:"varint,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	Tenants []uint64 `protobuf:"varint,5,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
-	// Counts the group's primaries.
-	Epoch  uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Pinned bool   `protobuf:"varint,7,opt,name=pinned,proto3" json:"pinned,omitempty"`
-	// Requests a second, averaged over some seconds.
-	Rate          uint64 `protobuf:"varint,8,opt,name=rate,proto3" json:"rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Group) Reset() {
-	*x = Group{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Group) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Group) ProtoMessage() {}
-
-func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[37]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Group.ProtoReflect.Descriptor instead.
-func (*Group) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{37}
-}
-
-func (x *Group) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Group) GetPrimary() string {
-	if x != nil {
-		return x.Primary
-	}
-	return ""
-}
-
-func (x *Group) GetMembers() []string {
-	if x != nil {
-		return x.Members
-	}
-	return nil
-}
-
-func (x *Group) GetCeiling() uint64 {
-	if x != nil {
-		return x.Ceiling
-	}
-	return 0
-}
-
-func (x *Group) GetTenants() []uint64 {
-	if x != nil {
-		return x.Tenants
-	}
-	return nil
-}
-
-func (x *Group) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Group) GetPinned() bool {
-	if x != nil {
-		return x.Pinned
-	}
-	return false
-}
-
-func (x *Group) GetRate() uint64 {
-	if x != nil {
-		return x.Rate
-	}
-	return 0
-}
-
-// Transfer is one group's part in an operation that gives tenants a new issuer.
-type Transfer struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// "move", "split", "merge", "handover", "drain", "advance" or "delete".
-	// The plan of a Rebalance also has "assign", which changes only standbys.
-	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	// The group that the tenants are in.
-	Source uint64 `protobuf:"varint,2,opt,name=source,proto3" json:"source,omitempty"`
-	// The group that a move or a merge takes them to.
-	Target uint64 `protobuf:"varint,3,opt,name=target,proto3" json:"target,omitempty"`
-	// The tenants to transfer. Empty means all the tenants of the source.
-	Tenants []uint64 `protobuf:"varint,4,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
-	// The server that a handover goes to, or that a drain empties.
-	Server string `protobuf:"bytes,5,opt,name=server,proto3" json:"server,omitempty"`
-	// The source has been told to stop serving the tenants. Until then the transfer is queued.
-	Sealed bool `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	// The members that an "assign" gives the group.
-	Members []string `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
-	// When the transfer was requested. Zero in a plan.
-	QueuedUnixMs  int64 `protobuf:"varint,8,opt,name=queued_unix_ms,json=queuedUnixMs,proto3" json:"queued_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Transfer) Reset() {
-	*x = Transfer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Transfer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Transfer) ProtoMessage() {}
-
-func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[38]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
-func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{38}
-}
-
-func (x *Transfer) GetKind() string {
-	if x != nil {
-		return x.Kind
-	}
-	return ""
-}
-
-func (x *Transfer) GetSource() uint64 {
-	if x != nil {
-		return x.Source
-	}
-	return 0
-}
-
-func (x *Transfer) GetTarget() uint64 {
-	if x != nil {
-		return x.Target
-	}
-	return 0
-}
-
-func (x *Transfer) GetTenants() []uint64 {
-	if x != nil {
-		return x.Tenants
-	}
-	return nil
-}
-
-func (x *Transfer) GetServer() string {
-	if x != nil {
-		return x.Server
-	}
-	return ""
-}
-
-func (x *Transfer) GetSealed() bool {
-	if x != nil {
-		return x.Sealed
-	}
-	return false
-}
-
-func (x *Transfer) GetMembers() []string {
-	if x != nil {
-		return x.Members
-	}
-	return nil
-}
-
-func (x *Transfer) GetQueuedUnixMs() int64 {
-	if x != nil {
-		return x.QueuedUnixMs
-	}
-	return 0
 }
 
 type BackupRequest struct {
@@ -2814,7 +1701,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +1713,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[39]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +1726,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type BackupResponse struct {
@@ -2851,7 +1738,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +1750,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[40]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +1763,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BackupResponse) GetFile() []byte {
@@ -2898,7 +1785,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2910,7 +1797,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[41]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2923,7 +1810,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RestoreRequest) GetPart() []byte {
@@ -2948,7 +1835,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +1847,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[42]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +1860,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type ActivityRequest struct {
@@ -2991,7 +1878,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +1890,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[43]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +1903,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ActivityRequest) GetLeaderOnly() bool {
@@ -3049,21 +1936,16 @@ func (x *ActivityRequest) GetServer() string {
 
 type ActivityResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The subject's samples of the last minutes, oldest first. The whole cluster's are in the StatusResponse.
-	Samples []*Sample `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
-	// The subject and its parts, busiest first. Of the tenants, only each server's busiest 20 and those asked about are known.
-	Tenants []*Usage `protobuf:"bytes,2,rep,name=tenants,proto3" json:"tenants,omitempty"`
-	Groups  []*Usage `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	Servers []*Usage `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`
-	// The events that concern the subject, newest first.
-	Events        []*Event `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
+	// One object, with the lists that `tso top --json` and `tso events --json` print, and "samples": the subject's load in
+	// each second of the last few minutes. Events are newest first.
+	Json          string `protobuf:"bytes,1,opt,name=json,proto3" json:"json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +1957,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[44]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,282 +1970,14 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
-func (x *ActivityResponse) GetSamples() []*Sample {
+func (x *ActivityResponse) GetJson() string {
 	if x != nil {
-		return x.Samples
-	}
-	return nil
-}
-
-func (x *ActivityResponse) GetTenants() []*Usage {
-	if x != nil {
-		return x.Tenants
-	}
-	return nil
-}
-
-func (x *ActivityResponse) GetGroups() []*Usage {
-	if x != nil {
-		return x.Groups
-	}
-	return nil
-}
-
-func (x *ActivityResponse) GetServers() []*Usage {
-	if x != nil {
-		return x.Servers
-	}
-	return nil
-}
-
-func (x *ActivityResponse) GetEvents() []*Event {
-	if x != nil {
-		return x.Events
-	}
-	return nil
-}
-
-// Usage is the load of a tenant, a group or a server over the last five seconds.
-type Usage struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero for a group or a server.
-	Tenant uint64 `protobuf:"varint,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// Zero for a server.
-	Group uint64 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	// The server, or the primary.
-	Server string `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
-	// Requests served a second.
-	Rate float64 `protobuf:"fixed64,4,opt,name=rate,proto3" json:"rate,omitempty"`
-	// Timestamps issued a second. Known only for a tenant.
-	Values float64 `protobuf:"fixed64,5,opt,name=values,proto3" json:"values,omitempty"`
-	// As in Sample.
-	Refused         uint64 `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
-	LongestParkedUs int64  `protobuf:"varint,7,opt,name=longest_parked_us,json=longestParkedUs,proto3" json:"longest_parked_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Usage) Reset() {
-	*x = Usage{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Usage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Usage) ProtoMessage() {}
-
-func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[45]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
-func (*Usage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{45}
-}
-
-func (x *Usage) GetTenant() uint64 {
-	if x != nil {
-		return x.Tenant
-	}
-	return 0
-}
-
-func (x *Usage) GetGroup() uint64 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *Usage) GetServer() string {
-	if x != nil {
-		return x.Server
+		return x.Json
 	}
 	return ""
-}
-
-func (x *Usage) GetRate() float64 {
-	if x != nil {
-		return x.Rate
-	}
-	return 0
-}
-
-func (x *Usage) GetValues() float64 {
-	if x != nil {
-		return x.Values
-	}
-	return 0
-}
-
-func (x *Usage) GetRefused() uint64 {
-	if x != nil {
-		return x.Refused
-	}
-	return 0
-}
-
-func (x *Usage) GetLongestParkedUs() int64 {
-	if x != nil {
-		return x.LongestParkedUs
-	}
-	return 0
-}
-
-// Event is one entry of the cluster's history. The store keeps the latest 500 of each kind.
-type Event struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Counts the events of all kinds.
-	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	UnixMs int64  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// "command", "denied", "failover", "move", "standby" or "server".
-	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
-	What string `protobuf:"bytes,4,opt,name=what,proto3" json:"what,omitempty"`
-	// Why the event happened or, for a command that is refused or waiting, why it is.
-	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Who asked: the holder of a certificate, "balancer" or "standby".
-	By string `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
-	// The network address that a command came from.
-	From string `protobuf:"bytes,7,opt,name=from,proto3" json:"from,omitempty"`
-	// Of a command: "started", "waiting", "refused" or "done".
-	Result string `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
-	// What the event concerns: the first 128 of each.
-	Tenants []uint64 `protobuf:"varint,9,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
-	Groups  []uint64 `protobuf:"varint,10,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	Servers []string `protobuf:"bytes,11,rep,name=servers,proto3" json:"servers,omitempty"`
-	// The first 64 bits of the SHA-256 of the public key in the caller's certificate. Zero if there was none.
-	Key           uint64 `protobuf:"fixed64,12,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Event) Reset() {
-	*x = Event{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[46]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Event) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Event) ProtoMessage() {}
-
-func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[46]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Event.ProtoReflect.Descriptor instead.
-func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{46}
-}
-
-func (x *Event) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Event) GetUnixMs() int64 {
-	if x != nil {
-		return x.UnixMs
-	}
-	return 0
-}
-
-func (x *Event) GetKind() string {
-	if x != nil {
-		return x.Kind
-	}
-	return ""
-}
-
-func (x *Event) GetWhat() string {
-	if x != nil {
-		return x.What
-	}
-	return ""
-}
-
-func (x *Event) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
-func (x *Event) GetBy() string {
-	if x != nil {
-		return x.By
-	}
-	return ""
-}
-
-func (x *Event) GetFrom() string {
-	if x != nil {
-		return x.From
-	}
-	return ""
-}
-
-func (x *Event) GetResult() string {
-	if x != nil {
-		return x.Result
-	}
-	return ""
-}
-
-func (x *Event) GetTenants() []uint64 {
-	if x != nil {
-		return x.Tenants
-	}
-	return nil
-}
-
-func (x *Event) GetGroups() []uint64 {
-	if x != nil {
-		return x.Groups
-	}
-	return nil
-}
-
-func (x *Event) GetServers() []string {
-	if x != nil {
-		return x.Servers
-	}
-	return nil
-}
-
-func (x *Event) GetKey() uint64 {
-	if x != nil {
-		return x.Key
-	}
-	return 0
 }
 
 // Makes a running store process a member of the store.
@@ -3378,7 +1992,7 @@ type AddMember struct {
 
 func (x *AddMember) Reset() {
 	*x = AddMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[47]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +2004,7 @@ func (x *AddMember) String() string {
 func (*AddMember) ProtoMessage() {}
 
 func (x *AddMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[47]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +2017,7 @@ func (x *AddMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMember.ProtoReflect.Descriptor instead.
 func (*AddMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddMember) GetAddress() string {
@@ -3432,7 +2046,7 @@ type RemoveMember struct {
 
 func (x *RemoveMember) Reset() {
 	*x = RemoveMember{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[48]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +2058,7 @@ func (x *RemoveMember) String() string {
 func (*RemoveMember) ProtoMessage() {}
 
 func (x *RemoveMember) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[48]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +2071,7 @@ func (x *RemoveMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMember.ProtoReflect.Descriptor instead.
 func (*RemoveMember) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RemoveMember) GetAddress() string {
@@ -3484,7 +2098,7 @@ type RemoveServer struct {
 
 func (x *RemoveServer) Reset() {
 	*x = RemoveServer{}
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[49]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +2110,7 @@ func (x *RemoveServer) String() string {
 func (*RemoveServer) ProtoMessage() {}
 
 func (x *RemoveServer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[49]
+	mi := &file_ledgerline_tso_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3509,7 +2123,7 @@ func (x *RemoveServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveServer.ProtoReflect.Descriptor instead.
 func (*RemoveServer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RemoveServer) GetAddress() string {
@@ -3523,10 +2137,7 @@ var File_ledgerline_tso_v1_admin_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"A\n" +
-	"\aWitness\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
-	"\tremembers\x18\x02 \x01(\tR\tremembers\"/\n" +
+	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"/\n" +
 	"\x0fOverruleRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"0\n" +
 	"\x10OverruleResponse\x12\x1c\n" +
@@ -3565,10 +2176,10 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\rremove_member\x18= \x01(\v2\x1f.ledgerline.tso.v1.RemoveMemberH\x00R\fremoveMember\x12F\n" +
 	"\rremove_server\x18> \x01(\v2\x1f.ledgerline.tso.v1.RemoveServerH\x00R\fremoveServer\x12U\n" +
 	"\x12revoke_certificate\x18\x12 \x01(\v2$.ledgerline.tso.v1.RevokeCertificateH\x00R\x11revokeCertificateB\v\n" +
-	"\toperation\"m\n" +
+	"\toperation\"P\n" +
 	"\x0eChangeResponse\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\x04R\x05group\x12/\n" +
-	"\x04plan\x18\x02 \x03(\v2\x1b.ledgerline.tso.v1.TransferR\x04plan\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
+	"\x04plan\x18\x02 \x01(\tR\x04plan\x12\x14\n" +
 	"\x05bound\x18F \x01(\x04R\x05bound\"8\n" +
 	"\x04Init\x12\x16\n" +
 	"\x06groups\x18\x01 \x01(\x04R\x06groups\x12\x18\n" +
@@ -3614,100 +2225,12 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\rPauseBalancer\"\x10\n" +
 	"\x0eResumeBalancer\"\v\n" +
 	"\tRebalance\"\x11\n" +
-	"\x0fFinalizeUpgrade\"Q\n" +
-	"\x05Build\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
-	"\x16newest_cluster_version\x18\x02 \x01(\rR\x14newestClusterVersion\"0\n" +
+	"\x0fFinalizeUpgrade\"0\n" +
 	"\rStatusRequest\x12\x1f\n" +
 	"\vleader_only\x18\x01 \x01(\bR\n" +
-	"leaderOnly\"\xed\x04\n" +
-	"\x0eStatusResponse\x12.\n" +
-	"\x05store\x18\x01 \x01(\v2\x18.ledgerline.tso.v1.StoreR\x05store\x123\n" +
-	"\aservers\x18\x02 \x03(\v2\x19.ledgerline.tso.v1.ServerR\aservers\x120\n" +
-	"\x06groups\x18\x03 \x03(\v2\x18.ledgerline.tso.v1.GroupR\x06groups\x129\n" +
-	"\ttransfers\x18\x04 \x03(\v2\x1b.ledgerline.tso.v1.TransferR\ttransfers\x12'\n" +
-	"\x0fbalancer_paused\x18\x05 \x01(\bR\x0ebalancerPaused\x129\n" +
-	"\tfailovers\x18\x06 \x03(\v2\x1b.ledgerline.tso.v1.FailoverR\tfailovers\x12%\n" +
-	"\x0efailover_count\x18\a \x01(\x04R\rfailoverCount\x123\n" +
-	"\asamples\x18\b \x03(\v2\x19.ledgerline.tso.v1.SampleR\asamples\x123\n" +
-	"\aoffsets\x18\t \x03(\v2\x19.ledgerline.tso.v1.OffsetR\aoffsets\x12&\n" +
-	"\x0fleast_offset_ms\x18\n" +
-	" \x01(\x04R\rleastOffsetMs\x120\n" +
-	"\x06limits\x18\x1e \x03(\v2\x18.ledgerline.tso.v1.LimitR\x06limits\x12:\n" +
-	"\tthrottled\x18\x1f \x03(\v2\x1c.ledgerline.tso.v1.ThrottledR\tthrottled\"S\n" +
-	"\x05Limit\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x1a\n" +
-	"\brequests\x18\x02 \x01(\rR\brequests\x12\x16\n" +
-	"\x06values\x18\x03 \x01(\rR\x06values\">\n" +
-	"\tThrottled\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x19\n" +
-	"\bby_limit\x18\x02 \x01(\bR\abyLimit\"y\n" +
-	"\x06Offset\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x1b\n" +
-	"\toffset_ms\x18\x02 \x01(\x04R\boffsetMs\x12\x1c\n" +
-	"\tadvancing\x18\x03 \x01(\bR\tadvancing\x12\x1c\n" +
-	"\tsuspended\x18\x04 \x01(\bR\tsuspended\"\x8f\x01\n" +
-	"\bFailover\x12\x16\n" +
-	"\x06server\x18\x01 \x01(\tR\x06server\x12\x16\n" +
-	"\x06groups\x18\x02 \x01(\rR\x06groups\x12\x16\n" +
-	"\x06vacant\x18\x03 \x01(\rR\x06vacant\x12\"\n" +
-	"\rbegan_unix_ms\x18\x04 \x01(\x03R\vbeganUnixMs\x12\x17\n" +
-	"\atook_ms\x18\x05 \x01(\x03R\x06tookMs\"{\n" +
-	"\x06Sample\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\x04R\x04rate\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\x04R\arefused\x12*\n" +
-	"\x11longest_parked_us\x18\x04 \x01(\x03R\x0flongestParkedUs\"\xa3\x03\n" +
-	"\x05Store\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
-	"\breporter\x18\x02 \x01(\tR\breporter\x12\x16\n" +
-	"\x06leader\x18\x03 \x01(\tR\x06leader\x123\n" +
-	"\amembers\x18\x04 \x03(\v2\x19.ledgerline.tso.v1.MemberR\amembers\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x19\n" +
-	"\blease_ms\x18\x06 \x01(\x03R\aleaseMs\x12\x17\n" +
-	"\aunix_ms\x18\a \x01(\x03R\x06unixMs\x12&\n" +
-	"\x0fclock_offset_ms\x18\b \x01(\x03R\rclockOffsetMs\x12\x17\n" +
-	"\asave_us\x18\t \x01(\x03R\x06saveUs\x12'\n" +
-	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12#\n" +
-	"\rmember_change\x18\x14 \x01(\tR\fmemberChange\x128\n" +
-	"\twitnesses\x18\x15 \x03(\v2\x1a.ledgerline.tso.v1.WitnessR\twitnesses\"\xba\x01\n" +
-	"\x06Member\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
-	"\treachable\x18\x02 \x01(\bR\treachable\x12\x14\n" +
-	"\x05voter\x18\x03 \x01(\bR\x05voter\x12.\n" +
-	"\x05build\x18( \x01(\v2\x18.ledgerline.tso.v1.BuildR\x05build\x12\x18\n" +
-	"\ajoining\x18\x14 \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\x15 \x01(\bR\aleaving\"\x9a\x02\n" +
-	"\x06Server\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05alive\x18\x03 \x01(\bR\x05alive\x12\x1c\n" +
-	"\tprimaries\x18\x04 \x01(\rR\tprimaries\x12\x1a\n" +
-	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x12\n" +
-	"\x04rate\x18\x06 \x01(\x04R\x04rate\x12\x14\n" +
-	"\x05ready\x18\a \x01(\bR\x05ready\x12\x1d\n" +
-	"\n" +
-	"silence_ms\x18\b \x01(\x03R\tsilenceMs\x12\x19\n" +
-	"\blease_ms\x18\t \x01(\x03R\aleaseMs\x12.\n" +
-	"\x05build\x18( \x01(\v2\x18.ledgerline.tso.v1.BuildR\x05build\"\xc1\x01\n" +
-	"\x05Group\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\aprimary\x18\x02 \x01(\tR\aprimary\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\tR\amembers\x12\x18\n" +
-	"\aceiling\x18\x04 \x01(\x04R\aceiling\x12\x18\n" +
-	"\atenants\x18\x05 \x03(\x04R\atenants\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06pinned\x18\a \x01(\bR\x06pinned\x12\x12\n" +
-	"\x04rate\x18\b \x01(\x04R\x04rate\"\xd8\x01\n" +
-	"\bTransfer\x12\x12\n" +
-	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
-	"\x06source\x18\x02 \x01(\x04R\x06source\x12\x16\n" +
-	"\x06target\x18\x03 \x01(\x04R\x06target\x12\x18\n" +
-	"\atenants\x18\x04 \x03(\x04R\atenants\x12\x16\n" +
-	"\x06server\x18\x05 \x01(\tR\x06server\x12\x16\n" +
-	"\x06sealed\x18\x06 \x01(\bR\x06sealed\x12\x18\n" +
-	"\amembers\x18\a \x03(\tR\amembers\x12$\n" +
-	"\x0equeued_unix_ms\x18\b \x01(\x03R\fqueuedUnixMs\"\x0f\n" +
+	"leaderOnly\"$\n" +
+	"\x0eStatusResponse\x12\x12\n" +
+	"\x04json\x18\x01 \x01(\tR\x04json\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\"E\n" +
@@ -3721,35 +2244,9 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"leaderOnly\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\x04R\x05group\x12\x16\n" +
-	"\x06server\x18\x04 \x01(\tR\x06server\"\x93\x02\n" +
-	"\x10ActivityResponse\x123\n" +
-	"\asamples\x18\x01 \x03(\v2\x19.ledgerline.tso.v1.SampleR\asamples\x122\n" +
-	"\atenants\x18\x02 \x03(\v2\x18.ledgerline.tso.v1.UsageR\atenants\x120\n" +
-	"\x06groups\x18\x03 \x03(\v2\x18.ledgerline.tso.v1.UsageR\x06groups\x122\n" +
-	"\aservers\x18\x04 \x03(\v2\x18.ledgerline.tso.v1.UsageR\aservers\x120\n" +
-	"\x06events\x18\x05 \x03(\v2\x18.ledgerline.tso.v1.EventR\x06events\"\xbf\x01\n" +
-	"\x05Usage\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x16\n" +
-	"\x06server\x18\x03 \x01(\tR\x06server\x12\x12\n" +
-	"\x04rate\x18\x04 \x01(\x01R\x04rate\x12\x16\n" +
-	"\x06values\x18\x05 \x01(\x01R\x06values\x12\x18\n" +
-	"\arefused\x18\x06 \x01(\x04R\arefused\x12*\n" +
-	"\x11longest_parked_us\x18\a \x01(\x03R\x0flongestParkedUs\"\x92\x02\n" +
-	"\x05Event\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
-	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x12\n" +
-	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04what\x18\x04 \x01(\tR\x04what\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x0e\n" +
-	"\x02by\x18\x06 \x01(\tR\x02by\x12\x12\n" +
-	"\x04from\x18\a \x01(\tR\x04from\x12\x16\n" +
-	"\x06result\x18\b \x01(\tR\x06result\x12\x18\n" +
-	"\atenants\x18\t \x03(\x04R\atenants\x12\x16\n" +
-	"\x06groups\x18\n" +
-	" \x03(\x04R\x06groups\x12\x18\n" +
-	"\aservers\x18\v \x03(\tR\aservers\x12\x10\n" +
-	"\x03key\x18\f \x01(\x06R\x03key\"C\n" +
+	"\x06server\x18\x04 \x01(\tR\x06server\"&\n" +
+	"\x10ActivityResponse\x12\x12\n" +
+	"\x04json\x18\x01 \x01(\tR\x04json\"C\n" +
 	"\tAddMember\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tdestroyed\x18\x02 \x03(\tR\tdestroyed\"F\n" +
@@ -3779,122 +2276,89 @@ func file_ledgerline_tso_v1_admin_proto_rawDescGZIP() []byte {
 	return file_ledgerline_tso_v1_admin_proto_rawDescData
 }
 
-var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_ledgerline_tso_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_ledgerline_tso_v1_admin_proto_goTypes = []any{
-	(*Witness)(nil),           // 0: ledgerline.tso.v1.Witness
-	(*OverruleRequest)(nil),   // 1: ledgerline.tso.v1.OverruleRequest
-	(*OverruleResponse)(nil),  // 2: ledgerline.tso.v1.OverruleResponse
-	(*NotLeader)(nil),         // 3: ledgerline.tso.v1.NotLeader
-	(*PositionRequest)(nil),   // 4: ledgerline.tso.v1.PositionRequest
-	(*PositionResponse)(nil),  // 5: ledgerline.tso.v1.PositionResponse
-	(*ChangeRequest)(nil),     // 6: ledgerline.tso.v1.ChangeRequest
-	(*ChangeResponse)(nil),    // 7: ledgerline.tso.v1.ChangeResponse
-	(*Init)(nil),              // 8: ledgerline.tso.v1.Init
-	(*CreateTenants)(nil),     // 9: ledgerline.tso.v1.CreateTenants
-	(*DeleteTenants)(nil),     // 10: ledgerline.tso.v1.DeleteTenants
-	(*MoveTenants)(nil),       // 11: ledgerline.tso.v1.MoveTenants
-	(*AdvanceTenant)(nil),     // 12: ledgerline.tso.v1.AdvanceTenant
-	(*LimitTenants)(nil),      // 13: ledgerline.tso.v1.LimitTenants
-	(*MergeGroups)(nil),       // 14: ledgerline.tso.v1.MergeGroups
-	(*SplitGroup)(nil),        // 15: ledgerline.tso.v1.SplitGroup
-	(*HandOverGroups)(nil),    // 16: ledgerline.tso.v1.HandOverGroups
-	(*RevokeCertificate)(nil), // 17: ledgerline.tso.v1.RevokeCertificate
-	(*PinGroups)(nil),         // 18: ledgerline.tso.v1.PinGroups
-	(*UnpinGroups)(nil),       // 19: ledgerline.tso.v1.UnpinGroups
-	(*DrainServer)(nil),       // 20: ledgerline.tso.v1.DrainServer
-	(*UndrainServer)(nil),     // 21: ledgerline.tso.v1.UndrainServer
-	(*PauseBalancer)(nil),     // 22: ledgerline.tso.v1.PauseBalancer
-	(*ResumeBalancer)(nil),    // 23: ledgerline.tso.v1.ResumeBalancer
-	(*Rebalance)(nil),         // 24: ledgerline.tso.v1.Rebalance
-	(*FinalizeUpgrade)(nil),   // 25: ledgerline.tso.v1.FinalizeUpgrade
-	(*Build)(nil),             // 26: ledgerline.tso.v1.Build
-	(*StatusRequest)(nil),     // 27: ledgerline.tso.v1.StatusRequest
-	(*StatusResponse)(nil),    // 28: ledgerline.tso.v1.StatusResponse
-	(*Limit)(nil),             // 29: ledgerline.tso.v1.Limit
-	(*Throttled)(nil),         // 30: ledgerline.tso.v1.Throttled
-	(*Offset)(nil),            // 31: ledgerline.tso.v1.Offset
-	(*Failover)(nil),          // 32: ledgerline.tso.v1.Failover
-	(*Sample)(nil),            // 33: ledgerline.tso.v1.Sample
-	(*Store)(nil),             // 34: ledgerline.tso.v1.Store
-	(*Member)(nil),            // 35: ledgerline.tso.v1.Member
-	(*Server)(nil),            // 36: ledgerline.tso.v1.Server
-	(*Group)(nil),             // 37: ledgerline.tso.v1.Group
-	(*Transfer)(nil),          // 38: ledgerline.tso.v1.Transfer
-	(*BackupRequest)(nil),     // 39: ledgerline.tso.v1.BackupRequest
-	(*BackupResponse)(nil),    // 40: ledgerline.tso.v1.BackupResponse
-	(*RestoreRequest)(nil),    // 41: ledgerline.tso.v1.RestoreRequest
-	(*RestoreResponse)(nil),   // 42: ledgerline.tso.v1.RestoreResponse
-	(*ActivityRequest)(nil),   // 43: ledgerline.tso.v1.ActivityRequest
-	(*ActivityResponse)(nil),  // 44: ledgerline.tso.v1.ActivityResponse
-	(*Usage)(nil),             // 45: ledgerline.tso.v1.Usage
-	(*Event)(nil),             // 46: ledgerline.tso.v1.Event
-	(*AddMember)(nil),         // 47: ledgerline.tso.v1.AddMember
-	(*RemoveMember)(nil),      // 48: ledgerline.tso.v1.RemoveMember
-	(*RemoveServer)(nil),      // 49: ledgerline.tso.v1.RemoveServer
-	(*Position)(nil),          // 50: ledgerline.tso.v1.Position
+	(*OverruleRequest)(nil),   // 0: ledgerline.tso.v1.OverruleRequest
+	(*OverruleResponse)(nil),  // 1: ledgerline.tso.v1.OverruleResponse
+	(*NotLeader)(nil),         // 2: ledgerline.tso.v1.NotLeader
+	(*PositionRequest)(nil),   // 3: ledgerline.tso.v1.PositionRequest
+	(*PositionResponse)(nil),  // 4: ledgerline.tso.v1.PositionResponse
+	(*ChangeRequest)(nil),     // 5: ledgerline.tso.v1.ChangeRequest
+	(*ChangeResponse)(nil),    // 6: ledgerline.tso.v1.ChangeResponse
+	(*Init)(nil),              // 7: ledgerline.tso.v1.Init
+	(*CreateTenants)(nil),     // 8: ledgerline.tso.v1.CreateTenants
+	(*DeleteTenants)(nil),     // 9: ledgerline.tso.v1.DeleteTenants
+	(*MoveTenants)(nil),       // 10: ledgerline.tso.v1.MoveTenants
+	(*AdvanceTenant)(nil),     // 11: ledgerline.tso.v1.AdvanceTenant
+	(*LimitTenants)(nil),      // 12: ledgerline.tso.v1.LimitTenants
+	(*MergeGroups)(nil),       // 13: ledgerline.tso.v1.MergeGroups
+	(*SplitGroup)(nil),        // 14: ledgerline.tso.v1.SplitGroup
+	(*HandOverGroups)(nil),    // 15: ledgerline.tso.v1.HandOverGroups
+	(*RevokeCertificate)(nil), // 16: ledgerline.tso.v1.RevokeCertificate
+	(*PinGroups)(nil),         // 17: ledgerline.tso.v1.PinGroups
+	(*UnpinGroups)(nil),       // 18: ledgerline.tso.v1.UnpinGroups
+	(*DrainServer)(nil),       // 19: ledgerline.tso.v1.DrainServer
+	(*UndrainServer)(nil),     // 20: ledgerline.tso.v1.UndrainServer
+	(*PauseBalancer)(nil),     // 21: ledgerline.tso.v1.PauseBalancer
+	(*ResumeBalancer)(nil),    // 22: ledgerline.tso.v1.ResumeBalancer
+	(*Rebalance)(nil),         // 23: ledgerline.tso.v1.Rebalance
+	(*FinalizeUpgrade)(nil),   // 24: ledgerline.tso.v1.FinalizeUpgrade
+	(*StatusRequest)(nil),     // 25: ledgerline.tso.v1.StatusRequest
+	(*StatusResponse)(nil),    // 26: ledgerline.tso.v1.StatusResponse
+	(*BackupRequest)(nil),     // 27: ledgerline.tso.v1.BackupRequest
+	(*BackupResponse)(nil),    // 28: ledgerline.tso.v1.BackupResponse
+	(*RestoreRequest)(nil),    // 29: ledgerline.tso.v1.RestoreRequest
+	(*RestoreResponse)(nil),   // 30: ledgerline.tso.v1.RestoreResponse
+	(*ActivityRequest)(nil),   // 31: ledgerline.tso.v1.ActivityRequest
+	(*ActivityResponse)(nil),  // 32: ledgerline.tso.v1.ActivityResponse
+	(*AddMember)(nil),         // 33: ledgerline.tso.v1.AddMember
+	(*RemoveMember)(nil),      // 34: ledgerline.tso.v1.RemoveMember
+	(*RemoveServer)(nil),      // 35: ledgerline.tso.v1.RemoveServer
+	(*Position)(nil),          // 36: ledgerline.tso.v1.Position
 }
 var file_ledgerline_tso_v1_admin_proto_depIdxs = []int32{
-	50, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
-	50, // 1: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
-	8,  // 2: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
-	9,  // 3: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
-	10, // 4: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
-	11, // 5: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
-	12, // 6: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
-	13, // 7: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
-	14, // 8: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
-	15, // 9: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
-	16, // 10: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
-	18, // 11: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
-	19, // 12: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
-	20, // 13: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
-	21, // 14: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
-	22, // 15: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
-	23, // 16: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
-	24, // 17: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
-	25, // 18: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
-	47, // 19: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
-	48, // 20: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
-	49, // 21: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
-	17, // 22: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
-	38, // 23: ledgerline.tso.v1.ChangeResponse.plan:type_name -> ledgerline.tso.v1.Transfer
-	34, // 24: ledgerline.tso.v1.StatusResponse.store:type_name -> ledgerline.tso.v1.Store
-	36, // 25: ledgerline.tso.v1.StatusResponse.servers:type_name -> ledgerline.tso.v1.Server
-	37, // 26: ledgerline.tso.v1.StatusResponse.groups:type_name -> ledgerline.tso.v1.Group
-	38, // 27: ledgerline.tso.v1.StatusResponse.transfers:type_name -> ledgerline.tso.v1.Transfer
-	32, // 28: ledgerline.tso.v1.StatusResponse.failovers:type_name -> ledgerline.tso.v1.Failover
-	33, // 29: ledgerline.tso.v1.StatusResponse.samples:type_name -> ledgerline.tso.v1.Sample
-	31, // 30: ledgerline.tso.v1.StatusResponse.offsets:type_name -> ledgerline.tso.v1.Offset
-	29, // 31: ledgerline.tso.v1.StatusResponse.limits:type_name -> ledgerline.tso.v1.Limit
-	30, // 32: ledgerline.tso.v1.StatusResponse.throttled:type_name -> ledgerline.tso.v1.Throttled
-	35, // 33: ledgerline.tso.v1.Store.members:type_name -> ledgerline.tso.v1.Member
-	0,  // 34: ledgerline.tso.v1.Store.witnesses:type_name -> ledgerline.tso.v1.Witness
-	26, // 35: ledgerline.tso.v1.Member.build:type_name -> ledgerline.tso.v1.Build
-	26, // 36: ledgerline.tso.v1.Server.build:type_name -> ledgerline.tso.v1.Build
-	33, // 37: ledgerline.tso.v1.ActivityResponse.samples:type_name -> ledgerline.tso.v1.Sample
-	45, // 38: ledgerline.tso.v1.ActivityResponse.tenants:type_name -> ledgerline.tso.v1.Usage
-	45, // 39: ledgerline.tso.v1.ActivityResponse.groups:type_name -> ledgerline.tso.v1.Usage
-	45, // 40: ledgerline.tso.v1.ActivityResponse.servers:type_name -> ledgerline.tso.v1.Usage
-	46, // 41: ledgerline.tso.v1.ActivityResponse.events:type_name -> ledgerline.tso.v1.Event
-	27, // 42: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
-	43, // 43: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
-	4,  // 44: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
-	6,  // 45: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
-	39, // 46: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
-	41, // 47: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
-	1,  // 48: ledgerline.tso.v1.Admin.Overrule:input_type -> ledgerline.tso.v1.OverruleRequest
-	28, // 49: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
-	44, // 50: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
-	5,  // 51: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
-	7,  // 52: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
-	40, // 53: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
-	42, // 54: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
-	2,  // 55: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
-	49, // [49:56] is the sub-list for method output_type
-	42, // [42:49] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	36, // 0: ledgerline.tso.v1.PositionResponse.position:type_name -> ledgerline.tso.v1.Position
+	36, // 1: ledgerline.tso.v1.ChangeRequest.based_on:type_name -> ledgerline.tso.v1.Position
+	7,  // 2: ledgerline.tso.v1.ChangeRequest.init:type_name -> ledgerline.tso.v1.Init
+	8,  // 3: ledgerline.tso.v1.ChangeRequest.create_tenants:type_name -> ledgerline.tso.v1.CreateTenants
+	9,  // 4: ledgerline.tso.v1.ChangeRequest.delete_tenants:type_name -> ledgerline.tso.v1.DeleteTenants
+	10, // 5: ledgerline.tso.v1.ChangeRequest.move_tenants:type_name -> ledgerline.tso.v1.MoveTenants
+	11, // 6: ledgerline.tso.v1.ChangeRequest.advance_tenant:type_name -> ledgerline.tso.v1.AdvanceTenant
+	12, // 7: ledgerline.tso.v1.ChangeRequest.limit_tenants:type_name -> ledgerline.tso.v1.LimitTenants
+	13, // 8: ledgerline.tso.v1.ChangeRequest.merge_groups:type_name -> ledgerline.tso.v1.MergeGroups
+	14, // 9: ledgerline.tso.v1.ChangeRequest.split_group:type_name -> ledgerline.tso.v1.SplitGroup
+	15, // 10: ledgerline.tso.v1.ChangeRequest.hand_over_groups:type_name -> ledgerline.tso.v1.HandOverGroups
+	17, // 11: ledgerline.tso.v1.ChangeRequest.pin_groups:type_name -> ledgerline.tso.v1.PinGroups
+	18, // 12: ledgerline.tso.v1.ChangeRequest.unpin_groups:type_name -> ledgerline.tso.v1.UnpinGroups
+	19, // 13: ledgerline.tso.v1.ChangeRequest.drain_server:type_name -> ledgerline.tso.v1.DrainServer
+	20, // 14: ledgerline.tso.v1.ChangeRequest.undrain_server:type_name -> ledgerline.tso.v1.UndrainServer
+	21, // 15: ledgerline.tso.v1.ChangeRequest.pause_balancer:type_name -> ledgerline.tso.v1.PauseBalancer
+	22, // 16: ledgerline.tso.v1.ChangeRequest.resume_balancer:type_name -> ledgerline.tso.v1.ResumeBalancer
+	23, // 17: ledgerline.tso.v1.ChangeRequest.rebalance:type_name -> ledgerline.tso.v1.Rebalance
+	24, // 18: ledgerline.tso.v1.ChangeRequest.finalize_upgrade:type_name -> ledgerline.tso.v1.FinalizeUpgrade
+	33, // 19: ledgerline.tso.v1.ChangeRequest.add_member:type_name -> ledgerline.tso.v1.AddMember
+	34, // 20: ledgerline.tso.v1.ChangeRequest.remove_member:type_name -> ledgerline.tso.v1.RemoveMember
+	35, // 21: ledgerline.tso.v1.ChangeRequest.remove_server:type_name -> ledgerline.tso.v1.RemoveServer
+	16, // 22: ledgerline.tso.v1.ChangeRequest.revoke_certificate:type_name -> ledgerline.tso.v1.RevokeCertificate
+	25, // 23: ledgerline.tso.v1.Admin.Status:input_type -> ledgerline.tso.v1.StatusRequest
+	31, // 24: ledgerline.tso.v1.Admin.Activity:input_type -> ledgerline.tso.v1.ActivityRequest
+	3,  // 25: ledgerline.tso.v1.Admin.Position:input_type -> ledgerline.tso.v1.PositionRequest
+	5,  // 26: ledgerline.tso.v1.Admin.Change:input_type -> ledgerline.tso.v1.ChangeRequest
+	27, // 27: ledgerline.tso.v1.Admin.Backup:input_type -> ledgerline.tso.v1.BackupRequest
+	29, // 28: ledgerline.tso.v1.Admin.Restore:input_type -> ledgerline.tso.v1.RestoreRequest
+	0,  // 29: ledgerline.tso.v1.Admin.Overrule:input_type -> ledgerline.tso.v1.OverruleRequest
+	26, // 30: ledgerline.tso.v1.Admin.Status:output_type -> ledgerline.tso.v1.StatusResponse
+	32, // 31: ledgerline.tso.v1.Admin.Activity:output_type -> ledgerline.tso.v1.ActivityResponse
+	4,  // 32: ledgerline.tso.v1.Admin.Position:output_type -> ledgerline.tso.v1.PositionResponse
+	6,  // 33: ledgerline.tso.v1.Admin.Change:output_type -> ledgerline.tso.v1.ChangeResponse
+	28, // 34: ledgerline.tso.v1.Admin.Backup:output_type -> ledgerline.tso.v1.BackupResponse
+	30, // 35: ledgerline.tso.v1.Admin.Restore:output_type -> ledgerline.tso.v1.RestoreResponse
+	1,  // 36: ledgerline.tso.v1.Admin.Overrule:output_type -> ledgerline.tso.v1.OverruleResponse
+	30, // [30:37] is the sub-list for method output_type
+	23, // [23:30] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_admin_proto_init() }
@@ -3903,7 +2367,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 		return
 	}
 	file_ledgerline_tso_v1_oracle_proto_init()
-	file_ledgerline_tso_v1_admin_proto_msgTypes[6].OneofWrappers = []any{
+	file_ledgerline_tso_v1_admin_proto_msgTypes[5].OneofWrappers = []any{
 		(*ChangeRequest_Init)(nil),
 		(*ChangeRequest_CreateTenants)(nil),
 		(*ChangeRequest_DeleteTenants)(nil),
@@ -3932,7 +2396,7 @@ func file_ledgerline_tso_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_admin_proto_rawDesc), len(file_ledgerline_tso_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -61,7 +61,8 @@ type AdminClient interface {
 	// docs/recovery.md.
 	Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreRequest, RestoreResponse], error)
 	// Overrule makes the member that is called disregard some witnesses for ten minutes. It needs no leader, so call
-	// every member.
+	// every member. A witness is a running process that remembers what the store's disks lack. The store does not form,
+	// restart, or take Init or Restore while it hears one.
 	Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*OverruleResponse, error)
 }
 
@@ -179,7 +180,8 @@ type AdminServer interface {
 	// docs/recovery.md.
 	Restore(grpc.ClientStreamingServer[RestoreRequest, RestoreResponse]) error
 	// Overrule makes the member that is called disregard some witnesses for ten minutes. It needs no leader, so call
-	// every member.
+	// every member. A witness is a running process that remembers what the store's disks lack. The store does not form,
+	// restart, or take Init or Restore while it hears one.
 	Overrule(context.Context, *OverruleRequest) (*OverruleResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }

@@ -1,4 +1,4 @@
-package admin
+package report
 
 import (
 	"cmp"
@@ -6,18 +6,20 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"github.com/ledgerline/tso/internal/base/ids"
 )
 
 // Tenant is one row of a list of tenants.
 type Tenant struct {
-	ID       uint64 `json:"id"`
-	Group    uint64 `json:"group"`
-	Primary  string `json:"primary"`
-	OffsetMS uint64 `json:"offset_ms"`
+	ID       ids.TenantID `json:"id"`
+	Group    ids.GroupID  `json:"group"`
+	Primary  ids.Address  `json:"primary"`
+	OffsetMS uint64       `json:"offset_ms"`
 }
 
 // GroupsOf returns the subject's groups: all of them, one of them, or those that a server is primary of.
-func (r Report) GroupsOf(s Subject) ([]Group, error) {
+func (r Status) GroupsOf(s Subject) ([]Group, error) {
 	if _, err := r.Detail(s); err != nil {
 		return nil, err
 	}
@@ -27,7 +29,7 @@ func (r Report) GroupsOf(s Subject) ([]Group, error) {
 }
 
 // TenantsOf returns the tenants of some groups, in order.
-func (r Report) TenantsOf(groups []Group) []Tenant {
+func (r Status) TenantsOf(groups []Group) []Tenant {
 	tenants := []Tenant{}
 	for _, g := range groups {
 		for _, id := range g.Tenants {

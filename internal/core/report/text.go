@@ -1,4 +1,4 @@
-package admin
+package report
 
 import (
 	"cmp"
@@ -23,7 +23,7 @@ const (
 
 // Text formats the report for a person, with the problems first. Unless all is set, the text fits on a screen or two
 // however large the cluster is.
-func (r Report) Text(all bool) string {
+func (r Status) Text(all bool) string {
 	return aligned(func(w io.Writer) {
 		if len(r.Problems) == 0 {
 			fmt.Fprintln(w, "All is well.")
@@ -47,7 +47,7 @@ func (r Report) Text(all bool) string {
 		})
 		table(w, failoverHeader, r.Failovers, limit(all, maxFailovers), Failover.row)
 		table(w, transferHeader, r.Transfers, limit(all, maxRows), Transfer.row)
-		table(w, "STORE MEMBER\tSTATE", r.Store.Members, limit(all, maxRows), func(m Member) string { return m.Address + "\t" + m.State })
+		table(w, "STORE MEMBER\tSTATE", r.Store.Members, limit(all, maxRows), func(m Member) string { return string(m.Address) + "\t" + m.State })
 		table(w, serverHeader, servers, limit(all, maxRows), Server.row)
 		table(w, groupHeader, WorstFirst(r.Groups), limit(all, maxRows), Group.row)
 	})
@@ -92,7 +92,7 @@ func (g Group) row() string {
 		id += " (pinned)"
 	}
 	return strings.Join([]string{
-		id, g.State(), cmp.Or(g.Primary, "-"), cmp.Or(strings.Join(g.Standbys(), " "), "-"),
+		id, g.State(), string(cmp.Or(g.Primary, "-")), cmp.Or(strings.Trim(fmt.Sprint(g.Standbys()), "[]"), "-"),
 		g.Headroom(), fmt.Sprint(g.Rate), fmt.Sprint(len(g.Tenants)),
 	}, "\t")
 }
@@ -156,7 +156,7 @@ func plural(noun string, n int) string {
 
 func abridge[T any](things []T) string {
 	named := things[:min(len(things), maxNamed)]
-	text := strings.Join(list(named, func(thing T) string { return fmt.Sprint(thing) }), ", ")
+	text := strings.Join(List(named, func(thing T) string { return fmt.Sprint(thing) }), ", ")
 	if rest := len(things) - len(named); rest > 0 {
 		text += fmt.Sprintf(" and %d more", rest)
 	}

@@ -1,4 +1,4 @@
-package admin
+package report
 
 import (
 	"fmt"
@@ -7,21 +7,22 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
-// Detail is the part of a Report that concerns one tenant, group or server.
+// Detail is the part of a Status that concerns one tenant, group or server.
 type Detail struct {
 	Summary string `json:"summary"`
 
 	// The subject. A tenant's detail sets Tenant and Group, a group's sets Group, and a server's sets Server.
-	Tenant uint64  `json:"tenant,omitempty"`
-	Group  *Group  `json:"group,omitempty"`
-	Server *Server `json:"server,omitempty"`
+	Tenant ids.TenantID `json:"tenant,omitempty"`
+	Group  *Group       `json:"group,omitempty"`
+	Server *Server      `json:"server,omitempty"`
 
-	OffsetMS uint64 `json:"offset_ms,omitempty"`      // The tenant's offset.
-	Ceiling  uint64 `json:"ceiling,omitempty,string"` // The group's ceiling plus the tenant's offset.
-	Limit    *Limit `json:"limit,omitempty"`          // The tenant's limit.
+	OffsetMS uint64          `json:"offset_ms,omitempty"`      // The tenant's offset.
+	Ceiling  stamp.Timestamp `json:"ceiling,omitempty,string"` // The group's ceiling plus the tenant's offset.
+	Limit    *Limit          `json:"limit,omitempty"`          // The tenant's limit.
 
 	Members   []Server   `json:"members,omitempty"` // The group's members.
 	Leads     []Group    `json:"leads,omitempty"`   // The groups that the server is primary of.
@@ -34,7 +35,7 @@ type Detail struct {
 }
 
 // Detail describes a subject. For the whole cluster the result is empty.
-func (r Report) Detail(s Subject) (Detail, error) {
+func (r Status) Detail(s Subject) (Detail, error) {
 	switch {
 	case s.Tenant != 0:
 		return r.Tenant(s.Tenant)
@@ -47,7 +48,7 @@ func (r Report) Detail(s Subject) (Detail, error) {
 }
 
 // Tenant describes where a tenant is, and whether the tenant is being served.
-func (r Report) Tenant(id uint64) (Detail, error) {
+func (r Status) Tenant(id ids.TenantID) (Detail, error) {
 	at := slices.IndexFunc(r.Groups, func(g Group) bool { return slices.Contains(g.Tenants, id) })
 	if at < 0 {
 		return Detail{}, r.notFound(fmt.Sprint("tenant ", id), fmt.Sprintf("make it with `tso tenant create %d`", id))
@@ -63,7 +64,7 @@ func (r Report) Tenant(id uint64) (Detail, error) {
 	offset := r.OffsetOf(id)
 	d.OffsetMS, d.Ceiling = offset.OffsetMS, r.CeilingOf(id)
 	if offset.OffsetMS != 0 {
-		d.Summary += fmt.Sprintf(" It has been advanced, and its ceiling is %d (%s UTC).", d.Ceiling, stamp.Timestamp(d.Ceiling).Time().UTC().Format(time.DateTime))
+		d.Summary += fmt.Sprintf(" It has been advanced, and its ceiling is %d (%s UTC).", d.Ceiling, d.Ceiling.Time().UTC().Format(time.DateTime))
 	}
 	r.describeLimit(&d)
 	if offset.Suspended {
@@ -73,7 +74,7 @@ func (r Report) Tenant(id uint64) (Detail, error) {
 }
 
 // Group describes a group and its members.
-func (r Report) Group(id uint64) (Detail, error) {
+func (r Status) Group(id ids.GroupID) (Detail, error) {
 	at := slices.IndexFunc(r.Groups, func(g Group) bool { return g.ID == id })
 	if at < 0 {
 		return Detail{}, r.notFound(fmt.Sprint("group ", id), "it may have been merged; `tso group list` lists them")
@@ -84,10 +85,10 @@ func (r Report) Group(id uint64) (Detail, error) {
 }
 
 // Server describes a server and the groups that it leads.
-func (r Report) Server(address string) (Detail, error) {
+func (r Status) Server(address ids.Address) (Detail, error) {
 	at := slices.IndexFunc(r.Servers, func(s Server) bool { return s.Address == address })
 	if at < 0 {
-		return Detail{}, r.notFound("server "+address, "`tso status --all` lists them")
+		return Detail{}, r.notFound("server "+string(address), "`tso status --all` lists them")
 	}
 	d := Detail{Server: &r.Servers[at], Failovers: where(r.Failovers, func(f Failover) bool { return f.Server == address })}
 	d.Leads = WorstFirst(where(r.Groups, func(g Group) bool { return g.Primary == address }))
@@ -100,7 +101,7 @@ func (r Report) Server(address string) (Detail, error) {
 	return d, nil
 }
 
-func (r Report) groupDetail(g Group) Detail {
+func (r Status) groupDetail(g Group) Detail {
 	d := Detail{
 		Group:     &g,
 		Transfers: where(r.Transfers, func(t Transfer) bool { return t.touches(g) }),
@@ -114,7 +115,7 @@ func (r Report) groupDetail(g Group) Detail {
 
 // notFound returns the error for a tenant, group or server that the report does not list. Without a leader the report
 // may be stale, so the error then does not claim that the thing does not exist.
-func (r Report) notFound(thing, next string) error {
+func (r Status) notFound(thing, next string) error {
 	if r.Store.Leader == "" {
 		return fmt.Errorf("%s knows of no %s, but the store has no leader, so it may be behind", r.Store.Reporter, thing)
 	}
@@ -127,11 +128,11 @@ func (t Transfer) touches(g Group) bool { return t.Source == g.ID || t.Target ==
 func (g Group) servingPhrase() string {
 	switch {
 	case len(g.Risks) == 0:
-		return "is served by " + g.Primary
+		return "is served by " + string(g.Primary)
 	case g.Risks[0] == NoPrimary:
 		return "has no live primary: its tenants wait"
 	}
-	risks := list(g.Risks, func(risk Risk) string { return string(risk) })
+	risks := List(g.Risks, func(risk Risk) string { return string(risk) })
 	return fmt.Sprintf("is served by %s (%s)", g.Primary, strings.Join(risks, "; "))
 }
 
@@ -148,7 +149,7 @@ func (d Detail) Text(all bool) string {
 				tenants = strings.Trim(fmt.Sprint(g.Tenants), "[]")
 			}
 			fmt.Fprintf(w, "\ngroup\t%d\nepoch\t%d\npinned\t%t\nrequests/s\t%d\nceiling\t%d (%s UTC, %s)\ntenants\t%s\n", g.ID, g.Epoch, g.Pinned, g.Rate,
-				g.Ceiling, stamp.Timestamp(g.Ceiling).Time().UTC().Format(time.DateTime), g.Headroom(), tenants)
+				g.Ceiling, g.Ceiling.Time().UTC().Format(time.DateTime), g.Headroom(), tenants)
 			table(w, serverHeader, d.Members, 0, Server.row)
 		} else {
 			table(w, serverHeader, []Server{*d.Server}, 0, Server.row)
@@ -161,5 +162,5 @@ func (d Detail) Text(all bool) string {
 }
 
 func where[T any](items []T, match func(T) bool) []T {
-	return orEmpty(pick(items, func(item T) (T, bool) { return item, match(item) }))
+	return OrEmpty(pick(items, func(item T) (T, bool) { return item, match(item) }))
 }

@@ -1,33 +1,39 @@
-package admin_test
+package report_test
 
 import (
 	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/ledgerline/tso/internal/api/admin"
-	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 // troubled describes a cluster that has lost a store member and a server.
-func troubled() admin.Report {
-	const now = 1799011228000
-	return admin.NewReport(&tsov1.StatusResponse{
-		Store: &tsov1.Store{Cluster: 0xc1, Reporter: "a:1", Leader: "a:1", Revision: 812, LeaseMs: 3000, UnixMs: now, Members: []*tsov1.Member{
-			{Address: "a:1", Reachable: true, Voter: true}, {Address: "b:1", Reachable: true, Voter: true}, {Address: "c:1"},
+func troubled() report.Status {
+	now := time.UnixMilli(1799011228000).UTC()
+	return diagnosed(report.Status{
+		Store: report.Store{Cluster: "00000000000000c1", Reporter: "a:1", Leader: "a:1", Revision: 812, LeaseMS: 3000, Time: now, Members: []report.Member{
+			{Address: "a:1", State: "leader"}, {Address: "b:1", State: "voter"}, {Address: "c:1", State: "unreachable"},
 		}},
-		Servers: []*tsov1.Server{{Address: "s:1", Zone: "east", Alive: true, Primaries: 1, Rate: 250, Ready: true, SilenceMs: 40, LeaseMs: 3000}, {Address: "s:2", SilenceMs: 14300}},
-		Groups: []*tsov1.Group{
-			{Id: 1, Primary: "s:1", Members: []string{"s:1", "s:2"}, Ceiling: 4716e14, Tenants: []uint64{1, 3, 5, 7, 9, 11, 13}, Pinned: true, Rate: 250},
-			{Id: 2, Members: []string{"s:2"}, Ceiling: 4716e14, Tenants: []uint64{2, 4}},
+		Servers: []report.Server{{Address: "s:1", Zone: "east", Alive: true, Ready: true, SilenceMS: 40, LeaseMS: 3000}, {Address: "s:2", SilenceMS: 14300}},
+		Groups: []report.Group{
+			{ID: 1, Primary: "s:1", Members: []ids.Address{"s:1", "s:2"}, Ceiling: 4716e14, Tenants: []ids.TenantID{1, 3, 5, 7, 9, 11, 13}, Pinned: true, Rate: 250},
+			{ID: 2, Members: []ids.Address{"s:2"}, Ceiling: 4716e14, Tenants: []ids.TenantID{2, 4}},
 		},
-		Transfers: []*tsov1.Transfer{{Kind: "move", Source: 1, Target: 2, Tenants: []uint64{7}, QueuedUnixMs: now - 11000}},
-		Failovers: []*tsov1.Failover{{Server: "s:2", Groups: 1, Vacant: 1, BeganUnixMs: now - 14300, TookMs: 3340}},
+		Transfers: []report.Transfer{{Kind: "move", Source: 1, Target: 2, State: "queued", Tenants: []ids.TenantID{7}, AgeMS: 11000}},
+		Failovers: []report.Failover{{Server: "s:2", Groups: 1, Vacant: 1, Began: now.Add(-14300 * time.Millisecond), TookMS: 3340}},
 	})
 }
 
-func ExampleReport_Text() {
+func diagnosed(status report.Status) report.Status {
+	status.Diagnose()
+	return status
+}
+
+func ExampleStatus_Text() {
 	fmt.Println(troubled().Text(false))
 	// Output:
 	// ! No live primary: group 2, with 2 tenants waiting. That mends itself within 10 s, given a live server and a majority of the store.
@@ -59,7 +65,7 @@ func ExampleReport_Text() {
 	// 1 (pinned)   no live standby   s:1       s:2        2.5s ahead   250          7
 }
 
-func ExampleReport_Tenant() {
+func ExampleStatus_Tenant() {
 	detail, _ := troubled().Tenant(7)
 	fmt.Println(detail.Text(false))
 	// Output:
@@ -83,7 +89,7 @@ func ExampleReport_Tenant() {
 	// move tenant 7 of group 1 into group 2   queued   11s
 }
 
-func ExampleReport_Server() {
+func ExampleStatus_Server() {
 	detail, _ := troubled().Server("s:1")
 	fmt.Println(detail.Text(false))
 	// Output:
@@ -100,27 +106,27 @@ func ExampleReport_Server() {
 }
 
 func TestLargeClusterFitsAScreenOrTwo(t *testing.T) {
-	status := &tsov1.StatusResponse{}
+	status := report.Status{}
 	for i := range 60 {
-		status.Servers = append(status.Servers, &tsov1.Server{Address: fmt.Sprint("s:", i), Alive: i != 59, Ready: i != 59})
+		status.Servers = append(status.Servers, report.Server{Address: ids.Address(fmt.Sprint("s:", i)), Alive: i != 59, Ready: i != 59})
 	}
-	for id := range uint64(2000) {
-		status.Groups = append(status.Groups, &tsov1.Group{Id: id, Tenants: make([]uint64, 20)})
-		status.Transfers = append(status.Transfers, &tsov1.Transfer{Kind: "merge", Source: id})
+	for id := range ids.GroupID(2000) {
+		status.Groups = append(status.Groups, report.Group{ID: id, Tenants: make([]ids.TenantID, 20)})
+		status.Transfers = append(status.Transfers, report.Transfer{Kind: "merge", Source: id})
 	}
-	text := admin.NewReport(status).Text(false)
+	text := diagnosed(status).Text(false)
 	if strings.Count(text, "\n") > 60 || strings.Count(text, "s:59") != 2 {
 		t.Errorf("want a short report, with the dead server among the problems and in the table:\n%s", text)
 	}
 }
 
 func TestJSONHasNoNullsAndKeepsEveryDigit(t *testing.T) {
-	for want, status := range map[string]*tsov1.StatusResponse{
+	for want, status := range map[string]report.Status{
 		`"servers":[],"groups":[],"transfers":[]`:                                       {},
-		`{"id":1,"primary":"","members":[],"ceiling":"471600000000000007","tenants":[]`: {Groups: []*tsov1.Group{{Id: 1, Ceiling: 471600000000000007}}},
-		`{"kind":"merge","source":1,"target":2,"state":"sealed"`:                        {Transfers: []*tsov1.Transfer{{Kind: "merge", Source: 1, Target: 2, Sealed: true}}},
+		`{"id":1,"primary":"","members":[],"ceiling":"471600000000000007","tenants":[]`: {Groups: []report.Group{{ID: 1, Ceiling: 471600000000000007}}},
+		`{"kind":"merge","source":1,"target":2,"state":"sealed"`:                        {Transfers: []report.Transfer{{Kind: "merge", Source: 1, Target: 2, State: "sealed", Tenants: []ids.TenantID{}}}},
 	} {
-		got, err := json.Marshal(admin.NewReport(status))
+		got, err := json.Marshal(diagnosed(status))
 		if err != nil || !strings.Contains(string(got), want) || strings.Contains(string(got), "null") {
 			t.Errorf("got %s, %v; want %s in it", got, err, want)
 		}

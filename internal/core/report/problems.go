@@ -1,10 +1,12 @@
-package admin
+package report
 
 import (
 	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
 )
 
 // The alerts in deploy/monitoring use the same thresholds.
@@ -32,8 +34,8 @@ const (
 var Risks = []Risk{NoPrimary, LowCeiling, NoStandby, FarAhead, OneStandby}
 
 // assess returns a group's risks, worst first.
-func assess(g Group, alive map[string]bool) []Risk {
-	standbys := len(slices.DeleteFunc(g.Standbys(), func(m string) bool { return !alive[m] }))
+func assess(g Group, alive map[ids.Address]bool) []Risk {
+	standbys := len(slices.DeleteFunc(g.Standbys(), func(m ids.Address) bool { return !alive[m] }))
 	served := alive[g.Primary]
 	has := map[Risk]bool{
 		NoPrimary: !served, LowCeiling: served && g.Lead() < lowLead, FarAhead: g.Lead() > farLead,
@@ -43,12 +45,12 @@ func assess(g Group, alive map[string]bool) []Risk {
 }
 
 // AtRisk returns the IDs of the groups that have a risk.
-func (r Report) AtRisk(risk Risk) []uint64 {
-	return pick(r.Groups, func(g Group) (uint64, bool) { return g.ID, slices.Contains(g.Risks, risk) })
+func (r Status) AtRisk(risk Risk) []ids.GroupID {
+	return pick(r.Groups, func(g Group) (ids.GroupID, bool) { return g.ID, slices.Contains(g.Risks, risk) })
 }
 
 // Waiting counts the tenants whose groups have no live primary.
-func (r Report) Waiting() (tenants int) {
+func (r Status) Waiting() (tenants int) {
 	for _, g := range r.Groups {
 		if slices.Contains(g.Risks, NoPrimary) {
 			tenants += len(g.Tenants)
@@ -57,9 +59,9 @@ func (r Report) Waiting() (tenants int) {
 	return tenants
 }
 
-// Faults returns sentences that say what is wrong and what to do about it. Faults that affect tenants come first,
+// problems returns sentences that say what is wrong and what to do about it. Those that affect tenants come first,
 // except that a missing leader precedes them, because the rest of the report may then be stale.
-func (r Report) Faults() []string {
+func (r Status) problems() []string {
 	var p []string
 	if r.Store.Leader == "" {
 		p = append(p, fmt.Sprintf("The store has no leader, so this is only what %s last knew. A majority of members must run and reach each other; if they do, their logs say what they wait for.", r.Store.Reporter))
@@ -69,15 +71,15 @@ func (r Report) Faults() []string {
 	}
 	note(&p, "The store's disks lack what is remembered by %s. Bring back the disks that have it, or restore a backup; do not `tso init`. See `tso member overrule --help`.",
 		"running peer", slices.Sorted(maps.Keys(r.Store.Witnesses)))
-	servers := func(state string) []string {
-		return pick(r.Servers, func(s Server) (string, bool) { return s.Address, s.State() == state })
+	servers := func(state string) []ids.Address {
+		return pick(r.Servers, func(s Server) (ids.Address, bool) { return s.Address, s.State() == state })
 	}
-	members := func(state string) []string {
-		return pick(r.Store.Members, func(m Member) (string, bool) { return m.Address, m.State == state })
+	members := func(state string) []ids.Address {
+		return pick(r.Store.Members, func(m Member) (ids.Address, bool) { return m.Address, m.State == state })
 	}
-	stuck := pick(r.Transfers, func(t Transfer) (uint64, bool) { return t.Source, t.Age() > StuckAfter })
-	suspended := pick(r.Offsets, func(o Offset) (uint64, bool) { return o.Tenant, o.Suspended })
-	advancing := pick(r.Offsets, func(o Offset) (uint64, bool) { return o.Tenant, o.Advancing && !o.Suspended })
+	stuck := pick(r.Transfers, func(t Transfer) (ids.GroupID, bool) { return t.Source, t.Age() > StuckAfter })
+	suspended := pick(r.Offsets, func(o Offset) (ids.TenantID, bool) { return o.Tenant, o.Suspended })
+	advancing := pick(r.Offsets, func(o Offset) (ids.TenantID, bool) { return o.Tenant, o.Advancing && !o.Suspended })
 	remedy := "The balancer replaces one that has been down for 10 s."
 	if len(servers("alive")) < 2 {
 		remedy = "Start more servers."

@@ -1,4 +1,4 @@
-package admin
+package report
 
 import (
 	"cmp"
@@ -6,48 +6,50 @@ import (
 	"io"
 	"slices"
 
-	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 )
 
-// Build is the binary that a process in a Report runs. It is zero for a member that the reporter has not heard from.
+// Build is the binary that a process in a Status runs. It is zero for a member that the reporter has not heard from.
 type Build struct {
-	Version              string `json:"version"`
-	NewestClusterVersion uint32 `json:"newest_cluster_version"`
+	Version              string          `json:"version"`
+	NewestClusterVersion version.Cluster `json:"newest_cluster_version"`
 }
 
-func buildOf(b *tsov1.Build) Build { return Build{b.GetName(), b.GetNewestClusterVersion()} }
+// BuildOf describes a build.
+func BuildOf(b version.Build) Build { return Build{b.Name, b.Newest} }
 
 // Upgrade says how far an upgrade has got.
 type Upgrade struct {
-	ClusterVersion uint32 `json:"cluster_version"`
+	ClusterVersion version.Cluster `json:"cluster_version"`
 	// Target is the newest cluster version that any running process can run. It equals ClusterVersion if there is
 	// nothing to finalize.
-	Target uint32 `json:"target"`
+	Target version.Cluster `json:"target"`
 	// Waiting lists the processes that keep the upgrade from being finalized.
-	Waiting   []string  `json:"waiting"`
-	Processes []Process `json:"processes"`
+	Waiting   []ids.Address `json:"waiting"`
+	Processes []Process     `json:"processes"`
 }
 
 // Process is a store member or a server in an Upgrade.
 type Process struct {
-	Address string `json:"address"`
-	Role    string `json:"role"` // "member" or "server".
-	Up      bool   `json:"up"`
+	Address ids.Address `json:"address"`
+	Role    string      `json:"role"` // "member" or "server".
+	Up      bool        `json:"up"`
 	Build
 }
 
 // Upgrade returns the state of the cluster's upgrade. The store makes its own check when it is asked to finalize.
-func (r Report) Upgrade() Upgrade {
+func (r Status) Upgrade() Upgrade {
 	u := Upgrade{ClusterVersion: r.Store.ClusterVersion, Target: r.Store.ClusterVersion}
 	u.Processes = slices.Concat(
-		list(r.Store.Members, func(m Member) Process { return Process{m.Address, "member", m.Voter, m.Build} }),
-		list(r.Servers, func(s Server) Process { return Process{s.Address, "server", s.Alive, s.Build} }))
+		List(r.Store.Members, func(m Member) Process { return Process{m.Address, "member", m.Voter, m.Build} }),
+		List(r.Servers, func(s Server) Process { return Process{s.Address, "server", s.Alive, s.Build} }))
 	for _, p := range u.Processes {
 		if p.Up {
 			u.Target = max(u.Target, p.NewestClusterVersion)
 		}
 	}
-	u.Waiting = orEmpty(pick(u.Processes, func(p Process) (string, bool) {
+	u.Waiting = OrEmpty(pick(u.Processes, func(p Process) (ids.Address, bool) {
 		holdsBack := p.Up && p.NewestClusterVersion < u.Target || !p.Up && p.Role == "member"
 		return p.Address, holdsBack && u.Target > u.ClusterVersion
 	}))

@@ -1,0 +1,163 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+const eventHeader = "WHEN (UTC)\tKIND\tBY\tWHAT"
+
+// Subject is one tenant, one group or one server. The zero Subject is the whole cluster.
+type Subject struct {
+	Tenant ids.TenantID `json:"tenant,omitempty"`
+	Group  ids.GroupID  `json:"group,omitempty"`
+	Server ids.Address  `json:"server"`
+}
+
+// Activity is what a subject has been doing, and what has been done to it.
+type Activity struct {
+	Top
+	Events  []Event  `json:"events"`  // Newest first.
+	Samples []Sample `json:"samples"` // Of the last few minutes, oldest first.
+}
+
+// Top is the load of a subject and of its parts over the last five seconds, busiest first. Of the tenants, only each
+// server's busiest and those that an operator has asked about are known.
+type Top struct {
+	Tenants []Usage `json:"tenants"`
+	Groups  []Usage `json:"groups"`
+	Servers []Usage `json:"servers"`
+}
+
+// Usage is the load of one tenant, group or server. A tenant's Subject also names its group and its primary, and a
+// group's names its primary.
+type Usage struct {
+	Subject
+	Load
+}
+
+// Sample is a subject's load over about one second.
+type Sample struct {
+	Time time.Time `json:"time"`
+	Load
+}
+
+// Load is the work that servers did for a subject.
+type Load struct {
+	Rate          float64 `json:"rate"`             // Requests served a second.
+	Values        float64 `json:"values,omitempty"` // Timestamps a second. Known only for a tenant.
+	LongestWaitMS float64 `json:"longest_wait_ms"`  // The longest that a request was parked in a server.
+	Refused       uint64  `json:"refused"`          // Requests that were parked, and in the end refused.
+}
+
+// Add counts another load in.
+func (l *Load) Add(other Load) {
+	*l = Load{l.Rate + other.Rate, l.Values + other.Values, max(l.LongestWaitMS, other.LongestWaitMS), l.Refused + other.Refused}
+}
+
+// Event is one entry of the cluster's history. catalog.Event explains the fields.
+type Event struct {
+	Number  uint64         `json:"number"`
+	Time    time.Time      `json:"time"`
+	Kind    string         `json:"kind"`
+	What    string         `json:"what"`
+	Result  string         `json:"result,omitempty"`
+	Reason  string         `json:"reason,omitempty"`
+	By      string         `json:"by,omitempty"`
+	From    string         `json:"from,omitempty"`
+	Key     string         `json:"key,omitempty"`
+	Tenants []ids.TenantID `json:"tenants"`
+	Groups  []ids.GroupID  `json:"groups"`
+	Servers []ids.Address  `json:"servers"`
+}
+
+// Rank sorts the usage of tenants, groups and servers into a Top.
+func Rank(all []Usage) Top {
+	slices.SortFunc(all, func(a, b Usage) int {
+		return cmp.Or(cmp.Compare(b.Rate, a.Rate), cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Group, b.Group), cmp.Compare(a.Server, b.Server))
+	})
+	return Top{
+		Tenants: where(all, func(u Usage) bool { return u.Tenant != 0 }),
+		Groups:  where(all, func(u Usage) bool { return u.Tenant == 0 && u.Group != 0 }),
+		Servers: where(all, func(u Usage) bool { return u.Tenant == 0 && u.Group == 0 }),
+	}
+}
+
+// Own returns the usage of the subject that t describes, or nil if there are no recent figures for the subject.
+func (t Top) Own(of Subject) *Usage {
+	own := t.Servers
+	if of.Tenant != 0 {
+		own = t.Tenants
+	} else if of.Group != 0 {
+		own = t.Groups
+	}
+	if len(own) == 0 {
+		return nil
+	}
+	return &own[0]
+}
+
+// First returns the first rows of each list.
+func (t Top) First(rows int) Top {
+	return Top{t.Tenants[:min(len(t.Tenants), rows)], t.Groups[:min(len(t.Groups), rows)], t.Servers[:min(len(t.Servers), rows)]}
+}
+
+// Text formats the lists for a person.
+func (t Top) Text() string {
+	if len(t.Tenants)+len(t.Groups)+len(t.Servers) == 0 {
+		return "No server has reported any such load in the last 5 s."
+	}
+	return aligned(func(w io.Writer) {
+		const figures = "REQUESTS/S\tLONGEST WAIT\tREFUSED"
+		fmt.Fprintln(w, "Over the last 5 s. Waits are those inside a server.")
+		table(w, "TENANT\tGROUP\tPRIMARY\tTIMESTAMPS/S\t"+figures, t.Tenants, 0, func(u Usage) string {
+			return fmt.Sprintf("%d\t%d\t%s\t%s\t%s", u.Tenant, u.Group, u.Server, perSecond(u.Values), u.figures())
+		})
+		table(w, "GROUP\tPRIMARY\t"+figures, t.Groups, 0, func(u Usage) string { return fmt.Sprintf("%d\t%s\t%s", u.Group, u.Server, u.figures()) })
+		table(w, "SERVER\t"+figures, t.Servers, 0, func(u Usage) string { return string(u.Server) + "\t" + u.figures() })
+	})
+}
+
+func (u Usage) figures() string {
+	return fmt.Sprintf("%s\t%gms\t%d", perSecond(u.Rate), u.LongestWaitMS, u.Refused)
+}
+
+func perSecond(rate float64) string {
+	if rate < 10 {
+		return fmt.Sprint(rate)
+	}
+	return fmt.Sprintf("%.0f", rate)
+}
+
+// EventsText formats events for a person, one to a line.
+func EventsText(events []Event) string {
+	return wholeTable("There are no such events.", eventHeader, events, Event.row)
+}
+
+func (e Event) row() string {
+	what := e.What
+	if e.Result != "" {
+		what += ": " + e.Result
+	}
+	if e.Reason != "" {
+		what += " (" + e.Reason + ")"
+	}
+	return fmt.Sprintf("%s\t%s\t%s\t%s", e.Time.Format(time.DateTime), e.Kind, printable(cmp.Or(e.By, "-")), printable(what))
+}
+
+// printable keeps a command's arguments from forging a line of the history, or from controlling the terminal.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return '?'
+	}, text)
+}
