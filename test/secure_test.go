@@ -75,7 +75,7 @@ func tryGRPC(t *testing.T, as *trust.Credentials, address, method string) codes.
 func TestEachRoleMakesItsOwnCallsAndNoOthers(t *testing.T) {
 	r := start(t, shape{Config: secure})
 	as := map[trust.Role]*trust.Credentials{trust.Unauthenticated: nil}
-	for _, role := range []trust.Role{trust.Store, trust.Server, trust.Client, trust.Operator} {
+	for _, role := range []trust.Role{trust.Store, trust.Server, trust.Client, trust.Operator, trust.Viewer} {
 		as[role] = load(r.Certify(trust.Identity{Role: role, Name: "127.0.0.1:1"}))
 	}
 	member, callers := r.Store()[0], trust.Client|trust.Operator
@@ -85,7 +85,7 @@ func TestEachRoleMakesItsOwnCallsAndNoOthers(t *testing.T) {
 		"POST /v1/secrets": trust.Process,
 		"POST /v1/tickets": callers, "POST /v1/tenants/1/timestamps": callers, "/tsopb.TSO/Tso": callers,
 		"/ledgerline.tso.v1.Oracle/Reserve": callers, "/ledgerline.tso.v1.Oracle/ReserveStream": callers,
-		"GET /": trust.Operator, "/ledgerline.tso.v1.Admin/Status": trust.Operator, "/ledgerline.tso.v1.Admin/Change": trust.Operator,
+		"GET /": trust.Operator | trust.Viewer, "/ledgerline.tso.v1.Admin/Status": trust.Operator | trust.Viewer, "/ledgerline.tso.v1.Admin/Change": trust.Operator,
 		"/ledgerline.tso.v1.Admin/Backup": trust.Operator, "/ledgerline.tso.v1.Admin/Restore": trust.Operator,
 	} {
 		for role, credentials := range as {

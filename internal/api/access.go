@@ -57,9 +57,10 @@ var access = map[string]trust.Role{
 	"/tsopb.TSO/FindGroupByKeyspaceID":        timestampRoles,
 	"/tsopb.TSO/Tso":                          timestampRoles,
 
-	"GET /{$}":                          trust.Operator,
-	"/ledgerline.tso.v1.Admin/Status":   trust.Operator,
-	"/ledgerline.tso.v1.Admin/Activity": trust.Operator,
+	"GET /{$}":                          trust.Operator | trust.Viewer,
+	"/ledgerline.tso.v1.Admin/Status":   trust.Operator | trust.Viewer,
+	"/ledgerline.tso.v1.Admin/Activity": trust.Operator | trust.Viewer,
+
 	"/ledgerline.tso.v1.Admin/Position": trust.Operator,
 	"/ledgerline.tso.v1.Admin/Change":   trust.Operator,
 	"/ledgerline.tso.v1.Admin/Backup":   trust.Operator,

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
@@ -20,5 +22,19 @@ func TestEveryGRPCMethodHasItsRoles(t *testing.T) {
 func TestACallThatNobodyThoughtOfIsRefused(t *testing.T) {
 	if authorize(trust.Identity{Role: trust.Operator}, "/ledgerline.tso.v1.Admin/Erase") == nil {
 		t.Error("it was permitted")
+	}
+}
+
+// A call that is added to access is refused to viewers, unless it is also added here.
+func TestAViewerMayMakeOnlyTheCallsThatRead(t *testing.T) {
+	reads := []string{
+		"GET /healthz", "GET /readyz", "GET /metrics", "GET /{$}", "/ledgerline.tso.v1.Admin/Status", "/ledgerline.tso.v1.Admin/Activity",
+		"/grpc.health.v1.Health/Check", "/grpc.health.v1.Health/List", "/grpc.health.v1.Health/Watch",
+		"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo",
+	}
+	for _, call := range slices.AppendSeq([]string{"/ledgerline.tso.v1.Admin/Erase", "GET /new", ""}, maps.Keys(access)) {
+		if err := authorize(trust.Identity{Role: trust.Viewer}, call); (err == nil) != slices.Contains(reads, call) {
+			t.Errorf("a viewer's call of %q: %v", call, err)
+		}
 	}
 }

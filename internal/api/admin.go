@@ -30,25 +30,34 @@ type adminService struct {
 	log         *slog.Logger
 	credentials *trust.Credentials // Nil without TLS.
 	revoking    sync.Mutex         // Makes revocations take turns, since two could each leave a majority, and together not.
+	viewing     sync.Mutex         // Makes viewers take turns, so that any number of them take at most one core from the store.
 }
 
-func (s *adminService) Status(_ context.Context, p *tsov1.StatusRequest) (*tsov1.StatusResponse, error) {
-	if p.LeaderOnly {
-		if err := s.store.ConfirmLead(); err != nil {
-			return nil, adminError(err)
-		}
-	}
-	return &tsov1.StatusResponse{Json: asJSON(s.store.Status())}, nil
+func (s *adminService) Status(ctx context.Context, p *tsov1.StatusRequest) (*tsov1.StatusResponse, error) {
+	text, err := s.read(ctx, p.LeaderOnly, func() any { return s.store.Status() })
+	return &tsov1.StatusResponse{Json: text}, err
 }
 
-func (s *adminService) Activity(_ context.Context, p *tsov1.ActivityRequest) (*tsov1.ActivityResponse, error) {
-	if p.LeaderOnly {
-		if err := s.store.ConfirmLead(); err != nil {
-			return nil, adminError(err)
-		}
-	}
+func (s *adminService) Activity(ctx context.Context, p *tsov1.ActivityRequest) (*tsov1.ActivityResponse, error) {
 	of := report.Subject{Tenant: ids.TenantID(p.Tenant), Group: ids.GroupID(p.Group), Server: ids.Address(p.Server)}
-	return &tsov1.ActivityResponse{Json: asJSON(s.store.Activity(of))}, nil
+	text, err := s.read(ctx, p.LeaderOnly, func() any { return s.store.Activity(of) })
+	return &tsov1.ActivityResponse{Json: text}, err
+}
+
+// read returns a description of the cluster in JSON.
+func (s *adminService) read(ctx context.Context, leaderOnly bool, describe func() any) (string, error) {
+	if identityOf(ctx).Role == trust.Viewer {
+		s.viewing.Lock()
+		defer s.viewing.Unlock()
+	}
+	err := ctx.Err()
+	if err == nil && leaderOnly {
+		err = s.store.ConfirmLead()
+	}
+	if err != nil {
+		return "", adminError(err)
+	}
+	return asJSON(describe()), nil
 }
 
 // asJSON encodes a value of package report. If that fails, the result is empty, and the caller's decoder refuses it.

@@ -103,7 +103,7 @@ func describeList(list protoreflect.List) string {
 	return strings.Join(named, ",")
 }
 
-// denials records calls to the Admin service by those who are not operators.
+// denials records calls to the Admin service by those who may not make them.
 type denials struct {
 	store Store // Nil on a timestamp server.
 	log   *slog.Logger
@@ -117,8 +117,9 @@ type denials struct {
 func (d *denials) watch(guard tap.ServerInHandle) tap.ServerInHandle {
 	return func(ctx context.Context, call *tap.Info) (context.Context, error) {
 		allowed, err := guard(ctx, call)
-		if d.store != nil && status.Code(err) == codes.PermissionDenied && access[call.FullMethodName] == trust.Operator {
-			d.record(ctx, call.FullMethodName[strings.LastIndex(call.FullMethodName, "/")+1:])
+		method, toAdmin := strings.CutPrefix(call.FullMethodName, "/"+tsov1.Admin_ServiceDesc.ServiceName+"/")
+		if d.store != nil && status.Code(err) == codes.PermissionDenied && toAdmin && access[call.FullMethodName] != 0 {
+			d.record(ctx, method)
 		}
 		return allowed, err
 	}
@@ -132,7 +133,7 @@ func (d *denials) record(ctx context.Context, method string) {
 		return
 	}
 	e := eventFor(ctx, "call "+method)
-	e.Kind, e.Result, e.Reason = catalog.DeniedEvent, catalog.Refused, "it takes an operator's certificate"
+	e.Kind, e.Result, e.Reason = catalog.DeniedEvent, catalog.Refused, "the caller's role does not allow it"
 	if d.omitted > 0 {
 		e.Reason += fmt.Sprintf("; %d denied calls before this one are not listed", d.omitted)
 	}

@@ -61,11 +61,16 @@ func TestThePageFollowsAnOutageWithoutBeingReloaded(t *testing.T) {
 	tab.await("the page owns up to being stale", `!document.getElementById("lost").hidden`)
 }
 
-func startCluster(t *testing.T, servers int) (*cluster.Cluster, cluster.Status) {
-	binary := filepath.Join(t.TempDir(), "tso")
+func build(t *testing.T) (binary string) {
+	binary = filepath.Join(t.TempDir(), "tso")
 	if out, err := exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/tso").CombinedOutput(); err != nil {
 		t.Fatalf("build tso: %v\n%s", err, out)
 	}
+	return binary
+}
+
+func startCluster(t *testing.T, servers int) (*cluster.Cluster, cluster.Status) {
+	binary := build(t)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	// The longest lease leaves the page several refreshes in which to show a transfer that waits it out.
@@ -92,14 +97,14 @@ type tab struct {
 	ctx context.Context
 }
 
-func openTab(t *testing.T) tab {
+func openTab(t *testing.T, further ...chromedp.ExecAllocatorOption) tab {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("the status page is not tested: there is no `chromium` on the PATH (on Debian: apt-get install chromium)")
 	}
 	// Its sandbox refuses to run as root, and it is shown only our own page.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.NoSandbox, chromedp.WSURLReadTimeout(patience))
-	browser, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	browser, closeBrowser := chromedp.NewExecAllocator(context.Background(), append(options, further...)...)
 	ctx, closeTab := chromedp.NewContext(browser)
 	console := chromedp.Console(ctx)
 	heard := make(chan struct{})

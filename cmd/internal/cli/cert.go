@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"text/tabwriter"
@@ -10,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"software.sslmate.com/src/go-pkcs12"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -18,16 +22,16 @@ import (
 const defaultCertDir = "certs"
 
 type certOptions struct {
-	dir                                           string
-	members, aliases, servers, clients, operators []string
-	life                                          time.Duration
+	dir                                                    string
+	members, aliases, servers, clients, operators, viewers []string
+	life                                                   time.Duration
 }
 
 func init() {
 	var o certOptions
 	cmd := &cobra.Command{
 		Use:   "cert",
-		Short: "Make an authority, and certificates for processes, clients and operators",
+		Short: "Make an authority, and certificates for processes, clients, operators and viewers",
 		Long: `Make certificates, each in a directory of its own to copy to its holder and name with --tls.
 
 The first run makes an authority too. Later runs use it again, to add holders or to renew
@@ -36,6 +40,7 @@ until it expires or is revoked; tso cert list shows it. Keep the directory "auth
 the cluster's machines. docs/security.md says how to use another authority.`,
 		Example: `  tso cert --members 10.0.0.1:7001,10.0.0.2:7001,10.0.0.3:7001 --servers 10.0.1.1:7101,10.0.1.2:7101 --operator alice
   tso cert --client billing=7,100-199 --client reports     # billing may ask only for those tenants
+  tso cert --viewer bob                                    # also makes a file to import into a browser
   tso status --tls certs/operator-alice`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
@@ -47,8 +52,9 @@ the cluster's machines. docs/security.md says how to use another authority.`,
 	flags.StringSliceVar(&o.servers, "servers", nil, "timestamp servers, by the addresses that they advertise")
 	flags.StringArrayVar(&o.clients, "client", nil, "a client's `NAME[=TENANTS]`; may be repeated")
 	flags.StringArrayVar(&o.operators, "operator", nil, "an operator's `NAME`; may be repeated")
+	flags.StringArrayVar(&o.viewers, "viewer", nil, "the `NAME` of someone who may read the status, its page and the metrics, and change nothing; may be repeated")
 	flags.DurationVar(&o.life, "life", trust.DefaultLife, "how long the certificates last")
-	cmd.MarkFlagsOneRequired("members", "servers", "client", "operator")
+	cmd.MarkFlagsOneRequired("members", "servers", "client", "operator", "viewer")
 	cmd.AddCommand(certList(), certRevoke())
 	root.AddCommand(cmd)
 }
@@ -111,6 +117,7 @@ func (o certOptions) identities() (all []trust.Identity, err error) {
 	add(trust.Store, o.members)
 	add(trust.Server, o.servers)
 	add(trust.Operator, o.operators)
+	add(trust.Viewer, o.viewers)
 	for _, client := range o.clients {
 		name, tenants, limited := strings.Cut(client, "=")
 		add(trust.Client, []string{name})
@@ -142,6 +149,9 @@ func (o certOptions) run(cmd *cobra.Command) error {
 			aliases = o.aliases
 		}
 		dir, err := authority.Issue(id, aliases...)
+		if err == nil && id.Role == trust.Viewer {
+			err = exportForBrowser(dir, cmd.ErrOrStderr())
+		}
 		if err != nil {
 			return err
 		}
@@ -149,6 +159,24 @@ func (o certOptions) run(cmd *cobra.Command) error {
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "Give each holder its directory, and keep %s to yourself.\n", filepath.Join(o.dir, trust.AuthorityDir))
 	return nil
+}
+
+// exportForBrowser copies the certificate and the key in a directory to a PKCS#12 file there. Some browsers insist on a
+// password, and macOS on an old cipher. Neither protects anything, since the same key lies beside the file in the clear.
+func exportForBrowser(dir string, advice io.Writer) error {
+	const password = "tso"
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, trust.CertificateFile), filepath.Join(dir, trust.KeyFile))
+	if err != nil {
+		return err
+	}
+	file, err := pkcs12.LegacyDES.Encode(pair.PrivateKey, pair.Leaf, nil, password)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, "browser.p12")
+	fmt.Fprintf(advice, "To open the status page, import %s (password: %s) into a browser, and trust %s. docs/security.md has the steps.\n",
+		path, password, filepath.Join(dir, trust.AuthorityFile))
+	return os.WriteFile(path, file, 0o600)
 }
 
 // SecureUsage is the help text of --secure, in every command that starts a cluster of its own.

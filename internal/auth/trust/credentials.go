@@ -219,7 +219,7 @@ func (c *Credentials) Accepted(state tls.ConnectionState) (Identity, error) {
 		return Identity{}, err
 	case c.Revoked.Covers(id):
 		return Identity{Role: Unauthenticated, Revoked: true}, nil
-	case id.Role.In(Client | Operator):
+	case !id.Role.In(Process | Unauthenticated):
 		c.callers.note(time.Now(), id)
 	}
 	return id, nil

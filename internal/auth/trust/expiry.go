@@ -15,7 +15,7 @@ const callerMemory = time.Hour
 type Expiries struct {
 	Own       time.Time
 	Authority time.Time // The first of the trusted authorities to expire.
-	Caller    Identity  // The first to expire, of the clients and operators that have connected lately.
+	Caller    Identity  // The first to expire, of the clients, operators and viewers that have connected lately.
 }
 
 // Expiries reads the files again if that is due, so a renewal shows even in a process that does no handshakes.

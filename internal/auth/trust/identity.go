@@ -27,14 +27,15 @@ const (
 	Server
 	Client
 	Operator
+	Viewer // Reads what an operator may read of the cluster's state, and changes nothing.
 	Issuer // A certificate authority. No connection has this role.
 
 	Process   = Store | Server
-	Certified = Process | Client | Operator
+	Certified = Process | Client | Operator | Viewer
 	Anyone    = Certified | Unauthenticated
 )
 
-var roleNames = map[Role]string{Unauthenticated: "unauthenticated", Store: "store", Server: "server", Client: "client", Operator: "operator", Issuer: "authority"}
+var roleNames = map[Role]string{Unauthenticated: "unauthenticated", Store: "store", Server: "server", Client: "client", Operator: "operator", Viewer: "viewer", Issuer: "authority"}
 
 func (r Role) String() string {
 	var names []string

@@ -62,7 +62,7 @@ func (e *Endpoint) route(c *inboundConn) {
 func (e *Endpoint) dispatch(c *inboundConn, to *protocolListener) {
 	kind := e.pools.strangers
 	switch {
-	case c.identity.Role.In(trust.Client): // Without TLS, everyone has this role.
+	case c.identity.Role.In(trust.Client | trust.Viewer): // Without TLS, everyone has this role.
 		kind = e.pools.clients
 		c.settle(kind)
 	case c.identity.Role.In(trust.Certified):
