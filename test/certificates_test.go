@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -116,7 +117,7 @@ func TestRestoreBringsBackNoKeyThatWasRevokedAfterTheBackup(t *testing.T) {
 				operator = r.issueOperator("newcomer")
 			}
 			r.loseEveryDisk()
-			r.run("restore %s --old-cluster-stopped --advanced-to none --tls %s", backup, operator.Dir())
+			r.prints(fmt.Sprintf("restore %s --old-cluster-stopped --advanced-to none --tls %s", backup, operator.Dir()), "revoke again")
 			r.awaitRefusal(thief)
 
 			// The revocation is in the new store's log, and no longer depends on any file.

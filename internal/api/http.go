@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -86,6 +88,12 @@ func serveTimestamps(w http.ResponseWriter, r *http.Request, plain *plainCalls, 
 }
 
 func parseRequest(r *http.Request) (wire.Request, error) {
+	if r.ContentLength != 0 { // A count in the body would otherwise be ignored, and its sender would use values that it was not given.
+		body, _ := io.ReadAll(io.LimitReader(r.Body, maxClientMessageBytes))
+		if strings.Trim(string(body), "{} \r\n") != "" {
+			return wire.Request{}, status.Error(codes.InvalidArgument, "the request takes no body; give the count in the query, as in ?count=10")
+		}
+	}
 	query, queryErr := url.ParseQuery(r.URL.RawQuery)
 	if !query.Has("count") {
 		query.Set("count", "1")

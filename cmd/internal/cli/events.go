@@ -13,9 +13,6 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
-// shownEvents is how many events `tso events` prints for a person, unless it is given --all.
-const shownEvents = 50
-
 func init() {
 	cmd := &cobra.Command{
 		Use:   "events",
@@ -24,7 +21,7 @@ func init() {
 events of each kind, through changes of leader and restarts.
 
   command    an operator's command, with the name in its certificate, and its result
-  denied     an attempt at a command by someone who is not an operator
+  denied     a call that the caller's role does not allow
   failover   a server failed, or the store restarted
   move       tenants or a group moved, who asked for that, and why
   standby    the balancer changed a group's standbys, and why
@@ -38,7 +35,7 @@ events of each kind, through changes of leader and restarts.
 	subject := subjectFlags(cmd, "tenant", "group", "server")
 	kinds := cmd.Flags().StringSlice("kind", nil, "only these `KINDS`, with commas between")
 	completeFlag(cmd, "kind", cobra.FixedCompletions(catalog.EventKinds[:], cobra.ShellCompDirectiveNoFileComp))
-	all := cmd.Flags().Bool("all", false, fmt.Sprintf("print every event, as --json does, and not only the latest %d", shownEvents))
+	all := cmd.Flags().Bool("all", false, "print every event on a line of its own, as --json does")
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
 		for _, kind := range *kinds {
 			if !slices.Contains(catalog.EventKinds[:], kind) {
@@ -47,10 +44,15 @@ events of each kind, through changes of leader and restarts.
 		}
 		activity, err := store.Activity(ctx, *subject)
 		events := slices.DeleteFunc(activity.Events, func(e report.Event) bool { return len(*kinds) > 0 && !slices.Contains(*kinds, e.Kind) })
+		runs := report.Runs(events, !*all && len(*kinds) == 0)
 		slices.Reverse(events)
-		text := report.EventsText(events)
-		if earlier := len(events) - shownEvents; earlier > 0 && !*all {
-			text = fmt.Sprintf("%s\n%d earlier events are left out; --all lists them, and --kind narrows them", report.EventsText(events[earlier:]), earlier)
+		slices.Reverse(runs)
+		if !*all {
+			runs = runs[max(len(runs)-report.MaxLines, 0):]
+		}
+		text := report.EventsText(runs)
+		if len(runs) < len(events) {
+			text += fmt.Sprintf("\nThere are %d events; --all lists each, and --kind narrows them.", len(events))
 		}
 		return result{text, map[string]any{"events": events}}, err
 	}))

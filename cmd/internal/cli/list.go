@@ -1,11 +1,8 @@
 package cli
 
 import (
-	"context"
-
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
@@ -17,9 +14,11 @@ func tenantList() *cobra.Command {
   tso tenant list --group 7
   tso tenant list --server 127.0.0.1:7101 --json | jq '.tenants[].id'`,
 	}
-	return listGroups(cmd, subjectFlags(cmd, "group", "server"), func(r report.Status, groups []report.Group) result {
-		tenants := r.TenantsOf(groups)
-		return result{report.TenantsText(tenants), map[string]any{"tenants": tenants}}
+	subject := subjectFlags(cmd, "group", "server")
+	return view(cmd, func(status report.Status) (result, error) {
+		groups, err := status.GroupsOf(*subject)
+		tenants := status.TenantsOf(groups)
+		return result{report.TenantsText(tenants), map[string]any{"tenants": tenants}}, err
 	})
 }
 
@@ -31,20 +30,23 @@ func groupList() *cobra.Command {
   tso group list --server 127.0.0.1:7101     # those that it is primary of
   tso group list --json | jq '.groups[] | select(.pinned) | .id'`,
 	}
-	return listGroups(cmd, subjectFlags(cmd, "server"), func(_ report.Status, groups []report.Group) result {
-		return result{report.GroupsText(groups), map[string]any{"groups": groups}}
+	subject := subjectFlags(cmd, "server")
+	return view(cmd, func(status report.Status) (result, error) {
+		groups, err := status.GroupsOf(*subject)
+		return result{report.GroupsText(groups), map[string]any{"groups": groups}}, err
 	})
 }
 
-// listGroups makes cmd a command that prints something about each of a subject's groups.
-func listGroups(cmd *cobra.Command, subject *report.Subject, format func(report.Status, []report.Group) result) *cobra.Command {
-	cmd.Args, cmd.ValidArgsFunction = cobra.NoArgs, cobra.NoFileCompletions
-	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
-		status, err := store.Status(ctx)
-		if err != nil {
-			return result{}, err
-		}
-		groups, err := status.GroupsOf(*subject)
-		return format(status, groups), err
+func serverList() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List timestamp servers, with their states and loads", Example: `  tso server list`}
+	return view(cmd, func(status report.Status) (result, error) {
+		return result{report.ServersText(status.Servers), map[string]any{"servers": status.Servers}}, nil
+	})
+}
+
+func memberList() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the store's members, with their states", Example: `  tso member list`}
+	return view(cmd, func(status report.Status) (result, error) {
+		return result{report.MembersText(status.Store.Members), map[string]any{"members": status.Store.Members}}, nil
 	})
 }

@@ -71,7 +71,7 @@ One that is down or failing cannot. To remove it is to declare that its disk has
 	for _, cmd := range []*cobra.Command{add, remove} {
 		cmd.Flags().StringSliceVar(&destroyed, "destroyed", nil, "do not wait for these members to save the last change: they are down, and you have destroyed their disks")
 	}
-	root.AddCommand(family("member", "Add and remove members of the store", add, remove, overrule))
+	root.AddCommand(family("member", "List, add and remove members of the store", memberList(), add, remove, overrule))
 }
 
 // describeRemoval returns what to say once an address is no member's. Removing an address that never was one succeeds,

@@ -101,6 +101,18 @@ func (r result) print(cmd *cobra.Command, asJSON bool) error {
 	return err
 }
 
+// view makes cmd a command that takes no argument, and prints some part of the cluster's status.
+func view(cmd *cobra.Command, format func(report.Status) (result, error)) *cobra.Command {
+	cmd.Args, cmd.ValidArgsFunction = cobra.NoArgs, cobra.NoFileCompletions
+	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
+		status, err := store.Status(ctx)
+		if err != nil {
+			return result{}, err
+		}
+		return format(status)
+	})
+}
+
 // change makes cmd an operator's command that changes the cluster. The describe function fills in the request, and
 // returns the sentence to print once the change is complete.
 func change(cmd *cobra.Command, describe func(req *tsov1.ChangeRequest, args []string) (string, error)) *cobra.Command {

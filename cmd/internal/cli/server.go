@@ -38,9 +38,10 @@ Drain the server and stop it first. If it is ever started again, it registers as
 		req.Operation = &tsov1.ChangeRequest_RemoveServer{RemoveServer: &tsov1.RemoveServer{Address: args[0]}}
 		return "forgotten " + args[0], nil
 	})
-	server := family("server", "Show, drain, undrain and remove timestamp servers", serverShow(), drain, undrain, remove)
+	server := family("server", "List, show, drain, undrain and remove timestamp servers", serverShow(), drain, undrain, remove)
 	for _, cmd := range server.Commands() {
 		cmd.ValidArgsFunction = completeServers
 	}
+	server.AddCommand(serverList())
 	root.AddCommand(server)
 }

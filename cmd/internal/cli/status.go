@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"context"
-
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 func init() {
@@ -20,11 +18,7 @@ it shows what any member last knew, and says so. It exits 0 whenever a member an
 member serves a live page at its own address.`,
 		Example: `  tso status
   tso status --json | jq -e '.problems == []'     # exits 1 if anything is wrong`,
-		Args: cobra.NoArgs,
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "list every server, group, transfer and recent failover")
-	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
-		status, err := store.Status(ctx)
-		return result{status.Text(all), status}, err
-	}))
+	root.AddCommand(view(cmd, func(status report.Status) (result, error) { return result{status.Text(all), status}, nil }))
 }

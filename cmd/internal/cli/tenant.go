@@ -2,10 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -125,12 +128,22 @@ use --values to cap its calls.`,
 	cmd.Flags().Uint32Var(&limit.Requests, "requests", 0, "the most requests a second, or 0 for no cap")
 	cmd.Flags().Uint32Var(&limit.Values, "values", 0, "the most timestamps a second, or 0 for no cap")
 	cmd.MarkFlagsOneRequired("requests", "values")
-	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	return changeAfterLooking(cmd, func(ctx context.Context, store admin.Client, req *tsov1.ChangeRequest, args []string) (string, error) {
 		tenants, err := parseIDs("tenant", args)
+		if err != nil {
+			return "", err
+		}
 		req.Operation = &tsov1.ChangeRequest_LimitTenants{LimitTenants: &tsov1.LimitTenants{Tenants: tenants, Requests: limit.Requests, Values: limit.Values}}
 		if limit == (report.Limit{}) {
-			return "removed the limit of " + report.Some("tenant", tenants), err
+			return "removed the limit of " + report.Some("tenant", tenants), nil
 		}
-		return fmt.Sprintf("limited %s to %v", report.Some("tenant", tenants), limit), err
+		effect := fmt.Sprintf("limited %s to %v", report.Some("tenant", tenants), limit)
+		before, err := store.Status(ctx)
+		for _, tenant := range tenants {
+			if old := before.LimitOf(ids.TenantID(tenant)); old.Requests != 0 && limit.Requests == 0 || old.Values != 0 && limit.Values == 0 {
+				effect += fmt.Sprintf("\nthat replaces tenant %d's limit of %v; to keep both caps, give both flags", tenant, old)
+			}
+		}
+		return effect, err
 	})
 }

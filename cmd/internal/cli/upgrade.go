@@ -2,26 +2,25 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 func init() {
-	status := operate(&cobra.Command{
+	status := view(&cobra.Command{
 		Use:   "status",
 		Short: "Show the cluster's version, and every process's build",
 		Example: `  tso upgrade status
   tso upgrade status --json | jq .waiting     # the processes that still need the newer build`,
-		Args: cobra.NoArgs,
-	}, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
-		seen, err := store.Status(ctx)
-		upgrade := seen.Upgrade()
-		return result{upgrade.Text(), upgrade}, err
+	}, func(status report.Status) (result, error) {
+		return result{status.Upgrade().Text(), status.Upgrade()}, nil
 	})
-	finalize := change(&cobra.Command{
+	finalize := changeAfterLooking(&cobra.Command{
 		Use:   "finalize",
 		Short: "Raise the cluster's version, after which no older build can join",
 		Long: `A newer build behaves as the older one, and can be rolled back, until you finalize the upgrade.
@@ -31,9 +30,14 @@ Every store member must be up, and every running process must have the newer bui
 		Example: `  tso upgrade finalize --dry-run
   tso upgrade finalize`,
 		Args: cobra.NoArgs,
-	}, func(req *tsov1.ChangeRequest, _ []string) (string, error) {
+	}, func(ctx context.Context, store admin.Client, req *tsov1.ChangeRequest, _ []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_FinalizeUpgrade{FinalizeUpgrade: &tsov1.FinalizeUpgrade{}}
-		return "put the cluster at the newest version that its processes can run", nil
+		before, err := store.Status(ctx)
+		upgrade := before.Upgrade()
+		if upgrade.Target == upgrade.ClusterVersion {
+			return fmt.Sprintf("nothing to finalize: the cluster is at version %d, and no process can run a newer one", upgrade.Target), err
+		}
+		return fmt.Sprintf("raised the cluster from version %d to %d", upgrade.ClusterVersion, upgrade.Target), err
 	})
 	root.AddCommand(family("upgrade", "Follow a rolling upgrade, and finalize it", status, finalize))
 }

@@ -22,9 +22,6 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
-// maxRows keeps the page the same size however much is wrong.
-const maxRows = 5
-
 //go:embed page.html page.css page.js
 var files embed.FS
 
@@ -94,19 +91,19 @@ func first[T any](rows []T, limit int) excerpt[T] {
 }
 
 func newTemplateData(r report.Status, opened subject, a report.Activity, query url.Values) templateData {
-	v := templateData{Status: r, Moving: first(r.Transfers, maxRows), Failed: first(r.Failovers, maxRows), Opened: opened}
+	v := templateData{Status: r, Moving: first(r.Transfers, report.MaxRows), Failed: first(r.Failovers, report.MaxRows), Opened: opened}
 	v.Tenants, _ = r.Totals()
-	v.Typed, v.Rankings, v.History = query.Get("find"), rankings(opened.Subject, a.Top), newHistory(opened, a.Events, query.Get("events"))
+	v.Typed, v.Rankings, v.History = query.Get("find"), rankings(opened.Subject, a.Top), newHistory(a.Events, query.Get("events"))
 	failovers := r.Failovers
 	if opened.Title != "" {
 		failovers, v.Opened.Facts = opened.Failovers, opened.facts(a)
 	}
 	v.Rate, v.Wait = charts(a.Samples, failovers, r.Store.Time)
-	v.Zones, v.Builds = zones(r, opened), first(builds(r), maxRows)
+	v.Zones, v.Builds = zones(r, opened), first(builds(r), report.MaxRows)
 	for _, z := range v.Zones {
 		v.Alive += z.Alive
 	}
-	v.AtRisk = first(report.WorstFirst(slices.DeleteFunc(slices.Clone(r.Groups), func(g report.Group) bool { return len(g.Risks) == 0 })), maxRows)
+	v.AtRisk = first(report.WorstFirst(slices.DeleteFunc(slices.Clone(r.Groups), func(g report.Group) bool { return len(g.Risks) == 0 })), report.MaxRows)
 	switch waiting := r.Waiting(); {
 	case r.Store.Leader == "":
 		v.Tone, v.Headline = "bad", "This member knows of no leader"

@@ -12,9 +12,6 @@ import (
 	"github.com/ledgerline/tso/internal/net/convert"
 )
 
-// maxChips is how many of a group's tenants, or of a server's groups, the page links to.
-const maxChips = 60
-
 // subject is the tenant, group or server that the page has been opened on. The zero subject is the whole cluster.
 type subject struct {
 	Subject report.Subject
@@ -45,7 +42,7 @@ func parseSubject(query url.Values) (s report.Subject, problem string) {
 		}
 	}
 	if typed == "" || strings.Contains(typed, ":") {
-		return report.Subject{Server: ids.Address(strings.TrimPrefix(typed, "server "))}, ""
+		return report.Subject{Server: ids.Address(typed[strings.LastIndex(typed, " ")+1:])}, ""
 	}
 	digits := strings.TrimLeft(strings.ToLower(typed), "abcdefghijklmnopqrstuvwxyz ")
 	noun := strings.TrimSpace(strings.TrimSuffix(strings.ToLower(typed), digits))
@@ -69,7 +66,7 @@ func open(r report.Status, query url.Values) subject {
 	s := subject{Subject: asked, Detail: detail, Problem: problem}
 	if g := detail.Group; g != nil {
 		s.Title = fmt.Sprint("Group ", g.ID)
-		s.Chips = chips{fmt.Sprint("Tenants of group ", g.ID), "tenant", first(convert.IDs[uint64](g.Tenants), maxChips), fmt.Sprint("tso tenant list --group ", g.ID)}
+		s.Chips = chips{fmt.Sprint("Tenants of group ", g.ID), "tenant", first(convert.IDs[uint64](g.Tenants), report.MaxLines), fmt.Sprint("tso tenant list --group ", g.ID)}
 	}
 	if asked.Tenant != 0 {
 		s.Title = fmt.Sprint("Tenant ", asked.Tenant)
@@ -80,7 +77,7 @@ func open(r report.Status, query url.Values) subject {
 			led = append(led, uint64(g.ID))
 		}
 		slices.Sort(led)
-		s.Title, s.Chips = "Server "+string(asked.Server), chips{"Groups that it leads", "group", first(led, maxChips), "tso group list --server " + string(asked.Server)}
+		s.Title, s.Chips = "Server "+string(asked.Server), chips{"Groups that it leads", "group", first(led, report.MaxLines), "tso group list --server " + string(asked.Server)}
 	}
 	return s
 }
@@ -118,15 +115,7 @@ func (s subject) role(server ids.Address) string {
 	return ""
 }
 
-// query returns the query that opens the subject.
-func (s subject) query() url.Values {
-	switch {
-	case s.Subject.Tenant != 0:
-		return url.Values{"tenant": {fmt.Sprint(s.Subject.Tenant)}}
-	case s.Subject.Group != 0:
-		return url.Values{"group": {fmt.Sprint(s.Subject.Group)}}
-	case s.Subject.Server != "":
-		return url.Values{"server": {string(s.Subject.Server)}}
-	}
-	return url.Values{}
+// EventsLink returns the address of the subject's events of one kind or, if kind is empty, of all kinds.
+func (s subject) EventsLink(kind string) string {
+	return "?" + url.Values{"find": {s.Title}, "events": {kind}}.Encode() + "#events"
 }

@@ -197,6 +197,21 @@ func TestBusyTenantIsSplitAwayAndNeverMergedBack(t *testing.T) {
 	}
 }
 
+// A tenant that has just become busy has a higher average than its whole group, whose average goes back further.
+func TestTheReasonForASplitGivesTheTenantsOwnRate(t *testing.T) {
+	s := begin(t, 3, 1, 60, 120)
+	s.pass(30)
+	s.rates[67] = 5000
+	s.pass(30)
+	var rate, busy int
+	for _, op := range s.done {
+		fmt.Sscanf(op.Reason, "the tenant had %d requests a second, and a tenant is busy from %d", &rate, &busy)
+	}
+	if rate < 4000 || busy == 0 || busy > rate {
+		t.Errorf("the reason gives a rate of %d and a threshold of %d; want about 5000, and less", rate, busy)
+	}
+}
+
 func TestSmallGroupsMergeUpToTheSize(t *testing.T) {
 	s := begin(t, 3, 1, 300, 900)
 	s.planner = New(Config{GroupSize: 12, MergeAfter: time.Minute})

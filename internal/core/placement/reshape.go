@@ -37,7 +37,8 @@ func (r *round) splitBusy() {
 				continue
 			}
 			if c.Owners[g.hottest] == g.id && len(c.Tenants(g.id)) > 1 && r.withinBudget(catalog.Split) {
-				reason := fmt.Sprintf("the tenant had %.0f of its group's %.0f requests a second", g.hottestLoad.rate, g.rate)
+				// The group's rate is averaged over a longer time than the tenant's, so the two are not compared.
+				reason := fmt.Sprintf("the tenant had %.0f requests a second, and a tenant is busy from %.0f", g.hottestLoad.rate, busy)
 				r.start(g, catalog.Operation{Kind: catalog.Split, Tenants: []ids.TenantID{g.hottest}, Reason: reason})
 			}
 		}

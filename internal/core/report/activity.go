@@ -136,18 +136,46 @@ func perSecond(rate float64) string {
 	return fmt.Sprintf("%.0f", rate)
 }
 
-// EventsText formats events for a person, one to a line.
-func EventsText(events []Event) string {
-	return wholeTable("There are no such events.", eventHeader, events, Event.row)
+// Run is an event, together with the number of like events before it.
+type Run struct {
+	Event
+	More int
 }
 
-func (e Event) row() string {
+// Runs returns a Run for each event of a list that is newest first. With fold set, events of one kind and one author share
+// a run, unless a command or a failover lies between them. One round of the balancer makes dozens of events, which would
+// otherwise hide the failover that caused them.
+func Runs(events []Event, fold bool) (runs []Run) {
+	open := map[[2]string]int{} // By kind and author, the place of the run that an earlier event may join.
+	for _, e := range events {
+		like := [2]string{e.Kind, e.By}
+		if at, found := open[like]; found {
+			runs[at].More++
+			continue
+		}
+		open[like], runs = len(runs), append(runs, Run{Event: e})
+		if !fold || e.Kind == "command" || e.Kind == "failover" {
+			clear(open)
+		}
+	}
+	return runs
+}
+
+// EventsText formats runs of events for a person, one to a line.
+func EventsText(runs []Run) string {
+	return wholeTable("There are no such events.", eventHeader, runs, Run.row)
+}
+
+func (e Run) row() string {
 	what := e.What
 	if e.Result != "" {
 		what += ": " + e.Result
 	}
 	if e.Reason != "" {
 		what += " (" + e.Reason + ")"
+	}
+	if e.More > 0 {
+		what += fmt.Sprintf(", and %d more like it", e.More)
 	}
 	return fmt.Sprintf("%s\t%s\t%s\t%s", e.Time.Format(time.DateTime), e.Kind, printable(cmp.Or(e.By, "-")), printable(what))
 }

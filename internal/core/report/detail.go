@@ -154,10 +154,10 @@ func (d Detail) Text(all bool) string {
 		} else {
 			table(w, serverHeader, []Server{*d.Server}, 0, Server.row)
 		}
-		table(w, failoverHeader, d.Failovers, limit(all, maxFailovers), Failover.row)
-		table(w, transferHeader, d.Transfers, limit(all, maxRows), Transfer.row)
-		table(w, groupHeader, d.Leads, limit(all, maxRows), Group.row)
-		table(w, eventHeader, d.Events, limit(all, maxRows), Event.row)
+		table(w, failoverHeader, d.Failovers, limit(all, MaxRows), Failover.row)
+		table(w, transferHeader, d.Transfers, limit(all, MaxRows), Transfer.row)
+		table(w, groupHeader, d.Leads, limit(all, MaxRows), Group.row)
+		table(w, eventHeader, Runs(d.Events, !all), limit(all, MaxRows), Run.row)
 	})
 }
 

@@ -45,10 +45,15 @@ func (r Status) throttlingNotes() (notes []string) {
 	return notes
 }
 
+// LimitOf returns a tenant's limit, or the zero Limit.
+func (r Status) LimitOf(tenant ids.TenantID) Limit {
+	return findSorted(r.Limits, tenant, func(l Limit) ids.TenantID { return l.Tenant })
+}
+
 // describeLimit adds a tenant's limit to its Detail, and says whether the tenant is being throttled.
 func (r Status) describeLimit(d *Detail) {
-	if at := slices.IndexFunc(r.Limits, func(l Limit) bool { return l.Tenant == d.Tenant }); at >= 0 {
-		d.Limit = &r.Limits[at]
+	if limit := r.LimitOf(d.Tenant); limit.Tenant != 0 {
+		d.Limit = &limit
 		d.Summary += fmt.Sprintf(" The tenant is limited to %v.", d.Limit)
 	}
 	if slices.ContainsFunc(r.Throttled, func(t Throttled) bool { return t.Tenant == d.Tenant }) {

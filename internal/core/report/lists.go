@@ -56,6 +56,14 @@ func GroupsText(groups []Group) string {
 	return wholeTable("There are no such groups.", groupHeader, groups, Group.row)
 }
 
+// ServersText formats a list of servers for a person.
+func ServersText(servers []Server) string {
+	return wholeTable("No server has registered.", serverHeader, servers, Server.row)
+}
+
+// MembersText formats a list of store members for a person.
+func MembersText(members []Member) string { return wholeTable("", memberHeader, members, Member.row) }
+
 func wholeTable[T any](none, header string, items []T, row func(T) string) string {
 	return cmp.Or(strings.TrimPrefix(aligned(func(w io.Writer) { table(w, header, items, 0, row) }), "\n"), none)
 }

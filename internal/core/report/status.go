@@ -150,6 +150,14 @@ func sortedBy[T any, Key cmp.Ordered](items []T, key func(T) Key) []T {
 	return OrEmpty(items)
 }
 
+// findSorted returns the item of a sorted list that has a key, or the zero item.
+func findSorted[T any, Key cmp.Ordered](items []T, want Key, key func(T) Key) (item T) {
+	if at, found := slices.BinarySearchFunc(items, want, func(item T, want Key) int { return cmp.Compare(key(item), want) }); found {
+		item = items[at]
+	}
+	return item
+}
+
 // MemberStates are the states of a member that is neither joining nor leaving.
 var MemberStates = []string{"unreachable", "unproven", "leader", "voter"}
 
@@ -164,11 +172,7 @@ func (r Status) Totals() (tenants int, rate uint64) {
 
 // OffsetOf returns the offset of any tenant, advanced or not.
 func (r Status) OffsetOf(tenant ids.TenantID) Offset {
-	at, found := slices.BinarySearchFunc(r.Offsets, tenant, func(o Offset, tenant ids.TenantID) int { return cmp.Compare(o.Tenant, tenant) })
-	if found {
-		return r.Offsets[at]
-	}
-	return Offset{Tenant: tenant, OffsetMS: r.LeastOffsetMS}
+	return cmp.Or(findSorted(r.Offsets, tenant, func(o Offset) ids.TenantID { return o.Tenant }), Offset{Tenant: tenant, OffsetMS: r.LeastOffsetMS})
 }
 
 // CeilingOf returns the highest timestamp that a tenant can have been given so far, or zero if there is no such tenant.

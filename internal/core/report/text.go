@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	maxNamed     = 5  // The most items that one phrase names.
-	maxRows      = 10 // The most rows in a table, unless --all is given.
-	maxFailovers = 3
+	maxNamed = 5  // The most items that one phrase names.
+	MaxRows  = 10 // The most rows in a table, unless --all is given.
+	MaxLines = 50 // The most events, tenants or groups in a list that is meant to be long.
 
+	memberHeader   = "STORE MEMBER\tSTATE"
 	serverHeader   = "SERVER\tZONE\tSTATE\tLAST RENEWAL\tPRIMARIES\tREQUESTS/S"
 	groupHeader    = "GROUP\tSTATE\tPRIMARY\tSTANDBYS\tCEILING\tREQUESTS/S\tTENANTS"
 	transferHeader = "TRANSFER\tSTATE\tFOR"
@@ -45,11 +46,11 @@ func (r Status) Text(all bool) string {
 		servers := slices.SortedStableFunc(slices.Values(r.Servers), func(a, b Server) int {
 			return slices.Index(ServerStates, a.State()) - slices.Index(ServerStates, b.State())
 		})
-		table(w, failoverHeader, r.Failovers, limit(all, maxFailovers), Failover.row)
-		table(w, transferHeader, r.Transfers, limit(all, maxRows), Transfer.row)
-		table(w, "STORE MEMBER\tSTATE", r.Store.Members, limit(all, maxRows), func(m Member) string { return string(m.Address) + "\t" + m.State })
-		table(w, serverHeader, servers, limit(all, maxRows), Server.row)
-		table(w, groupHeader, WorstFirst(r.Groups), limit(all, maxRows), Group.row)
+		table(w, failoverHeader, r.Failovers, limit(all, MaxRows), Failover.row)
+		table(w, transferHeader, r.Transfers, limit(all, MaxRows), Transfer.row)
+		table(w, memberHeader, r.Store.Members, limit(all, MaxRows), Member.row)
+		table(w, serverHeader, servers, limit(all, MaxRows), Server.row)
+		table(w, groupHeader, WorstFirst(r.Groups), limit(all, MaxRows), Group.row)
 	})
 }
 
@@ -81,6 +82,8 @@ func table[T any](w io.Writer, header string, items []T, limit int, row func(T) 
 		fmt.Fprintln(w, row(item))
 	}
 }
+
+func (m Member) row() string { return string(m.Address) + "\t" + m.State }
 
 func (s Server) row() string {
 	return fmt.Sprintf("%s\t%s\t%s\t%s ago\t%d\t%d", s.Address, cmp.Or(s.Zone, "-"), s.State(), Brief(s.SilenceMS), s.Primaries, s.Rate)
