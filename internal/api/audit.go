@@ -21,17 +21,14 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-const (
-	// maxNamedIDs is how many IDs of a list the text of a command's event names. The member's log has them all.
-	maxNamedIDs = 8
-	// denialInterval is the least time between two records of denied calls. Anyone can make such a call, and each
-	// record costs a line of the log and a write to every member's disk.
-	denialInterval = 10 * time.Second
-)
+// denialInterval is the least time between two records of denied calls. Anyone can make such a call, and each record
+// costs a line of the log and a write to every member's disk.
+const denialInterval = 10 * time.Second
 
 // commandID returns the ID that a caller gave its command, or else a new one, since the ID ties a command to its event.
 func commandID(given uint64) uint64 { return cmp.Or(given, entropy.Uint64()|1) }
@@ -97,9 +94,10 @@ func describe(p *tsov1.ChangeRequest) string {
 	return strings.Join(words, " ")
 }
 
+// describeList names the start of a list. The member's log has all of it.
 func describeList(list protoreflect.List) string {
 	var named []string
-	for i := range min(list.Len(), maxNamedIDs) {
+	for i := range min(list.Len(), report.MaxRows) {
 		named = append(named, list.Get(i).String())
 	}
 	if rest := list.Len() - len(named); rest > 0 {

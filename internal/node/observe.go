@@ -12,13 +12,8 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
-// A report is reused for reportMaxAge or, in a large cluster, for reuseFactor times as long as it took to make. Reuse
-// bounds the share of a member's time that browsers and scrapers take, however many they are.
-const (
-	reportMaxAge = 250 * time.Millisecond
-	reuseFactor  = 10
-	longestReuse = 5 * time.Second // So that one stall of the process cannot freeze its page.
-)
+// statusMaxAge is how long a status is reused, so that any number of browsers and scrapers cost a member no more than a few.
+const statusMaxAge = 250 * time.Millisecond
 
 // observer caches a store member's report on the cluster, for the status page and the metrics.
 type observer struct {
@@ -33,9 +28,9 @@ type observer struct {
 func (o *observer) status() report.Status {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if began := time.Now(); began.After(o.expires) {
+	if time.Now().After(o.expires) {
 		o.latest = o.store.Status()
-		o.expires = time.Now().Add(min(max(reportMaxAge, reuseFactor*time.Since(began)), longestReuse))
+		o.expires = time.Now().Add(statusMaxAge)
 	}
 	return o.latest
 }

@@ -72,15 +72,13 @@ until it expires or is revoked.`,
 		Args: cobra.NoArgs,
 	}
 	dir := cmd.Flags().String("dir", defaultCertDir, "where tso cert put the certificates")
-	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	return printing(cmd, func([]string) (result, error) {
 		issued, err := trust.Register(*dir).Issued()
 		if err != nil {
-			return fmt.Errorf("%w\nname tso cert's directory with --dir", err)
+			return result{}, fmt.Errorf("%w\nname tso cert's directory with --dir", err)
 		}
-		return listCertificates(issued).print(cmd, *asJSON)
-	}
-	return cmd
+		return listCertificates(issued), nil
+	})
 }
 
 func listCertificates(issued []trust.Certificate) result {

@@ -12,28 +12,21 @@ import (
 const millisecondLayout = "2006-01-02T15:04:05.000Z07:00"
 
 func init() {
-	var asJSON bool
-	cmd := &cobra.Command{
+	root.AddCommand(printing(&cobra.Command{
 		Use:   "decode TIMESTAMP",
 		Short: "Show the time and the counter in a timestamp",
 		Long:  `A timestamp is Unix milliseconds shifted left by 18 bits, plus a counter. Decode needs no cluster.`,
 		Example: `  tso decode 471600000000000007
   tso decode $(tso get 42)`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			ts, err := parseTimestamp(args[0])
-			if err != nil {
-				return err
-			}
-			when := ts.Time().UTC().Format(millisecondLayout)
-			return result{
-				fmt.Sprintf("%s, counter %d", when, ts.Counter()),
-				map[string]any{"timestamp": fmt.Sprint(ts), "time": when, "unix_ms": ts.Time().UnixMilli(), "counter": ts.Counter()},
-			}.print(cmd, asJSON)
-		},
-	}
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	root.AddCommand(cmd)
+	}, func(args []string) (result, error) {
+		ts, err := parseTimestamp(args[0])
+		when := ts.Time().UTC().Format(millisecondLayout)
+		return result{
+			fmt.Sprintf("%s, counter %d", when, ts.Counter()),
+			map[string]any{"timestamp": fmt.Sprint(ts), "time": when, "unix_ms": ts.Time().UnixMilli(), "counter": ts.Counter()},
+		}, err
+	}))
 }
 
 func parseTimestamp(word string) (stamp.Timestamp, error) {

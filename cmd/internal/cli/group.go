@@ -21,18 +21,17 @@ func init() {
 }
 
 func groupMerge() *cobra.Command {
-	var into groupFlag
+	var into uint64
 	cmd := &cobra.Command{
 		Use:     "merge SOURCE... --into GROUP",
 		Short:   "Move all tenants of some groups into another, and remove them",
 		Example: `  tso group merge 5 6 --into 4`,
 		Args:    cobra.MinimumNArgs(1),
 	}
-	cmd.Flags().Var(&into, "into", "the group that remains")
-	completeFlag(cmd, "into", completeGroups)
+	groupFlag(cmd, &into, "into", "the group that remains")
 	return change(require(cmd, "into"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		sources, err := parseIDs("group", args)
-		req.Operation = &tsov1.ChangeRequest_MergeGroups{MergeGroups: &tsov1.MergeGroups{Sources: sources, Into: uint64(into)}}
+		req.Operation = &tsov1.ChangeRequest_MergeGroups{MergeGroups: &tsov1.MergeGroups{Sources: sources, Into: into}}
 		return fmt.Sprintf("merged %s into group %d", report.Some("group", sources), into), err
 	})
 }

@@ -31,7 +31,6 @@ const (
 type operator struct {
 	store       string
 	timeout     time.Duration
-	asJSON      bool
 	credentials *trust.Credentials
 }
 
@@ -46,23 +45,18 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Clien
 	cmd.Flags().StringVar(&o.store, "store", "", "the store's addresses, A,B,C (default: those of tso dev)")
 	tlsFlag(cmd.Flags(), &o.credentials)
 	cmd.Flags().DurationVar(&o.timeout, "timeout", operatorTimeout, "how long to keep trying")
-	cmd.Flags().BoolVar(&o.asJSON, "json", false, "print JSON")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	return printing(cmd, func(args []string) (result, error) {
 		store, err := o.client()
 		if err != nil {
-			return err
+			return result{}, err
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
 		defer cancel()
 		stopProgress := showProgress(ctx, cmd.ErrOrStderr(), store)
+		defer stopProgress()
 		r, err := run(ctx, store, args)
-		stopProgress()
-		if err != nil {
-			return o.advise(err)
-		}
-		return r.print(cmd, o.asJSON)
-	}
-	return cmd
+		return r, o.advise(err)
+	})
 }
 
 func (o operator) client() (admin.Client, error) {
@@ -93,12 +87,21 @@ type result struct {
 	json any
 }
 
-func (r result) print(cmd *cobra.Command, asJSON bool) error {
-	if asJSON {
-		return json.NewEncoder(cmd.OutOrStdout()).Encode(r.json)
+// printing makes cmd a command that prints what run returns, as text or, with --json, as JSON.
+func printing(cmd *cobra.Command, run func(args []string) (result, error)) *cobra.Command {
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		r, err := run(args)
+		switch {
+		case err != nil:
+		case *asJSON:
+			err = json.NewEncoder(cmd.OutOrStdout()).Encode(r.json)
+		default:
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), r.text)
+		}
+		return err
 	}
-	_, err := fmt.Fprintln(cmd.OutOrStdout(), r.text)
-	return err
+	return cmd
 }
 
 // view makes cmd a command that takes no argument, and prints some part of the cluster's status.
@@ -201,14 +204,22 @@ func parseIDs(noun string, words []string) (ids []uint64, _ error) {
 	return ids, nil
 }
 
-// groupFlag is a flag that names a group.
-type groupFlag uint64
+// idFlag is a flag that names a tenant or a group.
+type idFlag struct {
+	noun string
+	id   *uint64
+}
 
-func (g *groupFlag) Type() string   { return "GROUP" }
-func (g *groupFlag) String() string { return fmt.Sprint(uint64(*g)) }
+func (f idFlag) Type() string   { return strings.ToUpper(f.noun) }
+func (f idFlag) String() string { return fmt.Sprint(*f.id) }
 
-func (g *groupFlag) Set(word string) error {
-	id, err := parseID("group", word)
-	*g = groupFlag(id)
+func (f idFlag) Set(word string) (err error) {
+	*f.id, err = parseID(f.noun, word)
 	return err
+}
+
+// groupFlag gives cmd a flag that names a group.
+func groupFlag(cmd *cobra.Command, id *uint64, name, usage string) {
+	cmd.Flags().Var(idFlag{"group", id}, name, usage)
+	completeFlag(cmd, name, completeGroups)
 }

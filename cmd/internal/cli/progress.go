@@ -41,7 +41,7 @@ func showProgress(ctx context.Context, out io.Writer, store admin.Client) (stop 
 
 // describeDelay fetches the cluster's status, and returns the first problem and the number of unfinished transfers.
 func describeDelay(ctx context.Context, store admin.Client) string {
-	ctx, cancel := context.WithTimeout(ctx, progressInterval/2)
+	ctx, cancel := context.WithTimeout(ctx, progressInterval)
 	defer cancel()
 	status, err := store.Status(ctx)
 	if err != nil && ctx.Err() == nil {

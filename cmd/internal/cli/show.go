@@ -18,7 +18,7 @@ func tenantShow() *cobra.Command {
 		Short: "Say where a tenant is, how it is served, and what has happened to it",
 		Example: `  tso tenant show 42
   tso tenant show 42 --json | jq -r .group.primary`,
-	}, func(s *report.Subject, word string) error { return (*tenantFlag)(&s.Tenant).Set(word) })
+	}, func(s *report.Subject, word string) error { return idFlag{"tenant", (*uint64)(&s.Tenant)}.Set(word) })
 }
 
 func groupShow() *cobra.Command {
@@ -26,7 +26,7 @@ func groupShow() *cobra.Command {
 		Use:     "show GROUP",
 		Short:   "Show a group's members, load, tenants and recent events",
 		Example: `  tso group show 7`,
-	}, func(s *report.Subject, word string) error { return (*groupFlag)(&s.Group).Set(word) })
+	}, func(s *report.Subject, word string) error { return idFlag{"group", (*uint64)(&s.Group)}.Set(word) })
 }
 
 func serverShow() *cobra.Command {

@@ -19,7 +19,7 @@ func init() {
 }
 
 func tenantCreate() *cobra.Command {
-	var group groupFlag
+	var group uint64
 	var above string
 	var force bool
 	cmd := &cobra.Command{
@@ -36,15 +36,14 @@ A tenant that exists already is advanced, as by "tso tenant advance".`,
   tso tenant create 124 --above 471600000000000000`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	cmd.Flags().Var(&group, "group", "the group to put them in (default: the smallest)")
+	groupFlag(cmd, &group, "group", "the group to put them in (default: the smallest)")
 	cmd.Flags().StringVar(&above, "above", "0", "a `TIMESTAMP` that all of theirs must exceed")
 	cmd.Flags().BoolVar(&force, "force", false, "allow an --above that lies in the future while a store member is down")
-	completeFlag(cmd, "group", completeGroups)
 	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		tenants, tenantsErr := parseIDs("tenant", args)
 		ts, aboveErr := parseTimestamp(above)
 		req.Operation = &tsov1.ChangeRequest_CreateTenants{CreateTenants: &tsov1.CreateTenants{
-			Tenants: tenants, Group: uint64(group), Above: uint64(ts), Force: force,
+			Tenants: tenants, Group: group, Above: uint64(ts), Force: force,
 		}}
 		effect := "created " + report.Some("tenant", tenants)
 		if ts != 0 {
@@ -71,7 +70,7 @@ Repeat the command to read a bound again.`,
 }
 
 func tenantMove() *cobra.Command {
-	var to groupFlag
+	var to uint64
 	cmd := &cobra.Command{
 		Use:     "move TENANT... --to GROUP",
 		Short:   "Move tenants to another group",
@@ -79,11 +78,10 @@ func tenantMove() *cobra.Command {
 		Example: `  tso tenant move 1 7 --to 2`,
 		Args:    cobra.MinimumNArgs(1),
 	}
-	cmd.Flags().Var(&to, "to", "the group to move them to")
-	completeFlag(cmd, "to", completeGroups)
+	groupFlag(cmd, &to, "to", "the group to move them to")
 	return change(require(cmd, "to"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		tenants, err := parseIDs("tenant", args)
-		req.Operation = &tsov1.ChangeRequest_MoveTenants{MoveTenants: &tsov1.MoveTenants{Tenants: tenants, To: uint64(to)}}
+		req.Operation = &tsov1.ChangeRequest_MoveTenants{MoveTenants: &tsov1.MoveTenants{Tenants: tenants, To: to}}
 		return fmt.Sprintf("moved %s to group %d", report.Some("tenant", tenants), to), err
 	})
 }

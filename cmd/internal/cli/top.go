@@ -47,10 +47,9 @@ func subjectFlags(cmd *cobra.Command, names ...string) *report.Subject {
 	for _, name := range names {
 		switch name {
 		case "tenant":
-			cmd.Flags().Var((*tenantFlag)(&subject.Tenant), name, "only what concerns this tenant")
+			cmd.Flags().Var(idFlag{"tenant", (*uint64)(&subject.Tenant)}, name, "only what concerns this tenant")
 		case "group":
-			cmd.Flags().Var((*groupFlag)(&subject.Group), name, "only what concerns this group")
-			completeFlag(cmd, name, completeGroups)
+			groupFlag(cmd, (*uint64)(&subject.Group), name, "only what concerns this group")
 		case "server":
 			cmd.Flags().StringVar((*string)(&subject.Server), name, "", "only what concerns this `SERVER`")
 			completeFlag(cmd, name, completeServers)
@@ -60,16 +59,4 @@ func subjectFlags(cmd *cobra.Command, names ...string) *report.Subject {
 		cmd.MarkFlagsMutuallyExclusive(names...)
 	}
 	return subject
-}
-
-// tenantFlag is a flag that names a tenant.
-type tenantFlag uint64
-
-func (t *tenantFlag) Type() string   { return "TENANT" }
-func (t *tenantFlag) String() string { return fmt.Sprint(uint64(*t)) }
-
-func (t *tenantFlag) Set(word string) error {
-	id, err := parseID("tenant", word)
-	*t = tenantFlag(id)
-	return err
 }

@@ -14,19 +14,15 @@ func init() {
 	root.Version = fmt.Sprintf("tso %s, for cluster versions up to %d, built with %s for %s", version.Name(), version.Newest, runtime.Version(), platform)
 	root.SetVersionTemplate("{{.Version}}\n")
 
-	var asJSON bool
-	cmd := &cobra.Command{
+	root.AddCommand(printing(&cobra.Command{
 		Use:     "version",
 		Short:   "Print which build this is",
 		Example: `  tso version --json`,
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return result{
-				root.Version,
-				map[string]any{"version": version.Name(), "newest_cluster_version": version.Newest, "go": runtime.Version(), "platform": platform},
-			}.print(cmd, asJSON)
-		},
-	}
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	root.AddCommand(cmd)
+	}, func([]string) (result, error) {
+		return result{
+			root.Version,
+			map[string]any{"version": version.Name(), "newest_cluster_version": version.Newest, "go": runtime.Version(), "platform": platform},
+		}, nil
+	}))
 }

@@ -4,21 +4,17 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-const (
-	partBytes = 256 << 10
-	// survivorTimeout is how long Survivors waits for the old cluster's members to answer.
-	survivorTimeout = 2 * time.Second
-)
+const partBytes = 256 << 10
 
 // Backup returns a backup file of the cluster.
 func (c Client) Backup(ctx context.Context) ([]byte, error) {
@@ -47,20 +43,12 @@ func (c Client) Restore(ctx context.Context, file []byte, advancedTo stamp.Times
 
 // Survivors returns the members of the backup's cluster that still answer. An empty result does not prove that the
 // old cluster has stopped, because a member may merely be unreachable.
-func (c Client) Survivors(ctx context.Context, b *catalog.Backup) []string {
-	ctx, cancel := context.WithTimeout(ctx, survivorTimeout)
-	defer cancel()
-	var asking sync.WaitGroup
-	survivors := make([]string, len(b.Peers))
-	for i, address := range b.Peers {
-		asking.Go(func() {
-			old := c
-			old.Members = []string{string(address)}
-			if seen, err := old.Status(ctx); err == nil && seen.Store.Cluster == fmt.Sprintf("%016x", b.Cluster) {
-				survivors[i] = string(address)
-			}
-		})
+func (c Client) Survivors(ctx context.Context, b *catalog.Backup) (survivors []string) {
+	seen, _ := askEach(ctx, c, convert.Strings[string](b.Peers), func(ctx context.Context, old Client) (report.Status, error) { return old.Status(ctx) })
+	for i, status := range seen {
+		if status.Store.Cluster == fmt.Sprintf("%016x", b.Cluster) {
+			survivors = append(survivors, string(b.Peers[i]))
+		}
 	}
-	asking.Wait()
-	return slices.DeleteFunc(survivors, func(address string) bool { return address == "" })
+	return survivors
 }

@@ -81,6 +81,20 @@ func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context,
 	}
 }
 
+// askEach makes a call at each of some members, and returns the results in their order. It gives up on a member that
+// has not answered after unreachableAfter.
+func askEach[T any](ctx context.Context, c Client, members []string, call func(context.Context, Client) (T, error)) ([]T, []error) {
+	ctx, cancel := context.WithTimeout(ctx, unreachableAfter)
+	defer cancel()
+	var asking sync.WaitGroup
+	values, errs := make([]T, len(members)), make([]error, len(members))
+	for i := range members {
+		asking.Go(func() { values[i], errs[i] = call(ctx, Client{members[i : i+1], c.Credentials}) })
+	}
+	asking.Wait()
+	return values, errs
+}
+
 // keepAsking repeats a call at one member until ctx ends, and sends each result to answers.
 func keepAsking[T any](ctx context.Context, own *trust.Credentials, member string, call func(context.Context, tsov1.AdminClient) (T, error), answers chan<- answer[T]) {
 	a := answer[T]{from: member}

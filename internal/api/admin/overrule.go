@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -12,19 +11,11 @@ import (
 
 // Overrule makes every member that answers disregard some witnesses, or all that it hears, and returns their addresses.
 func (c Client) Overrule(ctx context.Context, witnesses []string) (overruled []string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, unreachableAfter)
-	defer cancel()
-	var asking sync.WaitGroup
-	answers, errs := make([]*tsov1.OverruleResponse, len(c.Members)), make([]error, len(c.Members))
-	for i, address := range c.Members {
-		asking.Go(func() {
-			one := Client{Members: []string{address}, Credentials: c.Credentials}
-			answers[i], errs[i] = hedgedCall(ctx, one, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.OverruleResponse, error) {
-				return member.Overrule(ctx, &tsov1.OverruleRequest{Addresses: witnesses})
-			})
+	answers, errs := askEach(ctx, c, c.Members, func(ctx context.Context, one Client) (*tsov1.OverruleResponse, error) {
+		return hedgedCall(ctx, one, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.OverruleResponse, error) {
+			return member.Overrule(ctx, &tsov1.OverruleRequest{Addresses: witnesses})
 		})
-	}
-	asking.Wait()
+	})
 	if !slices.Contains(errs, nil) {
 		return nil, errors.Join(errs...)
 	}

@@ -2,29 +2,21 @@ package page
 
 import (
 	"fmt"
-	"math"
 	"strings"
 	"time"
 
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
-const (
-	// A chart is drawn in a box of this size, and stretched to fit.
-	chartWidth, chartHeight = 1000, 100
+// maxGap is the longest time between two samples that a line bridges. Samples come once a second, and a quiet tenant has
+// them only while somebody looks at it.
+const maxGap = 3 * time.Second
 
-	// maxMinutes limits a chart's time axis, which spans as many whole minutes as the samples cover.
-	maxMinutes = 5
-	// maxGapMS is the longest time between two samples that a line bridges. Samples come once a second, and a quiet
-	// tenant has them only while somebody looks at it.
-	maxGapMS = 3000
-)
-
-// chart is one figure over the last few minutes.
+// chart is one figure over the time that its samples cover, or a minute if that is longer. Its coordinates are percentages.
 type chart struct {
 	Title, Note string
-	Now, Top    string // The latest value, and the value at the chart's top edge.
-	Minutes     int64
+	Now, Top    string // The latest value, and the highest.
+	Span        time.Duration
 	Line, Area  string // SVG paths.
 	Failovers   []band
 }
@@ -51,65 +43,38 @@ func milliseconds(ms float64) string {
 	if ms >= 999.5 {
 		return compact(ms/1000) + " s"
 	}
-	return compact(math.Round(10*ms)/10) + " ms"
+	return compact(ms) + " ms"
 }
 
 func plot(samples []report.Sample, failovers []report.Failover, now time.Time, value func(report.Sample) float64, label func(float64) string) chart {
 	if len(samples) == 0 {
-		return chart{Now: "–", Top: "–", Minutes: 1}
+		return chart{Now: "–", Top: "–", Span: time.Minute}
 	}
-	latest, minute := samples[len(samples)-1], time.Minute.Milliseconds()
-	c, end := chart{Now: label(value(latest))}, latest.Time.UnixMilli()
-	if now.UnixMilli()-end > maxGapMS {
-		c.Now, end = "–", now.UnixMilli()
+	latest := samples[len(samples)-1]
+	c, end, top := chart{Now: label(value(latest))}, latest.Time, 1.0
+	if now.Sub(end) > maxGap {
+		c.Now, end = "–", now
 	}
-	c.Minutes = min(max(end-samples[0].Time.UnixMilli(), 0)/minute+1, maxMinutes)
-	x := func(unixMS int64) float64 { return chartWidth * (1 - float64(end-unixMS)/float64(c.Minutes*minute)) }
-
-	var highest float64
 	for _, s := range samples {
-		highest = max(highest, value(s))
+		top = max(top, value(s))
 	}
-	top := roundAbove(highest)
-	c.Top = label(top)
-	for rest := samples; len(rest) > 0; {
-		n := unbroken(rest)
-		var points []string
-		for _, s := range rest[:n] {
-			points = append(points, fmt.Sprintf("%.0f,%.0f", x(s.Time.UnixMilli()), chartHeight*(1-value(s)/top)))
+	c.Top, c.Span = label(top), max(end.Sub(samples[0].Time), time.Minute)
+	x := func(at time.Time) float64 { return 100 * (1 - end.Sub(at).Seconds()/c.Span.Seconds()) }
+
+	var points []string // Since the last gap.
+	for i, s := range samples {
+		points = append(points, fmt.Sprintf("%.1f,%.0f", x(s.Time), 100*(1-value(s)/top)))
+		if i == len(samples)-1 || samples[i+1].Time.Sub(s.Time) > maxGap {
+			line := "M" + strings.Join(points, " ")
+			c.Line += line + "h0" // So that a lone sample is a dot.
+			c.Area += fmt.Sprintf("%s V100 H%.1f Z", line, x(samples[i+1-len(points)].Time))
+			points = nil
 		}
-		line := "M" + strings.Join(points, " ")
-		c.Line += line + "h0" // So that a lone sample is a dot.
-		c.Area += fmt.Sprintf("%s V%d H%.0f Z", line, chartHeight, x(rest[0].Time.UnixMilli()))
-		rest = rest[n:]
 	}
 	for _, f := range failovers {
-		began := x(f.Began.UnixMilli())
-		if began < 0 {
-			break // The history reaches further back than the chart.
+		if began := x(f.Began); began >= 0 {
+			c.Failovers = append(c.Failovers, band{began, x(f.Began.Add(time.Duration(f.TookMS)*time.Millisecond)) - began})
 		}
-		c.Failovers = append(c.Failovers, band{math.Round(began), math.Ceil(max(x(f.Began.UnixMilli()+f.TookMS)-began, 3))})
 	}
 	return c
-}
-
-// unbroken returns how many samples come before the first gap.
-func unbroken(samples []report.Sample) int {
-	n := 1
-	for n < len(samples) && samples[n].Time.UnixMilli()-samples[n-1].Time.UnixMilli() <= maxGapMS {
-		n++
-	}
-	return n
-}
-
-// roundAbove returns the least round number that leaves a little room above value.
-func roundAbove(value float64) float64 {
-	value = max(value*1.05, 1)
-	power := math.Pow(10, math.Floor(math.Log10(value)))
-	for _, step := range []float64{1, 1.5, 2, 3, 4, 6, 8} {
-		if step*power >= value {
-			return step * power
-		}
-	}
-	return 10 * power
 }

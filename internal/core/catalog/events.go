@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 // The catalog keeps a short history for operators. An event is recorded by the same log entry that makes the change,
@@ -222,7 +223,7 @@ func (c *Catalog) lossOf(kind EventKind, s *Server, verb, reason string) Event {
 	for _, g := range c.ledBy(s) {
 		e.Groups = append(e.Groups, g.ID)
 	}
-	e.What = fmt.Sprintf("%s %s, as primary of %s", s.Address, verb, countGroups(len(e.Groups)))
+	e.What = fmt.Sprintf("%s %s, as primary of %s", s.Address, verb, report.Count(len(e.Groups), "group"))
 	return e
 }
 
@@ -245,7 +246,7 @@ func (c *Catalog) recordAdopted(vacant []*Group) {
 		}
 	}
 	if len(e.Groups) > 0 {
-		e.What = "other servers adopted " + countGroups(len(e.Groups))
+		e.What = "other servers adopted " + report.Count(len(e.Groups), "group")
 		c.record(e)
 	}
 }
@@ -267,11 +268,4 @@ func someTenants(tenants []ids.TenantID) string {
 		return fmt.Sprint("tenant ", tenants[0])
 	}
 	return fmt.Sprint(len(tenants), " tenants")
-}
-
-func countGroups(n int) string {
-	if n == 1 {
-		return "1 group"
-	}
-	return fmt.Sprint(n, " groups")
 }

@@ -41,7 +41,7 @@ func assess(g Group, alive map[ids.Address]bool) []Risk {
 		NoPrimary: !served, LowCeiling: served && g.Lead() < lowLead, FarAhead: g.Lead() > farLead,
 		NoStandby: served && standbys == 0, OneStandby: served && standbys == 1,
 	}
-	return slices.DeleteFunc(slices.Clone(Risks), func(risk Risk) bool { return !has[risk] })
+	return where(Risks, func(risk Risk) bool { return has[risk] })
 }
 
 // AtRisk returns the IDs of the groups that have a risk.
