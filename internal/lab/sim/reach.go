@@ -26,6 +26,9 @@ const (
 	// recoveryLimit is the time within which the product promises service.
 	recoveryLimit = 10 * time.Second
 
+	// notableWait is the least wait that a run reports. A wait that comes near the limit shows a miss long before a search finds one.
+	notableWait = recoveryLimit / 2
+
 	// A link counts as working, and a disk as up, within these limits.
 	tolerableLoss  = 0.02
 	tolerableDelay = 25 * time.Millisecond  // Added to a message, each way; but see delayLimit.
@@ -142,6 +145,19 @@ func (r *run) observe() {
 	for _, call := range r.waiting {
 		r.observeTenant(call, r.now-observeInterval)
 		r.judgeWait(call)
+		r.noteWait(call)
+	}
+}
+
+// noteWait keeps the run's longest wait. It counts from the call itself, even if judgeWait backdates that.
+func (r *run) noteWait(call *timedCall) {
+	if r.now-max(call.began, call.due-recoveryLimit) <= max(notableWait, r.longest.Length) {
+		return
+	}
+	since, _ := r.reachableSince(call)
+	call.due = min(since, r.now) + recoveryLimit
+	if length := r.now - max(call.began, since); length > max(notableWait, r.longest.Length) {
+		r.longest = Wait{Length: length, Until: r.now, Client: call.client, Tenant: call.Tenant}
 	}
 }
 

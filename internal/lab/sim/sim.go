@@ -28,6 +28,20 @@ type Result struct {
 	Plot          string // See plots.go.
 	MemberChanges uint64 // How often the store's members changed.
 	Suspended     bool   // A call found its tenant suspended, by a restart in the middle of an advance.
+
+	// Longest is the longest that a call waited while it was owed an answer. Waits under notableWait are left out.
+	Longest Wait
+}
+
+// Wait is how long one call had waited at some moment, while it was owed an answer.
+type Wait struct {
+	Length, Until time.Duration
+	Client        *Machine
+	Tenant        uint64
+}
+
+func (w Wait) String() string {
+	return fmt.Sprintf("%v, by %v for tenant %d until %v", w.Length.Round(ms), w.Client, w.Tenant, w.Until.Round(ms))
 }
 
 // Replay returns the command that repeats the run.
@@ -50,7 +64,9 @@ type run struct {
 	quorumsOf []*Machine // The followers that quorums are the subsets of.
 	waiting   []*timedCall
 
-	owed, suspended bool // See Result.
+	// See Result.
+	owed, suspended bool
+	longest         Wait
 
 	freezes freezes
 
@@ -86,7 +102,7 @@ func Run(seed uint64, size Size, trace io.Writer) Result {
 	result := Result{
 		Seed: seed, Size: size, Err: r.Verdict(),
 		Digest: r.digest, Simulated: r.now, Events: r.events, Faults: r.faults, Owed: r.owed, Excused: r.judge.excused, Suspended: r.suspended,
-		MemberChanges: r.judge.membership.Changes, SecondStore: r.judge.lineage.secondStore,
+		MemberChanges: r.judge.membership.Changes, SecondStore: r.judge.lineage.secondStore, Longest: r.longest,
 	}
 	if r.mix.plot != nil {
 		result.Plot = r.mix.plot.name

@@ -11,6 +11,8 @@ type Totals struct {
 	Events, Faults, Issued                                 int
 	MemberChanges                                          uint64
 	Simulated                                              time.Duration
+
+	longest Result // The run with the longest wait.
 }
 
 // Add counts one run.
@@ -31,10 +33,17 @@ func (t *Totals) Add(r Result) {
 	t.Issued += r.Issued
 	t.MemberChanges += r.MemberChanges
 	t.Simulated += r.Simulated
+	if r.Longest.Length > t.longest.Longest.Length {
+		t.longest = r
+	}
 }
 
 func (t Totals) String() string {
-	return fmt.Sprintf("%d runs, %d failed; %v simulated, %d events, %d faults, %d changes of members, %d calls served; "+
+	text := fmt.Sprintf("%d runs, %d failed; %v simulated, %d events, %d faults, %d changes of members, %d calls served; "+
 		"service was owed at the end of %d, %d restarted the store from an old disk, %d started a second store, and %d suspended a tenant during its advance",
 		t.Runs, t.Failures, t.Simulated.Round(time.Second), t.Events, t.Faults, t.MemberChanges, t.Issued, t.Owed, t.Excused, t.SecondStores, t.Suspended)
+	if r := t.longest; r.Longest.Length != 0 {
+		text += fmt.Sprintf("; the longest wait was %v, in seed %d", r.Longest, r.Seed)
+	}
+	return text
 }
