@@ -12,7 +12,7 @@ import (
 type Grantor struct {
 	started clock.Instant                     // The member may have made grants until it started, and forgotten them.
 	expiry  map[ids.Incarnation]clock.Instant // When the last of each incarnation's grants runs out.
-	latest  clock.Instant                     // When the member last made a grant, or started.
+	latest  clock.Instant                     // When the last of all those grants runs out.
 }
 
 // NewGrantor returns the grantor of a member that starts now.
@@ -28,12 +28,15 @@ func (g *Grantor) Grant(now clock.Instant, s *catalog.Server, length time.Durati
 	}
 	// A short grant must not replace a long one: the server keeps its long lease until it hears of the short one.
 	g.expiry[s.Incarnation] = max(g.expiry[s.Incarnation], now.Add(GrantLength(length)))
-	g.latest = max(g.latest, now)
+	g.latest = max(g.latest, g.expiry[s.Incarnation])
 	return true
 }
 
-// SinceLastGrant is how long this member is sure to have granted nothing to anyone.
-func (g *Grantor) SinceLastGrant(now clock.Instant) time.Duration { return now.Sub(g.latest) }
+// Since returns how long ago this member started, and how long ago the last grant that it has made since then ran out.
+// The second is negative while that grant lasts.
+func (g *Grantor) Since(now clock.Instant) (started, grantsEnded time.Duration) {
+	return now.Sub(g.started), now.Sub(g.latest)
+}
 
 // ReleaseTime returns when this member may report that it has released s for good. A grant that the member has
 // forgotten may have been as long as the cap.

@@ -145,8 +145,9 @@ type Heartbeat struct {
 	Suspects []ids.Incarnation `cbor:"10,keyasint,omitempty"`
 	// Released are the Revoking incarnations whose grants from the sender have run out or been given back.
 	Released []ids.Incarnation `cbor:"11,keyasint,omitempty"`
-	// SinceLastGrant is how long the sender is sure to have given no grant to any server.
-	SinceLastGrant time.Duration `cbor:"12,keyasint,omitempty"`
+	// How long ago the sender started, and its grants since then ran out. The second is negative until they have.
+	SinceStart       time.Duration `cbor:"17,keyasint,omitempty"`
+	SinceGrantsEnded time.Duration `cbor:"12,keyasint,omitempty"`
 	// Direct lists the members whose heartbeats and probes reach the sender with no detour.
 	Direct []ids.Address `cbor:"13,keyasint,omitempty"`
 	// Steady lists the members of Direct whose links have worked for a while without a break.

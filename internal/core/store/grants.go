@@ -18,12 +18,12 @@ import (
 // other direction, it keeps each server's latest renewal in an inbox for the core.
 //
 // The copy may lag the core. That is safe, because a grant harms nobody until the member says that it has stopped
-// granting, and the member learns what to say only from releaseTime and sinceLastGrant. One lock covers each of these
+// granting, and the member learns what to say only from releaseTime and sinceGrants. One lock covers each of these
 // as a whole, and no other work:
 //
 //	Answer           checks that the member may grant and that the incarnation is live, and records the grant.
 //	releaseTime      stops the grants to one incarnation, and reads when the last of them runs out.
-//	sinceLastGrant   stops all grants if the member has entered a new era, and reads when it made the last.
+//	sinceGrants      stops all grants if the member has entered a new era, and reads when the last of them runs out.
 //
 // So every grant is either counted in what the member says, or is never made.
 type GrantPath struct {
@@ -199,14 +199,14 @@ func (m *Member) releaseTime(s *catalog.Server) clock.Instant {
 	return g.grantor.ReleaseTime(s)
 }
 
-// sinceLastGrant returns how long this member is sure to have granted nothing. If the member is not serving, it will
-// grant nothing afterwards either, until it serves again.
-func (m *Member) sinceLastGrant() time.Duration {
+// sinceGrants returns what lease.Grantor.Since does. If the member is not serving, it will grant nothing afterwards,
+// until it serves again.
+func (m *Member) sinceGrants() (started, grantsEnded time.Duration) {
 	g, current := m.Grants, m.standing()
 	g.lock.Lock()
 	defer g.lock.Unlock()
 	g.standing = current
-	return max(g.grantor.SinceLastGrant(m.now), 0)
+	return g.grantor.Since(m.now)
 }
 
 // updateServers copies the member's standing, and the servers that an entry has changed. It must do both at once: the

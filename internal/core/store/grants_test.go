@@ -88,7 +88,7 @@ func TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade(t *testing.T) {
 				g.enterNewEra()
 				g.Tick(g.at, stamp.Second)
 			},
-			func(g *granting) bool { return g.self.heartbeat.SinceLastGrant > 0 },
+			func(g *granting) bool { return g.self.heartbeat.SinceGrantsEnded > 0 },
 		},
 		"the new era opens": {
 			func(g *granting) {

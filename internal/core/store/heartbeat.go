@@ -78,9 +78,10 @@ func (m *Member) tickHeartbeat() {
 	heartbeat := msg.Heartbeat{
 		Origin: m.origin(), Membership: m.membershipReport(), Wall: old.Wall,
 		Direct: m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Healthy: m.selfHealthy(),
-		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, CanCommit: m.canCommit(), SinceLastGrant: m.sinceLastGrant(),
+		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, CanCommit: m.canCommit(),
 		Term: m.log.hard.GetTerm(), Last: m.log.lastSaved(), HasGroups: len(m.catalog.Groups) > 0, Committed: m.catalog.Applied, Build: version.Named(m.config.BuildName),
 	}
+	heartbeat.SinceStart, heartbeat.SinceGrantsEnded = m.sinceGrants()
 	for _, p := range m.peers {
 		if p != m.self {
 			heartbeat.Echoes = append(heartbeat.Echoes, p.echo)

@@ -233,8 +233,9 @@ func (m *Member) seesEveryLog() bool {
 
 // openEra proposes the Restart entry that opens a new era, once no server can hold a lease from an earlier one. A
 // member stops granting when it enters the era. So when a majority has entered and all their grants have run out,
-// every lease has ended, even that of a server which only lost entries knew of. The majority must be of the last
-// membership in the leader's log.
+// every lease has ended, even that of a server which only lost entries knew of. A member knows the grants that it has
+// made since it started, and assumes the longest of any before. The majority must be of the last membership in the
+// leader's log.
 func (m *Member) openEra() {
 	d := &m.role.duties
 	era, wait := ids.EraOf(m.catalog.Applied.Term), lease.GrantLength(m.longestLease())
@@ -246,7 +247,8 @@ func (m *Member) openEra() {
 	released := 0
 	for _, address := range members.Members {
 		p := m.peerAt(address)
-		if ids.EraOf(p.heartbeat.Term) == era && surely(p.heartbeat.SinceLastGrant-wait) >= doubt && m.agrees(p) {
+		leaseless := min(p.heartbeat.SinceGrantsEnded, p.heartbeat.SinceStart-wait)
+		if ids.EraOf(p.heartbeat.Term) == era && surely(leaseless) >= doubt && m.agrees(p) {
 			released++
 		}
 	}

@@ -100,7 +100,7 @@ var bugs = []bug{
 	plant("a server that resumes a group is not told its floor", "core/catalog/view.go",
 		"g.Floor, g.Ceiling = floor, ceiling", "g.Floor, g.Ceiling = 0*floor, ceiling"),
 	plant("a restart does not wait for the leases", "core/store/restart.go",
-		"surely(p.heartbeat.SinceLastGrant-wait) >= doubt", "wait+doubt > 0"),
+		"surely(leaseless) >= doubt", "max(leaseless, doubt) >= 0"),
 	plant("a restart does not make up for lost entries", "core/catalog/horizon.go",
 		"c.lift(g, max(g.Ceiling, floor))", "c.lift(g, g.Ceiling)"),
 	plant("the horizon of a restored cluster stands still while the store is down", "core/catalog/horizon.go",
