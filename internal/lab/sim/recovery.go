@@ -244,14 +244,29 @@ func (r *run) demand(tenants []ids.TenantID, newcomers, oldClients []*Machine, c
 	r.Run(spread)
 }
 
-// demandOperation fails the run unless the store commits an operation within 10 s, if the members can vouch for the log.
+// demandOperation fails the run unless the store commits an operation within 10 s. The clock stops as it does
+// for a call, while the members cannot vouch for the log or are waiting out their clocks.
 func (r *run) demandOperation(members []*Machine) {
 	op := catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{r.newTenant()}}
 	if r.judge.excused && r.Catalog().Initial.Groups == 0 {
 		op = r.initOperation() // A restart from old disks has lost the Init, so there is no group to create a tenant in.
 	}
-	_, done := r.Do(recoveryLimit, op)
-	if !done && r.vouches(members) && r.tellsTime(members) {
-		r.failf("no store: it accepted no operation within %v", recoveryLimit)
+	for due := r.now + recoveryLimit; r.now < due; due = r.doubted(members) + recoveryLimit {
+		_, done := r.Do(due-r.now, op)
+		if done || r.failure != nil || r.now-r.doubted(members) <= observeInterval {
+			return
+		}
 	}
+	r.failf("no store: it accepted no operation within %v", recoveryLimit)
+}
+
+// doubted returns when no quorum among some members was last owed service.
+func (r *run) doubted(members []*Machine) time.Duration {
+	since := r.now
+	for _, q := range r.quorums {
+		if !slices.ContainsFunc(q.members, func(m *Machine) bool { return !slices.Contains(members, m) }) {
+			since = min(since, q.doubted)
+		}
+	}
+	return since
 }
