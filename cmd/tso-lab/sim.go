@@ -51,6 +51,8 @@ whatever else fails. A broken promise is printed with the command that replays i
 				tally.Add(result)
 				if result.Err != nil {
 					fmt.Fprintf(out, "seed %d: %v\n  replay: %s\n", result.Seed, result.Err, result.Replay())
+				} else if result.Longest.Length > sim.NearMiss {
+					fmt.Fprintf(out, "seed %d: near miss: a wait of %v\n", result.Seed, result.Longest)
 				}
 				return tally.Failures < maxFailures && cmd.Context().Err() == nil
 			}

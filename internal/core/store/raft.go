@@ -49,8 +49,7 @@ type role struct {
 	raftHeartbeat clock.Instant // When this member, as leader, last ticked Raft.
 	progress      clock.Instant // When an entry was last applied, or none was waiting.
 
-	outranked clock.Instant // Since when another member has had a later log, in a restart with no leader.
-	wantsLog  bool          // This member has asked the leader of a later era for its whole log, and asks until the log comes.
+	wantsLog bool // This member has asked the leader of a later era for its whole log, and asks until the log comes.
 
 	duties duties // Used only while this member leads; see lead.go.
 }

@@ -209,14 +209,10 @@ func (m *Member) holderOfLogAfter(last ids.Position) (holder *peer) {
 }
 
 // askForLaterLog fetches a later log whose holder does not win, because its disk is slow or it is no longer a member.
+// A member leaves Raft to save that log, so it does not ask while an election is moving.
 func (m *Member) askForLaterLog() {
 	holder := m.holderOfLogAfter(m.ownLog())
-	if holder == nil || m.role.leader != nil {
-		m.role.outranked = 0
-		return
-	}
-	m.role.outranked = cmp.Or(m.role.outranked, m.now)
-	if !m.role.outranked.Within(handOverWait, m.now) {
+	if holder != nil && m.role.leader == nil && !m.role.quietSince.Within(handOverWait, m.now) {
 		m.join(holder, 0)
 	}
 }

@@ -118,7 +118,7 @@ var testedBugs = []bug{
 		and("core/store/grants.go", "g.setServer(&changed[i])", "if changed[i].State != catalog.Revoking { g.setServer(&changed[i]) }").
 		caughtBy("internal/core/store", anyInterleaving),
 	plant("the grant path learns of a new era only after the heartbeat", "core/store/grants.go",
-		"\tg.standing = current\n\treturn max(", "\t_ = current\n\treturn max(").caughtBy("internal/core/store", anyInterleaving),
+		"\tg.standing = current\n\treturn g.grantor", "\t_ = current\n\treturn g.grantor").caughtBy("internal/core/store", anyInterleaving),
 	plant("the grant path opens an era before it revokes the old servers", "core/store/feed.go",
 		"m.Grants.updateServers(", "m.updateGrantPath(); m.Grants.updateServers(").caughtBy("internal/core/store", anyInterleaving),
 	plant("the grant path keeps servers that a new catalog lacks", "core/store/grants.go",

@@ -26,8 +26,9 @@ const (
 	// recoveryLimit is the time within which the product promises service.
 	recoveryLimit = 10 * time.Second
 
-	// notableWait is the least wait that a run reports. A wait that comes near the limit shows a miss long before a search finds one.
+	// notableWait is the least wait that a run reports. One over NearMiss shows a miss long before a search finds one.
 	notableWait = recoveryLimit / 2
+	NearMiss    = 8 * time.Second
 
 	// A link counts as working, and a disk as up, within these limits.
 	tolerableLoss  = 0.02
