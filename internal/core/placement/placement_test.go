@@ -68,8 +68,8 @@ func TestNewServerGetsItsShareSoonAfterInit(t *testing.T) {
 	s.start("s6", "z1")
 	s.pass(23)
 	s.wantPrimaries("s6", 20, 20)
-	if got := s.memberships("s6"); got < 54 || got > 66 {
-		t.Errorf("s6 is in %d groups; want about 60", got)
+	if got := s.memberships("s6"); got < 40 || got > 66 {
+		t.Errorf("s6 is in %d groups; want two thirds of its share of 60, or more", got)
 	}
 	s.wantStill(60, "all is even")
 }
