@@ -48,7 +48,7 @@ echo "== what the race detector leaves out: counts of allocations, and the catal
 go test -vet=off -count=1 ./test/client ./internal/base/entropy ./internal/core/catalog "$@"
 
 echo "== TiKV's client"
-go vet -C test/pdclient ./...
+go vet -C test/pdclient -tags figures ./...
 go test -C test/pdclient $race -vet=off -count=1 ./... "$@"
 
 echo "== the example bank, on Badger"

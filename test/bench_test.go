@@ -50,6 +50,26 @@ func TestBenchLoadsThroughHTTPAndGRPC(t *testing.T) {
 	}
 }
 
+func TestBenchMeasuresClientsWhoseOwnServerIsTheVictim(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	run := func(flags string) (figures map[string]float64) {
+		cmd := exec.CommandContext(deadline(t, patience), binary, words("bench --servers 3 --groups 6 --tenants 60 --via http --fault pause --fault-for 2s %s %s", smallLoad, flags)...)
+		cmd.Env = append(os.Environ(), environment...)
+		output, err := cmd.Output()
+		if err := errors.Join(err, json.Unmarshal(output, &figures)); err != nil || figures["unanswered"] != 0 {
+			t.Fatalf("tso bench %s: %v\n%s", flags, err, output)
+		}
+		return figures
+	}
+	if direct := run(""); direct["own_server_longest_wait_ms"] < 1000 {
+		t.Errorf("a client of the paused server must wait for its timeout of 1 s; got %v", direct)
+	}
+	if through := run("--agents 2"); through["agent_cpu_us_per_request"] == 0 || through["victim_longest_wait_ms"] == 0 {
+		t.Errorf("want the agents' cost, and the waits of the victim's tenants; got %v", through)
+	}
+}
+
 func TestCheckPassesARecordedRunAndCatchesAPlantedDuplicate(t *testing.T) {
 	r := start(t, shape{idle: true})
 	recorded, planted := filepath.Join(r.Dir(), "recorded"), filepath.Join(r.Dir(), "planted")

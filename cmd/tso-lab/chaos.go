@@ -23,7 +23,8 @@ func chaosCommand() *cobra.Command {
 		Long: `Break a local cluster under load, and check every promise. It needs Linux, but no root.
 
 It kills, stops and pauses real processes, cuts the network and swaps disks, up to
-three faults at a time, while tenants are moved, merged and split. It judges only what
+three faults at a time, while tenants are moved, merged and split. Each episode also
+kills, stops or pauses an agent that some clients ask through. It judges only what
 clients sent and received, and exits 1 at the first duplicate or backward timestamp,
 error that no retry can mend, recovery of over 10 s, or process that exits by itself.
 A run with too little traffic, or whose faults hit nothing, fails too.

@@ -51,7 +51,7 @@ load to --store, or else to --echo-at. Give all the same flags. Each writes a re
 and prints one line; tso check merges the reports. See docs/benchmarking.md.`,
 		Example: `  tso bench
   tso bench --fault kill --servers 20 --victim-primaries 120
-  tso bench --fault pause --via http
+  tso bench --fault pause --via http --clients 20 --agents 20
   tso bench --fault pause --fault-for 4s --lease 3s | grep longest_wait
   taskset -c 2-15 tso bench --servers 1 --server-cpus 0,1 --server-procs 2 --clients 8000 --rate 50000 --echo
   tso bench --store 127.0.0.1:7001 --history run.hist
@@ -111,7 +111,8 @@ func (o *BenchOptions) ClusterFlags() *pflag.FlagSet {
 	flags.IntVar(&c.ServerProcs, "server-procs", 0, "cores that each server may use (default: one if pinned, else all)")
 	flags.StringVar(&c.Dir, "data", "", "a new directory for data and logs (default: a temporary one, removed at exit)")
 	flags.BoolVar(&o.Rivals.Echo, "echo", false, "afterwards put the same load on bare echoes in the servers' places, and compare")
-	flags.StringVar(&o.Via, "via", "", "http or grpc: each client asks one server, never the victim, instead of using the library")
+	flags.StringVar(&o.Via, "via", "", "http or grpc: each client asks one server, and a spare if that fails, instead of using the library")
+	flags.IntVar(&o.Agents, "agents", 0, "with --via: start this many agents, and have each client ask one of them instead")
 	flags.Float64Var(&o.Loss, "loss", 0, "share of the packets to and from clients that a proxy drops, such as 0.01")
 	flags.StringVar(&o.Fault.Name, "fault", "", "what goes wrong midway; the victim is the server with the most primaries: "+strings.Join(bench.FaultNames(), ", "))
 	flags.DurationVar(&o.Fault.Lasts, "fault-for", 4*time.Second, "how long a pause, a cut or an outage lasts")

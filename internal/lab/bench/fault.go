@@ -29,6 +29,7 @@ type injection struct {
 	steadyFrom, at, until time.Duration
 	restoredAt            time.Duration
 
+	victims   map[string]bool // By address.
 	primaries int
 	tenants   map[uint64]bool // The tenants whose primary was a victim.
 	needless  int             // How many servers lost groups although the fault did not touch them.
@@ -114,7 +115,7 @@ func (r *run) apply(ctx context.Context, before cluster.Status) (*injection, err
 		return nil, errors.New("the store had no leader when the fault's time came")
 	}
 	r.log.printf("%s at %s; %v is primary of %d groups", r.Fault.Name, time.Now().Format("15:04:05.000"), s.victim, victim.Primaries)
-	injected := &injection{at: Now(), tenants: map[uint64]bool{}}
+	injected := &injection{at: Now(), victims: s.victims, tenants: map[uint64]bool{}}
 	if err := errors.Join(faults[r.Fault.Name].act(ctx, s), sleep(ctx, settleAfterFault)); err != nil {
 		return nil, err
 	}
@@ -178,19 +179,6 @@ func restoreLayout(ctx context.Context, c *cluster.Cluster, was cluster.Status) 
 func handOver(ctx context.Context, c *cluster.Cluster, to string, groups []string) error {
 	_, err := c.Run(ctx, append([]string{"group", "handover", "--to", to}, groups...)...)
 	return err
-}
-
-// bystanders returns every server but the one that a fault would strike, or the only server.
-func (r *run) bystanders(ctx context.Context) ([]string, error) {
-	status, err := r.cluster.Status(ctx)
-	if err != nil {
-		return nil, err
-	}
-	all := addresses(r.cluster.Servers())
-	if r.Fault.Name == "" || len(all) == 1 {
-		return all, nil
-	}
-	return slices.DeleteFunc(all, func(address string) bool { return address == busiest(status).Address }), nil
 }
 
 func busiest(status cluster.Status) cluster.Server {

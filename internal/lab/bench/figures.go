@@ -75,6 +75,9 @@ func (f *Figures) addCosts(before, after usage, requests float64) {
 	if after.store.cpu > 0 {
 		f.addCost("store", before.store, after.store, requests)
 	}
+	if after.agent.cpu > 0 {
+		f.addCost("agent", before.agent, after.agent, requests)
+	}
 }
 
 func (f *Figures) addCost(kind string, before, after footprint, requests float64) {
@@ -101,7 +104,7 @@ func (r *run) figures(calls []history.Call) (f Figures) {
 	f.add("client_collections", r.after.collections-r.before.collections)
 	f.addCosts(r.before, r.after, requests)
 	if r.injections != nil {
-		f = append(f, faultFigures(r.injections, timed)...)
+		f = append(f, faultFigures(r.injections, timed, r.ownServers)...)
 	} else if r.cluster != nil {
 		f.add("needless_failovers", r.failovers)
 	}
@@ -123,11 +126,11 @@ func (r *run) partFigures(part Part) (f Figures) {
 // tenants, and since the store's majority returned.
 type faultWaits struct{ steady, victim, others, recovery time.Duration }
 
-func (s *injection) longestWaits(calls []history.Call) (w faultWaits) {
+func (s *injection) longestWaits(calls []history.Call, counts func(history.Call) bool) (w faultWaits) {
 	for _, c := range calls {
 		longest := &w.others
 		switch {
-		case c.Due < s.steadyFrom || c.Due >= s.until:
+		case c.Due < s.steadyFrom || c.Due >= s.until || !counts(c):
 			continue
 		case c.Received < s.at:
 			longest = &w.steady
@@ -161,11 +164,15 @@ func (s *injection) backlog(calls []history.Call) time.Duration {
 }
 
 // faultFigures compares the waits during the fault with the waits before it. Each figure is the longest wait of a
-// trial, given for the worst trial and for the median one.
-func faultFigures(injections []*injection, timed []history.Call) (f Figures) {
+// trial, given for the worst trial and for the median one. Clients that depend on one server, and whose server is a
+// victim, have a figure of their own, and count toward no other.
+func faultFigures(injections []*injection, timed []history.Call, ownServers map[uint32]string) (f Figures) {
 	trials, needless := map[string][]time.Duration{}, 0
 	for _, s := range injections {
-		w := s.longestWaits(timed)
+		attached := func(c history.Call) bool { return s.victims[ownServers[c.Client]] }
+		w := s.longestWaits(timed, func(c history.Call) bool { return !attached(c) })
+		own := s.longestWaits(timed, attached)
+		trials["own_server"] = append(trials["own_server"], max(own.victim, own.others))
 		for name, wait := range map[string]time.Duration{"steady": w.steady, "victim": w.victim, "others": w.others, "restored": w.recovery} {
 			trials[name] = append(trials[name], wait)
 		}
@@ -175,6 +182,9 @@ func faultFigures(injections []*injection, timed []history.Call) (f Figures) {
 	f.add("victim_primaries", injections[0].primaries)
 	f.add("victim_tenants", len(injections[0].tenants))
 	names := []string{"steady", "victim", "others"}
+	if len(ownServers) > 0 {
+		names = append(names, "own_server")
+	}
 	if len(injections) > 1 {
 		names = append(names, "backlog")
 	}

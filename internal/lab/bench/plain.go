@@ -23,12 +23,16 @@ import (
 const (
 	// plainPause is how long a plain client waits before it repeats a call that was refused or broke.
 	plainPause = 10 * time.Millisecond
+	// plainTimeout is how long a plain client that has a spare server waits for one answer. A server may rightly keep a call for so long.
+	plainTimeout = time.Second
 	// maxConnections is how many HTTP connections one client opens for calls that overlap. Further calls wait for one.
 	maxConnections = 8
 )
 
 // errTryAgain marks a failure that a plain client may get past by asking again.
 var errTryAgain = errors.New("try again")
+
+var errNoTenant = errors.New("there is no such tenant")
 
 // protocols are the ways to ask a server without the library, by the names that Config.Via takes.
 var protocols = map[string]func(server string, credentials *trust.Credentials) (connection, error){
@@ -42,33 +46,56 @@ type connection interface {
 	Close() error
 }
 
-// Plain returns a Dialer for clients that know no routes, and use HTTP or unary gRPC. Each asks one of the servers for
-// all its tenants, as it would behind a load balancer that keeps connections.
-func Plain(protocol string, servers []string, credentials *trust.Credentials) Dialer {
-	var dialed atomic.Uint64
+// Plain returns a Dialer for clients that know no routes, and use HTTP or unary gRPC. Each has one of the addresses as its
+// own, and asks there for all its tenants. With spare, it also has the next address to turn to.
+func Plain(protocol string, addresses []string, spare bool, credentials *trust.Credentials) Dialer {
+	var dialed atomic.Int64
 	return func(context.Context) (Client, error) {
-		conn, err := protocols[protocol](servers[dialed.Add(1)%uint64(len(servers))], credentials)
-		if err != nil {
-			return nil, err
+		i := int(dialed.Add(1))
+		own, next := addresses[i%len(addresses)], addresses[(i+1)%len(addresses)]
+		if !spare {
+			return DialPlain(protocol, credentials, own)
 		}
-		return &plainClient{connection: conn}, nil
+		return DialPlain(protocol, credentials, own, next)
 	}
 }
 
+// DialPlain returns a client that begins each call at the first address, and turns to the next after a failure or a timeout.
+func DialPlain(protocol string, credentials *trust.Credentials, addresses ...string) (Client, error) {
+	c := &plainClient{own: addresses[0]}
+	for _, address := range addresses {
+		conn, err := protocols[protocol](address, credentials)
+		if err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+		c.connections = append(c.connections, conn)
+	}
+	return c, nil
+}
+
 type plainClient struct {
-	connection
-	sent atomic.Uint64
+	own         string
+	connections []connection
+	sent        atomic.Uint64
 }
 
 func (c *plainClient) Messages() uint64 { return c.sent.Load() }
 
+func (c *plainClient) Close() (err error) {
+	for _, conn := range c.connections {
+		err = errors.Join(err, conn.Close())
+	}
+	return err
+}
+
 func (c *plainClient) Next(ctx context.Context, tenant uint64) (uint64, history.Outcome, error) {
-	for {
-		c.sent.Add(1)
-		timestamp, err := c.ask(ctx, tenant)
+	for turn := 0; ; turn++ {
+		timestamp, err := c.try(ctx, c.connections[turn%len(c.connections)], tenant)
 		switch {
 		case err == nil:
 			return timestamp, history.Issued, nil
+		case errors.Is(err, errNoTenant):
+			return 0, history.Unknown, err
 		case ctx.Err() == nil && !errors.Is(err, errTryAgain):
 			return 0, history.Failed, err
 		}
@@ -76,6 +103,16 @@ func (c *plainClient) Next(ctx context.Context, tenant uint64) (uint64, history.
 			return 0, history.GaveUp, err
 		}
 	}
+}
+
+func (c *plainClient) try(ctx context.Context, conn connection, tenant uint64) (uint64, error) {
+	c.sent.Add(1)
+	if len(c.connections) == 1 {
+		return conn.ask(ctx, tenant)
+	}
+	ctx, cancel := context.WithTimeout(ctx, plainTimeout)
+	defer cancel()
+	return conn.ask(ctx, tenant)
 }
 
 type httpConnection struct {
@@ -108,6 +145,8 @@ func (c *httpConnection) ask(ctx context.Context, tenant uint64) (uint64, error)
 	switch {
 	case err != nil || response.StatusCode == http.StatusServiceUnavailable:
 		return 0, errTryAgain
+	case response.StatusCode == http.StatusNotFound:
+		return 0, errNoTenant
 	case response.StatusCode != http.StatusOK:
 		return 0, fmt.Errorf("HTTP %s: %s", response.Status, body)
 	}
@@ -127,8 +166,11 @@ func connectGRPC(server string, credentials *trust.Credentials) (connection, err
 
 func (c grpcConnection) ask(ctx context.Context, tenant uint64) (uint64, error) {
 	reply, err := tsov1.NewOracleClient(c.ClientConn).Reserve(ctx, &tsov1.ReserveRequest{Tenant: tenant, Count: 1})
-	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
+	switch status.Code(err) {
+	case codes.Unavailable, codes.DeadlineExceeded:
 		return 0, errTryAgain
+	case codes.NotFound:
+		return 0, errNoTenant
 	}
 	return reply.GetFirst(), err
 }

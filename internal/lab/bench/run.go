@@ -41,9 +41,11 @@ type Config struct {
 	Scrape   string // The address of a server that this run did not start, whose usage is read from its /metrics.
 	// ClientZones are the zones that the library's clients say they are in, by turns.
 	ClientZones []string
-	// Via is "http" or "grpc" for clients that ask one server each, never the victim, instead of using the library.
+	// Via is "http" or "grpc" for clients that ask one server or agent each, instead of using the library.
 	Via string
-	// Dial makes the clients' Dialer from the store's addresses. By default they are the library's.
+	// Agents is how many agents the run starts, for the clients of Via or Dial to ask.
+	Agents int
+	// Dial makes the clients' Dialer from the store's addresses, or from the agents' if there are any. By default they are the library's.
 	Dial func(store []string) Dialer
 
 	// Store names a running cluster. If it is empty, the run starts its own, with
@@ -68,6 +70,7 @@ func (c Config) validate() error {
 		require(!c.Rivals.Echo || own, "echo", true, "replaced by --echo-at when loading a cluster that is already running"),
 		require(c.Via == "" || protocols[c.Via] != nil, "via", c.Via, "http or grpc"),
 		require(c.Via == "" || own, "via", c.Via, "left out when loading a cluster that is already running"),
+		require(c.Agents == 0 || c.Agents > 0 && (c.Via != "" || c.Dial != nil), "agents", c.Agents, "0, or more together with --via"),
 		require(c.Loss >= 0 && c.Loss < 1, "loss", c.Loss, "from 0 to below 1"),
 		require(c.Fault.Primaries <= c.Groups, "victim-primaries", c.Fault.Primaries, "at most the number of groups"),
 	)
@@ -93,8 +96,9 @@ type run struct {
 	before, after usage
 	clientRSS     int64 // Measured once the clients have connected. Later it would be mostly recorded calls and garbage.
 	injections    []*injection
-	started       time.Duration // When the run's own cluster was ready.
-	failovers     uint64        // In that cluster, since the warm-up began. Counted only if there is no fault.
+	ownServers    map[uint32]string // By client, for the clients of Via that ask a server.
+	started       time.Duration     // When the run's own cluster was ready.
+	failovers     uint64            // In that cluster, since the warm-up began. Counted only if there is no fault.
 }
 
 // Run runs the benchmark, and leaves no process behind.
@@ -109,15 +113,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		}
 		defer r.cluster.Close()
 	}
-	dial := r.dialer()
-	if r.Via != "" {
-		servers, err := r.bystanders(ctx)
-		if err != nil {
-			return nil, err
-		}
-		dial = Plain(r.Via, servers, r.Credentials)
-	}
-	result, err := r.offer(ctx, dial)
+	result, err := r.offer(ctx, r.dialer())
 	if err != nil {
 		return nil, err
 	}
@@ -125,8 +121,15 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 }
 
 func (r *run) dialer() Dialer {
-	if r.Dial == nil {
+	switch {
+	case r.Via != "" && r.Agents > 0:
+		return Plain(r.Via, addresses(r.cluster.Agents()), false, nil)
+	case r.Via != "":
+		return Plain(r.Via, addresses(r.cluster.Servers()), true, r.Credentials)
+	case r.Dial == nil:
 		return OracleInZones(r.Store, r.Credentials, r.ClientZones)
+	case r.Agents > 0:
+		return r.Dial(addresses(r.cluster.Agents()))
 	}
 	return r.Dial(r.Store)
 }
@@ -151,6 +154,12 @@ func (r *run) offer(ctx context.Context, dial Dialer) (*Result, error) {
 		return nil, err
 	}
 	thinCalls, calls := stopThin(), load.Stop()
+	r.ownServers = map[uint32]string{}
+	for _, n := range load.nodes {
+		if plain, ok := n.client.(*plainClient); ok && r.Agents == 0 {
+			r.ownServers[n.id] = plain.own
+		}
+	}
 	figures := r.figures(calls)
 	for _, part := range r.Workload.SplitCalls(calls, r.Busiest, thinCalls) {
 		figures = append(figures, r.partFigures(part)...)
@@ -177,6 +186,9 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	err = initialize(ctx, r.Groups, len(r.Workload.Tenants))
 	if err == nil {
 		err = r.Fault.prepare(ctx, r.cluster)
+	}
+	for i := 0; i < r.Agents && err == nil; i++ {
+		_, err = r.cluster.AddAgent(ctx)
 	}
 	if err != nil {
 		r.cluster.Close()

@@ -8,10 +8,10 @@ import (
 
 // usage is what a run has consumed up to some moment.
 type usage struct {
-	messages              uint64
-	collections           int64 // Garbage collections in this process.
-	client, server, store footprint
-	allocations           float64 // By the servers.
+	messages                     uint64
+	collections                  int64 // Garbage collections in this process.
+	client, server, store, agent footprint
+	allocations                  float64 // By the servers.
 }
 
 // footprint is the consumption of all processes of one kind.
@@ -33,6 +33,7 @@ func (r *run) readUsage(load *Load) usage {
 			u.allocations += allocations
 		}
 		u.server, u.store = footprintOf(r.cluster.Servers()), footprintOf(r.cluster.Members())
+		u.agent = footprintOf(r.cluster.Agents())
 	}
 	return u
 }

@@ -99,7 +99,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	defer c.Close()
 	r := &run{
 		Config: config, cluster: c,
-		clients: newClients(c.Store, c.Credentials()), deck: deck,
+		clients: newClients(c), deck: deck,
 		oldDisks: map[*cluster.Process][]byte{}, highest: map[uint64]history.Call{}, began: bench.Now(),
 	}
 	defer r.clients.close()
@@ -134,6 +134,9 @@ func startCluster(ctx context.Context, config Config) (*cluster.Cluster, error) 
 		return nil, err
 	}
 	if err := c.Init(ctx, config.Groups, config.Tenants); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	if err := startAgents(ctx, c); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
@@ -187,6 +190,11 @@ func (r *run) settle(ctx context.Context) (cluster.Status, error) {
 	defer cancel()
 	if err := r.cluster.WaitReady(ctx); err != nil {
 		return cluster.Status{}, fmt.Errorf("with every fault healed, the cluster is not healthy: %w", err)
+	}
+	for _, agent := range r.cluster.Agents() {
+		if err := agent.WaitReady(ctx); err != nil {
+			return cluster.Status{}, fmt.Errorf("with every fault healed, %w", err)
+		}
 	}
 	return r.cluster.WaitStatus(ctx, func(s cluster.Status) error {
 		if s.Store.Leader == "" {

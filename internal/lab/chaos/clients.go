@@ -10,13 +10,15 @@ import (
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/lab/bench"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
 const (
-	// sideRate is the requests a second of each of the two side loads: one over HTTP, and one from clients that have
-	// only just started.
-	sideRate = 20
+	// sideRate is the requests a second of each client in the side loads: one over HTTP, one from clients that have
+	// only just started, and one through agents.
+	sideRate     = 20
+	agentClients = 4
 	// One client in confirmedOdds makes only confirmed requests.
 	confirmedOdds = 4
 
@@ -25,7 +27,7 @@ const (
 	operatorID     = math.MaxUint32
 )
 
-var loadNames = []string{"library", "HTTP", "new client"}
+var loadNames = []string{"library", "HTTP", "new client", "agent"}
 
 // clients are the callers of a run. The main load's clients are reused from one episode to the next, so they keep
 // their routes and anchors.
@@ -33,14 +35,15 @@ type clients struct {
 	store       func() []string // The store's present members. A library client is given them only when it is first dialed.
 	credentials *trust.Credentials
 	http        *http.Client
+	agents      []*cluster.Process
 
 	mu     sync.Mutex
 	idle   []bench.Client
 	dialed int
 }
 
-func newClients(store func() []string, credentials *trust.Credentials) *clients {
-	return &clients{store: store, credentials: credentials, http: newHTTPClient(credentials)}
+func newClients(of *cluster.Cluster) *clients {
+	return &clients{store: of.Store, credentials: of.Credentials(), http: newHTTPClient(of.Credentials()), agents: of.Agents()}
 }
 
 // offer starts the loads. Stop waits for all calls, and returns them with the error of the first that failed.
@@ -61,10 +64,13 @@ func (c *clients) offer(ctx context.Context, config Config, seed uint64) (stop f
 		}
 		return all, err
 	}
-	for i, dial := range []bench.Dialer{c.lend, c.dialHTTP, c.dialNewcomer} {
+	for i, dial := range []bench.Dialer{c.lend, c.dialHTTP, c.dialNewcomer, dialAgents(c.agents)} {
 		w := bench.NewWorkload(config.Clients, config.Tenants, config.Rate)
 		if i > 0 {
 			w.Clients, w.Rate, w.WorkingSet = 1, sideRate, sideRate
+		}
+		if loadNames[i] == "agent" {
+			w.Clients, w.Rate = agentClients, agentClients*sideRate
 		}
 		w.Seed, w.Patience, w.Skew = seed+uint64(i), patience, 0.5
 		load, err := bench.Start(ctx, dial, w)

@@ -22,7 +22,7 @@ const (
 
 // Kinds returns the names of all the faults.
 func Kinds() (names []string) {
-	for _, k := range kinds {
+	for _, k := range slices.Concat(kinds, agentKinds) {
 		names = append(names, k.name)
 	}
 	return names
@@ -30,7 +30,10 @@ func Kinds() (names []string) {
 
 // deck draws each episode's first fault from a shuffled list, so that every kind occurs once before any occurs
 // twice.
-type deck struct{ all, left []kind }
+type deck struct {
+	all, left []kind
+	extra     []kind // Each episode also gets one of these, in turn.
+}
 
 func newDeck(only []string) (*deck, error) {
 	d := &deck{}
@@ -39,10 +42,10 @@ func newDeck(only []string) (*deck, error) {
 		if i < 0 {
 			return nil, fmt.Errorf("there is no fault %q; there are %v", name, Kinds())
 		}
-		d.all = append(d.all, kinds[i])
+		d.all = append(d.all, slices.Concat(kinds, agentKinds)[i])
 	}
 	if d.all == nil {
-		d.all = kinds
+		d.all, d.extra = kinds, agentKinds
 	}
 	return d, nil
 }
@@ -83,6 +86,13 @@ func (d *deck) deal(s *stage) (faults []*Fault) {
 		default:
 			f.length = recoveryLimit + 2*time.Second + length/2
 		}
+		faults = append(faults, f)
+	}
+	if d.extra != nil {
+		k := d.extra[0]
+		d.extra = slices.Concat(d.extra[1:], d.extra[:1])
+		f := k.stage(s)
+		f.Kind, f.Family, f.delay, f.length = k.name, k.family, upTo(s.random, s.Lease), upTo(s.random, s.Lease)
 		faults = append(faults, f)
 	}
 	return faults

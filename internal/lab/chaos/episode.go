@@ -85,6 +85,7 @@ type Fault struct {
 	// to reach each other and the clients.
 	Impaired []string
 
+	agent         string // The victim's address, if the victim is an agent.
 	delay, length time.Duration
 	inflict       action
 }

@@ -117,7 +117,7 @@ func (t *timeline) drawLanes() {
 				draw(f.span, cmp.Or(byAddress[address], network), f.Family, title)
 			}
 			if f.Impaired == nil {
-				draw(f.span, network, f.Family, title)
+				draw(f.span, cmp.Or(byAddress[f.agent], network), f.Family, title)
 			}
 		}
 		drawn := -1.0 // One mark a pixel is enough.

@@ -3,6 +3,7 @@ package chaos
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,14 +37,18 @@ type Result struct {
 }
 
 func newResult(config Config, c *cluster.Cluster, began time.Duration) *Result {
-	return &Result{Config: config, span: span{began, began}, processes: c.Processes()}
+	return &Result{Config: config, span: span{began, began}, processes: append(c.Processes(), c.Agents()...)}
 }
 
 func (r *Result) add(e *Episode, calls []history.Call) {
 	r.End, r.Episodes, r.Violations = e.End, append(r.Episodes, e), append(r.Violations, e.Violations...)
 	r.LongestWait, r.Recovery = max(r.LongestWait, e.LongestWait), max(r.Recovery, e.Recovery)
 	r.Faults += len(e.Faults)
-	if e.LongestWait >= r.Lease/2 {
+	// An agent's callers do not count, or the fault that every episode deals an agent would hide that the others hit nothing.
+	felt := func(c history.Call) bool {
+		return c.Wait() >= r.Lease/2 && loadNames[c.Client/clientsPerLoad] != "agent"
+	}
+	if slices.ContainsFunc(calls, felt) || len(e.Faults) > 0 && e.Faults[0].agent != "" && r.Only != nil {
 		r.Felt++
 	}
 	for _, t := range e.Transfers {

@@ -1,0 +1,54 @@
+#!/bin/bash
+# Compares the Go library with HTTP, gRPC and TiKV's client, each with and without agents. It prints one table, last.
+#
+# Every database node has an agent of its own, as in a deployment. The steady runs go one at a time. The runs with a fault
+# go side by side, to keep the whole under two minutes, so they need about eight free cores.
+set -eu
+cd "$(dirname "$0")/../.."
+rate=${RATE:-2500} nodes=${NODES:-4} trials=${TRIALS:-3}
+out=$(mktemp -d)
+trap 'rm -rf "$out"' EXIT
+go build -o "$out/tso" ./cmd/tso
+go test -C test/pdclient -tags figures -c -o "$out/pdclient"
+
+rows="go http http+agent grpc grpc+agent pd pd+agent"
+
+# run ROW NAME FLAGS... saves a run's figures as ROW.NAME.
+run() {
+	row=$1 file=$out/$1.$2
+	shift 2
+	set -- "$@" --rate "$rate" --clients "$nodes" --tenants 600 --groups 60 --working-set 20 --warmup 1s
+	[[ $row != *+agent ]] || set -- "$@" --agents "$nodes"
+	case $row in
+	go) "$out/tso" bench "$@" ;;
+	pd*) (cd test/pdclient && GOLANG_PROTOBUF_REGISTRATION_CONFLICT=ignore "$out/pdclient" -test.run TestFigures "$@") ;;
+	*) "$out/tso" bench --via "${row%+agent}" "$@" ;;
+	esac >"$file" 2>"$file.log" || { echo "$row failed:" && tail "$file" "$file.log" && touch "$out/failed"; } >&2
+}
+
+for row in $rows; do
+	run "$row" steady --duration 3s
+done
+for fault in pause kill; do
+	for row in $rows; do
+		run "$row" $fault --duration 1s --fault $fault --fault-for 2s --trials "$trials" &
+	done
+	wait
+done
+
+# largest FILE PATTERN and sum FILE PATTERN combine the figures whose names match.
+largest() { awk "/^($2) / && \$2 > n { n = \$2 } END { print n + 0 }" "$out/$1"; }
+sum() { awk "/^($2) / { n += \$2 } END { print n + 0 }" "$out/$1"; }
+
+echo "$nodes nodes, $rate calls a second. Under a fault: the longest wait of any call, in the median and the worst of $trials trials."
+printf '%-11s %7s %7s %11s %9s %15s %15s\n' "" p50_ms p99_ms cluster_us agent_us pause_2s_ms kill_ms
+for row in $rows; do
+	printf '%-11s %7.2f %7.2f %11.0f %9.0f' "$row" "$(sum "$row.steady" wait_p50_ms)" "$(sum "$row.steady" wait_p99_ms)" \
+		"$(sum "$row.steady" '(server|store)_cpu_us_per_request')" "$(sum "$row.steady" agent_cpu_us_per_request)"
+	for fault in pause kill; do
+		printf ' %7.0f /%6.0f' "$(largest "$row.$fault" '(victim|others|own_server)_median_trial_ms')" \
+			"$(largest "$row.$fault" '(victim|others|own_server)_longest_wait_ms')"
+	done
+	echo
+done
+[ ! -e "$out/failed" ]
