@@ -54,17 +54,10 @@ var (
 type Option func(*settings)
 
 type settings struct {
-	core    client.Config
-	log     *slog.Logger
-	observe func(Call)
-	secure  func() (*trust.Credentials, error) // Nil without TLS. It runs after every option, so that it can use log.
-}
-
-func (s *settings) credentials() (*trust.Credentials, error) {
-	if s.secure == nil {
-		return nil, nil
-	}
-	return s.secure()
+	core        client.Config
+	log         *slog.Logger
+	observe     func(Call)
+	credentials func() (*trust.Credentials, error) // It runs after every option, so that it can use log.
 }
 
 // WithConfirmedRequests makes the primary check with the store before every answer,
@@ -84,14 +77,18 @@ func WithZone(zone string) Option { return func(s *settings) { s.core.Zone = zon
 // WithCertificates secures the client with the files ca.crt, tls.crt and tls.key in a
 // directory, as `tso cert` makes them. They are read again whenever they are replaced.
 func WithCertificates(dir string) Option {
-	return func(s *settings) { s.secure = func() (*trust.Credentials, error) { return trust.Load(dir, s.log) } }
+	return func(s *settings) {
+		s.credentials = func() (*trust.Credentials, error) { return trust.Load(dir, s.log) }
+	}
 }
 
 // WithTLS secures the client with a configuration's RootCAs, and its Certificates or
 // GetClientCertificate. The client checks each process's role and address by itself, so it
 // ignores ServerName and InsecureSkipVerify.
 func WithTLS(config *tls.Config) Option {
-	return func(s *settings) { s.secure = func() (*trust.Credentials, error) { return trust.FromConfig(config) } }
+	return func(s *settings) {
+		s.credentials = func() (*trust.Credentials, error) { return trust.FromConfig(config) }
+	}
 }
 
 // WithLogger makes the client log what an operator may have to mend: connections that fail, certificates that cannot

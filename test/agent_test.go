@@ -117,7 +117,7 @@ func TestAgentStartsWhileTheStoreIsDownAndBecomesReadyUnasked(t *testing.T) {
 func TestAgentKeepsToItsCertificatesTenantsAndFromWebPages(t *testing.T) {
 	r := start(t, shape{Config: secure, idle: true})
 	own := trust.Tenants{{First: 2, Last: 2}}
-	agent := r.addAgent("--confirmed", "--tls", assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "billing", Tenants: own})))
+	agent := r.addAgent("--tls", assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "billing", Tenants: own})))
 	if allowed, other := r.askAgent(agent, 2), r.askAgent(agent, 1); allowed.status != http.StatusOK || other.status != http.StatusForbidden {
 		t.Errorf("its own tenant got %+v, and another %+v", allowed, other)
 	}
@@ -128,6 +128,20 @@ func TestAgentKeepsToItsCertificatesTenantsAndFromWebPages(t *testing.T) {
 	}
 	if code := tryHTTP(t, nil, agent.Address, "POST /v1/tickets"); code != http.StatusNotFound {
 		t.Errorf("a request for a ticket got %d", code)
+	}
+}
+
+// The primary's lease outlasts the request, so an agent that relied on clocks would be answered.
+func TestConfirmedAgentAnswersNothingWhileTheStoreIsPaused(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{Lease: longLease}, idle: true})
+	agent := r.addAgent("--confirmed")
+	for _, p := range r.Members() {
+		p.Pause()
+		defer p.Resume()
+	}
+	time.Sleep(100 * time.Millisecond) // A signal takes a moment to stop every thread.
+	if a := postOnce(deadline(t, 500*time.Millisecond), timestampsURL(agent.Address, 1)); a.status == http.StatusOK {
+		t.Errorf("got %+v", a)
 	}
 }
 

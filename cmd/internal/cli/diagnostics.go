@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"os"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/base/logs"
+	"github.com/ledgerline/tso/internal/net/transport"
 )
 
 // withDiagnostics adds the logging and profiling flags to a long-running command. The logger is opened and stored in
@@ -48,11 +48,7 @@ func withDiagnostics(cmd *cobra.Command, log **slog.Logger) *cobra.Command {
 // serveProfiles serves Go's profiler. Only a loopback address is accepted, because the profiler has no
 // authentication.
 func serveProfiles(address string, log *slog.Logger) error {
-	at, err := net.ResolveTCPAddr("tcp", address)
-	if err != nil || !at.IP.IsLoopback() {
-		return fmt.Errorf("%q is not a loopback host:port, such as 127.0.0.1:6060", address)
-	}
-	listener, err := net.ListenTCP("tcp", at)
+	listener, err := transport.ListenLocally(address)
 	if err != nil {
 		return err
 	}

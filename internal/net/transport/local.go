@@ -41,7 +41,7 @@ func ListenLocally(address string) (net.Listener, error) {
 	}
 	at, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil || !at.IP.IsLoopback() {
-		return nil, fmt.Errorf("%q is neither a loopback host:port nor unix:PATH, and no other machine may connect", address)
+		return nil, fmt.Errorf("%q is not a loopback host:port, or unix:PATH; whoever can connect is trusted, so no other machine may", address)
 	}
 	return net.ListenTCP("tcp", at)
 }

@@ -119,13 +119,15 @@ func (a *agent) answer(request wire.Request) wire.Reply {
 		reply.Verdict = wire.Refused // One tenant's trouble, such as its limit, is not the agent's.
 	default:
 		reply.Verdict, reply.Reason = wire.Refused, wire.NoStore // For this reason, the handlers quote Ready.
-		if before := a.trouble.Swap(&err); before == nil {
+		before := a.trouble.Swap(&err)
+		if before == nil {
 			a.log.Warn("not ready", "reason", err)
 		}
 		a.probes.Request()
 		return reply
 	}
-	if before := a.trouble.Swap(nil); before != nil {
+	if a.trouble.Load() != nil {
+		a.trouble.Store(nil)
 		a.log.Info("ready")
 	}
 	return reply
