@@ -42,6 +42,10 @@ var (
 
 func TestMain(m *testing.M) {
 	log.SetLevel(zapcore.PanicLevel)
+	binary = os.Getenv("PREBUILT_TSO")
+	if binary != "" {
+		os.Exit(m.Run())
+	}
 	dir, err := os.MkdirTemp("", "tso-test-")
 	if err == nil {
 		defer os.RemoveAll(dir)
