@@ -92,26 +92,20 @@ func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tso
 	}
 	op.ID, op.Basis, op.Event = commandID(p.Id), basisOf(p), eventFor(ctx, describe(p))
 	if p.DryRun {
-		plan, err := s.store.Plan(op)
-		if err != nil {
-			return nil, adminError(err)
-		}
-		return &tsov1.ChangeResponse{Plan: asJSON(store.DescribeTransfers(plan, 0))}, nil
+		return planned(s.store.Plan(op))
 	}
 	began := time.Now()
 	outcome, err := s.store.Submit(ctx, op)
 	s.audit(ctx, p, time.Since(began), err)
-	if err != nil {
-		return nil, adminError(err)
+	var bound stamp.Timestamp
+	if err == nil && op.Kind == catalog.Delete {
+		bound, err = s.store.BoundOfDeleted(op.Tenants)
 	}
-	if op.Kind == catalog.Delete {
-		bound, err := s.store.BoundOfDeleted(op.Tenants)
-		if err != nil {
-			return nil, adminError(err)
-		}
-		return &tsov1.ChangeResponse{Bound: uint64(bound)}, nil
-	}
-	return &tsov1.ChangeResponse{Group: uint64(outcome.Group)}, nil
+	return &tsov1.ChangeResponse{Group: uint64(outcome.Group), Bound: uint64(bound)}, adminError(err)
+}
+
+func planned(plan []*catalog.Transfer, err error) (*tsov1.ChangeResponse, error) {
+	return &tsov1.ChangeResponse{Plan: asJSON(store.DescribeTransfers(plan, 0))}, adminError(err)
 }
 
 func (s *adminService) Overrule(ctx context.Context, p *tsov1.OverruleRequest) (*tsov1.OverruleResponse, error) {
@@ -127,13 +121,10 @@ func (s *adminService) rebalance(ctx context.Context, p *tsov1.ChangeRequest) (*
 	if !p.DryRun {
 		s.note(ctx, describe(p), err)
 	}
-	if err != nil {
-		return nil, adminError(err)
-	}
 	plan := convert.Each(ops, func(op catalog.Operation) *catalog.Transfer {
 		return &catalog.Transfer{Operation: op, Source: op.Groups[0]}
 	})
-	return &tsov1.ChangeResponse{Plan: asJSON(store.DescribeTransfers(plan, 0))}, nil
+	return planned(plan, err)
 }
 
 // audit logs an operator's command, its sender and its result. The command is logged whole, however long: a limit would let

@@ -43,8 +43,7 @@ func (s *adminService) revokeCertificate(ctx context.Context, p *tsov1.ChangeReq
 		return nil, adminError(err)
 	}
 	if p.DryRun {
-		_, err = s.store.Plan(op)
-		return &tsov1.ChangeResponse{}, adminError(err)
+		return planned(s.store.Plan(op))
 	}
 	// A member that starts knows an entry to be committed only if its disk says so, and Raft saves that fact with the
 	// next entry. So the repeat makes a majority refuse the key from the moment that they next start.

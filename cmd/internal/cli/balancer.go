@@ -28,4 +28,19 @@ Failovers and commands go on, tso rebalance among them.`,
 		return "resumed the balancer", nil
 	})
 	root.AddCommand(family("balancer", "Pause and resume automatic placement", pause, resume))
+	root.AddCommand(change(&cobra.Command{
+		Use:   "rebalance",
+		Short: "Do now all that the balancer would do in time",
+		Long: `Rebalance runs the balancer until it has nothing left to do, even while it is paused.
+
+It does not wait for a server to come back or settle, or for a group to rest. It
+still leaves pinned groups alone, and merges none before the store's --merge-after.
+--dry-run prints the first round; later rounds build on its results.`,
+		Example: `  tso rebalance --dry-run
+  tso rebalance`,
+		Args: cobra.NoArgs,
+	}, func(req *tsov1.ChangeRequest, _ []string) (string, error) {
+		req.Operation = &tsov1.ChangeRequest_Rebalance{Rebalance: &tsov1.Rebalance{}}
+		return "rebalanced", nil
+	}))
 }

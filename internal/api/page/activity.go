@@ -1,7 +1,6 @@
 package page
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -11,30 +10,16 @@ import (
 // ranking is a table of the busiest tenants, groups or servers.
 type ranking struct {
 	Noun string
-	Rows []ranked
+	Rows []report.Usage
 }
 
-type ranked struct {
-	report.Usage
-	Name string
-	Bar  int // The rate, as a percentage of the first row's.
-}
+// Bar returns a row's rate, as a percentage of the first row's.
+func (r ranking) Bar(row report.Usage) int { return int(100 * row.Rate / max(r.Rows[0].Rate, 1)) }
 
 // rankings returns a table for each kind of part that the subject has.
 func rankings(of report.Subject, top report.Top) []ranking {
 	top = top.First(report.MaxRows)
-	rank := func(noun string, list []report.Usage, name func(report.Usage) any) ranking {
-		r := ranking{Noun: noun}
-		for _, u := range list {
-			r.Rows = append(r.Rows, ranked{u, fmt.Sprint(name(u)), int(100 * u.Rate / max(list[0].Rate, 1))})
-		}
-		return r
-	}
-	all := []ranking{
-		rank("tenant", top.Tenants, func(u report.Usage) any { return u.Tenant }),
-		rank("group", top.Groups, func(u report.Usage) any { return u.Group }),
-		rank("server", top.Servers, func(u report.Usage) any { return u.Server }),
-	}
+	all := []ranking{{"tenant", top.Tenants}, {"group", top.Groups}, {"server", top.Servers}}
 	switch {
 	case of.Tenant != 0:
 		return nil

@@ -177,11 +177,6 @@ func builds(r report.Status) (found []build) {
 	return found
 }
 
-// ServersDiffer reports whether the servers run more than one build. Each server's tile then names its own.
-func (v templateData) ServersDiffer() bool {
-	return slices.ContainsFunc(v.Servers, func(s report.Server) bool { return s.Version != v.Servers[0].Version })
-}
-
 func zoneName(zone string) string { return cmp.Or(zone, "no zone") }
 
 // count is report.Count with commas: "40,000 tenants".

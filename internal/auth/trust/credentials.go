@@ -3,12 +3,14 @@ package trust
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,15 +87,21 @@ func read(dir string) (*contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authorities) {
+	roots, expiries := x509.NewCertPool(), []time.Time(nil)
+	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil && block.Type == "CERTIFICATE" {
+			roots.AddCert(authority)
+			expiries = append(expiries, authority.NotAfter)
+		}
+	}
+	if expiries == nil {
 		return nil, fmt.Errorf("%s holds no certificate", AuthorityFile)
 	}
 	// By default, crypto/tls withholds a certificate whose authority the other side does not list. The holder would
 	// then be told that it has no certificate, which is misleading, so always send it.
 	show := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &own, nil }
 	config := &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}, GetClientCertificate: show}
-	return &contents{config, own.Leaf.NotAfter, firstExpiry(authorities)}, nil
+	return &contents{config, own.Leaf.NotAfter, slices.MinFunc(expiries, time.Time.Compare)}, nil
 }
 
 // reload reads the files again if reloadInterval has passed, and returns the current contents. If the files cannot

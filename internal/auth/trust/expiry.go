@@ -1,8 +1,6 @@
 package trust
 
 import (
-	"crypto/x509"
-	"encoding/pem"
 	"sync"
 	"time"
 )
@@ -25,17 +23,6 @@ func (c *Credentials) Expiries() Expiries {
 	}
 	files := c.reload()
 	return Expiries{Own: files.expires, Authority: files.authorityExpires, Caller: c.callers.first(time.Now())}
-}
-
-// firstExpiry returns the earliest expiry among the certificates in a PEM file.
-func firstExpiry(file []byte) (first time.Time) {
-	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
-		certificate, err := x509.ParseCertificate(block.Bytes)
-		if err == nil && (first.IsZero() || certificate.NotAfter.Before(first)) {
-			first = certificate.NotAfter
-		}
-	}
-	return first
 }
 
 // callers remembers which caller's certificate expires first. It forgets a certificate that has not been shown for
