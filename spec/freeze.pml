@@ -7,7 +7,7 @@
 #define MEMBERS   1 /* lease.pml and confirm.pml cover majorities. */
 #define SHORT     1
 #define LONG      2
-#define TOLERANCE(length) (length - 1) /* How far the client lets the primary's clock fall behind its own. */
+#define TOLERANCE(length) (length - 1) /* How long after the lease's end, by the anchor, a request may have been sent. */
 #define DRIFT(length)     (length - 1) /* How far the primary's clock can run ahead before an anchor is too old. */
 #define AGE(length)       (length)     /* How long after the primary's reading a leased reply may arrive. */
 #define MOST_LOST 2                    /* How long the client's clock may stop under one anchor. */
@@ -26,6 +26,7 @@ mtype = {
 	lag_from_reply,    /* TOLERANCE is that of the lease in the reply being checked, not of the lease in the anchor's. */
 	age_from_reply,    /* So is DRIFT. */
 	fresh_reply,       /* A leased reply counts only within AGE of the reading in it. */
+	time_left,         /* Beyond TOLERANCE, the clock may be behind by the time left of the lease, and not by its whole length. */
 	granted_length,    /* The lease in a reply is that of the latest granted round, not of the latest round begun. */
 	latest_round,      /* A granted round replaces the lease, even if the old lease would have ended later. */
 	same_reading       /* A reply carries the same clock reading that was checked against the lease. */
@@ -56,6 +57,7 @@ byte asleep; /* Ticks for which the primary must still stay stopped. */
 
 /* The lengths of the primary's lease, and of the leases in the latest reply and in the reply that set the anchor. */
 byte held, in_reply, in_anchor;
+byte left; /* The whole ticks that were left of the lease in a leased reply. */
 
 #define anchoring (request != IDLE && !leased)
 #define past_s0 (anchored || overtaken || anchoring && request >= ARRIVED)
@@ -74,6 +76,7 @@ inline drop_anchor() { anchored = false; lag = 0; gained = 0; lost = 0; asleep =
 
 inline answer() {
 	last++; request = ANSWERED; in_reply = (kept(granted_length) -> held : max(held, asked));
+	left = (leased -> (kept(time_left) -> lease : held) - 1 : 0);
 	old = leased && lost > 0 && lag > AGE(in_reply) /* The other rules must suffice while the client's clock runs. */
 }
 
@@ -82,10 +85,10 @@ inline finish() {
 	:: !anchored -> drop_anchor()
 	:: else
 	fi;
-	request = IDLE; before = 0; leased = false; overtaken = false; fresh = false; won = false; shown = 0; aged = 0; old = false; in_reply = 0
+	request = IDLE; before = 0; leased = false; overtaken = false; fresh = false; won = false; shown = 0; aged = 0; old = false; in_reply = 0; left = 0
 }
 
-#define kept_pace (shown <= TOLERANCE((kept(lag_from_reply) -> in_reply : in_anchor)))
+#define kept_pace (shown <= left + TOLERANCE((kept(lag_from_reply) -> in_reply : in_anchor)))
 #define young (aged <= DRIFT((kept(age_from_reply) -> in_reply : in_anchor)) || !kept(young_anchor))
 #define trusted (kept_pace && young && (!old || !kept(fresh_reply)) && (anchored || !kept(own_anchor)) || !kept(clock_check))
 
