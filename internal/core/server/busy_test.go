@@ -72,7 +72,7 @@ func TestTenantKeepsItsForwardersWhileTheyCarryItsLoadAndThenLosesThem(t *testin
 	s := beginBusy(t)
 	s.load(4*time.Second, 1, 2000, 200, "")
 	for range 50 { // Ten requests a second now carry 2,000 calls.
-		s.Step(s.at, "east1", &msg.Message{Requests: []wire.Request{{Tenant: 1, Count: 200, Mode: wire.Direct}}})
+		s.Step(s.at, "east1", &msg.Message{Requests: []wire.Request{{Tenant: 1, Count: 200, Combined: 200, Mode: wire.Direct}}})
 		s.run(100*time.Millisecond, nil)
 	}
 	if len(s.load(100*time.Millisecond, 1, 10, 1, "")) == 0 {
