@@ -187,7 +187,7 @@ func TestTheLargestBatchesTravelAsDatagrams(t *testing.T) {
 	position := ids.Position{Term: most, Revision: most}
 	request := wire.Request{
 		ID: most, Cluster: most, Tenant: most, Count: math.MaxUint32, Group: most, Seen: position,
-		Mode: wire.Direct, Patient: true, Acknowledge: true, Queueing: true,
+		Mode: wire.Direct, Patient: true, Acknowledge: true,
 	}
 	reply := wire.Reply{
 		ID: most, Cluster: most, Verdict: wire.Issued, First: most, WasParked: true, Incarnation: most, Clock: most, Tolerance: most,

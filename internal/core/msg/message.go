@@ -255,8 +255,6 @@ type Load struct {
 	Server  ids.Address `cbor:"1,keyasint"`
 	Groups  []GroupLoad `cbor:"2,keyasint"`
 	Traffic Traffic     `cbor:"3,keyasint,omitzero"`
-	// Congested means that many of the server's clients report queueing on the way to the server.
-	Congested bool `cbor:"4,keyasint,omitempty"`
 	// Throttled names up to MaxThrottled tenants that the server has refused for taking too much.
 	Throttled []Throttled `cbor:"5,keyasint,omitempty"`
 	// Tenants holds the server's BusiestTenants, and the tenants that a member has asked it to watch.

@@ -45,9 +45,6 @@ type load struct {
 // Report takes in a server's measurements.
 func (p *Planner) Report(c *catalog.Catalog, report *msg.Load) {
 	p.discover(c)
-	if c.Servers[report.Server] != nil {
-		p.learnCapacity(c, report)
-	}
 	for _, measured := range report.Groups {
 		g := p.byID[measured.Group]
 		if record := c.Groups[measured.Group]; g == nil || record == nil || record.Primary != report.Server {

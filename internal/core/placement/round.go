@@ -35,10 +35,6 @@ type server struct {
 	weight      float64 // See evenPrimaries.
 }
 
-// overloaded reports whether the server is congested at a load that the others carry. That is no noise, so
-// hysteresis does not delay its relief.
-func (s *server) overloaded() bool { return s.handicap > 0 && s.capacity.congested > 0 }
-
 // round is the working state of one call of Plan.
 type round struct {
 	Input

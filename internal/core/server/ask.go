@@ -232,7 +232,6 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) nextStep 
 		Verdict: wire.Issued, First: first + offset,
 		Incarnation: s.current.incarnation, Clock: s.now, Tolerance: lease.Tolerance(holder.Length()),
 	}
-	s.congestion.count(g.ID, p.Queueing)
 	reply.Forwarder = s.countRequest(p, &primary.meter)
 	if !p.Leased {
 		reply.Clock = p.arrived // The client pairs this with its own reading at sending, so the wait must not count.

@@ -22,7 +22,7 @@ const (
 	// for lastChance, which is time for two tries, or for the measured round trip if that is longer.
 	claimWait  = 300 * time.Millisecond
 	lastChance = 400 * time.Millisecond
-	// congestedClaimWait applies while this server's own clients see a queue, or its own grants go missing. Then the
+	// congestedClaimWait applies while this server's own grants go missing. Then the
 	// primary is more likely busy than cut off. After a claim the balancer would give it nothing for a while, just
 	// when its capacity is needed.
 	congestedClaimWait = 3 * time.Second
@@ -75,7 +75,7 @@ func (s *Server) claimUnreachable() {
 		return
 	}
 	wait := claimWait
-	if s.congestion.high() || s.congestion.wasHigh || s.current.rounds.failedAt.Within(remoteLimit, s.now) {
+	if s.current.rounds.failedAt.Within(remoteLimit, s.now) {
 		wait = congestedClaimWait
 	}
 	var claims []catalog.Claim

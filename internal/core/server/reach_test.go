@@ -137,24 +137,6 @@ func TestPrimaryThatStalledOnceKeepsItsGroupByAnsweringTheNextRequest(t *testing
 	}
 }
 
-func TestCongestedStandbyIsSlowerToClaimButDoes(t *testing.T) {
-	s := begin(t)
-	var crowd func()
-	crowd = func() {
-		for range leastCongestion {
-			s.congestion.count(1, true)
-		}
-		s.after(100*time.Millisecond, crowd)
-	}
-	crowd()
-	switch after, claimed := s.claimsWithin(4*time.Second, 0, ignore); {
-	case !claimed:
-		t.Error("it never claimed from a primary that answers nobody")
-	case after < 3*time.Second:
-		t.Errorf("after only %v it claimed from a primary that may just be busy", after)
-	}
-}
-
 func TestStandbyWhoseOwnGrantsGoMissingIsSlowerToClaimButDoes(t *testing.T) {
 	s := begin(t)
 	var loseRound func()

@@ -214,10 +214,6 @@ func (s *Server) beginRound(early bool) {
 	}
 	if h := s.current.holder; h != nil {
 		renew.Nonce, renew.Completed = lease.Nonce(s.config.Rand.Uint64()), h.Completed()
-		if s.congestion.high() {
-			// The clients' queue counts as the longest delay. To fail a congested server over would only congest others.
-			s.estimator.Observe(s.now, lease.AdaptiveCap)
-		}
 		s.current.asked = s.lengthToAsk()
 		renew.Round, renew.Length = h.Begin(s.now, renew.Nonce, s.current.asked), s.current.asked
 	}

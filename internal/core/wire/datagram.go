@@ -62,7 +62,6 @@ const (
 	flagLeased = 1 << iota
 	flagPatient
 	flagAcknowledge
-	flagQueueing
 )
 
 // A reply's flags.
@@ -90,7 +89,7 @@ func EncodeRequests(buffer []byte, size int, requests ...Request) []byte {
 	b = be.AppendUint16(be.AppendUint16(b, first.Client), first.Zone)
 	for i := range requests {
 		r := &requests[i]
-		flags := flagIf(r.Leased, flagLeased) | flagIf(r.Patient, flagPatient) | flagIf(r.Acknowledge, flagAcknowledge) | flagIf(r.Queueing, flagQueueing)
+		flags := flagIf(r.Leased, flagLeased) | flagIf(r.Patient, flagPatient) | flagIf(r.Acknowledge, flagAcknowledge)
 		b = be.AppendUint32(append(appendWords(b, uint64(r.ID), uint64(r.Tenant)), flags, byte(r.Mode), 0, 0), r.Count)
 		b = appendWords(b, uint64(r.Group), r.Seen.Term, uint64(r.Seen.Revision))
 	}
@@ -115,8 +114,7 @@ func ParseRequests(list []Request, datagram []byte) (_ []Request, room int, _ er
 			Cluster: cluster, Client: client, Zone: zone,
 			ID:     RequestID(be.Uint64(r)),
 			Tenant: ids.TenantID(be.Uint64(r[8:])),
-			Leased: r[16]&flagLeased != 0, Patient: r[16]&flagPatient != 0,
-			Acknowledge: r[16]&flagAcknowledge != 0, Queueing: r[16]&flagQueueing != 0,
+			Leased: r[16]&flagLeased != 0, Patient: r[16]&flagPatient != 0, Acknowledge: r[16]&flagAcknowledge != 0,
 			Mode:  Mode(r[17]),
 			Count: be.Uint32(r[20:]),
 			Group: ids.GroupID(be.Uint64(r[24:])),

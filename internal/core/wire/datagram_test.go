@@ -201,7 +201,7 @@ func TestAsManyRequestsAsFitMakeADatagramThatFits(t *testing.T) {
 
 func TestDatagramsAllocateNothing(t *testing.T) {
 	patient := plain
-	patient.Mode, patient.Patient, patient.Acknowledge, patient.Queueing = Standby, true, false, true
+	patient.Mode, patient.Patient, patient.Acknowledge = Standby, true, false
 	requests, replies := []Request{request, plain, patient}, []Reply{issued, parked, forwarded}
 	buffer, gotRequests, gotReplies := make([]byte, MaxDatagramBytes), make([]Request, 3), make([]Reply, 3)
 	if n := testing.AllocsPerRun(100, func() {

@@ -35,9 +35,6 @@ type Request struct {
 	Patient bool `cbor:"8,keyasint,omitempty"`
 	// Acknowledge asks for a Parked reply at once if the answer has to wait. The sender repeats the request by itself.
 	Acknowledge bool `cbor:"10,keyasint,omitempty"`
-	// Queueing says that the sender's round trips to this server show a standing queue. That queue may be in the
-	// network, where the server cannot see it.
-	Queueing bool `cbor:"11,keyasint,omitempty"`
 
 	// Combined is how many clients' requests a forwarder has combined in this one. Only messages between servers carry it.
 	Combined uint32 `cbor:"12,keyasint,omitempty"`

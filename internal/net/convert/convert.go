@@ -19,7 +19,7 @@ func RequestToProto(r wire.Request) *tsov1.ReserveStreamRequest {
 		Id: uint64(r.ID), Cluster: uint64(r.Cluster), Tenant: uint64(r.Tenant), Count: r.Count,
 		Group: uint64(r.Group), Seen: positionToProto(r.Seen),
 		Leased: r.Leased, Patient: r.Patient, Mode: tsov1.Mode(r.Mode), Acknowledge: r.Acknowledge,
-		ClientTag: uint32(r.Client), ZoneTag: uint32(r.Zone), Queueing: r.Queueing,
+		ClientTag: uint32(r.Client), ZoneTag: uint32(r.Zone),
 	}
 }
 
@@ -29,7 +29,7 @@ func RequestFromProto(p *tsov1.ReserveStreamRequest) wire.Request {
 		ID: wire.RequestID(p.Id), Cluster: ids.ClusterID(p.Cluster), Tenant: ids.TenantID(p.Tenant), Count: p.Count,
 		Group: ids.GroupID(p.Group), Seen: positionFromProto(p.Seen),
 		Leased: p.Leased, Patient: p.Patient, Mode: modeFromProto(p.Mode), Acknowledge: p.Acknowledge,
-		Client: uint16(p.ClientTag), Zone: uint16(p.ZoneTag), Queueing: p.Queueing,
+		Client: uint16(p.ClientTag), Zone: uint16(p.ZoneTag),
 	}
 }
 

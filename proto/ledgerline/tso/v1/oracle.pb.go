@@ -382,11 +382,8 @@ type ReserveStreamRequest struct {
 	// Optional 16-bit tags, by which the primary of a very busy tenant picks a forwarder for this client.
 	// The first is random, and fixed for the client's life. The second is 1 plus the CRC-32C of the
 	// name of the client's zone, modulo 65,535; or zero for no zone.
-	ClientTag uint32 `protobuf:"varint,13,opt,name=client_tag,json=clientTag,proto3" json:"client_tag,omitempty"`
-	ZoneTag   uint32 `protobuf:"varint,14,opt,name=zone_tag,json=zoneTag,proto3" json:"zone_tag,omitempty"`
-	// The client's round trips to this server show a standing queue. If many clients
-	// report this, the balancer moves load off the server.
-	Queueing      bool `protobuf:"varint,15,opt,name=queueing,proto3" json:"queueing,omitempty"`
+	ClientTag     uint32 `protobuf:"varint,13,opt,name=client_tag,json=clientTag,proto3" json:"client_tag,omitempty"`
+	ZoneTag       uint32 `protobuf:"varint,14,opt,name=zone_tag,json=zoneTag,proto3" json:"zone_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,13 +500,6 @@ func (x *ReserveStreamRequest) GetZoneTag() uint32 {
 		return x.ZoneTag
 	}
 	return 0
-}
-
-func (x *ReserveStreamRequest) GetQueueing() bool {
-	if x != nil {
-		return x.Queueing
-	}
-	return false
 }
 
 type ReserveStreamResponse struct {
@@ -800,7 +790,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\rR\x05countJ\x04\b\x03\x10\x04R\x05route\"=\n" +
 	"\x0fReserveResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xaa\x03\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\x9e\x03\n" +
 	"\x14ReserveStreamRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x0e\n" +
@@ -814,10 +804,9 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\vacknowledge\x18\f \x01(\bR\vacknowledge\x12\x1d\n" +
 	"\n" +
 	"client_tag\x18\r \x01(\rR\tclientTag\x12\x19\n" +
-	"\bzone_tag\x18\x0e \x01(\rR\azoneTag\x12\x1a\n" +
-	"\bqueueing\x18\x0f \x01(\bR\bqueueingJ\x04\b\t\x10\n" +
+	"\bzone_tag\x18\x0e \x01(\rR\azoneTagJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vR\x05quietR\tthrottled\"\xdc\x03\n" +
+	"\x10\vJ\x04\b\x0f\x10\x10R\x05quietR\tthrottledR\bqueueing\"\xdc\x03\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +
