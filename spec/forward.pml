@@ -18,7 +18,7 @@ mtype = {
 	primarys_lease,    /* It passes on the tolerance and the time left of the primary's lease, and not of its own. */
 	primarys_anchor,   /* The check uses an anchor from the incarnation that issued. */
 	same_kind,         /* A caller that needs confirmation shares no leased request. */
-	standby_confirms,  /* A request in standby mode is forwarded confirmed, because its reply is not checked. */
+	end_to_end_flag,   /* A leased request without that flag, such as one to a standby, is forwarded confirmed. */
 	confirmed_anchor,  /* Only the reply to a confirmed request sets an anchor. */
 	ask_after_call     /* A caller does not join a request that the forwarder has already sent. */
 };
@@ -33,8 +33,8 @@ mtype = {
 /* The kinds of the client's request. The first two set an anchor. */
 #define DIRECT    1
 #define CONFIRMED 2
-#define LEASED    3
-#define STANDBY   4 /* Flagged as leased, in case the standby is promoted. */
+#define LEASED    3 /* And flagged as end to end. */
+#define STANDBY   4 /* Leased only in case the standby is promoted. A forwarded reply to it is not checked. */
 
 byte request = IDLE, kind, before, value;
 bool plain;        /* The plain caller waits for the forwarder's request. */
@@ -83,7 +83,7 @@ inline ask(with_client, with_plain, as_leased) {
 
 inline end_hop() { hop = IDLE; hop_leased = false; fresh = false; won = false; plain = false; plain_before = 0 }
 
-#define may_lease (kind == LEASED || kind == STANDBY && !kept(standby_confirms))
+#define may_lease (kind == LEASED || kind == STANDBY && !kept(end_to_end_flag))
 #define trusted ((shown <= allowed || !kept(primarys_clock)) && (anchored || !kept(primarys_anchor)) || !kept(forwarded_check))
 
 active proctype world() {

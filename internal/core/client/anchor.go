@@ -19,12 +19,15 @@ const driftDivisor = 5000
 // primary's. We read ours at sending and the primary reads its own after arrival,
 // so if the two have kept pace, the request was sent while the lease truly held.
 //
+// The same holds through a forwarder, which passes on the primary's clock. It asks only after our request has arrived, so
+// it is to us just a slow network. Its own clock takes no part.
+//
 // Our own clock can lose time too, when our machine is paused or restored from a snapshot.
 // That would hide a later freeze of the primary, so it also ends the anchor.
 //
 // But the two losses can cancel: our freeze hides a later one of the primary, from the requests sent early in it. And a primary that
 // is restored from a snapshot can answer an old request with values that it has since given to others. Either way the
-// reply comes long after the reading in it. So a leased reply must also be fresh: see maxAge.
+// reply comes long after the reading in it. So a leased reply must also be fresh: see keptPace.
 //
 // How far the clocks may part depends on the length of the primary's lease, which changes. So a reply is checked
 // by the tolerance that it carries itself, and never by that of the reply which set the anchor.
@@ -49,24 +52,43 @@ func (a *anchor) ageing(now clock.Instant) bool {
 	return !a.ours.Within(a.life()/4+a.life()/2/math.MaxUint8*time.Duration(a.luck), now)
 }
 
-// maxAge is how long after the server's reading a leased reply may arrive: eight tolerances, which is at most a
-// lease, or on a slower path the request's timeout. A wait in the server's socket comes before the reading, and does not count.
-func (a *anchor) maxAge(g *datagram) time.Duration { return max(8*a.tolerance, g.timeout) }
-
-// keptPace reports whether the server's clock, as read for a reply, fits between our sending the request and receiving the reply,
-// and is no older than maxAge.
-func (a *anchor) keptPace(g *datagram, received, theirs clock.Instant) bool {
-	read := a.ours.Add(theirs.Sub(a.theirs)) // By our clock.
+// keptPace reports whether the issuer's clock, as read for a reply, fits between our sending the request and receiving the reply.
+//
+// That clock may be behind by what was left of the lease, since the request was then still sent in time. An anchor makes it
+// seem behind by the delay of the confirmed request, which on a busy machine is often more than the tolerance.
+//
+// The reading must also be fresh: no older than eight tolerances, which is at most a lease, or on a slower path than the timeout
+// for each hop. A wait in the issuer's socket comes before the reading, and does not count.
+func (a *anchor) keptPace(g *datagram, received clock.Instant, reply *wire.Reply) bool {
+	read := a.ours.Add(reply.Clock.Sub(a.theirs)) // By our clock.
 	theyLost, weLost, age := g.sent.Sub(read), read.Sub(received), received.Sub(read)
-	return theyLost <= a.tolerance && weLost <= a.tolerance && age <= a.maxAge(g)
+	maxAge := max(8*a.tolerance, g.timeout)
+	if reply.Forwarded {
+		maxAge = max(maxAge, min(g.timeout+g.timeout, maxTimeout))
+	}
+	return theyLost <= reply.LeaseLeft+a.tolerance && weLost <= a.tolerance && age <= maxAge
 }
 
-// checkClock reports whether the values in a reply may be used, and sets or drops the destination's anchor.
-func (d *destination) checkClock(now clock.Instant, g *datagram, e *entry, reply *wire.Reply) bool {
-	a := &d.anchor
-	if reply.Forwarded {
-		return true // The forwarder's own request was confirmed. That tells us nothing about its clock, so it sets no anchor.
+// expectedIssuer returns the server whose anchor a request should use or set: the one that is asked, or behind a forwarder the
+// primary. A late tenant's route may be wrong, and it cannot afford a failed check, so what is forwarded for it is confirmed.
+//
+// A wrong expectation is safe, because an anchor names its incarnation.
+func (t *tenant) expectedIssuer(asked *destination, mode wire.Mode) *destination {
+	if mode == wire.Forward && !t.late() && len(t.members) > 0 {
+		return t.members[0]
 	}
+	return asked
+}
+
+// checkClock reports whether the values in a reply may be used, and sets or drops the anchor that its request went by.
+func (c *Core) checkClock(g *datagram, e *entry, reply *wire.Reply) bool {
+	switch {
+	case c.config.Forwarder || e.issuer == nil:
+		return true // A forwarder's callers do the checking, and the values for a request that only locates or verifies go to no call.
+	case reply.Forwarded && e.issuer == g.to:
+		return true // The request was not EndToEnd, so the forwarder's own was confirmed.
+	}
+	a := &e.issuer.anchor
 	a.tolerance = reply.Tolerance
 	if !e.leased {
 		if g.sent > a.ours {
@@ -74,9 +96,9 @@ func (d *destination) checkClock(now clock.Instant, g *datagram, e *entry, reply
 		}
 		return true
 	}
-	then := g.anchor
+	then := e.anchor
 	then.tolerance = reply.Tolerance
-	trusted := reply.Incarnation == then.incarnation && then.usable(g.sent) && then.keptPace(g, now, reply.Clock)
+	trusted := reply.Incarnation == then.incarnation && then.usable(g.sent) && then.keptPace(g, c.now, reply)
 	if !trusted && a.ours == then.ours {
 		*a = anchor{tolerance: reply.Tolerance}
 	}

@@ -184,7 +184,9 @@ func (s *fixture) serveAll(to ids.Address, request wire.Request) {
 }
 
 func (s *fixture) forward(request wire.Request, first stamp.Timestamp) {
-	s.reply(request, wire.Reply{Verdict: wire.Issued, First: first, Forwarded: true, WasParked: true})
+	reply := s.values(first)
+	reply.Forwarded, reply.WasParked = true, true
+	s.reply(request, reply)
 }
 
 func (s *fixture) park(request wire.Request, reason wire.Reason) {

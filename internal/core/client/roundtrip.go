@@ -47,17 +47,9 @@ func (c *Core) sample(g *datagram) (prompt bool) {
 	return delay <= d.noise()
 }
 
-// ownTimeout is how long a reply may take, by this destination's round trips alone.
-func (d *destination) ownTimeout(now clock.Instant) time.Duration {
-	return d.allowing(d.delay.bound(now))
-}
-
-// timeout allows for the delays of all servers too, because a quiet client asks each too seldom to learn about each in time.
+// timeout is how long a reply may take. It allows for the delays of all servers too, because a quiet client asks each too seldom to learn about each in time.
 func (c *Core) timeout(d *destination) time.Duration {
-	return d.allowing(max(d.delay.bound(c.now), c.delay.bound(c.now)))
-}
-
-func (d *destination) allowing(delay time.Duration) time.Duration {
+	delay := max(d.delay.bound(c.now), c.delay.bound(c.now))
 	return min(max(cmp.Or(d.quickest+d.quickest/spread, firstTimeout)+delay, minTimeout), maxTimeout)
 }
 

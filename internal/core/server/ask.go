@@ -230,14 +230,18 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) nextStep 
 	}
 	reply := wire.Reply{
 		Verdict: wire.Issued, First: first + offset,
-		Incarnation: s.current.incarnation, Clock: s.now, Tolerance: lease.Tolerance(holder.Length()),
+		Incarnation: s.current.incarnation, Clock: s.now, Tolerance: lease.Tolerance(holder.Length()), LeaseLeft: holder.Left(s.now),
 	}
 	reply.Forwarder = s.countRequest(p, &primary.meter)
 	if !p.Leased {
 		reply.Clock = p.arrived // The client pairs this with its own reading at sending, so the wait must not count.
 	}
-	// A client whose route is out of date gets the current route with its timestamps.
-	if p.Group != g.ID || p.Seen.Revision < g.Revision || ids.EraOf(p.Seen.Term) < ids.EraOf(s.view.Changed.Term) {
+	return s.answerWithValues(p, g, reply)
+}
+
+// answerWithValues sends values, and the current route with them if the client's is out of date. The view may lack the tenant's group.
+func (s *Server) answerWithValues(p *pending, g *catalog.Group, reply wire.Reply) nextStep {
+	if g != nil && (p.Group != g.ID || p.Seen.Revision < g.Revision || ids.EraOf(p.Seen.Term) < ids.EraOf(s.view.Changed.Term)) {
 		reply.Route = msg.RouteTo(&s.view, g)
 	}
 	return s.answer(p, reply)

@@ -14,13 +14,15 @@ import (
 // the requests that wait for one tenant share one request to its primary, and a forwarder fails over as any client does.
 // "Ask after the call" holds at this hop too, because the call begins only when the request has arrived.
 //
+// A forwarder and a primary may freeze together, so a forwarder checks no clock. It passes on the primary's, for the client to check.
+// Its own request is leased only for clients that will: spec/forward.pml models the rules.
+//
 // A forwarded request stays parked, since this server may yet be promoted and answer the request itself.
 
 // newForwarder returns that client core. In this package, "the forwarder" is the core; to a client, it is the whole server.
 func newForwarder(config Config) *client.Core {
 	return client.New(client.Config{
 		Store: config.Store, Rand: config.Rand, Forwarder: true,
-		Confirmed:     true,                 // A forwarder and a primary may freeze together, so neither clock can check the other.
 		Transports:    client.DatagramsOnly, // The shell falls back on TCP for all of a server's messages alike.
 		DatagramBytes: wire.DatagramBytes(msg.MaxBatch, wire.LeastRoom),
 	})
@@ -30,7 +32,10 @@ func newForwarder(config Config) *client.Core {
 func (s *Server) forward(p *pending) {
 	begin := p.call == nil
 	if begin {
-		p.call = &client.Call{Tenant: p.Tenant, Count: p.Count, Requests: p.ClientRequests(), OnlyPrimary: p.Mode == wire.Standby, Owner: p}
+		p.call = &client.Call{
+			Tenant: p.Tenant, Count: p.Count, Requests: p.ClientRequests(), Owner: p,
+			OnlyPrimary: p.Mode == wire.Standby, Leased: p.Leased && p.EndToEnd,
+		}
 	}
 	if g := s.view.GroupOf(p.Tenant); g != nil {
 		s.forwarder.Learn(s.now, p.call, msg.RouteTo(&s.view, g))
@@ -51,8 +56,7 @@ func (s *Server) askForPeer(from ids.Address, requests []wire.Request, keysRevis
 			s.Outbox.Answer(msg.Peer(from), wire.Reply{ID: request.ID, Cluster: s.view.Cluster, Verdict: wire.Refused, Reason: wire.Behind})
 			continue
 		}
-		// Whatever the peer says, the request must be confirmed, and this server may forward it only to the primary.
-		request.Leased, request.Mode = false, max(request.Mode, wire.Standby)
+		request.Mode = max(request.Mode, wire.Standby) // Whatever the peer says, this server may forward it only to the primary.
 		s.ask(request, msg.Peer(from))
 	}
 }
@@ -81,7 +85,11 @@ func (s *Server) flushForwarder() {
 		switch p := call.Owner.(*pending); {
 		case p.answered: // This server has answered it meanwhile.
 		case call.Err == nil:
-			s.answer(p, wire.Reply{Verdict: wire.Issued, First: call.First, Forwarded: true})
+			primary := call.Reply
+			s.answerWithValues(p, s.view.GroupOf(p.Tenant), wire.Reply{
+				Verdict: wire.Issued, First: call.First, Forwarded: true,
+				Incarnation: primary.Incarnation, Clock: primary.Clock, Tolerance: primary.Tolerance, LeaseLeft: primary.LeaseLeft,
+			})
 		case errors.Is(call.Err, client.ErrUnknownTenant):
 			s.answer(p, wire.Reply{Verdict: wire.UnknownTenant})
 		case isThrottled:

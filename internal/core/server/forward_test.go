@@ -66,33 +66,39 @@ func (s *fixture) addTenants(n int) (tenants []ids.TenantID) {
 	return tenants
 }
 
-func TestForwardedRequestIsConfirmedAndItsReplyOffersNoAnchor(t *testing.T) {
+func TestForwardedRequestIsLeasedOnlyForAClientThatChecksEndToEnd(t *testing.T) {
 	s := begin(t)
-	for _, mode := range []wire.Mode{wire.Forward, wire.Standby, wire.Forward, wire.Standby} { // A client would be leased the second time.
-		request := s.overdue(2)
-		request.Mode, request.Leased = mode, true
-		s.ask(request)
-		forwarded := s.forwarded()
-		if forwarded.Leased {
-			t.Fatal("the forwarded request is leased")
-		}
-		s.reply("other", forwarded, values(5))
-		if reply := s.expect(wire.Issued); !reply.Forwarded || reply.Incarnation != 0 || reply.Clock != 0 || reply.Tolerance != 0 {
-			t.Fatalf("answered %+v; want it marked as forwarded, with no clock", reply)
+	for _, flags := range []struct{ leased, endToEnd bool }{{true, true}, {true, false}, {false, true}, {false, false}, {true, true}} {
+		for _, mode := range []wire.Mode{wire.Forward, wire.Standby} {
+			request := s.overdue(2)
+			request.Mode, request.Leased, request.EndToEnd = mode, flags.leased, flags.endToEnd
+			s.ask(request)
+			forwarded := s.forwarded()
+			if forwarded.Leased != (flags.leased && flags.endToEnd) {
+				t.Fatalf("%+v was forwarded as %+v", request, forwarded)
+			}
+			issued := values(5)
+			issued.LeaseLeft = 77
+			s.reply("other", forwarded, issued)
+			got := s.expect(wire.Issued)
+			if !got.Forwarded || got.Incarnation != issued.Incarnation || got.Clock != issued.Clock || got.Tolerance != issued.Tolerance || got.LeaseLeft != 77 {
+				t.Fatalf("answered %+v; want it marked as forwarded, with the clock and lease of %+v", got, issued)
+			}
 		}
 	}
 }
 
-func TestPrimaryConfirmsAPeersRequestEvenIfItSaysLeased(t *testing.T) {
+func TestPrimaryConfirmsAPeersRequestUnlessItIsLeased(t *testing.T) {
 	s := begin(t)
 	isReply := func(m *msg.Message) bool { return m.Replies != nil }
 	s.pass(time.Millisecond)
-	s.Step(s.at, "other", &msg.Message{Requests: []wire.Request{{Tenant: 1, Count: 1, Leased: true}}})
-	if m := s.sent(isReply); m != nil {
-		t.Fatalf("answered %+v before any round", m.Replies)
+	s.Step(s.at, "other", &msg.Message{Requests: []wire.Request{{ID: 1, Tenant: 1, Count: 1, Leased: true}, {ID: 2, Tenant: 1, Count: 1}}})
+	if m := s.sent(isReply); m == nil || len(m.Replies) != 1 || m.Replies[0].ID != 1 {
+		t.Fatalf("answered %+v before any round", m)
 	}
+	s.Outbox.Reset()
 	s.live(2*s.interval(), members...)
-	if m := s.sent(isReply); m == nil || m.Replies[0].Verdict != wire.Issued {
+	if m := s.sent(isReply); m == nil || m.Replies[0].ID != 2 || m.Replies[0].Verdict != wire.Issued {
 		t.Fatalf("answered %+v after a round", m)
 	}
 }

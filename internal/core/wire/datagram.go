@@ -48,7 +48,8 @@ const (
 	UsualDatagramBytes = requestHeaderBytes + UsualRoom + checksumBytes
 	UsualReplyBytes    = replyHeaderBytes + replyBytes + valuesBytes + checksumBytes
 
-	roomUnit = 4 // Of RoomNeeded on the wire.
+	roomUnit = 4                     // Of RoomNeeded on the wire.
+	timeUnit = 50 * time.Microsecond // Of Tolerance and LeaseLeft, in which the longest lease fits 16 bits. To round them down is safe.
 )
 
 // DatagramBytes returns the size of a datagram that gives so many requests so much room each.
@@ -62,6 +63,7 @@ const (
 	flagLeased = 1 << iota
 	flagPatient
 	flagAcknowledge
+	flagEndToEnd
 )
 
 // A reply's flags.
@@ -89,7 +91,7 @@ func EncodeRequests(buffer []byte, size int, requests ...Request) []byte {
 	b = be.AppendUint16(be.AppendUint16(b, first.Client), first.Zone)
 	for i := range requests {
 		r := &requests[i]
-		flags := flagIf(r.Leased, flagLeased) | flagIf(r.Patient, flagPatient) | flagIf(r.Acknowledge, flagAcknowledge)
+		flags := flagIf(r.Leased, flagLeased) | flagIf(r.Patient, flagPatient) | flagIf(r.Acknowledge, flagAcknowledge) | flagIf(r.EndToEnd, flagEndToEnd)
 		b = be.AppendUint32(append(appendWords(b, uint64(r.ID), uint64(r.Tenant)), flags, byte(r.Mode), 0, 0), r.Count)
 		b = appendWords(b, uint64(r.Group), r.Seen.Term, uint64(r.Seen.Revision))
 	}
@@ -114,7 +116,8 @@ func ParseRequests(list []Request, datagram []byte) (_ []Request, room int, _ er
 			Cluster: cluster, Client: client, Zone: zone,
 			ID:     RequestID(be.Uint64(r)),
 			Tenant: ids.TenantID(be.Uint64(r[8:])),
-			Leased: r[16]&flagLeased != 0, Patient: r[16]&flagPatient != 0, Acknowledge: r[16]&flagAcknowledge != 0,
+			Leased: r[16]&flagLeased != 0, Patient: r[16]&flagPatient != 0,
+			Acknowledge: r[16]&flagAcknowledge != 0, EndToEnd: r[16]&flagEndToEnd != 0,
 			Mode:  Mode(r[17]),
 			Count: be.Uint32(r[20:]),
 			Group: ids.GroupID(be.Uint64(r[24:])),
@@ -149,7 +152,8 @@ func (e *ReplyEncoder) Add(r *Reply, room int) {
 		be.PutUint64(b[4:], uint64(r.Cluster))
 	}
 	if r.Verdict == Issued {
-		b = be.AppendUint32(appendWords(b, uint64(r.First), uint64(r.Incarnation), uint64(r.Clock)), uint32(r.Tolerance/time.Microsecond))
+		b = appendWords(b, uint64(r.First), uint64(r.Incarnation), uint64(r.Clock))
+		b = be.AppendUint16(be.AppendUint16(b, uint16(r.Tolerance/timeUnit)), uint16(r.LeaseLeft/timeUnit))
 	}
 	if len(members) > 0 {
 		b = appendWords(b, uint64(r.Route.Group), r.Route.Seen.Term, uint64(r.Route.Seen.Revision))
@@ -228,7 +232,8 @@ func (r *reader) reply(cluster ids.ClusterID, membership uint8) Reply {
 	if reply.Verdict == Issued {
 		values := r.take(valuesBytes)
 		reply.First, reply.Incarnation = stamp.Timestamp(be.Uint64(values)), ids.Incarnation(be.Uint64(values[8:]))
-		reply.Clock, reply.Tolerance = clock.Instant(be.Uint64(values[16:])), time.Duration(be.Uint32(values[24:]))*time.Microsecond
+		reply.Clock = clock.Instant(be.Uint64(values[16:]))
+		reply.Tolerance, reply.LeaseLeft = time.Duration(be.Uint16(values[24:]))*timeUnit, time.Duration(be.Uint16(values[26:]))*timeUnit
 	}
 	switch {
 	case flags&flagNoRoom != 0:

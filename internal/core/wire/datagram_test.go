@@ -25,11 +25,14 @@ var (
 	plain  = Request{ID: firstID + 1, Cluster: 0xc1, Tenant: 43, Count: 100, Acknowledge: true, Client: 0xbeef, Zone: ZoneTag("east")}
 	issued = Reply{
 		ID: firstID, Cluster: 0xc1, Verdict: Issued, First: 471612979082428416,
-		Incarnation: 0xabcdef, Clock: 5_000_000_000, Tolerance: 22500 * time.Microsecond,
+		Incarnation: 0xabcdef, Clock: 5_000_000_000, Tolerance: 22500 * time.Microsecond, LeaseLeft: 210 * time.Millisecond,
 	}
 	parked    = Reply{ID: firstID + 1, Cluster: 0xc1, Verdict: Parked, Reason: Forwarding}
-	forwarded = Reply{ID: firstID + 1, Cluster: 0xc1, Verdict: Issued, First: 471612979082690560, Forwarded: true, WasParked: true}
-	redirect  = Reply{
+	forwarded = Reply{
+		ID: firstID + 1, Cluster: 0xc1, Verdict: Issued, First: 471612979082690560, Forwarded: true, WasParked: true,
+		Incarnation: 0xfedcba, Clock: 5_000_000_000, Tolerance: 22500 * time.Microsecond, LeaseLeft: 210 * time.Millisecond,
+	}
+	redirect = Reply{
 		ID: firstID, Cluster: 0xc1, Verdict: Redirected,
 		Route: Route{Group: 7, Seen: seen, Members: []ids.Address{"10.0.0.1:7101", "10.0.0.2:7101"}},
 	}
@@ -201,7 +204,7 @@ func TestAsManyRequestsAsFitMakeADatagramThatFits(t *testing.T) {
 
 func TestDatagramsAllocateNothing(t *testing.T) {
 	patient := plain
-	patient.Mode, patient.Patient, patient.Acknowledge = Standby, true, false
+	patient.Mode, patient.Patient, patient.Acknowledge, patient.EndToEnd = Standby, true, false, true
 	requests, replies := []Request{request, plain, patient}, []Reply{issued, parked, forwarded}
 	buffer, gotRequests, gotReplies := make([]byte, MaxDatagramBytes), make([]Request, 3), make([]Reply, 3)
 	if n := testing.AllocsPerRun(100, func() {

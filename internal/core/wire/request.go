@@ -29,8 +29,10 @@ type Request struct {
 	Seen  ids.Position `cbor:"6,keyasint"`
 
 	Mode Mode `cbor:"9,keyasint,omitempty"`
-	// Leased opts out of confirmation: the sender checks the server's clock itself.
+	// Leased opts out of confirmation: the sender checks the issuer's clock itself.
 	Leased bool `cbor:"7,keyasint,omitempty"`
+	// EndToEnd says that the sender checks that clock in a forwarded reply too. Otherwise a request is forwarded confirmed.
+	EndToEnd bool `cbor:"-"`
 	// Patient lets a confirmed request wait for the next routine renewal.
 	Patient bool `cbor:"8,keyasint,omitempty"`
 	// Acknowledge asks for a Parked reply at once if the answer has to wait. The sender repeats the request by itself.
@@ -156,7 +158,7 @@ type Reply struct {
 
 	// First is the first of the values issued; there are as many as were asked for.
 	First stamp.Timestamp `cbor:"5,keyasint,omitempty"`
-	// Forwarded says that the server got them from the primary, with a confirmed request.
+	// Forwarded says that the server got them from the primary. The clock and the lease below are still the primary's.
 	Forwarded bool `cbor:"6,keyasint,omitempty"`
 	// WasParked says that the request waited in the server, so that its round trip tells nothing about the network.
 	WasParked bool `cbor:"11,keyasint,omitempty"`
@@ -166,6 +168,7 @@ type Reply struct {
 	Incarnation ids.Incarnation `cbor:"7,keyasint,omitempty"`
 	Clock       clock.Instant   `cbor:"8,keyasint,omitempty"`
 	Tolerance   time.Duration   `cbor:"9,keyasint,omitempty"`
+	LeaseLeft   time.Duration   `cbor:"12,keyasint,omitempty"` // When the values were issued.
 
 	// Route comes with a redirect, and with values if the request's route was out of date.
 	Route Route `cbor:"10,keyasint,omitzero"`

@@ -52,7 +52,7 @@ var bugs = []bug{
 	plant("a confirmed request waits for no round", "core/server/ask.go",
 		"case !p.Leased && !holder.Confirmed(p.round):", "case false:"),
 	plant("a client does not check the primary's clock", "core/client/anchor.go",
-		" && then.keptPace(g, now, reply.Clock)", ""),
+		" && then.keptPace(g, c.now, reply)", ""),
 	plant("a server goes on issuing after it says that it has stopped", "core/server/server.go",
 		"clear(s.current.primaries)", ""),
 

@@ -2,15 +2,16 @@ package main
 
 // The tests that catch more than one bug.
 const (
-	everySync       = "TestAPowerCutAtAnySyncLeavesTheLastSaveOrTheNext"
-	killedMidSave   = "TestWhatOpenReturnsAfterAKillSurvivesAPowerCut"
-	failedSync      = "TestAFailedSyncFailsTheSaveWhichCanBeRepeated"
-	backupSyncs     = "TestAPowerCutLeavesTheOldBackupOrTheNew"
-	frozenPrimary   = "TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow"
-	anyInterleaving = "TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade"
-	briefFreeze     = "TestBriefFreezeUnderAShortLeaseFoolsNoClientThatAnchoredUnderALongOne"
-	ownTolerance    = "TestReplyIsCheckedByItsOwnToleranceOnceTheLeaseHasShrunk"
-	sleepingPrimary = "TestPrimaryThatSleptThroughItsLeaseKnowsIt"
+	everySync        = "TestAPowerCutAtAnySyncLeavesTheLastSaveOrTheNext"
+	killedMidSave    = "TestWhatOpenReturnsAfterAKillSurvivesAPowerCut"
+	failedSync       = "TestAFailedSyncFailsTheSaveWhichCanBeRepeated"
+	backupSyncs      = "TestAPowerCutLeavesTheOldBackupOrTheNew"
+	frozenPrimary    = "TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow"
+	anyInterleaving  = "TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade"
+	briefFreeze      = "TestBriefFreezeUnderAShortLeaseFoolsNoClientThatAnchoredUnderALongOne"
+	ownTolerance     = "TestReplyIsCheckedByItsOwnToleranceOnceTheLeaseHasShrunk"
+	throughForwarder = "TestFrozenPrimaryFoolsNoClientThroughAForwarder"
+	sleepingPrimary  = "TestPrimaryThatSleptThroughItsLeaseKnowsIt"
 )
 
 const simulator = "internal/lab/sim"
@@ -153,17 +154,19 @@ var testedBugs = []bug{
 	plant("a reply's tolerance is that of the longest lease", "core/server/ask.go",
 		"lease.Tolerance(holder.Length())", "lease.Tolerance(max(holder.Length(), lease.AdaptiveCap))").
 		caughtBy("internal/lab/sim", briefFreeze),
+	plant("a reply says that the whole lease is left", "core/server/ask.go",
+		"holder.Left(s.now)", "holder.Length()").caughtBy(simulator, "TestFreezeStormIssuesNothingThatTheGrantsDoNotCover"),
 	plant("a client allows the lag that its anchor's lease did", "core/client/anchor.go",
 		"\tthen.tolerance = reply.Tolerance\n", "").and("core/client/anchor.go", "\ta.tolerance = reply.Tolerance\n", "").
 		caughtBy("internal/core/client", ownTolerance).caughtBy("internal/lab/sim", briefFreeze),
 	plant("a client checks a reply against an anchor that was set after its request left", "core/client/anchor.go",
-		"then := g.anchor", "then := *a").caughtBy(simulator, "TestLeasedReplyIsNotCheckedAgainstALaterAnchor").
+		"then := e.anchor", "then := *a").caughtBy(simulator, "TestLeasedReplyIsNotCheckedAgainstALaterAnchor").
 		caughtBy("internal/core/client", "TestLeasedReplyIsCheckedAgainstTheAnchorThatItsRequestHad"),
 	plant("an anchor takes the client's clock at the reply, not at the request", "core/client/anchor.go",
-		"ours: g.sent,", "ours: now,").
+		"ours: g.sent,", "ours: c.now,").
 		caughtBy("internal/core/client", "TestSlowConfirmedReplyHidesNoFreeze").caughtBy(simulator, "TestFreezeWhileAnAnchorIsOnItsWayFoolsNoClient"),
 	plant("a client takes a leased reply however old it is", "core/client/anchor.go",
-		" && age <= a.maxAge(g)", " && (age <= a.maxAge(g) || true)").
+		" && age <= maxAge", " && (age <= maxAge || true)").
 		caughtBy(simulator, "TestFreezeOfAClientHidesNoLaterFreezeOfItsPrimaryThatIsALeaseLonger").
 		caughtBy(simulator, "TestServerRestoredLongAfterItsLeaseRepeatsNothingToALeasedRequest"),
 	plant("a client trusts an anchor for as long as the anchor's lease allowed", "core/client/anchor.go",
@@ -183,21 +186,36 @@ var testedBugs = []bug{
 		"s.core.Ask(now, request, reply)", "request.Leased = true; s.core.Ask(now, request, reply)").caughtBy("test", frozenPrimary),
 	plant("WithConfirmedRequests is ignored", "../client.go",
 		"client.New(chosen.core)", "func() *client.Core { chosen.core.Confirmed = false; return client.New(chosen.core) }()").caughtBy("test", frozenPrimary),
-	plant("a forwarded request is not confirmed", "core/server/forward.go",
-		"request.Leased, request.Mode = false,", "request.Leased, request.Mode = true,").caughtBy("test", frozenPrimary),
+	plant("every request is forwarded leased", "core/server/forward.go",
+		"Leased: p.Leased && p.EndToEnd,", "Leased: true,").
+		caughtBy("test", frozenPrimary).caughtBy(simulator, "TestForwarderAndPrimaryThatFrozeTogetherAnswerNothing"),
 	plant("a request is confirmed by a round from before it arrived", "core/server/ask.go",
 		"p.round = s.current.holder.Next()\n", "p.round = s.current.holder.Next() - 1\n").caughtBy("test", frozenPrimary),
 
 	// Forwarding. These need the simulator's scenarios, because its seeds seldom draw the coincidence.
 	spareValue("a caller that joins late gets a spare value in a forwarder", "c.config.Forwarder").
 		caughtBy("internal/lab/sim", "TestRequestThatReachesAForwarderLateGetsNoValueIssuedBeforeIt"),
-	plant("a forwarder sends leased requests", "core/server/forward.go",
-		"Confirmed:     true,", "").
-		and("core/server/forward.go", "request.Leased, request.Mode = false,", "request.Mode =").
-		caughtBy("internal/lab/sim", "TestForwarderAndPrimaryThatFrozeTogetherAnswerNothing"),
-	plant("a forwarded reply sets an anchor", "core/client/anchor.go",
-		"if reply.Forwarded {", "if reply.Forwarded { *a = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, tolerance: reply.Tolerance}").
-		and("core/server/forward.go", "First: call.First,", "First: call.First, Incarnation: s.current.incarnation, Clock: p.arrived, Tolerance: 20e6,").
+	plant("a client trusts every forwarded reply", "core/client/anchor.go",
+		"reply.Forwarded && e.issuer == g.to:", "reply.Forwarded:").caughtBy(simulator, throughForwarder),
+	plant("a client takes a forwarded reply however old it is", "core/client/anchor.go",
+		"maxAge = max(maxAge, min(g.timeout+g.timeout, maxTimeout))", "maxAge = time.Hour").
+		caughtBy(simulator, "TestFreezeOfAClientHidesNoLongerFreezeOfThePrimaryBehindAForwarder"),
+	plant("a forwarder passes on its own clock", "core/server/forward.go",
+		"Incarnation: primary.Incarnation, Clock: primary.Clock,", "Incarnation: s.current.incarnation, Clock: p.arrived,").caughtBy(simulator, throughForwarder),
+	plant("a forwarder passes on its own lease", "core/server/forward.go",
+		"LeaseLeft: primary.LeaseLeft,", "LeaseLeft: s.Lease(),").
+		caughtBy("internal/core/server", "TestForwardedRequestIsLeasedOnlyForAClientThatChecksEndToEnd"),
+	plant("a confirmed caller shares a forwarder's leased request", "core/client/client.go",
+		"call.OnlyPrimary, call.Leased}", "call.OnlyPrimary, false}").
+		and("core/client/tenant.go", "\tt.calls.push(call)\n", "\tt.calls.push(call)\nt.leased = call.Leased || t.leased && !idle\n").
+		caughtBy(simulator, "TestConfirmedCallerSharesNoLeasedRequestAtAForwarder"),
+	plant("WithConfirmedRequests does not reach beyond a forwarder", "core/client/destination.go",
+		"!c.config.Confirmed &&", "(!c.config.Confirmed || issuer != g.to) &&").caughtBy(simulator, "TestConfirmedCallerSharesNoLeasedRequestAtAForwarder"),
+	plant("a standby forwards a leased request as leased", "core/server/forward.go",
+		"p.Leased && p.EndToEnd", "p.Leased").caughtBy(simulator, "TestStandbyForwardsALeasedRequestConfirmed"),
+	plant("a forwarded reply sets an anchor for the forwarder", "core/client/anchor.go",
+		"reply.Forwarded && e.issuer == g.to:", "reply.Forwarded && e.issuer == g.to: g.to.anchor = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, tolerance: reply.Tolerance}").
+		and("core/server/forward.go", "Incarnation: primary.Incarnation, Clock: primary.Clock,", "Incarnation: s.current.incarnation, Clock: p.arrived,").
 		caughtBy("internal/lab/sim", "TestPrimaryThatFrozeDoesNotWinTrustByForwarding"),
 
 	// Values.

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
@@ -69,4 +73,118 @@ func TestPrimaryThatFrozeDoesNotWinTrustByForwarding(t *testing.T) {
 	call := loyal.Call(1, 1, time.Second)
 	s.Run(2 * time.Second)
 	s.expect(call.Outcome == history.GaveUp, "the old primary answered: %v", call.Call)
+}
+
+// newBusyScenario has three servers, which call every tenant very busy.
+func newBusyScenario(t *testing.T, changes ...func(*Setup)) scenario {
+	busy := func(s *Setup) { s.Servers, s.Busy = 3, server.Busy{Rate: 1, Clients: 1} }
+	return newOrderScenario(t, append(changes, busy)...)
+}
+
+// clientThrough returns a new client that asks for tenant 1 through a forwarder, and has an anchor for the primary.
+func (s scenario) clientThrough(forwarder *Machine, confirmed bool) *Machine {
+	defer func(usual bool) { s.setup.Confirmed = usual }(s.setup.Confirmed)
+	s.setup.Confirmed = confirmed
+	for {
+		client, asked := s.NewClient(), false
+		s.get(client, 1)
+		s.get(client, 1)
+		stopWatching := s.Disturb([]*Machine{client}, []*Machine{forwarder}, Noise{Only: func(*msg.Message) bool {
+			asked = true
+			return false
+		}})
+		s.get(client, 1)
+		stopWatching()
+		if asked {
+			return client
+		}
+	}
+}
+
+// replaceFrozen freezes some servers until tenant 1 has been served by a successor. From then on they, the forwarder
+// and the loyal clients reach only each other.
+func (s scenario) replaceFrozen(frozen []*Machine, forwarder *Machine, loyal ...*Machine) {
+	side := slices.Concat(frozen, loyal, []*Machine{forwarder})
+	each(frozen, (*Machine).Freeze)
+	s.Cut(side, s.Others(side...))
+	s.get(s.Clients[0], 1)
+	each(frozen, (*Machine).Resume)
+	s.Run(1)
+}
+
+func (s scenario) expectUnserved(clients ...*Machine) {
+	var calls []*Call
+	for range 3 {
+		each(clients, func(m *Machine) { calls = append(calls, m.Call(1, 1, time.Second)) })
+	}
+	s.Run(2 * time.Second)
+	for _, call := range calls {
+		s.expect(call.Outcome == history.GaveUp, "the old primary answered: %v", call.Call)
+	}
+}
+
+func TestVeryBusyTenantDoesNotWaitForTheStore(t *testing.T) {
+	s := newBusyScenario(t)
+	client := s.clientThrough(s.standby(1), false)
+	s.disturbBoth(s.Servers, s.Members, Noise{Lag: 20 * ms})
+	for range 20 {
+		began := s.now
+		s.get(client, 1)
+		s.expect(s.now-began < 20*ms, "the call took %v, as if it were confirmed", s.now-began)
+	}
+}
+
+func TestFrozenPrimaryFoolsNoClientThroughAForwarder(t *testing.T) {
+	for name, frozen := range map[string]int{"alone": 1, "with the forwarder": 2} {
+		t.Run(name, func(t *testing.T) {
+			s := newBusyScenario(t)
+			servers := []*Machine{s.Primary(1), s.standby(1)}
+			loyal := s.clientThrough(servers[1], false)
+			s.Cut([]*Machine{loyal}, servers[:1])
+			s.replaceFrozen(servers[:frozen], servers[1], loyal)
+			s.expectUnserved(loyal)
+		})
+	}
+}
+
+// The client's clock stops too, so no check of clocks could save it.
+func TestConfirmedCallerSharesNoLeasedRequestAtAForwarder(t *testing.T) {
+	s := newBusyScenario(t)
+	primary, forwarder := s.Primary(1), s.standby(1)
+	leased, confirmed := s.clientThrough(forwarder, false), s.clientThrough(forwarder, true)
+	s.replaceFrozen([]*Machine{primary, forwarder, confirmed}, forwarder, leased)
+	s.expectUnserved(leased, confirmed)
+}
+
+// The client has an anchor for the standby, so its request is leased. But that anchor says nothing about the primary.
+func TestStandbyForwardsALeasedRequestConfirmed(t *testing.T) {
+	s := newOrderScenario(t, func(s *Setup) { s.Servers = 3 })
+	primary, standby := s.Primary(1), s.standby(1)
+	loyal := s.clientBehind(standby, 1, 2, 3)
+	s.replaceFrozen([]*Machine{primary, standby}, standby, loyal)
+	s.expectUnserved(loyal)
+}
+
+// As in freeze_test.go, the request is sent early in the primary's freeze, and so only the age of the reply shows it.
+func TestFreezeOfAClientHidesNoLongerFreezeOfThePrimaryBehindAForwarder(t *testing.T) {
+	const lost = 500 * ms
+	s := newBusyScenario(t, withLease(adaptive))
+	s.untilLeasesAreShortest()
+	old, forwarder := s.Primary(1), s.standby(1)
+	fooled := s.clientThrough(forwarder, false)
+	fooled.Freeze()
+	s.Run(lost)
+	fooled.Resume()
+
+	side, began := []*Machine{old, forwarder, fooled}, s.now
+	each(side[:2], (*Machine).Freeze)
+	s.Cut(side, s.Others(side...))
+	s.Cut(side[2:], side[:1])
+	s.get(s.Clients[0], 1)
+	s.expect(s.now-began < lost, "the failover took %v, so the scenario has missed its point", s.now-began)
+	s.Run(1)
+	fooled.Call(1, 1, time.Second)
+	s.Run(began + lost + lease.Min + ms - s.now)
+	each(side[:2], (*Machine).Resume)
+	s.Run(2 * time.Second)
 }

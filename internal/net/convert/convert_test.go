@@ -38,9 +38,9 @@ func filled[T any]() (value T) {
 }
 
 func TestEveryFieldSurvivesTheRoundTrip(t *testing.T) {
-	keepsRequest := func(leased, patient, acknowledge bool) bool {
+	keepsRequest := func(leased, patient, acknowledge, endToEnd bool) bool {
 		req := filled[wire.Request]()
-		req.Leased, req.Patient, req.Acknowledge = leased, patient, acknowledge
+		req.Leased, req.Patient, req.Acknowledge, req.EndToEnd = leased, patient, acknowledge, endToEnd
 		got := RequestFromProto(RequestToProto(req))
 		req.Combined = 0 // Only a server may say that a request stands for several.
 		return got == req
