@@ -326,7 +326,7 @@ var testedBugs = []bug{
 		"{c.tenants, c.olderTenants}", "{c.tenants}").
 		caughtBy("internal/core/client", "TestRouteThatAThiefPlantedForAnIdleTenantIsGoneWithinTenSeconds"),
 	plant("a late reply widens the window that judges it", "core/client/anchor.go",
-		"max(8*a.tolerance, g.timeout)", "max(8*a.tolerance, g.to.roundTrip.timeout())").
+		"max(8*a.tolerance, g.timeout)", "max(8*a.tolerance, g.timeout, g.to.delay.latest)").
 		caughtBy(simulator, "TestFreezeOfAClientHidesNoLaterFreezeOfItsPrimaryThatIsALeaseLonger"),
 	plant("one revoked key makes every key of its name look revoked", "auth/trust/register.go",
 		"return other.Key == c.Key ||", "return other.DirName() == c.DirName() ||").
