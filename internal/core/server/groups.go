@@ -40,7 +40,7 @@ func (s *Server) follow(from ids.Address, deltas []catalog.Delta) {
 	renewNow := false
 	for i := range deltas {
 		d := &deltas[i]
-		if d.Whole && d.Membership != nil && !(d.Membership.Includes(&s.view.Membership) && d.Membership.Includes(&s.store.realStore)) {
+		if d.Whole && d.Membership != nil && !d.Membership.Includes(&s.view.Membership) {
 			s.testify(from) // The view is a second store's, however late it is.
 			break
 		}

@@ -29,9 +29,8 @@ type storeLink struct {
 	// members are the configured addresses at first. Later they are the view's members, in order, and after them the
 	// addresses that do not count toward a lease: a newcomer's, and any that the server has only been told of.
 	members       []*member
-	counted       []ids.Address      // The view's members, or nil before the first view.
-	told          ids.ClusterID      // The cluster that last told the server of addresses. Only that cluster is believed at them.
-	realStore     catalog.Membership // For which this server has left a second store, if it has. Every later view must include it.
+	counted       []ids.Address // The view's members, or nil before the first view.
+	told          ids.ClusterID // The cluster that last told the server of addresses. Only that cluster is believed at them.
 	upstream      *member
 	upstreamSince clock.Instant
 	began         clock.Instant // When the server sent its first renewal.
@@ -131,10 +130,14 @@ func (s *Server) handleMembership(from ids.Address, cluster ids.ClusterID, told 
 		s.testify(from)
 		return
 	case told.Updated.Before(own.Updated):
-		// No delta can take a view back, so the server forgets its view, as a new process would.
+		// No delta can take a view back, so the server forgets its view, as a new process would. It keeps the real
+		// membership, so that the second store cannot win it back, and learns of the real one when it tries.
 		s.config.Log.Error("this server has followed a second store, started from old disks; registering anew with the real one", "members", told.Members)
-		s.view, l.counted, l.committed, l.realStore = catalog.NewView(), nil, ids.Position{}, *told
+		s.view, l.counted, l.committed, l.told = catalog.NewView(), nil, ids.Position{}, cluster
+		s.view.Membership = *told
+		l.setMembers(told.Members)
 		s.reincarnate()
+		return
 	}
 	known := slices.Clone(l.counted)
 	if known == nil {
@@ -152,7 +155,7 @@ func (s *Server) handleMembership(from ids.Address, cluster ids.ClusterID, told 
 // testify tells a store process which cluster and which members this server remembers. That keeps empty disks from
 // forming a new cluster, and old ones from restarting an earlier store: see witnesses.go in package store.
 func (s *Server) testify(to ids.Address) {
-	s.send(to, &msg.Message{Testimony: new(s.view.Membership)})
+	s.Outbox.Send(to, &msg.Message{Cluster: cmp.Or(s.view.Cluster, s.store.told), Testimony: new(s.view.Membership)})
 }
 
 // realTime estimates the store's time now. The result is zero until a grant has carried the time.

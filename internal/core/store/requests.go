@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -110,8 +111,20 @@ func (m *Member) redirect(request wire.Request, asker msg.Asker) {
 	case g.Primary == "":
 		m.refuse(request, asker, wire.NoPrimary)
 	default:
-		m.answer(request, asker, wire.Reply{Verdict: wire.Redirected, Route: msg.RouteTo(&m.catalog.View, g)})
+		m.answer(request, asker, wire.Reply{Verdict: wire.Redirected, Route: msg.RouteTo(&m.catalog.View, g), Forwarder: m.lastResort(request, g)})
 	}
+}
+
+// lastResort returns a server at random, if a client asks though it has the right route. The route's servers do not serve
+// that client, and it may know no others.
+func (m *Member) lastResort(request wire.Request, g *catalog.Group) ids.Address {
+	if request.Group != g.ID || request.Seen.Revision < g.Revision || len(m.contacts.all) == 0 {
+		return ""
+	}
+	if c := m.contacts.all[m.config.Rand.IntN(len(m.contacts.all))]; m.Hears(m.now, c.address) {
+		return c.address
+	}
+	return ""
 }
 
 func (m *Member) refuse(request wire.Request, asker msg.Asker, reason wire.Reason) {

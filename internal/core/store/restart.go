@@ -65,8 +65,9 @@ func (m *Member) tickRestart() {
 // restartIfStuck restarts the store if joining it stays impossible.
 func (m *Member) restartIfStuck() {
 	wait, possible := m.restartWait()
-	// A leader that depends on an unhealthy member comes and goes, so such a leader does not start the wait afresh.
-	if !possible || len(m.committingPeers()) > 0 && m.healthyMajority(inRaft) {
+	// A leader that depends on an unhealthy member comes and goes, so such a leader does not start the wait afresh. Nor
+	// does the leader of a restart, which can admit nobody until it has opened its era, and may fail before then.
+	if !possible || len(m.committingPeers()) > 0 && m.healthyMajority(proven) {
 		m.start.stuckSince = 0
 		return
 	}

@@ -124,7 +124,7 @@ var bugs = []bug{
 	plant("a later era undoes a settled change of members", "core/catalog/members.go",
 		"change := other.Settled()", "change := ids.Position{}"),
 	plant("a server follows a second store", "core/server/groups.go",
-		"d.Whole && d.Membership != nil && !(", "false && !("),
+		"d.Whole && d.Membership != nil && !d.", "false && !d."),
 	plant("a restart does not ask the servers that its disk names", "core/store/witnesses.go",
 		"m.tellSilentServers()", ""),
 	plant("a restart passes over the best log if its disk is slow", "core/store/restart.go",

@@ -331,3 +331,16 @@ func TestRestartGoesAheadThoughOnlyAMemberThatSeesNoDisagreementHearsAServer(t *
 	each([]*Machine{slow, other, s.Servers[0]}, (*Machine).Start)
 	s.until("both members serve", func() bool { return slow.member().Serving() && other.member().Serving() })
 }
+
+// Late copies of a dead member's grants make the server believe that it hears a majority, so it asks the survivor for more.
+func TestSurvivorsGrantsDoNotMakeARestartWaitOutItsDoubtTwice(t *testing.T) {
+	s := newScenario(t)
+	dead, restarted, server := s.followers()[0], s.followers()[1], s.Primary(2)
+	s.replayLate(dead)
+	each(where(s.Servers, func(m *Machine) bool { return m != server }), (*Machine).PowerOff)
+	each([]*Machine{dead, restarted}, (*Machine).PowerOff)
+	restarted.SetWall(6 * time.Second)
+	s.Run(time.Second)
+	restarted.Start()
+	s.get(s.Clients[0], 2)
+}

@@ -39,6 +39,7 @@ type judge struct {
 	}
 	membership     catalog.Membership // Of latest.
 	formerMembers  []ids.Address      // Before the last change.
+	lostMembers    []ids.Address      // Those that a restart has lost, until it has opened its era.
 	changesMembers bool               // An operator has asked for a change.
 
 	lineage   lineage // See witnesses.go.

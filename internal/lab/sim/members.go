@@ -66,6 +66,11 @@ func (w *World) adoptMembership(m *Machine, latest catalog.Membership) {
 	if changed {
 		j.formerMembers = j.membership.Members
 	}
+	if j.lostMembers == nil && latest.Updated.Before(j.membership.Updated) {
+		j.lostMembers = j.membership.Members
+	} else if ids.EraOf(latest.Updated.Term) > ids.EraOf(j.membership.Updated.Term) {
+		j.lostMembers = nil
+	}
 	j.lineage.noteMembership(j.membership, latest)
 	j.membership, w.Members = latest, w.storesAt(latest.Members)
 	if changed {

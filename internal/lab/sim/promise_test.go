@@ -232,3 +232,11 @@ func TestCallerWithShortDeadlinesIsServedThroughAStandbyThatAnswersJustTooLate(t
 		})
 	}
 }
+
+// The client has never heard of a server outside the route, so the store must name one.
+func TestNewClientThatReachesNoServerOfItsRouteIsServedByAnother(t *testing.T) {
+	s := newScenario(t)
+	client := s.NewClient()
+	s.Cut([]*Machine{client}, where(s.Servers, func(m *Machine) bool { return slices.Contains(s.group(2).Members, m.Address) }))
+	s.get(client, 2)
+}

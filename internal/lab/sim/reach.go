@@ -62,6 +62,7 @@ type timedCall struct {
 	servers   []groupMember // The servers that have been members of that group during the call.
 	suspended time.Duration // When the tenant was last seen suspended.
 	due       time.Duration // The call cannot have broken the promise before this time.
+	noted     time.Duration // Where noteWait last found the wait to begin.
 }
 
 // groupMember is a server that has belonged to a tenant's group since some time. For a tenant that does not exist the
@@ -152,11 +153,11 @@ func (r *run) observe() {
 
 // noteWait keeps the run's longest wait. It counts from the call itself, even if judgeWait backdates that.
 func (r *run) noteWait(call *timedCall) {
-	if r.now-max(call.began, call.due-recoveryLimit) <= max(notableWait, r.longest.Length) {
+	if r.now-max(call.began, call.noted) <= max(notableWait, r.longest.Length) {
 		return
 	}
 	since, _ := r.reachableSince(call)
-	call.due = min(since, r.now) + recoveryLimit
+	call.noted = min(since, r.now)
 	if length := r.now - max(call.began, since); length > max(notableWait, r.longest.Length) {
 		r.longest = Wait{Length: length, Until: r.now, Client: call.client, Tenant: call.Tenant}
 	}
@@ -291,7 +292,11 @@ func (w *World) vouches(machines []*Machine) bool {
 	serving := func(m *Machine) bool {
 		return m.member() != nil && !m.leaving && m.member().Serving() && !m.memory.elsewhere
 	}
-	for _, members := range w.memberships(machines) {
+	sets := w.memberships(machines)
+	if lost := w.judge.lostMembers; lost != nil { // A committed change of members is in force until a restart has undone it.
+		sets = append(sets, w.storesAt(lost))
+	}
+	for _, members := range sets {
 		everyone := !slices.ContainsFunc(members, func(m *Machine) bool { return !slices.Contains(machines, m) })
 		// With --strict, the operator has said that no disk is to be believed until it has been compared with all others.
 		believed := !w.setup.Strict || holdsMajority(members, machines, serving) || everyone

@@ -554,3 +554,22 @@ func TestServerThatHasLeftASecondStoreDoesNotGoBackWhileTheRealOneRestarts(t *te
 	s.Run(time.Second)
 	s.served()
 }
+
+// The second store hears nobody but the servers, so only they can tell it of the real one.
+func TestServersThatHaveLeftASecondStoreAreNotWonBack(t *testing.T) {
+	s := newScenario(t)
+	former := s.replaceAllMembers()
+	each(s.Clients, (*Machine).Kill)
+	each(s.Servers, (*Machine).Kill)
+	s.Run(time.Second)
+	s.Cut(former, s.Members)
+	heal := s.Cut(s.Servers, s.Members)
+	each(slices.Concat(former, s.Servers), (*Machine).Start)
+	for _, m := range s.Servers {
+		s.until("the second store grants a lease", func() bool { return m.process.(*timestampServer).Ready(m.clock()) == nil })
+	}
+	revision := s.Catalog().Applied.Revision
+	heal()
+	s.allRegister(revision)
+	s.get(s.NewClient(), 1)
+}
