@@ -159,7 +159,7 @@ func (r *run) noteWait(call *timedCall) {
 	since, _ := r.reachableSince(call)
 	call.noted = min(since, r.now)
 	if length := r.now - max(call.began, since); length > max(notableWait, r.longest.Length) {
-		r.longest = Wait{Length: length, Until: r.now, Client: call.client, Tenant: call.Tenant}
+		r.longest = Wait{Length: length, Until: r.now, Client: call.client.Address, Tenant: call.Tenant}
 	}
 }
 

@@ -36,7 +36,7 @@ type Result struct {
 // Wait is how long one call had waited at some moment, while it was owed an answer.
 type Wait struct {
 	Length, Until time.Duration
-	Client        *Machine
+	Client        ids.Address
 	Tenant        uint64
 }
 
