@@ -2,52 +2,26 @@ package msg
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/lease"
 )
 
-// Renewals and grants are most of the messages between processes, so they have a fixed format that needs no
-// allocation:
+// Renewals and grants are most of the messages between processes, so they have a fixed format that needs neither
+// allocation nor reflection:
 //
-//	kind (1) | version (1) | cluster (8) | the fields, in the order of the type's layout method
+//	kind (1) | version (1) | words (8 each, big-endian): the cluster, the flags from the lowest bit, the other fields
 //
-// A number takes 8 bytes and is big-endian, and a flag takes one byte. The transport adds a checksum, and under TLS
-// authenticates the sender.
+// The transport adds a checksum, and under TLS authenticates the sender.
 const (
 	kindRenew = 0x81 // No version of package codec, which begins every other message, is this high.
 	kindGrant = 0x82
 
 	layoutVersion = 1
-
-	// MaxLeaseBytes is room for either message.
-	MaxLeaseBytes = 160
 )
-
-func (r *Renew) layout(c *cursor) {
-	number(c, &r.Incarnation)
-	number(c, &r.Round)
-	number(c, &r.Nonce)
-	number(c, &r.Length)
-	number(c, &r.Completed)
-	c.position(&r.View)
-	c.position(&r.Committed)
-	c.position(&r.Members)
-	c.flags(&r.Ready, &r.Follow, &r.Isolated, &r.Stopped, &r.Missed)
-}
-
-func (g *Grant) layout(c *cursor) {
-	number(c, &g.Incarnation)
-	number(c, &g.Round)
-	number(c, &g.Nonce)
-	number(c, &g.Completed)
-	number(c, &g.Time)
-	number(c, &g.Transit)
-	c.position(&g.Changed)
-	c.flags(&g.CanCommit, &g.Revoking)
-}
 
 // IsRenew reports whether an encoded message claims to be a Renew.
 func IsRenew(data []byte) bool { return len(data) > 0 && data[0] == kindRenew }
@@ -57,97 +31,74 @@ func IsGrant(data []byte) bool { return len(data) > 0 && data[0] == kindGrant }
 
 // AppendLease appends the encoding of a message that is AboutLease.
 func (m *Message) AppendLease(to []byte) []byte {
-	c := cursor{data: slices.Grow(to, MaxLeaseBytes)[:len(to)+MaxLeaseBytes], at: len(to), writing: true}
-	if m.Renew != nil {
-		c.head(kindRenew, &m.Cluster)
-		m.Renew.layout(&c)
-	} else {
-		c.head(kindGrant, &m.Cluster)
-		m.Grant.layout(&c)
+	if r := m.Renew; r != nil {
+		return appendWords(to, kindRenew, uint64(m.Cluster), packFlags(r.Ready, r.Follow, r.Isolated, r.Stopped, r.Missed),
+			uint64(r.Incarnation), uint64(r.Round), uint64(r.Nonce), uint64(r.Completed), uint64(r.Length),
+			r.View.Term, uint64(r.View.Revision), r.Committed.Term, uint64(r.Committed.Revision), r.Members.Term, uint64(r.Members.Revision))
 	}
-	return c.data[:c.at]
+	g := m.Grant
+	return appendWords(to, kindGrant, uint64(m.Cluster), packFlags(g.CanCommit, g.Revoking),
+		uint64(g.Incarnation), uint64(g.Round), uint64(g.Nonce), uint64(g.Completed), uint64(g.Time), uint64(g.Transit),
+		g.Changed.Term, uint64(g.Changed.Revision))
 }
 
-// Decode fills r from an encoded message, and returns the message's cluster.
-func (r *Renew) Decode(data []byte) (cluster ids.ClusterID, err error) {
-	c := cursor{data: data}
-	c.head(kindRenew, &cluster)
-	r.layout(&c)
-	return cluster, c.check()
+// Decode fills r from an encoded message that IsRenew, and returns the message's cluster.
+func (r *Renew) Decode(data []byte) (ids.ClusterID, error) {
+	var w [13]uint64
+	err := readWords(w[:], data)
+	unpackFlags(w[1], &r.Ready, &r.Follow, &r.Isolated, &r.Stopped, &r.Missed)
+	r.Incarnation, r.Round, r.Nonce, r.Completed = ids.Incarnation(w[2]), lease.Round(w[3]), lease.Nonce(w[4]), lease.Round(w[5])
+	r.Length, r.View, r.Committed, r.Members = time.Duration(w[6]), position(w[7:]), position(w[9:]), position(w[11:])
+	return ids.ClusterID(w[0]), err
 }
 
-// Decode fills g from an encoded message, and returns the message's cluster.
-func (g *Grant) Decode(data []byte) (cluster ids.ClusterID, err error) {
-	c := cursor{data: data}
-	c.head(kindGrant, &cluster)
-	g.layout(&c)
-	return cluster, c.check()
+// Decode fills g from an encoded message that IsGrant, and returns the message's cluster.
+func (g *Grant) Decode(data []byte) (ids.ClusterID, error) {
+	var w [10]uint64
+	err := readWords(w[:], data)
+	unpackFlags(w[1], &g.CanCommit, &g.Revoking)
+	g.Incarnation, g.Round, g.Nonce, g.Completed = ids.Incarnation(w[2]), lease.Round(w[3]), lease.Nonce(w[4]), lease.Round(w[5])
+	g.Time, g.Transit, g.Changed = stamp.Timestamp(w[6]), time.Duration(w[7]), position(w[8:])
+	return ids.ClusterID(w[0]), err
 }
 
-// cursor moves along an encoded message, and either writes fields to it or reads them from it. One list of fields so
-// serves for both.
-type cursor struct {
-	data    []byte
-	at      int // May pass the end of data, if a message that is being read is too short.
-	writing bool
-	invalid bool // A byte that was read has a value that no writer gives it.
-}
-
-func (c *cursor) head(kind byte, cluster *ids.ClusterID) {
-	c.invalid = c.byte(kind) != kind
-	c.byte(layoutVersion)
-	number(c, cluster)
-}
-
-// byte writes b if the cursor is writing, and returns the byte that the message holds.
-func (c *cursor) byte(b byte) byte {
-	c.at++
-	switch {
-	case c.writing:
-		c.data[c.at-1] = b
-	case c.at <= len(c.data):
-		b = c.data[c.at-1]
+func appendWords(to []byte, kind byte, words ...uint64) []byte {
+	to = append(to, kind, layoutVersion)
+	for _, word := range words {
+		to = binary.BigEndian.AppendUint64(to, word)
 	}
-	return b
+	return to
 }
 
-func number[T ~uint64 | ~int64](c *cursor, field *T) {
-	c.at += 8
-	switch {
-	case c.writing:
-		binary.BigEndian.PutUint64(c.data[c.at-8:], uint64(*field))
-	case c.at <= len(c.data):
-		*field = T(binary.BigEndian.Uint64(c.data[c.at-8:]))
+// readWords fills words from a message that holds exactly so many.
+func readWords(words []uint64, data []byte) error {
+	if len(data) > 1 && data[1] != layoutVersion {
+		return fmt.Errorf("a renewal or grant has format version %d, and this build reads only version %d", data[1], layoutVersion)
 	}
-}
-
-func (c *cursor) position(field *ids.Position) {
-	number(c, &field.Term)
-	number(c, &field.Revision)
-}
-
-func (c *cursor) flags(fields ...*bool) {
-	for _, field := range fields {
-		var b byte
-		if *field {
-			b = 1
-		}
-		b = c.byte(b)
-		if !c.writing {
-			*field, c.invalid = b == 1, c.invalid || b > 1
-		}
+	if len(data) != 2+8*len(words) {
+		return fmt.Errorf("a renewal or grant of %d bytes is malformed", len(data))
 	}
-}
-
-var errMalformedLease = errors.New("malformed renewal or grant")
-
-// check says what is wrong with a message that the cursor has read to its end.
-func (c *cursor) check() error {
-	switch {
-	case len(c.data) > 1 && c.data[1] != layoutVersion:
-		return fmt.Errorf("a renewal or grant has format version %d, and this build reads only version %d", c.data[1], layoutVersion)
-	case c.invalid || c.at != len(c.data):
-		return errMalformedLease
+	for i := range words {
+		words[i] = binary.BigEndian.Uint64(data[2+8*i:])
 	}
 	return nil
+}
+
+func position(words []uint64) ids.Position {
+	return ids.Position{Term: words[0], Revision: ids.Revision(words[1])}
+}
+
+func packFlags(flags ...bool) (word uint64) {
+	for i, set := range flags {
+		if set {
+			word |= 1 << i
+		}
+	}
+	return word
+}
+
+func unpackFlags(word uint64, flags ...*bool) {
+	for i, flag := range flags {
+		*flag = word>>i&1 == 1
+	}
 }

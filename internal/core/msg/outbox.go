@@ -75,12 +75,3 @@ func Locate(membership *catalog.Membership, request wire.RequestID) wire.Reply {
 	}
 	return wire.Reply{Verdict: wire.Redirected, Route: route}
 }
-
-// SplitByAsker returns the first answers that have one asker, which can share a datagram, and the rest. Askers must be comparable.
-func SplitByAsker(answers []Answer) (together, rest []Answer) {
-	n := 1
-	for n < len(answers) && answers[n].Asker == answers[0].Asker {
-		n++
-	}
-	return answers[:n], answers[n:]
-}

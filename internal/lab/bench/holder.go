@@ -115,7 +115,7 @@ func (h *holder) beginRound(now clock.Instant, early bool) {
 		Incarnation: h.incarnation, Length: h.length, Nonce: lease.Nonce(rand.Uint64()), Completed: h.lease.Completed(), View: h.seen, Ready: true,
 	}
 	renew.Round, h.began = h.lease.Begin(now, renew.Nonce, h.length), now
-	var buffer [msg.MaxLeaseBytes]byte
+	var buffer [128]byte
 	payload := (&msg.Message{Cluster: h.cluster, Renew: &renew}).AppendLease(buffer[:0])
 	for i, member := range h.members {
 		if !early || !h.windows[i].Full() {

@@ -163,7 +163,7 @@ func (m *Machine) post(outbox *msg.Outbox) {
 	}
 	for rest := outbox.Answers; len(rest) > 0; {
 		var together []msg.Answer
-		together, rest = msg.SplitByAsker(rest)
+		together, rest = splitByAsker(rest)
 		to, answers := together[0].Asker.(*sender), slices.Clone(together)
 		m.noteAnswer(to.Machine, answers[0].Reply.Cluster)
 		foreign := m.drive != nil && wire.Foreign(answers[0].Reply.Cluster, w.judge.lineage.cluster)
@@ -177,4 +177,13 @@ func (m *Machine) post(outbox *msg.Outbox) {
 		})
 	}
 	outbox.Reset()
+}
+
+// splitByAsker returns the first answers that have one asker, which can share a datagram, and the rest.
+func splitByAsker(answers []msg.Answer) (together, rest []msg.Answer) {
+	n := 1
+	for n < len(answers) && answers[n].Asker == answers[0].Asker {
+		n++
+	}
+	return answers[:n], answers[n:]
 }
