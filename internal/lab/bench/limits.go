@@ -10,19 +10,22 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// limits holds the measurements that a steady load cannot make. See saturation.go and clients.go.
-var limits = map[string]func(context.Context, *limit) error{
-	"saturation":  saturation,
-	"overload":    func(ctx context.Context, l *limit) error { return overload(ctx, l, false) },
-	"flood":       func(ctx context.Context, l *limit) error { return overload(ctx, l, true) },
-	"busy-tenant": busyTenant,
-	"first":       func(ctx context.Context, l *limit) error { return arrive(ctx, l, 1) },
-	"stampede":    func(ctx context.Context, l *limit) error { return arrive(ctx, l, l.Workload.Clients) },
-	"idle":        idle,
+// limits returns the measurements that a steady load cannot make. See saturation.go and clients.go.
+// It is no variable, so that the linker leaves them out of tso.
+func limits() map[string]func(context.Context, *limit) error {
+	return map[string]func(context.Context, *limit) error{
+		"saturation":  saturation,
+		"overload":    func(ctx context.Context, l *limit) error { return overload(ctx, l, false) },
+		"flood":       func(ctx context.Context, l *limit) error { return overload(ctx, l, true) },
+		"busy-tenant": busyTenant,
+		"first":       func(ctx context.Context, l *limit) error { return arrive(ctx, l, 1) },
+		"stampede":    func(ctx context.Context, l *limit) error { return arrive(ctx, l, l.Workload.Clients) },
+		"idle":        idle,
+	}
 }
 
 // LimitNames lists what RunLimit can measure.
-func LimitNames() []string { return slices.Sorted(maps.Keys(limits)) }
+func LimitNames() []string { return slices.Sorted(maps.Keys(limits())) }
 
 // limit is one of the measurements in limits, in progress.
 type limit struct {
@@ -33,7 +36,7 @@ type limit struct {
 
 // RunLimit makes one measurement, on a cluster of its own unless the config names one.
 func RunLimit(ctx context.Context, name string, config Config) (*Result, error) {
-	known := require(limits[name] != nil, "the limit", name, fmt.Sprint("one of ", LimitNames()))
+	known := require(limits()[name] != nil, "the limit", name, fmt.Sprint("one of ", LimitNames()))
 	if err := errors.Join(known, config.validate()); err != nil {
 		return nil, err
 	}
@@ -44,7 +47,7 @@ func RunLimit(ctx context.Context, name string, config Config) (*Result, error) 
 		}
 		defer l.cluster.Close()
 	}
-	if err := limits[name](ctx, l); err != nil {
+	if err := limits()[name](ctx, l); err != nil {
 		return nil, err
 	}
 	return l.judge(l.calls, l.found, nil), nil

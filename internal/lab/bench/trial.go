@@ -19,18 +19,21 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-// trials holds what an operator, or the balancer, does to a cluster under load. See transfers.go and balance.go.
-var trials = map[string]func(context.Context, *trial) error{
-	"move":        moveOne,
-	"moves":       moveMany,
-	"drain":       drain,
-	"merge-pairs": func(ctx context.Context, t *trial) error { return merge(ctx, t, mergesAtOnce) },
-	"merge-all":   func(ctx context.Context, t *trial) error { return merge(ctx, t, 1) },
-	"balance":     balance,
+// trials returns what an operator, or the balancer, does to a cluster under load. See transfers.go and balance.go.
+// It is no variable, so that the linker leaves them out of tso.
+func trials() map[string]func(context.Context, *trial) error {
+	return map[string]func(context.Context, *trial) error{
+		"move":        moveOne,
+		"moves":       moveMany,
+		"drain":       drain,
+		"merge-pairs": func(ctx context.Context, t *trial) error { return merge(ctx, t, mergesAtOnce) },
+		"merge-all":   func(ctx context.Context, t *trial) error { return merge(ctx, t, 1) },
+		"balance":     balance,
+	}
 }
 
 // TrialNames lists the trials that RunTrial knows.
-func TrialNames() []string { return slices.Sorted(maps.Keys(trials)) }
+func TrialNames() []string { return slices.Sorted(maps.Keys(trials())) }
 
 // trial is a run on a cluster of its own, whose balancer is paused.
 type trial struct {
@@ -47,7 +50,7 @@ type trial struct {
 
 // RunTrial starts a cluster, loads it, and times one trial and the waits that it causes.
 func RunTrial(ctx context.Context, name string, config Config) (*Result, error) {
-	known := require(trials[name] != nil, "the trial", name, fmt.Sprint("one of ", TrialNames()))
+	known := require(trials()[name] != nil, "the trial", name, fmt.Sprint("one of ", TrialNames()))
 	if err := errors.Join(known, config.validate()); err != nil {
 		return nil, err
 	}
@@ -77,7 +80,7 @@ func RunTrial(ctx context.Context, name string, config Config) (*Result, error) 
 		return nil, err
 	}
 	defer deferCollection()()
-	if err := trials[name](ctx, t); err != nil {
+	if err := trials()[name](ctx, t); err != nil {
 		abandon()
 		load.Stop()
 		return nil, err
