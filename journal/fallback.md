@@ -39,4 +39,4 @@ Five seconds of the last row are the client's own patience with a path that has 
   not to run: `tso_peers_without_datagrams` shows it.
 - A dead member is now dialled by every server, about six times a second, for the sake of the notices. One that wakes
   from a pause reads old notices, and copies for a second.
-- The simulator does not run this. To it, blocked datagrams are still lost.
+- The simulator did not run this at first. It does now, with `Setup.Fallback`.

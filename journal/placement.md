@@ -1,5 +1,7 @@
 # Placing groups: one weight, two passes, and when to keep still
 
+Several of these rules have since gone: see [smaller.md](smaller.md).
+
 **Problem.** Counting primaries is not enough. Under Zipf 1.0 the layout of `init` left one of 60 servers with 1.7
 to 2.2 times what it need have (`transfer-figures.md`), and the busiest tenant alone is five servers' worth. Loads are
 noisy, and every handover is a short pause, so the balancer must also know when to stop. Where no figure is given

@@ -179,7 +179,7 @@ func (n *memberNode) save(ctx context.Context, d *disk.Disk) {
 		case writes = <-n.writes:
 		}
 		for err := d.Save(writes...); err != nil; err = d.Save(writes...) {
-			if warnedAt.TryReset(10*time.Second, clock.Now()) {
+			if warnedAt.TryReset(warnInterval, clock.Now()) {
 				n.log.Error("cannot save to the data directory; is the disk full? This member will keep trying", "error", err)
 			}
 			select {

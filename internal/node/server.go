@@ -30,9 +30,9 @@ type serverNode struct {
 	fail   context.CancelCauseFunc // Makes RunServer return an error.
 }
 
-// RunServer runs a timestamp server until ctx ends, and then hands its groups over. Each function in protocols is
-// called once the server runs, and may serve an extra protocol; experiments use this.
-func RunServer(ctx context.Context, network Network, config server.Config, protocols ...func(api.Oracle)) (err error) {
+// RunServer runs a timestamp server until ctx ends, and then hands its groups over. Each function in started is
+// called once the server runs; tests use this.
+func RunServer(ctx context.Context, network Network, config server.Config, started ...func(api.Oracle)) (err error) {
 	config.Self, err = network.checkedAddress(trust.Server)
 	if err != nil {
 		return err
@@ -60,8 +60,8 @@ func RunServer(ctx context.Context, network Network, config server.Config, proto
 	n.exportParked()
 	n.start(api.Config{Oracle: n})
 	defer n.close()
-	for _, serve := range protocols {
-		serve(n)
+	for _, notify := range started {
+		notify(n)
 	}
 	n.log.Info("timestamp server started", "address", config.Self)
 

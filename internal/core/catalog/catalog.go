@@ -98,7 +98,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	case cmd.Revoked != nil:
 		c.finishRevoking(cmd.Revoked)
 	case cmd.Adopt != nil:
-		vacant := c.Vacant()
+		vacant := c.GroupsWhere(func(g *Group) bool { return g.Primary == "" })
 		c.promoteSuccessors(vacant, c.anyServer())
 		c.recordAdopted(vacant)
 	case cmd.Note != nil:

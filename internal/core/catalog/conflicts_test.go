@@ -20,7 +20,7 @@ func TestConfirmedCommandIsNotUndoneByAnEarlierOne(t *testing.T) {
 		{merge(2, 1), Operation{Kind: Pin, Groups: []ids.GroupID{1}}, func(s *fixture) bool { return s.Groups[1] != nil }},
 		{handover("s2", 1), handover("s1", 1), func(s *fixture) bool { return s.Groups[1].Primary == "s1" }},
 		{Operation{Kind: Drain, Server: "s1"}, handover("s1", 1), func(s *fixture) bool { return s.Groups[1].Primary == "s1" }},
-		{handover("s2", 1), Operation{Kind: Drain, Server: "s2"}, func(s *fixture) bool { return s.Primaries()["s2"] == 0 }},
+		{handover("s2", 1), Operation{Kind: Drain, Server: "s2"}, func(s *fixture) bool { return s.Leads("s2") == 0 }},
 	} {
 		s := small(t)
 		s.ask(c.earlier) // Server s1 is stalled, so this waits, and its operator gives up.

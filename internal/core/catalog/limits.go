@@ -11,9 +11,10 @@ const (
 	MaxOffsets = 100_000 // Tenants that have ever been advanced.
 	MaxLimits  = 100_000 // Tenants that an operator has limited.
 
-	// maxTransfers and maxTransferTenants bound the queue of transfers. A command that finds the queue full must wait.
-	maxTransfers       = 2 * MaxCommandGroups
-	maxTransferTenants = 2 * MaxCommandTenants
+	// The queue of transfers has room for queuedCommands of the largest commands. One that finds it full must wait.
+	queuedCommands     = 2
+	maxTransfers       = queuedCommands * MaxCommandGroups
+	maxTransferTenants = queuedCommands * MaxCommandTenants
 	// maxClaims is extra room in the queue that only standbys' claims may use, so that commands cannot crowd claims
 	// out.
 	maxClaims = MaxCommandGroups
@@ -24,8 +25,8 @@ const (
 	maxAcceptedNames = maxTransferTenants
 )
 
-// These limits keep the work of one entry far below a lease. Store members grant no lease, and
-// servers answer no request, while they apply an entry.
+// These limits keep the work of one entry far below a lease. While an entry is applied, a store member can
+// commit no failover, and a server can answer no request.
 const (
 	MaxCommandTenants = 100_000 // The tenants that one command may name.
 	MaxCommandGroups  = 4096    // The groups that one command may name or change.

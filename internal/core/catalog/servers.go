@@ -221,7 +221,12 @@ func (s *Server) LongGone(now stamp.Timestamp) bool {
 	return s.State == Revoked && now.Past(s.Since) > forgetAfter
 }
 
-// Vacant returns the groups that have no primary.
-func (c *Catalog) Vacant() []*Group {
-	return c.GroupsWhere(func(g *Group) bool { return g.Primary == "" })
+// CanAdopt reports whether some server is live, while some group has no primary because its last one was revoked.
+func (c *Catalog) CanAdopt() bool {
+	for address := range c.led {
+		if s := c.Servers[address]; s == nil || s.State == Revoked {
+			return len(c.anyServer()) > 0
+		}
+	}
+	return false
 }

@@ -3,7 +3,6 @@ package catalog
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -29,9 +28,6 @@ func Load(data []byte) (*Catalog, error) {
 	if err := s.View.Version.Check(); err != nil {
 		return nil, err
 	}
-	if !s.View.listsEachGroupOnce() {
-		return nil, errors.New("catalog snapshot: its lists of tenants are not those of its groups")
-	}
 	c.Follow(&s.View)
 	for _, owned := range s.View.Owners {
 		c.tenants[owned.Group] = owned.Tenants
@@ -42,47 +38,21 @@ func Load(data []byte) (*Catalog, error) {
 		}
 	}
 	for _, g := range c.Groups {
-		if len(g.Members) > 0 { // verifyRecords rejects a group with no members.
+		if len(g.Members) > 0 { // Verify rejects a group with no members.
 			c.indexPrimary(g)
 		}
 	}
-	// Owners was built from the lists of tenants, so the two agree unless their counts differ, which verifyRecords
-	// checks. Verify would look up every tenant, and make loading take half as long again.
-	if err := c.verifyRecords(); err != nil {
+	if err := c.Verify(); err != nil {
 		return nil, fmt.Errorf("catalog snapshot: %w", err)
 	}
 	return c, nil
 }
 
-// listsEachGroupOnce reports whether a whole view has one list of tenants for each group, in order of ID.
-func (d *Delta) listsEachGroupOnce() bool {
-	var previous ids.GroupID
-	for i, owned := range d.Owners {
-		if owned.Group <= previous || i >= len(d.Groups) || d.Groups[i].ID != owned.Group {
-			return false
-		}
-		previous = owned.Group
-	}
-	return len(d.Owners) == len(d.Groups) && len(d.RemovedGroups) == 0
-}
-
 // ApproximateBytes is about the size of a snapshot or a whole view, if IDs and names are of usual lengths.
-func (c *Catalog) ApproximateBytes() int { return 5*len(c.Owners) + 128*len(c.Groups) }
+func (c *Catalog) ApproximateBytes() int { return 5*len(c.Owners) + 128*(len(c.Groups)+len(c.Servers)) }
 
 // Verify checks the invariants that Apply keeps and relies on.
 func (c *Catalog) Verify() error {
-	if err := c.verifyRecords(); err != nil {
-		return err
-	}
-	for id, tenants := range c.tenants {
-		if slices.ContainsFunc(tenants, func(t ids.TenantID) bool { return c.Owners[t] != id }) {
-			return fmt.Errorf("group %d lists another's tenant", id)
-		}
-	}
-	return nil
-}
-
-func (c *Catalog) verifyRecords() error {
 	if c.Boots == nil {
 		return errors.New("a table is missing")
 	}
@@ -128,8 +98,11 @@ func (c *Catalog) verifyGroup(g *Group, sealed ids.Revision) error {
 		return fmt.Errorf("it has %d tenants", len(tenants))
 	case g.Seal.Revision != sealed:
 		return errors.New("its seal is not its transfer's")
-	case !slices.IsSorted(tenants):
-		return errors.New("its tenants are out of order")
+	}
+	for i, tenant := range tenants {
+		if c.Owners[tenant] != g.ID || i > 0 && tenant <= tenants[i-1] {
+			return errors.New("its tenants are out of order, or one is another's")
+		}
 	}
 	return nil
 }

@@ -15,6 +15,15 @@ func initialized(t testing.TB, groups uint64, zones []string) *fixture {
 	return s
 }
 
+// primaries counts the groups that each server is primary of.
+func (s *fixture) primaries() map[ids.Address]int {
+	counts := map[ids.Address]int{}
+	for _, g := range s.Groups {
+		counts[g.Primary]++
+	}
+	return counts
+}
+
 func gap(counts map[ids.Address]int) int {
 	all := slices.Collect(maps.Values(counts))
 	return slices.Max(all) - slices.Min(all)
@@ -39,7 +48,7 @@ func TestInitSpreadsMembersOverZonesAndEvenlyWithinThem(t *testing.T) {
 					t.Fatalf("group %d has members %v", g.ID, g.Members)
 				}
 			}
-			if primaries := s.Primaries(); len(primaries) != len(s.Servers) || gap(primaries) > 1 {
+			if primaries := s.primaries(); len(primaries) != len(s.Servers) || gap(primaries) > 1 {
 				t.Errorf("primaries are uneven: %v", primaries)
 			}
 			for zone, counts := range memberships {
@@ -62,13 +71,13 @@ func TestInitDealsTenantsRoundTheGroups(t *testing.T) {
 func TestDeadServersGroupsScatterOverTheSurvivors(t *testing.T) {
 	for _, sizes := range [][]int{{60}, {20, 20, 20}, {6, 6, 5}} {
 		whole := initialized(t, 2000, zoned(sizes...))
-		snapshot, before := whole.Snapshot(), whole.Primaries()
+		snapshot, before := whole.Snapshot(), whole.primaries()
 		for _, dead := range []ids.Address{"s1", "s9", "s17"} {
 			whole.Catalog, _ = Load(snapshot)
 			whole.kill(dead)
 			standbys := len(whole.Servers) * 2 / 3 // Those in other zones.
 			share := before[dead]/standbys + 1
-			for successor, count := range whole.Primaries() {
+			for successor, count := range whole.primaries() {
 				if got := count - before[successor]; successor == "" || got > share+2 {
 					t.Errorf("zones %v: %q took %d of %s's %d groups", sizes, successor, got, dead, before[dead])
 				}

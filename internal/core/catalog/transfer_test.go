@@ -175,7 +175,7 @@ func TestDrainedServerKeepsNoPrimaryFromTransfersUnderWay(t *testing.T) {
 	balance.Automatic = true
 	s.ask(balance, split(1, 1))
 	s.do(Operation{Kind: Drain, Server: "s1"})
-	if left := s.Primaries()["s1"]; left != 0 {
+	if left := s.Leads("s1"); left != 0 {
 		t.Fatalf("the drain succeeded, and left %d primaries", left)
 	}
 }

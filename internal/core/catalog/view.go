@@ -73,15 +73,6 @@ func sortedWhere[K comparable, V any](all map[K]V, match func(V) bool, order fun
 	return found
 }
 
-// Primaries counts the groups that each server is primary of.
-func (v *View) Primaries() map[ids.Address]int {
-	counts := map[ids.Address]int{}
-	for _, g := range v.Groups {
-		counts[g.Primary]++
-	}
-	return counts
-}
-
 // Delta is everything that one entry changed in the view. Applying deltas gives the same result as loading a whole
 // view. A delta carries complete records, except for the two changes that a restart of the store makes to every group.
 type Delta struct {

@@ -21,7 +21,8 @@ const routine, eager = false, true
 type fixture struct {
 	*catalog.Catalog
 	t       testing.TB
-	planner *Planner
+	planner Planner
+	config  Config
 	now     stamp.Timestamp
 	drawn   uint64
 
@@ -36,7 +37,7 @@ type fixture struct {
 // begin deals servers s1, s2 and so on into zones, and initialises the cluster.
 func begin(t testing.TB, servers, zones int, groups, tenants uint64) *fixture {
 	s := &fixture{
-		Catalog: catalog.New(), t: t, planner: New(Config{GroupSize: DefaultGroupSize, MergeAfter: DefaultMergeAfter}),
+		Catalog: catalog.New(), t: t, config: Config{GroupSize: DefaultGroupSize, MergeAfter: DefaultMergeAfter},
 		now: 1_800_000_000 * stamp.Second, rand: rand.New(rand.NewPCG(1, 2)),
 		unheard: map[ids.Address]bool{}, rates: map[ids.TenantID]float64{},
 	}
@@ -81,7 +82,7 @@ func (s *fixture) do(ops ...catalog.Operation) {
 }
 
 func (s *fixture) plan(eager bool) []catalog.Operation {
-	return s.planner.Plan(Input{Catalog: s.Catalog, Now: s.now, Eager: eager, ReadyFor: func(server *catalog.Server) time.Duration {
+	return s.planner.Plan(Input{Config: s.config, Catalog: s.Catalog, Now: s.now, Eager: eager, ReadyFor: func(server *catalog.Server) time.Duration {
 		if s.unheard[server.Address] {
 			return 0
 		}
@@ -182,7 +183,7 @@ func (s *fixture) wantStill(seconds int, why string) {
 
 func (s *fixture) wantPrimaries(address ids.Address, least, most int) {
 	s.t.Helper()
-	if got := s.Primaries()[address]; got < least || got > most {
+	if got := s.Leads(address); got < least || got > most {
 		s.t.Fatalf("%s has %d primaries; want %d to %d", address, got, least, most)
 	}
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"math"
 	"time"
 
@@ -44,27 +45,28 @@ type load struct {
 
 // Report takes in a server's measurements.
 func (p *Planner) Report(c *catalog.Catalog, report *msg.Load) {
-	p.discover(c)
+	if p.loads == nil {
+		p.loads = map[ids.GroupID]load{}
+	}
 	for _, measured := range report.Groups {
-		g := p.byID[measured.Group]
-		if record := c.Groups[measured.Group]; g == nil || record == nil || record.Primary != report.Server {
+		if record := c.Groups[measured.Group]; record == nil || record.Primary != report.Server {
 			continue
 		}
+		g := p.loads[measured.Group]
 		if g.hottest != measured.Hottest {
 			g.hottest, g.hottestLoad = measured.Hottest, average{}
 		}
 		g.add(measured.Rate)
 		g.hottestLoad.add(measured.HottestRate)
+		p.loads[measured.Group] = g
+	}
+	if len(p.loads) > len(c.Groups) {
+		maps.DeleteFunc(p.loads, func(id ids.GroupID, _ load) bool { return c.Groups[id] == nil })
 	}
 }
 
 // Rate returns a group's requests a second.
-func (p *Planner) Rate(id ids.GroupID) float64 {
-	if g := p.byID[id]; g != nil {
-		return g.rate
-	}
-	return 0
-}
+func (p *Planner) Rate(id ids.GroupID) float64 { return p.loads[id].rate }
 
 // weigh gives each group a weight: the group's rate, plus a padding that is the same for all groups and adds up to
 // QuietRate for each server. One rule therefore evens out load in a busy cluster and numbers of groups in an idle one,

@@ -27,7 +27,7 @@ func (r *round) repair() {
 			continue
 		}
 		// If no better server can be found, the group keeps a member that should be replaced.
-		members := spread.Fill(g.id, addresses(kept))
+		members := spread.Fill(g.ID, addresses(kept))
 		for _, s := range spare {
 			if len(members) < ids.GroupSize && !slices.Contains(members, s.Address) {
 				members = append(members, s.Address)

@@ -48,6 +48,7 @@ func (c Config) Validate() error {
 
 // Input is the cluster as the leader sees it.
 type Input struct {
+	Config
 	Catalog *catalog.Catalog
 	Now     stamp.Timestamp
 	// Eager says that an operator is waiting. The round then evens out even a small imbalance, and waits for nothing
@@ -58,20 +59,11 @@ type Input struct {
 	ReadyFor func(*catalog.Server) time.Duration
 }
 
-// Planner remembers the loads, which the catalog does not. A new leader starts with a new Planner, which has measured
-// enough to continue after a few seconds.
+// Planner remembers the loads, which the catalog does not. The zero value has measured nothing. A new leader starts with
+// one, which has measured enough to continue after a few seconds.
 type Planner struct {
-	config Config
-	groups []*group // Sorted by ID, so that no round has to sort them.
-	byID   map[ids.GroupID]*group
-	newest ids.GroupID
-
+	loads      map[ids.GroupID]load
 	capacities map[ids.Address]capacity
-}
-
-// New returns a planner that has measured nothing.
-func New(config Config) *Planner {
-	return &Planner{config: config, byID: map[ids.GroupID]*group{}, capacities: map[ids.Address]capacity{}}
 }
 
 // Plan returns one round's operations, no two of which have the same source group. They do not affect later rounds
@@ -81,7 +73,7 @@ func (p *Planner) Plan(in Input) []catalog.Operation {
 	r.repair()
 	r.weigh()
 	r.splitBusy()
-	r.mergeSmall(p.config)
+	r.mergeSmall()
 	r.evenPrimaries()
 	r.shareStandbys()
 	return r.plan
@@ -92,9 +84,9 @@ func (p *Planner) NoteStarted(plan []catalog.Operation) {
 	for _, op := range plan {
 		switch op.Kind {
 		case catalog.Split:
-			p.byID[op.Groups[0]].load = load{}
+			delete(p.loads, op.Groups[0])
 		case catalog.Merge:
-			p.byID[op.Target].load = load{}
+			delete(p.loads, op.Target)
 		}
 	}
 }

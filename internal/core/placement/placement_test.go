@@ -214,7 +214,7 @@ func TestTheReasonForASplitGivesTheTenantsOwnRate(t *testing.T) {
 
 func TestSmallGroupsMergeUpToTheSize(t *testing.T) {
 	s := begin(t, 3, 1, 300, 900)
-	s.planner = New(Config{GroupSize: 12, MergeAfter: time.Minute})
+	s.config = Config{GroupSize: 12, MergeAfter: time.Minute}
 	s.wantStill(59, "an operator has just made these groups")
 	s.pass(120)
 	s.wantStill(60, "no two small groups are left")

@@ -36,7 +36,7 @@ func (r *round) splitBusy() {
 			if g.hottestLoad.rate < busy || !g.hottestLoad.measured() || !r.movable(g) {
 				continue
 			}
-			if c.Owners[g.hottest] == g.id && len(c.Tenants(g.id)) > 1 && r.withinBudget(catalog.Split) {
+			if c.Owners[g.hottest] == g.ID && len(c.Tenants(g.ID)) > 1 && r.withinBudget(catalog.Split) {
 				// The group's rate is averaged over a longer time than the tenant's, so the two are not compared.
 				reason := fmt.Sprintf("the tenant had %.0f requests a second, and a tenant is busy from %.0f", g.hottestLoad.rate, busy)
 				r.start(g, catalog.Operation{Kind: catalog.Split, Tenants: []ids.TenantID{g.hottest}, Reason: reason})
@@ -46,7 +46,7 @@ func (r *round) splitBusy() {
 }
 
 // mergeSmall merges small, quiet groups. A group that a split made is not merged while it has tenants.
-func (r *round) mergeSmall(config Config) {
+func (r *round) mergeSmall() {
 	surplus := len(r.groups) - minGroupsPerServer*len(r.servers)
 	var (
 		target  *group
@@ -57,16 +57,16 @@ func (r *round) mergeSmall(config Config) {
 		if surplus <= 0 || !r.withinBudget(catalog.Merge) {
 			return
 		}
-		if g.taken || g.weight == 0 || !g.measured() || g.rate > heavy*r.level || r.Now.Past(g.Touched) < stamp.Span(config.MergeAfter) {
+		if g.taken || g.weight == 0 || !g.measured() || g.rate > heavy*r.level || r.Now.Past(g.Touched) < stamp.Span(r.MergeAfter) {
 			continue
 		}
-		switch size := len(r.Catalog.Tenants(g.id)); {
-		case 2*size >= config.GroupSize, g.SplitFrom != 0 && size > 0:
-		case target == nil || tenants+size > config.GroupSize || rate+g.rate > heavy*r.level:
+		switch size := len(r.Catalog.Tenants(g.ID)); {
+		case 2*size >= r.GroupSize, g.SplitFrom != 0 && size > 0:
+		case target == nil || tenants+size > r.GroupSize || rate+g.rate > heavy*r.level:
 			target, tenants, rate = g, size, g.rate
 		default:
 			reason := fmt.Sprintf("both were small and quiet, with %d and %d tenants", size, tenants)
-			r.start(g, catalog.Operation{Kind: catalog.Merge, Target: target.id, Reason: reason})
+			r.start(g, catalog.Operation{Kind: catalog.Merge, Target: target.ID, Reason: reason})
 			target.taken = true
 			tenants += size
 			rate += g.rate

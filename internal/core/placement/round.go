@@ -1,22 +1,14 @@
 package placement
 
 import (
-	"slices"
-
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
-// group is a group as the planner knows it.
+// group is a group as one round sees it.
 type group struct {
-	id ids.GroupID
-	load
-	surveyed
-}
-
-// surveyed is the part of a group's state that survey fills in afresh for each round.
-type surveyed struct {
 	*catalog.Group
+	load
 	members [ids.GroupSize]*server // As in Members; nil where the catalog has no such server.
 	taken   bool                   // Pinned, vacant, in a transfer, or named by this round already.
 	weight  float64                // See weigh. Zero if the group's primary is no donor.
@@ -50,18 +42,6 @@ type round struct {
 	level   float64   // The weight that each donor should have.
 }
 
-// discover adds the groups that were made since the last call. Group IDs only rise.
-func (p *Planner) discover(c *catalog.Catalog) {
-	if p.newest == c.LastGroup {
-		return
-	}
-	for _, record := range c.GroupsWhere(func(g *catalog.Group) bool { return g.ID > p.newest }) {
-		g := &group{id: record.ID}
-		p.groups, p.byID[g.id] = append(p.groups, g), g
-	}
-	p.newest = c.LastGroup
-}
-
 // survey builds a round's picture of the servers and groups from the catalog.
 func (p *Planner) survey(in Input) *round {
 	c := in.Catalog
@@ -74,21 +54,17 @@ func (p *Planner) survey(in Input) *round {
 			r.zones[s.Zone] = append(r.zones[s.Zone], s)
 		}
 	}
-	p.Refresh(c)
-	r.groups = p.groups
 	// A group that is being handed over counts at its destination, or its load would be moved twice.
-	bound := map[ids.GroupID]ids.Address{}
+	inTransfer, bound := map[ids.GroupID]bool{}, map[ids.GroupID]ids.Address{}
 	for _, t := range c.Transfers {
-		for _, id := range []ids.GroupID{t.Source, t.Target} {
-			if g := p.byID[id]; g != nil {
-				g.taken = true
-			}
-		}
+		inTransfer[t.Source], inTransfer[t.Target] = true, true
 		if t.Kind == catalog.Handover {
 			bound[t.Source] = t.Server
 		}
 	}
-	for _, g := range r.groups {
+	for _, record := range c.GroupsWhere(nil) {
+		g := &group{Group: record, load: p.loads[record.ID], taken: record.Pinned || record.Primary == "" || inTransfer[record.ID]}
+		r.groups = append(r.groups, g)
 		for i, address := range g.Members {
 			g.members[i] = at[address]
 			if g.members[i] != nil {
@@ -96,32 +72,19 @@ func (p *Planner) survey(in Input) *round {
 			}
 		}
 		primary := g.members[0]
-		if successor, ok := bound[g.id]; ok {
+		if successor, ok := bound[g.ID]; ok {
 			primary = at[successor]
 		}
 		if primary != nil && g.Primary != "" {
 			primary.leads, primary.measured = append(primary.leads, g), primary.measured && g.measured()
 		}
 	}
+	p.capacities = make(map[ids.Address]capacity, len(r.servers))
 	for _, s := range r.servers {
 		s.capacity.noteFailures(s)
 		p.capacities[s.Address] = s.capacity
 	}
 	return r
-}
-
-// Refresh brings the list of groups up to date, and clears what the last round wrote on them.
-func (p *Planner) Refresh(c *catalog.Catalog) {
-	p.discover(c)
-	p.groups = slices.DeleteFunc(p.groups, func(g *group) bool {
-		record := c.Groups[g.id]
-		if record == nil {
-			delete(p.byID, g.id)
-			return true
-		}
-		g.surveyed = surveyed{Group: record, taken: record.Pinned || record.Primary == ""}
-		return false
-	})
 }
 
 func (r *round) eligible(s *catalog.Server) bool {
@@ -146,7 +109,7 @@ func (r *round) withinBudget(kind catalog.Kind) bool {
 
 // start adds an operation on g to the plan, and keeps the rest of the round from using g.
 func (r *round) start(g *group, op catalog.Operation) {
-	op.Groups, op.Automatic, g.taken = []ids.GroupID{g.id}, true, true
+	op.Groups, op.Automatic, g.taken = []ids.GroupID{g.ID}, true, true
 	r.plan = append(r.plan, op)
 	r.spent[op.Kind]++
 }

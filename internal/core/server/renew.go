@@ -118,7 +118,7 @@ func (s *Server) followMembership() (changed bool) {
 
 // handleMembership takes in the addresses of members that this server may not know of. They count toward no lease, but
 // one of them can become the upstream, and bring the view up to date. A server that has no view yet believes a
-// stranger only as a last resort, since the stranger may be of another cluster that once had a server at this address.
+// sender that it does not know only as a last resort: it may be of another cluster that once had a server at this address.
 func (s *Server) handleMembership(from ids.Address, cluster ids.ClusterID, told *catalog.Membership) {
 	l := &s.store
 	lastResort := !slices.ContainsFunc(l.members, func(m *member) bool { return m.heard.Within(firstViewTimeout, s.now) }) && !l.began.Within(firstViewTimeout, s.now)

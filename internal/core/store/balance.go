@@ -13,12 +13,6 @@ import (
 // so a server that returns gets its share gradually.
 const balanceInterval = time.Second
 
-// balancer runs the placement planner. Every member feeds its planner the servers' load, but only the leader plans.
-type balancer struct {
-	planner *placement.Planner
-	planned clock.Instant
-}
-
 // balance runs a routine round of the balancer, if one is due. A round takes one log entry, or none if nothing needs
 // to move.
 func (m *Member) balance() {
@@ -27,7 +21,7 @@ func (m *Member) balance() {
 	if m.catalog.BalancerPaused || d.rebalance || d.submissions.any() || m.time() == 0 {
 		return
 	}
-	if !d.balancer.planned.TryReset(balanceInterval, m.now) {
+	if !d.planned.TryReset(balanceInterval, m.now) {
 		return
 	}
 	if plan := m.planRound(false); len(plan) > 0 {
@@ -52,31 +46,23 @@ func (m *Member) Rebalance(now clock.Instant, request catalog.RequestID, basis *
 	for i := range plan {
 		plan[i].Basis = basis
 	}
-	if err := m.submit(request, plan...); err != nil {
-		return nil, err
-	}
+	m.submit(request, plan...)
 	m.startedRound(plan)
 	return plan, nil
 }
 
 func (m *Member) planRound(eager bool) []catalog.Operation {
-	return m.role.duties.balancer.planner.Plan(placement.Input{Catalog: m.catalog, Now: m.time(), Eager: eager, ReadyFor: m.readyFor})
+	return m.role.duties.planner.Plan(placement.Input{
+		Config: m.config.Placement, Catalog: m.catalog, Now: m.time(), Eager: eager, ReadyFor: m.readyFor,
+	})
 }
 
 func (m *Member) startedRound(plan []catalog.Operation) {
-	m.role.duties.balancer.planner.NoteStarted(plan)
+	m.role.duties.planner.NoteStarted(plan)
 	count := map[catalog.Kind]int{}
 	for _, op := range plan {
 		count[op.Kind]++
 	}
 	m.config.Log.Info("balancing", "handovers", count[catalog.Handover], "new_standbys", count[catalog.Assign],
 		"splits", count[catalog.Split], "merges", count[catalog.Merge])
-}
-
-// rate returns a group's requests a second.
-func (m *Member) rate(group ids.GroupID) float64 {
-	if m.role.duties.balancer.planner == nil {
-		return 0
-	}
-	return m.role.duties.balancer.planner.Rate(group)
 }

@@ -25,8 +25,6 @@ const (
 // contacts are the server incarnations that renew with this member, or that the catalog says should.
 type contacts struct {
 	sharedTrouble clock.Instant // When two servers last had many bad renewals at once; see health.go.
-	renewed       clock.Instant // When any server last sent a renewal.
-	renewingSince clock.Instant // Since when renewals have come with no long break; see vacant.go.
 
 	byIncarnation map[ids.Incarnation]*contact
 	all           []*contact    // The same contacts in a fixed order, which keeps the core deterministic.
@@ -118,7 +116,7 @@ func (m *Member) handleRenew(renew *renewal) {
 		c.stopped, m.tickAt = true, min(m.tickAt, m.now) // The server's successors are waiting for this news.
 	}
 	c.view, c.follows = ids.Later(c.view, renew.View), renew.Follow
-	transit := m.measureTransit(c)
+	transit := m.transit(m.bytesLacked(c.view))
 	if transit != c.transit {
 		c.transit = transit
 		m.Grants.setTransit(c.incarnation, transit)
@@ -128,10 +126,6 @@ func (m *Member) handleRenew(renew *renewal) {
 	if renew.Isolated { // It was granted nothing. The renewals of a stalled link arrive late, and must not each buy a long silence.
 		c.length = min(c.length, lease.TroubleCap)
 	}
-	if !m.contacts.renewed.Within(adoptWait, m.now) {
-		m.contacts.renewingSince = m.now
-	}
-	m.contacts.renewed = m.now
 	m.askClock(c)
 	// A server whose view is from a later era than this member's may be following a second store.
 	if (m.Outsider() || m.stale() || ids.EraOf(renew.View.Term) > m.catalog.Era) && c.told.TryReset(joinInterval, m.now) {

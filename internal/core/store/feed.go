@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -15,9 +16,6 @@ const (
 	// maxFeedBytes bounds the feed. A server whose view is older than the feed's first delta gets the whole view.
 	maxFeedBytes = 4 << 20
 
-	// Deltas are sent again if they go unconfirmed for their transit time plus half the server's lease, or plus
-	// resendTimeout if that is less. A successor may be waiting for them.
-	resendTimeout = 50 * time.Millisecond
 	// A delta's transit time is the time allowed for it to reach a server and be applied, and grows with its size.
 	// Each byte costs transitPerByte at the server or, if that is more, transitPerCopy at the store for each server in
 	// the fleet.
@@ -64,29 +62,23 @@ func (f *feed) add(d *catalog.Delta) encoded {
 	return latest
 }
 
-// transitOf returns the transit time of some deltas.
-func (m *Member) transitOf(deltas ...encoded) time.Duration {
-	bytes := 0
-	for _, d := range deltas {
-		bytes += d.bytes
-	}
-	return m.transitOfBytes(bytes)
-}
-
-func (m *Member) transitOfBytes(bytes int) time.Duration {
+// transit returns the transit time of so many bytes of deltas.
+func (m *Member) transit(bytes int) time.Duration {
 	perByte := max(transitPerByte, time.Duration(len(m.catalog.Servers))*transitPerCopy)
 	return min(time.Duration(bytes)*perByte, maxTransit)
 }
 
-// measureTransit works out the transit time of all that a server lacks. If the server needs the whole view, only its
-// upstream encodes one, and the other members estimate the size. Raft waits while a view is encoded, so if every
-// member did so, each new server would hold up every log entry.
-func (m *Member) measureTransit(c *contact) time.Duration {
-	_, hasDeltas := m.deltasAfter(c.view)
-	if !c.follows && !hasDeltas && c.view.Before(m.catalog.Changed) {
-		return m.transitOfBytes(m.catalog.ApproximateBytes())
+// bytesLacked returns the size of all that a view lacks. The size of a whole view is only estimated: Raft waits while
+// one is encoded, so if every member encoded it, each new server would hold up every log entry.
+func (m *Member) bytesLacked(view ids.Position) (bytes int) {
+	deltas, ok := m.deltasAfter(view)
+	if !ok {
+		return max(m.catalog.ApproximateBytes(), m.feed.whole.bytes)
 	}
-	return m.transitOf(m.prepareDeltas(c.view)...)
+	for _, d := range deltas {
+		bytes += d.bytes
+	}
+	return bytes
 }
 
 // publish adds a change to the feed, and sends it to the servers whose upstream this member is.
@@ -96,7 +88,7 @@ func (m *Member) measureTransit(c *contact) time.Duration {
 // of the store makes, would cost messages in proportion to the square of the fleet's size.
 func (m *Member) publish(d *catalog.Delta) {
 	latest := m.feed.add(d)
-	m.feed.deliveredBy = max(m.feed.deliveredBy, m.now.Add(m.transitOf(latest)))
+	m.feed.deliveredBy = max(m.feed.deliveredBy, m.now.Add(m.transit(latest.bytes)))
 	for i := range d.Servers {
 		m.expectRenewals(&d.Servers[i])
 	}
@@ -107,8 +99,12 @@ func (m *Member) publish(d *catalog.Delta) {
 	for _, c := range m.contacts.all {
 		// A primary that has just confirmed a seal waits for the transfer's end, which may not name it.
 		due := c.follows && (!c.view.Before(c.sent) || concerned[c.address] || c.fencedAt.Within(fenceInterval, m.now))
-		if due && m.serving() && c.heard.Within(time.Second, m.now) && !m.revokedBefore(c, d.Position.Revision) {
+		if due && m.serving() {
 			m.sendDeltas(c, ids.Later(c.view, c.sent))
+		}
+		// A revoked server that is running takes a new incarnation, and would get every delta twice.
+		if s := m.catalog.Incarnation(c.address, c.incarnation); c.registered != 0 && (s == nil || s.State == catalog.Revoked) {
+			c.follows = false
 		}
 	}
 }
@@ -127,16 +123,6 @@ func concernedBy(d *catalog.Delta) map[ids.Address]bool {
 	return concerned
 }
 
-// revokedBefore reports whether an entry before a revision revoked an incarnation. If the server is running, it has a
-// new incarnation by now, and would get every delta twice.
-func (m *Member) revokedBefore(c *contact, revision ids.Revision) bool {
-	s := m.catalog.Incarnation(c.address, c.incarnation)
-	if s == nil {
-		return c.registered != 0
-	}
-	return s.State == catalog.Revoked && s.Revision < revision
-}
-
 // catchUp sends the deltas that a server lacks, apart from those that may still be on their way.
 func (m *Member) catchUp(c *contact) {
 	if m.now >= c.resendAt {
@@ -151,12 +137,12 @@ func (m *Member) sendDeltas(c *contact, from ids.Position) {
 	if len(deltas) == 0 {
 		return
 	}
-	// Only sending all that the server lacks restarts the timer. Otherwise a stream of new deltas would keep putting
-	// off the resending of a lost one.
+	// The server should confirm deltas with the first renewal after their transit time. Only sending all that it lacks
+	// restarts the timer, or a stream of new deltas would keep putting off the resending of a lost one.
 	if from == c.view {
-		c.resendAt = m.now.Add(min(m.leaseOf(c, m.catalog.Incarnation(c.address, c.incarnation))/2, resendTimeout))
+		c.resendAt = m.now.Add(lease.Interval(m.leaseOf(c, m.catalog.Incarnation(c.address, c.incarnation))))
 	}
-	c.resendAt, c.sent = c.resendAt.Add(m.transitOf(deltas...)), m.catalog.Changed
+	c.resendAt, c.sent = c.resendAt.Add(m.transit(m.bytesLacked(from))), m.catalog.Changed
 	for len(deltas) > 0 {
 		var message *msg.Message
 		message, deltas = batch(deltas)
@@ -183,9 +169,6 @@ func batch(deltas []encoded) (_ *msg.Message, rest []encoded) {
 // prepareDeltas returns the deltas that bring a view up to date. If the feed does not reach back to the view, the
 // first of them is a whole view, which prepareDeltas encodes and keeps unless it has one that will do.
 func (m *Member) prepareDeltas(view ids.Position) []encoded {
-	if !view.Before(m.catalog.Changed) {
-		return nil
-	}
 	if deltas, ok := m.deltasAfter(view); ok {
 		return deltas
 	}
@@ -200,7 +183,7 @@ func (m *Member) prepareDeltas(view ids.Position) []encoded {
 
 // deltasAfter returns the changes since a view, if the feed has them all.
 func (m *Member) deltasAfter(view ids.Position) ([]encoded, bool) {
-	if view == m.catalog.Changed {
+	if !view.Before(m.catalog.Changed) {
 		return nil, true
 	}
 	deltas := m.feed.deltas

@@ -7,18 +7,19 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/placement"
 )
 
 // duties is the work that a leader has in progress. A new leader starts with none, because all lasting progress is in
 // the catalog.
 type duties struct {
-	vacantSince  clock.Instant // Since when some group has been vacant while a server was live.
-	vacantLooked clock.Instant // When adoptVacant last checked.
-	stamped      clock.Instant // When this leader last proposed a command.
-	submissions  submissions
-	balancer     balancer
-	members      memberChange
-	sawEveryLog  bool // See seesEveryLog.
+	vacantSince clock.Instant // Since when some group has been vacant while a server was live.
+	stamped     clock.Instant // When this leader last proposed a command.
+	submissions submissions
+	planner     placement.Planner // Every member feeds its planner the servers' load, but only the leader plans.
+	planned     clock.Instant     // When the balancer last ran.
+	members     memberChange
+	sawEveryLog bool // See seesEveryLog.
 
 	// The latest RemoveServer's ID, and when it first came.
 	removing      uint64
@@ -122,4 +123,20 @@ func (m *Member) agreed(state catalog.ServerState, listed func(*peer) []ids.Inca
 		return nil
 	}
 	return &catalog.Revocation{Incarnations: found}
+}
+
+// adoptWait is how long a vacant group waits for one of its own servers to return, before any live server will do.
+// Otherwise, after a restart of the store, the first server to register would take every group.
+const adoptWait = time.Second
+
+// adoptVacant proposes giving the vacant groups, which have no primary and no live standby, to any live servers.
+func (m *Member) adoptVacant() {
+	switch d := &m.role.duties; {
+	case !m.catalog.CanAdopt():
+		d.vacantSince = 0
+	case d.vacantSince == 0:
+		d.vacantSince = m.now
+	case m.now.Sub(d.vacantSince) >= adoptWait:
+		m.proposeOnce(&d.adopt, &catalog.Command{Adopt: &struct{}{}})
+	}
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -13,7 +12,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 )
@@ -22,7 +20,6 @@ const (
 	// The log is compacted once it outgrows both CompactBytes and a multiple of its snapshot.
 	defaultCompactBytes = 2 << 20
 	compactRatio        = 4
-	compactStagger      = 16 // Each member compacts 1/compactStagger sooner than the one before. See compactAt.
 	entryOverheadBytes  = 128
 
 	// keptEntries is how many entries stay in memory behind a snapshot, so that a slightly slow member needs no
@@ -114,7 +111,7 @@ func (m *Member) TakeWrites() (writes []raftlog.Write) {
 	if len(l.saving) > 0 || len(l.queued) == 0 {
 		return nil
 	}
-	if l.grownBytes > m.compactAt() {
+	if l.grownBytes > max(cmp.Or(m.config.CompactBytes, defaultCompactBytes), compactRatio*l.snapshotBytes) {
 		writes = m.compact()
 	}
 	l.saving, l.queued, l.savingSince = l.queued, nil, m.now
@@ -124,13 +121,6 @@ func (m *Member) TakeWrites() (writes []raftlog.Write) {
 		}
 	}
 	return writes
-}
-
-// compactAt returns the growth in bytes at which to compact the log. It differs between members so that they do not
-// compact together: Raft waits while a snapshot is encoded, which delays an entry only if a majority wait at once.
-func (m *Member) compactAt() int {
-	bytes := max(cmp.Or(m.config.CompactBytes, defaultCompactBytes), compactRatio*m.log.snapshotBytes)
-	return bytes - slices.Index(m.peers, m.self)*(bytes/compactStagger)
 }
 
 // Saved says that the last batch from TakeWrites is on the disk.
@@ -195,7 +185,7 @@ func Replay(image raftlog.Image) (*catalog.Catalog, error) {
 	return c, err
 }
 
-// replay is Replay, and also returns the deltas of the last maxTransit, which some servers may not have received.
+// replay is Replay, and also returns the deltas since the snapshot, which some servers may not have received.
 func replay(image raftlog.Image) (_ *catalog.Catalog, recent []*catalog.Delta, _ error) {
 	c, err := catalog.Load(image.Snapshot.Data)
 	if err != nil {
@@ -211,9 +201,6 @@ func replay(image raftlog.Image) (_ *catalog.Catalog, recent []*catalog.Delta, _
 		}
 		if d := c.Apply(positionOf(e), command).Delta; d != nil {
 			recent = append(recent, d)
-		}
-		for len(recent) > 0 && c.Time.Past(recent[0].Time) > stamp.Span(maxTransit) {
-			recent = recent[1:]
 		}
 		if err := c.Version.Check(); err != nil {
 			return nil, nil, err

@@ -104,7 +104,7 @@ type Member struct {
 	peers     []*peer            // Every process that this member exchanges heartbeats with, and itself, by address.
 	members   []*peer            // The peers that are members in latest, and so count toward a majority.
 	self      *peer
-	strangers []stranger
+	outsiders []outsider
 
 	hearsay      hearsay // See witnesses.go.
 	contacts     contacts
@@ -148,7 +148,7 @@ func (m *Member) Step(now clock.Instant, from ids.Address, message *msg.Message)
 		m.stepPeer(p, message)
 		m.noteDirect(p, message)
 	case message.Heartbeat != nil:
-		m.handleStranger(from, message.Cluster, message.Heartbeat)
+		m.handleOutsider(from, message.Cluster, message.Heartbeat)
 	case message.Membership != nil:
 		m.handleMembership(from, message.Cluster, message.Membership)
 	default:

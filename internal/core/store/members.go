@@ -60,7 +60,9 @@ func (m *Member) stepToward(op catalog.Operation) (waitsFor string) {
 	if !m.caughtUp() || !m.hasLatestMembership() || m.role.duties.membership {
 		return committing
 	}
-	next := withoutUnsaved(current, func(address ids.Address) bool { return slices.Contains(op.Members, address) && !m.sound(address) })
+	next := withoutUnsaved(current, func(address ids.Address) bool {
+		return slices.Contains(op.Members, address) && !m.healthyVoter(address)
+	})
 	switch {
 	case op.Kind == catalog.AddMember:
 		next, waitsFor = m.stepToAdd(next, op.Server)
@@ -83,7 +85,7 @@ func (m *Member) stepToAdd(next catalog.Membership, newcomer ids.Address) (_ cat
 		if m.reachableAt(next.Joining) { // Two commands that took the place from each other would never finish.
 			return next, fmt.Sprintf("%s is being added. Finish that first, or call it off with `tso member remove`", next.Joining)
 		}
-		if !m.hearsStranger(newcomer) && !m.reachableAt(newcomer) {
+		if !m.hearsOutsider(newcomer) && !m.reachableAt(newcomer) {
 			return next, "the leader hears nothing from that address. Start `tso store` there, on an empty directory, with --peers naming the members and itself"
 		}
 		next.Joining = newcomer
@@ -146,23 +148,23 @@ func (m *Member) unfit(p *peer) string {
 
 // lacksMajority says why the store would stop under a membership, or returns "".
 func (m *Member) lacksMajority(next catalog.Membership) string {
-	failing := slices.DeleteFunc(slices.Clone(next.Members), m.sound)
+	failing := slices.DeleteFunc(slices.Clone(next.Members), m.healthyVoter)
 	if len(next.Members)-len(failing) >= lease.Majority(len(next.Members)) {
 		return ""
 	}
 	return fmt.Sprintf("it would leave the store without a healthy majority, since %v are down or failing", failing)
 }
 
-// sound reports whether the process at an address is proven and healthy.
-func (m *Member) sound(address ids.Address) bool {
+// healthyVoter reports whether the process at an address is proven and healthy.
+func (m *Member) healthyVoter(address ids.Address) bool {
 	p := m.peerAt(address)
 	return p != nil && m.voter(p) && m.healthy(p)
 }
 
-// serversHeard counts the live servers that have renewed with this member within the last second.
+// serversHeard counts the live servers whose renewals reach this member.
 func (m *Member) serversHeard() (n int) {
 	for _, c := range m.contacts.all {
-		if s := m.catalog.Incarnation(c.address, c.incarnation); s != nil && s.State == catalog.Live && c.round != 0 && c.heard.Within(time.Second, m.now) {
+		if s := m.catalog.Incarnation(c.address, c.incarnation); s != nil && s.State == catalog.Live && c.round != 0 && m.renewsOnTime(c, s, m.now) {
 			n++
 		}
 	}

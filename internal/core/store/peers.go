@@ -31,11 +31,11 @@ import (
 // A process that the latest membership does not list is an outsider: a newcomer that has not been added, or a member
 // that has been removed. It stays out of Raft and grants nothing, but tells servers and clients where the members are.
 
-// maxStrangers bounds the outsiders that a member remembers, for an operator to add.
-const maxStrangers = 16
+// maxOutsiders bounds the outsiders that a member remembers, for an operator to add.
+const maxOutsiders = 16
 
-// stranger is a process that sends this member heartbeats, but is not among its peers.
-type stranger struct {
+// outsider is a process that sends this member heartbeats, but is not among its peers.
+type outsider struct {
 	address ids.Address
 	heard   clock.Instant
 }
@@ -125,24 +125,24 @@ func (m *Member) tellMembership(to ids.Address) {
 	}
 }
 
-// handleStranger answers a heartbeat from a process that is not a peer. To a process of another cluster, the
+// handleOutsider answers a heartbeat from a process that is not a peer. To a process of another cluster, the
 // answer's cluster ID shows its mistake.
-func (m *Member) handleStranger(from ids.Address, cluster ids.ClusterID, heartbeat *msg.Heartbeat) {
-	m.strangers = slices.DeleteFunc(m.strangers, func(s stranger) bool { return s.address == from || !s.heard.Within(reachTimeout, m.now) })
+func (m *Member) handleOutsider(from ids.Address, cluster ids.ClusterID, heartbeat *msg.Heartbeat) {
+	m.outsiders = slices.DeleteFunc(m.outsiders, func(s outsider) bool { return s.address == from || !s.heard.Within(reachTimeout, m.now) })
 	foreign := wire.Foreign(cluster, m.cluster)
 	if foreign {
 		m.hear(from, testimony{cluster: cluster})
-	} else if len(m.strangers) < maxStrangers {
-		m.strangers = append(m.strangers, stranger{from, m.now})
+	} else if len(m.outsiders) < maxOutsiders {
+		m.outsiders = append(m.outsiders, outsider{from, m.now})
 	}
 	if foreign || heartbeat.Membership.Latest != m.latest.Updated {
 		m.tellMembership(from)
 	}
 }
 
-// hearsStranger reports whether a stranger at an address has been heard lately.
-func (m *Member) hearsStranger(address ids.Address) bool {
-	return slices.ContainsFunc(m.strangers, func(s stranger) bool { return s.address == address && s.heard.Within(reachTimeout, m.now) })
+// hearsOutsider reports whether an outsider at an address has been heard lately.
+func (m *Member) hearsOutsider(address ids.Address) bool {
+	return slices.ContainsFunc(m.outsiders, func(s outsider) bool { return s.address == address && s.heard.Within(reachTimeout, m.now) })
 }
 
 // tellSilentServers tells the members' addresses to the servers in the catalog that are silent. Such a server may have

@@ -18,7 +18,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
-	"github.com/ledgerline/tso/internal/core/placement"
 )
 
 const (
@@ -289,7 +288,6 @@ func (m *Member) setLeader(id uint64) {
 	}
 	m.role.leader, m.role.progress = leader, m.now
 	m.role.duties = duties{sawEveryLog: leader == m.self && m.seesEveryLog()}
-	m.role.duties.balancer.planner = placement.New(m.config.Placement)
 	if leader != nil {
 		m.config.Log.Info("the store has a leader", "leader", leader.address)
 	}

@@ -37,9 +37,7 @@ func (m *Member) handleLoad(load *msg.Load) {
 	if s == nil || s.State == catalog.Revoked {
 		return
 	}
-	if planner := m.role.duties.balancer.planner; planner != nil {
-		planner.Report(m.catalog, load)
-	}
+	m.role.duties.planner.Report(m.catalog, load)
 	latest := loadReport{arrived: m.now, Load: *load, total: trafficLoad(load.Traffic)}
 	latest.Throttled = load.Throttled[:min(len(load.Throttled), msg.MaxThrottled)]
 	m.stats.recent.Add(latest.total)
@@ -72,9 +70,6 @@ func (m *Member) sample() {
 		sample.Rate += c.currentLoad(m.now).total.Rate
 	}
 	past.samples, past.recent = append(past.samples[max(len(past.samples)+1-maxSamples, 0):], sample), report.Load{}
-	if planner := m.role.duties.balancer.planner; planner != nil && !m.Leading() {
-		planner.Refresh(m.catalog) // A follower never plans, so its planner would otherwise keep merged groups for ever.
-	}
 }
 
 // recordServerChanges times the failovers that a delta begins. The leader also logs each server's new state.

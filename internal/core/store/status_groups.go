@@ -56,7 +56,7 @@ func (m *Member) copyInto(copied groupCopy, groups []ids.GroupID) {
 		if g := m.catalog.Groups[id]; g != nil {
 			copied.groups[id] = report.Group{
 				ID: id, Primary: g.Primary, Members: g.Members, Ceiling: g.Ceiling, Epoch: g.Epoch, Pinned: g.Pinned,
-				Tenants: m.catalog.Tenants(id), Rate: uint64(math.Round(m.rate(id))),
+				Tenants: m.catalog.Tenants(id), Rate: uint64(math.Round(m.role.duties.planner.Rate(id))),
 			}
 		} else {
 			delete(copied.groups, id)

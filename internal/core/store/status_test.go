@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
-	"github.com/ledgerline/tso/internal/core/placement"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/report"
 )
@@ -40,7 +39,6 @@ func sized(t testing.TB, size catalog.Initial) *Member {
 	layout := catalog.Operation{Kind: catalog.Init, Initial: size}
 	apply(catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{layout}}})
 	m.replaceCatalog(c)
-	m.role.duties.balancer.planner = placement.New(placement.Config{})
 	return m
 }
 
@@ -109,7 +107,6 @@ func TestAStatusTakenInManyEventsListsEachTenantOnce(t *testing.T) {
 func BenchmarkStatus(b *testing.B) {
 	for _, size := range []catalog.Initial{{Groups: 2000, Tenants: 40_000}, {Groups: catalog.MaxGroups, Tenants: catalog.MaxTenants}} {
 		m := sized(b, size)
-		m.role.duties.balancer.planner.Refresh(m.catalog)
 		b.Run(fmt.Sprint(size.Groups, " groups"), func(b *testing.B) {
 			var sum time.Duration
 			for b.Loop() {

@@ -15,7 +15,6 @@ const (
 	// behind them all, while the sealed tenants get no timestamps. A submission that waits outside the log has sealed
 	// nothing yet, and so delays no tenant.
 	maxProposed = 16
-	maxWaiting  = 8192
 	// backlogLimit is how long submissions may keep waiting before all of them are refused as busy. If operators outpace
 	// a slow disk, the queue would otherwise grow until every command's caller had given up before its turn.
 	backlogLimit = 2 * time.Second
@@ -58,7 +57,8 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if m.catalog.AwaitsMembers(op) && !m.role.duties.submissions.mayBeSuperseded(op) {
 		op.Reason = m.changeMembers(op)
 	}
-	return m.submit(request, op)
+	m.submit(request, op)
+	return nil
 }
 
 // Note asks the leader to add an event to the catalog's history. The event is lost if there is no leader.
@@ -140,17 +140,13 @@ func (m *Member) NotLeader() error {
 }
 
 // submit queues an operator's command, which enters the log once fewer than maxProposed are outstanding.
-func (m *Member) submit(request catalog.RequestID, ops ...catalog.Operation) error {
+func (m *Member) submit(request catalog.RequestID, ops ...catalog.Operation) {
 	s := &m.role.duties.submissions
-	if len(s.waiting) >= maxWaiting {
-		return &catalog.Error{Problem: fmt.Sprintf("%d commands are waiting already", maxWaiting), Next: "retry in a moment"}
-	}
 	if len(s.waiting) == 0 {
 		s.waitingSince = m.now
 	}
 	s.waiting = append(s.waiting, &catalog.Submit{Request: request, Operations: ops})
 	m.proposeWaiting()
-	return nil
 }
 
 func (m *Member) proposeWaiting() {

@@ -221,7 +221,7 @@ func TestBalancerDoesNotHandAGroupBackToAServerThatClientsCannotReach(t *testing
 	hidden := s.Primary(1)
 	s.Cut([]*Machine{hidden}, slices.Concat(s.Clients, s.Servers))
 	s.served()
-	leads := func() bool { return s.Catalog().Primaries()[hidden.Address] > 0 }
+	leads := func() bool { return s.Catalog().Leads(hidden.Address) > 0 }
 	s.expect(!s.Await(8*time.Second, leads), "it leads groups again")
 }
 

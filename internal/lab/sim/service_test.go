@@ -112,7 +112,7 @@ func TestFlappingServerLosesItsTurn(t *testing.T) {
 		s.Run(time.Second)
 		flapper.Resume()
 		s.Run(3 * time.Second)
-		s.expect(s.Catalog().Primaries()[flapper.Address] == 0, "it was given a group again")
+		s.expect(s.Catalog().Leads(flapper.Address) == 0, "it was given a group again")
 	}
 }
 
