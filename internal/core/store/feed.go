@@ -87,6 +87,7 @@ func (m *Member) bytesLacked(view ids.Position) (bytes int) {
 // message with any others, unless the change concerns that server. Otherwise a change to every server, such as a restart
 // of the store makes, would cost messages in proportion to the square of the fleet's size.
 func (m *Member) publish(d *catalog.Delta) {
+	m.tickAt = min(m.tickAt, m.now.Add(tickInterval)) // The member is no longer idle.
 	latest := m.feed.add(d)
 	m.feed.deliveredBy = max(m.feed.deliveredBy, m.now.Add(m.transit(latest.bytes)))
 	for i := range d.Servers {

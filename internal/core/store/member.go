@@ -209,6 +209,9 @@ func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
 	due := m.tickAt
 	m.now, m.ticked, m.tickAt = now, now, now.Add(tickInterval)
 	m.self.heartbeat.Wall, m.self.heard = wall, now
+	if m.idle() {
+		m.tickAt = now.Add(heartbeatInterval)
+	}
 	m.takeRenewals()
 	m.contacts.excuseStall(now, due) // After the renewals, some of which arrived before the stall.
 	m.tallyServerClocks()
@@ -221,6 +224,15 @@ func (m *Member) Tick(now clock.Instant, wall stamp.Timestamp) {
 	m.lead()
 	m.sample()
 	m.settle()
+}
+
+// idle reports whether the store works, and every server has chosen the longest lease, serves nothing and lacks no delta. A member
+// then ticks only as often as it must send heartbeats, since waking is nearly all that an idle process costs.
+func (m *Member) idle() bool {
+	return m.config.Lease == 0 && m.canCommit() && m.serving() && len(m.self.heartbeat.Suspects)+len(m.self.heartbeat.Released) == 0 &&
+		!slices.ContainsFunc(m.contacts.all, func(c *contact) bool {
+			return c.length < lease.AdaptiveCap || c.currentRate(m.now) > 0 || c.view.Before(m.catalog.Changed)
+		})
 }
 
 // Err is non-nil once this member must stop, because it was started in the wrong cluster or its build is too old. The
