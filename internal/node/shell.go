@@ -198,7 +198,7 @@ func yieldAfterSome(delivered int) {
 // The clock is read under the lock, and so after the event arrived and after any wait. The lease check depends on
 // this order: an earlier reading could predate a stall during which the lease expired.
 func (s *shell) step(answers []msg.Answer, event func(now clock.Instant)) []msg.Answer {
-	now := clock.Now()
+	now, began := clock.Now(), time.Now() // The second clock is much cheaper to read again, and good enough for a metric.
 	event(now)
 	s.after()
 	var datagrams []msg.Addressed
@@ -218,7 +218,7 @@ func (s *shell) step(answers []msg.Answer, event func(now clock.Instant)) []msg.
 		s.armed = deadline
 		s.timer.Reset(deadline.Sub(now))
 	}
-	s.counts.longestStep = max(s.counts.longestStep, clock.Now().Sub(now))
+	s.counts.longestStep = max(s.counts.longestStep, time.Since(began))
 	s.mu.Unlock()
 
 	s.postRenewals(now, datagrams)
