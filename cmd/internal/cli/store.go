@@ -46,7 +46,7 @@ run "tso member add". The other members keep their command lines.`,
 	flags.StringSliceVar(&peers, "peers", nil, "addresses of all members, this one included; read only until the cluster says otherwise")
 	flags.StringVar(&dir, "data", "", "data directory")
 	flags.DurationVar(&config.Lease, "lease", 0,
-		"fix the lease of servers that register from now on, at 30ms to 3s (default: each server chooses, up to 250ms)")
+		"fix the lease of servers that register from now on, at 30ms to 3s; for 10s after a failure it is 1s at most (default: each server chooses, up to 250ms)")
 	flags.BoolVar(&config.Strict, "strict", false, "after a blackout wait for every member, not just a majority")
 	flags.IntVar(&config.Placement.GroupSize, "group-size", placement.DefaultGroupSize,
 		"merge groups of under half this many tenants, up to this many; 0 merges none")

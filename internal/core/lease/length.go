@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -13,8 +14,8 @@ const (
 	// as much, and so on. Long delays are rarer than short ones, so they are remembered for longer.
 	memory = 32
 	// The clients' backlog follows an outage, and grows with it. It can stall a server that has met no delay before, so the
-	// server keeps to the cap for one part in backlogShare of the outage.
-	backlogShare = 50
+	// lease reaches to the backlog's end, which is taken to come after one part in backlogShare of the outage.
+	backlogShare = 32
 	// leasePerServer makes the leases of a large fleet longer, so that no member gets over 30,000 routine renewals a second.
 	leasePerServer = 100 * time.Microsecond
 )
@@ -33,11 +34,13 @@ type Estimator struct {
 
 // NoteGranted takes in a round that a majority has just granted, and its delay.
 func (e *Estimator) NoteGranted(now clock.Instant, delay time.Duration) {
-	if outage := now.Sub(e.granted); e.granted != 0 && outage > AdaptiveCap {
-		e.backlogEnds = max(e.backlogEnds, now.Add(outage/backlogShare))
-	}
-	e.granted = now
+	e.granted, e.backlogEnds = now, now.Add(e.backlog(now))
 	e.Observe(now, delay)
+}
+
+// backlog is how long the clients' backlog would last if a round were granted now.
+func (e *Estimator) backlog(now clock.Instant) time.Duration {
+	return max(e.backlogEnds.Sub(now), now.Sub(cmp.Or(e.granted, now))/backlogShare)
 }
 
 // Observe takes in a delay that has ended. One that is longer than the cap was an outage: no lease could have lasted
@@ -54,10 +57,7 @@ func (e *Estimator) Observe(now clock.Instant, delay time.Duration) {
 // Length returns the length to ask for, in a fleet of so many servers. It also counts the delay that has not ended
 // yet, so that the lease grows while no round is granted.
 func (e *Estimator) Length(now clock.Instant, delay time.Duration, servers int) time.Duration {
-	if now < e.backlogEnds {
-		return AdaptiveCap
-	}
-	length := max(Min, e.wanted, lengthFor(delay), time.Duration(servers)*leasePerServer)
+	length := max(Min, e.wanted, lengthFor(delay), e.backlog(now), time.Duration(servers)*leasePerServer)
 	return min(length.Round(time.Millisecond), AdaptiveCap)
 }
 

@@ -57,11 +57,12 @@ func TestLeaseGrowsDuringAnOutageAndShrinksSoonAfterIt(t *testing.T) {
 	h.NoteGranted(at(h.now), 20*time.Second)
 	h.quiet(300 * ms)
 	h.expect(t, "while the backlog arrives", AdaptiveCap)
-	h.quiet(105 * ms)
-	h.expect(t, "0.4 s after an outage of 20 s", Min)
-	h.now += 2 * time.Second
-	h.quiet(50 * ms)
-	h.expect(t, "50 ms after one of 2 s", Min)
+	h.quiet(300 * ms)
+	h.expect(t, "0.6 s after an outage of 20 s", Min)
+	h.now += 3195 * ms
+	h.expect(t, "at the end of an outage of 3.2 s", 100*ms)
+	h.quiet(75 * ms)
+	h.expect(t, "just after it", Min)
 }
 
 func TestLargeFleetDoesNotFloodTheStore(t *testing.T) {

@@ -96,7 +96,7 @@ func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
 	case s.current.holder == nil:
 		s.config.Log.Info("registered", "lease", self.Lease, "adaptive", self.Adaptive, "revision", self.Revision)
 		s.current.holder, renewNow = lease.NewHolder(len(s.view.Membership.Members)), true
-		s.current.asked = self.Lease
+		s.current.asked, s.current.registered = self.Lease, s.now
 		if !self.Adaptive {
 			s.current.fixed = self.Lease
 		}

@@ -236,7 +236,7 @@ func (s *Server) lengthToAsk() time.Duration {
 	case c.fixed == 0 && !s.lastAsked.Within(idleAfter, s.now):
 		return lease.AdaptiveCap
 	case c.fixed == 0:
-		return s.estimator.Length(s.now, c.holder.Delay(s.now), len(s.view.Servers))
+		return s.estimator.Length(s.now, min(c.holder.Delay(s.now), s.now.Sub(c.registered)), len(s.view.Servers))
 	case s.troubled.Within(lease.TroublePeriod, s.now):
 		return min(c.fixed, lease.TroubleCap)
 	default:
