@@ -55,7 +55,7 @@ func Interval(length time.Duration) time.Duration {
 func Overdue(length time.Duration) time.Duration { return Interval(length) + 2*RetryInterval(length) }
 
 // Timeout is how long a grant may take to arrive before it counts as late.
-func Timeout(length time.Duration) time.Duration { return min(length/2, 500*time.Millisecond) }
+func Timeout(length time.Duration) time.Duration { return min(length, TroubleCap) / 2 }
 
 // Majority is the least number of members that is over half.
 func Majority(members int) int { return members/2 + 1 }

@@ -25,9 +25,9 @@ func (s scenario) untilLeasesAreShortest() {
 
 // idle lets nobody ask until the servers hold long leases, which shrink as soon as the clients' next requests arrive.
 func (s scenario) idle() {
-	each(s.Clients, (*Machine).Pause)
+	each(s.Clients, (*Machine).Kill)
 	s.Run(11 * time.Second)
-	each(s.Clients, (*Machine).Resume)
+	each(s.Clients, (*Machine).Start)
 }
 
 // askOften has every client ask for a tenant each millisecond, and returns the longest wait.
