@@ -20,7 +20,7 @@ import (
 //	signal          threshold                                            action
 //	--------------  -------------------------------------------------    --------------------------------------
 //	OF A SERVER
-//	silent          no renewal for 9/10 of its lease, while some other   suspect
+//	silent          no renewal for about its lease, while some other     suspect
 //	                server has been ready throughout, or a new process
 //	                is ready at its address
 //	failing         far more of its renewals are bad than of any other   suspect
@@ -87,9 +87,11 @@ const (
 	sharedMemory = 5 * sharedPatience
 )
 
-// suspectAfterSilence is the silence after which a server is suspected. It is just short
-// of the lease, so that Revoking is in the log by the time the server's grants run out.
-func suspectAfterSilence(leaseLength time.Duration) time.Duration { return leaseLength * 9 / 10 }
+// suspectAfterSilence is the silence after which a server is suspected. It is about a lease, so that Revoking is in the log
+// by the time the server's grants run out. The try that a short lease skips does not count, or briefer stalls would depose its server.
+func suspectAfterSilence(length time.Duration) time.Duration {
+	return length*9/10 + lease.Interval(length) - lease.RetryInterval(length)
+}
 
 // serverHealth is the evidence that one incarnation's renewals have given this member.
 type serverHealth struct {
