@@ -90,7 +90,7 @@ func startClients(t *testing.T, of *cluster.Cluster, s shape) *clients {
 func (c *clients) askOverHTTP(stop context.Context, tenants []uint64) {
 	base := context.Background()
 	if credentials := c.cluster.Credentials(); credentials != nil {
-		base = context.WithValue(base, overTLS{}, credentials.Transport(trust.Process))
+		base = context.WithValue(base, overTLS{}, cluster.HTTPTransport(credentials, trust.Process))
 	}
 	for ; stop.Err() == nil; time.Sleep(httpPause) {
 		tenant, query, sent := tenants[rand.IntN(len(tenants))], fmt.Sprint("?count=", 1+rand.IntN(1000)), bench.Now()

@@ -200,7 +200,7 @@ func TestReleasedClientIsServedByDatagramsAndByStreams(t *testing.T) {
 }
 
 func (r *rig) datagramsAtServers() (sum int) {
-	client := &http.Client{Transport: r.Credentials().Transport(trust.Process), Timeout: patience}
+	client := &http.Client{Transport: cluster.HTTPTransport(r.Credentials(), trust.Process), Timeout: patience}
 	defer client.CloseIdleConnections()
 	for _, server := range r.Servers() {
 		response, err := client.Get("https://" + server.Address + "/metrics")

@@ -166,7 +166,7 @@ func TestRevokedClientIsRefusedByEveryProtocolAndAfterARestart(t *testing.T) {
 	r := start(t, shape{Config: secure})
 	thief := r.steal(assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "app"})))
 	var issued ticket.Issued
-	if !fetchJSON(thief.Transport(trust.Store), r.Store()[0], ticket.TicketsPath, &issued) {
+	if !fetchJSON(cluster.HTTPTransport(thief, trust.Store), r.Store()[0], ticket.TicketsPath, &issued) {
 		t.Fatal("the thief got no ticket")
 	}
 	ways := map[string]func() bool{
@@ -258,8 +258,8 @@ func TestRevokingAServerEndsForgedTicketsWhileHonestClientsCarryOn(t *testing.T)
 	r := start(t, shape{Config: secure})
 	server := r.primary(1)
 	thief := r.steal(certificatesOf(server))
-	stolen := r.secrets(thief.Transport(trust.Store))
-	ways := map[string]func() bool{"fetching secrets": func() bool { return len(r.secrets(thief.Transport(trust.Store))) > 0 }}
+	stolen := r.secrets(cluster.HTTPTransport(thief, trust.Store))
+	ways := map[string]func() bool{"fetching secrets": func() bool { return len(r.secrets(cluster.HTTPTransport(thief, trust.Store))) > 0 }}
 	for _, secret := range stolen {
 		ways[fmt.Sprint("a ticket forged from secret ", secret.ID)] = r.byTicket(forge(secret))
 	}
@@ -276,7 +276,7 @@ func TestRevokingAServerEndsForgedTicketsWhileHonestClientsCarryOn(t *testing.T)
 	}
 	eventually(t, "a retired ticket is told to renew", func() bool { return r.longestReply(forge(stolen[0])) == wire.EnvelopeBytes })
 	assert.Must(idle.Next(deadline(t, promise), 1))
-	fresh := r.secrets(load(certificatesOf(server), nil).Transport(trust.Store))
+	fresh := r.secrets(cluster.HTTPTransport(load(certificatesOf(server), nil), trust.Store))
 	eventually(t, "the servers accept the new secret", r.byTicket(forge(fresh[0])))
 }
 
@@ -347,7 +347,7 @@ func TestReplacingAndRevokingTheAuthorityEndsAllThatAThiefGot(t *testing.T) {
 	install(trust.AuthorityFile, true)
 	time.Sleep(filesReloaded)
 	asServer := load(r.Certify(trust.Identity{Role: trust.Server, Name: "127.0.0.1:1"}))
-	via := asServer.Transport(trust.Store)
+	via := cluster.HTTPTransport(asServer, trust.Store)
 	defer via.CloseIdleConnections()
 	planted := r.secrets(via)[0]
 	planted.ID, planted.Store = planted.ID+1, planted.Servers
@@ -385,7 +385,7 @@ func TestReplacingAndRevokingTheAuthorityEndsAllThatAThiefGot(t *testing.T) {
 			}
 		}
 	}
-	inUse := r.secrets(load(certificatesOf(r.Servers()[0]), nil).Transport(trust.Store))
+	inUse := r.secrets(cluster.HTTPTransport(load(certificatesOf(r.Servers()[0]), nil), trust.Store))
 	if len(inUse) == 0 {
 		t.Error("the members give a server no secret")
 	}
@@ -420,7 +420,7 @@ func TestMetricsSayWhenCertificatesExpire(t *testing.T) {
 	member, soon := c.Members()[0], time.Now().Add(time.Hour).Truncate(time.Second)
 	tryHTTP(t, load(c.Certify(trust.Identity{Role: trust.Client, Name: "app", Expires: soon})), member.Address, "POST "+ticket.TicketsPath)
 	assert.Must(c.Certify(trust.Identity{Role: trust.Store, Name: member.Address, Expires: soon.Add(time.Hour)}))
-	client := &http.Client{Transport: c.Credentials().Transport(trust.Store), Timeout: patience}
+	client := &http.Client{Transport: cluster.HTTPTransport(c.Credentials(), trust.Store), Timeout: patience}
 	for labels, expires := range map[string]time.Time{`holder="app",of="caller"`: soon, `holder="` + member.Address + `",of="process"`: soon.Add(time.Hour)} {
 		line := fmt.Sprintf("tso_certificate_expiry_timestamp_seconds{%s} %g\n", labels, float64(expires.Unix()))
 		eventually(t, "the metrics hold "+line, func() bool {
@@ -437,7 +437,7 @@ func TestRevokingAServersExpiredCertificateEndsForgedTickets(t *testing.T) {
 	r := start(t, shape{Config: secure, idle: true})
 	expires := time.Now().Add(5 * time.Second)
 	thief := load(r.Certify(trust.Identity{Role: trust.Server, Name: "127.0.0.1:1", Expires: expires}))
-	stolen := r.secrets(thief.Transport(trust.Store))[0]
+	stolen := r.secrets(cluster.HTTPTransport(thief, trust.Store))[0]
 	time.Sleep(time.Until(expires) + time.Second)
 	r.revoke(certificateIn(thief.Dir()), map[string]func() bool{"a forged ticket": r.byTicket(forge(stolen))})
 }

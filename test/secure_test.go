@@ -52,7 +52,7 @@ func tryHTTP(t *testing.T, as *trust.Credentials, address, call string, headers 
 		}
 	}
 	request.Close = true
-	response, err := as.Transport(trust.Process).RoundTrip(request)
+	response, err := cluster.HTTPTransport(as, trust.Process).RoundTrip(request)
 	if err != nil {
 		return 0
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"math"
 	"slices"
 	"time"
@@ -51,7 +52,7 @@ func (s *shell) followStore(now clock.Instant, members func() []ids.Address) {
 		if s.following[member] == nil {
 			ctx, stop := context.WithCancel(s.endpoint.Life())
 			s.following[member] = stop
-			go s.keyring.Follow(ctx, s.network.Credentials, member, s.log)
+			go s.keyring.Follow(ctx, s.network.Credentials, func() (*tls.Conn, error) { return s.dialMember(ctx, member) }, s.log)
 		}
 	}
 	for member, stop := range s.following {
@@ -60,6 +61,12 @@ func (s *shell) followStore(now clock.Instant, members func() []ids.Address) {
 			delete(s.following, member)
 		}
 	}
+}
+
+// dialMember connects to a member's HTTP service. Until this process knows which keys are revoked it trusts only DNS,
+// because a thief can be heard from any IP.
+func (s *shell) dialMember(ctx context.Context, member ids.Address) (*tls.Conn, error) {
+	return s.endpoint.DialMember(ctx, string(member), s.keyring.Informed())
 }
 
 // createSecrets makes a store member create secrets, unless it is an outsider. Nobody follows an outsider, so no

@@ -23,7 +23,10 @@ func (s *shell) fallBack(now clock.Instant, to ids.Address, encode func() []byte
 	s.paths.mu.Lock()
 	copied, notice := s.paths.state.NoteSent(now, to)
 	s.paths.mu.Unlock()
-	s.send(to, notice)
+	if notice != nil {
+		s.endpoint.Doubt(string(to))
+		s.send(to, notice)
+	}
 	if copied {
 		s.endpoint.Send(string(to), encode())
 	}

@@ -106,7 +106,6 @@ func (s *shell) requireTickets(role trust.Role) *ticket.Keyring {
 		return nil
 	}
 	s.keyring = ticket.NewKeyring(role, s.network.TicketLife, &credentials.Revoked)
-	s.keyring.LocalAddr = s.endpoint.DialsFrom()
 	s.verifier = ticket.NewVerifier(s.keyring)
 	return s.keyring
 }

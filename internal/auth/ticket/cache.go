@@ -1,31 +1,25 @@
 package ticket
 
 import (
+	"cmp"
 	"context"
 	"crypto/cipher"
+	"crypto/tls"
 	"errors"
 	"math/rand/v2"
-	"net/http/httptrace"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/redial"
 )
 
-const (
-	// The store's members take turns at being asked for a ticket. A turn ends when the fetch fails, or after
-	// connectTurn if TCP has not connected, which is short because connections cost little.
-	connectTurn = 200 * time.Millisecond
-	// Once TCP has connected, the turn lasts one to two times handshakeTurn. A slow member may be paused, but it may
-	// also be busy with a crowd of new clients, and asking the others at once would treble that load.
-	handshakeTurn = time.Second
-	// minDoubtGap is the least age at which Doubt replaces a ticket. The required age doubles while tickets are
-	// replaced in quick succession, since the ticket is then probably not the problem.
-	minDoubtGap = time.Second
-)
+// minDoubtGap is the least age at which Doubt replaces a ticket. The required age doubles while tickets are replaced in
+// quick succession, since the ticket is then probably not the problem.
+const minDoubtGap = time.Second
 
 var errBadTicket = errors.New("the store's answer is not a ticket")
 
@@ -50,8 +44,7 @@ func newClientTicket(issued Issued, asked time.Time) (*clientTicket, error) {
 		ticket: issued.Ticket, serial: claimsOf(issued.Ticket).serial, servers: newCipher(issued.ServersKey), store: newCipher(issued.StoreKey),
 		got: time.Now(), ends: asked.Add(life),
 	}
-	// Randomised, so that clients that started together do not renew together.
-	t.renewAt.Store(new(asked.Add(life/4 + rand.N(max(life/4, 1)))))
+	t.renewAt.Store(new(asked.Add(dial.Jitter(life / 2))))
 	return t, nil
 }
 
@@ -71,38 +64,23 @@ func (t *clientTicket) noteRetired() {
 // Cache holds a client's ticket, and fetches the next before the current one expires. It is safe for concurrent use.
 type Cache struct {
 	credentials *trust.Credentials
-	dials       []*redial.Loop // One for each place in members, however many it may come to have.
+	members     atomic.Pointer[[]ids.Address]
 	current     atomic.Pointer[clientTicket]
+	wanted      dial.Signal // Asks Keep for a ticket.
 
-	mu       sync.Mutex
-	members  []ids.Address
-	turn     int // The index of the member to ask. A fetch that outlasts its turn goes on beside the next one.
-	turnEnds time.Time
+	mu       sync.Mutex    // Held to raise or clear wanted, so that a new ticket cancels every request from before it.
 	doubtGap time.Duration // See minDoubtGap.
 }
 
 // NewCache returns an empty Cache. The caller must run Keep. No ticket is fetched until the Cache is first used.
 func NewCache(credentials *trust.Credentials, members []ids.Address) *Cache {
-	places := max(len(members), ids.GroupSize) // A client learns as many members as a route has room for.
-	c := &Cache{credentials: credentials, members: members, turn: rand.IntN(len(members)), doubtGap: minDoubtGap}
-	for range places {
-		c.dials = append(c.dials, redial.New())
-	}
+	c := &Cache{credentials: credentials, wanted: dial.NewSignal(), doubtGap: minDoubtGap}
+	c.SetMembers(members)
 	return c
 }
 
 // SetMembers replaces the members that tickets are fetched from.
-func (c *Cache) SetMembers(members []ids.Address) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.members, c.turnEnds = members[:min(len(members), len(c.dials))], time.Time{}
-}
-
-func (c *Cache) address(member int) ids.Address {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.members[member%len(c.members)]
-}
+func (c *Cache) SetMembers(members []ids.Address) { c.members.Store(&members) }
 
 // HasTicket reports whether there is a ticket that has not expired.
 func (c *Cache) HasTicket() bool {
@@ -119,8 +97,8 @@ func (c *Cache) Overhead() int {
 	return prefixBytes + len(t.ticket) + nonceBytes + tagBytes
 }
 
-// FetchIfDue asks Keep for a ticket if there is none, or if the current one is due for renewal. It asks only one
-// member, so a caller that waits for a ticket must call it repeatedly.
+// FetchIfDue asks Keep for a ticket if there is none, or if the current one is due for renewal. It asks for one
+// attempt, so a caller that waits for a ticket must call it repeatedly.
 func (c *Cache) FetchIfDue() {
 	if t := c.current.Load(); t != nil && !t.renewalDue() {
 		return
@@ -128,16 +106,8 @@ func (c *Cache) FetchIfDue() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if t := c.current.Load(); t == nil || t.renewalDue() { // A ticket may have come meanwhile.
-		c.requestFetch()
+		c.wanted.Raise()
 	}
-}
-
-// requestFetch asks the member whose turn it is. The caller holds c.mu.
-func (c *Cache) requestFetch() {
-	if now := time.Now(); now.After(c.turnEnds) {
-		c.turn, c.turnEnds = (c.turn+1)%len(c.members), now.Add(connectTurn)
-	}
-	c.dials[c.turn].Request()
 }
 
 // Seal encrypts a request into an envelope in buffer, like cipher.AEAD's Seal. It returns nil while there is no
@@ -186,74 +156,58 @@ func (c *Cache) Doubt() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if t := c.current.Load(); t != nil && time.Since(t.got) >= c.doubtGap {
-		c.requestFetch()
+		c.wanted.Raise()
 	}
 }
 
-// Keep fetches a ticket whenever one is asked for, until ctx ends. After each fetch it calls filled or failed.
+// Keep fetches a ticket whenever one is asked for, until ctx ends. It calls filled after each successful fetch, and
+// failed for each member that a fetch has tried in vain.
 func (c *Cache) Keep(ctx context.Context, filled func(), failed func(member ids.Address, why error)) {
-	var loops sync.WaitGroup
-	for member, dials := range c.dials {
-		loops.Go(func() {
-			dials.Run(ctx, func() bool {
-				address := c.address(member)
-				t, err := c.fetchFrom(ctx, member, address)
-				if err == nil {
-					c.put(t)
-					filled()
-				} else if ctx.Err() == nil {
-					c.endTurn(member)
-					failed(address, err)
-				}
-				return err == nil
-			})
+	turn := rand.Int() // Each fetch begins at the next member, in case the last one completes handshakes but gives no tickets.
+	dial.Loop(ctx, c.wanted, func() bool {
+		members := *c.members.Load()
+		turn = (turn + 1) % len(members)
+		t := c.fetch(ctx, slices.Concat(members[turn:], members[:turn]), func(member string, why error) {
+			if ctx.Err() == nil {
+				failed(ids.Address(member), why)
+			}
 		})
-	}
-	loops.Wait()
-}
-
-func (c *Cache) fetchFrom(ctx context.Context, member int, address ids.Address) (*clientTicket, error) {
-	via := c.credentials.Transport(trust.Store)
-	via.DisableKeepAlives = true
-	defer via.CloseIdleConnections()
-	trace := &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) {
-		if err == nil {
-			c.extendTurn(member)
+		if t == nil {
+			return false
 		}
-	}}
-	asked := time.Now()
+		c.put(t)
+		filled()
+		return true
+	})
+}
+
+// fetch returns a ticket from the first of some members that completes a handshake, or nil.
+func (c *Cache) fetch(ctx context.Context, members []ids.Address, failed func(member string, why error)) *clientTicket {
+	var addresses []string
+	for _, member := range members {
+		addresses = append(addresses, string(member))
+	}
+	dialer := dial.Dialer{Failed: failed, TLS: func(member string) *tls.Config { return c.credentials.Dialing(member, trust.Store) }}
+	conn, member, err := dialer.Dial(ctx, addresses...)
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
 	var issued Issued
-	if _, _, err := fetch(httptrace.WithClientTrace(ctx, trace), via, address, TicketsPath, &issued); err != nil {
-		return nil, err
+	asked := time.Now()
+	_, postErr := post(ctx, conn, member, TicketsPath, &issued)
+	t, err := newClientTicket(issued, asked)
+	if err != nil {
+		failed(member, cmp.Or(postErr, err))
 	}
-	return newClientTicket(issued, asked)
-}
-
-// extendTurn gives a member that has accepted a connection the time for its handshake.
-func (c *Cache) extendTurn(member int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.turn, c.turnEnds = member, time.Now().Add(handshakeTurn+rand.N(handshakeTurn))
-}
-
-// endTurn ends the turn of a member whose fetch has failed.
-func (c *Cache) endTurn(member int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.dials[member].Withdraw()
-	if c.turn == member {
-		c.turnEnds = time.Time{}
-	}
+	return t
 }
 
 // put makes a new ticket the current one.
 func (c *Cache) put(t *clientTicket) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.turnEnds = time.Time{}
-	for _, dials := range c.dials {
-		dials.Withdraw()
-	}
+	c.wanted.Clear()
 	if old := c.current.Load(); old != nil {
 		// If tickets are being replaced in quick succession, they are probably not the problem: back off.
 		if age := t.got.Sub(old.got); age < 2*c.doubtGap {

@@ -1,18 +1,21 @@
 package ticket
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
-	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/dial"
 )
 
 // The HTTP paths at which a store member gives tickets to clients, and secrets to processes.
@@ -24,86 +27,79 @@ const (
 )
 
 const (
-	fetchTimeout = 5 * time.Second
-	// PollTime leaves a fetch time for a handshake within fetchTimeout.
-	PollTime      = fetchTimeout / 2
+	// PollTime leaves a member as long again to answer.
+	PollTime      = dial.HandshakeTimeout / 2
 	maxFetchBytes = 1 << 20 // Room for ids.MaxRevokedKeys, several times over.
 
-	// refetchPause separates failing fetches of secrets. A restart of the store can take this much longer.
-	refetchPause = 250 * time.Millisecond
 	// firstSecretDelay gives a restarted member time to learn the secrets in use before it would create a new one.
 	firstSecretDelay = 100 * time.Millisecond
 )
 
-// fetch decodes a member's answer, if it has a body. It returns the HTTP status, or zero if there was no response.
-func fetch(ctx context.Context, via http.RoundTripper, member ids.Address, path string, answer any) (status int, _ *tls.ConnectionState, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+// post makes one HTTP request on a connection to a member, and decodes the answer if there is one. It returns the HTTP
+// status, or zero if there was no response.
+func post(ctx context.Context, conn net.Conn, member, path string, answer any) (status int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, dial.HandshakeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+string(member)+path, nil)
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	// A write fails if the member has refused the certificate. The read then fails too, and says why.
+	_, _ = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Length: 0\r\n\r\n", path, member)
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxFetchBytes)), nil)
 	if err != nil {
-		return 0, nil, err
+		return 0, cmp.Or(ctx.Err(), err)
 	}
-	response, err := via.RoundTrip(request)
-	if err != nil {
-		return 0, nil, fmt.Errorf("%s: %w", member, err)
+	body, err := io.ReadAll(response.Body)
+	switch {
+	case response.StatusCode == http.StatusNoContent:
+		return response.StatusCode, nil
+	case err != nil || response.StatusCode != http.StatusOK:
+		return response.StatusCode, fmt.Errorf("%s: %s: %s", member, response.Status, bytes.TrimSpace(body))
 	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxFetchBytes))
-	if err != nil || response.StatusCode != http.StatusOK {
-		return response.StatusCode, nil, fmt.Errorf("%s: %s: %s", member, response.Status, bytes.TrimSpace(body))
-	}
-	return response.StatusCode, response.TLS, json.Unmarshal(body, answer)
+	return response.StatusCode, json.Unmarshal(body, answer)
 }
 
 // CreateSecrets makes a store member create each new secret ahead of its use, until ctx ends.
 func (r *Keyring) CreateSecrets(ctx context.Context) {
-	for pause := firstSecretDelay; sleep(ctx, pause); pause = r.life / 8 {
+	for pause := firstSecretDelay; dial.Sleep(ctx, pause); pause = r.life / 8 {
 		r.mu.Lock()
 		r.getOrCreateSecret(time.Now(), secretLives-1)
 		r.mu.Unlock()
 	}
 }
 
-// Follow learns one store member's secrets and revoked keys as soon as they change, until ctx ends.
-func (r *Keyring) Follow(ctx context.Context, credentials *trust.Credentials, member ids.Address, log *slog.Logger) {
-	via := credentials.Transport(trust.Store)
-	via.LocalAddr = r.LocalAddr
-	defer via.CloseIdleConnections()
-	var version uint64
-	for failing := false; ctx.Err() == nil; {
-		var shared Shared
-		var from trust.Identity
-		status, state, err := fetch(ctx, via, member, fmt.Sprint(SecretsPath, "?version=", version), &shared)
+// Follow learns one store member's secrets and revoked keys as soon as they change, until ctx ends. connect returns a
+// TLS connection to the member.
+func (r *Keyring) Follow(ctx context.Context, credentials *trust.Credentials, connect func() (*tls.Conn, error), log *slog.Logger) {
+	backoff := dial.Backoff{Max: dial.HedgeDelay} // A restart of the store can take this much longer.
+	for ctx.Err() == nil {
+		began, status := time.Now(), 0
+		conn, err := connect()
 		if err == nil {
-			from, err = credentials.Dialed(*state)
-		}
-		if err == nil {
-			r.learn(time.Now(), from, shared)
-			version = shared.Version
-		}
-		if err == nil || status == http.StatusNoContent {
-			r.shunned.Store(false)
-			failing = false
-			continue
+			status, err = r.poll(ctx, credentials, conn)
+			conn.Close()
 		}
 		// Other errors are not logged: if the member is down, the link to the member logs that.
 		if status == http.StatusForbidden && !r.shunned.Swap(true) {
 			log.Error("the store refuses this process's certificate; make a new one with `tso cert`, and replace the files", "reason", err)
 		}
-		via.CloseIdleConnections() // The next attempt must check the member's certificate afresh.
-		if failing {               // The first failure may be only the closing of a connection whose certificate was replaced.
-			sleep(ctx, refetchPause)
-		}
-		failing = true
+		dial.Sleep(ctx, backoff.Next(false)-time.Since(began))
 	}
 }
 
-// sleep reports whether it slept for all of d before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
+// poll repeats the long poll on one connection until it fails, and returns the results of that last post.
+func (r *Keyring) poll(ctx context.Context, credentials *trust.Credentials, conn *tls.Conn) (status int, err error) {
+	for version := uint64(0); ; r.shunned.Store(false) {
+		var shared Shared
+		status, err := post(ctx, conn, conn.RemoteAddr().String(), fmt.Sprint(SecretsPath, "?version=", version), &shared)
+		if err != nil {
+			return status, err
+		}
+		from, err := credentials.Dialed(conn.ConnectionState())
+		if err != nil {
+			return status, err
+		}
+		if status == http.StatusOK {
+			r.learn(time.Now(), from, shared)
+			version = shared.Version
+		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -73,8 +72,6 @@ type Shared struct {
 //     from them, passes none of them on, and refuses their tickets after RetirementGrace.
 //   - A process learns secrets only from a member that knows of every such key that the process knows of.
 type Keyring struct {
-	LocalAddr net.Addr // The address that Follow dials from, as in net.Dialer.
-
 	role     trust.Role
 	life     time.Duration      // The life of the tickets that this process issues. Zero in a server.
 	revoked  *trust.Revocations // Added to only under mu, so that the secrets always match it.

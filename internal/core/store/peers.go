@@ -147,13 +147,13 @@ func (m *Member) hearsOutsider(address ids.Address) bool {
 
 // tellSilentServers tells the members' addresses to the servers in the catalog that are silent. Such a server may have
 // been cut off, or stopped, while every member that it knows of was replaced. Or it is this member that is out of date,
-// and the server, which renews with later members, answers with its testimony.
+// and the server, which renews with later members, answers with its testimony. Or this member has a new IP, which
+// the server learns from the connection.
 func (m *Member) tellSilentServers() {
 	heard := map[ids.Address]bool{}
 	for _, c := range m.contacts.all {
-		// A contact counts as heard when it is made, and a restart will not wait a second for that to wear off.
-		untried := c.round == 0 && m.start.stuckSince != 0
-		heard[c.address] = heard[c.address] || !untried && c.heard.Within(time.Second, m.now)
+		// A contact counts as heard when it is made, and a member that has just started must not wait for that to wear off.
+		heard[c.address] = heard[c.address] || c.round != 0 && c.heard.Within(time.Second, m.now)
 	}
 	for _, s := range m.catalog.ServersWhere(func(s *catalog.Server) bool { return !heard[s.Address] }) {
 		m.tellMembership(s.Address)

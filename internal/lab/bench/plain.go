@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -121,7 +122,7 @@ type httpConnection struct {
 }
 
 func connectHTTP(server string, credentials *trust.Credentials) (connection, error) {
-	transport := credentials.Transport(trust.Server)
+	transport := cluster.HTTPTransport(credentials, trust.Server)
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = maxConnections, maxConnections
 	return &httpConnection{http.Client{Transport: transport}, credentials.Scheme() + "://" + server}, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/lab/bench"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
@@ -22,7 +23,7 @@ const (
 
 // newHTTPClient follows no redirect by itself, and keeps no connection that a cut could have broken.
 func newHTTPClient(credentials *trust.Credentials) *http.Client {
-	transport := credentials.Transport(trust.Process)
+	transport := cluster.HTTPTransport(credentials, trust.Process)
 	transport.DisableKeepAlives = true
 	return &http.Client{
 		Timeout:       httpTimeout,

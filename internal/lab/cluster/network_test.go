@@ -64,8 +64,8 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// dial connects from an IP, or as a client if that is nil.
-func dial(t *testing.T, network string, from net.IP, to echoer) net.Conn {
+// dialFrom connects from an IP, or as a client if that is nil.
+func dialFrom(t *testing.T, network string, from net.IP, to echoer) net.Conn {
 	dialer := net.Dialer{LocalAddr: map[string]net.Addr{"tcp": &net.TCPAddr{IP: from}, "udp": &net.UDPAddr{IP: from}}[network]}
 	conn := must(dialer.Dial(network, to.address))
 	t.Cleanup(func() { conn.Close() })
@@ -95,15 +95,15 @@ func expectSilence(t *testing.T, conn net.Conn, send string) {
 
 func TestCutIsSilentSparesOthersAndHeals(t *testing.T) {
 	n, a, b := startEchoers(t)
-	tcp, udp := dial(t, "tcp", a.ip, b), dial(t, "udp", a.ip, b)
+	tcp, udp := dialFrom(t, "tcp", a.ip, b), dialFrom(t, "udp", a.ip, b)
 	expectEcho(t, tcp, "before", "before")
 	expectEcho(t, udp, "before", "before")
 
 	heal := n.Cut([]string{a.address}, []string{b.address})
 	expectSilence(t, tcp, "during")
 	expectSilence(t, udp, "during")
-	expectEcho(t, dial(t, "tcp", nil, b), "client", "client")
-	expectEcho(t, dial(t, "udp", nil, b), "client", "client")
+	expectEcho(t, dialFrom(t, "tcp", nil, b), "client", "client")
+	expectEcho(t, dialFrom(t, "udp", nil, b), "client", "client")
 
 	heal()
 	expectEcho(t, tcp, "", "during")
@@ -113,7 +113,7 @@ func TestCutIsSilentSparesOthersAndHeals(t *testing.T) {
 func TestOneWayCutDeliversTheRequestAndLosesTheReply(t *testing.T) {
 	n, a, _ := startEchoers(t)
 	n.CutOneWay([]string{a.address}, []string{Clients})
-	expectSilence(t, dial(t, "udp", nil, a), "request")
+	expectSilence(t, dialFrom(t, "udp", nil, a), "request")
 	if got := <-a.heard; got != "request" {
 		t.Fatalf("the process heard %q", got)
 	}
@@ -121,7 +121,7 @@ func TestOneWayCutDeliversTheRequestAndLosesTheReply(t *testing.T) {
 
 func TestOverlappingFaultsHealOneByOne(t *testing.T) {
 	n, a, _ := startEchoers(t)
-	udp := dial(t, "udp", nil, a)
+	udp := dialFrom(t, "udp", nil, a)
 	first, second := n.Isolate(a.address), n.Isolate(Clients)
 	first()
 	expectSilence(t, udp, "first")
@@ -134,7 +134,7 @@ func TestDelayHoldsBothProtocols(t *testing.T) {
 	n.Impair([]string{Clients}, []string{a.address}, Condition{Delay: silence})
 	for _, network := range []string{"tcp", "udp"} {
 		start := time.Now()
-		expectEcho(t, dial(t, network, nil, a), "slow", "slow")
+		expectEcho(t, dialFrom(t, network, nil, a), "slow", "slow")
 		if took := time.Since(start); took < silence {
 			t.Errorf("an echo over %s took %v; want at least %v", network, took, silence)
 		}

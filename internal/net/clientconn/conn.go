@@ -96,9 +96,13 @@ func New(config Config, handler Handler) (*Conn, error) {
 	c := &Conn{
 		handler: handler, end: end,
 		streams: stream.NewPool(config.Credentials, handler),
-		names:   resolve.New(life, net.IPv6unspecified, func(string, error) {}), // To the core, a failed lookup is silence.
 		delayed: map[ids.Address]client.Send{},
 	}
+	c.names = resolve.New(life, net.IPv6unspecified, func(peer string, err error) {
+		if err == nil { // To the core, a failed lookup is silence.
+			c.sendDelayed(ids.Address(peer))
+		}
+	})
 	c.store.Store(&config.Store)
 	if config.StreamsOnly {
 		return c, nil
@@ -143,15 +147,15 @@ func (c *Conn) Send(send client.Send) {
 func (c *Conn) lacksTicket() bool { return c.tickets != nil && !c.tickets.HasTicket() }
 
 func (c *Conn) sendDatagram(send client.Send, role trust.Role) {
-	addressOf := c.names.AnsweringAddress
 	if send.Ignored {
-		addressOf = c.names.Address
+		c.names.Doubt(string(send.To))
 	}
-	peer, resolved := addressOf(string(send.To))
+	peer, resolved := c.names.Address(string(send.To))
 	if !resolved {
 		c.delay(send)
-		to := send.To // The closure must not capture send, which would then be allocated at every call.
-		c.names.Then(string(to), func() { c.sendDelayed(to) })
+		if _, resolved := c.names.Address(string(send.To)); resolved { // The answer came just now, too early to release this datagram.
+			c.sendDelayed(send.To)
+		}
 		return
 	}
 	b := spareBuffers.Get().(*buffers)
@@ -174,6 +178,16 @@ func (c *Conn) sendDatagram(send client.Send, role trust.Role) {
 	c.delay(send)
 	if c.tickets.HasTicket() { // It came just now, too early to release this datagram.
 		c.sendDelayed(send.To)
+	}
+}
+
+// CheckSender looks a name up again if a reply shows that another process has taken over its IP, as happens when pods
+// are replaced. A process never redirects a request to itself, unless the request asked where the store is.
+func (c *Conn) CheckSender(asked ids.Address, reply *wire.Reply) {
+	members := reply.Route.Members
+	toItself := reply.Verdict == wire.Redirected && reply.Route.Group != 0 && len(members) > 0 && members[0] == asked
+	if toItself || reply.Verdict == wire.WrongCluster {
+		c.names.Doubt(string(asked))
 	}
 }
 

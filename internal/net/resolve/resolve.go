@@ -1,50 +1,49 @@
-// Package resolve resolves host names in the background, for callers that must not block on DNS. Start with
-// Resolver.Address.
+// Package resolve turns peers' host names into addresses in the background, for callers that must not block on DNS.
+//
+// A name is looked up when it is first used, and again only while its caller doubts the answer. So a healthy fleet
+// sends no queries, and an outage of DNS breaks nothing that works. Start with Resolver.Address.
 package resolve
 
 import (
 	"context"
-	"maps"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
 )
 
-const (
-	nameLifetime = time.Second // A name in use is looked up this often: a restarted peer may have moved.
-	// answeringLifetime applies to a peer that still answers. It is half of the 10 s in which a tenant must be served,
-	// because another process may be answering at the peer's old address.
-	answeringLifetime = 5 * time.Second
-	lookupTimeout     = 10 * time.Second
-	maxNames          = 8192
-	idleLifetime      = time.Minute // How long a name must be unused before it may be evicted.
-	maxWaiting        = 64          // The most callbacks that may wait for one lookup.
-)
+// lookupInterval is the least time from the end of one lookup of a name to the next.
+const lookupInterval = time.Second
 
-// Resolver turns peers' host names into addresses without ever making its caller wait. The last answer stays in use
-// until there is a new one, so an outage of DNS breaks no link.
+// Resolver remembers where peers are. It is safe for concurrent use, and never makes its caller wait.
 type Resolver struct {
 	life    context.Context
 	network string // The IP versions that our own address can reach.
-	failed  func(peer string, err error)
+	report  func(peer string, err error)
 
 	mu    sync.Mutex
-	names map[string]*answer
+	names map[string]*name
 }
 
-type answer struct {
-	address netip.AddrPort // Invalid until a lookup succeeds.
-	at      time.Time
-	pending bool
-	waiting []func() // Callbacks registered by Then.
+// name is what is known of one peer. Each address is invalid until it is first learned.
+type name struct {
+	listed netip.AddrPort // By DNS, whose caches can be a minute out of date.
+	heard  netip.AddrPort // Where the peer last connected from, with the port in its name. Wrong if there is NAT between.
+	inUse  netip.AddrPort // Where datagrams go: the listed address, unless the peer has been reached at the heard one.
+	newest netip.AddrPort // Whichever address was last learned, or reached.
+
+	lookedUp time.Time
+	pending  bool
+	literal  bool // The name is an IP and a port, so there is nothing to learn.
 }
 
-// New returns a resolver for a socket bound to local. Until life ends, the resolver calls failed for each lookup
-// that fails.
-func New(life context.Context, local net.IP, failed func(peer string, err error)) *Resolver {
-	r := &Resolver{life: life, network: "ip6", failed: failed, names: map[string]*answer{}}
+// New returns a resolver for a socket bound to local. Until life ends, it calls report for each lookup that fails, and
+// with no error whenever it learns of a new address for a peer.
+func New(life context.Context, local net.IP, report func(peer string, err error)) *Resolver {
+	r := &Resolver{life: life, network: "ip6", report: report, names: map[string]*name{}}
 	if local.To4() != nil {
 		r.network = "ip4"
 	} else if local.IsUnspecified() {
@@ -53,88 +52,124 @@ func New(life context.Context, local net.IP, failed func(peer string, err error)
 	return r
 }
 
-// Address returns the last known address of peer, and starts a lookup in the background if the answer is missing or
-// old.
+// getOrCreate returns what is known of a peer. The caller holds r.mu.
+func (r *Resolver) getOrCreate(peer string) *name {
+	n := r.names[peer]
+	if n == nil {
+		if len(r.names) >= 2*ids.MaxServers { // Most of these must be out of use.
+			clear(r.names)
+		}
+		literal, _ := netip.ParseAddrPort(peer)
+		n = &name{listed: literal, inUse: literal, newest: literal, literal: literal.IsValid()}
+		r.names[peer] = n
+	}
+	return n
+}
+
+// Address returns the address for a peer's datagrams. It starts a lookup if there is none yet.
 func (r *Resolver) Address(peer string) (address netip.AddrPort, known bool) {
-	return r.address(peer, nameLifetime)
-}
-
-// AnsweringAddress is Address for a peer that has not fallen silent, and looks the name up less often. A client asks
-// each server of a large fleet about once a second, and would otherwise make a lookup for nearly every request.
-func (r *Resolver) AnsweringAddress(peer string) (address netip.AddrPort, known bool) {
-	return r.address(peer, answeringLifetime)
-}
-
-func (r *Resolver) address(peer string, lifetime time.Duration) (address netip.AddrPort, known bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	last := r.names[peer]
-	if last == nil {
-		// Names are looked for first, because failing to parse one allocates an error.
-		if literal, err := netip.ParseAddrPort(peer); err == nil {
-			return literal, true
-		}
-		if len(r.names) >= maxNames {
-			maps.DeleteFunc(r.names, func(_ string, a *answer) bool { return !a.pending && time.Since(a.at) > idleLifetime })
-		}
-		if len(r.names) >= maxNames {
-			return netip.AddrPort{}, false
-		}
-		last = &answer{}
-		r.names[peer] = last
+	n := r.getOrCreate(peer)
+	if !n.inUse.IsValid() {
+		r.refresh(peer, n)
 	}
-	if !last.address.IsValid() {
-		lifetime = nameLifetime
-	}
-	if !last.pending && time.Since(last.at) > lifetime {
-		last.pending = true
-		go r.refresh(peer, last)
-	}
-	return last.address, last.address.IsValid()
+	return n.inUse, n.inUse.IsValid()
 }
 
-// Then calls do, on a new goroutine, once the peer's address is known. Use it after Address has returned false. do
-// is never called if the lookup in progress fails, or already has maxWaiting callbacks.
-func (r *Resolver) Then(peer string, do func()) {
+// Doubt starts a lookup. Call it when the peer is silent, or another process answers in its place.
+func (r *Resolver) Doubt(peer string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch last := r.names[peer]; {
-	case last == nil:
-	case last.address.IsValid():
-		go do()
-	case last.pending && len(last.waiting) < maxWaiting:
-		last.waiting = append(last.waiting, do)
-	}
+	r.refresh(peer, r.getOrCreate(peer))
 }
 
-func (r *Resolver) refresh(peer string, last *answer) {
-	address, err := r.lookup(peer)
+// Heard says that a peer has connected from an IP. If the IP is new, it becomes the first of the peer's Candidates.
+func (r *Resolver) Heard(peer string, ip netip.Addr) {
+	_, service, _ := net.SplitHostPort(peer)
+	address, err := netip.ParseAddrPort(net.JoinHostPort(ip.Unmap().String(), service))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	waiting := last.waiting
-	last.at, last.pending, last.waiting = time.Now(), false, nil
-	if err == nil {
-		for _, do := range waiting {
-			go do()
-		}
-		last.address = address
-	} else if r.life.Err() == nil {
-		r.failed(peer, err)
+	n := r.getOrCreate(peer)
+	if err != nil || n.literal {
+		return
 	}
+	if address != n.heard && address != n.inUse {
+		n.newest = address
+		go r.report(peer, nil)
+	}
+	n.heard = address
+}
+
+// Candidates returns the addresses at which to dial a peer, the likeliest first. Unless withHeard is set, they come
+// from DNS alone.
+func (r *Resolver) Candidates(peer string, withHeard bool) (addresses []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := r.getOrCreate(peer)
+	for _, a := range []netip.AddrPort{n.newest, n.heard, n.listed} {
+		if a.IsValid() && (withHeard || a == n.listed) && !slices.Contains(addresses, a.String()) {
+			addresses = append(addresses, a.String())
+		}
+	}
+	return addresses
+}
+
+// Reached says at which of its Candidates a peer has answered. Its datagrams then go there too.
+func (r *Resolver) Reached(peer, candidate string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := r.getOrCreate(peer)
+	n.inUse = netip.MustParseAddrPort(candidate)
+	n.newest = n.inUse
+}
+
+// refresh starts a lookup, unless one is pending or recent. The caller holds r.mu.
+func (r *Resolver) refresh(peer string, n *name) {
+	if n.literal || n.pending || time.Since(n.lookedUp) < lookupInterval {
+		return
+	}
+	n.pending = true
+	go func() {
+		address, err := r.lookup(peer)
+		r.mu.Lock()
+		n.lookedUp, n.pending = time.Now(), false
+		moved := err == nil && n.list(address)
+		r.mu.Unlock()
+		if (moved || err != nil) && r.life.Err() == nil {
+			r.report(peer, err)
+		}
+	}()
+}
+
+// list takes in an answer from DNS, and reports whether the peer may have moved. The answer may also be older than
+// the heard address, so datagrams leave that one only once the peer has been reached elsewhere.
+func (n *name) list(address netip.AddrPort) (moved bool) {
+	old := n.listed
+	n.listed = address
+	if address == old || address == n.inUse {
+		return false
+	}
+	if n.heard == old { // DNS knew of the heard address, and has moved on.
+		n.heard = netip.AddrPort{}
+	}
+	if !n.heard.IsValid() || n.inUse != n.heard {
+		n.inUse = address
+	}
+	n.newest = address
+	return true
 }
 
 func (r *Resolver) lookup(peer string) (netip.AddrPort, error) {
-	ctx, cancel := context.WithTimeout(r.life, lookupTimeout)
-	defer cancel()
 	host, service, err := net.SplitHostPort(peer)
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
-	port, err := net.DefaultResolver.LookupPort(ctx, "tcp", service)
+	port, err := net.DefaultResolver.LookupPort(r.life, "tcp", service)
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, r.network, host)
+	ips, err := net.DefaultResolver.LookupNetIP(r.life, r.network, host)
 	if err != nil {
 		return netip.AddrPort{}, err
 	}

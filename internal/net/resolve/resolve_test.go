@@ -3,29 +3,57 @@ package resolve
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 )
 
-func TestNameOfAPeerThatAnswersIsLookedUpLessOften(t *testing.T) {
-	r := New(t.Context(), net.IPv4zero, func(string, error) {})
-	const peer = "localhost:7000"
-	// lookedUp reports whether a call begins a lookup when the last one is two seconds old.
-	lookedUp := func(call func(string) (netip.AddrPort, bool)) bool {
-		at := time.Now().Add(-2 * time.Second)
-		last := &answer{address: netip.MustParseAddrPort("127.0.0.2:7000"), at: at}
-		r.mu.Lock()
-		r.names[peer] = last
-		r.mu.Unlock()
-		call(peer)
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		return last.pending || last.at != at
+const peer = "localhost:7000"
+
+// resolved returns a resolver whose answer for peer is an hour old, and the peers that it has reported.
+func resolved(t *testing.T, answer string) (*Resolver, chan string) {
+	reports := make(chan string, 8)
+	r := New(t.Context(), net.IPv4zero, func(peer string, _ error) { reports <- peer })
+	n := r.getOrCreate(peer)
+	n.list(netip.MustParseAddrPort(answer))
+	n.lookedUp = time.Now().Add(-time.Hour)
+	return r, reports
+}
+
+func expect(t *testing.T, r *Resolver, inUse string, candidates ...string) {
+	t.Helper()
+	got, _ := r.Address(peer)
+	if all := r.Candidates(peer, true); got.String() != inUse || !slices.Equal(all, candidates) {
+		t.Fatalf("datagrams go to %v, and dials to %v; want %v and %v", got, all, inUse, candidates)
 	}
-	if lookedUp(r.AnsweringAddress) {
-		t.Error("the name of a peer that answers was looked up")
+}
+
+func TestANameIsLookedUpAgainOnlyWhenItIsDoubted(t *testing.T) {
+	r, reports := resolved(t, "127.0.0.2:7000")
+	expect(t, r, "127.0.0.2:7000", "127.0.0.2:7000")
+	if n := r.names[peer]; n.pending || time.Since(n.lookedUp) < time.Hour {
+		t.Fatal("the name of a peer that answers was looked up")
 	}
-	if !lookedUp(r.Address) {
-		t.Error("the name of a silent peer was not looked up")
+	r.Doubt(peer)
+	<-reports
+	expect(t, r, "127.0.0.1:7000", "127.0.0.1:7000")
+}
+
+// Behind NAT, a peer is heard from an IP at which it cannot be reached.
+func TestDatagramsGoToAHeardAddressOnlyOnceThePeerIsReachedThere(t *testing.T) {
+	r, reports := resolved(t, "192.0.2.1:7000")
+	r.Heard(peer, netip.MustParseAddr("192.0.2.2"))
+	<-reports
+	expect(t, r, "192.0.2.1:7000", "192.0.2.2:7000", "192.0.2.1:7000")
+	if got := r.Candidates(peer, false); !slices.Equal(got, []string{"192.0.2.1:7000"}) {
+		t.Errorf("the candidates from DNS alone are %v", got)
 	}
+
+	r.Reached(peer, "192.0.2.1:7000")
+	r.Heard(peer, netip.MustParseAddr("192.0.2.2"))
+	expect(t, r, "192.0.2.1:7000", "192.0.2.1:7000", "192.0.2.2:7000")
+
+	r.Reached(peer, "192.0.2.2:7000")
+	r.names[peer].list(netip.MustParseAddrPort("192.0.2.3:7000")) // A cache has caught up with an earlier move.
+	expect(t, r, "192.0.2.2:7000", "192.0.2.3:7000", "192.0.2.2:7000")
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/redial"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -35,8 +35,8 @@ type link struct {
 	pool   *Pool
 	to     ids.Address
 	role   trust.Role
-	dials  *redial.Loop
-	queued chan struct{} // Holds a token when queue may have something in it.
+	wanted dial.Signal // A connection is wanted.
+	queued dial.Signal // There may be something in queue.
 
 	mu    sync.Mutex
 	queue []wire.Request
@@ -56,11 +56,8 @@ func (l *link) enqueue(requests []wire.Request) {
 		l.waiting, l.quietSince = true, time.Now()
 	}
 	l.queue = append(l.queue, requests...)
-	l.dials.Request()
-	select {
-	case l.queued <- struct{}{}:
-	default:
-	}
+	l.wanted.Raise()
+	l.queued.Raise()
 }
 
 // swapQueue returns the queued requests, and reuses the memory of spare for the next ones.
@@ -83,7 +80,7 @@ func (l *link) abandon() (lost bool) {
 	defer l.mu.Unlock()
 	lost = l.waiting
 	l.queue, l.waiting = nil, false
-	l.dials.Withdraw()
+	l.wanted.Clear()
 	return lost
 }
 

@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/redial"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -51,9 +51,9 @@ func (p *Pool) Send(to ids.Address, role trust.Role, requests ...wire.Request) {
 	}
 	l := p.links[to]
 	if l == nil {
-		l = &link{pool: p, to: to, role: role, dials: redial.New(), queued: make(chan struct{}, 1)}
+		l = &link{pool: p, to: to, role: role, wanted: dial.NewSignal(), queued: dial.NewSignal()}
 		p.links[to] = l
-		p.running.Go(func() { l.dials.Run(p.life, l.connect) })
+		p.running.Go(func() { dial.Loop(p.life, l.wanted, l.connect) })
 	}
 	l.enqueue(requests)
 }

@@ -7,18 +7,17 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/share"
 )
 
 const (
-	// The pause after a failed accept. The usual cause is that no file descriptor is free.
-	acceptPause = 20 * time.Millisecond
-
 	maxArrivingBytes = 4 * MaxPayloadBytes // The most memory in partly received frames, over all streams.
 	// smallFrameBytes is the size up to which a frame is exempt from maxArrivingBytes.
 	smallFrameBytes = 16 << 10
@@ -32,13 +31,15 @@ func (e *Endpoint) acceptStreams() {
 		}
 		if err != nil {
 			e.log.warn("cannot accept a connection", "reason", err)
-			sleep(e.life, acceptPause)
+			dial.Sleep(e.life, dial.MinPause) // The usual cause is that no file descriptor is free.
 			continue
 		}
-		go e.route(e.addStranger(conn, share.AtAddress(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())))
+		go e.route(e.addStranger(conn, share.AtAddress(remoteIP(conn))))
 		runtime.Gosched() // Without yielding, the kernel's whole backlog would become goroutines at once.
 	}
 }
+
+func remoteIP(conn net.Conn) netip.Addr { return conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr() }
 
 // route is the one place that tells the protocols on the port apart.
 func (e *Endpoint) route(c *inboundConn) {
@@ -112,7 +113,7 @@ func (e *Endpoint) readPeer(conn *inboundConn) error {
 	defer stream.release()
 	// A larger frame gets a buffer of its own, so that an idle peer costs little memory.
 	buffer := make([]byte, readStepBytes)
-	for {
+	for first := true; ; first = false {
 		// The deadline is longer than the sender's idle timeout, so that the sender closes first and loses no
 		// message.
 		if err := conn.SetReadDeadline(time.Now().Add(idleTimeout + timeToMove(MaxPayloadBytes))); err != nil {
@@ -125,6 +126,11 @@ func (e *Endpoint) readPeer(conn *inboundConn) error {
 		arrivals, err := e.appendArrival(nil, frame, conn.identity, false)
 		if err != nil {
 			return err
+		}
+		// A member that has moved is needed at once, before DNS knows of it. A server is of no use until its clients can
+		// find it, and a thief who has its key must not be able to divert its messages.
+		if first && conn.identity.Role.In(trust.Store) {
+			e.names.Heard(arrivals[0].From, remoteIP(conn))
 		}
 		e.deliver(arrivals)
 		stream.release()

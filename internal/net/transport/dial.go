@@ -2,25 +2,22 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
 	"net"
-	"net/netip"
+	"slices"
 	"syscall"
 	"time"
-)
 
-const (
-	minDialPause = 20 * time.Millisecond // The time from the start of one dial to the next. It doubles while dials fail.
-	maxDialPause = 160 * time.Millisecond
-
-	quickDialTimeout = 200 * time.Millisecond
-	longDialTimeout  = 3 * time.Second
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 )
 
 // dialerFrom returns a dialer that dials from the listening IP, if there is just one, so that a firewall sees one
 // address for each process.
 func dialerFrom(local *net.TCPAddr) net.Dialer {
 	dialer := net.Dialer{
-		KeepAlive: -1, // Idle links are closed, not probed.
+		Timeout: stallTimeout,
 		Control: func(_, _ string, socket syscall.RawConn) error {
 			return socket.Control(func(fd uintptr) { tuneLink(int(fd)) })
 		},
@@ -31,48 +28,49 @@ func dialerFrom(local *net.TCPAddr) net.Dialer {
 	return dialer
 }
 
-// dial is a hedged connect: it races one attempt with a long timeout against a series with short timeouts.
-//
-// The kernel waits a second or more to repeat a lost SYN, so the long attempt alone would be slow to notice that a
-// partition has healed. The short attempts alone would never succeed on a network with a long round trip.
-func (e *Endpoint) dial(address netip.AddrPort) (*net.TCPConn, error) {
-	ctx, cancel := context.WithTimeout(e.life, longDialTimeout)
-	defer cancel()
-	connect := func(ctx context.Context) (*net.TCPConn, error) {
-		conn, err := e.dialer.DialContext(ctx, "tcp", address.String())
-		tcp, _ := conn.(*net.TCPConn)
-		return tcp, err
-	}
-
-	quick := make(chan *net.TCPConn, 1)
-	go func() {
-		defer close(quick)
-		for ticks := time.Tick(quickDialTimeout); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-			}
-			attempt, stop := context.WithTimeout(ctx, quickDialTimeout)
-			conn, err := connect(attempt)
-			stop()
-			if err == nil {
-				quick <- conn
-				cancel()
-				return
-			}
+// dialPeer connects to a peer at whichever of its addresses answers first, as the right process if there are credentials.
+// While TCP gets no answer it begins a new attempt at every dial.HedgeDelay, and it has the peer's name looked up again.
+func (e *Endpoint) dialPeer(ctx context.Context, peer string, roles trust.Role, protocol string, addresses []string) (net.Conn, error) {
+	dialer := dial.Dialer{Dialer: e.dialer}
+	if e.credentials != nil {
+		dialer.TLS = func(string) *tls.Config {
+			config := e.credentials.Dialing(peer, roles)
+			config.NextProtos = []string{protocol, trust.ProcessHint}
+			return config
 		}
-	}()
-
-	conn, err := connect(ctx)
-	cancel()
-	if winner := <-quick; winner != nil {
-		if conn != nil {
-			conn.Close()
-		}
-		return winner, nil
 	}
-	return conn, err
+	defer time.AfterFunc(dial.HedgeDelay, func() { e.names.Doubt(peer) }).Stop()
+	conn, address, err := dialer.Dial(ctx, slices.Repeat(addresses, int(stallTimeout/dial.HedgeDelay))...)
+	if err != nil {
+		e.names.Doubt(peer)
+		return nil, err
+	}
+	e.names.Reached(peer, address)
+	return conn, nil
+}
+
+// DialMember returns a TLS connection to the HTTP service of a store member. The endpoint must have credentials. Unless
+// anywhere is set, the member is sought only where DNS lists it, and not where it has been heard from.
+func (e *Endpoint) DialMember(ctx context.Context, member string, anywhere bool) (*tls.Conn, error) {
+	conn, err := e.dialPeer(ctx, member, trust.Store, "http/1.1", e.names.Candidates(member, anywhere))
+	secured, _ := conn.(*tls.Conn)
+	return secured, err
+}
+
+// takeKey waits until the peer has the key for datagrams that a new link's handshake gives, and then uses that key.
+func (e *Endpoint) takeKey(peer string, conn *tls.Conn) error {
+	if err := conn.SetReadDeadline(time.Now().Add(dial.HandshakeTimeout)); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
+		return err
+	}
+	state := conn.ConnectionState()
+	identity, err := e.credentials.Dialed(state)
+	if err == nil {
+		e.keys.setOutgoing(peer, newKey(state, identity))
+	}
+	return err
 }
 
 // broken reports whether a link's connection has ended, which a write would find out only by losing its message. The

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/share"
 	"github.com/ledgerline/tso/internal/net/resolve"
 	"github.com/ledgerline/tso/internal/net/udp"
@@ -137,9 +138,7 @@ func Listen(config Config) (*Endpoint, error) {
 	}
 	e.life, e.end = context.WithCancel(context.Background())
 	e.Listeners = newListeners(e.life, local)
-	e.names = resolve.New(e.life, local.IP, func(peer string, err error) {
-		e.log.warn("cannot resolve a peer's address", "peer", peer, "reason", err)
-	})
+	e.names = resolve.New(e.life, local.IP, e.resolved)
 	return e, nil
 }
 
@@ -177,8 +176,8 @@ func (e *Endpoint) Start() {
 // Address returns the address that this endpoint advertises.
 func (e *Endpoint) Address() string { return e.advertise }
 
-// DialsFrom returns the local address of this endpoint's outgoing connections, or nil if the system chooses it.
-func (e *Endpoint) DialsFrom() net.Addr { return e.dialer.LocalAddr }
+// Doubt has a peer's name looked up again. Call it when the peer does not answer its datagrams.
+func (e *Endpoint) Doubt(peer string) { e.names.Doubt(peer) }
 
 // Life returns a context that ends when the endpoint has closed.
 func (e *Endpoint) Life() context.Context { return e.life }
@@ -198,7 +197,7 @@ func (e *Endpoint) Close() error {
 		e.senders.Wait()
 		e.end()
 	}()
-	sleep(e.life, closeGrace)
+	dial.Sleep(e.life, closeGrace)
 	e.end()
 	var err error
 	for _, socket := range e.udp {
@@ -245,15 +244,5 @@ func (n *senderNames) intern(name []byte) string {
 func (e *Endpoint) deliver(arrivals []Arrival) {
 	if len(arrivals) > 0 && e.life.Err() == nil {
 		e.receive(arrivals)
-	}
-}
-
-// sleep reports whether it slept for all of d before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -162,7 +162,7 @@ func TestTheFirstMessageAfterAPeersRestartArrives(t *testing.T) {
 	b.expect(t, a, "before")
 	l := a.link(b.Address())
 	l.mu.Lock()
-	conn := l.conn
+	conn := l.socket
 	l.mu.Unlock()
 	must(t, b.Close())
 	await(t, "the hang-up has reached the sender's kernel", func() bool { return broken(conn) })

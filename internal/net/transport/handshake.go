@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"runtime"
 	"slices"
@@ -24,7 +23,7 @@ const (
 	// CPUs may be busy with other work.
 	maxClientSlots = 4
 	// maxSlotWait is how long a handshake waits for a slot before it is refused, at no cost in CPU. A handshake that
-	// does begin therefore has most of unauthenticatedTimeout left in which to finish.
+	// does begin therefore has most of dial.HandshakeTimeout left in which to finish.
 	maxSlotWait = 2 * time.Second
 	// usualHandshakeBytes has room for a post-quantum ClientHello and a chain of two RSA certificates.
 	usualHandshakeBytes = 6 << 10
@@ -171,27 +170,4 @@ func (h *handshake) Read(p []byte) (n int, err error) {
 func (h *handshake) Write(p []byte) (int, error) {
 	h.release()
 	return h.Conn.Write(p)
-}
-
-// dialTLS runs the TLS handshake of an outgoing link, and derives from it the key for datagrams to the same peer.
-func (l *link) dialTLS(socket *net.TCPConn) (*tls.Conn, error) {
-	defer context.AfterFunc(l.life, func() { socket.Close() })()
-	config := l.credentials.Dialing(l.peer, trust.Process)
-	config.NextProtos = []string{peerProtocol, trust.ProcessHint}
-	secured := tls.Client(socket, config)
-	// Wait as long as the accepting side does. Giving up sooner would waste that side's work, only to ask for the
-	// same work again.
-	if err := socket.SetDeadline(time.Now().Add(unauthenticatedTimeout)); err != nil {
-		return nil, err
-	}
-	if _, err := io.ReadFull(secured, make([]byte, 1)); err != nil {
-		return nil, err
-	}
-	state := secured.ConnectionState()
-	identity, err := l.credentials.Dialed(state)
-	if err != nil {
-		return nil, err
-	}
-	l.keys.setOutgoing(l.peer, newKey(state, identity))
-	return secured, socket.SetDeadline(time.Time{})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"net"
 	"net/http"
 	"runtime"
 	"slices"
@@ -103,7 +104,9 @@ func TestACrowdOfClientsDelaysNoHandshakeOfAProcess(t *testing.T) {
 	server := certified(t, authority, anyPort, trust.Server, "")
 	server.Send(member.Address(), []byte("register"))
 	member.expect(t, server, "register")
-	fetcher := &http.Client{Transport: server.credentials.Transport(trust.Store)}
+	fetcher := &http.Client{Transport: &http.Transport{DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+		return server.DialMember(ctx, address, false)
+	}}}
 	response, err := fetcher.Get("https://" + member.Address())
 	must(t, err)
 	response.Body.Close()

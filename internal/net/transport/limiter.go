@@ -12,15 +12,13 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/share"
 )
 
 const (
 	// maxConnections is the most connections at a port, unless the process may open fewer files than that.
 	maxConnections = 4 * maxPeers
-	// unauthenticatedTimeout is how long a connection may stay unauthenticated: enough for a handshake or a health
-	// probe.
-	unauthenticatedTimeout = 5 * time.Second
 	// maxUnauthenticatedBytes is the most that an unauthenticated connection may send, in any protocol. It is enough
 	// for a handshake or a health probe, and keeps large inputs from unauthenticated peers away from every decoder.
 	maxUnauthenticatedBytes = 32 << 10
@@ -111,7 +109,7 @@ type inboundConn struct {
 	open    context.Context             // Ends when this process closes the socket.
 	cancel  context.CancelFunc
 	log     *rateLimitedLog
-	expiry  *time.Timer            // Closes the socket at unauthenticatedTimeout, or later when the certificate expires.
+	expiry  *time.Timer            // Closes the socket at dial.HandshakeTimeout, or later when the certificate expires.
 	unwatch atomic.Pointer[func()] // Under TLS, cancels the closing of the socket when the certificate is revoked.
 }
 
@@ -123,7 +121,7 @@ func (e *Endpoint) addStranger(socket *net.TCPConn, source share.Party) *inbound
 	}
 	c.Conn = &c.limited
 	c.open, c.cancel = context.WithCancel(context.Background())
-	c.expiry = time.AfterFunc(unauthenticatedTimeout, c.hangUp)
+	c.expiry = time.AfterFunc(dial.HandshakeTimeout, c.hangUp)
 	c.takePlace(e.pools.strangers.files)
 	return c
 }

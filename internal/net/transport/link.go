@@ -2,11 +2,14 @@ package transport
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"time"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 )
 
 const (
@@ -17,28 +20,28 @@ const (
 	maxQueuedAge = time.Second
 	idleTimeout  = 30 * time.Second
 
-	// A connection is closed if a write takes longer than stallTimeout, plus timePerMiB for each MiB.
-	stallTimeout = 2 * time.Second
-	timePerMiB   = time.Second
+	// stallTimeout is how long TCP may make no progress: in connecting, in getting data acknowledged (see tuneLink), and
+	// in each MiB of a write.
+	stallTimeout = time.Second
 )
 
 // link carries messages one way, to one peer, over TCP, and reconnects as needed. The link's goroutine (see run)
-// owns every field except the queue.
+// owns every field that Endpoint.mu does not guard.
 type link struct {
 	*Endpoint
 	peer        string
-	wake        chan struct{} // Holds a token when a message has been queued.
-	rekeyWanted chan struct{} // Holds a token when the peer needs a new key.
+	wake        dial.Signal // A message has been queued.
+	redialAsked dial.Signal // The peer needs a new key, or may have moved.
 
-	queue       []message // Guarded by Endpoint.mu.
-	queuedBytes int       // Guarded by Endpoint.mu.
+	queue       []message          // Guarded by Endpoint.mu.
+	queuedBytes int                // Guarded by Endpoint.mu.
+	stopDial    context.CancelFunc // Guarded by Endpoint.mu.
 
-	conn     *net.TCPConn // Nil between connections.
-	secured  *tls.Conn    // Over conn, if there are credentials.
-	dialed   time.Time
-	unwatch  func() bool // Cancels the callback that closes conn when the endpoint closes.
-	nextDial time.Time
-	pause    time.Duration // Between the last dial and nextDial.
+	conn             net.Conn     // Nil between connections. Either socket, or a TLS connection over it.
+	socket           *net.TCPConn // Closed when the endpoint closes, unless unwatch is called first.
+	unwatch          func() bool
+	backoff          dial.Backoff
+	dialed, nextDial time.Time
 }
 
 type message struct {
@@ -71,7 +74,7 @@ func (e *Endpoint) Send(to string, payload []byte) {
 	m := message{payload, time.Now()}
 	l.queue = append(l.queue, m)
 	l.queuedBytes += m.cost()
-	signal(l.wake)
+	l.wake.Raise()
 }
 
 // rekey makes the link to a peer reconnect, which gives it a new datagram key.
@@ -80,14 +83,22 @@ func (e *Endpoint) rekey(peer string) {
 	defer e.mu.Unlock()
 	l := e.getOrCreateLink(peer)
 	if l != nil {
-		signal(l.rekeyWanted)
+		l.redialAsked.Raise()
 	}
 }
 
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+// resolved takes the resolver's reports. If a peer has a new address, its link gives up on the old one at once.
+func (e *Endpoint) resolved(peer string, err error) {
+	if err != nil {
+		e.log.warn("cannot resolve a peer's address", "peer", peer, "reason", err)
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	l := e.getOrCreateLink(peer)
+	if l != nil {
+		l.stopDial()
+		l.redialAsked.Raise()
 	}
 }
 
@@ -101,7 +112,8 @@ func (e *Endpoint) getOrCreateLink(peer string) *link {
 		e.log.warn("dropped a message: too many peers", "peer", peer, "limit", maxPeers)
 		return nil
 	}
-	l := &link{Endpoint: e, peer: peer, wake: make(chan struct{}, 1), rekeyWanted: make(chan struct{}, 1)}
+	l := &link{Endpoint: e, peer: peer, wake: dial.NewSignal(), redialAsked: dial.NewSignal(), stopDial: func() {}}
+	l.backoff.Max = dial.HedgeDelay
 	e.links[peer] = l
 	e.senders.Go(l.run)
 	return l
@@ -115,7 +127,7 @@ func (l *link) run() {
 		select {
 		case <-l.wake:
 			l.flush()
-		case <-l.rekeyWanted:
+		case <-l.redialAsked:
 			l.reconnect()
 		case <-l.closing:
 			l.flush()
@@ -144,8 +156,8 @@ func (l *link) tryRetire() bool {
 // stale.
 func (l *link) flush() {
 	if l.conn != nil {
-		keyExpired := l.secured != nil && l.keys.to(l.peer) == nil
-		if keyExpired || broken(l.conn) {
+		keyExpired := l.credentials != nil && l.keys.to(l.peer) == nil
+		if keyExpired || broken(l.socket) {
 			l.disconnect()
 		}
 	}
@@ -157,7 +169,7 @@ func (l *link) flush() {
 		select {
 		case <-time.After(time.Until(l.nextDial)):
 			l.connect()
-		case <-l.rekeyWanted: // The peer has probably restarted, so do not wait out the backoff.
+		case <-l.redialAsked: // The peer has probably restarted, so do not wait out the backoff.
 			l.reconnect()
 		case <-l.life.Done():
 			return
@@ -165,55 +177,68 @@ func (l *link) flush() {
 	}
 	if err := l.write(l.take()); err != nil {
 		l.log.warn("lost the link to a peer", "peer", l.peer, "reason", err)
-		_ = l.conn.SetLinger(0) // Otherwise the kernel would go on trying to deliver the unsent data.
+		_ = l.socket.SetLinger(0) // Otherwise the kernel would go on trying to deliver the unsent data.
 		l.disconnect()
 	}
 }
 
-// reconnect replaces the connection to get a new key. It skips the backoff, because a lease may depend on the key.
-// It does wait for minDialPause, so that a flood of forged formUnknownKey datagrams cannot cause a flood of
-// handshakes.
+// reconnect replaces the connection. It skips the backoff, because a lease may depend on it. It does wait for
+// dial.MinPause, so that a flood of forged formUnknownKey datagrams cannot cause a flood of handshakes.
 func (l *link) reconnect() {
-	if !sleep(l.life, time.Until(l.dialed.Add(minDialPause))) {
-		return
-	}
-	l.disconnect()
-	l.connect()
-	select {
-	case <-l.rekeyWanted: // A request made during the handshake was about the old key.
-	default:
+	if dial.Sleep(l.life, time.Until(l.dialed.Add(dial.MinPause))) {
+		l.disconnect()
+		l.connect()
 	}
 }
 
 func (l *link) connect() {
-	started := time.Now()
-	l.dialed = started
-	l.pause = min(max(2*l.pause, minDialPause), maxDialPause)
-	l.nextDial = started.Add(l.pause)
-	address, known := l.names.Address(l.peer)
-	if !known {
-		return
-	}
-	conn, err := l.dial(address)
-	if err == nil && l.credentials != nil {
-		l.secured, err = l.dialTLS(conn)
-		if err != nil {
-			conn.Close()
-		}
-	}
+	ctx, stop := context.WithCancel(l.life)
+	defer stop()
+	l.mu.Lock()
+	l.stopDial = stop
+	l.mu.Unlock()
+
+	l.dialed = time.Now()
+	err := l.open(ctx)
+	l.nextDial = l.dialed.Add(l.backoff.Next(err == nil))
 	if err != nil {
-		l.log.warn("cannot reach a peer", "peer", l.peer, "reason", err)
-		return
+		l.disconnect()
 	}
-	l.conn, l.unwatch = conn, context.AfterFunc(l.life, func() { conn.Close() })
-	l.pause, l.nextDial = 0, started.Add(minDialPause)
-	l.prune()
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dropStale()
+	switch {
+	case ctx.Err() != nil: // The peer has moved meanwhile.
+	case err == nil:
+		l.redialAsked.Clear() // A request made during the handshake was about the old key.
+	case !errors.Is(err, dial.ErrNoAddress): // That is logged by resolved, if the lookup fails.
+		l.log.warn("cannot reach a peer", "peer", l.peer, "reason", err)
+	}
+}
+
+// open makes the link's connection, and under TLS its key.
+func (l *link) open(ctx context.Context) error {
+	conn, err := l.dialPeer(ctx, l.peer, trust.Process, peerProtocol, l.names.Candidates(l.peer, true))
+	if err != nil {
+		return err
+	}
+	secured, isSecured := conn.(*tls.Conn)
+	socket := conn
+	if isSecured {
+		socket = secured.NetConn()
+	}
+	l.conn, l.socket, l.unwatch = conn, socket.(*net.TCPConn), context.AfterFunc(l.life, func() { socket.Close() })
+	if isSecured {
+		return l.takeKey(l.peer, secured)
+	}
+	return nil
 }
 
 func (l *link) disconnect() {
 	if l.conn != nil {
 		l.unwatch()
-		l.conn.Close()
+		l.socket.Close()
 		l.conn = nil
 	}
 }
@@ -244,26 +269,17 @@ func (l *link) take() (batch []message, bytes int) {
 	return batch, bytes
 }
 
-// write hands a whole batch to the kernel at once.
+// write hands a batch to the kernel, through a buffer: otherwise each message would cost two TLS records and system calls.
 func (l *link) write(batch []message, bytes int) error {
-	heads := make([]byte, 0, len(batch)*(headerBytes+len(l.advertise)))
-	parts := make(net.Buffers, 0, 2*len(batch))
-	for _, m := range batch {
-		start := len(heads)
-		heads = appendHead(heads, l.advertise, nextSerial(), m.payload)
-		parts = append(parts, heads[start:], m.payload)
-	}
 	if err := l.conn.SetWriteDeadline(time.Now().Add(timeToMove(bytes))); err != nil {
 		return err
 	}
-	if l.secured == nil {
-		_, err := parts.WriteTo(l.conn)
-		return err
+	buffer := bufio.NewWriterSize(l.conn, min(bytes+len(batch)*len(l.advertise), smallFrameBytes))
+	for _, m := range batch {
+		_, _ = buffer.Write(appendHead(buffer.AvailableBuffer(), l.advertise, nextSerial(), m.payload))
+		_, _ = buffer.Write(m.payload) // Flush returns the first error.
 	}
-	// Without the buffer, each part would cost a TLS record and a system call.
-	records := bufio.NewWriterSize(l.secured, min(bytes+len(heads), smallFrameBytes))
-	_, err := parts.WriteTo(records)
-	return cmp.Or(err, records.Flush())
+	return buffer.Flush()
 }
 
-func timeToMove(bytes int) time.Duration { return stallTimeout + time.Duration(bytes>>20)*timePerMiB }
+func timeToMove(bytes int) time.Duration { return stallTimeout * time.Duration(2+bytes>>20) }

@@ -1,4 +1,4 @@
-package trust
+package cluster
 
 import (
 	"context"
@@ -10,14 +10,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/dial"
 )
 
 func TestRequestsToAStalledProcessBeginFewHandshakesAndLeaveNoneBehind(t *testing.T) {
 	stalled := assert.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer stalled.Close()
-	dir := assert.Must(assert.Must(OpenAuthority(t.TempDir())).Issue(Identity{Role: Client, Name: "busy", Expires: time.Now().Add(time.Hour)}))
-	via := assert.Must(Load(dir, slog.Default())).Transport(Store)
+	dir := assert.Must(assert.Must(trust.OpenAuthority(t.TempDir())).Issue(trust.Identity{Role: trust.Client, Name: "busy", Expires: time.Now().Add(time.Hour)}))
+	via := HTTPTransport(assert.Must(trust.Load(dir, slog.Default())), trust.Store)
 
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
@@ -40,7 +42,7 @@ func TestRequestsToAStalledProcessBeginFewHandshakesAndLeaveNoneBehind(t *testin
 	giveUp()
 	requests.Wait()
 	for _, conn := range begun {
-		conn.SetDeadline(time.Now().Add(dialTimeout / 2))
+		conn.SetDeadline(time.Now().Add(dial.HandshakeTimeout / 2))
 		if _, err := io.Copy(io.Discard, conn); err != nil {
 			t.Fatalf("a handshake went on after its request had given up: %v", err)
 		}

@@ -1,4 +1,4 @@
-package trust
+package cluster
 
 import (
 	"context"
@@ -6,19 +6,16 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"time"
 
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/share"
 )
 
-const (
-	// dialTimeout equals the time that the accepting process gives a connection to finish its handshake.
-	dialTimeout = 5 * time.Second
-	// maxDialsEach is how many connections a Transport may be opening to one address.
-	maxDialsEach = 4
-)
+// maxDialsEach is how many connections a transport may be opening to one address.
+const maxDialsEach = 4
 
-// Transport is an HTTP transport that begins TLS handshakes no faster than the other side finishes them.
+// Transport is for HTTP loads and tests. It begins TLS handshakes no faster than the other side finishes them.
 //
 // A dialer does half of a handshake's computation before the other side has seen any of it. By default, net/http
 // begins a handshake for every request, and continues it after the request has timed out. Many retrying requests can
@@ -26,10 +23,9 @@ const (
 // waits for its turn to dial, the newest first (see share.Slots), and the dial is cancelled when the request ends.
 type Transport struct {
 	http.Transport
-	LocalAddr net.Addr // As in net.Dialer.
 
-	credentials *Credentials
-	roles       Role
+	credentials *trust.Credentials
+	roles       trust.Role
 	dialing     sync.Map // From an address to its *share.Slots. The addresses are those of the cluster's processes.
 }
 
@@ -37,8 +33,8 @@ type Transport struct {
 // values, but not its cancellation.
 type requestKey struct{}
 
-// Transport returns an HTTP transport that reaches only processes with one of the given roles.
-func (c *Credentials) Transport(roles Role) *Transport {
+// HTTPTransport returns an HTTP transport that reaches only processes with one of the given roles.
+func HTTPTransport(c *trust.Credentials, roles trust.Role) *Transport {
 	t := &Transport{credentials: c, roles: roles}
 	if c != nil {
 		t.DialTLSContext = t.dial
@@ -53,7 +49,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func (t *Transport) dial(detached context.Context, network, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(detached.Value(requestKey{}).(context.Context), dialTimeout)
+	ctx, cancel := context.WithTimeout(detached.Value(requestKey{}).(context.Context), dial.HandshakeTimeout)
 	defer cancel()
 	entry, _ := t.dialing.LoadOrStore(address, share.NewSlots(maxDialsEach))
 	slots := entry.(*share.Slots)
@@ -64,17 +60,5 @@ func (t *Transport) dial(detached context.Context, network, address string) (net
 	defer release()
 
 	config := t.credentials.Dialing(address, t.roles)
-	if ofProcess(config) {
-		config.NextProtos = []string{"http/1.1", ProcessHint}
-	}
-	return (&tls.Dialer{NetDialer: &net.Dialer{LocalAddr: t.LocalAddr}, Config: config}).DialContext(ctx, network, address)
-}
-
-// ofProcess reports whether a configuration shows the certificate of a store member or a server.
-func ofProcess(config *tls.Config) bool {
-	if len(config.Certificates) == 0 || config.Certificates[0].Leaf == nil {
-		return false
-	}
-	own, err := identify(config.Certificates[0].Leaf)
-	return err == nil && own.Role.In(Process)
+	return (&tls.Dialer{Config: config}).DialContext(ctx, network, address)
 }

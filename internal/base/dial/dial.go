@@ -1,0 +1,128 @@
+// Package dial makes every outgoing connection of a process or a client. A Dialer hedges one connection across
+// addresses, a Backoff spaces the dials that fail, and a Loop dials on demand.
+package dial
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"time"
+)
+
+const (
+	// HedgeDelay is how long TCP has to connect before another attempt begins beside it. The kernel waits a whole
+	// second to repeat a lost SYN, and so would be slow to notice that a partition has healed.
+	HedgeDelay = 200 * time.Millisecond
+	// connectTimeout ends an attempt that TCP has not connected.
+	connectTimeout = 2 * time.Second
+	// handshakeDelay replaces HedgeDelay once TCP has connected. A slow process may be paused, but it may also be busy
+	// with a crowd of new clients, and asking the others at once would multiply that load.
+	handshakeDelay = 2 * time.Second
+	// HandshakeTimeout is how long both sides wait for a handshake. A dialer that gave up sooner would waste the other
+	// side's work, only to ask for the same work again.
+	HandshakeTimeout = 5 * time.Second
+)
+
+// Dialer is a net.Dialer that hedges.
+type Dialer struct {
+	net.Dialer
+	// TLS, if set, returns the configuration for an address. An attempt then includes the handshake.
+	TLS func(address string) *tls.Config
+	// Failed, if set, is told why each address failed. Dial returns only the last of those errors.
+	Failed func(address string, why error)
+}
+
+// step is the outcome of an attempt's TCP connect, or of its handshake.
+type step struct {
+	address string
+	conn    net.Conn
+	err     error
+}
+
+// Dial returns the first connection that it can make to one of some addresses, and that address. It begins an attempt
+// for each in turn, whenever the last attempt has failed or is slow. An address may be listed several times, for
+// several attempts; the first of them to connect or to fail decides for the address.
+func (d Dialer) Dial(ctx context.Context, addresses ...string) (conn net.Conn, address string, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	d.Timeout, d.KeepAlive = cmp.Or(d.Timeout, connectTimeout), -1 // Idle connections are closed, not probed.
+	connects, handshakes := make(chan step), make(chan step)
+	waiting := slices.Clone(addresses)
+	unfailed, decided := map[string]bool{}, map[string]bool{}
+	for _, address := range addresses {
+		unfailed[address] = true
+	}
+	next := time.NewTimer(0)
+	defer next.Stop()
+	for len(unfailed) > 0 {
+		var s step
+		select {
+		case <-ctx.Done():
+			return nil, "", ctx.Err()
+		case <-next.C:
+			waiting = slices.DeleteFunc(waiting, func(a string) bool { return decided[a] })
+			if len(waiting) > 0 {
+				go d.connect(ctx, waiting[0], connects)
+				waiting = waiting[1:]
+				next.Reset(HedgeDelay)
+			}
+			continue
+		case s = <-connects:
+			if decided[s.address] {
+				s.discard()
+				continue
+			}
+			decided[s.address] = true
+			if s.err == nil && d.TLS != nil {
+				go d.shakeHands(ctx, s, handshakes)
+				next.Reset(Jitter(handshakeDelay))
+				continue
+			}
+		case s = <-handshakes:
+		}
+		if s.err == nil {
+			return s.conn, s.address, nil
+		}
+		s.discard()
+		err = s.err
+		if d.Failed != nil {
+			d.Failed(s.address, err)
+		}
+		delete(unfailed, s.address)
+		next.Reset(0)
+	}
+	return nil, "", cmp.Or(err, ErrNoAddress)
+}
+
+// ErrNoAddress is the result of a Dial that is given no address.
+var ErrNoAddress = errors.New("no address is known")
+
+func (d Dialer) connect(ctx context.Context, address string, to chan<- step) {
+	conn, err := d.DialContext(ctx, "tcp", address)
+	step{address, conn, err}.report(ctx, to)
+}
+
+func (d Dialer) shakeHands(ctx context.Context, s step, to chan<- step) {
+	limited, cancel := context.WithTimeout(ctx, HandshakeTimeout)
+	defer cancel()
+	secured := tls.Client(s.conn, d.TLS(s.address))
+	step{s.address, secured, secured.HandshakeContext(limited)}.report(ctx, to)
+}
+
+// report hands a step to Dial, or closes its connection if Dial has returned.
+func (s step) report(ctx context.Context, to chan<- step) {
+	select {
+	case to <- s:
+	case <-ctx.Done():
+		s.discard()
+	}
+}
+
+func (s step) discard() {
+	if s.conn != nil {
+		s.conn.Close()
+	}
+}
