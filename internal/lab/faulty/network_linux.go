@@ -22,19 +22,28 @@ link add port0 up master bridge0 type veth peer port1
 link set port1 up
 address add ` + BridgeHost + `/24 dev bridge0`
 
-// DeadNeighbours returns addresses on the test's own subnet at which nothing answers ARP, as when machines have lost
-// power. It first runs the test again in a network namespace, and then returns nil: the caller must return at once.
-// It skips the test where no namespace can be made.
-func DeadNeighbours(t *testing.T, count int) (dead []string) {
+// OwnNetwork gives a test a subnet and a set of mounts to itself. It first runs the test again in new namespaces, and
+// then returns false: the caller must return at once. It skips the test where no namespace can be made.
+func OwnNetwork(t *testing.T) (inside bool) {
 	t.Helper()
 	if os.Getenv(bridgedVariable) == "" {
 		runInNetworkNamespace(t)
-		return nil
+		return false
 	}
 	setup := exec.Command("ip", "-batch", "-")
 	setup.Stdin = strings.NewReader(bridgeSetup)
 	if out, err := setup.CombinedOutput(); err != nil {
 		t.Skipf("cannot make a bridge: %s%v", out, err)
+	}
+	return true
+}
+
+// DeadNeighbours calls OwnNetwork, and returns addresses on that subnet at which nothing answers ARP, as when machines
+// have lost power. If it returns nil, the caller must return at once.
+func DeadNeighbours(t *testing.T, count int) (dead []string) {
+	t.Helper()
+	if !OwnNetwork(t) {
+		return nil
 	}
 	for host := netip.MustParseAddr(BridgeHost).Next(); len(dead) < count; host = host.Next() {
 		dead = append(dead, fmt.Sprint(host, ":7101"))
@@ -47,7 +56,7 @@ func runInNetworkNamespace(t *testing.T) {
 	cmd := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
 	cmd.Env = append(os.Environ(), bridgedVariable+"=1")
 	cmd.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET | syscall.CLONE_NEWNS,
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
 		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
 	}
@@ -59,5 +68,7 @@ func runInNetworkNamespace(t *testing.T) {
 		t.Fatalf("%s%v", out, err)
 	case strings.Contains(string(out), "--- SKIP"):
 		t.Skipf("%s", out)
+	default:
+		t.Logf("%s", out)
 	}
 }
