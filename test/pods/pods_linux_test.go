@@ -77,6 +77,10 @@ func TestServersThatSwapIPsAreFound(t *testing.T) {
 	r.startPod(b)
 	r.awaitReady(a, b)
 	r.operate("group", "handover", "1", "2", "3", "--to", address(a))
-	r.stopPod(servers[2])
-	r.servesAll()
+	before := r.lookups.Load()
+	for ctx := r.within(promise); r.lookups.Load() == before && !t.Failed(); r.servesAll() {
+		if ctx.Err() != nil {
+			t.Fatal("the client goes on asking the wrong server first")
+		}
+	}
 }

@@ -44,6 +44,7 @@ type rig struct {
 
 	cached  atomic.Pointer[map[string]netip.Addr] // What DNS answers. It changes only in expireDNS.
 	queries atomic.Int64
+	lookups atomic.Int64 // The queries of this process, and so of the client.
 
 	client *tso.Client
 	mu     sync.Mutex
@@ -208,7 +209,10 @@ func (r *rig) serveDNS() {
 	if err := syscall.Mount("resolv.conf", "/etc/resolv.conf", "", syscall.MS_BIND, ""); err != nil {
 		r.Skipf("cannot replace resolv.conf: %v", err)
 	}
-	net.DefaultResolver.PreferGo = true
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(_ context.Context, network, server string) (net.Conn, error) {
+		r.lookups.Add(1)
+		return net.Dial(network, server)
+	}}
 	socket := assert.Must(net.ListenPacket("udp", faulty.BridgeHost+":53"))
 	r.Cleanup(func() { socket.Close() })
 	r.expireDNS()
