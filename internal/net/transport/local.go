@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 )
 
 // Local returns the HTTP and gRPC connections of a listener from ListenLocally, until it is closed. Whoever can
@@ -25,7 +26,7 @@ func Local(listener net.Listener) Listeners {
 			case errors.Is(err, net.ErrClosed):
 				return
 			case err != nil:
-				time.Sleep(acceptPause)
+				time.Sleep(dial.MinPause)
 			default:
 				go listeners.offerLocal(conn)
 			}

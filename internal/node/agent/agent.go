@@ -17,8 +17,8 @@ import (
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/pd"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/redial"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/transport"
@@ -45,7 +45,7 @@ type agent struct {
 	// trouble is why the agent is not ready, or nil. While it is set, the agent makes calls of its own, called
 	// probes. So the agent finds out that it is ready again even if nobody calls it.
 	trouble atomic.Pointer[error]
-	probes  *redial.Loop
+	probes  dial.Signal
 }
 
 // Dial returns a Go client that uses some credentials, which may be nil.
@@ -63,7 +63,7 @@ func Run(ctx context.Context, c Config) error {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer listener.Close()
-	a := &agent{self: ids.Address(listener.Addr().String()), log: c.Log, probes: redial.New()}
+	a := &agent{self: ids.Address(listener.Addr().String()), log: c.Log, probes: dial.NewSignal()}
 	metrics, observe := newMetrics(func() tso.Stats { return a.client.Stats() })
 	a.client, err = Dial(context.WithoutCancel(ctx), c.Store, c.Credentials, append(c.Options, tso.WithLogger(c.Log), tso.WithObserver(observe))...)
 	if err != nil {
@@ -72,8 +72,8 @@ func Run(ctx context.Context, c Config) error {
 	defer a.client.Close()
 
 	a.trouble.Store(new(errors.New("the store has not answered yet")))
-	a.probes.Request()
-	go a.probes.Run(ctx, func() bool {
+	a.probes.Raise()
+	go dial.Loop(ctx, a.probes, func() bool {
 		a.answer(wire.Request{Tenant: tenantToProbe(c.Credentials), Count: 1})
 		return a.Ready() == nil
 	})
@@ -123,7 +123,7 @@ func (a *agent) answer(request wire.Request) wire.Reply {
 		if before == nil {
 			a.log.Warn("not ready", "reason", err)
 		}
-		a.probes.Request()
+		a.probes.Raise()
 		return reply
 	}
 	if a.trouble.Load() != nil {
