@@ -132,6 +132,6 @@ func TestStrangersHealthChecksAreLimitedInMemory(t *testing.T) {
 			t.Cleanup(func() { conn.Close() })
 			conn.Write(checks)
 		}
-		return strings.Contains(member.Log(), "too much memory")
+		return strings.Contains(member.Log(), "closing connections for want of")
 	})
 }

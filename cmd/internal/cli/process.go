@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/net/transport"
 	"github.com/ledgerline/tso/internal/node"
 )
 
@@ -16,7 +17,7 @@ func networkFlags(cmd *cobra.Command, network *node.Network) {
 	tlsFlag(cmd.Flags(), &network.Credentials)
 	cmd.Flags().BoolVar(&network.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can reach the port controls the cluster")
 	cmd.Flags().StringSliceVar(&network.Hosts, "http-host", nil, "without TLS, further host `names` that HTTP clients may use, such as a load balancer's")
-	cmd.Flags().Uint32Var(&network.ClientMemoryMiB, "client-memory", 0, "`MiB` for clients' HTTP and gRPC connections; allow 1 for every 6 connections (default: 128 with --tls, else 1536)")
+	cmd.Flags().Uint32Var(&network.ClientMemoryMiB, "client-memory", transport.DefaultMemory>>20, "the most `MiB` that clients' HTTP and gRPC connections may hold; allow 1 for every 6 connections")
 	_ = cmd.MarkFlagRequired("listen")
 }
 

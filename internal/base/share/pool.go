@@ -5,96 +5,94 @@ import (
 	"sync"
 )
 
-// Pool has a fixed amount of one resource, such as files or bytes, and is safe for concurrent use. Parties hold the
-// resource in places, and a place may grow and shrink.
+// Pool has a fixed number of places, such as open files, and a fixed amount of memory for them to hold. It is safe for
+// concurrent use.
 //
-// Nobody is ever refused. If the pool is full, the party that holds the most loses its oldest place. That is so even if the
+// Nobody is ever refused. If either runs out, the party that has the most of it loses its oldest place. That is so even if the
 // same party is asking for more, because its places may have been leaked, or taken by another host behind the same NAT.
 type Pool struct {
+	limit Usage
+
 	mu   sync.Mutex
-	free int
+	used Usage
 	held map[Party]*holding // No holding is empty.
 }
+
+// Usage is an amount of a Pool.
+type Usage struct{ Places, Bytes int }
 
 // holding is all that one party holds.
 type holding struct {
 	party  Party
 	places list.List // Of *Place, oldest first.
-	size   int       // The sum of the places' sizes.
+	bytes  int
 }
 
 // Place is a part of a Pool.
 type Place struct {
 	pool    *Pool
 	holding *holding
-	size    int
-	evict   func()
+	bytes   int
+	evict   func(forMemory bool)
 	element *list.Element // Nil once the place has been released or lost.
 }
 
-// NewPool returns an empty pool, whose size must be at least one.
-func NewPool(size int) *Pool { return &Pool{free: size, held: map[Party]*holding{}} }
+// NewPool returns an empty pool, which must have at least one place.
+func NewPool(limit Usage) *Pool { return &Pool{limit: limit, held: map[Party]*holding{}} }
 
-// Take gives a party a place of size one. If the party later loses the place, the call that needs the room calls evict,
-// which must not block.
-func (p *Pool) Take(party Party, evict func()) *Place {
+// Used returns how much of the pool is in use.
+func (p *Pool) Used() Usage {
 	p.mu.Lock()
-	p.free--
-	lost := p.makeRoom()
+	defer p.mu.Unlock()
+	return p.used
+}
+
+// Take gives a party a place that holds no memory yet. If the party later loses the place, the call that needs the room
+// calls evict, which must neither block nor use the pool.
+func (p *Pool) Take(party Party, evict func(forMemory bool)) *Place {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.used.Places++
+	p.makeRoom()
 	h := p.held[party]
 	if h == nil {
 		h = &holding{party: party}
 		p.held[party] = h
 	}
-	place := &Place{pool: p, holding: h, size: 1, evict: evict}
+	place := &Place{pool: p, holding: h, evict: evict}
 	place.element = h.places.PushBack(place)
-	h.size++
-	p.mu.Unlock()
-	evictAll(lost)
 	return place
 }
 
-// Grow changes the place's size by an amount, which may be negative. Growing may cost the party this very place. Grow
+// Grow changes the place's memory by an amount, which may be negative. Growing may cost the party this very place. Grow
 // reports whether the place is still held, and does nothing to one that has been released or lost.
-func (place *Place) Grow(amount int) (held bool) {
+func (place *Place) Grow(bytes int) (held bool) {
 	p := place.pool
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	if place.element != nil {
-		place.size += amount
-		place.holding.size += amount
-		p.free -= amount
+		place.bytes += bytes
+		place.holding.bytes += bytes
+		p.used.Bytes += bytes
+		p.makeRoom()
 	}
-	lost := p.makeRoom()
-	held = place.element != nil
-	p.mu.Unlock()
-	evictAll(lost)
-	return held
+	return place.element != nil
 }
 
-// makeRoom removes places until the pool is no longer overdrawn, and returns them.
-func (p *Pool) makeRoom() (lost []*Place) {
-	for p.free < 0 {
-		place := p.oldestOfLargestParty()
-		p.remove(place)
-		lost = append(lost, place)
-	}
-	return lost
-}
-
-func evictAll(lost []*Place) {
-	for _, place := range lost {
-		place.evict()
-	}
-}
-
-func (p *Pool) oldestOfLargestParty() *Place {
-	var largest *holding
-	for _, h := range p.held {
-		if largest == nil || h.size > largest.size {
-			largest = h
+// makeRoom evicts places until the pool is no longer overdrawn.
+func (p *Pool) makeRoom() {
+	for p.used.Places > p.limit.Places || p.used.Bytes > p.limit.Bytes {
+		forMemory := p.used.Bytes > p.limit.Bytes
+		var largest *holding
+		for _, h := range p.held {
+			if largest == nil || forMemory && h.bytes > largest.bytes || !forMemory && h.places.Len() > largest.places.Len() {
+				largest = h
+			}
 		}
+		oldest := largest.places.Front().Value.(*Place)
+		p.remove(oldest)
+		oldest.evict(forMemory)
 	}
-	return largest.places.Front().Value.(*Place)
 }
 
 // Release frees the place. It does nothing if the place has already been released or lost.
@@ -110,8 +108,8 @@ func (p *Pool) remove(place *Place) {
 	h := place.holding
 	h.places.Remove(place.element)
 	place.element = nil
-	h.size -= place.size
-	p.free += place.size
+	h.bytes -= place.bytes
+	p.used = Usage{p.used.Places - 1, p.used.Bytes - place.bytes}
 	if h.places.Len() == 0 {
 		delete(p.held, h.party)
 	}

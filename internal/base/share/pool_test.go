@@ -7,10 +7,10 @@ import (
 )
 
 func TestAFullPoolEvictsTheOldestPlaceOfTheLargestParty(t *testing.T) {
-	pool := NewPool(4)
+	pool := NewPool(Usage{Places: 4})
 	var evicted []string
 	take := func(party Party, name string) *Place {
-		return pool.Take(party, func() { evicted = append(evicted, name) })
+		return pool.Take(party, func(bool) { evicted = append(evicted, name) })
 	}
 	places := []*Place{take("modest", "m1"), take("greedy", "g1"), take("greedy", "g2"), take("greedy", "g3")}
 	if len(evicted) > 0 {
@@ -23,28 +23,28 @@ func TestAFullPoolEvictsTheOldestPlaceOfTheLargestParty(t *testing.T) {
 	for _, place := range slices.Concat(places, places) {
 		place.Release()
 	}
-	if pool.free != 4 || len(pool.held) > 0 {
-		t.Errorf("after every release, %d places are free and %d parties are remembered", pool.free, len(pool.held))
+	if pool.Used() != (Usage{}) || len(pool.held) > 0 {
+		t.Errorf("after every release, %v is in use and %d parties are remembered", pool.Used(), len(pool.held))
 	}
 }
 
 func TestThePartyWithTheLargestPlacesGivesWayAndNotTheOneWithTheMost(t *testing.T) {
-	pool, evicted := NewPool(100), map[Party]int{}
-	take := func(party Party) *Place { return pool.Take(party, func() { evicted[party]++ }) }
+	pool, evicted := NewPool(Usage{Places: 100, Bytes: 100}), map[Party]int{}
+	take := func(party Party) *Place { return pool.Take(party, func(bool) { evicted[party]++ }) }
 	for range 10 {
-		take("fleet")
+		take("fleet").Grow(1)
 	}
 	heavy := take("heavy")
 	heavy.Grow(80)
 	heavy.Grow(-80)
-	heavy.Grow(89)
+	heavy.Grow(90)
 	if len(evicted) > 0 {
 		t.Fatalf("evicted %v while there was room", evicted)
 	}
 	heavy.Grow(1)
 	heavy.Grow(-90) // The place is lost, so there is nothing to refund.
-	if evicted["heavy"] != 1 || evicted["fleet"] != 0 || pool.free != 90 {
-		t.Errorf("evicted %v, which left %d free", evicted, pool.free)
+	if evicted["heavy"] != 1 || evicted["fleet"] != 0 || pool.Used() != (Usage{Places: 10, Bytes: 10}) {
+		t.Errorf("evicted %v, which left %v in use", evicted, pool.Used())
 	}
 }
 

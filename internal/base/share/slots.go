@@ -1,8 +1,8 @@
 package share
 
 import (
-	"container/list"
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
@@ -19,8 +19,7 @@ type Slots struct {
 	free     int                // Invariant: zero while anyone waits.
 	accounts map[Party]*account // Of the parties that hold or await a slot.
 	level    time.Duration      // What the party that was admitted last had used. A new account starts from here.
-
-	resuming, beginning list.List // Of *waiter. The front of a list is preferred.
+	waiters  []*waiter          // In order of arrival.
 }
 
 type account struct {
@@ -31,6 +30,7 @@ type account struct {
 
 type waiter struct {
 	account  *account
+	resumes  bool
 	admitted chan struct{}
 }
 
@@ -39,19 +39,19 @@ func NewSlots(slots int) *Slots { return &Slots{free: slots, accounts: map[Party
 
 // Begin takes a slot for new work. It fails only if ctx ends first. Otherwise the caller must call release, once.
 func (s *Slots) Begin(ctx context.Context, party Party) (release func(), err error) {
-	return s.acquire(ctx, party, &s.beginning, s.beginning.PushFront)
+	return s.acquire(ctx, party, false)
 }
 
 // Resume is like Begin, for work that is half done.
 func (s *Slots) Resume(ctx context.Context, party Party) (release func(), err error) {
-	return s.acquire(ctx, party, &s.resuming, s.resuming.PushBack)
+	return s.acquire(ctx, party, true)
 }
 
-func (s *Slots) acquire(ctx context.Context, party Party, queue *list.List, join func(any) *list.Element) (release func(), err error) {
+func (s *Slots) acquire(ctx context.Context, party Party, resumes bool) (release func(), err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	w := &waiter{s.enter(party), make(chan struct{})}
-	place := join(w)
+	w := &waiter{s.enter(party), resumes, make(chan struct{})}
+	s.waiters = append(s.waiters, w)
 	s.admitNext()
 
 	s.mu.Unlock()
@@ -66,7 +66,7 @@ func (s *Slots) acquire(ctx context.Context, party Party, queue *list.List, join
 		began := time.Now()
 		return func() { s.release(w.account, time.Since(began)) }, nil
 	default:
-		queue.Remove(place)
+		s.remove(w)
 		s.leave(w.account)
 		return nil, ctx.Err()
 	}
@@ -83,25 +83,24 @@ func (s *Slots) release(a *account, held time.Duration) {
 
 // admitNext gives a slot to one waiter, if there is a free slot and a waiter.
 func (s *Slots) admitNext() {
-	if s.free == 0 {
+	if s.free == 0 || len(s.waiters) == 0 {
 		return
 	}
-	var next *waiter
-	var nextQueue *list.List
-	var nextPlace *list.Element
-	for _, queue := range []*list.List{&s.resuming, &s.beginning} {
-		for place := queue.Front(); place != nil; place = place.Next() {
-			if w := place.Value.(*waiter); next == nil || w.account.used < next.account.used {
-				next, nextQueue, nextPlace = w, queue, place
-			}
+	next := s.waiters[0]
+	for _, w := range s.waiters {
+		if w.account.used < next.account.used || w.account.used == next.account.used && !next.resumes {
+			next = w
 		}
 	}
-	if next != nil {
-		nextQueue.Remove(nextPlace)
-		s.free--
-		s.level = max(s.level, next.account.used)
-		close(next.admitted)
-	}
+	s.remove(next)
+	s.free--
+	s.level = max(s.level, next.account.used)
+	close(next.admitted)
+}
+
+func (s *Slots) remove(w *waiter) {
+	at := slices.Index(s.waiters, w)
+	s.waiters = slices.Delete(s.waiters, at, at+1)
 }
 
 func (s *Slots) enter(party Party) *account {

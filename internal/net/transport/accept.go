@@ -61,16 +61,13 @@ func (e *Endpoint) route(c *inboundConn) {
 
 // dispatch puts a client's connection under admission control, and hands it to its protocol's listener.
 func (e *Endpoint) dispatch(c *inboundConn, to *protocolListener) {
-	kind := e.pools.strangers
 	switch {
 	case c.identity.Role.In(trust.Client | trust.Viewer): // Without TLS, everyone has this role.
-		kind = e.pools.clients
-		c.settle(kind)
+		e.settle(c, e.pools.clients)
 	case c.identity.Role.In(trust.Certified):
-		kind = e.pools.cluster
-		c.settle(kind)
+		e.settle(c, e.pools.cluster)
 	}
-	c.takeMemory(kind.memory)
+	c.Charge(connectionBytes)
 	c.admit = e.admit
 	if c.admit != nil {
 		c.admit(c.party)
@@ -108,7 +105,7 @@ func (e *Endpoint) readPeer(conn *inboundConn) error {
 	if !conn.identity.Role.In(trust.Process) {
 		return fmt.Errorf("%w: %v may not send peers' messages", errImpostor, conn.identity)
 	}
-	conn.settle(e.pools.cluster)
+	e.settle(conn, e.pools.cluster)
 	stream := &meter{stream: bufio.NewReaderSize(conn, readStepBytes), total: &e.arrivingBytes}
 	defer stream.release()
 	// A larger frame gets a buffer of its own, so that an idle peer costs little memory.

@@ -13,16 +13,16 @@ import (
 	"github.com/ledgerline/tso/internal/base/dial"
 )
 
-// dialerFrom returns a dialer that dials from the listening IP, if there is just one, so that a firewall sees one
+// dialerFrom returns a dialer that dials from the IP that datagrams leave from, if there is just one, so that a firewall sees one
 // address for each process.
-func dialerFrom(local *net.TCPAddr) net.Dialer {
+func dialerFrom(local *net.UDPAddr) net.Dialer {
 	dialer := net.Dialer{
 		Timeout: stallTimeout,
 		Control: func(_, _ string, socket syscall.RawConn) error {
 			return socket.Control(func(fd uintptr) { tuneLink(int(fd)) })
 		},
 	}
-	if !local.IP.IsUnspecified() {
+	if local.IP != nil && !local.IP.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
 	}
 	return dialer

@@ -18,12 +18,17 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/share"
 	"github.com/ledgerline/tso/internal/net/resolve"
 	"github.com/ledgerline/tso/internal/net/udp"
@@ -32,7 +37,7 @@ import (
 const (
 	closeGrace   = 200 * time.Millisecond // How long Close waits for queued messages to be sent.
 	maxBindTries = 16                     // Attempts to find a port that is free for both TCP and UDP.
-	maxPeers     = 8192
+	maxPeers     = ids.MaxServers
 
 	// PeerSockets is how many sockets, each with a goroutine, receive peers' datagrams.
 	PeerSockets = 2
@@ -58,7 +63,7 @@ type Config struct {
 	// Admit, if set, is the admission control for HTTP and gRPC. It is called for each new connection and after each
 	// read, and blocks until the connection may go on.
 	Admit func(share.Party)
-	// ClientMemory is how many bytes clients' HTTP and gRPC connections may hold in all. Zero chooses a default.
+	// ClientMemory is how many bytes clients' HTTP and gRPC connections may hold in all. Zero means DefaultMemory.
 	ClientMemory int
 
 	Log *slog.Logger
@@ -77,22 +82,23 @@ type Arrival struct {
 type Endpoint struct {
 	Listeners
 
-	advertise   string
-	receive     func([]Arrival)
-	log         *rateLimitedLog
-	tcp         *net.TCPListener
-	udp         []*udp.Socket // One socket for peers, one for their express datagrams, and the others for clients.
-	requests    func(*udp.Socket) Requests
-	admit       func(share.Party)
-	names       *resolve.Resolver
-	dialer      net.Dialer
-	senderNames senderNames
+	advertise string
+	receive   func([]Arrival)
+	log       *rateLimitedLog
+	tcp       *net.TCPListener
+	udp       []*udp.Socket // One socket for peers, one for their express datagrams, and the others for clients.
+	requests  func(*udp.Socket) Requests
+	admit     func(share.Party)
+	names     *resolve.Resolver
+	dialer    net.Dialer
 
-	credentials *trust.Credentials
-	keys        *keys
-	handshakes  handshakeSlots
+	credentials    *trust.Credentials
+	keys           *keys
+	handshakes     handshakeSlots
+	handshakesDone atomic.Uint64
 
 	pools         pools
+	dropped       [ids.Shortages]atomic.Uint64
 	arrivingBytes atomic.Int64 // See meter.
 
 	senders sync.WaitGroup  // Goroutines with something to flush on Close.
@@ -107,11 +113,11 @@ type Endpoint struct {
 // Listen binds the port for TCP and UDP. Nothing is delivered until Start.
 func Listen(config Config) (*Endpoint, error) {
 	if config.Advertise != "" {
-		if _, _, err := net.SplitHostPort(config.Advertise); err != nil || len(config.Advertise) > maxSenderBytes {
-			return nil, fmt.Errorf("cannot advertise %q: give a host:port of at most %d bytes", config.Advertise, maxSenderBytes)
+		if _, _, err := net.SplitHostPort(config.Advertise); err != nil || len(config.Advertise) > ids.MaxNameBytes {
+			return nil, fmt.Errorf("cannot advertise %q: give a host:port of at most %d bytes", config.Advertise, ids.MaxNameBytes)
 		}
 	}
-	tcp, sockets, err := bind(config.Listen, max(config.Readers, 1))
+	tcp, sockets, source, err := bind(config.Listen, config.Advertise, max(config.Readers, 1))
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen on %s: %w", config.Listen, err)
 	}
@@ -124,11 +130,11 @@ func Listen(config Config) (*Endpoint, error) {
 		udp:       sockets,
 		requests:  config.Requests,
 		admit:     config.Admit,
-		dialer:    dialerFrom(local),
+		dialer:    dialerFrom(source),
 		closing:   make(chan struct{}),
 		links:     map[string]*link{},
 
-		pools:       newPools(fileLimit(), config.clientMemory()),
+		pools:       newPools(fileLimit(), cmp.Or(config.ClientMemory, DefaultMemory)),
 		credentials: config.Credentials,
 		keys:        newKeys(),
 		handshakes:  newHandshakeSlots(),
@@ -142,27 +148,56 @@ func Listen(config Config) (*Endpoint, error) {
 	return e, nil
 }
 
-// bind binds the TCP port and then the UDP sockets. Unlike the UDP port, the TCP port cannot be shared, so binding
-// it first keeps a second process off both.
-func bind(address string, readers int) (*net.TCPListener, []*udp.Socket, error) {
+// bind binds the TCP port and then the UDP sockets, whose address it returns. Unlike the UDP port, the TCP port cannot
+// be shared, so binding it first keeps a second process off both.
+func bind(address, advertised string, readers int) (*net.TCPListener, []*udp.Socket, *net.UDPAddr, error) {
 	wanted, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
+	}
+	source := &net.UDPAddr{IP: wanted.IP, Zone: wanted.Zone}
+	if wanted.IP == nil || wanted.IP.IsUnspecified() {
+		source.IP = secondaryIP(advertised, wanted.IP)
 	}
 	for try := 1; ; try++ {
 		tcp, err := net.ListenTCP("tcp", wanted)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
-		sockets, err := udp.Listen(&net.UDPAddr{IP: wanted.IP, Zone: wanted.Zone, Port: tcp.Addr().(*net.TCPAddr).Port}, []byte{kindPeer, kindExpress}, readers)
+		source.Port = tcp.Addr().(*net.TCPAddr).Port
+		sockets, err := udp.Listen(source, []byte{kindPeer, kindExpress}, readers)
 		if err == nil {
-			return tcp, sockets, nil
+			return tcp, sockets, source, nil
 		}
 		tcp.Close()
 		if wanted.Port != 0 || try == maxBindTries {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 	}
+}
+
+// secondaryIP returns the IP of an advertised address, if this machine has that IP but would send from another one.
+// A socket that is bound to all IPs would then reply from the other, and a stateful firewall would drop the reply.
+func secondaryIP(advertised string, otherwise net.IP) net.IP {
+	ctx, cancel := context.WithTimeout(context.Background(), stallTimeout)
+	defer cancel()
+	host, _, _ := net.SplitHostPort(advertised)
+	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host) // A name that cannot be resolved yet is taken for the primary's.
+	if len(ips) != 1 || ips[0].IsLoopback() {
+		return otherwise
+	}
+	ip := ips[0].Unmap()
+	toNeighbour, err := net.Dial("udp", netip.AddrPortFrom(ip.Next(), 1).String()) // This only chooses a route.
+	if err != nil {
+		return otherwise
+	}
+	defer toNeighbour.Close()
+	own, _ := net.InterfaceAddrs()
+	isOwn := slices.ContainsFunc(own, func(a net.Addr) bool { return strings.HasPrefix(a.String(), ip.String()+"/") })
+	if !isOwn || toNeighbour.LocalAddr().(*net.UDPAddr).IP.Equal(ip.AsSlice()) {
+		return otherwise
+	}
+	return ip.AsSlice()
 }
 
 // Start begins to deliver messages and connections. Call it once.
@@ -218,27 +253,10 @@ func (e *Endpoint) appendArrival(list []Arrival, frame []byte, from trust.Identi
 	if e.credentials != nil && string(sender) != from.Name {
 		return list, fmt.Errorf("%w: %v spoke as %q", errImpostor, from, sender)
 	}
-	return append(list, Arrival{e.senderNames.intern(sender), from.Role, datagram, binary.BigEndian.Uint64(frame[serialAt:]), payload}), nil
-}
-
-// senderNames remembers the addresses of recent senders, so that receiving a message allocates no string.
-type senderNames struct {
-	mu    sync.Mutex
-	known map[string]string
-}
-
-func (n *senderNames) intern(name []byte) string {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if known, found := n.known[string(name)]; found {
-		return known
+	if e.credentials == nil {
+		from.Name = unique.Make(string(sender)).Value() // A known sender's name is not allocated again.
 	}
-	if n.known == nil || len(n.known) >= maxPeers {
-		n.known = map[string]string{}
-	}
-	known := string(name)
-	n.known[known] = known
-	return known
+	return append(list, Arrival{from.Name, from.Role, datagram, binary.BigEndian.Uint64(frame[serialAt:]), payload}), nil
 }
 
 func (e *Endpoint) deliver(arrivals []Arrival) {

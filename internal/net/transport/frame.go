@@ -26,7 +26,6 @@ const (
 	checksumAt    = 15
 	headerBytes   = 19
 
-	maxSenderBytes  = 255
 	MaxPayloadBytes = 192 << 20 // Room for the largest snapshot, and the entries after it.
 	readStepBytes   = 4 << 10   // The most that a size field makes us allocate before its bytes arrive.
 	maxPieceBytes   = 1 << 20   // The most that is allocated between two reads of one frame.

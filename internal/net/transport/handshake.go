@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/share"
 )
 
@@ -74,10 +75,14 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 	}})
 	err := secured.Handshake()
 	h.release()
+	if errors.Is(err, errHandshakeBacklog) && c.open.Err() == nil {
+		e.noteShortage(ids.ShortOfHandshakes, c.party)
+	}
 	if err != nil {
 		return err
 	}
 	h.finished = true
+	e.handshakesDone.Add(1)
 	state := secured.ConnectionState()
 	identity, err := e.credentials.Accepted(state)
 	if err != nil {
@@ -90,7 +95,7 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 	c.identity = identity
 	c.unwatch.Store(new(e.credentials.Revoked.AfterRevoked(identity, c.hangUp)))
 	if state.NegotiatedProtocol == peerProtocol && identity.Role.In(trust.Process) {
-		c.settle(e.pools.cluster) // A peer may want only the key, and send nothing.
+		e.settle(c, e.pools.cluster) // A peer may want only the key, and send nothing.
 		e.keys.addIncoming(newKey(state, identity))
 		_, err = c.Write([]byte{kindPeer})
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/share"
 )
 
@@ -25,11 +26,9 @@ const (
 
 	// connectionBytes is the memory of an idle HTTP or gRPC connection, as measured, with room for the garbage collector.
 	connectionBytes = 64 << 10
-	// DefaultClientMemory is the default for Config.ClientMemory under TLS. It keeps a small process under 200 MiB.
-	DefaultClientMemory = 128 << 20
-	// trustedMemory is for the cluster's own processes and operators, and is the default for clients without TLS, when
-	// everyone is trusted. It has room for a stream and a call from each node of the largest supported fleet.
-	trustedMemory = 1536 << 20
+	// DefaultMemory has room for a stream and a call from each node of the largest supported fleet. Clients have that
+	// much unless Config.ClientMemory is set, and so do the cluster's own processes and operators.
+	DefaultMemory = 1536 << 20
 	// strangersMemory has room for over a hundred health checks at once.
 	strangersMemory = 16 << 20
 )
@@ -51,38 +50,22 @@ func (l *limitedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// pools limit a port's connections. Each kind of party has resources of its own, so that no kind can take another's
-// room. Package share says who loses a connection when a pool is full.
+// pools limit a port's connections. Each kind of party has a pool of its own, so that no kind can take another's room.
+// Every connection takes a place, and those of HTTP and gRPC take memory too. Package share says who loses a connection
+// when a pool is full.
 type pools struct {
-	strangers resources // Connections that have not both shown a certificate and begun a protocol. Without TLS, beginning is enough.
-	clients   resources
-	cluster   resources // Store members, servers and operators.
+	strangers *share.Pool // Connections that have not both shown a certificate and begun a protocol. Without TLS, beginning is enough.
+	clients   *share.Pool
+	cluster   *share.Pool // Store members, servers and operators.
 }
 
-type resources struct {
-	files  *share.Pool // Every connection takes one.
-	memory *share.Pool // In bytes. Only HTTP and gRPC connections are charged.
-}
-
-// newPools divides a number of open files among the pools, in sixteenths. It leaves one sixteenth for the process's own
-// files and outgoing connections.
+// newPools divides a number of open files among the pools. Clients get half, strangers a quarter and the cluster an
+// eighth. The last eighth is for the process's own files and outgoing connections.
 func newPools(files, clientMemory int) pools {
-	part := max(files/16, 1)
-	return pools{
-		strangers: resources{share.NewPool(part), share.NewPool(strangersMemory)},
-		clients:   resources{share.NewPool(10 * part), share.NewPool(clientMemory)},
-		cluster:   resources{share.NewPool(4 * part), share.NewPool(trustedMemory)},
+	pool := func(divisor, bytes int) *share.Pool {
+		return share.NewPool(share.Usage{Places: files / divisor, Bytes: bytes})
 	}
-}
-
-func (c Config) clientMemory() int {
-	switch {
-	case c.ClientMemory > 0:
-		return c.ClientMemory
-	case c.Credentials == nil:
-		return trustedMemory
-	}
-	return DefaultClientMemory
+	return pools{clients: pool(2, clientMemory), strangers: pool(4, strangersMemory), cluster: pool(8, DefaultMemory)}
 }
 
 // fileLimit returns how many files the pools may count on. If the pools were larger than the kernel allows, a hoard of
@@ -103,12 +86,10 @@ type inboundConn struct {
 	identity trust.Identity
 	admit    func(share.Party) // Config.Admit for a client's connection, and nil for a peer's.
 
-	party   share.Party                 // Who is charged for the connection.
-	place   atomic.Pointer[share.Place] // Among the files.
-	memory  atomic.Pointer[share.Place] // Nil until the connection has begun HTTP or gRPC.
-	open    context.Context             // Ends when this process closes the socket.
+	party   share.Party // Who is charged for the connection.
+	place   atomic.Pointer[share.Place]
+	open    context.Context // Ends when this process closes the socket.
 	cancel  context.CancelFunc
-	log     *rateLimitedLog
 	expiry  *time.Timer            // Closes the socket at dial.HandshakeTimeout, or later when the certificate expires.
 	unwatch atomic.Pointer[func()] // Under TLS, cancels the closing of the socket when the certificate is revoked.
 }
@@ -117,18 +98,18 @@ type inboundConn struct {
 func (e *Endpoint) addStranger(socket *net.TCPConn, source share.Party) *inboundConn {
 	c := &inboundConn{
 		limited: limitedConn{socket, maxUnauthenticatedBytes}, socket: socket,
-		identity: trust.Identity{Role: trust.Unauthenticated}, party: source, log: e.log,
+		identity: trust.Identity{Role: trust.Unauthenticated}, party: source,
 	}
 	c.Conn = &c.limited
 	c.open, c.cancel = context.WithCancel(context.Background())
 	c.expiry = time.AfterFunc(dial.HandshakeTimeout, c.hangUp)
-	c.takePlace(e.pools.strangers.files)
+	e.place(c, e.pools.strangers)
 	return c
 }
 
 // settle moves an authenticated connection from the strangers' pool to another, and charges it to its certificate if it
 // has one. The connection may then send any amount, and stay open until its certificate expires.
-func (c *inboundConn) settle(kind resources) {
+func (e *Endpoint) settle(c *inboundConn, pool *share.Pool) {
 	c.limited.allowance = math.MaxInt64
 	c.expiry.Stop()
 	if c.identity.Role != trust.Unchecked.Role {
@@ -136,30 +117,46 @@ func (c *inboundConn) settle(kind resources) {
 		c.expiry.Reset(time.Until(c.identity.Expires))
 	}
 	c.place.Load().Release()
-	c.takePlace(kind.files)
+	e.place(c, pool)
 }
 
-func (c *inboundConn) takePlace(pool *share.Pool) {
+func (e *Endpoint) place(c *inboundConn, pool *share.Pool) {
 	party := c.party
-	c.place.Store(pool.Take(party, func() {
-		c.log.warn("too many connections are open; closed one of the party that has the most", "party", party)
-		c.hangUp()
+	c.place.Store(pool.Take(party, func(forMemory bool) {
+		c.cancel()
+		go c.socket.Close() // Closing waits for the connection's reader, and the pool is locked.
+		switch {
+		case pool == e.pools.strangers:
+			e.noteShortage(ids.ShortOfHandshakes, party)
+		case forMemory:
+			e.noteShortage(ids.ShortOfMemory, party)
+		default:
+			e.noteShortage(ids.ShortOfFiles, party)
+		}
 	}))
 }
 
-// takeMemory charges a connection that has begun HTTP or gRPC for the memory that it needs while idle.
-func (c *inboundConn) takeMemory(pool *share.Pool) {
-	c.memory.Store(pool.Take(c.party, func() {
-		c.log.warn("connections hold too much memory; closed one of the party that holds the most. An honest fleet needs a larger --client-memory", "party", c.party)
-		c.hangUp()
-	}))
-	c.Charge(connectionBytes)
+// noteShortage records that a party has lost a connection for want of something.
+func (e *Endpoint) noteShortage(s ids.Shortage, party share.Party) {
+	e.dropped[s].Add(1)
+	e.log.warn("closing connections for want of "+s.String(), "party", party, "cure", s.Cure())
+}
+
+// Dropped returns how many connections this endpoint has closed because of a shortage.
+func (e *Endpoint) Dropped(s ids.Shortage) uint64 { return e.dropped[s].Load() }
+
+// Handshakes returns how many incoming TLS handshakes have succeeded.
+func (e *Endpoint) Handshakes() uint64 { return e.handshakesDone.Load() }
+
+// Connections returns what the incoming connections of each kind of party hold.
+func (e *Endpoint) Connections() map[string]share.Usage {
+	return map[string]share.Usage{"unauthenticated": e.pools.strangers.Used(), "client": e.pools.clients.Used(), "cluster": e.pools.cluster.Used()}
 }
 
 // Charge changes the memory that the connection is charged for, by a number of bytes that may be negative. If memory
 // runs out, Charge closes this connection or another. It reports whether this one is still open. Closing a connection
 // refunds all its charges.
-func (c *inboundConn) Charge(bytes int) (open bool) { return c.memory.Load().Grow(bytes) }
+func (c *inboundConn) Charge(bytes int) (open bool) { return c.place.Load().Grow(bytes) }
 
 // hangUp closes the socket. The goroutine that reads the connection will get an error, and call Close.
 func (c *inboundConn) hangUp() {
@@ -200,9 +197,6 @@ func (c *inboundConn) Close() error {
 	}
 	c.expiry.Stop()
 	c.place.Load().Release()
-	if memory := c.memory.Load(); memory != nil {
-		memory.Release()
-	}
 	c.cancel()
 	return c.socket.Close()
 }

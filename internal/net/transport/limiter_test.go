@@ -34,10 +34,10 @@ func echoes(t *testing.T, conn net.Conn) bool {
 }
 
 func TestACertificateThatHoardsConnectionsLosesOnlyItsOwn(t *testing.T) {
-	const files, clientPlaces = 32, 20
+	const files, clientPlaces = 40, 20
 	authority := assert.Must(trust.OpenAuthority(t.TempDir()))
 	member := listen(t, anyPort)
-	member.credentials, member.pools = credentialsOf(authority, trust.Store, member.Address()), newPools(files, DefaultClientMemory)
+	member.credentials, member.pools = credentialsOf(authority, trust.Store, member.Address()), newPools(files, DefaultMemory)
 	member.Start()
 	go func() {
 		for {

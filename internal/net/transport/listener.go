@@ -11,9 +11,6 @@ import (
 
 const http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 
-// acceptTimeout is how long a connection waits for a server to call Accept.
-const acceptTimeout = 5 * time.Second
-
 // Listeners divide the HTTP and gRPC connections that arrive at one address. Every connection has the methods
 // Identity, Charge and CloseWrite.
 type Listeners struct {
@@ -86,15 +83,13 @@ func newProtocolListener(life context.Context, address net.Addr) *protocolListen
 	return &protocolListener{address: address, arrivals: make(chan net.Conn), open: open, shut: shut}
 }
 
-// offer hands conn to Accept. It closes conn if the listener is closed, or if acceptTimeout passes.
+// offer hands conn to Accept. It closes conn if the listener is closed.
 func (l *protocolListener) offer(conn net.Conn) {
 	select {
 	case l.arrivals <- conn:
-		return
 	case <-l.open.Done():
-	case <-time.After(acceptTimeout):
+		conn.Close()
 	}
-	conn.Close()
 }
 
 func (l *protocolListener) Accept() (net.Conn, error) {

@@ -23,22 +23,13 @@ type repeats struct {
 }
 
 func (r *rateLimitedLog) warn(message string, attrs ...any) {
-	suppressed, due := r.record(message)
-	if due {
-		r.log.Warn(message, append(attrs, "suppressed", suppressed)...)
-	}
-}
-
-// record notes one occurrence of a message. It returns whether to write the message now and, if so, how many
-// occurrences were suppressed since the last write.
-func (r *rateLimitedLog) record(message string) (suppressed int, due bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	last := r.recent[message]
 	if time.Since(last.written) < logInterval {
 		r.recent[message] = repeats{last.written, last.suppressed + 1}
-		return 0, false
+		return
 	}
 	r.recent[message] = repeats{written: time.Now()}
-	return last.suppressed, true
+	r.log.Warn(message, append(attrs, "suppressed", last.suppressed)...) // A process's log never blocks.
 }

@@ -1,0 +1,23 @@
+package ids
+
+// Shortage is something that a process has run out of, so that it closes connections.
+type Shortage uint8
+
+// The shortages. Shortages is their number.
+const (
+	ShortOfFiles Shortage = iota
+	ShortOfMemory
+	ShortOfHandshakes // Of time for them, or of room for the connections that wait to be authenticated.
+	Shortages
+)
+
+func (s Shortage) String() string { return [...]string{"files", "memory", "handshakes"}[s] }
+
+// Cure tells an operator what to do about the shortage.
+func (s Shortage) Cure() string {
+	return [...]string{
+		"Raise the limit on open files to 32,768 or, if it is that already, spread the clients over more servers or use `tso agent`.",
+		"Raise --client-memory, spread the clients over more servers, or use `tso agent`.",
+		"Give it more CPU, start clients in waves, and have them keep their connections; its log names the address that loses the most.",
+	}[s]
+}
