@@ -20,7 +20,9 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/net/stream"
+	"github.com/ledgerline/tso/internal/net/transport"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -103,6 +105,10 @@ func TestACertificateThatHoardsMemoryLosesOnlyItsOwnConnections(t *testing.T) {
 			conn.Close()
 		}
 	}
+
+	eventually(t, "the status names the server and the cure", func() bool {
+		return strings.Contains(r.run("status"), "want of memory: "+server+". Raise --client-memory")
+	})
 }
 
 func expectClosed(t *testing.T, what string, conn net.Conn) {
@@ -132,6 +138,33 @@ func TestStrangersHealthChecksAreLimitedInMemory(t *testing.T) {
 			t.Cleanup(func() { conn.Close() })
 			conn.Write(checks)
 		}
-		return strings.Contains(member.Log(), "closing connections for want of")
+		return strings.Contains(member.Log(), "closing connections for want of handshake time")
 	})
+}
+
+// A thousand nodes stand for the fleet, whose handshakes would take too long. The metric says what the rest would need.
+func TestDefaultSettingsKeepAStreamOpenForEveryNode(t *testing.T) {
+	longTest(t)
+	const nodes, fleet = 1000, 8000
+	r := start(t, shape{Config: secure, idle: true})
+	server, node := r.Servers()[0].Address, load(r.Certify(trust.Identity{Role: trust.Client, Name: "fleet"}))
+	var streams []tsov1.Oracle_ReserveStreamClient
+	for range nodes {
+		conn := assert.Must(stream.Connect(server, node, trust.Server))
+		defer conn.Close()
+		streams = append(streams, assert.Must(tsov1.NewOracleClient(conn).ReserveStream(t.Context())))
+	}
+	for i, s := range streams {
+		s.Send(&tsov1.ReserveStreamRequest{}) // Recv reports the failure of this too.
+		if _, err := s.Recv(); err != nil {
+			t.Fatalf("the stream of node %d broke: %v", i, err)
+		}
+	}
+	response := assert.Must((&http.Client{Transport: cluster.HTTPTransport(r.Credentials(), trust.Server)}).Get("https://" + server + "/metrics"))
+	defer response.Body.Close()
+	_, value, _ := strings.Cut(string(assert.Must(io.ReadAll(response.Body))), `tso_connection_memory_bytes{of="client"}`)
+	var charged float64
+	if _, err := fmt.Sscan(value, &charged); err != nil || charged == 0 || charged*fleet/nodes > transport.DefaultMemory {
+		t.Errorf("%d nodes are charged %v bytes (%v), so %d would not fit", nodes, charged, err, fleet)
+	}
 }

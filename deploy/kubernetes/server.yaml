@@ -28,6 +28,8 @@ metadata:
 spec:
   serviceName: tso-server
   replicas: 3
+  # A replaced pod has a new IP, which clients learn from DNS, whose answers are cached for 30 s.
+  minReadySeconds: 35
   podManagementPolicy: Parallel
   selector:
     matchLabels: {app: tso-server}
@@ -49,6 +51,13 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: tso-server}
+          # A failover is slower if the node that dies holds a member too, and a busy server would take the member's CPU.
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: kubernetes.io/hostname
+                labelSelector:
+                  matchLabels: {app: tso-store}
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
@@ -82,7 +91,8 @@ spec:
             httpGet: {path: /healthz, port: tcp, scheme: HTTPS}
           resources:
             # No limit on CPU: a throttled process misses its renewals.
-            requests: {cpu: "1", memory: 512Mi}
+            # The memory allows for 8,000 HTTP or gRPC connections. With only Go clients and agents, 512Mi will do.
+            requests: {cpu: "1", memory: 2Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

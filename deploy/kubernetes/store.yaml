@@ -27,6 +27,8 @@ metadata:
 spec:
   serviceName: tso-store
   replicas: 3
+  # A replaced pod has a new IP. Members and servers find it at once, but clients and the next new pod ask DNS, which caches for 30 s.
+  minReadySeconds: 35
   podManagementPolicy: Parallel # A new store forms only once all its members are up.
   selector:
     matchLabels: {app: tso-store}
@@ -48,6 +50,13 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: tso-store}
+          # A failover is slower if the node that dies holds a member too, and a busy server would take the member's CPU.
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: kubernetes.io/hostname
+                labelSelector:
+                  matchLabels: {app: tso-server}
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
@@ -79,7 +88,8 @@ spec:
             httpGet: {path: /healthz, port: tcp, scheme: HTTPS}
           resources:
             # No limit on CPU: a throttled process misses its renewals.
-            requests: {cpu: "1", memory: 512Mi}
+            # The memory allows for 8,000 HTTP or gRPC connections. With only Go clients and agents, 512Mi will do.
+            requests: {cpu: "1", memory: 2Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -37,6 +37,18 @@ groups:
           summary: "{{ $labels.instance }} is shedding requests."
           runbook: docs/operations.md#tsoserveroverloaded
 
+      - alert: TsoDroppingConnections
+        expr: rate(tso_connections_dropped_total[1m]) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} is closing connections for want of {{ $labels.short_of }}.
+            {{ if eq $labels.short_of "files" }}Raise its limit on open files
+            {{- else if eq $labels.short_of "memory" }}Raise its --client-memory
+            {{- else }}Give it more CPU{{ end }}, or send it fewer clients.
+          runbook: docs/operations.md#tsodroppingconnections
+
       # What they will feel next.
 
       - alert: TsoStoreWithoutLeader

@@ -254,6 +254,21 @@ tests:
               summary: "Prometheus cannot scrape a."
               runbook: docs/operations.md#tsoprocessnotscraped
 
+  # A burst, as when a fleet starts together, pages nobody.
+  - interval: 5s
+    input_series:
+      - {series: 'tso_connections_dropped_total{job="tso", instance="a", short_of="memory"}', values: 0+10x90}
+      - {series: 'tso_connections_dropped_total{job="tso", instance="b", short_of="handshake time"}', values: 0x5 900x85}
+    alert_rule_test:
+      - {alertname: TsoDroppingConnections, eval_time: 100s}
+      - alertname: TsoDroppingConnections
+        eval_time: 160s
+        exp_alerts:
+          - exp_labels: {job: tso, instance: a, short_of: memory, severity: page}
+            exp_annotations:
+              summary: "a is closing connections for want of memory. Raise its --client-memory, or send it fewer clients."
+              runbook: docs/operations.md#tsodroppingconnections
+
   # The test's clock starts at Unix time 0, and two weeks are 1,209,600 s.
   - interval: 5s
     input_series:

@@ -11,3 +11,9 @@ scrape_configs:
     static_configs:
       - targets: [127.0.0.1:7001, 127.0.0.1:7002, 127.0.0.1:7003] # The store.
       - targets: [127.0.0.1:7101, 127.0.0.1:7102, 127.0.0.1:7103] # The servers.
+    # Under TLS, run `tso cert --viewer prometheus`, list each process by the address that it advertises, and add:
+    # scheme: https
+    # tls_config:
+    #   ca_file: certs/viewer-prometheus/ca.crt
+    #   cert_file: certs/viewer-prometheus/tls.crt
+    #   key_file: certs/viewer-prometheus/tls.key

@@ -134,6 +134,7 @@ func (n *memberNode) tickMember(now clock.Instant) {
 	n.member.Tick(now, stamp.At(time.Now()))
 	n.followStore(now, n.member.Peers)
 	n.createSecrets()
+	n.reportShortages(now, n.member.Peers)
 }
 
 // takeEffects runs after every event. It passes the core's writes to the disk, and outcomes to the commands that
@@ -356,9 +357,6 @@ func (n *memberNode) Overrule(witnesses []ids.Address) (overruled []ids.Address)
 	n.do(func(now clock.Instant) { overruled = n.member.Overrule(now, witnesses) })
 	return overruled
 }
-
-// Status implements api.Store.
-func (n *memberNode) Status() report.Status { return n.member.Status(n.do) }
 
 // Activity implements api.Store.
 func (n *memberNode) Activity(of report.Subject) report.Activity { return n.member.Activity(n.do, of) }

@@ -104,10 +104,14 @@ type scrape chan<- prometheus.Metric
 
 // gauge exports one value. label holds the labels' names, followed by their values.
 func (s scrape) gauge(name, help string, value float64, label ...string) {
-	half := len(label) / 2
-	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, label[:half], nil), prometheus.GaugeValue, value, label[half:]...)
+	s.export(prometheus.GaugeValue, name, help, value, label)
 }
 
-func (s scrape) counter(name, help string, value float64) {
-	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.CounterValue, value)
+func (s scrape) counter(name, help string, value float64, label ...string) {
+	s.export(prometheus.CounterValue, name, help, value, label)
+}
+
+func (s scrape) export(kind prometheus.ValueType, name, help string, value float64, label []string) {
+	half := len(label) / 2
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, label[:half], nil), kind, value, label[half:]...)
 }

@@ -23,7 +23,7 @@ var senders = map[string]trust.Role{
 
 	"Testimony": trust.Server, "Renew": trust.Server, "Proposal": trust.Server, "Requests": trust.Server, "KeysRevision": trust.Server, "ClockAnswer": trust.Server,
 
-	"Replies": trust.Process, "Load": trust.Process, "Unheard": trust.Process,
+	"Replies": trust.Process, "Load": trust.Process, "Unheard": trust.Process, "Shortage": trust.Process,
 }
 
 // readMessage decodes a peer's message, and refuses a message that the peer's role may not send. The cores check the

@@ -83,6 +83,7 @@ func RunServer(ctx context.Context, network Network, config server.Config, start
 func (n *serverNode) tickServer(now clock.Instant) {
 	n.server.Tick(now, stamp.At(time.Now()))
 	n.followStore(now, n.server.Store)
+	n.reportShortages(now, n.server.Store)
 }
 
 // takeEffects runs after every event.

@@ -78,6 +78,7 @@ type shell struct {
 	counts    counts
 	following map[ids.Address]context.CancelFunc // The store members whose secrets the keyring follows.
 	callers   []caller
+	shortages shortages
 	closed    bool
 
 	keysRevision ids.Revision // Of the last list of revoked keys that the keyring was given.
@@ -117,6 +118,7 @@ func (s *shell) start(config api.Config) {
 	s.mu.Unlock()
 	s.exportCounts()
 	s.exportCertificates()
+	s.exportConnections()
 	config.Log, config.Metrics = s.log, s.registry
 	config.Credentials = s.network.Credentials
 	config.Hosts = append([]string{s.endpoint.Address()}, s.network.Hosts...)
@@ -281,6 +283,8 @@ func (s *shell) receive(arrivals []transport.Arrival) {
 				}
 			case messages[i].Unheard != nil:
 				s.send(from, s.paths.handleNotice(now, from, messages[i].Unheard))
+			case messages[i].Shortage != nil:
+				s.shortages.note(now, from, *messages[i].Shortage)
 			default:
 				s.core.Step(now, from, messages[i])
 			}

@@ -11,7 +11,7 @@ const (
 	Shortages
 )
 
-func (s Shortage) String() string { return [...]string{"files", "memory", "handshakes"}[s] }
+func (s Shortage) String() string { return [...]string{"files", "memory", "handshake time"}[s] }
 
 // Cure tells an operator what to do about the shortage.
 func (s Shortage) Cure() string {

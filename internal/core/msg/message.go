@@ -56,8 +56,9 @@ type Message struct {
 	// From a store process to another, or to a server, that may not know the latest members.
 	Membership *catalog.Membership `cbor:"30,keyasint,omitempty"`
 
-	// Between any two processes. The shells handle this message, and no core sees it: see package fallback.
-	Unheard *Unheard `cbor:"20,keyasint,omitempty"`
+	// Between any two processes. The shells handle these messages, and no core sees them.
+	Unheard  *Unheard      `cbor:"20,keyasint,omitempty"` // See package fallback.
+	Shortage *ids.Shortage `cbor:"60,keyasint,omitempty"` // The sender has lately closed connections for want of this.
 
 	// A message of deltas is encoded when it is made: see deltas.go.
 	encoded       []byte

@@ -88,11 +88,11 @@ func (r Status) problems() []string {
 	}
 	note(&p, "No live primary: %s, with "+Count(r.Waiting(), "tenant")+" waiting. That mends itself within 10 s, given a live server and a majority of the store.", "group", r.AtRisk(NoPrimary))
 	note(&p, "Suspended: %s. The store restarted during an advance; service resumes when every store member is up.", "tenant", suspended)
-	note(&p, "Ceiling running out: %s. The store is not saving; check its members' disks.", "group", r.AtRisk(LowCeiling))
+	note(&p, "Ceiling running out: %s. Either the primary cannot reach the store's leader, so check the network and DNS; or the store is not saving, so check its disks.", "group", r.AtRisk(LowCeiling))
 	note(&p, "Stuck in a transfer: %s. It waits for a server that is down.", "group", stuck)
-	note(&p, "Down: %s. Restart with `tso serve`.", "server", servers("down"))
-	note(&p, "Running but unable to serve: %s. Check the network to the store, and the log there.", "server", servers("unready"))
-	note(&p, "Unreachable: %s. Restart with the same command line.", "store member", members("unreachable"))
+	note(&p, "Down: %s. If it is running, the store does not hear it: check the network and DNS. If not, restart it with `tso serve`.", "server", servers("down"))
+	note(&p, "Running but unable to serve: %s. Check the network and DNS between it and the store, and the log there.", "server", servers("unready"))
+	note(&p, "Unreachable: %s. Restart with the same command line; if it runs, check the network and DNS.", "store member", members("unreachable"))
 	if len(members("unreachable")) > 0 {
 		note(&p, "Advance unfinished: %s. It takes effect when every store member is up.", "tenant", advancing)
 	}
@@ -110,6 +110,13 @@ func (r Status) problems() []string {
 		p = append(p, "There are no groups yet. Make them with `tso init` or, if this cluster replaces a lost one, with `tso restore`.")
 	}
 	return p
+}
+
+// AddShortage lists as a problem that some processes, if any, have lately closed connections for want of something.
+func (r *Status) AddShortage(s ids.Shortage, at []ids.Address) {
+	if len(at) > 0 {
+		r.Problems = append(r.Problems, fmt.Sprintf("Closing connections for want of %v: %s. %s", s, abridge(at), s.Cure()))
+	}
 }
 
 // note appends a sentence about things, unless things is empty. The format has one verb, for the list of things.

@@ -38,8 +38,8 @@ func ExampleStatus_Text() {
 	// Output:
 	// ! No live primary: group 2, with 2 tenants waiting. That mends itself within 10 s, given a live server and a majority of the store.
 	// ! Stuck in a transfer: group 1. It waits for a server that is down.
-	// ! Down: server s:2. Restart with `tso serve`.
-	// ! Unreachable: store member c:1. Restart with the same command line.
+	// ! Down: server s:2. If it is running, the store does not hear it: check the network and DNS. If not, restart it with `tso serve`.
+	// ! Unreachable: store member c:1. Restart with the same command line; if it runs, check the network and DNS.
 	// ! No live standby: group 1. Start more servers.
 	//
 	// 9 tenants in 2 groups on 2 servers, 250 requests/s.

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"fmt"
+	"net"
+	"os/exec"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/lab/faulty"
@@ -35,5 +37,27 @@ func TestDeadNeighboursCostALivePeerNoDatagram(t *testing.T) {
 		next(t, atMember)
 		member.Post(server.Address(), payload)
 		next(t, atServer)
+	}
+}
+
+// A stateful firewall lets a reply through only if it comes from the address that was asked.
+func TestDatagramsLeaveFromAnAdvertisedSecondaryAddress(t *testing.T) {
+	if !faulty.OwnNetwork(t) {
+		return
+	}
+	const secondary = "198.18.0.50"
+	must(t, exec.Command("ip", "address", "add", secondary+"/24", "dev", "bridge0").Run())
+	other, err := net.ListenPacket("udp", faulty.BridgeHost+":0")
+	must(t, err)
+	defer other.Close()
+	for advertised, bound := range map[string]bool{secondary + ":7101": true, faulty.BridgeHost + ":7101": false, "198.18.0.99:7101": false} {
+		e, err := Listen(Config{Listen: "0.0.0.0:7101", Advertise: advertised})
+		must(t, err)
+		e.Post(other.LocalAddr().String(), nil)
+		_, from, err := other.ReadFrom(make([]byte, 100))
+		if must(t, err); (from.String() == secondary+":7101") != bound || (e.dialer.LocalAddr != nil) != bound {
+			t.Errorf("advertising %s, it sent from %v, and dials from %v", advertised, from, e.dialer.LocalAddr)
+		}
+		must(t, e.Close())
 	}
 }
