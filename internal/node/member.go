@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
@@ -183,10 +184,8 @@ func (n *memberNode) save(ctx context.Context, d *disk.Disk) {
 			if warnedAt.TryReset(warnInterval, clock.Now()) {
 				n.log.Error("cannot save to the data directory; is the disk full? This member will keep trying", "error", err)
 			}
-			select {
-			case <-ctx.Done():
+			if !dial.Sleep(ctx, saveRetry) {
 				return
-			case <-time.After(saveRetry):
 			}
 		}
 		n.do(n.member.Saved)
@@ -229,8 +228,8 @@ func (n *memberNode) Submit(ctx context.Context, op catalog.Operation) (catalog.
 		if !isBusy(err) {
 			return outcome, err
 		}
-		if err := sleep(ctx, pause); err != nil {
-			return catalog.Outcome{}, err
+		if !dial.Sleep(ctx, pause) {
+			return catalog.Outcome{}, ctx.Err()
 		}
 	}
 }
@@ -238,14 +237,6 @@ func (n *memberNode) Submit(ctx context.Context, op catalog.Operation) (catalog.
 func isBusy(err error) bool {
 	refusal, ok := errors.AsType[*catalog.Error](err)
 	return ok && refusal.Busy
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err()
 }
 
 // Rebalance implements api.Store.
@@ -273,8 +264,8 @@ func (n *memberNode) Rebalance(ctx context.Context, basis *ids.Position, dryRun 
 		if slices.ContainsFunc(ops, func(op catalog.Operation) bool { return op.Kind == catalog.Split }) {
 			// Wait until the load of the new group has been measured. Before then, the group's server would look
 			// idle.
-			if err := sleep(ctx, placement.MeasureTime); err != nil {
-				return done, err
+			if !dial.Sleep(ctx, placement.MeasureTime) {
+				return done, ctx.Err()
 			}
 		}
 	}

@@ -43,11 +43,11 @@ type name struct {
 // New returns a resolver for a socket bound to local. Until life ends, it calls report for each lookup that fails, and
 // with no error whenever it learns of a new address for a peer.
 func New(life context.Context, local net.IP, report func(peer string, err error)) *Resolver {
-	r := &Resolver{life: life, network: "ip6", report: report, names: map[string]*name{}}
+	r := &Resolver{life: life, network: "tcp6", report: report, names: map[string]*name{}}
 	if local.To4() != nil {
-		r.network = "ip4"
+		r.network = "tcp4"
 	} else if local.IsUnspecified() {
-		r.network = "ip"
+		r.network = "tcp"
 	}
 	return r
 }
@@ -56,7 +56,7 @@ func New(life context.Context, local net.IP, report func(peer string, err error)
 func (r *Resolver) getOrCreate(peer string) *name {
 	n := r.names[peer]
 	if n == nil {
-		if len(r.names) >= 2*ids.MaxServers { // Most of these must be out of use.
+		if len(r.names) >= 2*ids.MaxServers { // Half of these must be out of use.
 			clear(r.names)
 		}
 		literal, _ := netip.ParseAddrPort(peer)
@@ -161,19 +161,9 @@ func (n *name) list(address netip.AddrPort) (moved bool) {
 }
 
 func (r *Resolver) lookup(peer string) (netip.AddrPort, error) {
-	host, service, err := net.SplitHostPort(peer)
+	address, err := net.ResolveTCPAddr(r.network, peer) // Like a peer that listens on the name, it prefers IPv4.
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
-	port, err := net.DefaultResolver.LookupPort(r.life, "tcp", service)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	ips, err := net.DefaultResolver.LookupNetIP(r.life, r.network, host)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	// IPv4 first, because that is what a peer binds when it listens on a name that has both.
-	first := max(0, slices.IndexFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() }))
-	return netip.AddrPortFrom(ips[first].Unmap(), uint16(port)), nil
+	return netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), uint16(address.Port)), nil
 }

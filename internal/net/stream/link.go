@@ -25,10 +25,7 @@ const (
 	idleLimit = time.Minute
 )
 
-var (
-	errIdle   = errors.New("the connection is not needed")
-	errSilent = errors.New("the process does not answer")
-)
+var errQuiet = errors.New("the process does not answer")
 
 // link holds the requests for one address. It outlives its connections.
 type link struct {
@@ -42,8 +39,10 @@ type link struct {
 	queue []wire.Request
 	// Any reply shows that the connection works, even Parked, which is not an answer. So the link does not match
 	// replies to requests: the core repeats whatever stays unanswered.
-	waiting    bool      // A request has been queued since the last reply.
-	quietSince time.Time // When the first such request was queued; or, if there is none, when the last reply came.
+	waiting bool // A request has been queued since the last reply.
+	// quiet closes a connection that is silent or idle. After a partition a new connection works at once, whereas TCP
+	// would wait ever longer to try the old one again. It is nil between connections: the time taken to connect is not silence.
+	quiet *time.Timer
 }
 
 func (l *link) enqueue(requests []wire.Request) {
@@ -52,9 +51,10 @@ func (l *link) enqueue(requests []wire.Request) {
 	if len(l.queue) >= maxQueued {
 		return
 	}
-	if !l.waiting {
-		l.waiting, l.quietSince = true, time.Now()
+	if !l.waiting && l.quiet != nil {
+		l.quiet.Reset(silenceLimit)
 	}
+	l.waiting = true
 	l.queue = append(l.queue, requests...)
 	l.wanted.Raise()
 	l.queued.Raise()
@@ -71,7 +71,8 @@ func (l *link) swapQueue(spare []wire.Request) []wire.Request {
 func (l *link) noteReply() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.waiting, l.quietSince = false, time.Now()
+	l.waiting = false
+	l.quiet.Reset(idleLimit)
 }
 
 // abandon drops all requests so far, and reports whether any was waiting for a reply.
@@ -79,7 +80,7 @@ func (l *link) abandon() (lost bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	lost = l.waiting
-	l.queue, l.waiting = nil, false
+	l.queue, l.waiting, l.quiet = nil, false, nil
 	l.wanted.Clear()
 	return lost
 }
@@ -88,7 +89,7 @@ func (l *link) abandon() (lost bool) {
 func (l *link) connect() (answered bool) {
 	answered, why := l.runStream()
 	lost := l.abandon()
-	if (lost || why != errIdle) && l.pool.life.Err() == nil {
+	if (lost || why != errQuiet) && l.pool.life.Err() == nil {
 		l.pool.handler.Unreachable(l.to, why)
 	}
 	return answered
@@ -101,16 +102,18 @@ func (l *link) runStream() (answered bool, why error) {
 		return false, err
 	}
 	ctx, end := context.WithCancelCause(l.pool.life)
-	var helpers sync.WaitGroup
+	var writer sync.WaitGroup
 	stream, err := tsov1.NewOracleClient(conn).ReserveStream(ctx)
 	if err == nil {
-		helpers.Go(func() { end(l.watch(ctx)) })
-		helpers.Go(func() { l.write(ctx, stream) })
+		l.mu.Lock()
+		l.quiet = time.AfterFunc(silenceLimit, func() { end(errQuiet) })
+		l.mu.Unlock()
+		writer.Go(func() { l.write(ctx, stream) })
 		answered, err = l.read(stream)
 	}
 	end(err)
 	conn.Close()
-	helpers.Wait()
+	writer.Wait()
 	return answered, context.Cause(ctx)
 }
 
@@ -142,30 +145,5 @@ func (l *link) read(stream tsov1.Oracle_ReserveStreamClient) (answered bool, _ e
 		answered = true
 		l.noteReply()
 		l.pool.handler.ReceiveStreamed(l.to, convert.ReplyFromProto(message))
-	}
-}
-
-// watch returns when the connection should be closed, because it is silent or idle. After a partition a new
-// connection works at once, whereas TCP would wait ever longer to try the old one again.
-func (l *link) watch(ctx context.Context) error {
-	for wait := silenceLimit; ; { // The first wait is a whole one: the time taken to connect is not silence.
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(wait):
-		}
-		l.mu.Lock()
-		waiting, quiet := l.waiting, time.Since(l.quietSince)
-		l.mu.Unlock()
-		switch {
-		case waiting && quiet >= silenceLimit:
-			return errSilent
-		case waiting:
-			wait = silenceLimit - quiet
-		case quiet >= idleLimit:
-			return errIdle
-		default:
-			wait = silenceLimit
-		}
 	}
 }

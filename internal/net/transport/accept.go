@@ -9,18 +9,11 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/share"
-)
-
-const (
-	maxArrivingBytes = 4 * MaxPayloadBytes // The most memory in partly received frames, over all streams.
-	// smallFrameBytes is the size up to which a frame is exempt from maxArrivingBytes.
-	smallFrameBytes = 16 << 10
 )
 
 func (e *Endpoint) acceptStreams() {
@@ -106,8 +99,7 @@ func (e *Endpoint) readPeer(conn *inboundConn) error {
 		return fmt.Errorf("%w: %v may not send peers' messages", errImpostor, conn.identity)
 	}
 	e.settle(conn, e.pools.cluster)
-	stream := &meter{stream: bufio.NewReaderSize(conn, readStepBytes), total: &e.arrivingBytes}
-	defer stream.release()
+	stream := bufio.NewReaderSize(conn, readStepBytes)
 	// A larger frame gets a buffer of its own, so that an idle peer costs little memory.
 	buffer := make([]byte, readStepBytes)
 	for first := true; ; first = false {
@@ -116,6 +108,11 @@ func (e *Endpoint) readPeer(conn *inboundConn) error {
 		if err := conn.SetReadDeadline(time.Now().Add(idleTimeout + timeToMove(MaxPayloadBytes))); err != nil {
 			return err
 		}
+		// The frame is charged while it arrives. If memory runs out, the peer that holds the most loses a link,
+		// so no peer can block another's renewal or heartbeat. A bad header is left to readFrame.
+		header, _ := stream.Peek(headerBytes)
+		size, _ := frameSize(header)
+		conn.Charge(size)
 		frame, err := readFrame(stream, buffer)
 		if err != nil {
 			return err
@@ -130,31 +127,6 @@ func (e *Endpoint) readPeer(conn *inboundConn) error {
 			e.names.Heard(arrivals[0].From, remoteIP(conn))
 		}
 		e.deliver(arrivals)
-		stream.release()
+		conn.Charge(-size)
 	}
-}
-
-var errFlooded = errors.New("too many large frames are arriving at once")
-
-// meter counts the frame that a stream is receiving toward maxArrivingBytes. Small frames always pass, so that peers
-// that use up the limit cannot block a renewal or a heartbeat.
-type meter struct {
-	stream     io.Reader
-	total      *atomic.Int64
-	frameBytes int64
-}
-
-func (m *meter) Read(p []byte) (int, error) {
-	if m.frameBytes > smallFrameBytes && m.total.Load() > maxArrivingBytes {
-		return 0, errFlooded
-	}
-	n, err := m.stream.Read(p)
-	m.frameBytes += int64(n)
-	m.total.Add(int64(n))
-	return n, err
-}
-
-func (m *meter) release() {
-	m.total.Add(-m.frameBytes)
-	m.frameBytes = 0
 }

@@ -97,9 +97,8 @@ type Endpoint struct {
 	handshakes     handshakeSlots
 	handshakesDone atomic.Uint64
 
-	pools         pools
-	dropped       [ids.Shortages]atomic.Uint64
-	arrivingBytes atomic.Int64 // See meter.
+	pools   pools
+	dropped [ids.Shortages]atomic.Uint64
 
 	senders sync.WaitGroup  // Goroutines with something to flush on Close.
 	closing chan struct{}   // Closed when Close begins.

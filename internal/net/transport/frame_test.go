@@ -2,14 +2,17 @@ package transport
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
 	"strings"
-	"sync/atomic"
 	"testing"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
 )
 
 func frameOf(sender string, payload []byte) []byte {
@@ -53,17 +56,26 @@ func TestAClaimedSizeAllocatesAlmostNothing(t *testing.T) {
 	}
 }
 
-func TestAFloodOfLargeFramesLetsOnlySmallOnesPass(t *testing.T) {
-	var total atomic.Int64
-	total.Store(maxArrivingBytes)
-	for size, want := range map[int]error{1000: nil, 1 << 20: errFlooded} {
-		stream := &meter{stream: bytes.NewReader(frameOf("a:1", make([]byte, size))), total: &total}
-		if _, err := readFrame(stream, nil); !errors.Is(err, want) {
-			t.Errorf("reading %d bytes during a flood = %v; want %v", size, err, want)
-		}
-		if stream.release(); total.Load() != maxArrivingBytes {
-			t.Errorf("the frame left %d bytes on the meter", total.Load()-maxArrivingBytes)
-		}
+func TestAFloodOfLargeFramesCostsOnlyItsSenderItsLinks(t *testing.T) {
+	authority, server, member := acquainted(t)
+	flooder := credentialsOf(authority, trust.Server, "flooder:1")
+	lie := frameOf("flooder:1", nil)
+	binary.BigEndian.PutUint32(lie[payloadSizeAt:], MaxPayloadBytes)
+	ended := make(chan string, 100)
+	for range DefaultMemory/MaxPayloadBytes + 1 {
+		conn := assert.Must(tls.Dial("tcp", member.Address(), flooder.Dialing(member.Address(), trust.Store)))
+		defer conn.Close()
+		assert.Must(conn.Write(lie))
+		go func() {
+			conn.Read(make([]byte, 1))
+			ended <- ""
+		}()
+	}
+	next(t, ended)
+	server.Send(member.Address(), []byte("renew"))
+	member.expect(t, server, "renew")
+	if used := member.pools.cluster.Used().Bytes; used > DefaultMemory {
+		t.Errorf("%d bytes may arrive at once", used)
 	}
 }
 

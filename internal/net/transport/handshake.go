@@ -64,7 +64,7 @@ func (s handshakeSlots) choose(hello *tls.ClientHelloInfo) *share.Slots {
 
 // acceptTLS runs the TLS handshake of an incoming connection, and records the peer's identity.
 func (e *Endpoint) acceptTLS(c *inboundConn) error {
-	h := &handshake{Conn: c.Conn, socket: c.socket, source: c.party, opening: c.opening, life: c.open}
+	h := &handshake{Conn: new(c.opened), socket: c.socket, source: c.party, life: c.open}
 	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := h.begin(e.handshakes.choose(hello)); err != nil {
 			return nil, err
@@ -93,7 +93,7 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 	}
 	c.Conn, c.opening = secured, nil
 	c.identity = identity
-	c.unwatch.Store(new(e.credentials.Revoked.AfterRevoked(identity, c.hangUp)))
+	context.AfterFunc(c.open, e.credentials.Revoked.AfterRevoked(identity, c.hangUp))
 	if state.NegotiatedProtocol == peerProtocol && identity.Role.In(trust.Process) {
 		e.settle(c, e.pools.cluster) // A peer may want only the key, and send nothing.
 		e.keys.addIncoming(newKey(state, identity))
@@ -106,10 +106,9 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 // handshake holds a slot only while it computes, and never while it waits for the other side.
 type handshake struct {
 	net.Conn
-	socket  *net.TCPConn // The socket that Conn wraps.
-	source  share.Party
-	life    context.Context // Ends when this process closes the socket.
-	opening []byte          // The bytes that sniff consumed. Read returns them first.
+	socket *net.TCPConn // The socket that Conn wraps.
+	source share.Party
+	life   context.Context // Ends when this process closes the socket.
 
 	slots         *share.Slots // Nil until the ClientHello has been read.
 	releaseSlot   func()       // Nil unless the handshake holds a slot now.
@@ -151,12 +150,7 @@ func (h *handshake) release() {
 }
 
 func (h *handshake) Read(p []byte) (n int, err error) {
-	switch {
-	case len(h.opening) > 0:
-		n = copy(p, h.opening)
-		h.opening = h.opening[n:]
-		return n, nil
-	case h.finished:
+	if h.finished {
 		return h.Conn.Read(p)
 	}
 	h.release()

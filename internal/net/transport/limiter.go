@@ -51,7 +51,7 @@ func (l *limitedConn) Read(p []byte) (int, error) {
 }
 
 // pools limit a port's connections. Each kind of party has a pool of its own, so that no kind can take another's room.
-// Every connection takes a place, and those of HTTP and gRPC take memory too. Package share says who loses a connection
+// Every connection takes a place, and memory for HTTP, gRPC or a frame that is arriving. Package share says who loses a connection
 // when a pool is full.
 type pools struct {
 	strangers *share.Pool // Connections that have not both shown a certificate and begun a protocol. Without TLS, beginning is enough.
@@ -86,12 +86,11 @@ type inboundConn struct {
 	identity trust.Identity
 	admit    func(share.Party) // Config.Admit for a client's connection, and nil for a peer's.
 
-	party   share.Party // Who is charged for the connection.
-	place   atomic.Pointer[share.Place]
-	open    context.Context // Ends when this process closes the socket.
-	cancel  context.CancelFunc
-	expiry  *time.Timer            // Closes the socket at dial.HandshakeTimeout, or later when the certificate expires.
-	unwatch atomic.Pointer[func()] // Under TLS, cancels the closing of the socket when the certificate is revoked.
+	party  share.Party // Who is charged for the connection.
+	place  atomic.Pointer[share.Place]
+	open   context.Context // Ends when this process closes the socket.
+	cancel context.CancelFunc
+	expiry *time.Timer // Closes the socket at dial.HandshakeTimeout, or later when the certificate expires.
 }
 
 // addStranger charges a newly accepted socket to the address that it came from.
@@ -192,9 +191,6 @@ func (c *inboundConn) CloseWrite() error {
 // Close closes the socket without TLS's close_notify alert, since writing that could block on a peer that never
 // reads.
 func (c *inboundConn) Close() error {
-	if unwatch := c.unwatch.Swap(nil); unwatch != nil {
-		(*unwatch)()
-	}
 	c.expiry.Stop()
 	c.place.Load().Release()
 	c.cancel()

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	maxQueuedBytes = 8 << 20 // A peer's queue takes no more once it holds this much.
-	overheadBytes  = 64      // Charged for each message, so that empty ones fill a queue too.
+	maxQueuedBytes = 8 << 20  // A peer's queue takes no more once it holds this much.
+	maxWriteBytes  = 16 << 10 // Of the buffer that a batch is written through: one TLS record.
+	overheadBytes  = 64       // Charged for each message, so that empty ones fill a queue too.
 	// The age at which a message is dropped, if its peer is unreachable or its queue is full. By then the sender has
 	// newer messages.
 	maxQueuedAge = time.Second
@@ -274,7 +275,7 @@ func (l *link) write(batch []message, bytes int) error {
 	if err := l.conn.SetWriteDeadline(time.Now().Add(timeToMove(bytes))); err != nil {
 		return err
 	}
-	buffer := bufio.NewWriterSize(l.conn, min(bytes+len(batch)*len(l.advertise), smallFrameBytes))
+	buffer := bufio.NewWriterSize(l.conn, min(bytes+len(batch)*len(l.advertise), maxWriteBytes))
 	for _, m := range batch {
 		_, _ = buffer.Write(appendHead(buffer.AvailableBuffer(), l.advertise, nextSerial(), m.payload))
 		_, _ = buffer.Write(m.payload) // Flush returns the first error.
