@@ -136,5 +136,5 @@ whatever its memory. We suspected the smaller pool for strangers, whose oldest c
 **So a fleet on streams starts more slowly than it did when CPU is short, even with enough memory,** and the pool for strangers is the likely cause. The runs are noisy, and no
 variant met 10 s. This is not mended: a larger pool must first be tried against the attacks above, since each stranger costs memory.
 
-We kept the default and the rule, and [operations.md](../docs/operations.md#a-large-fleet-under-tls) now says what to set. The alternatives were only reasoned. A default that holds 8,000 streams lets one
+We kept the default and the rule, and [operations.md](../docs/operations.md#a-large-fleet) now says what to set. The alternatives were only reasoned. A default that holds 8,000 streams lets one
 certificate take over a gigabyte. Closing the newest connection would keep most clients steady, but would shut the rest out for good, and let leaked connections do the same.
