@@ -221,12 +221,15 @@ func (s *Server) LongGone(now stamp.Timestamp) bool {
 	return s.State == Revoked && now.Past(s.Since) > forgetAfter
 }
 
-// CanAdopt reports whether some server is live, while some group has no primary because its last one was revoked.
-func (c *Catalog) CanAdopt() bool {
+// Absentees counts the revoked servers whose groups have no primary. It is zero while no server is live to adopt them.
+func (c *Catalog) Absentees() (n int) {
 	for address := range c.led {
 		if s := c.Servers[address]; s == nil || s.State == Revoked {
-			return len(c.anyServer()) > 0
+			n++
 		}
 	}
-	return false
+	if n == 0 || len(c.anyServer()) == 0 {
+		return 0
+	}
+	return n
 }

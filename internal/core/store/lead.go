@@ -13,7 +13,8 @@ import (
 // duties is the work that a leader has in progress. A new leader starts with none, because all lasting progress is in
 // the catalog.
 type duties struct {
-	vacantSince clock.Instant // Since when some group has been vacant while a server was live.
+	vacantSince clock.Instant // When absentees last fell, or rose from zero.
+	absentees   int           // See catalog.Absentees.
 	stamped     clock.Instant // When this leader last proposed a command.
 	submissions submissions
 	planner     placement.Planner // Every member feeds its planner the servers' load, but only the leader plans.
@@ -125,18 +126,18 @@ func (m *Member) agreed(state catalog.ServerState, listed func(*peer) []ids.Inca
 	return &catalog.Revocation{Incarnations: found}
 }
 
-// adoptWait is how long a vacant group waits for one of its own servers to return, before any live server will do.
-// Otherwise, after a restart of the store, the first server to register would take every group.
-const adoptWait = time.Second
+// After a restart of the store, servers register one by one, and each takes back its own groups. The groups that are left
+// go to any live server once none has been taken back for adoptWait, which is time for a lost proposal to be repeated.
+const adoptWait = 300 * time.Millisecond
 
 // adoptVacant proposes giving the vacant groups, which have no primary and no live standby, to any live servers.
 func (m *Member) adoptVacant() {
-	switch d := &m.role.duties; {
-	case !m.catalog.CanAdopt():
-		d.vacantSince = 0
-	case d.vacantSince == 0:
+	d, absentees := &m.role.duties, m.catalog.Absentees()
+	if d.absentees == 0 || absentees < d.absentees {
 		d.vacantSince = m.now
-	case m.now.Sub(d.vacantSince) >= adoptWait:
+	}
+	d.absentees = absentees
+	if m.now.Sub(d.vacantSince) >= adoptWait {
 		m.proposeOnce(&d.adopt, &catalog.Command{Adopt: &struct{}{}})
 	}
 }
