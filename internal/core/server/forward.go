@@ -81,7 +81,7 @@ func (s *Server) flushForwarder() {
 		}
 	}
 	for _, call := range f.Done {
-		throttled, isThrottled := call.Err.(client.Throttled)
+		throttled, isThrottled := call.Err.(wire.Reason)
 		switch p := call.Owner.(*pending); {
 		case p.answered: // This server has answered it meanwhile.
 		case call.Err == nil:
@@ -93,7 +93,7 @@ func (s *Server) flushForwarder() {
 		case errors.Is(call.Err, client.ErrUnknownTenant):
 			s.answer(p, wire.Reply{Verdict: wire.UnknownTenant})
 		case isThrottled:
-			s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: wire.Reason(throttled)})
+			s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: throttled})
 		default:
 			s.answer(p, wire.Reply{Verdict: wire.Refused, Reason: wire.NoStore})
 		}

@@ -184,6 +184,8 @@ var testedBugs = []bug{
 		"r.shell.core.Ask(now,", "r.requests[next].Leased = true; r.shell.core.Ask(now,").caughtBy("test", frozenPrimary),
 	plant("requests on connections are never confirmed", "node/admission.go",
 		"s.core.Ask(now, request, reply)", "request.Leased = true; s.core.Ask(now, request, reply)").caughtBy("test", frozenPrimary),
+	plant("an agent ignores --confirmed", "../cmd/internal/cli/agent.go",
+		"if confirmed {", "if false {").caughtBy("test", "TestConfirmedAgentAnswersNothingWhileTheStoreIsPaused"),
 	plant("WithConfirmedRequests is ignored", "../client.go",
 		"client.New(chosen.core)", "func() *client.Core { chosen.core.Confirmed = false; return client.New(chosen.core) }()").caughtBy("test", frozenPrimary),
 	plant("every request is forwarded leased", "core/server/forward.go",
