@@ -148,5 +148,5 @@ goes on granting until it enters a restart makes the wait for the longest lease 
 | e63c290, with every run forced into a siege under a 3 s lease, on sluggish links and disks | 6,000 | 3 |
 
 About one run in 200 draws that corner. In its misses, a restart, a failing or hidden primary and, in two, a backlog of large calls or of 200 tenants each took a few seconds.
-One of its runs also sent a timestamp back, by three faults that the guarantees now list: a restart followed a clock
-that was a day fast and that it could not outvote, and then an old disk made a second restart forget the first.
+One of its runs also sent a timestamp back: a restart followed a clock that was a day fast, and an old disk then made a second restart forget the first.
+A restart now [waits such a doubt out](shared-clocks.md#waiting-the-doubt-out). [Later hunts](dead-ends.md) have an entry of their own.

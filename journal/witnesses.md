@@ -73,5 +73,5 @@ Each has a scenario in `internal/lab/sim/witnesses_test.go` that failed first.
 ## What it costs
 
 - A new cluster forms 0.5 s later.
-- A restart with a member missing waits out the longest lease that any setting allows, 3.3 s from when grants stopped, where it waited 2 s.
+- A restart with a member missing waits out the longest lease that any setting allows, 3.3 s from when a member started, where it waited 2 s.
   To avoid that, a longer lease would have to be announced and saved by all first, as an offset is. That seemed too much for 1.3 s in a double fault.

@@ -1,0 +1,51 @@
+# The last misses were dead ends, not sums
+
+Date: 2027-01-05
+
+About one simulated run in 7,500 missed the 10 s, and we had put that down to waits that add up. So we made each run report
+its longest wait. Of 72,000 seeds, 8 missed and only 6 more waited over 8 s. Sums would have given many more near misses than misses.
+We traced all 14, mended the dead ends, and then shortened the waits that most sums share.
+
+## The misses
+
+The seeds are those of commit c1d6ef6. No run gave a wrong timestamp.
+
+| seeds | cause | rule now | test |
+|---|---|---|---|
+| 9003001631, 9003001868, 9008005567, 9009004809 | Servers left a second store, which then won them back with its addresses. An empty view had no membership to testify with | The empty view keeps the real membership, in place of a field beside it | `TestServersThatHaveLeftASecondStore…` |
+| 9004004410 | An operator took the only reachable server out of a group, before a new client had heard of that server | The store names a server at random to a client that asks with the right route | `TestNewClientThatReachesNoServer…` |
+| 9000004001 | A client kept a second store's addresses, since those members refused and were not silent | Refusals count as silence does | none |
+| 9006005638 | A restart's leader committed the addition of a member, and so lost its majority. The newcomer began its 2 s only then | A leader that admits nobody yet does not start that wait afresh | none |
+| 9001004882, a near miss | A late grant made a server ask a survivor for more, so a restart waited out its doubt of the time twice | A survivor grants nothing during that wait | `TestSurvivorsGrantsDoNot…` |
+| 9011002421 | The judge's error. Two of four members were up. A restart had lost the fourth's addition, but had not opened its era | The judge counts by the committed members until the era opens | |
+
+We traced two of the first four seeds; the others ended in the same state. The three tests fail without their rules.
+
+## The sums
+
+- **A restart's two waits overlap.** A member that has kept running knows when its own grants end. Only its start hides
+  grants, so the 3.3 s count from there, and no longer follow the 2 s.
+- **Vacant groups wait 300 ms** after the last server has taken its groups back, and not a fixed second.
+- **A member does not copy a later log while an election is moving.** It left Raft to save the log, and lost the vote.
+- **A client with only streams** spends a second on a silent member only until the store counts as failing.
+
+To see the tail, we forced every run into a siege, four in five into a restart, and seven in ten onto sluggish links and disks.
+The forcing is not in the repository. The second row also has other changes, to forwarding and to the view's feed.
+
+| longest wait, of 3,000 forced runs | 5 s | 6 s | 7 s | 8 s | 9 s or more |
+|---|---|---|---|---|---|
+| with all but the 300 ms | 294 | 67 | 13 | 1 | 0 |
+| with it | 222 | 52 | 7 | 2 | 0 |
+
+Each second makes a wait about five times rarer. What is left is a restart of about 4 s, and then two or three successors that are
+struck as they take over, at about 1.5 s each under a fixed lease of a second or more. So a sum of 10 s remains possible.
+
+## Not done
+
+These were only reasoned.
+
+- Halving the second that a lease lasts after a failure would shorten each of those links. But an operator fixes a long lease because the machines stall.
+- A restart that cannot tell the time still waits. Two clocks alone cannot say which is wrong, and [following either is unsafe](shared-clocks.md).
+- A member that comes late to a restart can still interrupt its election, with a later era. That cost 0.7 s in the run that we read.
+
+`FuzzClient` passed its first 12,000 seeds and failed 2 of the next 60,000. In both, its servers redirect requests in forward mode, which real servers never do.
