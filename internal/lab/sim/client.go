@@ -86,7 +86,7 @@ func (p *clientShell) flush(now clock.Instant) {
 			call.Outcome, call.First = history.Issued, uint64(done.First)
 		case errors.Is(done.Err, client.ErrUnknownTenant):
 			call.Outcome = history.Unknown
-		case errors.Is(done.Err, client.ErrWrongCluster) && m.memory.metOtherStore == w.now && !slices.ContainsFunc(p.Store(), w.isRealMember):
+		case errors.Is(done.Err, client.ErrWrongCluster) && m.memory.metOtherStore == w.now && !slices.ContainsFunc(p.Store(), p.runsRealMember):
 			call.Outcome = history.Failed
 		default:
 			call.Outcome = history.Failed
@@ -113,10 +113,13 @@ func (p *clientShell) knownSince(members []*Machine) time.Duration {
 	return since
 }
 
-// isRealMember reports whether a member of the real store is running at an address.
-func (w *World) isRealMember(address ids.Address) bool {
+// runsRealMember reports whether a member of the real store runs at an address, and did when another cluster sent the
+// client its last answer.
+func (p *clientShell) runsRealMember(address ids.Address) bool {
+	w := p.machine.world
 	m := w.at[address]
-	return slices.Contains(w.Members, m) && m.member() != nil && m.member().Catalog().Cluster == w.judge.lineage.cluster
+	running := m.member() != nil && m.memory.started <= p.machine.memory.otherStoreSent
+	return slices.Contains(w.Members, m) && running && m.member().Catalog().Cluster == w.judge.lineage.cluster
 }
 
 func (p *clientShell) end(call *Call) {
