@@ -37,6 +37,7 @@ const driftDivisor = 5000
 type anchor struct {
 	incarnation  ids.Incarnation
 	ours, theirs clock.Instant
+	set          clock.Instant // When the confirmed reply came.
 	tolerance    time.Duration // From the latest reply.
 	luck         uint8         // Random; see ageing.
 }
@@ -92,11 +93,17 @@ func (c *Core) checkClock(g *datagram, e *entry, reply *wire.Reply) bool {
 	a.tolerance = reply.Tolerance
 	if !e.leased {
 		if g.sent > a.ours {
-			*a = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, tolerance: reply.Tolerance, luck: uint8(g.id >> 8)}
+			*a = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, set: c.now, tolerance: reply.Tolerance, luck: uint8(g.id >> 8)}
 		}
 		return true
 	}
 	then := e.anchor
+	if members := reply.Route.Members; len(members) > 0 && reply.Incarnation != then.incarnation {
+		// A forwarder has kept the request through a failover. Without the successor's anchor, all the tenant's clients would ask again.
+		if successor := c.servers[members[0]]; successor != nil && successor.anchor.set < g.sent {
+			then = successor.anchor
+		}
+	}
 	then.tolerance = reply.Tolerance
 	trusted := reply.Incarnation == then.incarnation && then.usable(g.sent) && then.keptPace(g, c.now, reply)
 	if !trusted && a.ours == then.ours {

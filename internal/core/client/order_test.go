@@ -319,3 +319,27 @@ func TestAnotherClusterAtOneOfTheStoresAddressesFailsNoCallWhileTheRealStoreAnsw
 		t.Errorf("the call has ended with %v; want %v", call.Err, ErrWrongCluster)
 	}
 }
+
+// The forwarder keeps the request through a failover. As for any anchor, the successor's counts only if it is older than the request.
+func TestForwardedReplyOfASuccessorIsCheckedByAnAnchorFromBeforeTheRequest(t *testing.T) {
+	for anchoredFirst, want := range map[bool]stamp.Timestamp{true: 300, false: 0} {
+		s := begin(t)
+		s.nameForwarder()
+		s.know(2, "standby")
+		s.call(2)
+		anchoring, reply := s.sentTo("standby"), s.values(200)
+		reply.Incarnation++
+		if anchoredFirst {
+			s.reply(anchoring, reply)
+		}
+		s.pass(ms)
+		call := s.call(1)
+		request := s.sentTo("forwarder")
+		s.pass(ms)
+		s.reply(anchoring, reply)
+
+		reply.First, reply.Clock, reply.Forwarded, reply.Route = 300, s.at, true, route(11, "standby")
+		s.reply(request, reply)
+		s.expect(call, want)
+	}
+}

@@ -202,6 +202,9 @@ var testedBugs = []bug{
 	plant("a client takes a forwarded reply however old it is", "core/client/anchor.go",
 		"maxAge = max(maxAge, min(g.timeout+g.timeout, maxTimeout))", "maxAge = time.Hour").
 		caughtBy(simulator, "TestFreezeOfAClientHidesNoLongerFreezeOfThePrimaryBehindAForwarder"),
+	plant("a forwarded reply is checked by a successor's anchor that was set meanwhile", "core/client/anchor.go",
+		" && successor.anchor.set < g.sent", "").
+		caughtBy("internal/core/client", "TestForwardedReplyOfASuccessorIsCheckedByAnAnchorFromBeforeTheRequest"),
 	plant("a forwarder passes on its own clock", "core/server/forward.go",
 		"Incarnation: primary.Incarnation, Clock: primary.Clock,", "Incarnation: s.current.incarnation, Clock: p.arrived,").caughtBy(simulator, throughForwarder),
 	plant("a forwarder passes on its own lease", "core/server/forward.go",
