@@ -12,7 +12,7 @@ may supersede an earlier one. [docs/](../docs) says what is true now.
 | between processes | [links](transport.md), [encoding](encoding.md), [where only TCP passes](fallback.md), [dead neighbours](dead-neighbours.md), [one dialer, and names](dialing.md) |
 | overload | [a busy fleet recovers](busy-recovery.md), [shedding](overload.md), [a fleet that starts at once](crowds.md), [a storm of handshakes](handshakes.md), [renewals before crowds](admission.md), [throttling](pace.md), [fair shares and limits](fairness.md) |
 | size | [the peak](peak.md), [ten times the size](scale.md) |
-| checking | [the simulator](simulator.md), [its plots](plots.md), [the 10 s](promise.md), [its last dead ends](dead-ends.md), [the old client's tests](client-tests.md), [chaos](chaos.md), [real processes](process-tests.md), [tests in five minutes](quick-tests.md), [two tests on busy machines](busy-machines.md), [bugs in shells](shell-bugs.md), [ten bugs written blind](blind-bugs.md), [models](models.md), [checking the checker](checker.md), [an audit from outside](audit.md) |
+| checking | [the simulator](simulator.md), [its plots](plots.md), [the 10 s](promise.md), [its last dead ends](dead-ends.md), [the old client's tests](client-tests.md), [chaos](chaos.md), [real processes](process-tests.md), [tests in five minutes](quick-tests.md), [two tests on busy machines](busy-machines.md), [bugs in shells](shell-bugs.md), [ten bugs written blind](blind-bugs.md), [models](models.md), [checking the checker](checker.md), [an audit from outside](audit.md), [the promises, checked from outside](outside-check.md) |
 | measuring | [the baseline](baseline.md), [generating load](load.md), [a backlog at the peak](backlog.md), [many machines](many-machines.md), [watching a cluster](observing.md), [who is busy, and who did what](activity.md), [one status type, and a viewer](one-status.md) |
 | releases | [upgrades, and what a release keeps](upgrades.md) |
 | the code | [seven layers, and the field's words](layout.md) |

@@ -1,0 +1,91 @@
+# The promises, checked from outside
+
+Date: 2027-01-05
+
+An independent check ran commit 72196b5 as real processes, under load and faults, with a recorder and a checker of its
+own. In 2.6 million answers it found **no duplicate, no reversal and nothing confirmed that was lost**, also with frozen
+clocks. It found **two ways to miss the 10 s**: TiKV's client waits 12 to 15 s when a zone is hidden from it, and a
+crowd of Go clients under TLS waits 12 to 20 s when UDP is first blocked. The machine was busy, so waits are only hints.
+
+## The promises
+
+| the brief and the documents promise | result |
+|---|---|
+| No duplicate, and real-time order, over every protocol | held |
+| Only a redirect, a retryable refusal or silence when it is unsafe | held |
+| "Unknown tenant" is true of some moment in the call | held |
+| Service within 10 s of a majority and one member of the group being reachable | **missed**, in the two ways below |
+| A confirmed command stays done; later timestamps exceed an advance | held for 215 commands, none of which failed |
+| A member with an empty, old or damaged disk returns by itself | held |
+| One wrong clock drags nothing along; nothing is 7.5 s ahead | held |
+| Members can be changed while the cluster serves; SIGTERM exits with 0 | held |
+| Within 1 s of real time after 15 s; backup and restore; `--strict`; revocation and the threat model | not checked |
+
+## Method
+
+Three members and six servers in three zones each had a network namespace and a clock. Calls were made in an open loop
+by 210 Go clients, about a quarter of them confirmed, and by HTTP, gRPC and TiKV's client. Probes kept asking each
+server, as clients with stale routes would. One tenant had 39% of the calls, and was forwarded (`--forward-above 200`).
+The clock was put under Go's runtime, so a frozen process's timers froze too, which `internal/lab/faulty` does not do.
+
+The faults were kills, power-offs, stalls and restarts; frozen, stepped and drifting clocks; cuts, one-way links, 10%
+loss and blocked UDP; empty, old and damaged disks; 20 s without the store; a zone cut off; transfers and advances during
+failovers; changes of members; and the brief's three failures. No delay was added, and no unsynced write was lost.
+
+**The check can fail.** Each run planted eight breaches in its own record, a duplicate, a reversal and a late answer
+among them, and found them all. Three bugs were also planted in the product, and each showed as reversals: a client that
+trusts a frozen clock, a request that is not confirmed, and a transfer that drops its floor.
+
+## The runs
+
+The first four had 720 groups, 7,200 tenants and about 1,200 calls a second. Waits are the longest, in seconds, while
+service was owed. Six shorter runs, for reproductions and random mixtures of faults, gave 327,464 more answers.
+
+| run | episodes | answers | Go | HTTP | gRPC | TiKV's client |
+|---|---|---|---|---|---|---|
+| default lease | 39 | 396,547 | 3.8 | 5.7 | 3.7 | 9.0 |
+| default lease, TLS | 42 | 440,665 | **11.7** | 7.7 | 7.4 | **12.2** |
+| `--lease 3s` | 42 | 555,965 | 4.1 | 6.0 | 6.1 | **15.1** |
+| `--lease 3s`, TLS | 39 | 565,274 | **19.5** | **16.2** | 9.9 | **13.0** |
+| `--lease 3s`, 2,000 groups, 40,000 tenants: the brief's failures, and no store | 5 | 288,550 | 4.8 | 5.3 | 5.0 | 7.6 |
+
+The runs of 39 episodes came before a hidden zone was added. In the brief's three failures, Go clients waited at most
+0.55 s under the default lease, and 3.5 s under `--lease 3s`. After 20 s without the store they waited 2.3 to 4.8 s.
+
+Eight more runs were abandoned, six of them at the full size. The host was withholding half of the CPU, and some calls
+waited for minutes while an echo beside them was up to 49 s late. They say nothing about the 10 s. Their records hold no
+duplicate or reversal either.
+
+## Findings
+
+**TiKV's client misses the 10 s when a zone is hidden from it.** Cut only the clients from one store member and the
+tenant's primary. The client waited 12.1 to 12.3 s, or up to 15.1 s with a standby hidden too, while Go clients waited
+under 2 s and the echo under 0.2 s. It spends two or three timeouts of 3 s on leaving the silent member. The next member
+sees a new connection, and names the hidden primary once more. Dead machines, or a deaf leader, cost it up to 9.5 s.
+This is [not mended](agent.md): the guarantees now make an exception for it.
+
+**Under TLS, blocked UDP sets off a storm of handshakes.** Two hundred Go clients, in one process with three cores,
+waited 19.5, 13.1 and 11.7 s in three trials of three. Where it was counted they dialled 4,400 to 5,200 connections; one
+each would do. The clients used up their own CPU: their echo was 1 to 3 s late, an idle process's timer only 0.03 s, and
+eight clients in another process were served in 3.3 s. Without TLS the wait was 2 to 3 s, with 245 connections, except
+for 10.3 s in an abandoned run. The search seems to go on dialling while its earlier handshakes are still under way;
+that is reasoned from the code, and not traced. Clients with CPUs of their own may fare better, and their servers worse.
+Commit ed71a2e does the same: 13.6 s, and 6,317 connections.
+
+**`--lease 3s` does not fix the lease,** as its help says it does. For 10 s after any failure the lease is at most 1 s.
+So the episodes that need the whole 3 s waited that long first, and many others met the shorter lease.
+
+## Changes to tests that were checked
+
+Each was checked by breaking the product, or undoing the change, and running the scenarios.
+
+| change | verdict |
+|---|---|
+| 1 s more in two scenarios of witnesses | **Stricter.** Without it, the deaf server's scenario passes on old leases, even with its fix taken out |
+| 451e861 and faf1ee6: the excuse for clocks that differ | **Stricter**, since the excuse now ends. But both rules are in the judge, and the earlier end wins. For clocks minutes apart, `tellsTime` would end before the documented wait does; one rule would do |
+| faf1ee6: a tied vote may wait 5 s longer | **Looser**, as the product's new margin needs: the old limit fails at 11.0 s. No margin sends a timestamp back, and one of 12.5% fails three scenarios |
+| 6377e43: a restart takes the slower clock; a restore does not wait | As strict. Each bug is caught |
+| 6377e43: a majority of the listed servers' clocks | **Another bug under the old name.** The new one is caught. The old one, taking out `servers++`, passes the short scenarios of clocks and restarts |
+
+Those scenarios also pass if either `restartIfStuck` or `openEra` alone ignores its doubt. Each of these three lines
+needs a scenario, or is not needed. No seeds were searched for them.
