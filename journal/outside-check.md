@@ -15,7 +15,7 @@ crowd of Go clients under TLS waits 12 to 20 s when UDP is first blocked. The ma
 | Only a redirect, a retryable refusal or silence when it is unsafe | held |
 | "Unknown tenant" is true of some moment in the call | held |
 | Service within 10 s of a majority and one member of the group being reachable | **missed**, in the two ways below |
-| A confirmed command stays done; later timestamps exceed an advance | held for 215 commands, none of which failed |
+| A confirmed command stays done; later timestamps exceed an advance | held for 218 commands, none of which failed |
 | A member with an empty, old or damaged disk returns by itself | held |
 | One wrong clock drags nothing along; nothing is 7.5 s ahead | held |
 | Members can be changed while the cluster serves; SIGTERM exits with 0 | held |
@@ -39,7 +39,7 @@ trusts a frozen clock, a request that is not confirmed, and a transfer that drop
 ## The runs
 
 The first four had 720 groups, 7,200 tenants and about 1,200 calls a second. Waits are the longest, in seconds, while
-service was owed. Six shorter runs, for reproductions and random mixtures of faults, gave 327,464 more answers.
+service was owed. Five shorter runs, for reproductions and random mixtures of faults, gave 327,464 more answers.
 
 | run | episodes | answers | Go | HTTP | gRPC | TiKV's client |
 |---|---|---|---|---|---|---|
