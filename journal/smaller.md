@@ -13,7 +13,7 @@ takes 91% of a dead server's groups. The view is still pushed, because pages wou
 network, under Zipf 1.0 and reports that are 10% noisy. A cluster grows from 3 servers to 9 or 60, meets other busy
 tenants, loses and regains a server and then a zone, and has a rolling restart. *Skew* is the busiest server's load over
 the mean, leaving out servers that one tenant fills. *Scatter* is the largest share of a dead server's groups that goes
-to one successor. The scoreboard shows no waits; the simulator's scenarios and seeds guarded those.
+to one successor. The scoreboard shows no waits; the simulator's short scenarios and 2,000 seeds pass.
 
 ## Standbys
 
@@ -83,7 +83,7 @@ Instead the feed lost its own timeout for sending again, which is now the time b
 
 | | |
 |---|---|
-| After a restart of the store, groups whose servers had long been silent skipped the wait of 1 s for them | Deleted. No scenario needed it. It costs such groups up to 1 s, once, after an outage of seconds |
+| After a restart of the store, groups whose servers had long been silent skipped the wait of 1 s for them | Deleted, since no scenario needed it. But that second then showed in most seeds that came near 10 s, so the wait now ends once no server has taken a group back for 300 ms |
 | Members took their snapshots at different sizes of log | Deleted. Entries wait for the leader's snapshot whenever it comes (reasoned) |
 | Operators' waiting commands had a limit of number, and one of age | The age alone remains |
 | A snapshot had a quick check of its own | It gets the full one, which was said to make loading take half as long again |
