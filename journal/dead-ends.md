@@ -21,6 +21,9 @@ The seeds are those of commit c1d6ef6. No run gave a wrong timestamp.
 
 We traced two of the first four seeds; the others ended in the same state. The three tests fail without their rules.
 
+Afterwards, 7,125 fresh seeds with a plot or a change of members missed nothing, and one waited 8.4 s. That is too few to give a rate.
+One failed by another error of the judge: a client was told of another cluster 3 ms after the real members had returned, in a reply sent before.
+
 ## The sums
 
 - **A restart's two waits overlap.** A member that has kept running knows when its own grants end. Only its start hides
