@@ -1,6 +1,17 @@
 # Renewals before crowds
 
-**Problem.** Datagrams had a shedder, and peers a socket of their own, but nothing held back connections. In
+Date: 2027-01-04
+
+- **Problem.** Thousands of clients' connections could delay a server's lease renewals until its lease ran out.
+- **Choice.** After each read, a connection must wait its turn through the same two queues as a renewal, and only two
+  for each core may do so at once.
+- **Deciding figure.** Nine kinds of crowd each cost 2 to 11 lapses of the lease in a run. Afterwards none cost any.
+- **Superseded in part.** Connections are now [charged for their memory](sharing.md#an-independent-review), and share
+  their turns by certificate.
+
+---
+
+Datagrams had a shedder, and peers a socket of their own, but nothing held back connections. In
 [crowds.md](crowds.md) a fleet of stream clients lapsed a lease for seconds. [experiments/stampede](../experiments/stampede)
 showed the same through every door. It opens thousands of connections at once, on four cores, and never backs off. Three
 members share one core and a server has another, under a 250 ms lease. Beside it a few bystanders ask by datagram.

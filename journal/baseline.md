@@ -1,5 +1,13 @@
 # The baseline
 
+Date: 2027-01-04
+
+- **Problem.** Later builds need a fixed point to be compared with.
+- **Choice.** Commit `75a00e0`, tagged `baseline`: the first build that does the main job and can time it.
+- **Deciding figure.** None decided it. In that build, a dead server's tenants waited 3.26 to 3.33 s.
+
+---
+
 Commit `75a00e0`, tagged `baseline`, is the first that does the main job from start to finish *and* can time it: a real
 cluster, the client library over gRPC streams, a 3 s lease, and `tso bench`. (Clients first got timestamps three commits
 earlier, at `ac0860a`.) Later versions are compared with it through

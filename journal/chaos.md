@@ -1,5 +1,17 @@
 # `tso chaos`: real processes, broken under load
 
+Date: 2027-01-04
+
+- **Problem.** The simulator does not run sockets, files, signals or clients that cost CPU.
+- **Choice.** A tool breaks a cluster of real processes under load, with a proxy for network faults, and checks every
+  answer.
+- **Deciding figure.** None; the design was reasoned. The tool caught five planted bugs, one of them only when aimed at
+  it. It found seven real faults, all of slow recovery.
+- **Superseded in part.** The command is now `tso-lab chaos`. The fixes to redirects and retries gave way to
+  [forwarding by any server](any-server.md) and [one retry budget](retry-budget.md).
+
+---
+
 The simulator runs the cores. This runs the rest too: sockets, files, signals, and clients that cost CPU.
 
 ## How it is built

@@ -1,5 +1,17 @@
 # A fleet that starts at once
 
+Date: 2027-01-04
+
+- **Problem.** When thousands of clients started at once on gRPC streams or TLS, their own redials and retries kept most
+  from being served.
+- **Choice.** A client dials less and waits longer for a slow member. A member turns away a handshake that has queued
+  for 2 s.
+- **Deciding figure.** Of 8,000 clients, 94% had nothing after 10 s. Afterwards the last was served in 3.3 to 5.9 s.
+- **Superseded in part.** The rules for dialling are now in [one dialer](dialing.md), with other waits. Handshakes are
+  taken [newest first](handshakes.md).
+
+---
+
 Of thousands of new clients that used only gRPC streams, 76 to 93% had nothing after 11 to 15 s
 ([datagrams.md](datagrams.md)). So had most of 4,000 TLS clients of a starved store ([security.md](security.md)).
 The promise is 10 s. All figures here are from loopback, on a shared machine at a load average of 7 to 70.

@@ -1,5 +1,17 @@
 # Datagrams, and what a request costs
 
+Date: 2027-01-04
+
+- **Problem.** At the peak a server hears 50,000 separate requests a second from 8,000 clients. gRPC streams cost too
+  much CPU and memory for that.
+- **Choice.** A request is a UDP datagram. We built frames over TCP too, which came close but did worse under loss,
+  crowds and failovers.
+- **Deciding figure.** Across machines, a request cost a server under 11 µs by datagram and 31 to 37 by gRPC. At 1%
+  loss, p99.9 was 12 ms by datagram and about 30 by TCP frames.
+- **Superseded in part.** Datagrams stand, but [many requests now share one](request-path.md).
+
+---
+
 At its peak a server hears 50,000 unbatched requests a second from 8,000 clients. Over gRPC streams that cost our first
 version 29 to 30 µs of CPU a request and 560 MiB, with a p99 near 300 ms on two cores. A bare echo needs 9 µs, and 0.5 ms.
 

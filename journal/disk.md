@@ -1,7 +1,14 @@
 # The disk: one append-only file, not bbolt
 
-**Problem.** A store member must sync its Raft log before it acknowledges anything, and must notice when its disk
-is damaged: a ceiling that comes back lower, unnoticed, is a repeated timestamp. We wanted a maintained library.
+Date: 2027-01-04
+
+- **Problem.** A store member must sync its Raft log before it acknowledges anything, and must notice when its disk is
+  damaged: a ceiling that comes back lower, unnoticed, is a repeated timestamp. We wanted a maintained library.
+- **Choice.** One append-only file of checksummed records, and not the bbolt library.
+- **Deciding figure.** With one bit of the file flipped, bbolt silently returned wrong bytes in 83 trials of 300. The
+  one file never did.
+
+---
 
 **Options.** bbolt v1.5.0 was measured against a single file of checksummed records. The other logs were ruled out
 by their descriptions, not by trial: etcd's `wal` brings 24 modules, `hashicorp/raft-wal` calls itself

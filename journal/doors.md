@@ -1,7 +1,18 @@
 # The public API, and how its clients find their way
 
+Date: 2027-01-04
+
+- **Problem.** HTTP, gRPC and operators' clients must find the right process, although any process may be paused or
+  hidden from them.
+- **Choice.** An operator's client asks all store members at once, and takes the first definite answer. A process that
+  does not serve a tenant redirects the caller.
+- **Deciding figure.** None; reasoned.
+- **Superseded in part.** Servers now [forward these calls](any-server.md) and do not redirect them. A redirect no
+  longer carries a route or lists standbys, and the exception for clients that follow only `Location` is gone.
+
+---
+
 Everything here was reasoned, not measured against its alternatives.
-[any-server.md](any-server.md) has since replaced what this entry says about redirects and standbys.
 
 **Finding the store's leader.** A paused member accepts connections and says nothing, and a leader can pause in the
 middle of a change that may rightly take half a minute. Trying members in turn needs a timeout, and none suits both:

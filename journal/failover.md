@@ -1,6 +1,17 @@
 # Half a second, not ten
 
-**Problem.** When a server died, its tenants waited 3.3 s in our first version, and 6.5 to 8.6 s with PD's stock client.
+Date: 2027-01-04
+
+- **Problem.** When a server died, its tenants waited 3.3 s, nearly all of it for the server's lease to run out.
+- **Choice.** Shorten the lease from 3 s to 250 ms. Hints from standbys gained nothing, and were dropped.
+- **Deciding figure.** The longest wait fell from 3,375 to 308 ms, in the median trial. The choice of 250 ms over 200
+  was reasoned.
+- **Superseded in part.** The lease now [adapts, from 30 to 250 ms](adaptive-lease.md). The client's retries
+  [were replaced](retry-budget.md).
+
+---
+
+When a server died, its tenants waited 3.3 s in our first version, and 6.5 to 8.6 s with PD's stock client.
 Unless a line says otherwise, figures are from a quiet 32-core machine with 5 members, 20 servers, a victim with 120
 primaries, 2,000 clients and 100,000 requests a second. [docs/performance.md](../docs/performance.md#a-server-fails)
 has the present figures, and `experiments/failover/row.sh` measures a row.

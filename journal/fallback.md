@@ -1,6 +1,18 @@
 # Serving where only TCP passes
 
-**Problem.** Renewals, promises, Hellos and relays go as datagrams, so that one lost packet holds up nothing behind it.
+Date: 2027-01-04
+
+- **Problem.** With UDP blocked between the cluster's processes, service stopped although TCP passed.
+- **Choice.** A process that gets no datagrams from a peer says so by TCP, and the peer then copies its datagrams to
+  TCP. Silence alone starts no copies.
+- **Deciding figure.** None; reasoned. Afterwards, with UDP blocked among the store's members, no call waited over
+  0.14 s.
+- **Superseded in part.** Only [a fresh datagram](promise.md#hunting-below-the-bar) now shows that UDP works. A Go
+  client [no longer waits 5 s](retry-budget.md) before it tries TCP.
+
+---
+
+Renewals, promises, Hellos and relays go as datagrams, so that one lost packet holds up nothing behind it.
 With UDP blocked among the members, or everywhere, service stopped although every process could reach every other.
 The [audit](audit.md) showed it, and we had written it down as an exception.
 

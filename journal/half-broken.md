@@ -1,6 +1,16 @@
 # Half-broken members, and failing heirs
 
-**Problem.** The [simulator](simulator.md#the-last-check) missed the 10 s in about one run in 40,000. Dead machines were
+Date: 2027-01-04
+
+- **Problem.** About one simulated run in 40,000 missed the promised 10 s, always because of a machine that half worked.
+- **Choice.** Each store member says whether it is healthy, and a healthy majority ignores the rest. A group avoids
+  successors that have failed lately.
+- **Deciding figure.** In 40,000 harsh runs, misses fell from 5 to none, and waits of 8 to 10 s from 29 to 3.
+- **Superseded in part.** The rules for members stand. Those for lossy and failing servers [were replaced](judging.md).
+
+---
+
+The [simulator](simulator.md#the-last-check) missed the 10 s in about one run in 40,000. Dead machines were
 never the cause; those that half worked were. Under a 3 s lease a restart takes 3.3 s at least, and a failover as long,
 so the promise holds one of each, and under 3 s of dawdling.
 

@@ -1,8 +1,18 @@
 # Ceilings may not outrun the clock
 
-The leap and the shrink steps described here have since been [replaced](offsets.md).
+Date: 2027-01-04
 
-**Problem.** A restart from old disks lifts every floor past what lost entries can have allowed. We bounded that by
+- **Problem.** A restart from old disks must begin above every timestamp that lost log entries allowed. That needs a
+  bound on how fast ceilings can rise, and there was none.
+- **Choice.** A *horizon* limits every ceiling, and moves only as fast as the clock.
+- **Deciding figure.** With ten seconds of log lost and no horizon, a restart began 4 to 8 s too low. The options were
+  only reasoned.
+- **Superseded in part.** The horizon stands, but its leap and its steps back were replaced by
+  [an offset for each tenant](offsets.md). New rules now come in by [a rolling upgrade](upgrades.md).
+
+---
+
+A restart from old disks lifts every floor past what lost entries can have allowed. We bounded that by
 the highest known ceiling plus the time that had passed, believing that `advance` was the only jump that a clock
 cannot bound. A review of the catalog showed otherwise, by losing ten seconds of log in a test:
 

@@ -1,6 +1,18 @@
 # Who decides that a server is dead
 
-**Problem.** A lease from a majority's promises makes revocation safe. It does not say when to start one, and
+Date: 2027-01-04
+
+- **Problem.** A lease makes it safe to replace a server, but does not say when to do so. With a short lease, it is easy
+  to replace a healthy one.
+- **Choice.** Every store member judges each server's silence, and the leader acts when a majority agrees. A server is
+  suspected only while some other server is healthy, so a fault of the store condemns nobody.
+- **Deciding figure.** None; reasoned. [failover.md](failover.md) has the later measurements.
+- **Superseded in part.** The thresholds changed with [the adaptive lease](adaptive-lease.md), and a server that is
+  heard is now [judged by its service](judging.md).
+
+---
+
+A lease from a majority's promises makes revocation safe. It does not say when to start one, and
 a short lease makes a wrong start likely. Reasoned, not measured; the figures are in `failover.md`.
 
 **Who suspects.** If the leader alone judged silence, a leader that stalls, or loses one link, would depose

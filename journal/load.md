@@ -1,5 +1,17 @@
 # How the load is generated
 
+Date: 2027-01-04
+
+- **Problem.** The usual benchmark asks again only when it is answered, so a stall stops the asking and hides what
+  tenants feel.
+- **Choice.** `tso bench` begins calls on a random schedule, whatever the answers, and counts each wait from when the
+  call was due. A kernel timer (a timerfd) paces it.
+- **Deciding figure.** At 10,000 calls a second, the median call left 60 µs late with that timer, and 526 µs late with
+  `time.Sleep`. The schedule itself was only reasoned.
+- **Superseded in part.** Calls no longer share one deadline across nodes: [each node has its own](backlog.md).
+
+---
+
 `tso bench` exists to show what a tenant feels when a server dies. The usual benchmark, a few connections that each
 ask again as soon as they are answered, hides exactly that: a stall stops the asking, so three lost seconds become one
 slow sample a connection. It also batches far better than 8,000 nodes at 375 requests a second ever could.

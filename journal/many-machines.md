@@ -1,5 +1,16 @@
 # Judging a run that no one machine saw
 
+Date: 2027-01-04
+
+- **Problem.** A run at the peak makes 1.5 billion calls on many machines whose clocks differ. The checker wants one
+  history on one clock.
+- **Choice.** Each machine checks its own calls, and bounds its clock's error by asking its peers. A sample of the calls
+  is then checked across machines.
+- **Deciding figure.** None; reasoned. Afterwards, one machine's 7.7 million calls were checked and packed into 300 KiB
+  in 5.4 s.
+
+---
+
 The peak takes about 190 load machines, each with 8 million calls in eight minutes: 1.5 billion calls, of which we can
 carry home some 300 KiB a machine. And the promise is about real time, which no two machines agree on. So the checker,
 which wants one whole history on one clock, could not simply be given more files.

@@ -1,7 +1,15 @@
 # Four small models, not one
 
-**Problem.** The lease, the clock check and the transfer depend on fine print, and tests only sample schedules. We wanted
-every schedule searched, within about two minutes of CI.
+Date: 2027-01-04
+
+- **Problem.** The lease, the clock check and the transfer depend on fine print, and tests only sample schedules. We
+  wanted every schedule searched, within about two minutes of CI.
+- **Choice.** Several small models for the model checker Spin, and not one of everything.
+- **Deciding figure.** One combined model was given up at 18.9 million states. Split in two, it had 0.36 million in each
+  half.
+- **Superseded in part.** There are more models now, and more rules. [spec/](../spec) lists them.
+
+---
 
 **What was tried.** States are Spin's counts. "Stopped" means that we gave up on the search there.
 

@@ -1,6 +1,18 @@
 # Watching a cluster without slowing it
 
-**Problem.** A store member grants leases under one lock, and a lease may be a few hundred milliseconds. A page that
+Date: 2027-01-04
+
+- **Problem.** The status page, metrics and logs can delay a store member's work on leases.
+- **Choice.** All of them draw on one report, which is copied under the member's lock and worked out outside it. The log
+  drops lines sooner than wait.
+- **Deciding figure.** At 2,000 groups the copy holds the lock for 0.34 ms, or about 1.4 ms a second for any number of
+  readers.
+- **Superseded in part.** Leases [no longer share that lock](grants.md). The copy is now
+  [made in parts](activity.md#what-we-got-wrong), and failovers are [read from the catalog's history](one-status.md).
+
+---
+
+A store member grants leases under one lock, and a lease may be a few hundred milliseconds. A page that
 refreshes, a scraper and a log all want that lock too. Figures are from a machine with more work than cores; where
 none is given, we only reasoned.
 

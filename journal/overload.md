@@ -1,5 +1,19 @@
 # Overload
 
+Date: 2027-01-04
+
+- **Problem.** An overloaded server should keep its lease and serve what it can, and one tenant's flood should not
+  starve the others.
+- **Choice.** Once a queue has stood for 20 ms, the server answers each tenant up to an equal share, and drops the rest.
+  Messages from other processes have a socket of their own.
+- **Deciding figure.** Offered twice its capacity, a server served 0.88 to 1.05 of that capacity with a least share for
+  each tenant, and 0.65 to 0.82 without.
+- **Superseded in part.** Shedding stands, with [a limit for each sender](forwarded-flood.md) and another lower bound.
+  The relays and their line gave way to [one request path](request-path.md), and the client's waits to
+  [one retry budget](retry-budget.md).
+
+---
+
 A server that is offered too much should go on serving most of what it can, keep its memory and its lease, and not let
 one tenant's flood take its neighbours' service. `tso-lab bench limit overload` and `flood` offer twice the measured
 capacity as bare datagrams that never back off, beside an ordinary load. [The figures](../docs/performance.md#a-request).

@@ -1,6 +1,18 @@
 # Overload waits in the client
 
-**Problem.** At a third of the peak a lost zone overloaded the other two, and the overload outlived it: messages a request
+Date: 2027-01-04
+
+- **Problem.** An overload outlived its cause. Its queue stood in the network, where no server could shed it, and
+  clients' retries made it longer.
+- **Choice.** A client that sees a queue leaves gaps between a tenant's requests, so that waiting calls share one.
+- **Deciding figure.** With a zone lost at 420,000 requests a second, the longest wait fell from 8.4 to 1.5 s, and
+  unanswered calls from 50,419 to none.
+- **Superseded.** The idea of a gap remains, but this client was replaced by [one request path](request-path.md) and
+  [one retry budget](retry-budget.md). Clients [no longer report queues](end-to-end.md#what-went) to servers.
+
+---
+
+At a third of the peak a lost zone overloaded the other two, and the overload outlived it: messages a request
 doubled, leases lapsed, and waits reached 15 s ([peak.md](peak.md)).
 
 ## Where the queue is (measured)

@@ -1,8 +1,19 @@
 # Serving TiKV's client
 
-[any-server.md](any-server.md) has since replaced the adapter's own relaying, and added to the choice of whom to name.
+Date: 2027-01-04
 
-**Problem.** PD's protocol has no redirect. A server refuses by ending the stream, which fails the client's whole
+- **Problem.** TiKV's client speaks the protocol of PD, TiKV's own oracle, which has no redirect. Each move or failover
+  would hand errors to its callers.
+- **Choice.** A server whose tenant has left passes the requests on. Once a primary falls silent, the store names a
+  standby in its place.
+- **Deciding figure.** With the primary paused, all clients were served again in 3.3 s, against 6.0 s when the store
+  went on naming the primary.
+- **Superseded in part.** [Forwarding by any server](any-server.md) replaced the adapter's own relaying, and added to
+  the choice of whom to name. The client can also use [an agent](agent.md).
+
+---
+
+PD's protocol has no redirect. A server refuses by ending the stream, which fails the client's whole
 batch; the version that we test does not retry it for its caller. The client then asks where the primary is, at
 most twice a second. Left alone it asks once a minute. All this is from reading its source.
 

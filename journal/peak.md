@@ -1,5 +1,18 @@
 # The peak, which collapsed twice
 
+Date: 2027-01-04
+
+- **Problem.** At 3 million requests a second the cluster collapsed, and did not recover. Clients turned to costly
+  streams, and each failover passed its load to the next server.
+- **Choice.** Break those loops, and [make clients slow down](pace.md) when they see a queue.
+- **Deciding figure.** The first run had 560 failovers in 40 s. The last two answered all of 2.7 billion requests, and
+  none waited over 7.8 s.
+- **Superseded.** The client [was rewritten](request-path.md), and so were [the rules for judging servers](judging.md).
+  A tenant that is too busy for one machine is now [forwarded](end-to-end.md).
+  [docs/performance.md](../docs/performance.md) has the present figures.
+
+---
+
 **The run.** Five members and 60 servers on 4-core VMs, and 8,000 clients on 56 8-core VMs, at commit c874d38: 3 million
 requests a second, with every client starting in the same second. A rehearsal on 17 machines, at the same rate a server,
 had gone well. The echo floor ran first on the same machines: 2.95 million a second, p50 6.9 ms, p99 21 ms (leaving out one

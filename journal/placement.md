@@ -1,8 +1,19 @@
 # Placing groups: one weight, two passes, and when to keep still
 
-Several of these rules have since gone: see [smaller.md](smaller.md).
+Date: 2027-01-04
 
-**Problem.** Counting primaries is not enough. Under Zipf 1.0 the layout of `init` left one of 60 servers with 1.7
+- **Problem.** Equal numbers of groups do not give servers equal loads. But loads are noisy, and each move is a pause,
+  so a balancer must know when to stop.
+- **Choice.** The balancer weighs each group by its rate. It starts only beyond a threshold, and places heavy groups
+  before light ones.
+- **Deciding figure.** Placing by count left one of 60 servers with 1.7 to 2.2 times the load that it need have. Most of
+  the rules were only reasoned.
+- **Superseded in part.** Several rules [were deleted](smaller.md), among them the rest after a move and the padding
+  that varied with load. [An exact count](end-to-end.md#what-went) replaced the vote that found busy tenants.
+
+---
+
+Counting primaries is not enough. Under Zipf 1.0 the layout of `init` left one of 60 servers with 1.7
 to 2.2 times what it need have (`transfer-figures.md`), and the busiest tenant alone is five servers' worth. Loads are
 noisy, and every handover is a short pause, so the balancer must also know when to stop. Where no figure is given
 below, we only reasoned.

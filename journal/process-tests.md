@@ -1,6 +1,18 @@
 # Tests with real processes
 
-**The problem.** A transfer takes a few milliseconds, and all clocks on one machine agree. A fault thrown at
+Date: 2027-01-04
+
+- **Problem.** A fault thrown at random misses a transfer that takes milliseconds, and clocks that agree hide a lost
+  ceiling.
+- **Choice.** Tests drive the real binary from outside. They put a group an hour ahead of the clock, and hold a transfer
+  at a step by pausing the process that it waits for.
+- **Deciding figure.** Of four planted bugs, one at first passed every test. It now has a test of its own.
+- **Superseded in part.** Groups are now [put ahead in other ways](offsets.md#how-tests-put-a-group-ahead). Faults of
+  clocks and disks use [a patched build](shell-bugs.md).
+
+---
+
+A transfer takes a few milliseconds, and all clocks on one machine agree. A fault thrown at
 random misses the step it is meant for, and a dropped ceiling is covered up by the clock.
 
 **What we do.** `test/` knows the product only from outside, and the binary has no hooks for it.

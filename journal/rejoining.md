@@ -1,6 +1,19 @@
 # How a store member comes back
 
-**Problem.** Raft assumes that a disk never forgets. Ours may come back empty, old or torn, and an old disk
+Date: 2027-01-04
+
+- **Problem.** Raft assumes that a disk never forgets, but a store member may return with an old disk that looks like a
+  good one. Its vote could then lower a ceiling.
+- **Choice.** A starting member never trusts its disk: the others send it their log. If no leader can be had without it,
+  the members restart from their disks in a new *era*, and lift every group past all that lost entries can have allowed.
+- **Deciding figure.** None; reasoned.
+- **Superseded in part.** A follower now [keeps a log that matches](store-failures.md#members-logs). Every restart lifts
+  all groups [by the clock alone](offsets.md#the-horizon-needs-no-steps). [Witnesses](witnesses.md) limit who may form
+  or restart a store.
+
+---
+
+Raft assumes that a disk never forgets. Ours may come back empty, old or torn, and an old disk
 looks like a good one. A member that votes on it can elect a leader with a lower ceiling. All of this entry
 is reasoning; the simulator's findings are in `simulator.md`.
 

@@ -1,6 +1,16 @@
 # Restoring above a past that nobody recorded
 
-**Problem.** The old cluster served on after its backup. A restore that starts from the saved ceilings repeats timestamps.
+Date: 2027-01-04
+
+- **Problem.** The old cluster served on after its backup. A restore that starts from the saved ceilings repeats
+  timestamps.
+- **Choice.** Every group starts above one floor: the backup's limit on all ceilings (the [horizon](horizon.md)), plus
+  the time since. The backup is committed to an empty cluster as one operation.
+- **Deciding figure.** None; reasoned.
+- **Superseded in part.** A tenant that was advanced no longer puts the others ahead, since it has
+  [an offset of its own](offsets.md).
+
+---
 
 **The floor** (reasoned).
 

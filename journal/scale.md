@@ -1,6 +1,19 @@
 # What breaks at ten times the size
 
-**Problem.** A process does everything under one lock, and a lease of 250 ms survives a wait of about 200. At 600
+Date: 2027-01-04
+
+- **Problem.** At ten times the design's size, one step under a process's lock might outlast a lease.
+- **Choice.** Shorten the steps that grow with size, and allow a large change time to reach the servers before any is
+  suspected.
+- **Deciding figure.** On 606 real servers, `init` at first set off 1,200 failovers in 20 s. Afterwards it caused none
+  in seven starts of nine.
+- **Superseded in part.** Leases now have [the lock of their own](grants.md) that this entry decided against. The
+  store's slow restart [was mended](fleet-restart.md), and members' staggered snapshots
+  [were deleted](smaller.md#other-things).
+
+---
+
+A process does everything under one lock, and a lease of 250 ms survives a wait of about 200. At 600
 servers, 20,000 groups and 400,000 tenants, which steps come near that? I read the cores for work that grows with size,
 and built two gauges: `tso-lab bench size` for real processes, and `BenchmarkCost`, which times every step in the simulator.
 

@@ -1,5 +1,18 @@
 # Who may speak, and what it costs
 
+Date: 2027-01-04
+
+- **Problem.** Authentication must not slow a request, which is one datagram, or a failover. A TLS handshake between
+  every client and every server would cost too much.
+- **Choice.** A client gets one *ticket* from the store over TLS, and its keys encrypt datagrams to every server.
+  Processes take their keys from their TLS links.
+- **Deciding figure.** The design was reasoned. It costs a server 10% more CPU for a request, against a bar of 15%.
+- **Superseded in part.** Tickets now [name their holder's key](revocation.md), so that they can be revoked.
+  [Fair shares](sharing.md) replaced the rule against floods of handshakes, and [one dialer](dialing.md) fetches
+  tickets.
+
+---
+
 A request is one datagram, and a failover takes a quarter of a second. Authentication had to spoil neither. The
 choices of design were reasoned; only what was built was measured. All figures are from a 32-core machine that
 others were loading heavily (load average 25 to 150), on 8 pinned cores, so only comparisons mean much.

@@ -1,6 +1,19 @@
 # The simulator, and what it found
 
-**Problem.** The cores were new, the store had no test of its own, and timing, relays and restarts had only been
+Date: 2027-01-04
+
+- **Problem.** The rules for timing, failover and restarts had only been argued, and not tested.
+- **Choice.** A simulator runs the real state machines under faults that one seed decides, so any failure can be
+  replayed. This entry lists what its first searches found.
+- **Deciding figure.** 25,000 seeds passed while broken machines were simply dead, paused or cut off. With half-broken
+  ones too, 9 of the next 7,000 failed.
+- **Superseded in part.** The simulator stands, but its judge [was rewritten](promise.md). Many fixes in the tables went
+  with the old [client](request-path.md), the old [rules for judging servers](judging.md) and the old
+  [advance](offsets.md).
+
+---
+
+The cores were new, the store had no test of its own, and timing, relays and restarts had only been
 argued. `internal/lab/sim` runs them unchanged under seeded faults; its package comment says what is judged and owed.
 
 ## Choices

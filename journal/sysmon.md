@@ -1,6 +1,15 @@
 # A reader keeps its processor
 
-**Problem.** One server at 50,000 requests a second cost 12 µs a request, but twenty servers sharing that load cost
+Date: 2027-01-04
+
+- **Problem.** A lightly loaded server spent several times as much CPU on a request as a busy one. Go's monitor thread
+  kept waking to take the processor from a blocked reader.
+- **Choice.** While a socket is busy, its reader waits in a raw system call, which Go's scheduler does not see.
+- **Deciding figure.** A server's CPU for a request fell from 71 to 37 µs, in one run of each.
+
+---
+
+One server at 50,000 requests a second cost 12 µs a request, but twenty servers sharing that load cost
 60 to 90. Something was fixed per process. Per-thread accounting (`/proc/PID/task/*/schedstat`, 2,500 requests a
 second a server, on a busy machine) put it in one thread that answers nothing: Go's monitor.
 

@@ -1,5 +1,15 @@
 # What transfers cost
 
+Date: 2027-01-04
+
+- **Problem.** Moves, drains and merges must not keep tenants waiting. When 500 merges were sent at once, they did.
+- **Choice.** The store's leader keeps at most 16 operators' commands unapplied in its log. The rest wait before they
+  stop any tenant.
+- **Deciding figure.** The merged tenants' longest wait fell from 205–529 ms to 4–38 ms.
+- **Superseded in part.** The balancer that is measured here has since [lost several rules](smaller.md).
+
+---
+
 Three runs each, of real processes on one 32-core machine that other work kept at a load average of 50 to 100. So
 the longest wait of tenants that a trial never touches is given too: it is the machine's noise. There were 2,000
 groups, 40,000 tenants and 200 clients, with Zipf 1.0. No history had a violation or an unanswered call.

@@ -1,7 +1,16 @@
 # The catalog drives transfers itself
 
-**Problem.** Seal, fence and carry must finish or undo themselves whoever dies. Reasoned; the measurements
-are in `transfer-figures.md`.
+Date: 2027-01-04
+
+- **Problem.** Moving tenants takes three steps: tell their group to stop (seal), learn that it has (fence), and
+  reassign them (carry). The steps must finish or undo themselves whoever dies.
+- **Choice.** No process coordinates them. The store's replicated state machine takes every step that it can, after
+  every log entry.
+- **Deciding figure.** None; reasoned. [transfer-figures.md](transfer-figures.md) has the later measurements.
+- **Superseded in part.** The graves of deleted tenants [are gone](offsets.md). A command that meets an unfinished
+  transfer now [waits for it](commands.md#order).
+
+---
 
 1. **A driver in the leader** proposes each step. Every step is then a proposal that can be late, repeated or
    overtaken, and must be checked again when applied; and a new leader must work out where the last one was.

@@ -1,6 +1,17 @@
 # Links that recover quickly
 
-**Problem.** TCP doubles its wait after every loss, so a link sleeps on long after a partition has healed, and then
+Date: 2027-01-04
+
+- **Problem.** After a partition heals, a TCP link between two processes can stay silent for seconds, because TCP
+  doubles its wait after every loss.
+- **Choice.** Drop a connection whose data has gone unacknowledged for 1 s, and begin a fresh dial every 200 ms.
+- **Deciding figure.** After a cut of about 4 s, traffic resumed in 162 ms, against 2,412 ms with plain TCP.
+- **Superseded in part.** The pair of quick and patient dials gave way to
+  [one dialer for everything](dialing.md#one-dialer). The 1 s and the 200 ms stand.
+
+---
+
+TCP doubles its wait after every loss, so a link sleeps on long after a partition has healed, and then
 delivers old news. The protocols above tolerate loss but not stalls. The aim: traffic within about 300 ms of healing.
 
 **Trial.** One endpoint sent a message every 20 ms to another, through a TUN device that dropped every packet during
