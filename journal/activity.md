@@ -1,6 +1,17 @@
 # Who is busy, and who did what
 
-**Problem.** An operator could see a group's rate, but no tenant's, and no wait but the fleet's longest. Commands were in the log of whichever member
+Date: 2027-01-04
+
+- **Problem.** An operator could not see which tenants were busy, or who had changed what.
+- **Choice.** Servers count their tenants' requests in a fixed table, and report the busiest. The log entry that makes a
+  change also records it as an event.
+- **Deciding figure.** The alternatives were reasoned. Counting costs a request 10 to 32 ns, where its datagram costs
+  over 7,000.
+- **Superseded in part.** [An exact count](end-to-end.md#what-went) replaced the fixed table.
+
+---
+
+An operator could see a group's rate, but no tenant's, and no wait but the fleet's longest. Commands were in the log of whichever member
 led at the time, and the balancer logged only counts. Timings below are from a machine with three times more work than cores.
 
 ## Counting tenants

@@ -1,6 +1,19 @@
 # A lease that adapts
 
-**The problem.** A dead server cost its tenants 305 ms, and 295 of those were the store waiting for the last grant of a 250 ms lease to run out.
+Date: 2027-01-04
+
+- **Problem.** A dead server's tenants wait for its lease to run out, so the lease should be short. But on busy machines
+  a short lease keeps lapsing.
+- **Choice.** Each server asks for four times the longest delay that it has met lately, from 30 to 250 ms.
+- **Deciding figure.** A killed server cost its tenants 43 ms against 305, though one run gave 205. On a noisy network
+  the lease lapsed 5 times or fewer, and a fixed one of 40 ms about 800 times.
+- **Superseded in part.** A short lease is now renewed three times and not six, the least lease is 0.1 ms for each
+  server, and an idle server holds 250 ms: see [the architecture](../docs/architecture.md). A congested server
+  [no longer asks for the longest lease](end-to-end.md#what-went).
+
+---
+
+A dead server cost its tenants 305 ms, and 295 of those were the store waiting for the last grant of a 250 ms lease to run out.
 A trial with a 40 ms lease gave 55 ms. But busy machines stall for longer than 40 ms, and one default has to suit both kinds.
 
 All figures are from one 32-core VM with 5 members, 20 servers, 2,000 groups and 2,000 clients, through `experiments/failover/row.sh` or `tso bench`.

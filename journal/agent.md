@@ -2,9 +2,13 @@
 
 Date: 2027-01-05
 
-HTTP, gRPC and TiKV's client each depend on one server. When that server stopped they waited for a timeout, and every call cost the cluster
-a round of renewals. `tso agent` puts the Go client behind the same handlers, on the database's own machine. On a starved machine, a paused
-server then cost 237 to 260 ms by any protocol, against 281 for the Go client and 1.1 to 2.1 s without an agent.
+- **Problem.** HTTP, gRPC and TiKV's client each depend on one server. When that server stopped they waited for a
+  timeout, and every call cost the cluster a round of lease renewals.
+- **Choice.** `tso agent` puts the Go client behind the same handlers, on the database's own machine.
+- **Deciding figure.** On a starved machine, a paused server then cost 237 to 260 ms by any protocol, against 281 for
+  the Go client and 1.1 to 2.1 s without an agent.
+
+---
 
 ## Measured
 

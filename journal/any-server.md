@@ -1,5 +1,16 @@
 # Any server answers plain clients
 
+Date: 2027-01-04
+
+- **Problem.** Only a tenant's primary answered HTTP, gRPC and TiKV's clients. So each needed its own routing, and some
+  were not served while the network hid the primary from them.
+- **Choice.** Any server takes such a call, and forwards it to the primary. The store varies the server that it names.
+- **Deciding figure.** The options were reasoned. The extra hop costs about 0.1 ms. With its primary hidden, TiKV's
+  client is served in 6.0 s, where a review had seen 17 to 24 s.
+- **Superseded in part.** The rationing of renewals, which was most of such a call's time, [is gone](grants.md).
+
+---
+
 A *plain client* is one that uses HTTP, unary gRPC or TiKV's PD protocol. A server is *hidden* from a client if it runs and
 keeps its lease, but the network drops everything between the two.
 

@@ -1,5 +1,18 @@
 # Three attacks
 
+Date: 2027-01-04
+
+- **Problem.** A review attacked a TLS cluster in three ways: with large health checks, with requests that made a
+  standby's work quadratic, and with secrets that outlived their revocation.
+- **Choice.** A connection may send only 32 KiB until it has shown a certificate. The quadratic work was removed, and
+  each secret was tied to the authorities that it was made under.
+- **Deciding figure.** None; reasoned. Afterwards the health checks grew a member by 1 MiB, where they had taken it from
+  26 to 1,215.
+- **Superseded in part.** The 32 KiB stand. [Revocation](revocation.md) replaced the marks on secrets, and
+  [one request path](request-path.md) replaced the line of relays.
+
+---
+
 A review made these attacks on a TLS cluster. We stopped each in the simplest way that we could find. The options were reasoned,
 and only the chosen one was built. Figures are from one run each of the review's own programs, on a shared machine.
 

@@ -1,6 +1,16 @@
 # Real transactions, and moving out
 
-**The problem.** The example bank had its own toy storage, so nothing showed that a real database's transactions hold on these timestamps.
+Date: 2027-01-04
+
+- **Problem.** Nothing showed that a real database's transactions hold on these timestamps. A tenant that leaves also
+  needs a bound on all that it was issued.
+- **Choice.** CI runs banks on Badger and on TiKV's client, under faults. A tenant that leaves is deleted first, and its
+  bound is read afterwards.
+- **Deciding figure.** None; reasoned. With a bug planted in moves, the Badger bank failed in three runs of three.
+
+---
+
+The example bank had its own toy storage, so nothing showed that a real database's transactions hold on these timestamps.
 A review had run banks on Badger and on TiKV's client-go by hand. Both now run in CI, through the same steps (`Cluster.Disturb`).
 
 **A balance alone is a weak audit** (reasoned). A snapshot from the past balances too, so an auditor with stale timestamps passes unless it races

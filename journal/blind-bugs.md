@@ -1,6 +1,15 @@
 # Ten bugs written blind in the rules for old disks and stolen keys
 
-2027-01-05. The rules for forming and restarting the store, late commands, clocks, backups, routes and revocation had just changed, and their
+Date: 2027-01-05
+
+- **Problem.** Tests that are written with a failure in view say little about the next unknown bug.
+- **Choice.** Someone who had not seen the tests wrote ten bugs in newly changed code. Each bug that was missed now has
+  a test.
+- **Deciding figure.** One bug was harmless. Of the other nine, the tests caught four.
+
+---
+
+The rules for forming and restarting the store, late commands, clocks, backups, routes and revocation had just changed, and their
 tests were written with the failures in view. To measure those tests, someone who had not seen them wrote ten small bugs in the changed code, and
 named the promise that each breaks. One bug proved harmless. **Of the other nine the tests caught four, three of them by the promise named, and missed five.**
 Each miss now has a test, and all are planted in `internal/lab/planted/tested_bugs.go`.

@@ -1,11 +1,17 @@
 # Two tests that failed on busy machines
 
-2027-01-05. **Problem.** A review found that the test of a flood of forwarded requests had gone from a 1 s lease to 3 s under the race detector, and that a
-failure of `TestServerWith120PrimariesDies` had never been traced. Each hid a fault of the product.
+Date: 2027-01-05
 
-**Choice.** The readers of clients' datagrams queue among themselves before they wait for the core's lock; the flood then cost no 1 s lease in 25 runs, against 4 of 12.
-The leader passes over a delayed server for its present lease, and not for the cap; the other test then failed no run of 30, against 4.
-All runs were on four cores of a busy machine, so the counts are rough.
+- **Problem.** A review found that the test of a flood of forwarded requests had gone from a 1 s lease to 3 s under the
+  race detector, and that a failure of `TestServerWith120PrimariesDies` had never been traced. Each hid a fault of the
+  product.
+- **Choice.** The readers of clients' datagrams queue among themselves before they wait for the core's lock. And in
+  choosing successors, the store's leader passes over a delayed server for its present lease, not for the longest
+  possible.
+- **Deciding figure.** The flood then cost no 1 s lease in 25 runs, against 4 of 12. The other test failed no run of 30,
+  against 4. All runs were on four cores of a busy machine, so the counts are rough.
+
+---
 
 ## The flood
 

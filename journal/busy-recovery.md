@@ -1,8 +1,18 @@
 # A busy fleet recovers
 
-2027-01-05. **Problem:** a fleet that was 80% busy took 6 to 18 s to recover from an outage of 20 s, and deposed sound servers meanwhile.
-**Choice:** beside the client's retry budget, a client reads its socket before it times anything out, and seldom dials while datagrams work. A server keeps its longest lease
-for 0.4 s after an outage. The balancer no longer hurries. Early rounds stay as they were. **Deciding figure:** 3.9 to 5.3 s, where d90de2f took 6.3 to 16.
+Date: 2027-01-05
+
+- **Problem.** A fleet that was 80% busy took 6 to 18 s to recover from an outage of 20 s, and replaced healthy servers
+  meanwhile.
+- **Choice.** Beside [its retry budget](retry-budget.md), a client reads its socket before it times anything out, and
+  seldom dials while datagrams work. A server keeps its longest lease for 0.4 s after an outage. The balancer no longer
+  hurries. Early rounds of renewals stay as they were.
+- **Deciding figure.** Recovery took 3.9 to 5.3 s, where commit d90de2f took 6.3 to 16.
+- **Superseded in part.** After an outage the lease now lasts a 32nd of the outage's length, in place of the 0.4 s. A
+  client's budget also refills then, for the sake of a failover just after a restart: see
+  [the architecture](../docs/architecture.md) and [the client's rules](../docs/client.md).
+
+---
 
 Except in the last section, figures come from [experiments/strain](../experiments/strain), four runs at a time on 8 cores each of a 32-core VM, at 16,000 requests a second unless a line says otherwise.
 The host sometimes withheld up to a fifth of the CPU, so only runs that were side by side compare.

@@ -1,7 +1,14 @@
 # Checking the checker
 
-**Problem.** Every test ends in `internal/lab/history`, so a mistake there would hide every other. It was compared only with a
-second reading of the promises by its own authors.
+Date: 2027-01-04
+
+- **Problem.** Every test ends in one checker, `internal/lab/history`, so a mistake there would hide every other. It was
+  compared only with a second reading of the promises by its own authors.
+- **Choice.** Compare it with Porcupine, an independent checker that works by another method.
+- **Deciding figure.** The two agree on all of 20,000 histories. Each of eleven broken checkers disagrees within the
+  first 40.
+
+---
 
 **Choice.** Compare it with [Porcupine](https://github.com/anishathalye/porcupine), which searches for an order of the calls in which
 a one-at-a-time oracle could have given the same answers. It shares neither code nor method with our checker, which sorts by

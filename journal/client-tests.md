@@ -1,5 +1,17 @@
 # Keeping the old client's tests through its rewrite
 
+Date: 2027-01-04
+
+- **Problem.** The client was rewritten, and its old tests, most of which recorded real failures, no longer fitted it.
+- **Choice.** Someone who had not written the new client ported each test by what it protected against.
+- **Deciding figure.** None decided it. Ten ported tests failed on the new code, which was changed. The entry lists
+  eight ways in which the tests became weaker.
+- **Superseded in part.** Many of these tests changed again with
+  [the retry budget](retry-budget.md#tests-that-pinned-old-rules). The flood of the last section
+  [was traced](forwarded-flood.md).
+
+---
+
 The client core was rewritten around a queue for each destination, and the servers' relays became forwarding through that core.
 The old unit tests drove types that are gone. Most of them recorded a failure that had really happened, so each was ported by
 what it protected against, by someone who had not written the new core. The new tests state their limits as numbers, not as the

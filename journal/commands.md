@@ -1,5 +1,18 @@
 # Commands take effect in order, and each entry does bounded work
 
+Date: 2027-01-04
+
+- **Problem.** A command that had timed out could finish after a later one, and undo it. And one large command could
+  stall every tenant.
+- **Choice.** The store answers "busy" while an unfinished transfer names the same things. Plain limits bound the work
+  of each command and log entry.
+- **Deciding figure.** The options were reasoned. One delete of 100,000 tenants had stalled the others for 49 s;
+  afterwards they waited 29 ms at most.
+- **Superseded in part.** A member's snapshot [no longer delays leases](grants.md), and the largest store
+  [restarts in under 4 s](store-failures.md#members-logs).
+
+---
+
 ## Order
 
 **Problem.** A command was planned against the catalog as it stood, ignoring transfers under way. A review let `tenant delete 1` time out behind a

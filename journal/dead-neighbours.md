@@ -1,6 +1,15 @@
 # Dead neighbours
 
-2027-01-05. A review powered off two zones of a subnet, and a client's calls to the healthy third then waited up to 132 s.
+Date: 2027-01-05
+
+- **Problem.** Datagrams for powered-off machines on the same subnet filled a socket's buffer, and blocked those for
+  live machines.
+- **Choice.** No send waits. A process whose buffer is full goes on with a spare socket on the same port.
+- **Deciding figure.** With 40 dead neighbours, 300 round trips to a live one took 0.1 s. Before, 25 were made in 10 s.
+
+---
+
+A review powered off two zones of a subnet, and a client's calls to the healthy third then waited up to 132 s.
 Linux keeps a datagram for 3 s while it waits for ARP, and charges it to the sending socket. The client's socket filled, and its sends blocked.
 Now no send waits, and a process whose send buffer is full goes on with a spare socket on the same port (`internal/net/udp/sender_linux.go`).
 With 40 dead neighbours, 300 round trips to a live one took 0.1 s; before, only 25 were made in 10 s.

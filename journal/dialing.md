@@ -2,9 +2,14 @@
 
 Date: 2027-01-05
 
-Clients looked up every server's name again and again, and a store member whose pod had a new IP could not be reached until DNS
-caches expired. Now a name is looked up only while its process is silent, and a member that is heard from a new IP is dialled there.
-In an imitation of Kubernetes, a rolling restart of the store went from a wait of 4.6 s and four failovers to at most 0.41 s and none.
+- **Problem.** Clients looked up every server's name again and again, and a store member whose pod had a new IP could
+  not be reached until DNS caches expired.
+- **Choice.** A name is looked up only while its process is silent, and a member that is heard from a new IP is dialled
+  there. One dialer makes every connection.
+- **Deciding figure.** In an imitation of Kubernetes, a rolling restart of the store went from a wait of 4.6 s and four
+  failovers to at most 0.41 s and none.
+
+---
 
 All figures are from one shared machine at a load average of 70 to 170, and from one run unless it says otherwise. They are hints.
 "Before" is commit d90de2f.

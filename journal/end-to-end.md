@@ -2,9 +2,13 @@
 
 Date: 2027-01-05
 
-At the peak a quarter of all calls are for tenants so busy that they are forwarded, and each such call also waited for the store
-to confirm it. Now the client checks the primary's clock through the forwarder, so the request can be leased. In the simulator,
-on paths as uneven as busy hosts', that took a busy tenant's median from 22.7 to 16.0 ms, where other tenants' is 8.4.
+- **Problem.** At the peak a quarter of all calls are for tenants so busy that other servers forward them. Each such
+  call also waited for the store to confirm the primary's lease.
+- **Choice.** The client checks the primary's clock through the forwarder, so the request needs no word from the store.
+- **Deciding figure.** In the simulator, on paths as uneven as busy hosts', a busy tenant's median fell from 22.7 to
+  16.0 ms, where other tenants' is 8.4.
+
+---
 
 All figures are simulated, from the scoreboard's `uneven-paths` (2 seeds) and `busy-tenant-failover` (4 seeds, medians):
 9 servers and 400 clients. None here is from real machines.

@@ -1,6 +1,17 @@
 # Fair shares and limits
 
-**Problem.** A group's tenants share one counter, which the clock moves by 262 million values a second. Four thousand requests of the largest size
+Date: 2027-01-04
+
+- **Problem.** A group's tenants share one counter, so one greedy tenant could drag its neighbours 5 s ahead of real
+  time, and keep them waiting.
+- **Choice.** A tenant may take only a share of what its group has left of a budget. An operator can also set a limit
+  for a tenant.
+- **Deciding figure.** The neighbour's longest wait fell from as much as 9,306 ms to 24 at most, and its lead on real
+  time from 5 s to under 40 ms. The alternatives were only reasoned.
+
+---
+
+A group's tenants share one counter, which the clock moves by 262 million values a second. Four thousand requests of the largest size
 take as many. A review found that one tenant, or anyone who replays one of its datagrams, could so drag its neighbours to the horizon, 5 s
 ahead, and then keep them waiting at the ceiling. The shedder did not notice, because it counts requests and the server was far from busy.
 

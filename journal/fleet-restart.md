@@ -1,6 +1,18 @@
 # A restart of the store in a large fleet
 
-**Problem.** With 624 servers, calls once waited 13 s beyond the store's return. We [mended four causes](store-failures.md#the-whole-store-returns) that the simulator showed,
+Date: 2027-01-04
+
+- **Problem.** With 624 servers, calls waited far beyond the promised 10 s after the store had restarted.
+- **Choice.** Clients send their backlog at the pace of the replies, and servers get the store's changes in batches.
+- **Deciding figure.** With the store dead for 2 s, the longest wait fell from 26.6 s to 5.4–6.0 s, and calls given up
+  from 92,572 to none.
+- **Superseded in part.** The batches stand. [One retry budget](retry-budget.md) replaced the client's mode of recovery,
+  names are [looked up only in doubt](dialing.md), and the balancer
+  [never hurries](busy-recovery.md#load-returns-gradually).
+
+---
+
+With 624 servers, calls once waited 13 s beyond the store's return. We [mended four causes](store-failures.md#the-whole-store-returns) that the simulator showed,
 and repeated the run on VMs. It was no better. The aim was that every call be answered within 3 s of the return.
 
 **The run.** 624 servers, sixteen to each 4-core VM; five members on 6-core VMs; 20,000 groups and 400,000 tenants; 8,000 clients on ten 8-core VMs, at 300,000

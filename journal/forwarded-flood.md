@@ -1,6 +1,17 @@
 # A flood of forwarded requests
 
-**Problem.** Under a flood of 0.2 million requests a second that asked each server to forward, other calls had [waited 1.2 s](client-tests.md#ordinary-calls-during-a-flood).
+Date: 2027-01-04
+
+- **Problem.** One sender that flooded a server with requests for many tenants got a share for each, and other clients
+  waited for seconds.
+- **Choice.** Each sender gets four shares at most, and the server no longer estimates its own capacity when it sheds
+  load.
+- **Deciding figure.** Under a flood of 2 million requests a second, another client's longest wait fell from over 3 s to
+  115–356 ms.
+
+---
+
+Under a flood of 0.2 million requests a second that asked each server to forward, other calls had [waited 1.2 s](client-tests.md#ordinary-calls-during-a-flood).
 
 We could not reproduce that rate's result: with three servers of two readers each, on a shared machine, the longest wait was 6 to 18 ms. At twice the rate we could.
 So the cause is saturation, and the earlier run probably had less CPU. A forwarded request reaches saturation sooner than a redirected one, because it is kept on the heap and gets a reply datagram of its own.

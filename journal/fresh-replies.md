@@ -1,6 +1,19 @@
 # A leased reply must be fresh
 
-2027-01-05. **Problem.** A client took a reply for 2 s after its request. A review showed two consequences. A client's own freeze hid any later freeze of its primary
+Date: 2027-01-05
+
+- **Problem.** A client accepted a reply for 2 s after its request. In that time, a server that had been frozen or
+  restored could give it a stale timestamp.
+- **Choice.** The client throws a reply away if the server's clock reading in it is older than about a lease, or than
+  the request's timeout if that is longer.
+- **Deciding figure.** Of five bounds, none threw away fewer honest replies than this one: 0.02% at 10,000 requests a
+  second, and 8 to 9% in saturated clients.
+- **Superseded in part.** The bound now allows [a timeout for each hop](end-to-end.md#the-requests-path), since
+  forwarded replies are checked too.
+
+---
+
+A client took a reply for 2 s after its request. A review showed two consequences. A client's own freeze hid any later freeze of its primary
 that was up to 2 s longer, although [snapshots.md](snapshots.md) says that only equal losses hide each other. And a server that was restored from a snapshot
 a second late answered a request in its socket with a value that it had since given to another client.
 

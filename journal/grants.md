@@ -1,6 +1,17 @@
 # A path for grants
 
-**Problem.** A member answered renewals under the same lock, and on the same goroutine, as everything else. That had three costs.
+Date: 2027-01-04
+
+- **Problem.** A store member answered lease renewals under the same lock as all its other work. So any long step
+  delayed every lease, and renewals had to be rationed.
+- **Choice.** Renewals go to a second small state machine, the *grant path*, with its own lock, socket and goroutine.
+- **Deciding figure.** The options were reasoned. An HTTP request, which waits for a renewal, fell from about 6.3 to
+  0.6 ms at the median.
+- **Superseded in part.** A very busy tenant's forwarded calls [no longer wait for a renewal](end-to-end.md).
+
+---
+
+A member answered renewals under the same lock, and on the same goroutine, as everything else. That had three costs.
 
 - A grant took 27 µs in a profile with 300 servers: CBOR both ways, several allocations, and a system call for each datagram.
 - To protect members from that cost, early rounds were rationed: 100 µs between them for each server in the fleet. A confirmed request took

@@ -1,6 +1,18 @@
 # A storm of handshakes
 
-**Problem.** `TestChaosUnderTLS` failed on a cold machine of two cores. A review made that repeatable: run the test on two CPUs
+Date: 2027-01-04
+
+- **Problem.** After a few seconds without CPU, impatient callers began more TLS handshakes than could be finished, and
+  the cluster never recovered.
+- **Choice.** Both sides limit the handshakes that are under way, and take the newest first. The cluster's own processes
+  have a slot to themselves.
+- **Deciding figure.** The longest wait fell from 41–50 s to 5.3–13.8 s, with the 8 s of starvation included.
+- **Superseded in part.** Addresses now get [equal shares](sharing.md) of the handshakes, and the other dialers
+  [became one](dialing.md).
+
+---
+
+`TestChaosUnderTLS` failed on a cold machine of two cores. A review made that repeatable: run the test on two CPUs
 under the race detector, and add eight busy loops for 8 s. In our three runs of that, tenants waited 41 to 50 s, which is until the
 load gave up. Restarted processes could not reach their peers all that time. The starvation had ended, and its effect had not.
 

@@ -1,6 +1,18 @@
 # Judging a server by its service
 
-**Problem.** The store had seven rules for judging a server, each added for one miss, and they still kept a server whose link was slow, or lost
+Date: 2027-01-04
+
+- **Problem.** The store had seven rules for judging a server, and still kept one whose link was slow or lossy.
+- **Choice.** One measure, the share of a server's renewals that are bad, is compared with the other servers'. A server
+  is not replaced if load may be the cause.
+- **Deciding figure.** In the simulator, with one lossy server, its group reached a healthy one within 7.4 s of a
+  restart, where it had taken up to 23 s. With 15% loss everywhere, 6 runs of 200 replaced a server, against 58.
+- **Superseded in part.** The balancer [no longer hurries](busy-recovery.md#load-returns-gradually) for a returning
+  server. After a restart, a vacant group [waits 300 ms](dead-ends.md#the-sums).
+
+---
+
+The store had seven rules for judging a server, each added for one miss, and they still kept a server whose link was slow, or lost
 under 22% of its packets. An [adaptive lease](adaptive-lease.md) makes that worse, since it stretches to suit a bad link. It also makes needless failovers
 commoner, and each one cost a server its groups for 10 s or more. All figures are from the simulator unless they say otherwise.
 

@@ -1,6 +1,16 @@
 # A command names the position that it was based on
 
-2027-01-05. **Problem.** The catalog remembered only the IDs of completed commands. A review sent a different command under such an ID: it was confirmed and not
+Date: 2027-01-05
+
+- **Problem.** An operator's command that was delayed in the network could arrive after a later one, and undo it.
+- **Choice.** Each attempt names the position that the store's log had reached. The store refuses it if another command
+  has named the same thing since.
+- **Deciding figure.** The options were reasoned. Without the checks, the simulator finds an undone operation within 7
+  seeds.
+
+---
+
+The catalog remembered only the IDs of completed commands. A review sent a different command under such an ID: it was confirmed and not
 done, and a split without tenants panicked every member at every start. The review also held back a `tenant delete` until its operator had given up and created the tenant
 again. The delete had never reached the store, so its ID was new, and it undid the create.
 

@@ -1,6 +1,15 @@
 # Seven layers, and the field's words
 
-**Problem.** A review understood why timestamps are safe, but had trouble with the rest.
+Date: 2027-01-04
+
+- **Problem.** A reader met about forty packages side by side, invented words, and comments too short to follow.
+- **Choice.** The packages lie in seven layers whose imports point one way, and names are the field's own.
+- **Deciding figure.** None; reasoned. Seeds 1 to 1,000 of the simulator gave the same counts before and after, so the
+  state machines' behaviour did not change.
+
+---
+
+A review understood why timestamps are safe, but had trouble with the rest.
 
 - About forty packages lay side by side under `internal/`, so `caller`, `chaos`, `cluster` and `courier` looked like peers. The public
   client imported the store's state machine to get the types of IDs, and the simulator was linked into `tso`.

@@ -1,6 +1,19 @@
 # Changing the store's members
 
-**Problem.** The members were fixed for life. To grow the store or move it took an outage, a restore and a restart of every client.
+Date: 2027-01-04
+
+- **Problem.** The store's members were fixed for life. Raft can change members, but leases and restarts from old disks
+  lie outside Raft.
+- **Choice.** Members change one at a time. A lease is granted by one membership only, and the next change waits until
+  every member has saved the last.
+- **Deciding figure.** In the two models, each of 7 and 9 rules gives a wrong answer when it is dropped. Through ten
+  changes on real processes, no call waited over 22 ms.
+- **Superseded in part.** The rules for which membership a restart believes
+  [were replaced](witnesses.md#which-membership-is-in-force).
+
+---
+
+The members were fixed for life. To grow the store or move it took an outage, a restore and a restart of every client.
 Raft can change members one at a time, but two things here lie outside Raft: a lease is a majority's grants and is in no log, and a restart
 believes disks that may be old copies.
 

@@ -1,6 +1,16 @@
 # An advance belongs to its tenant
 
-**Problem.** An advance lifted a whole group, and the one horizon. A review advanced a throwaway tenant as far as allowed, and
+Date: 2027-01-04
+
+- **Problem.** An operator can advance a tenant's timestamps. That lifted its whole group, and a restart could then drag
+  every other tenant along.
+- **Choice.** Each tenant has an *offset*, which is added to its group's value. It is used only once every store member
+  has saved it.
+- **Deciding figure.** None; reasoned. In the review that showed the problem, one advance took every tenant past 2^63.
+
+---
+
+An advance lifted a whole group, and the one horizon. A review advanced a throwaway tenant as far as allowed, and
 restarted the store with a member down: every tenant passed 2^63, and no backup could be restored. The same design needed a
 tombstone for every deleted tenant (unbounded: past 4,194,304 no member could start), and made every tenant wait if a restart met an advance.
 

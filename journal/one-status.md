@@ -2,9 +2,13 @@
 
 Date: 2027-01-05
 
-A status passed through three sets of structs: the store's, protobuf's and the command's. A new field took six edits.
-Failovers were kept twice: in each member's memory, and in the catalog's history. Now the store fills in `report.Status`, the Admin
-service carries it as JSON, and failovers are read from the history. That removed about 230 lines of Go and 220 of protobuf.
+- **Problem.** A status passed through three sets of structs: the store's, protobuf's and the command's. A new field
+  took six edits. Failovers were kept twice: in each member's memory, and in the catalog's history.
+- **Choice.** The store fills in one type, `report.Status`, which the Admin service carries as JSON. Failovers are read
+  from the history. A new role, the viewer, may only read.
+- **Deciding figure.** The options were reasoned. The change removed about 230 lines of Go and 220 of protobuf.
+
+---
 
 ## Which type to keep
 

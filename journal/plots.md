@@ -1,6 +1,15 @@
 # Plots: mishaps that need a past
 
-2027-01-05. A review broke forming and restarting by hand, in ways that 56,000 random seeds had missed. Random faults hardly ever supply
+Date: 2027-01-05
+
+- **Problem.** Random faults hardly ever build a history, such as members that have been replaced. So 56,000 simulated
+  runs missed bugs that a review found by hand.
+- **Choice.** One run in three also plays a *plot*, a scripted mishap with such a history.
+- **Deciding figure.** On the old rules, 157 of 3,000 runs then failed. Every one of them had a plot.
+
+---
+
+A review broke forming and restarting by hand, in ways that 56,000 random seeds had missed. Random faults hardly ever supply
 a past, such as members that have been replaced. And the judge excused any lost entry once a disk was old.
 
 **The choice.** One run in three now has a [plot](../internal/lab/sim/plots.go), which it plays among its other faults. The judge keeps

@@ -1,6 +1,19 @@
 # The 10 s, as the promise words it
 
-**Problem.** The promise is short: if a majority of the store and one member of a tenant's group are reachable, the tenant is served within 10 s.
+Date: 2027-01-04
+
+- **Problem.** The promise of service within 10 s had grown ten exceptions, and the simulator timed only the calls made
+  after the last fault.
+- **Choice.** One definition for every call: it may not wait 10 s while its client, one majority of the store and one
+  server of its group can reach each other.
+- **Deciding figure.** The definition was reasoned. It caught two planted bugs at seeds 28 and 142; the old judge caught
+  neither in 2,000 seeds.
+- **Superseded in part.** The client's rules in the first table gave way to
+  [one retry budget and one search](retry-budget.md). [dead-ends.md](dead-ends.md) has the later misses.
+
+---
+
+The promise is short: if a majority of the store and one member of a tenant's group are reachable, the tenant is served within 10 s.
 [guarantees.md](../docs/guarantees.md) had grown ten exceptions to it. The simulator timed only the calls that it made after the last healing, when faults and
 operators had stopped, and it had a clause of its own for flapping servers, for groups whose members changed, and for clusters that had not formed. No simulated outage lasted over about 20 s.
 

@@ -1,7 +1,13 @@
 # Tests in five minutes
 
-**The problem.** A review found that `./test.sh` took 12 to 15 minutes on two cores with an empty build cache. We
-measured 799 s. The aim was 5 minutes, with no test made easier and nothing dropped from CI.
+Date: 2027-01-04
+
+- **Problem.** A review found that `./test.sh` took 12 to 15 minutes on two cores with an empty build cache. The aim was
+  5 minutes, with no test made easier and nothing dropped from CI.
+- **Choice.** Only `./test.sh --long`, which CI runs, uses the race detector and the slowest tests.
+- **Deciding figure.** We measured 799 s before, and 235 to 247 s after.
+
+---
 
 **Where the time went.** Each figure is from one run at commit 2a711d3, on two cores of a 32-core machine whose other
 cores were busy, as an ordinary user. The build cache was empty, and the modules were already downloaded. Two

@@ -1,6 +1,15 @@
 # Revocations that outlive the store's disks
 
-2027-01-05. A review found that a revoked operator could run `tso init` on a store that awaited a restore, which sent a tenant back an hour; that a restore
+Date: 2027-01-05
+
+- **Problem.** The list of revoked keys lived only in the store. So an empty or restored store accepted revoked keys
+  again.
+- **Choice.** Revoked certificates are also kept in a file beside the others, which store members read as they start.
+- **Deciding figure.** None; reasoned.
+
+---
+
+A review found that a revoked operator could run `tso init` on a store that awaited a restore, which sent a tenant back an hour; that a restore
 brought back keys revoked since the backup; and that after a renewal `tso cert revoke FILE` revoked the new key and left the stolen one working.
 We now keep two files with the certificates, `issued.crt` and `revoked.crt`, and members read the second as they start. No figure decided this:
 the options were reasoned, and only the chosen ones were built. `test/certificates_test.go` checks them.

@@ -2,9 +2,14 @@
 
 Date: 2027-01-05
 
-A client with a revoked or expired certificate waited until its deadline, and `tso get` blamed the store. So did a client that forgot
-`--tls`. Now the client remembers how its connections failed, and ends its calls with `ErrRejected` once most of the store has rejected it.
-With one member down, on a very busy machine, the Go client was told in 0.6 to 1.4 s, and operators' commands in 0.1 to 0.8 s.
+- **Problem.** A client with a revoked or expired certificate waited until its deadline, and `tso get` blamed the store.
+  So did a client that forgot `--tls`.
+- **Choice.** The client remembers how its connections failed, and ends its calls with `ErrRejected` once most of the
+  store has rejected it.
+- **Deciding figure.** The options were reasoned. With one member down, on a very busy machine, the Go client was told
+  in 0.6 to 1.4 s, and operators' commands in 0.1 to 0.8 s.
+
+---
 
 A process ignores a datagram that it cannot authenticate, so only a connection can carry the reason. The options were only reasoned about.
 

@@ -1,5 +1,18 @@
 # One request path
 
+Date: 2027-01-04
+
+- **Problem.** Each tenant in a client sent its own packets and retries, so traffic grew with load and with trouble. And
+  all of one busy tenant's packets went to one machine.
+- **Choice.** A client keeps one queue for each server, and many requests share a datagram. Servers forward through the
+  same code, which lets a very busy tenant spread over the fleet.
+- **Deciding figure.** At 3 million requests a second on 21 servers, p99 was 680 ms with the old client and 89 ms with
+  the new, in one run of each.
+- **Superseded in part.** The queues stand. The gap and the retries [were reworked](retry-budget.md). A forwarder's
+  window and the clients' reports of queues [were replaced or removed](end-to-end.md).
+
+---
+
 [docs/client.md](../docs/client.md) gives the rules that came out of this. [any-server.md](any-server.md) covers HTTP, gRPC and PD callers,
 and [client-tests.md](client-tests.md) what became of the old client's tests.
 

@@ -1,7 +1,15 @@
 # One retry budget, and one search
 
-2027-01-05. **Problem.** A busy fleet took up to 18 s to recover from an outage of 20 s. The client's four modes were among the causes, and so were its streams, one for each process.
-**Choice.** The five rules of [docs/client.md](../docs/client.md). **The deciding figure.** In the simulator, clients like those at the peak had their backlog served 2.9 s after the repair, and not 5.8 s.
+Date: 2027-01-05
+
+- **Problem.** A busy fleet took up to 18 s to recover from an outage of 20 s. The client's four modes were among the
+  causes, and so were its streams, one for each process.
+- **Choice.** Every retry is paid from one budget, which prompt replies refill, and one search looks for a server that
+  can help. [docs/client.md](../docs/client.md) has the five rules.
+- **Deciding figure.** In the simulator, clients like those at the peak had their backlog served 2.9 s after the repair,
+  and not 5.8 s.
+
+---
 
 Every figure here is simulated, by the scoreboard: `go test ./internal/lab/sim -run Scoreboard -v -score.first 301 -score.seeds 6`. A review wrote the scoreboard and a first sketch of the budget.
 We tuned under seeds from 101, switched rules off under three from 201, and compared under six from 301. Each figure is a median.

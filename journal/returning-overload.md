@@ -1,5 +1,18 @@
 # The overload that kept returning
 
+Date: 2027-01-04
+
+- **Problem.** With many quiet clients, an overload outlived its cause and kept coming back. Needless retries and lapsed
+  leases wasted the packets that got through.
+- **Choice.** A client that sees both delay and loss waits much longer before it retries. The balancer also relieves
+  servers that are losing packets.
+- **Deciding figure.** In the simulator, a doubled load that had never ended was over in 1 or 2 s, in 20 runs of 24.
+  Real processes did not reliably meet the aim of 3 s.
+- **Superseded in part.** The client's longer wait gave way to [one retry budget](retry-budget.md). The balancer's
+  [hurry for a returning server](busy-recovery.md#load-returns-gradually) is gone.
+
+---
+
 ## The problem
 
 An [independent check](request-path.md#an-independent-check) ran 300 clients that make 12 calls a second each, against six servers. Each server's

@@ -1,5 +1,14 @@
 # Revocation while the cluster runs
 
+Date: 2027-01-04
+
+- **Problem.** To end one stolen key, an operator had to replace every certificate and restart every process.
+- **Choice.** The running cluster revokes a public key, by its hash. A client's ticket names its holder's key, so
+  revoking one client disturbs no other.
+- **Deciding figure.** None; reasoned.
+
+---
+
 ## The problem
 
 A review showed that tickets and stolen secrets outlived the documented revocation. [The first repair](attacks.md) marked each secret with

@@ -1,6 +1,18 @@
 # Servers that share a member's clock
 
-2027-01-05. When the two members of a bare majority disagree about the time, [servers' clocks decide](store-time.md). A restart believed any one server
+Date: 2027-01-05
+
+- **Problem.** When two store members disagreed about the time, any one server could settle it, even a server that
+  shared the wrong clock.
+- **Choice.** Most servers must agree. If they do not, a restart of the store waits for as long as the two clocks
+  differ.
+- **Deciding figure.** The options were reasoned. Under the old rule, a review sent timestamps 24 h ahead, or 52 s back.
+- **Superseded in part.** The first version followed the faster clock after 4 s, which was unsafe.
+  [The last section](#waiting-the-doubt-out) replaces it.
+
+---
+
+When the two members of a bare majority disagree about the time, [servers' clocks decide](store-time.md). A restart believed any one server
 whose host name was not a member's. In Kubernetes every pod has its own name, so a review had a server vouch for its own machine's wrong clock:
 timestamps went **24 h ahead, or 52 s back**. Now most servers must agree, and names play no part. If they do not, a restart waits for as long as the clocks differ; [the last section](#waiting-the-doubt-out) replaces the 4 s described below.
 

@@ -1,5 +1,17 @@
 # Sharing a process
 
+Date: 2027-01-04
+
+- **Problem.** Each limit on connections, handshakes and memory was a total, so one attacker could take all of it.
+- **Choice.** When something runs out, the party that uses the most gives way. Connections are charged for their memory.
+- **Deciding figure.** The options were reasoned. Under a flood of costly handshakes, 10 new clients of 10 were served,
+  against none. Attacks that had taken up to 1,121 MiB took under 200, or 222 when combined.
+- **Superseded in part.** The default of `--client-memory` and the pool for unauthenticated connections
+  [were both raised](dialing.md#crowds), to fit an honest fleet. So one certificate can now take more memory than these
+  figures show.
+
+---
+
 [Three attacks](attacks.md) left two of a review's findings open: one address's costly certificate chains shut out new clients, and one certificate
 could take every connection. Each limit that we had was a total, so whoever came first could have all of it.
 

@@ -1,5 +1,18 @@
 # Bugs in shells
 
+Date: 2027-01-04
+
+- **Problem.** Tests missed bugs in the *shells*, the code that does I/O. The simulator replaces that code, and real
+  processes never lost unsynced writes or had frozen clocks.
+- **Choice.** For tests, a patched build redirects every sync and clock reading, so that the power can fail and clocks
+  can freeze. The product is unchanged.
+- **Deciding figure.** Seven of twelve planted bugs had passed CI, and now none does. Of fourteen more, written by
+  someone who had seen no test, six were caught at first sight.
+- **Superseded in part.** Chaos has since [left the shipped binary](layout.md#the-decision), so the reason in the last
+  section no longer holds.
+
+---
+
 ## The problem
 
 A review planted twelve bugs by hand, and seven passed all of CI: no fsync, a restarted member that forgets its promises, a restart

@@ -2,10 +2,14 @@
 
 Date: 2027-01-05
 
-A review found that no test needed several of the balancer's rules, and proposed standbys by hash, and servers that pull
-their view in pages. We switched the rules off one at a time, and deleted those that no figure missed. Standbys are now
-picked by a hash, but a little evening stays: without it, after a cluster has grown from 3 servers to 60, one successor
-takes 91% of a dead server's groups. The view is still pushed, because pages would not make the code smaller.
+- **Problem.** A review found that no test needed several of the balancer's rules. It also proposed standbys by hash,
+  and servers that pull their view of the catalog in pages.
+- **Choice.** We switched the rules off one at a time, and deleted those that no figure missed. Standbys are now picked
+  by a hash, but a little evening stays. The view is still pushed, because pages would not make the code smaller.
+- **Deciding figure.** Without the evening, after a cluster has grown from 3 servers to 60, one successor takes 91% of a
+  dead server's groups. As shipped, it takes 6%.
+
+---
 
 ## How we measured
 

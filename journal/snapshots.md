@@ -1,6 +1,18 @@
 # Machines that are restored from a snapshot
 
-**Problem.** A client's request IDs and nonces started at random and then counted. A review set both counters back, as
+Date: 2027-01-04
+
+- **Problem.** A virtual machine that is restored from a snapshot of its memory repeats its counters. A restored client
+  could then take a replayed reply, and return a duplicate.
+- **Choice.** Every number that must not repeat is drawn from the kernel when it is needed. The store also notices a
+  server whose renewals have gone back.
+- **Deciding figure.** None; a snapshot can defeat each other option. A draw costs 46 ns, or 350 ns on older kernels.
+- **Superseded in part.** "Only equal losses still hide each other" was wrong until
+  [replies had to be fresh](fresh-replies.md).
+
+---
+
+A client's request IDs and nonces started at random and then counted. A review set both counters back, as
 restoring a virtual machine would, and replayed a recorded reply: the client returned a duplicate. It also sealed two
 different requests under one AES-GCM nonce, which gives away the means to forge.
 

@@ -1,5 +1,18 @@
 # When the store itself fails
 
+Date: 2027-01-04
+
+- **Problem.** When the store's leader died together with a server, the election was most of the wait. And when the
+  whole store returned, a large fleet flooded it with messages.
+- **Choice.** Members wait only 60 ms for a silent leader while a failover needs one. In an outage each client sends
+  only a trickle of probes, and a restart sends servers far less.
+- **Deciding figure.** A server's death with the leader cost 152 to 160 ms, against 237 to 288. In a simulated outage, a
+  client's datagrams fell from 580 a second to 10.
+- **Superseded in part.** The changes for a restart [were not enough](fleet-restart.md), and the client's probes now
+  come from [one retry budget](retry-budget.md).
+
+---
+
 ## A server dies together with the store's leader
 
 **Problem.** A lease needs no leader, but a failover does. Members waited 200 to 400 ms for a silent leader, which hid behind a lease of 250 ms.

@@ -1,6 +1,16 @@
 # Whose clock to believe when a member is missing
 
-**Problem.** The store's time was what a majority of its clocks had reached. With one of three members down, that is the slower of two
+Date: 2027-01-04
+
+- **Problem.** With one of three store members down, the other two cannot tell whose clock is wrong. A restart that
+  believed the slow one sent timestamps back ten minutes.
+- **Choice.** The servers' clocks break the tie. No tenant is served without a server, so waiting for one costs nothing.
+- **Deciding figure.** None; reasoned.
+- **Superseded in part.** One server no longer decides. [Most must agree](shared-clocks.md), or else a restart waits.
+
+---
+
+The store's time was what a majority of its clocks had reached. With one of three members down, that is the slower of two
 clocks. A review reverted one virtual machine, disk and clock together, and restarted the store: timestamps went back ten minutes. Our
 simulator never drew that, because we had listed "a clock is set back" as a third fault, and it comes free with the second.
 

@@ -1,5 +1,15 @@
 # Upgrades, and what a release keeps
 
+Date: 2027-01-04
+
+- **Problem.** Any change to the store's rules took an outage and a restore, since two builds would work out different
+  states from one log.
+- **Choice.** The store holds a *cluster version*, which an operator raises once every process is upgraded. New rules
+  wait for it, and each release keeps files that later builds are tested against.
+- **Deciding figure.** None; reasoned. In the first rolling upgrade, the longest of 12,538 calls took 148 ms.
+
+---
+
 ## The problem
 
 Each member works out the catalog from the log by its own build's rules. So every change of a rule raised the version of the log and of the

@@ -1,6 +1,17 @@
 # A client believes the store above any server
 
-2027-01-05. **Problem.** A client took any route whose position was later than its own. A review stole a server's key, and sent one redirect with
+Date: 2027-01-05
+
+- **Problem.** With a stolen server's key, one false redirect could mislead a client for good, even after the key was
+  revoked.
+- **Choice.** A client follows a server's route at once, but then asks the store about any address that the store has
+  never named. The store's answer wins.
+- **Deciding figure.** A client whose 40,000 tenants each moved twice asked the store 31 times. To verify every route
+  would take 120,000 requests.
+
+---
+
+A client took any route whose position was later than its own. A review stole a server's key, and sent one redirect with
 the last position that there is. That outlived the key's revocation: one client got timestamp 1 from an address that the thief kept, and others were never served again.
 
 **Choice.** A client still follows a server's route at once. It then asks the store about each *address* that the store has never named to it, and about each

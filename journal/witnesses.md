@@ -1,8 +1,15 @@
 # Whom a starting member believes
 
-2027-01-05. **Problem:** a member took a membership or an era from whoever named the highest number. **Choice:** a cluster's name comes
-first, no era undoes a settled change, and every running process is a witness. **Deciding figure:** the six reproductions of a review
-all pass, and `spec/starts.pml` finds a wrong answer without any one of its 11 rules.
+Date: 2027-01-05
+
+- **Problem.** A starting store member believed whoever named the highest number for a membership or an era. So old or
+  empty disks could take over from the real store.
+- **Choice.** A cluster's name comes first, and no restart undoes a change of members that all had saved. Every running
+  process is a *witness*: the store waits while one remembers what its disks lack.
+- **Deciding figure.** The six reproductions of a review all pass, and `spec/starts.pml` finds a wrong answer without
+  any one of its 11 rules.
+
+---
 
 ## How we knew
 
