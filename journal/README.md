@@ -1,21 +1,144 @@
 # The journal
 
-One entry for each decision: the problem, what was tried, and what failed. Figures are of their day, and a later entry
-may supersede an earlier one. [docs/](../docs) says what is true now.
+The journal records why the oracle is built as it is: one entry for each decision, with what was tried and what failed.
 
-| on | read |
-|---|---|
-| leases and failover | [who decides that a server is dead](leases.md), [a path for grants](grants.md), [half a second, not ten](failover.md), [a lease that adapts](adaptive-lease.md), [half-broken members and failing successors](half-broken.md), [judging a server by its service](judging.md) |
-| the store | [how a member comes back](rejoining.md), [changing its members](members.md), [whom a starting member believes](witnesses.md), [when the store itself fails](store-failures.md), [a restart in a large fleet](fleet-restart.md), [the horizon](horizon.md), [the disk](disk.md), [restoring](restore.md), [whose clock to believe](store-time.md), [servers that share a clock](shared-clocks.md) |
-| moving tenants | [transfers](transfers.md), [what they cost](transfer-figures.md), [placing groups](placement.md), [fewer rules for that](smaller.md), [an advance belongs to its tenant](offsets.md), [commands in order, and bounded](commands.md), [commands that arrive late](late-commands.md) |
-| a request | [one request path](request-path.md), [one retry budget](retry-budget.md), [the store above any server](verified-routes.md), [a leased reply must be fresh](fresh-replies.md), [the returning overload](returning-overload.md), [one round trip for each hop](end-to-end.md), [a flood of forwarded requests](forwarded-flood.md), [datagrams](datagrams.md), [a reader keeps its processor](sysmon.md), [the public API](doors.md), [TiKV's client](pd-adapter.md), [real transactions, and moving out](banks.md), [any server answers](any-server.md), [an agent](agent.md), [telling a client why](rejections.md), [security](security.md), [three attacks](attacks.md), [sharing a process](sharing.md), [revocation](revocation.md), [revocations outlive the disks](register.md), [restored machines](snapshots.md) |
-| between processes | [links](transport.md), [encoding](encoding.md), [where only TCP passes](fallback.md), [dead neighbours](dead-neighbours.md), [one dialer, and names](dialing.md) |
-| overload | [a busy fleet recovers](busy-recovery.md), [shedding](overload.md), [a fleet that starts at once](crowds.md), [a storm of handshakes](handshakes.md), [renewals before crowds](admission.md), [throttling](pace.md), [fair shares and limits](fairness.md) |
-| size | [the peak](peak.md), [ten times the size](scale.md) |
-| checking | [the simulator](simulator.md), [its plots](plots.md), [the 10 s](promise.md), [its last dead ends](dead-ends.md), [the old client's tests](client-tests.md), [chaos](chaos.md), [real processes](process-tests.md), [tests in five minutes](quick-tests.md), [two tests on busy machines](busy-machines.md), [bugs in shells](shell-bugs.md), [ten bugs written blind](blind-bugs.md), [models](models.md), [checking the checker](checker.md), [an audit from outside](audit.md), [the promises, checked from outside](outside-check.md) |
-| measuring | [the baseline](baseline.md), [generating load](load.md), [a backlog at the peak](backlog.md), [many machines](many-machines.md), [watching a cluster](observing.md), [who is busy, and who did what](activity.md), [one status type, and a viewer](one-status.md) |
-| releases | [upgrades, and what a release keeps](upgrades.md) |
-| the code | [seven layers, and the field's words](layout.md) |
+Each entry opens with its date, the problem, the choice and the figure that decided it. Entries keep the figures and the
+words of their day, and say when they have been superseded. [docs/architecture.md](../docs/architecture.md) describes
+the oracle as it is now, and defines its terms.
+
+## Twelve decisions that matter most
+
+1. [The lease adapts](adaptive-lease.md) from 30 to 250 ms, so on quiet machines a dead server costs about 45 ms.
+2. [Renewals have a path of their own](grants.md) in the store, so the store's other work does not delay a lease.
+3. [A server is judged against the others](judging.md), so trouble that all servers share condemns none.
+4. [A starting store member never trusts its disk](rejoining.md), because an old disk looks like a good one.
+5. [Ceilings may not outrun the clock](horizon.md), so a restart can begin above all that lost entries allowed.
+6. [The store waits while any process remembers more](witnesses.md), so old or empty disks cannot take over.
+7. [Tenants move without a coordinator](transfers.md), so a crash leaves nothing to resume.
+8. [A request is a UDP datagram](datagrams.md), at a third of the CPU of a gRPC stream.
+9. [A client keeps one queue for each server](request-path.md), so load makes datagrams fuller, not more frequent.
+10. [All retries come from one budget](retry-budget.md), so an outage draws a trickle and not a flood.
+11. [Any server answers for any tenant](any-server.md), so HTTP and gRPC clients need no routing.
+12. [A simulator runs the real logic](simulator.md) under faults from one seed, so every failure can be replayed.
+
+## All entries, by topic
+
+A dagger (†) marks an entry that is superseded in part. Its opening says which part, and what replaced it.
+
+### Leases and failover
+
+- [Who decides that a server is dead](leases.md) †
+- [From a lease of 3 s to one of 250 ms](failover.md) †
+- [A lease that adapts](adaptive-lease.md) †
+- [A path of their own for renewals](grants.md) †
+- [Half-broken members, and successors that fail](half-broken.md) †
+- [Judging a server by its service](judging.md) †
+
+### The store
+
+- [One append-only file as the disk](disk.md)
+- [How a member comes back](rejoining.md) †
+- [A limit on how fast ceilings rise](horizon.md) †
+- [Whom a starting member believes](witnesses.md)
+- [Changing the members](members.md) †
+- [Whose clock to believe](store-time.md) †
+- [Servers that share a member's clock](shared-clocks.md) †
+- [When the leader or the whole store fails](store-failures.md) †
+- [A restart of the store in a large fleet](fleet-restart.md) †
+- [Restoring from a backup](restore.md) †
+- [Rolling upgrades, and what a release keeps](upgrades.md)
+
+### Moving tenants
+
+- [Transfers without a coordinator](transfers.md) †
+- [What transfers cost](transfer-figures.md) †
+- [The balancer](placement.md) †
+- [Fewer rules in the balancer](smaller.md)
+- [An advance belongs to its tenant](offsets.md)
+- [Commands in order, and of bounded size](commands.md) †
+- [Commands that arrive late](late-commands.md)
+
+### A request
+
+- [Datagrams, TCP or gRPC](datagrams.md) †
+- [The CPU that Go's monitor thread cost](sysmon.md)
+- [One queue for each server](request-path.md) †
+- [One retry budget, and one search](retry-budget.md)
+- [One round trip for each hop of a forwarded call](end-to-end.md)
+- [A reply must be fresh](fresh-replies.md) †
+- [Machines that are restored from a snapshot](snapshots.md) †
+
+### Other clients
+
+- [The public API](doors.md) †
+- [Serving TiKV's client](pd-adapter.md) †
+- [Any server answers for any tenant](any-server.md) †
+- [An agent for other languages](agent.md)
+- [Real transactions, and moving a tenant out](banks.md)
+
+### Security
+
+- [Certificates and tickets](security.md) †
+- [Three attacks](attacks.md) †
+- [Sharing connections, handshakes and memory](sharing.md) †
+- [Revoking a key while the cluster runs](revocation.md)
+- [Revocations that outlive the store's disks](register.md)
+- [A client believes the store above any server](verified-routes.md)
+- [Telling a client why it is refused](rejections.md)
+
+### The network
+
+- [Links that recover quickly](transport.md) †
+- [The encoding of logs and messages](encoding.md) †
+- [Serving where only TCP passes](fallback.md) †
+- [Dead machines that block a socket](dead-neighbours.md)
+- [One dialer, and few DNS lookups](dialing.md)
+
+### Overload
+
+- [Shedding requests](overload.md) †
+- [A flood of forwarded requests](forwarded-flood.md)
+- [Fair shares of a group's counter](fairness.md)
+- [Renewals before crowds of connections](admission.md) †
+- [A fleet that starts at once](crowds.md) †
+- [A storm of TLS handshakes](handshakes.md) †
+- [Clients that slow down](pace.md) (**superseded**)
+- [The overload that kept returning](returning-overload.md) †
+- [A busy fleet recovers from an outage](busy-recovery.md) †
+
+### Measuring and watching
+
+- [The baseline](baseline.md)
+- [How the load is generated](load.md) †
+- [Checking a run on many machines](many-machines.md)
+- [The first runs at the peak](peak.md) (**superseded**)
+- [Ten times the size](scale.md) †
+- [What limits a backlog at the peak](backlog.md)
+- [Watching a cluster without slowing it](observing.md) †
+- [Who is busy, and who did what](activity.md) †
+- [One status type, and a role that only reads it](one-status.md)
+
+### Checking
+
+- [Models of the protocols](models.md) †
+- [The simulator, and what it first found](simulator.md) †
+- [The 10 s, as the promise words it](promise.md) †
+- [Scripted mishaps in the simulator](plots.md)
+- [The last misses of the 10 s](dead-ends.md)
+- [Tests with real processes](process-tests.md) †
+- [Real processes, broken under load](chaos.md) †
+- [Bugs in the code that does I/O](shell-bugs.md) †
+- [Ten bugs written without seeing the tests](blind-bugs.md)
+- [Checking the checker](checker.md)
+- [Independent checks, build by build](audit.md)
+- [The promises, checked from outside](outside-check.md)
+
+### The code and its tests
+
+- [Seven layers, and the field's words](layout.md)
+- [Keeping the old client's tests](client-tests.md) †
+- [Tests in five minutes](quick-tests.md)
+- [Two tests that failed on busy machines](busy-machines.md)
 
 ## Words that have changed
 
@@ -24,8 +147,10 @@ Older entries use words that the code and the documents have since replaced with
 | older entries say | now |
 |---|---|
 | promise (of a lease) | grant; a promise is now only a guarantee |
+| promise 5; promise 4 | service within 10 s, and "unknown tenant" is true; the two have changed places |
 | Hello | heartbeat |
 | heir | successor |
+| depose (a server) | revoke, or fail over |
 | petition | proposal |
 | sound, unsound (a store member) | healthy, unhealthy |
 | well, unwell (a server) | ready, unready |

@@ -112,7 +112,7 @@ Sending everything through one home server under congestion was [tried later](re
 
 ## What is still there
 
-- The client core had 17 named constants, two more than we aimed for ([it now has 15](returning-overload.md#fifteen-constants)), and a few literals from TCP's estimator. The old one had 39. It is longer than before, about 1,500 lines against 1,070:
+- The client core had 17 named constants, two more than we aimed for ([it now has 15](returning-overload.md#seventeen-constants)), and a few literals from TCP's estimator. The old one had 39. It is longer than before, about 1,500 lines against 1,070:
   it took over the choice of streams, and its comments are fuller. Retry budgets, relay lines and two of the three dialers are gone.
 - Clients still tell a server that they see a queue, and the balancer still learns its capacity from that. `TestSlowServerIsGivenLess` is the measurement that kept it.
 - **A fleet that is short of CPU recovers from an outage in 4.6 s, and we aimed for 3.** We guessed that copies to standbys were the cost, and skipped them while the primary
