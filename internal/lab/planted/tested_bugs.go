@@ -160,7 +160,7 @@ var testedBugs = []bug{
 		"\tthen.tolerance = reply.Tolerance\n", "").and("core/client/anchor.go", "\ta.tolerance = reply.Tolerance\n", "").
 		caughtBy("internal/core/client", ownTolerance).caughtBy("internal/lab/sim", briefFreeze),
 	plant("a client checks a reply against an anchor that was set after its request left", "core/client/anchor.go",
-		"then := e.anchor", "then := *a").caughtBy(simulator, "TestLeasedReplyIsNotCheckedAgainstALaterAnchor").
+		"then, kept := e.anchor, a", "then, kept := *a, a").caughtBy(simulator, "TestLeasedReplyIsNotCheckedAgainstALaterAnchor").
 		caughtBy("internal/core/client", "TestLeasedReplyIsCheckedAgainstTheAnchorThatItsRequestHad"),
 	plant("an anchor takes the client's clock at the reply, not at the request", "core/client/anchor.go",
 		"ours: g.sent,", "ours: c.now,").

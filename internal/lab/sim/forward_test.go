@@ -188,3 +188,15 @@ func TestFreezeOfAClientHidesNoLongerFreezeOfThePrimaryBehindAForwarder(t *testi
 	each(side[:2], (*Machine).Resume)
 	s.Run(2 * time.Second)
 }
+
+// The client believes no route from a forwarder that no route has named, so it goes on expecting the old primary.
+func TestClientOfAForwarderOutsideItsRoutesIsServedAtOnceByANewPrimary(t *testing.T) {
+	s := newOrderScenario(t, func(s *Setup) { s.Busy = server.Busy{Rate: 1, Clients: 1} })
+	outside := where(s.Servers, func(m *Machine) bool { return !slices.Contains(s.group(1).Members, m.Address) })
+	client := s.clientThrough(outside[0], false)
+	s.do(handover(s.group(1).ID, s.standby(1)))
+	s.Run(100 * ms)
+	began := s.now
+	s.get(client, 1)
+	s.expect(s.now-began < 10*ms, "the call took %v", s.now-began)
+}
