@@ -87,10 +87,10 @@ const (
 	sharedMemory = 5 * sharedPatience
 )
 
-// suspectAfterSilence is the silence after which a server is suspected. It is about a lease, so that Revoking is in the log
+// suspectAfterSilence is the silence after which a server is suspected. It is a lease at most, so that Revoking is in the log
 // by the time the server's grants run out. The try that a short lease skips does not count, or briefer stalls would depose its server.
 func suspectAfterSilence(length time.Duration) time.Duration {
-	return length*9/10 + lease.Interval(length) - lease.RetryInterval(length)
+	return min(length, length*9/10+lease.Interval(length)-lease.RetryInterval(length))
 }
 
 // serverHealth is the evidence that one incarnation's renewals have given this member.
