@@ -25,9 +25,9 @@ func (s scenario) untilLeasesAreShortest() {
 
 // idle lets nobody ask until the servers hold long leases, which shrink as soon as the clients' next requests arrive.
 func (s scenario) idle() {
-	each(s.Clients, (*Machine).Kill)
+	each(s.Clients, (*Machine).Pause)
 	s.Run(11 * time.Second)
-	each(s.Clients, (*Machine).Start)
+	each(s.Clients, (*Machine).Resume)
 }
 
 // askOften has every client ask for a tenant each millisecond, and returns the longest wait.
@@ -58,7 +58,9 @@ func TestDeadServerCostsItsTenantsLittleMoreThanTheShortestLease(t *testing.T) {
 
 func TestIdleServerKeepsALongLeaseAndAnswersAtOnceAndThenKeepsAShortOne(t *testing.T) {
 	s := newScenario(t, withLease(adaptive))
-	s.idle()
+	each(s.Clients, (*Machine).Kill) // So that no call spans the idle time.
+	s.Run(11 * time.Second)
+	each(s.Clients, (*Machine).Start)
 	s.expect(!slices.ContainsFunc(s.Servers, func(m *Machine) bool { return leaseOf(m) != lease.AdaptiveCap }), "an idle server has a short lease")
 	longest := s.askOften(2, lease.GrantLength(lease.AdaptiveCap)+lease.Interval(lease.AdaptiveCap))
 	s.expect(longest < 5*ms, "a first caller waited %v", longest)
