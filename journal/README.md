@@ -8,7 +8,8 @@ the oracle as it is now, and defines its terms.
 
 ## Twelve decisions that matter most
 
-1. [The lease adapts](adaptive-lease.md), [what a lease costs](lease-cost.md) from 30 to 250 ms, so on quiet machines a dead server costs about 45 ms.
+1. [The lease adapts](adaptive-lease.md) from 30 to 250 ms, so on quiet machines a dead server costs about 45 ms.
+   [It is renewed no more often than it must be](lease-cost.md).
 2. [Renewals have a path of their own](grants.md) in the store, so the store's other work does not delay a lease.
 3. [A server is judged against the others](judging.md), so trouble that all servers share condemns none.
 4. [A starting store member never trusts its disk](rejoining.md), because an old disk looks like a good one.
