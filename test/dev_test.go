@@ -43,7 +43,10 @@ func TestKilledDevLeavesNothingRunning(t *testing.T) {
 	eventually(t, "its processes are gone", func() bool { return !slices.ContainsFunc(addresses, listening) })
 }
 
-var processRow = regexp.MustCompile(`^\s+(?:store|server)-\d+\s+(\S+)`)
+var (
+	processRow   = regexp.MustCompile(`^\s+(?:store|server)-\d+\s+(\S+)`)
+	timestampRow = regexp.MustCompile(`^\s+\d{18}$`)
+)
 
 // startDev returns once `tso dev` has said all that it has to say.
 func startDev(t *testing.T, flags ...string) (dev *exec.Cmd, addresses []string, tempDir string) {
@@ -59,10 +62,15 @@ func startDev(t *testing.T, flags ...string) (dev *exec.Cmd, addresses []string,
 	if err != nil {
 		t.Fatal(err)
 	}
+	var timestamps []string
 	for lines := bufio.NewScanner(stdout); lines.Scan() && !strings.Contains(lines.Text(), "Ctrl-C"); {
 		if row := processRow.FindStringSubmatch(lines.Text()); row != nil {
 			addresses = append(addresses, row[1])
 		}
+		timestamps = append(timestamps, timestampRow.FindAllString(lines.Text(), 1)...)
+	}
+	if len(slices.Compact(timestamps)) != 3 || !slices.IsSorted(timestamps) {
+		t.Fatalf("tso dev printed the timestamps %v; want three that rise", timestamps)
 	}
 	if len(addresses) != 6 {
 		t.Fatalf("tso dev listed %v; want three members and three servers", addresses)

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/node/agent"
 )
 
 const (
@@ -59,7 +60,6 @@ disks. Kill any of them to watch a failover; it is started again a little later.
 	root.AddCommand(cmd)
 }
 
-// ValidateSize checks the flags that size a local cluster.
 // ValidateSize refuses a cluster that cannot work.
 func ValidateSize(o cluster.Config) error {
 	switch {
@@ -100,6 +100,11 @@ func runDev(ctx context.Context, out io.Writer, options devOptions) (err error) 
 		return err
 	}
 	printDevProcesses(out, c)
+	if status.GroupOf(1).ID != 0 {
+		if err := printDevTimestamps(starting, out, c); err != nil {
+			return err
+		}
+	}
 	printDevSuggestions(out, c, status, options)
 	c.Supervise(ctx, devRestartDelay, func(event string) { fmt.Fprintln(out, event) })
 	fmt.Fprintln(out, "\nStopping.")
@@ -113,6 +118,23 @@ func printDevProcesses(out io.Writer, c *cluster.Cluster) {
 		fmt.Fprintf(table, "  %s\t%s\t%d\t%s\n", p.Name, p.Address, p.PID(), p.LogPath)
 	}
 	table.Flush()
+}
+
+func printDevTimestamps(ctx context.Context, out io.Writer, c *cluster.Cluster) error {
+	client, err := agent.Dial(ctx, c.Store(), c.Credentials())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	fmt.Fprint(out, "\nThree timestamps for tenant 1, from the Go client:\n\n")
+	for range 3 {
+		ts, err := client.Next(ctx, 1)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "  %d\n", ts)
+	}
+	return nil
 }
 
 func printDevSuggestions(out io.Writer, c *cluster.Cluster, status cluster.Status, options devOptions) {
