@@ -55,8 +55,9 @@ func (a *anchor) ageing(now clock.Instant) bool {
 
 // keptPace reports whether the issuer's clock, as read for a reply, fits between our sending the request and receiving the reply.
 //
-// That clock may be behind by what was left of the lease, since the request was then still sent in time. An anchor makes it
-// seem behind by the delay of the confirmed request, which on a busy machine is often more than the tolerance.
+// An anchor makes that clock seem behind by up to the confirmed request's round trip, which on a busy machine is often more than
+// the tolerance. That much is allowed if it was left of the lease, since the request was then still sent in time. More would
+// only help a restored server, or a freeze that our own has hidden.
 //
 // The reading must also be fresh: no older than eight tolerances, which is at most a lease, or on a slower path than the timeout
 // for each hop. A wait in the issuer's socket comes before the reading, and does not count.
@@ -67,7 +68,7 @@ func (a *anchor) keptPace(g *datagram, received clock.Instant, reply *wire.Reply
 	if reply.Forwarded {
 		maxAge = max(maxAge, min(g.timeout+g.timeout, maxTimeout))
 	}
-	return theyLost <= reply.LeaseLeft+a.tolerance && weLost <= a.tolerance && age <= maxAge
+	return theyLost <= min(a.set.Sub(a.ours), reply.LeaseLeft)+a.tolerance && weLost <= a.tolerance && age <= maxAge
 }
 
 // expectedIssuer returns the server whose anchor a request should use or set: the one that is asked, or behind a forwarder the

@@ -156,6 +156,13 @@ var testedBugs = []bug{
 		caughtBy("internal/lab/sim", briefFreeze),
 	plant("a reply says that the whole lease is left", "core/server/ask.go",
 		"holder.Left(s.now)", "holder.Length()").caughtBy(simulator, "TestFreezeStormIssuesNothingThatTheGrantsDoNotCover"),
+	plant("a client allows more lag than its anchor's round trip explains", "core/client/anchor.go",
+		"min(a.set.Sub(a.ours), reply.LeaseLeft)", "reply.LeaseLeft").
+		caughtBy(simulator, "TestServerRestoredWithinItsLeaseRepeatsNothingToALaterCall").
+		caughtBy(simulator, "TestFreezeOfAClientHidesNoLongerFreezeOfItsPrimaryFromALaterCall"),
+	plant("a client allows more lag than was left of the lease", "core/client/anchor.go",
+		"min(a.set.Sub(a.ours), reply.LeaseLeft)", "a.set.Sub(a.ours)").
+		caughtBy(simulator, "TestFreezeWhileAnAnchorIsOnItsWayFoolsNoClient"),
 	plant("a client allows the lag that its anchor's lease did", "core/client/anchor.go",
 		"\tthen.tolerance = reply.Tolerance\n", "").and("core/client/anchor.go", "\ta.tolerance = reply.Tolerance\n", "").
 		caughtBy("internal/core/client", ownTolerance).caughtBy("internal/lab/sim", briefFreeze),

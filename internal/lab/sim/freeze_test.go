@@ -67,3 +67,21 @@ func TestFreezeWhileAnAnchorIsOnItsWayFoolsNoClient(t *testing.T) {
 	heal()
 	s.Run(2 * time.Second)
 }
+
+// By the client's clock, the call begins before the lease ends. But the primary's clock is further behind than the anchor explains.
+func TestFreezeOfAClientHidesNoLongerFreezeOfItsPrimaryFromALaterCall(t *testing.T) {
+	s := newOrderScenario(t)
+	old, fooled, witness := s.Primary(1), s.NewClient(), s.NewClient()
+	s.get(fooled, 1)
+	fooled.Freeze()
+	s.Run(180 * ms)
+	fooled.Resume()
+
+	s.cutOff(old, fooled)
+	old.Freeze()
+	s.get(witness, 1)
+	old.Resume()
+	s.Run(1)
+	fooled.Call(1, 1, time.Second)
+	s.Run(2 * time.Second)
+}

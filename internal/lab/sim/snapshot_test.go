@@ -127,3 +127,23 @@ func TestServerRestoredLongAfterItsLeaseRepeatsNothingToALeasedRequest(t *testin
 	s.Run(time.Second)
 	s.expect(!unread.Ended, "the client took a value from the restored server") // Whether that value is a repeat depends on the millisecond.
 }
+
+// The call begins after the restore, and its reply is within the reply window. But the client's anchor was quick, so it shows the loss.
+func TestServerRestoredWithinItsLeaseRepeatsNothingToALaterCall(t *testing.T) {
+	s := newScenario(t, withLease(lease.Max))
+	each(s.Clients, (*Machine).Kill)
+	old := s.Primary(1)
+	old.Kill()
+	old.launch = startRestorable
+	old.Start()
+	s.Run(15 * time.Second)
+	s.do(handover(s.group(1).ID, old))
+	client := s.NewClient()
+	s.get(client, 1)
+
+	old.process.(*restorable).taken = old.clock()
+	s.Run(500 * ms)
+	s.get(client, 1)
+	old.process.(*restorable).restore(true)
+	s.get(client, 1)
+}
