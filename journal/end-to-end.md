@@ -28,7 +28,7 @@ All figures are simulated, from the scoreboard's `uneven-paths` (2 seeds) and `b
   30 ms lease the tolerance is under 4 ms, so an ordinary slow anchor spoilt the next quick reply. What matters is only that the
   request left before the lease ended, so a reply now says how much was left. The bound on a reply's [age](fresh-replies.md)
   is the same, but allows a timeout for each hop. A saturated client still discards replies that it reads too late;
-  we did not measure that again.
+  we did not measure that again. At first a client allowed all the time left, [which was too much](audit.md#after-leased-forwarding).
 - **Datagrams in flight.** A forwarder had one, so a caller waited for the round trip before its own. Eight, spread over a timeout,
   saturated the new primary after a failover: the longest wait was 141 ms, against 78 with four. But a quarter of a timeout is no
   shorter than a round trip on a noisy path (reasoned), so a forwarder now waits for an earlier datagram for 4 ms at most.

@@ -155,7 +155,7 @@ var testedBugs = []bug{
 		"lease.Tolerance(holder.Length())", "lease.Tolerance(max(holder.Length(), lease.AdaptiveCap))").
 		caughtBy("internal/lab/sim", briefFreeze),
 	plant("a reply says that the whole lease is left", "core/server/ask.go",
-		"holder.Left(s.now)", "holder.Length()").caughtBy(simulator, "TestFreezeStormIssuesNothingThatTheGrantsDoNotCover"),
+		"holder.Left(s.now)", "holder.Length()").caughtBy(simulator, "TestBriefFreezeAtTheEndOfALeaseFoolsNoClientWithASlowAnchor"),
 	plant("a client allows more lag than its anchor's round trip explains", "core/client/anchor.go",
 		"min(a.set.Sub(a.ours), reply.LeaseLeft)", "reply.LeaseLeft").
 		caughtBy(simulator, "TestServerRestoredWithinItsLeaseRepeatsNothingToALaterCall").
@@ -226,7 +226,7 @@ var testedBugs = []bug{
 	plant("a standby forwards a leased request as leased", "core/server/forward.go",
 		"p.Leased && p.EndToEnd", "p.Leased").caughtBy(simulator, "TestStandbyForwardsALeasedRequestConfirmed"),
 	plant("a forwarded reply sets an anchor for the forwarder", "core/client/anchor.go",
-		"reply.Forwarded && e.issuer == g.to:", "reply.Forwarded && e.issuer == g.to: g.to.anchor = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, tolerance: reply.Tolerance}").
+		"reply.Forwarded && e.issuer == g.to:", "reply.Forwarded && e.issuer == g.to: g.to.anchor = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, set: c.now, tolerance: reply.Tolerance}").
 		and("core/server/forward.go", "Incarnation: primary.Incarnation, Clock: primary.Clock,", "Incarnation: s.current.incarnation, Clock: p.arrived,").
 		caughtBy("internal/lab/sim", "TestPrimaryThatFrozeDoesNotWinTrustByForwarding"),
 

@@ -85,3 +85,23 @@ func TestFreezeOfAClientHidesNoLongerFreezeOfItsPrimaryFromALaterCall(t *testing
 	fooled.Call(1, 1, time.Second)
 	s.Run(2 * time.Second)
 }
+
+// The anchor's round trip is longer than the lease, so only the time left of the lease limits how far the primary's clock may lag.
+func TestBriefFreezeAtTheEndOfALeaseFoolsNoClientWithASlowAnchor(t *testing.T) {
+	s := newOrderScenario(t)
+	old, fooled, witness := s.Primary(1), s.NewClient(), s.NewClient()
+	heal := s.Disturb(s.Servers, []*Machine{fooled}, Noise{Lag: 300 * ms})
+	s.get(fooled, 1)
+	heal()
+	s.Run(time.Second)
+	s.get(witness, 1)
+
+	s.cutOff(old, fooled)
+	s.Run(200 * ms)
+	old.Freeze()
+	s.get(witness, 1)
+	old.Resume()
+	s.Run(1)
+	fooled.Call(1, 1, time.Second)
+	s.Run(2 * time.Second)
+}
