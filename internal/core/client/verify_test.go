@@ -209,3 +209,35 @@ func TestHealthyClientAsksTheStoreAtMostOnceForEachServer(t *testing.T) {
 		t.Errorf("asked the store %d times, and has a timer for %v", asked, s.core.Deadline())
 	}
 }
+
+// Seed 9000004001 of the simulator at c1d6ef6. The second store has stopped serving, but is not silent.
+func TestClientLeavesASecondStoreThatOnlyRefuses(t *testing.T) {
+	s := begin(t)
+	members := func(tag uint8, revision ids.Revision, member ids.Address) wire.Reply {
+		return wire.Reply{Verdict: wire.Redirected, Membership: tag, Route: route(revision, member)}
+	}
+	s.call(2)
+	s.reply(s.sentTo("primary"), wire.Reply{Verdict: wire.Refused, Reason: wire.NoLease, Membership: 2})
+	s.live(5*time.Second, func(to ids.Address, r wire.Request) {
+		if r.Mode == wire.Locate {
+			s.reply(r, members(2, 900, "second"))
+		}
+	})
+	if !slices.Equal(s.core.Store(), []ids.Address{"second"}) {
+		t.Fatalf("the client looks for the store at %v, so the test has missed its point", s.core.Store())
+	}
+
+	s.live(10*time.Second, func(to ids.Address, r wire.Request) {
+		switch {
+		case to == "second":
+			s.reply(r, wire.Reply{Verdict: wire.Refused, Reason: wire.NoStore, Membership: 2})
+		case r.Mode == wire.Locate:
+			s.reply(r, members(1, 20, "real"))
+		default:
+			s.reply(r, wire.Reply{Verdict: wire.Refused, Reason: wire.NoPrimary, Membership: 1})
+		}
+	})
+	if !slices.Contains(s.core.Store(), "real") {
+		t.Fatalf("the client still looks for the store at %v", s.core.Store())
+	}
+}

@@ -72,8 +72,11 @@ func (m *Member) restartIfStuck() {
 		return
 	}
 	m.start.stuckSince = cmp.Or(m.start.stuckSince, m.now)
+	// The new era must be above every lost one, though the clock may be slow by doubt. One of any majority was in the lost
+	// era. Either its heartbeat shows that, or it has started since; so the doubt counts from the members' starts.
 	latest, doubt := m.latestTime()
-	if surely(m.now.Sub(m.start.stuckSince)-wait) >= doubt && m.needsNewcomers(inRaft) {
+	outlasted := m.count(func(p *peer) bool { return m.reachable(p) && surely(max(p.heartbeat.SinceStart-wait, 0)) >= doubt })
+	if !m.start.stuckSince.Within(wait, m.now) && outlasted >= m.majority() && m.needsNewcomers(inRaft) {
 		m.restart(latest)
 	}
 }

@@ -49,6 +49,10 @@ var testedBugs = []bug{
 	plant("a restart does not wait out its doubt", "core/store/time.go",
 		"return latest, most.Time().Sub(latest.Time())", "return latest, 0").
 		caughtBy(simulator, "TestRestartThatCannotTellTheTimeWaitsUntilTheSlowerClockIsSafe"),
+	plant("a restart numbers its era by a clock that is in doubt", "core/store/restart.go",
+		"surely(max(p.heartbeat.SinceStart-wait, 0)) >= doubt", "doubt >= 0").caughtBy(simulator, "TestRestartByASlowClockBeginsAnEraAboveALostOne"),
+	plant("a leader opens an era though it has come to doubt the time", "core/store/restart.go",
+		"surely(leaseless) >= doubt", "surely(leaseless) >= 0*doubt").caughtBy(simulator, "TestClockThatStepsBackDuringARestartSendsNothingBack"),
 	plant("a restart trusts a fast monotonic clock to time its doubt", "core/store/time.go",
 		"return d - d/20", "return d").caughtBy(simulator, "TestRestartWaitsOutALongDoubtThoughMonotonicClocksRunFast"),
 	plant("a member's shell says that it started long ago", "node/member.go",
@@ -329,6 +333,8 @@ var testedBugs = []bug{
 		"c.LastDropped, c.Accepted = a.At,", "c.LastDropped = c.Accepted[0].At; c.Accepted =").
 		caughtBy(simulator, "TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten"),
 	plant("a majority of the listed servers' clocks is enough", "core/store/time.go",
+		"servers++", "").caughtBy(simulator, "TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock"),
+	plant("only the listed servers' clocks count", "core/store/time.go",
 		"servers++", "walls = walls[:len(walls)-1]").caughtBy(simulator, "TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock"),
 	plant("a backup of a disk skips the last entries of an earlier term", "core/store/backup.go",
 		"image.HardState = &pb.HardState{Commit: new(uint64(lastOf(image).Revision))}",

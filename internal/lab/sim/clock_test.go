@@ -181,6 +181,27 @@ func TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock(t *testing.
 	s.expectRealTime()
 }
 
+// The same with a slow clock. A majority of the listed servers alone would take the restart back to that clock's time.
+func TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock(t *testing.T) {
+	s := newScenario(t, func(s *Setup) { s.Servers = 3 })
+	down, reverted := s.followers()[0], s.followers()[1]
+	each(s.Servers[1:], func(m *Machine) { m.ShareWall(reverted) })
+	snapshot, taken := reverted.Backup(), s.now
+	down.PowerOff()
+	for i := range 3 {
+		s.Servers = append(s.Servers, s.addMachine(fmt.Sprint("added", i), startServer))
+	}
+	s.Run(time.Minute)
+	s.served()
+
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	s.Run(time.Second)
+	reverted.SwapDisk(snapshot)
+	reverted.SetWall(taken - s.now)
+	each(append([]*Machine{down, reverted}, s.Servers...), (*Machine).Start)
+	s.served()
+}
+
 // A thief with a server's key can claim any time, answer first, and do so as any number of incarnations.
 func TestOneServerCannotMoveTheTimeUnderManyIncarnations(t *testing.T) {
 	for _, wrongBy := range []time.Duration{day, -day} {
@@ -343,4 +364,52 @@ func TestSurvivorsGrantsDoNotMakeARestartWaitOutItsDoubtTwice(t *testing.T) {
 	s.Run(time.Second)
 	restarted.Start()
 	s.get(s.Clients[0], 2)
+}
+
+// Seed 9154004988 at 389ce9f: a member that had just been added began the whole wait again.
+func TestBriefCutDoesNotMakeARestartWaitOutItsDoubtAfresh(t *testing.T) {
+	s := newScenario(t)
+	server := s.standby(2)
+	s.Members[0].SetWall(-20 * time.Second)
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	each([]*Machine{s.Members[0], s.Members[1], server}, (*Machine).Start)
+	s.Run(18 * time.Second)
+	s.After(time.Second, s.cutOff(s.Members[0]))
+	s.get(s.Clients[0], 2)
+}
+
+// The clocks agree when the members enter the restart, so only the leader's wait before it opens the era is left.
+func TestClockThatStepsBackDuringARestartSendsNothingBack(t *testing.T) {
+	s := newScenario(t)
+	down, reverted := s.followers()[0], s.followers()[1]
+	snapshot := reverted.Backup()
+	down.PowerOff()
+	s.Run(time.Minute)
+	s.served()
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	reverted.SwapDisk(snapshot)
+	each([]*Machine{down, reverted, s.Servers[1]}, (*Machine).Start)
+	s.until("the restart has a leader", func() bool { return down.member().Leading() || reverted.member().Leading() })
+	reverted.SetWall(-30 * time.Second)
+	s.Run(doubtWait(reverted.wallError))
+	s.get(s.Clients[0], 2)
+}
+
+// Eras are numbered by the clock. With a lower number, the later era's entries would lose to the lost era's in the next restart.
+func TestRestartByASlowClockBeginsAnEraAboveALostOne(t *testing.T) {
+	s := newScenario(t)
+	first, reverted, absent := s.Members[0], s.Members[1], s.Members[2]
+	snapshot := reverted.Backup()
+	s.restartWith(first, reverted)
+	s.served()
+	lost := s.Catalog().Era
+
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	reverted.SwapDisk(snapshot)
+	reverted.SetWall(-20 * time.Second)
+	each([]*Machine{absent, reverted, s.Servers[1]}, (*Machine).Start)
+	s.Run(doubtWait(reverted.wallError))
+	s.until("the store serves", absent.member().Serving)
+	era := absent.member().Catalog().Era
+	s.expect(era > lost, "era %d follows era %d", era, lost)
 }

@@ -234,3 +234,18 @@ func (s scenario) killWhileSavingAnnouncement(m *Machine, kept bool) {
 	m.Kill()
 	m.RepairDisk()
 }
+
+// Seed 9006005638 at c1d6ef6. The third member can join nobody until the era opens, so its own wait runs on meanwhile.
+func TestMemberThatCameLateToARestartDoesNotBeginItsWaitOnlyWhenThatFails(t *testing.T) {
+	s := newScenario(t)
+	early, late, era := s.Members[:2], s.Members[2], s.Catalog().Era
+	each(s.Members, (*Machine).PowerOff)
+	heal := s.cutOff(late)
+	each(s.Members, (*Machine).Start)
+	s.until("the restart has a leader", func() bool { return early[0].member().Leading() || early[1].member().Leading() })
+	heal()
+	s.Run(900 * ms)
+	s.expect(s.Catalog().Era == era, "the era has opened, so the scenario has missed its point")
+	where(early, func(m *Machine) bool { return !m.member().Leading() })[0].PowerOff()
+	s.expect(s.Await(2*time.Second, late.member().Serving), "the late member has waited afresh")
+}
