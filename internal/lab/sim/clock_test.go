@@ -181,7 +181,7 @@ func TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock(t *testing.
 	s.expectRealTime()
 }
 
-// The same with a slow clock. A majority of the listed servers alone would take the restart back to that clock's time.
+// The sharers are most of the listed servers, but one unlisted server that answers ties the vote until the rest are up.
 func TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock(t *testing.T) {
 	s := newScenario(t, func(s *Setup) { s.Servers = 3 })
 	down, reverted := s.followers()[0], s.followers()[1]
@@ -198,7 +198,11 @@ func TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock(t *testing.
 	s.Run(time.Second)
 	reverted.SwapDisk(snapshot)
 	reverted.SetWall(taken - s.now)
-	each(append([]*Machine{down, reverted}, s.Servers...), (*Machine).Start)
+	each([]*Machine{down, reverted, s.Servers[3]}, (*Machine).Start)
+	s.Run(time.Second)
+	each(s.Servers[1:3], (*Machine).Start)
+	s.Run(8 * time.Second)
+	each(s.Servers, (*Machine).Start)
 	s.served()
 }
 
