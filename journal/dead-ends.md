@@ -14,12 +14,12 @@ The seeds are those of commit c1d6ef6. No run gave a wrong timestamp.
 |---|---|---|---|
 | 9003001631, 9003001868, 9008005567, 9009004809 | Servers left a second store, which then won them back with its addresses. An empty view had no membership to testify with | The empty view keeps the real membership, in place of a field beside it | `TestServersThatHaveLeftASecondStore…` |
 | 9004004410 | An operator took the only reachable server out of a group, before a new client had heard of that server | The store names a server at random to a client that asks with the right route | `TestNewClientThatReachesNoServer…` |
-| 9000004001 | A client kept a second store's addresses, since those members refused and were not silent | Refusals count as silence does | none |
-| 9006005638 | A restart's leader committed the addition of a member, and so lost its majority. The newcomer began its 2 s only then | A leader that admits nobody yet does not start that wait afresh | none |
+| 9000004001 | A client kept a second store's addresses, since those members refused and were not silent | Refusals count as silence does | `TestClientLeavesASecondStore…` |
+| 9006005638 | A restart's leader committed the addition of a member, and so lost its majority. The newcomer began its 2 s only then | A leader that admits nobody yet does not start that wait afresh | `TestMemberThatCameLateToARestart…` |
 | 9001004882, a near miss | A late grant made a server ask a survivor for more, so a restart waited out its doubt of the time twice | A survivor grants nothing during that wait | `TestSurvivorsGrantsDoNot…` |
 | 9011002421 | The judge's error. Two of four members were up. A restart had lost the fourth's addition, but had not opened its era | The judge counts by the committed members until the era opens | |
 
-We traced two of the first four seeds; the others ended in the same state. The three tests fail without their rules.
+We traced two of the first four seeds; the others ended in the same state. The five tests fail without their rules.
 
 Afterwards, 7,125 fresh seeds with a plot or a change of members missed nothing, and one waited 8.4 s. That is too few to give a rate.
 One failed by another error of the judge: a client was told of another cluster 3 ms after the real members had returned, in a reply sent before.
@@ -42,6 +42,34 @@ The forcing is not in the repository. The second row also has other changes, to 
 
 Each second makes a wait about five times rarer. What is left is a restart of about 4 s, and then two or three successors that are
 struck as they take over, at about 1.5 s each under a fixed lease of a second or more. So a sum of 10 s remains possible.
+
+## The second hunt
+
+Of 120,000 seeds at commit 389ce9f, 4 failed and 5 more waited over 8 s. No run gave a wrong timestamp. Each test below
+fails without its rule.
+
+- **9154004988.** A member was added during a restart that doubted the time, and waited the whole doubt out again. That
+  wait only keeps the new era's number above a lost era's. So it now counts from the starts of a majority, and nothing
+  begins it afresh (`TestBriefCutDoesNotMakeARestart…`).
+- **9153016708, which waited 9.9 s.** One standby served for a hidden primary, but took turns with two silent servers.
+  It now keeps the turn and needs no token (`TestStandbyThatServesForAHiddenPrimary…`). That replaces a rule for backlogs.
+  Over six seeds of the scoreboard, `zone-port-42` went from 4.0 s in each to a mean of 3.5 s and a worst of 6.0 s.
+- **9156013805.** A relay that had just been dialled counted as returning from an outage, and so was spared retries for
+  2 s (`TestLostRequestIsRepeatedToARelay…`). The call was of the second round, and had waited 3.4 s.
+- **9153017651** was the judge's error about a reply in flight, which had been mended since.
+- **9151001175 is not mended.** The primary lost 13% of its messages and delayed the rest by up to 70 ms each way, which
+  is just too little to be replaced. It answered confirmed requests in about 0.4 s, and the caller gave up every call
+  after 106 ms. No server knows a caller's deadline, so any threshold leaves such a band. The judge does not excuse it.
+
+An independent check had found three rules about clocks that no short test needed. All three are needed, and each now
+has a test and a planted bug. Without the leader's wait, or without the votes of unlisted servers, a timestamp goes
+back. Without the wait before an era, a lost era outranks the new one.
+
+`TestServersThatAreAllLossyButOne…` allows 5 s, and fails under 5 of 300 values of `-sim.seed`. We read four. In two, one
+lossy server claimed the group from the other, so the 2 s of evidence had to be gathered twice. In two, the lossy server
+had over 100 requests a second, more than the healthy one. [Such a server is left to the balancer](judging.md#the-cascade-that-we-built),
+which the scenario has paused. We changed neither. A member that refused the claims of a server that it
+hears badly could refuse for ever the only one that clients reach (reasoned).
 
 ## Not done
 
