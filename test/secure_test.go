@@ -84,7 +84,7 @@ func TestEachRoleMakesItsOwnCallsAndNoOthers(t *testing.T) {
 		"GET /metrics":     trust.Certified,
 		"POST /v1/secrets": trust.Process,
 		"POST /v1/tickets": callers, "POST /v1/tenants/1/timestamps": callers, "/tsopb.TSO/Tso": callers,
-		"/ledgerline.tso.v1.Oracle/Reserve": callers, "/ledgerline.tso.v1.Oracle/ReserveStream": callers,
+		"/ledgerline.tso.v1.Oracle/Reserve": callers, "/ledgerline.tso.v1.Oracle/ReserveStream": callers | trust.Store,
 		"GET /": trust.Operator | trust.Viewer, "/ledgerline.tso.v1.Admin/Status": trust.Operator | trust.Viewer, "/ledgerline.tso.v1.Admin/Change": trust.Operator,
 		"/ledgerline.tso.v1.Admin/Backup": trust.Operator, "/ledgerline.tso.v1.Admin/Restore": trust.Operator,
 	} {

@@ -47,7 +47,7 @@ var access = map[string]trust.Role{
 	"POST " + ticket.TicketsPath:              timestampRoles,
 	"/v1/tenants/{id}/timestamps":             timestampRoles,
 	"/ledgerline.tso.v1.Oracle/Reserve":       timestampRoles,
-	"/ledgerline.tso.v1.Oracle/ReserveStream": timestampRoles,
+	"/ledgerline.tso.v1.Oracle/ReserveStream": timestampRoles | trust.Store, // A member forwards for PD clients.
 	"/pdpb.PD/GetMembers":                     timestampRoles,
 	"/pdpb.PD/GetClusterInfo":                 timestampRoles,
 	"/pdpb.PD/GetMinTS":                       timestampRoles,

@@ -32,7 +32,10 @@ func (h *healthService) state(service string) health.HealthCheckResponse_Serving
 	return health.HealthCheckResponse_SERVING
 }
 
-func (h *healthService) Check(_ context.Context, p *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
+func (h *healthService) Check(ctx context.Context, p *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
+	if conn := peerOfCall(ctx).pd; conn != nil {
+		conn.NoteHealthCheck(time.Now())
+	}
 	state := h.state(p.Service)
 	if state == health.HealthCheckResponse_SERVICE_UNKNOWN {
 		// The message omits the name, which the peer chose, because quoting could multiply the name's size.

@@ -106,6 +106,7 @@ type Config struct {
 	Oracle  Oracle
 	Store   Store        // Nil on a timestamp server.
 	Member  Member       // Nil on a timestamp server.
+	Forward pd.Forward   // Only on a store member.
 	Page    http.Handler // The status page. Nil on a timestamp server.
 	Metrics *prometheus.Registry
 	Log     *slog.Logger
@@ -195,6 +196,7 @@ func newGRPCServer(c Config, plain *plainCalls, closing <-chan struct{}, maxMess
 		Ask:        plain.ask,
 		Connection: func(ctx context.Context) *pd.Connection { return peerOfCall(ctx).pd },
 		Member:     c.Member,
+		Forward:    c.Forward,
 		Closing:    closing,
 	})
 	grpc_health_v1.RegisterHealthServer(server, &healthService{oracle: c.Oracle, server: server, closing: closing})

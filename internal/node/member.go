@@ -23,6 +23,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/node/agent"
 	"github.com/ledgerline/tso/internal/node/disk"
 )
 
@@ -74,6 +75,11 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	if err != nil {
 		return err
 	}
+	forward, forwarder, err := agent.Forwarder(context.WithoutCancel(ctx), config.Self, network.Credentials)
+	if err != nil {
+		return err
+	}
+	defer forwarder.Close()
 	d, image, err := disk.Open(dir, config.Log)
 	if err != nil {
 		return err
@@ -105,7 +111,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	n.exportGauges()
 	observer := &observer{store: n}
 	n.registry.MustRegister(observer)
-	n.start(api.Config{Oracle: n, Store: n, Member: n, Tickets: tickets, Page: page.New(observer.status, n.Activity)})
+	n.start(api.Config{Oracle: n, Store: n, Member: n, Forward: forward, Tickets: tickets, Page: page.New(observer.status, n.Activity)})
 	defer n.close()
 	for _, notify := range started {
 		notify(n)

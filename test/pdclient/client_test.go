@@ -86,6 +86,32 @@ func TestTiKVsClientIsServedThoughItsPrimaryIsHiddenFromIt(t *testing.T) {
 	}
 }
 
+// The client's timeouts make it reach another member 6 or 9 s after the cut, depending on when it last polled its own.
+// The clients start over one period of that poll, so some take 9 s. None then has time to try a second server.
+func TestTiKVsClientIsServedThoughItsMemberAndTwoServersAreHiddenFromIt(t *testing.T) {
+	for name, secure := range map[string]bool{"plain": false, "TLS": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startIdle(t, cluster.Config{Network: true, Secure: secure, Lease: 3 * time.Second}) // No stall causes a failover.
+			r.stagger = 3 * time.Second / time.Duration(len(r.served))
+			r.load()
+			first, second := r.primary(1), r.primary(2)
+			r.step("a member and two servers were hidden", func() {
+				r.Network().Cut([]string{cluster.Clients}, []string{r.firstMember().Address, first.Address, second.Address})
+			})
+
+			// A client stays with the member for up to 9 s, and then takes up to 7 s to find the one server that it reaches.
+			for began := time.Now(); time.Since(began) < 18*time.Second; {
+				r.step("a further second", func() { time.Sleep(time.Second) })
+			}
+			if r.primary(1) != first || r.primary(2) != second {
+				t.Errorf("a hidden server lost its group, so this test proves nothing")
+			}
+			r.step("the whole store was hidden", func() { r.Network().Cut([]string{cluster.Clients}, r.Store()) })
+		})
+	}
+}
+
 // The client's own member stays, so no failure tells the client to list the members again. A client that kept its first
 // list would have lost the store for good once that member had been replaced too.
 // Under TLS the client lists the members on one connection, and makes its other calls to the same member on another.

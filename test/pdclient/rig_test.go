@@ -66,7 +66,8 @@ type rig struct {
 	*cluster.Cluster
 	t        *testing.T
 	failures atomic.Int64
-	agent    []string // If set, clients are given this in place of the store's addresses.
+	agent    []string      // If set, clients are given this in place of the store's addresses.
+	stagger  time.Duration // The pause between the starts of two clients.
 
 	mu     sync.Mutex
 	calls  []history.Call
@@ -101,6 +102,7 @@ func (r *rig) load() {
 	for id := range uint32(len(r.served)) {
 		tenant := id%tenants + 1
 		client := r.dial(tenant)
+		time.Sleep(r.stagger)
 		for range callersPerClient {
 			load.Go(func() {
 				for ; ctx.Err() == nil; time.Sleep(callPause) {
@@ -127,7 +129,11 @@ func (r *rig) dial(tenant uint32) pd.Client {
 	if addresses == nil {
 		addresses = r.Store()
 	}
-	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), tenant, addresses, pd.SecurityOption{})
+	var security pd.SecurityOption
+	if r.agent == nil && r.Credentials() != nil {
+		security = securityIn(r.Credentials().Dir())
+	}
+	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), tenant, addresses, security)
 	r.must(err)
 	r.t.Cleanup(client.Close)
 	return client

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -62,6 +63,9 @@ func (d *discovery) GetClusterInfo(ctx context.Context, _ *pdpb.GetClusterInfoRe
 	before := d.Connection(ctx).members.Swap(&m.Peers)
 	if before != nil && !slices.Equal(*before, m.Peers) {
 		return nil, notPrimary("the store's members have changed; list them again")
+	}
+	if d.Forward != nil && d.Connection(ctx).checks.needDetour(time.Now()) {
+		m.Self = detourAddress(m.Self)
 	}
 	return &pdpb.GetClusterInfoResponse{
 		Header: header, ServiceModes: []pdpb.ServiceMode{pdpb.ServiceMode_API_SVC_MODE}, TsoUrls: []string{url(m.Self)},

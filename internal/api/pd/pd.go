@@ -2,6 +2,7 @@
 //
 // The PD client sees the store's members as PD (discovery.go), and the timestamp servers as PD's timestamp service
 // (timestamps.go). Any server answers for any keyspace, and assignment.go decides which one a client is told to use.
+// A member answers only a client that has just lost another member (detour.go).
 // A server confirms every request, because the PD client keeps no anchor. An agent plays both parts by itself.
 // Start reading at Register.
 package pd
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/proto/pd/keyspacepb"
 	"github.com/ledgerline/tso/proto/pd/meta_storagepb"
@@ -39,6 +41,9 @@ func tenantOf(keyspace uint32) ids.TenantID {
 // error. A redirect lists the live servers of the tenant's group, with the primary first if it is one of them.
 type Ask func(context.Context, wire.Request) (wire.Reply, error)
 
+// Forward gets timestamps from the tenant's primary by a confirmed request, and returns the first.
+type Forward func(ctx context.Context, tenant ids.TenantID, count uint32) (stamp.Timestamp, error)
+
 // Membership is what a store member tells a client about the store.
 type Membership struct {
 	Cluster ids.ClusterID
@@ -57,13 +62,15 @@ type Config struct {
 	Ask Ask
 	// Connection returns the state of the connection on which a call came.
 	Connection func(context.Context) *Connection
-	Member     Member // Nil on a timestamp server.
+	Member     Member  // Nil on a timestamp server.
+	Forward    Forward // Only on a store member.
 	Closing    <-chan struct{}
 }
 
 // Connection is what this process remembers about one PD client's connection. The zero value is ready to use.
 type Connection struct {
 	assignment Assignment
+	checks     healthChecks
 	// started is set by GetClusterInfo, which a client first calls at the end of its constructor.
 	started atomic.Bool
 	// members are the store's members at the last GetClusterInfo, or nil before the first.

@@ -29,13 +29,17 @@ func (t *timestamps) FindGroupByKeyspaceID(ctx context.Context, p *tsopb.FindGro
 	req := wire.Request{Cluster: ids.ClusterID(p.GetHeader().GetClusterId()), Tenant: tenantOf(p.KeyspaceId), Count: 1, Mode: wire.Direct}
 	reply, refused := t.Ask(ctx, req)
 	servers := reply.Route.Members
-	if t.Member != nil && (refused == nil || lasting(req, reply)) { // The only member that issues timestamps is an agent.
+	detour := t.onDetour(ctx) && reply.Verdict == wire.Redirected
+	if t.Member != nil && (detour || refused == nil || lasting(req, reply)) { // The only member that issues timestamps is an agent.
 		m, err := t.Member.Membership()
 		if err != nil {
 			return nil, notPrimary(err.Error())
 		}
 		// Every member must name the same one, because a client that is given another server cancels its calls.
 		servers = slices.Sorted(slices.Values(m.Peers))
+		if detour {
+			servers = []ids.Address{detourAddress(m.Self)}
+		}
 	}
 	if len(servers) == 0 {
 		return nil, refusal(req, refused)
@@ -53,6 +57,7 @@ func (t *timestamps) FindGroupByKeyspaceID(ctx context.Context, p *tsopb.FindGro
 func (t *timestamps) Tso(stream tsopb.TSO_TsoServer) error {
 	requests, ended := make(chan *tsopb.TsoRequest), make(chan error, 1)
 	go func() { ended <- receive(stream, requests) }()
+	detour, opened := t.onDetour(stream.Context()), time.Now()
 	for {
 		select {
 		case p := <-requests:
@@ -62,6 +67,9 @@ func (t *timestamps) Tso(stream tsopb.TSO_TsoServer) error {
 			}
 			if err != nil {
 				return err
+			}
+			if detour && time.Since(opened) > detourLife {
+				return notPrimary("a store member forwards only for a short time")
 			}
 		case err := <-ended:
 			return err
@@ -107,6 +115,9 @@ func (t *timestamps) answer(ctx context.Context, p *tsopb.TsoRequest) (*tsopb.Ts
 func (t *timestamps) reserve(ctx context.Context, req wire.Request) (stamp.Timestamp, error) {
 	for {
 		reply, err := t.Ask(ctx, req)
+		if reply.Verdict == wire.Redirected && t.onDetour(ctx) { // Ask has checked that the client may use the tenant.
+			reply.First, err = t.Forward(ctx, req.Tenant, req.Count)
+		}
 		if err != nil {
 			return 0, refusal(req, err)
 		}
