@@ -6,12 +6,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/proto/pd/pdpb"
 	"github.com/ledgerline/tso/proto/pd/tsopb"
 )
+
+// reopenTime delays an answer that moves a client off a silent server. The client reopens its stream to that server just
+// as it makes the lookup. If the answer overtook that, the client would keep the old stream, and lose another 3 s.
+const reopenTime = 100 * time.Millisecond
 
 // timestamps implements PD's timestamp service.
 type timestamps struct {
@@ -45,6 +50,9 @@ func (t *timestamps) FindGroupByKeyspaceID(ctx context.Context, p *tsopb.FindGro
 		return nil, refusal(req, refused)
 	}
 	chosen := t.Connection(ctx).assignment.lookUp(time.Now(), servers)
+	if detour || chosen != servers[0] {
+		dial.Sleep(ctx, dial.Jitter(reopenTime))
+	}
 	group := &tsopb.KeyspaceGroup{Id: uint32(reply.Route.Group)} // The client only logs the ID, so truncation is harmless.
 	for _, address := range servers {
 		group.Members = append(group.Members, &tsopb.KeyspaceGroupMember{Address: url(address), IsPrimary: address == chosen})
