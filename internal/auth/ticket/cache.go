@@ -165,6 +165,7 @@ func (c *Cache) Doubt() {
 func (c *Cache) Keep(ctx context.Context, filled func(), failed func(member ids.Address, why error)) {
 	turn := rand.Int() // Each fetch begins at the next member, in case the last one completes handshakes but gives no tickets.
 	dial.Loop(ctx, c.wanted, func() bool {
+		dial.AwaitTurn(ctx)
 		members := *c.members.Load()
 		turn = (turn + 1) % len(members)
 		t := c.fetch(ctx, slices.Concat(members[turn:], members[:turn]), func(member string, why error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"time"
 )
 
@@ -39,6 +40,21 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 		return true
 	case <-ctx.Done():
 		return false
+	}
+}
+
+// turns has a place for each of the scheduler's threads. All the clients in a process share it.
+var turns = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// AwaitTurn returns when the process has CPU to spare for a handshake, or ctx ends. Handshakes that all begin at once
+// share the CPU, and so all end late, after their timeouts. A turn holds nothing while a handshake waits for the network.
+func AwaitTurn(ctx context.Context) {
+	select {
+	case turns <- struct{}{}:
+		time.Sleep(time.Millisecond) // The scheduler now polls the network,
+		runtime.Gosched()            // and the handshakes that it woke run first.
+		<-turns
+	case <-ctx.Done():
 	}
 }
 

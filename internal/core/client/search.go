@@ -13,7 +13,7 @@ import (
 type search struct {
 	tenants []*tenant // In the order of their turns.
 	began   clock.Instant
-	steps   int
+	steps   int // Those that were free to dial.
 	timer   timer
 	due     bool // Take a step at the next Flush.
 
@@ -57,7 +57,7 @@ func (c *Core) stepSearch() {
 			c.wake(t)
 			continue
 		}
-		s.tenants, s.steps, s.due = append(s.tenants, t), s.steps+1, false
+		s.tenants, s.due = append(s.tenants, t), false
 		helper := c.nextHelper(t)
 		to, address := c.nextToDial(t, helper)
 		if to != nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -128,6 +129,9 @@ func (c *Conn) DatagramBytes() int {
 	}
 	return wire.MaxDatagramBytes - c.tickets.Overhead()
 }
+
+// StreamExpected returns until when a stream that is being opened is worth waiting for.
+func (c *Conn) StreamExpected() clock.Instant { return c.streams.Expected() }
 
 // Send sends some requests in the ways that the core chose, and keeps no reference to them. It never blocks.
 // It may drop the requests, so the caller needs a timer of its own.

@@ -22,13 +22,24 @@ const (
 // Connect returns a gRPC connection to one process, which under TLS must have one of some roles.
 // It dials at its first call.
 func Connect(address string, own *trust.Credentials, roles trust.Role) (*grpc.ClientConn, error) {
+	return connect(address, own, roles, func() {})
+}
+
+// connect is Connect, with a function to call whenever TCP has connected.
+func connect(address string, own *trust.Credentials, roles trust.Role, connected func()) (*grpc.ClientConn, error) {
 	security := insecure.NewCredentials()
 	if own != nil {
 		security = credentials.NewTLS(own.Dialing(address, roles))
 	}
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(security),
-		grpc.WithContextDialer(connect),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			conn, _, err := dial.Dialer{}.Dial(ctx, address, address) // Two attempts at most, because in an outage every client dials.
+			if err == nil {
+				connected()
+			}
+			return conn, err
+		}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			// This backoff is for callers that keep a connection after it fails. A Pool does not: it uses a dial.Loop.
 			Backoff:           backoff.Config{BaseDelay: dial.MinPause, Multiplier: 1, MaxDelay: dial.MinPause},
@@ -40,10 +51,4 @@ func Connect(address string, own *trust.Credentials, roles trust.Role) (*grpc.Cl
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
 	)
-}
-
-// connect makes two attempts at most, because in an outage every client dials.
-func connect(ctx context.Context, address string) (net.Conn, error) {
-	conn, _, err := dial.Dialer{}.Dial(ctx, address, address)
-	return conn, err
 }

@@ -88,6 +88,9 @@ func (l *link) abandon() (lost bool) {
 // connect opens one connection and uses it until it ends. It reports whether the connection brought any reply.
 func (l *link) connect() (answered bool) {
 	answered, why := l.runStream()
+	if !answered {
+		l.pool.expectStream(0)
+	}
 	lost := l.abandon()
 	if (lost || why != errQuiet) && l.pool.life.Err() == nil {
 		l.pool.handler.Unreachable(l.to, why)
@@ -97,7 +100,10 @@ func (l *link) connect() (answered bool) {
 
 // runStream returns whether the stream brought any reply, and why it ended.
 func (l *link) runStream() (answered bool, why error) {
-	conn, err := Connect(string(l.to), l.pool.credentials, l.role)
+	l.pool.expectStream(dial.HandshakeTimeout)
+	dial.AwaitTurn(l.pool.life)
+	l.pool.expectStream(dial.HedgeDelay)
+	conn, err := connect(string(l.to), l.pool.credentials, l.role, func() { l.pool.expectStream(silenceLimit / 2) })
 	if err != nil {
 		return false, err
 	}
@@ -105,6 +111,7 @@ func (l *link) runStream() (answered bool, why error) {
 	var writer sync.WaitGroup
 	stream, err := tsov1.NewOracleClient(conn).ReserveStream(ctx)
 	if err == nil {
+		l.pool.expectStream(silenceLimit)
 		l.mu.Lock()
 		l.quiet = time.AfterFunc(silenceLimit, func() { end(errQuiet) })
 		l.mu.Unlock()
@@ -141,6 +148,9 @@ func (l *link) read(stream tsov1.Oracle_ReserveStreamClient) (answered bool, _ e
 		message, err := stream.Recv()
 		if err != nil {
 			return answered, err
+		}
+		if !answered {
+			l.pool.expectStream(0)
 		}
 		answered = true
 		l.noteReply()

@@ -6,8 +6,11 @@ package stream
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -30,6 +33,8 @@ type Pool struct {
 	life    context.Context // Ends at Close.
 	end     context.CancelFunc
 	running sync.WaitGroup
+
+	expected atomic.Int64 // See Expected.
 
 	mu    sync.Mutex // Taken before a link's, and never held while the handler runs.
 	links map[ids.Address]*link
@@ -57,6 +62,12 @@ func (p *Pool) Send(to ids.Address, role trust.Role, requests ...wire.Request) {
 	}
 	l.enqueue(requests)
 }
+
+// Expected returns until when a stream that is being opened is worth waiting for. Each sign of life extends that time, and
+// the stream's first reply or its failure ends it.
+func (p *Pool) Expected() clock.Instant { return clock.Instant(p.expected.Load()) }
+
+func (p *Pool) expectStream(within time.Duration) { p.expected.Store(int64(clock.Now().Add(within))) }
 
 // Close ends all connections. The handler is not called after Close returns.
 func (p *Pool) Close() {
