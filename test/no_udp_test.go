@@ -1,9 +1,12 @@
 package test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
@@ -42,6 +45,35 @@ func TestPrimaryDiesJustAsUDPIsBlockedEverywhere(t *testing.T) {
 	r.Network().Impair(everyone, everyone, noUDP)
 	primary.Kill()
 	r.servesAll()
+}
+
+// On this network a stream takes longer to open than the client's search takes to reach every server.
+func TestClientOpensOneStreamThoughItOpensSlowly(t *testing.T) {
+	const clients = 8
+	r := start(t, shape{idle: true, Config: cluster.Config{Lease: longLease, Network: true}})
+	connections := func() float64 { return scrape(t, r.Servers()...)[`tso_connections{of="client"}`] }
+	var fleet []*tso.Client
+	for range clients {
+		client := r.dial()
+		assert.Must(client.Next(deadline(t, promise), 1))
+		fleet = append(fleet, client)
+	}
+	before := connections()
+
+	heal := r.Network().Impair(r.Network().Others(cluster.Clients), []string{cluster.Clients}, cluster.Condition{NoDatagrams: true, Delay: 250 * time.Millisecond})
+	var calls sync.WaitGroup
+	for _, client := range fleet {
+		calls.Go(func() {
+			if _, err := client.Next(deadline(t, promise), 1); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	calls.Wait()
+	heal()
+	if opened := connections() - before; opened < clients || opened >= 2*clients {
+		t.Errorf("%d clients opened %v streams to the servers; want one each", clients, opened)
+	}
 }
 
 // The side whose datagrams are lost still hears the other side, so it cannot detect the loss unless it is told.

@@ -3,9 +3,12 @@ package dial
 import (
 	"context"
 	"net"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/assert"
 )
@@ -47,4 +50,26 @@ func TestARefusalDecidesForItsAddressAlone(t *testing.T) {
 	if _, _, err = dialer.Dial(t.Context(), a, b, a, b); err == nil || len(failed) != 2 {
 		t.Errorf("got %v after %v failed; want one refusal for each address", err, failed)
 	}
+}
+
+// Each of a crowd's handshakes computes in a few steps, and between them lets the others run.
+func TestACrowdsHandshakesDoNotAllBeginBeforeAnyEnds(t *testing.T) {
+	crowd := 100 * cap(turns)
+	var begun, ended atomic.Int32
+	var handshakes sync.WaitGroup
+	for range crowd {
+		handshakes.Go(func() {
+			AwaitTurn(t.Context())
+			if underWay := int(begun.Add(1) - ended.Load()); underWay == crowd/2 {
+				t.Errorf("%d of %d handshakes were under way at once", underWay, crowd)
+			}
+			for range 3 {
+				for began := time.Now(); time.Since(began) < time.Millisecond; {
+				}
+				runtime.Gosched()
+			}
+			ended.Add(1)
+		})
+	}
+	handshakes.Wait()
 }

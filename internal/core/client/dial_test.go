@@ -31,3 +31,15 @@ func TestClientSeldomDialsWhileServersAnswerDatagrams(t *testing.T) {
 		t.Errorf("in 20 s the client dialled servers %d times, and the store %d times", toServers, toStore)
 	}
 }
+
+func TestClientDialsNoOtherProcessWhileAStreamIsExpected(t *testing.T) {
+	s := begin(t)
+	s.core.ExpectStream(s.at.Add(3 * time.Second))
+	s.call(1)
+	if dialled := streamed(s.record(2900*ms, silence)); len(dialled) > 0 {
+		t.Errorf("dialled %v while a stream was opening", dialled)
+	}
+	if len(streamed(s.record(time.Second, silence))) == 0 {
+		t.Error("the stream never opened, and the client dialled no other")
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/apitest"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/stream"
@@ -151,5 +153,24 @@ func TestDeadServerIsDialledLessAndLess(t *testing.T) {
 	}
 	if took := time.Since(start); took < 600*time.Millisecond {
 		t.Errorf("six dials took only %v; a fleet of such clients would swamp a server as it restarts", took)
+	}
+}
+
+// The kernel of a paused process still accepts connections.
+func TestAPausedProcessHoldsUpOtherDialsForOnlyASecond(t *testing.T) {
+	s := begin(t)
+	paused := assert.Must(net.Listen("tcp", apitest.AnyPort))
+	defer paused.Close()
+	s.pool.Send(ids.Address(paused.Addr().String()), trust.Server, wire.Request{})
+	conn := assert.Must(paused.Accept())
+	defer conn.Close()
+	assert.Must(conn.Read(make([]byte, 1)))
+	if left := s.pool.Expected().Sub(clock.Now()); s.pool.Expected() == 0 || left > time.Second {
+		t.Errorf("the stream is expected for another %v", left)
+	}
+
+	s.served(1)
+	if left := s.pool.Expected().Sub(clock.Now()); left > 0 {
+		t.Errorf("a stream has answered, but is expected for another %v", left)
 	}
 }
