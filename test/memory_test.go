@@ -132,12 +132,12 @@ func TestStrangersHealthChecksAreLimitedInMemory(t *testing.T) {
 		}
 	}
 	checks := hoard{calls: 4, method: health.Health_Check_FullMethodName, headers: 400}.bytes()
+	for range 200 { // Too few to use up the strangers' places, for which the member would log the same.
+		conn := assert.Must(net.Dial("tcp", member.Address))
+		t.Cleanup(func() { conn.Close() })
+		conn.Write(checks)
+	}
 	eventually(t, "the member closes a stranger's connection for its memory", func() bool {
-		for range 40 {
-			conn := assert.Must(net.Dial("tcp", member.Address))
-			t.Cleanup(func() { conn.Close() })
-			conn.Write(checks)
-		}
 		return strings.Contains(member.Log(), "closing connections for want of handshake time")
 	})
 }
