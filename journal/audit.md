@@ -355,3 +355,31 @@ Of 5,000 more on a later build, two missed the 10 s, and one failed a member tha
 
 A check of [waiting the doubt out](shared-clocks.md#waiting-the-doubt-out) **sent a timestamp back**: monotonic clocks 4% fast cut a wait of ten minutes short. The wait now has a margin of 5%, and so has the scenario of a tied vote.
 The judge's `tellsTime` was **too wide**, since it excused clocks 2 s apart for ever; it now excuses only the wait. Two planted bugs in `time.go` were no longer caught by their tests, and are restated so that they are.
+
+## After leased forwarding
+
+2027-01-05. An independent check read the changes from 72196b5 to 365641d, and tried to get a wrong timestamp out of them.
+
+| found, each with a scenario that failed | mend |
+|---|---|
+| **A client went unserved for over 10 s with no fault.** A very busy tenant was handed over, and the client's forwarder was in none of its routes, so it did not believe the new route. It checked each reply by the successor's anchor, kept the old primary's, and asked again at once. The seeds' clusters are small, and had not shown it | A failed check drops both anchors |
+| **A duplicate, and a backward timestamp**, in scenarios that pass at 72196b5: a server restored 0.5 s late under a lease of 3 s, and a client frozen for 180 ms before its primary. The guarantees except both. But to allow a clock to lag by all the time left of its lease had opened those exceptions to any later call | The lag is also limited by the anchor's round trip. The scoreboard's forwarding figures did not change |
+| The reply window now follows the delays of all a client's servers, and a slow anchor shifts which freezes cancel (both by reading) | The guarantees say so |
+
+Reading found nothing in the pace of renewals, a restart's wait, second stores, the feed, adoption, the viewer's role,
+the agent's port, rejections, or following a member to a new IP. After the mends 1,200 fresh seeds passed. So did 240
+faults and moves of a very busy tenant on 15 simulated servers, where the longest wait was 308 ms.
+
+| change to a test | verdict |
+|---|---|
+| Strangers' memory waits for other words in the log | **It hid its subject**: it passed with no limit on that memory. It now fails then |
+| The test of a group's hottest tenant was deleted | **Nothing stood in for it.** A new test does |
+| A client goes past a dead forwarder in 300 ms, not 100 | Forced, since it now tries other forwarders first, but looser than needed. The old scenario is back with 150 ms, and the new one has 240 |
+| Forwarded and peers' requests may be leased; the congestion tests are gone; a member may get 30,000 renewals a second, not 20,000; no trial lease; only primaries' leases must shrink | Forced by the design. The forwarder's test now covers every mix of flags |
+| Placement's four bounds | Looser, and forced by [fewer rules](smaller.md). No promise rests on them |
+| A status may have 2 GiB, not 128 MiB | Forced by JSON: the largest has 174 MB. The check now bounds little |
+| The judge's `lostMembers` | A new excuse, within the guarantees' terms for a change of members. It began 35 times in 1,200 runs, and had ended by the end of each |
+| The judge's `ErrWrongCluster` and `demandOperation` | The first is wider by one reply's flight. The second stops its clock as a call does, and gave more time in none of 1,200 runs |
+| The late offset's wait of 1 s; the scenarios that need a long lease | As strict: they exist to catch planted bugs, and those of the lease and the anchor were run again |
+| The flood of frames, the resolver, the pools, the hoarder's files, the timed drain, the agent in chaos | As strict. The drain runs only with `--long` |
+| The guarantees | TiKV's client without an agent has **a new exception** to the 10 s. The "known miss" is reworded and not gone: [a sum of 10 s remains possible](dead-ends.md#the-sums) |
