@@ -382,4 +382,4 @@ faults and moves of a very busy tenant on 15 simulated servers, where the longes
 | The judge's `ErrWrongCluster` and `demandOperation` | The first is wider by one reply's flight. The second stops its clock as a call does, and gave more time in none of 1,200 runs |
 | The late offset's wait of 1 s; the scenarios that need a long lease | As strict: they exist to catch planted bugs, and those of the lease and the anchor were run again |
 | The flood of frames, the resolver, the pools, the hoarder's files, the timed drain, the agent in chaos | As strict. The drain runs only with `--long` |
-| The guarantees | TiKV's client without an agent has **a new exception** to the 10 s. The "known miss" is reworded and not gone: [a sum of 10 s remains possible](dead-ends.md#the-sums) |
+| The guarantees | TiKV's client without an agent had a new exception to the 10 s, which has since been taken out. The "known miss" is reworded and not gone: [a sum of 10 s remains possible](dead-ends.md#the-sums) |
