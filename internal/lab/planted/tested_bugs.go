@@ -340,6 +340,8 @@ var testedBugs = []bug{
 		"image.HardState = &pb.HardState{Commit: new(uint64(lastOf(image).Revision))}",
 		"if last := lastOf(image); last.Term == image.HardState.GetTerm() { image.HardState = &pb.HardState{Commit: new(uint64(last.Revision))} }").
 		caughtBy(simulator, "TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince"),
+	plant("a lost request is taken to stand in another server's queue", "core/client/tenant.go",
+		"t.askedOf == first && ", "").caughtBy(simulator, "TestEveryCallOfATenantThatAlwaysHasSomeWaitingIsServedUnderLoss"),
 	plant("a thief's routes stay in the older half of the cache", "core/client/verify.go",
 		"{c.tenants, c.olderTenants}", "{c.tenants}").
 		caughtBy("internal/core/client", "TestRouteThatAThiefPlantedForAnIdleTenantIsGoneWithinTenSeconds"),

@@ -200,3 +200,23 @@ func TestClientOfAForwarderOutsideItsRoutesIsServedAtOnceByANewPrimary(t *testin
 	s.get(client, 1)
 	s.expect(s.now-began < 10*ms, "the call took %v", s.now-began)
 }
+
+// Seeded runs are too short and too quiet for this. A tenant that always has calls waiting changes server in the midst of
+// them, and the later calls that are served must not hide one that was lost.
+func TestEveryCallOfATenantThatAlwaysHasSomeWaitingIsServedUnderLoss(t *testing.T) {
+	s := newScenario(t, func(s *Setup) { s.Busy, s.Latency = server.Busy{Rate: 4, Clients: 1}, 4*ms })
+	each(s.Clients, (*Machine).Kill)
+	client := s.NewClient()
+	s.disturb(client, Noise{Loss: tolerableLoss})
+	var calls []*Call
+	for round := range 12 {
+		for end := s.now + 10*time.Second; s.now < end; s.Run(s.about(2 * ms)) {
+			calls = append(calls, client.Call(2, 1, time.Second))
+		}
+		s.begin(handover(s.group(2).ID, s.Servers[round%len(s.Servers)]))
+	}
+	s.Run(time.Second)
+	for _, call := range calls {
+		s.expect(call.Outcome == history.Issued, "not served: %v", call.Call)
+	}
+}
