@@ -4,7 +4,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
@@ -28,14 +30,20 @@ func TestNewServerGetsItsShare(t *testing.T) {
 	r.await("the new server leads a quarter of the groups", func(s cluster.Status) bool { return s.Server(added.Address).Primaries == 6 })
 }
 
+// The lease is long because the test counts primaries, which a failover would move.
 func TestRebalanceWorksWhileTheBalancerIsPaused(t *testing.T) {
-	r := start(t, shape{groups: 12, idle: true, balanced: true})
+	r := start(t, shape{Config: cluster.Config{Lease: longLease}, groups: 12, idle: true, balanced: true})
 	r.run("balancer pause")
 	crowded := r.primary(1).Address
 	r.run("group handover %s --to %s", join(upTo(12), " "), crowded)
 	if plan := r.run("rebalance --dry-run"); !strings.Contains(plan, "handover of group") || r.status().Server(crowded).Primaries != 12 {
 		t.Fatalf("want a plan of handovers, and no change; got\n%s\n%+v", plan, r.status().Servers)
 	}
+	// A server that is late with its renewals just as the command arrives must still get its share.
+	late := without(r.Servers(), r.Process(crowded))[0]
+	late.Pause()
+	time.Sleep(lease.Overdue(longLease))
+	time.AfterFunc(lease.Overdue(longLease), late.Resume)
 	r.run("rebalance")
 	for _, s := range r.status().Servers {
 		if s.Primaries != 4 {

@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/placement"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/report"
@@ -248,6 +249,7 @@ func isBusy(err error) bool {
 // Rebalance implements api.Store.
 func (n *memberNode) Rebalance(ctx context.Context, basis *ids.Position, dryRun bool) (done []catalog.Operation, err error) {
 	if dryRun {
+		n.awaitHealthyServers(ctx)
 		if err := n.ConfirmLead(); err != nil {
 			return nil, err
 		}
@@ -255,6 +257,7 @@ func (n *memberNode) Rebalance(ctx context.Context, basis *ids.Position, dryRun 
 		return done, err
 	}
 	for {
+		n.awaitHealthyServers(ctx)
 		var ops []catalog.Operation
 		_, err := n.submit(ctx, func(now clock.Instant, request catalog.RequestID) (err error) {
 			ops, err = n.member.Rebalance(now, request, basis)
@@ -274,6 +277,16 @@ func (n *memberNode) Rebalance(ctx context.Context, basis *ids.Position, dryRun 
 				return done, ctx.Err()
 			}
 		}
+	}
+}
+
+// awaitHealthyServers waits until no server is degraded, for a second at most. Under a short lease one late renewal
+// degrades a server for a moment, and a round that was planned just then would leave that server without its share.
+func (n *memberNode) awaitHealthyServers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for degraded := true; degraded && dial.Sleep(ctx, lease.Min); {
+		n.do(func(clock.Instant) { degraded = len(n.member.DegradedServers()) > 0 })
 	}
 }
 

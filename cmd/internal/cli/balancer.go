@@ -33,7 +33,7 @@ Failovers and commands go on, tso rebalance among them.`,
 		Short: "Do now all that the balancer would do in time",
 		Long: `Rebalance runs the balancer until it has nothing left to do, even while it is paused.
 
-It does not wait for a server to come back or settle, or for a group to rest. It
+It waits at most a second for a server to settle, and not for a group to rest. It
 still leaves pinned groups alone, and merges none before the store's --merge-after.
 --dry-run prints the first round; later rounds build on its results.`,
 		Example: `  tso rebalance --dry-run

@@ -268,13 +268,13 @@ func (m *Member) failing(c *contact, s *catalog.Server, fleet fleetHealth) bool 
 	return (lone || useless) && lasted > lease.Timeout(s.Lease) || shared && lasted > sharedPatience
 }
 
-// degradedServers returns the live servers that have not shown for a lease that they are free of trouble. That includes
+// DegradedServers returns the live servers that have not shown for a lease that they are free of trouble. That includes
 // a new incarnation, of which nothing is known yet. After trouble that all shared, half as long as the best server will do.
 //
 // The catalog chooses a group's successor, but learns of a server's trouble only a lease after it begins. A group
 // given to such a server would wait out a second lease, so the leader adds this list to its commands. A memory
 // longer than one lease would let every brief delay in a busy fleet skew how a failover spreads the groups.
-func (m *Member) degradedServers() (found []ids.Incarnation) {
+func (m *Member) DegradedServers() (found []ids.Incarnation) {
 	live := m.catalog.ServersWhere(func(s *catalog.Server) bool { return s.State == catalog.Live })
 	var longest time.Duration
 	for _, s := range live {

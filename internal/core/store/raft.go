@@ -384,7 +384,7 @@ func (m *Member) propose(command *catalog.Command) bool {
 		return false
 	}
 	if command.NamesSuccessors() {
-		stamped.Degraded = m.degradedServers()
+		stamped.Degraded = m.DegradedServers()
 	}
 	if p := command.Proposal; p != nil && p.Register != nil {
 		if !m.catalog.CanRegister(p.Server, p.Incarnation, p.Register) {
