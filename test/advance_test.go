@@ -91,6 +91,7 @@ func TestBackupFromADeposedLeaderCannotLackAConfirmedAdvance(t *testing.T) {
 }
 
 func TestConfirmedCommandIsNotUndoneByOneThatTimedOut(t *testing.T) {
+	t.Parallel()
 	for timedOut, confirmed := range map[string]string{"tenant delete 1": "tenant create 1 --group 1", "tenant move 1 --to 2": "tenant move 1 --to 1"} {
 		t.Run(timedOut, func(t *testing.T) {
 			r := start(t, shape{idle: true, Config: cluster.Config{Lease: longLease}})

@@ -36,6 +36,7 @@ func TestBenchSeesTheWaitOfAKilledServersTenants(t *testing.T) {
 }
 
 func TestBenchLoadsThroughHTTPAndGRPC(t *testing.T) {
+	t.Parallel()
 	for _, via := range []string{"http", "grpc"} {
 		t.Run(via, func(t *testing.T) {
 			t.Parallel()

@@ -143,6 +143,7 @@ func TestGreedyTenantLeavesItsNeighbourWithinASecondOfRealTime(t *testing.T) {
 
 func TestGreedyTenantCannotKeepItsGroupAheadAfterAFailoverOrARestart(t *testing.T) {
 	longTest(t)
+	t.Parallel()
 	for name, putAhead := range map[string]func(r *rig){
 		"failover": func(r *rig) { r.primary(1).Kill() },
 		"restart": func(r *rig) {

@@ -17,6 +17,7 @@ func outlastLeases() { time.Sleep(longLease + time.Second) }
 
 func TestClusterServesAndFailsOverWithNoUDPAnywhere(t *testing.T) {
 	longTest(t)
+	t.Parallel()
 	for name, config := range map[string]cluster.Config{"plain": {Lease: longLease}, "secure": secure} {
 		t.Run(name, func(t *testing.T) {
 			config.Network = true
@@ -78,6 +79,7 @@ func TestClientOpensOneStreamThoughItOpensSlowly(t *testing.T) {
 
 // The side whose datagrams are lost still hears the other side, so it cannot detect the loss unless it is told.
 func TestClusterServesWithUDPBlockedOneWay(t *testing.T) {
+	t.Parallel()
 	for name, ends := range map[string]func(members, servers []string) (from, to []string){
 		"renewals": func(members, servers []string) (from, to []string) { return servers, members },
 		"grants":   func(members, servers []string) (from, to []string) { return members, servers },

@@ -57,6 +57,7 @@ func (r *rig) says(command, opening string) {
 }
 
 func TestAServerGoesOnServingWhateverBecomesOfItsLog(t *testing.T) {
+	t.Parallel()
 	for _, fate := range []string{"stalled", "closed"} {
 		t.Run(fate, func(t *testing.T) {
 			r := start(t, shape{Config: cluster.Config{Servers: 1}, idle: true})

@@ -25,6 +25,7 @@ func killAll(processes []*cluster.Process) {
 // The member's disk is swapped while it is down. To show that it has truly caught
 // up, the leader then dies, and a failover has to be committed with its vote.
 func TestStoreMemberReturnsWhateverBecameOfItsDisk(t *testing.T) {
+	t.Parallel()
 	for name, swap := range map[string]func(member *cluster.Process, old []byte) error{
 		"a new machine": func(member *cluster.Process, _ []byte) error { return os.RemoveAll(member.DataDir) },
 		"an old disk":   func(member *cluster.Process, old []byte) error { return os.WriteFile(logOf(member), old, 0o600) },

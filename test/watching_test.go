@@ -101,9 +101,9 @@ func TestTopFindsTheBusiestTenantAndMeasuresAQuietOne(t *testing.T) {
 	}()
 	primary := r.primary(2).Address
 	eventually(t, "tenant 8, its group and its primary are the busiest", func() bool {
-		top := printed[report.Top](r, "top --rows 1")
+		top := printed[report.Top](r, "top --rows 1") // A primary's first report may list its tenants and not yet its groups.
 		return len(top.Tenants) == 1 && top.Tenants[0].Tenant == 8 && top.Tenants[0].Values > 4*top.Tenants[0].Rate &&
-			top.Groups[0].Group == 2 && string(top.Servers[0].Server) == primary
+			len(top.Groups) == 1 && top.Groups[0].Group == 2 && string(top.Servers[0].Server) == primary
 	})
 	eventually(t, "tenant 59 is seen to be idle", func() bool {
 		usage := printed[report.Detail](r, "tenant show 59").Usage
