@@ -16,9 +16,12 @@ import (
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/net/transport"
+	"github.com/ledgerline/tso/internal/net/udp"
 )
 
 // While every member's core is stalled, as in a long step, the grant paths keep the primary's lease alive. The primary is
@@ -53,6 +56,40 @@ func TestNoTimestampGoesBackWhenAPrimaryIsCutOffAsEveryMembersCoreEndsAStall(t *
 	})
 	if second := askLeasedLocked(primary); second != 0 && second <= first {
 		t.Errorf("the successor issued %d, and then the old primary issued %d, which is %v earlier", first, second, first.Time().Sub(second.Time()))
+	}
+}
+
+// The test above fails only if the successor serves within the last tenth of the old primary's lease, which a busy machine
+// can hide. This one reads the grant path's clock from the store's time, which every answer to a renewal carries.
+func TestGrantPathReadsTheClockWhileTheCoreIsStalled(t *testing.T) {
+	const pause = 100 * time.Millisecond
+	members, _ := startCluster(t)
+	n := members[0]
+	conn := assert.Must(net.Dial("udp4", n.endpoint.Address()))
+	defer conn.Close()
+	assert.NoError(conn.SetReadDeadline(time.Now().Add(testPatience)))
+	renewal, datagram := &msg.Message{Renew: &msg.Renew{Incarnation: 1}}, make([]byte, udp.MaxPacketBytes)
+	storeTime := func() stamp.Timestamp {
+		renewal.Renew.Round++
+		assert.Must(conn.Write(transport.AppendPlainExpress(nil, conn.LocalAddr().String(), renewal.Encode())))
+		_, payload, err := transport.OpenPlainExpress(datagram[:assert.Must(conn.Read(datagram))])
+		assert.NoError(err)
+		var grant msg.Grant
+		assert.Must(grant.Decode(payload))
+		return grant.Time
+	}
+
+	var before, after stamp.Timestamp
+	waitUntil(t, "two answers carry the store's time", func() bool {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		before = storeTime()
+		time.Sleep(pause)
+		after = storeTime()
+		return before != 0 && after != 0
+	})
+	if passed := after.Time().Sub(before.Time()); passed < pause-time.Millisecond {
+		t.Errorf("over a stall of at least %v, the grant path's clock moved by %v", pause, passed)
 	}
 }
 

@@ -136,7 +136,7 @@ var testedBugs = []bug{
 		and("node/member.go", "\tmember *store.Member\n", "\tmember *store.Member\nticked atomic.Int64\n").
 		and("node/member.go", "\tn.member.Tick(now,", "n.ticked.Store(int64(now)); n.member.Tick(now,").
 		and("node/member.go", "import (", `import ("sync/atomic"`).
-		caughtBy("internal/node", "TestNoTimestampGoesBackWhenAPrimaryIsCutOffAsEveryMembersCoreEndsAStall"),
+		caughtBy("internal/node", "TestGrantPathReadsTheClockWhileTheCoreIsStalled"),
 	plant("the grant path dates its grants by its core's last step", "core/store/grants.go",
 		"g.grantor.Grant(now, s,", "g.grantor.Grant(standing.at, s,").
 		caughtBy(simulator, "TestPrimaryThatIsCutOffAsEveryMembersCoreEndsAStallIsWaitedOut"),
