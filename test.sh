@@ -42,10 +42,11 @@ if [ "$(go env CGO_ENABLED)" != 1 ] && [ "$(go env GOOS)" != darwin ]; then
 	race=
 fi
 # With fewer than eight cores, ./test runs one cluster at a time and takes about 20 minutes. Each test has limits of its own.
-go test $race -vet=off -count=1 -timeout=45m ./... "$@"
+# A simulation has one goroutine, so the race detector could find nothing in it, and would make it six times as slow.
+go test $race -vet=off -count=1 -timeout=45m ./test $(go list ./... | grep -v /lab/sim$) "$@"
 
-echo "== what the race detector leaves out: counts of allocations, and the catalog at its limits"
-go test -vet=off -count=1 ./test/client ./internal/base/entropy ./internal/core/catalog "$@"
+echo "== without the race detector: the simulator, counts of allocations, and the catalog at its limits"
+go test -vet=off -count=1 -timeout=45m ./internal/lab/sim ./test/client ./internal/base/entropy ./internal/core/catalog "$@"
 
 echo "== TiKV's client"
 go vet -C test/pdclient -tags figures ./...

@@ -121,7 +121,7 @@ func TestFloodOfForwardedRequestsCostsNoServerItsLease(t *testing.T) {
 	if raceDetector() {
 		config.Lease = time.Second // The detector makes a batch of requests take four times as long.
 	}
-	r := start(t, shape{Config: config, groups: 12, tenants: tenants})
+	r := start(t, shape{Config: config, groups: 12, tenants: tenants, alone: true})
 	r.expectNoChange(func() {
 		var flooding sync.WaitGroup
 		for _, p := range r.Servers() {

@@ -41,6 +41,7 @@ type shape struct {
 	idle     bool // No load: tenants ask only when the test says so.
 	ahead    bool // Every group starts an hour ahead, so that no clock ever hides a dropped floor.
 	balanced bool // Groups are not pinned, so the balancer may move things too.
+	alone    bool // The test takes all the CPU that it can get, so no other test runs beside it.
 }
 
 // rig is a cluster under load. When the test ends, the rig judges it: every
@@ -54,10 +55,12 @@ type rig struct {
 	tenants []uint64 // Those that exist and must be served.
 }
 
-// start makes the test parallel, and gives it a rig that has served every tenant.
+// start makes the test parallel, unless it must run alone, and gives it a rig that has served every tenant.
 func start(t *testing.T, s shape) *rig {
 	t.Helper()
-	t.Parallel()
+	if !s.alone {
+		t.Parallel()
+	}
 	s.groups = cmp.Or(s.groups, 3)
 	s.tenants = cmp.Or(s.tenants, s.groups*tenantsPerGroup)
 	r := &rig{Cluster: startCluster(t, s.Config), t: t, tenants: upTo(s.tenants), ahead: s.ahead}
