@@ -20,6 +20,9 @@ import (
 	_ "github.com/ledgerline/tso/internal/node"
 )
 
+// coresUnderRace is a test's share of the machine under the race detector.
+const coresUnderRace = 4
+
 // binary is the tso under test, built once.
 var binary string
 
@@ -33,6 +36,10 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "build tso:", err)
 		os.Exit(1)
+	}
+	if raceDetector() {
+		// A process that took the whole machine for its own would spend a third of its time on idle threads.
+		environment = append(environment, fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), coresUnderRace)))
 	}
 	flag.Set("test.parallel", strconv.Itoa(parallelism())) // The command line can still override it.
 	m.Run()
@@ -51,7 +58,7 @@ func longTest(t *testing.T) {
 func parallelism() int {
 	coresPerTest := 1
 	if raceDetector() {
-		coresPerTest = 4
+		coresPerTest = coresUnderRace
 	}
 	return max(1, runtime.GOMAXPROCS(0)/coresPerTest)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -58,7 +59,9 @@ type rig struct {
 // start makes the test parallel, unless it must run alone, and gives it a rig that has served every tenant.
 func start(t *testing.T, s shape) *rig {
 	t.Helper()
-	if !s.alone {
+	if s.alone {
+		s.ServerProcs = runtime.GOMAXPROCS(0)
+	} else {
 		t.Parallel()
 	}
 	s.groups = cmp.Or(s.groups, 3)

@@ -6,12 +6,17 @@
 // what fails with the bug must pass without it. The bugs reach the compiler as an overlay, so
 // the product holds no switch for them.
 //
+// Some bugs take thousands of seeds to find, so the search begins with the seed that seeds.txt
+// gives for the bug. An entry that is stale or missing costs only time.
+//
 //	go run ./internal/lab/planted             every bug
 //	go run ./internal/lab/planted lease seal  those with such a word in their names
 //	go run ./internal/lab/planted -by tests   those that name tests; real processes need a quiet machine
+//	go run ./internal/lab/planted -by seeds >internal/lab/planted/seeds.new; mv internal/lab/planted/seeds.{new,txt}
 package main
 
 import (
+	_ "embed"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -19,6 +24,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -44,6 +50,11 @@ var (
 	by      = flag.String("by", "", `plant only the bugs that "seeds" must catch, or only those that "tests" must`)
 	verbose = flag.Bool("v", false, "print what each test says as it catches its bug")
 )
+
+// lastCatches is what an earlier run with -by seeds printed.
+//
+//go:embed seeds.txt
+var lastCatches string
 
 // catch is the JSON that a run with -hunt prints: the first seed that failed, and how.
 type catch struct {
@@ -128,21 +139,30 @@ func (b bug) try() (how string, err error) {
 	if len(b.tests) > 0 {
 		return failTests(b.tests, overlay)
 	}
-	return searchSeeds(overlay)
+	return searchSeeds(overlay, b.lastCatch())
+}
+
+// lastCatch returns the seed that caught the bug before, or "".
+func (b bug) lastCatch() string {
+	match := regexp.MustCompile(`caught +` + regexp.QuoteMeta(b.name) + ` +seed (\d+)`).FindStringSubmatch(lastCatches)
+	if match == nil {
+		return ""
+	}
+	return match[1]
 }
 
 // searchSeeds rebuilds this program with a bug's overlay, and runs the result with -hunt.
-func searchSeeds(overlay string) (how string, err error) {
+func searchSeeds(overlay, likelySeed string) (how string, err error) {
 	hunter := filepath.Join(filepath.Dir(overlay), "hunter")
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", hunter, self).CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlay, "-o", hunter, self).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("it does not build: %w\n%s", err, out)
 	}
-	search := exec.Command(hunter, "-hunt", fmt.Sprint("-seed=", *first), fmt.Sprint("-count=", *count))
-	search.Stderr = os.Stderr
 	var found catch
-	out, err := search.Output()
-	if err == nil {
-		err = json.Unmarshal(out, &found)
+	if likelySeed != "" {
+		found, err = runHunter(hunter, "-seed="+likelySeed, "-count=1")
+	}
+	if err == nil && found.Failure == "" {
+		found, err = runHunter(hunter, fmt.Sprint("-seed=", *first), fmt.Sprint("-count=", *count))
 	}
 	if err != nil {
 		return "", err
@@ -155,6 +175,16 @@ func searchSeeds(overlay string) (how string, err error) {
 	}
 	kind, _, _ := strings.Cut(found.Failure, ":")
 	return fmt.Sprintf("seed %-6d %s", found.Seed, kind), nil
+}
+
+func runHunter(hunter string, flags ...string) (found catch, err error) {
+	search := exec.Command(hunter, append(flags, "-hunt")...)
+	search.Stderr = os.Stderr
+	out, err := search.Output()
+	if err == nil {
+		err = json.Unmarshal(out, &found)
+	}
+	return found, err
 }
 
 // overlay writes the edited files into dir, and returns the path of a file for the compiler's -overlay flag.
