@@ -37,7 +37,8 @@ var bugs = []bug{
 
 	// Under the lease.
 	plant("no lease check", "core/server/ask.go",
-		"case !holder.Holds(s.now):", "case false:"),
+		"case !holder.Holds(s.now):", "case false:").
+		and("core/server/ask.go", "holder.Left(s.now)", "0"), // A client would refuse a reply that admits that the lease has ended.
 	plant("a lease is counted from the reply", "core/server/renew.go",
 		"grant.Nonce) {", "grant.Nonce) { h.Stretch(s.now)").
 		and("core/lease/holder.go", "// Length is", "func (h *Holder) Stretch(now clock.Instant) { h.sent = now }\n// Length is"),
