@@ -9,7 +9,6 @@ the oracle as it is now, and defines its terms.
 ## Twelve decisions that matter most
 
 1. [The lease adapts](adaptive-lease.md) from 30 to 250 ms, so on quiet machines a dead server costs about 45 ms.
-   [It is renewed no more often than it must be](lease-cost.md).
 2. [Renewals have a path of their own](grants.md) in the store, so the store's other work does not delay a lease.
 3. [A server is judged against the others](judging.md), so trouble that all servers share condemns none.
 4. [A starting store member never trusts its disk](rejoining.md), because an old disk looks like a good one.
@@ -31,6 +30,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Who decides that a server is dead](leases.md) †
 - [From a lease of 3 s to one of 250 ms](failover.md) †
 - [A lease that adapts](adaptive-lease.md) †
+- [What a lease costs](lease-cost.md)
 - [A path of their own for renewals](grants.md) †
 - [Half-broken members, and successors that fail](half-broken.md) †
 - [Judging a server by its service](judging.md) †
@@ -64,8 +64,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Datagrams, TCP or gRPC](datagrams.md) †
 - [The CPU that Go's monitor thread cost](sysmon.md)
 - [One queue for each server](request-path.md) †
-- [One retry budget, and one search](retry-budget.md)
-- [One round trip for each hop of a forwarded call](end-to-end.md)
+- [One retry budget, and one search](retry-budget.md) †
+- [One round trip for each hop of a forwarded call](end-to-end.md) †
 - [A reply must be fresh](fresh-replies.md) †
 - [Machines that are restored from a snapshot](snapshots.md) †
 
@@ -74,7 +74,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The public API](doors.md) †
 - [Serving TiKV's client](pd-adapter.md) †
 - [Any server answers for any tenant](any-server.md) †
-- [An agent for other languages](agent.md)
+- [An agent for other languages](agent.md) †
 - [Real transactions, and moving a tenant out](banks.md)
 
 ### Security
@@ -131,8 +131,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Bugs in the code that does I/O](shell-bugs.md) †
 - [Ten bugs written without seeing the tests](blind-bugs.md)
 - [Checking the checker](checker.md)
-- [Independent checks, build by build](audit.md)
-- [The promises, checked from outside](outside-check.md)
+- [Independent checks, build by build](audit.md) †
+- [The promises, checked from outside](outside-check.md) †
 
 ### The code and its tests
 

@@ -7,9 +7,8 @@ Date: 2027-01-04
 - **Choice.** Each server asks for four times the longest delay that it has met lately, from 30 to 250 ms.
 - **Deciding figure.** A killed server cost its tenants 43 ms against 305, though one run gave 205. On a noisy network
   the lease lapsed 5 times or fewer, and a fixed one of 40 ms about 800 times.
-- **Superseded in part.** A short lease is now renewed three times and not six, the least lease is 0.1 ms for each
-  server, and an idle server holds 250 ms: see [the architecture](../docs/architecture.md). A congested server
-  [no longer asks for the longest lease](end-to-end.md#what-went).
+- **Superseded in part.** [lease-cost.md](lease-cost.md) changed the pace of renewals, the least lease of a large fleet,
+  and the lease of an idle server. A congested server [no longer asks for the longest lease](end-to-end.md#what-went).
 
 ---
 

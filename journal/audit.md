@@ -1,6 +1,18 @@
 # An audit from outside
 
-**Problem.** Every test here was written by someone who knew the code, and ends in the same checker. So someone who had
+Date: 2027-01-04
+
+- **Problem.** Every test was written by someone who knew the code, and ends in the same checker.
+- **Choice.** After each large change, an independent check lists the promises and tries them with a harness and a
+  checker of its own. It also judges every test that was changed.
+- **Deciding figure.** None decided it. The first check made 7.6 million calls with no duplicate or reversal, and found
+  four other bugs. Later checks did find ways to send a timestamp back, which were mended.
+- **Superseded in part.** Each section describes the build of its day. [outside-check.md](outside-check.md) has one more
+  check.
+
+---
+
+Every test here was written by someone who knew the code, and ends in the same checker. So someone who had
 written none of it listed the promises, and checked them with a harness and a checker of their own. These use only the
 binary, HTTP and package `tso`. They need root, and are not in this repository.
 

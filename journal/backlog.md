@@ -1,7 +1,14 @@
 # What limits a backlog at the peak
 
-2027-01-05. **Problem:** after the store had been dead for 20 s at the peak, calls waited up to 8.6 s more, and a simpler client did not help.
-**Finding:** the load machines are most of that. **Deciding figure:** one load machine, with a cluster all to itself, needs 4.3 to 5 s.
+Date: 2027-01-05
+
+- **Problem.** After the store had been dead for 20 s at the peak, calls waited up to 8.6 s more, and a simpler client
+  did not help.
+- **Choice.** Put most of that down to the machines that generate the load, and not to the oracle. Each simulated node
+  now has a deadline of its own.
+- **Deciding figure.** One load machine, with a cluster all to itself, needs 4.3 to 5 s to catch up.
+
+---
 
 At the peak a load machine has 8 cores for 182 clients and 68,000 calls a second. After 20 s it owes 1.36 million calls. We gave one such
 machine three servers and three members of its own, on VMs, without TLS, and killed the members for 20 s. The build was d90de2f. Each row is one run.

@@ -8,9 +8,9 @@ Date: 2027-01-05
   seldom dials while datagrams work. A server keeps its longest lease for 0.4 s after an outage. The balancer no longer
   hurries. Early rounds of renewals stay as they were.
 - **Deciding figure.** Recovery took 3.9 to 5.3 s, where commit d90de2f took 6.3 to 16.
-- **Superseded in part.** After an outage the lease now lasts a 32nd of the outage's length, in place of the 0.4 s. A
-  client's budget also refills then, for the sake of a failover just after a restart: see
-  [the architecture](../docs/architecture.md) and [the client's rules](../docs/client.md).
+- **Superseded in part.** After an outage the lease now lasts a 32nd of the outage's length, in place of the 0.4 s, and
+  a client's retry budget refills. Both
+  [speed up a failover just after a restart](lease-cost.md#a-failover-just-after-a-restart-of-the-store).
 
 ---
 

@@ -2,9 +2,13 @@
 
 Date: 2027-01-05
 
-About one simulated run in 7,500 missed the 10 s, and we had put that down to waits that add up. So we made each run report
-its longest wait. Of 72,000 seeds, 8 missed and only 6 more waited over 8 s. Sums would have given many more near misses than misses.
-We traced all 14, mended the dead ends, and then shortened the waits that most sums share.
+- **Problem.** About one simulated run in 7,500 missed the promised 10 s, and we had put that down to waits that add up.
+- **Choice.** We made each run report its longest wait, and traced all 14 slow runs. We mended the dead ends, in which a
+  wait had no bound, and then shortened the waits that most sums share.
+- **Deciding figure.** Of 72,000 seeds, 8 missed and only 6 more waited over 8 s. Sums would have given many more near
+  misses than misses.
+
+---
 
 ## The misses
 

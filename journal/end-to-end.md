@@ -7,6 +7,8 @@ Date: 2027-01-05
 - **Choice.** The client checks the primary's clock through the forwarder, so the request needs no word from the store.
 - **Deciding figure.** In the simulator, on paths as uneven as busy hosts', a busy tenant's median fell from 22.7 to
   16.0 ms, where other tenants' is 8.4.
+- **Superseded in part.** A primary's clock may no longer lag by all the time left of its lease,
+  [which was too much](audit.md#after-leased-forwarding).
 
 ---
 

@@ -51,7 +51,9 @@ On a quiet 32-core VM, with 5 members and 60 servers, old (c1bdc0b) and new alte
 | 60 callers, old (8,900 a second) | 0.40–0.44 | 4.5–4.6 | 4.5 | 0.48–0.50 |
 | 60 callers, new (17,600 a second) | 0.41 | 1.05–1.06 | 1.37–1.44 | 0.58–0.59 |
 
-With 2,000 lightweight holders a grant costs 14 to 15 µs, and an echo's datagram 10; [all the figures](../docs/performance.md#grants-and-confirmed-requests). With every holder sending early rounds back to back, the longest time
+With 2,000 lightweight holders a grant costs 14 to 15 µs, and an echo's datagram 10; all the figures are in
+`git show 365641d:docs/performance.md`, under "Grants and confirmed requests".
+With every holder sending early rounds back to back, the longest time
 from the start of one granted round until the next was granted was 66 ms, against 59 with routine rounds only. During an `init` that held the core for 533 to 596 ms, it was 58 to 90 ms.
 
 **A very busy tenant's forwarded calls gain only while the primary has CPU to spare.** The rounds are no longer rationed, so they cost the primary more. All on loopback, under Zipf 2.5:

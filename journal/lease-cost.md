@@ -2,9 +2,14 @@
 
 Date: 2027-01-05
 
-Six renewals a lease, asked or not, kept an idle cluster busy and stretched the least lease of 600 servers to 180 ms. Now a short lease is renewed
-three times, and at the old pace only after a round that no majority has granted. A server that nobody has asked for 10 s holds the longest lease.
-That halves the packets, and under 15% loss it deposes 2 sound servers a minute of 20, where a plain three renewals deposed 23.
+- **Problem.** Six renewals a lease, whether or not anyone asked the server for timestamps, kept an idle cluster busy.
+  They also stretched the least lease of 600 servers to 180 ms.
+- **Choice.** A short lease is renewed three times, and at the old pace only after a round that no majority has granted.
+  A server that nobody has asked for 10 s holds the longest lease.
+- **Deciding figure.** That halves the packets. Under simulated loss of 15%, it replaces 2 healthy servers of 20 in a
+  minute, where a plain three renewals replaced 23.
+
+---
 
 ## How often to renew
 

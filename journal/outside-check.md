@@ -2,6 +2,15 @@
 
 Date: 2027-01-05
 
+- **Problem.** The project's own tests share its authors' assumptions, so the promises need a check from outside.
+- **Choice.** An independent check ran real processes under load and faults, with a recorder and a checker of its own.
+- **Deciding figure.** At commit 72196b5, 2.6 million answers held no duplicate or reversal. There were two ways to miss
+  the promised 10 s.
+- **Superseded in part.** Commit 6b753cd addressed the storm of handshakes, and TiKV's client is now
+  [given a detour](../internal/api/pd/detour.go), so the guarantees make no exception for it.
+
+---
+
 An independent check ran commit 72196b5 as real processes, under load and faults, with a recorder and a checker of its
 own. In 2.6 million answers it found **no duplicate, no reversal and nothing confirmed that was lost**, also with frozen
 clocks. It found **two ways to miss the 10 s**: TiKV's client waits 12 to 15 s when a zone is hidden from it, and a

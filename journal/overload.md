@@ -16,7 +16,8 @@ Date: 2027-01-04
 
 A server that is offered too much should go on serving most of what it can, keep its memory and its lease, and not let
 one tenant's flood take its neighbours' service. `tso-lab bench limit overload` and `flood` offer twice the measured
-capacity as bare datagrams that never back off, beside an ordinary load. [The figures](../docs/performance.md#a-request).
+capacity as bare datagrams that never back off, beside an ordinary load.
+The figures are in `git show 365641d:docs/performance.md`, under "A request".
 
 ## The shape (reasoned, not measured)
 

@@ -93,7 +93,7 @@ We shipped the second. It gives up the 60 ms that we aimed for at three times th
 A window of 2 for forwarders gave a p99 of 30 ms for Zipf 1.3 against 33 for a window of 1, beside thin echoes of 9.7 and 11.6 ms. That is no gain, so it is 1.
 Sending everything through one home server under congestion was [tried later](returning-overload.md#what-we-tried), in the simulator.
 
-[docs/performance.md](../docs/performance.md#on-45-machines) has the final figures, old against new.
+`git show 365641d:docs/performance.md` has the final figures, old against new, under "On 45 machines".
 
 ## What went wrong on the way
 

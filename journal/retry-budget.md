@@ -8,6 +8,9 @@ Date: 2027-01-05
   can help. [docs/client.md](../docs/client.md) has the five rules.
 - **Deciding figure.** In the simulator, clients like those at the peak had their backlog served 2.9 s after the repair,
   and not 5.8 s.
+- **Superseded in part.** The budget now
+  [refills after an outage](lease-cost.md#a-failover-just-after-a-restart-of-the-store), and a standby that serves for a
+  hidden primary [needs no token](dead-ends.md#the-second-hunt).
 
 ---
 

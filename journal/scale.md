@@ -30,7 +30,7 @@ and built two gauges: `tso-lab bench size` for real processes, and `BenchmarkCos
 Left alone, at that size: `status` (11–15 ms), and ticks and planning rounds, which stay under 13 ms.
 
 **Options, reasoned and not built.** A lock of their own for promises would make long steps harmless, and is the
-[next design](../docs/performance.md#the-next-bottleneck). It splits the core whose single order of events the simulator
+[next design](grants.md). It splits the core whose single order of events the simulator
 checks, which is too much to pay while shortening the steps is enough. `init` in several entries would add a
 half-made cluster to every other operation's cases, to protect leases that serve nobody yet. A dense table of
 tenants would fill faster than a map, but tenant IDs may be sparse.
@@ -93,6 +93,7 @@ The plan was five members on 8-core VMs, 624 servers on 104 VMs of two cores, an
 Under that load a machine would lose power, another pause, six lose power together, then a member; three would be cut off, then a zone; and last the whole store would restart.
 The machines could not be had. Ten minutes later neither could 139, with the clients on 30 larger ones. No process ran, so there is no figure.
 
-Ten minutes after that, 54 could be had, and carried [the same fleet](../docs/performance.md#a-thousand-machines) through those faults with no needless failover until the last.
+Ten minutes after that, 54 could be had, and carried the same fleet through those faults with no needless failover
+until the last (`git show 365641d:docs/performance.md`, under "A thousand machines").
 With [reworked](pace.md) retries and three times the CPU for each server, the store's restart now ends by itself, at eleven times the load. We cannot say which
 of the two did it. Its slowest calls still missed the 10 s, by about 3 s, so it stays open.
