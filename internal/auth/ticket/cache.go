@@ -66,7 +66,8 @@ type Cache struct {
 	credentials *trust.Credentials
 	members     atomic.Pointer[[]ids.Address]
 	current     atomic.Pointer[clientTicket]
-	wanted      dial.Signal // Asks Keep for a ticket.
+	wanted      dial.Signal  // Asks Keep for a ticket.
+	queued      sync.RWMutex // Held while a fetch waits for its turn.
 
 	mu       sync.Mutex    // Held to raise or clear wanted, so that a new ticket cancels every request from before it.
 	doubtGap time.Duration // See minDoubtGap.
@@ -165,7 +166,9 @@ func (c *Cache) Doubt() {
 func (c *Cache) Keep(ctx context.Context, filled func(), failed func(member ids.Address, why error)) {
 	turn := rand.Int() // Each fetch begins at the next member, in case the last one completes handshakes but gives no tickets.
 	dial.Loop(ctx, c.wanted, func() bool {
+		c.queued.Lock()
 		dial.AwaitTurn(ctx)
+		c.queued.Unlock()
 		members := *c.members.Load()
 		turn = (turn + 1) % len(members)
 		t := c.fetch(ctx, slices.Concat(members[turn:], members[:turn]), func(member string, why error) {
@@ -180,6 +183,12 @@ func (c *Cache) Keep(ctx context.Context, filled func(), failed func(member ids.
 		filled()
 		return true
 	})
+}
+
+// Yield blocks while a fetch waits for the process to have CPU to spare.
+func (c *Cache) Yield() {
+	c.queued.RLock()
+	defer c.queued.RUnlock()
 }
 
 // fetch returns a ticket from the first of some members that completes a handshake, or nil.

@@ -240,6 +240,13 @@ func (c *Conn) read() {
 	}
 }
 
+// YieldToTicket blocks while the fetch of a ticket waits for CPU.
+func (c *Conn) YieldToTicket() {
+	if c.tickets != nil {
+		c.tickets.Yield()
+	}
+}
+
 // Drain passes the datagrams that are waiting in the socket to the handler, on the caller's goroutine, up to a limit.
 func (c *Conn) Drain() {
 	if c.socket == nil {
