@@ -165,7 +165,7 @@ func TestALimitedClientReachesNoOtherTenantByAnyProtocol(t *testing.T) {
 			t.Errorf("%v answered PD's client with %v, %v", p, found, err)
 		}
 		for _, named := range found.GetKeyspaceGroup().GetMembers() {
-			if !slices.Contains(r.Store(), strings.TrimPrefix(named.Address, "http://")) {
+			if !slices.Contains(r.Store(), strings.TrimPrefix(named.Address, "https://")) {
 				t.Errorf("%v told PD's client of the server %s", p, named.Address)
 			}
 		}

@@ -197,6 +197,7 @@ func newGRPCServer(c Config, plain *plainCalls, closing <-chan struct{}, maxMess
 		Connection: func(ctx context.Context) *pd.Connection { return peerOfCall(ctx).pd },
 		Member:     c.Member,
 		Forward:    c.Forward,
+		Scheme:     c.Credentials.Scheme(),
 		Closing:    closing,
 	})
 	grpc_health_v1.RegisterHealthServer(server, &healthService{oracle: c.Oracle, server: server, closing: closing})

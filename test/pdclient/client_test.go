@@ -100,7 +100,7 @@ func TestTiKVsClientIsServedThoughItsMemberAndTwoServersAreHiddenFromIt(t *testi
 				r.Network().Cut([]string{cluster.Clients}, []string{r.firstMember().Address, first.Address, second.Address})
 			})
 
-			// A client stays with the member for up to 9 s, and then takes up to 7 s to find the one server that it reaches.
+			// A client stays with the member for up to 9 s, and then takes up to 6 s to find the one server that it reaches.
 			for began := time.Now(); time.Since(began) < 18*time.Second; {
 				r.step("a further second", func() { time.Sleep(time.Second) })
 			}
@@ -114,7 +114,6 @@ func TestTiKVsClientIsServedThoughItsMemberAndTwoServersAreHiddenFromIt(t *testi
 
 // The client's own member stays, so no failure tells the client to list the members again. A client that kept its first
 // list would have lost the store for good once that member had been replaced too.
-// Under TLS the client lists the members on one connection, and makes its other calls to the same member on another.
 func TestTiKVsClientLearnsOfEveryChangeOfMembers(t *testing.T) {
 	r := startIdle(t, cluster.Config{Secure: true})
 	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), securityIn(r.Credentials().Dir()))
@@ -123,7 +122,7 @@ func TestTiKVsClientLearnsOfEveryChangeOfMembers(t *testing.T) {
 	newcomer, err := r.NewMember()
 	r.must(err)
 	r.must(r.AddMember(r.within(patience), newcomer))
-	for added := time.Now(); !slices.Contains(client.GetServiceDiscovery().GetServiceURLs(), "http://"+newcomer.Address); time.Sleep(callPause) {
+	for added := time.Now(); !slices.Contains(client.GetServiceDiscovery().GetServiceURLs(), "https://"+newcomer.Address); time.Sleep(callPause) {
 		if time.Since(added) > promise {
 			t.Fatalf("%v after %v was added, the client knows only %v", promise, newcomer, client.GetServiceDiscovery().GetServiceURLs())
 		}

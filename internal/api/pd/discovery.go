@@ -39,7 +39,7 @@ func (d *discovery) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.
 	}
 	response := &pdpb.GetMembersResponse{Header: header}
 	for i, address := range m.Peers {
-		member := &pdpb.Member{Name: string(address), MemberId: uint64(i + 1), ClientUrls: []string{url(address)}}
+		member := &pdpb.Member{Name: string(address), MemberId: uint64(i + 1), ClientUrls: []string{d.url(address)}}
 		response.Members = append(response.Members, member)
 		if address == m.Self {
 			response.Leader = member
@@ -68,7 +68,7 @@ func (d *discovery) GetClusterInfo(ctx context.Context, _ *pdpb.GetClusterInfoRe
 		m.Self = detourAddress(m.Self)
 	}
 	return &pdpb.GetClusterInfoResponse{
-		Header: header, ServiceModes: []pdpb.ServiceMode{pdpb.ServiceMode_API_SVC_MODE}, TsoUrls: []string{url(m.Self)},
+		Header: header, ServiceModes: []pdpb.ServiceMode{pdpb.ServiceMode_API_SVC_MODE}, TsoUrls: []string{d.url(m.Self)},
 	}, nil
 }
 

@@ -64,6 +64,7 @@ type Config struct {
 	Connection func(context.Context) *Connection
 	Member     Member  // Nil on a timestamp server.
 	Forward    Forward // Only on a store member.
+	Scheme     string  // "http" or "https".
 	Closing    <-chan struct{}
 }
 
@@ -110,6 +111,6 @@ func refusal(req wire.Request, err error) error {
 	return err
 }
 
-// url formats an address for the PD client. The scheme is always http, because the client's own settings decide
-// whether to use TLS.
-func url(address ids.Address) string { return "http://" + string(address) }
+// url formats an address for the PD client. Given the wrong scheme, the client would list the members on a second
+// connection. If only that one recovered from a partition, the client would stay with a member that it cannot use.
+func (c Config) url(address ids.Address) string { return c.Scheme + "://" + string(address) }

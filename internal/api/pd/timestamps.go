@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
@@ -55,7 +58,7 @@ func (t *timestamps) FindGroupByKeyspaceID(ctx context.Context, p *tsopb.FindGro
 	}
 	group := &tsopb.KeyspaceGroup{Id: uint32(reply.Route.Group)} // The client only logs the ID, so truncation is harmless.
 	for _, address := range servers {
-		group.Members = append(group.Members, &tsopb.KeyspaceGroupMember{Address: url(address), IsPrimary: address == chosen})
+		group.Members = append(group.Members, &tsopb.KeyspaceGroupMember{Address: t.url(address), IsPrimary: address == chosen})
 	}
 	return &tsopb.FindGroupByKeyspaceIDResponse{Header: &tsopb.ResponseHeader{ClusterId: uint64(reply.Cluster)}, KeyspaceGroup: group}, nil
 }
@@ -77,7 +80,8 @@ func (t *timestamps) Tso(stream tsopb.TSO_TsoServer) error {
 				return err
 			}
 			if detour && time.Since(opened) > detourLife {
-				return notPrimary("a store member forwards only for a short time")
+				// Not notPrimary, at which calls would wait for a lookup. Now the client reopens the stream while it looks.
+				return status.Error(codes.Unavailable, "a store member forwards only for a short time")
 			}
 		case err := <-ended:
 			return err
