@@ -75,6 +75,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Serving TiKV's client](pd-adapter.md) †
 - [Any server answers for any tenant](any-server.md) †
 - [An agent for other languages](agent.md) †
+- [A detour for TiKV's client](detour.md)
 - [Real transactions, and moving a tenant out](banks.md)
 
 ### Security
@@ -94,6 +95,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Serving where only TCP passes](fallback.md) †
 - [Dead machines that block a socket](dead-neighbours.md)
 - [One dialer, and few DNS lookups](dialing.md)
+- [One handshake for each client](one-handshake.md)
 
 ### Overload
 

@@ -58,4 +58,4 @@ side by side confirmed. Callers turn to the second agent after 1 s, so the judge
 An independent check hid one zone from TiKV's client, with no agent. The client lost its store member and its server together, and waited 12.3 s. From the client's source:
 each lookup first asks the old member, with a timeout of 3 s, and the client changes member only after 4 to 7 s. So a live member first hears a lookup at 6.5 or 9.5 s.
 That member cannot tell it from a new client's, names the primary again, and costs 3 s more. Naming a standby at every first lookup would put a forwarder in every
-client's path, and would still leave 9.5 s. It is not mended; [api.md](../docs/api.md#tikvs-pd-client) says so.
+client's path, and would still leave 9.5 s. It was [mended later](detour.md).

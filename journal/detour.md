@@ -5,7 +5,7 @@ Date: 2027-01-05
 - **Problem.** When a zone was hidden from TiKV's client, the client lost its store member and its server together, and
   waited 12 to 15 s. [An independent check](outside-check.md) found that. The promise is 10 s.
 - **Choice.** The member that the client turns to names itself as the server, and forwards for 4 s.
-- **Deciding figure.** RESULT1
+- **Deciding figure.** The longest wait is now 9.2 s, of which 9 s are the client's own timeouts.
 
 ---
 
@@ -51,6 +51,9 @@ The independent check's two episodes of a hidden zone were repeated, with nine c
    client holds its calls, lists the members, and looks up. It listed them on a connection that had recovered, so went
    back to its first member, and looked up on one that TCP had yet to retry. The detour now ends with another error, so
    the client keeps being served while it looks. And under TLS members name `https` addresses, so the two connections are one.
+
+After those mends, 32 episodes passed, half of them under TLS. Only 10 of them hit a client, since clients that have been
+moved stay where they are. The test in `test/pdclient` hides a member and two of three servers, at every phase of the poll.
 
 ## The price
 

@@ -73,6 +73,6 @@ want of time, and `tso status` said so. A first call took up to 31 s.
 since the defaults must fit the fleet. It also suspected the small pool for unfinished handshakes, which now has a quarter of the files, not a sixteenth.
 We did not try that change apart from the new dialer. With the new retries but neither of those, 32 clients were served on 3 cores, against 3,436.
 
-**Not mended.** Both crowds of Go clients miss the 10 s when CPU is this short. The members had closed no connection when we looked: a thousand clients in one
+**Not mended here,** but see [one-handshake.md](one-handshake.md). Both crowds of Go clients miss the 10 s when CPU is this short. The members had closed no connection when we looked: a thousand clients in one
 starved process time out on their own handshakes, and each then tries the other members. A limit on handshakes for the whole process
 would mend this rig, but a real node has one client. It has not been repeated with clients on machines of their own.

@@ -71,7 +71,7 @@ duplicate or reversal either.
 tenant's primary. The client waited 12.1 to 12.3 s, or up to 15.1 s with a standby hidden too, while Go clients waited
 under 2 s and the echo under 0.2 s. It spends two or three timeouts of 3 s on leaving the silent member. The next member
 sees a new connection, and names the hidden primary once more. Dead machines, or a deaf leader, cost it up to 9.5 s.
-This is [not mended](agent.md): the guarantees now make an exception for it.
+This was [mended later](detour.md).
 
 **Under TLS, blocked UDP sets off a storm of handshakes.** Two hundred Go clients, in one process with three cores,
 waited 19.5, 13.1 and 11.7 s in three trials of three. Where it was counted they dialled 4,400 to 5,200 connections; one
@@ -79,7 +79,7 @@ each would do. The clients used up their own CPU: their echo was 1 to 3 s late, 
 eight clients in another process were served in 3.3 s. Without TLS the wait was 2 to 3 s, with 245 connections, except
 for 10.3 s in an abandoned run. The search seems to go on dialling while its earlier handshakes are still under way;
 that is reasoned from the code, and not traced. Clients with CPUs of their own may fare better, and their servers worse.
-Commit ed71a2e does the same: 13.6 s, and 6,317 connections.
+Commit ed71a2e does the same: 13.6 s, and 6,317 connections. This too was [mended later](one-handshake.md).
 
 **`--lease 3s` does not fix the lease,** as its help says it does. For 10 s after any failure the lease is at most 1 s.
 So the episodes that need the whole 3 s waited that long first, and many others met the shorter lease.
