@@ -94,7 +94,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The encoding of logs and messages](encoding.md) †
 - [Serving where only TCP passes](fallback.md) †
 - [Dead machines that block a socket](dead-neighbours.md)
-- [One dialer, and few DNS lookups](dialing.md)
+- [One dialer, and few DNS lookups](dialing.md) †
 - [One handshake for each client](one-handshake.md)
 
 ### Overload

@@ -7,8 +7,7 @@ Date: 2027-01-05
 - **Choice.** `tso agent` puts the Go client behind the same handlers, on the database's own machine.
 - **Deciding figure.** On a starved machine, a paused server then cost 237 to 260 ms by any protocol, against 281 for
   the Go client and 1.1 to 2.1 s without an agent.
-- **Superseded in part.** The miss in the last section has been mended: a store member now
-  [forwards for such a client](../internal/api/pd/detour.go) for a few seconds.
+- **Superseded in part.** The miss in the last section has been mended by [a detour through a store member](detour.md).
 
 ---
 

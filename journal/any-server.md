@@ -8,8 +8,7 @@ Date: 2027-01-04
 - **Deciding figure.** The options were reasoned. The extra hop costs about 0.1 ms. With its primary hidden, TiKV's
   client is served in 6.0 s, where a review had seen 17 to 24 s.
 - **Superseded in part.** The rationing of renewals, which was most of such a call's time, [is gone](grants.md). A store
-  member does now [forward for TiKV's client](../internal/api/pd/detour.go), for a few seconds after that client has
-  lost its own member.
+  member does now [forward for TiKV's client](detour.md), for a few seconds after that client has lost its own member.
 
 ---
 

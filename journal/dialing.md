@@ -8,6 +8,8 @@ Date: 2027-01-05
   there. One dialer makes every connection.
 - **Deciding figure.** In an imitation of Kubernetes, a rolling restart of the store went from a wait of 4.6 s and four
   failovers to at most 0.41 s and none.
+- **Superseded in part.** A process now [begins a handshake only with CPU to spare](one-handshake.md), for the sake of
+  the crowds in the last section.
 
 ---
 

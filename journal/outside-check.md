@@ -6,8 +6,8 @@ Date: 2027-01-05
 - **Choice.** An independent check ran real processes under load and faults, with a recorder and a checker of its own.
 - **Deciding figure.** At commit 72196b5, 2.6 million answers held no duplicate or reversal. There were two ways to miss
   the promised 10 s.
-- **Superseded in part.** Commit 6b753cd addressed the storm of handshakes, and TiKV's client is now
-  [given a detour](../internal/api/pd/detour.go), so the guarantees make no exception for it.
+- **Superseded in part.** Both misses have been mended: see [the detour for TiKV's client](detour.md) and
+  [one handshake for each client](one-handshake.md).
 
 ---
 
