@@ -75,6 +75,23 @@ had over 100 requests a second, more than the healthy one. [Such a server is lef
 which the scenario has paused. We changed neither. A member that refused the claims of a server that it
 hears badly could refuse for ever the only one that clients reach (reasoned).
 
+## The third hunt
+
+The seeds are those of commit 65cf50d. No run gave a duplicate or backward timestamp.
+
+- **9316011112 and 9317002835** showed that our mend for the relay was too narrow: it held only while no datagram
+  arrived at all. Now no server that answers on a stream is spared retries (`TestLostRequestIsRepeatedToAStandby…`).
+- **9316019892.** A new client on streams spent 2 s on silent members. It learned the members from a live one, and drew a
+  silent one again. It now stays (`TestClientStaysWithTheMember…`). These three calls had waited 3.4 s, in the second round.
+- **9309006126 and 9312016533** were the judge's error. A suspended tenant waited for a member that was leaving. Once that
+  member had returned and left, the judge forgot that it had been out of reach.
+- **9312011639** was the judge's error too. In a restart that had lost entries and had not opened its era, it measured a
+  timestamp's lead against the wrong group.
+- **9309017126 is a new excuse.** One member died with its clock a day ahead, and 51 ms later a second member's clock
+  jumped as far. The last readings of most clocks were then wrong, and timestamps jumped by 2.7 s. No member can know that a dead
+  one's clock was put right. So the judge counts a member's clock as fast for 5 s more, and the guarantees say so.
+- **9311019686** waited 9.5 s: a restart, and then three successors that failed in turn. It is a sum, and is not mended.
+
 ## Not done
 
 These were only reasoned.

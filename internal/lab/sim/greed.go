@@ -91,7 +91,13 @@ func (w *World) judgeLead(call history.Call) {
 	if g == nil {
 		return // The tenant has been deleted since the call was answered.
 	}
-	explained := max(j.lifts[g.ID].asOf(w.now).Time().Sub(origin), w.now+j.wallsAhead+j.biasedAhead)
+	lifted := j.lifts[g.ID].asOf(w.now)
+	if j.excused && w.Catalog().Restarting() { // Until the era opens, the tenant may be served by a group that only lost entries knew of.
+		for _, other := range j.lifts {
+			lifted = max(lifted, other.asOf(w.now))
+		}
+	}
+	explained := max(lifted.Time().Sub(origin), w.now+j.wallsAhead+j.biasedAhead)
 	lead := stamp.Timestamp(call.First).Time().Sub(origin) - j.advances[tenant].ahead - explained
 	if lead > nearRealTime {
 		w.failf("dragged timestamp: it is %v beyond both real time and what the floors of group %d explain\n  %v", lead, g.ID, call)

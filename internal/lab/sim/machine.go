@@ -51,6 +51,7 @@ type Machine struct {
 	rate      float64
 	frozen    bool
 	wallError time.Duration
+	pastWalls []pastWall
 	timeBias  time.Duration // See BiasTime.
 
 	beforeThaw func() // See run.freeze.

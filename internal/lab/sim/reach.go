@@ -60,7 +60,7 @@ type timedCall struct {
 	backdated bool          // The wait counts from the start of the latest fault, if that is earlier than the call; see demand.
 	group     ids.GroupID   // The tenant's group, or zero if it has none.
 	servers   []groupMember // The servers that have been members of that group during the call.
-	suspended time.Duration // When the tenant was last seen suspended.
+	suspended time.Duration // Until when the tenant has been seen suspended with a store member out of reach.
 	due       time.Duration // The call cannot have broken the promise before this time.
 	noted     time.Duration // Where noteWait last found the wait to begin.
 }
@@ -184,7 +184,7 @@ func (r *run) judgeWait(call *timedCall) {
 // the tenant's group have been reachable, and those machines. The time is never if they are not reachable now.
 func (r *run) reachableSince(call *timedCall) (earliest time.Duration, reachable []*Machine) {
 	earliest = never
-	from := max(r.waitBegan(call), min(call.suspended, r.linkedSince(r.followers())))
+	from := max(r.waitBegan(call), call.suspended)
 	for _, q := range r.quorums {
 		known := call.process.(*clientShell).knownSince(q.members)
 		if len(q.members) < r.majority() || known == never {
@@ -317,7 +317,7 @@ func (r *run) observeTenant(call *timedCall, before time.Duration) {
 	if _, suspended := c.OffsetOf(tenant); !suspended {
 		return
 	}
-	call.suspended, r.suspended = r.now, true
+	call.suspended, r.suspended = max(call.suspended, min(r.now, r.linkedSince(r.followers()))), true
 	// The judge does not trust the catalog here: an operator must really have begun an advance that may not have finished.
 	if !r.judge.advances[tenant].unconfirmed() && !r.judge.excused {
 		r.failf("needless suspension: every advance of tenant %d was confirmed", tenant)
