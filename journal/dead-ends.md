@@ -90,7 +90,11 @@ The seeds are those of commit 65cf50d. No run gave a duplicate or backward times
 - **9309017126 is a new excuse.** One member died with its clock a day ahead, and 51 ms later a second member's clock
   jumped as far. The last readings of most clocks were then wrong, and timestamps jumped by 2.7 s. No member can know that a dead
   one's clock was put right. So the judge counts a member's clock as fast for 5 s more, and the guarantees say so.
-- **9311019686** waited 9.5 s: a restart, and then three successors that failed in turn. It is a sum, and is not mended.
+- **9310033639 lost a confirmed create.** Three empty members of four had begun to form a cluster when they heard the
+  fourth. They copied its log, and so restarted the store from one disk, where a restart needs most. An empty member
+  now leaves Raft when it hears of a cluster from another era (`TestEmptyMembersThatHaveBegunToForm…`).
+- **9311019686 and 9313018928** waited over 9 s: a restart, and then successors that failed in turn. Those are sums, and
+  are not mended. In 9315024296 the client knew the address of no reachable member, so its 11 s were not owed.
 
 ## Not done
 

@@ -72,7 +72,9 @@ func (m *Member) updateProven() {
 // tickJoin takes this member out of Raft if it has no place there, and asks to join while it is outside.
 func (m *Member) tickJoin() {
 	followsSecondStore := m.stale() && (m.Leading() || !m.restarting())
-	if m.node != nil && (m.Outsider() || followsSecondStore || m.restartIsUnneeded()) {
+	// Empty disks that have begun to form a cluster must not go on to restart an earlier one, from a minority of its disks.
+	formsTooLate := m.log.last == genesis && m.cluster != 0 && ids.EraOf(m.latest.Updated.Term) != ids.EraOf(m.log.hard.GetTerm())
+	if m.node != nil && (m.Outsider() || followsSecondStore || formsTooLate || m.restartIsUnneeded()) {
 		m.withdraw()
 	}
 	m.warnIfWaiting()

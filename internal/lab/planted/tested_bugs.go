@@ -53,6 +53,8 @@ var testedBugs = []bug{
 		"surely(max(p.heartbeat.SinceStart-wait, 0)) >= doubt", "doubt >= 0").caughtBy(simulator, "TestRestartByASlowClockBeginsAnEraAboveALostOne"),
 	plant("a leader opens an era though it has come to doubt the time", "core/store/restart.go",
 		"surely(leaseless) >= doubt", "surely(leaseless) >= 0*doubt").caughtBy(simulator, "TestClockThatStepsBackDuringARestartSendsNothingBack"),
+	plant("members that have begun to form restart a cluster from one disk", "core/store/join.go",
+		"m.log.last == genesis && m.cluster != 0", "false").caughtBy(simulator, "TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk"),
 	plant("a restart trusts a fast monotonic clock to time its doubt", "core/store/time.go",
 		"return d - d/20", "return d").caughtBy(simulator, "TestRestartWaitsOutALongDoubtThoughMonotonicClocksRunFast"),
 	plant("a member's shell says that it started long ago", "node/member.go",

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/raftlog"
 )
 
 func (s scenario) confirmACreateAndAnAdvance() {
@@ -572,4 +573,26 @@ func TestServersThatHaveLeftASecondStoreAreNotWonBack(t *testing.T) {
 	heal()
 	s.allRegister(revision)
 	s.get(s.NewClient(), 1)
+}
+
+// Seed 9310033639 at 65cf50d. The empty members hear of the cluster during their first election, and the one disk lacks a create.
+func TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk(t *testing.T) {
+	s := newScenario(t)
+	first, fourth := s.Members, s.NewMember()
+	s.do(addMember(fourth))
+	s.Run(time.Second)
+	fourth.PowerOff()
+	s.do(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{99}})
+	each(slices.Concat(first, s.Servers, s.Clients), (*Machine).PowerOff)
+	s.Run(10 * ms)
+	each(first, func(m *Machine) { m.SwapDisk(nil); m.Start() })
+	for _, m := range first {
+		s.until("it has begun to form", func() bool {
+			image, _, err := raftlog.Decode(m.Backup())
+			return err == nil && ids.EraOf(image.HardState.GetTerm()) != 0
+		})
+	}
+	fourth.Start()
+	s.Run(recoveryLimit)
+	s.expect(!fourth.member().Serving(), "the store has restarted from one disk of four")
 }
