@@ -77,7 +77,7 @@ hears badly could refuse for ever the only one that clients reach (reasoned).
 
 ## The third hunt
 
-The seeds are those of commit 65cf50d. No run gave a duplicate or backward timestamp.
+Of 291,781 seeds at commit 65cf50d, 7 failed and 10 more waited over 8 s. No run gave a duplicate or backward timestamp.
 
 - **9316011112 and 9317002835** showed that our mend for the relay was too narrow: it held only while no datagram
   arrived at all. Now no server that answers on a stream is spared retries (`TestLostRequestIsRepeatedToAStandby…`).
