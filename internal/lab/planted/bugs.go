@@ -17,6 +17,7 @@ func (b bug) and(file, old, new string) bug {
 	return b
 }
 
+// bugs are those that the simulator can show. One that takes over a thousand seeds to find names a test instead.
 var bugs = []bug{
 	// Between floor and ceiling.
 	plant("a ceiling is used before it is saved", "core/server/groups.go",
@@ -47,7 +48,8 @@ var bugs = []bug{
 	plant("a server is revoked before its grants run out", "core/store/health.go",
 		"c.stopped || m.now >= m.releaseTime(s)", "true"),
 	plant("a restarted member forgets that it may have made a grant", "core/lease/grantor.go",
-		"max(g.expiry[s.Incarnation], g.started.Add(GrantLength(s.Lease)))", "g.expiry[s.Incarnation]"),
+		"max(g.expiry[s.Incarnation], g.started.Add(GrantLength(s.Lease)))", "g.expiry[s.Incarnation]").
+		caughtBy("internal/core/lease", "TestRestartedMemberAssumesThatItHadJustGranted"),
 	plant("a member grants the shortest lease, whatever was asked", "core/lease/grantor.go",
 		"now.Add(GrantLength(length))", "now.Add(GrantLength(Min))"),
 	plant("a confirmed request waits for no round", "core/server/ask.go",
@@ -117,7 +119,8 @@ var bugs = []bug{
 	plant("empty disks form a cluster though servers remember one", "core/store/witnesses.go",
 		"(m.cluster == 0 || m.serving()):", "m.serving():"),
 	plant("a new cluster takes an init though servers remember another", "core/store/submit.go",
-		"m.refuseIfRemembered(op); err != nil", "m.refuseIfRemembered(op); false"),
+		"m.refuseIfRemembered(op); err != nil", "m.refuseIfRemembered(op); false").
+		caughtBy(simulator, "TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit"),
 	plant("a store without groups calls tenants unknown", "core/store/requests.go",
 		" || len(m.catalog.Groups) == 0:", ":"),
 	plant("an empty member believes a cluster that does not list it", "core/store/peers.go",
@@ -125,7 +128,8 @@ var bugs = []bug{
 	plant("a later era undoes a settled change of members", "core/catalog/members.go",
 		"change := other.Settled()", "change := ids.Position{}"),
 	plant("a server follows a second store", "core/server/groups.go",
-		"d.Whole && d.Membership != nil && !d.", "false && !d."),
+		"d.Whole && d.Membership != nil && !d.", "false && !d.").
+		caughtBy(simulator, "TestSecondStoresAnswerMakesNoServerAWitnessAgainstTheRealOne"),
 	plant("a restart does not ask the servers that its disk names", "core/store/witnesses.go",
 		"m.tellSilentServers()", ""),
 	plant("a restart passes over the best log if its disk is slow", "core/store/restart.go",
@@ -139,11 +143,13 @@ var bugs = []bug{
 	plant("a primary adds no offset", "core/server/ask.go",
 		"First: first + offset,", "First: first + offset*0,"),
 	plant("an offset is used before every member has saved it", "core/catalog/offsets.go",
-		"record.Forced && record.AnnouncedAt <= s.ByHealthy", "record.AnnouncedAt <= s.ByHealthy"),
+		"record.Forced && record.AnnouncedAt <= s.ByHealthy", "record.AnnouncedAt <= s.ByHealthy").
+		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
 	plant("a restart leaves an announced offset out", "core/catalog/horizon.go",
 		"c.suspendAnnounced()", ""),
 	plant("a restart uses an announced offset", "core/catalog/offsets.go",
-		"record.Suspended, record.Forced = true, false", "record = Offset{Tenant: record.Tenant, InUse: record.Announced}"),
+		"record.Suspended, record.Forced = true, false", "record = Offset{Tenant: record.Tenant, InUse: record.Announced}").
+		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
 	plant("a deleted tenant's offset is forgotten", "core/catalog/transfer.go",
 		"c.reassign(t.Tenants, source.ID, 0)", "c.reassign(t.Tenants, source.ID, 0); c.setOffset(Offset{Tenant: t.Tenants[0]})"),
 	plant("an advance lifts no floor", "core/catalog/transfer.go",
@@ -160,7 +166,7 @@ var bugs = []bug{
 	plant("under a short lease, commands put off every failover", "core/store/lead.go",
 		"m.revoke()", "if m.config.Lease > time.Second || !m.role.duties.busy.Within(time.Second, m.now) { m.revoke() }").
 		and("core/store/lead.go", "type duties struct {", "type duties struct { busy clock.Instant").
-		and("core/store/lead.go", "m.balance()", "m.balance(); if m.role.duties.submissions.proposed > 0 { m.role.duties.busy = m.now }"),
+		and("core/store/lead.go", "m.balance()", "m.balance(); if len(m.role.duties.submissions.proposed) > 0 { m.role.duties.busy = m.now }"),
 }
 
 // spareValue makes the client cores for which a condition holds ask for one value too many, and give it to a call that
