@@ -11,9 +11,10 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
+// The lease is long because the test counts primaries and log entries, which any other failover would change.
 func TestServerWith120PrimariesDies(t *testing.T) {
 	const primaries = 120
-	r := start(t, shape{ahead: true, Config: cluster.Config{Servers: 4}, groups: 4 * primaries, tenants: 4 * primaries})
+	r := start(t, shape{ahead: true, Config: cluster.Config{Servers: 4, Lease: longLease}, groups: 4 * primaries, tenants: 4 * primaries})
 	victim := r.primary(1)
 	r.pushAhead(1)
 	before := r.status()

@@ -77,6 +77,7 @@ func forbid(t *testing.T, field, pattern, why string, roots ...string) {
 // goList returns the Imports or the Deps of each package that matches a pattern.
 func goList(t *testing.T, field, pattern string) map[string][]string {
 	t.Helper()
+	pattern = strings.Replace(pattern, module, "..", 1) // To match an import path, Go would fetch modules that no build needs.
 	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .`+field+` " "}}`, pattern).Output()
 	if err != nil || len(out) == 0 {
 		t.Fatalf("go list %s found nothing: %v", pattern, err)

@@ -67,6 +67,7 @@ func expect(ending string, tests []test, env ...string) (output string, err erro
 	}
 	cmd := exec.Command("go", slices.Concat(args, packages)...)
 	var events, printed bytes.Buffer
+	env = append(env, fmt.Sprint("GOMAXPROCS=", workersPerBug)) // Several bugs share the machine, and idle threads cost CPU.
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), &events, &printed
 	if err := cmd.Run(); cmd.ProcessState == nil { // Otherwise the events say more than the exit status.
 		return "", err
