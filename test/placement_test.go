@@ -7,7 +7,7 @@ import (
 )
 
 func TestInitSpreadsGroupsEvenlyAndAcrossZones(t *testing.T) {
-	status := start(t, shape{Config: cluster.Config{Servers: 6, Zones: 3}, groups: 12}).status()
+	status := start(t, shape{Config: cluster.Config{Servers: 6, Zones: 3, Lease: longLease}, groups: 12}).status() // No stall causes a failover.
 	for _, server := range status.Servers {
 		if server.Primaries != 2 {
 			t.Errorf("%s has %d of 12 primaries; an even share is 2", server.Address, server.Primaries)
