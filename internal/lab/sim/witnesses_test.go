@@ -572,7 +572,9 @@ func TestServersThatHaveLeftASecondStoreAreNotWonBack(t *testing.T) {
 	revision := s.Catalog().Applied.Revision
 	heal()
 	// The servers can do nothing until the real store next writes to its silent servers, which it does once a second.
-	toldOfRealStore := func(m *Machine) bool { return slices.Contains(m.process.(*timestampServer).Store(), s.Members[0].Address) }
+	toldOfRealStore := func(m *Machine) bool {
+		return slices.Contains(m.process.(*timestampServer).Store(), s.Members[0].Address)
+	}
 	s.expect(s.Await(time.Second, func() bool { return slices.ContainsFunc(s.Servers, toldOfRealStore) }), "no server has heard of the real store")
 	s.allRegister(revision)
 	s.get(s.NewClient(), 1)
