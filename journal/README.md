@@ -116,7 +116,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Checking a run on many machines](many-machines.md)
 - [The first runs at the peak](peak.md) (**superseded**)
 - [Ten times the size](scale.md) †
-- [What limits a backlog at the peak](backlog.md)
+- [What limits a backlog at the peak](backlog.md) †
+- [The peak, with leased forwarding](peak-again.md)
 - [Watching a cluster without slowing it](observing.md) †
 - [Who is busy, and who did what](activity.md) †
 - [One status type, and a role that only reads it](one-status.md)

@@ -7,6 +7,7 @@ Date: 2027-01-05
 - **Choice.** Put most of that down to the machines that generate the load, and not to the oracle. Each simulated node
   now has a deadline of its own.
 - **Deciding figure.** One load machine, with a cluster all to itself, needs 4.3 to 5 s to catch up.
+- **Superseded in part.** The deadlines were not enough. A generator's backlog can now share calls; see the last section.
 
 ---
 
@@ -27,3 +28,10 @@ About 1 s of each is the store's restart. The servers were mostly idle throughou
 - **The slow run** used half the machine. Its profile had a fifth of the time in `select`, much of that on one lock: every call waited on the same context. Each node now has its own.
 - **What is left is CPU.** The machine is then 75 to 85% busy, the tunnel included, at about 15 µs a call. It cannot go faster than about 450,000 calls a second,
   so it needs 3.6 s for the backlog. A real node has its 7,500 calls and a machine to itself.
+
+## A backlog that shares calls
+
+With those deadlines, the peak still took 10.7 s with the new client and 10.5 s with the old, in one noisy run each. Probes on idle machines were
+served after 2.6 to 3.4 s in the same runs. So with `--batch-above`, a node's overdue transactions for one tenant now share a call, as they would share a request
+inside the client. [The peak](peak-again.md) then took 4.1 to 5.8 s. The option leaves out what it costs a real node to wake its 7,500 callers, which we reckon at
+0.1 s, from the 15 µs above.

@@ -1,7 +1,7 @@
 // Plot draws the waits around the longest one in a history, as SVG:
 //
 //	tso bench --fault kill --servers 20 --victim-primaries 120 --history run.hist
-//	go run ./experiments/failover run.hist >docs/images/failover.svg
+//	go run ./experiments/failover run.hist >failover.svg
 package main
 
 import (
