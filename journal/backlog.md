@@ -7,7 +7,7 @@ Date: 2027-01-05
 - **Choice.** Put most of that down to the machines that generate the load, and not to the oracle. Each simulated node
   now has a deadline of its own.
 - **Deciding figure.** One load machine, with a cluster all to itself, needs 4.3 to 5 s to catch up.
-- **Superseded in part.** The deadlines were not enough. A generator's backlog can now share calls; see the last section.
+- **Superseded in part.** The deadlines were not enough. A generator's backlog can now share calls.
 
 ---
 
