@@ -41,7 +41,7 @@ if [ "$(go env CGO_ENABLED)" != 1 ] && [ "$(go env GOOS)" != darwin ]; then
 	echo "The race detector needs a C compiler here; testing without it."
 	race=
 fi
-# With fewer than eight cores, ./test runs one cluster at a time and takes about 20 minutes. Each test has limits of its own.
+# With fewer than twelve cores, ./test runs one cluster at a time and takes about 20 minutes. Each test has limits of its own.
 # A simulation has one goroutine, so the race detector could find nothing in it, and would make it six times as slow.
 go test $race -vet=off -count=1 -timeout=45m ./test $(go list ./... | grep -v /lab/sim$) "$@"
 

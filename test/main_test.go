@@ -20,8 +20,8 @@ import (
 	_ "github.com/ledgerline/tso/internal/node"
 )
 
-// coresUnderRace is a test's share of the machine under the race detector.
-const coresUnderRace = 4
+// coresPerProcess limits each process under the race detector.
+const coresPerProcess = 4
 
 // binary is the tso under test, built once.
 var binary string
@@ -39,7 +39,7 @@ func TestMain(m *testing.M) {
 	}
 	if raceDetector() {
 		// A process that took the whole machine for its own would spend a third of its time on idle threads.
-		environment = append(environment, fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), coresUnderRace)))
+		environment = append(environment, fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), coresPerProcess)))
 	}
 	flag.Set("test.parallel", strconv.Itoa(parallelism())) // The command line can still override it.
 	m.Run()
@@ -58,7 +58,7 @@ func longTest(t *testing.T) {
 func parallelism() int {
 	coresPerTest := 1
 	if raceDetector() {
-		coresPerTest = coresUnderRace
+		coresPerTest = 6 // Virtual cores may be worth half of real ones.
 	}
 	return max(1, runtime.GOMAXPROCS(0)/coresPerTest)
 }
