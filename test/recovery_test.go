@@ -168,15 +168,19 @@ func TestBackupOfAStoppedMembersDiskIsTheSameWheneverItIsTaken(t *testing.T) {
 
 // A backup of this many tenants is larger than one gRPC message may be.
 func TestLargeCatalogIsRestoredWhole(t *testing.T) {
+	plain := filepath.Join(t.TempDir(), "tso") // Under the race detector, one step at this size outlasts an election timeout.
+	if err := buildBinary(plain, false); err != nil {
+		t.Fatal(err)
+	}
 	t.Parallel()
 	const tenants = 300_000
 	file := filepath.Join(t.TempDir(), "tso.backup")
-	old := &rig{Cluster: startCluster(t, cluster.Config{}), t: t}
+	old := &rig{Cluster: startCluster(t, cluster.Config{Binary: plain}), t: t}
 	old.run("init --groups 100 --tenants %d", tenants)
 	old.run("backup %s", file)
 	killAll(old.Processes())
 
-	next := &rig{Cluster: startCluster(t, cluster.Config{}), t: t}
+	next := &rig{Cluster: startCluster(t, cluster.Config{Binary: plain}), t: t}
 	next.run(restoreCommand, file, "none")
 	next.get(tenants)
 }
