@@ -105,3 +105,9 @@ These were only reasoned.
 - A member that comes late to a restart can still interrupt its election, with a later era. That cost 0.7 s in the run that we read.
 
 `FuzzClient` passed its first 12,000 seeds and failed 2 of the next 60,000. In both, its servers redirect requests in forward mode, which real servers never do.
+
+## The hunt at 490ba75
+
+Of 371,024 fresh seeds, 11 failed, and none gave a duplicate or backward timestamp. Six others waited over 8 s.
+These nine missed the 10 s, and are not traced: 9407002978, 9407012461, 9407027968, 9408013365, 9412009246, 9414014973,
+9417008512, 9419011009 and 9419019328. The other two are 9406023594 (a lost entry) and 9418012090 (a changed store).

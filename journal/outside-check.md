@@ -7,7 +7,8 @@ Date: 2027-01-05
 - **Deciding figure.** At commit 72196b5, 2.6 million answers held no duplicate or reversal. There were two ways to miss
   the promised 10 s.
 - **Superseded in part.** Both misses have been mended: see [the detour for TiKV's client](detour.md) and
-  [one handshake for each client](one-handshake.md).
+  [one handshake for each client](one-handshake.md). [A later run](#the-same-check-on-quiet-machines) still finds
+  TiKV's client late under several faults at once.
 
 ---
 
@@ -98,3 +99,16 @@ Each was checked by breaking the product, or undoing the change, and running the
 
 Those scenarios also pass if either `restartIfStuck` or `openEra` alone ignores its doubt. Each of these three lines
 needs a scenario, or is not needed. No seeds were searched for them.
+
+## The same check on quiet machines
+
+We ran the same harness on six VMs of 8 cores, at commit 490ba75, with 2,000 groups. Four went through its 42 episodes:
+with and without TLS, and with the default lease and one of 3 s. Two drew random mixtures of faults. There was no
+duplicate, reversal, illegal refusal or lost command in 7.7 million answers.
+
+| longest wait while service was owed, s | Go | HTTP and gRPC | TiKV's client |
+|---|---|---|---|
+| the episodes | 3.7 to 4.1 | 4.0 to 5.9 | 9.0 to 9.1 |
+| the mixtures | 5.0 to 5.5 | 4.0 to 6.1 | **12.7, 19.0** |
+
+The mixtures' misses are not traced. The harness does not use the agent yet.
