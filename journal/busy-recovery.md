@@ -11,6 +11,7 @@ Date: 2027-01-05
 - **Superseded in part.** After an outage the lease now lasts a 32nd of the outage's length, in place of the 0.4 s, and
   a client's retry budget refills. Both
   [speed up a failover just after a restart](lease-cost.md#a-failover-just-after-a-restart-of-the-store).
+  With those rules, recovery from the store's outage [takes 4.5 to 5.8 s](#measured-again-with-the-later-rules).
 
 ---
 
@@ -33,6 +34,24 @@ Alternating runs on a quiet host, 81 to 85% busy. Both builds had the present lo
 **A failover just after a restart is still slower than any other.** We reason that a quiet client has spent its tokens on the outage, and so waits to ask a standby.
 Giving two tokens for a successful probe did not clearly help: 596 and 887 ms against 405, and on a busy machine 423 against 1,128.
 **One thing got worse:** for some seconds after that failover, p99 was 105 ms. In the one old run without the 1 s waits it was about 32.
+
+## Measured again, with the later rules
+
+Commit 490ba75 no longer keeps the longest lease for 0.4 s. These are all six runs of `run.sh ./tso store`, one at a
+time on 8 cores of a quiet 32-core VM. The script chose each rate, aiming at 80% busy.
+
+| run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| requests a second | 21,551 | 19,198 | 18,667 | 20,024 | 20,490 | 22,166 |
+| busy before the fault, % | 79 | 83 | 76 | 78 | 75 | 76 |
+| **seconds from the repair until normal** | 5.6 | **5.8** | 5.3 | 4.8 | 4.5 | 5.2 |
+| packets at the height, % of calm | 241 | 257 | 265 | 267 | 262 | 249 |
+
+No run deposed a sound server, left a call unanswered or gave a wrong timestamp.
+
+**Four of the six runs miss the aim of 5 s.** The median is about 5.3 s, where the table above has 4.5, and those runs
+were busier. Neither earlier build ran beside these, so they do not show whether the later rules or the machine made
+the difference. In every run the cores were saturated for two or three seconds while the backlog drained.
 
 ## The client's own delay looked like silence
 
