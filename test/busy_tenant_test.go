@@ -30,11 +30,19 @@ func TestVeryBusyTenantIsServedThroughForwardersWhileItsPrimaryDies(t *testing.T
 		})
 	}
 	awaitForwarding := func() {
-		primary := r.primary(1)
-		others := slices.DeleteFunc(slices.Clone(r.Servers()), func(p *cluster.Process) bool { return p == primary || !p.Running() })
-		before := scrape(t, others...)["tso_server_forwarded_total"]
+		running := slices.DeleteFunc(slices.Clone(r.Servers()), func(p *cluster.Process) bool { return !p.Running() })
+		before := map[*cluster.Process]float64{}
+		for _, server := range running {
+			before[server] = scrape(t, server)["tso_server_forwarded_total"]
+		}
 		eventually(t, "the primary has a very busy tenant, and the other servers forward its calls", func() bool {
-			return scrape(t, primary)["tso_server_busy_tenants"] == 1 && scrape(t, others...)["tso_server_forwarded_total"] > before+1000
+			primary, forwarded := r.primary(1), 0.0 // A stall of the machine can change the primary at any time.
+			for _, server := range running {
+				if server != primary {
+					forwarded += scrape(t, server)["tso_server_forwarded_total"] - before[server]
+				}
+			}
+			return primary.Running() && scrape(t, primary)["tso_server_busy_tenants"] == 1 && forwarded > 1000
 		})
 	}
 	awaitForwarding()
