@@ -94,7 +94,7 @@ type confirmedAdvance struct {
 func newJudge() judge {
 	return judge{
 		latest:    catalog.New(),
-		lineage:   lineage{bases: map[uint64]ids.Position{}, declared: map[ids.Address]bool{}},
+		lineage:   lineage{bases: map[uint64]ids.Position{}, offshoots: map[uint64]ids.Position{}, declared: map[ids.Address]bool{}},
 		checksums: map[ids.Position]uint32{},
 		terms:     map[ids.Revision]uint64{},
 		initial:   absence{until: never},

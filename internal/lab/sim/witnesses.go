@@ -33,6 +33,7 @@ const witnessTime = time.Second
 type lineage struct {
 	cluster   ids.ClusterID
 	bases     map[uint64]ids.Position // For each term, where its leader's log ended at the election.
+	offshoots map[uint64]ids.Position // The same for second stores. Eras come from the clock, so a term may be in both.
 	settled   []ids.Position          // The entries that made the settled changes, in order.
 	overruled []*Machine              // The witnesses that an operator has overruled.
 	declared  map[ids.Address]bool    // The disks that an operator has declared destroyed.
@@ -64,13 +65,32 @@ type recall struct {
 	settled   ids.Position // The latest change that it had seen settled.
 }
 
+// noteElection records where the log of a term's leader ended, in the real store or in a second one.
+func (l *lineage) noteElection(term uint64, log ids.Position, second bool) {
+	if second {
+		l.offshoots[term] = log
+	} else {
+		l.bases[term] = log
+	}
+}
+
+// baseOf returns the entry after which an entry's term began. If both stores have that term, the entry counts as the real
+// store's unless its revision is too low for that.
+func (l *lineage) baseOf(entry ids.Position) ids.Position {
+	base, isReal := l.bases[entry.Term]
+	if offshoot, ok := l.offshoots[entry.Term]; ok && (!isReal || entry.Revision <= base.Revision) {
+		return offshoot
+	}
+	return base
+}
+
 // shared returns the last entry that two logs have in common. A log is named by its last entry.
 func (l *lineage) shared(a, b ids.Position) ids.Position {
-	for a.Term != b.Term {
+	for a.Term != b.Term || l.baseOf(a) != l.baseOf(b) {
 		if a.Term < b.Term {
 			a, b = b, a
 		}
-		a = l.bases[a.Term]
+		a = l.baseOf(a)
 	}
 	a.Revision = min(a.Revision, b.Revision)
 	return a
@@ -169,7 +189,7 @@ func (w *World) judgeElection(winner *Machine) {
 	begins := ids.EraOf(log.Term) < ids.EraOf(term) // This is the election of a restart, or of forming.
 	other := l.cluster != 0 && c.Cluster != l.cluster || l.lacksSettledChange(&c.View, ids.Position{Term: term})
 	if !other || c.Cluster == l.cluster {
-		l.bases[term] = log
+		l.noteElection(term, log, other)
 	}
 	// A cluster that has formed by accident may restart. It must take no init: see initNewCluster.
 	if !begins || term < w.judge.seen.applied.Term && !other || wire.Foreign(c.Cluster, l.cluster) {

@@ -601,3 +601,22 @@ func TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk(t *testing.T) {
 	s.Run(recoveryLimit)
 	s.expect(!fourth.member().Serving(), "the store has restarted from one disk of four")
 }
+
+// Seed 9418012090 at 490ba75. The real store and a second one restart at the same moment, and so elect in the same term.
+func TestJudgeTellsApartTwoStoresThatShareATerm(t *testing.T) {
+	at := func(term uint64, revision ids.Revision) ids.Position {
+		return ids.Position{Term: term, Revision: revision}
+	}
+	logs, change := map[bool]ids.Position{false: at(2, 265), true: at(2, 6)}, at(2, 247)
+	for _, secondIsFirst := range []bool{false, true} {
+		l := newJudge().lineage
+		l.noteElection(3, logs[secondIsFirst], secondIsFirst)
+		l.noteElection(3, logs[!secondIsFirst], !secondIsFirst)
+		if !l.holds(at(3, 486), change) {
+			t.Error("the real store seems to lack its own change")
+		}
+		if l.holds(at(3, 20), change) || l.holds(at(3, 486), at(3, 20)) {
+			t.Error("the second store passes for the real one")
+		}
+	}
+}
