@@ -96,6 +96,20 @@ Of 291,781 seeds at commit 65cf50d, 7 failed and 10 more waited over 8 s. No run
 - **9311019686 and 9313018928** waited over 9 s: a restart, and then successors that failed in turn. Those are sums, and
   are not mended. In 9315024296 the client knew the address of no reachable member, so its 11 s were not owed.
 
+## The fourth hunt
+
+Of 371,024 seeds at commit 490ba75, two failed as if the store had lost data.
+
+- **9406023594 lost a confirmed move,** in the same way as 9310033639. With that mend, the run is the same until the two
+  forming members hear the fourth, and there they leave Raft.
+- **That mend was too narrow,** as a scenario showed and no seed did. Once the forming members had saved an entry, their
+  disks no longer counted as empty, and 10 of 12 timings lost a create. Now a log that was begun after the cluster of which
+  its member hears counts as empty (`TestMembersThatHaveAlmostFormed…`). Our first try discounted every log without the
+  cluster's first entry, and so refused the cluster's own oldest disks (`TestDisksFromBeforeTheClusterFormed…`).
+- **9418012090** was the judge's error. The real store and a second one restarted together and elected in the same term,
+  since eras come from the clock. The second election overwrote the judge's record of the first. It now keeps both
+  (`TestJudgeTellsApartTwoStores…`).
+
 ## Not done
 
 These were only reasoned.

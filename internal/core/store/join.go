@@ -73,7 +73,7 @@ func (m *Member) updateProven() {
 func (m *Member) tickJoin() {
 	followsSecondStore := m.stale() && (m.Leading() || !m.restarting())
 	// Empty disks that have begun to form a cluster must not go on to restart an earlier one, from a minority of its disks.
-	formsTooLate := m.log.last == genesis && m.cluster != 0 && ids.EraOf(m.latest.Updated.Term) != ids.EraOf(m.log.hard.GetTerm())
+	formsTooLate := m.blank() && m.cluster != 0 && ids.EraOf(m.latest.Updated.Term) != ids.EraOf(m.log.hard.GetTerm())
 	if m.node != nil && (m.Outsider() || followsSecondStore || formsTooLate || m.restartIsUnneeded()) {
 		m.withdraw()
 	}

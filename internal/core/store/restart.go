@@ -94,11 +94,18 @@ func (m *Member) restartWait() (wait time.Duration, possible bool) {
 	// Disks from before the cluster formed would form a second cluster, so they wait for every member, as in strict
 	// mode.
 	formed := m.count(func(p *peer) bool { return m.reachable(p) && p.cluster != 0 }) > 0
-	possible = m.log.last != genesis && disks >= m.majority() && (everyone || formed && !m.config.Strict)
+	possible = !m.blank() && disks >= m.majority() && (everyone || formed && !m.config.Strict)
 	if everyone && m.count(m.voter) < m.majority() {
 		return listenTime, possible
 	}
 	return absentWait, possible
+}
+
+// blank reports whether this member's disk is empty, or holds only an attempt to form a cluster after the one that it
+// has heard of. Such a disk has none of that cluster's entries, so it must not help to restart it.
+func (m *Member) blank() bool {
+	later := ids.EraOf(m.log.last.Term) > ids.EraOf(m.latest.Updated.Term)
+	return m.log.last == genesis || m.catalog.Cluster != m.cluster && later && !m.log.holds(m.latest.Since)
 }
 
 // mayForm reports whether this member's command line describes a new cluster, and not a newcomer to one.

@@ -160,7 +160,7 @@ func (m *Member) bestLog() ids.Position {
 	switch holder := m.holderOfLogAfter(best); {
 	case m.serving(): // A server may be ahead of this member for a moment, and that means nothing.
 		best.Term = math.MaxUint64
-	case holder != nil && m.log.last != genesis:
+	case holder != nil && !m.blank():
 		best = holder.heartbeat.Last
 	}
 	return best

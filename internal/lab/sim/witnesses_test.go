@@ -602,6 +602,31 @@ func TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk(t *testing.T) {
 	s.expect(!fourth.member().Serving(), "the store has restarted from one disk of four")
 }
 
+// As above, but the empty members have saved their first entries, and have not yet learned that those are committed.
+func TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk(t *testing.T) {
+	for name, interrupt := range map[string]func(*Machine){"running": func(*Machine) {}, "after a power cut": (*Machine).PowerOff} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			first, fourth := s.Members, s.NewMember()
+			s.do(addMember(fourth))
+			s.Run(time.Second)
+			fourth.PowerOff()
+			s.do(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{99}})
+			each(slices.Concat(first, s.Servers, s.Clients), (*Machine).PowerOff)
+			s.Run(10 * ms)
+			each(first, func(m *Machine) { m.SwapDisk(nil); m.SlowDisk(100 * ms); m.Start() })
+			for _, m := range first {
+				s.until("it has saved an entry", func() bool { return ids.EraOf(m.drive.last.Term) != 0 })
+			}
+			each(first, interrupt)
+			s.Run(ms)
+			each(s.stores, (*Machine).Start)
+			s.Run(recoveryLimit)
+			s.expect(!fourth.member().Serving(), "the store has restarted from one disk of four")
+		})
+	}
+}
+
 // Seed 9418012090 at 490ba75. The real store and a second one restart at the same moment, and so elect in the same term.
 func TestJudgeTellsApartTwoStoresThatShareATerm(t *testing.T) {
 	at := func(term uint64, revision ids.Revision) ids.Position {
