@@ -106,6 +106,7 @@ Of 371,024 seeds at commit 490ba75, two failed as if the store had lost data.
   disks no longer counted as empty, and 10 of 12 timings lost a create. Now a log that was begun after the cluster of which
   its member hears counts as empty (`TestMembersThatHaveAlmostFormed…`). Our first try discounted every log without the
   cluster's first entry, and so refused the cluster's own oldest disks (`TestDisksFromBeforeTheClusterFormed…`).
+- **That mend also hid a planted bug,** "an empty disk counts toward a restart". The bug now breaks both rules.
 - **9418012090** was the judge's error. The real store and a second one restarted together and elected in the same term,
   since eras come from the clock. The second election overwrote the judge's record of the first. It now keeps both
   (`TestJudgeTellsApartTwoStores…`).
