@@ -395,3 +395,28 @@ faults and moves of a very busy tenant on 15 simulated servers, where the longes
 | The late offset's wait of 1 s; the scenarios that need a long lease | As strict: they exist to catch planted bugs, and those of the lease and the anchor were run again |
 | The flood of frames, the resolver, the pools, the hoarder's files, the timed drain, the agent in chaos | As strict. The drain runs only with `--long` |
 | The guarantees | TiKV's client without an agent had a new exception to the 10 s, which has since been taken out. The "known miss" is reworded and not gone: [a sum of 10 s remains possible](dead-ends.md#the-sums) |
+
+## After the third hunt
+
+2027-01-05. An independent check read the changes to tests, the judge, planted bugs, CI and the guarantees since 365641d.
+
+**CI hid failures** from 642e0dc to bc2e1a9: it ended well though its tests or their planted bugs had failed. That is mended.
+
+| seed, replayed | verdict |
+|---|---|
+| 9310033639 at 65cf50d | **A confirmed create was really lost**, and the judge still says so without the mend. Of 300 timings of that story, 50 lose it without the mend, and none with it. The mend also cures 9406023594. But those timings had fast disks, and missed that [it was too narrow](dead-ends.md). With the second mend, 150 timings with slow disks lose nothing |
+| 9309017126 at 65cf50d | **A new excuse, and a narrower promise 9.** Two members' clocks were a day fast, 51 ms apart, and timestamps jumped by 2.7 s. The excuse widened the judge's bound in none of 400 fresh runs, and three planted bugs of wall clocks are still caught |
+| 9312011639 at 65cf50d | The judge's error. A primary served on under its lease of 3 s, with the lead that it already had. The 7.5 s still apply |
+| 9309006126 at 65cf50d | The judge's error. The tenant was suspended, as the guarantees allow, and was served within 0.3 s of the member's return |
+| 9418012090 at 6f289d4 | The judge's error, and its mend excuses nothing. A second store was elected under the real one's term, and overwrote the judge's record of that term. The real store kept every change |
+
+| change | verdict |
+|---|---|
+| A member's certificate may open `ReserveStream` | Wider, forced, and safe: members already grant the leases. A limited client that dialled the detour was refused another tenant by all three members, but no kept test shows that. Any client may dial the detour for its own tenants |
+| The PD client's tests | As strict. The 18 s are how long a new test watches, and each step in them must be served in 10 s |
+| Restated planted bugs, and six that moved from seeds to tests | As strict for the rules, and the 14 that were run again are caught. The seeds do not guard those six |
+| A fixed lease in the tests of 120 primaries, init's spread and rebalance | The same assertions, but **a changed workload**: they no longer see a needless failover under the adaptive lease |
+| Fewer clusters at once; the flood runs alone; no race detector for the simulator or the large restore | Looser, forced by the machine. No limit changed |
+| Servers have up to 1 s more to leave a second store | Looser, and forced: the real store writes to them once a second |
+| The busy tenant's test looks its primary up at every try | The same assertions. It now bears a failover, which the guarantees allow |
+| The guarantees' known misses | They match the fourth hunt: 9 misses of the 10 s in 371,024 runs |
