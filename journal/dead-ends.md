@@ -126,3 +126,10 @@ These were only reasoned.
 Of 371,024 fresh seeds, 11 failed, and none gave a duplicate or backward timestamp. Six others waited over 8 s.
 These nine missed the 10 s, and are not traced: 9407002978, 9407012461, 9407027968, 9408013365, 9412009246, 9414014973,
 9417008512, 9419011009 and 9419019328. The other two are 9406023594 (a lost entry) and 9418012090 (a changed store).
+
+## Disks that take turns at being healthy
+
+`TestTwoPrimariesThatDieInTurnDoNotEachCostALongLease` missed the 10 s under seed 3. Every member's syncs took 125 to 375 ms there, around the 300 ms at
+which a disk counts as unhealthy. So two followers whose last syncs had been lucky turned away from the leader, and the election cost 1.6 s and chose the same leader.
+A follower now turns away only if its own sync takes under 150 ms. Under 60 seeds the scenario failed at least 6 times before, and now never, with a longest wait
+of 9.6 s. The price, by reasoning: where all disks take 150 to 300 ms, a leader with bad links is no longer replaced for them.

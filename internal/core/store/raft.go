@@ -201,7 +201,9 @@ func (m *Member) stepRaft(from *peer, sent *msg.Raft) {
 			return
 		}
 	case pb.MsgApp, pb.MsgSnap, pb.MsgHeartbeat:
-		if m.barredFromLeading(from) {
+		// Disks that are all about as slow as slowSync take turns at being healthy. An election among them takes seconds
+		// and gains nothing, so only a member whose own disk is clearly quicker turns away from its leader.
+		if m.barredFromLeading(from) && m.log.syncTime(m.now) < slowSync/2 {
 			return
 		}
 		if message.GetTerm() >= m.log.hard.GetTerm() {
