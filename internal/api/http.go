@@ -27,13 +27,6 @@ var lastingErrors = map[codes.Code]int{
 	codes.InvalidArgument: http.StatusBadRequest, codes.PermissionDenied: http.StatusForbidden, codes.NotFound: http.StatusNotFound,
 }
 
-// NewRegistry returns a registry for Config.Metrics, with the metrics of the Go runtime and of the process.
-func NewRegistry() *prometheus.Registry {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return registry
-}
-
 func routes(c Config, plain *plainCalls, closing <-chan struct{}) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/tenants/{id}/timestamps", func(w http.ResponseWriter, r *http.Request) {
@@ -47,7 +40,9 @@ func routes(c Config, plain *plainCalls, closing <-chan struct{}) *http.ServeMux
 		}
 		fmt.Fprintln(w, "ok")
 	})
-	mux.Handle(metricsRoute, promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(append(c.Metrics, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))...)
+	mux.Handle(metricsRoute, promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
 	if c.Page != nil {
 		mux.Handle("GET /{$}", c.Page)
 	}

@@ -104,11 +104,11 @@ type Member interface {
 // Config holds the parts of the process that the handlers call.
 type Config struct {
 	Oracle  Oracle
-	Store   Store        // Nil on a timestamp server.
-	Member  Member       // Nil on a timestamp server.
-	Forward pd.Forward   // Only on a store member.
-	Page    http.Handler // The status page. Nil on a timestamp server.
-	Metrics *prometheus.Registry
+	Store   Store                  // Nil on a timestamp server.
+	Member  Member                 // Nil on a timestamp server.
+	Forward pd.Forward             // Only on a store member.
+	Page    http.Handler           // The status page. Nil on a timestamp server.
+	Metrics []prometheus.Collector // Served with those of the Go runtime and of the process.
 	Log     *slog.Logger
 
 	Credentials *trust.Credentials // Nil without TLS.

@@ -3,11 +3,8 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"math"
 	"slices"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -117,30 +114,4 @@ func (s *shell) callersToAsk(now clock.Instant) (addresses []ids.Address) {
 		}
 	}
 	return addresses
-}
-
-func (s *shell) exportCertificates() {
-	credentials, self := s.network.Credentials, ""
-	if credentials != nil {
-		self = s.endpoint.Address()
-	}
-	s.registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
-		expiries, to := credentials.Expiries(), scrape(out)
-		const name, help = "tso_certificate_expiry_timestamp_seconds", "When a certificate expires, in Unix time; +Inf if there is none."
-		to.gauge(name, help, unixOrInfinity(expiries.Own), "of", "holder", "process", self)
-		to.gauge(name, help, unixOrInfinity(expiries.Authority), "of", "holder", "authority", "")
-		to.gauge(name, help, unixOrInfinity(expiries.Caller.Expires), "of", "holder", "caller", expiries.Caller.Name)
-		revoked := 0
-		if credentials != nil {
-			revoked = len(credentials.Revoked.List())
-		}
-		to.gauge("tso_revoked_keys", "The keys of revoked certificates that this process refuses.", float64(revoked))
-	}))
-}
-
-func unixOrInfinity(t time.Time) float64 {
-	if t.IsZero() {
-		return math.Inf(1)
-	}
-	return float64(t.Unix())
 }

@@ -51,7 +51,8 @@ type memberNode struct {
 	fail         context.CancelCauseFunc // Makes RunMember return an error.
 	stopCreating context.CancelFunc      // Set while the member creates tickets' secrets.
 
-	submitted map[catalog.RequestID]chan<- submission // Commands that await their outcomes. Guarded by the core's lock.
+	submitted   map[catalog.RequestID]chan<- submission // Commands that await their outcomes. Guarded by the core's lock.
+	statusCache statusCache
 }
 
 // submission is the result of submitting a command: the catalog's outcome, or the reason that there is none.
@@ -87,7 +88,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	}
 	n := &memberNode{self: config.Self, writes: make(chan []raftlog.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
 	n.renewalWaits = make(chan struct{}, 1)
-	n.shell = shell{tick: n.tickMember, after: n.takeEffects, log: config.Log, registry: api.NewRegistry()}
+	n.shell = shell{tick: n.tickMember, after: n.takeEffects, measure: n.measureMember, log: config.Log}
 	// Bind the port before reading the clock for store.New. Holding the port proves that the member's previous run
 	// has ended, so every lease grant of that run was made before the reading.
 	if err := n.listen(network, 1, n.receiveAtMember); err != nil {
@@ -109,10 +110,7 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	n.fail = fail
 	go n.save(running, d)
 	go n.passRenewals(running)
-	n.exportGauges()
-	observer := &observer{store: n}
-	n.registry.MustRegister(observer)
-	n.start(api.Config{Oracle: n, Store: n, Member: n, Forward: forward, Tickets: tickets, Page: page.New(observer.status, n.Activity)})
+	n.start(api.Config{Oracle: n, Store: n, Member: n, Forward: forward, Tickets: tickets, Page: page.New(n.recentStatus, n.Activity)})
 	defer n.close()
 	for _, notify := range started {
 		notify(n)
@@ -127,15 +125,6 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 		n.await(resignTimeout, func(clock.Instant) bool { return !n.member.Leading() })
 		return nil
 	}
-}
-
-func (n *memberNode) exportGauges() {
-	n.gauge("tso_store_leader", "1 on the store's leader.",
-		func(clock.Instant) float64 { return oneIf(n.member.Leading()) })
-	n.gauge("tso_store_ready", "1 while this member is proven and has a leader.",
-		func(clock.Instant) float64 { return oneIf(n.member.Ready() == nil) })
-	n.gauge("tso_store_revision", "Log entries that this member has applied.",
-		func(clock.Instant) float64 { return float64(n.member.Catalog().Applied.Revision) })
 }
 
 func (n *memberNode) tickMember(now clock.Instant) {

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -53,63 +55,105 @@ func (c *counts) add(reply *wire.Reply) {
 	}
 }
 
-func (s *shell) exportCounts() {
+// scrape holds the metrics of one request for /metrics. Everything is read when the request comes.
+type scrape []prometheus.Metric
+
+// gauge adds one value. label holds the labels' names, followed by their values.
+func (s *scrape) gauge(name, help string, value float64, label ...string) {
+	s.add(prometheus.GaugeValue, name, help, value, label)
+}
+
+func (s *scrape) counter(name, help string, value uint64, label ...string) {
+	s.add(prometheus.CounterValue, name, help, float64(value), label)
+}
+
+func (s *scrape) add(kind prometheus.ValueType, name, help string, value float64, label []string) {
+	half := len(label) / 2
+	*s = append(*s, prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, label[:half], nil), kind, value, label[half:]...))
+}
+
+// Describe implements prometheus.Collector. Describing no metric makes this an unchecked collector, whose set of
+// metrics may change as a member gains and loses the leadership.
+func (*shell) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector. No label names a tenant, a group or a server.
+func (s *shell) Collect(out chan<- prometheus.Metric) {
+	var all scrape
+	s.measure(&all)
+	s.measureRequests(&all)
+	s.measureConnections(&all)
+	s.measureCertificates(&all)
+	for _, metric := range all {
+		out <- metric
+	}
+}
+
+func (s *shell) measureRequests(to *scrape) {
+	var c counts
+	s.do(func(now clock.Instant) {
+		c = s.counts
+		to.gauge("tso_peers_without_datagrams", "Peers that get none of this process's datagrams, and so are sent copies over TCP.", float64(s.paths.copying(now)))
+	})
 	for verdict, label := range verdictLabels {
-		s.counter(prometheus.CounterOpts{
-			Name: "tso_replies_total", Help: "Replies to clients' requests for timestamps. A parked request is counted again when it is answered.", ConstLabels: prometheus.Labels{"verdict": label},
-		}, &s.counts.replies[verdict])
+		to.counter("tso_replies_total", "Replies to clients' requests for timestamps. A parked request is counted again when it is answered.", c.replies[verdict], "verdict", label)
 	}
 	for reason, label := range reasonLabels {
-		s.counter(prometheus.CounterOpts{
-			Name: "tso_refusals_total", Help: "Replies that were refusals. Clients ask again.", ConstLabels: prometheus.Labels{"reason": label},
-		}, &s.counts.refusals[reason])
+		to.counter("tso_refusals_total", "Replies that were refusals. Clients ask again.", c.refusals[reason], "reason", label)
 	}
-	s.counter(prometheus.CounterOpts{Name: "tso_shed_total", Help: "Requests dropped or refused because of overload."}, &s.counts.shed)
-	s.counter(prometheus.CounterOpts{Name: "tso_datagrams_total", Help: "Datagrams of requests received from clients."}, &s.counts.datagrams)
-	s.counter(prometheus.CounterOpts{Name: "tso_datagram_requests_total", Help: "Requests in those datagrams."}, &s.counts.requests)
-	s.gauge("tso_peers_without_datagrams", "Peers that get none of this process's datagrams, and so are sent copies over TCP.",
-		func(now clock.Instant) float64 { return float64(s.paths.copying(now)) })
-	s.gauge("tso_longest_step_seconds", "The longest that one event has kept all others waiting, since the process started.",
-		func(clock.Instant) float64 { return s.counts.longestStep.Seconds() })
+	to.counter("tso_shed_total", "Requests dropped or refused because of overload.", c.shed)
+	to.counter("tso_datagrams_total", "Datagrams of requests received from clients.", c.datagrams)
+	to.counter("tso_datagram_requests_total", "Requests in those datagrams.", c.requests)
+	to.gauge("tso_longest_step_seconds", "The longest that one event has kept all others waiting, since the process started.", c.longestStep.Seconds())
 }
 
-func (n *serverNode) exportForwarding() {
-	n.registry.MustRegister(prometheus.NewCounterFunc(
-		prometheus.CounterOpts{Name: "tso_server_forwarded_total", Help: "Requests that this server has forwarded to their tenants' primaries."},
-		n.locked(func(clock.Instant) float64 { return float64(n.server.Forwarded()) })))
-	n.gauge("tso_server_busy_tenants", "Tenants of this primary that are so busy that their clients are sent to forwarders.",
-		func(clock.Instant) float64 { return float64(n.server.BusyTenants()) })
+func (s *shell) measureConnections(to *scrape) {
+	for kind, used := range s.endpoint.Connections() {
+		to.gauge("tso_connections", "Open incoming connections.", float64(used.Places), "of", kind)
+		to.gauge("tso_connection_memory_bytes", "The memory that they are charged for. --client-memory limits the clients'.", float64(used.Bytes), "of", kind)
+	}
+	for kind := range ids.Shortages {
+		to.counter("tso_connections_dropped_total", "Connections closed because of a shortage.", s.endpoint.Dropped(kind), "short_of", kind.String())
+	}
+	to.counter("tso_handshakes_total", "Incoming TLS handshakes that succeeded. Each ticket takes one.", s.endpoint.Handshakes())
 }
 
-// exportParked exports the core's own histogram, which needs no atomic operation.
-func (n *serverNode) exportParked() {
+func (s *shell) measureCertificates(to *scrape) {
+	credentials, self, revoked := s.network.Credentials, "", 0
+	if credentials != nil {
+		self, revoked = s.endpoint.Address(), len(credentials.Revoked.List())
+	}
+	const name, help = "tso_certificate_expiry_timestamp_seconds", "When a certificate expires, in Unix time; +Inf if there is none."
+	expiries := credentials.Expiries()
+	to.gauge(name, help, unixOrInfinity(expiries.Own), "of", "holder", "process", self)
+	to.gauge(name, help, unixOrInfinity(expiries.Authority), "of", "holder", "authority", "")
+	to.gauge(name, help, unixOrInfinity(expiries.Caller.Expires), "of", "holder", "caller", expiries.Caller.Name)
+	to.gauge("tso_revoked_keys", "The keys of revoked certificates that this process refuses.", float64(revoked))
+}
+
+func (n *serverNode) measureServer(to *scrape) {
+	var parked server.ParkedHistogram // The core keeps its own histogram, which needs no atomic operation.
+	n.do(func(now clock.Instant) {
+		core := n.server
+		parked = core.Parked()
+		to.gauge("tso_server_primaries", "Groups that this server leads.", float64(core.Primaries()))
+		to.gauge("tso_server_ready", "1 while this server is registered and holds its lease.", oneIf(core.Ready(now) == nil))
+		to.gauge("tso_server_lease_seconds", "The length of this server's latest lease.", core.Lease().Seconds())
+		to.counter("tso_server_forwarded_total", "Requests that this server has forwarded to their tenants' primaries.", core.Forwarded())
+		to.gauge("tso_server_busy_tenants", "Tenants of this primary that are so busy that their clients are sent to forwarders.", float64(core.BusyTenants()))
+	})
+	buckets := map[float64]uint64{}
+	for i, bound := range server.ParkedBounds {
+		buckets[bound.Seconds()] = parked.Within[i]
+	}
 	desc := prometheus.NewDesc("tso_server_parked_seconds", "The waits of requests that could not be answered at once.", nil, nil)
-	n.registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
-		var parked server.ParkedHistogram
-		n.do(func(clock.Instant) { parked = n.server.Parked() })
-		buckets := map[float64]uint64{}
-		for i, bound := range server.ParkedBounds {
-			buckets[bound.Seconds()] = parked.Within[i]
-		}
-		out <- prometheus.MustNewConstHistogram(desc, parked.Count, parked.Sum.Seconds(), buckets)
-	}))
+	*to = append(*to, prometheus.MustNewConstHistogram(desc, parked.Count, parked.Sum.Seconds(), buckets))
 }
 
-func (s *shell) counter(options prometheus.CounterOpts, count *uint64) {
-	s.registry.MustRegister(prometheus.NewCounterFunc(options, s.locked(func(clock.Instant) float64 { return float64(*count) })))
-}
-
-// gauge exports a value that is read from the core at each scrape.
-func (s *shell) gauge(name, help string, read func(now clock.Instant) float64) {
-	s.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, s.locked(read)))
-}
-
-// locked returns a function that calls read under the core's lock.
-func (s *shell) locked(read func(now clock.Instant) float64) func() float64 {
-	return func() (value float64) {
-		s.do(func(now clock.Instant) { value = read(now) })
-		return value
+func unixOrInfinity(t time.Time) float64 {
+	if t.IsZero() {
+		return math.Inf(1)
 	}
+	return float64(t.Unix())
 }
 
 func oneIf(condition bool) float64 {

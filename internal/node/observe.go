@@ -6,33 +6,30 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/ledgerline/tso/internal/api"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
 // statusMaxAge is how long a status is reused, so that any number of browsers and scrapers cost a member no more than a few.
 const statusMaxAge = 250 * time.Millisecond
 
-// observer caches a store member's report on the cluster, for the status page and the metrics.
-type observer struct {
-	store api.Store
-
+// statusCache holds a store member's report on the cluster, for the status page and the metrics.
+type statusCache struct {
 	mu      sync.Mutex
 	latest  report.Status
 	expires time.Time
 }
 
-// status returns a recent Status. Callers share the Status, and must not change it.
-func (o *observer) status() report.Status {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if time.Now().After(o.expires) {
-		o.latest = o.store.Status()
-		o.expires = time.Now().Add(statusMaxAge)
+// recentStatus returns a Status that callers share, and must not change.
+func (n *memberNode) recentStatus() report.Status {
+	c := &n.statusCache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Now().After(c.expires) {
+		c.latest = n.Status()
+		c.expires = time.Now().Add(statusMaxAge)
 	}
-	return o.latest
+	return c.latest
 }
 
 var riskLabels = map[report.Risk]string{
@@ -40,17 +37,17 @@ var riskLabels = map[report.Risk]string{
 	report.FarAhead: "far_ahead", report.OneStandby: "one_standby",
 }
 
-// Describe implements prometheus.Collector. Describing no metric makes this an unchecked collector, whose set of
-// metrics may change as the member gains and loses the leadership.
-func (*observer) Describe(chan<- *prometheus.Desc) {}
-
-// Collect implements prometheus.Collector. No label names a tenant, a group or a server.
-func (o *observer) Collect(out chan<- prometheus.Metric) {
-	r, to := o.status(), scrape(out)
+func (n *memberNode) measureMember(to *scrape) {
+	n.do(func(clock.Instant) {
+		to.gauge("tso_store_leader", "1 on the store's leader.", oneIf(n.member.Leading()))
+		to.gauge("tso_store_ready", "1 while this member is proven and has a leader.", oneIf(n.member.Ready() == nil))
+		to.gauge("tso_store_revision", "Log entries that this member has applied.", float64(n.member.Catalog().Applied.Revision))
+	})
+	r := n.recentStatus()
 	to.gauge("tso_store_clock_offset_seconds", "How far this member's clock is ahead of the majority's.", r.Store.ClockOffset.Seconds())
 	to.gauge("tso_store_save_seconds", "How long this member's last write to its disk took, or the present one has taken.", r.Store.SaveTime.Seconds())
 	if r.Store.Leader != "" { // A member that has just started has yet to learn the count.
-		to.counter("tso_failovers_total", "Failovers since the cluster formed.", float64(r.FailoverCount))
+		to.counter("tso_failovers_total", "Failovers since the cluster formed.", r.FailoverCount)
 	}
 	if len(r.Failovers) > 0 {
 		to.gauge("tso_last_failover_seconds", "From the last failed server's last renewal until its successors were proposed.", float64(r.Failovers[0].TookMS)/1000)
@@ -62,13 +59,13 @@ func (o *observer) Collect(out chan<- prometheus.Metric) {
 		to.gauge("tso_ceiling_lead_max_seconds", "How far the highest ceiling is ahead of real time.", slices.MaxFunc(r.Groups, byLead).Lead().Seconds())
 	}
 	if r.Store.Leader == r.Store.Reporter {
-		collectCluster(to, r)
+		measureCluster(to, r)
 	}
 }
 
-// collectCluster exports the metrics of the whole cluster. Only the leader does so, so that a query need not choose
+// measureCluster exports the metrics of the whole cluster. Only the leader does so, so that a query need not choose
 // between members that disagree.
-func collectCluster(to scrape, r report.Status) {
+func measureCluster(to *scrape, r report.Status) {
 	tenants, _ := r.Totals()
 	to.gauge("tso_tenants", "Tenants.", float64(tenants))
 	to.gauge("tso_tenants_waiting", "Tenants whose groups have no live primary.", float64(r.Waiting()))
@@ -97,21 +94,4 @@ func collectCluster(to scrape, r report.Status) {
 	to.gauge("tso_transfers", "Transfers that have not ended.", float64(len(r.Transfers)))
 	to.gauge("tso_oldest_transfer_seconds", "The age of the oldest transfer that has not ended.", oldest.Seconds())
 	to.gauge("tso_balancer_paused", "1 while the balancer is paused.", oneIf(r.BalancerPaused))
-}
-
-// scrape receives the metrics of one collection.
-type scrape chan<- prometheus.Metric
-
-// gauge exports one value. label holds the labels' names, followed by their values.
-func (s scrape) gauge(name, help string, value float64, label ...string) {
-	s.export(prometheus.GaugeValue, name, help, value, label)
-}
-
-func (s scrape) counter(name, help string, value float64, label ...string) {
-	s.export(prometheus.CounterValue, name, help, value, label)
-}
-
-func (s scrape) export(kind prometheus.ValueType, name, help string, value float64, label []string) {
-	half := len(label) / 2
-	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, label[:half], nil), kind, value, label[half:]...)
 }

@@ -45,19 +45,11 @@ func RunServer(ctx context.Context, network Network, config server.Config, start
 	running, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	n := &serverNode{server: core, fail: fail}
-	n.shell = shell{core: core, outbox: &core.Outbox, tick: n.tickServer, after: n.takeEffects, log: config.Log, registry: api.NewRegistry()}
+	n.shell = shell{core: core, outbox: &core.Outbox, tick: n.tickServer, after: n.takeEffects, measure: n.measureServer, log: config.Log}
 	if err := n.listen(network, min(runtime.GOMAXPROCS(0), maxReaders), n.receive); err != nil {
 		return err
 	}
 	n.requireTickets(trust.Server)
-	n.gauge("tso_server_primaries", "Groups that this server leads.",
-		func(clock.Instant) float64 { return float64(core.Primaries()) })
-	n.gauge("tso_server_ready", "1 while this server is registered and holds its lease.",
-		func(now clock.Instant) float64 { return oneIf(core.Ready(now) == nil) })
-	n.gauge("tso_server_lease_seconds", "The length of this server's latest lease.",
-		func(clock.Instant) float64 { return core.Lease().Seconds() })
-	n.exportForwarding()
-	n.exportParked()
 	n.start(api.Config{Oracle: n})
 	defer n.close()
 	for _, notify := range started {

@@ -53,13 +53,13 @@ type core interface {
 // shell connects a core to the outside world. The shell has no event loop: the goroutine that has an event takes the
 // lock and runs the core, so the core sees one event at a time.
 type shell struct {
-	core   core
-	outbox *msg.Outbox
-	tick   func(now clock.Instant)
-	after  func() // Collects the effects that are not in the outbox. Called under the lock after every event.
+	core    core
+	outbox  *msg.Outbox
+	tick    func(now clock.Instant)
+	after   func()        // Collects the effects that are not in the outbox. Called under the lock after every event.
+	measure func(*scrape) // Adds the metrics of the core.
 
 	log       *slog.Logger
-	registry  *prometheus.Registry
 	endpoint  *transport.Endpoint
 	apiServer *api.Server
 	network   Network
@@ -116,11 +116,7 @@ func (s *shell) start(config api.Config) {
 	s.mu.Lock()
 	s.timer = time.AfterFunc(0, s.onTimer)
 	s.mu.Unlock()
-	s.exportCounts()
-	s.exportCertificates()
-	s.exportConnections()
-	config.Log, config.Metrics = s.log, s.registry
-	config.Credentials = s.network.Credentials
+	config.Log, config.Metrics, config.Credentials = s.log, []prometheus.Collector{s}, s.network.Credentials
 	config.Hosts = append([]string{s.endpoint.Address()}, s.network.Hosts...)
 	s.apiServer = api.Serve(s.endpoint.Listeners, config)
 	s.endpoint.Start()

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -60,18 +58,4 @@ func (n *memberNode) Status() report.Status {
 		}
 	})
 	return status
-}
-
-func (s *shell) exportConnections() {
-	s.registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
-		to := scrape(out)
-		for kind, used := range s.endpoint.Connections() {
-			to.gauge("tso_connections", "Open incoming connections.", float64(used.Places), "of", kind)
-			to.gauge("tso_connection_memory_bytes", "The memory that they are charged for. --client-memory limits the clients'.", float64(used.Bytes), "of", kind)
-		}
-		for kind := range ids.Shortages {
-			to.counter("tso_connections_dropped_total", "Connections closed because of a shortage.", float64(s.endpoint.Dropped(kind)), "short_of", kind.String())
-		}
-		to.counter("tso_handshakes_total", "Incoming TLS handshakes that succeeded. Each ticket takes one.", float64(s.endpoint.Handshakes()))
-	}))
 }

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/transport"
@@ -21,7 +19,7 @@ const AnyPort = "127.0.0.1:0"
 // Serve starts a server and returns its address. The server runs until stop is called or the test ends.
 func Serve(t *testing.T, listen string, c api.Config) (address string, stop func()) {
 	t.Helper()
-	c.Metrics, c.Log = prometheus.NewRegistry(), cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	endpoint, err := transport.Listen(transport.Config{Listen: listen, Receive: func([]transport.Arrival) {}, Log: c.Log})
 	if err != nil {
 		t.Fatal(err)

@@ -5,24 +5,21 @@ import (
 	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/ledgerline/tso"
-	"github.com/ledgerline/tso/internal/api"
 )
 
 // newMetrics returns the agent's metrics, and the observer through which the client feeds them.
-func newMetrics(stats func() tso.Stats) (*prometheus.Registry, func(tso.Call)) {
-	registry := api.NewRegistry()
-	promauto.With(registry).NewCounterFunc(
+func newMetrics(stats func() tso.Stats) ([]prometheus.Collector, func(tso.Call)) {
+	messages := prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "tso_agent_messages_total", Help: "Batches of requests sent to the cluster, retries included."},
 		func() float64 { return float64(stats().Messages) })
-	waits := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+	waits := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tso_agent_wait_seconds", Help: "The waits of calls for timestamps, by their outcome.",
 		Buckets: []float64{0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1, 3},
 	}, []string{"outcome"})
 	issued, timedOut, failed := waits.WithLabelValues("issued"), waits.WithLabelValues("timed_out"), waits.WithLabelValues("failed")
-	return registry, func(call tso.Call) {
+	return []prometheus.Collector{messages, waits}, func(call tso.Call) {
 		switch {
 		case call.Err == nil:
 			issued.Observe(call.Wait.Seconds())
