@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -59,13 +60,13 @@ func (t *throttle) sendDelay(now time.Duration, message *msg.Message, entries in
 	return t.enqueue(now, message, entries)
 }
 
-// receiveThroughQueue calls arrive once a message has passed through the machine's queue. If the queue is full,
+// receiveThroughQueue receives a message once it has passed through the machine's queue. If the queue is full,
 // the message is dropped.
-func (m *Machine) receiveThroughQueue(message *msg.Message, entries int, arrive func()) {
+func (m *Machine) receiveThroughQueue(message *msg.Message, entries int, event func(clock.Instant)) {
 	switch w, t := m.world, &m.throttle; {
 	case t.Messages == 0:
-		arrive()
+		m.receive(message, event)
 	case t.idleAt-w.now <= t.Queue:
-		w.After(t.enqueue(w.now, message, entries), arrive)
+		w.After(t.enqueue(w.now, message, entries), func() { m.receive(message, event) })
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -51,7 +52,7 @@ func (p *member) receiveRenewal(event func(clock.Instant)) {
 func (p *member) answerRenewals() {
 	for len(p.renewals) > 0 {
 		event := p.renewals[0]
-		p.renewals = p.renewals[1:]
+		p.renewals = slices.Delete(p.renewals, 0, 1)
 		event(p.machine.clock())
 	}
 }

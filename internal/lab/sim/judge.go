@@ -25,6 +25,9 @@ const (
 	// Catalogs are compared once every so many entries: one more entry for each recordsPerComparison groups and
 	// tenants. Encoding a large catalog at every entry would be too slow.
 	recordsPerComparison = 100
+	// Past events and commands are most of a small catalog, and are kept for long. So they are compared only once every
+	// so many entries.
+	entriesPerHistory = 16
 )
 
 // judge holds what a run is checked against. Timestamps are judged only by what clients sent and received. The
@@ -231,7 +234,11 @@ func (w *World) inspect(m *Machine, c *catalog.Catalog) {
 	if err := c.Verify(); err != nil {
 		w.failf("broken catalog: %v at %v: %v", m, c.Applied, err)
 	}
-	sum := crc32.ChecksumIEEE(c.Snapshot())
+	compared := *c
+	if c.Applied.Revision%entriesPerHistory != 0 {
+		compared.Accepted, compared.History.ByKind = nil, catalog.History{}.ByKind
+	}
+	sum := crc32.ChecksumIEEE(compared.Snapshot())
 	if other, known := j.checksums[c.Applied]; known && other != sum {
 		w.failf("replicas differ: %v and another at %v", m, c.Applied)
 	}

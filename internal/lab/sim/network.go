@@ -104,15 +104,7 @@ func (t *linkFault) heal() {
 // destination machine when the message arrives, even if the sender has died. The message is nil for a client's
 // request or reply.
 func (w *World) transmit(from, to *Machine, message *msg.Message, entries int, receive func(clock.Instant)) {
-	arrive := func() {
-		to.receiveThroughQueue(message, entries, func() {
-			if to.grantsNow(message) {
-				to.member().receiveRenewal(receive)
-			} else if len(to.backlog) < maxBacklog {
-				to.do(receive)
-			}
-		})
-	}
+	arrive := func() { to.receiveThroughQueue(message, entries, receive) }
 	delay := from.throttle.sendDelay(w.now, message, entries) + w.about(w.setup.Latency)
 	for _, t := range w.network.faults {
 		if !t.from.has(from) || !t.to.has(to) || t.Only != nil && !t.Only(message) {
@@ -133,6 +125,15 @@ func (w *World) transmit(from, to *Machine, message *msg.Message, entries int, r
 		}
 	}
 	w.After(delay, arrive)
+}
+
+// receive gives a message that has arrived to the machine's process.
+func (m *Machine) receive(message *msg.Message, event func(clock.Instant)) {
+	if m.grantsNow(message) {
+		m.member().receiveRenewal(event)
+	} else if len(m.backlog) < maxBacklog {
+		m.do(event)
+	}
 }
 
 // core is what a store member and a timestamp server have in common.

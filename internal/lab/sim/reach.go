@@ -330,16 +330,16 @@ func (r *run) observeTenant(call *timedCall, before time.Duration) {
 // longer lists stays in the record, unless the tenant has left the group.
 func (w *World) noteMembers(c *catalog.Catalog, call *timedCall, before time.Duration) {
 	var group ids.GroupID
-	var listed []*Machine
+	listed := make([]*Machine, 0, ids.GroupSize)
 	if g := c.GroupOf(ids.TenantID(call.Tenant)); g != nil {
 		group = g.ID
 		for _, address := range g.Members {
 			listed = append(listed, w.at[address])
 		}
 	} else if c.Initial.Groups != 0 { // Until then there are no tenants.
-		listed = []*Machine{nil}
+		listed = append(listed, nil)
 	}
-	var members []groupMember
+	members := call.servers[:0]
 	for _, known := range call.servers {
 		if slices.Contains(listed, known.server) || group != 0 && group == call.group {
 			members = append(members, known)

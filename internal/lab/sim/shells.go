@@ -78,7 +78,7 @@ func (p *member) flush(clock.Instant) {
 		p.applied = c.Applied
 		w.inspect(m, c)
 	}
-	if (m.drive.forgot || m.drive.former) && !m.memory.elsewhere && p.Ready() == nil {
+	if (m.drive.forgot || m.drive.former) && !m.memory.elsewhere && p.Serving() && p.Ready() == nil {
 		m.drive.forgot, m.drive.old, m.drive.former = false, false, false
 	}
 	for _, outcome := range p.Outcomes {
