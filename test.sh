@@ -41,9 +41,13 @@ if [ "$(go env CGO_ENABLED)" != 1 ] && [ "$(go env GOOS)" != darwin ]; then
 	echo "The race detector needs a C compiler here; testing without it."
 	race=
 fi
-# With fewer than twelve cores, ./test runs one cluster at a time and takes about 20 minutes. Each test has limits of its own.
 # A simulation has one goroutine, so the race detector could find nothing in it, and would make it six times as slow.
-go test $race -vet=off -count=1 -timeout=45m ./test $(go list ./... | grep -v /lab/sim$) "$@"
+go test $race -vet=off -count=1 -timeout=45m $(go list ./... | grep -v -e /lab/sim$ -e /test$) "$@"
+
+# These tests assert real times, and share out all the cores among themselves, so no other package builds or runs beside them.
+# With fewer than twelve cores, they run one cluster at a time and take about 20 minutes. Each test has limits of its own.
+echo "== real processes"
+go test $race -vet=off -count=1 -timeout=45m ./test "$@"
 
 echo "== without the race detector: the simulator, counts of allocations, and the catalog at its limits"
 go test -vet=off -count=1 -timeout=45m ./internal/lab/sim ./test/client ./internal/base/entropy ./internal/core/catalog "$@"
