@@ -134,6 +134,11 @@ func TestBadFlagIsNamedAndStartsNothing(t *testing.T) {
 		{"agent --store nowhere --listen 127.0.0.1:0", "nowhere"},
 		{"status --store nowhere", "--store"},
 		{"get acme", "acme"},
+		{"get", "tso get TENANT"},
+		{"get 1 2", "tso get TENANT"},
+		{"group merge --into 1", "tso group merge SOURCE..."},
+		{"group merge 2 3", "into"},
+		{"status now", "now"},
 		{"dev --members 2", "--members"},
 		{"frobnicate", "frobnicate"},
 	} {

@@ -99,12 +99,11 @@ func TestASlowCommandSaysWhatItWaitsFor(t *testing.T) {
 	r.restart(absent...)
 }
 
-func TestTheShellCompletesServersAndGroups(t *testing.T) {
+func TestTheShellCompletesCommandsAndFlags(t *testing.T) {
 	r := start(t, shape{idle: true})
-	for command, want := range map[string]string{"server drain 1": r.Servers()[0].Address + "\t", "tenant move 1 --to 2": "2\t20 tenants"} {
-		// It gives up after a second, as it should, and this machine may be slow.
-		eventually(t, "`tso "+command+"` is completed", func() bool { return strings.Contains(r.run("__complete %s", command), want) })
-	}
+	r.prints("completion bash", "__complete")
+	r.prints("__complete server dr", "drain\t")
+	r.prints("__complete tenant move 1 --dry", "--dry-run\t")
 }
 
 func TestProfilesAreServedOnlyWhereAsked(t *testing.T) {

@@ -21,7 +21,6 @@ get its single round trip and quick failover. The agent keeps no state, and neve
 Whoever can connect uses its certificate, so on a shared machine listen on a Unix socket.`,
 		Example: `  tso agent --listen 127.0.0.1:7000 --store 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003
   tso agent --listen unix:/run/tso/agent.sock --store db1:7001,db2:7001,db3:7001 --tls certs/client-app`,
-		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			config.Options = append(config.Options, tso.WithZone(zone))
 			if confirmed {
@@ -35,5 +34,5 @@ Whoever can connect uses its certificate, so on a shared machine listen on a Uni
 	tlsFlag(cmd.Flags(), &config.Credentials)
 	cmd.Flags().BoolVar(&confirmed, "confirmed", false, "rely on no clock, not even this machine's, for one more round trip")
 	cmd.Flags().StringVar(&zone, "zone", "", "this machine's zone, in which a very busy tenant is given a forwarder")
-	root.AddCommand(withDiagnostics(require(cmd, "listen", "store"), &config.Log))
+	root.AddCommand(withDiagnostics(cmd, &config.Log))
 }

@@ -28,7 +28,6 @@ With --from-data it reads the directory of a stopped store member instead. That
 is the way out when most of the store's disks are lost.`,
 		Example: `  tso backup tso.backup
   tso backup tso.backup --from-data /var/lib/tso`,
-		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&dir, "from-data", "", "read this stopped member's data directory, and not the live cluster")
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (_ result, err error) {

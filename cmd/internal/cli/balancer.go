@@ -13,7 +13,6 @@ func init() {
 		Long: `Pause stops all automatic placement, the replacing of lost standbys included.
 Failovers and commands go on, tso rebalance among them.`,
 		Example: `  tso balancer pause`,
-		Args:    cobra.NoArgs,
 	}, func(req *tsov1.ChangeRequest, _ []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_PauseBalancer{PauseBalancer: &tsov1.PauseBalancer{}}
 		return "paused the balancer", nil
@@ -22,7 +21,6 @@ Failovers and commands go on, tso rebalance among them.`,
 		Use:     "resume",
 		Short:   "Start automatic placement again",
 		Example: `  tso balancer resume`,
-		Args:    cobra.NoArgs,
 	}, func(req *tsov1.ChangeRequest, _ []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_ResumeBalancer{ResumeBalancer: &tsov1.ResumeBalancer{}}
 		return "resumed the balancer", nil
@@ -38,7 +36,6 @@ still leaves pinned groups alone, and merges none before the store's --merge-aft
 --dry-run prints the first round; later rounds build on its results.`,
 		Example: `  tso rebalance --dry-run
   tso rebalance`,
-		Args: cobra.NoArgs,
 	}, func(req *tsov1.ChangeRequest, _ []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_Rebalance{Rebalance: &tsov1.Rebalance{}}
 		return "rebalanced", nil

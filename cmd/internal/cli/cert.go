@@ -69,7 +69,6 @@ A certificate is current, replaced, expired or revoked. One that a renewal has r
 until it expires or is revoked.`,
 		Example: `  tso cert list
   tso cert list --json | jq -r '.certificates[] | select(.state == "replaced") | .key_id'`,
-		Args: cobra.NoArgs,
 	}
 	dir := cmd.Flags().String("dir", defaultCertDir, "where tso cert put the certificates")
 	return printing(cmd, func([]string) (result, error) {

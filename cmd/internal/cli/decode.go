@@ -18,7 +18,6 @@ func init() {
 		Long:  `A timestamp is Unix milliseconds shifted left by 18 bits, plus a counter. Decode needs no cluster.`,
 		Example: `  tso decode 471600000000000007
   tso decode $(tso get 42)`,
-		Args: cobra.ExactArgs(1),
 	}, func(args []string) (result, error) {
 		ts, err := parseTimestamp(args[0])
 		when := ts.Time().UTC().Format(millisecondLayout)

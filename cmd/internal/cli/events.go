@@ -30,11 +30,9 @@ events of each kind, through changes of leader and restarts.
   tso events --kind command,denied
   tso events --tenant 42
   tso events --json | jq '.events[] | select(.result == "refused")'`,
-		Args: cobra.NoArgs,
 	}
 	subject := subjectFlags(cmd, "tenant", "group", "server")
 	kinds := cmd.Flags().StringSlice("kind", nil, "only these `KINDS`, with commas between")
-	completeFlag(cmd, "kind", cobra.FixedCompletions(catalog.EventKinds[:], cobra.ShellCompDirectiveNoFileComp))
 	all := cmd.Flags().Bool("all", false, "print every event on a line of its own, as --json does")
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
 		for _, kind := range *kinds {
@@ -43,14 +41,14 @@ events of each kind, through changes of leader and restarts.
 			}
 		}
 		activity, err := store.Activity(ctx, *subject)
-		events := slices.DeleteFunc(activity.Events, func(e report.Event) bool { return len(*kinds) > 0 && !slices.Contains(*kinds, e.Kind) })
+		events := report.OfKinds(activity.Events, *kinds...)
 		runs := report.Runs(events, !*all && len(*kinds) == 0)
 		slices.Reverse(events)
 		slices.Reverse(runs)
 		if !*all {
 			runs = runs[max(len(runs)-report.MaxLines, 0):]
 		}
-		text := report.EventsText(runs)
+		text := report.Table("events", runs)
 		if len(runs) < len(events) {
 			text += fmt.Sprintf("\nThere are %d events; --all lists each, and --kind narrows them.", len(events))
 		}

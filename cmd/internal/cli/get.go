@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/node/agent"
 )
@@ -21,11 +22,10 @@ func init() {
 		Long:  `Get reserves consecutive timestamps for a tenant, and prints the first in decimal.`,
 		Example: `  tso get 42
   tso get 42 --count 100 --json`,
-		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().Uint32Var(&count, "count", 1, "how many to reserve")
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		tenant, err := parseID("tenant", args[0])
+		tenant, err := ids.Parse("tenant", args[0])
 		if err != nil {
 			return result{}, err
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -39,6 +40,26 @@ func finishHelp() {
 			cmd.Example = firstExamples(cmd.Commands())
 		}
 	})
+}
+
+// enforceUsage makes a command demand what its usage line shows before any bracket. So "merge SOURCE... --into GROUP"
+// takes one argument or more, and needs --into. A command with subcommands, or with its own check, is left alone.
+func enforceUsage(cmd *cobra.Command) {
+	if cmd.HasSubCommands() || cmd.Args != nil {
+		return
+	}
+	mandatory, _, _ := strings.Cut(cmd.Use, " [")
+	parts := strings.Split(mandatory, " --")
+	for _, flag := range parts[1:] {
+		cobra.CheckErr(cmd.MarkFlagRequired(strings.Fields(flag)[0]))
+	}
+	least, repeats := strings.Count(parts[0], " "), strings.HasSuffix(parts[0], "...")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if len(args) < least || len(args) > least && !repeats {
+			return fmt.Errorf("the arguments %q do not fit; the usage is `%s`", args, cmd.UseLine())
+		}
+		return nil
+	}
 }
 
 func firstExamples(commands []*cobra.Command) string {

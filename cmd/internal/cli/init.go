@@ -16,17 +16,16 @@ const overruleUsage = "go ahead though running processes remember an earlier clu
 func init() {
 	var layout tsov1.Init
 	cmd := &cobra.Command{
-		Use:   "init --groups G --tenants T",
+		Use:   "init --groups G [--tenants T]",
 		Short: "Make a new cluster's groups and tenants",
 		Long: `Init makes groups 1 to G, spread over the servers that have registered, and
 tenants 1 to T. Tenant t goes in group (t-1)%G+1. Start the servers first.`,
 		Example: `  tso init --groups 2000 --tenants 40000`,
-		Args:    cobra.NoArgs,
 	}
 	cmd.Flags().Uint64Var(&layout.Groups, "groups", 0, "groups to make")
 	cmd.Flags().Uint64Var(&layout.Tenants, "tenants", 0, "tenants to make")
 	overrule := cmd.Flags().Bool("overrule", false, overruleUsage)
-	root.AddCommand(changeAfterLooking(require(cmd, "groups"), func(ctx context.Context, store admin.Client, req *tsov1.ChangeRequest, _ []string) (string, error) {
+	root.AddCommand(changeAfterLooking(cmd, func(ctx context.Context, store admin.Client, req *tsov1.ChangeRequest, _ []string) (string, error) {
 		if *overrule && !req.DryRun {
 			if err := store.OverruleAll(ctx); err != nil {
 				return "", err

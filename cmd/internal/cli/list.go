@@ -15,11 +15,7 @@ func tenantList() *cobra.Command {
   tso tenant list --server 127.0.0.1:7101 --json | jq '.tenants[].id'`,
 	}
 	subject := subjectFlags(cmd, "group", "server")
-	return view(cmd, func(status report.Status) (result, error) {
-		groups, err := status.GroupsOf(*subject)
-		tenants := status.TenantsOf(groups)
-		return result{report.TenantsText(tenants), map[string]any{"tenants": tenants}}, err
-	})
+	return list(cmd, "tenants", func(status report.Status) ([]report.Tenant, error) { return status.TenantsOf(*subject) })
 }
 
 func groupList() *cobra.Command {
@@ -31,22 +27,23 @@ func groupList() *cobra.Command {
   tso group list --json | jq '.groups[] | select(.pinned) | .id'`,
 	}
 	subject := subjectFlags(cmd, "server")
-	return view(cmd, func(status report.Status) (result, error) {
-		groups, err := status.GroupsOf(*subject)
-		return result{report.GroupsText(groups), map[string]any{"groups": groups}}, err
-	})
+	return list(cmd, "groups", func(status report.Status) ([]report.Group, error) { return status.GroupsOf(*subject) })
 }
 
 func serverList() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List timestamp servers, with their states and loads", Example: `  tso server list`}
-	return view(cmd, func(status report.Status) (result, error) {
-		return result{report.ServersText(status.Servers), map[string]any{"servers": status.Servers}}, nil
-	})
+	return list(cmd, "servers", func(status report.Status) ([]report.Server, error) { return status.Servers, nil })
 }
 
 func memberList() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the store's members, with their states", Example: `  tso member list`}
+	return list(cmd, "members", func(status report.Status) ([]report.Member, error) { return status.Store.Members, nil })
+}
+
+// list makes cmd a command that prints one list from the cluster's status.
+func list[R report.Row](cmd *cobra.Command, plural string, choose func(report.Status) ([]R, error)) *cobra.Command {
 	return view(cmd, func(status report.Status) (result, error) {
-		return result{report.MembersText(status.Store.Members), map[string]any{"members": status.Store.Members}}, nil
+		rows, err := choose(status)
+		return result{report.Table(plural, rows), map[string]any{plural: rows}}, err
 	})
 }

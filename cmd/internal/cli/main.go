@@ -59,6 +59,7 @@ func execute() {
 		return fmt.Errorf("%w\nsee `%s --help`", err, cmd.CommandPath())
 	})
 	finishHelp()
+	walk(root, enforceUsage)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, root.Name()+":", err)
 		os.Exit(1)

@@ -29,7 +29,6 @@ members learn of it by themselves, and keep their command lines.
 ` + oldCopies,
 		Example: `  tso store --listen 127.0.0.1:7004 --peers 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003,127.0.0.1:7004 --data /var/lib/tso &
   tso member add 127.0.0.1:7004`,
-		Args: cobra.ExactArgs(1),
 	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_AddMember{AddMember: &tsov1.AddMember{Address: args[0], Destroyed: destroyed}}
 		return fmt.Sprintf("added %s to the store\n%s", args[0], oldCopies), node.CheckAddress(args[0])
@@ -44,7 +43,6 @@ Overrule a witness only if it is lying, as a stolen server might, or if what it 
 good. Commands that only the witness remembers are then undone, and if one was an advance, that
 tenant's timestamps go back. Give --store every member; each disregards the witness for ten minutes.`,
 		Example: `  tso member overrule 127.0.0.1:7101`,
-		Args:    cobra.MinimumNArgs(1),
 	}, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		overruled, err := store.Overrule(ctx, args)
 		return result{"overruled " + strings.Join(overruled, ", "), map[string]any{"overruled": overruled}}, err
@@ -60,7 +58,6 @@ One that is down or failing cannot. To remove it is to declare that its disk has
 
 ` + oldCopies,
 		Example: `  tso member remove 127.0.0.1:7001`,
-		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, store admin.Client, req *tsov1.ChangeRequest, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_RemoveMember{RemoveMember: &tsov1.RemoveMember{Address: args[0], Destroyed: append(destroyed, args[0])}}
 		if err := node.CheckAddress(args[0]); err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -34,14 +35,10 @@ type operator struct {
 	credentials *trust.Credentials
 }
 
-// operators maps each operator's command to its flags, so that shell completion can find the command's cluster.
-var operators = map[*cobra.Command]*operator{}
-
 // operate makes cmd a command that talks to a running cluster. The run function gets a client of the store, and a
 // context that ends after --timeout.
 func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Client, args []string) (result, error)) *cobra.Command {
-	o := new(operator)
-	operators[cmd] = o
+	var o operator
 	cmd.Flags().StringVar(&o.store, "store", "", "the store's addresses, A,B,C (default: those of tso dev)")
 	tlsFlag(cmd.Flags(), &o.credentials)
 	cmd.Flags().DurationVar(&o.timeout, "timeout", operatorTimeout, "how long to keep trying")
@@ -52,8 +49,7 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Clien
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
 		defer cancel()
-		stopProgress := showProgress(ctx, cmd.ErrOrStderr(), store)
-		defer stopProgress()
+		go showProgress(ctx, cmd.ErrOrStderr(), store)
 		r, err := run(ctx, store, args)
 		return r, o.advise(err)
 	})
@@ -104,9 +100,8 @@ func printing(cmd *cobra.Command, run func(args []string) (result, error)) *cobr
 	return cmd
 }
 
-// view makes cmd a command that takes no argument, and prints some part of the cluster's status.
+// view makes cmd a command that prints some part of the cluster's status.
 func view(cmd *cobra.Command, format func(report.Status) (result, error)) *cobra.Command {
-	cmd.Args, cmd.ValidArgsFunction = cobra.NoArgs, cobra.NoFileCompletions
 	return operate(cmd, func(ctx context.Context, store admin.Client, _ []string) (result, error) {
 		status, err := store.Status(ctx)
 		if err != nil {
@@ -175,51 +170,22 @@ func family(use, short string, commands ...*cobra.Command) *cobra.Command {
 	return cmd
 }
 
-// require marks some of cmd's flags as mandatory.
-func require(cmd *cobra.Command, flags ...string) *cobra.Command {
-	for _, flag := range flags {
-		cobra.CheckErr(cmd.MarkFlagRequired(flag))
-	}
-	return cmd
-}
-
-// parseID parses a tenant's or a group's ID. An ID is decimal, even with a leading zero.
-func parseID(noun, word string) (uint64, error) {
-	id, err := strconv.ParseUint(strings.TrimSpace(word), 10, 64)
-	if err != nil || id == 0 {
-		return 0, fmt.Errorf("%q is no %s: an ID is a whole number, from 1", word, noun)
-	}
-	return id, nil
-}
-
 // parseIDs parses a list of arguments, each of which holds one ID or several separated by commas.
-func parseIDs(noun string, words []string) (ids []uint64, _ error) {
+func parseIDs(noun string, words []string) (all []uint64, _ error) {
 	for word := range strings.SplitSeq(strings.Join(words, ","), ",") {
-		id, err := parseID(noun, word)
+		id, err := ids.Parse(noun, word)
 		if err != nil {
 			return nil, err
 		}
-		ids = append(ids, id)
+		all = append(all, id)
 	}
-	return ids, nil
-}
-
-// idFlag is a flag that names a tenant or a group.
-type idFlag struct {
-	noun string
-	id   *uint64
-}
-
-func (f idFlag) Type() string   { return strings.ToUpper(f.noun) }
-func (f idFlag) String() string { return fmt.Sprint(*f.id) }
-
-func (f idFlag) Set(word string) (err error) {
-	*f.id, err = parseID(f.noun, word)
-	return err
+	return all, nil
 }
 
 // groupFlag gives cmd a flag that names a group.
 func groupFlag(cmd *cobra.Command, id *uint64, name, usage string) {
-	cmd.Flags().Var(idFlag{"group", id}, name, usage)
-	completeFlag(cmd, name, completeGroups)
+	cmd.Flags().Func(name, usage, func(word string) (err error) {
+		*id, err = ids.Parse("group", word)
+		return err
+	})
 }

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,15 +18,17 @@ func networkFlags(cmd *cobra.Command, network *node.Network) {
 	cmd.Flags().BoolVar(&network.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can reach the port controls the cluster")
 	cmd.Flags().StringSliceVar(&network.Hosts, "http-host", nil, "without TLS, further host `names` that HTTP clients may use, such as a load balancer's")
 	cmd.Flags().Uint32Var(&network.ClientMemoryMiB, "client-memory", transport.DefaultMemory>>20, "the most `MiB` that clients' HTTP and gRPC connections may hold; allow 1 for every 6 connections")
-	_ = cmd.MarkFlagRequired("listen")
 }
 
-func checkedAddresses(flag string, list []string) (addresses []ids.Address, err error) {
-	for _, address := range list {
-		if err := node.CheckAddress(address); err != nil {
-			return nil, fmt.Errorf("--%s: %w", flag, err)
+// addressesFlag adds a flag that takes the addresses of other processes, with commas between.
+func addressesFlag(cmd *cobra.Command, addresses *[]ids.Address, name, usage string) {
+	cmd.Flags().Func(name, usage, func(list string) error {
+		for address := range strings.SplitSeq(list, ",") {
+			if err := node.CheckAddress(address); err != nil {
+				return err
+			}
+			*addresses = append(*addresses, ids.Address(address))
 		}
-		addresses = append(addresses, ids.Address(address))
-	}
-	return addresses, nil
+		return nil
+	})
 }

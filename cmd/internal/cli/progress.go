@@ -5,37 +5,22 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
 const progressInterval = 2 * time.Second
 
-// showProgress periodically prints what a command is waiting for, until stop is called. A command that finishes
-// within progressInterval prints nothing.
-func showProgress(ctx context.Context, out io.Writer, store admin.Client) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var watching sync.WaitGroup
-	watching.Go(func() {
-		began, ticks := time.Now(), time.Tick(progressInterval)
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-			}
-			news := describeDelay(ctx, store)
-			if ctx.Err() == nil {
-				fmt.Fprintf(out, "waiting for %v. %s\n", time.Since(began).Round(time.Second), news)
-			}
+// showProgress periodically prints what a command is waiting for, until ctx ends. A command that finishes within
+// progressInterval prints nothing.
+func showProgress(ctx context.Context, out io.Writer, store admin.Client) {
+	for began := time.Now(); dial.Sleep(ctx, progressInterval); {
+		if news := describeDelay(ctx, store); ctx.Err() == nil {
+			fmt.Fprintf(out, "waiting for %v. %s\n", time.Since(began).Round(time.Second), news)
 		}
-	})
-	return func() {
-		cancel()
-		watching.Wait()
 	}
 }
 

@@ -27,7 +27,7 @@ type restoration struct {
 func init() {
 	var r restoration
 	cmd := &cobra.Command{
-		Use:   "restore FILE --old-cluster-stopped --advanced-to none|TIMESTAMP",
+		Use:   "restore FILE [--old-cluster-stopped --advanced-to none|TIMESTAMP]",
 		Short: "Make a new cluster the successor of a lost one",
 		Long: `Restore takes the place of tso init. Start a new store on empty disks, and its
 servers, at any addresses; then restore a backup into it. Every tenant continues
@@ -37,7 +37,6 @@ Two things cannot be learned from a backup, so you must state them. Run it
 without them to see what the file holds, and what is assumed.`,
 		Example: `  tso restore tso.backup
   tso restore tso.backup --store A,B,C --old-cluster-stopped --advanced-to none`,
-		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().BoolVar(&r.stopped, "old-cluster-stopped", false, "you vouch that all of the old cluster has stopped, and will never start again")
 	cmd.Flags().StringVar(&r.advancedTo, "advanced-to", "", `the highest "tenant advance --to" or "tenant create --above" since the backup, or "none"`)

@@ -44,7 +44,6 @@ Copy that file to the members, so that they refuse the key even if they lose the
 		Example: `  tso cert revoke billing --tls certs/operator-alice
   tso cert revoke 5c1f0e7a93b2d846 --tls certs/operator-alice
   tso cert revoke certs/client-billing/tls.crt --tls certs/operator-alice`,
-		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&r.dir, "dir", "", "where tso cert put the certificates (default: around --tls or FILE, or else certs)")
 	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "check the revocation, but change nothing")

@@ -11,7 +11,6 @@ func init() {
 	var (
 		network node.Network
 		config  = server.Config{Busy: server.DefaultBusy}
-		members []string
 	)
 	cmd := &cobra.Command{
 		Use:   "serve --listen S --store A,B,C",
@@ -19,20 +18,12 @@ func init() {
 		Long: `Run a timestamp server. It needs no disk, and registers with the store by itself.
 On SIGTERM it hands its groups over before it exits.`,
 		Example: `  tso serve --listen 127.0.0.1:7101 --store 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003 --zone east`,
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			config.Store, err = checkedAddresses("store", members)
-			if err != nil {
-				return err
-			}
-			return node.RunServer(cmd.Context(), network, config)
-		},
+		RunE:    func(cmd *cobra.Command, _ []string) error { return node.RunServer(cmd.Context(), network, config) },
 	}
 	networkFlags(cmd, &network)
-	cmd.Flags().StringSliceVar(&members, "store", nil, "addresses of the store's members")
+	addressesFlag(cmd, &config.Store, "store", "`ADDRESSES` of the store's members")
 	cmd.Flags().StringVar(&config.Zone, "zone", "", "failure zone; a group's members are kept in different ones")
 	cmd.Flags().IntVar(&config.Busy.Rate, "forward-above", config.Busy.Rate,
 		"requests a second above which one tenant's clients are spread over other servers, which forward for them; 0 is never")
-	_ = cmd.MarkFlagRequired("store")
 	root.AddCommand(withDiagnostics(cmd, &config.Log))
 }

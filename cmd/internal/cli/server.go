@@ -13,7 +13,6 @@ func init() {
 		Long: `Drain hands over all of a server's primaries, and keeps new ones away unless their other members fail.
 A plain restart does not need it: SIGTERM hands over too.`,
 		Example: `  tso server drain 127.0.0.1:7101`,
-		Args:    cobra.ExactArgs(1),
 	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_DrainServer{DrainServer: &tsov1.DrainServer{Address: args[0]}}
 		return "drained " + args[0], nil
@@ -22,7 +21,6 @@ A plain restart does not need it: SIGTERM hands over too.`,
 		Use:     "undrain SERVER",
 		Short:   "Let a drained server be given primaries again",
 		Example: `  tso server undrain 127.0.0.1:7101`,
-		Args:    cobra.ExactArgs(1),
 	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_UndrainServer{UndrainServer: &tsov1.UndrainServer{Address: args[0]}}
 		return "undrained " + args[0], nil
@@ -33,15 +31,9 @@ A plain restart does not need it: SIGTERM hands over too.`,
 		Long: `Remove forgets a server that has stopped, so that status and alerts no longer count it as down.
 Drain the server and stop it first. If it is ever started again, it registers as a new server.`,
 		Example: `  tso server remove 127.0.0.1:7101`,
-		Args:    cobra.ExactArgs(1),
 	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_RemoveServer{RemoveServer: &tsov1.RemoveServer{Address: args[0]}}
 		return "forgotten " + args[0], nil
 	})
-	server := family("server", "List, show, drain, undrain and remove timestamp servers", serverShow(), drain, undrain, remove)
-	for _, cmd := range server.Commands() {
-		cmd.ValidArgsFunction = completeServers
-	}
-	server.AddCommand(serverList())
-	root.AddCommand(server)
+	root.AddCommand(family("server", "List, show, drain, undrain and remove timestamp servers", serverList(), serverShow(), drain, undrain, remove))
 }

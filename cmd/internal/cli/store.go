@@ -15,7 +15,6 @@ func init() {
 	var (
 		network node.Network
 		config  store.Config
-		peers   []string
 		dir     string
 	)
 	cmd := &cobra.Command{
@@ -29,12 +28,7 @@ became of its disk. A cluster forms once all its members are up and empty.
 To add a member later, start it with --peers naming the present members and itself, and
 run "tso member add". The other members keep their command lines.`,
 		Example: `  tso store --listen 127.0.0.1:7001 --peers 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003 --data /var/lib/tso`,
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			config.Peers, err = checkedAddresses("peers", peers)
-			if err != nil {
-				return err
-			}
+		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cmd.Flags().Changed("lease") && config.Lease == 0 {
 				return errors.New("--lease 0s is no length; leave the flag out to let each server choose")
 			}
@@ -43,7 +37,7 @@ run "tso member add". The other members keep their command lines.`,
 	}
 	networkFlags(cmd, &network)
 	flags := cmd.Flags()
-	flags.StringSliceVar(&peers, "peers", nil, "addresses of all members, this one included; read only until the cluster says otherwise")
+	addressesFlag(cmd, &config.Peers, "peers", "`ADDRESSES` of all members, this one included; read only until the cluster says otherwise")
 	flags.StringVar(&dir, "data", "", "data directory")
 	flags.DurationVar(&config.Lease, "lease", 0,
 		"fix the lease of servers that register from now on, at 30ms to 3s; for 10s after a failure it is 1s at most (default: each server chooses, up to 250ms)")
@@ -53,7 +47,5 @@ run "tso member add". The other members keep their command lines.`,
 	flags.DurationVar(&config.Placement.MergeAfter, "merge-after", placement.DefaultMergeAfter,
 		"how long a small group is spared after an operator made or changed it")
 	flags.DurationVar(&network.TicketLife, "ticket-life", ticket.DefaultLife, "with --tls, how long a client's keys last, up to 24h; it renews them halfway")
-	_ = cmd.MarkFlagRequired("peers")
-	_ = cmd.MarkFlagRequired("data")
 	root.AddCommand(withDiagnostics(cmd, &config.Log))
 }

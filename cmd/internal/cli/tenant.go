@@ -34,9 +34,8 @@ A tenant that exists already is advanced, as by "tso tenant advance".`,
 		Example: `  tso tenant create 121 122
   tso tenant create 123 --group 2
   tso tenant create 124 --above 471600000000000000`,
-		Args: cobra.MinimumNArgs(1),
 	}
-	groupFlag(cmd, &group, "group", "the group to put them in (default: the smallest)")
+	groupFlag(cmd, &group, "group", "the `GROUP` to put them in (default: the smallest)")
 	cmd.Flags().StringVar(&above, "above", "0", "a `TIMESTAMP` that all of theirs must exceed")
 	cmd.Flags().BoolVar(&force, "force", false, "allow an --above that lies in the future while a store member is down")
 	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
@@ -61,7 +60,6 @@ func tenantDelete() *cobra.Command {
 exceeded. To move a database to another oracle, start that oracle above the bound.
 Repeat the command to read a bound again.`,
 		Example: `  tso tenant delete 121 122`,
-		Args:    cobra.MinimumNArgs(1),
 	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		tenants, err := parseIDs("tenant", args)
 		req.Operation = &tsov1.ChangeRequest_DeleteTenants{DeleteTenants: &tsov1.DeleteTenants{Tenants: tenants}}
@@ -76,10 +74,9 @@ func tenantMove() *cobra.Command {
 		Short:   "Move tenants to another group",
 		Long:    `Move takes tenants to another group. They wait for a moment; other tenants do not.`,
 		Example: `  tso tenant move 1 7 --to 2`,
-		Args:    cobra.MinimumNArgs(1),
 	}
-	groupFlag(cmd, &to, "to", "the group to move them to")
-	return change(require(cmd, "to"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	groupFlag(cmd, &to, "to", "the `GROUP` to move them to")
+	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
 		tenants, err := parseIDs("tenant", args)
 		req.Operation = &tsov1.ChangeRequest_MoveTenants{MoveTenants: &tsov1.MoveTenants{Tenants: tenants, To: to}}
 		return fmt.Sprintf("moved %s to group %d", report.Some("tenant", tenants), to), err
@@ -96,12 +93,11 @@ func tenantAdvance() *cobra.Command {
 data needs. The tenant's time runs on from there, and no other tenant is affected.
 Nothing can undo it, so check the value with "tso decode" first.`,
 		Example: `  tso tenant advance 42 --to 471600000000000000`,
-		Args:    cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&to, "to", "", "the `TIMESTAMP` to exceed")
 	cmd.Flags().BoolVar(&force, "force", false, "allow a jump of over a day, or one while a store member is down")
-	return change(require(cmd, "to"), func(req *tsov1.ChangeRequest, args []string) (string, error) {
-		tenant, tenantErr := parseID("tenant", args[0])
+	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+		tenant, tenantErr := ids.Parse("tenant", args[0])
 		ts, toErr := parseTimestamp(to)
 		req.Operation = &tsov1.ChangeRequest_AdvanceTenant{AdvanceTenant: &tsov1.AdvanceTenant{Tenant: tenant, To: uint64(ts), Force: force}}
 		return fmt.Sprintf("advanced tenant %d beyond %d (%s)", tenant, ts, ts.Time().UTC().Format(millisecondLayout)), cmp.Or(tenantErr, toErr)
@@ -121,7 +117,6 @@ no cap. The Go client combines the calls that wait together into one request, so
 use --values to cap its calls.`,
 		Example: `  tso tenant limit 7 8 --requests 1000 --values 50000
   tso tenant limit 7 --requests 0 --values 0`,
-		Args: cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().Uint32Var(&limit.Requests, "requests", 0, "the most requests a second, or 0 for no cap")
 	cmd.Flags().Uint32Var(&limit.Values, "values", 0, "the most timestamps a second, or 0 for no cap")

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +23,6 @@ the longest that a request waited inside its server, and how many were refused.
   tso top --server 127.0.0.1:7101     # what keeps one server busy
   tso top --json | jq '.tenants[0]'
   watch -n 1 tso top`,
-		Args: cobra.NoArgs,
 	}
 	subject := subjectFlags(cmd, "tenant", "group", "server")
 	rows := cmd.Flags().Int("rows", 10, fmt.Sprintf("how many of each to show, %d at most", msg.BusiestTenants))
@@ -45,15 +45,10 @@ the longest that a request waited inside its server, and how many were refused.
 func subjectFlags(cmd *cobra.Command, names ...string) *report.Subject {
 	subject := new(report.Subject)
 	for _, name := range names {
-		switch name {
-		case "tenant":
-			cmd.Flags().Var(idFlag{"tenant", (*uint64)(&subject.Tenant)}, name, "only what concerns this tenant")
-		case "group":
-			groupFlag(cmd, (*uint64)(&subject.Group), name, "only what concerns this group")
-		case "server":
-			cmd.Flags().StringVar((*string)(&subject.Server), name, "", "only what concerns this `SERVER`")
-			completeFlag(cmd, name, completeServers)
-		}
+		cmd.Flags().Func(name, fmt.Sprintf("only what concerns this `%s`", strings.ToUpper(name)), func(word string) (err error) {
+			*subject, err = report.ParseSubject(name, word)
+			return err
+		})
 	}
 	if len(names) > 1 {
 		cmd.MarkFlagsMutuallyExclusive(names...)

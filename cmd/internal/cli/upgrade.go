@@ -29,7 +29,6 @@ Finalize puts the newer build's rules and formats in force. Nothing can undo it,
 Every store member must be up, and every running process must have the newer build.`,
 		Example: `  tso upgrade finalize --dry-run
   tso upgrade finalize`,
-		Args: cobra.NoArgs,
 	}, func(ctx context.Context, store admin.Client, req *tsov1.ChangeRequest, _ []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_FinalizeUpgrade{FinalizeUpgrade: &tsov1.FinalizeUpgrade{}}
 		before, err := store.Status(ctx)

@@ -18,7 +18,6 @@ func init() {
 		Use:     "version",
 		Short:   "Print which build this is",
 		Example: `  tso version --json`,
-		Args:    cobra.NoArgs,
 	}, func([]string) (result, error) {
 		return result{
 			root.Version,

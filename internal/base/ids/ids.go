@@ -3,6 +3,9 @@ package ids
 
 import (
 	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -72,3 +75,12 @@ func ValidName[Name ~string](name Name) bool {
 
 // MaxServers bounds the servers of a cluster, counting those that have failed lately.
 const MaxServers = 8192
+
+// Parse reads the ID of a "tenant" or of a "group". An ID is decimal, even with a leading zero.
+func Parse(noun, word string) (uint64, error) {
+	id, err := strconv.ParseUint(strings.TrimSpace(word), 10, 64)
+	if err != nil || id == 0 {
+		return 0, fmt.Errorf("%q is no %s: an ID is a whole number, from 1", word, noun)
+	}
+	return id, nil
+}

@@ -12,13 +12,34 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
-const eventHeader = "WHEN (UTC)\tKIND\tBY\tWHAT"
-
 // Subject is one tenant, one group or one server. The zero Subject is the whole cluster.
 type Subject struct {
 	Tenant ids.TenantID `json:"tenant,omitempty"`
 	Group  ids.GroupID  `json:"group,omitempty"`
 	Server ids.Address  `json:"server"`
+}
+
+// ParseSubject reads the name of a "tenant", a "group" or a "server".
+func ParseSubject(noun, word string) (Subject, error) {
+	if noun == "server" {
+		return Subject{Server: ids.Address(cmp.Or(word, `""`))}, nil // The empty subject would be the whole cluster.
+	}
+	id, err := ids.Parse(noun, word)
+	if noun == "group" {
+		return Subject{Group: ids.GroupID(id)}, err
+	}
+	return Subject{Tenant: ids.TenantID(id)}, err
+}
+
+// Itself returns the subject with only the field that identifies it, which stays the same when a tenant or a group moves.
+func (s Subject) Itself() Subject {
+	switch {
+	case s.Tenant != 0:
+		return Subject{Tenant: s.Tenant}
+	case s.Group != 0:
+		return Subject{Group: s.Group}
+	}
+	return s
 }
 
 // Activity is what a subject has been doing, and what has been done to it.
@@ -92,16 +113,12 @@ func Rank(all []Usage) Top {
 
 // Own returns the usage of the subject that t describes, or nil if there are no recent figures for the subject.
 func (t Top) Own(of Subject) *Usage {
-	own := t.Servers
-	if of.Tenant != 0 {
-		own = t.Tenants
-	} else if of.Group != 0 {
-		own = t.Groups
+	for _, u := range slices.Concat(t.Tenants, t.Groups, t.Servers) {
+		if u.Itself() == of {
+			return &u
+		}
 	}
-	if len(own) == 0 {
-		return nil
-	}
-	return &own[0]
+	return nil
 }
 
 // First returns the first rows of each list.
@@ -115,18 +132,22 @@ func (t Top) Text() string {
 		return "No server has reported any such load in the last 5 s."
 	}
 	return aligned(func(w io.Writer) {
-		const figures = "REQUESTS/S\tLONGEST WAIT\tREFUSED"
 		fmt.Fprintln(w, "Over the last 5 s. Waits are those inside a server.")
-		table(w, "TENANT\tGROUP\tPRIMARY\tTIMESTAMPS/S\t"+figures, t.Tenants, 0, func(u Usage) string {
-			return fmt.Sprintf("%d\t%d\t%s\t%s\t%s", u.Tenant, u.Group, u.Server, perSecond(u.Values), u.figures())
-		})
-		table(w, "GROUP\tPRIMARY\t"+figures, t.Groups, 0, func(u Usage) string { return fmt.Sprintf("%d\t%s\t%s", u.Group, u.Server, u.figures()) })
-		table(w, "SERVER\t"+figures, t.Servers, 0, func(u Usage) string { return string(u.Server) + "\t" + u.figures() })
+		table(w, t.Tenants, true)
+		table(w, t.Groups, true)
+		table(w, t.Servers, true)
 	})
 }
 
-func (u Usage) figures() string {
-	return fmt.Sprintf("%s\t%gms\t%d", perSecond(u.Rate), u.LongestWaitMS, u.Refused)
+func (u Usage) row() (header, cells string) {
+	header, cells = "REQUESTS/S\tLONGEST WAIT\tREFUSED", fmt.Sprintf("%s\t%gms\t%d", perSecond(u.Rate), u.LongestWaitMS, u.Refused)
+	switch {
+	case u.Tenant != 0:
+		return "TENANT\tGROUP\tPRIMARY\tTIMESTAMPS/S\t" + header, fmt.Sprintf("%d\t%d\t%s\t%s\t%s", u.Tenant, u.Group, u.Server, perSecond(u.Values), cells)
+	case u.Group != 0:
+		return "GROUP\tPRIMARY\t" + header, fmt.Sprintf("%d\t%s\t%s", u.Group, u.Server, cells)
+	}
+	return "SERVER\t" + header, fmt.Sprintf("%s\t%s", u.Server, cells)
 }
 
 func perSecond(rate float64) string {
@@ -161,12 +182,12 @@ func Runs(events []Event, fold bool) (runs []Run) {
 	return runs
 }
 
-// EventsText formats runs of events for a person, one to a line.
-func EventsText(runs []Run) string {
-	return wholeTable("There are no such events.", eventHeader, runs, Run.row)
+// OfKinds returns the events of some kinds or, if no kind is given, all events.
+func OfKinds(events []Event, kinds ...string) []Event {
+	return where(events, func(e Event) bool { return len(kinds) == 0 || slices.Contains(kinds, e.Kind) })
 }
 
-func (e Run) row() string {
+func (e Run) row() (header, cells string) {
 	what := e.What
 	if e.Result != "" {
 		what += ": " + e.Result
@@ -177,7 +198,7 @@ func (e Run) row() string {
 	if e.More > 0 {
 		what += fmt.Sprintf(", and %d more like it", e.More)
 	}
-	return fmt.Sprintf("%s\t%s\t%s\t%s", e.Time.Format(time.DateTime), e.Kind, printable(cmp.Or(e.By, "-")), printable(what))
+	return "WHEN (UTC)\tKIND\tBY\tWHAT", fmt.Sprintf("%s\t%s\t%s\t%s", e.Time.Format(time.DateTime), e.Kind, printable(cmp.Or(e.By, "-")), printable(what))
 }
 
 // printable keeps a command's arguments from forging a line of the history, or from controlling the terminal.

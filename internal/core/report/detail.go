@@ -150,14 +150,14 @@ func (d Detail) Text(all bool) string {
 			}
 			fmt.Fprintf(w, "\ngroup\t%d\nepoch\t%d\npinned\t%t\nrequests/s\t%d\nceiling\t%d (%s UTC, %s)\ntenants\t%s\n", g.ID, g.Epoch, g.Pinned, g.Rate,
 				g.Ceiling, g.Ceiling.Time().UTC().Format(time.DateTime), g.Headroom(), tenants)
-			table(w, serverHeader, d.Members, 0, Server.row)
+			table(w, d.Members, all)
 		} else {
-			table(w, serverHeader, []Server{*d.Server}, 0, Server.row)
+			table(w, []Server{*d.Server}, all)
 		}
-		table(w, failoverHeader, d.Failovers, limit(all, MaxRows), Failover.row)
-		table(w, transferHeader, d.Transfers, limit(all, MaxRows), Transfer.row)
-		table(w, groupHeader, d.Leads, limit(all, MaxRows), Group.row)
-		table(w, eventHeader, Runs(d.Events, !all), limit(all, MaxRows), Run.row)
+		table(w, d.Failovers, all)
+		table(w, d.Transfers, all)
+		table(w, d.Leads, all)
+		table(w, Runs(d.Events, !all), all)
 	})
 }
 

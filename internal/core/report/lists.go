@@ -3,9 +3,6 @@ package report
 import (
 	"cmp"
 	"fmt"
-	"io"
-	"slices"
-	"strings"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 )
@@ -28,42 +25,21 @@ func (r Status) GroupsOf(s Subject) ([]Group, error) {
 	}), nil
 }
 
-// TenantsOf returns the tenants of some groups, in order.
-func (r Status) TenantsOf(groups []Group) []Tenant {
-	tenants := []Tenant{}
+// TenantsOf returns the tenants of the subject's groups, in order.
+func (r Status) TenantsOf(s Subject) (tenants []Tenant, _ error) {
+	groups, err := r.GroupsOf(s)
 	for _, g := range groups {
 		for _, id := range g.Tenants {
 			tenants = append(tenants, Tenant{id, g.ID, g.Primary, r.OffsetOf(id).OffsetMS})
 		}
 	}
-	slices.SortFunc(tenants, func(a, b Tenant) int { return cmp.Compare(a.ID, b.ID) })
-	return tenants
+	return sortedBy(tenants, func(t Tenant) ids.TenantID { return t.ID }), err
 }
 
-// TenantsText formats a list of tenants for a person.
-func TenantsText(tenants []Tenant) string {
-	return wholeTable("There are no such tenants.", "TENANT\tGROUP\tPRIMARY\tADVANCED BY", tenants, func(t Tenant) string {
-		advanced := "-"
-		if t.OffsetMS != 0 {
-			advanced = Brief(int64(min(t.OffsetMS, centuryMS)))
-		}
-		return fmt.Sprintf("%d\t%d\t%s\t%s", t.ID, t.Group, cmp.Or(t.Primary, "-"), advanced)
-	})
-}
-
-// GroupsText formats a list of groups for a person.
-func GroupsText(groups []Group) string {
-	return wholeTable("There are no such groups.", groupHeader, groups, Group.row)
-}
-
-// ServersText formats a list of servers for a person.
-func ServersText(servers []Server) string {
-	return wholeTable("No server has registered.", serverHeader, servers, Server.row)
-}
-
-// MembersText formats a list of store members for a person.
-func MembersText(members []Member) string { return wholeTable("", memberHeader, members, Member.row) }
-
-func wholeTable[T any](none, header string, items []T, row func(T) string) string {
-	return cmp.Or(strings.TrimPrefix(aligned(func(w io.Writer) { table(w, header, items, 0, row) }), "\n"), none)
+func (t Tenant) row() (header, cells string) {
+	advanced := "-"
+	if t.OffsetMS != 0 {
+		advanced = Brief(int64(min(t.OffsetMS, centuryMS)))
+	}
+	return "TENANT\tGROUP\tPRIMARY\tADVANCED BY", fmt.Sprintf("%d\t%d\t%s\t%s", t.ID, t.Group, cmp.Or(t.Primary, "-"), advanced)
 }

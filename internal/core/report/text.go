@@ -14,12 +14,6 @@ const (
 	maxNamed = 5  // The most items that one phrase names.
 	MaxRows  = 10 // The most rows in a table, unless --all is given.
 	MaxLines = 50 // The most events, tenants or groups in a list that is meant to be long.
-
-	memberHeader   = "STORE MEMBER\tSTATE"
-	serverHeader   = "SERVER\tZONE\tSTATE\tLAST RENEWAL\tPRIMARIES\tREQUESTS/S"
-	groupHeader    = "GROUP\tSTATE\tPRIMARY\tSTANDBYS\tCEILING\tREQUESTS/S\tTENANTS"
-	transferHeader = "TRANSFER\tSTATE\tFOR"
-	failoverHeader = "FAILOVER OF\tWHEN (UTC)\tGROUPS\tTOOK"
 )
 
 // Text formats the report for a person, with the problems first. Unless all is set, the text fits on a screen or two
@@ -46,11 +40,11 @@ func (r Status) Text(all bool) string {
 		servers := slices.SortedStableFunc(slices.Values(r.Servers), func(a, b Server) int {
 			return slices.Index(ServerStates, a.State()) - slices.Index(ServerStates, b.State())
 		})
-		table(w, failoverHeader, r.Failovers, limit(all, MaxRows), Failover.row)
-		table(w, transferHeader, r.Transfers, limit(all, MaxRows), Transfer.row)
-		table(w, memberHeader, r.Store.Members, limit(all, MaxRows), Member.row)
-		table(w, serverHeader, servers, limit(all, MaxRows), Server.row)
-		table(w, groupHeader, WorstFirst(r.Groups), limit(all, MaxRows), Group.row)
+		table(w, r.Failovers, all)
+		table(w, r.Transfers, all)
+		table(w, r.Store.Members, all)
+		table(w, servers, all)
+		table(w, WorstFirst(r.Groups), all)
 	})
 }
 
@@ -62,42 +56,44 @@ func aligned(write func(io.Writer)) string {
 	return strings.TrimSuffix(text.String(), "\n")
 }
 
-// limit returns the most rows that a table may have. Zero means no limit.
-func limit(all bool, rows int) int {
-	if all {
-		return 0
-	}
-	return rows
+// Row is a value that can be a row of a table. Tabs separate the columns of its header and of its cells.
+type Row interface{ row() (header, cells string) }
+
+// Table formats a whole list for a person.
+func Table[R Row](plural string, rows []R) string {
+	return cmp.Or(strings.TrimPrefix(aligned(func(w io.Writer) { table(w, rows, true) }), "\n"), "There are no "+plural+" to list.")
 }
 
-func table[T any](w io.Writer, header string, items []T, limit int, row func(T) string) {
-	if len(items) > 0 {
-		fmt.Fprintf(w, "\n%s\n", header)
-	}
-	for i, item := range items {
-		if i == limit && limit > 0 {
-			fmt.Fprintf(w, "and %d more; --all lists them\n", len(items)-i)
+// table writes all rows or, unless all is set, at most MaxRows.
+func table[R Row](w io.Writer, rows []R, all bool) {
+	for i, r := range rows {
+		header, cells := r.row()
+		if i == 0 {
+			fmt.Fprintf(w, "\n%s\n", header)
+		} else if i == MaxRows && !all {
+			fmt.Fprintf(w, "and %d more; --all lists them\n", len(rows)-i)
 			return
 		}
-		fmt.Fprintln(w, row(item))
+		fmt.Fprintln(w, cells)
 	}
 }
 
-func (m Member) row() string { return string(m.Address) + "\t" + m.State }
-
-func (s Server) row() string {
-	return fmt.Sprintf("%s\t%s\t%s\t%s ago\t%d\t%d", s.Address, cmp.Or(s.Zone, "-"), s.State(), Brief(s.SilenceMS), s.Primaries, s.Rate)
+func (m Member) row() (header, cells string) {
+	return "STORE MEMBER\tSTATE", string(m.Address) + "\t" + m.State
 }
 
-func (g Group) row() string {
-	id := fmt.Sprint(g.ID)
+func (s Server) row() (header, cells string) {
+	return "SERVER\tZONE\tSTATE\tLAST RENEWAL\tPRIMARIES\tREQUESTS/S",
+		fmt.Sprintf("%s\t%s\t%s\t%s ago\t%d\t%d", s.Address, cmp.Or(s.Zone, "-"), s.State(), Brief(s.SilenceMS), s.Primaries, s.Rate)
+}
+
+func (g Group) row() (header, cells string) {
+	id, standbys := fmt.Sprint(g.ID), cmp.Or(strings.Trim(fmt.Sprint(g.Standbys()), "[]"), "-")
 	if g.Pinned {
 		id += " (pinned)"
 	}
-	return strings.Join([]string{
-		id, g.State(), string(cmp.Or(g.Primary, "-")), cmp.Or(strings.Trim(fmt.Sprint(g.Standbys()), "[]"), "-"),
-		g.Headroom(), fmt.Sprint(g.Rate), fmt.Sprint(len(g.Tenants)),
-	}, "\t")
+	return "GROUP\tSTATE\tPRIMARY\tSTANDBYS\tCEILING\tREQUESTS/S\tTENANTS",
+		fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%d\t%d", id, g.State(), cmp.Or(g.Primary, "-"), standbys, g.Headroom(), g.Rate, len(g.Tenants))
 }
 
 // State is the group's worst risk, or "ok".
@@ -116,10 +112,12 @@ func (g Group) Headroom() string {
 	return Brief(g.Lead().Milliseconds()) + " ahead"
 }
 
-func (t Transfer) row() string { return fmt.Sprintf("%v\t%s\t%s", t, t.State, Brief(t.AgeMS)) }
+func (t Transfer) row() (header, cells string) {
+	return "TRANSFER\tSTATE\tFOR", fmt.Sprintf("%v\t%s\t%s", t, t.State, Brief(t.AgeMS))
+}
 
-func (f Failover) row() string {
-	return fmt.Sprintf("%s\t%s\t%s\t%s", f.Server, f.Began.Format(time.DateTime), f.Reach(), Brief(f.TookMS))
+func (f Failover) row() (header, cells string) {
+	return "FAILOVER OF\tWHEN (UTC)\tGROUPS\tTOOK", fmt.Sprintf("%s\t%s\t%s\t%s", f.Server, f.Began.Format(time.DateTime), f.Reach(), Brief(f.TookMS))
 }
 
 // Reach formats the number of groups that a failover affected.

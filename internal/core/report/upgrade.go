@@ -68,14 +68,14 @@ func (u Upgrade) Text() string {
 		default:
 			fmt.Fprintf(w, "Every process can run version %d. The upgrade can be rolled back until `tso upgrade finalize`.\n", u.Target)
 		}
-		table(w, "PROCESS\tROLE\tSTATE\tBUILD\tRUNS UP TO", u.Processes, 0, Process.row)
+		table(w, u.Processes, true)
 	})
 }
 
-func (p Process) row() string {
+func (p Process) row() (header, cells string) {
 	state := "down"
 	if p.Up {
 		state = "up"
 	}
-	return fmt.Sprintf("%s\t%s\t%s\t%s\t%d", p.Address, p.Role, state, cmp.Or(p.Version, "unknown"), p.NewestClusterVersion)
+	return "PROCESS\tROLE\tSTATE\tBUILD\tRUNS UP TO", fmt.Sprintf("%s\t%s\t%s\t%s\t%d", p.Address, p.Role, state, cmp.Or(p.Version, "unknown"), p.NewestClusterVersion)
 }

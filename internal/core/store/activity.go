@@ -96,20 +96,9 @@ func concerns(e *catalog.Event, s report.Subject) bool {
 	return s.Server == "" || slices.Contains(e.Servers, s.Server)
 }
 
-// own returns a subject with only the field that identifies it, which stays the same when a tenant or a group moves.
-func own(s report.Subject) report.Subject {
-	switch {
-	case s.Tenant != 0:
-		return report.Subject{Tenant: s.Tenant}
-	case s.Group != 0:
-		return report.Subject{Group: s.Group}
-	}
-	return s
-}
-
 // includes reports whether a part of the cluster is the subject, or lies within it.
 func includes(s, part report.Subject) bool {
-	s = own(s)
+	s = s.Itself()
 	return (s.Tenant == 0 || s.Tenant == part.Tenant) && (s.Group == 0 || s.Group == part.Group) && (s.Server == "" || s.Server == part.Server)
 }
 
@@ -144,7 +133,7 @@ func (past stats) samplesOf(s report.Subject, now clock.Instant, wall time.Time)
 	}
 	for _, r := range past.reports.list {
 		for part, load := range r.parts {
-			if own(part) == own(s) {
+			if part.Itself() == s.Itself() {
 				samples = append(samples, report.Sample{Time: wall.Add(r.arrived.Sub(now)), Load: load})
 			}
 		}
@@ -167,13 +156,13 @@ func usage(s report.Subject, reports []loadReport) report.Top {
 			if !includes(s, part) {
 				continue
 			}
-			total := sums[own(part)]
+			total := sums[part.Itself()]
 			if total.Server != r.Server {
 				total.last = sent[r.Server] - 1
 			}
 			total.Add(load)
 			total.Subject, total.reports, total.last = part, total.reports+sent[r.Server]-total.last, sent[r.Server]
-			sums[own(part)] = total
+			sums[part.Itself()] = total
 		}
 	}
 	var all []report.Usage
