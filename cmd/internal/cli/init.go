@@ -1,17 +1,13 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
-
-const overruleUsage = "go ahead though running processes remember an earlier cluster"
 
 func init() {
 	var layout tsov1.Init
@@ -24,13 +20,7 @@ tenants 1 to T. Tenant t goes in group (t-1)%G+1. Start the servers first.`,
 	}
 	cmd.Flags().Uint64Var(&layout.Groups, "groups", 0, "groups to make")
 	cmd.Flags().Uint64Var(&layout.Tenants, "tenants", 0, "tenants to make")
-	overrule := cmd.Flags().Bool("overrule", false, overruleUsage)
-	root.AddCommand(changeAfterLooking(cmd, func(ctx context.Context, store admin.Client, req *tsov1.ChangeRequest, _ []string) (string, error) {
-		if *overrule && !req.DryRun {
-			if err := store.OverruleAll(ctx); err != nil {
-				return "", err
-			}
-		}
+	root.AddCommand(change(cmd, func(req *tsov1.ChangeRequest, _ []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_Init{Init: &layout}
 		return fmt.Sprintf("initialised with %s in %s", report.Count(int(layout.Tenants), "tenant"), report.Count(int(layout.Groups), "group")), nil
 	}))

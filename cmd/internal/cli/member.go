@@ -42,7 +42,8 @@ store's disks lack. The store does not restart while it hears one, and tso statu
 Overrule a witness only if it is lying, as a stolen server might, or if what it remembers is gone for
 good. Commands that only the witness remembers are then undone, and if one was an advance, that
 tenant's timestamps go back. Give --store every member; each disregards the witness for ten minutes.`,
-		Example: `  tso member overrule 127.0.0.1:7101`,
+		Example: `  tso member overrule 127.0.0.1:7101
+  tso member overrule $(tso status --json | jq -r '.store.witnesses | keys[]')     # all of them`,
 	}, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		overruled, err := store.Overrule(ctx, args)
 		return result{"overruled " + strings.Join(overruled, ", "), map[string]any{"overruled": overruled}}, err

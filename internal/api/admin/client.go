@@ -10,6 +10,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -81,6 +82,22 @@ func (c Client) Measure(ctx context.Context, of report.Subject) (report.Activity
 			return a, err
 		}
 	}
+}
+
+// Overrule makes every member that answers disregard some witnesses, and returns their addresses.
+func (c Client) Overrule(ctx context.Context, witnesses []string) (overruled []string, _ error) {
+	answers, errs := askEach(ctx, c, c.Members, func(ctx context.Context, one Client) (*tsov1.OverruleResponse, error) {
+		return hedgedCall(ctx, one, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.OverruleResponse, error) {
+			return member.Overrule(ctx, &tsov1.OverruleRequest{Addresses: witnesses})
+		})
+	})
+	if !slices.Contains(errs, nil) {
+		return nil, errors.Join(errs...)
+	}
+	for _, answer := range answers {
+		overruled = append(overruled, answer.GetAddresses()...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(overruled))), nil
 }
 
 type jsonResponse interface{ GetJson() string }

@@ -11,10 +11,12 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -44,9 +46,13 @@ func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context,
 	answers := make(chan answer[T])
 	failures := lastErrors{}
 	include := func(member string) {
-		if _, asked := failures[member]; !asked && member != "" {
-			failures[member] = nil
-			asking.Go(func() { keepAsking(ctx, c.Credentials, member, call, answers) })
+		if _, asked := failures[member]; asked || member == "" {
+			return
+		}
+		conn, err := stream.Connect(member, c.Credentials, trust.Store) // It only parses the address, and dials later.
+		failures[member] = status.Convert(err)
+		if err == nil {
+			asking.Go(func() { keepAsking(ctx, member, conn, call, answers) })
 		}
 	}
 	for _, member := range c.Members {
@@ -96,26 +102,16 @@ func askEach[T any](ctx context.Context, c Client, members []string, call func(c
 }
 
 // keepAsking repeats a call at one member until ctx ends, and sends each result to answers.
-func keepAsking[T any](ctx context.Context, own *trust.Credentials, member string, call func(context.Context, tsov1.AdminClient) (T, error), answers chan<- answer[T]) {
-	a := answer[T]{from: member}
-	conn, err := stream.Connect(member, own, trust.Store)
-	a.err = err
-	if err == nil {
-		defer conn.Close()
-	}
+func keepAsking[T any](ctx context.Context, member string, conn *grpc.ClientConn, call func(context.Context, tsov1.AdminClient) (T, error), answers chan<- answer[T]) {
+	defer conn.Close()
 	for {
-		if conn != nil {
-			a.value, a.err = call(ctx, tsov1.NewAdminClient(conn))
-		}
+		value, err := call(ctx, tsov1.NewAdminClient(conn))
 		if ctx.Err() != nil {
 			return
 		}
 		select {
-		case answers <- a:
-		case <-ctx.Done():
-		}
-		select {
-		case <-time.After(retryPause):
+		case answers <- answer[T]{member, value, err}:
+			dial.Sleep(ctx, retryPause)
 		case <-ctx.Done():
 		}
 	}

@@ -1,9 +1,6 @@
 package page
 
 import (
-	"slices"
-
-	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
@@ -33,29 +30,18 @@ func rankings(of report.Subject, top report.Top) []ranking {
 
 // history is the list of events, and the tabs that choose a kind.
 type history struct {
-	Tabs []tab
-	Runs excerpt[report.Run]
-}
-
-type tab struct {
-	Kind   string // Empty for all kinds.
-	Count  int
-	Chosen bool
+	Tabs   map[string]int // How many events there are of each kind. The empty kind stands for all.
+	Chosen string
+	Runs   excerpt[report.Run]
 }
 
 func newHistory(events []report.Event, chosen string) history {
-	if !slices.Contains(catalog.EventKinds[:], chosen) {
-		chosen = ""
+	tabs := map[string]int{"": len(events)}
+	for _, e := range events {
+		tabs[e.Kind]++
 	}
-	h := history{[]tab{{"", len(events), chosen == ""}}, first(report.Runs(events, true), report.MaxRows)}
-	for _, kind := range catalog.EventKinds {
-		ofKind := slices.DeleteFunc(slices.Clone(events), func(e report.Event) bool { return e.Kind != kind })
-		if kind == chosen {
-			h.Runs = first(report.Runs(ofKind, false), report.MaxLines)
-		}
-		if len(ofKind) > 0 || kind == chosen {
-			h.Tabs = append(h.Tabs, tab{kind, len(ofKind), kind == chosen})
-		}
+	if chosen == "" || tabs[chosen] == 0 {
+		return history{tabs, "", first(report.Runs(events, true), report.MaxRows)}
 	}
-	return h
+	return history{tabs, chosen, first(report.Runs(report.OfKinds(events, chosen), false), report.MaxLines)}
 }

@@ -8,7 +8,7 @@ package page
 import (
 	"bytes"
 	"cmp"
-	"embed"
+	_ "embed"
 	"fmt"
 	"html/template"
 	"maps"
@@ -22,20 +22,19 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
-//go:embed page.html page.css page.js
-var files embed.FS
+//go:embed page.html
+var layout string
 
-var document = template.Must(template.New("page.html").Funcs(template.FuncMap{
-	"brief": report.Brief, "count": count, "compact": compact[uint64], "rate": compact[float64], "wait": milliseconds,
-	"zone":   zoneName,
-	"style":  func() (template.CSS, error) { return embedded[template.CSS]("page.css") },
-	"script": func() (template.JS, error) { return embedded[template.JS]("page.js") },
-}).ParseFS(files, "page.html"))
+//go:embed page.css
+var style template.CSS
 
-func embedded[T ~string](name string) (T, error) {
-	data, err := files.ReadFile(name)
-	return T(data), err
-}
+//go:embed page.js
+var script template.JS
+
+var document = template.Must(template.New("page").Funcs(template.FuncMap{
+	"brief": report.Brief, "count": count, "compact": compact[uint64], "rate": compact[float64], "wait": milliseconds, "zone": zoneName,
+	"style": func() template.CSS { return style }, "script": func() template.JS { return script },
+}).Parse(layout))
 
 // New returns the page's handler. With ?tenant=N, ?group=N or ?server=ADDRESS, the page is about that subject.
 func New(status func() report.Status, activity func(report.Subject) report.Activity) http.Handler {
@@ -198,28 +197,22 @@ func compact[T uint64 | float64](n T) string {
 }
 
 // mention matches a piece of code between backquotes, a tenant or a group, or a word that may be a server's address.
-var mention = regexp.MustCompile("`([^`]*)`|\\b(tenant|group) (\\d+)\\b|[^\\s,(]+:\\d+")
+var mention = regexp.MustCompile("`[^`]*`|\\b(tenant|group) \\d+\\b|[^\\s,(]+:\\d+")
 
 // Prose escapes a sentence for HTML. It renders the text between backquotes as code, and links to the tenants, groups and
 // servers that the sentence names.
 func (v templateData) Prose(text any) template.HTML {
-	sentence := fmt.Sprint(text)
-	escape, done := template.HTMLEscapeString, 0
-	var html strings.Builder
-	for _, at := range mention.FindAllStringSubmatchIndex(sentence, -1) {
-		part := func(n int) string { return sentence[at[2*n]:at[2*n+1]] }
-		html.WriteString(escape(sentence[done:at[0]]))
-		done = at[1]
-		switch {
-		case at[2] >= 0:
-			fmt.Fprintf(&html, "<code>%s</code>", escape(part(1)))
-		case at[4] >= 0:
-			fmt.Fprintf(&html, `<a href="?%s=%s">%s</a>`, part(2), part(3), part(0))
-		case slices.ContainsFunc(v.Servers, func(s report.Server) bool { return string(s.Address) == part(0) }):
-			fmt.Fprintf(&html, `<a href="?server=%s">%s</a>`, url.QueryEscape(part(0)), escape(part(0)))
-		default:
-			html.WriteString(escape(part(0)))
+	return template.HTML(mention.ReplaceAllStringFunc(template.HTMLEscapeString(fmt.Sprint(text)), func(mentioned string) string {
+		if strings.HasPrefix(mentioned, "`") {
+			return "<code>" + strings.Trim(mentioned, "`") + "</code>"
 		}
-	}
-	return template.HTML(html.String() + escape(sentence[done:]))
+		noun, name, hasNoun := strings.Cut(mentioned, " ")
+		if hasNoun {
+			return fmt.Sprintf(`<a href="?%s=%s">%s</a>`, noun, name, mentioned)
+		}
+		if slices.ContainsFunc(v.Servers, func(s report.Server) bool { return string(s.Address) == mentioned }) {
+			return fmt.Sprintf(`<a href="?server=%s">%s</a>`, url.QueryEscape(mentioned), mentioned)
+		}
+		return mentioned
+	}))
 }
