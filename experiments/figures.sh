@@ -27,16 +27,17 @@ figure() { awk -v name="$1" -v format="${2:-%.0f}" '$1 == name { printf format, 
 # row LABEL VALUE adds this run's value to a row.
 row() { printf '%s\t%s\n' "$1" "$2" | tee -a "$work/rows" >&2; }
 
-fleet=(--members 5 --servers 20 --server-procs 1 --clients 2000)
+fleet=(--members 5 --servers 20 --server-procs 1)
 
 failover() {
-	bench "${fleet[@]}" --victim-primaries 120 --warmup 1s --duration 2s --fault-for 1s --trials 10 --fault "$2" --rate "$3"
+	bench "${fleet[@]}" --clients 2000 --victim-primaries 120 --warmup 1s --duration 2s --fault-for 1s --trials 10 --fault "$2" --rate "$3"
 	row "$1: longest wait in the median; the worst of 10 trials, ms" "$(figure victim_median_trial_ms); $(figure victim_longest_wait_ms)"
 }
 killed() { failover "a primary of 120 groups is killed, at 100,000 requests/s" kill 100000; }
 paused() { failover "it is paused" pause 100000; }
 hidden() { failover "it is hidden from its clients, at 30,000/s" cut-clients 30000; }
 
+# These two have the default 500 clients, since 75a00e0 cannot start 1,000 in one process.
 steady() {
 	bench "${fleet[@]}" --rate 100000
 	row "no fault, 100,000/s: median; p99, ms" "$(figure wait_p50_ms %.2f); $(figure wait_p99_ms %.2f)"
