@@ -41,7 +41,7 @@ whatever else fails. A broken promise is printed with the command that replays i
 				return errors.New("--trace follows one run; leave out --count")
 			}
 			if !cmd.Flags().Changed("seed") {
-				seed = rand.Uint64N(1e15)
+				seed = rand.Uint64N(sim.Kinds)
 			}
 			// A run keeps little memory and allocates fast, so the collector would otherwise run all the time.
 			defer runtime.KeepAlive(make([]byte, min(count, workers)*ballastBytes))

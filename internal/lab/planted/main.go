@@ -7,7 +7,8 @@
 // the product holds no switch for them.
 //
 // Some bugs take thousands of seeds to find, so the search begins with the seed that seeds.txt
-// gives for the bug. An entry that is stale or missing costs only time.
+// gives for the bug, and with its siblings. A seed that is stale or missing costs only time.
+// An outage does not catch a bug that seeds.txt shows to break another promise.
 //
 //	go run ./internal/lab/planted             every bug
 //	go run ./internal/lab/planted lease seal  those with such a word in their names
@@ -16,7 +17,6 @@
 package main
 
 import (
-	_ "embed"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -24,47 +24,30 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/ledgerline/tso/internal/lab/sim"
 )
 
 const (
 	module = "github.com/ledgerline/tso"
 	self   = module + "/internal/lab/planted"
-	// workersPerBug keeps a rare bug from being searched for on one core after the rest are done.
-	workersPerBug = 4
+	// coresPerTest is how many cores the tests of one bug may use.
+	coresPerTest = 4
 )
 
 var (
-	first = flag.Uint64("seed", 1, "the first seed")
 	count = flag.Int("count", 30_000, "how many seeds a bug may survive")
-	hunt  = flag.Bool("hunt", false, "search with the cores as they were built, and print the first failure")
+	hunt  = flag.Bool("hunt", false, "run the seeds given as arguments on the cores as they were built, and print the first failure")
 
 	by      = flag.String("by", "", `plant only the bugs that "seeds" must catch, or only those that "tests" must`)
 	verbose = flag.Bool("v", false, "print what each test says as it catches its bug")
 )
 
-// lastCatches is what an earlier run with -by seeds printed.
-//
-//go:embed seeds.txt
-var lastCatches string
-
-// catch is the JSON that a run with -hunt prints: the first seed that failed, and how.
-type catch struct {
-	Seed    uint64
-	Failure string
-}
-
 func main() {
 	flag.Parse()
-	debug.SetGCPercent(800)
 	run := plantAll
 	if *hunt {
 		run = huntOne
@@ -73,17 +56,6 @@ func main() {
 		fmt.Fprintln(os.Stderr, "planted:", err)
 		os.Exit(1)
 	}
-}
-
-func huntOne() error {
-	var found catch
-	sim.Search(*first, *count, runtime.GOMAXPROCS(0), sim.Size{}, func(r sim.Result) bool {
-		if r.Err != nil {
-			found = catch{r.Seed, r.Err.Error()}
-		}
-		return r.Err == nil
-	})
-	return json.NewEncoder(os.Stdout).Encode(found)
 }
 
 func allBugs() []bug { return slices.Concat(bugs, testedBugs) }
@@ -96,11 +68,15 @@ func plantAll() error {
 	if len(chosen) == 0 {
 		return fmt.Errorf("no bug matches %q", os.Args[1:])
 	}
-	var group errgroup.Group
-	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/workersPerBug))
-	group.Go(func() error { return passWithoutBugs(chosen) })
+	var tested, seeded errgroup.Group
+	tested.SetLimit(max(1, runtime.GOMAXPROCS(0)/coresPerTest))
+	tested.Go(func() error { return passWithoutBugs(chosen) })
 	failures := make([]error, len(chosen))
 	for i, b := range chosen {
+		group := &tested
+		if b.catcher() == "seeds" {
+			group = &seeded // These take turns on the cores: see seeds.go.
+		}
 		group.Go(func() error {
 			how, err := b.try()
 			if err != nil {
@@ -111,7 +87,7 @@ func plantAll() error {
 			return nil
 		})
 	}
-	if err := errors.Join(group.Wait(), errors.Join(failures...)); err != nil {
+	if err := errors.Join(tested.Wait(), seeded.Wait(), errors.Join(failures...)); err != nil {
 		return err
 	}
 	fmt.Printf("all %d planted bugs were caught\n", len(chosen))
@@ -139,52 +115,7 @@ func (b bug) try() (how string, err error) {
 	if len(b.tests) > 0 {
 		return failTests(b.tests, overlay)
 	}
-	return searchSeeds(overlay, b.lastCatch())
-}
-
-// lastCatch returns the seed that caught the bug before, or "".
-func (b bug) lastCatch() string {
-	match := regexp.MustCompile(`caught +` + regexp.QuoteMeta(b.name) + ` +seed (\d+)`).FindStringSubmatch(lastCatches)
-	if match == nil {
-		return ""
-	}
-	return match[1]
-}
-
-// searchSeeds rebuilds this program with a bug's overlay, and runs the result with -hunt.
-func searchSeeds(overlay, likelySeed string) (how string, err error) {
-	hunter := filepath.Join(filepath.Dir(overlay), "hunter")
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlay, "-o", hunter, self).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("it does not build: %w\n%s", err, out)
-	}
-	var found catch
-	if likelySeed != "" {
-		found, err = runHunter(hunter, "-seed="+likelySeed, "-count=1")
-	}
-	if err == nil && found.Failure == "" {
-		found, err = runHunter(hunter, fmt.Sprint("-seed=", *first), fmt.Sprint("-count=", *count))
-	}
-	if err != nil {
-		return "", err
-	}
-	if found.Failure == "" {
-		return "", fmt.Errorf("NOT CAUGHT in %d seeds", *count)
-	}
-	if clean := sim.Run(found.Seed, sim.Size{}, nil); clean.Err != nil {
-		return "", fmt.Errorf("its seed fails without it too; try %s", clean.Replay())
-	}
-	kind, _, _ := strings.Cut(found.Failure, ":")
-	return fmt.Sprintf("seed %-6d %s", found.Seed, kind), nil
-}
-
-func runHunter(hunter string, flags ...string) (found catch, err error) {
-	search := exec.Command(hunter, append(flags, "-hunt")...)
-	search.Stderr = os.Stderr
-	out, err := search.Output()
-	if err == nil {
-		err = json.Unmarshal(out, &found)
-	}
-	return found, err
+	return b.searchSeeds(overlay)
 }
 
 // overlay writes the edited files into dir, and returns the path of a file for the compiler's -overlay flag.

@@ -63,11 +63,11 @@ func expect(ending string, tests []test, env ...string) (output string, err erro
 	}
 	args := []string{
 		"test", "-json", "-count=1", "-vet=off", "-timeout=3m",
-		fmt.Sprint("-parallel=", workersPerBug), "-run=^(" + strings.Join(names, "|") + ")$",
+		fmt.Sprint("-parallel=", coresPerTest), "-run=^(" + strings.Join(names, "|") + ")$",
 	}
 	cmd := exec.Command("go", slices.Concat(args, packages)...)
 	var events, printed bytes.Buffer
-	env = append(env, fmt.Sprint("GOMAXPROCS=", workersPerBug)) // Several bugs share the machine, and idle threads cost CPU.
+	env = append(env, fmt.Sprint("GOMAXPROCS=", coresPerTest)) // Several bugs share the machine, and idle threads cost CPU.
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), &events, &printed
 	if err := cmd.Run(); cmd.ProcessState == nil { // Otherwise the events say more than the exit status.
 		return "", err

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,15 +90,24 @@ type run struct {
 	faults     int
 }
 
+// Kinds is how many kinds of run there are. Seeds that differ by a multiple of it are siblings: they draw the same
+// cluster and the same mix of faults and operations, and then go their own ways. So the siblings of a seed that has shown a
+// bug are far likelier than other seeds to show it again, even after a change of the product has altered every run.
+const Kinds = 1_000_000_000_000_000
+
 // Run draws a cluster, a workload and faults from a seed, runs them, and judges the result. The seed also draws
 // each field of size that is zero. The trace may be nil.
 func Run(seed uint64, size Size, trace io.Writer) Result {
-	setup := drawSetup(seed, size)
+	setup := drawSetup(seed%Kinds, size)
 	if trace != nil {
 		fmt.Fprintf(trace, "%+v\n", setup)
 	}
 	setup.Trace = trace
 	r := &run{World: NewWorld(setup), backups: map[*Machine][]diskCopy{}, shortestLease: setup.leaseCap()}
+	r.mix = r.drawMix()
+	if seed >= Kinds {
+		r.rand = rand.New(rand.NewPCG(seed, 1))
+	}
 	r.guard(r.play)
 	result := Result{
 		Seed: seed, Size: size, Err: r.Verdict(),
@@ -116,7 +126,6 @@ func Run(seed uint64, size Size, trace io.Writer) Result {
 }
 
 func (r *run) play() {
-	r.mix = r.drawMix()
 	r.tracef("%+v", r.mix.limits)
 	if r.mix.biased {
 		for _, m := range r.Servers {

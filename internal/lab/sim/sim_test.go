@@ -46,3 +46,13 @@ func BenchmarkSmallCluster(b *testing.B) {
 	}
 	b.ReportMetric(simulated.Seconds()/b.Elapsed().Seconds(), "x-real-time")
 }
+
+func TestSiblingsShareTheirSetupAndGoDifferentWays(t *testing.T) {
+	var traces [2]bytes.Buffer
+	a, b := Run(7, Size{}, &traces[0]), Run(7+Kinds, Size{}, &traces[1])
+	first, _ := traces[0].ReadString('\n')
+	second, _ := traces[1].ReadString('\n')
+	if first != second || a.Digest == b.Digest {
+		t.Errorf("siblings must have one setup and go different ways:\n%s%+v\n%s%+v", first, a, second, b)
+	}
+}

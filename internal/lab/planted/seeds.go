@@ -1,0 +1,162 @@
+package main
+
+import (
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ledgerline/tso/internal/lab/sim"
+)
+
+const (
+	// seedsPerTurn is how many seeds a bug tries before it gives up its core. They take about a second.
+	seedsPerTurn = 8
+	// maxSiblings is how many siblings of its last catch a bug tries.
+	maxSiblings = 1000
+)
+
+// cores is shared by the searches for all bugs. It serves them in turn, so the rare bugs are left with every core.
+var cores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+
+// lastCatches is what an earlier run with -by seeds printed.
+//
+//go:embed seeds.txt
+var lastCatches string
+
+// catch is a seed that failed, and how. A run with -hunt prints it as JSON.
+type catch struct {
+	Seed    uint64
+	Failure string
+}
+
+// Error lets a catch be the cause that ends a search.
+func (c catch) Error() string { return c.Failure }
+
+// kind names the promise that was broken.
+func (c catch) kind() string {
+	kind, _, _ := strings.Cut(c.Failure, ":")
+	return kind
+}
+
+func (c catch) isOutage() bool { return c.kind() == "no service" || c.kind() == "no store" }
+
+// lastCatch returns how the bug was caught before, or the zero catch.
+func (b bug) lastCatch() catch {
+	match := regexp.MustCompile(`caught +` + regexp.QuoteMeta(b.name) + ` +seed (\d+) +([a-z ]+)`).FindStringSubmatch(lastCatches)
+	if match == nil {
+		return catch{}
+	}
+	seed, _ := strconv.ParseUint(match[1], 10, 64)
+	return catch{seed, match[2]}
+}
+
+// huntOne prints the first of the seeds on the command line that fails, or the zero catch.
+func huntOne() error {
+	debug.SetGCPercent(800)
+	var found catch
+	for _, arg := range flag.Args() {
+		seed, err := strconv.ParseUint(arg, 10, 64)
+		if err != nil {
+			return err
+		}
+		if r := sim.Run(seed, sim.Size{}, nil); r.Err != nil {
+			found = catch{seed, r.Err.Error()}
+			break
+		}
+	}
+	return json.NewEncoder(os.Stdout).Encode(found)
+}
+
+// seeds returns the seeds to try, in order: the one that caught the bug last, and then its siblings in turn with the
+// seeds from 1 up.
+func (b bug) seeds() (seeds []string) {
+	last := b.lastCatch().Seed
+	if last != 0 {
+		seeds = append(seeds, fmt.Sprint(last))
+	}
+	for i := uint64(1); i <= uint64(*count); i++ {
+		if last != 0 && i <= maxSiblings {
+			seeds = append(seeds, fmt.Sprint(last%sim.Kinds+i*sim.Kinds))
+		}
+		seeds = append(seeds, fmt.Sprint(i))
+	}
+	return seeds
+}
+
+// searchSeeds rebuilds this program with a bug's overlay, and runs the result with -hunt until a seed catches the bug.
+func (b bug) searchSeeds(overlay string) (how string, err error) {
+	ctx, stop := context.WithCancelCause(context.Background())
+	defer stop(nil)
+	hunter := filepath.Join(filepath.Dir(overlay), "hunter")
+	_ = cores.Acquire(ctx, 1) // Nothing can have cancelled ctx yet.
+	_, err = runOnOneCore(ctx, "go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlay, "-o", hunter, self)
+	cores.Release(1)
+	if err != nil {
+		return "", fmt.Errorf("it does not build: %w", err)
+	}
+	var turns sync.WaitGroup
+	seeds, tried := b.seeds(), 0
+	for tried < len(seeds) && cores.Acquire(ctx, 1) == nil {
+		turn := seeds[tried:min(tried+seedsPerTurn, len(seeds))]
+		tried += len(turn)
+		turns.Go(func() {
+			defer cores.Release(1)
+			if cause := b.takeTurn(ctx, hunter, turn); cause != nil {
+				stop(cause)
+			}
+		})
+	}
+	turns.Wait()
+	switch found, caught := errors.AsType[catch](context.Cause(ctx)); {
+	case caught:
+		return fmt.Sprintf("seed %-19d %s, within %d runs", found.Seed, found.kind(), tried), nil
+	case ctx.Err() != nil:
+		return "", context.Cause(ctx)
+	}
+	return "", fmt.Errorf("NOT CAUGHT in %d seeds", tried)
+}
+
+// takeTurn runs some seeds with a bug. It returns a catch, another error, or nil if the search must go on.
+func (b bug) takeTurn(ctx context.Context, hunter string, seeds []string) error {
+	out, err := runOnOneCore(ctx, hunter, append([]string{"-hunt"}, seeds...)...)
+	if err != nil {
+		return err
+	}
+	var found catch
+	if err := json.Unmarshal(out, &found); err != nil || found.Failure == "" {
+		return err
+	}
+	if last := b.lastCatch(); last.Seed != 0 && !last.isOutage() && found.isOutage() {
+		return nil // The bug is known to do worse than that, and the judge must see it.
+	}
+	if clean := sim.Run(found.Seed, sim.Size{}, nil); clean.Err != nil {
+		fmt.Fprintf(os.Stderr, "planted: seed %d fails with no bug planted, so it proves nothing; try %s\n", found.Seed, clean.Replay())
+		return nil
+	}
+	return found
+}
+
+// runOnOneCore runs a command, and returns its standard output.
+func runOnOneCore(ctx context.Context, name string, args ...string) ([]byte, error) {
+	cmd := exec.CommandContext(ctx, name, args...)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+	out, err := cmd.Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		return nil, fmt.Errorf("%w\n%s", err, exit.Stderr)
+	}
+	return out, err
+}
