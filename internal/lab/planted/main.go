@@ -13,7 +13,7 @@
 //	go run ./internal/lab/planted             every bug
 //	go run ./internal/lab/planted lease seal  those with such a word in their names
 //	go run ./internal/lab/planted -by tests   those that name tests; real processes need a quiet machine
-//	go run ./internal/lab/planted -by seeds >internal/lab/planted/seeds.new; mv internal/lab/planted/seeds.{new,txt}
+//	go run ./internal/lab/planted -by seeds | grep ^caught | sort -o internal/lab/planted/seeds.txt
 package main
 
 import (
