@@ -213,7 +213,7 @@ func (s *Server) issue(p *pending, g *catalog.Group, primary *primary) nextStep 
 		return p.wait(wire.NoLease, awaitChange)
 	case !p.Leased && !holder.Confirmed(p.round): // Unless the client checks our clock itself, a renewal round must confirm the lease.
 		return p.wait(wire.Confirming, awaitRound)
-	case limited && s.overLimit(p.Tenant, rates):
+	case limited && s.overLimit(p.Tenant):
 		return s.throttle(p, wire.OverLimit)
 	}
 	first, err := primary.Take(s.now, s.realTime(), p.Tenant, p.Count)

@@ -81,9 +81,7 @@ func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
 	if slices.ContainsFunc(d.Servers, func(other catalog.Server) bool { return other.State == catalog.Revoking }) {
 		s.troubled = s.now
 	}
-	if !d.Whole {
-		s.resetAllowances(d.Limits)
-	}
+	s.resetAllowances(d)
 	switch self := s.view.Incarnation(s.config.Self, s.current.incarnation); {
 	case self == nil && s.current.holder == nil:
 		return renewNow
@@ -105,35 +103,25 @@ func (s *Server) applyDelta(d *catalog.Delta) (renewNow bool) {
 		// A random phase keeps servers that start together from raising together.
 		s.current.lastRaise = max(s.now.Add(-time.Duration(s.config.Rand.Int64N(int64(raiseInterval)))), 1)
 	}
-	s.dropLostGroups(d)
-	for _, id := range d.ChangedGroups() {
+	// Only the groups that the delta names are checked, since one command can make thousands of deltas.
+	named := append(d.ChangedGroups(), d.RemovedGroups...)
+	if d.Whole { // A whole view does not list removed groups.
+		named = slices.AppendSeq(named, maps.Keys(s.current.primaries))
+	}
+	for _, id := range named {
 		g := s.view.Groups[id]
 		if g == nil || g.Primary != s.config.Self || s.current.stopped {
+			delete(s.current.primaries, id)
 			continue
 		}
-		if p := s.current.primaries[g.ID]; p != nil {
+		if p := s.current.primaries[id]; p != nil && p.epoch == g.Epoch {
 			p.Lift(g.Floor, g.Ceiling)
 		} else {
-			s.current.primaries[g.ID] = &primary{Allocator: allocator.New(g.Floor, g.Ceiling), epoch: g.Epoch, meter: meter{since: s.now}}
+			s.current.primaries[id] = &primary{Allocator: allocator.New(g.Floor, g.Ceiling), epoch: g.Epoch, meter: meter{since: s.now}}
 		}
 		renewNow = renewNow || g.Seal.Revision != 0
 	}
 	return renewNow
-}
-
-// dropLostGroups drops the allocators of the epochs that a delta has ended. Only the groups that the delta names are
-// checked, since one command can make thousands of deltas.
-func (s *Server) dropLostGroups(d *catalog.Delta) {
-	named := append(d.ChangedGroups(), d.RemovedGroups...)
-	if d.Whole { // A whole view does not list removed groups, so check every group.
-		named = slices.Collect(maps.Keys(s.current.primaries))
-	}
-	for _, id := range named {
-		g, p := s.view.Groups[id], s.current.primaries[id]
-		if p != nil && (g == nil || g.Primary != s.config.Self || g.Epoch != p.epoch) {
-			delete(s.current.primaries, id)
-		}
-	}
 }
 
 // raiseAll asks the store, once per raiseInterval, to raise the ceilings of all this server's groups in one log entry.

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -31,7 +30,6 @@ const (
 //
 // A server that has no record of a tenant gives it the whole credit, since the server may have started after an outage.
 type allowance struct {
-	rates            catalog.Rates
 	requests, values clock.Instant
 }
 
@@ -44,35 +42,36 @@ func fill(usedUntil, since clock.Instant, amount, perSecond uint32) clock.Instan
 }
 
 // overLimit reports whether a tenant has used up what its limit allows.
-func (s *Server) overLimit(tenant ids.TenantID, rates catalog.Rates) bool {
+func (s *Server) overLimit(tenant ids.TenantID) bool {
 	a := s.allowances[tenant]
-	return a.rates == rates && max(a.requests, a.values) >= s.now.Add(limitBurst)
+	return max(a.requests, a.values) >= s.now.Add(limitBurst)
 }
 
 // chargeLimit counts a request that has been served against its tenant's limit.
 func (s *Server) chargeLimit(p *pending, rates catalog.Rates) {
-	a, creditSince := s.allowances[p.Tenant], s.now.Add(-limitCredit)
-	if a.rates != rates {
-		a = allowance{rates: rates, values: creditSince}
+	a, known := s.allowances[p.Tenant]
+	creditSince := s.now.Add(-limitCredit)
+	if !known {
+		a.values = creditSince
 	}
 	a.requests = fill(a.requests, s.now, p.ClientRequests(), rates.Requests)
 	a.values = fill(a.values, creditSince, p.Count, rates.Values)
 	s.allowances[p.Tenant] = a
 }
 
-// resetAllowances leaves the tenants whose limits an operator has just set with neither debt nor credit.
-func (s *Server) resetAllowances(changed []catalog.TenantLimit) {
-	for _, limit := range changed {
-		s.allowances[limit.Tenant] = allowance{rates: limit.Rates, values: s.now}
+// resetAllowances leaves the tenants whose limits an operator has just set with neither debt nor credit. A whole view does
+// not say which those are, so the server begins afresh.
+func (s *Server) resetAllowances(d *catalog.Delta) {
+	if d.Whole {
+		clear(s.allowances)
+		return
 	}
-}
-
-// forgetAllowances drops the allowances that have the whole credit, or whose limits have changed or ended.
-func (s *Server) forgetAllowances() {
-	maps.DeleteFunc(s.allowances, func(tenant ids.TenantID, a allowance) bool {
-		rates, limited := s.view.Limits[tenant]
-		return !limited || a.rates != rates || a.requests <= s.now && a.values <= s.now.Add(-limitCredit)
-	})
+	for _, limit := range d.Limits {
+		s.allowances[limit.Tenant] = allowance{values: s.now}
+		if limit.Rates == (catalog.Rates{}) {
+			delete(s.allowances, limit.Tenant)
+		}
+	}
 }
 
 // throttle refuses a request whose tenant is taking too much, and notes the tenant for the next report of load.
