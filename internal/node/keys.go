@@ -66,20 +66,6 @@ func (s *shell) dialMember(ctx context.Context, member ids.Address) (*tls.Conn, 
 	return s.endpoint.DialMember(ctx, string(member), s.keyring.Informed())
 }
 
-// createSecrets makes a store member create secrets, unless it is an outsider. Nobody follows an outsider, so no
-// server would accept a ticket that was made with one of its secrets.
-func (n *memberNode) createSecrets() {
-	switch wanted := n.keyring != nil && !n.member.Outsider(); {
-	case wanted && n.stopCreating == nil:
-		ctx, stop := context.WithCancel(n.endpoint.Life())
-		n.stopCreating = stop
-		go n.keyring.CreateSecrets(ctx)
-	case !wanted && n.stopCreating != nil:
-		n.stopCreating()
-		n.stopCreating = nil
-	}
-}
-
 // onceInformed drops peers' messages until a store member has said which keys are revoked. A process that has just
 // started has no list, or an old one, and must not take its view or its log from a thief who connects to it first.
 func (s *shell) onceInformed(receive func([]transport.Arrival)) func([]transport.Arrival) {

@@ -49,7 +49,6 @@ type memberNode struct {
 	writes       chan []raftlog.Write
 	renewalWaits chan struct{}           // Holds a token when the core should take the renewals that the grant path has answered.
 	fail         context.CancelCauseFunc // Makes RunMember return an error.
-	stopCreating context.CancelFunc      // Set while the member creates tickets' secrets.
 
 	submitted   map[catalog.RequestID]chan<- submission // Commands that await their outcomes. Guarded by the core's lock.
 	statusCache statusCache
@@ -130,7 +129,9 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 func (n *memberNode) tickMember(now clock.Instant) {
 	n.member.Tick(now, stamp.At(time.Now()))
 	n.followStore(now, n.member.Peers)
-	n.createSecrets()
+	if n.keyring != nil && !n.member.Outsider() { // Nobody follows an outsider, so no server would learn its secrets.
+		n.keyring.PrepareSecret(time.Now())
+	}
 	n.reportShortages(now, n.member.Peers)
 }
 

@@ -30,9 +30,6 @@ const (
 	// PollTime leaves a member as long again to answer.
 	PollTime      = dial.HandshakeTimeout / 2
 	maxFetchBytes = 1 << 20 // Room for ids.MaxRevokedKeys, several times over.
-
-	// firstSecretDelay gives a restarted member time to learn the secrets in use before it would create a new one.
-	firstSecretDelay = 100 * time.Millisecond
 )
 
 // post makes one HTTP request on a connection to a member, and decodes the answer if there is one. It returns the HTTP
@@ -55,15 +52,6 @@ func post(ctx context.Context, conn net.Conn, member, path string, answer any) (
 		return response.StatusCode, fmt.Errorf("%s: %s: %s", member, response.Status, bytes.TrimSpace(body))
 	}
 	return response.StatusCode, json.Unmarshal(body, answer)
-}
-
-// CreateSecrets makes a store member create each new secret ahead of its use, until ctx ends.
-func (r *Keyring) CreateSecrets(ctx context.Context) {
-	for pause := firstSecretDelay; dial.Sleep(ctx, pause); pause = r.life / 8 {
-		r.mu.Lock()
-		r.getOrCreateSecret(time.Now(), secretLives-1)
-		r.mu.Unlock()
-	}
 }
 
 // Follow learns one store member's secrets and revoked keys as soon as they change, until ctx ends. connect returns a

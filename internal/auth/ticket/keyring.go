@@ -199,6 +199,16 @@ func (r *Keyring) getOrCreateSecret(now time.Time, lives time.Duration) Secret {
 	return s
 }
 
+// PrepareSecret creates the next secret ahead of its use, if that is due. A store member calls it at every tick. It
+// waits until the member is Informed, so that a restarted member first learns the secrets that are in use.
+func (r *Keyring) PrepareSecret(now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.Informed() {
+		r.getOrCreateSecret(now, secretLives-1)
+	}
+}
+
 // Issue returns a new ticket for a client. The ticket carries the client's key and tenants, and expires no later than
 // its certificate.
 func (r *Keyring) Issue(now time.Time, to trust.Identity) (Issued, error) {

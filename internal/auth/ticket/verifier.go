@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
-	"github.com/ledgerline/tso/internal/base/ids"
 )
 
 // A Verifier's cache of sessions is set-associative. It holds 65,536 sessions of about a kilobyte each, which is
@@ -36,7 +35,6 @@ type Verifier struct {
 // Session is a ticket whose holder has shown that it has the key. It never changes.
 type Session struct {
 	Tenants trust.Tenants
-	Holder  ids.KeyID
 
 	serial        uint64
 	version       uint64 // The keyring's. After any change to the keyring, the ticket is checked afresh.
@@ -116,7 +114,7 @@ func (v *Verifier) derive(ticket []byte) (*Session, error) {
 		return nil, trust.ErrRevoked
 	}
 	s := &Session{
-		Tenants: c.tenants, Holder: c.holder, serial: c.serial, version: version, retired: secret.retired(), verifier: v,
+		Tenants: c.tenants, serial: c.serial, version: version, retired: secret.retired(), verifier: v,
 		// A ticket forged from a stolen secret could claim any expiry.
 		expiresMillis: min(c.expires.UnixMilli(), secret.Expires.UnixMilli()),
 		key:           newCipher(deriveKey(v.keyring.ownPart(secret), ticket)),

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -43,9 +44,9 @@ type Credentials struct {
 
 	dir       string // Empty if there is nothing to reload.
 	log       *slog.Logger
-	reloading sync.Mutex
-	loaded    time.Time     // When the last read of the files began.
-	reading   chan struct{} // Closed when the read under way ends. Nil if there is none.
+	reloading sync.Mutex // Guards loaded, and is held while a read is awaited.
+	loaded    time.Time  // When the last read of the files began.
+	reading   sync.Mutex // Held by the read under way.
 }
 
 // contents is an immutable snapshot of the credentials.
@@ -107,37 +108,27 @@ func read(dir string) (*contents, error) {
 // reload reads the files again if reloadInterval has passed, and returns the current contents. If the files cannot
 // be used, as when they are half replaced, the old contents stay in use.
 func (c *Credentials) reload() *contents {
-	if c.dir == "" {
-		return c.current.Load()
-	}
 	c.reloading.Lock()
-	if c.reading == nil && time.Since(c.loaded) >= reloadInterval {
-		c.loaded, c.reading = time.Now(), make(chan struct{})
-		go c.readAgain()
-	}
-	reading, began := c.reading, c.loaded
-	c.reloading.Unlock()
-	// Every handshake waits for the read, since the old contents may be hours old. The wait ends reloadInterval after
-	// the read began, so a hung disk delays only the first handshakes.
-	if reading != nil {
-		select {
-		case <-reading:
-		case <-time.After(time.Until(began.Add(reloadInterval))):
-		}
+	defer c.reloading.Unlock()
+	if c.dir != "" && time.Since(c.loaded) >= reloadInterval && c.reading.TryLock() {
+		// Every handshake waits for the read, since the old contents may be hours old. The wait ends reloadInterval after
+		// the read began, so a hung disk delays only the first handshakes.
+		c.loaded = time.Now()
+		wait, done := context.WithTimeout(context.Background(), reloadInterval)
+		go c.readAgain(done)
+		<-wait.Done()
 	}
 	return c.current.Load()
 }
 
-func (c *Credentials) readAgain() {
+func (c *Credentials) readAgain(done func()) {
+	defer done()
+	defer c.reading.Unlock()
 	if files, err := read(c.dir); err == nil {
 		c.current.Store(files)
 	} else {
 		c.log.Warn("cannot reload the certificates; keeping the old ones", "dir", c.dir, "reason", err)
 	}
-	c.reloading.Lock()
-	defer c.reloading.Unlock()
-	close(c.reading)
-	c.reading = nil
 }
 
 // config returns a configuration for one handshake.
@@ -150,13 +141,9 @@ func (c *Credentials) config() *tls.Config {
 // Self verifies a process's own certificate as others will, and returns the identity in it.
 func (c *Credentials) Self() (Identity, error) {
 	config := c.config()
-	var chain []*x509.Certificate
-	for _, der := range config.Certificates[0].Certificate {
-		certificate, err := x509.ParseCertificate(der)
-		if err != nil {
-			return Identity{}, err
-		}
-		chain = append(chain, certificate)
+	chain, err := x509.ParseCertificates(slices.Concat(config.Certificates[0].Certificate...))
+	if err != nil {
+		return Identity{}, err
 	}
 	return verify(chain, config.RootCAs, x509.ExtKeyUsageClientAuth)
 }

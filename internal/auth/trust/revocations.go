@@ -30,14 +30,8 @@ func KeyOf(certificate *x509.Certificate) ids.KeyID {
 type Revocations struct {
 	keys atomic.Pointer[map[ids.KeyID]ids.RevokedKey] // The map is replaced, and never changed.
 
-	mu      sync.Mutex // Held to replace keys, and guards watches.
-	watches map[*watch]bool
-}
-
-// watch is a call of AfterRevoked.
-type watch struct {
-	id  Identity
-	end func()
+	mu      sync.Mutex // Held to replace keys.
+	watches sync.Map   // From *Identity to func(): the calls of AfterRevoked that have not been stopped.
 }
 
 func (r *Revocations) current() map[ids.KeyID]ids.RevokedKey {
@@ -84,36 +78,19 @@ func (r *Revocations) Add(now time.Time, entries []ids.RevokedKey) (changed []id
 	return changed
 }
 
-// AfterRevoked calls end once an identity is revoked, or at once if it already is. Calling stop cancels that.
+// AfterRevoked calls end, perhaps more than once, when an identity is revoked or if it already is. Calling stop cancels that.
 func (r *Revocations) AfterRevoked(id Identity, end func()) (stop func()) {
-	w := &watch{id, end}
-	r.mu.Lock()
-	if r.watches == nil {
-		r.watches = map[*watch]bool{}
-	}
-	r.watches[w] = true
-	r.mu.Unlock()
+	r.watches.Store(&id, end)
 	if r.Covers(id) {
-		r.endWatches()
+		end()
 	}
-	return func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		delete(r.watches, w)
-	}
+	return func() { r.watches.Delete(&id) }
 }
 
 func (r *Revocations) endWatches() {
-	var due []*watch
-	r.mu.Lock()
-	for w := range r.watches {
-		if r.Covers(w.id) {
-			due = append(due, w)
-			delete(r.watches, w)
+	for id, end := range r.watches.Range {
+		if r.Covers(*id.(*Identity)) {
+			end.(func())()
 		}
-	}
-	r.mu.Unlock()
-	for _, w := range due {
-		w.end()
 	}
 }
