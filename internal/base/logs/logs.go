@@ -41,7 +41,7 @@ func Open(out io.Writer, c Config) (log *slog.Logger, flush func(), err error) {
 		}
 		return slog.New(slog.NewTextHandler(w, options))
 	}
-	q := &queue{lines: make(chan line, maxQueuedLines)}
+	q := &queue{lines: make(chan []byte, maxQueuedLines)}
 	go q.drain(out, logger(out))
 	return logger(q), q.flush, nil
 }
@@ -55,47 +55,34 @@ func readable(_ []string, a slog.Attr) slog.Attr {
 }
 
 type queue struct {
-	lines   chan line
+	lines   chan []byte
+	pending atomic.Int64 // Lines that have been neither written nor dropped.
 	dropped atomic.Uint64
 }
 
-// line is either text to write, or a marker whose channel is closed when the writer reaches it.
-type line struct {
-	text    []byte
-	reached chan struct{}
-}
-
 func (q *queue) Write(text []byte) (int, error) {
+	q.pending.Add(1)
 	select {
-	case q.lines <- line{text: bytes.Clone(text)}:
+	case q.lines <- bytes.Clone(text):
 	default:
 		q.dropped.Add(1)
+		q.pending.Add(-1)
 	}
 	return len(text), nil
 }
 
 func (q *queue) drain(out io.Writer, direct *slog.Logger) {
-	for l := range q.lines {
+	for line := range q.lines {
 		if dropped := q.dropped.Swap(0); dropped > 0 {
 			direct.Error("lines were dropped, because the log was not being read", "lines", dropped)
 		}
-		if l.reached != nil {
-			close(l.reached)
-		} else {
-			_, _ = out.Write(l.text) // A failure to write the log cannot be reported anywhere.
-		}
+		_, _ = out.Write(line) // A failure to write the log cannot be reported anywhere.
+		q.pending.Add(-1)
 	}
 }
 
 func (q *queue) flush() {
-	marker, timeout := line{reached: make(chan struct{})}, time.After(flushTimeout)
-	for lines := q.lines; ; lines = nil {
-		select {
-		case lines <- marker:
-			continue
-		case <-marker.reached:
-		case <-timeout:
-		}
-		return
+	for began := time.Now(); q.pending.Load() > 0 && time.Since(began) < flushTimeout; {
+		time.Sleep(time.Millisecond)
 	}
 }

@@ -8,7 +8,6 @@
 package fallback
 
 import (
-	"maps"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -31,7 +30,6 @@ const (
 // Paths is what one process knows of the datagrams between it and its peers. The zero value is ready.
 type Paths struct {
 	peers map[ids.Address]*path
-	swept clock.Instant
 }
 
 type path struct {
@@ -45,7 +43,7 @@ type path struct {
 // NoteSent records a datagram to a peer. The results say whether to copy the datagram to the link, and give a notice
 // to send on the link, or nil.
 func (ps *Paths) NoteSent(now clock.Instant, to ids.Address) (copied bool, notice *msg.Message) {
-	p := ps.getOrCreatePath(now, to)
+	p := ps.getOrCreatePath(to)
 	if p.awaitedSince == 0 {
 		p.awaitedSince = now
 	}
@@ -62,7 +60,7 @@ func (ps *Paths) NoteSent(now clock.Instant, to ids.Address) (copied bool, notic
 // NoteReceived records a datagram from a peer. The serials of a peer's datagrams rise, so a late one or a copy shows
 // itself, and proves nothing about the path now. They can fall when the peer restarts, so they are kept only for a time.
 func (ps *Paths) NoteReceived(now clock.Instant, from ids.Address, serial uint64) {
-	p := ps.getOrCreatePath(now, from)
+	p := ps.getOrCreatePath(from)
 	if serial > p.serial || !p.received.Within(forgetTime, now) {
 		p.serial, p.received, p.awaitedSince = serial, now, 0
 	}
@@ -71,7 +69,7 @@ func (ps *Paths) NoteReceived(now clock.Instant, from ids.Address, serial uint64
 // HandleNotice records a peer's notice, and returns a notice to send back, or nil. Without the reply, a process that
 // only ever answers datagrams would never report that it receives none.
 func (ps *Paths) HandleNotice(now clock.Instant, from ids.Address, notice *msg.Unheard) *msg.Message {
-	p := ps.getOrCreatePath(now, from)
+	p := ps.getOrCreatePath(from)
 	p.noticeReceived = now
 	if notice.Either || p.received.Within(noticeInterval, now) || p.noticeSent.Within(noticeInterval, now) {
 		return nil
@@ -90,21 +88,12 @@ func (ps *Paths) Copying(now clock.Instant) (peers int) {
 	return peers
 }
 
-func (ps *Paths) getOrCreatePath(now clock.Instant, peer ids.Address) *path {
-	if p := ps.peers[peer]; p != nil {
-		return p
+func (ps *Paths) getOrCreatePath(peer ids.Address) *path {
+	if ps.peers[peer] == nil {
+		if ps.peers == nil || len(ps.peers) >= maxPaths { // Most of these must be out of use, and notices are repeated.
+			ps.peers = map[ids.Address]*path{}
+		}
+		ps.peers[peer] = new(path)
 	}
-	if ps.peers == nil {
-		ps.peers = map[ids.Address]*path{}
-	}
-	if ps.swept.TryReset(forgetTime, now) {
-		maps.DeleteFunc(ps.peers, func(_ ids.Address, p *path) bool {
-			return !max(p.received, p.awaitedSince, p.noticeSent, p.noticeReceived).Within(forgetTime, now)
-		})
-	}
-	p := new(path)
-	if len(ps.peers) < maxPaths {
-		ps.peers[peer] = p
-	}
-	return p
+	return ps.peers[peer]
 }

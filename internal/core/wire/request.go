@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"cmp"
 	"hash/crc32"
 	"math"
 	"time"
@@ -117,34 +118,21 @@ func (r Reason) Stalling() bool { return r == Sealed || r == Suspended || r == C
 // Error lets a reason be the cause of a call's failure.
 func (r Reason) Error() string { return r.String() }
 
-func (r Reason) String() string {
-	switch r {
-	case NoLease:
-		return "the primary holds no lease"
-	case NoPrimary:
-		return "the group is between primaries"
-	case Sealed:
-		return "the tenant is being transferred"
-	case CeilingReached:
-		return "the group has reached its ceiling"
-	case Behind:
-		return "this process is catching up"
-	case NoStore:
-		return "the store cannot be consulted"
-	case Overloaded:
-		return "this process is overloaded"
-	case Suspended:
-		return "the tenant's advance was interrupted, and it waits for every store member"
-	case Confirming:
-		return "the store has not confirmed the primary's lease"
-	case Forwarding:
-		return "the primary has not answered"
-	case OverShare:
-		return "the tenant has taken its share of its group's values"
-	case OverLimit:
-		return "the tenant is over the limit that an operator has set"
-	}
-	return "no reason given"
+func (r Reason) String() string { return cmp.Or(reasonTexts[r], "no reason given") }
+
+var reasonTexts = map[Reason]string{
+	NoLease:        "the primary holds no lease",
+	NoPrimary:      "the group is between primaries",
+	Sealed:         "the tenant is being transferred",
+	CeilingReached: "the group has reached its ceiling",
+	Behind:         "this process is catching up",
+	NoStore:        "the store cannot be consulted",
+	Overloaded:     "this process is overloaded",
+	Suspended:      "the tenant's advance was interrupted, and it waits for every store member",
+	Confirming:     "the store has not confirmed the primary's lease",
+	Forwarding:     "the primary has not answered",
+	OverShare:      "the tenant has taken its share of its group's values",
+	OverLimit:      "the tenant is over the limit that an operator has set",
 }
 
 // Reply answers one request.

@@ -13,22 +13,22 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/dial"
-	"github.com/ledgerline/tso/internal/base/share"
 )
 
-func (e *Endpoint) acceptStreams() {
+// acceptAll passes each of a listener's connections to handle, which must not block, until the listener is closed.
+func acceptAll(listener net.Listener, log *rateLimitedLog, handle func(net.Conn)) {
 	for {
-		conn, err := e.tcp.AcceptTCP()
-		if errors.Is(err, net.ErrClosed) {
+		conn, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
 			return
+		case err != nil:
+			log.warn("cannot accept a connection", "reason", err)
+			time.Sleep(dial.MinPause) // The usual cause is that no file descriptor is free.
+		default:
+			handle(conn)
+			runtime.Gosched() // Without yielding, the kernel's whole backlog would become goroutines at once.
 		}
-		if err != nil {
-			e.log.warn("cannot accept a connection", "reason", err)
-			dial.Sleep(e.life, dial.MinPause) // The usual cause is that no file descriptor is free.
-			continue
-		}
-		go e.route(e.addStranger(conn, share.AtAddress(remoteIP(conn))))
-		runtime.Gosched() // Without yielding, the kernel's whole backlog would become goroutines at once.
 	}
 }
 
@@ -99,9 +99,7 @@ func (e *Endpoint) readPeer(conn *inboundConn) error {
 		return fmt.Errorf("%w: %v may not send peers' messages", errImpostor, conn.identity)
 	}
 	e.settle(conn, e.pools.cluster)
-	stream := bufio.NewReaderSize(conn, readStepBytes)
-	// A larger frame gets a buffer of its own, so that an idle peer costs little memory.
-	buffer := make([]byte, readStepBytes)
+	stream := bufio.NewReader(conn)
 	for first := true; ; first = false {
 		// The deadline is longer than the sender's idle timeout, so that the sender closes first and loses no
 		// message.
@@ -113,7 +111,7 @@ func (e *Endpoint) readPeer(conn *inboundConn) error {
 		header, _ := stream.Peek(headerBytes)
 		size, _ := frameSize(header)
 		conn.Charge(size)
-		frame, err := readFrame(stream, buffer)
+		frame, err := readFrame(stream)
 		if err != nil {
 			return err
 		}

@@ -23,11 +23,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unique"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
-	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/share"
 	"github.com/ledgerline/tso/internal/net/resolve"
@@ -35,8 +33,7 @@ import (
 )
 
 const (
-	closeGrace   = 200 * time.Millisecond // How long Close waits for queued messages to be sent.
-	maxBindTries = 16                     // Attempts to find a port that is free for both TCP and UDP.
+	maxBindTries = 16 // Attempts to find a port that is free for both TCP and UDP.
 	maxPeers     = ids.MaxServers
 
 	// PeerSockets is how many sockets, each with a goroutine, receive peers' datagrams.
@@ -46,7 +43,7 @@ const (
 // Config describes an Endpoint.
 type Config struct {
 	Listen    string // host:port to bind. Port 0 picks a free one.
-	Advertise string // host:port at which peers reach this process. By default, the bound address.
+	Advertise string // host:port at which peers reach this process. By default, the bound address. It must be an ids.ValidName.
 
 	// Credentials, if set, put every connection under TLS, and encrypt peers' datagrams.
 	Credentials *trust.Credentials
@@ -100,22 +97,15 @@ type Endpoint struct {
 	pools   pools
 	dropped [ids.Shortages]atomic.Uint64
 
-	senders sync.WaitGroup  // Goroutines with something to flush on Close.
-	closing chan struct{}   // Closed when Close begins.
-	life    context.Context // Ends during Close, once the queued messages are sent or closeGrace is over.
-	end     context.CancelFunc
+	life context.Context // Ends when Close begins.
+	end  context.CancelFunc
 
-	mu    sync.Mutex       // Guards links and their queues.
-	links map[string]*link // Nil once closing.
+	mu    sync.Mutex // Guards links and their queues.
+	links map[string]*link
 }
 
 // Listen binds the port for TCP and UDP. Nothing is delivered until Start.
 func Listen(config Config) (*Endpoint, error) {
-	if config.Advertise != "" {
-		if _, _, err := net.SplitHostPort(config.Advertise); err != nil || len(config.Advertise) > ids.MaxNameBytes {
-			return nil, fmt.Errorf("cannot advertise %q: give a host:port of at most %d bytes", config.Advertise, ids.MaxNameBytes)
-		}
-	}
 	tcp, sockets, source, err := bind(config.Listen, config.Advertise, max(config.Readers, 1))
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen on %s: %w", config.Listen, err)
@@ -130,7 +120,6 @@ func Listen(config Config) (*Endpoint, error) {
 		requests:  config.Requests,
 		admit:     config.Admit,
 		dialer:    dialerFrom(source),
-		closing:   make(chan struct{}),
 		links:     map[string]*link{},
 
 		pools:       newPools(fileLimit(), cmp.Or(config.ClientMemory, DefaultMemory)),
@@ -201,7 +190,7 @@ func secondaryIP(advertised string, otherwise net.IP) net.IP {
 
 // Start begins to deliver messages and connections. Call it once.
 func (e *Endpoint) Start() {
-	go e.acceptStreams()
+	go acceptAll(e.tcp, e.log, func(conn net.Conn) { go e.route(e.addStranger(conn.(*net.TCPConn), share.AtAddress(remoteIP(conn)))) })
 	for _, socket := range e.udp {
 		go e.readDatagrams(socket)
 	}
@@ -216,22 +205,12 @@ func (e *Endpoint) Doubt(peer string) { e.names.Doubt(peer) }
 // Life returns a context that ends when the endpoint has closed.
 func (e *Endpoint) Life() context.Context { return e.life }
 
-// Close gives queued messages a brief chance to leave, then frees the port. It does not wait for calls of
-// Receive that are under way. Connections taken from the Listeners are for their servers to close.
+// Close frees the port, and drops the messages that are still queued. It does not wait for calls of Receive that are
+// under way. Connections taken from the Listeners are for their servers to close.
 func (e *Endpoint) Close() error {
-	e.mu.Lock()
-	closed := e.links == nil
-	e.links = nil
-	e.mu.Unlock()
-	if closed {
+	if e.life.Err() != nil {
 		return nil
 	}
-	close(e.closing)
-	go func() {
-		e.senders.Wait()
-		e.end()
-	}()
-	dial.Sleep(e.life, closeGrace)
 	e.end()
 	var err error
 	for _, socket := range e.udp {

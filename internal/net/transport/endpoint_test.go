@@ -195,17 +195,6 @@ func TestAStalledPeerHoldsUpNobodyElse(t *testing.T) {
 	healthy.expect(t, a, "renewal")
 }
 
-func TestCloseLetsQueuedMessagesLeave(t *testing.T) {
-	b := start(t, anyPort)
-	for _, send := range []func(*Endpoint, string, []byte){(*Endpoint).Send, (*Endpoint).Post} {
-		a := start(t, anyPort)
-		send(a.Endpoint, b.Address(), []byte("goodbye"))
-		must(t, a.Close())
-		send(a.Endpoint, b.Address(), []byte("too late"))
-		b.expect(t, a, "goodbye")
-	}
-}
-
 func TestGarbageIsLoggedOnceAndHarmsNobody(t *testing.T) {
 	a, b := start(t, anyPort), start(t, anyPort)
 	corrupt := frameOf("a:1", []byte("promise"))

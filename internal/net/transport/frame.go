@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -27,8 +28,7 @@ const (
 	headerBytes   = 19
 
 	MaxPayloadBytes = 192 << 20 // Room for the largest snapshot, and the entries after it.
-	readStepBytes   = 4 << 10   // The most that a size field makes us allocate before its bytes arrive.
-	maxPieceBytes   = 1 << 20   // The most that is allocated between two reads of one frame.
+	maxPieceBytes   = 1 << 20   // The most that a size field makes us allocate before its bytes arrive.
 )
 
 var (
@@ -94,43 +94,25 @@ func decodeFrame(frame []byte) (sender, payload []byte, err error) {
 	return frame[headerBytes:payloadAt], frame[payloadAt:], nil
 }
 
-// readFrame reads the next frame from a stream, into buffer if it fits. The caller checks the frame with
-// decodeFrame.
+// readFrame reads the next frame from a stream. The caller checks the frame with decodeFrame.
 //
-// A larger frame is read in pieces, so memory grows with the bytes that have arrived, not with the size that the header
+// The frame is read in pieces, so memory grows with the bytes that have arrived, not with the size that the header
 // claims. The pieces are joined only after the last has arrived. Copying a snapshot midway could keep the stream
 // unread for so long that the sender's kernel gave the connection up (see tuneLink), at the same place in every try.
-func readFrame(stream io.Reader, buffer []byte) ([]byte, error) {
-	buffer = slices.Grow(buffer[:0], headerBytes)
-	buffer = buffer[:cap(buffer)]
-	arrived := 0
-	read := func(piece []byte) error {
-		n, err := io.ReadFull(stream, piece)
-		arrived += n
-		if err != nil && arrived > 0 {
-			return fmt.Errorf("%w: cut short after %d bytes: %w", errMalformed, arrived, err)
-		}
-		return err
-	}
-	if err := read(buffer[:headerBytes]); err != nil {
+func readFrame(stream *bufio.Reader) ([]byte, error) {
+	header, err := stream.Peek(headerBytes)
+	if len(header) == 0 {
 		return nil, err
 	}
-	size, err := frameSize(buffer)
+	size, err := frameSize(header)
 	if err != nil {
 		return nil, err
 	}
-	first := buffer[:min(size, len(buffer))]
-	if err := read(first[headerBytes:]); err != nil {
-		return nil, err
-	}
-	if arrived == size {
-		return first, nil
-	}
-	pieces := [][]byte{first}
-	for arrived < size {
-		piece := make([]byte, min(size-arrived, max(arrived, readStepBytes), maxPieceBytes))
-		if err := read(piece); err != nil {
-			return nil, err
+	var pieces [][]byte
+	for missing := size; missing > 0; missing -= maxPieceBytes {
+		piece := make([]byte, min(missing, maxPieceBytes))
+		if _, err := io.ReadFull(stream, piece); err != nil {
+			return nil, fmt.Errorf("%w: cut short: %w", errMalformed, err)
 		}
 		pieces = append(pieces, piece)
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
@@ -36,7 +37,7 @@ func TestANewerFrameIsRefusedByName(t *testing.T) {
 	newer := frameOf("store-1:7000", []byte("grant"))
 	newer[versionAt]++
 	_, _, asDatagram := decodeFrame(newer)
-	_, asStream := readFrame(bytes.NewReader(newer), nil)
+	_, asStream := readFrame(bufio.NewReader(bytes.NewReader(newer)))
 	for _, err := range []error{asDatagram, asStream} {
 		if err == nil || !strings.Contains(err.Error(), fmt.Sprint("version ", version+1)) {
 			t.Errorf("got %v; want it to name the version", err)
@@ -49,7 +50,7 @@ func TestAClaimedSizeAllocatesAlmostNothing(t *testing.T) {
 	binary.BigEndian.PutUint32(lie[payloadSizeAt:], MaxPayloadBytes)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	_, err := readFrame(bytes.NewReader(lie), nil)
+	_, err := readFrame(bufio.NewReader(bytes.NewReader(lie)))
 	runtime.ReadMemStats(&after)
 	if spent := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, errMalformed) || spent > MaxPayloadBytes/16 {
 		t.Fatalf("a header alone cost %d bytes, with error %v", spent, err)
@@ -85,13 +86,13 @@ func FuzzFrames(f *testing.F) {
 	f.Add(append(frameOf("a:1", []byte("one")), frameOf("[::1]:2", []byte("two"))...))
 	f.Add([]byte(http2Preface))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		frame, stream := data, bytes.NewReader(data)
+		frame, stream := data, bufio.NewReader(bytes.NewReader(data))
 		for {
 			sender, payload, err := decodeFrame(frame)
 			if err == nil && !bytes.Equal(append(appendHead(nil, string(sender), binary.BigEndian.Uint64(frame[serialAt:]), payload), payload...), frame) {
 				t.Fatalf("%q was accepted as %q from %q", frame, payload, sender)
 			}
-			if frame, err = readFrame(stream, nil); err == io.EOF || errors.Is(err, errMalformed) {
+			if frame, err = readFrame(stream); err == io.EOF || errors.Is(err, errMalformed) {
 				return
 			} else if err != nil {
 				t.Fatalf("untyped error: %v", err)

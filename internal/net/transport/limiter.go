@@ -88,9 +88,9 @@ type inboundConn struct {
 
 	party  share.Party // Who is charged for the connection.
 	place  atomic.Pointer[share.Place]
-	open   context.Context // Ends when this process closes the socket.
-	cancel context.CancelFunc
-	expiry *time.Timer // Closes the socket at dial.HandshakeTimeout, or later when the certificate expires.
+	open   context.Context    // Ends when this process closes the socket.
+	hangUp context.CancelFunc // Has the socket closed, and does not wait. The goroutine that reads it will get an error, and call Close.
+	expiry *time.Timer        // Closes the socket at dial.HandshakeTimeout, or later when the certificate expires.
 }
 
 // addStranger charges a newly accepted socket to the address that it came from.
@@ -100,7 +100,8 @@ func (e *Endpoint) addStranger(socket *net.TCPConn, source share.Party) *inbound
 		identity: trust.Identity{Role: trust.Unauthenticated}, party: source,
 	}
 	c.Conn = &c.limited
-	c.open, c.cancel = context.WithCancel(context.Background())
+	c.open, c.hangUp = context.WithCancel(context.Background())
+	context.AfterFunc(c.open, func() { socket.Close() })
 	c.expiry = time.AfterFunc(dial.HandshakeTimeout, c.hangUp)
 	e.place(c, e.pools.strangers)
 	return c
@@ -122,8 +123,7 @@ func (e *Endpoint) settle(c *inboundConn, pool *share.Pool) {
 func (e *Endpoint) place(c *inboundConn, pool *share.Pool) {
 	party := c.party
 	c.place.Store(pool.Take(party, func(forMemory bool) {
-		c.cancel()
-		go c.socket.Close() // Closing waits for the connection's reader, and the pool is locked.
+		c.hangUp()
 		switch {
 		case pool == e.pools.strangers:
 			e.noteShortage(ids.ShortOfHandshakes, party)
@@ -157,12 +157,6 @@ func (e *Endpoint) Connections() map[string]share.Usage {
 // refunds all its charges.
 func (c *inboundConn) Charge(bytes int) (open bool) { return c.place.Load().Grow(bytes) }
 
-// hangUp closes the socket. The goroutine that reads the connection will get an error, and call Close.
-func (c *inboundConn) hangUp() {
-	c.cancel()
-	c.socket.Close()
-}
-
 // Identity returns who is at the other end. Package api decides what each identity may do.
 func (c *inboundConn) Identity() trust.Identity { return c.identity }
 
@@ -193,6 +187,6 @@ func (c *inboundConn) CloseWrite() error {
 func (c *inboundConn) Close() error {
 	c.expiry.Stop()
 	c.place.Load().Release()
-	c.cancel()
+	c.hangUp()
 	return c.socket.Close()
 }

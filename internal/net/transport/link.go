@@ -103,10 +103,10 @@ func (e *Endpoint) resolved(peer string, err error) {
 	}
 }
 
-// getOrCreateLink returns the link to a peer, or nil if the endpoint is closing or has too many links. The caller
+// getOrCreateLink returns the link to a peer, or nil if the endpoint has too many links. The caller
 // holds e.mu.
 func (e *Endpoint) getOrCreateLink(peer string) *link {
-	if l := e.links[peer]; l != nil || e.links == nil {
+	if l := e.links[peer]; l != nil {
 		return l
 	}
 	if len(e.links) >= maxPeers {
@@ -116,29 +116,25 @@ func (e *Endpoint) getOrCreateLink(peer string) *link {
 	l := &link{Endpoint: e, peer: peer, wake: dial.NewSignal(), redialAsked: dial.NewSignal(), stopDial: func() {}}
 	l.backoff.Max = dial.HedgeDelay
 	e.links[peer] = l
-	e.senders.Go(l.run)
+	go l.run()
 	return l
 }
 
 func (l *link) run() {
 	defer l.disconnect()
-	idle := time.NewTimer(idleTimeout)
-	defer idle.Stop()
 	for {
 		select {
 		case <-l.wake:
 			l.flush()
 		case <-l.redialAsked:
 			l.reconnect()
-		case <-l.closing:
-			l.flush()
+		case <-l.life.Done():
 			return
-		case <-idle.C:
+		case <-time.After(idleTimeout):
 			if l.tryRetire() {
 				return
 			}
 		}
-		idle.Reset(idleTimeout)
 	}
 }
 

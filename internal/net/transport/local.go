@@ -5,33 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net"
 	"os"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
-	"github.com/ledgerline/tso/internal/base/dial"
 )
 
 // Local returns the HTTP and gRPC connections of a listener from ListenLocally, until it is closed. Whoever can
 // connect is trusted, so the connections have neither TLS nor limits.
-func Local(listener net.Listener) Listeners {
+func Local(listener net.Listener, log *slog.Logger) Listeners {
 	listeners := newListeners(context.Background(), listener.Addr())
-	go func() {
-		for {
-			conn, err := listener.Accept()
-			switch {
-			case errors.Is(err, net.ErrClosed):
-				return
-			case err != nil:
-				time.Sleep(dial.MinPause)
-			default:
-				go listeners.offerLocal(conn)
-			}
-		}
-	}()
+	go acceptAll(listener, &rateLimitedLog{log: log, recent: map[string]repeats{}}, func(conn net.Conn) { go listeners.offerLocal(conn) })
 	return listeners
 }
 

@@ -14,8 +14,10 @@ type Polled struct {
 }
 
 // OpenPolled binds a socket to a free port.
-func OpenPolled() (*Polled, error) {
-	conn, err := net.ListenUDP("udp", nil)
+func OpenPolled() (*Polled, error) { return listenPolled(nil) }
+
+func listenPolled(address *net.UDPAddr) (*Polled, error) {
+	conn, err := net.ListenUDP("udp", address)
 	if err != nil {
 		return nil, err
 	}

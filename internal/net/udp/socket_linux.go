@@ -2,8 +2,8 @@ package udp
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
-	"math/bits"
 	"net"
 	"net/netip"
 	"sync"
@@ -12,7 +12,6 @@ import (
 	"time"
 	"unsafe"
 
-	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 )
 
@@ -21,6 +20,10 @@ const (
 	// with no packet arriving, before the socket counts as idle. See receive.
 	idleInterruptions = 12
 	readTimeout       = 10 * time.Second
+
+	// bufferBytes is the size of a socket's kernel buffers. They hold a few thousand packets, enough for a stall of
+	// tens of milliseconds. The kernel may allow less.
+	bufferBytes = 2 << 20
 )
 
 // Socket is a UDP socket. One goroutine may read it, and any may write.
@@ -182,8 +185,5 @@ func peerOf(raw *unix.RawSockaddrInet6) netip.AddrPort {
 
 // swapped converts a port to or from the network's byte order.
 func swapped(port uint16) uint16 {
-	if cpu.IsBigEndian {
-		return port
-	}
-	return bits.ReverseBytes16(port)
+	return binary.NativeEndian.Uint16([]byte{byte(port >> 8), byte(port)})
 }

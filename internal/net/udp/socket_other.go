@@ -10,7 +10,7 @@ import (
 
 // Socket is a UDP socket. One goroutine may read it, and any may write. This portable version moves one packet in
 // each system call.
-type Socket struct{ sender }
+type Socket struct{ *Polled }
 
 // sender needs no spare sockets here: on macOS and the BSDs a datagram never waits in a socket's send buffer.
 type sender struct{ conn *net.UDPConn }
@@ -29,21 +29,14 @@ type systemBatch struct{}
 
 // Listen binds one socket for all packets: only Linux can steer them among several.
 func Listen(address *net.UDPAddr, _ []byte, _ int) ([]*Socket, error) {
-	conn, err := net.ListenUDP("udp", address)
-	if err != nil {
-		return nil, err
-	}
-	_ = conn.SetReadBuffer(bufferBytes) // A smaller buffer only loses more of a burst.
-	return []*Socket{{sender{conn}}}, nil
+	p, err := listenPolled(address)
+	return []*Socket{{p}}, err
 }
 
 // Open binds a socket to a free port.
 func Open() (*Socket, error) {
-	sockets, err := Listen(nil, nil, 0)
-	if err != nil {
-		return nil, err
-	}
-	return sockets[0], nil
+	p, err := OpenPolled()
+	return &Socket{p}, err
 }
 
 // Read waits for a packet, and fills b with it. It fails only once the socket is closed.
@@ -72,6 +65,3 @@ func (s *sender) WriteTo(data []byte, peer netip.AddrPort) error {
 	_, err := s.conn.WriteToUDPAddrPort(data, peer)
 	return err
 }
-
-// Close frees the socket, and ends a Read that is waiting.
-func (s *Socket) Close() error { return s.conn.Close() }

@@ -10,10 +10,6 @@ const (
 	MaxPacketBytes = 1200
 	// BatchSize is the most packets that one call reads or writes.
 	BatchSize = 64
-
-	// bufferBytes is the size of a socket's kernel buffers. They hold a few thousand packets, enough for a stall of
-	// tens of milliseconds. The kernel may allow less.
-	bufferBytes = 2 << 20
 )
 
 // Packet is a datagram, with the address of its sender or its destination.

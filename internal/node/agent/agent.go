@@ -77,7 +77,7 @@ func Run(ctx context.Context, c Config) error {
 		a.answer(wire.Request{Tenant: tenantToProbe(c.Credentials), Count: 1})
 		return a.Ready() == nil
 	})
-	server := api.Serve(transport.Local(listener), api.Config{Oracle: a, Member: a, Metrics: metrics, Log: c.Log, Hosts: []string{c.Listen}})
+	server := api.Serve(transport.Local(listener, c.Log), api.Config{Oracle: a, Member: a, Metrics: metrics, Log: c.Log, Hosts: []string{c.Listen}})
 	defer server.Close()
 	c.Log.Info("agent started", "address", a.self)
 	<-ctx.Done()
