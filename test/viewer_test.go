@@ -3,7 +3,6 @@ package test
 import (
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -77,9 +76,6 @@ func TestAViewerReadsEverythingAndGetsNothingElse(t *testing.T) {
 		tryGRPC(t, bob, r.leader().Address, "/ledgerline.tso.v1.Admin/Change")
 		return slices.ContainsFunc(r.events("--kind denied"), func(e report.Event) bool { return e.By == "viewer bob" })
 	})
-	if info, err := os.Stat(filepath.Join(dir, "browser.p12")); err != nil || info.Mode().Perm() != 0o600 {
-		t.Errorf("the file for a browser is %v, %v; want one that only its owner can read", info, err)
-	}
 
 	r.run("cert revoke bob")
 	eventually(t, "the viewer is refused", func() bool { return tryHTTP(t, bob, member, "GET /") == http.StatusForbidden })

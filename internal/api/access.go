@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
@@ -104,37 +103,28 @@ type peerInfo struct {
 
 func (peerInfo) AuthType() string { return "tso" }
 
-// peerOfConn returns the identity that the listener established in the TLS handshake. A connection that carries no
-// identity is treated as unauthenticated.
-func peerOfConn(conn net.Conn) peerInfo {
-	known, ok := conn.(charged)
-	if ok && known.Identity().Role != trust.Unauthenticated {
-		return peerInfo{Identity: known.Identity(), conn: known, pd: new(pd.Connection)}
+// peerOfConn returns the peer whose identity the listener established in the TLS handshake.
+func peerOfConn(conn charged) peerInfo {
+	who := conn.Identity()
+	if who.Role == trust.Unauthenticated {
+		return peerInfo{Identity: trust.Identity{Role: who.Role, Revoked: who.Revoked}, conn: conn, calls: make(chan struct{}, maxUnauthenticatedCalls)}
 	}
-	stranger := newUnauthenticatedPeer()
-	stranger.conn, stranger.Revoked = known, ok && known.Identity().Revoked
-	return stranger
+	return peerInfo{Identity: who, conn: conn, pd: new(pd.Connection)}
 }
 
-func newUnauthenticatedPeer() peerInfo {
-	return peerInfo{Identity: trust.Identity{Role: trust.Unauthenticated}, calls: make(chan struct{}, maxUnauthenticatedCalls)}
-}
-
-// peerOfCall returns the peer that is making an HTTP or gRPC call.
+// peerOfCall returns the peer that is making an HTTP or gRPC call. A context that names none is unauthenticated.
 func peerOfCall(ctx context.Context) peerInfo {
 	if from, ok := peer.FromContext(ctx); ok {
-		if v, ok := from.AuthInfo.(peerInfo); ok {
-			return v
-		}
+		return from.AuthInfo.(peerInfo)
 	}
-	return newUnauthenticatedPeer()
+	return peerInfo{Identity: trust.Identity{Role: trust.Unauthenticated}}
 }
 
 func identityOf(ctx context.Context) trust.Identity { return peerOfCall(ctx).Identity }
 
 // httpContext attaches the peer's identity to the context of an HTTP connection.
 func httpContext(ctx context.Context, conn net.Conn) context.Context {
-	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), AuthInfo: peerOfConn(conn)})
+	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), AuthInfo: peerOfConn(conn.(charged))})
 }
 
 // grpcIdentity attaches the peer's identity to a gRPC connection. It performs no handshake, because the listener has
@@ -143,10 +133,8 @@ type grpcIdentity struct {
 	credentials.TransportCredentials
 }
 
-func newGRPCIdentity() grpcIdentity { return grpcIdentity{insecure.NewCredentials()} }
-
 func (grpcIdentity) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return conn, peerOfConn(conn), nil
+	return conn, peerOfConn(conn.(charged)), nil
 }
 
 // guardGRPC authorizes a gRPC call, and charges the call to its connection. gRPC runs this check before allocating a

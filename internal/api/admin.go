@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
@@ -99,7 +98,10 @@ func (s *adminService) Change(ctx context.Context, p *tsov1.ChangeRequest) (*tso
 	s.audit(ctx, p, time.Since(began), err)
 	var bound stamp.Timestamp
 	if err == nil && op.Kind == catalog.Delete {
-		bound, err = s.store.BoundOfDeleted(op.Tenants)
+		err = s.store.Read(func(c *catalog.Catalog) *catalog.Error {
+			bound = c.BoundOfDeleted(op.Tenants)
+			return nil
+		})
 	}
 	return &tsov1.ChangeResponse{Group: uint64(outcome.Group), Bound: uint64(bound)}, adminError(err)
 }
@@ -121,7 +123,7 @@ func (s *adminService) rebalance(ctx context.Context, p *tsov1.ChangeRequest) (*
 	if !p.DryRun {
 		s.note(ctx, describe(p), err)
 	}
-	plan := convert.Each(ops, func(op catalog.Operation) *catalog.Transfer {
+	plan := report.List(ops, func(op catalog.Operation) *catalog.Transfer {
 		return &catalog.Transfer{Operation: op, Source: op.Groups[0]}
 	})
 	return planned(plan, err)
@@ -130,7 +132,7 @@ func (s *adminService) rebalance(ctx context.Context, p *tsov1.ChangeRequest) (*
 // audit logs an operator's command, its sender and its result. The command is logged whole, however long: a limit would let
 // padding hide what it does. A refusal by a member that is not the leader is logged
 // only at debug level, because an operator's client routinely tries every member.
-func (s *adminService) audit(ctx context.Context, p fmt.Stringer, took time.Duration, err error) {
+func (s *adminService) audit(ctx context.Context, command any, took time.Duration, err error) {
 	level, result := slog.LevelInfo, "done"
 	if err != nil {
 		result = err.Error()
@@ -138,8 +140,8 @@ func (s *adminService) audit(ctx context.Context, p fmt.Stringer, took time.Dura
 	if _, notLeader := errors.AsType[*store.NotLeaderError](err); notLeader {
 		level = slog.LevelDebug
 	}
-	if from, ok := peer.FromContext(ctx); ok && s.log.Enabled(ctx, level) {
-		s.log.Log(ctx, level, "operator command", "command", p.String(), "by", identityOf(ctx), "from", from.Addr, "took", took, "result", result)
+	if who := peerOfCall(ctx); s.log.Enabled(ctx, level) {
+		s.log.Log(ctx, level, "operator command", "command", fmt.Sprint(command), "by", who.Identity, "from", who.conn.RemoteAddr(), "took", took, "result", result)
 	}
 }
 

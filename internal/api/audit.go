@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -35,13 +34,10 @@ func commandID(given uint64) uint64 { return cmp.Or(given, entropy.Uint64()|1) }
 
 // eventFor returns an event that names the caller.
 func eventFor(ctx context.Context, what string) *catalog.Event {
-	who := identityOf(ctx)
-	e := &catalog.Event{What: what, By: who.String(), Key: who.Key}
+	who := peerOfCall(ctx)
+	e := &catalog.Event{What: what, By: who.String(), Key: who.Key, From: who.conn.RemoteAddr().String()}
 	if who.Role == trust.Unchecked.Role {
 		e.By = "operator (no TLS)"
-	}
-	if from, ok := peer.FromContext(ctx); ok {
-		e.From = from.Addr.String()
 	}
 	return e
 }
@@ -116,16 +112,14 @@ type denials struct {
 	omitted  int // Denied calls since the last record.
 }
 
-// watch returns a guard that does as the given one, and records what that denies.
-func (d *denials) watch(guard tap.ServerInHandle) tap.ServerInHandle {
-	return func(ctx context.Context, call *tap.Info) (context.Context, error) {
-		allowed, err := guard(ctx, call)
-		method, toAdmin := strings.CutPrefix(call.FullMethodName, "/"+tsov1.Admin_ServiceDesc.ServiceName+"/")
-		if d.store != nil && status.Code(err) == codes.PermissionDenied && toAdmin && access[call.FullMethodName] != 0 {
-			d.record(ctx, method)
-		}
-		return allowed, err
+// guard is guardGRPC, and also records what that denies.
+func (d *denials) guard(ctx context.Context, call *tap.Info) (context.Context, error) {
+	allowed, err := guardGRPC(ctx, call)
+	method, toAdmin := strings.CutPrefix(call.FullMethodName, "/"+tsov1.Admin_ServiceDesc.ServiceName+"/")
+	if d.store != nil && status.Code(err) == codes.PermissionDenied && toAdmin && access[call.FullMethodName] != 0 {
+		d.record(ctx, method)
 	}
+	return allowed, err
 }
 
 func (d *denials) record(ctx context.Context, method string) {

@@ -15,7 +15,11 @@ import (
 )
 
 func (s *adminService) Backup(ctx context.Context, _ *tsov1.BackupRequest) (*tsov1.BackupResponse, error) {
-	b, err := s.store.Backup()
+	var b *catalog.Backup
+	err := s.store.Read(func(c *catalog.Catalog) (refusal *catalog.Error) {
+		b, refusal = c.Backup()
+		return refusal
+	})
 	s.note(ctx, "backup", err)
 	if err != nil {
 		return nil, adminError(err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,7 +33,7 @@ func (s *adminService) revokeCertificate(ctx context.Context, p *tsov1.ChangeReq
 		return nil, status.Errorf(codes.InvalidArgument, "cannot revoke that: %v", err)
 	}
 	op := catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{ticket.RevocationOf(holder)}}
-	op.ID, op.Event = commandID(p.Id), eventFor(ctx, revocationOf(holder).String())
+	op.ID, op.Event = commandID(p.Id), eventFor(ctx, fmt.Sprintf("revoke the key %v of %v", holder.Key, holder))
 
 	s.revoking.Lock()
 	defer s.revoking.Unlock()
@@ -53,15 +54,8 @@ func (s *adminService) revokeCertificate(ctx context.Context, p *tsov1.ChangeReq
 			_, err = s.store.Submit(ctx, op)
 		}
 	}
-	s.audit(ctx, revocationOf(holder), time.Since(began), err)
+	s.audit(ctx, op.Event.What, time.Since(began), err) // The certificate's bytes would say nothing in the log.
 	return &tsov1.ChangeResponse{}, adminError(err)
-}
-
-// revocationOf describes a revocation for the log, in which the certificate's bytes would say nothing.
-type revocationOf trust.Identity
-
-func (r revocationOf) String() string {
-	return "revoke the key " + r.Key.String() + " of " + trust.Identity(r).String()
 }
 
 // checkRevocation refuses a revocation that would leave nobody able to repair the cluster.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
@@ -24,7 +25,6 @@ import (
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -80,12 +80,10 @@ type Store interface {
 	// Rebalance runs the balancer until no move remains, and returns the operations performed. A dry run returns the
 	// first round of operations, and changes nothing.
 	Rebalance(ctx context.Context, basis *ids.Position, dryRun bool) ([]catalog.Operation, error)
-	// Backup returns a backup that holds every operation confirmed before the call.
-	Backup() (*catalog.Backup, error)
-	// BoundOfDeleted returns a value that no timestamp of some deleted tenants exceeds, or zero if one of them exists.
-	BoundOfDeleted(tenants []ids.TenantID) (stamp.Timestamp, error)
 	// ConfirmLead returns nil if this member leads the store and has applied every entry committed before the call.
 	ConfirmLead() error
+	// Read is ConfirmLead, and then calls read under the core's lock.
+	Read(read func(*catalog.Catalog) *catalog.Error) error
 	// Overrule makes this member disregard some witnesses, or all that it hears, and returns their addresses.
 	Overrule(witnesses []ids.Address) []ids.Address
 	Status() report.Status
@@ -175,8 +173,8 @@ func newHTTPServer(c Config, plain *plainCalls, closing <-chan struct{}) *http.S
 
 func newGRPCServer(c Config, plain *plainCalls, closing <-chan struct{}, maxMessageBytes int) *grpc.Server {
 	server := grpc.NewServer(append(chargeReplies(),
-		grpc.Creds(newGRPCIdentity()),
-		grpc.InTapHandle((&denials{store: c.Store, log: c.Log}).watch(guardGRPC)),
+		grpc.Creds(grpcIdentity{insecure.NewCredentials()}),
+		grpc.InTapHandle((&denials{store: c.Store, log: c.Log}).guard),
 		grpc.ConnectionTimeout(openingTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: idleTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),

@@ -302,42 +302,27 @@ func (n *memberNode) submit(ctx context.Context, start func(clock.Instant, catal
 }
 
 // ConfirmLead implements api.Store.
-func (n *memberNode) ConfirmLead() error { return n.readCurrent(func() *catalog.Error { return nil }) }
+func (n *memberNode) ConfirmLead() error {
+	return n.Read(func(*catalog.Catalog) *catalog.Error { return nil })
+}
 
 // Plan implements api.Store.
 func (n *memberNode) Plan(op catalog.Operation) (transfers []*catalog.Transfer, err error) {
-	err = n.readCurrent(func() (refusal *catalog.Error) {
+	err = n.Read(func(*catalog.Catalog) (refusal *catalog.Error) {
 		transfers, refusal = n.member.Plan(op)
 		return refusal
 	})
 	return transfers, err
 }
 
-// Backup implements api.Store.
-func (n *memberNode) Backup() (backup *catalog.Backup, err error) {
-	err = n.readCurrent(func() (refusal *catalog.Error) {
-		backup, refusal = n.member.Catalog().Backup()
-		return refusal
-	})
-	return backup, err
-}
-
-func (n *memberNode) BoundOfDeleted(tenants []ids.TenantID) (bound stamp.Timestamp, err error) {
-	err = n.readCurrent(func() *catalog.Error {
-		bound = n.member.Catalog().BoundOfDeleted(tenants)
-		return nil
-	})
-	return bound, err
-}
-
-// readCurrent calls read under the lock, once a majority has confirmed that this member's catalog is current.
-func (n *memberNode) readCurrent(read func() *catalog.Error) error {
+// Read implements api.Store.
+func (n *memberNode) Read(read func(*catalog.Catalog) *catalog.Error) error {
 	done := make(chan error, 1)
 	n.do(func(now clock.Instant) {
 		n.member.ConfirmLead(now, func(err error) {
 			if err != nil {
 				done <- err
-			} else if refusal := read(); refusal != nil {
+			} else if refusal := read(n.member.Catalog()); refusal != nil {
 				done <- refusal
 			} else {
 				done <- nil

@@ -16,8 +16,10 @@ import (
 
 // The test runs the steps that docs/security.md gives, in a home directory and a profile of its own.
 func TestAViewerOpensThePageUnderTLS(t *testing.T) {
-	if _, err := exec.LookPath("pk12util"); err != nil {
-		t.Skip("there is no `pk12util` on the PATH (on Debian: apt-get install libnss3-tools)")
+	for _, tool := range []string{"openssl", "pk12util"} {
+		if _, err := exec.LookPath(tool); err != nil {
+			t.Skipf("there is no `%s` on the PATH (on Debian: apt-get install openssl libnss3-tools)", tool)
+		}
 	}
 	must := func(err error) {
 		t.Helper()

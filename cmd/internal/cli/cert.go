@@ -1,11 +1,8 @@
 package cli
 
 import (
-	"crypto/tls"
 	"fmt"
-	"io"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strings"
 	"text/tabwriter"
@@ -13,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"software.sslmate.com/src/go-pkcs12"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -40,7 +36,7 @@ until it expires or is revoked; tso cert list shows it. Keep the directory "auth
 the cluster's machines. docs/security.md says how to use another authority.`,
 		Example: `  tso cert --members 10.0.0.1:7001,10.0.0.2:7001,10.0.0.3:7001 --servers 10.0.1.1:7101,10.0.1.2:7101 --operator alice
   tso cert --client billing=7,100-199 --client reports     # billing may ask only for those tenants
-  tso cert --viewer bob                                    # also makes a file to import into a browser
+  tso cert --viewer bob                                    # docs/security.md says how to give it to a browser
   tso status --tls certs/operator-alice`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
@@ -146,9 +142,6 @@ func (o certOptions) run(cmd *cobra.Command) error {
 			aliases = o.aliases
 		}
 		dir, err := authority.Issue(id, aliases...)
-		if err == nil && id.Role == trust.Viewer {
-			err = exportForBrowser(dir, cmd.ErrOrStderr())
-		}
 		if err != nil {
 			return err
 		}
@@ -156,24 +149,6 @@ func (o certOptions) run(cmd *cobra.Command) error {
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "Give each holder its directory, and keep %s to yourself.\n", filepath.Join(o.dir, trust.AuthorityDir))
 	return nil
-}
-
-// exportForBrowser copies the certificate and the key in a directory to a PKCS#12 file there. Some browsers insist on a
-// password, and macOS on an old cipher. Neither protects anything, since the same key lies beside the file in the clear.
-func exportForBrowser(dir string, advice io.Writer) error {
-	const password = "tso"
-	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, trust.CertificateFile), filepath.Join(dir, trust.KeyFile))
-	if err != nil {
-		return err
-	}
-	file, err := pkcs12.LegacyDES.Encode(pair.PrivateKey, pair.Leaf, nil, password)
-	if err != nil {
-		return err
-	}
-	path := filepath.Join(dir, "browser.p12")
-	fmt.Fprintf(advice, "To open the status page, import %s (password: %s) into a browser, and trust %s. docs/security.md has the steps.\n",
-		path, password, filepath.Join(dir, trust.AuthorityFile))
-	return os.WriteFile(path, file, 0o600)
 }
 
 // SecureUsage is the help text of --secure, in every command that starts a cluster of its own.

@@ -20,7 +20,7 @@ var chapters = []struct {
 	{"Put it to the test:", []string{"bench", "check"}},
 }
 
-func addChapters() {
+func addChapters(root *cobra.Command) {
 	for _, chapter := range chapters {
 		root.AddGroup(&cobra.Group{ID: chapter.title, Title: chapter.title})
 		for _, cmd := range root.Commands() {

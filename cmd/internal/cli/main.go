@@ -29,29 +29,11 @@ The command line outranks it. "tso completion --help" sets up your shell.`,
 }
 
 // Main runs the tso command. If the command fails, Main exits the process.
-func Main() {
-	addChapters()
-	execute()
-}
+func Main() { Execute(addChapters) }
 
-// LabMain runs the tso-lab command with the given subcommands. The subcommands of tso remain available but hidden, so
-// that tso-lab can start a cluster from its own executable.
-func LabMain(commands ...*cobra.Command) {
-	for _, cmd := range root.Commands() {
-		cmd.Hidden = true
-		if cmd.Name() == "bench" { // tso-lab has its own.
-			root.RemoveCommand(cmd)
-		}
-	}
-	root.Use = "tso-lab"
-	root.Short = "Try to break the timestamp oracle"
-	root.Long = ""
-	root.Example = firstExamples(commands)
-	root.AddCommand(commands...)
-	execute()
-}
-
-func execute() {
+// Execute is Main for a binary that rearranges the commands in its own way.
+func Execute(arrange func(root *cobra.Command)) {
+	arrange(root)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for an orderly stop; a second one ends the process.
 	context.AfterFunc(ctx, stop)

@@ -16,7 +16,6 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/api/apitest"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
@@ -76,9 +75,7 @@ func (m *member) ConfirmLead() error {
 	return nil
 }
 
-func (m *member) Backup() (*catalog.Backup, error) { return nil, &store.NotLeaderError{} }
-
-func (m *member) BoundOfDeleted([]ids.TenantID) (stamp.Timestamp, error) { return 0, nil }
+func (m *member) Read(func(*catalog.Catalog) *catalog.Error) error { return m.ConfirmLead() }
 
 func (m *member) Rebalance(context.Context, *ids.Position, bool) ([]catalog.Operation, error) {
 	return nil, nil

@@ -67,7 +67,7 @@ type templateData struct {
 
 	Rate, Wait chart
 	Zones      []zone
-	Builds     excerpt[build]
+	Builds     map[string]int // How many processes run each version of the binary, or last ran it.
 	AtRisk     excerpt[report.Group]
 	Moving     excerpt[report.Transfer]
 	Failed     excerpt[report.Failover]
@@ -98,7 +98,10 @@ func newTemplateData(r report.Status, opened subject, a report.Activity, query u
 		failovers, v.Opened.Facts = opened.Failovers, opened.facts(a)
 	}
 	v.Rate, v.Wait = charts(a.Samples, failovers, r.Store.Time)
-	v.Zones, v.Builds = zones(r, opened), first(builds(r), report.MaxRows)
+	v.Zones, v.Builds = zones(r, opened), map[string]int{}
+	for _, process := range r.Upgrade().Processes {
+		v.Builds[cmp.Or(process.Version, "unknown")]++
+	}
 	for _, z := range v.Zones {
 		v.Alive += z.Alive
 	}
@@ -134,16 +137,13 @@ type tile struct {
 }
 
 func zones(r report.Status, opened subject) []zone {
-	var busiest, most uint64
+	busiest := uint64(1)
 	for _, s := range r.Servers {
-		busiest, most = max(busiest, s.Rate), max(most, uint64(s.Primaries))
+		busiest = max(busiest, s.Rate)
 	}
 	byName := map[string]zone{}
 	for _, s := range r.Servers {
-		t := tile{Server: s, Role: opened.role(s.Address), Load: int(100 * s.Rate / max(busiest, 1))}
-		if busiest == 0 {
-			t.Load = int(100 * uint64(s.Primaries) / max(most, 1))
-		}
+		t := tile{Server: s, Role: opened.role(s.Address), Load: int(100 * s.Rate / busiest)}
 		z := byName[s.Zone]
 		if s.Alive {
 			t.Lease = int(100 - 100*s.SilenceMS/max(s.LeaseMS, 1))
@@ -155,25 +155,6 @@ func zones(r report.Status, opened subject) []zone {
 		byName[s.Zone] = z
 	}
 	return slices.SortedFunc(maps.Values(byName), func(a, b zone) int { return cmp.Compare(a.Name, b.Name) })
-}
-
-// build is one version of the binary, and the processes that run it or last ran it.
-type build struct{ Version, Processes string }
-
-func builds(r report.Status) (found []build) {
-	members, servers := map[string]int{}, map[string]int{}
-	for _, m := range r.Store.Members {
-		members[m.Version]++
-	}
-	for _, s := range r.Servers {
-		servers[s.Version]++
-	}
-	versions := slices.AppendSeq(slices.Collect(maps.Keys(members)), maps.Keys(servers))
-	slices.Sort(versions)
-	for _, version := range slices.Compact(versions) {
-		found = append(found, build{cmp.Or(version, "unknown"), count(members[version], "member") + " and " + count(servers[version], "server")})
-	}
-	return found
 }
 
 func zoneName(zone string) string { return cmp.Or(zone, "no zone") }

@@ -87,7 +87,7 @@ func TestDuringAnUpgradeEachProcessNamesItsBuild(t *testing.T) {
 		Store:   report.Store{Members: []report.Member{{Address: "a:1", State: "voter", Build: next}}},
 		Servers: []report.Server{{Address: "s:1", Build: old}, {Address: "s:2", Build: next}},
 	}, "")
-	for _, want := range []string{"voter · v1.1.0", "<small>v1.0.0</small>", "<code>v1.1.0</code><td>1 member and 1 server"} {
+	for _, want := range []string{"voter · v1.1.0", "<small>v1.0.0</small>", "<code>v1.1.0</code><td>2"} {
 		if !strings.Contains(html, want) {
 			t.Errorf("the page lacks %q:\n%s", want, html)
 		}

@@ -72,10 +72,7 @@ func open(r report.Status, query url.Values) subject {
 		s.Title = fmt.Sprint("Tenant ", asked.Tenant)
 	}
 	if asked.Server != "" {
-		var led []uint64
-		for _, g := range detail.Leads {
-			led = append(led, uint64(g.ID))
-		}
+		led := report.List(detail.Leads, func(g report.Group) uint64 { return uint64(g.ID) })
 		slices.Sort(led)
 		s.Title, s.Chips = "Server "+string(asked.Server), chips{"Groups that it leads", "group", first(led, report.MaxLines), "tso group list --server " + string(asked.Server)}
 	}

@@ -213,8 +213,11 @@ func (l leaderAPI) Activity(of report.Subject) report.Activity {
 	return l.Members[0].member().Activity(l.Members[0].do, of)
 }
 
-func (l leaderAPI) BoundOfDeleted(tenants []ids.TenantID) (stamp.Timestamp, error) {
-	return l.Catalog().BoundOfDeleted(tenants), nil
+func (l leaderAPI) Read(read func(*catalog.Catalog) *catalog.Error) error {
+	if refusal := read(l.Catalog()); refusal != nil {
+		return refusal
+	}
+	return nil
 }
 
 func (l leaderAPI) Note(e catalog.Event) {

@@ -90,23 +90,17 @@ func positionFromProto(p *tsov1.Position) ids.Position {
 }
 
 // Strings changes the type of a list of addresses.
-func Strings[To, From ~string](from []From) []To {
-	return Each(from, func(s From) To { return To(s) })
+func Strings[To, From ~string](from []From) (to []To) {
+	for _, s := range from {
+		to = append(to, To(s))
+	}
+	return to
 }
 
 // IDs changes the type of a list of tenants or groups.
-func IDs[To, From ~uint64](from []From) []To {
-	return Each(from, func(id From) To { return To(id) })
-}
-
-// Each converts every item of a list. An empty list becomes nil.
-func Each[To, From any](from []From, convert func(From) To) []To {
-	if len(from) == 0 {
-		return nil
-	}
-	to := make([]To, len(from))
-	for i, item := range from {
-		to[i] = convert(item)
+func IDs[To, From ~uint64](from []From) (to []To) {
+	for _, id := range from {
+		to = append(to, To(id))
 	}
 	return to
 }
