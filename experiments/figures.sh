@@ -37,17 +37,18 @@ killed() { failover "a primary of 120 groups is killed, at 100,000 requests/s" k
 paused() { failover "it is paused" pause 100000; }
 hidden() { failover "it is hidden from its clients, at 30,000/s" cut-clients 30000; }
 
-# These two have the default 500 clients, since 75a00e0 cannot start 1,000 in one process.
+# These two rows compare builds. 75a00e0 needs a file for each client and server, and fills 20 cores at 100,000/s, so
+# they have only 500 clients and half that rate.
 steady() {
-	bench "${fleet[@]}" --rate 100000
-	row "no fault, 100,000/s: median; p99, ms" "$(figure wait_p50_ms %.2f); $(figure wait_p99_ms %.2f)"
+	bench "${fleet[@]}" --rate 50000
+	row "no fault, 50,000/s: median; p99, ms" "$(figure wait_p50_ms %.2f); $(figure wait_p99_ms %.2f)"
 	row "the same: CPU a request in servers; store; clients, µs" \
 		"$(figure server_cpu_us_per_request %.1f); $(figure store_cpu_us_per_request %.1f); $(figure client_cpu_us_per_request %.1f)"
 }
 
 crash() {
-	bench "${fleet[@]}" --rate 100000 --victim-primaries 120 --fault kill
-	row "one kill at 100,000/s: longest wait of its tenants; of others, ms" "$(figure victim_longest_wait_ms); $(figure others_longest_wait_ms)"
+	bench "${fleet[@]}" --rate 50000 --victim-primaries 120 --fault kill
+	row "one kill at 50,000/s: longest wait of its tenants; of others, ms" "$(figure victim_longest_wait_ms); $(figure others_longest_wait_ms)"
 }
 
 lossy() {
