@@ -186,7 +186,8 @@ func (m *Member) surveyFleet() fleetHealth {
 				fleet.restarted = append(fleet.restarted, c.address)
 			}
 		}
-		if s == nil || s.State != catalog.Live || !c.heard.Within(lease.Timeout(s.Lease), m.now) {
+		// However short its lease, the best server stays the measure through a few lost renewals.
+		if s == nil || s.State != catalog.Live || !c.heard.Within(lease.Timeout(max(s.Lease, lease.AdaptiveCap)), m.now) {
 			continue
 		}
 		fleet.best = min(fleet.best, c.bad)

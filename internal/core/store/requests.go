@@ -118,11 +118,13 @@ func (m *Member) redirect(request wire.Request, asker msg.Asker) {
 // lastResort returns a server at random, if a client asks though it has the right route. The route's servers do not serve
 // that client, and it may know no others.
 func (m *Member) lastResort(request wire.Request, g *catalog.Group) ids.Address {
-	if request.Group != g.ID || request.Seen.Revision < g.Revision || len(m.contacts.all) == 0 {
+	if request.Group != g.ID || request.Seen.Revision < g.Revision {
 		return ""
 	}
-	if c := m.contacts.all[m.config.Rand.IntN(len(m.contacts.all))]; m.Hears(m.now, c.address) {
-		return c.address
+	for range m.contacts.all { // After a blackout, most contacts are incarnations that have died.
+		if c := m.contacts.all[m.config.Rand.IntN(len(m.contacts.all))]; m.Hears(m.now, c.address) {
+			return c.address
+		}
 	}
 	return ""
 }
