@@ -172,7 +172,7 @@ func (c *Catalog) revoke(s *Server) {
 }
 
 // failOver gives the groups of servers that have just been revoked to successors, and drops the records of servers
-// that are LongGone. A group with no eligible successor is left vacant, until the leader proposes Adopt.
+// that are LongGone and in no group. A group with no eligible successor is left vacant, until the leader proposes Adopt.
 func (c *Catalog) failOver(among candidates, revoked ...*Server) {
 	orphans := slices.DeleteFunc(c.ledBy(revoked...), func(g *Group) bool { return g.Primary == "" })
 	for _, g := range orphans {
@@ -181,7 +181,9 @@ func (c *Catalog) failOver(among candidates, revoked ...*Server) {
 	}
 	c.promoteSuccessors(orphans, among)
 	for _, s := range c.ServersWhere(func(s *Server) bool { return s.LongGone(c.Time) }) {
-		c.forget(s)
+		if c.GroupsWhere(func(g *Group) bool { return slices.Contains(g.Members, s.Address) }) == nil {
+			c.forget(s)
+		}
 	}
 }
 

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/client"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+// Each scenario here is the cause of a seed that missed the 10 s at 490ba75. See journal/last-misses.md.
+
+// Seed 9419019328. The members went by the lost era's three, and Raft by the log's four, so the fourth never came to vote.
+func TestRestartThatCommitsAnAdditionOutranksAnEarlierOneThatLostIt(t *testing.T) {
+	s := newScenario(t)
+	newcomer := s.halfAdd()
+	leader, forgetful, other := s.Leader(), s.followers()[0], s.followers()[1]
+	backup, era := forgetful.Backup(), s.Catalog().Era
+	heal := s.Disturb([]*Machine{leader}, s.Others(leader), Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Raft != nil }})
+	s.begin(addMember(newcomer))
+	s.Run(20 * ms) // Only the leader's disk holds the addition.
+	each(s.Others(s.Clients...), (*Machine).PowerOff)
+	heal()
+
+	each([]*Machine{forgetful, other}, (*Machine).Start)
+	s.until("a restart has lost the addition", func() bool { return s.Catalog().Era != era })
+	s.do(catalog.Operation{Kind: catalog.Pause}) // So that the disks know the restart to be committed.
+	s.Run(100 * ms)
+	each([]*Machine{forgetful, other}, (*Machine).PowerOff)
+	forgetful.SwapDisk(backup)
+
+	each([]*Machine{forgetful, leader}, (*Machine).Start)
+	s.until("a second restart has committed it", func() bool { return slices.Contains(leader.member().Members(), newcomer.Address) })
+	forgetful.PowerOff()
+	each(append([]*Machine{other, newcomer}, s.Servers...), (*Machine).Start)
+	s.served()
+}
+
+// Seed 9417008512. Whenever the good server lost two renewals in a row, the deaf one became the best, and its 2 s began again.
+func TestDeafPrimaryIsReplacedThoughTheOnlyOtherServerLosesRenewals(t *testing.T) {
+	s := newScenario(t, withLease(lease.Min), func(s *Setup) { s.Servers = 2 })
+	deaf, good := s.Primary(1), s.standby(1)
+	heal := s.Disturb(s.Members, s.Servers, Noise{Loss: 1})
+	s.Run(200 * ms) // After trouble that all have shared, none is replaced quickly.
+	s.Disturb(s.Members, []*Machine{deaf}, Noise{Loss: 1})
+	heal()
+	for range 20 {
+		s.After(18*ms, s.Disturb([]*Machine{good}, s.Members, Noise{Loss: 1}))
+		s.Run(400 * ms)
+	}
+	s.expect(s.Primary(1) == good, "the group is still on the server that has no lease")
+}
+
+// Seed 9414014973. The store drew among all the incarnations that it remembered, and named no server if it drew a dead one.
+func TestStoreNamesALiveServerThoughManyHaveJustDied(t *testing.T) {
+	s := newScenario(t)
+	asker := s.NewClient()
+	route := where(s.Servers, func(m *Machine) bool { return slices.Contains(s.group(2).Members, m.Address) })
+	for range 60 {
+		m := s.addMachine(string(rune('A'+len(s.machines))), startServer)
+		m.Start()
+		s.Run(ms / 2)
+		m.Kill()
+	}
+	s.Run(time.Second)
+	s.Cut([]*Machine{asker}, route)
+	call := asker.Call(2, 1, 4*time.Second)
+	s.until("the call ends", func() bool { return call.Ended })
+	s.expect(call.Outcome == history.Issued, "not served: %v", call.Call)
+}
+
+// Seed 9408013365. The store forgot a server that was still in groups, and so stopped telling it where the members are.
+func TestStandbyThatWasDownForADayFindsAStoreWhoseMembersHaveAllChanged(t *testing.T) {
+	s := newScenario(t)
+	standby, primary := s.standby(1), s.Primary(1)
+	standby.PowerOff()
+	for _, old := range slices.Clone(s.Members) {
+		s.replace(old)
+	}
+	each(s.machines, func(m *Machine) { m.SetWall(day) })
+	s.Run(time.Second)
+	primary.PowerOff()
+	s.failOver(1, primary)
+	standby.Start()
+	s.until("the standby has registered", func() bool {
+		record := s.Catalog().Servers[standby.Address]
+		return record != nil && record.State == catalog.Live
+	})
+}
+
+// Seeds 9407027968 and 9407012461. A standby that had just answered again was spared the calls that had waited for it.
+func TestStandbyThatReturnsIsSoonAskedForAHiddenPrimary(t *testing.T) {
+	s := newScenario(t, func(s *Setup) { s.Transports = client.StreamsOnly })
+	asker, standby := s.NewClient(), s.standby(1)
+	s.do(handover(s.group(2).ID, standby))
+	s.get(asker, 1)
+	s.get(asker, 2)
+	s.Cut([]*Machine{asker}, where(s.Servers, func(m *Machine) bool { return m != standby }))
+	heal := s.Disturb([]*Machine{standby}, []*Machine{asker}, Noise{Stall: true})
+	asker.Call(2, 1, recoveryLimit)
+	s.Run(1200 * ms)
+	call := asker.Call(1, 1, recoveryLimit)
+	heal()
+	for ; !call.Ended; s.Run(50 * ms) {
+		s.expect(s.now-call.Due < 1800*ms, "the standby serves another tenant, and has not been asked for this one")
+		asker.Call(2, 1, recoveryLimit)
+	}
+}
+
+// Seed 9412009246. Each redirect made a server without a lease seem sound, so the client waited 5 s before it dialled another.
+func TestClientDialsThePrimaryThoughAStandbyWithoutALeaseRedirectsOtherCalls(t *testing.T) {
+	s := newScenario(t, func(s *Setup) { s.Servers = 2 })
+	asker, primary, standby := s.NewClient(), s.Primary(1), s.standby(1)
+	s.do(handover(s.group(2).ID, standby))
+	s.get(asker, 1)
+	s.get(asker, 2) // So the client takes tenants that it does not know to the standby.
+	s.disturbBoth([]*Machine{asker}, []*Machine{primary}, Noise{Loss: 1, Only: clientDatagrams})
+	s.Cut([]*Machine{standby}, s.Others(s.Clients...))
+	s.Run(time.Second)
+	call := asker.Call(1, 1, recoveryLimit)
+	for began := s.now; !call.Ended; s.Run(20 * ms) {
+		s.expect(s.now-began < 3*time.Second, "the client has not dialled the primary")
+		asker.Call(ids.TenantID(100+s.rand.IntN(100)), 1, recoveryLimit)
+	}
+}
