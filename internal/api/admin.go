@@ -111,9 +111,9 @@ func planned(plan []*catalog.Transfer, err error) (*tsov1.ChangeResponse, error)
 }
 
 func (s *adminService) Overrule(ctx context.Context, p *tsov1.OverruleRequest) (*tsov1.OverruleResponse, error) {
-	overruled := s.store.Overrule(convert.Strings[ids.Address](p.Addresses))
-	s.log.Warn("an operator overruled witnesses", "by", identityOf(ctx), "witnesses", overruled)
-	return &tsov1.OverruleResponse{Addresses: convert.Strings[string](overruled)}, nil
+	s.store.Overrule(convert.Strings[ids.Address](p.Addresses))
+	s.log.Warn("an operator overruled witnesses", "by", identityOf(ctx), "witnesses", p.Addresses)
+	return &tsov1.OverruleResponse{}, nil
 }
 
 func (s *adminService) rebalance(ctx context.Context, p *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {

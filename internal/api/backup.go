@@ -28,40 +28,31 @@ func (s *adminService) Backup(ctx context.Context, _ *tsov1.BackupRequest) (*tso
 	return &tsov1.BackupResponse{File: backup.Encode(b)}, nil
 }
 
+// Restore reads a backup file, which arrives in parts, and restores it.
 func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
-	op, err := receiveRestore(stream)
-	if err != nil {
-		return err
-	}
-	if s.credentials != nil { // This member may know of keys that were revoked after the backup was taken.
-		op.Backup.RevokedKeys = append(op.Backup.RevokedKeys, s.credentials.Revoked.List()...)
-	}
-	op.ID, op.Event = commandID(0), eventFor(stream.Context(), fmt.Sprintf("restore a backup of cluster %016x", op.Backup.Cluster))
-	if _, err := s.store.Submit(stream.Context(), op); err != nil {
-		return adminError(err)
-	}
-	s.log.Warn("restored from a backup", "by", identityOf(stream.Context()),
-		"of_cluster", op.Backup.Cluster, "taken", op.Backup.Time.Time(), "advanced_to", op.To)
-	return stream.SendAndClose(&tsov1.RestoreResponse{})
-}
-
-// receiveRestore reads a backup file, which arrives in parts, and returns the operation that restores the backup.
-func receiveRestore(stream tsov1.Admin_RestoreServer) (op catalog.Operation, err error) {
-	op.Kind = catalog.Restore
+	ctx := stream.Context()
 	var file []byte
+	var advancedTo stamp.Timestamp
 	for p, err := stream.Recv(); err != io.EOF; p, err = stream.Recv() {
 		if err != nil {
-			return op, err
+			return err
 		}
-		file = append(file, p.Part...)
-		op.To = max(op.To, stamp.Timestamp(p.AdvancedTo))
+		file, advancedTo = append(file, p.Part...), max(advancedTo, stamp.Timestamp(p.AdvancedTo))
 		if len(file) > backup.MaxBytes {
-			return op, status.Error(codes.InvalidArgument, "the file is larger than any backup")
+			return status.Error(codes.InvalidArgument, "the file is larger than any backup")
 		}
 	}
-	op.Backup, err = backup.Decode(file)
+	b, err := backup.Decode(file)
 	if err != nil {
-		return op, status.Error(codes.InvalidArgument, err.Error())
+		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	return op, nil
+	if s.credentials != nil { // This member may know of keys that were revoked after the backup was taken.
+		b.RevokedKeys = append(b.RevokedKeys, s.credentials.Revoked.List()...)
+	}
+	event := eventFor(ctx, fmt.Sprintf("restore a backup of cluster %016x", b.Cluster))
+	if _, err := s.store.Submit(ctx, catalog.Operation{Kind: catalog.Restore, Backup: b, To: advancedTo, ID: commandID(0), Event: event}); err != nil {
+		return adminError(err)
+	}
+	s.log.Warn("restored from a backup", "by", identityOf(ctx), "of_cluster", b.Cluster, "taken", b.Time.Time(), "advanced_to", advancedTo)
+	return stream.SendAndClose(&tsov1.RestoreResponse{})
 }

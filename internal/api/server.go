@@ -84,8 +84,8 @@ type Store interface {
 	ConfirmLead() error
 	// Read is ConfirmLead, and then calls read under the core's lock.
 	Read(read func(*catalog.Catalog) *catalog.Error) error
-	// Overrule makes this member disregard some witnesses, or all that it hears, and returns their addresses.
-	Overrule(witnesses []ids.Address) []ids.Address
+	// Overrule makes this member disregard some witnesses.
+	Overrule(witnesses []ids.Address)
 	Status() report.Status
 	Activity(of report.Subject) report.Activity
 	// Note adds an event to the cluster's history, without waiting for the event to be saved.

@@ -338,9 +338,8 @@ func (n *memberNode) Read(read func(*catalog.Catalog) *catalog.Error) error {
 }
 
 // Overrule implements api.Store.
-func (n *memberNode) Overrule(witnesses []ids.Address) (overruled []ids.Address) {
-	n.do(func(now clock.Instant) { overruled = n.member.Overrule(now, witnesses) })
-	return overruled
+func (n *memberNode) Overrule(witnesses []ids.Address) {
+	n.do(func(now clock.Instant) { n.member.Overrule(now, witnesses) })
 }
 
 // Activity implements api.Store.

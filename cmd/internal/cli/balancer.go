@@ -13,7 +13,7 @@ func init() {
 		Long: `Pause stops all automatic placement, the replacing of lost standbys included.
 Failovers and commands go on, tso rebalance among them.`,
 		Example: `  tso balancer pause`,
-	}, func(req *tsov1.ChangeRequest, _ []string) (string, error) {
+	}, func(req *draft, _ []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_PauseBalancer{PauseBalancer: &tsov1.PauseBalancer{}}
 		return "paused the balancer", nil
 	})
@@ -21,7 +21,7 @@ Failovers and commands go on, tso rebalance among them.`,
 		Use:     "resume",
 		Short:   "Start automatic placement again",
 		Example: `  tso balancer resume`,
-	}, func(req *tsov1.ChangeRequest, _ []string) (string, error) {
+	}, func(req *draft, _ []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_ResumeBalancer{ResumeBalancer: &tsov1.ResumeBalancer{}}
 		return "resumed the balancer", nil
 	})
@@ -36,7 +36,7 @@ still leaves pinned groups alone, and merges none before the store's --merge-aft
 --dry-run prints the first round; later rounds build on its results.`,
 		Example: `  tso rebalance --dry-run
   tso rebalance`,
-	}, func(req *tsov1.ChangeRequest, _ []string) (string, error) {
+	}, func(req *draft, _ []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_Rebalance{Rebalance: &tsov1.Rebalance{}}
 		return "rebalanced", nil
 	}))

@@ -24,7 +24,7 @@ func groupMerge() *cobra.Command {
 		Example: `  tso group merge 5 6 --into 4`,
 	}
 	groupFlag(cmd, &into, "into", "the `GROUP` that remains")
-	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	return change(cmd, func(req *draft, args []string) (string, error) {
 		sources, err := parseIDs("group", args)
 		req.Operation = &tsov1.ChangeRequest_MergeGroups{MergeGroups: &tsov1.MergeGroups{Sources: sources, Into: into}}
 		return fmt.Sprintf("merged %s into group %d", report.Some("group", sources), into), err
@@ -41,7 +41,7 @@ func groupSplit() *cobra.Command {
   tso group split 1 --tenants 7,13 --json     # prints {"group": NEW}`,
 	}
 	cmd.Flags().StringArrayVar(&leaving, "tenants", nil, "the `TENANTS` that leave, with commas between")
-	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	return change(cmd, func(req *draft, args []string) (string, error) {
 		group, groupErr := ids.Parse("group", args[0])
 		tenants, tenantsErr := parseIDs("tenant", leaving)
 		req.Operation = &tsov1.ChangeRequest_SplitGroup{SplitGroup: &tsov1.SplitGroup{Group: group, Tenants: tenants}}
@@ -58,7 +58,7 @@ func groupHandover() *cobra.Command {
 		Example: `  tso group handover 1 2 --to 127.0.0.1:7103`,
 	}
 	cmd.Flags().StringVar(&to, "to", "", "the address of the `SERVER`")
-	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	return change(cmd, func(req *draft, args []string) (string, error) {
 		groups, err := parseIDs("group", args)
 		req.Operation = &tsov1.ChangeRequest_HandOverGroups{HandOverGroups: &tsov1.HandOverGroups{Groups: groups, To: to}}
 		return fmt.Sprintf("handed %s over to %s", report.Some("group", groups), to), err
@@ -71,7 +71,7 @@ func groupPin() *cobra.Command {
 		Short:   "Keep the balancer away from groups",
 		Long:    `Pin keeps the balancer away from groups. Failovers and commands still change them.`,
 		Example: `  tso group pin 1 2`,
-	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	}, func(req *draft, args []string) (string, error) {
 		groups, err := parseIDs("group", args)
 		req.Operation = &tsov1.ChangeRequest_PinGroups{PinGroups: &tsov1.PinGroups{Groups: groups}}
 		return "pinned " + report.Some("group", groups), err
@@ -83,7 +83,7 @@ func groupUnpin() *cobra.Command {
 		Use:     "unpin GROUP...",
 		Short:   "Let the balancer change groups again",
 		Example: `  tso group unpin 1 2`,
-	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	}, func(req *draft, args []string) (string, error) {
 		groups, err := parseIDs("group", args)
 		req.Operation = &tsov1.ChangeRequest_UnpinGroups{UnpinGroups: &tsov1.UnpinGroups{Groups: groups}}
 		return "unpinned " + report.Some("group", groups), err

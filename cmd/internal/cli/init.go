@@ -20,7 +20,7 @@ tenants 1 to T. Tenant t goes in group (t-1)%G+1. Start the servers first.`,
 	}
 	cmd.Flags().Uint64Var(&layout.Groups, "groups", 0, "groups to make")
 	cmd.Flags().Uint64Var(&layout.Tenants, "tenants", 0, "tenants to make")
-	root.AddCommand(change(cmd, func(req *tsov1.ChangeRequest, _ []string) (string, error) {
+	root.AddCommand(change(cmd, func(req *draft, _ []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_Init{Init: &layout}
 		return fmt.Sprintf("initialised with %s in %s", report.Count(int(layout.Tenants), "tenant"), report.Count(int(layout.Groups), "group")), nil
 	}))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/api/admin"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/node"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -29,7 +31,7 @@ members learn of it by themselves, and keep their command lines.
 ` + oldCopies,
 		Example: `  tso store --listen 127.0.0.1:7004 --peers 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003,127.0.0.1:7004 --data /var/lib/tso &
   tso member add 127.0.0.1:7004`,
-	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	}, func(req *draft, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_AddMember{AddMember: &tsov1.AddMember{Address: args[0], Destroyed: destroyed}}
 		return fmt.Sprintf("added %s to the store\n%s", args[0], oldCopies), node.CheckAddress(args[0])
 	})
@@ -45,10 +47,9 @@ tenant's timestamps go back. Give --store every member; each disregards the witn
 		Example: `  tso member overrule 127.0.0.1:7101
   tso member overrule $(tso status --json | jq -r '.store.witnesses | keys[]')     # all of them`,
 	}, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		overruled, err := store.Overrule(ctx, args)
-		return result{"overruled " + strings.Join(overruled, ", "), map[string]any{"overruled": overruled}}, err
+		return result{"overruled " + strings.Join(args, ", "), map[string]any{"overruled": args}}, store.Overrule(ctx, args)
 	})
-	remove := changeAfterLooking(&cobra.Command{
+	remove := change(&cobra.Command{
 		Use:   "remove ADDRESS",
 		Short: "Remove a member from the store",
 		Long: `Remove takes a member out of the store, whether it is running or dead. Afterwards stop it, and
@@ -59,12 +60,10 @@ One that is down or failing cannot. To remove it is to declare that its disk has
 
 ` + oldCopies,
 		Example: `  tso member remove 127.0.0.1:7001`,
-	}, func(ctx context.Context, store admin.Client, req *tsov1.ChangeRequest, args []string) (string, error) {
+	}, func(req *draft, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_RemoveMember{RemoveMember: &tsov1.RemoveMember{Address: args[0], Destroyed: append(destroyed, args[0])}}
-		if err := node.CheckAddress(args[0]); err != nil {
-			return "", err
-		}
-		return describeRemoval(ctx, store, args[0])
+		before, err := req.before()
+		return describeRemoval(before.Store, args[0]), cmp.Or(node.CheckAddress(args[0]), err)
 	})
 	for _, cmd := range []*cobra.Command{add, remove} {
 		cmd.Flags().StringSliceVar(&destroyed, "destroyed", nil, "do not wait for these members to save the last change: they are down, and you have destroyed their disks")
@@ -74,17 +73,10 @@ One that is down or failing cannot. To remove it is to declare that its disk has
 
 // describeRemoval returns what to say once an address is no member's. Removing an address that never was one succeeds,
 // so that the command is safe to repeat. But the address may be another name for a member, whose disk must be kept.
-func describeRemoval(ctx context.Context, store admin.Client, address string) (string, error) {
-	before, err := store.Status(ctx)
-	if err != nil {
-		return "", err
-	}
-	var members []string
-	for _, m := range before.Store.Members {
-		members = append(members, string(m.Address))
-	}
+func describeRemoval(before report.Store, address string) string {
+	members := report.List(before.Members, func(m report.Member) string { return string(m.Address) })
 	if !slices.Contains(members, address) {
-		return fmt.Sprintf("nothing was removed: %s is not among the store's members, which are %s", address, strings.Join(members, ", ")), nil
+		return fmt.Sprintf("nothing was removed: %s is not among the store's members, which are %s", address, strings.Join(members, ", "))
 	}
-	return fmt.Sprintf("removed %s from the store\nStop it and destroy its data directory, above all if it was down and so has not saved its removal.\n%s", address, oldCopies), nil
+	return fmt.Sprintf("removed %s from the store\nStop it and destroy its data directory, above all if it was down and so has not saved its removal.\n%s", address, oldCopies)
 }

@@ -111,24 +111,24 @@ func view(cmd *cobra.Command, format func(report.Status) (result, error)) *cobra
 	})
 }
 
-// change makes cmd an operator's command that changes the cluster. The describe function fills in the request, and
-// returns the sentence to print once the change is complete.
-func change(cmd *cobra.Command, describe func(req *tsov1.ChangeRequest, args []string) (string, error)) *cobra.Command {
-	return changeAfterLooking(cmd, func(_ context.Context, _ admin.Client, req *tsov1.ChangeRequest, args []string) (string, error) {
-		return describe(req, args)
-	})
+// draft is the request for a change, while a command fills it in.
+type draft struct {
+	tsov1.ChangeRequest
+	before func() (report.Status, error) // Fetches the status, for a command whose sentence depends on it.
 }
 
-// changeAfterLooking is like change, for a command whose sentence depends on the cluster's state beforehand.
-func changeAfterLooking(cmd *cobra.Command, describe func(context.Context, admin.Client, *tsov1.ChangeRequest, []string) (string, error)) *cobra.Command {
-	req := &tsov1.ChangeRequest{}
+// change makes cmd an operator's command that changes the cluster. The describe function fills in the request, and
+// returns the sentence to print once the change is complete.
+func change(cmd *cobra.Command, describe func(req *draft, args []string) (string, error)) *cobra.Command {
+	req := new(draft)
 	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "check the change and print its plan, but change nothing")
 	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
-		effect, err := describe(ctx, store, req, args)
+		req.before = func() (report.Status, error) { return store.Status(ctx) }
+		effect, err := describe(req, args)
 		if err != nil {
 			return result{}, err
 		}
-		done, err := store.Change(ctx, req)
+		done, err := store.Change(ctx, &req.ChangeRequest)
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return result{}, fmt.Errorf("%w\nthe change may still take effect, and is safe to repeat", err)

@@ -13,7 +13,7 @@ func init() {
 		Long: `Drain hands over all of a server's primaries, and keeps new ones away unless their other members fail.
 A plain restart does not need it: SIGTERM hands over too.`,
 		Example: `  tso server drain 127.0.0.1:7101`,
-	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	}, func(req *draft, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_DrainServer{DrainServer: &tsov1.DrainServer{Address: args[0]}}
 		return "drained " + args[0], nil
 	})
@@ -21,7 +21,7 @@ A plain restart does not need it: SIGTERM hands over too.`,
 		Use:     "undrain SERVER",
 		Short:   "Let a drained server be given primaries again",
 		Example: `  tso server undrain 127.0.0.1:7101`,
-	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	}, func(req *draft, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_UndrainServer{UndrainServer: &tsov1.UndrainServer{Address: args[0]}}
 		return "undrained " + args[0], nil
 	})
@@ -31,7 +31,7 @@ A plain restart does not need it: SIGTERM hands over too.`,
 		Long: `Remove forgets a server that has stopped, so that status and alerts no longer count it as down.
 Drain the server and stop it first. If it is ever started again, it registers as a new server.`,
 		Example: `  tso server remove 127.0.0.1:7101`,
-	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	}, func(req *draft, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_RemoveServer{RemoveServer: &tsov1.RemoveServer{Address: args[0]}}
 		return "forgotten " + args[0], nil
 	})

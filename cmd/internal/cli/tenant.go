@@ -2,12 +2,10 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -38,7 +36,7 @@ A tenant that exists already is advanced, as by "tso tenant advance".`,
 	groupFlag(cmd, &group, "group", "the `GROUP` to put them in (default: the smallest)")
 	cmd.Flags().StringVar(&above, "above", "0", "a `TIMESTAMP` that all of theirs must exceed")
 	cmd.Flags().BoolVar(&force, "force", false, "allow an --above that lies in the future while a store member is down")
-	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	return change(cmd, func(req *draft, args []string) (string, error) {
 		tenants, tenantsErr := parseIDs("tenant", args)
 		ts, aboveErr := parseTimestamp(above)
 		req.Operation = &tsov1.ChangeRequest_CreateTenants{CreateTenants: &tsov1.CreateTenants{
@@ -60,7 +58,7 @@ func tenantDelete() *cobra.Command {
 exceeded. To move a database to another oracle, start that oracle above the bound.
 Repeat the command to read a bound again.`,
 		Example: `  tso tenant delete 121 122`,
-	}, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	}, func(req *draft, args []string) (string, error) {
 		tenants, err := parseIDs("tenant", args)
 		req.Operation = &tsov1.ChangeRequest_DeleteTenants{DeleteTenants: &tsov1.DeleteTenants{Tenants: tenants}}
 		return "deleted " + report.Some("tenant", tenants), err
@@ -76,7 +74,7 @@ func tenantMove() *cobra.Command {
 		Example: `  tso tenant move 1 7 --to 2`,
 	}
 	groupFlag(cmd, &to, "to", "the `GROUP` to move them to")
-	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	return change(cmd, func(req *draft, args []string) (string, error) {
 		tenants, err := parseIDs("tenant", args)
 		req.Operation = &tsov1.ChangeRequest_MoveTenants{MoveTenants: &tsov1.MoveTenants{Tenants: tenants, To: to}}
 		return fmt.Sprintf("moved %s to group %d", report.Some("tenant", tenants), to), err
@@ -96,7 +94,7 @@ Nothing can undo it, so check the value with "tso decode" first.`,
 	}
 	cmd.Flags().StringVar(&to, "to", "", "the `TIMESTAMP` to exceed")
 	cmd.Flags().BoolVar(&force, "force", false, "allow a jump of over a day, or one while a store member is down")
-	return change(cmd, func(req *tsov1.ChangeRequest, args []string) (string, error) {
+	return change(cmd, func(req *draft, args []string) (string, error) {
 		tenant, tenantErr := ids.Parse("tenant", args[0])
 		ts, toErr := parseTimestamp(to)
 		req.Operation = &tsov1.ChangeRequest_AdvanceTenant{AdvanceTenant: &tsov1.AdvanceTenant{Tenant: tenant, To: uint64(ts), Force: force}}
@@ -121,7 +119,7 @@ use --values to cap its calls.`,
 	cmd.Flags().Uint32Var(&limit.Requests, "requests", 0, "the most requests a second, or 0 for no cap")
 	cmd.Flags().Uint32Var(&limit.Values, "values", 0, "the most timestamps a second, or 0 for no cap")
 	cmd.MarkFlagsOneRequired("requests", "values")
-	return changeAfterLooking(cmd, func(ctx context.Context, store admin.Client, req *tsov1.ChangeRequest, args []string) (string, error) {
+	return change(cmd, func(req *draft, args []string) (string, error) {
 		tenants, err := parseIDs("tenant", args)
 		if err != nil {
 			return "", err
@@ -131,7 +129,7 @@ use --values to cap its calls.`,
 			return "removed the limit of " + report.Some("tenant", tenants), nil
 		}
 		effect := fmt.Sprintf("limited %s to %v", report.Some("tenant", tenants), limit)
-		before, err := store.Status(ctx)
+		before, err := req.before()
 		for _, tenant := range tenants {
 			if old := before.LimitOf(ids.TenantID(tenant)); old.Requests != 0 && limit.Requests == 0 || old.Values != 0 && limit.Values == 0 {
 				effect += fmt.Sprintf("\nthat replaces tenant %d's limit of %v; to keep both caps, give both flags", tenant, old)

@@ -1,12 +1,10 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/core/report"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
@@ -20,7 +18,7 @@ func init() {
 	}, func(status report.Status) (result, error) {
 		return result{status.Upgrade().Text(), status.Upgrade()}, nil
 	})
-	finalize := changeAfterLooking(&cobra.Command{
+	finalize := change(&cobra.Command{
 		Use:   "finalize",
 		Short: "Raise the cluster's version, after which no older build can join",
 		Long: `A newer build behaves as the older one, and can be rolled back, until you finalize the upgrade.
@@ -29,9 +27,9 @@ Finalize puts the newer build's rules and formats in force. Nothing can undo it,
 Every store member must be up, and every running process must have the newer build.`,
 		Example: `  tso upgrade finalize --dry-run
   tso upgrade finalize`,
-	}, func(ctx context.Context, store admin.Client, req *tsov1.ChangeRequest, _ []string) (string, error) {
+	}, func(req *draft, _ []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_FinalizeUpgrade{FinalizeUpgrade: &tsov1.FinalizeUpgrade{}}
-		before, err := store.Status(ctx)
+		before, err := req.before()
 		upgrade := before.Upgrade()
 		if upgrade.Target == upgrade.ClusterVersion {
 			return fmt.Sprintf("nothing to finalize: the cluster is at version %d, and no process can run a newer one", upgrade.Target), err

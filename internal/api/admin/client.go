@@ -84,20 +84,17 @@ func (c Client) Measure(ctx context.Context, of report.Subject) (report.Activity
 	}
 }
 
-// Overrule makes every member that answers disregard some witnesses, and returns their addresses.
-func (c Client) Overrule(ctx context.Context, witnesses []string) (overruled []string, _ error) {
-	answers, errs := askEach(ctx, c, c.Members, func(ctx context.Context, one Client) (*tsov1.OverruleResponse, error) {
+// Overrule makes every member that answers disregard some witnesses. It fails if none answers.
+func (c Client) Overrule(ctx context.Context, witnesses []string) error {
+	_, errs := askEach(ctx, c, c.Members, func(ctx context.Context, one Client) (*tsov1.OverruleResponse, error) {
 		return hedgedCall(ctx, one, func(ctx context.Context, member tsov1.AdminClient) (*tsov1.OverruleResponse, error) {
 			return member.Overrule(ctx, &tsov1.OverruleRequest{Addresses: witnesses})
 		})
 	})
-	if !slices.Contains(errs, nil) {
-		return nil, errors.Join(errs...)
+	if slices.Contains(errs, nil) {
+		return nil
 	}
-	for _, answer := range answers {
-		overruled = append(overruled, answer.GetAddresses()...)
-	}
-	return slices.Compact(slices.Sorted(slices.Values(overruled))), nil
+	return errors.Join(errs...)
 }
 
 type jsonResponse interface{ GetJson() string }

@@ -56,7 +56,7 @@ func (m *member) Activity(report.Subject) report.Activity { return report.Activi
 
 func (m *member) Note(catalog.Event) {}
 
-func (m *member) Overrule([]ids.Address) []ids.Address { return nil }
+func (m *member) Overrule([]ids.Address) {}
 
 func (m *member) Plan(op catalog.Operation) ([]*catalog.Transfer, error) {
 	c := catalog.New()

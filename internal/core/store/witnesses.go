@@ -166,18 +166,13 @@ func (m *Member) bestLog() ids.Position {
 	return best
 }
 
-// Overrule makes this member disregard some witnesses for overruleTime, or all the present ones if none is named. It
-// returns their addresses. If one of them is a member, this member also forgets a membership that its best log lacks,
-// and disregards it for as long. The members would otherwise go on repeating that membership to each other.
-func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) []ids.Address {
+// Overrule makes this member disregard some witnesses for overruleTime. If one of them is a member, this member also
+// forgets a membership that its best log lacks, and disregards it for as long. The members would otherwise go on
+// repeating that membership to each other.
+func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) {
 	m.now = now
 	defer m.settle()
 	h := &m.hearsay
-	if len(addresses) == 0 {
-		for _, w := range m.Witnesses() {
-			addresses = append(addresses, w.Address)
-		}
-	}
 	maps.DeleteFunc(h.overruled, func(address ids.Address, _ clock.Instant) bool { return !m.overruled(address) })
 	for _, address := range addresses {
 		h.overruled[address] = now
@@ -189,7 +184,6 @@ func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) []ids.Addr
 		m.cluster, m.latest = 0, catalog.Membership{Members: m.config.Peers}
 		m.learnMembership(m.catalog.Cluster, m.catalog.Membership)
 	}
-	return addresses
 }
 
 func (m *Member) overruled(address ids.Address) bool {

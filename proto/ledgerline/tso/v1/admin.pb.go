@@ -7,11 +7,12 @@
 package tsov1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -22,9 +23,8 @@ const (
 )
 
 type OverruleRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty means every witness that the member hears now.
-	Addresses     []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,7 +68,6 @@ func (x *OverruleRequest) GetAddresses() []string {
 
 type OverruleResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,13 +100,6 @@ func (x *OverruleResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use OverruleResponse.ProtoReflect.Descriptor instead.
 func (*OverruleResponse) Descriptor() ([]byte, []int) {
 	return file_ledgerline_tso_v1_admin_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *OverruleResponse) GetAddresses() []string {
-	if x != nil {
-		return x.Addresses
-	}
-	return nil
 }
 
 // NotLeader is the detail of a refusal that only the store's leader could avoid.
@@ -2139,9 +2131,8 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1dledgerline/tso/v1/admin.proto\x12\x11ledgerline.tso.v1\x1a\x1eledgerline/tso/v1/oracle.proto\"/\n" +
 	"\x0fOverruleRequest\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"0\n" +
-	"\x10OverruleResponse\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"#\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x12\n" +
+	"\x10OverruleResponse\"#\n" +
 	"\tNotLeader\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x11\n" +
 	"\x0fPositionRequest\"K\n" +
