@@ -120,7 +120,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The peak, with leased forwarding](peak-again.md)
 - [Watching a cluster without slowing it](observing.md) †
 - [Who is busy, and who did what](activity.md) †
-- [One status type, and a role that only reads it](one-status.md)
+- [One status type, and a role that only reads it](one-status.md) †
+- [Less code between the operator and the store](operator-code.md)
 
 ### Checking
 

@@ -1,0 +1,53 @@
+# Less code between the operator and the store
+
+Date: 2027-01-05
+
+- **Problem.** The commands, the HTTP and gRPC handlers, the status page and the metrics had about 7,000 lines, nearly a
+  quarter of the product. We wanted 500 fewer.
+- **Choice.** Wherever one job was done in two ways, we kept one. Three conveniences went. The typed Admin API and every
+  defence against a hostile peer stayed.
+- **Deciding figure.** About 400 lines went. The next hundred would have made the API or a defence worse (reasoned).
+
+---
+
+## What went
+
+| before | now |
+|---|---|
+| Metrics were exported in three ways, and a scrape took the core's lock about thirty times | One collector, which takes it twice, and more for a member's status |
+| A command stated its arguments in its usage line, in a check, and in a list of required flags | The usage line decides, and a wrong call prints it |
+| Each table had a header, a row and a function for the whole list, in three places | A type's `row` returns both, and one function prints any list |
+| Three parsers read a tenant, a group or a server for the commands | `report.ParseSubject` |
+| Two kinds of changing command, with and without a look at the status | One |
+| The store offered a method for each read of the catalog | `Read` |
+| The page counted builds by itself, and escaped a sentence piece by piece | It uses the upgrade's list of processes, and escapes once |
+
+Sixteen of the lines only moved: the function that arranges `tso-lab`'s commands now lies in `tso-lab`.
+
+## What a user loses
+
+- **The shell completes commands and flags, but no longer groups and servers.** Each Tab fetched the whole status.
+- **`init` and `restore` have no `--overrule`.** `tso member overrule` does that job, and makes the operator name each
+  witness. The operator must then wait for the servers to register, as before any `init`.
+- **`tso cert --viewer` writes no PKCS#12 file.** The documented steps gain a line of `openssl`, and the binary loses a
+  dependency.
+
+The page also counts a build's members and servers together, and an idle server's bar is empty.
+
+## What stayed
+
+These were read and reasoned about, and not built. The sizes are estimates.
+
+| idea | lines | why not |
+|---|---|---|
+| One flat `ChangeRequest` instead of a message for each operation | 60 | The `.proto` file would no longer say which fields an operation takes, and events would be worded worse |
+| No charts for one tenant, group or server | 35 | They are how an operator sees a wait that is over 5 s old. The bound on load reports would have to stay anyway |
+| A restore in one message | 20 | Without TLS, every call to a member could then be 48 MiB |
+| No limit on a stranger's calls, now that calls are charged for memory | 20 | One connection could then fill the strangers' pool |
+| No record of denied calls | 50 | It is the only trace of someone who tries commands with the wrong certificate |
+| No limit on header lines | 40 | Go 1.26 limits only the bytes, and [a stranger took 815 MiB](sharing.md) that way |
+| The agent probes only when it is asked whether it is ready | 25 | `/readyz` would block during an outage |
+| Metrics' labels from the names in the `.proto` file | 0 | The conversion is as long as the tables |
+
+We had expected the page and the commands to share much of their rendering. They already share the data and the
+sentences, and what is left is layout.
