@@ -61,9 +61,9 @@ func FuzzMessage(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again := message.Encode()
-		if message.AboutLease() && !bytes.Equal(again, data) {
-			t.Errorf("%x was read as a message that is written as %x", data, again)
+		written := message.Encode() // Any byte but zero is read as true, so the bytes themselves may differ.
+		if again, err := Decode(written); message.AboutLease() && (err != nil || len(written) != len(data) || !reflect.DeepEqual(again, message)) {
+			t.Errorf("%x was read as a message that is written as %x", data, written)
 		}
 	})
 }
