@@ -100,10 +100,10 @@ func TestLargestCatalogFitsAllThatCarriesIt(t *testing.T) {
 	check("the messages of a server that leads every group", func(t *testing.T) {
 		name := c.ServersWhere(nil)[0].Address
 		raise := catalog.Raise{Group: math.MaxUint64, Epoch: math.MaxUint64, Ceiling: math.MaxUint64}
-		load := msg.GroupLoad{Group: math.MaxUint64, Rate: math.MaxUint32, Hottest: math.MaxUint64, HottestRate: math.MaxUint32}
+		load := msg.Usage{Tenant: math.MaxUint64, Group: math.MaxUint64, Rate: math.MaxUint32, Values: math.MaxUint32}
 		load.Waits = msg.Waits{Refused: math.MaxUint32, LongestMicros: math.MaxUint32}
 		carry(t, &msg.Message{Proposal: &catalog.Proposal{Server: name, Raise: slices.Repeat([]catalog.Raise{raise}, catalog.MaxGroups)}}, node.MaxServerBytes)
-		carry(t, &msg.Message{Load: &msg.Load{Server: name, Groups: slices.Repeat([]msg.GroupLoad{load}, catalog.MaxGroups)}}, node.MaxServerBytes)
+		carry(t, &msg.Message{Load: &msg.Load{Server: name, Groups: slices.Repeat([]msg.Usage{load}, catalog.MaxGroups)}}, node.MaxServerBytes)
 	})
 
 	check("an operator's command", func(t *testing.T) {

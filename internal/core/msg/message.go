@@ -251,15 +251,15 @@ type Raised struct {
 	Ceilings    []catalog.Raise `cbor:"3,keyasint"`
 }
 
-// Load is how busy a server's groups have been in about the last second.
+// Load is how busy a server has been in about the last second.
 type Load struct {
-	Server  ids.Address `cbor:"1,keyasint"`
-	Groups  []GroupLoad `cbor:"2,keyasint"`
-	Traffic Traffic     `cbor:"3,keyasint,omitzero"`
+	Server ids.Address `cbor:"1,keyasint"`
+	Total  Usage       `cbor:"3,keyasint"`
+	Groups []Usage     `cbor:"2,keyasint"`
+	// Tenants holds the server's BusiestTenants, busiest first, and the tenants that a member has asked it to watch.
+	Tenants []Usage `cbor:"10,keyasint,omitempty"`
 	// Throttled names up to MaxThrottled tenants that the server has refused for taking too much.
 	Throttled []Throttled `cbor:"5,keyasint,omitempty"`
-	// Tenants holds the server's BusiestTenants, and the tenants that a member has asked it to watch.
-	Tenants []TenantLoad `cbor:"10,keyasint,omitempty"`
 }
 
 const (
@@ -269,17 +269,17 @@ const (
 	MaxWatched = 128
 )
 
-// TenantLoad is one tenant's part of a Load, as its primary saw it.
-type TenantLoad struct {
-	_      struct{} `cbor:",toarray"`
-	Tenant ids.TenantID
-	Group  ids.GroupID
-	Rate   float32 // Requests a second.
-	Values float32 // Timestamps a second.
+// Usage is the load of one tenant, one group, or the whole server.
+type Usage struct {
+	_      struct{}     `cbor:",toarray"`
+	Tenant ids.TenantID // Zero for a group or the server.
+	Group  ids.GroupID  // Zero for the server.
+	Rate   uint32       // Requests a second.
+	Values uint32       // Timestamps a second. Counted only for a tenant.
 	Waits  Waits
 }
 
-// Waits sums up the requests of one tenant or group that its primary did not serve at once.
+// Waits sums up the requests that a server did not serve at once.
 type Waits struct {
 	_             struct{} `cbor:",toarray"`
 	Refused       uint32
@@ -294,22 +294,4 @@ type Throttled struct {
 	_      struct{} `cbor:",toarray"`
 	Tenant ids.TenantID
 	Reason wire.Reason
-}
-
-// Traffic sums up the requests that a server did not serve at once.
-type Traffic struct {
-	Refused       uint64        `cbor:"1,keyasint,omitempty"`
-	LongestParked time.Duration `cbor:"2,keyasint,omitempty"`
-}
-
-// GroupLoad is one group's part of a Load. Rates are requests a second.
-type GroupLoad struct {
-	_     struct{} `cbor:",toarray"`
-	Group ids.GroupID
-	Rate  uint32
-
-	Hottest     ids.TenantID // An estimate of the group's busiest tenant.
-	HottestRate uint32
-
-	Waits Waits
 }

@@ -1,7 +1,6 @@
 package msg
 
 import (
-	"bytes"
 	"reflect"
 	"testing"
 

@@ -112,18 +112,18 @@ func (s *fixture) pass(seconds int) (ops int) {
 func (s *fixture) report() {
 	for _, g := range s.GroupsWhere(nil) {
 		var rate, most float64
-		load := msg.GroupLoad{Group: g.ID}
+		load, hottest := msg.Usage{Group: g.ID}, msg.Usage{Group: g.ID}
 		for _, tenant := range s.Tenants(g.ID) {
 			rate += s.rates[tenant]
 			if s.rates[tenant] > most {
-				load.Hottest, most = tenant, s.rates[tenant]
+				hottest.Tenant, most = tenant, s.rates[tenant]
 			}
 		}
 		if rate > 0 {
 			off := max(0, 1+s.rand.NormFloat64()*(s.noise+1/math.Sqrt(rate)))
-			load.Rate, load.HottestRate = uint32(math.Round(rate*off)), uint32(most*off)
+			load.Rate, hottest.Rate = uint32(math.Round(rate*off)), uint32(most*off)
 		}
-		s.planner.Report(s.Catalog, &msg.Load{Server: g.Primary, Groups: []msg.GroupLoad{load}})
+		s.planner.Report(s.Catalog, &msg.Load{Server: g.Primary, Groups: []msg.Usage{load}, Tenants: []msg.Usage{hottest}})
 	}
 }
 

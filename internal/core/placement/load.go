@@ -3,6 +3,7 @@ package placement
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -48,16 +49,20 @@ func (p *Planner) Report(c *catalog.Catalog, report *msg.Load) {
 	if p.loads == nil {
 		p.loads = map[ids.GroupID]load{}
 	}
+	hottest := map[ids.GroupID]msg.Usage{} // A tenant that is not among its server's busiest is not worth a split.
+	for _, tenant := range slices.Backward(report.Tenants) {
+		hottest[tenant.Group] = tenant
+	}
 	for _, measured := range report.Groups {
 		if record := c.Groups[measured.Group]; record == nil || record.Primary != report.Server {
 			continue
 		}
-		g := p.loads[measured.Group]
-		if g.hottest != measured.Hottest {
-			g.hottest, g.hottestLoad = measured.Hottest, average{}
+		g, top := p.loads[measured.Group], hottest[measured.Group]
+		if g.hottest != top.Tenant {
+			g.hottest, g.hottestLoad = top.Tenant, average{}
 		}
 		g.add(measured.Rate)
-		g.hottestLoad.add(measured.HottestRate)
+		g.hottestLoad.add(top.Rate)
 		p.loads[measured.Group] = g
 	}
 	if len(p.loads) > len(c.Groups) {

@@ -28,7 +28,6 @@ const (
 // loadReport is a server's load report, and when it arrived.
 type loadReport struct {
 	arrived clock.Instant
-	total   report.Load // Of the whole server.
 	msg.Load
 }
 
@@ -102,28 +101,19 @@ func includes(s, part report.Subject) bool {
 	return (s.Tenant == 0 || s.Tenant == part.Tenant) && (s.Group == 0 || s.Group == part.Group) && (s.Server == "" || s.Server == part.Server)
 }
 
-func trafficLoad(t msg.Traffic) report.Load {
-	return report.Load{LongestWaitMS: tenths(t.LongestParked.Seconds() * 1000), Refused: t.Refused}
+func describeLoad(u msg.Usage) report.Load {
+	return report.Load{Rate: float64(u.Rate), Values: float64(u.Values), LongestWaitMS: tenths(float64(u.Waits.LongestMicros) / 1000), Refused: uint64(u.Waits.Refused)}
 }
 
 func tenths(n float64) float64 { return math.Round(10*n) / 10 }
 
 // parts yields the report's figures for each tenant, for each group, and for the server.
 func (r loadReport) parts(yield func(report.Subject, report.Load) bool) {
-	load := func(rate, values float64, w msg.Waits) report.Load {
-		return report.Load{Rate: rate, Values: values, LongestWaitMS: tenths(float64(w.LongestMicros) / 1000), Refused: uint64(w.Refused)}
-	}
-	for _, t := range r.Tenants {
-		if !yield(report.Subject{Tenant: t.Tenant, Group: t.Group, Server: r.Server}, load(float64(t.Rate), float64(t.Values), t.Waits)) {
+	for _, u := range slices.Concat(r.Tenants, r.Groups, []msg.Usage{r.Total}) {
+		if !yield(report.Subject{Tenant: u.Tenant, Group: u.Group, Server: r.Server}, describeLoad(u)) {
 			return
 		}
 	}
-	for _, g := range r.Groups {
-		if !yield(report.Subject{Group: g.Group, Server: r.Server}, load(float64(g.Rate), 0, g.Waits)) {
-			return
-		}
-	}
-	yield(report.Subject{Server: r.Server}, r.total)
 }
 
 // samplesOf returns the fleet's samples, or one sample for each report that has figures for a subject. Wall is the store's time at now.

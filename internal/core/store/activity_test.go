@@ -13,14 +13,15 @@ func TestUsageAveragesRecentReportsAndFollowsAGroupThatMoves(t *testing.T) {
 	m, now := fullSized(t), clock.Instant(1)
 	second := func(load msg.Load) {
 		now = now.Add(time.Second)
+		load.Total.Rate = load.Groups[0].Rate
 		m.Step(now, load.Server, &msg.Message{Load: &load})
 	}
-	group := func(rate uint32) []msg.GroupLoad { return []msg.GroupLoad{{Group: 1, Rate: rate}} }
+	group := func(rate uint32) []msg.Usage { return []msg.Usage{{Group: 1, Rate: rate}} }
 	second(msg.Load{Server: "s:0", Groups: group(9000)}) // Too old to count by the end.
 	now = now.Add(usageWindow)
 	second(msg.Load{Server: "s:0", Groups: group(100)})
-	burst := msg.TenantLoad{Tenant: 2001, Group: 1, Rate: 90, Waits: msg.Waits{LongestMicros: 5000}}
-	second(msg.Load{Server: "s:1", Groups: group(200), Tenants: []msg.TenantLoad{burst}})
+	burst := msg.Usage{Tenant: 2001, Group: 1, Rate: 90, Waits: msg.Waits{LongestMicros: 5000}}
+	second(msg.Load{Server: "s:1", Groups: group(200), Tenants: []msg.Usage{burst}})
 	second(msg.Load{Server: "s:1", Groups: group(300)})
 	second(msg.Load{Server: "s:1", Groups: group(400)})
 
@@ -48,7 +49,7 @@ func TestLoadReportsTakeBoundedMemory(t *testing.T) {
 	if len(kept.list) != maxSamples {
 		t.Errorf("%d small reports are kept; want %d", len(kept.list), maxSamples)
 	}
-	huge := loadReport{arrived: kept.list[maxSamples-1].arrived, Load: msg.Load{Groups: make([]msg.GroupLoad, 100_000)}}
+	huge := loadReport{arrived: kept.list[maxSamples-1].arrived, Load: msg.Load{Groups: make([]msg.Usage, 100_000)}}
 	for range 10 {
 		kept.add(huge)
 	}

@@ -38,12 +38,9 @@ func (m *Member) handleLoad(load *msg.Load) {
 		return
 	}
 	m.role.duties.planner.Report(m.catalog, load)
-	latest := loadReport{arrived: m.now, Load: *load, total: trafficLoad(load.Traffic)}
+	latest := loadReport{arrived: m.now, Load: *load}
 	latest.Throttled = load.Throttled[:min(len(load.Throttled), msg.MaxThrottled)]
-	m.stats.recent.Add(latest.total)
-	for _, g := range load.Groups {
-		latest.total.Rate += float64(g.Rate)
-	}
+	m.stats.recent.Add(describeLoad(msg.Usage{Waits: load.Total.Waits}))
 	m.getOrCreateContact(s.Address, s.Incarnation).load = latest
 	m.stats.reports.add(latest)
 }
@@ -57,7 +54,7 @@ func (c *contact) currentLoad(now clock.Instant) loadReport {
 }
 
 // currentRate returns the requests a second that a server has reported serving, or zero if its report is old.
-func (c *contact) currentRate(now clock.Instant) uint64 { return uint64(c.currentLoad(now).total.Rate) }
+func (c *contact) currentRate(now clock.Instant) uint64 { return uint64(c.currentLoad(now).Total.Rate) }
 
 // sample adds a Sample to the stats, once every sampleInterval.
 func (m *Member) sample() {
@@ -67,7 +64,7 @@ func (m *Member) sample() {
 	}
 	sample := report.Sample{Time: m.bestTime().Time().UTC(), Load: past.recent}
 	for _, c := range m.contacts.all {
-		sample.Rate += c.currentLoad(m.now).total.Rate
+		sample.Rate += float64(c.currentRate(m.now))
 	}
 	past.samples, past.recent = append(past.samples[max(len(past.samples)+1-maxSamples, 0):], sample), report.Load{}
 }

@@ -47,7 +47,7 @@ func TestAFollowerKeepsTheLastMinutesOfLoadAndForgetsASilentServer(t *testing.T)
 	second := func(servers ...ids.Address) {
 		now = now.Add(time.Second)
 		for _, s := range servers {
-			m.Step(now, s, &msg.Message{Load: &msg.Load{Server: s, Groups: []msg.GroupLoad{{Group: 1, Rate: 100}}, Traffic: msg.Traffic{Refused: 1}}})
+			m.Step(now, s, &msg.Message{Load: &msg.Load{Server: s, Groups: []msg.Usage{{Group: 1, Rate: 100}}, Total: msg.Usage{Rate: 100, Waits: msg.Waits{Refused: 1}}}})
 		}
 		m.sample()
 	}
