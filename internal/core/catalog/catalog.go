@@ -102,7 +102,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.promoteSuccessors(vacant, c.anyServer())
 		c.recordAdopted(vacant)
 	case cmd.Note != nil:
-		c.recordNote(*cmd.Note)
+		c.record(*cmd.Note)
 	case cmd.Saved != nil:
 		c.useSaved(cmd.Saved)
 	case cmd.Membership != nil:

@@ -153,16 +153,6 @@ func (c *Catalog) recordCommand(op Operation) {
 	c.record(e)
 }
 
-// recordNote records an event that the leader has worded. If the leader has refused a repeat of a command that was
-// waiting, the note ends that command's event.
-func (c *Catalog) recordNote(e Event) {
-	if e.Result == Refused && c.History.commandAt(e.ID) >= 0 {
-		c.recordResult(e.ID, &Error{Problem: e.Reason})
-	} else {
-		c.record(e)
-	}
-}
-
 // recordResult completes the event of the command with the given ID.
 func (c *Catalog) recordResult(id uint64, err *Error) {
 	commands, at := c.History.ByKind[CommandEvent], c.History.commandAt(id)

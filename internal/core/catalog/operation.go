@@ -75,8 +75,8 @@ type Operation struct {
 
 	MemberBuilds MemberBuilds `cbor:"40,keyasint,omitempty"`
 
-	// For the history; see events.go. Event says who gave a command, and Reason why an automatic operation is needed, or why a change of members waits.
-	Event  *Event `cbor:"50,keyasint,omitempty"`
+	Event *Event `cbor:"50,keyasint,omitempty"` // Who gave the command; see events.go.
+	// Reason says why an automatic operation is needed. In a change of members or a RemoveServer, it is the leader's objection.
 	Reason string `cbor:"51,keyasint,omitempty"`
 }
 

@@ -61,7 +61,7 @@ func (c *Catalog) planTransfers(op Operation) ([]*Transfer, *Error) {
 	case AddMember, RemoveMember:
 		return nil, c.checkMemberChange(op)
 	case RemoveServer:
-		return nil, c.checkRemoveServer(op.Server)
+		return nil, c.checkRemoveServer(op)
 	case Move, Delete:
 		return c.planMove(op), nil
 	case Split:

@@ -193,14 +193,15 @@ func (c *Catalog) forget(s *Server) {
 	c.Forgotten = c.Applied.Revision
 }
 
-func (c *Catalog) checkRemoveServer(address ids.Address) *Error {
-	switch s := c.Servers[address]; {
+func (c *Catalog) checkRemoveServer(op Operation) *Error {
+	switch s := c.Servers[op.Server]; {
 	case s == nil:
-		return nil
+	case s.State == Live && op.Reason != "":
+		return refuse("drain it and stop it first", "%s", op.Reason)
 	case s.State != Revoked:
-		return busy("server %s has not stopped, or its lease has not been revoked yet", address)
+		return busy("server %s has not stopped, or its lease has not been revoked yet", op.Server)
 	case len(c.ledBy(s)) > 0:
-		return busy("no other server has taken the groups of server %s yet", address)
+		return busy("no other server has taken the groups of server %s yet", op.Server)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"maps"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -49,9 +50,5 @@ func (g *Grantor) ReleaseTime(s *catalog.Server) clock.Instant {
 
 // Sweep forgets the grants that have run out.
 func (g *Grantor) Sweep(now clock.Instant) {
-	for incarnation, expiry := range g.expiry {
-		if now > expiry {
-			delete(g.expiry, incarnation)
-		}
-	}
+	maps.DeleteFunc(g.expiry, func(_ ids.Incarnation, expiry clock.Instant) bool { return now > expiry })
 }

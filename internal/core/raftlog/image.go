@@ -15,12 +15,9 @@ type Write struct {
 	HardState *pb.HardState
 }
 
-// Image is what a disk holds. Snapshot is nil only on an empty disk, because the first Write always has a snapshot.
-type Image struct {
-	Snapshot  *pb.Snapshot
-	Entries   []*pb.Entry // Consecutive, from the index after the snapshot's.
-	HardState *pb.HardState
-}
+// Image is what a disk holds: the Sum of its writes. Entries are consecutive, from the index after the snapshot's.
+// Snapshot is nil only on an empty disk, because the first Write always has a snapshot.
+type Image Write
 
 // Sum returns one Write that has the same effect as the given writes, applied in order.
 func Sum(writes ...Write) (sum Write) {

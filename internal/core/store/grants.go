@@ -43,11 +43,6 @@ type Locker interface {
 	Unlock()
 }
 
-type noLock struct{}
-
-func (noLock) Lock()   {}
-func (noLock) Unlock() {}
-
 // standing is what the grant path knows of its member: whether it may grant, and the news that every answer carries.
 type standing struct {
 	at      clock.Instant // When the core last brought this up to date.
@@ -100,9 +95,6 @@ type Response struct {
 }
 
 func newGrantPath(lock Locker, now clock.Instant) *GrantPath {
-	if lock == nil {
-		lock = noLock{}
-	}
 	return &GrantPath{lock: lock, grantor: lease.NewGrantor(now), holders: map[ids.Incarnation]*holder{}, holdersAt: map[ids.Address]int{}}
 }
 

@@ -52,8 +52,7 @@ type Config struct {
 	// CompactBytes is about the least that the log grows by between snapshots.
 	CompactBytes int // Zero means defaultCompactBytes.
 
-	// GrantLock guards Member.Grants. It may be nil if one goroutine makes all calls.
-	GrantLock Locker
+	GrantLock Locker // Guards Member.Grants.
 
 	// Rand decides nonces and the tokens of reads. Outside tests it must come from package entropy.
 	Rand *rand.Rand

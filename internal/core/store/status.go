@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -78,25 +78,28 @@ func (m *Member) joinWait() string {
 }
 
 // Status describes the cluster, and shares no memory that the member will change. Unlike other methods it is called
-// outside any event, and passes its reads of the member to run, which must execute each as an event. The reads are short
-// and only copy, so other events wait little.
+// outside any event, and passes its read of the member to run, which must execute that as an event. The read only
+// copies, so other events do not wait while the status is sorted and diagnosed.
 func (m *Member) Status(run func(event func(now clock.Instant))) (status report.Status) {
-	copied := m.copyGroups(run)
 	run(func(now clock.Instant) {
 		m.now = now
-		m.refreshCopy(copied)
-		status = m.statusWithoutGroups()
+		status = m.copyStatus()
 	})
-	status.Groups = slices.Collect(maps.Values(copied.groups))
 	status.Diagnose()
 	return status
 }
 
-func (m *Member) statusWithoutGroups() report.Status {
+func (m *Member) copyStatus() report.Status {
 	c, now := m.catalog, m.bestTime()
 	status := report.Status{
 		Store: m.storeStatus(), BalancerPaused: c.BalancerPaused, LeastOffsetMS: uint64(c.LeastOffset / stamp.Millisecond),
-		Transfers: DescribeTransfers(c.Transfers, now), FailoverCount: c.History.Failovers,
+		Transfers: DescribeTransfers(c.Transfers, now), FailoverCount: c.History.Failovers, Groups: make([]report.Group, 0, len(c.Groups)),
+	}
+	for id, g := range c.Groups {
+		status.Groups = append(status.Groups, report.Group{
+			ID: id, Primary: g.Primary, Members: g.Members, Ceiling: g.Ceiling, Epoch: g.Epoch, Pinned: g.Pinned,
+			Tenants: c.Tenants(id), Rate: uint64(math.Round(m.role.duties.planner.Rate(id))),
+		})
 	}
 	for _, o := range c.Offsets {
 		offset := uint64(max(o.InUse, c.LeastOffset) / stamp.Millisecond)

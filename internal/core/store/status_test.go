@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ func fullSized(t testing.TB) *Member { return sized(t, catalog.Initial{Groups: 2
 
 func sized(t testing.TB, size catalog.Initial) *Member {
 	peers := []ids.Address{"a:1", "b:1", "c:1"}
-	config := Config{Self: peers[0], Peers: peers, Lease: time.Second, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
+	config := Config{Self: peers[0], Peers: peers, Lease: time.Second, GrantLock: new(sync.Mutex), Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)}
 	m, err := New(config, 1, raftlog.Image{})
 	if err != nil {
 		t.Fatal(err)
@@ -70,42 +71,9 @@ func TestAFollowerKeepsTheLastMinutesOfLoadAndForgetsASilentServer(t *testing.T)
 	}
 }
 
-// Between any two events of a Status, the test merges one more group away.
-func TestAStatusTakenInManyEventsListsEachTenantOnce(t *testing.T) {
-	const groups, tenants = 3 * groupsPerEvent, 6 * groupsPerEvent
-	for _, feedIsLost := range []bool{false, true} {
-		m, merged := sized(t, catalog.Initial{Groups: groups, Tenants: tenants}), 0
-		apply := func(command catalog.Command) {
-			command.Time = stamp.Second
-			m.publish(m.catalog.Apply(ids.Position{Term: 1, Revision: m.catalog.Applied.Revision + 1}, &command).Delta)
-		}
-		status := m.Status(func(event func(clock.Instant)) {
-			for range 100 {
-				merged++
-				source := m.catalog.Groups[ids.GroupID(merged)]
-				merge := catalog.Operation{Kind: catalog.Merge, Groups: []ids.GroupID{source.ID}, Target: groups + 1 - source.ID}
-				apply(catalog.Command{Submit: &catalog.Submit{Operations: []catalog.Operation{merge}}})
-				primary := m.catalog.Servers[source.Primary]
-				apply(catalog.Command{Proposal: &catalog.Proposal{Server: primary.Address, Incarnation: primary.Incarnation, Fenced: m.catalog.Applied.Revision}})
-			}
-			if feedIsLost {
-				m.feed = feed{}
-			}
-			event(1)
-		})
-		listed := 0
-		for _, g := range status.Groups {
-			listed += len(g.Tenants)
-		}
-		if merged < 500 || len(status.Groups) != groups-merged || listed != tenants {
-			t.Errorf("after %d merges the status has %d groups and %d tenants; want %d and %d", merged, len(status.Groups), listed, groups-merged, tenants)
-		}
-	}
-}
-
 // The longest event is the time for which a Status keeps all other events waiting.
 func BenchmarkStatus(b *testing.B) {
-	for _, size := range []catalog.Initial{{Groups: 2000, Tenants: 40_000}, {Groups: catalog.MaxGroups, Tenants: catalog.MaxTenants}} {
+	for _, size := range []catalog.Initial{{Groups: 2000, Tenants: 40_000}, {Groups: 20_000, Tenants: 400_000}, {Groups: catalog.MaxGroups, Tenants: catalog.MaxTenants}} {
 		m := sized(b, size)
 		b.Run(fmt.Sprint(size.Groups, " groups"), func(b *testing.B) {
 			var sum time.Duration

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
-	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
 
@@ -48,10 +47,8 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if !m.Leading() || !m.serving() {
 		return m.NotLeader()
 	}
-	if op.Kind == catalog.RemoveServer {
-		if err := m.refuseIfRunning(op); err != nil {
-			return err
-		}
+	if op.Kind == catalog.RemoveServer && m.keepsRenewing(op) {
+		op.Reason = fmt.Sprintf("server %s is running", op.Server)
 	}
 	// A step of a change of members enters the log before the catalog has checked op, so the leader checks instead.
 	if m.catalog.AwaitsMembers(op) && !m.role.duties.submissions.mayBeSuperseded(op) {
@@ -70,33 +67,14 @@ func (m *Member) Note(now clock.Instant, e catalog.Event) {
 	}
 }
 
-// refuseIfRunning refuses a RemoveServer, and records that, if the server has gone on renewing for a second since the
-// command first came. The catalog would only call the command Busy, since a server that has just stopped looks alive too.
-func (m *Member) refuseIfRunning(op catalog.Operation) *catalog.Error {
+// keepsRenewing reports whether the server of a RemoveServer has gone on renewing for a second since the command first
+// came. The catalog alone cannot tell, since a server that has just stopped is live there too.
+func (m *Member) keepsRenewing(op catalog.Operation) bool {
 	d := &m.role.duties
 	if d.removing != op.ID || d.removingSince == 0 {
 		d.removing, d.removingSince = op.ID, m.now
 	}
-	if !m.renewedSince(op.Server, d.removingSince.Add(time.Second)) {
-		return nil
-	}
-	refusal := &catalog.Error{Problem: fmt.Sprintf("server %s is running", op.Server), Next: "drain it and stop it first"}
-	if op.Event != nil {
-		e := *op.Event
-		e.Result, e.Reason = catalog.Refused, refusal.Problem
-		m.forward(&catalog.Command{Note: &e})
-	}
-	return refusal
-}
-
-// renewedSince reports whether the live server at an address has renewed its lease since a moment.
-func (m *Member) renewedSince(address ids.Address, moment clock.Instant) bool {
-	s := m.catalog.Servers[address]
-	if s == nil || s.State != catalog.Live {
-		return false
-	}
-	c := m.contacts.byIncarnation[s.Incarnation]
-	return c != nil && c.heard > moment
+	return slices.ContainsFunc(m.contacts.all, func(c *contact) bool { return c.address == op.Server && c.heard.Sub(d.removingSince) > time.Second })
 }
 
 // caughtUp reports whether this member leads, and its catalog holds all that earlier leaders committed.
