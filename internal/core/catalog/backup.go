@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -33,18 +34,11 @@ type Backup struct {
 	BalancerPaused bool         `cbor:"9,keyasint,omitempty"`
 
 	// Offsets includes the offsets of deleted tenants, and offsets that were announced but not yet in use.
-	Offsets     []SavedOffset   `cbor:"10,keyasint,omitempty"`
-	LeastOffset stamp.Timestamp `cbor:"11,keyasint,omitempty"`
+	Offsets     map[ids.TenantID]stamp.Timestamp `cbor:"10,keyasint,omitempty"`
+	LeastOffset stamp.Timestamp                  `cbor:"11,keyasint,omitempty"`
 
-	RevokedKeys []ids.RevokedKey `cbor:"12,keyasint,omitempty"`
-	Limits      []TenantLimit    `cbor:"20,keyasint,omitempty"`
-}
-
-// SavedOffset is one tenant's offset.
-type SavedOffset struct {
-	_      struct{} `cbor:",toarray"`
-	Tenant ids.TenantID
-	Offset stamp.Timestamp
+	RevokedKeys []ids.RevokedKey       `cbor:"12,keyasint,omitempty"`
+	Limits      map[ids.TenantID]Rates `cbor:"20,keyasint,omitempty"`
 }
 
 // SavedGroup is a group without its servers.
@@ -54,17 +48,8 @@ type SavedGroup struct {
 	Pinned  bool           `cbor:"3,keyasint,omitempty"`
 }
 
-// Origin identifies the restore that made a cluster, so that a repeat of that restore is recognised.
-type Origin struct {
-	_          struct{} `cbor:",toarray"`
-	Cluster    ids.ClusterID
-	Revision   ids.Revision
-	AdvancedTo stamp.Timestamp
-}
-
-func originOf(op Operation) Origin {
-	return Origin{Cluster: op.Backup.Cluster, Revision: op.Backup.Revision, AdvancedTo: op.To}
-}
+// originOf identifies a restore, so that a repeat of the restore that made a cluster is recognised.
+func originOf(op Operation) uint64 { return Operation{Backup: op.Backup, To: op.To}.digest() }
 
 // Backup returns the catalog's backup. Transfers under way are left out: their tenants stay at the source.
 func (c *Catalog) Backup() (*Backup, *Error) {
@@ -75,14 +60,14 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 		Cluster: c.Cluster, Peers: c.Membership.Members, Revision: c.Applied.Revision, Version: c.Version,
 		Time: c.Time, Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset,
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
-		Limits: SortedLimits(c.Limits),
+		Limits: maps.Clone(c.Limits), Offsets: map[ids.TenantID]stamp.Timestamp{},
 	}
 	for _, g := range c.GroupsWhere(nil) {
 		b.Groups = append(b.Groups, SavedGroup{ID: g.ID, Tenants: c.tenants[g.ID], Pinned: g.Pinned})
 		b.Limit = max(b.Limit, g.Ceiling) // A restart leaves ceilings a little beyond the horizon.
 	}
-	for _, record := range c.sortedOffsets() {
-		b.Offsets = append(b.Offsets, SavedOffset{Tenant: record.Tenant, Offset: max(record.InUse, record.Announced)})
+	for tenant, record := range c.Offsets {
+		b.Offsets[tenant] = max(record.InUse, record.Announced)
 	}
 	return b, nil
 }
@@ -113,9 +98,9 @@ func (b *Backup) valid() bool {
 	switch {
 	case len(b.Groups) == 0 || len(b.Groups) > MaxGroups || b.Tenants() > MaxTenants || len(b.Offsets) > MaxOffsets || len(b.Limits) > MaxLimits:
 		return false
-	case b.Initial.Groups == 0 || b.LastGroup > math.MaxInt64 || b.Limit > maxTime+maxTime/4 || !validOffset(b.LeastOffset):
+	case b.Initial.Groups == 0 || b.LastGroup > math.MaxInt64 || b.Limit > maxTime+maxTime/4 || badOffset(b.LeastOffset):
 		return false
-	case slices.ContainsFunc(b.Offsets, func(saved SavedOffset) bool { return !validOffset(saved.Offset) }):
+	case slices.ContainsFunc(slices.Collect(maps.Values(b.Offsets)), badOffset):
 		return false
 	}
 	var previous ids.GroupID
@@ -129,7 +114,7 @@ func (b *Backup) valid() bool {
 	return previous <= b.LastGroup && !slices.Contains(tenants, 0) && len(sortedSet(tenants)) == b.Tenants()
 }
 
-func validOffset(offset stamp.Timestamp) bool { return offset <= stamp.Max+1 && offset.Counter() == 0 }
+func badOffset(offset stamp.Timestamp) bool { return offset > stamp.Max+1 || offset.Counter() != 0 }
 
 // Trim returns an operation with the same outcome as op, but without a backup's contents if this cluster already has
 // groups. Such a restore is a repeat or a mistake, and a log entry of tens of megabytes would delay every tenant.
@@ -154,7 +139,7 @@ func (c *Catalog) checkRestore(op Operation) *Error {
 		return refuse("restore it into a new cluster of a newer build", "the backup is of cluster version %d, and this cluster is at version %d", b.Version, c.Version)
 	case b == nil || c.Initial.Groups == 0 && !b.valid():
 		return refuse("use another", "the backup makes no sense")
-	case c.Origin == originOf(op) && c.Origin != (Origin{}):
+	case c.Origin == originOf(op):
 		return nil
 	case c.Initial.Groups != 0:
 		return refuse("restore into a new store, on empty disks, in place of `tso init`", "this cluster has groups already")
@@ -178,13 +163,13 @@ func (c *Catalog) restore(op Operation) {
 	c.Watermark = max(c.Watermark, b.Floor(c.Time))
 	c.Horizon.restore(c.Watermark, c.Time)
 	c.LeastOffset = b.raise(b.LeastOffset, op.To)
-	for _, saved := range b.Offsets {
-		c.setOffset(Offset{Tenant: saved.Tenant, InUse: b.raise(saved.Offset, op.To)})
+	for tenant, offset := range b.Offsets {
+		c.setOffset(tenant, Offset{InUse: b.raise(offset, op.To)})
 	}
 	c.revokeKeys(op)
 	c.layOut(b.Groups)
 	c.LastGroup = b.LastGroup
-	for _, saved := range b.Limits {
-		c.setLimits([]ids.TenantID{saved.Tenant}, saved.Rates)
+	for tenant, rates := range b.Limits {
+		c.setLimits([]ids.TenantID{tenant}, rates)
 	}
 }

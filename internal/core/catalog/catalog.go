@@ -35,7 +35,7 @@ type Ledger struct {
 	Boots map[ids.Address]ids.Nonce `cbor:"5,keyasint"` // The nonce with which each store member last joined.
 
 	Initial   Initial     `cbor:"6,keyasint"`
-	Origin    Origin      `cbor:"14,keyasint,omitzero"`
+	Origin    uint64      `cbor:"14,keyasint,omitempty"` // See originOf.
 	LastGroup ids.GroupID `cbor:"7,keyasint"`
 	Transfers []*Transfer `cbor:"8,keyasint"` // Oldest first.
 	Merges    []Merged    `cbor:"9,keyasint"` // The latest maxMerges, so that a repeated merge is recognised.
@@ -86,7 +86,8 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 	if c.Restarting() != (cmd.Restart != nil) || cmd.Time == 0 {
 		return Result{}
 	}
-	c.Time, c.change.degraded = min(cmd.Time, maxTime), cmd.Degraded
+	c.Time = min(cmd.Time, maxTime)
+	c.change = change{Delta: Delta{Offsets: map[ids.TenantID]Offset{}, Limits: map[ids.TenantID]Rates{}}, degraded: cmd.Degraded}
 	c.Horizon.moveTo(c.Time, min(cmd.Elapsed, maxTime.Past(c.Horizon.Limit)))
 	switch {
 	case cmd.Restart != nil:

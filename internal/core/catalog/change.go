@@ -1,28 +1,23 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
 // change collects what one entry does, to become its Result.
 type change struct {
-	degraded   []ids.Incarnation   // Copied from the entry's Command.
-	inherited  map[ids.Address]int // How many vacant groups each server has taken.
-	forceDelta bool                // Servers must hear of this entry, even if no record changed.
+	Delta      // Without the records of servers and groups, which are copied once the entry has been applied.
 	servers    []ids.Address
 	groups     []ids.GroupID
-	owners     []Owned
-	offsets    []Offset
-	limits     []TenantLimit
-	raised     []Raise
-	outcomes   []Outcome
-	work       int // The work that this entry has spent on transfers; see maxWork.
+	forceDelta bool // Servers must hear of this entry, even if no record changed.
+	result     Result
 
-	restartFloor stamp.Timestamp
-	resumed      []Resumed
+	degraded  []ids.Incarnation   // Copied from the entry's Command.
+	inherited map[ids.Address]int // How many vacant groups each server has taken.
+	work      int                 // The work that this entry has spent on transfers; see maxWork.
 }
 
 func (c *Catalog) changedServer(s *Server) {
@@ -45,23 +40,17 @@ func (c *Catalog) reassign(tenants []ids.TenantID, from, to ids.GroupID) {
 	}
 	owned := Owned{Group: to, Tenants: tenants}
 	c.own(owned)
-	c.change.owners = append(c.change.owners, owned)
+	c.change.Owners = append(c.change.Owners, owned)
 }
 
 func (c *Catalog) finishChange() Result {
 	done := c.change
 	c.change = change{}
-	result := Result{Raised: done.raised, Outcomes: done.outcomes}
-	if !done.forceDelta && len(done.servers)+len(done.groups)+len(done.offsets)+len(done.limits) == 0 {
-		return result
+	if !done.forceDelta && len(done.servers)+len(done.groups)+len(done.Offsets)+len(done.Limits) == 0 {
+		return done.result
 	}
-	d := &Delta{Cluster: c.Cluster, Previous: c.Changed, Position: c.Applied, Time: c.Time}
-	d.Owners, d.Offsets, d.LeastOffset = done.owners, done.offsets, c.LeastOffset
-	d.Limits = done.limits
-	d.RestartFloor, d.Resumed, d.Version = done.restartFloor, done.resumed, c.Version
-	if c.RevokedKeys.Revision == c.Applied.Revision {
-		d.RevokedKeys = new(c.RevokedKeys)
-	}
+	d := new(done.Delta)
+	d.Cluster, d.Version, d.Previous, d.Position, d.LeastOffset = c.Cluster, c.Version, c.Changed, c.Applied, c.LeastOffset
 	if c.Membership.Updated == c.Applied {
 		d.Membership = new(c.Membership)
 	}
@@ -79,19 +68,16 @@ func (c *Catalog) finishChange() Result {
 			d.RemovedGroups = append(d.RemovedGroups, id)
 		}
 	}
-	c.Changed, result.Delta = c.Applied, d
-	return result
+	c.Changed, done.result.Delta = c.Applied, d
+	return done.result
 }
 
 // Whole returns the entire view as one delta. The delta shares no memory that Apply changes.
 func (c *Catalog) Whole() *Delta {
-	d := &Delta{Cluster: c.Cluster, Membership: new(c.Membership), Position: c.Changed, Whole: true, Time: c.Time}
-	d.Offsets, d.LeastOffset = c.sortedOffsets(), c.LeastOffset
-	if c.RevokedKeys.Revision != 0 {
-		d.RevokedKeys = new(c.RevokedKeys)
+	d := &Delta{
+		Whole: true, Cluster: c.Cluster, Version: c.Version, Position: c.Changed, Membership: new(c.Membership), RevokedKeys: new(c.RevokedKeys),
+		Offsets: maps.Clone(c.Offsets), LeastOffset: c.LeastOffset, Limits: maps.Clone(c.Limits),
 	}
-	d.Version = c.Version
-	d.Limits = SortedLimits(c.Limits)
 	for _, s := range c.ServersWhere(nil) {
 		d.Servers = append(d.Servers, *s)
 	}
@@ -112,6 +98,11 @@ func union(a, b []ids.TenantID) []ids.TenantID {
 		both, a = append(append(both, a[:before]...), tenant), a[before:]
 	}
 	return append(both, a...)
+}
+
+// without returns a copy of a list that lacks some elements.
+func without(list []ids.Address, some ...ids.Address) []ids.Address {
+	return slices.DeleteFunc(slices.Clone(list), func(a ids.Address) bool { return slices.Contains(some, a) })
 }
 
 // difference returns the elements of all that are not in subset. Both must be sorted. An empty result is nil, so that

@@ -14,15 +14,14 @@ import (
 
 // checkConflicts returns a Busy error if op must wait for a transfer.
 func (c *Catalog) checkConflicts(op Operation) *Error {
-	var owners map[ids.GroupID]bool // The groups of op's tenants, looked up only if a merge is queued.
-	aboutServer := op.is(Drain, Undrain)
+	owners := map[ids.GroupID]bool{} // The groups of op's tenants.
+	for _, tenant := range op.Tenants {
+		owners[c.Owners[tenant]] = true
+	}
 	for _, t := range c.Transfers {
-		if t.Kind == Merge && owners == nil {
-			owners = c.groupsOf(op.Tenants)
-		}
-		sameTenant := len(op.Tenants) > 0 && overlap(op.Tenants, t.Tenants)
+		sameTenant := overlap(op.Tenants, t.Tenants)
 		sameGroup := len(t.Groups) > 0 && contains(op.Groups, t.Source)
-		sameServer := aboutServer && t.Server == op.Server
+		sameServer := op.is(Drain, Undrain) && t.Server == op.Server
 		mergedAway := t.Kind == Merge && (owners[t.Source] || t.Source == op.Target)
 		if sameTenant || sameGroup || sameServer || mergedAway {
 			return busy("an earlier %s from group %d has not ended", t.Kind, t.Source)
@@ -33,16 +32,11 @@ func (c *Catalog) checkConflicts(op Operation) *Error {
 
 // checkQueue returns a Busy error if the queue of transfers has no room for more.
 func (c *Catalog) checkQueue(more []*Transfer) *Error {
-	if len(more) == 0 {
-		return nil
+	all, tenants := slices.Concat(c.Transfers, more), 0
+	for _, t := range all {
+		tenants += len(t.Tenants)
 	}
-	tenants := 0
-	for _, list := range [][]*Transfer{c.Transfers, more} {
-		for _, t := range list {
-			tenants += len(t.Tenants)
-		}
-	}
-	if len(c.Transfers)+len(more) > maxTransfers || tenants > maxTransferTenants {
+	if len(more) > 0 && (len(all) > maxTransfers || tenants > maxTransferTenants) {
 		return busy("%d transfers are queued already", len(c.Transfers))
 	}
 	return nil
@@ -50,14 +44,6 @@ func (c *Catalog) checkQueue(more []*Transfer) *Error {
 
 func busy(problem string, args ...any) *Error {
 	return &Error{Problem: fmt.Sprintf(problem, args...), Next: "repeat the command in a moment", Busy: true}
-}
-
-func (c *Catalog) groupsOf(tenants []ids.TenantID) map[ids.GroupID]bool {
-	owners := map[ids.GroupID]bool{}
-	for _, tenant := range tenants {
-		owners[c.Owners[tenant]] = true
-	}
-	return owners
 }
 
 // overlap reports whether two sorted sets have an ID in common.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -193,18 +192,9 @@ func (c *Catalog) recordCarry(t *Transfer, from ids.Address, target *Group) {
 
 // recordAssign records that an Assign is about to change a group's members.
 func (c *Catalog) recordAssign(op Operation, g *Group) {
-	e := Event{Kind: StandbyEvent, Reason: op.Reason, By: c.askedBy(op), Groups: op.Groups}
-	var changes []string
-	for _, member := range sortedSet(slices.Concat(g.Members, op.Members)) {
-		switch {
-		case !slices.Contains(op.Members, member):
-			changes, e.Servers = append(changes, "drop "+string(member)), append(e.Servers, member)
-		case !slices.Contains(g.Members, member):
-			changes, e.Servers = append(changes, "add "+string(member)), append(e.Servers, member)
-		}
-	}
-	e.What = fmt.Sprintf("standbys of group %d: %s", g.ID, strings.Join(sortedSet(changes), ", "))
-	c.record(e)
+	added, dropped := without(op.Members, g.Members...), without(g.Members, op.Members...)
+	what := fmt.Sprintf("standbys of group %d: add %v, drop %v", g.ID, added, dropped)
+	c.record(Event{Kind: StandbyEvent, What: what, Reason: op.Reason, By: c.askedBy(op), Groups: op.Groups, Servers: append(added, dropped...)})
 }
 
 // lossOf returns an event that says that a server is about to lose its groups.

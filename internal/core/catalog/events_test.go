@@ -34,10 +34,6 @@ func TestACommandHasOneEventThatFollowsItToItsEnd(t *testing.T) {
 	if e := s.latest(CommandEvent); e.By != "bob" || e.Result != Waiting {
 		t.Fatalf("the event of a command that must wait is %s", show(e))
 	}
-	s.commit(Command{Note: &Event{ID: second.ID, Result: Refused, Reason: "the leader says no"}})
-	if e := s.latest(CommandEvent); e.By != "bob" || e.Result != Refused {
-		t.Fatalf("after the leader has refused a repeat, the command's event is %s", show(e))
-	}
 	s.settle()
 	s.do(second)
 	s.do(first) // A delayed copy.

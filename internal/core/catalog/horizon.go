@@ -105,7 +105,7 @@ func (c *Catalog) restart(r *Restart) {
 		c.lift(g, max(g.Ceiling, floor))
 	}
 	// Servers are told the floor once, and get a record only of a group that an earlier restart took beyond that floor.
-	c.change.restartFloor = floor
+	c.change.RestartFloor = floor
 	c.change.groups = slices.DeleteFunc(c.change.groups, func(id ids.GroupID) bool { return c.Groups[id].Floor == floor })
 	// The reserve is kept for the next primaries. Put below the ceilings now, it would be skipped when they are promoted.
 	c.Horizon.AfterRestart = floor + restartReserve

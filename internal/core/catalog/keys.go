@@ -51,5 +51,6 @@ func (c *Catalog) revokeKeys(op Operation) {
 	keys := c.withKeys(keysRevokedBy(op))
 	if !slices.Equal(keys, c.RevokedKeys.Keys) {
 		c.RevokedKeys, c.change.forceDelta = KeyList{Revision: c.Applied.Revision, Keys: keys}, true
+		c.change.RevokedKeys = new(c.RevokedKeys)
 	}
 }

@@ -1,9 +1,6 @@
 package catalog
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 )
@@ -28,8 +25,7 @@ const maxUnforcedJump = 24 * 3600 * stamp.Second
 
 // Offset is the record of a tenant that has been advanced. The record outlives the tenant, which may be created again.
 type Offset struct {
-	Tenant ids.TenantID    `cbor:"1,keyasint"`
-	InUse  stamp.Timestamp `cbor:"2,keyasint,omitempty"` // In whole milliseconds, and never lowered.
+	InUse stamp.Timestamp `cbor:"2,keyasint,omitempty"` // In whole milliseconds, and never lowered.
 
 	// The other fields are zero unless a higher offset has been announced, and is not in use yet.
 	Announced   stamp.Timestamp `cbor:"3,keyasint,omitempty"`
@@ -157,12 +153,12 @@ func (c *Catalog) announce(op Operation, needs []need) {
 	for _, need := range needs {
 		record := c.Offsets[need.tenant]
 		next := record
-		next.Tenant, next.Forced = need.tenant, record.Forced || c.forces(op, need.tenant)
+		next.Forced = record.Forced || c.forces(op, need.tenant)
 		if need.shortfall > 0 && offset > record.Announced {
 			next.Announced, next.AnnouncedAt, next.Command, next.Forced = offset, c.Applied.Revision, op.ID, c.forces(op, need.tenant)
 		}
 		if next != record {
-			c.setOffset(next)
+			c.setOffset(need.tenant, next)
 		}
 	}
 }
@@ -191,46 +187,29 @@ func (c *Catalog) Awaits(saved Saved) bool {
 	return false
 }
 
-// Announcements returns the offsets that are announced and not yet in use, by tenant.
-func (c *Catalog) Announcements() (records []Offset) {
-	for _, tenant := range slices.Sorted(maps.Keys(c.announced)) {
-		records = append(records, c.Offsets[tenant])
-	}
-	return records
-}
-
 // useSaved puts in use the offsets whose announcements have been saved. No fence is needed: the tenant's one issuer
 // starts to add a larger offset, and any later issuer has seen this entry.
 func (c *Catalog) useSaved(saved *Saved) {
-	for _, record := range c.Announcements() {
-		if saved.covers(record) {
-			c.setOffset(Offset{Tenant: record.Tenant, InUse: record.Announced})
+	for tenant := range c.announced {
+		if record := c.Offsets[tenant]; saved.covers(record) {
+			c.setOffset(tenant, Offset{InUse: record.Announced})
 		}
 	}
 }
 
 func (c *Catalog) suspendAnnounced() {
-	for _, record := range c.Announcements() {
+	for tenant := range c.announced {
+		record := c.Offsets[tenant]
 		record.Suspended, record.Forced = true, false
-		c.setOffset(record)
+		c.setOffset(tenant, record)
 	}
 }
 
-func (c *Catalog) setOffset(record Offset) {
-	c.Offsets[record.Tenant] = record
+func (c *Catalog) setOffset(tenant ids.TenantID, record Offset) {
+	c.Offsets[tenant], c.change.Offsets[tenant] = record, record
 	if record.Announced != 0 {
-		c.announced[record.Tenant] = true
+		c.announced[tenant] = true
 	} else {
-		delete(c.announced, record.Tenant)
+		delete(c.announced, tenant)
 	}
-	c.change.offsets = append(c.change.offsets, record)
-}
-
-// sortedOffsets returns every record, by tenant.
-func (c *Catalog) sortedOffsets() []Offset {
-	records := slices.Grow([]Offset(nil), len(c.Offsets))
-	for _, tenant := range slices.Sorted(maps.Keys(c.Offsets)) {
-		records = append(records, c.Offsets[tenant])
-	}
-	return records
 }

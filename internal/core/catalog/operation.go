@@ -143,7 +143,7 @@ func (c *Catalog) conclude(outcome Outcome, id uint64) {
 	if outcome.Request == 0 || outcome.Err == nil && c.unfinished(outcome.Request) {
 		return
 	}
-	c.change.outcomes = append(c.change.outcomes, outcome)
+	c.change.result.Outcomes = append(c.change.result.Outcomes, outcome)
 	c.recordResult(id, outcome.Err)
 	if outcome.Err == nil {
 		c.complete(outcome)
@@ -169,10 +169,7 @@ func (c *Catalog) start(s *Submit, op Operation) *Error {
 	}
 	needs := c.needOffsets(op)
 	transfers, err := c.plan(op, needs, s.Absent)
-	if err != nil {
-		return err
-	}
-	if err := c.checkQueue(transfers); err != nil {
+	if err := cmp.Or(err, c.checkQueue(transfers)); err != nil {
 		return err
 	}
 	if c.AwaitsMembers(op) {
@@ -217,6 +214,9 @@ func (c *Catalog) start(s *Submit, op Operation) *Error {
 			s.Draining = !s.Draining
 			c.changedServer(s)
 		}
+		if len(transfers) > 0 && c.Leads(op.Server) > MaxCommandGroups {
+			return busy("server %s has more groups than one command can move", op.Server)
+		}
 	case RevokeKeys:
 		c.revokeKeys(op)
 	case RemoveServer:
@@ -246,7 +246,6 @@ func (c *Catalog) initialize(initial Initial) {
 // layOut makes a cluster's first groups, which must be in order of ID, and assigns their primaries round robin.
 func (c *Catalog) layOut(groups []SavedGroup) {
 	spread, servers := NewSpread(&c.View, (*Server).Available), c.ServersWhere((*Server).Available)
-	c.Owners = ownersFor(groups, func(g SavedGroup) []ids.TenantID { return g.Tenants })
 	for i, saved := range groups {
 		primary := servers[i%len(servers)].Address
 		c.LastGroup = saved.ID - 1

@@ -28,13 +28,7 @@ func (c *Catalog) plan(op Operation, needs []need, absent ids.Address) ([]*Trans
 	case len(transfers) > MaxCommandGroups:
 		return nil, refuse("send it in parts", "the %s would change %d groups, and one command can change %d at most", op.Kind, len(transfers), MaxCommandGroups)
 	}
-	if err := c.checkOffsets(op, needs, absent); err != nil {
-		return nil, err
-	}
-	if err := c.checkRoom(transfers); err != nil {
-		return nil, err
-	}
-	return transfers, nil
+	return transfers, cmp.Or(c.checkOffsets(op, needs, absent), c.checkRoom(transfers))
 }
 
 func (c *Catalog) planTransfers(op Operation) ([]*Transfer, *Error) {
@@ -277,8 +271,8 @@ func (c *Catalog) planHandover(op Operation) (transfers []*Transfer, _ *Error) {
 // wouldUndoDrain reports whether a handover to s would let the balancer undo an operator's drain.
 func (op Operation) wouldUndoDrain(s *Server) bool { return s.Draining && op.Automatic && !op.Force }
 
-// planDrain plans transfers for as many of a server's groups as one command may change. If groups remain, the drain
-// ends with a Busy error, and the submitter repeats the drain.
+// planDrain plans transfers for as many of a server's groups as one command may change. If groups remain, start
+// returns a Busy error, and the submitter repeats the drain.
 func (c *Catalog) planDrain(op Operation) (transfers []*Transfer, _ *Error) {
 	groups := op.Groups
 	if len(groups) == 0 {
@@ -286,9 +280,7 @@ func (c *Catalog) planDrain(op Operation) (transfers []*Transfer, _ *Error) {
 	}
 	for _, id := range groups[:min(len(groups), MaxCommandGroups)] {
 		if c.Groups[id].Primary == op.Server {
-			t := op.from(id, Operation{Groups: []ids.GroupID{id}, Server: op.Server})
-			t.Partial = len(groups) > MaxCommandGroups
-			transfers = append(transfers, t)
+			transfers = append(transfers, op.from(id, Operation{Groups: []ids.GroupID{id}, Server: op.Server}))
 		}
 	}
 	if len(transfers) > 0 && !c.anotherAvailable(op.Server) {

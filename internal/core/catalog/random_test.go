@@ -242,9 +242,9 @@ func (w *checker) offset(tenant ids.TenantID) stamp.Timestamp {
 }
 
 func (w *checker) nothingGoesBack(before *Delta) {
-	for _, old := range before.Offsets {
-		now := w.Offsets[old.Tenant]
-		w.demand(now.InUse >= old.InUse && max(now.InUse, now.Announced) >= old.Announced, "the offset of tenant %d went back", old.Tenant)
+	for tenant, old := range before.Offsets {
+		now := w.Offsets[tenant]
+		w.demand(now.InUse >= old.InUse && max(now.InUse, now.Announced) >= old.Announced, "the offset of tenant %d went back", tenant)
 	}
 	for _, old := range before.Groups {
 		g := w.Groups[old.ID]

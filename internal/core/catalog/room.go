@@ -19,27 +19,22 @@ type forecast struct {
 	merging  map[ids.GroupID]bool // The sources of merges. Their sizes have been counted, so they must not grow.
 }
 
-// forecast returns the forecast for the transfers in the queue.
-func (c *Catalog) forecast() *forecast {
+// forecast returns the forecast for the transfers in the queue, and some more. Every transfer into a merge's source
+// comes before that merge; see checkConflicts.
+func (c *Catalog) forecast(more ...*Transfer) *forecast {
 	f := &forecast{catalog: c, groups: len(c.Groups), arriving: map[ids.GroupID]int{}, merging: map[ids.GroupID]bool{}}
-	for _, t := range c.Transfers {
-		f.add(t)
+	for _, t := range slices.Concat(c.Transfers, more) {
+		switch t.Kind {
+		case Split:
+			f.groups++
+		case Move:
+			f.arriving[t.Target] += len(t.Tenants)
+		case Merge:
+			f.arriving[t.Target] += f.size(t.Source)
+			f.merging[t.Source] = true
+		}
 	}
 	return f
-}
-
-// add counts one transfer. Transfers must be added in the queue's order, in which every transfer into a merge's source
-// comes before that merge; see checkConflicts.
-func (f *forecast) add(t *Transfer) {
-	switch t.Kind {
-	case Split:
-		f.groups++
-	case Move:
-		f.arriving[t.Target] += len(t.Tenants)
-	case Merge:
-		f.arriving[t.Target] += f.size(t.Source)
-		f.merging[t.Source] = true
-	}
 }
 
 func (f *forecast) size(id ids.GroupID) int { return len(f.catalog.tenants[id]) + f.arriving[id] }
@@ -48,15 +43,11 @@ func (f *forecast) size(id ids.GroupID) int { return len(f.catalog.tenants[id]) 
 func (f *forecast) smallestGroups(n int) (smallest []ids.GroupID) {
 	bySize := map[int][]ids.GroupID{}
 	for id := range f.catalog.Groups {
-		if !f.merging[id] {
-			size := f.size(id)
+		if size := f.size(id); !f.merging[id] {
 			bySize[size] = append(bySize[size], id)
 		}
 	}
 	for _, size := range slices.Sorted(maps.Keys(bySize)) {
-		if len(smallest) >= n {
-			break
-		}
 		smallest = append(smallest, sortedSet(bySize[size])...)
 	}
 	return smallest[:min(n, len(smallest))]
@@ -67,11 +58,7 @@ func (c *Catalog) checkRoom(transfers []*Transfer) *Error {
 	if len(transfers) == 0 || !transfers[0].is(Split, Move, Merge) {
 		return nil
 	}
-	expected := c.forecast()
-	for _, t := range transfers {
-		expected.add(t)
-	}
-	switch t := transfers[0]; {
+	switch t, expected := transfers[0], c.forecast(transfers...); {
 	case t.Kind == Split && expected.groups > MaxGroups:
 		return refuse("merge some first", "a cluster has %d groups at most", MaxGroups)
 	case expected.size(t.Target) > MaxGroupTenants:

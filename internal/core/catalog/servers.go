@@ -73,7 +73,7 @@ func (c *Catalog) register(address ids.Address, incarnation ids.Incarnation, r *
 		if g.Floor != previous.Floor || g.Ceiling != previous.Ceiling {
 			resumed.Floor, resumed.Ceiling = g.Floor, g.Ceiling
 		}
-		c.change.resumed, previous = append(c.change.resumed, resumed), *g
+		c.change.Resumed, previous = append(c.change.Resumed, resumed), *g
 	}
 	c.change.groups = nil // Resumed says all that has changed in them.
 }
@@ -87,7 +87,7 @@ func (c *Catalog) raise(s *Server, wanted []Raise) {
 			continue
 		}
 		c.raiseCeiling(g, min(want.Ceiling, g.Ceiling+Lead))
-		c.change.raised = append(c.change.raised, Raise{Group: g.ID, Epoch: g.Epoch, Ceiling: g.Ceiling})
+		c.change.result.Raised = append(c.change.result.Raised, Raise{Group: g.ID, Epoch: g.Epoch, Ceiling: g.Ceiling})
 	}
 }
 
@@ -213,7 +213,7 @@ func (c *Catalog) removeServer(address ids.Address) {
 		return
 	}
 	for _, g := range c.GroupsWhere(func(g *Group) bool { return slices.Contains(g.Members, address) }) {
-		g.Members = slices.DeleteFunc(slices.Clone(g.Members), func(a ids.Address) bool { return a == address })
+		g.Members = without(g.Members, address)
 		c.changedGroup(g)
 	}
 	c.forget(s)

@@ -32,9 +32,9 @@ func Load(data []byte) (*Catalog, error) {
 	for _, owned := range s.View.Owners {
 		c.tenants[owned.Group] = owned.Tenants
 	}
-	for _, record := range s.View.Offsets {
+	for tenant, record := range c.Offsets {
 		if record.Announced != 0 {
-			c.announced[record.Tenant] = true
+			c.announced[tenant] = true
 		}
 	}
 	for _, g := range c.Groups {

@@ -74,7 +74,7 @@ func (c *Catalog) successor(g *Group, among candidates) *Server {
 // must have stopped issuing: it has been revoked, or has confirmed a seal on the whole group (see Transfer).
 func (c *Catalog) promote(g *Group, successor ids.Address) {
 	assert.That(c.Servers[successor].State == Live, "promoted a server that is not live")
-	others := slices.DeleteFunc(slices.Clone(g.Members), func(a ids.Address) bool { return a == successor })
+	others := without(g.Members, successor)
 	if len(others) == ids.GroupSize {
 		leaver := c.leastNeeded(others, c.Servers[successor].Zone)
 		others = slices.Delete(others, leaver, leaver+1)

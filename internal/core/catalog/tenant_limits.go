@@ -1,24 +1,14 @@
 package catalog
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
-// Rates is the most that an operator lets a tenant take in a second. Zero means no limit.
+// Rates is the most that an operator lets a tenant take in a second. Zero means no limit. Limits are kept by tenant, so no
+// transfer between groups needs to carry them.
 type Rates struct {
 	_                struct{} `cbor:",toarray"`
 	Requests, Values uint32
-}
-
-// TenantLimit is the record of a tenant that an operator has limited. The record is kept by tenant, so no transfer
-// between groups needs to carry it. In a delta, zero Rates remove the record.
-type TenantLimit struct {
-	_      struct{} `cbor:",toarray"`
-	Tenant ids.TenantID
-	Rates  Rates
 }
 
 // checkLimit returns an error if op would limit too many tenants.
@@ -39,26 +29,16 @@ func (c *Catalog) checkLimit(op Operation) *Error {
 func (c *Catalog) setLimits(tenants []ids.TenantID, rates Rates) {
 	for _, tenant := range tenants {
 		if c.Limits[tenant] != rates {
-			record := TenantLimit{Tenant: tenant, Rates: rates}
-			c.followLimit(record)
-			c.change.limits = append(c.change.limits, record)
+			c.setLimit(tenant, rates)
+			c.change.Limits[tenant] = rates
 		}
 	}
 }
 
-func (v *View) followLimit(record TenantLimit) {
-	if record.Rates == (Rates{}) {
-		delete(v.Limits, record.Tenant)
+func (v *View) setLimit(tenant ids.TenantID, rates Rates) {
+	if rates == (Rates{}) {
+		delete(v.Limits, tenant)
 	} else {
-		v.Limits[record.Tenant] = record.Rates
+		v.Limits[tenant] = rates
 	}
-}
-
-// SortedLimits returns a record for each of some limits, by tenant.
-func SortedLimits(limits map[ids.TenantID]Rates) []TenantLimit {
-	records := slices.Grow([]TenantLimit(nil), len(limits))
-	for _, tenant := range slices.Sorted(maps.Keys(limits)) {
-		records = append(records, TenantLimit{Tenant: tenant, Rates: limits[tenant]})
-	}
-	return records
 }

@@ -27,8 +27,6 @@ type Transfer struct {
 	Request RequestID       `cbor:"3,keyasint,omitempty"`
 	Queued  stamp.Timestamp `cbor:"5,keyasint"`
 	Sealed  ids.Revision    `cbor:"6,keyasint,omitempty"` // The revision of the seal. Zero while the transfer is queued.
-	// Partial says that the transfer's command needs more transfers than could be queued at once.
-	Partial bool `cbor:"7,keyasint,omitempty"`
 
 	// confirmed and ended last only for the entry being applied, and are not saved.
 	confirmed, ended bool
@@ -243,9 +241,6 @@ func (c *Catalog) end(t *Transfer, outcome Outcome) {
 	t.ended, outcome.Request = true, t.Request
 	if t.Kind == Split && outcome.Err == nil {
 		outcome.Group = c.splitResult(t.Operation)
-	}
-	if t.Partial && outcome.Err == nil && !c.unfinished(t.Request) {
-		outcome.Err = busy("server %s still has groups", t.Server)
 	}
 	c.conclude(outcome, t.ID)
 }

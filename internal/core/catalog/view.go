@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -80,7 +81,6 @@ type Delta struct {
 	Previous ids.Position    `cbor:"2,keyasint"`
 	Position ids.Position    `cbor:"3,keyasint"`
 	Whole    bool            `cbor:"4,keyasint,omitempty"` // The delta replaces the view instead of following Previous.
-	Time     stamp.Timestamp `cbor:"5,keyasint"`
 	Version  version.Cluster `cbor:"40,keyasint"`
 
 	Servers        []Server      `cbor:"6,keyasint,omitempty"`
@@ -90,9 +90,9 @@ type Delta struct {
 	RemovedGroups  []ids.GroupID `cbor:"10,keyasint,omitempty"`
 	Membership     *Membership   `cbor:"11,keyasint,omitempty"` // Nil if it has not been updated.
 
-	Offsets     []Offset        `cbor:"12,keyasint,omitempty"`
-	LeastOffset stamp.Timestamp `cbor:"13,keyasint,omitempty"`
-	Limits      []TenantLimit   `cbor:"20,keyasint,omitempty"` // Applied in order.
+	Offsets     map[ids.TenantID]Offset `cbor:"12,keyasint,omitempty"`
+	LeastOffset stamp.Timestamp         `cbor:"13,keyasint,omitempty"`
+	Limits      map[ids.TenantID]Rates  `cbor:"20,keyasint,omitempty"` // Zero Rates remove a limit.
 
 	RevokedKeys *KeyList `cbor:"16,keyasint,omitempty"` // The whole list, if it has changed.
 
@@ -136,6 +136,11 @@ func (v *View) Follow(d *Delta) bool {
 	switch {
 	case d.Whole && v.Changed.Before(d.Position):
 		*v = NewView()
+		tenants := 0
+		for _, owned := range d.Owners {
+			tenants += len(owned.Tenants)
+		}
+		v.Owners = make(map[ids.TenantID]ids.GroupID, tenants) // Growing the map would double the time that this takes.
 	case d.Whole || d.Previous != v.Changed:
 		return false
 	}
@@ -151,17 +156,12 @@ func (v *View) Follow(d *Delta) bool {
 		v.RevokedKeys = *d.RevokedKeys
 	}
 	v.followGroups(d)
-	if len(v.Owners) == 0 {
-		v.Owners = ownersFor(d.Owners, func(owned Owned) []ids.TenantID { return owned.Tenants })
-	}
 	for _, owned := range d.Owners {
 		v.own(owned)
 	}
-	for _, record := range d.Offsets {
-		v.Offsets[record.Tenant] = record
-	}
-	for _, record := range d.Limits {
-		v.followLimit(record)
+	maps.Copy(v.Offsets, d.Offsets)
+	for tenant, rates := range d.Limits {
+		v.setLimit(tenant, rates)
 	}
 	for _, address := range d.RemovedServers {
 		delete(v.Servers, address)
@@ -193,16 +193,6 @@ func (v *View) followGroups(d *Delta) {
 	for _, g := range d.Groups {
 		v.Groups[g.ID] = &g
 	}
-}
-
-// ownersFor returns an empty map with room for all the tenants in lists. Growing a map instead would double the time
-// that loading a first view takes.
-func ownersFor[T any](lists []T, tenants func(T) []ids.TenantID) map[ids.TenantID]ids.GroupID {
-	count := 0
-	for _, list := range lists {
-		count += len(tenants(list))
-	}
-	return make(map[ids.TenantID]ids.GroupID, count)
 }
 
 func (v *View) own(owned Owned) {

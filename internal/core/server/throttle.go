@@ -66,10 +66,10 @@ func (s *Server) resetAllowances(d *catalog.Delta) {
 		clear(s.allowances)
 		return
 	}
-	for _, limit := range d.Limits {
-		s.allowances[limit.Tenant] = allowance{values: s.now}
-		if limit.Rates == (catalog.Rates{}) {
-			delete(s.allowances, limit.Tenant)
+	for tenant, rates := range d.Limits {
+		s.allowances[tenant] = allowance{values: s.now}
+		if rates == (catalog.Rates{}) {
+			delete(s.allowances, tenant)
 		}
 	}
 }

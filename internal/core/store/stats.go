@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -92,21 +94,21 @@ func (m *Member) recordServerChanges(d *catalog.Delta) {
 // logOffsets logs how far an entry has advanced tenants, which an operator needs to know for a restore, and whether it
 // has suspended any. Every member logs this, since the leader's machine may be the one that is lost.
 func (m *Member) logOffsets(d *catalog.Delta) {
-	var furthest catalog.Offset
+	var furthest ids.TenantID
 	advanced, suspended := 0, 0
-	for _, record := range d.Offsets {
-		switch {
+	for _, tenant := range slices.Sorted(maps.Keys(d.Offsets)) {
+		switch record := d.Offsets[tenant]; {
 		case record.Suspended && !record.Forced:
 			suspended++
 		case record.Announced == 0:
 			advanced++
-			if record.InUse > furthest.InUse {
-				furthest = record
+			if record.InUse > d.Offsets[furthest].InUse {
+				furthest = tenant
 			}
 		}
 	}
 	if advanced > 0 {
-		m.config.Log.Info("an advance took effect", "tenants", advanced, "furthest", furthest.Tenant, "advanced_to", uint64(m.catalog.Horizon.Time+furthest.InUse))
+		m.config.Log.Info("an advance took effect", "tenants", advanced, "furthest", furthest, "advanced_to", uint64(m.catalog.Horizon.Time+d.Offsets[furthest].InUse))
 	}
 	if suspended > 0 {
 		m.config.Log.Warn("the store restarted during an advance; its tenants are suspended until every member is up", "tenants", suspended)

@@ -101,9 +101,9 @@ func (m *Member) copyStatus() report.Status {
 			Tenants: c.Tenants(id), Rate: uint64(math.Round(m.role.duties.planner.Rate(id))),
 		})
 	}
-	for _, o := range c.Offsets {
+	for tenant, o := range c.Offsets {
 		offset := uint64(max(o.InUse, c.LeastOffset) / stamp.Millisecond)
-		status.Offsets = append(status.Offsets, report.Offset{Tenant: o.Tenant, OffsetMS: offset, Advancing: o.Announced != 0, Suspended: o.Suspended})
+		status.Offsets = append(status.Offsets, report.Offset{Tenant: tenant, OffsetMS: offset, Advancing: o.Announced != 0, Suspended: o.Suspended})
 	}
 	for tenant, rates := range c.Limits {
 		status.Limits = append(status.Limits, report.Limit{Tenant: tenant, Requests: rates.Requests, Values: rates.Values})

@@ -150,7 +150,7 @@ var bugs = []bug{
 	plant("a restart leaves an announced offset out", "core/catalog/horizon.go",
 		"c.suspendAnnounced()", ""),
 	plant("a restart uses an announced offset", "core/catalog/offsets.go",
-		"record.Suspended, record.Forced = true, false", "record = Offset{Tenant: record.Tenant, InUse: record.Announced}").
+		"record.Suspended, record.Forced = true, false", "record = Offset{InUse: record.Announced}").
 		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
 	plant("a deleted tenant's offset is forgotten", "core/catalog/transfer.go",
 		"c.reassign(t.Tenants, source.ID, 0)", "c.reassign(t.Tenants, source.ID, 0); c.setOffset(Offset{Tenant: t.Tenants[0]})"),

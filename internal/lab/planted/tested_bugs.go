@@ -75,7 +75,7 @@ var testedBugs = []bug{
 		"\tcase g == nil:\n", "\tcase g == nil && p.fromPeer: return s.answer(p, wire.Reply{Verdict: wire.UnknownTenant})\n\tcase g == nil:\n").
 		caughtBy(simulator, "TestTenantThatWasCreatedAgainIsNotCalledUnknownThroughAForwarder"),
 	plant("one saved announcement puts every announced offset in use", "core/catalog/offsets.go",
-		"\t\tif saved.covers(record) {", "\t\tif all {").
+		"; saved.covers(record) {", "; all {").
 		and("core/catalog/offsets.go", "useSaved(saved *Saved) {", "useSaved(saved *Saved) { all := c.Awaits(*saved)").
 		caughtBy(simulator, "TestAdvanceIsNotUsedBecauseAnotherTenantsWasSaved"),
 	plant("a late change of members overtakes a command in the log", "core/store/submit.go",

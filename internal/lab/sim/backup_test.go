@@ -32,7 +32,8 @@ func TestBackupOfADiskHoldsEveryConfirmedOperationThatTheDiskHolds(t *testing.T)
 		"an advance": {
 			catalog.Operation{Kind: catalog.Advance, Tenants: []ids.TenantID{2}, To: stamp.At(origin.Add(time.Hour))},
 			func(b *catalog.Backup) bool {
-				return slices.ContainsFunc(b.Offsets, func(o catalog.SavedOffset) bool { return o.Tenant == 2 })
+				_, saved := b.Offsets[2]
+				return saved
 			},
 		},
 		"a revocation": {
