@@ -93,7 +93,6 @@ func (s *fixture) plan(eager bool) []catalog.Operation {
 // round returns the number of operations that it took.
 func (s *fixture) round(eager bool) int {
 	plan := s.plan(eager)
-	s.planner.NoteStarted(plan)
 	s.do(plan...)
 	s.done = append(s.done, plan...)
 	return len(plan)

@@ -28,8 +28,8 @@ type average struct {
 	rate    float64
 }
 
-// add includes one report in the average. The second report replaces the first, which may straddle the split or merge
-// that began the count.
+// add includes one report in the average. The second report replaces the first, which may straddle the split
+// that made the group.
 func (a *average) add(rate uint32) {
 	a.rate += (float64(rate) - a.rate) / float64(min(max(a.reports, 1), averagedReports))
 	a.reports++
@@ -82,8 +82,8 @@ func (r *round) weigh() {
 		switch {
 		case s.eligible && (s.measured || r.Eager):
 			r.weighed = append(r.weighed, s)
-		case s.measured && s.Available() && len(s.leads) > 0:
-			// A server that has lately failed, or is in trouble, is given no groups. But it may need to give some away, since load may be its trouble.
+		case (s.measured || s.Draining) && s.State == catalog.Live && len(s.leads) > 0:
+			// A server that is drained, has lately failed, or is in trouble, is given no groups. But it may need to give some away.
 		default:
 			continue
 		}
@@ -98,6 +98,9 @@ func (r *round) weigh() {
 	for _, s := range r.donors {
 		s.handicap = s.capacity.handicap(level)
 		r.level += s.handicap / float64(len(r.donors))
+		if s.Draining { // A failover gives such a server a group if no other member can take it.
+			s.handicap = math.Inf(1)
+		}
 	}
 	for _, g := range groups {
 		g.weight += QuietRate * float64(len(r.donors)) / float64(len(groups))
@@ -113,9 +116,8 @@ func setWeightsToRates(groups []*group) {
 			sum, measured = sum+g.rate, measured+1
 		}
 	}
-	mean := sum / max(measured, 1)
 	for _, g := range groups {
-		g.weight = mean
+		g.weight = sum / max(measured, 1)
 		if g.measured() {
 			g.weight = g.rate
 		}

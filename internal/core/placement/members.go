@@ -21,76 +21,58 @@ func (r *round) repair() {
 		if g.taken || !r.withinBudget(catalog.Assign) {
 			continue
 		}
-		var room [2][ids.GroupSize]*server
-		kept, spare := r.partitionMembers(g, room[0][:0], room[1][:0])
+		kept, reason := []ids.Address{g.Primary}, "the group lacked a standby"
+		var spare []ids.Address
+		for _, standby := range g.Members[1:] {
+			if why := r.whyReplace(r.at[standby], g, kept); why != "" {
+				spare, reason = append(spare, standby), why
+			} else {
+				kept = append(kept, standby)
+			}
+		}
 		if len(kept) == ids.GroupSize {
 			continue
 		}
 		// If no better server can be found, the group keeps a member that should be replaced.
-		members := spread.Fill(g.ID, addresses(kept))
-		for _, s := range spare {
-			if len(members) < ids.GroupSize && !slices.Contains(members, s.Address) {
-				members = append(members, s.Address)
+		members := spread.Fill(g.ID, kept)
+		for _, standby := range spare {
+			if len(members) < ids.GroupSize && r.at[standby] != nil && !slices.Contains(members, standby) {
+				members = append(members, standby)
 			}
 		}
 		if len(members) < len(g.Members) || slices.ContainsFunc(members, g.lacks) {
-			r.start(g, catalog.Operation{Kind: catalog.Assign, Members: members, Reason: repairReason(spare)})
+			r.start(g, catalog.Operation{Kind: catalog.Assign, Members: members, Reason: reason})
 		}
 	}
-}
-
-// repairReason tells an operator why a group's members change, given the members that should be replaced.
-func repairReason(spare []*server) string {
-	switch {
-	case len(spare) == 0:
-		return "the group lacked a standby"
-	case spare[0].Draining:
-		return "a standby is drained"
-	case spare[0].State == catalog.Revoked:
-		return "a standby is down"
-	}
-	return "two members shared a zone"
 }
 
 func (g *group) lacks(member ids.Address) bool { return !slices.Contains(g.Members, member) }
 
-// partitionMembers appends to kept the members that a group should keep, and to spare the members that should be
-// replaced.
-func (r *round) partitionMembers(g *group, kept, spare []*server) (_, _ []*server) {
-	kept = append(kept, g.members[0])
-	for _, s := range g.members[1:] {
-		switch {
-		case s == nil:
-		case s.Draining, s.State == catalog.Revoked && (r.Eager || r.Now.Past(s.Since) >= goneAfter):
-			spare = append(spare, s)
-		case inZone(kept, s.Zone) && r.missesZone(g):
-			spare = append(spare, s)
-		default:
-			kept = append(kept, s)
-		}
+// whyReplace tells an operator why a standby should leave a group whose members so far are kept, or returns "".
+func (r *round) whyReplace(s *server, g *group, kept []ids.Address) string {
+	switch {
+	case s == nil, s.State == catalog.Revoked && (r.Eager || r.Now.Past(s.Since) >= goneAfter):
+		return "a standby is down"
+	case s.Draining:
+		return "a standby is drained"
+	case r.inZone(kept, s.Zone) && r.missesZone(g):
+		return "two members shared a zone"
 	}
-	return kept, spare
+	return ""
 }
 
 // missesZone reports whether some zone has an eligible server but no member of the group.
 func (r *round) missesZone(g *group) bool {
 	for zone := range r.zones {
-		if !inZone(g.members[:], zone) {
+		if !r.inZone(g.Members, zone) {
 			return true
 		}
 	}
 	return false
 }
 
-func inZone(servers []*server, zone string) bool {
-	return slices.ContainsFunc(servers, func(s *server) bool { return s != nil && s.Zone == zone })
-}
-
-func addresses(servers []*server) (found []ids.Address) {
-	for _, s := range servers {
-		found = append(found, s.Address)
-	}
-	return found
+func (r *round) inZone(members []ids.Address, zone string) bool {
+	return slices.ContainsFunc(members, func(a ids.Address) bool { return r.at[a] != nil && r.at[a].Zone == zone })
 }
 
 // shareStandbys gives a standby's place to the server of the same zone that is in the fewest groups, if that is well
@@ -101,7 +83,8 @@ func (r *round) shareStandbys() {
 		emptiest[zone] = slices.MinFunc(servers, byMemberships)
 	}
 	for _, g := range r.groups {
-		for i, from := range g.members {
+		for i, member := range g.Members {
+			from := r.at[member]
 			if i == 0 || from == nil || !from.eligible || !r.movable(g) {
 				continue
 			}

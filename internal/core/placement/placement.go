@@ -66,8 +66,7 @@ type Planner struct {
 	capacities map[ids.Address]capacity
 }
 
-// Plan returns one round's operations, no two of which have the same source group. They do not affect later rounds
-// unless they are passed to NoteStarted.
+// Plan returns one round's operations, no two of which have the same source group.
 func (p *Planner) Plan(in Input) []catalog.Operation {
 	r := p.survey(in)
 	r.repair()
@@ -77,16 +76,4 @@ func (p *Planner) Plan(in Input) []catalog.Operation {
 	r.evenPrimaries()
 	r.shareStandbys()
 	return r.plan
-}
-
-// NoteStarted notes that a plan has been submitted, and forgets the loads of the groups whose tenants it changes.
-func (p *Planner) NoteStarted(plan []catalog.Operation) {
-	for _, op := range plan {
-		switch op.Kind {
-		case catalog.Split:
-			delete(p.loads, op.Groups[0])
-		case catalog.Merge:
-			delete(p.loads, op.Target)
-		}
-	}
 }

@@ -35,7 +35,6 @@ func (r *round) evenPrimaries() {
 
 	every := func(*group) bool { return true }
 	r.sumWeights(every)
-	r.evacuate()
 	movedAny := r.offload(every, func(from, to *server) bool {
 		return from.weight > (1+tolerance)*r.level || to.weight < (1-tolerance)*r.level && from.weight > r.level
 	})
@@ -51,19 +50,6 @@ func (r *round) sumWeights(counts func(*group) bool) {
 		for _, g := range s.leads {
 			if counts(g) {
 				s.weight += g.weight
-			}
-		}
-	}
-}
-
-// evacuate hands over the groups that draining servers still lead. A failover gives a draining server a group if no
-// other member can take the group.
-func (r *round) evacuate() {
-	for _, s := range r.servers {
-		for _, g := range slices.Backward(s.leads) {
-			if s.Draining && r.movable(g) && r.withinBudget(catalog.Handover) {
-				g.weight = max(g.rate, evenGap*r.level)
-				r.handOver(g, s, slices.MinFunc(r.weighed, byWeight))
 			}
 		}
 	}

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"cmp"
+
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 )
@@ -9,9 +11,8 @@ import (
 type group struct {
 	*catalog.Group
 	load
-	members [ids.GroupSize]*server // As in Members; nil where the catalog has no such server.
-	taken   bool                   // Pinned, vacant, in a transfer, or named by this round already.
-	weight  float64                // See weigh. Zero if the group's primary is no donor.
+	taken  bool    // Pinned, vacant, in a transfer, or named by this round already.
+	weight float64 // See weigh. Zero if the group's primary is no donor.
 }
 
 // server is a server as it would be after the operations planned so far.
@@ -34,8 +35,9 @@ type round struct {
 	spent map[catalog.Kind]int
 
 	groups  []*group
-	servers []*server            // By address.
-	zones   map[string][]*server // The eligible servers of each zone that has any.
+	servers []*server               // By address.
+	at      map[ids.Address]*server // The same servers.
+	zones   map[string][]*server    // The eligible servers of each zone that has any.
 
 	weighed []*server // The servers that are eligible and measured. Only these are given primaries.
 	donors  []*server // The servers that may give primaries away: weighed, and other measured servers that lead groups.
@@ -45,11 +47,10 @@ type round struct {
 // survey builds a round's picture of the servers and groups from the catalog.
 func (p *Planner) survey(in Input) *round {
 	c := in.Catalog
-	r := &round{Input: in, spent: map[catalog.Kind]int{}, zones: map[string][]*server{}}
-	at := make(map[ids.Address]*server, len(c.Servers))
+	r := &round{Input: in, spent: map[catalog.Kind]int{}, at: map[ids.Address]*server{}, zones: map[string][]*server{}}
 	for _, record := range c.ServersWhere(nil) {
 		s := &server{Server: record, eligible: r.eligible(record), measured: true, capacity: p.capacities[record.Address]}
-		r.servers, at[s.Address] = append(r.servers, s), s
+		r.servers, r.at[s.Address] = append(r.servers, s), s
 		if s.eligible {
 			r.zones[s.Zone] = append(r.zones[s.Zone], s)
 		}
@@ -65,17 +66,12 @@ func (p *Planner) survey(in Input) *round {
 	for _, record := range c.GroupsWhere(nil) {
 		g := &group{Group: record, load: p.loads[record.ID], taken: record.Pinned || record.Primary == "" || inTransfer[record.ID]}
 		r.groups = append(r.groups, g)
-		for i, address := range g.Members {
-			g.members[i] = at[address]
-			if g.members[i] != nil {
-				g.members[i].memberships++
+		for _, member := range g.Members {
+			if s := r.at[member]; s != nil {
+				s.memberships++
 			}
 		}
-		primary := g.members[0]
-		if successor, ok := bound[g.ID]; ok {
-			primary = at[successor]
-		}
-		if primary != nil && g.Primary != "" {
+		if primary := r.at[cmp.Or(bound[g.ID], g.Primary)]; primary != nil {
 			primary.leads, primary.measured = append(primary.leads, g), primary.measured && g.measured()
 		}
 	}

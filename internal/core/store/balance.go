@@ -26,7 +26,7 @@ func (m *Member) balance() {
 	}
 	if plan := m.planRound(false); len(plan) > 0 {
 		m.proposeOnce(&d.rebalance, &catalog.Command{Submit: &catalog.Submit{Operations: plan}})
-		m.startedRound(plan)
+		m.config.Log.Info("balancing; `tso events` gives the moves and their reasons", "operations", len(plan))
 	}
 }
 
@@ -47,7 +47,6 @@ func (m *Member) Rebalance(now clock.Instant, request catalog.RequestID, basis *
 		plan[i].Basis = basis
 	}
 	m.submit(request, plan...)
-	m.startedRound(plan)
 	return plan, nil
 }
 
@@ -55,14 +54,4 @@ func (m *Member) planRound(eager bool) []catalog.Operation {
 	return m.role.duties.planner.Plan(placement.Input{
 		Config: m.config.Placement, Catalog: m.catalog, Now: m.time(), Eager: eager, ReadyFor: m.readyFor,
 	})
-}
-
-func (m *Member) startedRound(plan []catalog.Operation) {
-	m.role.duties.planner.NoteStarted(plan)
-	count := map[catalog.Kind]int{}
-	for _, op := range plan {
-		count[op.Kind]++
-	}
-	m.config.Log.Info("balancing", "handovers", count[catalog.Handover], "new_standbys", count[catalog.Assign],
-		"splits", count[catalog.Split], "merges", count[catalog.Merge])
 }
