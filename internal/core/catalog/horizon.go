@@ -27,10 +27,6 @@ const (
 	// ClockSkew is how far wall clocks may differ and still count as agreeing.
 	ClockSkew = stamp.Second
 
-	// MaxLead is the furthest that a group gets ahead of the store's clocks, unless the clocks are set back or a
-	// backup is restored. A restart of the store takes groups this far.
-	MaxLead = Lead + burst + ClockSkew + restartReserve
-
 	// maxTime caps the store's time, in the year 2527, so that a group's value plus any offset fits in 64 bits.
 	maxTime = stamp.Max / 2
 )

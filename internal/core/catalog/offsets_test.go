@@ -10,6 +10,10 @@ import (
 
 const century = 100 * 365 * 24 * hour
 
+// maxLead is the furthest that a group gets ahead of the store's clocks, unless the clocks are set back or a
+// backup is restored. A restart of the store takes groups this far.
+const maxLead = Lead + burst + ClockSkew + restartReserve
+
 func TestAdvanceMovesNoOtherTenantByMoreThanAFailover(t *testing.T) {
 	for _, ahead := range []stamp.Timestamp{stamp.Second, Lead, Lead + 1, hour, century, stamp.Max - dawn} {
 		s := small(t)
@@ -20,7 +24,7 @@ func TestAdvanceMovesNoOtherTenantByMoreThanAFailover(t *testing.T) {
 		s.do(merge(3, 2))
 		s.newEra()
 		for tenant := range ids.TenantID(10) {
-			if lead := s.least(tenant+3) - dawn; lead > MaxLead {
+			if lead := s.least(tenant+3) - dawn; lead > maxLead {
 				t.Fatalf("advanced by %d: after a merge and a restart, tenant %d is %d ms ahead", ahead, tenant+3, lead/stamp.Millisecond)
 			}
 		}
@@ -114,7 +118,7 @@ func TestDeletedTenantKeepsItsOffset(t *testing.T) {
 	past := s.Groups[1].Ceiling + hour
 	s.do(remove(1))
 	s.do(create(2, 1))
-	if s.least(1) < past || s.least(2) > dawn+MaxLead {
+	if s.least(1) < past || s.least(2) > dawn+maxLead {
 		t.Errorf("tenant 1 starts at %d, below %d; or it dragged tenant 2 to %d", s.least(1), past, s.least(2))
 	}
 }

@@ -29,7 +29,7 @@ type average struct {
 }
 
 // add includes one report in the average. The second report replaces the first, which may straddle the split
-// that made the group.
+// that began the count.
 func (a *average) add(rate uint32) {
 	a.rate += (float64(rate) - a.rate) / float64(min(max(a.reports, 1), averagedReports))
 	a.reports++
@@ -58,6 +58,9 @@ func (p *Planner) Report(c *catalog.Catalog, report *msg.Load) {
 			continue
 		}
 		g, top := p.loads[measured.Group], hottest[measured.Group]
+		if g.hottest != 0 && c.Owners[g.hottest] != measured.Group {
+			g = load{} // The busiest tenant has left, as in a split, so the earlier reports would mislead.
+		}
 		if g.hottest != top.Tenant {
 			g.hottest, g.hottestLoad = top.Tenant, average{}
 		}
