@@ -27,8 +27,6 @@ Sixteen of the lines only moved: the function that arranges `tso-lab`'s commands
 ## What a user loses
 
 - **The shell completes commands and flags, but no longer groups and servers.** Each Tab fetched the whole status.
-- **`init` and `restore` have no `--overrule`.** `tso member overrule` does that job, and makes the operator name each
-  witness. The operator must then wait for the servers to register, as before any `init`.
 - **`tso cert --viewer` writes no PKCS#12 file.** The documented steps gain a line of `openssl`, and the binary loses a
   dependency.
 
@@ -46,6 +44,7 @@ These were read and reasoned about, and not built. The sizes are estimates.
 | No limit on a stranger's calls, now that calls are charged for memory | 20 | One connection could then fill the strangers' pool |
 | No record of denied calls | 50 | It is the only trace of someone who tries commands with the wrong certificate |
 | No limit on header lines | 40 | Go 1.26 limits only the bytes, and [a stranger took 815 MiB](sharing.md) that way |
+| No `--overrule` for `init` and `restore` (built, and put back) | 35 | In a disaster, the operator would have to name every leftover server, and guess when the new ones had registered |
 | The agent probes only when it is asked whether it is ready | 25 | `/readyz` would block during an outage |
 | Metrics' labels from the names in the `.proto` file | 0 | The conversion is as long as the tables |
 

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso"
-	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
@@ -139,10 +138,6 @@ func TestNewStoreNamesLeftoverServersAndRestoresBesideThemOnlyWhenOverruled(t *t
 	if status := r.run("status"); !strings.Contains(status, leftover.Address) || strings.Contains(status, "Make them with") {
 		t.Errorf("the status gives the wrong advice:\n%s", status)
 	}
-	eventually(t, "the store forms, and the fresh server registers", func() bool {
-		r.run("member overrule %s %s", leftover.Address, r.Servers()[2].Address)
-		return len(printed[report.Status](r, "status").Servers) > 0
-	})
-	r.run(restoreCommand, file, "none")
+	r.run(restoreCommand+" --overrule", file, "none")
 	r.continuesOn(r.Cluster)
 }

@@ -9,6 +9,8 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
+const overruleUsage = "go ahead though running processes remember an earlier cluster"
+
 func init() {
 	var layout tsov1.Init
 	cmd := &cobra.Command{
@@ -20,8 +22,9 @@ tenants 1 to T. Tenant t goes in group (t-1)%G+1. Start the servers first.`,
 	}
 	cmd.Flags().Uint64Var(&layout.Groups, "groups", 0, "groups to make")
 	cmd.Flags().Uint64Var(&layout.Tenants, "tenants", 0, "tenants to make")
+	overrule := cmd.Flags().Bool("overrule", false, overruleUsage)
 	root.AddCommand(change(cmd, func(req *draft, _ []string) (string, error) {
-		req.Operation = &tsov1.ChangeRequest_Init{Init: &layout}
+		req.Operation, req.overrule = &tsov1.ChangeRequest_Init{Init: &layout}, *overrule
 		return fmt.Sprintf("initialised with %s in %s", report.Count(int(layout.Tenants), "tenant"), report.Count(int(layout.Groups), "group")), nil
 	}))
 }

@@ -114,7 +114,8 @@ func view(cmd *cobra.Command, format func(report.Status) (result, error)) *cobra
 // draft is the request for a change, while a command fills it in.
 type draft struct {
 	tsov1.ChangeRequest
-	before func() (report.Status, error) // Fetches the status, for a command whose sentence depends on it.
+	before   func() (report.Status, error) // Fetches the status, for a command whose sentence depends on it.
+	overrule bool                          // First overrule the store's witnesses.
 }
 
 // change makes cmd an operator's command that changes the cluster. The describe function fills in the request, and
@@ -125,6 +126,9 @@ func change(cmd *cobra.Command, describe func(req *draft, args []string) (string
 	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		req.before = func() (report.Status, error) { return store.Status(ctx) }
 		effect, err := describe(req, args)
+		if err == nil && req.overrule && !req.DryRun {
+			err = store.OverruleAll(ctx)
+		}
 		if err != nil {
 			return result{}, err
 		}

@@ -21,6 +21,7 @@ type restoration struct {
 	stopped    bool
 	advancedTo string
 	dryRun     bool
+	overrule   bool
 }
 
 func init() {
@@ -40,6 +41,7 @@ without them to see what the file holds, and what is assumed.`,
 	cmd.Flags().BoolVar(&r.stopped, "old-cluster-stopped", false, "you vouch that all of the old cluster has stopped, and will never start again")
 	cmd.Flags().StringVar(&r.advancedTo, "advanced-to", "", `the highest "tenant advance --to" or "tenant create --above" since the backup, or "none"`)
 	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "check the file and look for the old cluster, but change nothing")
+	cmd.Flags().BoolVar(&r.overrule, "overrule", false, overruleUsage)
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		return r.run(ctx, store, args[0])
 	}))
@@ -71,6 +73,11 @@ func (r restoration) run(ctx context.Context, client admin.Client, path string) 
 	if r.dryRun {
 		report["dry_run"] = true
 		return result{"dry run: nothing has changed\nwould have restored " + contents(b), report}, nil
+	}
+	if r.overrule {
+		if err := client.OverruleAll(ctx); err != nil {
+			return result{}, err
+		}
 	}
 	return result{fmt.Sprintf(restored, contents(b)), report}, client.Restore(ctx, backup.Encode(b), advancedTo)
 }

@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -95,6 +97,21 @@ func (c Client) Overrule(ctx context.Context, witnesses []string) error {
 		return nil
 	}
 	return errors.Join(errs...)
+}
+
+// OverruleAll overrules the witnesses of a store that has no groups. The store may only then form, so OverruleAll
+// also waits until its servers have stopped arriving.
+func (c Client) OverruleAll(ctx context.Context) error {
+	for registered := 0; ; time.Sleep(leaderTimeout) {
+		seen, err := c.Status(ctx)
+		if err != nil || len(seen.Groups) > 0 || registered > 0 && len(seen.Servers) == registered {
+			return err
+		}
+		registered = len(seen.Servers)
+		if err := c.Overrule(ctx, convert.Strings[string](slices.Collect(maps.Keys(seen.Store.Witnesses)))); err != nil {
+			return err
+		}
+	}
 }
 
 type jsonResponse interface{ GetJson() string }

@@ -204,7 +204,7 @@ func (m *Member) refuseIfRemembered(op catalog.Operation) *catalog.Error {
 	return &catalog.Error{
 		Problem: "this store is new, but running processes remember an earlier one: " + describe(witnesses),
 		Next: "if that one had tenants, use `tso restore` and never `tso init`, which would send their timestamps back. " +
-			"Restart or stop those processes first, or see `tso member overrule --help`",
+			"Restart or stop those processes first, or give --overrule",
 	}
 }
 
