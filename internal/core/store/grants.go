@@ -50,7 +50,7 @@ type standing struct {
 
 	serving        bool // See Member.serving.
 	restartAwaited bool
-	doubtsTime     bool         // See Member.latestTime.
+	clocksDisagree bool         // While a restart is awaited.
 	membersSince   ids.Position // The entry that made the membership which the member has applied.
 
 	canCommit   bool
@@ -142,8 +142,8 @@ func (g *GrantPath) grant(now clock.Instant, h *holder, renew *msg.Renew) msg.Gr
 	}
 	// A restart waits for all grants to end, and only a lease longer than absentWait can delay it. If a leader is found
 	// after all, such a long lease has meanwhile been kept alive by the earlier grants. But a restart that doubts the time
-	// counts that wait from the last grant, however short.
-	delaysRestart := standing.restartAwaited && (standing.doubtsTime || s != nil && s.Lease > absentWait)
+	// counts that wait from the last grant, however short, and it may come to doubt it whenever the members' clocks disagree.
+	delaysRestart := standing.restartAwaited && (standing.clocksDisagree || s != nil && s.Lease > absentWait)
 	// A server counts a round's grants by the members in its view. If those are out of date, their majority may share
 	// no member with the majority that releases the server.
 	staleMembers := renew.View.Before(standing.membersSince)
@@ -176,10 +176,10 @@ func (g *GrantPath) keepForCore(now clock.Instant, h *holder, renew *msg.Renew) 
 // The rest of this file is the core's side.
 
 func (m *Member) standing() standing {
-	earliest, latest := m.timeBounds()
+	awaited := m.restartAwaited()
 	return standing{
-		at: m.now, cluster: m.cluster, serving: m.serving() && !m.hearsRival(), restartAwaited: m.restartAwaited(), membersSince: m.catalog.Membership.Since,
-		canCommit: m.canCommit(), time: wallReading{earliest, m.now}, changed: m.catalog.Changed, deliveredBy: m.feed.deliveredBy, doubtsTime: disagree(earliest, latest),
+		at: m.now, cluster: m.cluster, serving: m.serving() && !m.hearsRival(), restartAwaited: awaited, membersSince: m.catalog.Membership.Since,
+		canCommit: m.canCommit(), time: wallReading{m.time(), m.now}, changed: m.catalog.Changed, deliveredBy: m.feed.deliveredBy, clocksDisagree: awaited && m.clocksDisagree(),
 	}
 }
 

@@ -128,3 +128,17 @@ func TestClientDialsThePrimaryThoughAStandbyWithoutALeaseRedirectsOtherCalls(t *
 		asker.Call(ids.TenantID(100+s.rand.IntN(100)), 1, recoveryLimit)
 	}
 }
+
+// Seed 9510000333 at 2f40ccb. The survivor still knew the time, by clocks that had fallen silent, and so went on granting.
+// Once it had forgotten them, the restart waited out its doubt from the last of those grants.
+func TestSurvivorThatStillKnowsTheTimeDoesNotDelayARestartThatDoubtsIt(t *testing.T) {
+	s := newScenario(t)
+	survivor, hidden, restarted, standby := s.Leader(), s.followers()[0], s.followers()[1], s.standby(2)
+	survivor.SetWall(12 * time.Second)
+	s.Run(2 * time.Second)
+	s.Cut([]*Machine{hidden}, s.Members)
+	each(append(where(s.Servers, func(m *Machine) bool { return m != standby }), restarted), (*Machine).PowerOff)
+	restarted.Start()
+	s.Run(8 * time.Second) // Part of the 12 s that the restart must wait.
+	s.get(s.Clients[0], 2)
+}
