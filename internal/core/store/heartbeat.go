@@ -76,8 +76,9 @@ func (m *Member) origin() msg.Origin { return msg.Origin{Nonce: m.start.nonce, S
 func (m *Member) tickHeartbeat() {
 	old := m.self.heartbeat
 	heartbeat := msg.Heartbeat{
-		Origin: m.origin(), Membership: m.membershipReport(), Wall: old.Wall,
-		Direct: m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Healthy: m.selfHealthy(),
+		Origin: m.origin(), Wall: old.Wall,
+		Membership: msg.MembershipReport{Latest: m.latest.Updated, Applied: m.catalog.Membership.Since, Saved: m.log.savedMembership, Stale: m.stale()},
+		Direct:     m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Healthy: m.selfHealthy(),
 		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, CanCommit: m.canCommit(),
 		Term: m.log.hard.GetTerm(), Last: m.log.lastSaved(), HasGroups: len(m.catalog.Groups) > 0, Committed: m.catalog.Applied, Build: version.Named(m.config.BuildName),
 	}

@@ -103,7 +103,7 @@ type Member struct {
 	peers     []*peer            // Every process that this member exchanges heartbeats with, and itself, by address.
 	members   []*peer            // The peers that are members in latest, and so count toward a majority.
 	self      *peer
-	outsiders []outsider
+	outsiders map[ids.Address]clock.Instant // When each process that is not a peer last sent a heartbeat.
 
 	hearsay      hearsay // See witnesses.go.
 	contacts     contacts
@@ -119,7 +119,7 @@ func New(config Config, now clock.Instant, image raftlog.Image) (*Member, error)
 		return nil, err
 	}
 	config.Peers = slices.Sorted(slices.Values(config.Peers))
-	m := &Member{config: config, now: now, Grants: newGrantPath(config.GrantLock, now)}
+	m := &Member{config: config, now: now, Grants: newGrantPath(config.GrantLock, now), outsiders: map[ids.Address]clock.Instant{}}
 	m.start = start{nonce: m.newNonce()}
 	m.contacts.byIncarnation = map[ids.Incarnation]*contact{}
 	m.hearsay = hearsay{testimony: map[ids.Address]testimony{}, overruled: map[ids.Address]clock.Instant{}}

@@ -85,7 +85,7 @@ func (m *Member) stepToAdd(next catalog.Membership, newcomer ids.Address) (_ cat
 		if m.reachableAt(next.Joining) { // Two commands that took the place from each other would never finish.
 			return next, fmt.Sprintf("%s is being added. Finish that first, or call it off with `tso member remove`", next.Joining)
 		}
-		if !m.hearsOutsider(newcomer) && !m.reachableAt(newcomer) {
+		if !m.outsiders[newcomer].Within(reachTimeout, m.now) && !m.reachableAt(newcomer) {
 			return next, "the leader hears nothing from that address. Start `tso store` there, on an empty directory, with --peers naming the members and itself"
 		}
 		next.Joining = newcomer

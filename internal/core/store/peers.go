@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"hash/fnv"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -33,12 +34,6 @@ import (
 
 // maxOutsiders bounds the outsiders that a member remembers, for an operator to add.
 const maxOutsiders = 16
-
-// outsider is a process that sends this member heartbeats, but is not among its peers.
-type outsider struct {
-	address ids.Address
-	heard   clock.Instant
-}
 
 // raftID derives a member's ID in Raft from its address. An address that is removed and added again keeps its ID, which
 // is as safe as any other start: see join.go.
@@ -128,21 +123,16 @@ func (m *Member) tellMembership(to ids.Address) {
 // handleOutsider answers a heartbeat from a process that is not a peer. To a process of another cluster, the
 // answer's cluster ID shows its mistake.
 func (m *Member) handleOutsider(from ids.Address, cluster ids.ClusterID, heartbeat *msg.Heartbeat) {
-	m.outsiders = slices.DeleteFunc(m.outsiders, func(s outsider) bool { return s.address == from || !s.heard.Within(reachTimeout, m.now) })
+	maps.DeleteFunc(m.outsiders, func(a ids.Address, heard clock.Instant) bool { return a == from || !heard.Within(reachTimeout, m.now) })
 	foreign := wire.Foreign(cluster, m.cluster)
 	if foreign {
 		m.hear(from, testimony{cluster: cluster})
 	} else if len(m.outsiders) < maxOutsiders {
-		m.outsiders = append(m.outsiders, outsider{from, m.now})
+		m.outsiders[from] = m.now
 	}
 	if foreign || heartbeat.Membership.Latest != m.latest.Updated {
 		m.tellMembership(from)
 	}
-}
-
-// hearsOutsider reports whether an outsider at an address has been heard lately.
-func (m *Member) hearsOutsider(address ids.Address) bool {
-	return slices.ContainsFunc(m.outsiders, func(s outsider) bool { return s.address == address && s.heard.Within(reachTimeout, m.now) })
 }
 
 // tellSilentServers tells the members' addresses to the servers in the catalog that are silent. Such a server may have
@@ -235,11 +225,6 @@ type startingStorage struct {
 func (s startingStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	hard, _, err := s.Storage.InitialState()
 	return hard, s.members, err
-}
-
-// membershipReport returns what this member's heartbeats say about memberships.
-func (m *Member) membershipReport() msg.MembershipReport {
-	return msg.MembershipReport{Latest: m.latest.Updated, Applied: m.catalog.Membership.Since, Saved: m.log.savedMembership, Stale: m.stale()}
 }
 
 // membershipPending reports whether a leader's log holds an update of the membership that the leader has not applied.
