@@ -207,8 +207,8 @@ func TestTheLargestBatchesTravelAsDatagrams(t *testing.T) {
 	peer.Start()
 
 	r, _ := newTestReader(t)
-	r.shell.post(ids.Address(peer.Address()), &msg.Message{Cluster: most, Requests: slices.Repeat([]wire.Request{request}, msg.MaxBatch)})
-	r.shell.post(ids.Address(peer.Address()), &msg.Message{Cluster: most, Replies: slices.Repeat([]wire.Reply{reply}, msg.MaxBatch)})
+	r.shell.postAll(1, []msg.Addressed{{To: ids.Address(peer.Address()), Message: &msg.Message{Cluster: most, Requests: slices.Repeat([]wire.Request{request}, msg.MaxBatch)}}})
+	r.shell.postAll(1, []msg.Addressed{{To: ids.Address(peer.Address()), Message: &msg.Message{Cluster: most, Replies: slices.Repeat([]wire.Reply{reply}, msg.MaxBatch)}}})
 	for missing := 2 * msg.MaxBatch; missing > 0; {
 		select {
 		case n := <-arrivals:

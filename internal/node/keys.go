@@ -20,12 +20,6 @@ const callerDelay = 2 * time.Second
 // maxCallers leaves room for all the store's members, and as many former ones.
 const maxCallers = 2 * catalog.MaxMembers
 
-// caller is a store member that sent this process a message before the process knew which keys are revoked.
-type caller struct {
-	address    ids.Address
-	firstHeard clock.Instant
-}
-
 // refuseKeys makes the process refuse the keys that its catalog or view lists as revoked. It runs under the core's lock
 // after every event, so the keys are refused before any request is served from the same view.
 func (s *shell) refuseKeys(list *catalog.KeyList) {
@@ -82,10 +76,12 @@ func (s *shell) onceInformed(receive func([]transport.Arrival)) func([]transport
 func (s *shell) noteCallers(now clock.Instant, dropped []transport.Arrival) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.callers == nil {
+		s.callers = map[ids.Address]clock.Instant{}
+	}
 	for _, a := range dropped {
-		known := slices.ContainsFunc(s.callers, func(c caller) bool { return c.address == ids.Address(a.From) })
-		if a.Role == trust.Store && !known && len(s.callers) < maxCallers {
-			s.callers = append(s.callers, caller{ids.Address(a.From), now})
+		if from := ids.Address(a.From); a.Role == trust.Store && s.callers[from] == 0 && len(s.callers) < maxCallers {
+			s.callers[from] = now
 		}
 	}
 }
@@ -94,9 +90,9 @@ func (s *shell) noteCallers(now clock.Instant, dropped []transport.Arrival) {
 // this process knows of may have been replaced, and it can learn of the new ones only from their messages. The process
 // dials the address in a caller's certificate, so a stolen key is of no use without that address.
 func (s *shell) callersToAsk(now clock.Instant) (addresses []ids.Address) {
-	for _, c := range s.callers {
-		if !s.keyring.Informed() && !c.firstHeard.Within(callerDelay, now) {
-			addresses = append(addresses, c.address)
+	for caller, firstHeard := range s.callers {
+		if !s.keyring.Informed() && !firstHeard.Within(callerDelay, now) {
+			addresses = append(addresses, caller)
 		}
 	}
 	return addresses

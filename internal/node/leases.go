@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -14,30 +13,9 @@ import (
 // Renewals and grants travel as express datagrams, so at each end they have a socket and a goroutine to themselves. A
 // store member answers renewals on that goroutine without the core's lock: see store.GrantPath.
 
-// postRenewals sends the renewals among a server's datagrams, in one system call.
-func (s *shell) postRenewals(now clock.Instant, datagrams []msg.Addressed) {
-	if !slices.ContainsFunc(datagrams, func(m msg.Addressed) bool { return m.Message.AboutLease() }) {
-		return
-	}
-	batch := s.endpoint.Express()
-	defer batch.Finish()
-	for _, m := range datagrams {
-		if m.Message.AboutLease() {
-			s.postExpress(now, batch, m.To, m.Message)
-		}
-	}
-}
-
-// postExpress adds a renewal or a grant to a batch.
-func (s *shell) postExpress(now clock.Instant, batch *transport.Express, to ids.Address, message *msg.Message) {
-	payload := message.AppendLease(batch.Scratch())
-	batch.Post(string(to), payload)
-	s.fallBack(now, to, func() []byte { return slices.Clone(payload) })
-}
-
 // receiveAtMember answers the renewals among peers' messages, and only then passes the other messages to the core.
 func (n *memberNode) receiveAtMember(arrivals []transport.Arrival) {
-	now, batch, others := clock.Now(), n.endpoint.Express(), arrivals[:0]
+	now, batch, others := clock.Now(), n.endpoint.NewBatch(), arrivals[:0]
 	for i := range arrivals {
 		answered := n.answerRenewal(now, batch, &arrivals[i])
 		if !answered {
@@ -52,7 +30,7 @@ func (n *memberNode) receiveAtMember(arrivals []transport.Arrival) {
 
 // answerRenewal adds the answer to a renewal to a batch. It returns false for any other message, and also for a renewal
 // that is malformed or whose sender may not renew, which shell.receive then refuses and logs.
-func (n *memberNode) answerRenewal(now clock.Instant, batch *transport.Express, a *transport.Arrival) bool {
+func (n *memberNode) answerRenewal(now clock.Instant, batch *transport.Batch, a *transport.Arrival) bool {
 	if !msg.IsRenew(a.Payload) || !a.Role.In(trust.Server) {
 		return false
 	}
@@ -65,13 +43,11 @@ func (n *memberNode) answerRenewal(now clock.Instant, batch *transport.Express, 
 	n.paths.noteArrival(now, a)
 	response := n.member.Grants.Answer(now, from, cluster, &renew)
 	if response.Send {
-		n.postExpress(now, batch, from, &msg.Message{Cluster: response.Cluster, Grant: &response.Grant})
+		grant := msg.Message{Cluster: response.Cluster, Grant: &response.Grant}
+		n.post(now, batch, from, grant.AppendLease(batch.Scratch()), true)
 	}
 	if response.Wake {
-		select {
-		case n.renewalWaits <- struct{}{}:
-		default:
-		}
+		n.renewalWaits.Raise()
 	}
 	return true
 }

@@ -59,7 +59,7 @@ func TestARenewalIsAnsweredWhileTheCoreIsBusy(t *testing.T) {
 func TestAnsweringARenewalAllocatesNothing(t *testing.T) {
 	n := newTestMember(t)
 	arrival := &transport.Arrival{From: "127.0.0.1:9", Role: trust.Server, Datagram: true, Payload: foreignRenewal.Encode()}
-	batch := n.endpoint.Express()
+	batch := n.endpoint.NewBatch()
 	defer batch.Finish()
 	if allocations := testing.AllocsPerRun(200, func() { n.answerRenewal(1, batch, arrival) }); allocations > 0 {
 		t.Errorf("%v allocations for each renewal", allocations)
@@ -68,7 +68,7 @@ func TestAnsweringARenewalAllocatesNothing(t *testing.T) {
 
 func TestOnlyAServersRenewalIsAnswered(t *testing.T) {
 	n := newTestMember(t)
-	batch := n.endpoint.Express()
+	batch := n.endpoint.NewBatch()
 	defer batch.Finish()
 	for _, role := range []trust.Role{trust.Unauthenticated, trust.Store, trust.Server, trust.Client, trust.Operator} {
 		answered := n.answerRenewal(1, batch, &transport.Arrival{From: "127.0.0.1:9", Role: role, Payload: foreignRenewal.Encode()})

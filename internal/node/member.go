@@ -47,8 +47,7 @@ type memberNode struct {
 	member *store.Member
 	// To the goroutine that saves. Sending never blocks: the core has one batch outstanding at most.
 	writes       chan []raftlog.Write
-	renewalWaits chan struct{}           // Holds a token when the core should take the renewals that the grant path has answered.
-	fail         context.CancelCauseFunc // Makes RunMember return an error.
+	renewalWaits dial.Signal // Raised when the core should take the renewals that the grant path has answered.
 
 	submitted   map[catalog.RequestID]chan<- submission // Commands that await their outcomes. Guarded by the core's lock.
 	statusCache statusCache
@@ -61,7 +60,7 @@ type submission struct {
 }
 
 // RunMember runs a store member on a data directory until ctx ends. A member that is the leader then resigns.
-// Each function in started is called once the member runs; tests use this.
+// See serve for started.
 func RunMember(ctx context.Context, network Network, dir string, config store.Config, started ...func(api.Oracle)) (err error) {
 	config.Self, err = network.checkedAddress(trust.Store)
 	if err != nil {
@@ -86,16 +85,15 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 		return err
 	}
 	n := &memberNode{self: config.Self, writes: make(chan []raftlog.Write, 1), submitted: map[catalog.RequestID]chan<- submission{}}
-	n.renewalWaits = make(chan struct{}, 1)
+	n.renewalWaits = dial.NewSignal()
 	n.shell = shell{tick: n.tickMember, after: n.takeEffects, measure: n.measureMember, log: config.Log}
 	// Bind the port before reading the clock for store.New. Holding the port proves that the member's previous run
 	// has ended, so every lease grant of that run was made before the reading.
-	if err := n.listen(network, 1, n.receiveAtMember); err != nil {
+	if err := n.listen(network, trust.Store, 1, n.receiveAtMember); err != nil {
 		return err
 	}
-	tickets := n.requireTickets(trust.Store)
-	if tickets != nil {
-		tickets.Revoke(time.Now(), revoked) // The disk may be empty or old. Other processes learn these keys from the keyring.
+	if n.keyring != nil {
+		n.keyring.Revoke(time.Now(), revoked) // The disk may be empty or old. Other processes learn these keys from the keyring.
 	}
 	n.member, err = store.New(config, clock.Now(), image)
 	if err != nil {
@@ -104,26 +102,16 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	n.core, n.outbox = n.member, &n.member.Outbox
 	n.refuseKeys(&n.member.Catalog().RevokedKeys) // The disk's list applies before the port is served.
 
-	running, fail := context.WithCancelCause(context.Background())
-	defer fail(nil)
-	n.fail = fail
-	go n.save(running, d)
-	go n.passRenewals(running)
-	n.start(api.Config{Oracle: n, Store: n, Member: n, Forward: forward, Tickets: tickets, Page: page.New(n.recentStatus, n.Activity)})
-	defer n.close()
-	for _, notify := range started {
-		notify(n)
-	}
+	go n.save(n.endpoint.Life(), d)
+	go n.passRenewals(n.endpoint.Life())
 	n.log.Info("store member started", "address", config.Self, "data", dir)
+	services := api.Config{Oracle: n, Store: n, Member: n, Forward: forward, Tickets: n.keyring, Page: page.New(n.recentStatus, n.Activity)}
+	return n.serve(ctx, services, n.resign, started)
+}
 
-	select {
-	case <-running.Done():
-		return context.Cause(running)
-	case <-ctx.Done():
-		n.do(n.member.Resign)
-		n.await(resignTimeout, func(clock.Instant) bool { return !n.member.Leading() })
-		return nil
-	}
+func (n *memberNode) resign() {
+	n.do(n.member.Resign)
+	n.await(resignTimeout, func(clock.Instant) bool { return !n.member.Leading() })
 }
 
 func (n *memberNode) tickMember(now clock.Instant) {
@@ -151,9 +139,6 @@ func (n *memberNode) takeEffects() {
 		for request := range n.submitted {
 			n.conclude(request, submission{err: m.NotLeader()})
 		}
-	}
-	if err := m.Err(); err != nil {
-		n.fail(err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -16,10 +17,37 @@ type paths struct {
 	state fallback.Paths
 }
 
-// fallBack is called for each message that goes to a peer as a datagram. If the peer has reported that our datagrams
-// do not arrive, the message is encoded again for the TCP link. If the peer's datagrams do not arrive here, the peer is
-// told so.
-func (s *shell) fallBack(now clock.Instant, to ids.Address, encode func() []byte) {
+// postAll sends messages to peers as datagrams, in one system call.
+func (s *shell) postAll(now clock.Instant, messages []msg.Addressed) {
+	if len(messages) == 0 {
+		return
+	}
+	batch := s.endpoint.NewBatch()
+	defer batch.Finish()
+	for _, m := range messages {
+		if m.Message.AboutLease() {
+			s.post(now, batch, m.To, m.Message.AppendLease(batch.Scratch()), true)
+		} else {
+			s.postInParts(now, batch, m.To, m.Message)
+		}
+	}
+}
+
+// postInParts posts a message. A list of replies whose routes make it too large is posted in halves.
+func (s *shell) postInParts(now clock.Instant, batch *transport.Batch, to ids.Address, message *msg.Message) {
+	payload, half := message.Encode(), len(message.Replies)/2
+	if len(payload) <= transport.MaxPostBytes || half == 0 {
+		s.post(now, batch, to, payload, false)
+		return
+	}
+	s.postInParts(now, batch, to, &msg.Message{Cluster: message.Cluster, Replies: message.Replies[:half]})
+	s.postInParts(now, batch, to, &msg.Message{Cluster: message.Cluster, Replies: message.Replies[half:]})
+}
+
+// post adds a datagram for a peer to a batch. If the peer has reported that our datagrams do not arrive, a copy goes on
+// the TCP link. If the peer's datagrams do not arrive here, the peer is told so.
+func (s *shell) post(now clock.Instant, batch *transport.Batch, to ids.Address, payload []byte, express bool) {
+	batch.Post(string(to), payload, express)
 	s.paths.mu.Lock()
 	copied, notice := s.paths.state.NoteSent(now, to)
 	s.paths.mu.Unlock()
@@ -28,7 +56,7 @@ func (s *shell) fallBack(now clock.Instant, to ids.Address, encode func() []byte
 		s.send(to, notice)
 	}
 	if copied {
-		s.endpoint.Send(string(to), encode())
+		s.endpoint.Send(string(to), slices.Clone(payload))
 	}
 }
 

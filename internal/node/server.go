@@ -27,11 +27,9 @@ const (
 type serverNode struct {
 	shell
 	server *server.Server
-	fail   context.CancelCauseFunc // Makes RunServer return an error.
 }
 
-// RunServer runs a timestamp server until ctx ends, and then hands its groups over. Each function in started is
-// called once the server runs; tests use this.
+// RunServer runs a timestamp server until ctx ends, and then hands its groups over. See serve for started.
 func RunServer(ctx context.Context, network Network, config server.Config, started ...func(api.Oracle)) (err error) {
 	config.Self, err = network.checkedAddress(trust.Server)
 	if err != nil {
@@ -42,34 +40,23 @@ func RunServer(ctx context.Context, network Network, config server.Config, start
 	if err != nil {
 		return err
 	}
-	running, fail := context.WithCancelCause(context.Background())
-	defer fail(nil)
-	n := &serverNode{server: core, fail: fail}
+	n := &serverNode{server: core}
 	n.shell = shell{core: core, outbox: &core.Outbox, tick: n.tickServer, after: n.takeEffects, measure: n.measureServer, log: config.Log}
-	if err := n.listen(network, min(runtime.GOMAXPROCS(0), maxReaders), n.receive); err != nil {
+	if err := n.listen(network, trust.Server, min(runtime.GOMAXPROCS(0), maxReaders), n.receive); err != nil {
 		return err
 	}
-	n.requireTickets(trust.Server)
-	n.start(api.Config{Oracle: n})
-	defer n.close()
-	for _, notify := range started {
-		notify(n)
-	}
 	n.log.Info("timestamp server started", "address", config.Self)
+	return n.serve(ctx, api.Config{Oracle: n}, n.handOver, started)
+}
 
-	select {
-	case <-running.Done():
-		return context.Cause(running)
-	case <-ctx.Done():
-	}
-	n.do(core.Leave)
-	if n.await(leaveTimeout, func(clock.Instant) bool { return core.Left() }) {
+func (n *serverNode) handOver() {
+	n.do(n.server.Leave)
+	if n.await(leaveTimeout, func(clock.Instant) bool { return n.server.Left() }) {
 		n.log.Info("handed every group over")
 		time.Sleep(linger)
 	} else {
 		n.log.Warn("could not reach the store to hand over; standbys will take over when the lease runs out")
 	}
-	return nil
 }
 
 func (n *serverNode) tickServer(now clock.Instant) {
@@ -79,12 +66,7 @@ func (n *serverNode) tickServer(now clock.Instant) {
 }
 
 // takeEffects runs after every event.
-func (n *serverNode) takeEffects() {
-	n.refuseKeys(n.server.RevokedKeys())
-	if err := n.server.Err(); err != nil {
-		n.fail(err)
-	}
-}
+func (n *serverNode) takeEffects() { n.refuseKeys(n.server.RevokedKeys()) }
 
 // Ready implements api.Oracle.
 func (n *serverNode) Ready() (err error) {

@@ -48,6 +48,7 @@ type core interface {
 	Step(now clock.Instant, from ids.Address, message *msg.Message)
 	Ask(now clock.Instant, request wire.Request, asker msg.Asker)
 	Deadline() clock.Instant
+	Err() error // Non-nil once the process must stop.
 }
 
 // shell connects a core to the outside world. The shell has no event loop: the goroutine that has an event takes the
@@ -59,12 +60,13 @@ type shell struct {
 	after   func()        // Collects the effects that are not in the outbox. Called under the lock after every event.
 	measure func(*scrape) // Adds the metrics of the core.
 
-	log       *slog.Logger
-	endpoint  *transport.Endpoint
-	apiServer *api.Server
-	network   Network
-	keyring   *ticket.Keyring  // Nil without TLS.
-	verifier  *ticket.Verifier // Nil without TLS.
+	log      *slog.Logger
+	endpoint *transport.Endpoint
+	network  Network
+	keyring  *ticket.Keyring  // Nil without TLS.
+	verifier *ticket.Verifier // Nil without TLS.
+
+	fail context.CancelCauseFunc // Makes serve return an error.
 
 	admission admission
 	paths     paths
@@ -77,7 +79,7 @@ type shell struct {
 	warnedAt  clock.Instant // When an unreadable message was last logged.
 	counts    counts
 	following map[ids.Address]context.CancelFunc // The store members whose secrets the keyring follows.
-	callers   []caller
+	callers   map[ids.Address]clock.Instant      // The store members that sent messages before the keyring was informed, and when each first did.
 	shortages shortages
 	closed    bool
 
@@ -85,12 +87,16 @@ type shell struct {
 }
 
 // listen binds the process's port, with the given number of readers for clients' datagrams, and a function that
-// receives peers' messages. Nothing is served until start.
-func (s *shell) listen(network Network, readers int, receive func([]transport.Arrival)) (err error) {
+// receives peers' messages. Nothing is served until serve.
+func (s *shell) listen(network Network, role trust.Role, readers int, receive func([]transport.Arrival)) (err error) {
 	cpus := runtime.GOMAXPROCS(0)
 	s.admission.init(slotsPerCPU * cpus)
 	runtime.GOMAXPROCS(max(cpus, transport.PeerSockets+readers+spareThreads))
 	s.network = network
+	if network.Credentials != nil { // Clients' datagrams must then carry tickets. followStore keeps the keyring up to date.
+		s.keyring = ticket.NewKeyring(role, network.TicketLife, &network.Credentials.Revoked)
+		s.verifier = ticket.NewVerifier(s.keyring)
+	}
 	s.endpoint, err = transport.Listen(transport.Config{
 		Listen: network.Listen, Advertise: network.Advertise, Receive: s.onceInformed(receive), Requests: s.newReader, Readers: readers, Log: s.log,
 		Credentials: network.Credentials, Admit: s.admit, ClientMemory: int(network.ClientMemoryMiB) << 20,
@@ -98,32 +104,33 @@ func (s *shell) listen(network Network, readers int, receive func([]transport.Ar
 	return err
 }
 
-// requireTickets makes a process with TLS accept only those clients' datagrams that carry a ticket. The keyring that
-// checks tickets is kept up to date by followStore. Without TLS, requireTickets
-// does nothing and returns nil.
-func (s *shell) requireTickets(role trust.Role) *ticket.Keyring {
-	credentials := s.network.Credentials
-	if credentials == nil {
-		return nil
-	}
-	s.keyring = ticket.NewKeyring(role, s.network.TicketLife, &credentials.Revoked)
-	s.verifier = ticket.NewVerifier(s.keyring)
-	return s.keyring
-}
-
-// start begins to run the core's timer and to serve the port.
-func (s *shell) start(config api.Config) {
+// serve runs the core's timer and serves the port, until the core fails or ctx ends. In the second case it calls leave,
+// and then stops. Each function in started is called once the process runs; tests use this.
+func (s *shell) serve(ctx context.Context, config api.Config, leave func(), started []func(api.Oracle)) error {
+	running, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
 	s.mu.Lock()
-	s.timer = time.AfterFunc(0, s.onTimer)
+	s.fail, s.timer = fail, time.AfterFunc(0, s.onTimer)
 	s.mu.Unlock()
+	defer s.close()
 	config.Log, config.Metrics, config.Credentials = s.log, []prometheus.Collector{s}, s.network.Credentials
 	config.Hosts = append([]string{s.endpoint.Address()}, s.network.Hosts...)
-	s.apiServer = api.Serve(s.endpoint.Listeners, config)
+	apiServer := api.Serve(s.endpoint.Listeners, config)
+	defer apiServer.Close()
 	s.endpoint.Start()
+	for _, notify := range started {
+		notify(config.Oracle)
+	}
+	select {
+	case <-running.Done():
+		return context.Cause(running)
+	case <-ctx.Done():
+		leave()
+		return nil
+	}
 }
 
 func (s *shell) close() {
-	s.apiServer.Close()
 	s.mu.Lock()
 	s.closed = true
 	s.timer.Stop()
@@ -198,11 +205,17 @@ func (s *shell) step(answers []msg.Answer, event func(now clock.Instant)) []msg.
 	now, began := clock.Now(), time.Now() // The second clock is much cheaper to read again, and good enough for a metric.
 	event(now)
 	s.after()
-	var datagrams []msg.Addressed
+	if err := s.core.Err(); err != nil {
+		s.fail(err)
+	}
+	var leases, datagrams []msg.Addressed
 	for _, m := range s.outbox.Messages {
-		if m.Message.Urgent() {
+		switch {
+		case m.Message.AboutLease():
+			leases = append(leases, m)
+		case m.Message.Urgent():
 			datagrams = append(datagrams, m)
-		} else {
+		default:
 			s.send(m.To, m.Message)
 		}
 	}
@@ -218,25 +231,9 @@ func (s *shell) step(answers []msg.Answer, event func(now clock.Instant)) []msg.
 	s.counts.longestStep = max(s.counts.longestStep, time.Since(began))
 	s.mu.Unlock()
 
-	s.postRenewals(now, datagrams)
-	for _, m := range datagrams {
-		if !m.Message.AboutLease() {
-			s.post(m.To, m.Message)
-			s.fallBack(now, m.To, m.Message.Encode)
-		}
-	}
+	s.postAll(now, leases) // First, because an event can answer thousands of forwarded requests.
+	s.postAll(now, datagrams)
 	return answers
-}
-
-// post sends a message to a peer as a datagram. A batch of replies whose routes make it too large is sent in halves.
-func (s *shell) post(to ids.Address, message *msg.Message) {
-	payload, half := message.Encode(), len(message.Replies)/2
-	if len(payload) <= transport.MaxPostBytes || half == 0 {
-		s.endpoint.Post(string(to), payload)
-		return
-	}
-	s.post(to, &msg.Message{Cluster: message.Cluster, Replies: message.Replies[:half]})
-	s.post(to, &msg.Message{Cluster: message.Cluster, Replies: message.Replies[half:]})
 }
 
 // send queues a message on the TCP link to a peer, and ignores a nil message. A core's messages are sent under its

@@ -267,7 +267,7 @@ var testedBugs = []bug{
 	plant("a server that missed a revocation still forwards", "core/server/forward.go",
 		"if keysRevision < s.view.RevokedKeys.Revision {", "if false {").caughtBy("test", "TestServerThatIsCutOffFromTheStoreForwardsNothingForARevokedClient"),
 	plant("a member ignores the revocations that are kept with its certificate", "node/member.go",
-		"tickets.Revoke(time.Now(), revoked)", "_ = revoked").caughtBy("test", "TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore"),
+		"n.keyring.Revoke(time.Now(), revoked)", "_ = revoked").caughtBy("test", "TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore"),
 	plant("a server may renew or stop another's incarnation", "core/store/grants.go",
 		"case h == nil || h.address != from:", "case h == nil:").caughtBy("internal/core/store", "TestServerCannotRenewOrStopAnothersIncarnation"),
 	plant("datagram keys outlive the revoked authority that signed the peer", "net/transport/keys.go",

@@ -1,10 +1,10 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
-	"errors"
-	"net"
-	"net/netip"
+	"slices"
+	"sync"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -19,39 +19,79 @@ const MaxPostBytes = udp.MaxPacketBytes - headerBytes - ids.MaxNameBytes - encry
 // packets are only valid during the call, and the handler may overwrite them.
 type Requests func(packets []udp.Packet, backlog bool)
 
-// Post sends payload as one datagram, so that it does not queue behind other messages. If a datagram cannot be used,
-// Post falls back to Send. Post never blocks, may drop or reorder messages, and takes ownership of payload.
-func (e *Endpoint) Post(to string, payload []byte) {
-	buffer := make([]byte, 0, min(headerBytes+len(e.advertise)+len(payload)+encryptionOverhead, udp.MaxPacketBytes))
-	datagram, address, ok := e.buildDatagram(buffer, to, payload)
-	if !ok {
-		e.Send(to, payload)
-		return
-	}
-	if err := e.udp[0].WriteTo(datagram, address); err != nil && !errors.Is(err, net.ErrClosed) {
-		e.log.warn("cannot send a datagram", "peer", to, "reason", err)
-	}
+// kindExpress comes before an ordinary datagram from a peer, and makes it an express datagram. The kernel gives those
+// to a socket of their own, so they are received while Config.Receive is still busy with other messages.
+const kindExpress = 0xFB
+
+// Batch sends datagrams to peers, many in one system call and with no allocation. It is for one goroutine.
+type Batch struct {
+	endpoint *Endpoint
+	packets  udp.Batch
+	scratch  [udp.MaxPacketBytes]byte
 }
 
-// buildDatagram frames and encrypts a payload, within the capacity of an empty buffer. If ok is false, the payload must
-// go on the link instead: a link takes any size, can queue a message while the peer's name is resolved, and gets a
-// missing key as it connects.
-func (e *Endpoint) buildDatagram(buffer []byte, to string, payload []byte) (datagram []byte, address netip.AddrPort, ok bool) {
-	size := headerBytes + len(e.advertise) + len(payload)
+var spareBatches = sync.Pool{New: func() any { return new(Batch) }}
+
+// NewBatch begins a batch. The caller must end it with Finish.
+func (e *Endpoint) NewBatch() *Batch {
+	b := spareBatches.Get().(*Batch)
+	b.endpoint = e
+	return b
+}
+
+// Scratch returns an empty buffer in which to encode the next payload.
+func (b *Batch) Scratch() []byte { return b.scratch[:0] }
+
+// Post adds a message to the batch as one datagram, so that it does not queue behind other messages. It never blocks,
+// may drop or reorder messages, and does not keep payload.
+//
+// If a datagram cannot be used, Post falls back to Send: a link takes any size, can queue a message while the peer's name
+// is resolved, and gets a missing key as it connects.
+func (b *Batch) Post(to string, payload []byte, express bool) {
+	e := b.endpoint
+	if b.packets.Full() {
+		e.udp[0].Write(&b.packets)
+	}
+	packet := b.packets.Room()
+	if express {
+		packet = append(packet, kindExpress)
+	}
+	start, size := len(packet), len(packet)+headerBytes+len(e.advertise)+len(payload)
 	address, known := e.names.Address(to)
 	var key *key
 	if e.credentials != nil {
-		key, size = e.keys.to(to), size+encryptionOverhead
+		key, size, packet = e.keys.to(to), size+encryptionOverhead, packet[:start+encryptedHeadBytes]
 	}
-	switch {
-	case !known || size > cap(buffer) || e.credentials != nil && key == nil:
-		return nil, address, false
-	case key == nil:
-		return append(appendHead(buffer, e.advertise, nextSerial(), payload), payload...), address, true
-	case key.needsRenewal():
-		e.rekey(to)
+	if !known || size > udp.MaxPacketBytes || e.credentials != nil && key == nil {
+		e.Send(to, slices.Clone(payload))
+		return
 	}
-	return key.encrypt(append(appendHead(buffer[:encryptedHeadBytes], e.advertise, nextSerial(), payload), payload...)), address, true
+	packet = append(appendHead(packet, e.advertise, nextSerial(), payload), payload...)
+	if key != nil {
+		key.encrypt(packet[start:])
+		if key.needsRenewal() {
+			e.rekey(to)
+		}
+	}
+	b.packets.Add(packet[:size], address)
+}
+
+// Finish sends the batch. The caller may not use b again.
+func (b *Batch) Finish() {
+	b.endpoint.udp[0].Write(&b.packets)
+	b.endpoint = nil
+	spareBatches.Put(b)
+}
+
+// AppendPlainExpress appends an express datagram as it is without TLS. Together with OpenPlainExpress, it lets a benchmark
+// stand in for thousands of peers without an Endpoint for each.
+func AppendPlainExpress(to []byte, sender string, payload []byte) []byte {
+	return append(appendHead(append(to, kindExpress), sender, nextSerial(), payload), payload...)
+}
+
+// OpenPlainExpress returns the sender and the payload of an express datagram that is not encrypted.
+func OpenPlainExpress(datagram []byte) (sender, payload []byte, err error) {
+	return decodeFrame(bytes.TrimPrefix(datagram, []byte{kindExpress}))
 }
 
 // readDatagrams reads one socket until it closes. Of each batch, it delivers peers' datagrams first, and then clients'.

@@ -5,9 +5,8 @@
 // The protocols above this package tolerate loss but not stalls, so nothing here waits for a peer or guarantees
 // delivery. A message that cannot be sent soon is dropped, and a connection that stops moving is replaced.
 //
-// Start with Endpoint. Endpoint.Send (link.go) sends over TCP, Endpoint.Post (datagram.go) sends over UDP,
-// Express (express.go) sends datagrams that wait behind no others, and Endpoint.route (accept.go) handles each incoming
-// connection.
+// Start with Endpoint. Endpoint.Send (link.go) sends over TCP, Batch.Post (datagram.go) sends over UDP, and
+// Endpoint.route (accept.go) handles each incoming connection.
 package transport
 
 import (

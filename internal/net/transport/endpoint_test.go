@@ -97,6 +97,13 @@ func (p *peer) awaitLog(t *testing.T, text string) {
 	}
 }
 
+// post sends one ordinary datagram.
+func (e *Endpoint) post(to string, payload []byte) {
+	batch := e.NewBatch()
+	batch.Post(to, payload, false)
+	batch.Finish()
+}
+
 func (p *peer) link(to string) *link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -140,7 +147,7 @@ func TestPostUsesALinkOnlyForWhatFitsNoDatagram(t *testing.T) {
 	room := udp.MaxPacketBytes - headerBytes - len(a.Address())
 	for _, size := range []int{0, room, room + 1} {
 		payload := strings.Repeat("x", size)
-		a.Post(b.Address(), []byte(payload))
+		a.post(b.Address(), []byte(payload))
 		b.expect(t, a, payload)
 		if linked := a.link(b.Address()) != nil; linked != (size > room) {
 			t.Fatalf("%d bytes, with room for %d: used a link = %v", size, room, linked)
@@ -151,7 +158,7 @@ func TestPostUsesALinkOnlyForWhatFitsNoDatagram(t *testing.T) {
 func TestAPeerCanBeKnownByName(t *testing.T) {
 	a, b := start(t, anyPort), start(t, anyPort)
 	for _, payload := range []string{"before the lookup", "after it"} {
-		a.Post(strings.Replace(b.Address(), "127.0.0.1", "localhost", 1), []byte(payload))
+		a.post(strings.Replace(b.Address(), "127.0.0.1", "localhost", 1), []byte(payload))
 		b.expect(t, a, payload)
 	}
 }
@@ -206,7 +213,7 @@ func TestGarbageIsLoggedOnceAndHarmsNobody(t *testing.T) {
 		}
 		b.awaitLog(t, "wrong checksum")
 	}
-	a.Post(b.Address(), []byte("valid"))
+	a.post(b.Address(), []byte("valid"))
 	b.expect(t, a, "valid")
 	if len(b.lines) > 0 {
 		t.Fatalf("also logged %s", <-b.lines)

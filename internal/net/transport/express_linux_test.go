@@ -16,10 +16,10 @@ func TestAnExpressDatagramIsReceivedWhileAnOrdinaryOneHoldsUpItsReader(t *testin
 	receiver.Start()
 	sender := start(t, anyPort)
 
-	sender.Post(receiver.Address(), []byte("ordinary"))
+	sender.post(receiver.Address(), []byte("ordinary"))
 	next(t, received)
-	batch := sender.Express()
-	batch.Post(receiver.Address(), []byte("express"))
+	batch := sender.NewBatch()
+	batch.Post(receiver.Address(), []byte("express"), true)
 	batch.Finish()
 	if got := next(t, received); got != "express" {
 		t.Errorf("received %q", got)

@@ -34,7 +34,7 @@ func certified(t *testing.T, by *trust.Authority, address string, role trust.Rol
 func acquainted(t *testing.T) (authority *trust.Authority, server, member *peer) {
 	authority = assert.Must(trust.OpenAuthority(t.TempDir()))
 	server, member = certified(t, authority, anyPort, trust.Server, ""), certified(t, authority, anyPort, trust.Store, "")
-	server.Post(member.Address(), []byte("hello"))
+	server.post(member.Address(), []byte("hello"))
 	if got := next(t, member.inbox); got != server.Address()+" hello" {
 		t.Fatalf("got %q", got)
 	}
@@ -130,7 +130,7 @@ func TestKeysOutliveTheirLink(t *testing.T) {
 	delete(server.links, member.Address())
 	server.mu.Unlock()
 	server.dialer.Control = func(string, string, syscall.RawConn) error { return errors.New("TCP is cut") }
-	server.Post(member.Address(), []byte("renew"))
+	server.post(member.Address(), []byte("renew"))
 	if got := next(t, member.inbox); !strings.HasSuffix(got, "renew") {
 		t.Errorf("got %q", got)
 	}
@@ -140,7 +140,7 @@ func TestKeysOutliveTheirLink(t *testing.T) {
 // holds.
 func untilHeard(t *testing.T, from, to *peer, so func() bool) {
 	for began := time.Now(); len(to.inbox) == 0 || !so(); time.Sleep(time.Millisecond) {
-		if from.Post(to.Address(), []byte("renew")); time.Since(began) > patience {
+		if from.post(to.Address(), []byte("renew")); time.Since(began) > patience {
 			t.Fatal("never heard")
 		}
 	}

@@ -29,13 +29,13 @@ func TestDeadNeighboursCostALivePeerNoDatagram(t *testing.T) {
 
 	for round := range 300 {
 		payload := fmt.Append(nil, round)
-		batch := server.Express()
+		batch := server.NewBatch()
 		for _, to := range append(dead, member.Address()) {
-			batch.Post(to, payload)
+			batch.Post(to, payload, true)
 		}
 		batch.Finish()
 		next(t, atMember)
-		member.Post(server.Address(), payload)
+		member.post(server.Address(), payload)
 		next(t, atServer)
 	}
 }
@@ -53,7 +53,7 @@ func TestDatagramsLeaveFromAnAdvertisedSecondaryAddress(t *testing.T) {
 	for advertised, bound := range map[string]bool{secondary + ":7101": true, faulty.BridgeHost + ":7101": false, "198.18.0.99:7101": false} {
 		e, err := Listen(Config{Listen: "0.0.0.0:7101", Advertise: advertised})
 		must(t, err)
-		e.Post(other.LocalAddr().String(), nil)
+		e.post(other.LocalAddr().String(), nil)
 		_, from, err := other.ReadFrom(make([]byte, 100))
 		if must(t, err); (from.String() == secondary+":7101") != bound || (e.dialer.LocalAddr != nil) != bound {
 			t.Errorf("advertising %s, it sent from %v, and dials from %v", advertised, from, e.dialer.LocalAddr)
