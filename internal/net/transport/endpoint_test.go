@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -165,14 +166,22 @@ func TestAPeerCanBeKnownByName(t *testing.T) {
 
 func TestTheFirstMessageAfterAPeersRestartArrives(t *testing.T) {
 	a, b := start(t, anyPort), start(t, anyPort)
+	sockets := make(chan syscall.RawConn, 100)
+	a.dialer.Control = func(_, _ string, socket syscall.RawConn) error {
+		sockets <- socket
+		return nil
+	}
 	a.Send(b.Address(), []byte("before"))
 	b.expect(t, a, "before")
-	l := a.link(b.Address())
-	l.mu.Lock()
-	conn := l.socket
-	l.mu.Unlock()
 	must(t, b.Close())
-	await(t, "the hang-up has reached the sender's kernel", func() bool { return broken(conn) })
+	for range len(sockets) { // A slow dial is hedged, and so may have opened several.
+		socket := <-sockets
+		await(t, "the hang-up has reached the sender's kernel", func() bool {
+			var err error
+			_ = socket.Control(func(fd uintptr) { _, _, err = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) })
+			return err != syscall.EAGAIN && err != syscall.EINTR
+		})
+	}
 
 	b = start(t, b.Address())
 	a.Send(b.Address(), []byte("after"))

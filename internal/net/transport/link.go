@@ -26,23 +26,18 @@ const (
 	stallTimeout = time.Second
 )
 
-// link carries messages one way, to one peer, over TCP, and reconnects as needed. The link's goroutine (see run)
-// owns every field that Endpoint.mu does not guard.
+// link carries messages one way, to one peer, over TCP, and reconnects as needed. It lasts for as long as it has a
+// connection or something to send.
 type link struct {
 	*Endpoint
 	peer        string
 	wake        dial.Signal // A message has been queued.
 	redialAsked dial.Signal // The peer needs a new key, or may have moved.
 
-	queue       []message          // Guarded by Endpoint.mu.
-	queuedBytes int                // Guarded by Endpoint.mu.
-	stopDial    context.CancelFunc // Guarded by Endpoint.mu.
-
-	conn             net.Conn     // Nil between connections. Either socket, or a TLS connection over it.
-	socket           *net.TCPConn // Closed when the endpoint closes, unless unwatch is called first.
-	unwatch          func() bool
-	backoff          dial.Backoff
-	dialed, nextDial time.Time
+	// Endpoint.mu guards these.
+	queue       []message
+	queuedBytes int
+	stopDial    context.CancelFunc
 }
 
 type message struct {
@@ -114,23 +109,26 @@ func (e *Endpoint) getOrCreateLink(peer string) *link {
 		return nil
 	}
 	l := &link{Endpoint: e, peer: peer, wake: dial.NewSignal(), redialAsked: dial.NewSignal(), stopDial: func() {}}
-	l.backoff.Max = dial.HedgeDelay
 	e.links[peer] = l
 	go l.run()
 	return l
 }
 
+// run makes one connection after another. A redial skips the backoff, because the peer has probably restarted and a
+// lease may depend on it. It does wait for dial.MinPause, so that a flood of forged formUnknownKey datagrams cannot
+// cause a flood of handshakes.
 func (l *link) run() {
-	defer l.disconnect()
-	for {
+	backoff := dial.Backoff{Max: dial.HedgeDelay}
+	for l.life.Err() == nil {
+		dialed := time.Now()
+		conn := l.connect()
+		if conn != nil {
+			l.carry(conn)
+		}
+		dial.Sleep(l.life, dial.MinPause-time.Since(dialed))
 		select {
-		case <-l.wake:
-			l.flush()
 		case <-l.redialAsked:
-			l.reconnect()
-		case <-l.life.Done():
-			return
-		case <-time.After(idleTimeout):
+		case <-time.After(backoff.Next(conn != nil) - time.Since(dialed)):
 			if l.tryRetire() {
 				return
 			}
@@ -138,68 +136,33 @@ func (l *link) run() {
 	}
 }
 
-// tryRetire removes an idle link from the endpoint. It returns false if a message has just been queued.
+// tryRetire removes the link from the endpoint, unless a redial has been asked for or a message is still worth sending.
 func (l *link) tryRetire() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.queue) > 0 {
+	l.dropStale()
+	if len(l.queue) > 0 || len(l.redialAsked) > 0 {
 		return false
 	}
 	delete(l.links, l.peer)
 	return true
 }
 
-// flush writes out the queue, connecting first if necessary. It stops trying to connect once every queued message is
-// stale.
-func (l *link) flush() {
-	if l.conn != nil {
-		keyExpired := l.credentials != nil && l.keys.to(l.peer) == nil
-		if keyExpired || broken(l.socket) {
-			l.disconnect()
-		}
-	}
-	for l.conn == nil {
-		remaining := l.prune()
-		if remaining == 0 {
-			return
-		}
-		select {
-		case <-time.After(time.Until(l.nextDial)):
-			l.connect()
-		case <-l.redialAsked: // The peer has probably restarted, so do not wait out the backoff.
-			l.reconnect()
-		case <-l.life.Done():
-			return
-		}
-	}
-	if err := l.write(l.take()); err != nil {
-		l.log.warn("lost the link to a peer", "peer", l.peer, "reason", err)
-		_ = l.socket.SetLinger(0) // Otherwise the kernel would go on trying to deliver the unsent data.
-		l.disconnect()
-	}
-}
-
-// reconnect replaces the connection. It skips the backoff, because a lease may depend on it. It does wait for
-// dial.MinPause, so that a flood of forged formUnknownKey datagrams cannot cause a flood of handshakes.
-func (l *link) reconnect() {
-	if dial.Sleep(l.life, time.Until(l.dialed.Add(dial.MinPause))) {
-		l.disconnect()
-		l.connect()
-	}
-}
-
-func (l *link) connect() {
+// connect makes a connection, and under TLS a key. It returns nil if it cannot.
+func (l *link) connect() net.Conn {
 	ctx, stop := context.WithCancel(l.life)
 	defer stop()
 	l.mu.Lock()
 	l.stopDial = stop
 	l.mu.Unlock()
 
-	l.dialed = time.Now()
-	err := l.open(ctx)
-	l.nextDial = l.dialed.Add(l.backoff.Next(err == nil))
-	if err != nil {
-		l.disconnect()
+	conn, err := l.dialPeer(ctx, l.peer, trust.Process, peerProtocol, l.names.Candidates(l.peer, true))
+	if secured, ok := conn.(*tls.Conn); ok {
+		err = l.takeKey(l.peer, secured)
+		if err != nil {
+			secured.NetConn().Close()
+			conn = nil
+		}
 	}
 
 	l.mu.Lock()
@@ -212,40 +175,34 @@ func (l *link) connect() {
 	case !errors.Is(err, dial.ErrNoAddress): // That is logged by resolved, if the lookup fails.
 		l.log.warn("cannot reach a peer", "peer", l.peer, "reason", err)
 	}
+	return conn
 }
 
-// open makes the link's connection, and under TLS its key.
-func (l *link) open(ctx context.Context) error {
-	conn, err := l.dialPeer(ctx, l.peer, trust.Process, peerProtocol, l.names.Candidates(l.peer, true))
-	if err != nil {
-		return err
+// carry writes the queue to a connection, and closes the connection once it has failed, is idle or must be replaced.
+func (l *link) carry(conn net.Conn) {
+	socket, isPlain := conn.(*net.TCPConn)
+	if !isPlain {
+		socket = conn.(*tls.Conn).NetConn().(*net.TCPConn)
 	}
-	secured, isSecured := conn.(*tls.Conn)
-	socket := conn
-	if isSecured {
-		socket = secured.NetConn()
+	defer socket.Close()
+	defer context.AfterFunc(l.life, func() { socket.Close() })()
+	for !broken(socket) && (isPlain || l.keys.to(l.peer) != nil) {
+		if err := l.write(conn); err != nil {
+			l.log.warn("lost the link to a peer", "peer", l.peer, "reason", err)
+			_ = socket.SetLinger(0) // Otherwise the kernel would go on trying to deliver the unsent data.
+			return
+		}
+		select {
+		case <-l.wake:
+		case <-l.redialAsked:
+			l.redialAsked.Raise() // For run.
+			return
+		case <-time.After(idleTimeout):
+			return
+		case <-l.life.Done():
+			return
+		}
 	}
-	l.conn, l.socket, l.unwatch = conn, socket.(*net.TCPConn), context.AfterFunc(l.life, func() { socket.Close() })
-	if isSecured {
-		return l.takeKey(l.peer, secured)
-	}
-	return nil
-}
-
-func (l *link) disconnect() {
-	if l.conn != nil {
-		l.unwatch()
-		l.socket.Close()
-		l.conn = nil
-	}
-}
-
-// prune drops stale messages, and returns how many messages remain.
-func (l *link) prune() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.dropStale()
-	return len(l.queue)
 }
 
 // dropStale drops the messages that are older than maxQueuedAge. The caller holds l.mu.
@@ -266,12 +223,13 @@ func (l *link) take() (batch []message, bytes int) {
 	return batch, bytes
 }
 
-// write hands a batch to the kernel, through a buffer: otherwise each message would cost two TLS records and system calls.
-func (l *link) write(batch []message, bytes int) error {
-	if err := l.conn.SetWriteDeadline(time.Now().Add(timeToMove(bytes))); err != nil {
+// write hands the queue to the kernel, through a buffer: otherwise each message would cost two TLS records and system calls.
+func (l *link) write(conn net.Conn) error {
+	batch, bytes := l.take()
+	if err := conn.SetWriteDeadline(time.Now().Add(timeToMove(bytes))); err != nil {
 		return err
 	}
-	buffer := bufio.NewWriterSize(l.conn, min(bytes+len(batch)*len(l.advertise), maxWriteBytes))
+	buffer := bufio.NewWriterSize(conn, min(bytes+len(batch)*len(l.advertise), maxWriteBytes))
 	for _, m := range batch {
 		_, _ = buffer.Write(appendHead(buffer.AvailableBuffer(), l.advertise, nextSerial(), m.payload))
 		_, _ = buffer.Write(m.payload) // Flush returns the first error.
