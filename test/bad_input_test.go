@@ -79,7 +79,9 @@ func TestGarbageOnEveryPortHarmsNobody(t *testing.T) {
 		for _, p := range r.Processes() {
 			for i := range 60 {
 				peer.Send(p.Address, garbage(random))
-				peer.Post(p.Address, garbage(random))
+				batch := peer.NewBatch()
+				batch.Post(p.Address, garbage(random), false)
+				batch.Finish()
 				send(t, "udp", p.Address, garbage(random))
 				send(t, "tcp", p.Address, append([]byte(openings[i%len(openings)]), garbage(random)...))
 			}
