@@ -102,8 +102,8 @@ func RunMember(ctx context.Context, network Network, dir string, config store.Co
 	n.core, n.outbox = n.member, &n.member.Outbox
 	n.refuseKeys(&n.member.Catalog().RevokedKeys) // The disk's list applies before the port is served.
 
-	go n.save(n.endpoint.Life(), d)
-	go n.passRenewals(n.endpoint.Life())
+	go n.save(n.running, d)
+	go n.passRenewals(n.running)
 	n.log.Info("store member started", "address", config.Self, "data", dir)
 	services := api.Config{Oracle: n, Store: n, Member: n, Forward: forward, Tickets: n.keyring, Page: page.New(n.recentStatus, n.Activity)}
 	return n.serve(ctx, services, n.resign, started)

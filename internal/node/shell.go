@@ -66,7 +66,8 @@ type shell struct {
 	keyring  *ticket.Keyring  // Nil without TLS.
 	verifier *ticket.Verifier // Nil without TLS.
 
-	fail context.CancelCauseFunc // Makes serve return an error.
+	running context.Context // Ends when the core fails, or serve returns.
+	fail    context.CancelCauseFunc
 
 	admission admission
 	paths     paths
@@ -93,6 +94,7 @@ func (s *shell) listen(network Network, role trust.Role, readers int, receive fu
 	s.admission.init(slotsPerCPU * cpus)
 	runtime.GOMAXPROCS(max(cpus, transport.PeerSockets+readers+spareThreads))
 	s.network = network
+	s.running, s.fail = context.WithCancelCause(context.Background())
 	if network.Credentials != nil { // Clients' datagrams must then carry tickets. followStore keeps the keyring up to date.
 		s.keyring = ticket.NewKeyring(role, network.TicketLife, &network.Credentials.Revoked)
 		s.verifier = ticket.NewVerifier(s.keyring)
@@ -107,10 +109,9 @@ func (s *shell) listen(network Network, role trust.Role, readers int, receive fu
 // serve runs the core's timer and serves the port, until the core fails or ctx ends. In the second case it calls leave,
 // and then stops. Each function in started is called once the process runs; tests use this.
 func (s *shell) serve(ctx context.Context, config api.Config, leave func(), started []func(api.Oracle)) error {
-	running, fail := context.WithCancelCause(context.Background())
-	defer fail(nil)
+	defer s.fail(nil)
 	s.mu.Lock()
-	s.fail, s.timer = fail, time.AfterFunc(0, s.onTimer)
+	s.timer = time.AfterFunc(0, s.onTimer)
 	s.mu.Unlock()
 	defer s.close()
 	config.Log, config.Metrics, config.Credentials = s.log, []prometheus.Collector{s}, s.network.Credentials
@@ -122,8 +123,8 @@ func (s *shell) serve(ctx context.Context, config api.Config, leave func(), star
 		notify(config.Oracle)
 	}
 	select {
-	case <-running.Done():
-		return context.Cause(running)
+	case <-s.running.Done():
+		return context.Cause(s.running)
 	case <-ctx.Done():
 		leave()
 		return nil
