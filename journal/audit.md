@@ -420,3 +420,49 @@ faults and moves of a very busy tenant on 15 simulated servers, where the longes
 | Servers have up to 1 s more to leave a second store | Looser, and forced: the real store writes to them once a second |
 | The busy tenant's test looks its primary up at every try | The same assertions. It now bears a failover, which the guarantees allow |
 | The guarantees' known misses | They match the fourth hunt: 9 misses of the 10 s in 371,024 runs |
+
+## Three late changes
+
+2027-01-05. An independent check tried to break a56cebb, 7b92725 and 08663b6, and read the guarantees' exceptions again.
+
+**Forming.** Two narrower ways to restart from a minority of the disks had only been reasoned about. Both were real, and
+each lost a confirmed create.
+
+| way | seen | mend |
+|---|---|---|
+| An attempt to form that is older than the store's last restart counted as a disk | under 6 seeds of 6, with three members and with four | A log without the cluster's name counts only if it holds the entry that formed the cluster, or ends before it (`TestAttemptToForm…`) |
+| A forming member left Raft only at its next tick. It voted and took the log within those 10 ms | under 11 seeds of 20, with the first way mended | It leaves in the event in which it learns (`TestFormingMemberThat…`) |
+
+Leaving at once first failed `TestDisksFromBeforeTheClusterFormed…`, because a member that was still saving the cluster's
+log looked empty. It now goes by what is saved. Once the members have changed, a disk from before the cluster formed counts
+as empty too, since a membership no longer says where the cluster began. `spec/starts.pml` has both rules, and finds a wrong
+answer without either. It does not give an attempt an age, and its searches take 14% longer.
+
+**A follower that turns only if its own sync is quick** broke the 10 s. A leader with a slow or hung disk was not the
+trouble (9.9 s at worst), but one with a bad link was. The table gives the longest wait, in 8 simulated runs, from a restart of
+the store under a lease of 3 s, whose new leader then has the fault.
+
+| every sync | the leader | before 08663b6 | with it | now |
+|---|---|---|---|---|
+| 200 ms | syncs in 1.2 s | 5.6 s | 8.2 s | 6.0 s |
+| 200 ms | loses 70% | 5.0 s | **12.8 s** | 4.9 s |
+| 200 ms | loses 50%, and every large append | 7.7 s | **23.9 s** | 8.2 s |
+| 400 ms | loses 70% | **23.7 s** | **23.7 s** | **11.4 s** |
+| 400 ms | loses 50%, and every large append | **25.6 s** | **23.9 s** | **10.3 s** |
+| failures of `TestTwoPrimariesThatDieInTurn…`, in 60 seeds | | 7 | 0 | 0 |
+
+The cause of both troubles was a fixed limit on syncs: disks near it took turns at being healthy, and disks beyond it left no
+healthy majority. A slow disk is now unhealthy only if a majority's are twice as quick, and the follower's own rule is gone.
+The misses at 400 ms lie outside what the guarantees call tested, and are not traced.
+
+We also took out the rule that silences a hung leader, and put it back. It changed nothing up to 20% loss between the members.
+At 30%, five members waited up to 31 s without it, and 6.4 s with it.
+
+**The exceptions.** Two statements were false, and a scenario sent a timestamp back for each. The guarantees are corrected, and
+the code is unchanged.
+
+| statement | verdict |
+|---|---|
+| `--strict` closes the loss of a lengthened `--lease` | False. That needs every disk to forget, and then it happens in either mode. Always waiting out the longest lease would close it, but every restart would take 3.3 s (reasoned) |
+| If most disks forget and no tenant was advanced, timestamps are safe | False if all are empty and `tso init` runs again: a tenant went back 5 s, the lead that a restart had given it. The page on recovery already forbade that. Starting every new cluster 6 s ahead would close it, and spoil the first timestamps of all (reasoned) |
+| An old disk in a bare majority, a forced advance, second stores, restored memory | Read against the code only. No fault was found, and no simpler rule |

@@ -133,3 +133,4 @@ These nine missed the 10 s, and are not traced: 9407002978, 9407012461, 94070279
 which a disk counts as unhealthy. So two followers whose last syncs had been lucky turned away from the leader, and the election cost 1.6 s and chose the same leader.
 A follower now turns away only if its own sync takes under 150 ms. Under 60 seeds the scenario failed at least 6 times before, and now never, with a longest wait
 of 9.6 s. The price, by reasoning: where all disks take 150 to 300 ms, a leader with bad links is no longer replaced for them.
+That price broke the 10 s, and [the rule was replaced](audit.md#three-late-changes).

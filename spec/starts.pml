@@ -1,12 +1,13 @@
 /* Processes start with empty disks, old disks or another cluster's, any number at once. They tell each other of members,
  * join a running store, restart one, or form a new cluster. This model shows that a process never changes store, and
- * that no store loses a confirmed command while it hears a process that remembers the command.
+ * that no store loses a confirmed command while it hears a process that remembers the command, or by restarting from
+ * a minority of its disks.
  *
  * The model begins after a history in which the members were changed and a tenant was then advanced. disks.pml covers
  * what can happen during such a history, and shows that one old disk alone can start no second store. */
 
 #define ADDRESSES 4
-#define FAULTS    2 /* How often a process stops, and starts again with any disk. */
+#define FAULTS    2 /* How often a process stops, and starts again with any disk. One more may do so while others are forming. */
 #define NEW_LOGS  2 /* How many restarts and formings there are. */
 
 #include "judge.pml"
@@ -15,6 +16,8 @@ mtype = {
 	name_first,      /* A membership counts only if it comes from the cluster whose name the member has. */
 	listed_only,     /* An empty member takes a cluster's name only from members that list it. */
 	listen_first,    /* Empty members do not form a cluster while they hear a process that remembers one. */
+	forming_ends,    /* A member that has begun to form a cluster leaves Raft in the same step in which it hears of another. */
+	attempt_empty,   /* A disk that holds only an attempt to form a cluster, of whatever age, counts as empty. */
 	best_log,        /* A restart takes the latest log of all the members that it hears, though the holder may not vote. */
 	server_witness,  /* A restart waits while a server that it hears has seen an entry which its log lacks. */
 	server_members,  /* It also waits while such a server has seen a settled change which its log lacks, however late that log is. */
@@ -32,28 +35,30 @@ mtype = {
 /* Every log that there has been, as the catalog after its last entry. A later log has a higher number. Log 0 is an empty disk. */
 #define HEAD    6 /* The real store's log. */
 #define FOREIGN 7 /* Another cluster's, which has taken address 0. */
-#define LOGS    (FOREIGN + NEW_LOGS + 1)
+#define ATTEMPT 8 /* The first entry of a cluster that never formed, on one of the first three addresses. */
+#define LOGS    (ATTEMPT + NEW_LOGS + 1)
 typedef Log {
 	unsigned cluster : 2;
 	unsigned members : 4;
-	unsigned lineage : 10; /* The logs that changed the members. */
+	unsigned lineage : 11; /* The logs that changed the members. */
 	unsigned settled : 4;  /* The last of those that every member had saved. */
 	unsigned updated : 4;  /* The last log that altered the membership or opened an era. It stands for the membership. */
 	unsigned advanced : 1
 };
 Log log[LOGS];
-byte last = FOREIGN;
+byte last = ATTEMPT;
 
 byte disk[ADDRESSES];
 byte latest[ADDRESSES]; /* The latest membership that the process has heard of, or 0. Its cluster is the process's. */
 byte serving;           /* The processes that are proven, and grant leases. */
+byte forming;           /* The processes that have entered Raft to form a cluster. */
 byte view = HEAD;       /* The view of a server that never stops. */
 byte faults;
 
 /* What the judge knows. */
 byte faithful;    /* The members that have held the real store's log ever since they last started. */
 byte warned;      /* The processes that have heard from a faithful member since they last started. */
-unsigned excused : 10; /* The logs that began while nobody who knew better was heard. */
+unsigned excused : 11; /* The logs that began while nobody who knew better was heard. */
 
 byte m, n, set, willing, heard, best; /* These last only for one step. */
 
@@ -99,6 +104,7 @@ inline make(l, parent, new_members, is_settled) {
 #define includes(a, b) (has(log[a].lineage, log[b].settled) || !kept(settled_stays))
 #define supersedes(a, b) (includes(a, b) && (!includes(b, a) || log[a].updated > log[b].updated))
 #define name(v) log[latest[v]].cluster
+#define formed(v) (log[disk[v]].cluster != 0)
 #define stale(v) (latest[v] != 0 && !has(log[disk[v]].lineage, log[latest[v]].settled))
 
 /* Every change of members had settled before the advance, so a log that lacks one is a second store's. */
@@ -110,6 +116,10 @@ inline tell() {
 	:: latest[m] == 0 && (has(log[latest[n]].members, m) || !kept(listed_only)) -> latest[m] = latest[n]
 	:: latest[m] != 0 && name(m) == name(n) && supersedes(latest[n], latest[m]) -> latest[m] = latest[n]
 	:: latest[m] != 0 && name(m) != name(n) && !kept(name_first) && latest[n] > latest[m] -> latest[m] = latest[n]
+	:: else
+	fi;
+	if
+	:: latest[m] != 0 && kept(forming_ends) -> forming = forming & ~(1 << m)
 	:: else
 	fi;
 	if
@@ -135,7 +145,8 @@ inline join() {
 	fi
 }
 
-#define agrees(v) (disk[v] != 0 && latest[v] == latest[m])
+#define votes(v) (formed(v) || disk[v] == ATTEMPT && !kept(attempt_empty) || has(forming, v))
+#define agrees(v) (votes(v) && latest[v] == latest[m])
 #define holds(v) (has(heard, v) && agrees(v) && !(stale(v) && kept(stale_never_led)) && (has(set, v) || kept(best_log)))
 #define offer(v) best = (holds(v) && disk[v] > best -> disk[v] : best)
 #define server_objects (view > best && kept(server_witness) || !includes(best, view) && kept(server_members))
@@ -143,7 +154,7 @@ inline join() {
 #define same_name(v) (name(v) == name(m))
 
 /* The processes in set restart the store. They hear those in heard, and so have learned what those have to tell. */
-#define has_told(v) (!has(heard, v) || !same_name(v) || disk[v] == 0 || !supersedes(latest[v], latest[m]))
+#define has_told(v) (!has(heard, v) || !same_name(v) || !formed(v) || !supersedes(latest[v], latest[m]))
 #define remembers(v) (has(heard, v) && log[disk[v]].advanced && same_name(v) && !stale(v))
 inline restart() {
 	offer(0); offer(1); offer(2); offer(3);
@@ -152,7 +163,8 @@ inline restart() {
 	   majority(set, log[best].members) && (best >= latest[m] || !kept(stale_never_led)) && !(hears_server && name(m) == 1 && server_objects) ->
 		last++; make(last, best, log[best].members, false);
 		if
-		:: !hears_server && !each(remembers) || has(excused, best) && !(second(best) && hears_server) -> excused = excused | 1 << last
+		:: !hears_server && !each(remembers) && majority(set & each(formed), log[best].members) ||
+		   has(excused, best) && !(second(best) && hears_server) -> excused = excused | 1 << last
 		:: else
 		fi;
 		enter()
@@ -160,7 +172,7 @@ inline restart() {
 	fi
 }
 
-/* The first three addresses have empty disks, and their first command lines. */
+/* The first three addresses have empty disks, and their first command lines. They have entered Raft, and now elect. */
 #define named(v) (latest[v] != 0)
 inline form() {
 	if
@@ -175,7 +187,7 @@ inline form() {
 inline enter() {
 	for (n : 0 .. ADDRESSES - 1) {
 		if
-		:: has(set, n) -> disk[n] = last; latest[n] = last; serving = serving | 1 << n
+		:: has(set, n) -> disk[n] = last; latest[n] = last; serving = serving | 1 << n; forming = forming & ~(1 << n)
 		:: else
 		fi
 	}
@@ -187,7 +199,7 @@ inline fail() {
 	if
 	:: n == 0 || has(log[n].members, m) ->
 		faults++; disk[m] = n; latest[m] = log[n].updated;
-		serving = serving & ~(1 << m); faithful = faithful & ~(1 << m); warned = warned & ~(1 << m)
+		forming = forming & ~(1 << m); serving = serving & ~(1 << m); faithful = faithful & ~(1 << m); warned = warned & ~(1 << m)
 	:: else
 	fi
 }
@@ -228,6 +240,7 @@ active proctype world() {
 		fi;
 		make(HEAD, 5, 14, false); log[HEAD].updated = 5; log[HEAD].advanced = 1;
 		make(FOREIGN, 0, 1, true); log[FOREIGN].cluster = 2;
+		log[ATTEMPT].members = 7;
 		for (n : 1 .. 3) { disk[n] = HEAD; latest[n] = 5 };
 		serving = 14; faithful = 14; n = 0
 	};
@@ -235,15 +248,16 @@ end:	do
 	:: atomic {
 		choose(m, 0, ADDRESSES - 1);
 		if
-		:: faults < FAULTS -> fail()
+		:: faults < FAULTS + (forming == 7 && m == 3) -> fail()
 		:: choose(n, 0, ADDRESSES - 1);
 			if
-			:: disk[n] != 0 -> tell()
+			:: formed(n) -> tell()
 			:: join()
 			:: m == 0 -> follow()
 			fi
-		:: last < LOGS - 1 && disk[m] != 0 -> willing = each(agrees) & log[latest[m]].members; choose_among(set, willing >> m << m); listen(); restart()
-		:: last < LOGS - 1 && m == 0 && !(7 & each(named)) -> set = 7; listen(); form()
+		:: last < LOGS - 1 && votes(m) -> willing = each(agrees) & log[latest[m]].members; choose_among(set, willing >> m << m); listen(); restart()
+		:: m == 0 && !(7 & each(named)) -> forming = 7
+		:: last < LOGS - 1 && m == 0 && forming == 7 -> set = 7; listen(); form()
 		fi;
 		d_step { judge() }
 	}

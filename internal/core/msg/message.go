@@ -152,7 +152,8 @@ type Heartbeat struct {
 	// Direct lists the members whose heartbeats and probes reach the sender with no detour.
 	Direct []ids.Address `cbor:"13,keyasint,omitempty"`
 	// Steady lists the members of Direct whose links have worked for a while without a break.
-	Steady []ids.Address `cbor:"14,keyasint,omitempty"`
+	Steady   []ids.Address `cbor:"14,keyasint,omitempty"`
+	SyncTime time.Duration `cbor:"19,keyasint,omitempty"` // How long the sender's disk takes to save.
 	// Healthy says that the sender's disk keeps up, and that the sender has steady links with a majority.
 	Healthy   bool `cbor:"15,keyasint,omitempty"`
 	HasGroups bool `cbor:"18,keyasint,omitempty"` // The sender's cluster has been initialised or restored.

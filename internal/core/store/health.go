@@ -340,7 +340,7 @@ const (
 	steadyTime = time.Second
 	// lateLimit is how far a Raft message may lag its sender's heartbeats.
 	lateLimit = time.Second
-	// slowSync is the time for one save at which a disk counts as unhealthy.
+	// slowSync is the time for one save from which a disk can count as unhealthy.
 	slowSync = 300 * time.Millisecond
 	// stallLimit is how long entries may wait to be applied before the store counts as stalled.
 	stallLimit = 1500 * time.Millisecond
@@ -401,12 +401,15 @@ func (m *Member) heardSteadily(p *peer) bool {
 	return m.heardDirectly(p) && !p.broken.Within(steadyTime, m.now)
 }
 
-// selfHealthy reports whether this member's disk keeps up, and it has steady links both ways with a majority.
+// selfHealthy reports whether this member's disk keeps up, and it has steady links both ways with a majority. A slow disk
+// keeps up unless a majority's are twice as quick, so slow disks everywhere neither depose a good leader nor keep a bad one.
 func (m *Member) selfHealthy() bool {
+	syncTime := m.log.syncTime(m.now)
+	quicker := func(p *peer) bool { return m.reachable(p) && p.heartbeat.SyncTime < syncTime/2 }
 	linked := func(p *peer) bool {
 		return p == m.self || m.heardSteadily(p) && slices.Contains(p.heartbeat.Steady, m.self.address)
 	}
-	return m.log.syncTime(m.now) < slowSync && m.count(linked) >= m.majority()
+	return (syncTime < slowSync || m.count(quicker) < m.majority()) && m.count(linked) >= m.majority()
 }
 
 // healthy reports whether p has lately said that it is healthy.

@@ -23,7 +23,6 @@ type peer struct {
 
 	heartbeat     msg.Heartbeat // The member's latest fresh heartbeat.
 	echo          msg.Origin    // The Origin that this member's heartbeats echo back to the member.
-	cluster       ids.ClusterID
 	heard         clock.Instant // When the latest fresh heartbeat arrived, by any path.
 	direct        clock.Instant // When a fresh heartbeat last arrived with no detour.
 	probed        clock.Instant // When a timely probe last arrived on the member's connection.
@@ -78,7 +77,7 @@ func (m *Member) tickHeartbeat() {
 	heartbeat := msg.Heartbeat{
 		Origin: m.origin(), Wall: old.Wall,
 		Membership: msg.MembershipReport{Latest: m.latest.Updated, Applied: m.catalog.Membership.Since, Saved: m.log.savedMembership, Stale: m.stale()},
-		Direct:     m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Healthy: m.selfHealthy(),
+		Direct:     m.addresses(m.heardDirectly), Steady: m.addresses(m.heardSteadily), Healthy: m.selfHealthy(), SyncTime: m.log.syncTime(m.now),
 		InRaft: m.node != nil || m.start.installing, Proven: m.start.proven, CanCommit: m.canCommit(),
 		Term: m.log.hard.GetTerm(), Last: m.log.lastSaved(), HasGroups: len(m.catalog.Groups) > 0, Committed: m.catalog.Applied, Build: version.Named(m.config.BuildName),
 	}
@@ -97,7 +96,7 @@ func (m *Member) tickHeartbeat() {
 	if m.serving() {
 		heartbeat.Suspects, heartbeat.Released = m.judgeServers()
 	}
-	m.self.heartbeat, m.self.cluster = heartbeat, m.cluster
+	m.self.heartbeat = heartbeat
 	if heartbeat.Proven != old.Proven || heartbeat.CanCommit != old.CanCommit || heartbeat.Membership != old.Membership ||
 		!slices.Equal(heartbeat.Direct, old.Direct) ||
 		!slices.Equal(heartbeat.Suspects, old.Suspects) || !slices.Equal(heartbeat.Released, old.Released) {
@@ -113,7 +112,7 @@ func (m *Member) tickHeartbeat() {
 	}
 }
 
-func (m *Member) handleHeartbeat(p *peer, cluster ids.ClusterID, heartbeat *msg.Heartbeat) {
+func (m *Member) handleHeartbeat(p *peer, heartbeat *msg.Heartbeat) {
 	if m.cluster == 0 && heartbeat.Peers != nil && !slices.Equal(heartbeat.Peers, m.config.Peers) {
 		// Neither need be wrong: both may have lost their disks since a change of members. So this member waits.
 		if !p.otherPeers {
@@ -129,7 +128,7 @@ func (m *Member) handleHeartbeat(p *peer, cluster ids.ClusterID, heartbeat *msg.
 		return
 	}
 	p.heartbeat, p.echo, p.heard = *heartbeat, heartbeat.Origin, m.now
-	p.cluster, p.foreign, p.otherPeers = cluster, false, false
+	p.foreign, p.otherPeers = false, false
 	if len(heartbeat.Suspects)+len(heartbeat.Released) > 0 {
 		m.lead() // This heartbeat may complete a majority for a revocation, which should not wait for the next tick.
 	}

@@ -72,9 +72,7 @@ func (m *Member) updateProven() {
 // tickJoin takes this member out of Raft if it has no place there, and asks to join while it is outside.
 func (m *Member) tickJoin() {
 	followsSecondStore := m.stale() && (m.Leading() || !m.restarting())
-	// Empty disks that have begun to form a cluster must not go on to restart an earlier one, from a minority of its disks.
-	formsTooLate := m.blank() && m.cluster != 0 && ids.EraOf(m.latest.Updated.Term) != ids.EraOf(m.log.hard.GetTerm())
-	if m.node != nil && (m.Outsider() || followsSecondStore || formsTooLate || m.restartIsUnneeded()) {
+	if m.node != nil && (m.Outsider() || followsSecondStore || m.restartIsUnneeded()) {
 		m.withdraw()
 	}
 	m.warnIfWaiting()
@@ -84,6 +82,12 @@ func (m *Member) tickJoin() {
 	if committing := m.committingPeers(); len(committing) > 0 {
 		m.join(committing[m.start.joins%len(committing)], m.start.nonce)
 	}
+}
+
+// formsTooLate reports whether this member entered Raft to form a cluster, and has since heard of another. It must leave
+// before the next message arrives, or its vote could restart that cluster from a minority of its disks.
+func (m *Member) formsTooLate() bool {
+	return m.cluster != 0 && ids.EraOf(m.latest.Updated.Term) != ids.EraOf(m.log.hard.GetTerm()) && m.blank()
 }
 
 // warnIfWaiting logs now and then why this member grants no leases.

@@ -167,7 +167,7 @@ func (m *Member) stepPeer(p *peer, message *msg.Message) {
 	case message.Detour != nil:
 		m.handleDetour(p, message.Detour)
 	case message.Heartbeat != nil:
-		m.handleHeartbeat(p, message.Cluster, message.Heartbeat)
+		m.handleHeartbeat(p, message.Heartbeat)
 	case message.Membership != nil:
 		m.handleMembership(p.address, message.Cluster, message.Membership)
 	case message.Raft != nil:

@@ -193,17 +193,12 @@ func (m *Member) stepRaft(from *peer, sent *msg.Raft) {
 	}
 	switch message.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
-		if m.barredFromLeading(from) {
-			return
-		}
 		last := ids.Position{Term: message.GetLogTerm(), Revision: ids.Revision(message.GetIndex())}
-		if !m.electable(message.GetTerm(), last) {
+		if m.barredFromLeading(from) || !m.electable(message.GetTerm(), last) {
 			return
 		}
 	case pb.MsgApp, pb.MsgSnap, pb.MsgHeartbeat:
-		// Disks that are all about as slow as slowSync take turns at being healthy. An election among them takes seconds
-		// and gains nothing, so only a member whose own disk is clearly quicker turns away from its leader.
-		if m.barredFromLeading(from) && m.log.syncTime(m.now) < slowSync/2 {
+		if m.barredFromLeading(from) {
 			return
 		}
 		if message.GetTerm() >= m.log.hard.GetTerm() {
@@ -257,6 +252,8 @@ func (m *Member) settle() {
 	defer m.updateGrantPath()
 	for {
 		switch l := &m.log; {
+		case m.node != nil && m.formsTooLate():
+			m.withdraw()
 		case m.node != nil && m.node.HasReady():
 			m.handle(m.node.Ready())
 		case len(l.saving) == 0 && len(l.queued) > 0 && l.queued[0].write == nil:

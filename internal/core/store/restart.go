@@ -92,26 +92,26 @@ func (m *Member) restartWait() (wait time.Duration, possible bool) {
 	if m.time() == 0 || !m.latest.Has(m.self.address) || m.Outsider() {
 		return 0, false
 	}
-	if m.all(func(p *peer) bool { return m.reachable(p) && p.cluster == 0 }) {
+	if m.all(func(p *peer) bool { return m.reachable(p) && p.heartbeat.Peers != nil }) { // No member has heard of a cluster.
 		return listenTime, m.mayForm() && len(m.Witnesses()) == 0
 	}
 	everyone := m.all(m.reachable)
 	disks := m.count(func(p *peer) bool { return m.reachable(p) && p.heartbeat.Last != genesis })
-	// Disks from before the cluster formed would form a second cluster, so they wait for every member, as in strict
-	// mode.
-	formed := m.count(func(p *peer) bool { return m.reachable(p) && p.cluster != 0 }) > 0
-	possible = !m.blank() && disks >= m.majority() && (everyone || formed && !m.config.Strict)
+	// Disks from before the cluster formed would form a second cluster, so their members wait to be told its name.
+	possible = m.cluster != 0 && !m.blank() && disks >= m.majority() && (everyone || !m.config.Strict)
 	if everyone && m.count(m.voter) < m.majority() {
 		return listenTime, possible
 	}
 	return absentWait, possible
 }
 
-// blank reports whether this member's disk is empty, or holds only an attempt to form a cluster after the one that it
-// has heard of. Such a disk has none of that cluster's entries, so it must not help to restart it.
+// blank reports whether this member's disk is empty, or holds only an attempt to form another cluster than the one that
+// it has heard of. Such a disk has none of that cluster's entries, so it must not help to restart it. The cluster's own
+// earliest logs lack its name too. They end before the entry that formed it, which is Since until the members change.
 func (m *Member) blank() bool {
-	later := ids.EraOf(m.log.last.Term) > ids.EraOf(m.latest.Updated.Term)
-	return m.log.last == genesis || m.catalog.Cluster != m.cluster && later && !m.log.holds(m.latest.Since)
+	last := m.log.lastSaved()
+	earliest := m.latest.Changes == 0 && last.Before(m.latest.Since)
+	return last == genesis || m.catalog.Cluster != m.cluster && !earliest && !m.log.holds(m.latest.Since)
 }
 
 // mayForm reports whether this member's command line describes a new cluster, and not a newcomer to one.

@@ -96,7 +96,7 @@ var bugs = []bug{
 		"\treturn m, nil\n", "\tif m.catalog.Cluster != 0 { m.start.proven = true; m.startRaft() }\n\treturn m, nil\n"),
 	plant("an empty disk counts toward a restart", "core/store/restart.go",
 		"!m.blank() && disks >= m.majority()", "max(disks, m.count(m.reachable)) >= m.majority()").
-		and("core/store/join.go", "m.blank() && m.cluster != 0", "false"), // The member would leave Raft again at once.
+		and("core/store/join.go", "&& m.blank()", "&& false"), // The member would leave Raft again at once.
 	plant("a strict restart does not wait for every member", "core/store/member.go",
 		"\tm := &Member{", "\tconfig.Strict = false\n\tm := &Member{"),
 	plant("a follower keeps committed entries that a restart has lost", "core/store/raft.go",

@@ -54,9 +54,15 @@ var testedBugs = []bug{
 	plant("a leader opens an era though it has come to doubt the time", "core/store/restart.go",
 		"surely(leaseless) >= doubt", "surely(leaseless) >= 0*doubt").caughtBy(simulator, "TestClockThatStepsBackDuringARestartSendsNothingBack"),
 	plant("members that have begun to form restart a cluster from one disk", "core/store/join.go",
-		"m.blank() && m.cluster != 0", "false").caughtBy(simulator, "TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk"),
+		"&& m.blank()", "&& false").caughtBy(simulator, "TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk"),
 	plant("an attempt to form a cluster counts as a disk of an earlier one", "core/store/restart.go",
-		"m.catalog.Cluster != m.cluster && later", "false && later").caughtBy(simulator, "TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk"),
+		"m.catalog.Cluster != m.cluster && !earliest", "false && !earliest").caughtBy(simulator, "TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk"),
+	plant("an attempt to form a cluster counts as a disk once the cluster has restarted", "core/store/restart.go",
+		"m.latest.Changes == 0 && last.Before(m.latest.Since)", "last.Before(m.latest.Updated)").
+		caughtBy(simulator, "TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk"),
+	plant("a member that forms too late leaves Raft only at its next tick", "core/store/raft.go",
+		"&& m.formsTooLate()", "&& m.formsTooLate() && m.ticked == m.now").
+		caughtBy(simulator, "TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick"),
 	plant("a restart trusts a fast monotonic clock to time its doubt", "core/store/time.go",
 		"return d - d/20", "return d").caughtBy(simulator, "TestRestartWaitsOutALongDoubtThoughMonotonicClocksRunFast"),
 	plant("a member's shell says that it started long ago", "node/member.go",

@@ -29,6 +29,27 @@ func TestLossyLeaderMakesWayDuringARestart(t *testing.T) {
 	s.served()
 }
 
+// The leader's link passes half of its small messages, and no large ones. So it keeps its majority, and commits nothing.
+func TestLossyLeaderMakesWayThoughEveryDiskIsSlow(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, withLease(3*time.Second), func(setup *Setup) { setup.Seed += seed })
+			began := s.now
+			each(s.Members, func(m *Machine) { m.SlowDisk(200 * ms); reboot(m) })
+			s.until("one is elected", func() bool { return s.Leader() != nil })
+			s.Run(time.Second)
+			const heartbeatBytes = 64
+			large := func(m *msg.Message) bool { return m.Raft != nil && len(m.Raft.Data) > heartbeatBytes }
+			s.disturb(s.Leader(), Noise{Loss: 0.5})
+			s.Disturb([]*Machine{s.Leader()}, s.Members, Noise{Loss: 1, Only: large})
+			s.Primary(2).Kill()
+			s.Run(3 * time.Second) // Every earlier lease runs out.
+			s.served()
+			s.expect(s.now-began <= recoveryLimit, "service took %v", s.now-began)
+		})
+	}
+}
+
 func TestLeaderWithASlowDiskDoesNotPutOffARestart(t *testing.T) {
 	s := newScenario(t, withLease(3*time.Second), func(s *Setup) { s.Members = 5 })
 	leader, followers := s.Leader(), s.followers()

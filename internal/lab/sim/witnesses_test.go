@@ -627,6 +627,93 @@ func TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk(t *testing.T) {
 	}
 }
 
+// failToForm starts the three members with empty disks, as if their volumes had failed to mount, and cuts their power
+// when each has saved the first entry of a new cluster. It restarts the store from the real disks, and returns the others.
+func (s scenario) failToForm() (attempts [][]byte) {
+	all, real := slices.Concat(s.Members, s.Servers, s.Clients), [][]byte{}
+	each(all, (*Machine).PowerOff)
+	s.Run(10 * ms)
+	for _, m := range s.Members {
+		real = append(real, m.Backup())
+		m.SwapDisk(nil)
+		m.SlowDisk(100 * ms)
+		m.Start()
+	}
+	for _, m := range s.Members {
+		s.until("it has saved an entry", func() bool { return ids.EraOf(m.drive.last.Term) != 0 })
+	}
+	for i, m := range s.Members {
+		attempts = append(attempts, m.Backup())
+		m.SwapDisk(real[i])
+		m.RepairDisk()
+	}
+	s.Run(10 * ms)
+	each(all, (*Machine).Start)
+	s.served()
+	return attempts
+}
+
+// createWithout confirms a create while one member is down, and then cuts the power of every machine.
+func (s scenario) createWithout(laggard *Machine) {
+	s.Run(time.Second)
+	laggard.PowerOff()
+	s.do(create(99))
+	each(slices.Concat(s.Members, s.Servers, s.Clients), (*Machine).PowerOff)
+	s.Run(10 * ms)
+}
+
+// The members' volumes fail to mount twice. The store has restarted in between, so its era is later than the attempt's.
+func TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk(t *testing.T) {
+	for _, added := range []bool{false, true} {
+		t.Run(fmt.Sprint("a member is added: ", added), func(t *testing.T) {
+			s := newScenario(t)
+			attempts := s.failToForm()
+			reverted, laggard := s.Members[:2], s.Members[2]
+			if added {
+				reverted, laggard = s.Members, s.NewMember()
+				s.do(addMember(laggard))
+			}
+			s.createWithout(laggard)
+			for i, m := range reverted {
+				m.SwapDisk(attempts[i])
+			}
+			each(s.Members, (*Machine).Start)
+			s.Run(recoveryLimit)
+			s.expect(!laggard.member().Serving(), "the store has restarted from one disk, which lacks a create")
+		})
+	}
+}
+
+// A member hears of the cluster while it saves the term of another attempt to form one. A call for votes arrives just
+// after that save, and the election and the copying of the log can fit in before the member's next tick.
+func TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick(t *testing.T) {
+	for seed := range uint64(8) { // About half of all timings fit.
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, func(setup *Setup) { setup.Seed, setup.Latency, setup.Sync = setup.Seed+seed, ms/20, ms/20 })
+			voter, third, laggard := s.Members[0], s.Members[1], s.Members[2]
+			attempts := s.failToForm()
+			s.createWithout(laggard)
+			real := laggard.Backup()
+			for i, m := range s.Members {
+				m.SwapDisk(attempts[i])
+				m.HangDisk()
+				m.Start()
+			}
+			s.until("it is saving a new term", func() bool { return voter.drive.saving != nil })
+			third.PowerOff()
+			laggard.SwapDisk(real)
+			laggard.RepairDisk()
+			laggard.Start()
+			release := s.Disturb([]*Machine{laggard}, []*Machine{voter}, Noise{Stall: true, Only: func(m *msg.Message) bool { return raftOf(m) != nil }})
+			s.Run(4 * time.Second)
+			voter.RepairDisk()
+			release()
+			s.Run(recoveryLimit)
+			s.expect(!laggard.member().Serving(), "the store has restarted from one disk, which lacks a create")
+		})
+	}
+}
+
 // Seed 9418012090 at 490ba75. The real store and a second one restart at the same moment, and so elect in the same term.
 func TestJudgeTellsApartTwoStoresThatShareATerm(t *testing.T) {
 	at := func(term uint64, revision ids.Revision) ids.Position {
