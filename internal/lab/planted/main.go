@@ -12,7 +12,7 @@
 //
 //	go run ./internal/lab/planted             every bug
 //	go run ./internal/lab/planted lease seal  those with such a word in their names
-//	go run ./internal/lab/planted -by tests   those that name tests; real processes need a quiet machine
+//	go run ./internal/lab/planted -by tests   those that name tests outside the simulator; real processes need a quiet machine
 //	go run ./internal/lab/planted -by seeds | grep ^caught | sort -o internal/lab/planted/seeds.txt
 package main
 
@@ -42,7 +42,7 @@ var (
 	count = flag.Int("count", 30_000, "how many seeds a bug may survive")
 	hunt  = flag.Bool("hunt", false, "run the seeds given as arguments on the cores as they were built, and print the first failure")
 
-	by      = flag.String("by", "", `plant only the bugs that "seeds" must catch, or only those that "tests" must`)
+	by      = flag.String("by", "", `plant only the bugs that the simulator's "seeds" must catch, or its "scenarios", or other "tests"`)
 	verbose = flag.Bool("v", false, "print what each test says as it catches its bug")
 )
 
@@ -95,10 +95,13 @@ func plantAll() error {
 }
 
 func (b bug) catcher() string {
-	if len(b.tests) > 0 {
+	switch {
+	case len(b.tests) == 0:
+		return "seeds"
+	case slices.ContainsFunc(b.tests, func(t test) bool { return t.dir != simulator }):
 		return "tests"
 	}
-	return "seeds"
+	return "scenarios"
 }
 
 // try plants the bug, and says how it was caught.
