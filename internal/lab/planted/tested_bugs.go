@@ -198,7 +198,7 @@ var testedBugs = []bug{
 		"d.named, d.namedFor = byServers, t", "d.named = byStore").
 		caughtBy("internal/core/client", "TestRoutesThatAThiefPlantedAreGoneWithinTenSeconds"),
 	plant("a member contradicts a client's route without the leader", "core/store/requests.go",
-		" || changed.Before(request.Seen)", "").caughtBy(simulator, "TestStaleMemberDoesNotKeepAClientFromTheOthers"),
+		" || changed.Before(request.Seen)", "").caughtBy(simulator, "TestStaleMemberGivesNoRouteToAClientThatHasSeenMore"),
 
 	// Confirmation.
 	plant("datagrams are never confirmed", "node/datagrams.go",
