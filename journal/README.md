@@ -129,6 +129,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The simulator, and what it first found](simulator.md) †
 - [The 10 s, as the promise words it](promise.md) †
 - [Scripted mishaps in the simulator](plots.md)
+- [Finding a planted bug again, and what a seed costs](siblings.md)
 - [The last misses of the 10 s](dead-ends.md)
 - [Tests with real processes](process-tests.md) †
 - [Real processes, broken under load](chaos.md) †

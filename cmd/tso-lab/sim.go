@@ -28,7 +28,8 @@ func simCommand() *cobra.Command {
 		Long: `Sim runs whole clusters inside this process, on a simulated network, disks and clocks.
 A seed draws the cluster, its workload and its faults, and replays them exactly. No call
 may wait for 10 s while a store majority and one member of its tenant's group are reachable,
-whatever else fails. A broken promise is printed with the command that replays it, and exits 1.`,
+whatever else fails. A broken promise is printed with the command that replays it, and exits 1.
+Seeds that differ by a multiple of 10^15 draw the same kind of run, so they often find a rare failure again.`,
 		Example: `  tso-lab sim --count 10000
   tso-lab sim --seed 42 --trace
   tso-lab sim --servers 60 --groups 2000 --tenants 40000 --clients 200`,
