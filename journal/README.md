@@ -142,6 +142,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 ### The code and its tests
 
 - [Seven layers, and the field's words](layout.md)
+- [Less machinery in the network, the keys and the server](smaller-network.md)
 - [Keeping the old client's tests](client-tests.md) †
 - [Tests in five minutes](quick-tests.md)
 - [Two tests that failed on busy machines](busy-machines.md)

@@ -41,7 +41,7 @@ func (s *shell) followStore(now clock.Instant, members func() []ids.Address) {
 	current := slices.Concat(members(), s.callersToAsk(now))
 	for _, member := range current {
 		if s.following[member] == nil {
-			ctx, stop := context.WithCancel(s.endpoint.Life())
+			ctx, stop := context.WithCancel(s.running)
 			s.following[member] = stop
 			go s.keyring.Follow(ctx, s.network.Credentials, func() (*tls.Conn, error) { return s.dialMember(ctx, member) }, s.log)
 		}

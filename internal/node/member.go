@@ -317,7 +317,7 @@ func (n *memberNode) Read(read func(*catalog.Catalog) *catalog.Error) error {
 	select {
 	case err := <-done:
 		return err
-	case <-n.endpoint.Life().Done():
+	case <-n.running.Done():
 		return &store.NotLeaderError{}
 	}
 }

@@ -182,7 +182,7 @@ func (c *Credentials) Dialing(address string, roles Role) *tls.Config {
 	config.ServerName, config.InsecureSkipVerify, config.NextProtos = host, true, nil
 	further := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		id, err := c.verifyDialed(state, config.RootCAs)
+		id, err := c.Dialed(state)
 		alias := id.Role == Store && state.PeerCertificates[0].VerifyHostname(host) == nil
 		switch {
 		case err != nil:
@@ -222,11 +222,7 @@ func (c *Credentials) Accepted(state tls.ConnectionState) (Identity, error) {
 
 // Dialed returns who is at the other end of a connection made with Dialing, if that party is still trusted.
 func (c *Credentials) Dialed(state tls.ConnectionState) (Identity, error) {
-	return c.verifyDialed(state, c.reload().config.RootCAs)
-}
-
-func (c *Credentials) verifyDialed(state tls.ConnectionState, roots *x509.CertPool) (Identity, error) {
-	id, err := verify(state.PeerCertificates, roots, x509.ExtKeyUsageServerAuth)
+	id, err := verify(state.PeerCertificates, c.reload().config.RootCAs, x509.ExtKeyUsageServerAuth)
 	if err == nil && c.Revoked.Covers(id) {
 		return Identity{}, fmt.Errorf("%v: %w", id, ErrRevoked)
 	}

@@ -72,9 +72,6 @@ func (h *parkedRequests) hasRoom(tenant ids.TenantID, next nextStep) bool {
 }
 
 func (h *parkedRequests) count(tenant ids.TenantID, change int) {
-	if h.byTenant == nil {
-		h.byTenant = map[ids.TenantID]int{}
-	}
 	h.byTenant[tenant] += change
 	if h.byTenant[tenant] == 0 {
 		delete(h.byTenant, tenant)

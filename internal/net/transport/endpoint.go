@@ -201,9 +201,6 @@ func (e *Endpoint) Address() string { return e.advertise }
 // Doubt has a peer's name looked up again. Call it when the peer does not answer its datagrams.
 func (e *Endpoint) Doubt(peer string) { e.names.Doubt(peer) }
 
-// Life returns a context that ends when the endpoint has closed.
-func (e *Endpoint) Life() context.Context { return e.life }
-
 // Close frees the port, and drops the messages that are still queued. It does not wait for calls of Receive that are
 // under way. Connections taken from the Listeners are for their servers to close.
 func (e *Endpoint) Close() error {
