@@ -56,8 +56,10 @@ func (c *Catalog) planTransfers(op Operation) ([]*Transfer, *Error) {
 		return nil, c.checkMemberChange(op)
 	case RemoveServer:
 		return nil, c.checkRemoveServer(op)
-	case Move, Delete:
-		return c.planMove(op), nil
+	case Move:
+		return c.bySource(op, Operation{Target: op.Target}), nil
+	case Delete:
+		return c.bySource(op, Operation{}), nil
 	case Split:
 		return c.planSplit(op)
 	case Merge:
@@ -191,13 +193,6 @@ func (c *Catalog) checkAssign(op Operation) *Error {
 		}
 	}
 	return nil
-}
-
-func (c *Catalog) planMove(op Operation) []*Transfer {
-	if op.Kind == Delete {
-		op.Target = 0
-	}
-	return c.bySource(op, Operation{Target: op.Target})
 }
 
 // planAdvance returns a transfer even if the floor is already high enough, because the primary may not yet have seen

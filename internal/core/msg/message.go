@@ -257,10 +257,9 @@ type Load struct {
 	Server ids.Address `cbor:"1,keyasint"`
 	Total  Usage       `cbor:"3,keyasint"`
 	Groups []Usage     `cbor:"2,keyasint"`
-	// Tenants holds the server's BusiestTenants, busiest first, and the tenants that a member has asked it to watch.
+	// Tenants holds the server's BusiestTenants, those that it has throttled, and those that a member has asked it to
+	// watch, busiest first.
 	Tenants []Usage `cbor:"10,keyasint,omitempty"`
-	// Throttled names up to MaxThrottled tenants that the server has refused for taking too much.
-	Throttled []Throttled `cbor:"5,keyasint,omitempty"`
 }
 
 const (
@@ -268,16 +267,19 @@ const (
 	BusiestTenants = 20
 	// MaxWatched is how many other tenants a server reports at most: enough for a few operators to look at a group each.
 	MaxWatched = 128
+	// MaxReported is how many tenants a Load holds at most.
+	MaxReported = 2 * MaxWatched
 )
 
 // Usage is the load of one tenant, one group, or the whole server.
 type Usage struct {
-	_      struct{}     `cbor:",toarray"`
-	Tenant ids.TenantID // Zero for a group or the server.
-	Group  ids.GroupID  // Zero for the server.
-	Rate   uint32       // Requests a second.
-	Values uint32       // Timestamps a second. Counted only for a tenant.
-	Waits  Waits
+	_         struct{}     `cbor:",toarray"`
+	Tenant    ids.TenantID // Zero for a group or the server.
+	Group     ids.GroupID  // Zero for the server.
+	Rate      uint32       // Requests a second.
+	Values    uint32       // Timestamps a second. Counted only for a tenant.
+	Waits     Waits
+	Throttled wire.Reason // Why the tenant was refused for taking too much, if it was.
 }
 
 // Waits sums up the requests that a server did not serve at once.
@@ -285,14 +287,4 @@ type Waits struct {
 	_             struct{} `cbor:",toarray"`
 	Refused       uint32
 	LongestMicros uint32
-}
-
-// MaxThrottled keeps a Load small.
-const MaxThrottled = 16
-
-// Throttled is a tenant that was refused, and why.
-type Throttled struct {
-	_      struct{} `cbor:",toarray"`
-	Tenant ids.TenantID
-	Reason wire.Reason
 }

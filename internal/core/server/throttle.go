@@ -1,13 +1,11 @@
 package server
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -76,10 +74,7 @@ func (s *Server) resetAllowances(d *catalog.Delta) {
 
 // throttle refuses a request whose tenant is taking too much, and notes the tenant for the next report of load.
 func (s *Server) throttle(p *pending, reason wire.Reason) nextStep {
-	noted, throttled := &s.traffic.throttled, msg.Throttled{Tenant: p.Tenant, Reason: reason}
-	if len(*noted) < msg.MaxThrottled && !slices.Contains(*noted, throttled) {
-		*noted = append(*noted, throttled)
-	}
+	s.census.tallyOf(p.Tenant).throttled = reason
 	if p.reason == 0 { // If the request has waited, answer counts it.
 		s.countWait(p, wire.Refused)
 	}

@@ -41,7 +41,7 @@ func (m *Member) handleLoad(load *msg.Load) {
 	}
 	m.role.duties.planner.Report(m.catalog, load)
 	latest := loadReport{arrived: m.now, Load: *load}
-	latest.Throttled = load.Throttled[:min(len(load.Throttled), msg.MaxThrottled)]
+	latest.Tenants = load.Tenants[:min(len(load.Tenants), msg.MaxReported)]
 	m.stats.recent.Add(describeLoad(msg.Usage{Waits: load.Total.Waits}))
 	m.getOrCreateContact(s.Address, s.Incarnation).load = latest
 	m.stats.reports.add(latest)
@@ -76,17 +76,22 @@ func (m *Member) recordServerChanges(d *catalog.Delta) {
 	if len(d.Servers) == 0 || !m.serving() {
 		return
 	}
+	log := m.config.Log
+	if !m.Leading() {
+		log = slog.New(slog.DiscardHandler) // Every member sees these changes, and one record of them is enough.
+	}
 	for _, s := range d.Servers {
 		switch c := m.contacts.byIncarnation[s.Incarnation]; {
 		case c == nil:
 		case s.State == catalog.Live:
-			m.leaderLog().Info("server is live", "server", s.Address, "zone", s.Zone, "draining", s.Draining)
+			log.Info("server is live", "server", s.Address, "zone", s.Zone, "draining", s.Draining)
 		case s.State == catalog.Revoking && c.lastReady == 0:
-			m.beginFailover(c, m.leaseOf(c, &s), m.catalog.Leads(s.Address))
+			c.failure, c.lastReady = m.explainFailure(c, m.leaseOf(c, &s))
+			log.Warn("failover begins: waiting out the server's lease", "server", s.Address, "why", c.failure, "for", m.now.Sub(c.lastReady), "groups", m.catalog.Leads(s.Address))
 		case s.State == catalog.Revoked && c.lastReady != 0:
-			m.leaderLog().Warn("failover done: standbys have taken over", "server", s.Address, "took", m.now.Sub(c.lastReady))
+			log.Warn("failover done: standbys have taken over", "server", s.Address, "took", m.now.Sub(c.lastReady))
 		case s.State == catalog.Revoked:
-			m.leaderLog().Info("server is gone: it left, or the store restarted", "server", s.Address)
+			log.Info("server is gone: it left, or the store restarted", "server", s.Address)
 		}
 	}
 }
@@ -115,18 +120,14 @@ func (m *Member) logOffsets(d *catalog.Delta) {
 	}
 }
 
-func (m *Member) beginFailover(c *contact, lease time.Duration, groups int) {
-	why := "it is silent"
-	c.lastReady = c.heard
+// explainFailure says why a server is being revoked, and when it was last known to be ready.
+func (m *Member) explainFailure(c *contact, lease time.Duration) (why string, lastReady clock.Instant) {
 	if c.worseSince != 0 && c.lastBad.Within(lease, m.now) {
-		why, c.lastReady = "it serves far worse than the others: check its link", min(c.lastReady, c.worseSince)
-	} else {
-		// A majority has found the server silent for at least this long, whatever this member heard. This member may have
-		// been paused, and have read old renewals late.
-		c.lastReady = max(min(c.lastReady, m.now.Add(-suspectAfterSilence(lease))), 1)
+		return "it serves far worse than the others: check its link", min(c.heard, c.worseSince)
 	}
-	c.failure = why
-	m.leaderLog().Warn("failover begins: waiting out the server's lease", "server", c.address, "why", why, "for", m.now.Sub(c.lastReady), "groups", groups)
+	// A majority has found the server silent for at least this long, whatever this member heard. This member may have
+	// been paused, and have read old renewals late.
+	return "it is silent", max(min(c.heard, m.now.Add(-suspectAfterSilence(lease))), 1)
 }
 
 // failures says, for the catalog's history, why each of some servers is being revoked and how long that has taken.
@@ -138,16 +139,6 @@ func (m *Member) failures(incarnations []ids.Incarnation) map[ids.Incarnation]ca
 		}
 	}
 	return failures
-}
-
-var discardLog = slog.New(slog.DiscardHandler)
-
-// leaderLog returns a logger that writes only at the leader, so that an event which every member sees is logged once.
-func (m *Member) leaderLog() *slog.Logger {
-	if m.Leading() {
-		return m.config.Log
-	}
-	return discardLog
 }
 
 // bestTime returns the store's time or, if no majority is heard, this member's own wall clock.

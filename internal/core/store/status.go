@@ -109,8 +109,10 @@ func (m *Member) copyStatus() report.Status {
 		status.Limits = append(status.Limits, report.Limit{Tenant: tenant, Requests: rates.Requests, Values: rates.Values})
 	}
 	for _, server := range m.contacts.all {
-		for _, t := range server.currentLoad(m.now).Throttled {
-			status.Throttled = append(status.Throttled, report.Throttled{Tenant: t.Tenant, ByLimit: t.Reason == wire.OverLimit})
+		for _, t := range server.currentLoad(m.now).Tenants {
+			if t.Throttled != 0 {
+				status.Throttled = append(status.Throttled, report.Throttled{Tenant: t.Tenant, ByLimit: t.Throttled == wire.OverLimit})
+			}
 		}
 	}
 	for _, e := range slices.Backward(c.History.ByKind[catalog.FailoverEvent]) {
