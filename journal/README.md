@@ -54,7 +54,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Transfers without a coordinator](transfers.md) †
 - [What transfers cost](transfer-figures.md) †
 - [The balancer](placement.md) †
-- [Fewer rules in the balancer](smaller.md)
+- [Fewer rules in the balancer](smaller.md) †
 - [An advance belongs to its tenant](offsets.md)
 - [Commands in order, and of bounded size](commands.md) †
 - [Commands that arrive late](late-commands.md)
@@ -143,6 +143,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 
 - [Seven layers, and the field's words](layout.md)
 - [Less machinery in the network, the keys and the server](smaller-network.md)
+- [One form for each thing in the store's cores](one-form.md)
 - [Keeping the old client's tests](client-tests.md) †
 - [Tests in five minutes](quick-tests.md)
 - [Two tests that failed on busy machines](busy-machines.md)

@@ -7,7 +7,8 @@ Date: 2027-01-04
   change also records it as an event.
 - **Deciding figure.** The alternatives were reasoned. Counting costs a request 10 to 32 ns, where its datagram costs
   over 7,000.
-- **Superseded in part.** [An exact count](end-to-end.md#what-went) replaced the fixed table.
+- **Superseded in part.** [An exact count](end-to-end.md#what-went) replaced the fixed table, and a status
+  is [copied in one event](one-form.md) again.
 
 ---
 

@@ -8,6 +8,7 @@ Date: 2027-01-05
   by a hash, but a little evening stays. The view is still pushed, because pages would not make the code smaller.
 - **Deciding figure.** Without the evening, after a cluster has grown from 3 servers to 60, one successor takes 91% of a
   dead server's groups. As shipped, it takes 6%.
+- **Superseded in part.** Renewals and grants [use `encoding/binary`](one-form.md) after all.
 
 ---
 

@@ -38,7 +38,7 @@ func TestEveryFieldOfARenewalAndOfAGrantArrives(t *testing.T) {
 	for _, sent := range leaseMessages() {
 		got, err := Decode(sent.Encode())
 		if err != nil || !reflect.DeepEqual(got, sent) {
-			t.Errorf("%+v %+v came back as %+v %+v (%v); is every field in layout.go?", sent.Renew, sent.Grant, got.Renew, got.Grant, err)
+			t.Errorf("%+v %+v came back as %+v %+v (%v); has every field a fixed size?", sent.Renew, sent.Grant, got.Renew, got.Grant, err)
 		}
 	}
 }
