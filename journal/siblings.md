@@ -5,7 +5,7 @@ Date: 2027-01-05
 CI took 46 minutes, of which 27 went on searching seeds for 54 planted bugs. Each bug kept the seed that last caught it,
 but any change to the product alters what every seed does, and the search then began again from seed 1. Now it tries
 the kept seed's *siblings*: seeds with the same cluster and the same mix of faults, whose runs differ after that. With
-kept seeds that had gone stale, all 54 bugs were caught in 1,368 runs, and the stage took 116 s on four cores.
+kept seeds that had gone stale, all 54 bugs were caught in 1,288 runs, and the stage took 116 s on four cores.
 
 All times are from a busy machine, and are only hints.
 
