@@ -191,9 +191,10 @@ func (n *memberNode) Membership() (m pd.Membership, err error) {
 	return m, err
 }
 
-// Hears implements api.Member.
+// Hears implements api.Member. It allows a lease more than the core does, or one late renewal would move TiKV's clients
+// to a standby and back, and fail their calls. Under an adaptive lease, a server that is silent for longer is revoked.
 func (n *memberNode) Hears(server ids.Address) (heard bool) {
-	n.do(func(now clock.Instant) { heard = n.member.Hears(now, server) })
+	n.do(func(now clock.Instant) { heard = n.member.Hears(now.Add(-lease.AdaptiveCap), server) })
 	return heard
 }
 
