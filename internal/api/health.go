@@ -34,7 +34,7 @@ func (h *healthService) state(service string) health.HealthCheckResponse_Serving
 
 func (h *healthService) Check(ctx context.Context, p *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
 	if conn := peerOfCall(ctx).pd; conn != nil {
-		conn.NoteHealthCheck(time.Now())
+		conn.Started.Store(true)
 	}
 	state := h.state(p.Service)
 	if state == health.HealthCheckResponse_SERVICE_UNKNOWN {

@@ -108,6 +108,7 @@ func TestAClientWithoutATenantIsToldWhyAtOnce(t *testing.T) {
 		"keyspace 0":               {byID(0), "needs a keyspace"},
 		"the default name":         {byName(""), "needs a keyspace"},
 		"a name that is no number": {byName("billing"), "needs a keyspace"},
+		"a number over 32 bits":    {byName("4294967297"), "needs a keyspace"},
 		"an unknown ID":            {byID(99), "there is no tenant 99"},
 		"an unknown name":          {byName("99"), "there is no tenant 99"},
 	} {

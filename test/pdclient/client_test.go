@@ -50,10 +50,9 @@ func TestTiKVsClientRidesOutFailovers(t *testing.T) {
 	})
 	r.restart(victim)
 
-	// Clients take their questions to the member with the lowest address.
 	victim = r.primary(1)
 	r.step("the death of a store member and a primary", func() {
-		r.firstMember().Kill()
+		r.clientsMember().Kill()
 		victim.Kill()
 	})
 }
@@ -97,7 +96,7 @@ func TestTiKVsClientIsServedThoughItsMemberAndTwoServersAreHiddenFromIt(t *testi
 			r.load()
 			first, second := r.primary(1), r.primary(2)
 			r.step("a member and two servers were hidden", func() {
-				r.Network().Cut([]string{cluster.Clients}, []string{r.firstMember().Address, first.Address, second.Address})
+				r.Network().Cut([]string{cluster.Clients}, []string{r.clientsMember().Address, first.Address, second.Address})
 			})
 
 			// A client stays with the member for up to 9 s, and then takes up to 6 s to find the one server that it reaches.

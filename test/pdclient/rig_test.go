@@ -66,6 +66,7 @@ type rig struct {
 	*cluster.Cluster
 	t        *testing.T
 	failures atomic.Int64
+	clients  []pd.Client   // Those under load.
 	agent    []string      // If set, clients are given this in place of the store's addresses.
 	stagger  time.Duration // The pause between the starts of two clients.
 
@@ -102,6 +103,7 @@ func (r *rig) load() {
 	for id := range uint32(len(r.served)) {
 		tenant := id%tenants + 1
 		client := r.dial(tenant)
+		r.clients = append(r.clients, client)
 		time.Sleep(r.stagger)
 		for range callersPerClient {
 			load.Go(func() {
@@ -201,7 +203,11 @@ func (r *rig) primary(tenant uint64) *cluster.Process {
 	return r.Process(status.GroupOf(tenant).Primary)
 }
 
-func (r *rig) firstMember() *cluster.Process { return r.Process(slices.Min(r.Store())) }
+// clientsMember returns the store member that the first client uses. Clients that start alike choose the same one.
+func (r *rig) clientsMember() *cluster.Process {
+	_, address, _ := strings.Cut(r.clients[0].GetLeaderURL(), "://")
+	return r.Process(address)
+}
 
 func (r *rig) restart(processes ...*cluster.Process) {
 	r.t.Helper()

@@ -12,45 +12,49 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
-// A PD client whose member falls silent looks up no server for 6 or 9 s, which are its own timeouts. If its server is
-// hidden too, no time is left to try other servers. So the member that the client turns to gives it a detour: the
-// member names itself as the server, and forwards. The client is sure to reach that process.
+// A PD client calls its member's GetClusterInfo before each lookup, and also every 3 s, which is the poll. It turns to
+// another member only when a poll has failed. So a member holds each poll before it answers: if the member falls silent,
+// the poll that will fail is then usually under way, and the client turns within 5 s and not 7.
 //
-// The client checks every member's health once a second, but only after its own member has answered or timed out. So a
-// late check tells the other members that the client has lost its member.
+// If the client's server is hidden too, no time is left to try other servers. So the member that the client turns to gives
+// it a detour: the member names itself as the server, and forwards. The client is sure to reach that process.
 const (
-	// lateCheck lies between the usual gap of 1 s between checks, and the client's timeout of 3 s.
-	lateCheck = 2 * time.Second
-	// detourLife is how long after a late check a client is given the detour. It outlasts a lookup that the silent member
+	pollInterval = 3 * time.Second
+	pollJitter   = 250 * time.Millisecond // How early or late a poll may come.
+	pollHold     = 2 * time.Second        // This leaves 1 s of the client's timeout.
+	// detourLife is how long after it has turned a client is given the detour. It outlasts a lookup that the silent member
 	// holds up. The member also ends a stream that is this old, since the store must not carry a fleet's requests for long.
 	detourLife = 4 * time.Second
 )
 
-// healthChecks is when one client has checked this member's health.
-type healthChecks struct {
-	mu         sync.Mutex
-	last, late time.Time
+// polls is when one client has called this member's GetClusterInfo.
+type polls struct {
+	mu                 sync.Mutex
+	lastCall, lastPoll time.Time
+	turned             time.Time          // The first call after a time in which the client did not poll this member.
+	release            context.CancelFunc // Ends the hold of the last poll.
 }
 
-// NoteHealthCheck records a health check that came on the connection.
-func (c *Connection) NoteHealthCheck(now time.Time) {
-	h := &c.checks
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if !h.last.IsZero() && now.Sub(h.last) > lateCheck {
-		h.late = now
+// note records a call. If the call seems to be a poll, note returns a channel that is closed when the hold is over.
+func (p *polls) note(ctx context.Context, now time.Time, starting bool) (hold <-chan struct{}, detour bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	due := func(since time.Time) bool { return (now.Sub(since) - pollInterval).Abs() < pollJitter }
+	switch {
+	case due(p.lastPoll) || due(p.lastCall):
+		ctx, p.release = context.WithTimeout(ctx, pollHold)
+		hold, p.lastPoll = ctx.Done(), now
+	case now.Sub(p.lastPoll) < 2*pollJitter: // This may be the real poll, and the call that is held a lookup.
+		p.release()
+	case now.Sub(p.lastCall) > pollInterval+pollHold && !starting:
+		p.turned = now
 	}
-	h.last = now
-}
-
-func (h *healthChecks) needDetour(now time.Time) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return now.Sub(h.late) < detourLife
+	p.lastCall = now
+	return hold, now.Sub(p.turned) < detourLife
 }
 
 // detourAddress is a member's address with a zero before the port. The client makes its lookups and streams on another
-// connection than its health checks, and only the address that it was told to dial links the two.
+// connection than its polls, and only the address that it was told to dial links the two.
 func detourAddress(member ids.Address) ids.Address {
 	host, port, _ := net.SplitHostPort(string(member))
 	return ids.Address(net.JoinHostPort(host, "0"+port))

@@ -32,10 +32,13 @@ func (d *discovery) header() (Membership, *pdpb.ResponseHeader, error) {
 	return m, &pdpb.ResponseHeader{ClusterId: uint64(m.Cluster)}, nil
 }
 
-func (d *discovery) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
+// GetMembers decides the client's member, since the client asks the listed URLs in sorted order and takes the first answer.
+func (d *discovery) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
 	m, header, err := d.header()
 	if err != nil {
 		return nil, err
+	} else if m.Ailing {
+		return nil, notPrimary("this member is unhealthy")
 	}
 	response := &pdpb.GetMembersResponse{Header: header}
 	for i, address := range m.Peers {
@@ -43,6 +46,10 @@ func (d *discovery) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.
 		response.Members = append(response.Members, member)
 		if address == m.Self {
 			response.Leader = member
+			if len(m.Peers) > 2 && !d.Connection(ctx).Started.Load() {
+				// A new client has no poll to hold yet. If this member falls silent, the client must not spend 1 s asking it again.
+				response.Members[i] = &pdpb.Member{Name: member.Name, MemberId: member.MemberId}
+			}
 		}
 	}
 	return response, nil
@@ -55,16 +62,23 @@ func (d *discovery) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.
 // minute. So the first call after a change of members fails, or every member on the client's list could be replaced
 // unnoticed. Only the first may fail: the client may list the members on another connection, where this one cannot see it.
 func (d *discovery) GetClusterInfo(ctx context.Context, _ *pdpb.GetClusterInfoRequest) (*pdpb.GetClusterInfoResponse, error) {
-	d.Connection(ctx).started.Store(true)
+	conn := d.Connection(ctx)
+	hold, detour := conn.polls.note(ctx, time.Now(), !conn.Started.Swap(true))
+	if hold != nil && d.Forward != nil {
+		select {
+		case <-hold:
+		case <-d.Closing:
+		}
+	}
 	m, header, err := d.header()
 	if err != nil {
 		return nil, err
 	}
-	before := d.Connection(ctx).members.Swap(&m.Peers)
+	before := conn.members.Swap(&m.Peers)
 	if before != nil && !slices.Equal(*before, m.Peers) {
 		return nil, notPrimary("the store's members have changed; list them again")
 	}
-	if d.Forward != nil && d.Connection(ctx).checks.needDetour(time.Now()) {
+	if detour && d.Forward != nil {
 		m.Self = detourAddress(m.Self)
 	}
 	return &pdpb.GetClusterInfoResponse{
@@ -89,26 +103,18 @@ func (d *discovery) LoadKeyspace(ctx context.Context, p *keyspacepb.LoadKeyspace
 	if err != nil {
 		return nil, err
 	}
-	keyspace := &keyspacepb.KeyspaceMeta{Id: keyspaceNamed(p.Name), Name: p.Name}
+	id, _ := strconv.ParseUint(p.Name, 10, 32) // An error leaves 0 or noKeyspace, and neither is a tenant's.
+	keyspace := &keyspacepb.KeyspaceMeta{Id: uint32(id), Name: p.Name}
 	req := wire.Request{Tenant: tenantOf(keyspace.Id), Count: 1, Mode: wire.Direct}
 	reply, err := d.Ask(ctx, req) // A member issues nothing, but redirects for a tenant that exists.
 	switch {
 	case err == nil || reply.Verdict == wire.Redirected:
-	case lasting(req, reply) && !d.Connection(ctx).started.Load():
+	case lasting(req, reply) && !d.Connection(ctx).Started.Load():
 		keyspace.State = keyspacepb.KeyspaceState_TOMBSTONE
 	default:
 		return nil, refusal(req, err)
 	}
 	return &keyspacepb.LoadKeyspaceResponse{Header: header, Keyspace: keyspace}, nil
-}
-
-// keyspaceNamed returns the ID that a name spells, or 0, which is no tenant's.
-func keyspaceNamed(name string) uint32 {
-	id, err := strconv.ParseUint(name, 10, 32)
-	if err != nil {
-		return 0
-	}
-	return uint32(id)
 }
 
 // Get always returns an empty result. Newer clients call Get at startup to look for PD's other services, and would

@@ -49,6 +49,7 @@ type Membership struct {
 	Cluster ids.ClusterID
 	Self    ids.Address
 	Peers   []ids.Address
+	Ailing  bool // The member is unhealthy, and a majority is not.
 }
 
 // Member is the part of a store member that the PD services use.
@@ -71,9 +72,9 @@ type Config struct {
 // Connection is what this process remembers about one PD client's connection. The zero value is ready to use.
 type Connection struct {
 	assignment Assignment
-	checks     healthChecks
-	// started is set by GetClusterInfo, which a client first calls at the end of its constructor.
-	started atomic.Bool
+	polls      polls
+	// Started is set by a health check or by GetClusterInfo, which a client first calls at the end of its constructor.
+	Started atomic.Bool
 	// members are the store's members at the last GetClusterInfo, or nil before the first.
 	members atomic.Pointer[[]ids.Address]
 }

@@ -2,7 +2,6 @@ package pd
 
 import (
 	"context"
-	"io"
 	"slices"
 	"time"
 
@@ -66,12 +65,15 @@ func (t *timestamps) FindGroupByKeyspaceID(ctx context.Context, p *tsopb.FindGro
 // Tso answers one request at a time, because PD's replies carry no ID and the client matches them to requests by
 // order.
 func (t *timestamps) Tso(stream tsopb.TSO_TsoServer) error {
-	requests, ended := make(chan *tsopb.TsoRequest), make(chan error, 1)
-	go func() { ended <- receive(stream, requests) }()
+	requests := make(chan *tsopb.TsoRequest)
+	go receive(stream, requests)
 	detour, opened := t.onDetour(stream.Context()), time.Now()
 	for {
 		select {
-		case p := <-requests:
+		case p, open := <-requests:
+			if !open {
+				return nil
+			}
 			response, err := t.answer(stream.Context(), p)
 			if err == nil {
 				err = stream.Send(response)
@@ -83,26 +85,20 @@ func (t *timestamps) Tso(stream tsopb.TSO_TsoServer) error {
 				// Not notPrimary, at which calls would wait for a lookup. Now the client reopens the stream while it looks.
 				return status.Error(codes.Unavailable, "a store member forwards only for a short time")
 			}
-		case err := <-ended:
-			return err
 		case <-t.Closing:
 			return notPrimary("this process is stopping")
 		}
 	}
 }
 
-func receive(stream tsopb.TSO_TsoServer, requests chan<- *tsopb.TsoRequest) error {
-	for {
-		p, err := stream.Recv()
-		if err == io.EOF {
-			return nil
-		} else if err != nil {
-			return err
-		}
+// receive closes requests when the stream ends. If the stream ended in an error, gRPC has already told the client.
+func receive(stream tsopb.TSO_TsoServer, requests chan<- *tsopb.TsoRequest) {
+	defer close(requests)
+	for p, err := stream.Recv(); err == nil; p, err = stream.Recv() {
 		select {
 		case requests <- p:
 		case <-stream.Context().Done():
-			return stream.Context().Err()
+			return
 		}
 	}
 }

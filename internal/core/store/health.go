@@ -424,6 +424,9 @@ func anyone(*peer) bool   { return true }
 func proven(p *peer) bool { return p.heartbeat.Proven }
 func inRaft(p *peer) bool { return p.heartbeat.InRaft }
 
+// Ailing reports whether this member is barred from leading. Its clients would be better off with another member.
+func (m *Member) Ailing() bool { return m.barredFromLeading(m.self) }
+
 // barredFromLeading reports whether p is unhealthy, and a healthy majority could elect one of its own instead. The
 // others then ignore p's Raft heartbeats, appends and calls for votes. Unlike a transfer of leadership, this
 // needs no successor to be named and no message to reach p.
