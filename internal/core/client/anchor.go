@@ -1,7 +1,6 @@
 package client
 
 import (
-	"math"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -39,19 +38,12 @@ type anchor struct {
 	ours, theirs clock.Instant
 	set          clock.Instant // When the confirmed reply came.
 	tolerance    time.Duration // From the latest reply.
-	luck         uint8         // Random; see ageing.
 }
 
 // life is how long it takes drift alone to use up the tolerance.
 func (a *anchor) life() time.Duration { return a.tolerance * driftDivisor }
 
 func (a *anchor) usable(now clock.Instant) bool { return a.ours.Within(a.life(), now) }
-
-// ageing reports whether the anchor is due to be refreshed. That begins at a random point from a quarter
-// to three quarters of the way through its life, so that a fleet's refreshes do not come together.
-func (a *anchor) ageing(now clock.Instant) bool {
-	return !a.ours.Within(a.life()/4+a.life()/2/math.MaxUint8*time.Duration(a.luck), now)
-}
 
 // keptPace reports whether the issuer's clock, as read for a reply, fits between our sending the request and receiving the reply.
 //
@@ -92,9 +84,9 @@ func (c *Core) checkClock(g *datagram, e *entry, reply *wire.Reply) bool {
 	}
 	a := &e.issuer.anchor
 	a.tolerance = reply.Tolerance
-	if !e.leased {
+	if !e.Leased {
 		if g.sent > a.ours {
-			*a = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, set: c.now, tolerance: reply.Tolerance, luck: uint8(g.id >> 8)}
+			*a = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, set: c.now, tolerance: reply.Tolerance}
 		}
 		return true
 	}

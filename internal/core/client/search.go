@@ -15,7 +15,6 @@ type search struct {
 	began   clock.Instant
 	steps   int // Those that were free to dial.
 	timer   timer
-	due     bool // Take a step at the next Flush.
 
 	relay   *destination
 	relayed clock.Instant // When the relay was last needed.
@@ -42,22 +41,23 @@ func (c *Core) stranded(t *tenant) bool {
 func (c *Core) joinSearch(t *tenant) {
 	s := &c.search
 	t.searching, s.tenants = true, append(s.tenants, t)
-	if !s.timer.running() && !s.due {
-		s.began, s.steps, s.due = c.now, 0, true
+	if !s.timer.running() {
+		s.began, s.steps = c.now, 0
+		c.timers.set(&s.timer, c.now)
 	}
 }
 
-// stepSearch takes the next step, if it is due. Steps slow down, because a search that lasts is most likely in an outage.
+// stepSearch takes the next step. Steps slow down, because a search that lasts is most likely in an outage.
 func (c *Core) stepSearch() {
 	s := &c.search
-	for s.due && len(s.tenants) > 0 {
+	for !s.timer.running() && len(s.tenants) > 0 {
 		t := s.tenants[0]
 		s.tenants, t.searching = s.tenants[1:], c.stranded(t)
 		if !t.searching {
 			c.wake(t)
 			continue
 		}
-		s.tenants, s.due = append(s.tenants, t), false
+		s.tenants = append(s.tenants, t)
 		helper := c.nextHelper(t)
 		to, address := c.nextToDial(t, helper)
 		if to != nil {
@@ -68,7 +68,6 @@ func (c *Core) stepSearch() {
 		}
 		c.timers.set(&s.timer, c.now.Add(min(slowestStep/spread+c.now.Sub(s.began)/spread, slowestStep)))
 	}
-	s.due = false
 }
 
 // nextHelper returns the server off a tenant's route to ask next, if there is one. The route's former members come
@@ -97,10 +96,10 @@ func (c *Core) nextHelper(t *tenant) (helper *destination) {
 
 // probe sends a request for a tenant's oldest calls in a datagram of its own.
 func (c *Core) probe(t *tenant, to *destination, address ids.Address) *Send {
-	g, first := c.newDatagram(to), len(c.requests)
-	g.address, g.searches, g.copies = address, true, true
+	g := c.newDatagram(to, address)
+	g.searches, g.copies = true, true
 	c.addCalls(g, t, t.calls.next(0))
-	return c.launch(g, c.requests[first:])
+	return c.launch(g)
 }
 
 // noteRelay takes in that a server has just served a tenant. It becomes the relay if the client could not have done that by UDP to the route.

@@ -31,7 +31,6 @@ type verifier struct {
 	addresses []*destination // Servers that only servers have named.
 	timer     timer          // Runs while there is anything to verify, even in an idle client: its next call must not go to a thief.
 	answered  bool           // The store has answered since the last questions were sent. If not, another member gets the next.
-	due       bool           // Send at the next Flush.
 }
 
 // learnFrom takes in the route that a reply names, and reports whether the route is news.
@@ -67,7 +66,7 @@ func (c *Core) noteNamedByStore(route wire.Route) {
 // contradictedBy reports whether the store's answer to a request shows that the route which the request followed was false.
 func (t *tenant) contradictedBy(route wire.Route, e *entry) bool {
 	switch {
-	case t.seen != e.seen: // The tenant has left that route already.
+	case t.seen != e.Seen: // The tenant has left that route already.
 		return false
 	case route.Seen == t.seen:
 		return !slices.EqualFunc(t.members, route.Members, func(d *destination, address ids.Address) bool { return d.address == address })
@@ -102,10 +101,8 @@ func (c *Core) distrustServers() {
 	for _, t := range c.waiting { // These come first, because the order in which they ask again must not be a map's.
 		distrust(t)
 	}
-	for _, cache := range []map[tenantKey]*tenant{c.tenants, c.olderTenants} {
-		for _, t := range cache {
-			distrust(t)
-		}
+	for _, t := range c.tenants {
+		distrust(t)
 	}
 }
 
@@ -116,13 +113,9 @@ func (c *Core) planVerification() {
 	}
 }
 
-// verify sends one datagram of questions to the store, if it is due. Those that get no answer are asked again later.
+// verify sends one datagram of questions to the store. Those that get no answer are asked again later.
 func (c *Core) verify() {
 	v := &c.verifier
-	if !v.due {
-		return
-	}
-	v.due = false
 	questions := c.openQuestions()
 	if len(questions) == 0 && !c.locator.unverified {
 		return
@@ -131,7 +124,7 @@ func (c *Core) verify() {
 		c.tryNextMember()
 	}
 	v.answered = false
-	g, first := c.newDatagram(c.store), len(c.requests)
+	g := c.newDatagram(c.store, c.store.address)
 	if c.locator.unverified {
 		c.addLocateRequest(g)
 	}
@@ -142,7 +135,7 @@ func (c *Core) verify() {
 		t := e.tenant
 		c.addRequest(g, e, wire.Request{Tenant: t.id, Count: 1, Group: t.group, Seen: t.seen, Mode: wire.Direct})
 	}
-	c.launch(g, c.requests[first:])
+	c.launch(g)
 	c.planVerification()
 }
 

@@ -352,8 +352,8 @@ var testedBugs = []bug{
 		caughtBy(simulator, "TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince"),
 	plant("a lost request is taken to stand in another server's queue", "core/client/tenant.go",
 		"t.askedOf == first && ", "").caughtBy(simulator, "TestEveryCallOfATenantThatAlwaysHasSomeWaitingIsServedUnderLoss"),
-	plant("a thief's routes stay in the older half of the cache", "core/client/verify.go",
-		"{c.tenants, c.olderTenants}", "{c.tenants}").
+	plant("a thief's routes stay with the tenants that are idle", "core/client/verify.go",
+		"range c.tenants {", "range c.waiting {").
 		caughtBy("internal/core/client", "TestRouteThatAThiefPlantedForAnIdleTenantIsGoneWithinTenSeconds"),
 	plant("a late reply widens the window that judges it", "core/client/anchor.go",
 		"max(8*a.tolerance, g.timeout)", "max(8*a.tolerance, g.timeout, g.to.delay.latest)").

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"maps"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,18 +77,13 @@ type Conn struct {
 	delayed map[ids.Address]client.Send
 }
 
-// buffers is the memory in which one datagram is encoded and encrypted.
-type buffers struct{ plain, sealed [wire.MaxDatagramBytes]byte }
-
-var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
-
-// inbox is the memory in which one datagram is read and parsed.
-type inbox struct {
-	packet  [wire.MaxDatagramBytes]byte
-	replies []wire.Reply
+// buffers is the memory in which one datagram is encoded and encrypted, or read and parsed.
+type buffers struct {
+	plain, packet [wire.MaxDatagramBytes]byte
+	replies       []wire.Reply
 }
 
-var spareInboxes = sync.Pool{New: func() any { return new(inbox) }}
+var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 
 // New returns a Conn. It sends nothing until Send is called.
 func New(config Config, handler Handler) (*Conn, error) {
@@ -99,9 +93,9 @@ func New(config Config, handler Handler) (*Conn, error) {
 		streams: stream.NewPool(config.Credentials, handler),
 		delayed: map[ids.Address]client.Send{},
 	}
-	c.names = resolve.New(life, net.IPv6unspecified, func(peer string, err error) {
+	c.names = resolve.New(life, net.IPv6unspecified, func(_ string, err error) {
 		if err == nil { // To the core, a failed lookup is silence.
-			c.sendDelayed(ids.Address(peer))
+			c.sendDelayed()
 		}
 	})
 	c.store.Store(&config.Store)
@@ -116,7 +110,7 @@ func New(config Config, handler Handler) (*Conn, error) {
 	c.socket = socket
 	if config.Credentials != nil {
 		c.tickets = ticket.NewCache(config.Credentials, config.Store)
-		c.running.Go(func() { c.tickets.Keep(life, c.sendAllDelayed, handler.Failed) })
+		c.running.Go(func() { c.tickets.Keep(life, c.sendDelayed, handler.Failed) })
 	}
 	c.running.Go(c.read)
 	return c, nil
@@ -154,35 +148,32 @@ func (c *Conn) sendDatagram(send client.Send, role trust.Role) {
 	if send.Ignored {
 		c.names.Doubt(string(send.To))
 	}
-	peer, resolved := c.names.Address(string(send.To))
-	if !resolved {
+	// Servers learn their secrets from the store, so only the store's silence casts doubt on a ticket. If a server's
+	// silence did, every failover would send all clients to the store.
+	if send.Ignored && role == trust.Store && c.tickets != nil {
+		c.tickets.Doubt()
+	}
+	if !c.write(send.To, send) {
 		c.delay(send)
-		if _, resolved := c.names.Address(string(send.To)); resolved { // The answer came just now, too early to release this datagram.
-			c.sendDelayed(send.To)
-		}
-		return
+	}
+}
+
+// write sends a datagram, and reports whether it had the address and the ticket to do so.
+func (c *Conn) write(to ids.Address, send client.Send) bool {
+	peer, resolved := c.names.Address(string(to))
+	if !resolved {
+		return false
 	}
 	b := spareBuffers.Get().(*buffers)
 	defer spareBuffers.Put(b)
-	datagram := wire.EncodeRequests(b.plain[:], send.Bytes, send.Requests...)
-	if c.tickets == nil {
-		c.write(datagram, peer)
-		return
+	packet := wire.EncodeRequests(b.plain[:], send.Bytes, send.Requests...)
+	if c.tickets != nil {
+		packet = c.tickets.Seal(b.packet[:], packet, c.RoleAt(to) == trust.Store)
 	}
-	// Servers learn their secrets from the store, so only the store's silence casts doubt on a ticket. If a server's
-	// silence did, every failover would send all clients to the store.
-	if send.Ignored && role == trust.Store {
-		c.tickets.Doubt()
+	if packet != nil {
+		_ = c.socket.WriteTo(packet, peer) // A failure is the same as a loss on the way.
 	}
-	sealed := c.tickets.Seal(b.sealed[:], datagram, role == trust.Store)
-	if sealed != nil {
-		c.write(sealed, peer)
-		return
-	}
-	c.delay(send)
-	if c.tickets.HasTicket() { // It came just now, too early to release this datagram.
-		c.sendDelayed(send.To)
-	}
+	return packet != nil
 }
 
 // CheckSender looks a name up again if a reply shows that another process has taken over its IP, as happens when pods
@@ -195,40 +186,26 @@ func (c *Conn) CheckSender(asked ids.Address, reply *wire.Reply) {
 	}
 }
 
-func (c *Conn) write(packet []byte, peer netip.AddrPort) {
-	_ = c.socket.WriteTo(packet, peer) // A failure is the same as a loss on the way.
-}
-
-// delay keeps a copy of a datagram that cannot be sent yet.
+// delay keeps a copy of a datagram that could not be sent.
 func (c *Conn) delay(send client.Send) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.delayed[send.To] = client.Send{To: send.To, Requests: slices.Clone(send.Requests), Bytes: send.Bytes, Datagram: true}
-}
-
-// sendDelayed tries again to send the delayed datagram for an address, if there is one.
-func (c *Conn) sendDelayed(to ids.Address) {
-	c.mu.Lock()
-	send, found := c.delayed[to]
-	delete(c.delayed, to)
-	c.mu.Unlock()
-	if found {
-		c.Send(send)
+	if !c.write(send.To, send) { // What it lacked may have come just now, too early to release it.
+		send.Requests = slices.Clone(send.Requests)
+		c.delayed[send.To] = send
 	}
 }
 
-func (c *Conn) sendAllDelayed() {
+// sendDelayed sends those of the delayed datagrams that now can be.
+func (c *Conn) sendDelayed() {
 	c.mu.Lock()
-	addresses := slices.Collect(maps.Keys(c.delayed))
-	c.mu.Unlock()
-	for _, to := range addresses {
-		c.sendDelayed(to)
-	}
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.delayed, c.write)
 }
 
 // read passes the socket's datagrams to the handler until Close.
 func (c *Conn) read() {
-	in := new(inbox)
+	in := new(buffers)
 	for {
 		n, err := c.socket.Read(in.packet[:])
 		if errors.Is(err, net.ErrClosed) {
@@ -252,8 +229,8 @@ func (c *Conn) Drain() {
 	if c.socket == nil {
 		return
 	}
-	in := spareInboxes.Get().(*inbox)
-	defer spareInboxes.Put(in)
+	in := spareBuffers.Get().(*buffers)
+	defer spareBuffers.Put(in)
 	for range udp.BatchSize {
 		n, found := c.socket.TryRead(in.packet[:])
 		if !found {
@@ -264,7 +241,7 @@ func (c *Conn) Drain() {
 }
 
 // deliver passes a packet of n bytes to the handler, unless the packet is malformed or forged.
-func (c *Conn) deliver(in *inbox, n int) {
+func (c *Conn) deliver(in *buffers, n int) {
 	datagram, from := c.open(in.packet[:n])
 	var err error
 	in.replies, err = wire.ParseReplies(in.replies[:0], datagram)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/api/apitest"
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -77,6 +78,7 @@ func TestFirstRequestToANameNeedsNoRetry(t *testing.T) {
 func TestRequestsThatWaitedForATicketAreSentAsTheyWere(t *testing.T) {
 	first, second := listen(t), listen(t)
 	c, _ := newConn(t)
+	c.tickets = new(ticket.Cache)        // It has no ticket.
 	reused := make([]wire.Request, 0, 2) // As the client reuses the memory of its requests.
 	delay := func(to *net.UDPConn, requests ...wire.Request) {
 		c.delay(client.Send{To: ids.Address(to.LocalAddr().String()), Requests: append(reused, requests...), Datagram: true})
@@ -87,7 +89,8 @@ func TestRequestsThatWaitedForATicketAreSentAsTheyWere(t *testing.T) {
 	delay(first, latest...)
 	delay(second, elsewhere)
 
-	c.sendAllDelayed()
+	c.tickets = nil
+	c.sendDelayed()
 
 	expectDatagram(t, first, latest...)
 	expectDatagram(t, second, elsewhere)

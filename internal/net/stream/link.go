@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	// maxQueued bounds the requests that wait to be written to one process.
-	maxQueued = 8192
+	// maxQueued bounds the batches of requests that wait to be written to one process.
+	maxQueued = 256
 	// silenceLimit is how long a connection may bring no reply to a request. It is well beyond the second for which
 	// a process may park one.
 	silenceLimit = 2 * time.Second
@@ -32,11 +33,10 @@ type link struct {
 	pool   *Pool
 	to     ids.Address
 	role   trust.Role
-	wanted dial.Signal // A connection is wanted.
-	queued dial.Signal // There may be something in queue.
+	wanted dial.Signal         // A connection is wanted.
+	queue  chan []wire.Request // It is filled only under mu, and never when full.
 
-	mu    sync.Mutex
-	queue []wire.Request
+	mu sync.Mutex
 	// Any reply shows that the connection works, even Parked, which is not an answer. So the link does not match
 	// replies to requests: the core repeats whatever stays unanswered.
 	waiting bool // A request has been queued since the last reply.
@@ -55,17 +55,8 @@ func (l *link) enqueue(requests []wire.Request) {
 		l.quiet.Reset(silenceLimit)
 	}
 	l.waiting = true
-	l.queue = append(l.queue, requests...)
+	l.queue <- slices.Clone(requests)
 	l.wanted.Raise()
-	l.queued.Raise()
-}
-
-// swapQueue returns the queued requests, and reuses the memory of spare for the next ones.
-func (l *link) swapQueue(spare []wire.Request) []wire.Request {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	spare, l.queue = l.queue, spare[:0]
-	return spare
 }
 
 func (l *link) noteReply() {
@@ -80,7 +71,7 @@ func (l *link) abandon() (lost bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	lost = l.waiting
-	l.queue, l.waiting, l.quiet = nil, false, nil
+	l.queue, l.waiting, l.quiet = make(chan []wire.Request, maxQueued), false, nil
 	l.wanted.Clear()
 	return lost
 }
@@ -127,18 +118,14 @@ func (l *link) runStream() (answered bool, why error) {
 // write sends the queued requests. It leaves a broken stream for read to report, after the replies that came before
 // the break.
 func (l *link) write(ctx context.Context, stream tsov1.Oracle_ReserveStreamClient) {
-	var batch []wire.Request
 	for {
-		batch = l.swapQueue(batch)
-		for _, request := range batch {
-			if err := stream.Send(convert.RequestToProto(request)); err != nil {
-				return
-			}
-		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-l.queued:
+		case batch := <-l.queue:
+			for _, request := range batch {
+				_ = stream.Send(convert.RequestToProto(request))
+			}
 		}
 	}
 }

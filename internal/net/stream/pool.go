@@ -56,7 +56,7 @@ func (p *Pool) Send(to ids.Address, role trust.Role, requests ...wire.Request) {
 	}
 	l := p.links[to]
 	if l == nil {
-		l = &link{pool: p, to: to, role: role, wanted: dial.NewSignal(), queued: dial.NewSignal()}
+		l = &link{pool: p, to: to, role: role, wanted: dial.NewSignal(), queue: make(chan []wire.Request, maxQueued)}
 		p.links[to] = l
 		p.running.Go(func() { dial.Loop(p.life, l.wanted, l.connect) })
 	}
