@@ -68,7 +68,7 @@ func WithConfirmedRequests() Option { return func(s *settings) { s.core.Confirme
 
 // WithStreamsOnly makes the client use gRPC streams and no datagrams. Where UDP is
 // blocked a client falls back to streams by itself; this spares it the second that takes.
-func WithStreamsOnly() Option { return func(s *settings) { s.core.Transports = client.StreamsOnly } }
+func WithStreamsOnly() Option { return func(s *settings) { s.core.StreamsOnly = true } }
 
 // WithZone names the zone in which the client runs, as `tso serve --zone` does for a server. When a
 // tenant is too busy for its primary alone, the client is then told to ask through a server in that zone.

@@ -201,7 +201,8 @@ func TestWaitThatWasAbandonedLongAgoCostsTheNextCallNothing(t *testing.T) {
 	call := s.call(1)
 	s.live(3*time.Second, silence)
 	s.cancel(call)
-	s.neighbour(2)
+	s.know(2, "primary") // With no standby, so that it is the primary that shows itself to be back.
+	s.call(2)
 	s.live(time.Minute, s.serveAll)
 	s.call(1)
 	if sent := s.live(5*ms, s.serveAll); sent.datagrams != 1 || s.waiting > 0 {

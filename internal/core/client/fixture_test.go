@@ -163,7 +163,7 @@ func (s *fixture) sentTo(address ids.Address) wire.Request {
 
 func (s *fixture) reply(request wire.Request, reply wire.Reply) {
 	reply.ID = request.ID
-	s.core.Receive(s.at, &reply, s.core.config.Transports == StreamsOnly)
+	s.core.Receive(s.at, &reply, s.core.config.StreamsOnly)
 	s.flush()
 }
 

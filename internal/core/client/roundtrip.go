@@ -44,7 +44,11 @@ func (c *Core) sample(g *datagram) (prompt bool) {
 	if d != c.store {
 		c.delay.sample(c.now, delay)
 	}
-	return delay <= d.noise()
+	c.slack -= c.slack / quickestMemory
+	if delay > c.slack {
+		c.slack = min(c.slack+slackStep, firstTimeout)
+	}
+	return delay <= c.noise(d)
 }
 
 // timeout is how long a reply may take. It allows for the delays of all servers too, because a quiet client asks each too seldom to learn about each in time.
@@ -53,17 +57,17 @@ func (c *Core) timeout(d *destination) time.Duration {
 	return min(max(cmp.Or(d.quickest+d.quickest/spread, firstTimeout)+delay, minTimeout), maxTimeout)
 }
 
-// backoff is the timeout of a flight or of a tenant, after so many have passed. It doubles once the primary has had its tries.
+// backoff is the timeout of a flight or of a tenant, after so many have passed. It grows by half each time, once the primary has had its tries.
 func (c *Core) backoff(d *destination, timeouts int) time.Duration {
 	timeout := c.timeout(d)
 	if d.lost.Within(replyLife, c.now) {
-		timeout = max(timeout, min(gapsPerRetry*d.gap(c.now), maxBackoff))
+		timeout = max(timeout, min(gapsPerRetry*c.gap(d), maxBackoff))
 	}
 	if timeouts < primaryTries {
 		return timeout
 	}
 	for ; timeouts >= primaryTries && timeout < maxBackoff; timeouts-- {
-		timeout = min(timeout+timeout, maxBackoff)
+		timeout = min(timeout+timeout/2, maxBackoff)
 	}
 	return timeout + c.randomUpTo(timeout/spread) // So that clients fall out of step.
 }
@@ -73,9 +77,21 @@ func (c *Core) randomUpTo(d time.Duration) time.Duration {
 }
 
 // gap is the least time between flights to a destination behind a queue. The calls that gather meanwhile share a datagram.
-func (d *destination) gap(now clock.Instant) time.Duration {
-	return min(gapSlope*max(d.delay.standing(now)-d.noise(), 0), slowestStep)
+func (c *Core) gap(d *destination) time.Duration {
+	return min(gapSlope*max(d.delay.standing(c.now)-c.noise(d), 0), slowestStep)
 }
 
-// noise is the longest delay that is no sign of a queue. Longer paths are noisier.
-func (d *destination) noise() time.Duration { return max(minQueue, d.quickest) }
+// noise is the longest delay that is no sign of a queue.
+//
+// Between busy hosts most round trips are far slower than the quickest, and to send less would not help. What sets a
+// queue apart is that it is sudden, or that it overflows. So the client gets used to delays slowly, as its slack grows, and
+// losses take the slack back. A server that has just returned from an outage has a backlog for certain, and gets no slack.
+func (c *Core) noise(d *destination) time.Duration {
+	if d.returned.Within(pathLife, c.now) {
+		return d.leastNoise()
+	}
+	return max(d.leastNoise(), c.slack)
+}
+
+// leastNoise is the noise that any path may have. Longer paths are noisier.
+func (d *destination) leastNoise() time.Duration { return max(minQueue, d.quickest) }

@@ -105,7 +105,7 @@ func (c *Core) probe(t *tenant, to *destination, address ids.Address) *Send {
 // noteRelay takes in that a server has just served a tenant. It becomes the relay if the client could not have done that by UDP to the route.
 func (c *Core) noteRelay(g *datagram, t *tenant, streamed bool) {
 	s, d, relay := &c.search, g.to, c.relay()
-	if slices.Contains(t.members, d) && (!streamed || c.config.Transports == StreamsOnly) || d.named == byNobody {
+	if slices.Contains(t.members, d) && (!streamed || c.config.StreamsOnly) || d.named == byNobody {
 		return
 	}
 	found := d != relay && (g.searches || streamed && c.streams.keeps(d.address) && (relay == nil || relay.failing(c.now)))

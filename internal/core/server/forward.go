@@ -23,7 +23,6 @@ import (
 func newForwarder(config Config) *client.Core {
 	return client.New(client.Config{
 		Store: config.Store, Rand: config.Rand, Forwarder: true,
-		Transports:    client.DatagramsOnly, // The shell falls back on TCP for all of a server's messages alike.
 		DatagramBytes: wire.DatagramBytes(msg.MaxBatch, wire.LeastRoom),
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
@@ -461,7 +460,7 @@ func TestServerThatSawLostEntriesIsGivenTheNewErasView(t *testing.T) {
 
 // Seed 76018053 at f8d728e: one lost message cost a read 500 ms and a refusal, and the client then tried dead members.
 func TestReadSurvivesALostMessage(t *testing.T) {
-	s := newScenario(t, func(setup *Setup) { setup.Transports = client.StreamsOnly })
+	s := newScenario(t, func(setup *Setup) { setup.StreamsOnly = true })
 	follower, asker := s.follower(), s.NewClient()
 	asker.storeFlag = []ids.Address{follower.Address}
 	asker.Kill()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
@@ -95,7 +94,7 @@ func TestStandbyThatWasDownForADayFindsAStoreWhoseMembersHaveAllChanged(t *testi
 
 // Seeds 9407027968 and 9407012461. A standby that had just answered again was spared the calls that had waited for it.
 func TestStandbyThatReturnsIsSoonAskedForAHiddenPrimary(t *testing.T) {
-	s := newScenario(t, func(s *Setup) { s.Transports = client.StreamsOnly })
+	s := newScenario(t, func(s *Setup) { s.StreamsOnly = true })
 	asker, standby := s.NewClient(), s.standby(1)
 	s.do(handover(s.group(2).ID, standby))
 	s.get(asker, 1)

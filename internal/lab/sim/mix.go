@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/placement"
 	"github.com/ledgerline/tso/internal/core/server"
@@ -77,16 +76,16 @@ func drawSetup(seed uint64, size Size) Setup {
 			GroupSize:  pick(r, 0, 0, 1, 6, placement.DefaultGroupSize, math.MaxInt),
 			MergeAfter: pick(r, 0, time.Second, time.Second, placement.DefaultMergeAfter, math.MaxInt64),
 		},
-		Zones:      pick(r, 0, 1, 2, 3, 3, 3),
-		Restored:   pick(r, 0, 0, 0, 0, 0, 0, 5*time.Second, time.Hour),
-		Transports: pick(r, client.StreamsOnly, 0, 0, 0, 0, 0, 0, 0),
-		Busy:       pick(r, server.DefaultBusy, server.Busy{}, server.Busy{Rate: 4, Clients: 1}),
-		Confirmed:  r.IntN(6) == 0,
-		Latency:    pick(r, 100*us, 250*us, 1*ms, 4*ms),
-		Sync:       pick(r, 200*us, 1*ms, 5*ms, 20*ms),
-		Skew:       pick(r, ordinarySkew, wideSkew),
-		Fallback:   r.IntN(2) == 0,
-		Encode:     r.IntN(32) == 0,
+		Zones:       pick(r, 0, 1, 2, 3, 3, 3),
+		Restored:    pick(r, 0, 0, 0, 0, 0, 0, 5*time.Second, time.Hour),
+		StreamsOnly: pick(r, true, false, false, false, false, false, false, false),
+		Busy:        pick(r, server.DefaultBusy, server.Busy{}, server.Busy{Rate: 4, Clients: 1}),
+		Confirmed:   r.IntN(6) == 0,
+		Latency:     pick(r, 100*us, 250*us, 1*ms, 4*ms),
+		Sync:        pick(r, 200*us, 1*ms, 5*ms, 20*ms),
+		Skew:        pick(r, ordinarySkew, wideSkew),
+		Fallback:    r.IntN(2) == 0,
+		Encode:      r.IntN(32) == 0,
 	}
 	s.Servers = cmp.Or(size.Servers, 2+r.IntN(4))
 	s.Groups = cmp.Or(size.Groups, 1+r.IntN(4))
@@ -113,7 +112,7 @@ func (r *run) drawMix() mix {
 	m.watchPause = pick(r.rand, 0, 100*ms, 100*ms, 500*ms)
 	m.withoutUDP = s.Fallback && r.chance(0.2)
 	m.sluggish = r.chance(0.1)
-	m.withoutStreams = !m.withoutUDP && s.Transports != client.StreamsOnly && r.chance(0.1)
+	m.withoutStreams = !m.withoutUDP && !s.StreamsOnly && r.chance(0.1)
 	if r.chance(0.25) {
 		m.deadline, m.retryPause = r.between(100*ms, time.Second), pick(r.rand, us, 100*ms)
 		if m.sluggish {

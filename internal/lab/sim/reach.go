@@ -7,7 +7,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
@@ -234,7 +233,7 @@ func (r *run) clientLinkedSince(m *Machine, machines []*Machine) time.Duration {
 			return since
 		}
 		either := worksSince(stream)
-		if r.setup.Transports != client.StreamsOnly {
+		if !r.setup.StreamsOnly {
 			either = min(either, worksSince(nil))
 		}
 		since = max(since, either)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/placement"
 	"github.com/ledgerline/tso/internal/core/server"
 )
@@ -34,10 +33,10 @@ type Setup struct {
 	Placement    placement.Config
 	Zones        int // How many zones the servers are spread over. With zero, servers have no zone.
 	// Restored, unless zero, makes the cluster form from a backup whose horizon is this far ahead of true time.
-	Restored   time.Duration
-	Transports client.Transports // Of every client.
-	Busy       server.Busy       // Of every server.
-	Confirmed  bool              // Every client asks for confirmed replies.
+	Restored    time.Duration
+	StreamsOnly bool        // Of every client.
+	Busy        server.Busy // Of every server.
+	Confirmed   bool        // Every client asks for confirmed replies.
 
 	Latency  time.Duration // The one-way delay of a healthy network.
 	Sync     time.Duration // How long a healthy disk takes to sync.
