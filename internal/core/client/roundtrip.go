@@ -27,9 +27,9 @@ func (e *delayEstimate) standing(now clock.Instant) time.Duration {
 	return min(e.mean, e.latest)
 }
 
-// bound is the delay to allow for. Once a queue has drained, its memory can cost a failover no more than firstTimeout a try.
-func (e *delayEstimate) bound(now clock.Instant) time.Duration {
-	return min(e.mean+deviations*e.deviation, queueMargin*e.standing(now)+firstTimeout)
+// bound is the delay to allow for. Once a queue has drained, its memory can cost a failover no more than allowance a try.
+func (e *delayEstimate) bound(now clock.Instant, allowance time.Duration) time.Duration {
+	return min(e.mean+deviations*e.deviation, queueMargin*e.standing(now)+allowance)
 }
 
 // sample takes in a datagram's round trip, and reports whether it met no queue. Every request has its own ID, so no sample is ambiguous.
@@ -53,7 +53,8 @@ func (c *Core) sample(g *datagram) (prompt bool) {
 
 // timeout is how long a reply may take. It allows for the delays of all servers too, because a quiet client asks each too seldom to learn about each in time.
 func (c *Core) timeout(d *destination) time.Duration {
-	delay := max(d.delay.bound(c.now), c.delay.bound(c.now))
+	allowance := min(minTimeout+deviations*c.slack, firstTimeout) // So on calm paths, one stall slows no later failover.
+	delay := max(d.delay.bound(c.now, allowance), c.delay.bound(c.now, allowance))
 	return min(max(cmp.Or(d.quickest+d.quickest/spread, firstTimeout)+delay, minTimeout), maxTimeout)
 }
 
