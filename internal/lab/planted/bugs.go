@@ -153,7 +153,7 @@ var bugs = []bug{
 		"record.Suspended, record.Forced = true, false", "record = Offset{InUse: record.Announced}").
 		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
 	plant("a deleted tenant's offset is forgotten", "core/catalog/transfer.go",
-		"c.reassign(t.Tenants, source.ID, 0)", "c.reassign(t.Tenants, source.ID, 0); c.setOffset(Offset{Tenant: t.Tenants[0]})"),
+		"c.reassign(t.Tenants, source.ID, 0)", "c.reassign(t.Tenants, source.ID, 0); c.setOffset(t.Tenants[0], Offset{})"),
 	plant("an advance lifts no floor", "core/catalog/transfer.go",
 		"c.liftAbove(source, t.Tenants, t.To)", ""),
 
