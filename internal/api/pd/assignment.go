@@ -26,24 +26,28 @@ type Assignment struct {
 	mu         sync.Mutex
 	preferred  ids.Address // The first of the servers at the last lookup.
 	server     ids.Address
+	left       []ids.Address // The servers that the client has been moved off.
 	runBegan   time.Time
 	lastLookup time.Time
 }
 
-// lookUp records a lookup, and returns the server that the client should use. The first of servers is preferred. A
-// client that has been moved off that server stays away until another server comes first.
+// lookUp records a lookup, and returns the server that the client should use: the first of servers that it has not been
+// moved off. A client that is being served stays away from those until another server comes first. A client in a run
+// tries every server before it tries one twice, however the list changes, since a lossy server comes and goes.
 func (a *Assignment) lookUp(now time.Time, servers []ids.Address) ids.Address {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	current := slices.Index(servers, a.server)
-	switch {
-	case current < 0 || servers[0] != a.preferred:
-		a.preferred, a.server, a.runBegan = servers[0], servers[0], now
-	case now.Sub(a.lastLookup) > runGap:
-		a.runBegan = now
-	case now.Sub(a.runBegan) >= runLength:
-		a.server, a.runBegan = servers[(current+1)%len(servers)], now
+	inRun := now.Sub(a.lastLookup) <= runGap
+	if inRun && now.Sub(a.runBegan) >= runLength {
+		a.left = append(a.left, a.server)
 	}
-	a.lastLookup = now
+	next := slices.IndexFunc(servers, func(server ids.Address) bool { return !slices.Contains(a.left, server) })
+	if next < 0 || !inRun && servers[0] != a.preferred {
+		a.left, next = nil, 0
+	}
+	if !inRun || servers[next] != a.server {
+		a.runBegan = now
+	}
+	a.preferred, a.server, a.lastLookup = servers[0], servers[next], now
 	return a.server
 }

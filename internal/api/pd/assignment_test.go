@@ -21,7 +21,10 @@ func TestOnlyARunOfLookupsMovesAClient(t *testing.T) {
 		"attempts that fail fast":   {{0, "abc", "a"}, {1000, "abc", "a"}, {2000, "abc", "a"}, {3000, "abc", "b"}},
 		"only the primary in reach": {{0, "abc", "a"}, {3000, "abc", "b"}, {6000, "abc", "c"}, {9000, "abc", "a"}},
 		"a new primary":             {{0, "abc", "a"}, {3000, "abc", "b"}, {60_000, "cab", "c"}},
-		"a standby falls silent":    {{0, "abc", "a"}, {3000, "abc", "b"}, {60_000, "ab", "b"}, {120_000, "ac", "a"}},
+		"a standby falls silent":    {{0, "abc", "a"}, {3000, "abc", "b"}, {60_000, "ab", "b"}, {120_000, "ac", "c"}},
+		"a standby comes and goes":  {{0, "abc", "a"}, {3000, "abc", "b"}, {6000, "ac", "c"}, {9000, "abc", "a"}},
+		"a primary comes and goes":  {{0, "abc", "a"}, {3000, "bc", "b"}, {6000, "abc", "c"}},
+		"a dead primary returns":    {{0, "abc", "a"}, {3000, "bc", "b"}, {60_000, "abc", "a"}},
 	} {
 		var a Assignment
 		for _, l := range lookups {

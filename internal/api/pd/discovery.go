@@ -24,6 +24,8 @@ type discovery struct {
 	Config
 }
 
+var errAiling = notPrimary("this member is unhealthy")
+
 func (d *discovery) header() (Membership, *pdpb.ResponseHeader, error) {
 	m, err := d.Member.Membership()
 	if err != nil {
@@ -38,7 +40,7 @@ func (d *discovery) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequest) (
 	if err != nil {
 		return nil, err
 	} else if m.Ailing {
-		return nil, notPrimary("this member is unhealthy")
+		return nil, errAiling
 	}
 	response := &pdpb.GetMembersResponse{Header: header}
 	for i, address := range m.Peers {
@@ -64,7 +66,9 @@ func (d *discovery) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequest) (
 func (d *discovery) GetClusterInfo(ctx context.Context, _ *pdpb.GetClusterInfoRequest) (*pdpb.GetClusterInfoResponse, error) {
 	conn := d.Connection(ctx)
 	hold, detour := conn.polls.note(ctx, time.Now(), !conn.Started.Swap(true))
+	var earlier Membership
 	if hold != nil && d.Forward != nil {
+		earlier, _ = d.Member.Membership()
 		select {
 		case <-hold:
 		case <-d.Closing:
@@ -73,6 +77,8 @@ func (d *discovery) GetClusterInfo(ctx context.Context, _ *pdpb.GetClusterInfoRe
 	m, header, err := d.header()
 	if err != nil {
 		return nil, err
+	} else if earlier.Ailing && m.Ailing { // At both ends of the hold, so no mere pause. The client would stay while polls get through.
+		return nil, errAiling
 	}
 	before := conn.members.Swap(&m.Peers)
 	if before != nil && !slices.Equal(*before, m.Peers) {

@@ -103,35 +103,25 @@ func receive(stream tsopb.TSO_TsoServer, requests chan<- *tsopb.TsoRequest) {
 	}
 }
 
+// answer obtains a range of timestamps that lies within one millisecond. PD's reply gives the last timestamp of the range.
 func (t *timestamps) answer(ctx context.Context, p *tsopb.TsoRequest) (*tsopb.TsoResponse, error) {
 	h := p.GetHeader()
-	last, err := t.reserve(ctx, wire.Request{
-		Cluster: ids.ClusterID(h.GetClusterId()), Tenant: tenantOf(h.GetKeyspaceId()), Count: p.Count,
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &tsopb.TsoResponse{
-		Header:    &tsopb.ResponseHeader{ClusterId: h.GetClusterId(), KeyspaceId: h.GetKeyspaceId(), KeyspaceGroupId: h.GetKeyspaceGroupId()},
-		Count:     p.Count,
-		Timestamp: &pdpb.Timestamp{Physical: int64(last / stamp.Millisecond), Logical: int64(last.Counter())},
-	}, nil
-}
-
-// reserve obtains a range of timestamps that lies within one millisecond, and returns the last timestamp of the
-// range.
-func (t *timestamps) reserve(ctx context.Context, req wire.Request) (stamp.Timestamp, error) {
+	req := wire.Request{Cluster: ids.ClusterID(h.GetClusterId()), Tenant: tenantOf(h.GetKeyspaceId()), Count: p.Count}
 	for {
 		reply, err := t.Ask(ctx, req)
 		if reply.Verdict == wire.Redirected && t.onDetour(ctx) { // Ask has checked that the client may use the tenant.
 			reply.First, err = t.Forward(ctx, req.Tenant, req.Count)
 		}
 		if err != nil {
-			return 0, refusal(req, err)
+			return nil, refusal(req, err)
 		}
 		last := reply.First + stamp.Timestamp(req.Count) - 1
 		if last.Counter() >= reply.First.Counter() {
-			return last, nil
+			return &tsopb.TsoResponse{
+				Header:    &tsopb.ResponseHeader{ClusterId: h.GetClusterId(), KeyspaceId: h.GetKeyspaceId(), KeyspaceGroupId: h.GetKeyspaceGroupId()},
+				Count:     p.Count,
+				Timestamp: &pdpb.Timestamp{Physical: int64(last / stamp.Millisecond), Logical: int64(last.Counter())},
+			}, nil
 		}
 		// The range spans two milliseconds. Ask again: skipping values is harmless.
 	}
