@@ -22,7 +22,8 @@ Seeds that differ by a multiple of 10^15 share them, and `tso-lab sim --seed` re
 | a restart leaves an announced offset out | 409 | 8 |
 
 The worst bug took 172 siblings. A new draw in `drawMix` gives every seed another mix, so the search alternates
-siblings with the seeds from 1 up. That case costs time, and was not measured.
+siblings with the seeds from 1 up. With every kept seed replaced by an unrelated one, the search took 14,576 runs and
+2,450 core-s, and caught each of the 53 bugs that compiled at that moment.
 
 I expected to have to name a kind of run for each rare bug, and did not try that. Stopping a run at its first violation
 would save part of one run for each bug, so I did not try that either.
