@@ -113,9 +113,10 @@ func (m *Member) handleMembership(from ids.Address, cluster ids.ClusterID, heard
 	}
 }
 
-// tellMembership sends the latest membership to a process that may lack it.
+// tellMembership sends the latest membership to a process that may lack it, once this member has saved that its cluster
+// formed. A name that no disk holds could keep the members from ever forming.
 func (m *Member) tellMembership(to ids.Address) {
-	if m.catalog.Cluster != 0 {
+	if m.log.savedMembership != (ids.Position{}) {
 		m.send(to, &msg.Message{Membership: new(m.latest)})
 	}
 }

@@ -714,6 +714,30 @@ func TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick(t *test
 	}
 }
 
+// One member gets none of the first leader's entries. The other two lose power before they have saved that the cluster
+// formed. Had the first been told the cluster's name, they could neither form again nor learn that name.
+func TestStoreFormsThoughAPowerCutLosesTheNewClustersName(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, func(setup *Setup) { setup.Seed += seed })
+			each(slices.Concat(s.Members, s.Servers, s.Clients), (*Machine).PowerOff)
+			s.Run(10 * ms)
+			each(s.Members, func(m *Machine) { m.SwapDisk(nil); m.SlowDisk(100 * ms); m.Start() })
+			leads := func(m *Machine) bool { return m.member().Leading() }
+			s.until("one is elected", func() bool { return slices.ContainsFunc(s.Members, leads) })
+			leader, others := where(s.Members, leads)[0], where(s.Members, func(m *Machine) bool { return !leads(m) })
+			heal := s.Disturb([]*Machine{leader}, others[:1], Noise{Loss: 1, Only: func(m *msg.Message) bool { return raftOf(m) != nil }})
+			s.until("the cluster has formed", func() bool { return leader.member().Catalog().Cluster != 0 })
+			s.Run(20 * ms)
+			each([]*Machine{leader, others[1]}, (*Machine).PowerOff)
+			s.Run(10 * ms)
+			heal()
+			each([]*Machine{leader, others[1]}, (*Machine).Start)
+			s.until("the store serves", func() bool { return others[0].member().Serving() })
+		})
+	}
+}
+
 // Seed 9418012090 at 490ba75. The real store and a second one restart at the same moment, and so elect in the same term.
 func TestJudgeTellsApartTwoStoresThatShareATerm(t *testing.T) {
 	at := func(term uint64, revision ids.Revision) ids.Position {
