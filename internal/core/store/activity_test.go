@@ -57,3 +57,12 @@ func TestLoadReportsTakeBoundedMemory(t *testing.T) {
 		t.Errorf("%d reports are kept, with %d records; want %d at most", len(kept.list), kept.records, maxRecords)
 	}
 }
+
+// The tenants beyond the limit are not counted, so a server's key could otherwise fill a member's memory with them.
+func TestAMemberKeepsNoMoreOfALoadReportThanItCounts(t *testing.T) {
+	m := fullSized(t)
+	m.Step(1, "s:0", &msg.Message{Load: &msg.Load{Server: "s:0", Tenants: make([]msg.Usage, 100_000)}})
+	if kept := m.stats.reports; cap(kept.list[0].Tenants) > 2*kept.records {
+		t.Errorf("%d records are counted, and the memory of %d is kept", kept.records, cap(kept.list[0].Tenants))
+	}
+}

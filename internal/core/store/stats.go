@@ -41,7 +41,7 @@ func (m *Member) handleLoad(load *msg.Load) {
 	}
 	m.role.duties.planner.Report(m.catalog, load)
 	latest := loadReport{arrived: m.now, Load: *load}
-	latest.Tenants = load.Tenants[:min(len(load.Tenants), msg.MaxReported)]
+	latest.Tenants = slices.Clone(load.Tenants[:min(len(load.Tenants), msg.MaxReported)]) // A slice would keep all of them in memory.
 	m.stats.recent.Add(describeLoad(msg.Usage{Waits: load.Total.Waits}))
 	m.getOrCreateContact(s.Address, s.Incarnation).load = latest
 	m.stats.reports.add(latest)
