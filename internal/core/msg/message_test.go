@@ -2,6 +2,7 @@ package msg
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/codec"
@@ -60,8 +61,9 @@ func FuzzMessage(f *testing.F) {
 		if err != nil {
 			return
 		}
-		written := message.Encode() // Any byte but zero is read as true, so the bytes themselves may differ.
-		if again, err := Decode(written); message.AboutLease() && (err != nil || len(written) != len(data) || !reflect.DeepEqual(again, message)) {
+		written := message.Encode()
+		same := func(written, read byte) bool { return written == read || written == 1 && read > 1 } // Any byte but zero is read as true.
+		if again, err := Decode(written); message.AboutLease() && (err != nil || !slices.EqualFunc(written, data, same) || !reflect.DeepEqual(again, message)) {
 			t.Errorf("%x was read as a message that is written as %x", data, written)
 		}
 	})
