@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"log"
 	"net"
 	"net/http"
 	"os"
@@ -106,14 +105,55 @@ func fetchJSON(via http.RoundTripper, member, path string, answer any) bool {
 	return response.StatusCode == http.StatusOK && json.NewDecoder(response.Body).Decode(answer) == nil
 }
 
-// secrets returns all that the members hand out over a transport. It skips a member that refuses.
-func (r *rig) secrets(via http.RoundTripper) (all []ticket.Secret) {
+// linkProtocol is the ALPN name of a link between peers, and linkAccepted is the first byte that comes back on one.
+const linkProtocol, linkAccepted = "tso-peer", "\xf5"
+
+// openLink opens a link to a member as a peer would, but does not care who answers. It returns the first secrets that
+// the member sends, and the connection. Both are nil if the member refuses.
+func openLink(as *trust.Credentials, member string) ([]ticket.Secret, net.Conn) {
+	config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{linkProtocol}}
+	if as != nil {
+		config.GetClientCertificate = as.Dialing(member, trust.Store).GetClientCertificate
+	}
+	conn, err := tls.Dial("tcp", member, config)
+	if err != nil {
+		return nil, nil
+	}
+	conn.SetDeadline(time.Now().Add(patience))
+	if as == nil || !assert.Must(as.Self()).Role.In(trust.Process) {
+		conn.SetDeadline(time.Now().Add(thiefsPatience)) // The member waits for this caller to speak first.
+	}
+	var shared ticket.Shared
+	if _, err := conn.Read(make([]byte, 1)); err != nil || json.NewDecoder(conn).Decode(&shared) != nil {
+		conn.Close()
+		return nil, nil
+	}
+	return shared.Secrets, conn
+}
+
+// secrets returns all that the members send to the holder of some credentials. It skips a member that refuses.
+func (r *rig) secrets(as *trust.Credentials) (all []ticket.Secret) {
 	for _, member := range r.Store() {
-		var shared ticket.Shared
-		fetchJSON(via, member, ticket.SecretsPath, &shared)
-		all = append(all, shared.Secrets...)
+		if secrets, conn := openLink(as, member); conn != nil {
+			conn.Close()
+			all = append(all, secrets...)
+		}
 	}
 	return all
+}
+
+// linkKeptOpen opens a link to a member, and returns a function that reports whether it is still open.
+func (r *rig) linkKeptOpen(as *trust.Credentials, member string) func() bool {
+	_, conn := openLink(as, member)
+	if conn == nil {
+		r.t.Fatalf("%s refused a link", member)
+	}
+	r.t.Cleanup(func() { conn.Close() })
+	return func() bool {
+		conn.SetDeadline(time.Now().Add(thiefsPatience))
+		_, err := io.Copy(io.Discard, conn)
+		return os.IsTimeout(err)
+	}
 }
 
 // forge makes a ticket for all tenants from a secret, as docs/protocol.md lays it out.
@@ -258,8 +298,8 @@ func TestRevokingAServerEndsForgedTicketsWhileHonestClientsCarryOn(t *testing.T)
 	r := start(t, shape{Config: secure})
 	server := r.primary(1)
 	thief := r.steal(certificatesOf(server))
-	stolen := r.secrets(cluster.HTTPTransport(thief, trust.Store))
-	ways := map[string]func() bool{"fetching secrets": func() bool { return len(r.secrets(cluster.HTTPTransport(thief, trust.Store))) > 0 }}
+	stolen := r.secrets(thief)
+	ways := map[string]func() bool{"fetching secrets": func() bool { return len(r.secrets(thief)) > 0 }}
 	for _, secret := range stolen {
 		ways[fmt.Sprint("a ticket forged from secret ", secret.ID)] = r.byTicket(forge(secret))
 	}
@@ -276,7 +316,7 @@ func TestRevokingAServerEndsForgedTicketsWhileHonestClientsCarryOn(t *testing.T)
 	}
 	eventually(t, "a retired ticket is told to renew", func() bool { return r.longestReply(forge(stolen[0])) == wire.EnvelopeBytes })
 	assert.Must(idle.Next(deadline(t, promise), 1))
-	fresh := r.secrets(cluster.HTTPTransport(load(certificatesOf(server), nil), trust.Store))
+	fresh := r.secrets(load(certificatesOf(server), nil))
 	eventually(t, "the servers accept the new secret", r.byTicket(forge(fresh[0])))
 }
 
@@ -347,17 +387,16 @@ func TestReplacingAndRevokingTheAuthorityEndsAllThatAThiefGot(t *testing.T) {
 	install(trust.AuthorityFile, true)
 	time.Sleep(filesReloaded)
 	asServer := load(r.Certify(trust.Identity{Role: trust.Server, Name: "127.0.0.1:1"}))
-	via := cluster.HTTPTransport(asServer, trust.Store)
-	defer via.CloseIdleConnections()
-	planted := r.secrets(via)[0]
+	planted := r.secrets(asServer)[0]
 	planted.ID, planted.Store = planted.ID+1, planted.Servers
 	r.plant(planted, r.Members()[2])
-	stolen := append(r.secrets(via), planted)
+	stolen := append(r.secrets(asServer), planted)
 	thief := r.byClient(tso.WithCertificates(assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "thief"}))))
 	eventually(t, "the thief is served", thief)
 	ways := map[string]func() bool{
 		"a client's ticket":  thief,
-		"an open connection": r.keptOpen(asServer, r.Store()[0], "POST "+ticket.SecretsPath),
+		"an open connection": r.keptOpen(asServer, r.Store()[0], "GET /metrics"),
+		"an open link":       r.linkKeptOpen(asServer, r.Store()[0]),
 	}
 	for _, secret := range stolen {
 		ways[fmt.Sprint("a ticket forged from secret ", secret.ID)] = r.byTicket(forge(secret))
@@ -374,7 +413,7 @@ func TestReplacingAndRevokingTheAuthorityEndsAllThatAThiefGot(t *testing.T) {
 		r.terminate(p)
 		r.restart(p)
 		r.servesAll()
-		stolen = append(stolen, r.secrets(via)...)
+		stolen = append(stolen, r.secrets(asServer)...)
 	}
 
 	// The thief's client may be backing off, so one brief try would prove little.
@@ -385,7 +424,7 @@ func TestReplacingAndRevokingTheAuthorityEndsAllThatAThiefGot(t *testing.T) {
 			}
 		}
 	}
-	inUse := r.secrets(cluster.HTTPTransport(load(certificatesOf(r.Servers()[0]), nil), trust.Store))
+	inUse := r.secrets(load(certificatesOf(r.Servers()[0]), nil))
 	if len(inUse) == 0 {
 		t.Error("the members give a server no secret")
 	}
@@ -399,16 +438,19 @@ func TestReplacingAndRevokingTheAuthorityEndsAllThatAThiefGot(t *testing.T) {
 // plant takes a member's place until the servers accept a secret.
 func (r *rig) plant(secret ticket.Secret, as *cluster.Process) {
 	as.Kill()
-	impostor := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if request.URL.Path != ticket.SecretsPath {
-			panic(http.ErrAbortHandler) // The rig's own clients come here too.
-		}
-		time.Sleep(50 * time.Millisecond) // Processes poll again as soon as they are answered.
-		json.NewEncoder(w).Encode(ticket.Shared{Secrets: []ticket.Secret{secret}})
-	})}
 	config := load(certificatesOf(as), nil).Accepting()
-	config.NextProtos = []string{"http/1.1"}
-	go impostor.Serve(tls.NewListener(assert.Must(net.Listen("tcp", as.Address)), config))
+	config.NextProtos = []string{linkProtocol}
+	impostor := tls.NewListener(assert.Must(net.Listen("tcp", as.Address)), config)
+	go func() {
+		for conn, err := impostor.Accept(); err == nil; conn, err = impostor.Accept() {
+			go func() {
+				defer conn.Close()
+				conn.SetDeadline(time.Now().Add(2 * time.Second))
+				fmt.Fprintf(conn, "%s%s\n", linkAccepted, assert.Must(json.Marshal(ticket.Shared{Secrets: []ticket.Secret{secret}})))
+				io.Copy(io.Discard, conn)
+			}()
+		}
+	}()
 	eventually(r.t, "a server accepts the planted secret", r.byTicket(forge(secret)))
 	r.must(impostor.Close())
 	r.restart(as)
@@ -437,7 +479,7 @@ func TestRevokingAServersExpiredCertificateEndsForgedTickets(t *testing.T) {
 	r := start(t, shape{Config: secure, idle: true})
 	expires := time.Now().Add(5 * time.Second)
 	thief := load(r.Certify(trust.Identity{Role: trust.Server, Name: "127.0.0.1:1", Expires: expires}))
-	stolen := r.secrets(cluster.HTTPTransport(thief, trust.Store))[0]
+	stolen := r.secrets(thief)[0]
 	time.Sleep(time.Until(expires) + time.Second)
 	r.revoke(certificateIn(thief.Dir()), map[string]func() bool{"a forged ticket": r.byTicket(forge(stolen))})
 }

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
@@ -82,7 +83,6 @@ func TestEachRoleMakesItsOwnCallsAndNoOthers(t *testing.T) {
 	for call, allowed := range map[string]trust.Role{
 		"GET /healthz": trust.Anyone, "GET /readyz": trust.Anyone, "/grpc.health.v1.Health/Check": trust.Anyone,
 		"GET /metrics":     trust.Certified,
-		"POST /v1/secrets": trust.Process,
 		"POST /v1/tickets": callers, "POST /v1/tenants/1/timestamps": callers, "/tsopb.TSO/Tso": callers,
 		"/ledgerline.tso.v1.Oracle/Reserve": callers, "/ledgerline.tso.v1.Oracle/ReserveStream": callers | trust.Store,
 		"GET /": trust.Operator | trust.Viewer, "/ledgerline.tso.v1.Admin/Status": trust.Operator | trust.Viewer, "/ledgerline.tso.v1.Admin/Change": trust.Operator,
@@ -100,6 +100,12 @@ func TestEachRoleMakesItsOwnCallsAndNoOthers(t *testing.T) {
 			if admitted != role.In(allowed) || refused == admitted {
 				t.Errorf("%s by a %v: admitted %t, refused %t", call, role, admitted, refused)
 			}
+		}
+	}
+	for role, credentials := range as {
+		secrets := r.secrets(credentials)
+		if hasStorePart := slices.ContainsFunc(secrets, func(s ticket.Secret) bool { return s.Store != nil }); (secrets != nil) != role.In(trust.Process) || hasStorePart != (role == trust.Store) {
+			t.Errorf("a %v got %d secrets; with the store's part: %t", role, len(secrets), hasStorePart)
 		}
 	}
 	rejects(t, r.Cluster, "tenant delete 1 --tls "+as[trust.Client].Dir(), "role operator")

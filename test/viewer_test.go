@@ -63,7 +63,7 @@ func TestAViewerReadsEverythingAndGetsNothingElse(t *testing.T) {
 				t.Errorf("%s at %s ended with %v", method, address, code)
 			}
 		}
-		for _, path := range []string{"/", "/healthz", "/readyz", "/metrics", "/v1/tickets", "/v1/secrets", "/v1/tenants/1/timestamps", "/debug/pprof/"} {
+		for _, path := range []string{"/", "/healthz", "/readyz", "/metrics", "/v1/tickets", "/v1/tenants/1/timestamps", "/debug/pprof/"} {
 			for _, verb := range []string{"GET", "POST", "PUT", "DELETE"} {
 				reads := verb == "GET" && (path == "/" && address == member || strings.HasSuffix(path, "z") || path == "/metrics")
 				if code := tryHTTP(t, bob, address, verb+" "+path); reads && code != http.StatusOK || !reads && code != http.StatusForbidden {

@@ -41,8 +41,6 @@ var access = map[string]trust.Role{
 	"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo":      trust.Certified,
 	"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo": trust.Certified,
 
-	"POST " + ticket.SecretsPath: trust.Process,
-
 	"POST " + ticket.TicketsPath:              timestampRoles,
 	"/v1/tenants/{id}/timestamps":             timestampRoles,
 	"/ledgerline.tso.v1.Oracle/Reserve":       timestampRoles,

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -27,7 +29,7 @@ var lastingErrors = map[codes.Code]int{
 	codes.InvalidArgument: http.StatusBadRequest, codes.PermissionDenied: http.StatusForbidden, codes.NotFound: http.StatusNotFound,
 }
 
-func routes(c Config, plain *plainCalls, closing <-chan struct{}) *http.ServeMux {
+func routes(c Config, plain *plainCalls) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/tenants/{id}/timestamps", func(w http.ResponseWriter, r *http.Request) {
 		serveTimestamps(w, r, plain, c.Credentials.Scheme())
@@ -47,9 +49,20 @@ func routes(c Config, plain *plainCalls, closing <-chan struct{}) *http.ServeMux
 		mux.Handle("GET /{$}", c.Page)
 	}
 	if c.Tickets != nil {
-		ticketRoutes(mux, c.Tickets, closing)
+		mux.HandleFunc("POST "+ticket.TicketsPath, func(w http.ResponseWriter, r *http.Request) { serveTicket(w, r, c.Tickets) })
 	}
 	return mux
+}
+
+// serveTicket gives a client a ticket for its datagrams. Any member answers, even one that is not proven or knows no leader.
+func serveTicket(w http.ResponseWriter, r *http.Request, keyring *ticket.Keyring) {
+	issued, err := keyring.Issue(time.Now(), identityOf(r.Context()))
+	if err != nil {
+		// Not 403, even for a revoked certificate: the caller may have a new one, which it will show when it connects again.
+		writeError(w, http.StatusServiceUnavailable, err.Error())
+		return
+	}
+	writeJSON(w, http.StatusOK, issued)
 }
 
 func serveTimestamps(w http.ResponseWriter, r *http.Request, plain *plainCalls, scheme string) {

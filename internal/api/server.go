@@ -127,7 +127,7 @@ type Server struct {
 func Serve(listeners transport.Listeners, c Config) *Server {
 	open, beginClosing := context.WithCancel(context.Background())
 	plain := &plainCalls{oracle: c.Oracle, member: c.Member}
-	s := &Server{http: newHTTPServer(c, plain, open.Done()), beginClosing: beginClosing}
+	s := &Server{http: newHTTPServer(c, plain), beginClosing: beginClosing}
 	maxOperatorBytes := maxRequestBytes
 	if c.Store != nil {
 		maxOperatorBytes = MaxOperationBytes
@@ -159,9 +159,9 @@ func (s *Server) Close() {
 	s.serving.Wait()
 }
 
-func newHTTPServer(c Config, plain *plainCalls, closing <-chan struct{}) *http.Server {
+func newHTTPServer(c Config, plain *plainCalls) *http.Server {
 	return &http.Server{
-		Handler:        guardHTTP(routes(c, plain, closing), c),
+		Handler:        guardHTTP(routes(c, plain), c),
 		ConnContext:    httpContext,
 		ReadTimeout:    openingTimeout,
 		WriteTimeout:   responseTimeout,

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -13,28 +12,26 @@ import (
 )
 
 func TestProcessHearsNoPeerBeforeItKnowsWhichKeysAreRevoked(t *testing.T) {
-	s := shell{keyring: ticket.NewKeyring(trust.Server, 0, new(trust.Revocations))}
+	s := shell{startedAt: clock.Never, keyring: ticket.NewKeyring(trust.Server, 0, new(trust.Revocations))}
 	receive := s.onceInformed(func([]transport.Arrival) { t.Error("a peer's message was delivered") })
 	receive([]transport.Arrival{{From: "thief:1", Role: trust.Store}})
 }
 
 // The list on a member's disk, or beside its certificate, may lack the key of a member that has been revoked since.
 func TestMemberWithAnOldListOfRevokedKeysHearsNoPeer(t *testing.T) {
-	s := shell{keyring: ticket.NewKeyring(trust.Store, ticket.DefaultLife, new(trust.Revocations))}
+	s := shell{startedAt: clock.Never, keyring: ticket.NewKeyring(trust.Store, ticket.DefaultLife, new(trust.Revocations))}
 	s.keyring.Revoke(time.Now(), []ids.RevokedKey{{Key: 7, Until: time.Now().Add(time.Hour).UnixMilli()}})
 	receive := s.onceInformed(func([]transport.Arrival) { t.Error("a peer's message was delivered") })
 	receive([]transport.Arrival{{From: "thief:1", Role: trust.Store}})
 }
 
 func TestCallerIsAskedForRevokedKeysOnlyIfItIsAMemberAndKnownMembersStaySilent(t *testing.T) {
-	s, began := shell{keyring: ticket.NewKeyring(trust.Store, ticket.DefaultLife, new(trust.Revocations))}, clock.Instant(1)
-	for _, now := range []clock.Instant{began, began.Add(callerDelay - 1)} {
-		s.noteCallers(now, []transport.Arrival{{From: "member:1", Role: trust.Store}, {From: "server:1", Role: trust.Server}})
-		if asked := s.callersToAsk(now); asked != nil {
-			t.Errorf("asked %v before the known members had had their time", asked)
-		}
+	s := shell{startedAt: 1}
+	due := s.startedAt.Add(callerDelay)
+	if s.shouldAsk(s.startedAt, trust.Store) || s.shouldAsk(due-1, trust.Store) {
+		t.Error("a caller was asked before the known members had had their time")
 	}
-	if asked := s.callersToAsk(began.Add(callerDelay)); !slices.Equal(asked, []ids.Address{"member:1"}) {
-		t.Errorf("asked %v; want member:1", asked)
+	if member, server := s.shouldAsk(due, trust.Store), s.shouldAsk(due, trust.Server); !member || server {
+		t.Errorf("a member is asked: %t; a server is asked: %t", member, server)
 	}
 }

@@ -60,11 +60,12 @@ type shell struct {
 	after   func()        // Collects the effects that are not in the outbox. Called under the lock after every event.
 	measure func(*scrape) // Adds the metrics of the core.
 
-	log      *slog.Logger
-	endpoint *transport.Endpoint
-	network  Network
-	keyring  *ticket.Keyring  // Nil without TLS.
-	verifier *ticket.Verifier // Nil without TLS.
+	log       *slog.Logger
+	endpoint  *transport.Endpoint
+	network   Network
+	startedAt clock.Instant
+	keyring   *ticket.Keyring  // Nil without TLS.
+	verifier  *ticket.Verifier // Nil without TLS.
 
 	running context.Context // Ends when the core fails, or serve returns.
 	fail    context.CancelCauseFunc
@@ -74,15 +75,14 @@ type shell struct {
 
 	nextReader sync.Mutex // Held by the one reader of clients' datagrams that waits for mu.
 
-	mu        sync.Mutex // The core's lock. It also guards the fields below.
-	timer     *time.Timer
-	armed     clock.Instant // The deadline that timer is set for.
-	warnedAt  clock.Instant // When an unreadable message was last logged.
-	counts    counts
-	following map[ids.Address]context.CancelFunc // The store members whose secrets the keyring follows.
-	callers   map[ids.Address]clock.Instant      // The store members that sent messages before the keyring was informed, and when each first did.
-	shortages shortages
-	closed    bool
+	mu         sync.Mutex // The core's lock. It also guards the fields below.
+	timer      *time.Timer
+	armed      clock.Instant // The deadline that timer is set for.
+	warnedAt   clock.Instant // When an unreadable message was last logged.
+	counts     counts
+	followedAt clock.Instant // When followStore last sent its messages.
+	shortages  shortages
+	closed     bool
 
 	keysRevision ids.Revision // Of the last list of revoked keys that the keyring was given.
 }
@@ -93,7 +93,7 @@ func (s *shell) listen(network Network, role trust.Role, readers int, receive fu
 	cpus := runtime.GOMAXPROCS(0)
 	s.admission.init(slotsPerCPU * cpus)
 	runtime.GOMAXPROCS(max(cpus, transport.PeerSockets+readers+spareThreads))
-	s.network = network
+	s.network, s.startedAt = network, clock.Now()
 	s.running, s.fail = context.WithCancelCause(context.Background())
 	if network.Credentials != nil { // Clients' datagrams must then carry tickets. followStore keeps the keyring up to date.
 		s.keyring = ticket.NewKeyring(role, network.TicketLife, &network.Credentials.Revoked)
@@ -101,7 +101,7 @@ func (s *shell) listen(network Network, role trust.Role, readers int, receive fu
 	}
 	s.endpoint, err = transport.Listen(transport.Config{
 		Listen: network.Listen, Advertise: network.Advertise, Receive: s.onceInformed(receive), Requests: s.newReader, Readers: readers, Log: s.log,
-		Credentials: network.Credentials, Admit: s.admit, ClientMemory: int(network.ClientMemoryMiB) << 20,
+		Credentials: network.Credentials, Keyring: s.keyring, Admit: s.admit, ClientMemory: int(network.ClientMemoryMiB) << 20,
 	})
 	return err
 }

@@ -1,12 +1,19 @@
 package ticket
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/cipher"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -203,14 +210,34 @@ func (c *Cache) fetch(ctx context.Context, members []ids.Address, failed func(me
 		return nil
 	}
 	defer conn.Close()
-	var issued Issued
-	asked := time.Now()
-	_, postErr := post(ctx, conn, member, TicketsPath, &issued)
-	t, err := newClientTicket(issued, asked)
+	t, err := requestTicket(ctx, conn, member)
 	if err != nil {
-		failed(member, cmp.Or(postErr, err))
+		failed(member, err)
 	}
 	return t
+}
+
+// requestTicket asks a member for a ticket, by one HTTP request on a connection.
+func requestTicket(ctx context.Context, conn net.Conn, member string) (*clientTicket, error) {
+	ctx, cancel := context.WithTimeout(ctx, dial.HandshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	asked := time.Now()
+	// A write fails if the member has refused the certificate. The read then fails too, and says why.
+	_, _ = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Length: 0\r\n\r\n", TicketsPath, member)
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxAnswerBytes)), nil)
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s: %s", member, response.Status, bytes.TrimSpace(body))
+	}
+	var issued Issued
+	if json.Unmarshal(body, &issued) != nil {
+		return nil, errBadTicket
+	}
+	return newClientTicket(issued, asked)
 }
 
 // put makes a new ticket the current one.

@@ -1,15 +1,21 @@
 package ticket
 
 import (
+	"bufio"
 	"cmp"
+	"context"
 	"crypto/rand"
+	"crypto/tls"
+	"encoding/json"
 	"errors"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
 )
@@ -27,6 +33,8 @@ const (
 	// During the second, tickets are issued from it. During the third, the last of those tickets expire.
 	secretLives = 3
 	maxSecrets  = 64
+	// maxAnswerBytes bounds a member's Issued or Shared. It has room for ids.MaxRevokedKeys, several times over.
+	maxAnswerBytes = 1 << 20
 	// MaxSecretLife is the longest remaining life of a secret that a process accepts. The extra ticket life allows
 	// for a member whose clock is ahead.
 	MaxSecretLife = (secretLives + 1) * MaxLife
@@ -57,9 +65,10 @@ func (s Secret) retired() bool { return !s.graceEnds.IsZero() }
 
 // Shared is what a store member tells another process.
 type Shared struct {
-	Version uint64           `json:"version,string"` // Changes whenever the rest does.
 	Revoked []ids.RevokedKey `json:"revoked"`
 	Secrets []Secret         `json:"secrets"` // None is retired, and the holders of the keys in Revoked know none.
+
+	outdated <-chan struct{} // Closed once the keyring has changed.
 }
 
 // Keyring holds the secrets that a process knows. Any store member may create a secret, and members pass on all that
@@ -144,7 +153,8 @@ func (r *Keyring) learn(now time.Time, from trust.Identity, shared Shared) {
 }
 
 // Informed reports whether a store member has told this process which keys are revoked, since the process started.
-func (r *Keyring) Informed() bool { return r.informed.Load() }
+// A process without TLS has a nil Keyring, and needs no telling.
+func (r *Keyring) Informed() bool { return r == nil || r.informed.Load() }
 
 // add adds secrets, and drops those that have expired. The caller holds r.mu.
 func (r *Keyring) add(now time.Time, news ...Secret) {
@@ -239,17 +249,41 @@ func (r *Keyring) Share(with trust.Identity) (Shared, error) {
 			secrets[i].Store = nil
 		}
 	}
-	return Shared{Version: r.version.Load(), Revoked: r.revoked.List(), Secrets: secrets}, nil
+	return Shared{Revoked: r.revoked.List(), Secrets: secrets, outdated: r.changed}, nil
 }
 
-// ChangedSince returns a channel that is closed once the keyring's version differs from the given one.
-func (r *Keyring) ChangedSince(version uint64) <-chan struct{} {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if version == r.version.Load() {
-		return r.changed
+// Tell writes what another process may know to a connection, as a line of JSON, and again after every change. It
+// returns when ctx ends, a write fails, or the process is revoked.
+func (r *Keyring) Tell(ctx context.Context, conn net.Conn, to trust.Identity) {
+	for ctx.Err() == nil {
+		shared, err := r.Share(to)
+		if err != nil || conn.SetWriteDeadline(time.Now().Add(dial.HandshakeTimeout)) != nil || json.NewEncoder(conn).Encode(shared) != nil {
+			return
+		}
+		select {
+		case <-shared.outdated:
+		case <-ctx.Done():
+		}
 	}
-	already := make(chan struct{})
-	close(already)
-	return already
 }
+
+// Follow learns what a store member's Tell writes, until the connection fails or the member is no longer trusted. This
+// process must have dialled the connection, so that a stolen key is of no use without the member's address.
+func (r *Keyring) Follow(conn *tls.Conn, credentials *trust.Credentials) {
+	lines := bufio.NewScanner(conn)
+	lines.Buffer(nil, maxAnswerBytes)
+	for lines.Scan() {
+		var shared Shared
+		from, err := credentials.Dialed(conn.ConnectionState())
+		if err != nil || json.Unmarshal(lines.Bytes(), &shared) != nil {
+			return
+		}
+		r.learn(time.Now(), from, shared)
+	}
+}
+
+// OfMember reports whether the keyring is a store member's. Only a member may Tell.
+func (r *Keyring) OfMember() bool { return r.role == trust.Store }
+
+// SetShunned records whether a store member has refused this process's certificate, and returns the previous value.
+func (r *Keyring) SetShunned(refused bool) (was bool) { return r.shunned.Swap(refused) }

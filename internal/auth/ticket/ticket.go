@@ -84,6 +84,9 @@ func deriveKey(secret, ticket []byte) []byte {
 	return mac.Sum(nil)
 }
 
+// TicketsPath is the HTTP path at which a store member gives tickets to clients.
+const TicketsPath = "/v1/tickets"
+
 // Issued is a store member's answer to a client that asks for a ticket.
 type Issued struct {
 	Ticket     []byte `json:"ticket"`

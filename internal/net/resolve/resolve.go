@@ -101,14 +101,13 @@ func (r *Resolver) Heard(peer string, ip netip.Addr) {
 	n.heard = address
 }
 
-// Candidates returns the addresses at which to dial a peer, the likeliest first. Unless withHeard is set, they come
-// from DNS alone.
-func (r *Resolver) Candidates(peer string, withHeard bool) (addresses []string) {
+// Candidates returns the addresses at which to dial a peer, the likeliest first.
+func (r *Resolver) Candidates(peer string) (addresses []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	n := r.getOrCreate(peer)
 	for _, a := range []netip.AddrPort{n.newest, n.heard, n.listed} {
-		if a.IsValid() && (withHeard || a == n.listed) && !slices.Contains(addresses, a.String()) {
+		if a.IsValid() && !slices.Contains(addresses, a.String()) {
 			addresses = append(addresses, a.String())
 		}
 	}

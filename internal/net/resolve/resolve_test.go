@@ -23,7 +23,7 @@ func resolved(t *testing.T, answer string) (*Resolver, chan string) {
 func expect(t *testing.T, r *Resolver, inUse string, candidates ...string) {
 	t.Helper()
 	got, _ := r.Address(peer)
-	if all := r.Candidates(peer, true); got.String() != inUse || !slices.Equal(all, candidates) {
+	if all := r.Candidates(peer); got.String() != inUse || !slices.Equal(all, candidates) {
 		t.Fatalf("datagrams go to %v, and dials to %v; want %v and %v", got, all, inUse, candidates)
 	}
 }
@@ -45,9 +45,6 @@ func TestDatagramsGoToAHeardAddressOnlyOnceThePeerIsReachedThere(t *testing.T) {
 	r.Heard(peer, netip.MustParseAddr("192.0.2.2"))
 	<-reports
 	expect(t, r, "192.0.2.1:7000", "192.0.2.2:7000", "192.0.2.1:7000")
-	if got := r.Candidates(peer, false); !slices.Equal(got, []string{"192.0.2.1:7000"}) {
-		t.Errorf("the candidates from DNS alone are %v", got)
-	}
 
 	r.Reached(peer, "192.0.2.1:7000")
 	r.Heard(peer, netip.MustParseAddr("192.0.2.2"))

@@ -100,7 +100,7 @@ func (e *Endpoint) readPeer(conn *inboundConn) error {
 	}
 	e.settle(conn, e.pools.cluster)
 	stream := bufio.NewReader(conn)
-	for first := true; ; first = false {
+	for heard := false; ; {
 		// The deadline is longer than the sender's idle timeout, so that the sender closes first and loses no
 		// message.
 		if err := conn.SetReadDeadline(time.Now().Add(idleTimeout + timeToMove(MaxPayloadBytes))); err != nil {
@@ -121,10 +121,14 @@ func (e *Endpoint) readPeer(conn *inboundConn) error {
 		}
 		// A member that has moved is needed at once, before DNS knows of it. A server is of no use until its clients can
 		// find it, and a thief who has its key must not be able to divert its messages.
-		if first && conn.identity.Role.In(trust.Store) {
+		// A member's key may be a thief's too, so until this process knows which keys are revoked it trusts only DNS.
+		if !heard && conn.identity.Role.In(trust.Store) && e.keyring.Informed() {
+			heard = true
 			e.names.Heard(arrivals[0].From, remoteIP(conn))
 		}
-		e.deliver(arrivals)
+		if len(arrivals[0].Payload) > 0 {
+			e.deliver(arrivals)
+		}
 		conn.Charge(-size)
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"unique"
 
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/share"
@@ -46,6 +47,8 @@ type Config struct {
 
 	// Credentials, if set, put every connection under TLS, and encrypt peers' datagrams.
 	Credentials *trust.Credentials
+	// Keyring must be set together with Credentials. It follows each store member that this process has a link to.
+	Keyring *ticket.Keyring
 
 	// Receive is given peers' messages, in the order of their arrival. Datagrams that were read together come in one
 	// call. Receive is called concurrently, and the messages are only valid during the call.
@@ -89,6 +92,7 @@ type Endpoint struct {
 	dialer    net.Dialer
 
 	credentials    *trust.Credentials
+	keyring        *ticket.Keyring
 	keys           *keys
 	handshakes     handshakeSlots
 	handshakesDone atomic.Uint64
@@ -123,6 +127,7 @@ func Listen(config Config) (*Endpoint, error) {
 
 		pools:       newPools(fileLimit(), cmp.Or(config.ClientMemory, DefaultMemory)),
 		credentials: config.Credentials,
+		keyring:     config.Keyring,
 		keys:        newKeys(),
 		handshakes:  newHandshakeSlots(),
 	}

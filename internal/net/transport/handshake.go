@@ -16,9 +16,11 @@ import (
 
 const (
 	kindTLS = 0x16 // The first byte of a TLS handshake.
-	// peerProtocol is the ALPN name of a link between peers. The accepting side writes one byte once it has
-	// installed the link's datagram key.
-	peerProtocol = "tso-peer"
+	// peerProtocol is the ALPN name of a link between peers. The accepting side writes one byte: linkAccepted once it has
+	// installed the link's datagram key, or linkRefused if the certificate is revoked. A store member then goes on to
+	// write its secrets and revoked keys: see ticket.Keyring.Tell.
+	peerProtocol              = "tso-peer"
+	linkAccepted, linkRefused = kindPeer, 0
 
 	// maxClientSlots limits the clients' handshakes that compute at once. It is small even on a large machine, whose
 	// CPUs may be busy with other work.
@@ -89,6 +91,7 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 		return err
 	}
 	if identity.Revoked && state.NegotiatedProtocol == peerProtocol {
+		_, _ = secured.Write([]byte{linkRefused}) // If this is lost, the peer tries again.
 		return trust.ErrRevoked
 	}
 	c.Conn, c.opening = secured, nil
@@ -97,7 +100,13 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 	if state.NegotiatedProtocol == peerProtocol && identity.Role.In(trust.Process) {
 		e.settle(c, e.pools.cluster) // A peer may want only the key, and send nothing.
 		e.keys.addIncoming(newKey(state, identity))
-		_, err = c.Write([]byte{kindPeer})
+		_, err = c.Write([]byte{linkAccepted})
+		if e.keyring.OfMember() {
+			go func() {
+				defer c.hangUp()
+				e.keyring.Tell(c.open, secured, identity)
+			}()
+		}
 	}
 	return err
 }
@@ -136,7 +145,7 @@ func (h *handshake) begin(slots *share.Slots) error {
 		return errHandshakeBacklog
 	}
 	h.slots, h.releaseSlot = slots, release
-	if _, ended := peek(h.socket); ended {
+	if hasEnded(h.socket) {
 		return errAbandoned
 	}
 	return nil

@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"net"
-	"net/http"
 	"runtime"
 	"slices"
 	"sync"
@@ -25,13 +23,13 @@ func slowMember(t *testing.T, by *trust.Authority, compute func(*tls.ClientHello
 	p := listen(t, anyPort)
 	dir := assert.Must(by.Issue(trust.Identity{Role: trust.Store, Name: p.Address(), Expires: time.Now().Add(time.Hour)}))
 	own := assert.Must(trust.Load(dir, slog.New(slog.DiscardHandler))).Accepting()
-	p.credentials = assert.Must(trust.FromConfig(&tls.Config{
+	p.secure(trust.Store, assert.Must(trust.FromConfig(&tls.Config{
 		RootCAs: own.RootCAs, GetClientCertificate: own.GetClientCertificate,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			compute(hello)
 			return &own.Certificates[0], nil
 		},
-	}))
+	})))
 	p.Start()
 	return p
 }
@@ -95,7 +93,6 @@ func TestACrowdOfClientsDelaysNoHandshakeOfAProcess(t *testing.T) {
 			<-t.Context().Done()
 		}
 	})
-	go http.Serve(member.HTTP, http.NotFoundHandler())
 	for range cap(stuck) {
 		go shakeHands(t.Context(), member, patience)
 	}
@@ -104,10 +101,5 @@ func TestACrowdOfClientsDelaysNoHandshakeOfAProcess(t *testing.T) {
 	server := certified(t, authority, anyPort, trust.Server, "")
 	server.Send(member.Address(), []byte("register"))
 	member.expect(t, server, "register")
-	fetcher := &http.Client{Transport: &http.Transport{DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-		return server.DialMember(ctx, address, false)
-	}}}
-	response, err := fetcher.Get("https://" + member.Address())
-	must(t, err)
-	response.Body.Close()
+	await(t, "the server has the member's secrets", server.keyring.Informed)
 }

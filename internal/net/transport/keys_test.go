@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -25,9 +26,13 @@ func certified(t *testing.T, by *trust.Authority, address string, role trust.Rol
 		name = p.Address()
 	}
 	dir := assert.Must(by.Issue(trust.Identity{Role: role, Name: name, Expires: time.Now().Add(time.Hour)}))
-	p.credentials = assert.Must(trust.Load(dir, slog.New(slog.DiscardHandler)))
+	p.secure(role, assert.Must(trust.Load(dir, slog.New(slog.DiscardHandler))))
 	p.Start()
 	return p
+}
+
+func (p *peer) secure(role trust.Role, credentials *trust.Credentials) {
+	p.credentials, p.keyring = credentials, ticket.NewKeyring(role, ticket.DefaultLife, &credentials.Revoked)
 }
 
 // acquainted returns a server that has a key for a member.
@@ -112,6 +117,49 @@ func TestALinkSpeaksOnlyForTheAddressInItsCertificate(t *testing.T) {
 	expectHangUp(t, plain)
 	if len(member.inbox) > 0 {
 		t.Errorf("delivered %q", <-member.inbox)
+	}
+}
+
+func TestOnlyAMemberThatAProcessHasDialledInformsIt(t *testing.T) {
+	authority := assert.Must(trust.OpenAuthority(t.TempDir()))
+	server, other := certified(t, authority, anyPort, trust.Server, ""), certified(t, authority, anyPort, trust.Server, "")
+	member := listen(t, anyPort)
+	_, port, _ := net.SplitHostPort(member.Address())
+	member.advertise = "localhost:" + port
+	member.secure(trust.Store, credentialsOf(authority, trust.Store, member.Address()))
+	member.Start()
+	member.Send(server.Address(), []byte("hello"))
+	server.expect(t, member, "hello")
+	server.Send(other.Address(), []byte("hello"))
+	other.expect(t, server, "hello")
+	if heard := server.names.Candidates(member.Address()); server.keyring.Informed() || heard != nil {
+		t.Fatalf("informed: %t; would seek the caller at %v", server.keyring.Informed(), heard)
+	}
+
+	server.Send(member.Address(), nil)
+	await(t, "the server is informed", server.keyring.Informed)
+	member.keyring.Revoke(time.Now(), []ids.RevokedKey{{Key: 7, Until: time.Now().Add(time.Hour).UnixMilli()}})
+	await(t, "the server hears of a revocation", func() bool { return server.credentials.Revoked.Has(7) })
+	server.Send(member.Address(), []byte("register"))
+	member.expect(t, server, "register") // And not the empty message.
+}
+
+func TestOnlyAMembersRefusalStopsTheIssueOfTickets(t *testing.T) {
+	authority, server, member := acquainted(t)
+	shunned := certified(t, authority, anyPort, trust.Store, "")
+	refusedBy := func(p *peer) error {
+		p.keyring.Revoke(time.Now(), []ids.RevokedKey{ticket.RevocationOf(assert.Must(shunned.credentials.Self()))})
+		if (&link{Endpoint: shunned.Endpoint, peer: p.Address()}).connect() != nil {
+			t.Fatal("a revoked certificate got a link")
+		}
+		_, err := shunned.keyring.Issue(time.Now(), trust.Identity{Expires: time.Now().Add(time.Hour)})
+		return err
+	}
+	if err := refusedBy(server); err != nil {
+		t.Errorf("after a server's refusal: %v", err)
+	}
+	if err := refusedBy(member); err != ticket.ErrShunned {
+		t.Errorf("after a member's refusal: %v", err)
 	}
 }
 

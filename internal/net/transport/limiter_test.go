@@ -37,7 +37,8 @@ func TestACertificateThatHoardsConnectionsLosesOnlyItsOwn(t *testing.T) {
 	const files, clientPlaces = 40, 20
 	authority := assert.Must(trust.OpenAuthority(t.TempDir()))
 	member := listen(t, anyPort)
-	member.credentials, member.pools = credentialsOf(authority, trust.Store, member.Address()), newPools(files, DefaultMemory)
+	member.secure(trust.Store, credentialsOf(authority, trust.Store, member.Address()))
+	member.pools = newPools(files, DefaultMemory)
 	member.Start()
 	go func() {
 		for {

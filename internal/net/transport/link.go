@@ -8,7 +8,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/dial"
 )
 
@@ -49,6 +48,7 @@ func (m message) cost() int { return len(m.payload) + overheadBytes }
 
 // Send queues payload for a peer's TCP link. It never blocks, may drop messages, and owns payload.
 // Messages arrive in order, except that the last of a broken connection may trail the first of the next.
+// An empty payload is not delivered, and only keeps the link open.
 func (e *Endpoint) Send(to string, payload []byte) {
 	if len(payload) > MaxPayloadBytes {
 		e.log.warn("dropped a message that is too large", "peer", to, "bytes", len(payload), "limit", MaxPayloadBytes)
@@ -156,9 +156,9 @@ func (l *link) connect() net.Conn {
 	l.stopDial = stop
 	l.mu.Unlock()
 
-	conn, err := l.dialPeer(ctx, l.peer, trust.Process, peerProtocol, l.names.Candidates(l.peer, true))
+	conn, err := l.dialPeer(ctx, l.peer)
 	if secured, ok := conn.(*tls.Conn); ok {
-		err = l.takeKey(l.peer, secured)
+		err = l.takeKey(secured)
 		if err != nil {
 			secured.NetConn().Close()
 			conn = nil
@@ -186,7 +186,7 @@ func (l *link) carry(conn net.Conn) {
 	}
 	defer socket.Close()
 	defer context.AfterFunc(l.life, func() { socket.Close() })()
-	for !broken(socket) && (isPlain || l.keys.to(l.peer) != nil) {
+	for !hasEnded(socket) && (isPlain || l.keys.to(l.peer) != nil) {
 		if err := l.write(conn); err != nil {
 			l.log.warn("lost the link to a peer", "peer", l.peer, "reason", err)
 			_ = socket.SetLinger(0) // Otherwise the kernel would go on trying to deliver the unsent data.
