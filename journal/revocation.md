@@ -39,7 +39,7 @@ Dropping the secrets at once would send all clients to the store together, and e
 A retired secret is kept after that, only to tell idle clients the same. Without that they would wait out a second of silence from the store.
 
 Processes used to fetch secrets on a timer, and when a ticket named an unknown one. That could leave a new secret unknown for 250 ms.
-A long poll replaced both.
+A long poll replaced both, and [later gave way](smaller-network.md#secrets-come-back-along-the-link) to the peers' links.
 
 ## What the first design missed
 

@@ -6,7 +6,7 @@ Date: 2027-01-05
   We wanted 500 fewer, with every defence kept and no slower request.
 - **Choice.** We merged the places that did one job twice, and replaced stored state with straight-line code. We removed
   no defence, and no option that a user can see.
-- **Deciding figure.** About 300 lines went, which misses the aim. Nearly every rule that is left has a test that asks
+- **Deciding figure.** About 390 lines went, which misses the aim. Nearly every rule that is left has a test that asks
   for it.
 
 ---
@@ -24,6 +24,7 @@ Date: 2027-01-05
 | A server and a member each started, failed and stopped in their own way | `shell.serve` |
 | Reloading certificates kept a channel for those who waited | They wait for a lock |
 | The log's queue passed a marker along to flush | It counts its lines |
+| A client's cache of tickets kept its own copy of the store's members | It asks the connection for them |
 | A server dropped lost groups in one pass, and took up new ones in another | One pass |
 | A tenant's allowance had a copy of its limit, and was swept | It lasts as long as the limit |
 | The fallback swept its peers every minute | It forgets them all when it is full, as the resolver does |
@@ -32,17 +33,37 @@ Three things are slightly worse. A datagram that the kernel refuses is no longer
 `tso_peers_without_datagrams` still show that a peer is out of reach. A server that is sent a whole view forgives its
 limited tenants their debts, as a new primary does. And a link's first retry comes after 50 ms, and not after 25 to 50.
 
+## Secrets come back along the link
+
+Each process kept a second TLS connection to each member, for an HTTP long poll of the secrets and the revoked keys. Now
+the member writes them back along the link that the process has dialled anyway. That took out 80 lines, one HTTP route,
+and that second connection. Each property of the poll needed a new home:
+
+| property | before | now |
+|---|---|---|
+| A process believes only a member that it has dialled | It dialled the poll | It reads only its own outgoing links, and checks the member's certificate again for each line |
+| Until it knows the revoked keys, it trusts only DNS | The poll left out the IPs that members were heard from | It records no such IP until then |
+| A broken connection is noticed | An empty answer every 2.5 s | An empty message every second, which also keeps the link from ending as idle |
+| A revoked process is told so | A 403 | The link's first byte. Only a member's refusal counts |
+| Known members may answer before a caller does | 2 s from each caller's first message, in a table | 2 s from the start. A thief could always call at the start, so the table bought nothing |
+
+We only reasoned about the simpler way, in which a member sends the secrets as an ordinary message on its own link. A
+thief who has a member's key could then inform a starting process from any address.
+
+Two things are slightly worse. A starting process can take a second longer to find a member that has moved ahead of
+DNS. And a member sends its whole list of revoked keys again whenever a link is replaced, which is about twice an hour.
+
 ## What had to stay
 
 These were only reasoned. None was built or switched off.
 
 | candidate | why it stays |
 |---|---|
-| Send secrets back along a process's own link, in place of the long poll | The best that is left: about 70 lines, and half of a member's connections. But links end when idle, a revoked process is told so by HTTP, and the tests' thieves use the poll. It needs a security review of its own |
 | One encryption scheme for clients' and peers' datagrams | Servers share the tickets' secret, so a ticket cannot prove which server is speaking |
 | One fair queue for handshakes and for reads | Handshakes need the newest first, and an account of time. Reads need the oldest first, and cannot afford a search |
 | `x/net`'s batches of packets | They wait in Go's poller, whose cost is why [the sockets are our own](sysmon.md) |
 | `cipher.NewGCMWithRandomNonce` | About ten lines, but it copies each datagram that it decrypts in place |
 | A library's LRU for tickets, or Prometheus's histogram for waits | Each would add a lock or atomic operations to a request |
 | Retrying a long backlog only every 20 ms | No test needs it, but [a run at the peak](peak.md) had a step of 72 ms without it, and a lease can be 30 ms |
+| Go's `io.LimitedReader` for strangers, and one parser for `ca.crt` and `revoked.crt` | Under ten lines each. The first hides why a connection ended, and the second refuses bundles that work today |
 | Forwarders by zone, the callers' expiry, a secondary IP, and macOS | Users can see each of them |

@@ -25,10 +25,10 @@ const rawClient = 110
 
 // fetchTicket returns a cache that holds a ticket.
 func (r *rig) fetchTicket(as *trust.Credentials) *ticket.Cache {
-	tickets := ticket.NewCache(as, convert.Strings[ids.Address](r.Store()))
+	tickets := ticket.NewCache(as)
 	ctx, stop := context.WithCancel(r.t.Context())
 	defer stop()
-	go tickets.Keep(ctx, func() {}, func(ids.Address, error) {})
+	go tickets.Keep(ctx, func() []ids.Address { return convert.Strings[ids.Address](r.Store()) }, func() {}, func(ids.Address, error) {})
 	eventually(r.t, "a ticket has come", func() bool {
 		tickets.FetchIfDue()
 		return tickets.HasTicket()

@@ -71,7 +71,6 @@ func (t *clientTicket) noteRetired() {
 // Cache holds a client's ticket, and fetches the next before the current one expires. It is safe for concurrent use.
 type Cache struct {
 	credentials *trust.Credentials
-	members     atomic.Pointer[[]ids.Address]
 	current     atomic.Pointer[clientTicket]
 	wanted      dial.Signal  // Asks Keep for a ticket.
 	queued      sync.RWMutex // Held while a fetch waits for its turn.
@@ -81,14 +80,9 @@ type Cache struct {
 }
 
 // NewCache returns an empty Cache. The caller must run Keep. No ticket is fetched until the Cache is first used.
-func NewCache(credentials *trust.Credentials, members []ids.Address) *Cache {
-	c := &Cache{credentials: credentials, wanted: dial.NewSignal(), doubtGap: minDoubtGap}
-	c.SetMembers(members)
-	return c
+func NewCache(credentials *trust.Credentials) *Cache {
+	return &Cache{credentials: credentials, wanted: dial.NewSignal(), doubtGap: minDoubtGap}
 }
-
-// SetMembers replaces the members that tickets are fetched from.
-func (c *Cache) SetMembers(members []ids.Address) { c.members.Store(&members) }
 
 // HasTicket reports whether there is a ticket that has not expired.
 func (c *Cache) HasTicket() bool {
@@ -168,15 +162,15 @@ func (c *Cache) Doubt() {
 	}
 }
 
-// Keep fetches a ticket whenever one is asked for, until ctx ends. It calls filled after each successful fetch, and
-// failed for each member that a fetch has tried in vain.
-func (c *Cache) Keep(ctx context.Context, filled func(), failed func(member ids.Address, why error)) {
+// Keep fetches a ticket from the store's members whenever one is asked for, until ctx ends. It calls filled after each
+// successful fetch, and failed for each member that a fetch has tried in vain.
+func (c *Cache) Keep(ctx context.Context, store func() []ids.Address, filled func(), failed func(member ids.Address, why error)) {
 	turn := rand.Int() // Each fetch begins at the next member, in case the last one completes handshakes but gives no tickets.
 	dial.Loop(ctx, c.wanted, func() bool {
 		c.queued.Lock()
 		dial.AwaitTurn(ctx)
 		c.queued.Unlock()
-		members := *c.members.Load()
+		members := store()
 		turn = (turn + 1) % len(members)
 		t := c.fetch(ctx, slices.Concat(members[turn:], members[:turn]), func(member string, why error) {
 			if ctx.Err() == nil {

@@ -37,10 +37,10 @@ func connectionTimes(t *testing.T, count int, handle func(net.Conn)) (times []ti
 	}
 	authority := assert.Must(trust.OpenAuthority(t.TempDir()))
 	dir := assert.Must(authority.Issue(trust.Identity{Role: trust.Client, Name: "app", Expires: start.Add(time.Hour)}))
-	cache := NewCache(assert.Must(trust.Load(dir, slog.New(slog.DiscardHandler))), members)
+	cache := NewCache(assert.Must(trust.Load(dir, slog.New(slog.DiscardHandler))))
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	go cache.Keep(ctx, func() {}, func(ids.Address, error) {})
+	go cache.Keep(ctx, func() []ids.Address { return members }, func() {}, func(ids.Address, error) {})
 	for len(times) < count {
 		cache.FetchIfDue()
 		select {

@@ -86,7 +86,7 @@ type Keyring struct {
 	revoked  *trust.Revocations // Added to only under mu, so that the secrets always match it.
 	shunned  atomic.Bool        // See ErrShunned.
 	informed atomic.Bool        // See Informed.
-	version  atomic.Uint64      // Drawn afresh, under mu, whenever the secrets or the revoked keys change.
+	version  atomic.Uint64      // Rises, under mu, whenever the secrets or the revoked keys change.
 
 	mu      sync.Mutex
 	secrets []Secret      // The retired ones come first, and then the first to expire.
@@ -95,14 +95,12 @@ type Keyring struct {
 
 // NewKeyring returns an empty keyring for a store member or a server. Only the keyring may add to revoked.
 func NewKeyring(role trust.Role, life time.Duration, revoked *trust.Revocations) *Keyring {
-	r := &Keyring{role: role, life: life, revoked: revoked, changed: make(chan struct{})}
-	r.newVersion()
-	return r
+	return &Keyring{role: role, life: life, revoked: revoked, changed: make(chan struct{})}
 }
 
 // newVersion wakes those who wait for a change. The caller holds r.mu.
 func (r *Keyring) newVersion() {
-	r.version.Store(entropy.Uint64() | 1)
+	r.version.Add(1)
 	close(r.changed)
 	r.changed = make(chan struct{})
 }

@@ -59,7 +59,7 @@ func (s *fixture) issue() Issued {
 func (s *fixture) newClient() *Cache { return holding(s.issue()) }
 
 func holding(g Issued) *Cache {
-	w := NewCache(nil, []ids.Address{"unused"})
+	w := NewCache(nil)
 	w.put(assert.Must(newClientTicket(g, time.Now())))
 	return w
 }

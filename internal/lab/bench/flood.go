@@ -213,7 +213,7 @@ func newTicketCache(ctx context.Context, store []string, credentials *trust.Cred
 	if credentials == nil {
 		return nil, nil
 	}
-	tickets := ticket.NewCache(credentials, convert.Strings[ids.Address](store))
+	tickets := ticket.NewCache(credentials)
 	ctx, filled := context.WithTimeout(ctx, setupTimeout)
 	go func() {
 		for ctx.Err() == nil {
@@ -223,7 +223,7 @@ func newTicketCache(ctx context.Context, store []string, credentials *trust.Cred
 	}()
 	var failure atomic.Pointer[error]
 	failure.Store(new(error))
-	tickets.Keep(ctx, filled, func(_ ids.Address, why error) { failure.Store(&why) })
+	tickets.Keep(ctx, func() []ids.Address { return convert.Strings[ids.Address](store) }, filled, func(_ ids.Address, why error) { failure.Store(&why) })
 	if tickets.HasTicket() {
 		return tickets, nil
 	}

@@ -44,9 +44,6 @@ func (c *Conn) SetStore(members []ids.Address) (changed bool) {
 		return false
 	}
 	c.store.Store(new(members))
-	if c.tickets != nil {
-		c.tickets.SetMembers(members)
-	}
 	return true
 }
 
@@ -109,8 +106,9 @@ func New(config Config, handler Handler) (*Conn, error) {
 	}
 	c.socket = socket
 	if config.Credentials != nil {
-		c.tickets = ticket.NewCache(config.Credentials, config.Store)
-		c.running.Go(func() { c.tickets.Keep(life, c.sendDelayed, handler.Failed) })
+		c.tickets = ticket.NewCache(config.Credentials)
+		store := func() []ids.Address { return *c.store.Load() }
+		c.running.Go(func() { c.tickets.Keep(life, store, c.sendDelayed, handler.Failed) })
 	}
 	c.running.Go(c.read)
 	return c, nil
