@@ -131,6 +131,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Scripted mishaps in the simulator](plots.md)
 - [Finding a planted bug again, and what a seed costs](siblings.md)
 - [The last misses of the 10 s](dead-ends.md)
+- [Ten more misses, and their seven causes](last-misses.md)
 - [Tests with real processes](process-tests.md) †
 - [Real processes, broken under load](chaos.md) †
 - [Bugs in the code that does I/O](shell-bugs.md) †

@@ -124,7 +124,7 @@ These were only reasoned.
 ## The hunt at 490ba75
 
 Of 371,024 fresh seeds, 11 failed, and none gave a duplicate or backward timestamp. Six others waited over 8 s.
-These nine missed the 10 s, and are not traced: 9407002978, 9407012461, 9407027968, 9408013365, 9412009246, 9414014973,
+These nine missed the 10 s, and are [traced elsewhere](last-misses.md): 9407002978, 9407012461, 9407027968, 9408013365, 9412009246, 9414014973,
 9417008512, 9419011009 and 9419019328. The other two are 9406023594 (a lost entry) and 9418012090 (a changed store).
 
 ## Disks that take turns at being healthy

@@ -1,0 +1,63 @@
+# Ten more misses, and their seven causes
+
+Date: 2027-01-05
+
+Nine of 371,024 simulated runs at commit 490ba75 missed the promised 10 s, and a later hunt found a tenth. We traced
+each one. Two had been mended already, and the other eight had seven causes, which we mended. Afterwards about 29,000
+runs missed nothing. The old rate was one in 40,000, so that is too few to show that the rate has fallen.
+
+---
+
+## The causes
+
+The tests are in `internal/lab/sim/misses_test.go`. Before its mend, each failed under at least 9 of 10 values of
+`-sim.seed`. No run gave a wrong timestamp.
+
+| seeds | cause | rule now |
+|---|---|---|
+| 9419019328 | One restart lost the addition of a member, and a second committed it. The members went by the first's three, and Raft by the second's four, so nobody could be elected | A restart that has committed an entry outranks earlier ones with its unsettled change, before it opens its era |
+| 9417008512 | Under a lease of 30 ms, two lost renewals took the only good server out of the comparison. A primary without a lease was then the best, and its 2 s began again | A server stays in the comparison for as long as under the adaptive lease |
+| 9414014973 | After many blackouts, the store drew its last resort among dead incarnations, and mostly named nobody | It draws again |
+| 9408013365 | The clocks jumped by a day, so the store forgot a dead standby, and stopped telling it the new members | A server that is in a group is not forgotten |
+| 9407027968, 9407012461 | A standby that had just answered again was spared waiting calls for 2 s, though it was the only way | It is spared only until the primary has missed another flight. This replaces the exception for streams |
+| 9412009246 | A standby without a lease redirected other calls, and so seemed sound. The client waited 5 s before it dialled the primary | A redirect says nothing about a lease |
+| 9510000333, at 2f40ccb | A surviving member knew the time for 10 s longer than a starting one, and went on granting. The restart then waited out its doubt again | It stops granting before a restart if any two members' clocks disagree |
+
+In 9407002978 and 9419011009, an empty member that had begun to form a cluster helped to restart the real one from two
+disks of five. That was [mended before](dead-ends.md#the-fourth-hunt), and neither seed fails now.
+
+The calls in 9407027968 and 9412009246 had waited only 3.4 s. They were of the second round, which the judge holds to more.
+
+## What we tried, and did not keep
+
+- **Never sparing a standby.** The backlog of 2,000 tenants then took 2,940 requests, where its test allows 2,300.
+- **Sparing it for 500 ms.** In `outage-wide-50ms` the last answer came after 6.3 s, against 5.6 s (three seeds). With
+  the rule that we kept it was 6.2 s against 5.6 s under six seeds, and 5.9 s against 5.9 s under ten others. So the figure
+  is noisy, and a small cost is possible.
+- **Marking the membership as updated in the catalog,** at an era's first entry. That changed the view without a delta.
+- **Taking out the rule that drops claims against a primary that is falling silent.** A group then went to a standby
+  that had fallen silent too, and waited out a second lease.
+
+## Not mended
+
+**9151001175 at 389ce9f** is a limit, and the guarantees now state it. The tenant was served within the 10 s, even to
+one impatient caller. Another caller gave up every call after 106 ms, while the primary's confirmed answers took about
+0.4 s. A primary may be slower than some deadline and lose nothing, so no threshold closes that gap (reasoned). The judge
+still fails such a run.
+
+**`TestServersThatAreAllLossyButOne…`** allows 5 s for a lossy primary to be replaced, and still fails under 5 of 300
+values of `-sim.seed`. It is no miss of the promise: under 600 values, no caller waited over 2.7 s, though the replacement
+took up to 15 s. In each of the five, a lossy server had claimed another's group. That takes it to about 100 requests a
+second, above which its load may be the cause, and it is spared. With 1,000 in place of 100, the test failed under 2 of
+1,000 values. We kept 100, since the scoreboard has ports that are overloaded at lower rates than 1,000 (reasoned).
+
+## The hunts
+
+| runs | commit | misses | waits over 7.5 s |
+|---|---|---|---|
+| 8,340 fresh seeds | 2f40ccb with the first six mends | 1 | not counted |
+| 6,000 fresh seeds | ac86f92 | 0 | 0 |
+| 20,000 fresh seeds, with sluggish links, blocked transports and sieges made up to 6 times as likely | 97417f0 | 0 | 2 |
+| 300 siblings of each of the eleven seeds | db41c88 | 0 | 2, the longer of 8.6 s |
+
+The forcing is not in the repository. A restart followed by successors that fail in turn can still add up to 10 s.
