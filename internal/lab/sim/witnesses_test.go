@@ -243,7 +243,7 @@ func TestRestartThatARemovedMemberLeadsEnds(t *testing.T) {
 		"the leader stays dead":        (*Machine).Kill,
 		"the leader has an empty disk": func(leader *Machine) { leader.SwapDisk(nil); leader.Start() },
 	} {
-		for seed := range uint64(20) {
+		for seed := range uint64(100) { // About one seed in twenty takes that course.
 			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
 				s := newScenario(t, withLease(adaptive), func(setup *Setup) { setup.Seed, setup.Latency = seed, ms })
 				s.do(addMember(s.NewMember()))
