@@ -74,7 +74,7 @@ func (s *shell) doForClient(event func(now clock.Instant)) {
 // instead, because every request on a connection must have a reply.
 func (s *shell) Ask(request wire.Request, reply func(wire.Reply)) {
 	s.doForClient(func(now clock.Instant) {
-		if s.admission.shedder.Judge(request.Tenant) == shed.Serve {
+		if s.admission.shedder.Admit(request.Tenant) {
 			s.core.Ask(now, request, reply)
 			return
 		}

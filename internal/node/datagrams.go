@@ -141,7 +141,7 @@ func (r *reader) parse(wall time.Time, p udp.Packet) (err error) {
 // number. It writes the replies to the others: those that the client's ticket does not allow, and those that are shed.
 //
 // A refusal costs next to nothing in a datagram that is sent anyway, and tells the client that only that tenant is in
-// trouble. So drop is true only if the shedder would drop every request.
+// trouble. In a datagram of its own it would cost as much as an answer, so drop is true if every request is shed.
 func (r *reader) screen(requests []wire.Request, from *sender, replies *wire.ReplyEncoder) (admitted int, drop bool) {
 	r.tally.datagrams++
 	r.tally.requests += uint64(len(requests))
@@ -153,14 +153,14 @@ func (r *reader) screen(requests []wire.Request, from *sender, replies *wire.Rep
 		if !allowed {
 			charged = noTenant
 		}
-		verdict := r.shedder.JudgeFrom(from.key(), charged)
-		drop = drop && verdict == shed.Drop
+		withinShare := r.shedder.AdmitFrom(from.key(), charged)
+		drop = drop && !withinShare
 		if !allowed {
 			r.tally.forbidden++
 			replies.Add(&wire.Reply{ID: request.ID, Verdict: wire.Forbidden}, from.room)
 			continue
 		}
-		if verdict != shed.Serve {
+		if !withinShare {
 			r.tally.shed++
 			replies.Add(&wire.Reply{ID: request.ID, Verdict: wire.Refused, Reason: wire.Overloaded}, from.room)
 			continue

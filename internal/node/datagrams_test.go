@@ -16,7 +16,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/server"
-	"github.com/ledgerline/tso/internal/core/shed"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/transport"
 	"github.com/ledgerline/tso/internal/net/udp"
@@ -123,10 +122,8 @@ func TestOnlyADatagramThatIsShedWholeGoesUnanswered(t *testing.T) {
 		now = now.Add(10 * time.Millisecond)
 		r.shedder.NoteRead(now, true)
 		for range 100 {
-			r.shedder.Judge(flood)
+			r.shedder.Admit(flood)
 		}
-	}
-	for r.shedder.Judge(flood) != shed.Refuse { // The next few are then dropped.
 	}
 
 	c := newTestClient(t)
@@ -160,7 +157,7 @@ func TestAFloodOfForbiddenRequestsIsShedAndUsesNoTenantsShare(t *testing.T) {
 	if dropped < datagrams/2 {
 		t.Errorf("under overload, %d of %d datagrams were dropped", dropped, datagrams)
 	}
-	if r.shedder.Judge(victim) != shed.Serve {
+	if !r.shedder.Admit(victim) {
 		t.Error("the tenant that the flood named was shed")
 	}
 }

@@ -18,7 +18,7 @@ func (o *overloaded) read(sender uint64, tenants, each int) (served int) {
 	o.now = o.now.Add(interval)
 	o.NoteRead(o.now, true)
 	for i := range tenants * each {
-		if o.JudgeFrom(sender, ids.TenantID(1+i%tenants)) == Serve {
+		if o.AdmitFrom(sender, ids.TenantID(1+i%tenants)) {
 			served++
 		}
 	}
@@ -35,7 +35,7 @@ func TestFloodOverManyTenantsIsShedAndTheirOtherClientsAreServed(t *testing.T) {
 		t.Errorf("%d of the flood's %d requests were served", served, tenants)
 	}
 	for tenant := range ids.TenantID(10) {
-		if o.JudgeFrom(neighbour, 1+tenant) != Serve {
+		if !o.AdmitFrom(neighbour, 1+tenant) {
 			t.Errorf("another client's request for tenant %d was shed", 1+tenant)
 		}
 	}
@@ -46,7 +46,7 @@ func TestSenderWithOneFloodingTenantHasItsOthersServed(t *testing.T) {
 	for range 100 {
 		o.read(1, 1, 1000)
 	}
-	if o.JudgeFrom(1, 1) == Serve || o.JudgeFrom(1, 2) != Serve {
+	if o.AdmitFrom(1, 1) || !o.AdmitFrom(1, 2) {
 		t.Error("want tenant 1 shed, and tenant 2 served")
 	}
 }

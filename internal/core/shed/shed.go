@@ -36,20 +36,6 @@ const (
 	// leastServed is the least part of the requests that is served. If reading alone cannot empty the queue, shedding
 	// more would only end with nobody served. At this part, a reader still spends over a third of its time on answers.
 	leastServed = 1.0 / 15
-
-	// A refusal costs as much as an answer, so only one shed request in refuseEvery is refused. The rest are dropped,
-	// and timeouts make their clients back off just as well.
-	refuseEvery = 64
-)
-
-// Verdict is what to do with a request.
-type Verdict uint8
-
-// The verdicts.
-const (
-	Serve Verdict = iota
-	Refuse
-	Drop
 )
 
 // Shedder watches one socket. The zero value sheds nothing.
@@ -63,7 +49,6 @@ type Shedder struct {
 	sent    [1 << bucketBits]uint32 // By sender, without the requests that were over their tenant's share.
 	busiest uint32                  // The most that any bucket has asked for, with a sender's count divided by senderShares.
 	salt    uint64                  // Changes each interval, so that no tenant shares a flood's bucket for long.
-	shed    uint
 
 	served, turnedAway int // Requests in this interval.
 }
@@ -97,51 +82,43 @@ func (s *Shedder) NoteRead(now clock.Instant, backlog bool) {
 	s.emptied, s.busiest, s.served, s.turnedAway, s.salt = false, 0, 0, 0, uint64(now)
 }
 
-// Judge counts one request against its tenant's share, and returns what to do with the request.
-func (s *Shedder) Judge(tenant ids.TenantID) Verdict {
+// Admit counts one request against its tenant's share, and returns whether to serve the request.
+func (s *Shedder) Admit(tenant ids.TenantID) bool {
 	if s.share == 0 && s.standing == 0 {
-		return Serve
+		return true
 	}
 	asked := &s.asked[s.bucket(uint64(tenant))]
 	*asked++
 	s.busiest = max(s.busiest, *asked)
 	if s.share == 0 || float64(*asked) <= s.share {
 		s.served++
-		return Serve
+		return true
 	}
-	return s.turnAway()
+	s.turnedAway++
+	return false
 }
 
-// JudgeFrom is Judge for a request whose sender is known, as any number that tells senders apart. The requests
+// AdmitFrom is Admit for a request whose sender is known, as any number that tells senders apart. The requests
 // that a sender makes beyond its limit do not count against their tenants, whose other clients are not to blame.
-func (s *Shedder) JudgeFrom(sender uint64, tenant ids.TenantID) Verdict {
+func (s *Shedder) AdmitFrom(sender uint64, tenant ids.TenantID) bool {
 	if s.share == 0 && s.standing == 0 {
-		return Serve
+		return true
 	}
 	sent := &s.sent[s.bucket(sender)]
 	s.busiest = max(s.busiest, *sent/senderShares)
 	if s.share != 0 && float64(*sent) >= senderShares*s.share {
 		*sent++
-		return s.turnAway()
+		s.turnedAway++
+		return false
 	}
-	verdict := s.Judge(tenant)
-	if verdict == Serve {
+	admitted := s.Admit(tenant)
+	if admitted {
 		*sent++
 	}
-	return verdict
+	return admitted
 }
 
 func (s *Shedder) bucket(key uint64) uint64 { return mix(key^s.salt) >> (64 - bucketBits) }
-
-// turnAway counts a request that is shed, and chooses between refusing and dropping it.
-func (s *Shedder) turnAway() Verdict {
-	s.shed++
-	s.turnedAway++
-	if s.shed%refuseEvery == 1 {
-		return Refuse
-	}
-	return Drop
-}
 
 func mix(x uint64) uint64 {
 	const odd = 0x9e3779b97f4a7c15

@@ -25,6 +25,7 @@ type socket struct {
 	now    clock.Instant
 	queue  []ids.TenantID
 	random *rand.Rand
+	shed   int
 }
 
 type tally struct{ asked, served float64 }
@@ -51,13 +52,12 @@ func (s *socket) run(flood, others float64) (flooding, rest tally) {
 		batch := s.queue[:min(len(s.queue), batchSize)]
 		s.queue = s.queue[len(batch):]
 		for _, tenant := range batch {
-			verdict := s.Judge(tenant)
 			s.now = s.now.Add(readCost)
-			if verdict != Drop {
+			if s.Admit(tenant) {
 				s.now = s.now.Add(answerCost)
-			}
-			if verdict == Serve {
 				of(tenant).served++
+			} else {
+				s.shed++
 			}
 		}
 		s.NoteRead(s.now, len(batch) == batchSize)
