@@ -145,6 +145,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Seven layers, and the field's words](layout.md)
 - [Less machinery in the network, the keys and the server](smaller-network.md)
 - [One form for each thing in the store's cores](one-form.md)
+- [Switching off the rules of the store and the server](rules-off.md)
 - [Keeping the old client's tests](client-tests.md) †
 - [Tests in five minutes](quick-tests.md)
 - [Two tests that failed on busy machines](busy-machines.md)

@@ -25,7 +25,8 @@ The figures are in `git show 365641d:docs/performance.md`, under "A request".
   flood. A test holds the steering; we did not measure the lease without it.
 - **Shed when a queue stands,** for 20 ms, not when it is long: a reader that was only stalled should work it off.
 - **An equal share for each tenant,** counted in 1,024 buckets that are hashed afresh every 5 ms.
-- **Mostly drop.** A refusal is a packet too, and costs as much as an answer. One shed request in 64 gets one.
+- **Mostly drop.** A refusal is a packet too, and costs as much as an answer. One shed request in 64 gets one
+  ([no longer](rules-off.md#what-went)).
 
 ## Reading is not free (measured)
 

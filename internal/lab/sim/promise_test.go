@@ -206,11 +206,15 @@ func TestCommandIsDoneThoughOthersComeFasterThanTheStoreCanSaveThem(t *testing.T
 
 // A server that has not registered renews often, so a few lost grants make it unready for a moment.
 func TestOnlyServerIsServingAgainSoonAfterItRestartsOnALossyLink(t *testing.T) {
-	s := newScenario(t, withLease(lease.Max), func(setup *Setup) { setup.Servers = 1 })
-	s.Disturb(s.Members, s.Servers, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m.Grant != nil && s.now%(2*time.Second) < 150*ms }})
-	s.Servers[0].Kill()
-	s.Servers[0].Start()
-	s.served()
+	for seed := range uint64(8) { // Under half of all seeds, the losses fall where they do no harm.
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, withLease(lease.Max), func(setup *Setup) { setup.Servers, setup.Seed = 1, setup.Seed+seed })
+			s.Disturb(s.Members, s.Servers, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m.Grant != nil && s.now%(2*time.Second) < 150*ms }})
+			s.Servers[0].Kill()
+			s.Servers[0].Start()
+			s.served()
+		})
+	}
 }
 
 // After a silence, a copy leaves only when the client has a token, so most replies come after their call's deadline.
