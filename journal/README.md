@@ -75,7 +75,8 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Serving TiKV's client](pd-adapter.md) †
 - [Any server answers for any tenant](any-server.md) †
 - [An agent for other languages](agent.md) †
-- [A detour for TiKV's client](detour.md)
+- [A detour for TiKV's client](detour.md) †
+- [Slack for TiKV's client](pd-slack.md)
 - [Real transactions, and moving a tenant out](banks.md)
 
 ### Security

@@ -6,6 +6,7 @@ Date: 2027-01-05
   waited 12 to 15 s. [An independent check](outside-check.md) found that. The promise is 10 s.
 - **Choice.** The member that the client turns to names itself as the server, and forwards for 4 s.
 - **Deciding figure.** The longest wait is now 9.2 s, of which 9 s are the client's own timeouts.
+- **Superseded in part.** The wait is now [usually 6 s](pd-slack.md), and a late health check no longer marks the client.
 
 ---
 

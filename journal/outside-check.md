@@ -111,4 +111,4 @@ duplicate, reversal, illegal refusal or lost command in 7.7 million answers.
 | the episodes | 3.7 to 4.1 | 4.0 to 5.9 | 9.0 to 9.1 |
 | the mixtures | 5.0 to 5.5 | 4.0 to 6.1 | **12.7, 19.0** |
 
-The mixtures' misses are not traced. The harness does not use the agent yet.
+The mixtures' misses were [traced later](pd-slack.md). The harness does not use the agent yet.
