@@ -90,19 +90,10 @@ func (c *Core) checkClock(g *datagram, e *entry, reply *wire.Reply) bool {
 		}
 		return true
 	}
-	then, kept := e.anchor, a
-	if members := reply.Route.Members; len(members) > 0 && reply.Incarnation != then.incarnation {
-		// A forwarder has kept the request through a failover. Without the successor's anchor, all the tenant's clients would ask again.
-		if successor := c.servers[members[0]]; successor != nil && successor.anchor.set < g.sent {
-			then, kept = successor.anchor, &successor.anchor
-		}
-	}
+	then := e.anchor
 	then.tolerance = reply.Tolerance
 	trusted := reply.Incarnation == then.incarnation && then.usable(g.sent) && then.keptPace(g, c.now, reply)
-	if !trusted && kept.ours == then.ours {
-		*kept = anchor{}
-	}
-	if !trusted && a.ours == e.anchor.ours { // So the next request is confirmed, even if the client does not believe the route.
+	if !trusted && a.ours == then.ours { // So the next request is confirmed.
 		*a = anchor{}
 	}
 	return trusted

@@ -320,26 +320,16 @@ func TestAnotherClusterAtOneOfTheStoresAddressesFailsNoCallWhileTheRealStoreAnsw
 	}
 }
 
-// The forwarder keeps the request through a failover. As for any anchor, the successor's counts only if it is older than the request.
-func TestForwardedReplyOfASuccessorIsCheckedByAnAnchorFromBeforeTheRequest(t *testing.T) {
-	for anchoredFirst, want := range map[bool]stamp.Timestamp{true: 300, false: 0} {
-		s := begin(t)
-		s.nameForwarder()
-		s.know(2, "standby")
-		s.call(2)
-		anchoring, reply := s.sentTo("standby"), s.values(200)
-		reply.Incarnation++
-		if anchoredFirst {
-			s.reply(anchoring, reply)
-		}
-		s.pass(ms)
-		call := s.call(1)
-		request := s.sentTo("forwarder")
-		s.pass(ms)
-		s.reply(anchoring, reply)
+// The forwarder keeps the request through a failover. The successor's clock happens to agree with its predecessor's.
+func TestForwardedReplyOfASuccessorIsNotTakenOnItsPredecessorsAnchor(t *testing.T) {
+	s := begin(t)
+	s.nameForwarder()
+	call := s.call(1)
+	reply := s.values(300)
+	reply.Incarnation, reply.Forwarded, reply.Route = reply.Incarnation+1, true, route(11, "standby")
+	s.reply(s.sentTo("forwarder"), reply)
+	s.expect(call, 0)
 
-		reply.First, reply.Clock, reply.Forwarded, reply.Route = 300, s.at, true, route(11, "standby")
-		s.reply(request, reply)
-		s.expect(call, want)
-	}
+	s.live(5*ms, func(_ ids.Address, r wire.Request) { s.reply(r, reply) })
+	s.expect(call, 300)
 }

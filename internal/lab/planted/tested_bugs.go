@@ -181,7 +181,7 @@ var testedBugs = []bug{
 		"\tthen.tolerance = reply.Tolerance\n", "").and("core/client/anchor.go", "\ta.tolerance = reply.Tolerance\n", "").
 		caughtBy("internal/core/client", ownTolerance).caughtBy("internal/lab/sim", briefFreeze),
 	plant("a client checks a reply against an anchor that was set after its request left", "core/client/anchor.go",
-		"then, kept := e.anchor, a", "then, kept := *a, a").caughtBy(simulator, "TestLeasedReplyIsNotCheckedAgainstALaterAnchor").
+		"then := e.anchor", "then := *a").caughtBy(simulator, "TestLeasedReplyIsNotCheckedAgainstALaterAnchor").
 		caughtBy("internal/core/client", "TestLeasedReplyIsCheckedAgainstTheAnchorThatItsRequestHad"),
 	plant("an anchor takes the client's clock at the reply, not at the request", "core/client/anchor.go",
 		"ours: g.sent,", "ours: c.now,").
@@ -223,9 +223,9 @@ var testedBugs = []bug{
 	plant("a client takes a forwarded reply however old it is", "core/client/anchor.go",
 		"maxAge = max(maxAge, min(g.timeout+g.timeout, maxTimeout))", "maxAge = time.Hour").
 		caughtBy(simulator, "TestFreezeOfAClientHidesNoLongerFreezeOfThePrimaryBehindAForwarder"),
-	plant("a forwarded reply is checked by a successor's anchor that was set meanwhile", "core/client/anchor.go",
-		" && successor.anchor.set < g.sent", "").
-		caughtBy("internal/core/client", "TestForwardedReplyOfASuccessorIsCheckedByAnAnchorFromBeforeTheRequest"),
+	plant("a reply is checked by the anchor of another incarnation", "core/client/anchor.go",
+		"reply.Incarnation == then.incarnation && ", "").
+		caughtBy("internal/core/client", "TestForwardedReplyOfASuccessorIsNotTakenOnItsPredecessorsAnchor"),
 	plant("a forwarder passes on its own clock", "core/server/forward.go",
 		"Incarnation: primary.Incarnation, Clock: primary.Clock,", "Incarnation: s.current.incarnation, Clock: p.arrived,").caughtBy(simulator, throughForwarder),
 	plant("a forwarder passes on its own lease", "core/server/forward.go",
