@@ -81,19 +81,21 @@ func TestRoutesThatAThiefPlantedAreGoneWithinTenSeconds(t *testing.T) {
 	}
 }
 
-// The client then uses so many other tenants that it keeps this one's route only in the older half of its cache.
+// The client then uses no other tenant, or so many that its cache overflows.
 func TestRouteThatAThiefPlantedForAnIdleTenantIsGoneWithinTenSeconds(t *testing.T) {
-	s := begin(t)
-	s.call(1)
-	s.redirect(s.sentTo("primary"), 11, "thief")
-	s.live(100*ms, s.afterTheft)
-	for tenant := range ids.TenantID(maxTenants) {
-		s.core.Learn(s.at, &Call{Tenant: 2 + tenant}, route(10, "primary", "standby"))
+	for _, others := range []ids.TenantID{0, maxTenants} {
+		s := begin(t)
+		s.call(1)
+		s.redirect(s.sentTo("primary"), 11, "thief")
+		s.live(100*ms, s.afterTheft)
+		for tenant := range others {
+			s.core.Learn(s.at, &Call{Tenant: 2 + tenant}, route(10, "primary", "standby"))
+		}
+		s.live(10*time.Second, s.afterTheft)
+		call := s.call(1)
+		s.live(400*ms, s.afterTheft)
+		s.expect(call, honestValue)
 	}
-	s.live(10*time.Second, s.afterTheft)
-	call := s.call(1)
-	s.live(400*ms, s.afterTheft)
-	s.expect(call, honestValue)
 }
 
 func TestFalseRouteAtTheTruePositionDoesNotLast(t *testing.T) {
