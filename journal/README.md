@@ -65,6 +65,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The CPU that Go's monitor thread cost](sysmon.md)
 - [One queue for each server](request-path.md) †
 - [One retry budget, and one search](retry-budget.md) †
+- [A slow path is not a queue](slow-paths.md)
 - [One round trip for each hop of a forwarded call](end-to-end.md) †
 - [A reply must be fresh](fresh-replies.md) †
 - [Machines that are restored from a snapshot](snapshots.md) †

@@ -8,7 +8,7 @@ Date: 2027-01-05
 - **Deciding figure.** In the simulator, on paths as uneven as busy hosts', a busy tenant's median fell from 22.7 to
   16.0 ms, where other tenants' is 8.4.
 - **Superseded in part.** A primary's clock may no longer lag by all the time left of its lease,
-  [which was too much](audit.md#after-leased-forwarding).
+  [which was too much](audit.md#after-leased-forwarding). A client [no longer tries](slow-paths.md) a successor's anchor.
 
 ---
 
