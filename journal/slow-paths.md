@@ -46,6 +46,9 @@ With that change, the first five rows were 21, 76, 194, 246 and 1.02.
 | **worse:** normal after a zone returns, behind short queues, s | 4.5 | 5.0 |
 | **worse:** slow calls after an outage of a wide fleet, % | 64 | 73 |
 
+Under four fresh seeds from 701, the final build's longest waits in `busy-hosts` were 187 and 269, against 434 and 490.
+But the failover at 75% took 507 against 387, and an earlier build's took 497 against 407 under twelve. So it is **worse**.
+
 ## Which late replies are safe
 
 None beyond the [reply window](fresh-replies.md) (reasoned). A reply that the network delayed cannot be told from that of
