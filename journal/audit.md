@@ -466,3 +466,34 @@ the code is unchanged.
 | `--strict` closes the loss of a lengthened `--lease` | False. That needs every disk to forget, and then it happens in either mode. Always waiting out the longest lease would close it, but every restart would take 3.3 s (reasoned) |
 | If most disks forget and no tenant was advanced, timestamps are safe | False if all are empty and `tso init` runs again: a tenant went back 5 s, the lead that a restart had given it. The page on recovery already forbade that. Starting every new cluster 6 s ahead would close it, and spoil the first timestamps of all (reasoned) |
 | An old disk in a bare majority, a forced advance, second stores, restored memory | Read against the code only. No fault was found, and no simpler rule |
+
+## The last hour's deletions
+
+2027-01-05. An independent check read every change to the product and to its tests since 89a073f. It found no way to a wrong
+timestamp, a lost command, a crash or a race. It found three other faults, which are mended. The first two were shown by a failing test.
+
+| fault | cause | mend |
+|---|---|---|
+| A new store never formed, under 3 seeds of 4. One member had been told its name, and the other two lost power before they had saved that it formed | Since 15cfeb5 a member waits to be told the name, and nobody who could tell it was left | The name is told only once a disk holds it (`TestStoreFormsThoughAPowerCut…`) |
+| A server could make a member keep megabytes for each load report, uncounted | The list of tenants was cut by slicing | It is copied (`TestAMemberKeepsNoMore…`) |
+| The planted bug that forgets a deleted tenant's offset did not compile | The package's test checks only that each edit matches | Mended. Every other planted bug compiles |
+
+Three things were only reasoned, and are left.
+
+- The first mend leaves a narrower case. If the only member that knows the name also has a hung disk, the store waits for that disk.
+- A process now takes revoked keys from any member that it has dialled, and not only from those that it lists. A certificate is good for any
+  port of its host. So a revoked member's key can also mislead a starting member from the address of a server on the same host.
+- The guarantees no longer list a known miss. One became a stated limit, and [too few runs](last-misses.md) show that the other has gone.
+
+| change to a test | verdict |
+|---|---|
+| `./test` runs after the other packages | Sound: the flood's test asks for the whole machine, and its limits are unchanged. Its groups are pinned, so "the cluster changed" was a real failover. That starvation caused it is likely, and not shown |
+| `FuzzMessage` compared values | Looser without need. It compares bytes again, except those that are read as true |
+| The tests of `Close`'s flush, of a status in many events, of a refusal by note, and of completion from the cluster | Each went with its mechanism. A status now holds a member for 1 ms at 2,000 groups, and 39 ms at 100,000 (on a busy machine) |
+| The planted bugs' search starts from kept seeds | Stricter in one way: an outage no longer counts for a bug that can do worse. Looser in one: a seed that fails with no bug planted is reported, and fails nothing |
+| The judge compares events and commands at every 16th entry | Slightly looser. A difference lasts, so only one in a run's last entries escapes |
+| `TestSilentPrimaryBringsIn…` waits 400 ms, and not 200. `TestWaitThatWasAbandoned…` has no standby | Both had passed by the luck of which server got a token. The standby is still first asked at 20 ms |
+| The bound on parked requests became a test of overflow | It follows the deleted rule, and demands that every call is served |
+| A successor's anchor | The client now accepts less, and the new test and planted bug pin that |
+| Thieves take secrets from a link | As strict, and they also try a link that stays open |
+| TiKV's client's tests ask the client which member it uses | As strict for the first client. The others are assumed to choose alike |
