@@ -8,7 +8,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -131,22 +130,15 @@ func (s *shell) measureCertificates(to *scrape) {
 }
 
 func (n *serverNode) measureServer(to *scrape) {
-	var parked server.ParkedHistogram // The core keeps its own histogram, which needs no atomic operation.
 	n.do(func(now clock.Instant) {
 		core := n.server
-		parked = core.Parked()
 		to.gauge("tso_server_primaries", "Groups that this server leads.", float64(core.Primaries()))
 		to.gauge("tso_server_ready", "1 while this server is registered and holds its lease.", oneIf(core.Ready(now) == nil))
 		to.gauge("tso_server_lease_seconds", "The length of this server's latest lease.", core.Lease().Seconds())
 		to.counter("tso_server_forwarded_total", "Requests that this server has forwarded to their tenants' primaries.", core.Forwarded())
 		to.gauge("tso_server_busy_tenants", "Tenants of this primary that are so busy that their clients are sent to forwarders.", float64(core.BusyTenants()))
 	})
-	buckets := map[float64]uint64{}
-	for i, bound := range server.ParkedBounds {
-		buckets[bound.Seconds()] = parked.Within[i]
-	}
-	desc := prometheus.NewDesc("tso_server_parked_seconds", "The waits of requests that could not be answered at once.", nil, nil)
-	*to = append(*to, prometheus.MustNewConstHistogram(desc, parked.Count, parked.Sum.Seconds(), buckets))
+	*to = append(*to, n.waits)
 }
 
 func unixOrInfinity(t time.Time) float64 {

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
@@ -27,6 +29,7 @@ const (
 type serverNode struct {
 	shell
 	server *server.Server
+	waits  prometheus.Histogram
 }
 
 // RunServer runs a timestamp server until ctx ends, and then hands its groups over. See serve for started.
@@ -35,12 +38,16 @@ func RunServer(ctx context.Context, network Network, config server.Config, start
 	if err != nil {
 		return err
 	}
-	config.Rand, config.BuildName = entropy.NewRand(), version.Name()
+	waits := prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "tso_server_parked_seconds", Help: "The waits of requests that could not be answered at once.",
+		Buckets: []float64{0.001, 0.005, 0.025, 0.1, 0.25, 1},
+	})
+	config.Rand, config.BuildName, config.ObserveWait = entropy.NewRand(), version.Name(), waits.Observe
 	core, err := server.New(config)
 	if err != nil {
 		return err
 	}
-	n := &serverNode{server: core}
+	n := &serverNode{server: core, waits: waits}
 	n.shell = shell{core: core, outbox: &core.Outbox, tick: n.tickServer, after: n.takeEffects, measure: n.measureServer, log: config.Log}
 	if err := n.listen(network, trust.Server, min(runtime.GOMAXPROCS(0), maxReaders), n.receive); err != nil {
 		return err

@@ -288,3 +288,11 @@ type Waits struct {
 	Refused       uint32
 	LongestMicros uint32
 }
+
+// Add counts one more request.
+func (w *Waits) Add(wait time.Duration, refused bool) {
+	w.LongestMicros = max(w.LongestMicros, uint32(wait.Microseconds()))
+	if refused {
+		w.Refused++
+	}
+}

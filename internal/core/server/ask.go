@@ -259,7 +259,6 @@ func (s *Server) answer(p *pending, reply wire.Reply) nextStep {
 		s.parked.count(p.account, -1)
 	}
 	if p.reason != 0 {
-		s.traffic.recordEnd(p, reply.Verdict, s.now.Sub(p.arrived))
 		s.countWait(p, reply.Verdict)
 	}
 	if p.call != nil {
