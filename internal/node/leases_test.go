@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/lab/express"
 	"github.com/ledgerline/tso/internal/net/transport"
 	"github.com/ledgerline/tso/internal/net/udp"
 )
@@ -44,14 +45,14 @@ func TestARenewalIsAnsweredWhileTheCoreIsBusy(t *testing.T) {
 	conn := assert.Must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer conn.Close()
 	member := assert.Must(net.ResolveUDPAddr("udp4", n.endpoint.Address()))
-	assert.Must(conn.WriteTo(transport.AppendPlainExpress(nil, conn.LocalAddr().String(), foreignRenewal.Encode()), member))
+	assert.Must(conn.WriteTo(express.Append(nil, conn.LocalAddr().String(), foreignRenewal.Encode()), member))
 	assert.NoError(conn.SetReadDeadline(time.Now().Add(testPatience)))
 	datagram := make([]byte, udp.MaxPacketBytes)
 	size, err := conn.Read(datagram)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, payload, err := transport.OpenPlainExpress(datagram[:size]); err != nil || !msg.IsGrant(payload) {
+	if payload, err := express.Open(datagram[:size]); err != nil || !msg.IsGrant(payload) {
 		t.Errorf("the answer was %x: %v", datagram[:size], err)
 	}
 }

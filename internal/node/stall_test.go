@@ -20,7 +20,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/server"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/net/transport"
+	"github.com/ledgerline/tso/internal/lab/express"
 	"github.com/ledgerline/tso/internal/net/udp"
 )
 
@@ -71,8 +71,8 @@ func TestGrantPathReadsTheClockWhileTheCoreIsStalled(t *testing.T) {
 	renewal, datagram := &msg.Message{Renew: &msg.Renew{Incarnation: 1}}, make([]byte, udp.MaxPacketBytes)
 	storeTime := func() stamp.Timestamp {
 		renewal.Renew.Round++
-		assert.Must(conn.Write(transport.AppendPlainExpress(nil, conn.LocalAddr().String(), renewal.Encode())))
-		_, payload, err := transport.OpenPlainExpress(datagram[:assert.Must(conn.Read(datagram))])
+		assert.Must(conn.Write(express.Append(nil, conn.LocalAddr().String(), renewal.Encode())))
+		payload, err := express.Open(datagram[:assert.Must(conn.Read(datagram))])
 		assert.NoError(err)
 		var grant msg.Grant
 		assert.Must(grant.Decode(payload))

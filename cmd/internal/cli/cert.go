@@ -151,9 +151,6 @@ func (o certOptions) run(cmd *cobra.Command) error {
 	return nil
 }
 
-// SecureUsage is the help text of --secure, in every command that starts a cluster of its own.
-const SecureUsage = "use TLS and encrypted datagrams, with certificates generated for this run"
-
 // tlsFlag adds the --tls flag. Parsing the flag loads the credentials.
 func tlsFlag(flags *pflag.FlagSet, credentials **trust.Credentials) {
 	flags.Func("tls", "`DIR` with ca.crt, tls.crt and tls.key, as tso cert makes it", func(dir string) (err error) {

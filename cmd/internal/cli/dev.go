@@ -17,6 +17,9 @@ import (
 	"github.com/ledgerline/tso/internal/node/agent"
 )
 
+// SecureUsage is the help text of --secure, in every command that starts a cluster of its own.
+const SecureUsage = "use TLS and encrypted datagrams, with certificates generated for this run"
+
 const (
 	devMemberPort = 7001
 	devServerPort = 7101

@@ -17,7 +17,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/echo"
-	"github.com/ledgerline/tso/internal/net/transport"
+	"github.com/ledgerline/tso/internal/lab/express"
 	"github.com/ledgerline/tso/internal/net/udp"
 )
 
@@ -126,7 +126,7 @@ func (h *holder) beginRound(now clock.Instant, early bool) {
 }
 
 func (h *holder) send(to netip.AddrPort, payload []byte) {
-	h.buffer = transport.AppendPlainExpress(h.buffer[:0], h.address, payload)
+	h.buffer = express.Append(h.buffer[:0], h.address, payload)
 	_, _ = h.conn.WriteToUDPAddrPort(h.buffer, to) // A loss shows in the figures.
 }
 
@@ -144,7 +144,7 @@ func (h *holder) receive(member int, datagram []byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.counts.answers++
-	_, payload, err := transport.OpenPlainExpress(datagram)
+	payload, err := express.Open(datagram)
 	if err != nil || member < 0 {
 		return
 	}

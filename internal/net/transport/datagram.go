@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -81,17 +80,6 @@ func (b *Batch) Finish() {
 	b.endpoint.udp[0].Write(&b.packets)
 	b.endpoint = nil
 	spareBatches.Put(b)
-}
-
-// AppendPlainExpress appends an express datagram as it is without TLS. Together with OpenPlainExpress, it lets a benchmark
-// stand in for thousands of peers without an Endpoint for each.
-func AppendPlainExpress(to []byte, sender string, payload []byte) []byte {
-	return append(appendHead(append(to, kindExpress), sender, nextSerial(), payload), payload...)
-}
-
-// OpenPlainExpress returns the sender and the payload of an express datagram that is not encrypted.
-func OpenPlainExpress(datagram []byte) (sender, payload []byte, err error) {
-	return decodeFrame(bytes.TrimPrefix(datagram, []byte{kindExpress}))
 }
 
 // readDatagrams reads one socket until it closes. Of each batch, it delivers peers' datagrams first, and then clients'.
