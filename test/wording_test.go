@@ -46,7 +46,7 @@ func TestCommandsSayWhatTheyDidAndNoMore(t *testing.T) {
 	}
 
 	r.run("member remove 127.0.0.1:1")
-	r.prints("events --kind command", "remove member 127.0.0.1:1: done")
+	r.prints("events --kind command", "remove member 127.0.0.1:1 --destroyed 127.0.0.1:1: done")
 }
 
 func TestEventsFoldARoundOfMovesAndHideNoFailover(t *testing.T) {

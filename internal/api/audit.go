@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -59,23 +58,16 @@ func (s *adminService) note(ctx context.Context, what string, err error) {
 }
 
 // describe words a request much as an operator would type it: "move tenants 1,7 --to 2". It works from the request's
-// descriptor, so a new command needs no code here.
+// descriptor, so a new command needs no code here. The request must hold an operation.
 func describe(p *tsov1.ChangeRequest) string {
-	if remove := p.GetRemoveMember(); remove != nil { // The command adds the member itself to this list.
-		others := slices.DeleteFunc(slices.Clone(remove.Destroyed), func(member string) bool { return member == remove.Address })
-		p = &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_RemoveMember{RemoveMember: &tsov1.RemoveMember{Address: remove.Address, Destroyed: others}}}
-	}
 	request := p.ProtoReflect()
 	chosen := request.WhichOneof(request.Descriptor().Oneofs().ByName("operation"))
-	if chosen == nil {
-		return "an unknown command"
-	}
 	words := strings.Split(string(chosen.Name()), "_")
 	operation, hasObject := request.Get(chosen).Message(), len(words) > 1
 	fields := operation.Descriptor().Fields()
 	for i := range fields.Len() {
 		field := fields.Get(i)
-		if !operation.Has(field) || field.Kind() == protoreflect.BytesKind {
+		if !operation.Has(field) {
 			continue
 		}
 		if i > 0 || !hasObject {

@@ -31,14 +31,10 @@ func addChapters(root *cobra.Command) {
 	}
 }
 
-// finishHelp appends each flag's environment variable to the flag's help, and gives a command without examples the
-// first example of each subcommand. Call it after every command has been registered.
+// finishHelp appends each flag's environment variable to the flag's help. Call it after every command has been registered.
 func finishHelp() {
 	walk(root, func(cmd *cobra.Command) {
 		cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) { flag.Usage += " [$" + variable(cmd, flag) + "]" })
-		if cmd.Example == "" {
-			cmd.Example = firstExamples(cmd.Commands())
-		}
 	})
 }
 
@@ -60,15 +56,6 @@ func enforceUsage(cmd *cobra.Command) {
 		}
 		return nil
 	}
-}
-
-func firstExamples(commands []*cobra.Command) string {
-	var examples []string
-	for _, cmd := range commands {
-		first, _, _ := strings.Cut(cmd.Example, "\n")
-		examples = append(examples, first)
-	}
-	return strings.Join(examples, "\n")
 }
 
 func walk(cmd *cobra.Command, visit func(*cobra.Command)) {

@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/tso/internal/api/admin"
-	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/report"
@@ -28,51 +27,35 @@ const (
 	operatorTimeout = 45 * time.Second
 )
 
-// operator holds the flags of every command that talks to a running cluster.
-type operator struct {
-	store       string
-	timeout     time.Duration
-	credentials *trust.Credentials
-}
-
 // operate makes cmd a command that talks to a running cluster. The run function gets a client of the store, and a
 // context that ends after --timeout.
 func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Client, args []string) (result, error)) *cobra.Command {
-	var o operator
-	cmd.Flags().StringVar(&o.store, "store", "", "the store's addresses, A,B,C (default: those of tso dev)")
-	tlsFlag(cmd.Flags(), &o.credentials)
-	cmd.Flags().DurationVar(&o.timeout, "timeout", operatorTimeout, "how long to keep trying")
+	var store admin.Client
+	addresses := cmd.Flags().String("store", "", "the store's addresses, A,B,C (default: those of tso dev)")
+	tlsFlag(cmd.Flags(), &store.Credentials)
+	timeout := cmd.Flags().Duration("timeout", operatorTimeout, "how long to keep trying")
 	return printing(cmd, func(args []string) (result, error) {
-		store, err := o.client()
-		if err != nil {
-			return result{}, err
+		store.Members = report.List(strings.Split(cmp.Or(*addresses, devStore), ","), strings.TrimSpace)
+		for _, member := range store.Members {
+			if _, _, err := net.SplitHostPort(member); err != nil {
+				return result{}, fmt.Errorf("--store or TSO_STORE holds %q; it takes host:port addresses, with commas between", member)
+			}
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
 		go showProgress(ctx, cmd.ErrOrStderr(), store)
 		r, err := run(ctx, store, args)
-		return r, o.advise(err)
+		return r, advise(err, *timeout)
 	})
 }
 
-func (o operator) client() (admin.Client, error) {
-	members := strings.Split(cmp.Or(o.store, devStore), ",")
-	for i := range members {
-		members[i] = strings.TrimSpace(members[i])
-		if _, _, err := net.SplitHostPort(members[i]); err != nil {
-			return admin.Client{}, fmt.Errorf("--store or TSO_STORE holds %q; it takes host:port addresses, with commas between", members[i])
-		}
-	}
-	return admin.Client{Members: members, Credentials: o.credentials}, nil
-}
-
 // advise adds a suggested next step to the errors that have one.
-func (o operator) advise(err error) error {
+func advise(err error, timeout time.Duration) error {
 	switch {
 	case errors.Is(err, admin.ErrUnreachable):
 		return fmt.Errorf("%w\nname the store with --store or TSO_STORE, or start a cluster with `tso dev`", err)
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
-		return fmt.Errorf("gave up waiting (--timeout is %v): %w\n`tso status` says what is wrong", o.timeout, err)
+		return fmt.Errorf("gave up waiting (--timeout is %v): %w\n`tso status` says what is wrong", timeout, err)
 	}
 	return err
 }
@@ -165,10 +148,11 @@ func planned(effect string, planJSON string) (result, error) {
 	return result{text.String(), map[string]any{"dry_run": true, "transfers": plan}}, err
 }
 
-// family returns a command that only groups subcommands. The command rejects arguments, because cobra would otherwise
-// answer a mistyped subcommand with help and exit 0.
+// family returns a command that only groups subcommands, and shows the first example of each. The command rejects
+// arguments, because cobra would otherwise answer a mistyped subcommand with help and exit 0.
 func family(use, short string, commands ...*cobra.Command) *cobra.Command {
-	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
+	examples := report.List(commands, func(sub *cobra.Command) string { return strings.Split(sub.Example, "\n")[0] })
+	cmd := &cobra.Command{Use: use, Short: short, Example: strings.Join(examples, "\n"), Args: cobra.NoArgs}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
 	cmd.AddCommand(commands...)
 	return cmd

@@ -50,8 +50,6 @@ func subjectFlags(cmd *cobra.Command, names ...string) *report.Subject {
 			return err
 		})
 	}
-	if len(names) > 1 {
-		cmd.MarkFlagsMutuallyExclusive(names...)
-	}
+	cmd.MarkFlagsMutuallyExclusive(names...)
 	return subject
 }
