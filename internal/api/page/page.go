@@ -100,7 +100,7 @@ func newTemplateData(r report.Status, opened subject, a report.Activity, query u
 	v.Rate, v.Wait = charts(a.Samples, failovers, r.Store.Time)
 	v.Zones, v.Builds = zones(r, opened), map[string]int{}
 	for _, process := range r.Upgrade().Processes {
-		v.Builds[cmp.Or(process.Version, "unknown")]++
+		v.Builds[cmp.Or(process.Build.Name, "unknown")]++
 	}
 	for _, z := range v.Zones {
 		v.Alive += z.Alive

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
@@ -82,7 +83,7 @@ func TestWhatIsTypedOpensATenantAGroupOrAServer(t *testing.T) {
 }
 
 func TestDuringAnUpgradeEachProcessNamesItsBuild(t *testing.T) {
-	old, next := report.Build{Version: "v1.0.0"}, report.Build{Version: "v1.1.0"}
+	old, next := version.Build{Name: "v1.0.0"}, version.Build{Name: "v1.1.0"}
 	html := render(t, report.Status{
 		Store:   report.Store{Members: []report.Member{{Address: "a:1", State: "voter", Build: next}}},
 		Servers: []report.Server{{Address: "s:1", Build: old}, {Address: "s:2", Build: next}},

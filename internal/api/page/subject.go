@@ -89,7 +89,7 @@ func (s subject) facts(a report.Activity) (facts []fact) {
 	}
 	switch g, server := s.Detail.Group, s.Detail.Server; {
 	case server != nil:
-		facts = append(facts, fact{"lease", report.Brief(server.LeaseMS)}, fact{"zone", zoneName(server.Zone)}, fact{"version", server.Version})
+		facts = append(facts, fact{"lease", report.Brief(server.LeaseMS)}, fact{"zone", zoneName(server.Zone)}, fact{"version", server.Build.Name})
 	case s.Subject.Tenant != 0 && u != nil:
 		facts = slices.Insert(facts, 1, fact{"timestamps a second", compact(u.Values)})
 	case s.Subject.Group != 0:

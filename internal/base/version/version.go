@@ -34,8 +34,8 @@ const MaxNameBytes = 64
 // Build describes the binary that a process runs.
 type Build struct {
 	_      struct{} `cbor:",toarray"`
-	Name   string   // For operators to read. No decision depends on it.
-	Newest Cluster
+	Name   string   `json:"version"` // For operators to read. No decision depends on it.
+	Newest Cluster  `json:"newest_cluster_version"`
 }
 
 // Named returns this build under a name. Cores take the name from their shells, so that a simulation does not depend on

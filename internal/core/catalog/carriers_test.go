@@ -87,7 +87,7 @@ func TestLargestCatalogFitsAllThatCarriesIt(t *testing.T) {
 			status.Groups = append(status.Groups, report.Group{ID: g.ID, Primary: g.Primary, Members: g.Members, Ceiling: g.Ceiling, Tenants: c.Tenants(g.ID), Rate: math.MaxUint32})
 		}
 		for _, s := range c.Servers {
-			status.Servers = append(status.Servers, report.Server{Address: s.Address, Zone: s.Zone, SilenceMS: math.MaxInt64, Build: report.BuildOf(s.Build)})
+			status.Servers = append(status.Servers, report.Server{Address: s.Address, Zone: s.Zone, SilenceMS: math.MaxInt64, Build: s.Build})
 		}
 		status.Diagnose()
 		text, err := json.Marshal(status)

@@ -75,7 +75,7 @@ type Load struct {
 	Rate          float64 `json:"rate"`             // Requests served a second.
 	Values        float64 `json:"values,omitempty"` // Timestamps a second. Known only for a tenant.
 	LongestWaitMS float64 `json:"longest_wait_ms"`  // The longest that a request was parked in a server.
-	Refused       uint64  `json:"refused"`          // Requests that were parked, and in the end refused.
+	Refused       uint64  `json:"refused"`          // Requests that were throttled, or parked and in the end refused.
 }
 
 // Add counts another load in.
@@ -140,21 +140,14 @@ func (t Top) Text() string {
 }
 
 func (u Usage) row() (header, cells string) {
-	header, cells = "REQUESTS/S\tLONGEST WAIT\tREFUSED", fmt.Sprintf("%s\t%gms\t%d", perSecond(u.Rate), u.LongestWaitMS, u.Refused)
+	header, cells = "REQUESTS/S\tLONGEST WAIT\tREFUSED", fmt.Sprintf("%.1f\t%gms\t%d", u.Rate, u.LongestWaitMS, u.Refused)
 	switch {
 	case u.Tenant != 0:
-		return "TENANT\tGROUP\tPRIMARY\tTIMESTAMPS/S\t" + header, fmt.Sprintf("%d\t%d\t%s\t%s\t%s", u.Tenant, u.Group, u.Server, perSecond(u.Values), cells)
+		return "TENANT\tGROUP\tPRIMARY\tTIMESTAMPS/S\t" + header, fmt.Sprintf("%d\t%d\t%s\t%.1f\t%s", u.Tenant, u.Group, u.Server, u.Values, cells)
 	case u.Group != 0:
 		return "GROUP\tPRIMARY\t" + header, fmt.Sprintf("%d\t%s\t%s", u.Group, u.Server, cells)
 	}
 	return "SERVER\t" + header, fmt.Sprintf("%s\t%s", u.Server, cells)
-}
-
-func perSecond(rate float64) string {
-	if rate < 10 {
-		return fmt.Sprint(rate)
-	}
-	return fmt.Sprintf("%.0f", rate)
 }
 
 // Run is an event, together with the number of like events before it.

@@ -34,7 +34,7 @@ type Detail struct {
 	Events []Event `json:"events"`          // Newest first.
 }
 
-// Detail describes a subject. For the whole cluster the result is empty.
+// Detail describes a subject. For the whole cluster the result has only the failovers.
 func (r Status) Detail(s Subject) (Detail, error) {
 	switch {
 	case s.Tenant != 0:
@@ -44,7 +44,7 @@ func (r Status) Detail(s Subject) (Detail, error) {
 	case s.Server != "":
 		return r.Server(s.Server)
 	}
-	return Detail{}, nil
+	return Detail{Failovers: r.Failovers}, nil
 }
 
 // Tenant describes where a tenant is, and whether the tenant is being served.
@@ -62,7 +62,7 @@ func (r Status) Tenant(id ids.TenantID) (Detail, error) {
 		d.Summary += " The tenant waits for a transfer to end."
 	}
 	offset := r.OffsetOf(id)
-	d.OffsetMS, d.Ceiling = offset.OffsetMS, r.CeilingOf(id)
+	d.OffsetMS, d.Ceiling = offset.OffsetMS, d.Group.Ceiling+stamp.Timestamp(offset.OffsetMS)*stamp.Millisecond
 	if offset.OffsetMS != 0 {
 		d.Summary += fmt.Sprintf(" It has been advanced, and its ceiling is %d (%s UTC).", d.Ceiling, d.Ceiling.Time().UTC().Format(time.DateTime))
 	}
@@ -141,10 +141,10 @@ func (d Detail) Text(all bool) string {
 	return aligned(func(w io.Writer) {
 		fmt.Fprintln(w, d.Summary)
 		if u := d.Usage; u != nil {
-			fmt.Fprintf(w, "Over the last 5 s: %s requests/s, a longest wait of %gms, and %d refused.\n", perSecond(u.Rate), u.LongestWaitMS, u.Refused)
+			fmt.Fprintf(w, "Over the last 5 s: %.1f requests/s, a longest wait of %gms, and %d refused.\n", u.Rate, u.LongestWaitMS, u.Refused)
 		}
 		if g := d.Group; g != nil {
-			tenants := abridge(g.Tenants)
+			tenants := Abridge(g.Tenants)
 			if all {
 				tenants = strings.Trim(fmt.Sprint(g.Tenants), "[]")
 			}

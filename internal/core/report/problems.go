@@ -115,7 +115,7 @@ func (r Status) problems() []string {
 // AddShortage lists as a problem that some processes, if any, have lately closed connections for want of something.
 func (r *Status) AddShortage(s ids.Shortage, at []ids.Address) {
 	if len(at) > 0 {
-		r.Problems = append(r.Problems, fmt.Sprintf("Closing connections for want of %v: %s. %s", s, abridge(at), s.Cure()))
+		r.Problems = append(r.Problems, fmt.Sprintf("Closing connections for want of %v: %s. %s", s, Abridge(at), s.Cure()))
 	}
 }
 

@@ -45,8 +45,8 @@ func ExampleStatus_Text() {
 	// 9 tenants in 2 groups on 2 servers, 250 requests/s.
 	// Cluster 00000000000000c1, revision 812, lease 3s.
 	//
-	// FAILOVER OF   WHEN (UTC)            GROUPS                 TOOK
-	// s:2           2027-01-03 21:20:13   1 (1 had no standby)   3.3s
+	// FAILOVER OF   WHEN (UTC)            GROUPS   WITH NO STANDBY   TOOK
+	// s:2           2027-01-03 21:20:13   1        1                 3.3s
 	//
 	// TRANSFER                                STATE    FOR
 	// move tenant 7 of group 1 into group 2   queued   11s
@@ -82,8 +82,8 @@ func ExampleStatus_Tenant() {
 	// s:1      east   alive   40ms ago       1           250
 	// s:2      -      down    14.3s ago      0           0
 	//
-	// FAILOVER OF   WHEN (UTC)            GROUPS                 TOOK
-	// s:2           2027-01-03 21:20:13   1 (1 had no standby)   3.3s
+	// FAILOVER OF   WHEN (UTC)            GROUPS   WITH NO STANDBY   TOOK
+	// s:2           2027-01-03 21:20:13   1        1                 3.3s
 	//
 	// TRANSFER                                STATE    FOR
 	// move tenant 7 of group 1 into group 2   queued   11s

@@ -54,11 +54,11 @@ type Store struct {
 
 // Member is a store member in a Status.
 type Member struct {
-	Address   ids.Address `json:"address"`
-	Voter     bool        `json:"voter"` // Reachable, proven, and counted toward majorities.
-	Reachable bool        `json:"reachable"`
-	State     string      `json:"state"` // One of MemberStates, "joining" or "leaving".
-	Build
+	Address       ids.Address `json:"address"`
+	Voter         bool        `json:"voter"` // Reachable, proven, and counted toward majorities.
+	Reachable     bool        `json:"reachable"`
+	State         string      `json:"state"` // One of MemberStates, "joining" or "leaving".
+	version.Build             // Zero if the reporter has not heard from the member.
 }
 
 // Server is a timestamp server in a Status.
@@ -72,7 +72,7 @@ type Server struct {
 	Ready     bool        `json:"ready"`      // Alive, says that it can serve, and keeps up with the catalog.
 	SilenceMS int64       `json:"silence_ms"` // The time since the server's last lease renewal.
 	LeaseMS   int64       `json:"lease_ms"`   // The length that the server last asked for, or that --lease has fixed.
-	Build
+	version.Build
 }
 
 // Group is a tenant group in a Status.
@@ -175,16 +175,6 @@ func (r Status) OffsetOf(tenant ids.TenantID) Offset {
 	return cmp.Or(findSorted(r.Offsets, tenant, func(o Offset) ids.TenantID { return o.Tenant }), Offset{Tenant: tenant, OffsetMS: r.LeastOffsetMS})
 }
 
-// CeilingOf returns the highest timestamp that a tenant can have been given so far, or zero if there is no such tenant.
-func (r Status) CeilingOf(tenant ids.TenantID) stamp.Timestamp {
-	for _, g := range r.Groups {
-		if _, found := slices.BinarySearch(g.Tenants, tenant); found {
-			return g.Ceiling + stamp.Timestamp(r.OffsetOf(tenant).OffsetMS)*stamp.Millisecond
-		}
-	}
-	return 0
-}
-
 // ServerStates are the values of Server.State, worst first.
 var ServerStates = []string{"down", "unready", "drained", "alive"}
 
@@ -237,7 +227,7 @@ func (t Transfer) String() string {
 	case t.Target != 0:
 		return fmt.Sprintf("%s %s into group %d", t.Kind, what, t.Target)
 	case t.Kind == "assign":
-		return fmt.Sprintf("assign %s to %s", what, abridge(t.Members))
+		return fmt.Sprintf("assign %s to %s", what, Abridge(t.Members))
 	case t.Kind == "drain":
 		return fmt.Sprintf("drain %s from %s", what, t.Server)
 	case t.Server != "":

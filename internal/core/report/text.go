@@ -117,15 +117,8 @@ func (t Transfer) row() (header, cells string) {
 }
 
 func (f Failover) row() (header, cells string) {
-	return "FAILOVER OF\tWHEN (UTC)\tGROUPS\tTOOK", fmt.Sprintf("%s\t%s\t%s\t%s", f.Server, f.Began.Format(time.DateTime), f.Reach(), Brief(f.TookMS))
-}
-
-// Reach formats the number of groups that a failover affected.
-func (f Failover) Reach() string {
-	if f.Vacant > 0 {
-		return fmt.Sprintf("%d (%d had no standby)", f.Groups, f.Vacant)
-	}
-	return fmt.Sprint(f.Groups)
+	return "FAILOVER OF\tWHEN (UTC)\tGROUPS\tWITH NO STANDBY\tTOOK",
+		fmt.Sprintf("%s\t%s\t%d\t%d\t%s", f.Server, f.Began.Format(time.DateTime), f.Groups, f.Vacant, Brief(f.TookMS))
 }
 
 // Brief formats milliseconds as a rounded duration: "312ms", "2.6s", "4m10s".
@@ -145,7 +138,7 @@ func Count(n int, noun string) string { return fmt.Sprint(n, " ", plural(noun, n
 
 // Some lists things after their noun, and truncates a long list: "group 7", "groups 1, 2, 3, 4, 5 and 95 more".
 func Some[T any](noun string, things []T) string {
-	return plural(noun, len(things)) + " " + abridge(things)
+	return plural(noun, len(things)) + " " + Abridge(things)
 }
 
 func plural(noun string, n int) string {
@@ -155,7 +148,8 @@ func plural(noun string, n int) string {
 	return noun + "s"
 }
 
-func abridge[T any](things []T) string {
+// Abridge lists things, and truncates a long list: "1, 2, 3, 4, 5 and 95 more".
+func Abridge[T any](things []T) string {
 	named := things[:min(len(things), maxNamed)]
 	text := strings.Join(List(named, func(thing T) string { return fmt.Sprint(thing) }), ", ")
 	if rest := len(things) - len(named); rest > 0 {

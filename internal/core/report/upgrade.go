@@ -10,15 +10,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/version"
 )
 
-// Build is the binary that a process in a Status runs. It is zero for a member that the reporter has not heard from.
-type Build struct {
-	Version              string          `json:"version"`
-	NewestClusterVersion version.Cluster `json:"newest_cluster_version"`
-}
-
-// BuildOf describes a build.
-func BuildOf(b version.Build) Build { return Build{b.Name, b.Newest} }
-
 // Upgrade says how far an upgrade has got.
 type Upgrade struct {
 	ClusterVersion version.Cluster `json:"cluster_version"`
@@ -35,7 +26,7 @@ type Process struct {
 	Address ids.Address `json:"address"`
 	Role    string      `json:"role"` // "member" or "server".
 	Up      bool        `json:"up"`
-	Build
+	version.Build
 }
 
 // Upgrade returns the state of the cluster's upgrade. The store makes its own check when it is asked to finalize.
@@ -46,11 +37,11 @@ func (r Status) Upgrade() Upgrade {
 		List(r.Servers, func(s Server) Process { return Process{s.Address, "server", s.Alive, s.Build} }))
 	for _, p := range u.Processes {
 		if p.Up {
-			u.Target = max(u.Target, p.NewestClusterVersion)
+			u.Target = max(u.Target, p.Newest)
 		}
 	}
 	u.Waiting = OrEmpty(pick(u.Processes, func(p Process) (ids.Address, bool) {
-		holdsBack := p.Up && p.NewestClusterVersion < u.Target || !p.Up && p.Role == "member"
+		holdsBack := p.Up && p.Newest < u.Target || !p.Up && p.Role == "member"
 		return p.Address, holdsBack && u.Target > u.ClusterVersion
 	}))
 	return u
@@ -64,7 +55,7 @@ func (u Upgrade) Text() string {
 		case u.Target == u.ClusterVersion:
 			fmt.Fprintln(w, "There is nothing to finalize: no process can run a newer version.")
 		case len(u.Waiting) > 0:
-			fmt.Fprintf(w, "Version %d waits for the newer build at %s. The upgrade can still be rolled back.\n", u.Target, abridge(u.Waiting))
+			fmt.Fprintf(w, "Version %d waits for the newer build at %s. The upgrade can still be rolled back.\n", u.Target, Abridge(u.Waiting))
 		default:
 			fmt.Fprintf(w, "Every process can run version %d. The upgrade can be rolled back until `tso upgrade finalize`.\n", u.Target)
 		}
@@ -77,5 +68,5 @@ func (p Process) row() (header, cells string) {
 	if p.Up {
 		state = "up"
 	}
-	return "PROCESS\tROLE\tSTATE\tBUILD\tRUNS UP TO", fmt.Sprintf("%s\t%s\t%s\t%s\t%d", p.Address, p.Role, state, cmp.Or(p.Version, "unknown"), p.NewestClusterVersion)
+	return "PROCESS\tROLE\tSTATE\tBUILD\tRUNS UP TO", fmt.Sprintf("%s\t%s\t%s\t%s\t%d", p.Address, p.Role, state, cmp.Or(p.Build.Name, "unknown"), p.Newest)
 }

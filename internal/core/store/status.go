@@ -44,9 +44,9 @@ func (m *Member) Ready() error {
 	case m.Outsider():
 		return m.outsiderError()
 	case m.hearsRival():
-		return fmt.Errorf("this member grants no leases, because it hears a second store of its cluster: %s", describe(m.Witnesses()))
+		return fmt.Errorf("this member grants no leases, because it hears a second store of its cluster: %s", report.Abridge(m.Witnesses()))
 	case !m.serving() && len(m.committingPeers()) == 0 && len(m.Witnesses()) > 0:
-		return fmt.Errorf("the store waits, because it lacks what running processes remember: %s", describe(m.Witnesses()))
+		return fmt.Errorf("the store waits, because it lacks what running processes remember: %s", report.Abridge(m.Witnesses()))
 	case !m.serving() && doubt > 0:
 		return fmt.Errorf("the store must restart, a member is missing, and the others' clocks disagree: it waits %v, unless most servers' clocks decide or the wrong clock is put right", doubt.Round(time.Second))
 	case !m.start.proven:
@@ -150,7 +150,7 @@ func (m *Member) storeStatus() report.Store {
 	}
 	for _, address := range m.latest.Followers() {
 		p := m.peerAt(address)
-		member := report.Member{Address: address, Reachable: m.reachable(p), Voter: m.voter(p) && m.latest.Has(address), Build: report.BuildOf(p.heartbeat.Build)}
+		member := report.Member{Address: address, Reachable: m.reachable(p), Voter: m.voter(p) && m.latest.Has(address), Build: p.heartbeat.Build}
 		switch {
 		case address == m.latest.Joining:
 			member.State = "joining"
@@ -171,7 +171,7 @@ func (m *Member) storeStatus() report.Store {
 }
 
 func (m *Member) serverStatus(s *catalog.Server) report.Server {
-	server := report.Server{Address: s.Address, Zone: s.Zone, Draining: s.Draining, Build: report.BuildOf(s.Build)}
+	server := report.Server{Address: s.Address, Zone: s.Zone, Draining: s.Draining, Build: s.Build}
 	length, silence := s.Lease, m.bestTime().Time().Sub(s.Since.Time())
 	if c := m.contacts.byIncarnation[s.Incarnation]; c != nil {
 		server.Alive = s.State == catalog.Live && c.heard.Within(s.Lease, m.now)

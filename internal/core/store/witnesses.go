@@ -6,13 +6,13 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/report"
 )
 
 // Disks can forget, but a running process does not. A witness is a member or a server, heard lately, that remembers
@@ -27,8 +27,6 @@ const (
 	witnessTime = absentWait
 	// overruleTime is how long an operator's overruling lasts. An address may be an honest witness's later on.
 	overruleTime = 10 * time.Minute
-	// namedWitnesses keeps an error short when a whole fleet bears witness.
-	namedWitnesses = ids.GroupSize
 )
 
 // Witness is a process that the store is waiting on.
@@ -36,6 +34,8 @@ type Witness struct {
 	Address   ids.Address
 	Remembers string
 }
+
+func (w Witness) String() string { return fmt.Sprintf("%s remembers %s", w.Address, w.Remembers) }
 
 // hearsay is what this member has been told, and does not act on. Heartbeats and renewals carry the rest of the evidence.
 type hearsay struct {
@@ -202,19 +202,8 @@ func (m *Member) refuseIfRemembered(op catalog.Operation) *catalog.Error {
 		return nil
 	}
 	return &catalog.Error{
-		Problem: "this store is new, but running processes remember an earlier one: " + describe(witnesses),
+		Problem: "this store is new, but running processes remember an earlier one: " + report.Abridge(witnesses),
 		Next: "if that one had tenants, use `tso restore` and never `tso init`, which would send their timestamps back. " +
 			"Restart or stop those processes first, or give --overrule",
 	}
-}
-
-func describe(witnesses []Witness) string {
-	var parts []string
-	for _, w := range witnesses[:min(len(witnesses), namedWitnesses)] {
-		parts = append(parts, fmt.Sprintf("%s remembers %s", w.Address, w.Remembers))
-	}
-	if more := len(witnesses) - len(parts); more > 0 {
-		parts = append(parts, fmt.Sprintf("and %d more, which `tso status --json` lists", more))
-	}
-	return strings.Join(parts, ", ")
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -154,6 +156,12 @@ func (t *trial) atOnce(ctx context.Context, requests ...*tsov1.ChangeRequest) er
 	return group.Wait()
 }
 
+// CeilingOf returns the highest timestamp that a tenant can have been given so far, or zero if there is no such tenant.
+func CeilingOf(status report.Status, tenant ids.TenantID) stamp.Timestamp {
+	detail, _ := status.Tenant(tenant)
+	return detail.Ceiling
+}
+
 // pushAhead advances tenants to their groups' ceilings, and so seconds ahead of the other groups. Otherwise a transfer
 // that lost a ceiling would go unnoticed. The lead lasts, because a trial's cluster starts an hour ahead of every clock.
 func (t *trial) pushAhead(ctx context.Context, tenants ...uint64) error {
@@ -163,7 +171,7 @@ func (t *trial) pushAhead(ctx context.Context, tenants ...uint64) error {
 	}
 	var requests []*tsov1.ChangeRequest
 	for _, tenant := range tenants {
-		advance := &tsov1.AdvanceTenant{Tenant: tenant, To: uint64(status.CeilingOf(ids.TenantID(tenant)))}
+		advance := &tsov1.AdvanceTenant{Tenant: tenant, To: uint64(CeilingOf(status, ids.TenantID(tenant)))}
 		requests = append(requests, &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AdvanceTenant{AdvanceTenant: advance}})
 	}
 	return t.atOnce(ctx, requests...)

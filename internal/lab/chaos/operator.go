@@ -90,7 +90,7 @@ func (o *operator) pushAhead(ctx context.Context, status report.Status, g report
 		return
 	}
 	tenant := uint64(pick(o.random, g.Tenants))
-	ceiling := uint64(status.CeilingOf(ids.TenantID(tenant)))
+	ceiling := uint64(bench.CeilingOf(status, ids.TenantID(tenant)))
 	for _, to := range []uint64{ceiling, ceiling + uint64(push) + o.random.Uint64N(uint64(stamp.Second))} {
 		if o.try(ctx, "advance", &tsov1.ChangeRequest{Operation: &tsov1.ChangeRequest_AdvanceTenant{
 			AdvanceTenant: &tsov1.AdvanceTenant{Tenant: tenant, To: to}}}) {
