@@ -27,7 +27,7 @@ func TestThePageFollowsAnOutageWithoutBeingReloaded(t *testing.T) {
 
 	tab.do(chromedp.Navigate("http://" + follower.Address + "/"))
 	tab.shows("h1", "All is well")
-	tab.shows("#verdict", "40,000 tenants")
+	tab.shows("#verdict", "40000 tenants")
 	tab.shows(".zone:last-child", "zone-3")
 	go func() {
 		for t.Context().Err() == nil {
@@ -53,7 +53,7 @@ func TestThePageFollowsAnOutageWithoutBeingReloaded(t *testing.T) {
 	for _, server := range c.Servers() {
 		server.Kill()
 	}
-	tab.shows("h1", "40,000 tenants waiting for a primary")
+	tab.shows("h1", "40000 tenants waiting for a primary")
 	tab.shows("#risks", "no live primary")
 	tab.await("nothing was fetched from elsewhere", `performance.getEntriesByType("resource").every(r => r.name.startsWith(location.origin))`)
 

@@ -14,30 +14,15 @@ const maxGap = 3 * time.Second
 
 // chart is one figure over the time that its samples cover, or a minute if that is longer. Its coordinates are percentages.
 type chart struct {
-	Title, Note string
-	Now, Top    string // The latest value, and the highest.
-	Span        time.Duration
-	Line, Area  string // SVG paths.
-	Failovers   []band
+	Now, Top   string // The latest value, and the highest.
+	Span       time.Duration
+	Refused    uint64 // Requests, in all the samples.
+	Line, Area string // SVG paths.
+	Failovers  []band
 }
 
 // band is the horizontal range of a chart during which a failover was in progress.
 type band struct{ X, Width float64 }
-
-func charts(samples []report.Sample, failovers []report.Failover, now time.Time) (rate, wait chart) {
-	rate = plot(samples, failovers, now, func(s report.Sample) float64 { return s.Rate }, compact[float64])
-	rate.Title = "Requests a second"
-	wait = plot(samples, failovers, now, func(s report.Sample) float64 { return s.LongestWaitMS }, milliseconds)
-	wait.Title, wait.Note = "Longest wait inside a server", "none refused"
-	var refused uint64
-	for _, s := range samples {
-		refused += s.Refused
-	}
-	if refused > 0 {
-		wait.Note = compact(refused) + " refused, to be retried"
-	}
-	return rate, wait
-}
 
 func milliseconds(ms float64) string {
 	if ms >= 999.5 {
@@ -56,7 +41,7 @@ func plot(samples []report.Sample, failovers []report.Failover, now time.Time, v
 		c.Now, end = "–", now
 	}
 	for _, s := range samples {
-		top = max(top, value(s))
+		top, c.Refused = max(top, value(s)), c.Refused+s.Refused
 	}
 	c.Top, c.Span = label(top), max(end.Sub(samples[0].Time), time.Minute)
 	x := func(at time.Time) float64 { return 100 * (1 - end.Sub(at).Seconds()/c.Span.Seconds()) }

@@ -2,7 +2,7 @@
 //
 // The page is one HTML document, rendered on the server, that loads no other resource. A short script fetches the
 // document again every second and swaps it in. Without the script, the page shows the same content but does not
-// refresh.
+// refresh. The Go code works out the figures, and page.html alone decides which are shown and how they are labelled.
 package page
 
 import (
@@ -14,11 +14,13 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/report"
 )
 
@@ -32,7 +34,8 @@ var style template.CSS
 var script template.JS
 
 var document = template.Must(template.New("page").Funcs(template.FuncMap{
-	"brief": report.Brief, "count": count, "compact": compact[uint64], "rate": compact[float64], "wait": milliseconds, "zone": zoneName,
+	"brief": report.Brief, "count": report.Count, "compact": compact[uint64], "rate": compact[float64], "wait": milliseconds, "zone": zoneName,
+	"first": first, "few": func() int { return report.MaxRows }, "many": func() int { return report.MaxLines }, "contains": slices.Contains[[]ids.Address],
 	"style": func() template.CSS { return style }, "script": func() template.JS { return script },
 }).Parse(layout))
 
@@ -62,111 +65,81 @@ func New(status func() report.Status, activity func(report.Subject) report.Activ
 // templateData is everything that the template renders.
 type templateData struct {
 	report.Status
-	Tone, Headline string // The tone is "good", "warn" or "bad".
 	Tenants, Alive int
 
-	Rate, Wait chart
-	Zones      []zone
-	Builds     map[string]int // How many processes run each version of the binary, or last ran it.
-	AtRisk     excerpt[report.Group]
-	Moving     excerpt[report.Transfer]
-	Failed     excerpt[report.Failover]
+	Rate, Wait  chart
+	Zones       []zone
+	BusiestRate uint64         // Of any server.
+	Builds      map[string]int // How many processes run each version of the binary, or last ran it.
+	AtRisk      []report.Group
 
-	Typed    string // The text of the search field.
-	Opened   subject
-	Rankings []ranking
-	History  history
+	Typed  string // The text of the search field.
+	Opened subject
+	Top    report.Top
+
+	Kinds  map[string]int // How many events there are of each kind. The empty kind stands for all.
+	Kind   string         // The kind whose tab is chosen.
+	Events []report.Run
 }
 
 // excerpt is the first rows of a table.
-type excerpt[T any] struct {
-	Rows        []T
+type excerpt struct {
+	Rows        any
 	Total, Rest int
 }
 
-func first[T any](rows []T, limit int) excerpt[T] {
-	shown := min(len(rows), limit)
-	return excerpt[T]{rows[:shown], len(rows), len(rows) - shown}
+// first takes a slice of any type, because a template cannot call a generic function.
+func first(limit int, rows any) excerpt {
+	all := reflect.ValueOf(rows)
+	shown := min(all.Len(), limit)
+	return excerpt{all.Slice(0, shown).Interface(), all.Len(), all.Len() - shown}
 }
 
 func newTemplateData(r report.Status, opened subject, a report.Activity, query url.Values) templateData {
-	v := templateData{Status: r, Moving: first(r.Transfers, report.MaxRows), Failed: first(r.Failovers, report.MaxRows), Opened: opened}
+	v := templateData{Status: r, Opened: opened, Top: a.First(report.MaxRows), Typed: query.Get("find"), Zones: zones(r.Servers), Builds: map[string]int{}}
 	v.Tenants, _ = r.Totals()
-	v.Typed, v.Rankings, v.History = query.Get("find"), rankings(opened.Subject, a.Top), newHistory(a.Events, query.Get("events"))
-	failovers := r.Failovers
-	if opened.Title != "" {
-		failovers, v.Opened.Facts = opened.Failovers, opened.facts(a)
-	}
-	v.Rate, v.Wait = charts(a.Samples, failovers, r.Store.Time)
-	v.Zones, v.Builds = zones(r, opened), map[string]int{}
+	v.Opened.Usage = a.Own(opened.Subject)
+	v.Rate = plot(a.Samples, opened.Failovers, r.Store.Time, func(s report.Sample) float64 { return s.Rate }, compact[float64])
+	v.Wait = plot(a.Samples, opened.Failovers, r.Store.Time, func(s report.Sample) float64 { return s.LongestWaitMS }, milliseconds)
 	for _, process := range r.Upgrade().Processes {
 		v.Builds[cmp.Or(process.Build.Name, "unknown")]++
 	}
 	for _, z := range v.Zones {
-		v.Alive += z.Alive
+		v.Alive, v.BusiestRate = v.Alive+z.Alive, max(v.BusiestRate, z.busiestRate)
 	}
-	v.AtRisk = first(report.WorstFirst(slices.DeleteFunc(slices.Clone(r.Groups), func(g report.Group) bool { return len(g.Risks) == 0 })), report.MaxRows)
-	switch waiting := r.Waiting(); {
-	case r.Store.Leader == "":
-		v.Tone, v.Headline = "bad", "This member knows of no leader"
-	case waiting > 0:
-		v.Tone, v.Headline = "bad", count(waiting, "tenant")+" waiting for a primary"
-	case len(r.Groups) == 0:
-		v.Tone, v.Headline = "warn", "Nothing to serve yet"
-	case len(r.Problems) > 0:
-		v.Tone, v.Headline = "warn", "Serving, but needs attention"
-	default:
-		v.Tone, v.Headline = "good", "All is well"
+	v.AtRisk = report.WorstFirst(slices.DeleteFunc(slices.Clone(r.Groups), func(g report.Group) bool { return len(g.Risks) == 0 }))
+	v.Kinds, v.Events = map[string]int{"": len(a.Events)}, report.Runs(a.Events, true)
+	for _, e := range a.Events {
+		v.Kinds[e.Kind]++
+	}
+	if kind := query.Get("events"); kind != "" && v.Kinds[kind] > 0 {
+		v.Kind, v.Events = kind, report.Runs(report.OfKinds(a.Events, kind), false)
 	}
 	return v
 }
 
 type zone struct {
-	Name    string
-	Servers []tile
-	Alive   int
-	Rate    uint64
+	Name              string
+	Servers           []report.Server
+	Alive             int
+	Rate, busiestRate uint64
 }
 
-// tile is one server's box on the page.
-type tile struct {
-	report.Server
-	Load  int    // The server's load, as a percentage of the busiest server's.
-	Lease int    // The percentage of the server's lease that remains.
-	Role  string // See subject.role.
-}
-
-func zones(r report.Status, opened subject) []zone {
-	busiest := uint64(1)
-	for _, s := range r.Servers {
-		busiest = max(busiest, s.Rate)
-	}
+func zones(servers []report.Server) []zone {
 	byName := map[string]zone{}
-	for _, s := range r.Servers {
-		t := tile{Server: s, Role: opened.role(s.Address), Load: int(100 * s.Rate / busiest)}
+	for _, s := range servers {
 		z := byName[s.Zone]
 		if s.Alive {
-			t.Lease = int(100 - 100*s.SilenceMS/max(s.LeaseMS, 1))
 			z.Alive++
 		}
-		z.Name = zoneName(s.Zone)
-		z.Servers = append(z.Servers, t)
-		z.Rate += s.Rate
+		z.Name, z.Servers = zoneName(s.Zone), append(z.Servers, s)
+		z.Rate, z.busiestRate = z.Rate+s.Rate, max(z.busiestRate, s.Rate)
 		byName[s.Zone] = z
 	}
 	return slices.SortedFunc(maps.Values(byName), func(a, b zone) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 func zoneName(zone string) string { return cmp.Or(zone, "no zone") }
-
-// count is report.Count with commas: "40,000 tenants".
-func count(n int, noun string) string {
-	digits, noun, _ := strings.Cut(report.Count(n, noun), " ")
-	for at := len(digits) - 3; at > 0; at -= 3 {
-		digits = digits[:at] + "," + digits[at:]
-	}
-	return digits + " " + noun
-}
 
 // compact formats a number with at most three digits: "950", "49.7k", "3M".
 func compact[T uint64 | float64](n T) string {

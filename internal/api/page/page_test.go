@@ -61,7 +61,7 @@ func TestThePageStaysSmallWhenEverythingIsWrong(t *testing.T) {
 		activity.Samples = append(activity.Samples, report.Sample{Time: time.Unix(i, 0), Load: report.Load{Rate: 3e6}})
 	}
 	html := renderWith(t, status, activity, "")
-	if len(html) > maxBytes || !strings.Contains(html, "40,000 tenants waiting") || !strings.Contains(html, "<output>3M<") {
+	if len(html) > maxBytes || !strings.Contains(html, "40000 tenants waiting") || !strings.Contains(html, "<output>3M<") {
 		t.Errorf("want %d bytes at most, the waiting tenants and the rate; got %d:\n%s", maxBytes, len(html), html)
 	}
 }
