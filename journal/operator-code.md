@@ -50,3 +50,28 @@ These were read and reasoned about, and not built. The sizes are estimates.
 
 We had expected the page and the commands to share much of their rendering. They already share the data and the
 sentences, and what is left is layout.
+
+## A second pass
+
+The product was still 247 lines over its limit. A first attempt reached the limit by deleting features: the charts of one
+tenant, group or server, the marks of failovers on them, the page's lists and tabs, the record of denied calls, and
+`restore --dry-run`. We did not ship it, because each of those answers a question that an operator has. These changes
+took 269 lines of Go instead, and changed no wire or disk format.
+
+| before | now |
+|---|---|
+| The page's labels, headline and lists were built in Go, in five types that only the template read | `page.html` has them. It grew by 30 lines, and the Go fell by 146 |
+| A server kept its own histogram of waits, and counted each wait in two functions | It uses Prometheus's histogram, and one function |
+| The status had its own copy of `version.Build`, and witnesses their own way to shorten a list | They use the common ones |
+| The product held three things that only the lab used | They lie in the lab, where the express datagram now has a second, independent encoder |
+
+We drew 88 pages with the old code and the new, from the same data. Apart from styles, the spelling of links, the charts'
+labels for screen readers and the commas named below, they were the same.
+
+A user sees these differences:
+
+- The page writes 40000 without a comma, as `tso status` does, and lists a server's groups with the worst first.
+- `tso top` and `show` print every rate with one decimal. A failover's groups with no standby have a column of their own.
+- A server's and the cluster's refused requests now include throttled ones, as a tenant's and a group's already did.
+- The event of `tso member remove A` ends in `--destroyed A`, which is what the command declares.
+- An error names five witnesses and not three, and no longer says that `tso status --json` lists the rest.
