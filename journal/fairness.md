@@ -75,4 +75,4 @@ The refusal is 503 or `UNAVAILABLE`, like every other, and not 429: clients that
 ## Gaps
 
 The gap between two of a tenant's timestamps shows what its neighbours took. Random gaps would only add noise, which an observer can average away. A counter for each tenant
-would close the leak, but costs a lookup and a record for every tenant, on the one path that must be beyond doubt. We left it, and [security.md](../docs/security.md) gives the remedy.
+would close the leak, but costs a lookup and a record for every tenant, on the one path that must be beyond doubt. We left it, and [threat-model.md](../docs/threat-model.md) gives the remedy.

@@ -105,7 +105,7 @@ A flood for a tenant whose requests the primary parks, as during a move, filled 
 nearly 200 ms on a quicker network. A forwarder now treats such a tenant as overdue, and overdue tenants have only a sixteenth of the window.
 
 Floods of positions from the future, of large forwarded requests with false reports of queueing, and of an unknown tenant at the store cost others at most 15 ms, and 54 MiB in all. Locate, the tags for client and zone, the limits
-and the room for replies were only read. [security.md](../docs/security.md) lists what remains.
+and the room for replies were only read. [threat-model.md](../docs/threat-model.md) lists what remains.
 
 Of the tests that this work had changed, one had been overwritten by accident and three had become looser. All four are mended.
 

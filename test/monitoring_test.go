@@ -15,6 +15,7 @@ const (
 	alerts    = "../deploy/monitoring/alerts.yml"
 	dashboard = "../deploy/monitoring/dashboard.json"
 	manual    = "../docs/operations.md"
+	runbook   = "../docs/runbook.md"
 )
 
 var (
@@ -30,7 +31,7 @@ func TestEveryMetricThatIsNamedIsExported(t *testing.T) {
 	r.restart(victim)
 
 	exported := scrape(t, r.Processes()...)
-	for _, path := range []string{alerts, dashboard, manual} {
+	for _, path := range []string{alerts, dashboard, manual, runbook} {
 		for _, named := range selector.FindAllStringSubmatch(strings.ReplaceAll(readFile(t, path), `\"`, `"`), -1) {
 			wanted := []string{""}
 			for _, m := range matcher.FindAllStringSubmatch(named[2], -1) {
@@ -86,13 +87,13 @@ func TestMetricsDoNotGrowWithTenantsGroupsOrServers(t *testing.T) {
 }
 
 func TestEveryAlertHasATestAndARunbookEntry(t *testing.T) {
-	tests, runbook := readFile(t, "../deploy/monitoring/alerts_test.yml"), readFile(t, manual)
+	tests, entries := readFile(t, "../deploy/monitoring/alerts_test.yml"), readFile(t, runbook)
 	for _, alert := range regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(readFile(t, alerts), -1) {
 		if !strings.Contains(tests, "alertname: "+alert[1]+"\n") {
 			t.Errorf("alerts_test.yml never makes %s fire", alert[1])
 		}
-		if !strings.Contains(runbook, "\n### "+alert[1]+"\n") {
-			t.Errorf("%s has no entry for %s", manual, alert[1])
+		if !strings.Contains(entries, "\n## "+alert[1]+"\n") {
+			t.Errorf("%s has no entry for %s", runbook, alert[1])
 		}
 	}
 }

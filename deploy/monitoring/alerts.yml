@@ -1,4 +1,4 @@
-# Each alert has an entry under its name in docs/operations.md, and a test in alerts_test.yml.
+# Each alert has an entry under its name in docs/runbook.md, and a test in alerts_test.yml.
 groups:
   - name: tso
     rules:
@@ -10,14 +10,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} groups have no live primary, so their tenants get no timestamps."
-          runbook: docs/operations.md#tsogroupwithoutprimary
+          runbook: docs/runbook.md#tsogroupwithoutprimary
 
       - alert: TsoCeilingReached
         expr: sum by (job) (rate(tso_refusals_total{reason="ceiling_reached"}[1m])) > 0
         labels: {severity: page}
         annotations:
           summary: "Requests are refused because groups have reached their ceilings."
-          runbook: docs/operations.md#tsoceilingreached
+          runbook: docs/runbook.md#tsoceilingreached
 
       - alert: TsoRefusing
         expr: >-
@@ -27,7 +27,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of requests are refused."
-          runbook: docs/operations.md#tsorefusing
+          runbook: docs/runbook.md#tsorefusing
 
       - alert: TsoServerOverloaded
         expr: rate(tso_shed_total[1m]) > 0
@@ -35,7 +35,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is shedding requests."
-          runbook: docs/operations.md#tsoserveroverloaded
+          runbook: docs/runbook.md#tsoserveroverloaded
 
       - alert: TsoDroppingConnections
         expr: rate(tso_connections_dropped_total[1m]) > 0
@@ -47,7 +47,7 @@ groups:
             {{ if eq $labels.short_of "files" }}Raise its limit on open files
             {{- else if eq $labels.short_of "memory" }}Raise its --client-memory
             {{- else }}Give it more CPU{{ end }}, or send it fewer clients.
-          runbook: docs/operations.md#tsodroppingconnections
+          runbook: docs/runbook.md#tsodroppingconnections
 
       # What they will feel next.
 
@@ -59,7 +59,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The store has no leader: no failover can happen, and no ceiling can be saved."
-          runbook: docs/operations.md#tsostorewithoutleader
+          runbook: docs/runbook.md#tsostorewithoutleader
 
       - alert: TsoCeilingRunningOut
         expr: max by (job) (tso_ceiling_lead_min_seconds) < 0.5
@@ -67,7 +67,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Ceilings are not being saved; groups are counting through their reserves."
-          runbook: docs/operations.md#tsoceilingrunningout
+          runbook: docs/runbook.md#tsoceilingrunningout
 
       - alert: TsoGroupWithoutStandby
         expr: max by (job) (tso_groups_at_risk{risk="no_standby"}) > 0
@@ -75,7 +75,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} groups have no live standby."
-          runbook: docs/operations.md#tsogroupwithoutstandby
+          runbook: docs/runbook.md#tsogroupwithoutstandby
 
       - alert: TsoStoreMemberUnproven
         expr: max by (job) (tso_store_members{state="unproven"}) > 0
@@ -83,7 +83,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A store member is running, but is not proven: it neither votes nor grants leases."
-          runbook: docs/operations.md#tsostorememberunproven
+          runbook: docs/runbook.md#tsostorememberunproven
 
       - alert: TsoStoreMemberUnreachable
         expr: max by (job) (tso_store_members{state="unreachable"}) > 0
@@ -91,7 +91,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The store's leader cannot reach a member."
-          runbook: docs/operations.md#tsostorememberunreachable
+          runbook: docs/runbook.md#tsostorememberunreachable
 
       # What can wait for the morning.
 
@@ -100,7 +100,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A transfer has waited for {{ $value }} s."
-          runbook: docs/operations.md#tsotransferstuck
+          runbook: docs/runbook.md#tsotransferstuck
 
       - alert: TsoTimestampsFarAhead
         expr: max by (job) (tso_ceiling_lead_max_seconds) > 60
@@ -108,7 +108,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Some timestamps are {{ $value | humanizeDuration }} ahead of real time."
-          runbook: docs/operations.md#tsotimestampsfarahead
+          runbook: docs/runbook.md#tsotimestampsfarahead
 
       - alert: TsoServerDown
         expr: max by (job) (tso_servers{state=~"down|unready"}) > 0
@@ -116,14 +116,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A timestamp server is down, or cannot serve."
-          runbook: docs/operations.md#tsoserverdown
+          runbook: docs/runbook.md#tsoserverdown
 
       - alert: TsoFailoversRepeating
         expr: max by (job) (increase(tso_failovers_total[15m])) > 5
         labels: {severity: ticket}
         annotations:
           summary: "Failovers keep happening."
-          runbook: docs/operations.md#tsofailoversrepeating
+          runbook: docs/runbook.md#tsofailoversrepeating
 
       - alert: TsoStoreDiskSlow
         expr: tso_store_save_seconds > 0.25
@@ -131,7 +131,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} is slow, full or hung."
-          runbook: docs/operations.md#tsostorediskslow
+          runbook: docs/runbook.md#tsostorediskslow
 
       - alert: TsoStoreClockSkewed
         expr: abs(tso_store_clock_offset_seconds) > 0.5
@@ -139,7 +139,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The clock of {{ $labels.instance }} disagrees with the other members'."
-          runbook: docs/operations.md#tsostoreclockskewed
+          runbook: docs/runbook.md#tsostoreclockskewed
 
       - alert: TsoBalancerPaused
         expr: max by (job) (tso_balancer_paused) == 1
@@ -147,14 +147,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The balancer is paused, so lost standbys are not replaced."
-          runbook: docs/operations.md#tsobalancerpaused
+          runbook: docs/runbook.md#tsobalancerpaused
 
       - alert: TsoCertificateExpiring
         expr: min by (job, of, holder) (tso_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
         labels: {severity: ticket}
         annotations:
           summary: "The {{ $labels.of }} certificate {{ with $labels.holder }}of {{ . }} {{ end }}expires within two weeks."
-          runbook: docs/operations.md#tsocertificateexpiring
+          runbook: docs/runbook.md#tsocertificateexpiring
 
       - alert: TsoProcessNotScraped
         expr: up{job=~"tso.*"} == 0
@@ -162,4 +162,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Prometheus cannot scrape {{ $labels.instance }}."
-          runbook: docs/operations.md#tsoprocessnotscraped
+          runbook: docs/runbook.md#tsoprocessnotscraped

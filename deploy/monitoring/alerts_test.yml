@@ -18,7 +18,7 @@ tests:
           - exp_labels: {job: tso, severity: page}
             exp_annotations:
               summary: "120 groups have no live primary, so their tenants get no timestamps."
-              runbook: docs/operations.md#tsogroupwithoutprimary
+              runbook: docs/runbook.md#tsogroupwithoutprimary
 
   - interval: 5s
     input_series:
@@ -31,7 +31,7 @@ tests:
           - exp_labels: {job: tso, severity: page}
             exp_annotations:
               summary: "Requests are refused because groups have reached their ceilings."
-              runbook: docs/operations.md#tsoceilingreached
+              runbook: docs/runbook.md#tsoceilingreached
 
   - interval: 5s
     input_series:
@@ -48,7 +48,7 @@ tests:
           - exp_labels: {job: tso, severity: page}
             exp_annotations:
               summary: "10% of requests are refused."
-              runbook: docs/operations.md#tsorefusing
+              runbook: docs/runbook.md#tsorefusing
 
   - interval: 5s
     input_series:
@@ -61,7 +61,7 @@ tests:
           - exp_labels: {job: tso, instance: a, severity: page}
             exp_annotations:
               summary: "a is shedding requests."
-              runbook: docs/operations.md#tsoserveroverloaded
+              runbook: docs/runbook.md#tsoserveroverloaded
 
   # An election passes in silence.
   - interval: 5s
@@ -76,7 +76,7 @@ tests:
           - exp_labels: {job: tso, severity: page}
             exp_annotations:
               summary: "The store has no leader: no failover can happen, and no ceiling can be saved."
-              runbook: docs/operations.md#tsostorewithoutleader
+              runbook: docs/runbook.md#tsostorewithoutleader
 
   # With every member dead, nobody is left to say that there is no leader.
   - interval: 5s
@@ -91,7 +91,7 @@ tests:
           - exp_labels: {job: tso, severity: page}
             exp_annotations:
               summary: "The store has no leader: no failover can happen, and no ceiling can be saved."
-              runbook: docs/operations.md#tsostorewithoutleader
+              runbook: docs/runbook.md#tsostorewithoutleader
 
   # One member that lags is not the cluster.
   - interval: 5s
@@ -106,7 +106,7 @@ tests:
           - exp_labels: {job: tso, severity: page}
             exp_annotations:
               summary: "Ceilings are not being saved; groups are counting through their reserves."
-              runbook: docs/operations.md#tsoceilingrunningout
+              runbook: docs/runbook.md#tsoceilingrunningout
 
   - interval: 5s
     input_series:
@@ -119,7 +119,7 @@ tests:
           - exp_labels: {job: tso, severity: page}
             exp_annotations:
               summary: "7 groups have no live standby."
-              runbook: docs/operations.md#tsogroupwithoutstandby
+              runbook: docs/runbook.md#tsogroupwithoutstandby
 
   - interval: 5s
     input_series:
@@ -132,7 +132,7 @@ tests:
           - exp_labels: {job: tso, severity: page}
             exp_annotations:
               summary: "A store member is running, but is not proven: it neither votes nor grants leases."
-              runbook: docs/operations.md#tsostorememberunproven
+              runbook: docs/runbook.md#tsostorememberunproven
 
   - interval: 5s
     input_series:
@@ -145,7 +145,7 @@ tests:
           - exp_labels: {job: tso, severity: page}
             exp_annotations:
               summary: "The store's leader cannot reach a member."
-              runbook: docs/operations.md#tsostorememberunreachable
+              runbook: docs/runbook.md#tsostorememberunreachable
 
   # The catalog drops it after 30 s, and the alert outlasts it.
   - interval: 5s
@@ -159,7 +159,7 @@ tests:
           - exp_labels: {job: tso, severity: ticket}
             exp_annotations:
               summary: "A transfer has waited for 25 s."
-              runbook: docs/operations.md#tsotransferstuck
+              runbook: docs/runbook.md#tsotransferstuck
 
   - interval: 5s
     input_series:
@@ -172,7 +172,7 @@ tests:
           - exp_labels: {job: tso, severity: ticket}
             exp_annotations:
               summary: "Some timestamps are 1h 0m 0s ahead of real time."
-              runbook: docs/operations.md#tsotimestampsfarahead
+              runbook: docs/runbook.md#tsotimestampsfarahead
 
   - interval: 5s
     input_series:
@@ -186,7 +186,7 @@ tests:
           - exp_labels: {job: tso, severity: ticket}
             exp_annotations:
               summary: "A timestamp server is down, or cannot serve."
-              runbook: docs/operations.md#tsoserverdown
+              runbook: docs/runbook.md#tsoserverdown
 
   # A few are routine.
   - interval: 5s
@@ -200,7 +200,7 @@ tests:
           - exp_labels: {job: tso, severity: ticket}
             exp_annotations:
               summary: "Failovers keep happening."
-              runbook: docs/operations.md#tsofailoversrepeating
+              runbook: docs/runbook.md#tsofailoversrepeating
 
   - interval: 5s
     input_series:
@@ -213,7 +213,7 @@ tests:
           - exp_labels: {job: tso, instance: a, severity: ticket}
             exp_annotations:
               summary: "The disk of a is slow, full or hung."
-              runbook: docs/operations.md#tsostorediskslow
+              runbook: docs/runbook.md#tsostorediskslow
 
   - interval: 5s
     input_series:
@@ -226,7 +226,7 @@ tests:
           - exp_labels: {job: tso, instance: a, severity: ticket}
             exp_annotations:
               summary: "The clock of a disagrees with the other members'."
-              runbook: docs/operations.md#tsostoreclockskewed
+              runbook: docs/runbook.md#tsostoreclockskewed
 
   - interval: 5s
     input_series:
@@ -239,7 +239,7 @@ tests:
           - exp_labels: {job: tso, severity: ticket}
             exp_annotations:
               summary: "The balancer is paused, so lost standbys are not replaced."
-              runbook: docs/operations.md#tsobalancerpaused
+              runbook: docs/runbook.md#tsobalancerpaused
 
   - interval: 5s
     input_series:
@@ -252,7 +252,7 @@ tests:
           - exp_labels: {job: tso, instance: a, severity: ticket}
             exp_annotations:
               summary: "Prometheus cannot scrape a."
-              runbook: docs/operations.md#tsoprocessnotscraped
+              runbook: docs/runbook.md#tsoprocessnotscraped
 
   # A burst, as when a fleet starts together, pages nobody.
   - interval: 5s
@@ -267,7 +267,7 @@ tests:
           - exp_labels: {job: tso, instance: a, short_of: memory, severity: page}
             exp_annotations:
               summary: "a is closing connections for want of memory. Raise its --client-memory, or send it fewer clients."
-              runbook: docs/operations.md#tsodroppingconnections
+              runbook: docs/runbook.md#tsodroppingconnections
 
   # The test's clock starts at Unix time 0, and two weeks are 1,209,600 s.
   - interval: 5s
@@ -283,4 +283,4 @@ tests:
           - exp_labels: {job: tso, of: caller, holder: billing, severity: ticket}
             exp_annotations:
               summary: "The caller certificate of billing expires within two weeks."
-              runbook: docs/operations.md#tsocertificateexpiring
+              runbook: docs/runbook.md#tsocertificateexpiring
