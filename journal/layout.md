@@ -58,3 +58,20 @@ answer, and a request from `Next` to `issue`. The reader found both paths, but h
 So the passes over single packages had made each function readable, and had missed the jumps between them.
 
 The hardest part was the client's core, and `net/clientconn` below it. We left both alone, because their retries were about to be rewritten.
+
+## A first deployment, from the documents alone
+
+On 2027-01-05 an independent check followed the README and `docs/` on one machine, with loopback addresses. It ran a
+secured cluster with an agent, curl, Chromium and Prometheus. It then rolled the cluster from the kept 0.1.0 to the
+present build, revoked three keys, replaced a member in both ways, and restored twice. One Go client asked until the
+first restore; it saw no step back, and no wait over 100 ms before the cluster was stopped for that restore. The two
+builds have one cluster version, so there was nothing to finalize. No command, flag or link in the documents had gone.
+
+| the stumble | what we changed |
+|---|---|
+| After a member had been replaced, the restored store never formed, since each member still had its old `--peers` | The restore's steps say to give all the same list |
+| `curl http://A/readyz` "succeeds" on a 503, so a script could stop a second member too soon | The upgrade's step has `-f` |
+| "No alert means that a timestamp was repeated" read as its own opposite | Reworded |
+| No page showed how to move, split, merge or advance, or said what "leader", "unproven" and "zone" mean | A list of commands, and definitions |
+| The browser's steps asked for a password, and left the shell where `TSO_TLS` no longer resolved. The agent's example raced its start | The steps allow for each |
+| The runbook and the threat model were inside how-to pages | Each has a page |

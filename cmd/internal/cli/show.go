@@ -22,7 +22,7 @@ func tenantShow() *cobra.Command {
 func groupShow() *cobra.Command {
 	return show(&cobra.Command{
 		Use:     "show GROUP",
-		Short:   "Show a group's members, load, tenants and recent events",
+		Short:   "Show a group's servers, load, tenants and recent events",
 		Example: `  tso group show 7`,
 	})
 }
