@@ -106,6 +106,30 @@ of a second. The store cannot tell that from a link that has turned slow and los
 Claims did the same harm. With all six servers overloaded, standbys took groups from one another until the load was uneven, and 7 to 19 servers were revoked in each of ten runs. A standby whose own
 rounds are failing now waits 3 s before it claims, as a congested one does, and the same ten runs had no revocation.
 
+### The cascade came back, in one run of 18
+
+2027-01-05. `TestStallOfOneBusyServerBringsDownNoOther` failed under 11 seeds of 200, one of which CI runs.
+The traces showed two causes. A server that had just returned or recovered reported its backlog, and that burst
+passed for a rate that a healthy server can bear.
+And a standby forgot its own lost grants after 1 s, though it then waits 3 s to claim. The second
+column below is the price of each mend: runs of `TestServersThatAreAllLossyButOne…` in which a lossy primary stayed for over 5 s.
+
+| | further revocations | a lossy primary stays |
+|---|---|---|
+| before | 11 of 200 | 6 of 600 |
+| the balancer's averaged rates, in place of the latest report's | 13 of 200 | not run |
+| spare a server that was the busiest at any time in the last 2 s | 6 of 300 | 76 of 600 |
+| the standby remembers for 3 s | 10 of 300 | 4 of 600 |
+| both of those | 1 of 300 | 73 of 600 |
+| both, but only if it was the busiest by a fifth | 1 of 300 | 11 of 600 |
+| **only a server that has had no trouble for 2 s shows what is bearable** | **7 of 400** | **6 of 600** |
+| that, and the standby remembers for 3 s | 3 of 400 | 4 of 600 |
+
+Our first guess, the third row, mended this scenario and broke the other, because among equals each server is now and then
+the busiest. The standby's longer memory delays a claim that is due, if the standby was briefly cut off just before, and
+`TestMemberThatHasNeverHeardAPrimary…` forbids that. So we took only the row in bold, which adds no state and no number.
+It leaves one run in 57 with a needless failover, and we did not trace those seven.
+
 ## Coming back
 
 A server used to wait 10 s after a failure, doubled by each further one within ten minutes, and the balancer made 64 handovers a second.

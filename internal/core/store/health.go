@@ -173,7 +173,7 @@ type fleetHealth struct {
 	longestReady      time.Duration // The longest that any server has now been ready.
 	restarted         []ids.Address // Where a ready incarnation waits to register.
 	best, secondWorst badShare      // Among the live servers that were heard lately.
-	bearableRate      uint64        // The most requests a second that any of them serves without being degraded.
+	bearableRate      uint64        // The most requests a second that any of them serves, after sharedPatience without trouble.
 }
 
 func (m *Member) surveyFleet() fleetHealth {
@@ -192,7 +192,8 @@ func (m *Member) surveyFleet() fleetHealth {
 		}
 		fleet.best = min(fleet.best, c.bad)
 		fleet.secondWorst, worst = max(fleet.secondWorst, min(worst, c.bad)), max(worst, c.bad)
-		if c.worseSince == 0 {
+		// A server that has just returned or recovered reports its backlog, which is no rate that it could keep up.
+		if !max(c.registered, c.worseAt).Within(sharedPatience, m.now) {
 			fleet.bearableRate = max(fleet.bearableRate, c.currentRate(m.now))
 		}
 	}
