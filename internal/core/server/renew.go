@@ -278,8 +278,8 @@ func (s *Server) handleGrant(from ids.Address, grant *msg.Grant) {
 	if grant.Revoking {
 		s.stop() // A revocation is final, and stopping now spares the successors a wait for the lease to run out.
 	}
-	if grant.Time != 0 {
-		s.store.time, s.store.timeAt = min(grant.Time, stamp.Max), s.now
+	if grant.Time != 0 && grant.Round >= s.current.timedRound { // A late grant would set the time back.
+		s.store.time, s.store.timeAt, s.current.timedRound = min(grant.Time, stamp.Max), s.now, grant.Round
 	}
 	if slices.ContainsFunc(s.store.members, func(m *member) bool { return s.view.Changed.Before(m.changed) && s.heardRecently(m) }) {
 		s.store.behindSince = cmp.Or(s.store.behindSince, s.now)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
 )
 
 // In these scenarios a store member is missing, so one wrong wall clock is not outvoted by the other
@@ -416,4 +417,15 @@ func TestRestartByASlowClockBeginsAnEraAboveALostOne(t *testing.T) {
 	s.until("the store serves", absent.member().Serving)
 	era := absent.member().Catalog().Era
 	s.expect(era > lost, "era %d follows era %d", era, lost)
+}
+
+func TestLateGrantsDoNotSetTimestampsBehindRealTime(t *testing.T) {
+	s := newGreedScenario(t, 2) // No client asks unless the scenario does.
+	s.Disturb(s.Members[:1], s.Servers, Noise{Lag: 1500 * ms, Only: func(m *msg.Message) bool { return m.Grant != nil }})
+	s.Run(15 * time.Second)
+	for range 20 {
+		s.Run(1210 * ms)
+		lag := origin.Add(s.now).Sub(s.get(s.Clients[0], neighbour).Time())
+		s.expect(lag < time.Second, "a timestamp is %v behind real time", lag)
+	}
 }
