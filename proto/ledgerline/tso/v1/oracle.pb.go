@@ -84,7 +84,7 @@ type Verdict int32
 const (
 	Verdict_VERDICT_UNSPECIFIED Verdict = 0
 	Verdict_VERDICT_ISSUED      Verdict = 1
-	// Ask the first of the route's members; or a store member, if there is no route.
+	// Ask the route's members in turn, until one answers; or a store member, if there is no route.
 	Verdict_VERDICT_REDIRECTED Verdict = 2
 	// It is unsafe to answer now. Retry shortly.
 	Verdict_VERDICT_REFUSED Verdict = 3
