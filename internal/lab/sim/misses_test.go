@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
-// Each scenario here is the cause of a seed that missed the 10 s at 490ba75. See journal/last-misses.md.
+// Each scenario here is the cause of a seed that missed the 10 s, at 490ba75 unless it says otherwise. See journal/last-misses.md.
 
 // Seed 9419019328. The members went by the lost era's three, and Raft by the log's four, so the fourth never came to vote.
 func TestRestartThatCommitsAnAdditionOutranksAnEarlierOneThatLostIt(t *testing.T) {
@@ -37,6 +37,27 @@ func TestRestartThatCommitsAnAdditionOutranksAnEarlierOneThatLostIt(t *testing.T
 	s.until("a second restart has committed it", func() bool { return slices.Contains(leader.member().Members(), newcomer.Address) })
 	forgetful.PowerOff()
 	each(append([]*Machine{other, newcomer}, s.Servers...), (*Machine).Start)
+	s.served()
+}
+
+// Seed 51841017936939, at 2a01f48. The members went by the lost era's four, though the restart had committed an entry with three.
+func TestRestartThatHasLostAnAdditionOutranksAMemberThatRemembersIt(t *testing.T) {
+	s := newScenario(t)
+	newcomer := s.halfAdd()
+	leader, forgetful, absent := s.Leader(), s.followers()[0], s.followers()[1]
+	backup, era := forgetful.Backup(), s.Catalog().Era
+	absent.PowerOff() // So the addition never settles.
+	s.begin(addMember(newcomer))
+	s.until("the addition is committed", func() bool { return s.Catalog().Membership.Has(newcomer.Address) })
+	s.Run(time.Second)
+	each(s.Others(s.Clients...), (*Machine).PowerOff)
+	forgetful.SwapDisk(backup)
+	s.Run(100 * ms) // No heartbeat is still on its way to tell of the addition.
+
+	each([]*Machine{forgetful, absent}, (*Machine).Start)
+	s.until("a restart has lost the addition", func() bool { return s.Catalog().Era > era })
+	each([]*Machine{forgetful, absent}, (*Machine).PowerOff) // No disk knows yet that the era has opened.
+	each(append([]*Machine{forgetful, leader}, s.Servers...), (*Machine).Start)
 	s.served()
 }
 
