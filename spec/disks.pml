@@ -42,7 +42,7 @@ typedef Log {
 	unsigned since : 3;    /* The log that made that change. */
 	unsigned prior : 3;    /* The log that made the change before. That change has settled. */
 	unsigned lineage : 7;  /* The logs that made all the changes. */
-	unsigned changed : 3;  /* The later of since and the log that opened the last era. */
+	unsigned changed : 3;  /* The later of since and the last log with which a restart updated the membership. */
 	unsigned announced : 1
 };
 Log log[STORY_ENTRIES + 1];
@@ -144,6 +144,18 @@ inline canvass() { willing = (stands -> each(votes) : 0) }
 /* A disk goes back to any log at all. */
 inline go_back(v, l, is_sure) { write(v, l, is_sure && has(commits, l)); old = old | 1 << v; running = running & ~(1 << v) }
 
+/* A restart commits its first entry by the members that elected it. Its membership then counts as updated, whether the
+ * restart has kept an unsettled change or lost one, though its era may never open. */
+inline commit_only() {
+	for (m : 0 .. ADDRESSES - 1) {
+		if
+		:: has(set, m) -> write(m, last, 0)
+		:: else
+		fi
+	}
+	log[last].changed = last; commits = commits | 1 << n | 1 << last; old = 0
+}
+
 /* The leader may fail before it opens the era, and so leave a log that outranks all others. */
 inline restart() {
 	if
@@ -165,6 +177,7 @@ inline restart() {
 		append(n, k); log[last].era = last; write(m, last, 0);
 		if
 		:: skip
+		:: commit_only()
 		:: !story && (majority(set, log[n].members) || !kept(latest_members)) -> log[last].changed = last; log[last].base = n; head = last; committed = n; commits = commits | 1 << n; running = set
 		fi
 	:: else
