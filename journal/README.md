@@ -44,6 +44,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Changing the members](members.md) †
 - [Whose clock to believe](store-time.md) †
 - [Servers that share a member's clock](shared-clocks.md) †
+- [A restart must not go by an old reading of a clock](stale-clocks.md)
 - [When the leader or the whole store fails](store-failures.md) †
 - [A restart of the store in a large fleet](fleet-restart.md) †
 - [Restoring from a backup](restore.md) †

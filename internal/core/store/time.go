@@ -27,8 +27,9 @@ import (
 //	                     as the two clocks differ: by then the slower one has passed all that the faster can have allowed.
 //	a restore            waits until the time is certain.
 
-// wallTimeout is how long a reading of another machine's wall clock is extrapolated.
-const wallTimeout = 5 * time.Second
+// wallTimeout is how long a reading of another machine's wall clock is extrapolated. The servers' decision can stand for
+// as long again. A restart that may lack entries waits longer than both (see openEra), so it goes by no reading from before them.
+const wallTimeout = lease.Max / 2
 
 // wallReading is what another machine's wall clock read at one moment of this member's monotonic clock.
 type wallReading struct {
@@ -162,7 +163,7 @@ func (m *Member) tallyServerClocks() {
 		}
 	}
 	least, most := medianBounds(walls, max(servers, 2)) // Not even a cluster's only server decides alone.
-	// If a vote is lost, the last decision stands until it is too old. So a restart is not held up midway.
+	// If a vote is lost, the last decision stands until it is too old.
 	decided := func(least, most stamp.Timestamp) bool { return most != 0 && !disagree(least, most) }
 	if last := m.serverClocks; decided(least, most) || !decided(last.least.extrapolate(m.now), last.most.extrapolate(m.now)) {
 		m.serverClocks = serverClocks{least: wallReading{least, m.now}, most: wallReading{most, m.now}}

@@ -429,3 +429,37 @@ func TestLateGrantsDoNotSetTimestampsBehindRealTime(t *testing.T) {
 		s.expect(lag < time.Second, "a timestamp is %v behind real time", lag)
 	}
 }
+
+// Seed 63170007000578. A member that was cut off missed a jump of the clocks, and later restarted the store by what it
+// had read before the jump: a silent member's clock, or the servers'.
+func TestRestartDoesNotGoByClockReadingsFromBeforeTheLostEntries(t *testing.T) {
+	for name, wrongEarly := range map[string]bool{"a member's": false, "the servers'": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			forgetful, absent, survivor := s.Leader(), s.followers()[0], s.followers()[1]
+			if wrongEarly {
+				survivor.SetWall(-day)
+				s.Run(2 * time.Second)
+			}
+			backup := forgetful.Backup()
+			s.do(catalog.Operation{Kind: catalog.Pause}) // So that the survivor has the later log, and will lead.
+			s.Run(10 * ms)
+			heal := s.cutOff(survivor)
+			s.Run(10 * ms)
+			each(s.Others(survivor), func(m *Machine) { m.SetWall(time.Minute) })
+			s.until("timestamps have followed the clocks", func() bool { return s.group(2).Ceiling.Time().After(origin.Add(time.Minute)) })
+			s.Run(20 * ms)
+			s.served()
+
+			each(append([]*Machine{forgetful, absent}, s.Servers...), (*Machine).PowerOff)
+			forgetful.SwapDisk(backup)
+			survivor.SetWall(-day)
+			each(append([]*Machine{forgetful}, s.Servers...), (*Machine).Start)
+			heal()
+			if wrongEarly {
+				s.After(4*time.Second, s.Cut([]*Machine{survivor}, s.Servers))
+			}
+			s.served()
+		})
+	}
+}

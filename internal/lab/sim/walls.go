@@ -10,7 +10,7 @@ import (
 // This file has the wall clocks: who shares one, and how far a fast one may drag timestamps (promise 9).
 
 // wallMemory is how long store members go by the last reading of a clock that they no longer hear.
-const wallMemory = 5 * time.Second
+const wallMemory = 1500 * ms
 
 // pastWall is how far a wall clock was ahead, until some time.
 type pastWall struct{ ahead, until time.Duration }
