@@ -497,3 +497,37 @@ Three things were only reasoned, and are left.
 | A successor's anchor | The client now accepts less, and the new test and planted bug pin that |
 | Thieves take secrets from a link | As strict, and they also try a link that stays open |
 | TiKV's client's tests ask the client which member it uses | As strict for the first client. The others are assumed to choose alike |
+
+## A restart that has lost a change of members
+
+2027-01-05. An independent check read every change from 3ffffec to 32babac. It looked hardest at the rule that a
+restart's membership counts as updated once the restart has committed an entry. It found no way to a wrong timestamp.
+The rule gives that membership no rank that opening the era would not give it, and the era still opens by the same
+members' releases.
+
+No model had the rule, so [disks](../spec/disks.pml) now has a restart that commits an entry and never opens its era.
+
+| search | result |
+|---|---|
+| The model, within its usual bounds | No counterexample in 441,328 states. Each of its 7 rules is still needed |
+| Once, from three members: a change, a restart, a change, a restart, and any further restart | No counterexample in 4,054,162 states, which took 10 minutes |
+| Once, with any three entries | Stopped after 10 million states with no counterexample, so it is not exhaustive |
+| The update comes before the entry is committed | No counterexample either. So the model does not show that the commit is needed |
+
+A throw-away scenario made a restart lose an addition or a removal. It then drew up to six rounds of power cuts,
+partitions, old copies of one disk, advances and further changes, and last it started all members but one. It ran under
+3,000 seeds.
+
+| | wrong answers | a majority of the members waited for the last one |
+|---|---|---|
+| before 32babac | 0 | 42 |
+| with it | 0 | 9 |
+
+Four of the nine waited on a witness. Two of those are new: the members had heard of the restart's entry, and then its
+one holder was down and the other's disk had gone back. In five, the members went by a lost removal, and lacked a
+majority of that membership. The guarantees state both limits. Every run was served once all members were up.
+
+The other changes had no fault. The status page escaped hostile addresses, zones, builds and events on each of its
+views. The changed tests follow new wording or moved code, and are as strict. A server takes a grant's round on trust
+when it takes the store's time. So one false grant from a member can now fix that time until the server registers anew
+(reasoned).
