@@ -51,6 +51,10 @@ took up to 15 s. In each of the five, a lossy server had claimed another's group
 second, above which its load may be the cause, and it is spared. With 1,000 in place of 100, the test failed under 2 of
 1,000 values. We kept 100, since the scoreboard has ports that are overloaded at lower rates than 1,000 (reasoned).
 
+**51841018058610, at 2a01f48,** asked for a tenant that did not exist, and gave each call 176 ms. Only the store could answer,
+and UDP to it was blocked. The search dials a member at every fourth step, but it ended between calls and began its count
+again. It no longer resets the count (`TestCallerWithShortDeadlinesDialsEveryMember`).
+
 **51841017936939, at 2a01f48,** is the first row's mirror image. A restart from an old disk had lost an unsettled addition,
 and had committed an entry. Its leader died before it had saved that the era was open. It then met a member that remembered
 the addition, so the two waited for three of four. We first took that for the judge's error, and began to widen an excuse.

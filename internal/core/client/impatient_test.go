@@ -33,3 +33,30 @@ func TestCallerWithShortDeadlinesAsksBothStandbys(t *testing.T) {
 		}
 	}
 }
+
+// Seed 51841018058610. Only the store can answer for this tenant, and it gets no datagrams. The search ends with each
+// call, and once counted its steps afresh each time, so the store's turn to be dialled never came.
+func TestCallerWithShortDeadlinesDialsEveryMember(t *testing.T) {
+	s := begin(t)
+	s.know(3, "primary")
+	network := func(to ids.Address, r wire.Request) {
+		if to == "primary" && r.Tenant == 3 {
+			s.forward(r, 1000)
+		}
+	}
+	dialled := map[ids.Address]bool{}
+	for range 28 { // Nearly 10 s.
+		s.call(3)
+		call := s.call(2)
+		for _, send := range s.record(150*ms, network) {
+			dialled[send.To] = dialled[send.To] || send.Stream
+		}
+		s.cancel(call)
+		s.live(200*ms, network)
+	}
+	for _, member := range s.core.Store() {
+		if !dialled[member] {
+			t.Errorf("member %q was never dialled", member)
+		}
+	}
+}

@@ -13,7 +13,7 @@ import (
 type search struct {
 	tenants []*tenant // In the order of their turns.
 	began   clock.Instant
-	steps   int // Those that were free to dial.
+	steps   int // Those that were free to dial, in this search and earlier ones, which may each have been brief.
 	timer   timer
 
 	relay   *destination
@@ -42,7 +42,7 @@ func (c *Core) joinSearch(t *tenant) {
 	s := &c.search
 	t.searching, s.tenants = true, append(s.tenants, t)
 	if !s.timer.running() {
-		s.began, s.steps = c.now, 0
+		s.began = c.now
 		c.timers.set(&s.timer, c.now)
 	}
 }

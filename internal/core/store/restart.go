@@ -49,7 +49,7 @@ func (m *Member) beginsEra(term uint64) bool { return ids.EraOf(term) > m.catalo
 func (m *Member) restarting() bool { return m.beginsEra(m.log.hard.GetTerm()) }
 
 func (m *Member) tickRestart() {
-	// A restart that has committed an entry has either kept an unsettled change of members, or lost it for good. It needs
+	// A restart that has committed an entry has either kept an unsettled change of members, or lost it. It needs
 	// its own members to open its era, so its membership counts as updated already.
 	if kept := m.catalog.Membership; m.catalog.Cluster != 0 && m.catalog.Restarting() && len(kept.Unsaved)+len(m.latest.Unsaved) > 0 {
 		kept.Updated = m.catalog.Applied
