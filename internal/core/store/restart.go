@@ -7,7 +7,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -59,11 +58,13 @@ func (m *Member) tickRestart() {
 	case m.start.installing:
 	case m.node == nil:
 		m.restartIfStuck()
-	case !m.restarting() || m.Leading():
-	case m.log.holds(m.latest.Since) && m.catalog.Applied.Revision < m.latest.Since.Revision:
+	case m.Leading() || m.role.leader != nil && !m.restarting():
+	case m.log.idle() && m.log.holds(m.latest.Since) && m.catalog.Applied.Revision < m.latest.Since.Revision:
 		// Another member has said that this change is committed. Raft must count by it: the old members may have no majority left.
-		m.reenter(&pb.HardState{Term: m.log.hard.Term, Vote: m.log.hard.Vote, Commit: new(uint64(m.latest.Since.Revision))})
-	default:
+		m.log.hard = &pb.HardState{Term: m.log.hard.Term, Vote: m.log.hard.Vote, Commit: new(uint64(m.latest.Since.Revision))}
+		m.log.store(raftlog.Write{HardState: m.log.hard})
+		m.startRaft()
+	case m.restarting():
 		m.askForLaterLog()
 	}
 }
@@ -132,28 +133,15 @@ func (m *Member) restart(latest stamp.Timestamp) {
 		m.config.Log.Warn("no leader can be had without this member; restarting the store from its disks",
 			"reachable", m.count(m.reachable), "members", len(m.members))
 	}
-	m.reenter(&pb.HardState{Term: new(era.FirstTerm()), Commit: new(uint64(m.catalog.Applied.Revision))})
-}
-
-// reenter takes part in Raft afresh with this member's own log, under another term or commit index.
-func (m *Member) reenter(hard *pb.HardState) {
-	applied := hard.GetCommit() == uint64(m.catalog.Applied.Revision)
-	if applied && m.log.matchesDisk() { // Only the term needs saving. Writing a large log again would take seconds.
+	hard := &pb.HardState{Term: new(era.FirstTerm()), Commit: new(uint64(m.catalog.Applied.Revision))}
+	if m.log.matchesDisk() { // Only the term needs saving. Writing a large log again would take seconds.
 		w := raftlog.Write{HardState: hard}
 		m.enterRaftAfter(w, func() { m.log.store(w) })
 		return
 	}
-	image, c := m.image(), m.catalog
+	image := m.image()
 	image.HardState = hard
-	if !applied {
-		replayed, err := Replay(image)
-		m.stopIfTooNew(err)
-		if m.failure != nil {
-			return
-		}
-		c = assert.Must(replayed, err)
-	}
-	m.install(image, c)
+	m.install(image, m.catalog)
 }
 
 // worksWithoutLaterEra reports whether the store works in this member's era, and has no need of members that are in a

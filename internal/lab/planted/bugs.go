@@ -138,7 +138,7 @@ var bugs = []bug{
 	plant("a restart waits only for the leases that its log knows of", "core/store/restart.go",
 		"if !d.sawEveryLog {", "if false {"),
 	plant("a restart counts votes by members that it knows to be replaced", "core/store/restart.go",
-		"case m.log.holds(m.latest.Since) &&", "case false &&").
+		"m.log.idle() && m.log.holds(m.latest.Since) &&", "false &&").
 		caughtBy(simulator, "TestRestartThatARemovedMemberLeadsEnds"),
 
 	// Offsets.
