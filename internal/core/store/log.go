@@ -53,11 +53,8 @@ type step struct {
 
 func (l *log) idle() bool { return len(l.queued)+len(l.saving) == 0 }
 
-// matchesDisk reports whether storage holds the same log as the disk. An empty disk lacks the genesis snapshot, and
-// writes that end after the member has left Raft reach the disk alone.
-func (l *log) matchesDisk() bool {
-	return l.idle() && l.lastSaved() == l.last && l.last != genesis
-}
+// matchesDisk reports whether storage holds the same log as the disk. An empty disk lacks the genesis snapshot.
+func (l *log) matchesDisk() bool { return l.idle() && l.last != genesis }
 
 func (l *log) lastSaved() ids.Position {
 	last := assert.Must(l.storage.LastIndex())
@@ -148,7 +145,7 @@ func (m *Member) persist(request *pb.Message) {
 	m.log.hard = hard
 	node := m.node
 	m.log.enqueue(w, func() {
-		if m.node != node {
+		if m.start.installing {
 			return // The log is being replaced.
 		}
 		if w != nil {
@@ -162,7 +159,9 @@ func (m *Member) persist(request *pb.Message) {
 			}
 			m.replaceCatalog(assert.Must(c, err))
 		}
-		m.deliver(request.Responses)
+		if m.node == node { // A member that has left Raft meanwhile must still know what its disk holds.
+			m.deliver(request.Responses)
+		}
 	})
 }
 

@@ -180,3 +180,20 @@ func TestMembersThatHearOfARemovalElectWithoutTheRemovedMember(t *testing.T) {
 	leader.PowerOff()
 	s.until("there is a leader", func() bool { return s.Leader() != nil })
 }
+
+// Seed 63170005018397 at 32babac. A member left Raft while it saved its first entry. It then took its disk for an empty
+// one, and so would not help to restart the store.
+func TestMemberThatLeavesRaftWhileItSavesItsFirstEntryHelpsToRestart(t *testing.T) {
+	s := scenario{NewWorld(newScenario(t).setup), t} // The same world again, before it has formed.
+	s.until("there is a first leader", func() bool { return s.Leader() != nil })
+	first := s.Leader()
+	first.HangDisk()
+	first.Pause()
+	s.until("the others have formed the cluster", func() bool { return s.Catalog().Cluster != 0 })
+	s.Run(time.Second)
+	s.Leader().PowerOff()
+	first.Resume()
+	s.Run(100 * ms)
+	first.RepairDisk()
+	s.until("the store has restarted", func() bool { return first.member().Serving() })
+}
