@@ -61,6 +61,25 @@ the addition, so the two waited for three of four. We first took that for the ju
 But the leader's disk showed the commit, so the members could know. The first row's rule now applies whichever side has the
 unsettled change (`TestRestartThatHasLostAnAddition…`).
 
+## Three misses at 32babac
+
+A hunt of 252,000 seeds found these. None was the judge's error. Without its mend, each test fails under at least 16 of
+20 values of `-sim.seed`. Afterwards 300 siblings of each seed missed nothing, and none waited over 5.6 s.
+
+- **63170003028149.** The leader lost its disk just after it had committed the removal of a member. Two of the three
+  members heard of that commit, but their Raft still counted by four. The removed member had the latest log, so it voted
+  for neither. A restart already told Raft of such a commit, and now any member without a leader does
+  (`TestMembersThatHearOfARemoval…`). Our first try left Raft to write the log again, as the restart did, and crashed a
+  member that had a read waiting. A member now only starts Raft afresh with the higher commit index, in a restart too.
+- **63170005018397.** A member left Raft while it was saving its first entry, and such a write reached the disk alone.
+  The member took its disk for an empty one, and so would not help to restart the store. Its copy in memory now follows
+  the disk (`TestMemberThatLeavesRaftWhileItSaves…`).
+- **63170004002924.** A hidden primary had a timeout of a second, so the client asked a standby only that often. An
+  operator changed the route between any two tries, and a standby forwards only for the latest route. So it redirected
+  the client each time, to the same primary. The client now asks it again at once (`TestStandbyIsAskedAgain…`). A late
+  tenant still retries at the pace of its primary's timeout, which one late first reply can set to a second. We left
+  that, since slow paths need it (reasoned).
+
 ## The hunts
 
 | runs | commit | misses | waits over 7.5 s |

@@ -197,3 +197,21 @@ func TestMemberThatLeavesRaftWhileItSavesItsFirstEntryHelpsToRestart(t *testing.
 	first.RepairDisk()
 	s.until("the store has restarted", func() bool { return first.member().Serving() })
 }
+
+// Seed 63170004002924 at 32babac. The primary's first reply was late, so its timeout was a second, and the standby
+// was asked only that often. Each time the route had changed, so the standby redirected the client to the same primary.
+func TestStandbyIsAskedAgainWhenItRedirectsToTheSameHiddenPrimary(t *testing.T) {
+	s := newScenario(t, func(s *Setup) { s.Servers = 2 })
+	asker, primary, standby := s.NewClient(), s.Primary(2), s.standby(2)
+	s.After(1700*ms, s.Disturb([]*Machine{primary}, []*Machine{asker}, Noise{Stall: true}))
+	s.get(asker, 2)
+	s.Run(1800 * ms)
+	s.Cut([]*Machine{asker}, []*Machine{primary})
+	call := asker.Call(2, 1, recoveryLimit)
+	for !call.Ended {
+		s.do(handover(s.group(2).ID, standby)) // There and back, so the route is new and the primary is not.
+		s.do(handover(s.group(2).ID, primary))
+		s.Run(400 * ms)
+	}
+	s.expect(call.Outcome == history.Issued, "not served: %v", call.Call)
+}
