@@ -61,7 +61,8 @@ func (m *Member) tickRestart() {
 	case m.Leading() || m.role.leader != nil && !m.restarting():
 	case m.log.idle() && m.log.holds(m.latest.Since) && m.catalog.Applied.Revision < m.latest.Since.Revision:
 		// Another member has said that this change is committed. Raft must count by it: the old members may have no majority left.
-		m.log.hard = &pb.HardState{Term: m.log.hard.Term, Vote: m.log.hard.Vote, Commit: new(uint64(m.latest.Since.Revision))}
+		commit := uint64(m.latest.Since.Revision)
+		m.log.hard = &pb.HardState{Term: m.log.hard.Term, Vote: m.log.hard.Vote, Commit: &commit}
 		m.log.store(raftlog.Write{HardState: m.log.hard})
 		m.startRaft()
 	case m.restarting():

@@ -163,8 +163,8 @@ func TestSurvivorThatStillKnowsTheTimeDoesNotDelayARestartThatDoubtsIt(t *testin
 	s.get(s.Clients[0], 2)
 }
 
-// Seed 63170003028149 at 32babac. Two of three members had heard of a removal, but their Raft still counted by four. The
-// removed member had the latest log, so it voted for neither, and it could not be elected itself.
+// Seed 63170003028149 at 32babac. Two of three members had heard of a removal, but their Raft still counted by four.
+// The removed member had the latest log, so it voted for neither, and it could not be elected itself.
 func TestMembersThatHearOfARemovalElectWithoutTheRemovedMember(t *testing.T) {
 	s := newScenario(t)
 	s.do(addMember(s.NewMember()))
@@ -174,9 +174,10 @@ func TestMembersThatHearOfARemovalElectWithoutTheRemovedMember(t *testing.T) {
 	s.begin(removeMember(removed))
 	s.until("the removal is on its way", func() bool { return removed.drive.membership().Leaving == removed.Address })
 	s.Run(2 * ms)
-	s.Disturb([]*Machine{leader}, others, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Raft != nil }})
+	onlyRaft := func(m *msg.Message) bool { return m != nil && m.Raft != nil }
+	s.Disturb([]*Machine{leader}, others, Noise{Loss: 1, Only: onlyRaft})
 	removal := removed.drive.membership().Since
-	s.until("the removed member has a later entry", func() bool { return removal.Before(removed.drive.membership().Updated) })
+	s.until("it has a later entry", func() bool { return removal.Before(removed.drive.membership().Updated) })
 	leader.PowerOff()
 	s.until("there is a leader", func() bool { return s.Leader() != nil })
 }
