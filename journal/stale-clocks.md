@@ -34,3 +34,7 @@ newer than those entries.
 The price is reasoned, and not measured. While clocks disagree, a member asks each server every 0.3 s and not every second.
 And a restart that loses its servers midway waits for them sooner. In return, the judge's excuse for a dead member's fast
 clock shrinks from 5 s to 1.5 s.
+
+The shorter reading laid bare an older bug, in seed 71234500010883. A member whose disk was from before the cluster formed ignored
+the servers' clocks, and waited for a day. A silent member's reading had let it through. It now counts the servers
+(`TestMemberWhoseDiskIsFromBeforeTheClusterFormedTakes…`).

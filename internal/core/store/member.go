@@ -185,13 +185,13 @@ func (m *Member) stepServer(from ids.Address, message *msg.Message) {
 	switch {
 	case message.Testimony != nil && message.Testimony.Verify() == nil:
 		m.hear(from, testimony{cluster: message.Cluster, membership: *message.Testimony})
+	case message.ClockAnswer != nil && m.cluster != 0 && !wire.Foreign(message.Cluster, m.cluster): // Its disk may lack the cluster's name.
+		m.handleClockAnswer(from, message.ClockAnswer)
 	case m.catalog.Cluster == 0 || wire.Foreign(message.Cluster, m.catalog.Cluster):
 	case message.Proposal != nil && message.Proposal.Server == from && m.serving():
 		m.handleProposal(*message.Proposal)
 	case message.Load != nil && message.Load.Server == from:
 		m.handleLoad(message.Load)
-	case message.ClockAnswer != nil:
-		m.handleClockAnswer(from, message.ClockAnswer)
 	case message.Requests != nil:
 		for _, request := range message.Requests[:min(len(message.Requests), msg.MaxBatch)] {
 			m.ask(request, msg.Peer(from))

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -462,4 +463,23 @@ func TestRestartDoesNotGoByClockReadingsFromBeforeTheLostEntries(t *testing.T) {
 			s.served()
 		})
 	}
+}
+
+// Seed 71234500010883. The member ignored every server, and so waited for a day.
+func TestMemberWhoseDiskIsFromBeforeTheClusterFormedTakesTheServersTime(t *testing.T) {
+	t.Parallel()
+	s := scenario{NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Seed: *scenarioSeed, Members: 3, Latency: ms / 4, Sync: ms}), t}
+	early, other := s.Members[0], s.Members[1]
+	s.until("it has saved an entry", func() bool { return ids.EraOf(early.drive.last.Term) != 0 })
+	backup := early.Backup()
+	s.Form()
+	s.served()
+	s.Run(time.Second)
+	each(s.Members, (*Machine).PowerOff)
+	s.Run(100 * ms) // No heartbeat is still on its way with the third clock.
+	early.SwapDisk(backup)
+	early.SetWall(day)
+	each([]*Machine{early, other}, (*Machine).Start)
+	s.served()
+	s.expect(s.Verdict() == nil, "%v", s.Verdict())
 }
