@@ -531,3 +531,27 @@ The other changes had no fault. The status page escaped hostile addresses, zones
 views. The changed tests follow new wording or moved code, and are as strict. A server takes a grant's round on trust
 when it takes the store's time. So one false grant from a member can now fix that time until the server registers anew
 (reasoned).
+
+## The last mends, and two older faults
+
+2027-01-05. An independent check read 2145e36, e804f2d, cf0d5f7, b4545ed and 295c6db, and attacked them with throw-away
+scenarios. It found two faults of safety at af05d83. Neither came from these commits.
+
+| fault | scenario | result |
+|---|---|---|
+| A frozen member goes by old readings of clocks | It freezes for 40 s, and then leads a restart with an old disk. Its readings of the servers, or of a dead member, still look new | A backward timestamp under 4 seeds of 4, in each case. None if its clock runs on |
+| An era's second leader trusts its first | A restart's leader saves one entry and is cut off. The others elect in the same era, without entries that it holds as committed. It returns | It never catches up, and trades messages with the leader without rest (4 seeds of 6). If its log is the longer, the leader commits with no second disk (3 of 6) |
+
+The argument in [stale-clocks.md](stale-clocks.md) counts the restart's wait on one member's clock and a reading's age
+on another's, so a freeze breaks it. In the second fault, one uncommitted entry of the new era switched off the rule
+that makes a member fetch the leader's whole log.
+
+The check tried two mends in a copy: a restart's new leader forgets its readings, and the rule goes by the era of the
+last applied entry. With them, these scenarios and the simulator's tests passed.
+
+The other four commits showed no fault. A copy asserted that an idle member's log, term and vote in memory are those
+that it has saved, and that starting Raft afresh keeps the term and vote and only raises the commit index. That held in
+337 seeded runs. They started Raft afresh 36 times, though only once outside a restart, and mirrored 9 late writes, none
+of them a snapshot. So those two cases rest mostly on reading, as do the client's changes: asking a standby again needs
+a newer route, and a late tenant pays for it from the budget. No test was loosened, and the judge's shorter `wallMemory`
+is stricter.
