@@ -9,6 +9,7 @@ Date: 2027-01-05
 - **Superseded in part.** Both misses have been mended: see [the detour for TiKV's client](detour.md) and
   [one handshake for each client](one-handshake.md). [A later run](#the-same-check-on-quiet-machines) still finds
   TiKV's client late under several faults at once.
+  [A second check](#a-second-check-with-a-new-harness) covers agents, restores and revocation, at commit 6d102bf.
 
 ---
 
@@ -112,3 +113,63 @@ duplicate, reversal, illegal refusal or lost command in 7.7 million answers.
 | the mixtures | 5.0 to 5.5 | 4.0 to 6.1 | **12.7, 19.0** |
 
 The mixtures' misses were [traced later](pd-slack.md). The harness does not use the agent yet.
+
+## A second check, with a new harness
+
+Another independent check wrote its own load, recorder and checker, and ran commit 6d102bf once. In 303 episodes and
+15.1 million answers it found **no duplicate, reversal, illegal refusal, lost command or revived key**. It **failed the
+10 s in four episodes**, by up to 2.9 s, on a machine whose CPUs it had saturated.
+
+Each member, server and client machine had a network namespace. About 160 Go clients and 9 agents (or 21 and 156) made
+some 3,000 calls a second in an open loop, along with HTTP, gRPC and TiKV's clients, both directly and through agents.
+One tenant was busy enough to be forwarded, and an operator gave commands throughout. The faults were the first check's
+kinds, less drifting clocks, and also delay, repeated datagrams, revoked keys, restarts during a change of members, and
+[stale clocks](stale-clocks.md). Every run ended with a restore. Seven clusters at a time shared 16 cores.
+
+The table gives the longest wait in seconds while service was owed. HTTP and gRPC callers have a timeout of 1 s.
+
+| members, and the run | episodes | answers | Go | HTTP, gRPC | TiKV's client | through an agent |
+|---|---|---|---|---|---|---|
+| 3 | 36 | 1,587,654 | 4.6 | 5.3 | 7.0 | 4.5 |
+| 5, TLS | 38 | 1,771,591 | **10.5** | **10.6** | **10.6** | 6.6 |
+| 5, lease 3 s | 36 | 1,723,787 | 5.2 | 6.9 | 9.6 | 5.1 |
+| 3, TLS, lease 3 s | 38 | 1,841,961 | 8.4 | 8.6 | 8.3 | 7.4 |
+| 5, TLS, lease 3 s, 2,000 groups | 13 | 838,672 | **10.1** | 9.9 | 6.9 | 7.1 |
+| 3, TLS, 156 agents | 22 | 1,128,516 | 8.6 | **12.9** | 8.1 | 6.5 |
+| 3, frozen and wrong clocks | 23 | 1,087,132 | 4.7 | 5.1 | 5.1 | 4.7 |
+| the same, TLS, lease 3 s | 25 | 1,283,261 | 5.9 | 7.0 | 6.4 | 5.7 |
+| 3, stale clocks | 8 | 447,237 | 4.6 | 4.8 | 5.6 | 4.6 |
+| 3, changes of members | 11 | 465,492 | 3.7 | 3.8 | 3.8 | 3.8 |
+| 5, changes of members, TLS | 13 | 585,652 | 3.9 | 3.9 | 4.1 | 3.8 |
+| 5, mixtures | 19 | 1,173,898 | 5.3 | 9.9 | 8.7 | 3.7 |
+| 3, mixtures, TLS, lease 3 s | 21 | 1,214,625 | **12.9** | 11.0, excused | 7.9 | 6.5 |
+
+**The misses** were 332 of 15.0 million calls, all under TLS. Two followed restarts of the store, one came with blocked
+UDP, and one with 52 agents restarting. In each, the load's own calls began up to 1.7 to 4.3 s late, and handshakes
+failed, while the logs show new primaries within 4 s. So the clients probably lacked CPU, which the guarantees exclude.
+To test that, those kinds of episode ran once more with three clusters at a time, and these callers waited 6.7 s at
+most. The random draws differed, so that is no proof, and the verdict stands.
+
+**The checker's excuses.** It makes none for a busy machine.
+
+- No service is owed without a majority, while old disks make the majority, on a partition's minority side, under 35%
+  loss, during a restore, to a caller whose agent is down, or to a probe that keeps asking one server.
+- Three kinds of wait over 10 s are listed but not failed. TiKV's client is excused in mixtures and under 20% loss,
+  which it did not need. HTTP and gRPC are excused in mixtures and when two of a group's servers freeze, which they
+  needed once. Callers with timeouts of 2 or 3 s always are; they took up to 12.3 s, and 12.4 s with CPU to spare.
+- Real time is not judged for the advanced tenant, after a restore, or after all clocks jump. A lag is excused in a time
+  without service and for 10 s after it, and for 1 s after a member's freeze. "Within 1 s" went unjudged in two runs.
+- Old clients may get `ErrWrongCluster` after a restore, and a revoked key has its 10 s. Any error of TiKV's client
+  counts as retryable, unless it denies the tenant. An unconfirmed command may take effect or not.
+
+**The check can fail.** It caught all 163 breaches that it planted in its records, and the stale clocks' reversal at
+commit 32babac. It also caught three bugs that were planted in the product. Two of those, about frozen clocks, escaped
+until the frozen primary was cut from the store at once, and some clients slept through the freeze.
+
+**Earlier runs found four things.** A late grant set a server's time back by 1.4 s, which is mended. The other three
+were met by narrowing the documents, and the harness follows the first two. Callers with a timeout of 3 s took 12.3 s
+when members were silent. A stream's caller that asked only the first server of a route never got round a hidden
+primary. And TiKV's client once took 10.3 s after one member was switched off.
+
+**Not covered:** the peak load, lost unsynced writes, slow or full disks, drifting clocks, memory snapshots, `--strict`,
+upgrades, tenants over their limits, a revoked member or authority, attackers, and hand-written datagrams.
