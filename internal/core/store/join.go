@@ -207,7 +207,7 @@ func (m *Member) yieldsTo(image raftlog.Image) bool {
 	if m.restarting() && m.role.leader == nil {
 		return m.ownLog().Before(lastOf(image))
 	}
-	return image.HardState.GetTerm() >= m.log.hard.GetTerm() && ids.EraOf(lastOf(image).Term) > ids.EraOf(m.log.last.Term)
+	return image.HardState.GetTerm() >= m.log.hard.GetTerm() && m.mayHaveLostCommitted(lastOf(image).Term)
 }
 
 // install replaces the log and its catalog, and takes part in Raft once the new log is saved.

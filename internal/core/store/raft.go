@@ -215,7 +215,7 @@ func (m *Member) stepRaft(from *peer, sent *msg.Raft) {
 // cannot safely bring this member into the leader's era. It returns whether to deliver the message to Raft.
 func (m *Member) noteLeaderMessage(leader *peer, message *pb.Message) bool {
 	m.role.quietSince = m.now
-	if ids.EraOf(message.GetTerm()) > ids.EraOf(m.log.last.Term) && (m.role.wantsLog || m.assumesCommitted(message)) {
+	if m.mayHaveLostCommitted(message.GetTerm()) && (m.role.wantsLog || m.assumesCommitted(message)) {
 		// The new era may have lost entries that this member holds as committed, and Raft would never notice. So this
 		// member replaces its whole log with the leader's.
 		m.role.wantsLog = true
@@ -229,6 +229,12 @@ func (m *Member) noteLeaderMessage(leader *peer, message *pb.Message) bool {
 		return m.log.idle()
 	}
 	return true
+}
+
+// mayHaveLostCommitted reports whether the leader of a term may lack entries that this member holds as committed. An entry
+// of that era in this member's log proves nothing until it is committed, since the era's next leader may lack it too.
+func (m *Member) mayHaveLostCommitted(term uint64) bool {
+	return term > m.log.last.Term && ids.EraOf(term) > ids.EraOf(m.catalog.Applied.Term)
 }
 
 // assumesCommitted reports whether Raft would handle a leader's message on the assumption that the leader's log holds
@@ -287,6 +293,9 @@ func (m *Member) setLeader(id uint64) {
 	}
 	m.role.leader, m.role.progress = leader, m.now
 	m.role.duties = duties{sawEveryLog: leader == m.self && m.seesEveryLog()}
+	if leader == m.self && m.restarting() {
+		m.forgetClocks()
+	}
 	if leader != nil {
 		m.config.Log.Info("the store has a leader", "leader", leader.address)
 	}

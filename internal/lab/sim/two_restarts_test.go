@@ -249,3 +249,32 @@ func TestMemberThatCameLateToARestartDoesNotBeginItsWaitOnlyWhenThatFails(t *tes
 	where(early, func(m *Machine) bool { return !m.member().Leading() })[0].PowerOff()
 	s.expect(s.Await(2*time.Second, late.member().Serving), "the late member has waited afresh")
 }
+
+// The first leader saves an entry of the new era, and is cut off. The second lacks entries that the first holds as committed.
+// The first once acknowledged those as if they were the second's, which could then commit with no other disk.
+func TestFirstLeaderOfARestartTakesTheLogOfASecondThatLostEntries(t *testing.T) {
+	for _, lost := range []int{4, 100} {
+		for seed := range uint64(6) {
+			t.Run(fmt.Sprint(lost, " entries, seed ", seed), func(t *testing.T) {
+				s := newScenario(t, func(setup *Setup) { setup.Seed += seed })
+				first, forgetful, lagging := s.Leader(), s.followers()[0], s.followers()[1]
+				backup := forgetful.Backup()
+				lagging.PowerOff()
+				for range lost {
+					s.do(catalog.Operation{Kind: catalog.Pause})
+				}
+				s.Run(time.Second)
+				each(append([]*Machine{first, forgetful}, s.Servers...), (*Machine).PowerOff)
+				forgetful.SwapDisk(backup)
+				each(s.Members, (*Machine).Start)
+				s.until("the latest log leads", func() bool { return first.member().Leading() })
+				heal := s.cutOff(first)
+				each(s.Servers, (*Machine).Start)
+				s.Run(8 * time.Second)
+				s.served()
+				heal()
+				s.expect(s.Await(1500*ms, func() bool { return first.member().Serving() }), "the first leader has not caught up")
+			})
+		}
+	}
+}
