@@ -547,7 +547,8 @@ on another's, so a freeze breaks it. In the second fault, one uncommitted entry 
 that makes a member fetch the leader's whole log.
 
 The check tried two mends in a copy: a restart's new leader forgets its readings, and the rule goes by the era of the
-last applied entry. With them, these scenarios and the simulator's tests passed.
+last applied entry. With them, these scenarios and the simulator's tests passed. Both mends were then read independently, and
+taken in, with the scenarios. No model in `spec/` had shown either fault.
 
 The other four commits showed no fault. A copy asserted that an idle member's log, term and vote in memory are those
 that it has saved, and that starting Raft afresh keeps the term and vote and only raises the commit index. That held in

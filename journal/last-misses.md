@@ -88,5 +88,12 @@ A hunt of 252,000 seeds found these. None was the judge's error. Without its men
 | 6,000 fresh seeds | ac86f92 | 0 | 0 |
 | 20,000 fresh seeds, with sluggish links, blocked transports and sieges made up to 6 times as likely | 97417f0 | 0 | 2 |
 | 300 siblings of each of the eleven seeds | db41c88 | 0 | 2, the longer of 8.6 s |
+| 128,598 fresh seeds | 2a01f48 | 2 | not counted |
+| 252,000 fresh seeds | 32babac | 3, and [a backward timestamp](stale-clocks.md) | 4 |
+| 70,000 fresh seeds | 2145e36 | 1 | 3 |
+| 18,000 fresh seeds | af05d83 | 0 | not counted |
+
+Each of those seven failures had a cause of its own, and each is mended. But one came in every 67,000 runs, and no hunt of
+that size has been made since. So more are to be expected, and the aim of a million clean runs is not met.
 
 The forcing is not in the repository. A restart followed by successors that fail in turn can still add up to 10 s.

@@ -3,7 +3,8 @@
 Date: 2027-01-05
 
 - **Problem.** One simulated run in 252,000 sent a timestamp back by 50 s, under faults that the guarantees cover.
-- **Choice.** A reading of another machine's wall clock lasts 1.5 s, and not 5 s. That is less than a restart waits.
+- **Choice.** A reading of another machine's wall clock lasts 1.5 s, and not 5 s. The leader of a restart
+  also forgets all readings when it is elected.
 - **Deciding figure.** Two scenarios sent timestamps back under each of three seeds before, and under none of 200 after.
 
 ---
@@ -38,3 +39,11 @@ clock shrinks from 5 s to 1.5 s.
 The shorter reading laid bare an older bug, in seed 71234500010883. A member whose disk was from before the cluster formed ignored
 the servers' clocks, and waited for a day. A silent member's reading had let it through. It now counts the servers
 (`TestMemberWhoseDiskIsFromBeforeTheClusterFormedTakes…`).
+
+## The argument had a hole
+
+[An independent check](audit.md#the-last-mends-and-two-older-faults) broke it within the hour. The restart's wait runs on one
+member's clock, and a reading ages on another's. A member that froze for 40 s took its readings for new, and sent timestamps
+back under 4 seeds of 4. So the second option was needed after all, in a simple form: the leader of a restart forgets every
+reading when it is elected (`TestRestartDoesNotGoByClockReadingsFromBeforeItsLeaderFroze`). We kept the shorter reading
+too, for the judge's narrower excuse, and did not try the new rule without it.

@@ -28,7 +28,7 @@ import (
 //	a restore            waits until the time is certain.
 
 // wallTimeout is how long a reading of another machine's wall clock is extrapolated. The servers' decision can stand for
-// as long again. A restart that may lack entries waits longer than both (see openEra), so it goes by no reading from before them.
+// as long again. A restart that may lack entries waits longer than both (see openEra), and its leader reads anew: see forgetClocks.
 const wallTimeout = lease.Max / 2
 
 // wallReading is what another machine's wall clock read at one moment of this member's monotonic clock.
@@ -127,6 +127,19 @@ func (m *Member) stampTime(command *catalog.Command) bool {
 	}
 	m.role.duties.stamped = m.now
 	return true
+}
+
+// forgetClocks drops every reading of another machine's clock. A member whose own clock froze cannot tell how old they are.
+func (m *Member) forgetClocks() {
+	m.serverClocks = serverClocks{}
+	for _, c := range m.contacts.all {
+		c.clock = wallReading{}
+	}
+	for _, p := range m.peers {
+		if p != m.self {
+			p.heartbeat.Wall = 0
+		}
+	}
 }
 
 // askClock asks a server for its wall clock, if the members may need that to settle a disagreement.

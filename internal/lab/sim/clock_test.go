@@ -483,3 +483,48 @@ func TestMemberWhoseDiskIsFromBeforeTheClusterFormedTakesTheServersTime(t *testi
 	s.served()
 	s.expect(s.Verdict() == nil, "%v", s.Verdict())
 }
+
+// A frozen member's readings of other clocks do not age, however long the restart has waited on the other member.
+func TestRestartDoesNotGoByClockReadingsFromBeforeItsLeaderFroze(t *testing.T) {
+	for name, ofServers := range map[string]bool{"a member's": false, "the servers'": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			forgetful, absent, survivor := s.Leader(), s.followers()[0], s.followers()[1]
+			s.Run(4 * time.Second)
+			if ofServers {
+				survivor.SetWall(-day)
+				s.Run(2 * time.Second)
+			}
+			backup := forgetful.Backup()
+			s.do(catalog.Operation{Kind: catalog.Pause}) // So that the survivor has the later log, and will lead.
+			s.Run(10 * ms)
+			heal := s.cutOff(survivor)
+			s.Run(5 * ms)
+			survivor.Freeze()
+			s.Run(40 * time.Second)
+			s.served()
+
+			each(append([]*Machine{forgetful}, s.Servers...), (*Machine).PowerOff)
+			forgetful.SwapDisk(backup)
+			if ofServers {
+				absent.PowerOff()
+				forgetful.Start()
+				s.Run(4 * time.Second)
+			} else { // The old disk is in its restart already, so the survivor leads as soon as it wakes.
+				absent.HangDisk()
+				forgetful.Start()
+				s.Run(2400 * ms)
+				absent.PowerOff()
+				s.Run(1600 * ms)
+				survivor.SetWall(-44 * time.Second) // Its wall clock stopped with it.
+				logs := func(m *msg.Message) bool { return m != nil && m.JoinReply != nil }
+				s.After(time.Second, s.Disturb([]*Machine{survivor}, []*Machine{forgetful}, Noise{Loss: 1, Only: logs}))
+			}
+			heal()
+			survivor.Resume()
+			s.After(4*time.Second, s.Cut([]*Machine{survivor}, s.Servers))
+			each(s.Servers, (*Machine).Start)
+			s.served()
+		})
+	}
+}
