@@ -74,3 +74,18 @@ The idle figure of d90de2f was 0.7 on a slower day. After those restarts the vic
 
 **600 servers at 60 ms** cost each of five members 0.46 of a core, pinned to two, for 30,000 renewals a second. No lease lapsed; with early rounds back to back a member took 1.05 cores.
 That is one run, without TLS, of 600 lightweight holders, each with a socket of its own and no view: `tso-lab bench leases --members 5 --holders 600 --lease 60ms`.
+
+## Measured again, at the end of the round
+
+2027-01-05. [performance.md](../docs/performance.md) has the series at 6d102bf. These runs did not fit its table. A series at 2a01f48 met a
+host that withheld up to a sixth of the CPU, and d90de2f's first run in it did not end within ten minutes. We did not trace that.
+
+| | 2a01f48 | d90de2f | e804f2d, in turn with the baseline |
+|---|---|---|---|
+| 120 primaries killed at 100,000/s: median trial, ms | 59, 68, 39 | 45, 57 | 41, 41, 40 |
+| one kill at 50,000/s, ms | 60, 40, 33 | 43, 40 | 43, 34, 40 |
+| p99 at 50,000/s, ms | 8.5, 8.9, 2.2 | 1.9, 2.4 | 1.8, 1.7, 1.5 |
+| CPU a request in servers, µs | 60, 67, 57 | 58, 66 | 53, 51, 49 |
+| one server's CPU under TLS, over the echo's | 1.45, 1.55, 1.56 | 1.69, 1.51 | |
+
+That last ratio is as noisy as any change that we made to it. It misses the aim of 1.3 in every run.
