@@ -92,8 +92,13 @@ A hunt of 252,000 seeds found these. None was the judge's error. Without its men
 | 252,000 fresh seeds | 32babac | 3, and [a backward timestamp](stale-clocks.md) | 4 |
 | 70,000 fresh seeds | 2145e36 | 1 | 3 |
 | 18,000 fresh seeds | af05d83 | 0 | not counted |
+| 50,000 fresh seeds | 3de66b1 | 0, and a member that stopped | 3 |
 
-Each of those seven failures had a cause of its own, and each is mended. But one came in every 67,000 runs, and no hunt of
-that size has been made since. So more are to be expected, and the aim of a million clean runs is not met.
+Each of those eight failures had a cause of its own, and one came in every 65,000 runs. So more are to be expected, and the
+aim of a million clean runs is not met.
+
+All are mended but the last, **84410002001539**, which gave no wrong answer. Every disk was wiped 0.1 s after the cluster had formed,
+and a new cluster formed. Then a stalled link delivered the first cluster's messages to one member. It took three of its
+peers for another cluster's, and exited. `noteForeign` believes a message of any age.
 
 The forcing is not in the repository. A restart followed by successors that fail in turn can still add up to 10 s.
