@@ -10,6 +10,7 @@ Date: 2027-01-05
   [one handshake for each client](one-handshake.md). [A later run](#the-same-check-on-quiet-machines) still finds
   TiKV's client late under several faults at once.
   [A second check](#a-second-check-with-a-new-harness) covers agents, restores and revocation, at commit 6d102bf.
+  It failed the 10 s, and so did [its repeat](#the-second-check-repeated) at commit 3de66b1.
 
 ---
 
@@ -173,3 +174,40 @@ primary. And TiKV's client once took 10.3 s after one member was switched off.
 
 **Not covered:** the peak load, lost unsynced writes, slow or full disks, drifting clocks, memory snapshots, `--strict`,
 upgrades, tenants over their limits, a revoked member or authority, attackers, and hand-written datagrams.
+
+## The second check, repeated
+
+Two mends for safety followed that run. So an independent check, which wrote neither the oracle nor the harness, ran the
+unchanged harness once at commit 3de66b1, on 32 CPUs instead of 16. It again found **no duplicate, reversal, illegal
+refusal, lost command or revived key**. It **failed the 10 s in one episode**.
+
+| | 6d102bf, 16 CPUs | 3de66b1, 32 CPUs |
+|---|---|---|
+| answers, in 303 episodes | 15,149,478 | 13,979,747 |
+| late episodes, and late calls | **4, and 332** | **1, and 37** |
+| longest wait of a Go client, s | **12.9** | 5.1 |
+| of HTTP and gRPC with a timeout of 1 s | **12.9** | 6.4 |
+| of TiKV's client | **10.6** | **12.1** |
+| through an agent | 7.4 | 4.7 |
+| of HTTP and gRPC with a timeout of 2 or 3 s, which is not judged | 12.3 | 11.5 |
+| the most that the load's own timer ran late, s | 3.4 | 0.6 |
+
+**The miss is not for lack of CPU,** since that cluster's load ran at most 0.3 s late. One zone was hidden from the
+clients, with one member of three and two of a group's three servers. One of TiKV's clients lost 6 s before a live
+member named it a server, and that was the hidden standby. Its next lookup, 2.5 s later, named the hidden primary again.
+Only the third named the reachable server. Go clients waited 0.9 s. This is the first check's finding again, so
+[the detour](detour.md) has not wholly mended it. It was not mended at this commit.
+
+**More CPUs make an easier test.** The seeds, the rates of calls, the faults' timing and the checker were the same, but
+fewer processes were starved. So this run does not cancel the earlier failure. The four earlier misses did not recur,
+which fits a lack of CPU and does not prove it.
+
+**The harness's two late changes** match the documents, but both ask less than before. Callers with timeouts of 2 or 3 s
+are no longer judged, and no stream's caller keeps to the first server of a route. The excuse for HTTP and gRPC in every
+mixture is wider than the documents' limit of one hidden server; this run did not need it.
+
+**Reading the two mends found a backward timestamp,** which the harness did not. A member that froze takes a heartbeat
+from before the freeze for fresh, for 0.5 s after it wakes. If one arrives just after that member is elected in a
+restart, it brings back the [stale reading](stale-clocks.md) that `forgetClocks` dropped. The mend's own scenario, with
+one heartbeat delayed by 44 s, sent a timestamp back under 2 seeds of 12 at commit 3de66b1, and under none with that
+heartbeat lost. Those simulations shared the machine with the run's first minute. The other mend showed no fault.
