@@ -211,3 +211,6 @@ from before the freeze for fresh, for 0.5 s after it wakes. If one arrives just 
 restart, it brings back the [stale reading](stale-clocks.md) that `forgetClocks` dropped. The mend's own scenario, with
 one heartbeat delayed by 44 s, sent a timestamp back under 2 seeds of 12 at commit 3de66b1, and under none with that
 heartbeat lost. Those simulations shared the machine with the run's first minute. The other mend showed no fault.
+
+That fault was then mended: [a reading must answer a later message](stale-clocks.md#the-argument-had-a-hole). The check from
+outside has not been repeated since. The guarantees now name a hidden zone among the limits of TiKV's client.

@@ -47,3 +47,7 @@ member's clock, and a reading ages on another's. A member that froze for 40 s to
 back under 4 seeds of 4. So the second option was needed after all, in a simple form: the leader of a restart forgets every
 reading when it is elected (`TestRestartDoesNotGoByClockReadingsFromBeforeItsLeaderFroze`). We kept the shorter reading
 too, for the judge's narrower excuse, and did not try the new rule without it.
+
+A second check broke that too. A heartbeat from before the freeze could arrive just after the election, and bring the old reading
+back (2 seeds of 12). So a reading now counts only if it answers a message that the leader sent after its election
+(`TestRestartDoesNotGoByAClockReadingThatArrives…`). That is the second option in full, which we should have taken at first.

@@ -128,6 +128,9 @@ func (m *Member) handleHeartbeat(p *peer, heartbeat *msg.Heartbeat) {
 		return
 	}
 	p.heartbeat, p.echo, p.heard = *heartbeat, heartbeat.Origin, m.now
+	if !slices.ContainsFunc(heartbeat.Echoes, func(e msg.Origin) bool { return e.Nonce == m.start.nonce && e.Sent > m.forgot }) {
+		p.heartbeat.Wall = 0 // It may have been on its way while this member's clock was frozen.
+	}
 	p.foreign, p.otherPeers = false, false
 	if len(heartbeat.Suspects)+len(heartbeat.Released) > 0 {
 		m.lead() // This heartbeat may complete a majority for a revocation, which should not wait for the next tick.

@@ -107,7 +107,8 @@ type Member struct {
 
 	hearsay      hearsay // See witnesses.go.
 	contacts     contacts
-	serverClocks serverClocks // See time.go.
+	serverClocks serverClocks  // See time.go.
+	forgot       clock.Instant // When forgetClocks last ran. Only a clock that was read since then counts.
 	feed         feed
 	reads        reads
 	stats        stats

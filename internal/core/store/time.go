@@ -131,7 +131,7 @@ func (m *Member) stampTime(command *catalog.Command) bool {
 
 // forgetClocks drops every reading of another machine's clock. A member whose own clock froze cannot tell how old they are.
 func (m *Member) forgetClocks() {
-	m.serverClocks = serverClocks{}
+	m.serverClocks, m.forgot = serverClocks{}, m.now
 	for _, c := range m.contacts.all {
 		c.clock = wallReading{}
 	}
@@ -153,7 +153,8 @@ func (m *Member) askClock(c *contact) {
 // reading from the query can only make the clock seem ahead, and only by a round trip.
 func (m *Member) handleClockAnswer(from ids.Address, answer *msg.ClockAnswer) {
 	c := m.contacts.byIncarnation[answer.Incarnation]
-	if c != nil && c.address == from && answer.Query.Nonce == m.start.nonce && answer.Query.Sent.Within(reachTimeout, m.now) {
+	if c != nil && c.address == from && answer.Query.Nonce == m.start.nonce && answer.Query.Sent.Within(reachTimeout, m.now) &&
+		answer.Query.Sent > m.forgot {
 		c.clock = wallReading{min(answer.Wall, stamp.Max), answer.Query.Sent}
 	}
 }

@@ -528,3 +528,54 @@ func TestRestartDoesNotGoByClockReadingsFromBeforeItsLeaderFroze(t *testing.T) {
 		})
 	}
 }
+
+// As above, but one heartbeat from before the freeze arrives just after the election.
+func TestRestartDoesNotGoByAClockReadingThatArrivesAfterItsLeadersFreeze(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, func(setup *Setup) { setup.Seed += seed })
+			forgetful, absent, survivor := s.Leader(), s.followers()[0], s.followers()[1]
+			s.Run(4 * time.Second)
+			backup := forgetful.Backup()
+			s.do(catalog.Operation{Kind: catalog.Pause})
+			s.Run(10 * ms)
+			held := 0
+			release := s.Disturb([]*Machine{absent}, []*Machine{survivor}, Noise{Stall: true, Only: func(m *msg.Message) bool {
+				if m == nil || m.Heartbeat == nil || held > 0 {
+					return false
+				}
+				held++
+				return true
+			}})
+			for held == 0 {
+				s.Run(ms)
+			}
+			heal := s.cutOff(survivor)
+			s.Run(5 * ms)
+			survivor.Freeze()
+			s.Run(40 * time.Second)
+			s.served()
+
+			each(append([]*Machine{forgetful}, s.Servers...), (*Machine).PowerOff)
+			forgetful.SwapDisk(backup)
+			absent.HangDisk()
+			forgetful.Start()
+			s.Run(2400 * ms)
+			absent.PowerOff()
+			s.Run(1600 * ms)
+			survivor.SetWall(-44 * time.Second)
+			logs := func(m *msg.Message) bool { return m != nil && m.JoinReply != nil }
+			s.After(time.Second, s.Disturb([]*Machine{survivor}, []*Machine{forgetful}, Noise{Loss: 1, Only: logs}))
+			heal()
+			survivor.Resume()
+			s.After(4*time.Second, s.Cut([]*Machine{survivor}, s.Servers))
+			each(s.Servers, (*Machine).Start)
+			for n := 0; n < 5000 && !survivor.member().Leading(); n++ {
+				s.Run(ms)
+			}
+			release()
+			s.served()
+			s.Run(2 * time.Second)
+		})
+	}
+}
