@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/lacking"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -155,7 +156,7 @@ func TestGeneratedClientBehindHAProxyNeedsNoLogic(t *testing.T) {
 	longTest(t)
 	haproxy, err := exec.LookPath("haproxy")
 	if err != nil {
-		t.Skip("haproxy is not installed, so examples/haproxy goes untested")
+		lacking.Skip(t, "haproxy is not installed, so examples/haproxy goes untested")
 	}
 	python, stubs := generatePythonStubs(t)
 	r := start(t, shape{ahead: true, Config: cluster.Config{Lease: longLease}})
@@ -193,7 +194,7 @@ func generatePythonStubs(t *testing.T) (python, dir string) {
 	pythons := []string{"python3", "/usr/bin/python3"} // Only the second sees Debian's packages.
 	i := slices.IndexFunc(pythons, func(python string) bool { return exec.Command(python, "-c", "import grpc, grpc_tools").Run() == nil })
 	if i < 0 {
-		t.Skip("Python's grpcio and grpcio-tools are not installed, so examples/haproxy goes untested")
+		lacking.Skip(t, "Python's grpcio and grpcio-tools are not installed, so examples/haproxy goes untested")
 	}
 	python, dir = pythons[i], t.TempDir()
 	protoc := exec.Command(python, "-m", "grpc_tools.protoc", "-I../proto", "--python_out="+dir, "--grpc_python_out="+dir,

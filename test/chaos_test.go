@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/lab/chaos"
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
 // TestChaos is a slice of `tso-lab chaos`. A failure prints the command that draws the same faults.
@@ -25,7 +26,7 @@ func playChaos(t *testing.T, secure bool) {
 	config.Progress = func(e *chaos.Episode) { t.Logf("episode %d waited %v: %s", e.Number, e.LongestWait, e.Describe()) }
 	result, err := chaos.Run(t.Context(), config)
 	if errors.Is(err, cluster.ErrNoNetwork) {
-		t.Skip(err)
+		lacking.Skip(t, "%v", err)
 	}
 	if err != nil {
 		t.Fatal(err)

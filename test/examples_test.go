@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
 const exampleClient = 102
@@ -51,7 +52,7 @@ func TestPythonClientKeepsThePromisesThroughFaults(t *testing.T) {
 	longTest(t)
 	python, err := exec.LookPath("python3")
 	if err != nil {
-		t.Skip("python3 is not installed, so examples/python goes untested")
+		lacking.Skip(t, "python3 is not installed, so examples/python goes untested")
 	}
 	r := start(t, shape{Config: cluster.Config{Lease: longLease}})
 	client := r.startExample(python, "../examples/python/tso_client.py", r.StoreFlag())
@@ -86,7 +87,7 @@ func TestCppClientKeepsThePromisesThroughAnAgent(t *testing.T) {
 	longTest(t)
 	compiler, err := exec.LookPath("g++")
 	if err != nil {
-		t.Skip("g++ is not installed, so examples/cpp goes untested")
+		lacking.Skip(t, "g++ is not installed, so examples/cpp goes untested")
 	}
 	r := start(t, shape{ahead: true})
 	program, socket := filepath.Join(r.Dir(), "tso_client"), filepath.Join(r.Dir(), "agent.sock")

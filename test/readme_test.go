@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
 var (
@@ -25,7 +27,7 @@ var (
 // A block that needs more than one machine, or minutes, should be marked "console".
 func TestTheReadmesCommandsWork(t *testing.T) {
 	if _, err := exec.LookPath("curl"); err != nil {
-		t.Skip("the README's commands need curl")
+		lacking.Skip(t, "the README's commands need curl")
 	}
 	readme := readFile(t, "../README.md")
 	dev := devLine.FindStringSubmatch(readme)

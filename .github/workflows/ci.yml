@@ -13,7 +13,9 @@ jobs:
   test:
     runs-on: ubuntu-latest
     # .ci/run installs Debian's packages, as root.
-    container: golang:1.26
+    container:
+      image: golang:1.26
+      options: --privileged # Some tests make network namespaces, and CI lets none skip.
     timeout-minutes: 120
     steps:
       - uses: actions/checkout@v4

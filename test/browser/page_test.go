@@ -14,6 +14,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
 const patience = time.Minute
@@ -100,7 +101,7 @@ type tab struct {
 func openTab(t *testing.T, further ...chromedp.ExecAllocatorOption) tab {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
-		t.Skip("the status page is not tested: there is no `chromium` on the PATH (on Debian: apt-get install chromium)")
+		lacking.Skip(t, "the status page is not tested: there is no `chromium` on the PATH (on Debian: apt-get install chromium)")
 	}
 	// Its sandbox refuses to run as root, and it is shown only our own page.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.NoSandbox, chromedp.WSURLReadTimeout(patience))

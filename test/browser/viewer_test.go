@@ -12,13 +12,14 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
 // The test runs the steps that docs/security.md gives, in a home directory and a profile of its own.
 func TestAViewerOpensThePageUnderTLS(t *testing.T) {
 	for _, tool := range []string{"openssl", "pk12util"} {
 		if _, err := exec.LookPath(tool); err != nil {
-			t.Skipf("there is no `%s` on the PATH (on Debian: apt-get install openssl libnss3-tools)", tool)
+			lacking.Skip(t, "there is no `%s` on the PATH (on Debian: apt-get install openssl libnss3-tools)", tool)
 		}
 	}
 	must := func(err error) {

@@ -22,6 +22,7 @@ import (
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/faulty"
+	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
 const (
@@ -207,7 +208,7 @@ func (r *rig) expireDNS() { r.cached.Store(new(maps.Clone(r.ips))) }
 func (r *rig) serveDNS() {
 	assert.NoError(os.WriteFile("resolv.conf", []byte("nameserver "+faulty.BridgeHost+"\n"), 0o644))
 	if err := syscall.Mount("resolv.conf", "/etc/resolv.conf", "", syscall.MS_BIND, ""); err != nil {
-		r.Skipf("cannot replace resolv.conf: %v", err)
+		lacking.Skip(r, "cannot replace resolv.conf: %v", err)
 	}
 	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(_ context.Context, network, server string) (net.Conn, error) {
 		r.lookups.Add(1)

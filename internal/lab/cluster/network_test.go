@@ -8,6 +8,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
 const (
@@ -34,7 +36,7 @@ func startEchoer(t *testing.T, n *Network) echoer {
 	address := must(free.take(0, 0))
 	listen, err := n.attach(address)
 	if errors.Is(err, ErrNoNetwork) {
-		t.Skip(err)
+		lacking.Skip(t, "%v", err)
 	}
 	tcp, udp := must(net.Listen("tcp", must(listen, err))), must(net.ListenPacket("udp", listen))
 	t.Cleanup(func() { tcp.Close(); udp.Close() })

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
 // bridgedVariable is set in a test's process that has a network of its own.
@@ -33,7 +35,7 @@ func OwnNetwork(t *testing.T) (inside bool) {
 	setup := exec.Command("ip", "-batch", "-")
 	setup.Stdin = strings.NewReader(bridgeSetup)
 	if out, err := setup.CombinedOutput(); err != nil {
-		t.Skipf("cannot make a bridge: %s%v", out, err)
+		lacking.Skip(t, "cannot make a bridge: %s%v", out, err)
 	}
 	return true
 }
@@ -63,11 +65,11 @@ func runInNetworkNamespace(t *testing.T) {
 	out, err := cmd.CombinedOutput()
 	switch {
 	case cmd.Process == nil:
-		t.Skipf("cannot make a network namespace: %v", err)
+		lacking.Skip(t, "cannot make a network namespace: %v", err)
 	case err != nil:
 		t.Fatalf("%s%v", out, err)
 	case strings.Contains(string(out), "--- SKIP"):
-		t.Skipf("%s", out)
+		lacking.Skip(t, "%s", out)
 	default:
 		t.Logf("%s", out)
 	}

@@ -140,12 +140,11 @@ func (b bug) takeTurn(ctx context.Context, hunter string, seeds []string) error 
 	if err := json.Unmarshal(out, &found); err != nil || found.Failure == "" {
 		return err
 	}
+	if clean := sim.Run(found.Seed, sim.Size{}, nil); clean.Err != nil {
+		return fmt.Errorf("seed %d fails with no bug planted: %v; try %s", found.Seed, clean.Err, clean.Replay())
+	}
 	if last := b.lastCatch(); last.Seed != 0 && !last.isOutage() && found.isOutage() {
 		return nil // The bug is known to do worse than that, and the judge must see it.
-	}
-	if clean := sim.Run(found.Seed, sim.Size{}, nil); clean.Err != nil {
-		fmt.Fprintf(os.Stderr, "planted: seed %d fails with no bug planted, so it proves nothing; try %s\n", found.Seed, clean.Replay())
-		return nil
 	}
 	return found
 }

@@ -1,0 +1,92 @@
+// Package knownbug marks the tests of bugs that are not fixed, which the README lists under "Known issues".
+//
+// Such a test is written as it would be if the bug were fixed. The mark keeps it from failing CI for as long as it
+// shows that bug, and for no longer.
+package knownbug
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+// childVariable is set in the process that runs a marked test's body.
+const childVariable = "KNOWN_BUG_CHILD"
+
+var requested = flag.Bool("knownbugs", false, "run the tests of known bugs as ordinary tests, so that they fail")
+
+// Expect marks a test as expected to fail, with output that matches a regular expression. Call it first:
+//
+//	if knownbug.Expect(t, `backward timestamp`) {
+//		return
+//	}
+//
+// A Go test cannot take back a failure. So Expect runs the test again in a child process, where it returns false, and
+// fails this one if the child passes or fails in another way. It calls t.Parallel, so the test must not do so earlier.
+func Expect(t *testing.T, failure string) (done bool) {
+	t.Helper()
+	if *requested || os.Getenv(childVariable) != "" {
+		return false
+	}
+	t.Parallel()
+	child := exec.Command(os.Args[0], childArguments(t)...)
+	child.Env = append(os.Environ(), childVariable+"=1")
+	out, err := child.CombinedOutput()
+	if _, exited := errors.AsType[*exec.ExitError](err); err != nil && !exited {
+		t.Fatal(err)
+	}
+	if err == nil && strings.Contains(string(out), "--- SKIP: "+t.Name()+" ") {
+		t.Skipf("%s", out)
+	}
+	if problem := judge(string(out), err == nil, regexp.MustCompile(failure)); problem != nil {
+		t.Fatalf("%v:\n%s", problem, out)
+	}
+	t.Log("fails as expected; -knownbugs shows how")
+	return true
+}
+
+// OnlyOnRequest skips a test unless -knownbugs is given. It is for one that shows its bug only at times, or takes minutes.
+func OnlyOnRequest(t *testing.T) {
+	t.Helper()
+	if !*requested {
+		t.Skip("shows a known bug; -knownbugs runs it")
+	}
+}
+
+// childArguments select this test alone, and pass on the flags that can change what it does, such as a seed.
+func childArguments(t *testing.T) []string {
+	levels := strings.Split(t.Name(), "/")
+	for i, level := range levels {
+		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
+	}
+	arguments := []string{"-test.v", "-test.run=" + strings.Join(levels, "/")}
+	if deadline, ok := t.Deadline(); ok {
+		arguments = append(arguments, fmt.Sprint("-test.timeout=", time.Until(deadline)))
+	}
+	flag.Visit(func(f *flag.Flag) {
+		if !strings.HasPrefix(f.Name, "test.") || f.Name == "test.short" {
+			arguments = append(arguments, fmt.Sprintf("-%s=%s", f.Name, f.Value))
+		}
+	})
+	return arguments
+}
+
+// crash matches what a panic, a timeout or the race detector prints.
+var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+
+// judge returns nil if the child failed as the known bug makes it fail.
+func judge(out string, passed bool, failure *regexp.Regexp) error {
+	switch crashed := crash.FindString(out); {
+	case passed:
+		return errors.New("the test of a known bug passed; if the bug is fixed, take out the mark and the README's known issue")
+	case !failure.MatchString(out), crashed != "" && !failure.MatchString(crashed):
+		return fmt.Errorf("the test of a known bug failed for another reason than %q", failure)
+	}
+	return nil
+}
