@@ -132,9 +132,9 @@ func TestAgentKeepsToItsCertificatesTenantsAndFromWebPages(t *testing.T) {
 }
 
 // The primary's lease outlasts the request, so an agent that relied on clocks would be answered.
-func TestConfirmedAgentAnswersNothingWhileTheStoreIsPaused(t *testing.T) {
+func TestAgentAnswersNothingWhileTheStoreIsPaused(t *testing.T) {
 	r := start(t, shape{Config: cluster.Config{Lease: longLease}, idle: true})
-	agent := r.addAgent("--confirmed")
+	agent := r.addAgent()
 	for _, p := range r.Members() {
 		p.Pause()
 		defer p.Resume()

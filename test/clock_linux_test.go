@@ -78,8 +78,8 @@ func TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow(t *testing.T) {
 	clients := r.warmUp(map[string]probe{
 		"the library":                                    r.byLibrary(newMachine(t)),
 		"the library on streams":                         r.byLibrary(newMachine(t), "-streams"),
-		"the library with confirmed requests":            r.byLibrary(r.machines[old], "-confirmed"),
-		"the library with confirmed requests on streams": r.byLibrary(r.machines[old], "-confirmed", "-streams"),
+		"the library with confirmed requests":            r.byLibrary(r.machines[old]),
+		"the library with confirmed requests on streams": r.byLibrary(r.machines[old], "-streams"),
 	})
 	requests := r.warmUp(map[string]probe{
 		"a datagram":              byDatagram(old, confirmed),

@@ -51,8 +51,8 @@ func TestStalledPrimaryNeverAnswersFromItsOldWindow(t *testing.T) {
 	queued := r.queueAt(old, tenants)
 	sent := bench.Now()
 	for _, tenant := range tenants { // Only the primary's own lease check stands between these and an answer.
-		r.must(stream.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1, Leased: true, Mode: tsov1.Mode_MODE_DIRECT}))
-		r.must(forwarding.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1, Leased: true}))
+		r.must(stream.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1, Mode: tsov1.Mode_MODE_DIRECT}))
+		r.must(forwarding.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1}))
 	}
 	<-stalled
 	old.Resume()

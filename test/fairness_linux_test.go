@@ -28,7 +28,7 @@ const (
 	greedFor  = 2 * time.Second
 )
 
-var largest = wire.Request{Tenant: 1, Count: stamp.MaxCount, Leased: true}
+var largest = wire.Request{Tenant: 1, Count: stamp.MaxCount}
 
 // greed takes tenant 1's values from a server, as fast as it can, until its context ends.
 type greed func(ctx context.Context, r *rig, p *cluster.Process)

@@ -94,7 +94,7 @@ func overGRPC(converse func(context.Context, *client, *grpc.ClientConn) error) f
 func overStream(ctx context.Context, c *client, conn *grpc.ClientConn) error {
 	s, err := tsov1.NewOracleClient(conn).ReserveStream(ctx)
 	for id := uint64(1); err == nil; id++ {
-		err = s.Send(&tsov1.ReserveStreamRequest{Id: id, Tenant: c.tenant, Count: 1, Leased: true})
+		err = s.Send(&tsov1.ReserveStreamRequest{Id: id, Tenant: c.tenant, Count: 1})
 		if err != nil || id < *depth {
 			continue
 		}

@@ -184,10 +184,10 @@ func TestTheLargestBatchesTravelAsDatagrams(t *testing.T) {
 	position := ids.Position{Term: most, Revision: most}
 	request := wire.Request{
 		ID: most, Cluster: most, Tenant: most, Count: math.MaxUint32, Group: most, Seen: position,
-		Mode: wire.Direct, Leased: true, Patient: true, Acknowledge: true,
+		Mode: wire.Direct, Acknowledge: true,
 	}
 	reply := wire.Reply{
-		ID: most, Cluster: most, Verdict: wire.Issued, First: most, WasParked: true, Incarnation: most, Clock: most, Tolerance: most, LeaseLeft: most,
+		ID: most, Cluster: most, Verdict: wire.Issued, First: most, WasParked: true, Held: most,
 		Route: wire.Route{Group: most, Seen: position, Members: []ids.Address{long, long, long}},
 	}
 	arrivals := make(chan int, 2*msg.MaxBatch)

@@ -101,7 +101,7 @@ func askLeased(n *serverNode) stamp.Timestamp {
 }
 
 func askLeasedLocked(n *serverNode) stamp.Timestamp {
-	n.server.Ask(clock.Now(), wire.Request{ID: 1, Tenant: 1, Count: 1, Leased: true}, func(wire.Reply) {})
+	n.server.Ask(clock.Now(), wire.Request{ID: 1, Tenant: 1, Count: 1}, func(wire.Reply) {})
 	var issued stamp.Timestamp
 	for _, answer := range n.outbox.Answers {
 		if answer.Reply.Verdict == wire.Issued && !answer.Reply.Forwarded && !answer.Reply.WasParked {

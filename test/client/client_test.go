@@ -70,7 +70,7 @@ var nowhere = []string{"127.0.0.1:1"}
 
 func TestGoroutinesThatShareRequestsShareNoValues(t *testing.T) {
 	const goroutines, calls = 200, 50
-	clients := []*tso.Client{dial(t, store), dial(t, store, tso.WithConfirmedRequests())}
+	clients := []*tso.Client{dial(t, store), dial(t, store)}
 	got := make([][]tso.Timestamp, goroutines)
 	var wg sync.WaitGroup
 	for i := range goroutines {

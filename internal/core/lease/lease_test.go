@@ -113,9 +113,9 @@ func TestRestartedMemberAssumesThatItHadJustGranted(t *testing.T) {
 	}
 }
 
-func TestGrantOutlastsLeaseAndToleranceWithClocksFivePercentApart(t *testing.T) {
+func TestGrantOutlastsLeaseWithClocksTenPercentApart(t *testing.T) {
 	for _, length := range []time.Duration{Min, 100 * time.Millisecond, 300 * time.Millisecond, AdaptiveCap, Max} {
-		if trusted := length*105/100 + Tolerance(length); trusted > GrantLength(length) {
+		if trusted := length * 110 / 100; trusted > GrantLength(length) {
 			t.Errorf("a lease of %v is trusted for %v, and granted for %v", length, trusted, GrantLength(length))
 		}
 	}

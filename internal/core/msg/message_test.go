@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	request  = wire.Request{ID: 1, Cluster: 2, Tenant: 3, Count: 4, Group: 5, Seen: ids.Position{Term: 6, Revision: 7}, Mode: wire.Direct, Patient: true, Acknowledge: true}
+	request  = wire.Request{ID: 1, Cluster: 2, Tenant: 3, Count: 4, Group: 5, Seen: ids.Position{Term: 6, Revision: 7}, Mode: wire.Direct, Acknowledge: true}
 	redirect = wire.Reply{ID: 1, Verdict: wire.Redirected, WasParked: true, Route: wire.Route{Group: 4, Members: []ids.Address{"a:1"}}}
 	issued   = wire.Reply{ID: 2, Cluster: 2, Verdict: wire.Issued, First: 9, Forwarded: true}
 )

@@ -27,7 +27,7 @@ func (s *fixture) load(d time.Duration, tenant ids.TenantID, rate, clients int, 
 	for range d / (100 * time.Millisecond) {
 		for range rate / 10 {
 			client = (client + 1) % clients
-			s.ask(wire.Request{Tenant: tenant, Leased: true, Mode: wire.Direct, Client: uint16(client), Zone: wire.ZoneTag(zone)})
+			s.ask(wire.Request{Tenant: tenant, Mode: wire.Direct, Client: uint16(client), Zone: wire.ZoneTag(zone)})
 		}
 		named = map[ids.Address]int{}
 		for _, reply := range s.takeAnswers() {

@@ -48,7 +48,7 @@ func (s *fixture) reply(from ids.Address, request wire.Request, reply wire.Reply
 
 // values is a primary's reply.
 func values(first stamp.Timestamp) wire.Reply {
-	return wire.Reply{Verdict: wire.Issued, First: first, Incarnation: 2, Clock: 1, Tolerance: time.Second}
+	return wire.Reply{Verdict: wire.Issued, First: first}
 }
 
 func (s *fixture) addServer(address ids.Address, zone string) {
@@ -66,34 +66,25 @@ func (s *fixture) addTenants(n int) (tenants []ids.TenantID) {
 	return tenants
 }
 
-func TestForwardedRequestIsLeasedOnlyForAClientThatChecksEndToEnd(t *testing.T) {
+func TestForwardedReplySaysThatItIsForwarded(t *testing.T) {
 	s := begin(t)
-	for _, flags := range []struct{ leased, endToEnd bool }{{true, true}, {true, false}, {false, true}, {false, false}, {true, true}} {
-		for _, mode := range []wire.Mode{wire.Forward, wire.Standby} {
-			request := s.overdue(2)
-			request.Mode, request.Leased, request.EndToEnd = mode, flags.leased, flags.endToEnd
-			s.ask(request)
-			forwarded := s.forwarded()
-			if forwarded.Leased != (flags.leased && flags.endToEnd) {
-				t.Fatalf("%+v was forwarded as %+v", request, forwarded)
-			}
-			issued := values(5)
-			issued.LeaseLeft = 77
-			s.reply("other", forwarded, issued)
-			got := s.expect(wire.Issued)
-			if !got.Forwarded || got.Incarnation != issued.Incarnation || got.Clock != issued.Clock || got.Tolerance != issued.Tolerance || got.LeaseLeft != 77 {
-				t.Fatalf("answered %+v; want it marked as forwarded, with the clock and lease of %+v", got, issued)
-			}
+	for _, mode := range []wire.Mode{wire.Forward, wire.Standby} {
+		request := s.overdue(2)
+		request.Mode = mode
+		s.ask(request)
+		s.reply("other", s.forwarded(), values(5))
+		if got := s.expect(wire.Issued); !got.Forwarded || got.First != 5 {
+			t.Fatalf("answered %+v; want the primary's values, marked as forwarded", got)
 		}
 	}
 }
 
-func TestPrimaryConfirmsAPeersRequestUnlessItIsLeased(t *testing.T) {
+func TestPrimaryConfirmsAPeersRequest(t *testing.T) {
 	s := begin(t)
 	isReply := func(m *msg.Message) bool { return m.Replies != nil }
 	s.pass(time.Millisecond)
-	s.Step(s.at, "other", &msg.Message{Requests: []wire.Request{{ID: 1, Tenant: 1, Count: 1, Leased: true}, {ID: 2, Tenant: 1, Count: 1}}})
-	if m := s.sent(isReply); m == nil || len(m.Replies) != 1 || m.Replies[0].ID != 1 {
+	s.Step(s.at, "other", &msg.Message{Requests: []wire.Request{{ID: 2, Tenant: 1, Count: 1}}})
+	if m := s.sent(isReply); m != nil {
 		t.Fatalf("answered %+v before any round", m)
 	}
 	s.Outbox.Reset()
@@ -248,7 +239,7 @@ func TestStalledPrimaryDoesNotHoldUpItsNeighbours(t *testing.T) {
 		}
 		stalled = append(stalled[50:], stalled[:50]...)
 		s.ask(wire.Request{ID: 1, Tenant: 50})
-		s.ask(wire.Request{ID: 2, Tenant: 1, Leased: true})
+		s.ask(wire.Request{ID: 2, Tenant: 1})
 		s.run(time.Millisecond, func(to ids.Address, forwarded wire.Request) {
 			if to == "third" {
 				s.reply(to, forwarded, values(1))

@@ -37,7 +37,7 @@ func TestServerThatReachesOnlyAMinorityComplainsBeforeItsLeaseLapses(t *testing.
 	if s.sent(func(m *msg.Message) bool { return m.Renew != nil }).Renew.Ready {
 		t.Error("it calls itself well, with no round confirmed for half a lease")
 	}
-	s.ask(wire.Request{Tenant: 1, Leased: true})
+	s.ask(wire.Request{Tenant: 1})
 	s.expect(wire.Issued)
 }
 

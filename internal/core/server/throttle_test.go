@@ -18,7 +18,7 @@ func (s *fixture) limit(tenant ids.TenantID, rates catalog.Rates) {
 func (s *fixture) servedOf(requests int, tenant ids.TenantID, count uint32) (served int) {
 	s.Helper()
 	for range requests {
-		s.Ask(s.at, wire.Request{Tenant: tenant, Count: count, Leased: true}, nil)
+		s.Ask(s.at, wire.Request{Tenant: tenant, Count: count}, nil)
 		switch replies := s.takeAnswers(); {
 		case len(replies) == 1 && replies[0].Verdict == wire.Issued:
 			served++
@@ -96,7 +96,7 @@ func issuing(t testing.TB, limited ids.TenantID) func() {
 	if limited != 0 {
 		s.limit(limited, catalog.Rates{Requests: 1 << 31})
 	}
-	request := wire.Request{Tenant: 1, Count: 1, Leased: true, Group: 1, Seen: s.catalog.Changed}
+	request := wire.Request{Tenant: 1, Count: 1, Group: 1, Seen: s.catalog.Changed}
 	return func() {
 		s.at = s.at.Add(time.Microsecond)
 		s.Ask(s.at, request, nil)

@@ -20,17 +20,16 @@ var (
 	seen    = ids.Position{Term: 0x6b3b72a0000001, Revision: 812}
 	request = Request{
 		ID: firstID, Cluster: 0xc1, Tenant: 42, Count: 1, Group: 7, Seen: seen,
-		Mode: Direct, Leased: true, Acknowledge: true, Client: 0xbeef, Zone: ZoneTag("east"),
+		Mode: Direct, Acknowledge: true, Client: 0xbeef, Zone: ZoneTag("east"),
 	}
 	plain  = Request{ID: firstID + 1, Cluster: 0xc1, Tenant: 43, Count: 100, Acknowledge: true, Client: 0xbeef, Zone: ZoneTag("east")}
 	issued = Reply{
 		ID: firstID, Cluster: 0xc1, Verdict: Issued, First: 471612979082428416,
-		Incarnation: 0xabcdef, Clock: 5_000_000_000, Tolerance: 22500 * time.Microsecond, LeaseLeft: 210 * time.Millisecond,
+		Held: 350 * time.Microsecond,
 	}
 	parked    = Reply{ID: firstID + 1, Cluster: 0xc1, Verdict: Parked, Reason: Forwarding}
 	forwarded = Reply{
 		ID: firstID + 1, Cluster: 0xc1, Verdict: Issued, First: 471612979082690560, Forwarded: true, WasParked: true,
-		Incarnation: 0xfedcba, Clock: 5_000_000_000, Tolerance: 22500 * time.Microsecond, LeaseLeft: 210 * time.Millisecond,
 	}
 	redirect = Reply{
 		ID: firstID, Cluster: 0xc1, Verdict: Redirected,
@@ -203,9 +202,9 @@ func TestAsManyRequestsAsFitMakeADatagramThatFits(t *testing.T) {
 }
 
 func TestDatagramsAllocateNothing(t *testing.T) {
-	patient := plain
-	patient.Mode, patient.Patient, patient.Acknowledge, patient.EndToEnd = Standby, true, false, true
-	requests, replies := []Request{request, plain, patient}, []Reply{issued, parked, forwarded}
+	toStandby := plain
+	toStandby.Mode, toStandby.Acknowledge = Standby, false
+	requests, replies := []Request{request, plain, toStandby}, []Reply{issued, parked, forwarded}
 	buffer, gotRequests, gotReplies := make([]byte, MaxDatagramBytes), make([]Request, 3), make([]Reply, 3)
 	if n := testing.AllocsPerRun(100, func() {
 		gotRequests, _, _ = ParseRequests(gotRequests[:0], EncodeRequests(buffer, DatagramBytes(3, UsualRoom), requests...))

@@ -84,8 +84,8 @@ func TestRequestsThatWaitedForATicketAreSentAsTheyWere(t *testing.T) {
 		c.delay(client.Send{To: ids.Address(to.LocalAddr().String()), Requests: append(reused, requests...), Datagram: true})
 	}
 	latest := []wire.Request{{ID: 2, Tenant: 7, Count: 100}, {ID: 3, Tenant: 8, Count: 5}}
-	elsewhere := wire.Request{ID: 4, Tenant: 7, Count: 2, Leased: true}
-	delay(first, wire.Request{ID: 1, Tenant: 7, Count: 1, Leased: true})
+	elsewhere := wire.Request{ID: 4, Tenant: 7, Count: 2}
+	delay(first, wire.Request{ID: 1, Tenant: 7, Count: 1})
 	delay(first, latest...)
 	delay(second, elsewhere)
 

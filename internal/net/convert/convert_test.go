@@ -38,9 +38,9 @@ func filled[T any]() (value T) {
 }
 
 func TestEveryFieldSurvivesTheRoundTrip(t *testing.T) {
-	keepsRequest := func(leased, patient, acknowledge, endToEnd bool) bool {
+	keepsRequest := func(acknowledge bool) bool {
 		req := filled[wire.Request]()
-		req.Leased, req.Patient, req.Acknowledge, req.EndToEnd = leased, patient, acknowledge, endToEnd
+		req.Acknowledge = acknowledge
 		got := RequestFromProto(RequestToProto(req))
 		req.Combined = 0 // Only a server may say that a request stands for several.
 		return got == req
