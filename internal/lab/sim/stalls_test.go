@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// The leader's Raft heartbeats and probes pass, and its entries do not. The other members are a healthy majority.
+func TestLeaderThatGetsNoEntryAcrossMakesWay(t *testing.T) {
+	for name, loss := range map[string]float64{"control: it gets nothing across": 1, "it loses only entries": 0, "it also loses 5% of the rest": 0.05} {
+		t.Run(name, func(t *testing.T) {
+			const heartbeatBytes = 64
+			s := newScenario(t, withLease(adaptive))
+			leader := s.Leader()
+			s.disturb(leader, Noise{Loss: loss})
+			s.Disturb([]*Machine{leader}, s.Members, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m.Raft != nil && len(m.Raft.Data) > heartbeatBytes }})
+			s.Primary(2).Kill()
+			s.get(s.NewClient(), 2)
+		})
+	}
+}
+
+// A bare majority of the members, one standby and the client reach one another throughout, on links and disks that the guarantees call tested.
+// The group's other two servers are hidden from the client and that standby. The first dies, and the second loses TCP.
+func TestRestartAndTwoFailingPrimariesLeaveTimeForTheThirdServer(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, withLease(lease.Max), func(setup *Setup) { setup.Servers, setup.Seed = 3, setup.Seed+seed })
+			each(s.Clients, (*Machine).Kill)
+			client, spared := s.NewClient(), s.at[s.group(2).Members[2]]
+			s.Disturb(s.machines, s.machines, Noise{Loss: tolerableLoss, Late: 1, Delay: tolerableDelay})
+			each(s.Members, func(m *Machine) { m.SlowDisk(tolerableSync) })
+			s.Cut(where(s.Servers, func(m *Machine) bool { return m != spared }), []*Machine{client, spared})
+			var struck []*Machine
+			s.onMoment = func(what moment, m *Machine) {
+				if what != promoted || m == spared || m != s.Primary(2) || slices.Contains(struck, m) {
+					return
+				}
+				struck = append(struck, m)
+				if len(struck) == 1 {
+					s.After(900*ms, m.Kill)
+				} else {
+					s.After(900*ms, func() { s.disturb(m, Noise{Loss: 1, Only: connections}) })
+				}
+			}
+			each(s.Members, (*Machine).PowerOff)
+			s.Run(100 * ms)
+			each(s.Members[:lease.Majority(len(s.Members))], (*Machine).Start)
+			s.get(client, 2)
+		})
+	}
+}
+
+// A client that asks the store though it has the right route is not served by that route's servers.
+func TestLastResortIsAServerOutsideTheRoute(t *testing.T) {
+	s := newScenario(t)
+	leader, g := s.Leader(), s.group(2)
+	member, named := leader.member(), 0
+	for range 100 {
+		member.Ask(leader.clock(), wire.Request{Tenant: 2, Count: 1, Group: g.ID, Seen: s.Catalog().Changed}, nil)
+		forwarder := member.Outbox.Answers[0].Reply.Forwarder
+		member.Outbox.Answers = nil
+		s.expect(!slices.Contains(g.Members, forwarder), "the store named %s, which is one of the route's own servers", forwarder)
+		if forwarder != "" {
+			named++
+		}
+	}
+	s.expect(named > 0, "the store named no server")
+}
+
+// Seed 77310016001786. The judge took the second confirmation for that of another advance, which was still under way.
+func TestJudgeCountsAnAdvanceOnceThoughTwoAttemptsAreConfirmed(t *testing.T) {
+	s := newScenario(t)
+	first, second := s.advance(2, 0), s.advance(2, ms)
+	first.ID, second.ID = 1, 2
+	for _, op := range []catalog.Operation{first, second} {
+		s.noteBegun(op)
+	}
+	s.noteConfirmed(1, first)
+	s.noteConfirmed(2, first)
+	s.expect(s.judge.advances[2].unconfirmed(), "the second advance counts as confirmed")
+	delete(s.judge.advances, 2) // Neither was submitted.
+}

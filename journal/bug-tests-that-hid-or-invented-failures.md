@@ -1,0 +1,12 @@
+# Tests that invented a failure, or hid one
+
+Date: 2027-01-05
+
+None of these is a bug of the oracle. Each made CI say something untrue.
+
+| how it showed | cause | fix |
+|---|---|---|
+| Seed 77310016001786 reported a "needless suspension" | Two attempts at one advance were both confirmed, and the judge took the second for another advance's confirmation | The judge counts a command once: `TestJudgeCountsAnAdvanceOnceThoughTwoAttemptsAreConfirmed` |
+| `TestCrowdOfServersThatLoseTheirLeases…` failed under 21 of 400 seeds | It cut off a server that still lacked the last delta, and a server with a stuck view is rightly replaced | It waits for the views first. Its faults and limits are the same |
+| The search for planted bugs passed though a seed broke a promise with nothing planted | It only printed a warning | It fails |
+| CI passed on a machine that lacked a tool, or network namespaces | Those tests skipped | They fail in CI: see `internal/lab/lacking` |
