@@ -1,0 +1,11 @@
+# A flood outlasted itself on a server that was short of CPU
+
+Date: 2027-01-05
+
+- **How it showed.** A flood of 3 s kept other callers waiting for 15 to 22 s, in
+  `TestFloodOfForwardedRequestsCostsNoServerItsLease` under the race detector, beside twelve busy loops on three cores.
+- **Cause.** The shedder cut each tenant's share by one step for each *read* that ended an interval of 5 ms, and needs
+  about 20 steps. A starved reader's read lasts for many intervals, so it served nearly all of the flood's backlog.
+- **Fix.** While a queue stands, a long read counts as all the intervals that it lasted.
+- **Cost.** A reader that stalls just when a queue has begun to stand now sheds at once, where it had 20 ms of grace.
+- **Test.** `TestStarvedReaderGetsThroughAFloodsBacklogInTime`, in `internal/core/shed`.
