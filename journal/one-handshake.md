@@ -2,6 +2,9 @@
 
 Date: 2027-01-05
 
+Rules 2 and 3 are narrowed by [bug-handshake-turn.md](bug-handshake-turn.md) and
+[bug-retries-wait-for-ticket.md](bug-retries-wait-for-ticket.md).
+
 - **Problem.** Clients that were short of CPU took their own slowness for silence, and began more handshakes. When UDP
   was blocked under TLS, 200 clients in one process made 6,100 connections and waited 13.6 s.
 - **Choice.** A client dials no second stream while the first shows signs of life. A process begins a handshake only
