@@ -29,6 +29,7 @@ func (s *fixture) load(d time.Duration, tenant ids.TenantID, rate, clients int, 
 			client = (client + 1) % clients
 			s.ask(wire.Request{Tenant: tenant, Mode: wire.Direct, Client: uint16(client), Zone: wire.ZoneTag(zone)})
 		}
+		s.confirm()
 		named = map[ids.Address]int{}
 		for _, reply := range s.takeAnswers() {
 			if reply.Forwarder != "" {

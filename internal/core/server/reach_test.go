@@ -38,6 +38,7 @@ func TestServerThatReachesOnlyAMinorityComplainsBeforeItsLeaseLapses(t *testing.
 		t.Error("it calls itself well, with no round confirmed for half a lease")
 	}
 	s.ask(wire.Request{Tenant: 1})
+	s.confirm()
 	s.expect(wire.Issued)
 }
 

@@ -19,6 +19,7 @@ func (s *fixture) servedOf(requests int, tenant ids.TenantID, count uint32) (ser
 	s.Helper()
 	for range requests {
 		s.Ask(s.at, wire.Request{Tenant: tenant, Count: count}, nil)
+		s.confirm()
 		switch replies := s.takeAnswers(); {
 		case len(replies) == 1 && replies[0].Verdict == wire.Issued:
 			served++
@@ -100,6 +101,7 @@ func issuing(t testing.TB, limited ids.TenantID) func() {
 	return func() {
 		s.at = s.at.Add(time.Microsecond)
 		s.Ask(s.at, request, nil)
+		s.confirm()
 		if s.Outbox.Answers[0].Reply.Verdict != wire.Issued {
 			t.Fatal("not served")
 		}
@@ -109,10 +111,19 @@ func issuing(t testing.TB, limited ids.TenantID) func() {
 }
 
 func TestLimitsAndSharesAllocateNothing(t *testing.T) {
+	unlimited := testing.AllocsPerRun(100, issuing(t, 0))
 	for name, limited := range limitCases() {
-		if n := testing.AllocsPerRun(100, issuing(t, limited)); n != 0 {
-			t.Errorf("with %s, a request allocates %v times", name, n)
+		if n := testing.AllocsPerRun(100, issuing(t, limited)); n != unlimited {
+			t.Errorf("with %s, a request and its round allocate %v times, not %v", name, n, unlimited)
 		}
+	}
+}
+
+func TestWarmRequestAllocatesOnlyItsParkedRecord(t *testing.T) {
+	s := begin(t)
+	request := wire.Request{Tenant: 1, Count: 1, Group: 1, Seen: s.catalog.Changed}
+	if n := testing.AllocsPerRun(1000, func() { s.Ask(s.at, request, nil); s.Outbox.Reset() }); n != 1 {
+		t.Errorf("a request makes %v allocations", n)
 	}
 }
 

@@ -367,15 +367,6 @@ type ReserveStreamRequest struct {
 	// then waits to catch up, instead of sending the client back where it came from.
 	Group uint64    `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
 	Seen  *Position `protobuf:"bytes,6,opt,name=seen,proto3" json:"seen,omitempty"`
-	// By default a request is confirmed: the primary answers only after the store has
-	// renewed its lease once more, so the answer is right even if its clock has stopped.
-	// Leased skips that round trip. The client must then check the primary's clock
-	// against its own, as described at ReserveStreamResponse.clock_ns.
-	Leased bool `protobuf:"varint,7,opt,name=leased,proto3" json:"leased,omitempty"`
-	// The client checks that clock in a forwarded response too. Otherwise a request is forwarded confirmed.
-	EndToEnd bool `protobuf:"varint,16,opt,name=end_to_end,json=endToEnd,proto3" json:"end_to_end,omitempty"`
-	// Lets a confirmed request wait for the next routine renewal, instead of causing one.
-	Patient bool `protobuf:"varint,8,opt,name=patient,proto3" json:"patient,omitempty"`
 	// What the server should do if it is not the tenant's primary.
 	Mode Mode `protobuf:"varint,11,opt,name=mode,proto3,enum=ledgerline.tso.v1.Mode" json:"mode,omitempty"`
 	// Asks for an interim response, VERDICT_PARKED, at once if the answer has to wait. The server then
@@ -462,27 +453,6 @@ func (x *ReserveStreamRequest) GetSeen() *Position {
 	return nil
 }
 
-func (x *ReserveStreamRequest) GetLeased() bool {
-	if x != nil {
-		return x.Leased
-	}
-	return false
-}
-
-func (x *ReserveStreamRequest) GetEndToEnd() bool {
-	if x != nil {
-		return x.EndToEnd
-	}
-	return false
-}
-
-func (x *ReserveStreamRequest) GetPatient() bool {
-	if x != nil {
-		return x.Patient
-	}
-	return false
-}
-
 func (x *ReserveStreamRequest) GetMode() Mode {
 	if x != nil {
 		return x.Mode
@@ -523,26 +493,12 @@ type ReserveStreamResponse struct {
 	Route *Route `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"`
 	// Zero while the process does not know its cluster yet.
 	Cluster uint64 `protobuf:"fixed64,6,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// The server fetched the values from the primary. The incarnation, clock and lease below are still the primary's.
+	// The server fetched the values from the primary.
 	Forwarded bool `protobuf:"varint,7,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	// The incarnation (one run of the process) of the server that issued the values. Clocks of different incarnations
-	// cannot be compared.
-	Incarnation uint64 `protobuf:"fixed64,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The issuer's monotonic clock: at the arrival of a confirmed request, or as it was
-	// compared with the lease's end for a leased one.
-	//
-	// A client that sends leased requests keeps an anchor from a confirmed response: s0,
-	// this field, and c0, its own clock when it sent that request. With s and c the same
-	// readings for a leased request, it accepts the values only if the incarnation is the
-	// anchor's, (c - c0) - (s - s0) <= lease_left + tolerance, and the anchor is too young for
-	// honest clocks to have drifted by the tolerance. Otherwise it asks again, confirmed.
-	// The tolerance changes with the lease; use that of the response being checked.
-	// docs/protocol.md adds two checks for when the client's own clock may freeze, and the rules for forwarded values.
-	ClockNs     int64 `protobuf:"varint,9,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
-	ToleranceNs int64 `protobuf:"varint,10,opt,name=tolerance_ns,json=toleranceNs,proto3" json:"tolerance_ns,omitempty"`
-	LeaseLeftNs int64 `protobuf:"varint,14,opt,name=lease_left_ns,json=leaseLeftNs,proto3" json:"lease_left_ns,omitempty"`
 	// The request waited in the server, so its round trip tells nothing about the network.
 	WasParked bool `protobuf:"varint,12,opt,name=was_parked,json=wasParked,proto3" json:"was_parked,omitempty"`
+	// Otherwise, how long the primary held the request while the store confirmed its lease. That time is no sign of a queue.
+	HeldNs int64 `protobuf:"varint,21,opt,name=held_ns,json=heldNs,proto3" json:"held_ns,omitempty"`
 	// With the values of a very busy tenant: the server (host:port) that this client should ask
 	// for that tenant during the next few seconds.
 	Forwarder string `protobuf:"bytes,13,opt,name=forwarder,proto3" json:"forwarder,omitempty"`
@@ -631,39 +587,18 @@ func (x *ReserveStreamResponse) GetForwarded() bool {
 	return false
 }
 
-func (x *ReserveStreamResponse) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *ReserveStreamResponse) GetClockNs() int64 {
-	if x != nil {
-		return x.ClockNs
-	}
-	return 0
-}
-
-func (x *ReserveStreamResponse) GetToleranceNs() int64 {
-	if x != nil {
-		return x.ToleranceNs
-	}
-	return 0
-}
-
-func (x *ReserveStreamResponse) GetLeaseLeftNs() int64 {
-	if x != nil {
-		return x.LeaseLeftNs
-	}
-	return 0
-}
-
 func (x *ReserveStreamResponse) GetWasParked() bool {
 	if x != nil {
 		return x.WasParked
 	}
 	return false
+}
+
+func (x *ReserveStreamResponse) GetHeldNs() int64 {
+	if x != nil {
+		return x.HeldNs
+	}
+	return 0
 }
 
 func (x *ReserveStreamResponse) GetForwarder() string {
@@ -807,25 +742,20 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\rR\x05countJ\x04\b\x03\x10\x04R\x05route\"=\n" +
 	"\x0fReserveResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xbc\x03\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\x89\x03\n" +
 	"\x14ReserveStreamRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\x04R\x05group\x12/\n" +
-	"\x04seen\x18\x06 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12\x16\n" +
-	"\x06leased\x18\a \x01(\bR\x06leased\x12\x1c\n" +
-	"\n" +
-	"end_to_end\x18\x10 \x01(\bR\bendToEnd\x12\x18\n" +
-	"\apatient\x18\b \x01(\bR\apatient\x12+\n" +
+	"\x04seen\x18\x06 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12+\n" +
 	"\x04mode\x18\v \x01(\x0e2\x17.ledgerline.tso.v1.ModeR\x04mode\x12 \n" +
 	"\vacknowledge\x18\f \x01(\bR\vacknowledge\x12\x1d\n" +
 	"\n" +
 	"client_tag\x18\r \x01(\rR\tclientTag\x12\x19\n" +
-	"\bzone_tag\x18\x0e \x01(\rR\azoneTagJ\x04\b\t\x10\n" +
-	"J\x04\b\n" +
-	"\x10\vJ\x04\b\x0f\x10\x10R\x05quietR\tthrottledR\bqueueing\"\x80\x04\n" +
+	"\bzone_tag\x18\x0e \x01(\rR\azoneTagJ\x04\b\a\x10\vJ\x04\b\x10\x10\x11J\x04\b\x0f\x10\x10R\x06leasedR\apatientR\x05quietR\tthrottledR\n" +
+	"end_to_endR\bqueueing\"\xcf\x03\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +
@@ -833,18 +763,14 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\x0e2\x19.ledgerline.tso.v1.ReasonR\x06reason\x12.\n" +
 	"\x05route\x18\x05 \x01(\v2\x18.ledgerline.tso.v1.RouteR\x05route\x12\x18\n" +
 	"\acluster\x18\x06 \x01(\x06R\acluster\x12\x1c\n" +
-	"\tforwarded\x18\a \x01(\bR\tforwarded\x12 \n" +
-	"\vincarnation\x18\b \x01(\x06R\vincarnation\x12\x19\n" +
-	"\bclock_ns\x18\t \x01(\x03R\aclockNs\x12!\n" +
-	"\ftolerance_ns\x18\n" +
-	" \x01(\x03R\vtoleranceNs\x12\"\n" +
-	"\rlease_left_ns\x18\x0e \x01(\x03R\vleaseLeftNs\x12\x1d\n" +
+	"\tforwarded\x18\a \x01(\bR\tforwarded\x12\x1d\n" +
 	"\n" +
-	"was_parked\x18\f \x01(\bR\twasParked\x12\x1c\n" +
+	"was_parked\x18\f \x01(\bR\twasParked\x12\x17\n" +
+	"\aheld_ns\x18\x15 \x01(\x03R\x06heldNs\x12\x1c\n" +
 	"\tforwarder\x18\r \x01(\tR\tforwarder\x12\x1e\n" +
 	"\n" +
 	"membership\x18\x14 \x01(\rR\n" +
-	"membershipJ\x04\b\v\x10\fR\tparked_ns\"h\n" +
+	"membershipJ\x04\b\b\x10\fJ\x04\b\x0e\x10\x0fR\vincarnationR\bclock_nsR\ftolerance_nsR\tparked_nsR\rlease_left_ns\"h\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12/\n" +
 	"\x04seen\x18\x02 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12\x18\n" +
