@@ -139,7 +139,7 @@ func (s *fixture) ask(ops ...Operation) RequestID {
 }
 
 // allSave says that every store member has saved all entries so far.
-func (s *fixture) allSave() { s.commit(Command{Saved: &Saved{ByAll: s.Applied.Revision}}) }
+func (s *fixture) allSave() { s.commit(Command{Saved: &Saved{ByEnough: s.Applied.Revision}}) }
 
 // countFlatOut has a group's primary ask for the highest ceiling that it can get.
 func (s *fixture) countFlatOut(id ids.GroupID) {

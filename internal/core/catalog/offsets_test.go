@@ -31,13 +31,13 @@ func TestAdvanceMovesNoOtherTenantByMoreThanAFailover(t *testing.T) {
 	}
 }
 
-func TestOffsetIsUsedOnlyOnceEveryMemberHasSavedItsAnnouncement(t *testing.T) {
+func TestOffsetIsUsedOnlyOnceEnoughMembersHaveSavedItsAnnouncement(t *testing.T) {
 	s := small(t)
 	s.ask(advance(2, dawn+hour))
 	first := s.Applied.Revision
-	s.commit(Command{Saved: &Saved{ByAll: first - 1, ByHealthy: first}})
+	s.commit(Command{Saved: &Saved{ByEnough: first - 1}})
 	s.ask(advance(2, dawn+2*hour))
-	s.commit(Command{Saved: &Saved{ByAll: first}})
+	s.commit(Command{Saved: &Saved{ByEnough: first}})
 	if offset, _ := s.OffsetOf(2); offset != 0 {
 		t.Fatal("an offset is in use that a member's disk could still forget")
 	}
@@ -66,12 +66,14 @@ func TestNothingCallsAnAnnouncementOff(t *testing.T) {
 	}
 }
 
-func TestAdvanceWhileAMemberIsDownNeedsForceUnlessAFloorWillDo(t *testing.T) {
+func TestAdvanceThatTooFewMembersCanSaveIsRefusedUnlessAFloorWillDo(t *testing.T) {
 	s := small(t)
-	if _, err := s.Plan(advance(2, dawn+hour), "m3"); err == nil || !strings.Contains(err.Error(), "--force") {
-		t.Errorf("an advance that m3 would miss gave %v", err)
+	for _, op := range []Operation{advance(2, dawn+hour), forced(advance(2, dawn+hour))} {
+		if _, err := s.Plan(op, "m3"); err == nil || !strings.Contains(err.Error(), "m3 is down") {
+			t.Errorf("%s, which m3 would miss, gave %v", show(op), err)
+		}
 	}
-	for _, op := range []Operation{forced(advance(2, dawn+hour)), advance(2, dawn+Lead), advance(1, dawn+hour)} {
+	for _, op := range []Operation{advance(2, dawn+Lead), advance(1, dawn+hour)} {
 		if _, err := s.Plan(op, "m3"); err != nil {
 			t.Errorf("%s gave %v", show(op), err)
 		}

@@ -106,7 +106,7 @@ func (a *adversary) command() Command {
 	case n < 15:
 		return Command{Adopt: &struct{}{}}
 	case n < 18:
-		return Command{Saved: &Saved{ByAll: a.Applied.Revision - ids.Revision(a.IntN(30)), ByHealthy: a.Applied.Revision}}
+		return Command{Saved: &Saved{ByEnough: a.Applied.Revision - ids.Revision(a.IntN(30))}}
 	case n < 19:
 		return Command{Boot: &Boot{Member: "m1", Nonce: ids.Nonce(a.Uint64())}}
 	case n < 20:

@@ -41,6 +41,11 @@ type Store struct {
 	Revision ids.Revision `json:"revision"`
 	LeaseMS  int64        `json:"lease_ms"` // The longest that a live server has last asked for, or the cap if none is live.
 	Time     time.Time    `json:"time"`     // By a majority of the members' clocks or, without one, by the reporter's.
+	// Enough is how many members must have saved a command before it is confirmed. In an odd store that is more than a majority.
+	Enough int `json:"enough"`
+	// The reporter's settings for a restart of the store. At most one is true.
+	Strict      bool `json:"strict"`
+	TrustClocks bool `json:"trust_clocks"`
 	// MemberChange says what an operator's change of members is waiting for, if one is.
 	MemberChange string `json:"member_change,omitempty"`
 	// Witnesses maps each process that the store is waiting on to what that process remembers.

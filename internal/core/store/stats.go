@@ -103,7 +103,7 @@ func (m *Member) logOffsets(d *catalog.Delta) {
 	advanced, suspended := 0, 0
 	for _, tenant := range slices.Sorted(maps.Keys(d.Offsets)) {
 		switch record := d.Offsets[tenant]; {
-		case record.Suspended && !record.Forced:
+		case record.Suspended:
 			suspended++
 		case record.Announced == 0:
 			advanced++
@@ -116,7 +116,7 @@ func (m *Member) logOffsets(d *catalog.Delta) {
 		m.config.Log.Info("an advance took effect", "tenants", advanced, "furthest", furthest, "advanced_to", uint64(m.catalog.Horizon.Time+d.Offsets[furthest].InUse))
 	}
 	if suspended > 0 {
-		m.config.Log.Warn("the store restarted during an advance; its tenants are suspended until every member is up", "tenants", suspended)
+		m.config.Log.Warn("the store restarted during an advance; its tenants are suspended until enough members are up", "tenants", suspended)
 	}
 }
 

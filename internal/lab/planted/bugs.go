@@ -144,13 +144,13 @@ var bugs = []bug{
 	// Offsets.
 	plant("a primary adds no offset", "core/server/ask.go",
 		"First: first + offset,", "First: first + offset*0,"),
-	plant("an offset is used before every member has saved it", "core/catalog/offsets.go",
-		"record.Forced && record.AnnouncedAt <= s.ByHealthy", "record.AnnouncedAt <= s.ByHealthy").
+	plant("an offset is used before enough members have saved it", "core/store/saved.go",
+		"ByEnough: m.safeRevision()", "ByEnough: m.catalog.Applied.Revision").
 		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
 	plant("a restart leaves an announced offset out", "core/catalog/horizon.go",
 		"c.suspendAnnounced()", ""),
 	plant("a restart uses an announced offset", "core/catalog/offsets.go",
-		"record.Suspended, record.Forced = true, false", "record = Offset{InUse: record.Announced}").
+		"record.Suspended = true", "record = Offset{InUse: record.Announced}").
 		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
 	plant("a deleted tenant's offset is forgotten", "core/catalog/transfer.go",
 		"c.reassign(t.Tenants, source.ID, 0)", "c.reassign(t.Tenants, source.ID, 0); c.setOffset(t.Tenants[0], Offset{})"),

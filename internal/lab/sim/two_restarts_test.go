@@ -115,12 +115,15 @@ func TestRestartDuringAnAdvanceSuspendsThatTenantAloneUntilTheMemberIsBack(t *te
 	}
 }
 
-func TestForcedAdvanceEndsASuspension(t *testing.T) {
+func TestForcedAdvanceEndsNoSuspensionButRemovingTheMemberDoes(t *testing.T) {
 	s := newOrderScenario(t)
-	s.interruptAdvance()
-	op := s.advance(2, 0)
+	missing := s.interruptAdvance()
+	op := s.advance(2, 2*day)
 	op.Force = true
-	s.do(op)
+	s.begin(op)
+	s.Run(time.Second)
+	s.servedBut(2)
+	s.do(catalog.Operation{Kind: catalog.RemoveMember, Server: missing.Address, Members: []ids.Address{missing.Address}})
 	s.served()
 }
 
