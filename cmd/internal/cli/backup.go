@@ -22,12 +22,12 @@ func init() {
 		Short: "Save the groups and tenants, for tso restore",
 		Long: `Backup saves all that a new cluster needs in order to take this one's place. The
 cluster goes on serving, and an old backup is as safe as a new one; it only lacks
-the changes made since.
+the changes made since. It does not replace a later backup, or another cluster's.
 
 With --from-data it reads the directory of a stopped store member instead. That
 is the way out when most of the store's disks are lost.`,
 		Example: `  tso backup tso.backup
-  tso backup tso.backup --from-data /var/lib/tso`,
+  tso backup disk.backup --from-data /var/lib/tso`,
 	}
 	cmd.Flags().StringVar(&dir, "from-data", "", "read this stopped member's data directory, and not the live cluster")
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (_ result, err error) {

@@ -21,6 +21,9 @@ type Backup struct {
 	Cluster  ids.ClusterID `cbor:"1,keyasint"`
 	Peers    []ids.Address `cbor:"2,keyasint"`
 	Revision ids.Revision  `cbor:"3,keyasint"`
+	Term     uint64        `cbor:"13,keyasint,omitempty"` // Of the entry at Revision.
+	// RestoredFrom is the backup from which Cluster was itself restored, if it was.
+	RestoredFrom BackupID `cbor:"14,keyasint,omitzero"`
 	// Version is the old cluster's. A cluster at an earlier version would skip the fields that it does not know.
 	Version version.Cluster `cbor:"40,keyasint,omitempty"`
 
@@ -41,6 +44,29 @@ type Backup struct {
 	Limits      map[ids.TenantID]Rates `cbor:"20,keyasint,omitempty"`
 }
 
+// BackupID says of which cluster a backup is, and of which point in its log.
+type BackupID struct {
+	_       struct{} `cbor:",toarray"`
+	Cluster ids.ClusterID
+	At      ids.Position
+}
+
+func (b *Backup) id() BackupID {
+	return BackupID{Cluster: b.Cluster, At: ids.Position{Term: b.Term, Revision: b.Revision}}
+}
+
+// covers reports whether a backup is at least as late as another. The term and the revision must both say so: a deposed
+// leader's disk can have a long log of an early term, and a store that has lost entries a short log of a late one.
+func (id BackupID) covers(other BackupID) bool {
+	return id.Cluster == other.Cluster && id.At.Term >= other.At.Term && id.At.Revision >= other.At.Revision
+}
+
+// Supersedes reports whether b can take the place of another backup: b is a later one of the same cluster, or is of a
+// cluster that was restored from the other, or from a later one.
+func (b *Backup) Supersedes(other *Backup) bool {
+	return b.id().covers(other.id()) || b.RestoredFrom.covers(other.id())
+}
+
 // SavedGroup is a group without its servers.
 type SavedGroup struct {
 	ID      ids.GroupID    `cbor:"1,keyasint"`
@@ -58,6 +84,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 	}
 	b := &Backup{
 		Cluster: c.Cluster, Peers: c.Membership.Members, Revision: c.Applied.Revision, Version: c.Version,
+		Term: c.Applied.Term, RestoredFrom: c.RestoredFrom,
 		Time: c.Time, Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset,
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
 		Limits: maps.Clone(c.Limits), Offsets: map[ids.TenantID]stamp.Timestamp{},
@@ -160,6 +187,7 @@ func (c *Catalog) restore(op Operation) {
 	}
 	b := op.Backup
 	c.Origin, c.Initial, c.BalancerPaused = originOf(op), b.Initial, b.BalancerPaused
+	c.RestoredFrom = b.id()
 	c.Watermark = max(c.Watermark, b.Floor(c.Time))
 	c.Horizon.restore(c.Watermark, c.Time)
 	c.LeastOffset = b.raise(b.LeastOffset, op.To)

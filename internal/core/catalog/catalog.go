@@ -40,6 +40,8 @@ type Ledger struct {
 	Transfers []*Transfer `cbor:"8,keyasint"` // Oldest first.
 	Merges    []Merged    `cbor:"9,keyasint"` // The latest maxMerges, so that a repeated merge is recognised.
 
+	RestoredFrom BackupID `cbor:"25,keyasint,omitzero"` // Zero unless the cluster began with a Restore.
+
 	// Accepted holds operators' latest commands, oldest first. LastDropped is when the one before them was accepted.
 	Accepted    []Accepted   `cbor:"16,keyasint,omitempty"`
 	LastDropped ids.Position `cbor:"17,keyasint,omitzero"`

@@ -1,0 +1,76 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+func fileAt(cluster ids.ClusterID, term uint64, revision ids.Revision) []byte {
+	return Encode(&catalog.Backup{Cluster: cluster, Term: term, Revision: revision})
+}
+
+func holds(path string, file []byte) bool {
+	held, _ := os.ReadFile(path)
+	return bytes.Equal(held, file)
+}
+
+func TestSaveReplacesOnlyWhatTheNewBackupSupersedes(t *testing.T) {
+	successor := func(from ids.Revision) []byte {
+		return Encode(&catalog.Backup{Cluster: 2, RestoredFrom: catalog.BackupID{Cluster: 1, At: ids.Position{Term: 5, Revision: from}}})
+	}
+	held := fileAt(1, 5, 50)
+	for name, c := range map[string]struct {
+		held, next []byte
+		replaces   bool
+	}{
+		"a later one":                      {held, fileAt(1, 6, 51), true},
+		"the same again":                   {held, held, true},
+		"an earlier one":                   {held, fileAt(1, 5, 49), false},
+		"a deposed leader's long log":      {held, fileAt(1, 4, 60), false},
+		"a store that has lost entries":    {held, fileAt(1, 6, 40), false},
+		"a cluster that was made by init":  {held, fileAt(2, 6, 60), false},
+		"its successor":                    {held, successor(50), true},
+		"the successor of an earlier file": {held, successor(49), false},
+		"the predecessor":                  {successor(50), held, false},
+		"over a damaged file":              {held[:len(held)-1], fileAt(2, 1, 1), true},
+		"over another format":              {frame(version+1, nil), held, false},
+	} {
+		path := filepath.Join(t.TempDir(), "tso.backup")
+		if err := Save(path, c.held); err != nil {
+			t.Fatal(err)
+		}
+		if err := Save(path, c.next); (err == nil) != c.replaces || holds(path, c.next) != c.replaces {
+			t.Errorf("%s: Save = %v; want it to replace the file: %v", name, err, c.replaces)
+		}
+	}
+}
+
+func TestLatestOfManySavesAtOnceIsKept(t *testing.T) {
+	const latest = 32
+	path := filepath.Join(t.TempDir(), "tso.backup")
+	var saves sync.WaitGroup
+	for i := range ids.Revision(latest) {
+		saves.Go(func() { Save(path, fileAt(1, 1, latest-i)) })
+	}
+	saves.Wait()
+	if !holds(path, fileAt(1, 1, latest)) {
+		t.Error("an earlier backup was kept")
+	}
+}
+
+func TestSaveFollowsLinksToAFileThatDoesNotExistYet(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := errors.Join(os.Mkdir("volume", 0o700), os.Symlink("volume/link", "link"), os.Symlink("file", "volume/link")); err != nil {
+		t.Fatal(err)
+	}
+	if err := Save("link", fileAt(1, 1, 1)); err != nil || !holds("volume/file", fileAt(1, 1, 1)) {
+		t.Errorf("Save = %v; want the backup in volume/file", err)
+	}
+}
