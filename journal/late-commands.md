@@ -7,6 +7,7 @@ Date: 2027-01-05
   has named the same thing since.
 - **Deciding figure.** The options were reasoned. Without the checks, the simulator finds an undone operation within 7
   seeds.
+- **Superseded in part.** A request that has no basis is now [refused](bug-unbased-command.md).
 
 ---
 

@@ -25,12 +25,19 @@ func changeRequest(t *testing.T, text string) *tsov1.ChangeRequest {
 	return request
 }
 
-// script sends a request to the leader as it is, as a script with a generated client would.
+// script sends a request to the leader as a script with a generated client would. Unless the text sets based_on, the
+// request is based on the leader's present position.
 func (r *rig) script(text string) codes.Code {
 	conn, err := stream.Connect(r.leader().Address, r.Credentials(), trust.Store)
 	r.must(err)
 	defer conn.Close()
-	_, err = tsov1.NewAdminClient(conn).Change(deadline(r.t, patience), changeRequest(r.t, text))
+	leader, request := tsov1.NewAdminClient(conn), changeRequest(r.t, text)
+	if request.BasedOn == nil {
+		reached, err := leader.Position(deadline(r.t, patience), &tsov1.PositionRequest{})
+		r.must(err)
+		request.BasedOn = reached.Position
+	}
+	_, err = leader.Change(deadline(r.t, patience), request)
 	return status.Code(err)
 }
 

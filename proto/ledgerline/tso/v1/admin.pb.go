@@ -236,8 +236,8 @@ type ChangeRequest struct {
 	// changes, or fewer if they name over 200,000 tenants and groups. With zero, every attempt is a change of its own.
 	Id uint64 `protobuf:"fixed64,17,opt,name=id,proto3" json:"id,omitempty"`
 	// What Position returned before this attempt was sent. The attempt is refused if, since then, another change has named
-	// one of its tenants, groups, servers or members, or if both pause or resume the balancer. Without this field the
-	// store does not check, so an attempt that timed out and arrives late can undo a later change.
+	// one of its tenants, groups, servers or members, or if both pause or resume the balancer. The field is required
+	// unless dry_run is set, since an attempt that timed out and arrives late could otherwise undo a later change.
 	BasedOn *Position `protobuf:"bytes,19,opt,name=based_on,json=basedOn,proto3" json:"based_on,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
