@@ -11,6 +11,7 @@ func init() {
 		Use:   "drain SERVER",
 		Short: "Hand over all of a server's primaries, and keep new ones away",
 		Long: `Drain hands over all of a server's primaries, and keeps new ones away unless their other members fail.
+The server stays drained, even if it restarts, until it is undrained or removed.
 A plain restart does not need it: SIGTERM hands over too.`,
 		Example: `  tso server drain 127.0.0.1:7101`,
 	}, func(req *draft, args []string) (string, error) {

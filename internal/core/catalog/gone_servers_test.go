@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// churn has servers at new addresses register and leave, all within one moment.
+func (s *fixture) churn(servers int) {
+	s.apply = s.Apply
+	for i := range servers {
+		address := ids.Address(fmt.Sprint("gone", i))
+		s.register(address, "")
+		s.from(address, Proposal{Leave: true})
+	}
+}
+
+func TestServersThatHaveBeenDownForOverAnHourKeepNoOtherOut(t *testing.T) {
+	s := small(t)
+	s.churn(ids.MaxServers - len(s.Servers))
+	s.kill("s1", "s2", "s3", "s4")
+	s.wait(24 * hour)
+	s.register("new", "")
+	if s.Servers["new"] == nil {
+		t.Errorf("a day after the last server died, the catalog holds %d dead ones, and no new one can register", len(s.Servers))
+	}
+}
+
+// Promise 4 needs every failover's entry to be applied quickly. The sizes are within the limits of docs/operations.md.
+func TestFailoverIsQuickThoughManyServersAreLongGone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds two catalogs of the largest size")
+	}
+	for _, size := range []struct{ groups, gone uint64 }{{MaxGroups, 0}, {20_000, 600}, {MaxGroups, 1200}} {
+		s := formed(t, make([]string, 60)...)
+		s.apply = s.Apply
+		s.do(Operation{Kind: Init, Initial: Initial{Groups: size.groups, Tenants: size.groups}})
+		s.churn(int(size.gone))
+		s.wait(2 * hour)
+		began := time.Now()
+		s.kill("s1")
+		took := time.Since(began)
+		t.Logf("%d groups, %d servers long gone: %v", size.groups, size.gone, took)
+		if took > 10*time.Second {
+			t.Error("that alone is over the 10 s")
+		}
+	}
+}
+
+func TestDrainOutlastsADayAwayAndAFullTableOfServers(t *testing.T) {
+	s := small(t)
+	s.register("drained", "")
+	s.do(Operation{Kind: Drain, Server: "drained"})
+	s.kill("drained")
+	s.wait(24 * hour)
+	s.churn(ids.MaxServers)
+	s.register("drained", "")
+	if server := s.Servers["drained"]; server.State != Live || !server.Draining {
+		t.Errorf("the server returned as %s", show(server))
+	}
+}
