@@ -32,10 +32,10 @@ var testedBugs = []bug{
 		"d.file.Sync(), syncDir(d.dir))", "d.file.Sync())").caughtBy("internal/node/disk", killedMidSave),
 	plant("a failed sync counts as a save", "node/disk/disk.go",
 		"\treturn file.Sync()\n", "\tfile.Sync()\n\treturn nil\n").caughtBy("internal/node/disk", failedSync),
-	plant("a backup is not synced", "api/backup/backup.go",
+	plant("a backup is not synced", "api/backup/save.go",
 		"next.Sync(), ", "").caughtBy("internal/api/backup", backupSyncs),
-	plant("a backup's name is not synced", "api/backup/backup.go",
-		"dir.Sync(), ", "").caughtBy("internal/api/backup", backupSyncs),
+	plant("a backup's name is not synced", "api/backup/save.go",
+		"return dir.Sync()", "return nil").caughtBy("internal/api/backup", backupSyncs),
 	plant("a member's shell reports a save before it makes it", "node/member.go",
 		"\t\t}\n\t\tn.do(n.member.Saved)\n\t}\n", "\t\t}\n\t}\n").
 		and("node/member.go", "\t\tfor err := d.Save(", "\t\tn.do(n.member.Saved)\n\t\tfor err := d.Save(").
@@ -319,7 +319,7 @@ var testedBugs = []bug{
 		"return backup.Encode(b), nil", "b.Time = stamp.At(time.Now()); return backup.Encode(b), nil").
 		and("../cmd/internal/cli/backup.go", "import (", `import ("`+module+`/internal/base/stamp"`).
 		caughtBy("test", "TestBackupOfAStoppedMembersDiskIsTheSameWheneverItIsTaken"),
-	plant("a backup that was cut short replaces the last", "api/backup/backup.go",
+	plant("a backup that was cut short replaces the last", "api/backup/save.go",
 		"_, err = next.Write(file)", "next.Write(file)").caughtBy("internal/api/backup", "TestAFullDiskFailsTheBackupAndLeavesTheOldOne"),
 	plant("--strict does not reach the core", "../cmd/internal/cli/store.go",
 		"return node.RunMember(", "config.Strict = false; return node.RunMember(").caughtBy("test", "TestStrictStoreRestartsOnlyWithEveryMember"),
