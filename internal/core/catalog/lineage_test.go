@@ -56,10 +56,10 @@ func (l *lineage) step() {
 		l.restartFrom(l.IntN(len(l.disks)))
 	case n < 25:
 		l.disks = nil // Every member has saved all, so no disk is older than this.
-		l.check(l.commit(Command{Saved: &Saved{ByAll: l.Applied.Revision}}))
+		l.check(l.commit(Command{Saved: &Saved{ByEnough: l.Applied.Revision}}))
 	case n < 90:
 		op := l.operation()
-		op.Force, op.Automatic, op.ID, op.MemberBuilds = op.Force && !op.is(Advance, Create), false, l.Uint64(), nil
+		op.Automatic, op.ID, op.MemberBuilds = false, l.Uint64(), nil
 		if op.To != 0 {
 			op.To += stamp.Timestamp(l.Uint64N(uint64(8 * stamp.Second)))
 		}
