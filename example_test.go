@@ -24,7 +24,7 @@ import (
 )
 
 // These are the addresses of `tso dev`. Under `go test`, the examples get a cluster of their own.
-var store = []string{"127.0.0.1:7001", "127.0.0.1:7002", "127.0.0.1:7003"}
+var store = []string{"127.0.0.1:7001", "127.0.0.1:7002", "127.0.0.1:7003", "127.0.0.1:7004"}
 
 // A transaction takes one timestamp to start and another to commit.
 func Example() {

@@ -27,7 +27,7 @@ figure() { awk -v name="$1" -v format="${2:-%.0f}" '$1 == name { printf format, 
 # row LABEL VALUE adds this run's value to a row.
 row() { printf '%s\t%s\n' "$1" "$2" | tee -a "$work/rows" >&2; }
 
-fleet=(--members 5 --servers 20 --server-procs 1)
+fleet=(--members 6 --servers 20 --server-procs 1)
 
 failover() {
 	bench "${fleet[@]}" --clients 2000 --victim-primaries 120 --warmup 1s --duration 2s --fault-for 1s --trials 10 --fault "$2" --rate "$3"

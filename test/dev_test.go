@@ -43,6 +43,9 @@ func TestKilledDevLeavesNothingRunning(t *testing.T) {
 	eventually(t, "its processes are gone", func() bool { return !slices.ContainsFunc(addresses, listening) })
 }
 
+// devMembers is the size of the store that `tso dev` starts.
+const devMembers = 4
+
 var (
 	processRow   = regexp.MustCompile(`^\s+(?:store|server)-\d+\s+(\S+)`)
 	timestampRow = regexp.MustCompile(`^\s+\d{18}$`)
@@ -72,8 +75,8 @@ func startDev(t *testing.T, flags ...string) (dev *exec.Cmd, addresses []string,
 	if len(slices.Compact(timestamps)) != 3 || !slices.IsSorted(timestamps) {
 		t.Fatalf("tso dev printed the timestamps %v; want three that rise", timestamps)
 	}
-	if len(addresses) != 6 {
-		t.Fatalf("tso dev listed %v; want three members and three servers", addresses)
+	if len(addresses) != devMembers+3 {
+		t.Fatalf("tso dev listed %v; want four members and three servers", addresses)
 	}
 	return dev, addresses, tempDir
 }

@@ -46,7 +46,7 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 		cmd := exec.CommandContext(deadline(t, 4*patience), "sh", "-ec", here.Replace(script))
 		cmd.Dir = ".."
 		cmd.Env = slices.Concat(os.Environ(), environment, []string{
-			"CURL_HOME=" + dir, "TSO_STORE=" + strings.Join(addresses[:3], ","),
+			"CURL_HOME=" + dir, "TSO_STORE=" + strings.Join(addresses[:devMembers], ","),
 			"TSO_BENCH_WARMUP=200ms", "TSO_BENCH_DURATION=1s", "TSO_BENCH_RATE=500", "TSO_BENCH_CLIENTS=5",
 		})
 		if out, err := cmd.CombinedOutput(); err != nil {
@@ -69,7 +69,7 @@ func notInCI(t *testing.T, script string) (rest string) {
 // movedPorts pairs the addresses that `tso dev` has by default with those that it has now.
 func movedPorts(t *testing.T, addresses []string) (pairs []string) {
 	help, _ := exec.Command(binary, "dev", "--help").Output()
-	for flag, moved := range map[string][]string{"store-port": addresses[:3], "server-port": addresses[3:]} {
+	for flag, moved := range map[string][]string{"store-port": addresses[:devMembers], "server-port": addresses[devMembers:]} {
 		usual := regexp.MustCompile(`--` + flag + ` .*\(default (\d+)\)`).FindSubmatch(help)
 		if usual == nil {
 			t.Fatalf("the help of tso dev gives no default for --%s", flag)

@@ -23,8 +23,8 @@ servers, and each sends one request after another. Three kinds of request follow
   bare        GET /healthz
   primary     a timestamp from the tenant's primary, which waits for a round of renewals
   forwarded   a timestamp from another server, which asks the primary`,
-		Example: `  tso-lab bench http --members 5 --servers 60
-  tso-lab bench http --members 5 --servers 60 --callers 60 --pause 5ms`,
+		Example: `  tso-lab bench http --members 6 --servers 60
+  tso-lab bench http --members 6 --servers 60 --callers 60 --pause 5ms`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			config.Cluster, config.Progress = options.Cluster, cmd.ErrOrStderr()
@@ -40,7 +40,7 @@ servers, and each sends one request after another. Three kinds of request follow
 	}
 	flags, cluster := cmd.Flags(), options.ClusterFlags()
 	flags.SortFlags = false
-	for _, name := range []string{"members", "servers", "lease", "server-procs"} {
+	for _, name := range []string{"members", "strict", "trust-clocks", "servers", "lease", "server-procs"} {
 		flags.AddFlag(cluster.Lookup(name))
 	}
 	flags.StringVar(&options.Cluster.Binary, "binary", "", "run the cluster from this tso binary, to compare releases (default: this one)")

@@ -27,7 +27,7 @@ renews as a server does, but has no groups and no view. Four phases follow:
 
 A lapse is a holder that found its lease run out. A member's CPU is its whole process's.`,
 		Example: `  tso-lab bench leases --holders 200
-  taskset -c 20-31 tso-lab bench leases --members 5 --holders 2000 --member-cpus $(seq -s, 0 19)`,
+  taskset -c 20-31 tso-lab bench leases --members 6 --holders 2000 --member-cpus $(seq -s, 0 17)`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			config.Cluster.Servers, config.Progress = 1, cmd.ErrOrStderr()
@@ -43,7 +43,7 @@ A lapse is a holder that found its lease run out. A member's CPU is its whole pr
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.IntVar(&config.Cluster.Members, "members", 3, "store members: 3 or 5")
+	cli.AddStoreFlags(flags, &config.Cluster)
 	flags.IntVar(&config.Holders, "holders", 200, "lightweight servers")
 	flags.IntVar(&config.Groups, "groups", 2000, "tenant groups, for the init phase")
 	flags.IntVar(&config.Tenants, "tenants", 40_000, "tenants, for the init phase")

@@ -20,8 +20,8 @@ It starts a cluster, runs init, leaves it idle, and then kills one server. Cores
 the mean of one process, and memory is the largest. A step is one event under a
 process's lock. A server's renewals wait for its steps, so those must stay well below
 a lease. A member's steps delay log entries, but no grant.`,
-		Example: `  tso-lab bench size --members 5 --servers 60
-  tso-lab bench size --members 5 --servers 200 --groups 20000 --tenants 400000`,
+		Example: `  tso-lab bench size --members 6 --servers 60
+  tso-lab bench size --members 6 --servers 200 --groups 20000 --tenants 400000`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := cli.ValidateSize(options.Cluster); err != nil {
@@ -38,7 +38,7 @@ a lease. A member's steps delay log entries, but no grant.`,
 	}
 	flags, cluster := cmd.Flags(), options.ClusterFlags()
 	flags.SortFlags = false
-	for _, name := range []string{"members", "servers", "zones", "groups", "lease", "secure", "server-procs"} {
+	for _, name := range []string{"members", "strict", "trust-clocks", "servers", "zones", "groups", "lease", "secure", "server-procs"} {
 		flags.AddFlag(cluster.Lookup(name))
 	}
 	flags.IntVar(&options.Tenants, "tenants", 40_000, "tenants")

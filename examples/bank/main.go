@@ -39,7 +39,7 @@ type bank struct {
 }
 
 func main() {
-	store := flag.String("store", "127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003", "the store's addresses")
+	store := flag.String("store", "127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003,127.0.0.1:7004", "the store's addresses")
 	tenant := flag.Uint64("tenant", 1, "the bank's tenant")
 	flag.Parse()
 

@@ -9,11 +9,11 @@
 tso=$1 servers=$2 groups=$3 tenants=$4 clients=$5 rate=$6
 dir=$(mktemp -d) members= others= generators=
 trap 'kill -9 $members $others 2>/dev/null; wait; rm -rf "$dir"' EXIT
-export TSO_STORE=$(seq -s, -f 127.0.0.1:%g 7601 7605)
+export TSO_STORE=$(seq -s, -f 127.0.0.1:%g 7601 7606)
 
 start_members() {
 	members=
-	for port in $(seq 7601 7605); do
+	for port in $(seq 7601 7606); do
 		"$tso" store --listen 127.0.0.1:$port --peers "$TSO_STORE" --data "$dir/$port" 2>>"$dir/member.log" &
 		members="$members $!"
 	done

@@ -9,7 +9,7 @@ shift 3
 dir=$(mktemp -d)
 trap 'rm -rf "$dir"' EXIT
 printf '%s %s/s %s: ' "$fault" "$rate" "$*"
-timeout -k 2 "${LIMIT:-150}" "$tso" bench --members 5 --servers 20 --server-procs 1 --victim-primaries 120 --clients 2000 \
+timeout -k 2 "${LIMIT:-150}" "$tso" bench --members 6 --servers 20 --server-procs 1 --victim-primaries 120 --clients 2000 \
 	--warmup 1s --duration 2s --fault-for 1s --trials 10 --data "$dir/data" --fault "$fault" --rate "$rate" "$@" \
 	>"$dir/figures" 2>"$dir/progress" || tail -n 14 "$dir/progress" | tr -s ' ' | cut -c 1-110
 awk '/longest_wait|median_trial|wait_p999|late_tenant|needless|unanswered|violations|messages_per|store_cpu|calls_checked/ { printf "%s=%g ", $1, $2 }' "$dir/figures"

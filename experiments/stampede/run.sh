@@ -1,11 +1,11 @@
 #!/bin/bash
 # usage: unshare -n run.sh TSO STAMPEDE PROTOCOL server|store CLIENTS [STAMPEDE'S FLAGS]
 #
-# Three members share one core, and one server has another. The crowd gets four more. Beside it, a few
+# Four members share one core, and one server has another. The crowd gets four more. Beside it, a few
 # ordinary clients ask by datagram. It prints what each got, and for how long the server had no lease.
 set -e
 tso=$1 stampede=$2 protocol=$3 target=$4 clients=$5 cpu=${FIRST_CPU:-0}
-store=127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003 server=127.0.0.1:7101
+store=127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003,127.0.0.1:7004 server=127.0.0.1:7101
 dir=$(mktemp -d)
 trap 'kill -9 $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -r "$dir"' EXIT
 ip link set lo up

@@ -1,12 +1,12 @@
 #!/bin/bash
 # usage: unshare -n secure.sh TSO STAMPEDE PROTOCOL server|store SERVERS CLIENTS [STAMPEDE'S FLAGS]
 #
-# A crowd with one address and one certificate starts at once under TLS. The cluster has MEMBERS (3) members and CORES (4)
+# A crowd with one address and one certificate starts at once under TLS. The cluster has MEMBERS (4) members and CORES (4)
 # cores. The crowd has eight more, and is GENERATORS (8) processes, because one may not be able to open enough files.
 # FLAGS go to every member and server.
 set -e
 tso=$1 stampede=$2 protocol=$3 target=$4 count=$5 clients=$6 cpu=${FIRST_CPU:-0}
-store=$(seq -s, -f 127.0.0.1:%g 7001 $((7000 + ${MEMBERS:-3}))) server=$(seq -s, -f 127.0.0.1:%g 7101 $((7100 + count)))
+store=$(seq -s, -f 127.0.0.1:%g 7001 $((7000 + ${MEMBERS:-4}))) server=$(seq -s, -f 127.0.0.1:%g 7101 $((7100 + count)))
 cores=$cpu-$((cpu + ${CORES:-4} - 1)) generators=${GENERATORS:-8}
 dir=$(mktemp -d)
 trap 'kill -9 $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -r "$dir"' EXIT

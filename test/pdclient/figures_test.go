@@ -25,7 +25,7 @@ import (
 
 // figureFlags are those of `tso bench`, for experiments/agent/run.sh.
 var figureFlags = func() *bench.Config {
-	c := &bench.Config{Workload: bench.NewWorkload(0, 0, 0), Cluster: cluster.Config{Members: 3, Servers: 6, Zones: 3}, Progress: io.Discard}
+	c := &bench.Config{Workload: bench.NewWorkload(0, 0, 0), Cluster: cluster.Config{Servers: 6, Zones: 3}, Progress: io.Discard}
 	flag.Float64Var(&c.Workload.Rate, "rate", 0, "run TestFigures, at this many requests a second")
 	flag.IntVar(&c.Workload.Clients, "clients", 1, "as in tso bench")
 	flag.IntVar(&c.Workload.WorkingSet, "working-set", 1, "as in tso bench")

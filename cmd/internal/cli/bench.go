@@ -101,7 +101,7 @@ func (o *BenchOptions) AddLoadFlags(flags *pflag.FlagSet) {
 func (o *BenchOptions) ClusterFlags() *pflag.FlagSet {
 	c, flags := &o.Cluster, pflag.NewFlagSet("cluster", pflag.ContinueOnError)
 	flags.SortFlags = false
-	flags.IntVar(&c.Members, "members", 3, "store members: 3 or 5")
+	AddStoreFlags(flags, c)
 	flags.IntVar(&c.Servers, "servers", 6, "timestamp servers")
 	flags.IntVar(&c.Zones, "zones", 3, "zones to spread the servers over")
 	flags.IntVar(&o.Groups, "groups", 2000, "tenant groups")

@@ -34,7 +34,7 @@ The first run makes an authority too. Later runs use it again, to add holders or
 them: a running process or client picks up the new files by itself. The old key works
 until it expires or is revoked; tso cert list shows it. Keep the directory "authority" off
 the cluster's machines. docs/security.md says how to use another authority.`,
-		Example: `  tso cert --members 10.0.0.1:7001,10.0.0.2:7001,10.0.0.3:7001 --servers 10.0.1.1:7101,10.0.1.2:7101 --operator alice
+		Example: `  tso cert --members 10.0.0.1:7001,10.0.0.2:7001,10.0.0.3:7001,10.0.0.4:7001 --servers 10.0.1.1:7101,10.0.1.2:7101 --operator alice
   tso cert --client billing=7,100-199 --client reports     # billing may ask only for those tenants
   tso cert --viewer bob                                    # docs/security.md says how to give it to a browser
   tso status --tls certs/operator-alice`,

@@ -22,7 +22,7 @@ import (
 
 const (
 	// devStore is where `tso dev` puts the store.
-	devStore = "127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003"
+	devStore = "127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003,127.0.0.1:7004"
 	// operatorTimeout outlasts the half minute that a transfer may wait for its destination.
 	operatorTimeout = 45 * time.Second
 )
@@ -31,7 +31,7 @@ const (
 // context that ends after --timeout.
 func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Client, args []string) (result, error)) *cobra.Command {
 	var store admin.Client
-	addresses := cmd.Flags().String("store", "", "the store's addresses, A,B,C (default: those of tso dev)")
+	addresses := cmd.Flags().String("store", "", "the store's addresses, A,B,C,D (default: those of tso dev)")
 	tlsFlag(cmd.Flags(), &store.Credentials)
 	timeout := cmd.Flags().Duration("timeout", operatorTimeout, "how long to keep trying")
 	return printing(cmd, func(args []string) (result, error) {

@@ -36,7 +36,7 @@ above anything that the old cluster can have issued, however long it served on.
 Two things cannot be learned from a backup, so you must state them. Run it
 without them to see what the file holds, and what is assumed.`,
 		Example: `  tso restore tso.backup
-  tso restore tso.backup --store A,B,C --old-cluster-stopped --advanced-to none`,
+  tso restore tso.backup --store A,B,C,D --old-cluster-stopped --advanced-to none`,
 	}
 	cmd.Flags().BoolVar(&r.stopped, "old-cluster-stopped", false, "you vouch that all of the old cluster has stopped, and will never start again")
 	cmd.Flags().StringVar(&r.advancedTo, "advanced-to", "", `the highest "tenant advance --to" or "tenant create --above" since the backup, or "none"`)

@@ -13,11 +13,11 @@ func init() {
 		config  = server.Config{Busy: server.DefaultBusy}
 	)
 	cmd := &cobra.Command{
-		Use:   "serve --listen S --store A,B,C",
+		Use:   "serve --listen S --store A,B,C,D",
 		Short: "Run a timestamp server",
 		Long: `Run a timestamp server. It needs no disk, and registers with the store by itself.
 On SIGTERM it hands its groups over before it exits.`,
-		Example: `  tso serve --listen 127.0.0.1:7101 --store 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003 --zone east`,
+		Example: `  tso serve --listen 127.0.0.1:7101 --store 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003,127.0.0.1:7004 --zone east`,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return node.RunServer(cmd.Context(), network, config) },
 	}
 	networkFlags(cmd, &network)

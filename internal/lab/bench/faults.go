@@ -149,9 +149,9 @@ func killSuccessor(ctx context.Context, s *faultEnv) error {
 	return errors.Join(s.kill(s.victim), sleep(ctx, lease.GrantLength(length)-lease.Interval(length)), s.kill(s.cluster.Process(successor)))
 }
 
-// killZone kills the victim's zone, and as much of the store as the largest of three zones would hold.
+// killZone kills the victim's zone, and as many members as one zone may hold: the largest minority.
 func killZone(_ context.Context, s *faultEnv) error {
-	zone := s.storeShare((len(s.cluster.Members()) + 2) / 3)
+	zone := s.storeShare((len(s.cluster.Members()) - 1) / 2)
 	for _, server := range s.status.Servers {
 		if server.Zone == s.status.Server(s.victim.Address).Zone {
 			zone = append(zone, s.cluster.Process(server.Address))
@@ -190,12 +190,12 @@ func rollingRestart(ctx context.Context, s *faultEnv) error {
 	return nil
 }
 
-// changeMembers grows the store by two members and shrinks it again. It then kills the leader, and replaces that and
-// every other member by one at a new address. Clients and servers keep the addresses that they began with.
+// changeMembers grows the store by two members, if it has room, and shrinks it again. It then kills the leader, and
+// replaces that and every other member by one at a new address. Clients and servers keep the addresses that they began with.
 func changeMembers(ctx context.Context, s *faultEnv) error {
 	c, first := s.cluster, s.storeShare(len(s.cluster.Members()))
 	var extra []*cluster.Process
-	for len(c.Members()) < 5 {
+	for len(c.Members()) < min(len(first)+2, cluster.MaxMembers) {
 		p, err := c.NewMember()
 		if err == nil {
 			err = c.AddMember(ctx, p)

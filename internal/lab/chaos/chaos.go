@@ -45,6 +45,7 @@ type Config struct {
 	Groups, Tenants  int
 	Lease            time.Duration
 	Strict, Secure   bool
+	TrustClocks      bool
 
 	Clients int
 	Rate    float64 // Requests a second.
@@ -56,7 +57,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		Duration: 2 * time.Minute,
-		Members:  3, Servers: 5, Groups: 12, Tenants: 60, Lease: 3 * time.Second,
+		Members:  cluster.DefaultMembers, Servers: 5, Groups: 12, Tenants: 60, Lease: 3 * time.Second,
 		Clients: 8, Rate: 1000,
 	}
 }
@@ -124,10 +125,7 @@ func startCluster(ctx context.Context, config Config) (*cluster.Cluster, error) 
 	defer cancel()
 	layout := cluster.Config{
 		Binary: config.Binary, Env: config.Env, Dir: config.Dir, Network: true, Secure: config.Secure,
-		Members: config.Members, Servers: config.Servers, Lease: config.Lease,
-	}
-	if config.Strict {
-		layout.MemberFlags = []string{"--strict"}
+		Members: config.Members, Servers: config.Servers, Lease: config.Lease, Strict: config.Strict, TrustClocks: config.TrustClocks,
 	}
 	c, err := cluster.Start(ctx, layout)
 	if err != nil {

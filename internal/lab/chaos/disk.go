@@ -46,7 +46,7 @@ func (s *stage) keepOldDisks() {
 // swapDisk damages a member's disk while the member is down. A majority of disks always stays intact.
 func (s *stage) swapDisk(damage damage) *Fault {
 	random, free := s.random, without(s.members, s.taken)
-	if len(free) == 0 || s.badDisks == len(s.members)/2 {
+	if len(free) == 0 || s.badDisks == s.spare() {
 		return nil
 	}
 	s.badDisks++

@@ -11,7 +11,7 @@ import (
 // be dead, it first loses its process and its disk. An episode has one replacement at most.
 func (s *stage) replaceMember(victims []string, dead bool) *Fault {
 	// A dead member counts as a bad disk. A strict store that had to restart without it would wait for ever.
-	dead = dead && !s.Strict && s.badDisks < len(s.members)/2
+	dead = dead && !s.Strict && s.badDisks < s.spare()
 	if s.replacing {
 		return nil
 	}
@@ -37,6 +37,7 @@ func (s *stage) replaceMember(victims []string, dead bool) *Fault {
 }
 
 // memberships returns the sets of members that an episode has passed through, given those before and after it.
+// If the old member was removed first, a majority of those before that leaves a majority of those in between.
 func memberships(before, after []string) [][]string {
 	return [][]string{before, append(without(after, before), before...), after}
 }

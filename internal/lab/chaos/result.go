@@ -91,6 +91,9 @@ func (c Config) Command() string {
 	if c.Strict {
 		command += " --strict"
 	}
+	if c.TrustClocks {
+		command += " --trust-clocks"
+	}
 	if c.Secure {
 		command += " --secure"
 	}

@@ -42,8 +42,11 @@ func (s *stage) processes() []string { return slices.Concat(s.members, s.servers
 func (s *stage) everyone() []string  { return append(s.processes(), cluster.Clients) }
 func (s *stage) leader() []string    { return []string{s.status.Store.Leader} }
 func (s *stage) primary() []string   { return s.group()[:1:1] }
-func (s *stage) minority() []string  { return s.some(len(s.members)/2, s.members) }
+func (s *stage) minority() []string  { return s.some(s.spare(), s.members) }
 func (s *stage) majority() []string  { return without(s.members, s.minority()) }
+
+// spare is how many members the store can do without.
+func (s *stage) spare() int { return (len(s.members) - 1) / 2 }
 
 func (s *stage) some(n int, among []string) []string { return shuffled(s.random, among)[:n:n] }
 

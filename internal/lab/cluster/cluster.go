@@ -19,7 +19,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 )
 
-// Config describes a cluster. The zero value is three store members and three
+// Config describes a cluster. The zero value is four store members and three
 // servers of the running binary, on free ports, in a temporary directory.
 type Config struct {
 	Binary string
@@ -29,6 +29,9 @@ type Config struct {
 	Servers int
 	Zones   int           // Servers are spread over this many zones. With 0, they have no zone.
 	Lease   time.Duration // 0 leaves the binary's default.
+
+	// The members' --strict and --trust-clocks. Three or five members form a store only with one of them.
+	Strict, TrustClocks bool
 
 	Secure          bool          // Gives every process a certificate, from an authority of the cluster's own.
 	CertificateLife time.Duration // 0 is a year.
@@ -49,7 +52,10 @@ type Config struct {
 	ServerProcs int   // The servers' GOMAXPROCS; 0 leaves the default.
 }
 
-const defaultSize = 3
+// DefaultMembers is the size of the smallest store in which any majority can outvote one old disk.
+const DefaultMembers = 4
+
+const defaultServers = 3
 
 // Cluster is a set of local processes. Its methods are safe for concurrent use.
 type Cluster struct {
@@ -126,7 +132,7 @@ func (c *Cluster) layOut() (err error) {
 	if err := c.layOutMembers(); err != nil {
 		return err
 	}
-	for range cmp.Or(c.config.Servers, defaultSize) {
+	for range cmp.Or(c.config.Servers, defaultServers) {
 		if _, err := c.layOutServer(); err != nil {
 			return err
 		}
@@ -135,7 +141,7 @@ func (c *Cluster) layOut() (err error) {
 }
 
 func (c *Cluster) layOutMembers() error {
-	for i := range cmp.Or(c.config.Members, defaultSize) {
+	for i := range cmp.Or(c.config.Members, DefaultMembers) {
 		p, err := c.layOutMember(i)
 		if err != nil {
 			return err
@@ -167,6 +173,12 @@ func (c *Cluster) addMemberFlags(p *Process, peers string) {
 	p.Args = append(p.Args, "--peers", peers, "--data", p.DataDir)
 	if c.config.Lease != 0 {
 		p.Args = append(p.Args, "--lease", c.config.Lease.String())
+	}
+	if c.config.Strict {
+		p.Args = append(p.Args, "--strict")
+	}
+	if c.config.TrustClocks {
+		p.Args = append(p.Args, "--trust-clocks")
 	}
 	p.Args = append(p.Args, c.config.MemberFlags...)
 }

@@ -2,8 +2,12 @@ package cluster
 
 import (
 	"context"
+	"os"
 	"slices"
 )
+
+// MaxMembers is the size of the largest store.
+const MaxMembers = 6
 
 // Outsiders returns the store processes that are not members: those that have not been added, or have been removed.
 func (c *Cluster) Outsiders() []*Process {
@@ -41,28 +45,48 @@ func (c *Cluster) AddMember(ctx context.Context, p *Process) error {
 	return nil
 }
 
-// RemoveMember runs `tso member remove`, and leaves the process as it is.
+// RemoveMember runs `tso member remove`, and leaves the process as it is. A member that is not running cannot save its
+// removal, so RemoveMember destroys that member's disk, and declares so.
 func (c *Cluster) RemoveMember(ctx context.Context, p *Process) error {
-	if _, err := c.Run(ctx, "member", "remove", p.Address); err != nil {
+	command := []string{"member", "remove", p.Address}
+	if !p.Running() {
+		if err := os.RemoveAll(p.DataDir); err != nil {
+			return err
+		}
+		command = append(command, "--destroyed", p.Address)
+	}
+	if _, err := c.Run(ctx, command...); err != nil {
 		return err
 	}
 	c.reclassify(p, &c.members, &c.outsiders)
 	return nil
 }
 
-// ReplaceMember adds a member at a new address, then removes an old one and kills it.
+// ReplaceMember replaces a member by one at a new address, and kills the old one. As docs/operations.md says, it adds
+// before it removes, unless the old member is dead or the store has no room for another.
 func (c *Cluster) ReplaceMember(ctx context.Context, old *Process) error {
-	newcomer, err := c.NewMember()
-	if err == nil {
-		err = c.AddMember(ctx, newcomer)
+	add := func() error {
+		newcomer, err := c.NewMember()
+		if err != nil {
+			return err
+		}
+		return c.AddMember(ctx, newcomer)
 	}
-	if err == nil {
-		err = c.RemoveMember(ctx, old)
+	remove := func() error {
+		err := c.RemoveMember(ctx, old)
+		if err == nil {
+			old.Kill()
+		}
+		return err
 	}
-	if err == nil {
-		old.Kill()
+	first, second := add, remove
+	if !old.Running() || len(c.Members()) == MaxMembers {
+		first, second = remove, add
 	}
-	return err
+	if err := first(); err != nil {
+		return err
+	}
+	return second()
 }
 
 func (c *Cluster) reclassify(p *Process, from, to *[]*Process) {
