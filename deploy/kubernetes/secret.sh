@@ -19,7 +19,7 @@ certify() { # A flag of tso cert, a role, a number of pods, and their port.
 	done
 }
 files=
-certify --members store 3 7001
+certify --members store 6 7001
 certify --servers server "$servers" 7101
 # shellcheck disable=SC2086 # The list is meant to be split.
 kubectl create secret generic tso-tls --namespace tso $files --dry-run=client --output yaml

@@ -141,6 +141,15 @@ groups:
           summary: "The clock of {{ $labels.instance }} disagrees with the other members'."
           runbook: docs/runbook.md#tsostoreclockskewed
 
+      # Delete this rule if the store is meant to have three or five members.
+      - alert: TsoStoreOdd
+        expr: max by (job) (sum by (job, instance) (tso_store_members)) % 2 == 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The store has an odd number of members, so a bare majority cannot safely restart it."
+          runbook: docs/runbook.md#tsostoreodd
+
       - alert: TsoBalancerPaused
         expr: max by (job) (tso_balancer_paused) == 1
         for: 1h

@@ -228,6 +228,22 @@ tests:
               summary: "The clock of a disagrees with the other members'."
               runbook: docs/runbook.md#tsostoreclockskewed
 
+  # A member that is down leaves the store even. Its removal does not.
+  - interval: 1m
+    input_series:
+      - {series: 'tso_store_members{job="tso", instance="a", state="leader"}', values: 1x100}
+      - {series: 'tso_store_members{job="tso", instance="a", state="voter"}', values: 2x100}
+      - {series: 'tso_store_members{job="tso", instance="a", state="unreachable"}', values: 1x40 0x59}
+    alert_rule_test:
+      - {alertname: TsoStoreOdd, eval_time: 70m}
+      - alertname: TsoStoreOdd
+        eval_time: 72m
+        exp_alerts:
+          - exp_labels: {job: tso, severity: ticket}
+            exp_annotations:
+              summary: "The store has an odd number of members, so a bare majority cannot safely restart it."
+              runbook: docs/runbook.md#tsostoreodd
+
   - interval: 5s
     input_series:
       - {series: 'tso_balancer_paused{job="tso", instance="a"}', values: 0x10 1x760}

@@ -9,7 +9,7 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: tso
     static_configs:
-      - targets: [127.0.0.1:7001, 127.0.0.1:7002, 127.0.0.1:7003] # The store.
+      - targets: [127.0.0.1:7001, 127.0.0.1:7002, 127.0.0.1:7003, 127.0.0.1:7004] # The store.
       - targets: [127.0.0.1:7101, 127.0.0.1:7102, 127.0.0.1:7103] # The servers.
     # Under TLS, run `tso cert --viewer prometheus`, list each process by the address that it advertises, and add:
     # scheme: https
