@@ -32,8 +32,11 @@ func TestAdvanceMovesNoOtherTenantThroughAMergeARestartAndARestore(t *testing.T)
 	r.nearRealTime(neighbour, 2)
 
 	epoch := r.status().Group(2).Epoch
-	killAll(r.Members()[:2])
-	r.must(r.Members()[1].Start())
+	majority := r.Members()[:majorityOf(r.Members())]
+	killAll(majority)
+	for _, p := range majority[1:] {
+		r.must(p.Start())
+	}
 	_, err := r.WaitStatus(deadline(t, patience), func(s cluster.Status) error {
 		if s.Group(2).Epoch == epoch {
 			return errors.New("the store has not restarted")

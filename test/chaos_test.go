@@ -12,15 +12,20 @@ import (
 )
 
 // TestChaos is a slice of `tso-lab chaos`. A failure prints the command that draws the same faults.
-func TestChaos(t *testing.T) { playChaos(t, false) }
+func TestChaos(t *testing.T) { playChaos(t, stores["four"]) }
 
-func TestChaosUnderTLS(t *testing.T) { playChaos(t, true) }
+func TestChaosUnderTLS(t *testing.T) { playChaos(t, cluster.Config{Members: 4, Secure: true}) }
 
-func playChaos(t *testing.T, secure bool) {
+func TestChaosWithOtherStores(t *testing.T) {
+	longTest(t)
+	withStores(t, playChaos, "six", "three trusting clocks", "five strict")
+}
+
+func playChaos(t *testing.T, store cluster.Config) {
 	longTest(t)
 	t.Parallel()
 	config := chaos.DefaultConfig()
-	config.Secure = secure
+	config.Members, config.Strict, config.TrustClocks, config.Secure = store.Members, store.Strict, store.TrustClocks, store.Secure
 	config.Binary, config.Env, config.Dir, config.Seed = binary, environment, evidenceDir(t), 1
 	config.Duration, config.Lease, config.Servers, config.Rate = 35*time.Second, 500*time.Millisecond, 4, 200
 	config.Progress = func(e *chaos.Episode) { t.Logf("episode %d waited %v: %s", e.Number, e.LongestWait, e.Describe()) }

@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerline/tso/internal/lab/cluster"
 )
 
-// besideAnotherCluster replaces two of the first three members by the book, and then forms another cluster that uses
+// besideAnotherCluster replaces all but one of the first members by the book, and then forms another cluster that uses
 // their addresses. It returns the member that was kept, whose --peers still name those addresses, and the other cluster.
 func besideAnotherCluster(t *testing.T) (r *rig, kept *cluster.Process, others []*cluster.Process) {
 	r = start(t, shape{idle: true})
@@ -23,9 +23,13 @@ func besideAnotherCluster(t *testing.T) (r *rig, kept *cluster.Process, others [
 		r.must(r.ReplaceMember(deadline(t, patience), p))
 		r.must(os.RemoveAll(p.DataDir))
 	}
-	others = []*cluster.Process{first[1], first[2], r.newMember()}
+	others = slices.Concat(first[1:], []*cluster.Process{r.newMember()})
+	var peers []string
 	for _, p := range others {
-		p.Args[slices.Index(p.Args, "--peers")+1] = strings.Join([]string{others[0].Address, others[1].Address, others[2].Address}, ",")
+		peers = append(peers, p.Address)
+	}
+	for _, p := range others {
+		p.Args[slices.Index(p.Args, "--peers")+1] = strings.Join(peers, ",")
 		r.must(p.Start())
 	}
 	for _, p := range others {
@@ -53,14 +57,14 @@ func TestEmptyMemberDoesNotGiveItsStoreAnotherClustersMembers(t *testing.T) {
 		kept.Kill()
 		r.must(os.RemoveAll(kept.DataDir))
 		r.must(os.Truncate(kept.LogPath, 0))
-		for _, p := range others[:2] {
+		for _, p := range others[:len(others)-1] {
 			p.Pause()
 		}
 		r.must(kept.Start())
 		for ctx := deadline(t, promise); ctx.Err() == nil && !strings.Contains(kept.Log(), "joined the other members"); {
 			time.Sleep(200 * time.Microsecond)
 		}
-		for _, p := range others[:2] {
+		for _, p := range others[:len(others)-1] {
 			p.Resume()
 		}
 		time.Sleep(time.Second)
@@ -70,9 +74,15 @@ func TestEmptyMemberDoesNotGiveItsStoreAnotherClustersMembers(t *testing.T) {
 	}
 }
 
-// The store has grown from three members to five, and the first three keep their command lines.
 func TestThreeEmptyDisksOfFiveFormNoNewCluster(t *testing.T) {
-	r := start(t, shape{idle: true})
+	emptyTheFirstDisks(t, stores["three trusting clocks"])
+}
+
+func TestFourEmptyDisksOfSixFormNoNewCluster(t *testing.T) { emptyTheFirstDisks(t, stores["four"]) }
+
+// The store has grown by two members, and the first ones keep their command lines.
+func emptyTheFirstDisks(t *testing.T, config cluster.Config) {
+	r := start(t, shape{Config: config, idle: true})
 	r.tenants = nil
 	r.run("tenant advance 1 --to %d", r.get(1)+hour)
 	before := r.get(1)

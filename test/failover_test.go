@@ -148,10 +148,16 @@ func TestEveryProcessIsKilledAndRestarted(t *testing.T) {
 }
 
 func TestWithoutAStoreMajorityThereAreOnlyRefusals(t *testing.T) {
-	r := start(t, shape{ahead: true, Config: cluster.Config{Lease: longLease}})
+	withStores(t, loseTheMajority, "four", "six", "three trusting clocks")
+}
+
+// loseTheMajority leaves the store one member short of a majority.
+func loseTheMajority(t *testing.T, config cluster.Config) {
+	config.Lease = longLease
+	r := start(t, shape{ahead: true, Config: config})
 	r.pushAhead(1)
 	survivor := r.leader() // It has the most reason to think that it can go on.
-	dead := without(r.Members(), survivor)
+	dead := without(r.Members(), survivor)[majorityOf(r.Members())-2:]
 
 	r.outage(func() {
 		for _, p := range dead {

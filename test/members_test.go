@@ -28,18 +28,24 @@ func (r *rig) hasVoters(count int) {
 }
 
 func TestStoreGrowsToFiveMembersAndShrinksBack(t *testing.T) {
+	growAndShrink(t, stores["three trusting clocks"])
+}
+
+func TestStoreGrowsToSixMembersAndShrinksBack(t *testing.T) { growAndShrink(t, stores["four"]) }
+
+func growAndShrink(t *testing.T, config cluster.Config) {
 	longTest(t)
-	r := start(t, shape{ahead: true})
+	r := start(t, shape{Config: config, ahead: true})
 	first := r.Members()
 	r.must(r.AddMember(deadline(t, patience), r.newMember()))
-	fifth := r.newMember()
-	r.must(r.AddMember(deadline(t, patience), fifth))
-	r.hasVoters(5)
-	if said := r.run("member add %s", fifth.Address); !strings.Contains(said, "Destroy every copy") {
+	last := r.newMember()
+	r.must(r.AddMember(deadline(t, patience), last))
+	r.hasVoters(len(first) + 2)
+	if said := r.run("member add %s", last.Address); !strings.Contains(said, "Destroy every copy") {
 		t.Errorf("the command does not warn of old copies of disks: %s", said)
 	}
 
-	// Five members outlive two of the first three, and those come back with their first command lines.
+	// The larger store outlives two of the first members, and those come back with their first command lines.
 	first[0].Kill()
 	first[1].Kill()
 	r.primary(1).Kill()
@@ -52,11 +58,16 @@ func TestStoreGrowsToFiveMembersAndShrinksBack(t *testing.T) {
 		r.run("member remove %s", leader.Address)
 		awaitLog(t, leader, "not one of the store's members")
 	}
-	r.hasVoters(3)
+	r.hasVoters(len(first))
 }
 
 func TestEveryMemberIsReplacedByOneAtANewAddress(t *testing.T) {
 	replaceEveryMember(t, cluster.Config{})
+}
+
+func TestEveryMemberOfSixOrOfThreeIsReplacedByOneAtANewAddress(t *testing.T) {
+	longTest(t)
+	withStores(t, replaceEveryMember, "six", "three trusting clocks")
 }
 
 // Tickets last so briefly here that the clients need new ones from members that they were never told of.
@@ -69,11 +80,17 @@ func replaceEveryMember(t *testing.T, config cluster.Config) {
 	r := start(t, shape{Config: config, ahead: true})
 	first := r.Members()
 	first[0].Kill()
-	for _, p := range first {
+	if len(first) == 4 { // The harder order. Three would confirm no addition beside a dead member, and six have no room.
+		r.must(r.AddMember(deadline(t, patience), r.newMember()))
+		r.must(r.RemoveMember(deadline(t, patience), first[0]))
+	} else {
+		r.must(r.ReplaceMember(deadline(t, patience), first[0]))
+	}
+	for _, p := range first[1:] {
 		r.must(r.ReplaceMember(deadline(t, patience), p))
 		r.must(os.RemoveAll(p.DataDir))
 	}
-	r.hasVoters(3)
+	r.hasVoters(len(first))
 
 	// Only the store can say that a tenant is unknown, so the client must have learned where the store now is.
 	if _, err := r.library.Next(deadline(t, promise), 1_000_000); !errors.Is(err, tso.ErrUnknownTenant) {
@@ -112,7 +129,7 @@ func TestRemovedMemberShowsTheWayToTheStore(t *testing.T) {
 	r.restart(server)
 
 	r.must(r.AddMember(deadline(t, patience), old))
-	r.hasVoters(4)
+	r.hasVoters(5)
 }
 
 func TestMemberThatCannotJoinSaysWhy(t *testing.T) {
@@ -129,7 +146,9 @@ func TestMemberThatCannotJoinSaysWhy(t *testing.T) {
 	r.run("member remove %s", notStarted.Address)
 
 	rejects(t, r.Cluster, "member add nonsense", "not a host:port")
-	r.must(r.RemoveMember(deadline(t, patience), r.Members()[0]))
+	for len(r.Members()) > 2 {
+		r.must(r.RemoveMember(deadline(t, patience), r.Members()[0]))
+	}
 	rejects(t, r.Cluster, "member remove "+r.Members()[0].Address, "the fewest")
 }
 
@@ -146,7 +165,7 @@ func TestMemberReturnsOnADiskFromBeforeEveryChangeWithItsPeersUpToDate(t *testin
 	r.must(os.WriteFile(logOf(first[0]), old, 0o600))
 	first[0].Args[slices.Index(first[0].Args, "--peers")+1] = strings.Join(r.Store(), ",")
 	r.restart(first[0])
-	r.hasVoters(3)
+	r.hasVoters(4)
 }
 
 func TestNewcomerWithAnotherClustersDiskStopsAndSaysSo(t *testing.T) {
@@ -171,7 +190,7 @@ func TestRemovingAMemberByAnotherNameDoesNotClaimSuccess(t *testing.T) {
 	if said := r.run("member remove %s", alias); !strings.Contains(said, "nothing was removed") || !strings.Contains(said, address) {
 		t.Errorf("the command said: %s", said)
 	}
-	r.hasVoters(3)
+	r.hasVoters(4)
 }
 
 func TestServerThatHasLeftIsForgotten(t *testing.T) {

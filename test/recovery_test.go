@@ -63,9 +63,14 @@ func TestStoreMemberReturnsWhateverBecameOfItsDisk(t *testing.T) {
 	}
 }
 
-// Without --strict, two members would go ahead after two seconds.
+// Under --trust-clocks two members of three would go ahead after two seconds, and so would three of four without --strict.
 func TestStrictStoreRestartsOnlyWithEveryMember(t *testing.T) {
-	r := start(t, shape{Config: cluster.Config{MemberFlags: []string{"--strict"}}})
+	withStores(t, restartStrictly, "three strict", "four")
+}
+
+func restartStrictly(t *testing.T, config cluster.Config) {
+	config.Strict = true
+	r := start(t, shape{Config: config})
 	missing := r.Members()[0]
 
 	r.outage(func() {

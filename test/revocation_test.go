@@ -272,8 +272,8 @@ func TestRevocationIsOnAMajorityOfDisksWhenTheCommandReturns(t *testing.T) {
 		}
 		p.Kill()
 	}
-	if refusals < 2 {
-		t.Errorf("%d of 3 members refused the revoked operator", refusals)
+	if refusals < majorityOf(c.Members()) {
+		t.Errorf("%d of %d members refused the revoked operator", refusals, len(c.Members()))
 	}
 }
 

@@ -251,6 +251,36 @@ func join(ids []uint64, separator string) string {
 	return strings.ReplaceAll(strings.Trim(fmt.Sprint(ids), "[]"), " ", separator)
 }
 
+// majorityOf returns the least number of a store's members that is a majority.
+func majorityOf(members []*cluster.Process) int { return len(members)/2 + 1 }
+
+// stores holds a store of each size, and the odd ones under each flag.
+var stores = map[string]cluster.Config{
+	"four":                  {Members: 4},
+	"six":                   {Members: 6},
+	"three trusting clocks": {Members: 3, TrustClocks: true},
+	"five trusting clocks":  {Members: 5, TrustClocks: true},
+	"three strict":          {Members: 3, Strict: true},
+	"five strict":           {Members: 5, Strict: true},
+}
+
+// withStores runs a subtest with each of the named stores. All but the first are long tests.
+func withStores(t *testing.T, test func(*testing.T, cluster.Config), names ...string) {
+	t.Parallel()
+	for i, name := range names {
+		t.Run(name, func(t *testing.T) {
+			if i > 0 {
+				longTest(t)
+			}
+			config, ok := stores[name]
+			if !ok {
+				t.Fatal("there is no such store")
+			}
+			test(t, config)
+		})
+	}
+}
+
 func without(all []*cluster.Process, one *cluster.Process) []*cluster.Process {
 	return slices.DeleteFunc(all, func(p *cluster.Process) bool { return p == one })
 }

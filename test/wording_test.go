@@ -45,7 +45,7 @@ func TestCommandsSayWhatTheyDidAndNoMore(t *testing.T) {
 		t.Errorf("the help lists among its additional commands:%s", unfiled)
 	}
 
-	r.run("member remove 127.0.0.1:1")
+	r.run("member remove 127.0.0.1:1 --destroyed 127.0.0.1:1")
 	r.prints("events --kind command", "remove member 127.0.0.1:1 --destroyed 127.0.0.1:1: done")
 }
 

@@ -32,17 +32,17 @@ func TestAHealthyClusterAndItsClientSendNoDNSQueries(t *testing.T) {
 	t.Errorf("%d queries were sent, with no pause of %v", r.queries.Load(), quiet)
 }
 
-// No server's lease can last unless the server finds the first two members at IPs that DNS does not have.
+// No server's lease can last unless the server finds the first three members at IPs that DNS does not have.
 func rollStore(r *rig) {
 	if r == nil {
 		return
 	}
 	defer r.load()()
-	for _, pod := range members[:2] {
+	for _, pod := range members[:3] {
 		r.replacePod(pod)
 		r.awaitReady(pod)
 	}
-	r.replacePod(members[2]) // It can find no other member yet.
+	r.replacePod(members[3]) // It can find no other member yet.
 	time.Sleep(3 * time.Second)
 	r.servesAll()
 	r.expireDNS()

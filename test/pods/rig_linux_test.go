@@ -32,7 +32,7 @@ const (
 	port     = "7001"
 )
 
-var members, servers = []string{"store-0", "store-1", "store-2"}, []string{"server-0", "server-1", "server-2"}
+var members, servers = []string{"store-0", "store-1", "store-2", "store-3"}, []string{"server-0", "server-1", "server-2"}
 
 // rig is a running cluster, its DNS, and a client.
 type rig struct {

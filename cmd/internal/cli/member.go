@@ -19,6 +19,10 @@ import (
 const oldCopies = `Destroy every copy or snapshot of a store disk that was made before this change. If a majority of the
 earlier members started from such disks, cut off from the rest, they would run as a second store.`
 
+// keepItEven is the advice of every command that makes an even store odd.
+const keepItEven = `End with 4 or 6 members; "tso status" says what an odd number costs. A machine that takes over a
+dead member's address needs no change of members, and that is the safest way to replace one.`
+
 func init() {
 	var destroyed []string
 	add := change(&cobra.Command{
@@ -28,9 +32,9 @@ func init() {
 directory, with --peers naming the present members and itself. Clients, servers and the other
 members learn of it by themselves, and keep their command lines.
 
-` + oldCopies,
-		Example: `  tso store --listen 127.0.0.1:7004 --peers 127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003,127.0.0.1:7004 --data /var/lib/tso &
-  tso member add 127.0.0.1:7004`,
+` + keepItEven + "\n\n" + oldCopies,
+		Example: `  tso store --listen 127.0.0.1:7005 --peers "$TSO_STORE,127.0.0.1:7005" --data /var/lib/tso &
+  tso member add 127.0.0.1:7005`,
 	}, func(req *draft, args []string) (string, error) {
 		req.Operation = &tsov1.ChangeRequest_AddMember{AddMember: &tsov1.AddMember{Address: args[0], Destroyed: destroyed}}
 		return fmt.Sprintf("added %s to the store\n%s", args[0], oldCopies), node.CheckAddress(args[0])
@@ -56,12 +60,14 @@ tenant's timestamps go back. Give --store every member; each disregards the witn
 destroy its data directory.
 
 A member that is running saves its own removal, so that its disk can never act as a member's again.
-One that is down or failing cannot. To remove it is to declare that its disk has been destroyed.
+One that is down or failing cannot, so the command waits for it. To go on without it, first destroy
+its disk, and then name it with --destroyed.
 
-` + oldCopies,
-		Example: `  tso member remove 127.0.0.1:7001`,
+` + keepItEven + "\n\n" + oldCopies,
+		Example: `  tso member remove 127.0.0.1:7001
+  tso member remove 127.0.0.1:7001 --destroyed 127.0.0.1:7001     # it is dead, and its disk is gone`,
 	}, func(req *draft, args []string) (string, error) {
-		req.Operation = &tsov1.ChangeRequest_RemoveMember{RemoveMember: &tsov1.RemoveMember{Address: args[0], Destroyed: append(destroyed, args[0])}}
+		req.Operation = &tsov1.ChangeRequest_RemoveMember{RemoveMember: &tsov1.RemoveMember{Address: args[0], Destroyed: destroyed}}
 		before, err := req.before()
 		return describeRemoval(before.Store, args[0]), cmp.Or(node.CheckAddress(args[0]), err)
 	})
@@ -78,5 +84,5 @@ func describeRemoval(before report.Store, address string) string {
 	if !slices.Contains(members, address) {
 		return fmt.Sprintf("nothing was removed: %s is not among the store's members, which are %s", address, strings.Join(members, ", "))
 	}
-	return fmt.Sprintf("removed %s from the store\nStop it and destroy its data directory, above all if it was down and so has not saved its removal.\n%s", address, oldCopies)
+	return fmt.Sprintf("removed %s from the store\nStop it and destroy its data directory.\n%s", address, oldCopies)
 }

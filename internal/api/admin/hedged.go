@@ -72,6 +72,9 @@ func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context,
 				return none, cmp.Or(trust.Rejection(a.err), errors.New(s.Message()))
 			case codes.DeadlineExceeded: // The deadline is ctx's own, and the member noticed it first.
 			default:
+				if isUnconfirmed(s) { // The leader says so only when the deadline is near.
+					return none, errors.New(s.Message())
+				}
 				failures[a.from] = s
 				reached = reached || s.Code() == codes.Aborted // Another operator's command came between.
 				if hint := notLeader(s); hint != nil {
@@ -125,6 +128,14 @@ func notLeader(s *status.Status) *tsov1.NotLeader {
 		}
 	}
 	return nil
+}
+
+// isUnconfirmed reports whether a status is that of a command which has taken effect, but is on too few disks.
+func isUnconfirmed(s *status.Status) bool {
+	return slices.ContainsFunc(s.Details(), func(detail any) bool {
+		_, ok := detail.(*tsov1.Unconfirmed)
+		return ok
+	})
 }
 
 // ErrUnreachable means that the call failed at every address, and no address answered as a store member.

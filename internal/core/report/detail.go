@@ -68,7 +68,7 @@ func (r Status) Tenant(id ids.TenantID) (Detail, error) {
 	}
 	r.describeLimit(&d)
 	if offset.Suspended {
-		d.Summary += " The tenant is suspended until every store member has saved its advance."
+		d.Summary += " The tenant is suspended until enough store members have saved its advance."
 	}
 	return d, nil
 }

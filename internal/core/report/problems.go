@@ -87,19 +87,19 @@ func (r Status) problems() []string {
 		remedy = "`tso balancer resume` replaces those that are down."
 	}
 	note(&p, "No live primary: %s, with "+Count(r.Waiting(), "tenant")+" waiting. That mends itself within 10 s, given a live server and a majority of the store.", "group", r.AtRisk(NoPrimary))
-	note(&p, "Suspended: %s. The store restarted during an advance; service resumes when every store member is up.", "tenant", suspended)
+	note(&p, "Suspended: %s. The store restarted during an advance; service resumes when enough store members are up.", "tenant", suspended)
 	note(&p, "Ceiling running out: %s. Either the primary cannot reach the store's leader, so check the network and DNS; or the store is not saving, so check its disks.", "group", r.AtRisk(LowCeiling))
 	note(&p, "Stuck in a transfer: %s. It waits for a server that is down.", "group", stuck)
 	note(&p, "Down: %s. If it is running, the store does not hear it: check the network and DNS. If not, restart it with `tso serve`.", "server", servers("down"))
 	note(&p, "Running but unable to serve: %s. Check the network and DNS between it and the store, and the log there.", "server", servers("unready"))
 	note(&p, "Unreachable: %s. Restart with the same command line; if it runs, check the network and DNS.", "store member", members("unreachable"))
 	if len(members("unreachable")) > 0 {
-		note(&p, "Advance unfinished: %s. It takes effect when every store member is up.", "tenant", advancing)
+		note(&p, "Advance unfinished: %s. It takes effect when enough store members are up.", "tenant", advancing)
 	}
 	note(&p, "Not voting yet: %s. If this lasts, the log there says why.", "store member", members("unproven"))
 	if r.Store.MemberChange == "" {
 		note(&p, "Half added: %s. Repeat `tso member add`, or call it off with `tso member remove`.", "store member", members("joining"))
-		note(&p, "Removed, but has not saved that: %s. Start it, or destroy its disk and repeat `tso member remove`.", "store member", members("leaving"))
+		note(&p, "Removed, but has not saved that: %s. Start it, or destroy its disk and repeat `tso member remove` with `--destroyed`.", "store member", members("leaving"))
 	}
 	note(&p, "No live standby: %s. "+remedy, "group", r.AtRisk(NoStandby))
 	note(&p, "Far ahead of real time: %s. That is safe, but most of the store's clocks are, or have been, wrong.", "group", r.AtRisk(FarAhead))
@@ -109,7 +109,30 @@ func (r Status) problems() []string {
 	if r.Store.Leader != "" && len(r.Groups) == 0 && len(r.Store.Witnesses) == 0 {
 		p = append(p, "There are no groups yet. Make them with `tso init` or, if this cluster replaces a lost one, with `tso restore`.")
 	}
+	if r.Store.Odd() {
+		p = append(p, r.Store.costOfBeingOdd())
+	}
 	return p
+}
+
+// Size counts the members of which a majority is needed. That leaves out one that is joining or leaving.
+func (s Store) Size() int {
+	return len(where(s.Members, func(m Member) bool { return slices.Contains(MemberStates, m.State) }))
+}
+
+// Odd reports whether the store has an odd number of members. Two of its majorities may then share only one disk.
+func (s Store) Odd() bool { return s.Size()%2 == 1 }
+
+func (s Store) costOfBeingOdd() string {
+	restart := fmt.Sprintf("after a blackout tenants wait until %d are back", s.Enough)
+	switch {
+	case s.Strict:
+		restart = "with --strict, after a blackout tenants wait until all are back"
+	case s.TrustClocks:
+		restart = "with --trust-clocks, one old disk and wrong clocks can send timestamps back after a blackout"
+	}
+	return fmt.Sprintf("The store has an odd number of members, %d. A command is confirmed only while %d are up; and %s. Make it %d with `tso member add`.",
+		s.Size(), s.Enough, restart, s.Size()+1)
 }
 
 // AddShortage lists as a problem that some processes, if any, have lately closed connections for want of something.

@@ -98,7 +98,7 @@ type Group struct {
 type Offset struct {
 	Tenant    ids.TenantID `json:"tenant"`
 	OffsetMS  uint64       `json:"offset_ms"`
-	Advancing bool         `json:"advancing"` // A further advance waits for every store member.
+	Advancing bool         `json:"advancing"` // A further advance waits for enough store members.
 	Suspended bool         `json:"suspended"` // The tenant is not served until that advance completes.
 }
 
