@@ -20,7 +20,9 @@ func deployedNumber(t *testing.T, file, pattern string, fallback int) int {
 }
 
 // probeField matches the lines of a container's probe, up to one of its fields.
-func probeField(kind, field string) string { return kind + `Probe:\n(?: {12}.*\n)*? {12}` + field + ":" }
+func probeField(kind, field string) string {
+	return kind + `Probe:\n(?: {12}.*\n)*? {12}` + field + ":"
+}
 
 func TestDeploymentsHaveAnEvenStoreAndAgreeOnItsMembers(t *testing.T) {
 	pods := deployedNumber(t, "kubernetes/store.yaml", "replicas:", 0)

@@ -45,9 +45,9 @@ func certificatesOf(p *cluster.Process) string { return p.Args[slices.Index(p.Ar
 
 func certificateIn(dir string) string { return filepath.Join(dir, trust.CertificateFile) }
 
-// withholdRevokedFiles leaves the members with only the store to go by, as if nobody had copied revoked.crt to them.
+// withholdRevokedFiles leaves the processes with only the store to go by, as if nobody had copied revoked.crt to them.
 func withholdRevokedFiles(c *cluster.Cluster) {
-	for _, p := range c.Members() {
+	for _, p := range slices.Concat(c.Members(), c.Servers()) {
 		assert.NoError(os.RemoveAll(filepath.Join(certificatesOf(p), trust.RevokedFile)))
 	}
 }

@@ -18,7 +18,8 @@ spec:
       args: [agent]
       env:
         # For TiKV's client, which cannot use a socket, or to read /metrics by a port, listen at 127.0.0.1:7000 instead.
-        - {name: TSO_LISTEN, value: "unix:/run/tso/agent.sock"}
+        # Anyone can write to an emptyDir, so the agent makes a directory of its own in it.
+        - {name: TSO_LISTEN, value: "unix:/run/tso/agent/agent.sock"}
         - name: TSO_STORE
           value: tso-store-0.tso-store.tso.svc:7001,tso-store-1.tso-store.tso.svc:7001,tso-store-2.tso-store.tso.svc:7001,tso-store-3.tso-store.tso.svc:7001,tso-store-4.tso-store.tso.svc:7001,tso-store-5.tso-store.tso.svc:7001
         - {name: TSO_TLS, value: /etc/tso}

@@ -2,7 +2,7 @@
 //
 // It reads one tenant's ID from each line of its input, and prints a timestamp for that tenant:
 //
-//	g++ -std=c++17 -o tso_client tso_client.cc && echo 1 | ./tso_client /tmp/tso.sock
+//	g++ -std=c++17 -o tso_client tso_client.cc && echo 1 | ./tso_client run/tso.sock
 //
 // The agent routes, batches and rides out failovers. All that is left for a client is to reconnect if the agent restarts.
 

@@ -39,8 +39,9 @@ shows it, revokes one. So does a FILE, which is a tls.crt or an authority's cert
 is refused while an earlier key of the same name is unrevoked. To keep a holder running, give it a
 new certificate first, and revoke the old key by its ID.
 
-The key is also added to revoked.crt, in the directories of the members and operators under --dir.
-Copy that file to the members, so that they refuse the key even if they lose their disks.`,
+The key is also added to revoked.crt, in the directories of the members, servers and operators under
+--dir. Copy that file to every member and server, so that each refuses the key from its next start,
+even if the store has lost its disks.`,
 		Example: `  tso cert revoke billing --tls certs/operator-alice
   tso cert revoke 5c1f0e7a93b2d846 --tls certs/operator-alice
   tso cert revoke certs/client-billing/tls.crt --tls certs/operator-alice`,
@@ -73,9 +74,9 @@ func (r revocation) run(ctx context.Context, store admin.Client, what string, ad
 		return planned(strings.Join(lines, "; "), "[]")
 	case r.register == "":
 		fmt.Fprintf(advice, "No list of issued certificates could be read (see --dir), so any other key of %v STILL WORKS.\n"+
-			"Append %s to %s in each member's --tls directory, so that the revocation outlives the members' disks.\n", chosen[0].Identity, what, trust.RevokedFile)
+			"Append %s to %s in each member's and server's --tls directory, so that the revocation outlives restarts and lost disks.\n", chosen[0].Identity, what, trust.RevokedFile)
 	default:
-		fmt.Fprintf(advice, "Copy %s to each member's --tls directory, so that the revocation outlives the members' disks.\n", filepath.Join(string(r.register), trust.RevokedFile))
+		fmt.Fprintf(advice, "Copy %s to each member's and server's --tls directory, so that the revocation outlives restarts and lost disks.\n", filepath.Join(string(r.register), trust.RevokedFile))
 	}
 	return result{strings.Join(lines, "\n"), map[string]any{"done": true, "keys": keys}}, nil
 }

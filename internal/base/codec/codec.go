@@ -21,15 +21,15 @@ const (
 
 var (
 	encoder      = assert.Must(cbor.CoreDetEncOptions().EncMode())
-	decoder      = newDecoder(cbor.ExtraDecErrorNone)
-	exactDecoder = newDecoder(cbor.ExtraDecErrorUnknownField)
+	decoder      = newDecoder(cbor.ExtraDecErrorNone, maxElements)
+	exactDecoder = newDecoder(cbor.ExtraDecErrorUnknownField, maxElements)
 )
 
-func newDecoder(extraErrors cbor.ExtraDecErrorCond) cbor.DecMode {
+func newDecoder(extraErrors cbor.ExtraDecErrorCond, elements int) cbor.DecMode {
 	return assert.Must(cbor.DecOptions{
 		ExtraReturnErrors: extraErrors,
-		MaxArrayElements:  maxElements,
-		MaxMapPairs:       maxElements,
+		MaxArrayElements:  elements,
+		MaxMapPairs:       elements,
 		IndefLength:       cbor.IndefLengthForbidden,
 		TagsMd:            cbor.TagsForbidden,
 		UTF8:              cbor.UTF8DecodeInvalid, // Go strings may hold invalid UTF-8, and whatever is encoded must decode.
@@ -52,6 +52,21 @@ func Decode(data []byte, v any) error { return decode(decoder, data, v) }
 
 // DecodeExactly is like Decode, but fails if data has a field that v lacks.
 func DecodeExactly(data []byte, v any) error { return decode(exactDecoder, data, v) }
+
+// DecoderUpTo returns a function like Decode, which fails if any list or map in the data has over some number of elements.
+func DecoderUpTo(elements int) func(data []byte, v any) error {
+	limited := newDecoder(cbor.ExtraDecErrorNone, elements)
+	return func(data []byte, v any) error { return decode(limited, data, v) }
+}
+
+// Size stands in for a field of any type. It decodes to the number of bytes in the field's encoding.
+type Size int
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (s *Size) UnmarshalCBOR(data []byte) error {
+	*s += Size(len(data))
+	return nil
+}
 
 func decode(decoder cbor.DecMode, data []byte, v any) error {
 	if len(data) == 0 {

@@ -22,7 +22,6 @@ import (
 	"github.com/ledgerline/tso/internal/core/report"
 	"github.com/ledgerline/tso/internal/core/store"
 	"github.com/ledgerline/tso/internal/net/transport"
-	"github.com/ledgerline/tso/internal/node"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -102,8 +101,8 @@ func TestLargestCatalogFitsAllThatCarriesIt(t *testing.T) {
 		raise := catalog.Raise{Group: math.MaxUint64, Epoch: math.MaxUint64, Ceiling: math.MaxUint64}
 		load := msg.Usage{Tenant: math.MaxUint64, Group: math.MaxUint64, Rate: math.MaxUint32, Values: math.MaxUint32}
 		load.Waits = msg.Waits{Refused: math.MaxUint32, LongestMicros: math.MaxUint32}
-		carry(t, &msg.Message{Proposal: &catalog.Proposal{Server: name, Raise: slices.Repeat([]catalog.Raise{raise}, catalog.MaxGroups)}}, node.MaxServerBytes)
-		carry(t, &msg.Message{Load: &msg.Load{Server: name, Groups: slices.Repeat([]msg.Usage{load}, catalog.MaxGroups)}}, node.MaxServerBytes)
+		carry(t, &msg.Message{Proposal: &catalog.Proposal{Server: name, Raise: slices.Repeat([]catalog.Raise{raise}, catalog.MaxGroups)}}, transport.MaxServerBytes)
+		carry(t, &msg.Message{Load: &msg.Load{Server: name, Groups: slices.Repeat([]msg.Usage{load}, catalog.MaxGroups)}}, transport.MaxServerBytes)
 	})
 
 	check("an operator's command", func(t *testing.T) {

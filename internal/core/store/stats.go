@@ -36,7 +36,7 @@ type stats struct {
 // handleLoad takes in a server's load report. Reports never enter the log, because a lost one is replaced in a second.
 func (m *Member) handleLoad(load *msg.Load) {
 	s := m.catalog.Servers[load.Server]
-	if s == nil || s.State == catalog.Revoked {
+	if s == nil || s.State == catalog.Revoked || len(load.Groups) > m.longestList() {
 		return
 	}
 	m.role.duties.planner.Report(m.catalog, load)

@@ -28,6 +28,7 @@ const (
 	headerBytes   = 19
 
 	MaxPayloadBytes = 192 << 20 // Room for the largest snapshot, and the entries after it.
+	MaxServerBytes  = 4 << 20   // Replaces that for a timestamp server. Room for a proposal that raises the ceiling of every possible group.
 	maxPieceBytes   = 1 << 20   // The most that a size field makes us allocate before its bytes arrive.
 )
 

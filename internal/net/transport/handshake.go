@@ -98,7 +98,7 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 	c.identity = identity
 	context.AfterFunc(c.open, e.credentials.Revoked.AfterRevoked(identity, c.hangUp))
 	if state.NegotiatedProtocol == peerProtocol && identity.Role.In(trust.Process) {
-		e.settle(c, e.pools.cluster) // A peer may want only the key, and send nothing.
+		e.settlePeer(c) // A peer may want only the key, and send nothing.
 		e.keys.addIncoming(newKey(state, identity))
 		_, err = c.Write([]byte{linkAccepted})
 		if e.keyring.OfMember() {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -37,6 +38,9 @@ func ListenLocally(address string) (net.Listener, error) {
 // bindUnix makes a socket that only the process's user and group may connect to. It replaces a socket that a killed
 // process has left behind, but neither one that is in use nor any other kind of file.
 func bindUnix(path string) (net.Listener, error) {
+	if err := makePrivateDir(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
 	if file, err := os.Lstat(path); err == nil && file.Mode().Type() == fs.ModeSocket {
 		conn, err := net.Dial("unix", path)
 		if err == nil {
@@ -50,6 +54,23 @@ func bindUnix(path string) (net.Listener, error) {
 		return nil, err
 	}
 	return listener, os.Chmod(path, 0o660)
+}
+
+// makePrivateDir makes a socket's directory if it is missing. It refuses one in which any user could put a socket of their own
+// while this process is down, and so answer its callers.
+func makePrivateDir(dir string) error {
+	if err := os.Mkdir(dir, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	info, err := os.Stat(dir)
+	if err != nil {
+		return err
+	}
+	owner := int(info.Sys().(*syscall.Stat_t).Uid)
+	if info.Mode()&0o002 != 0 || owner != 0 && owner != os.Geteuid() {
+		return fmt.Errorf("other users can write to %s, and so could pose as this process; put the socket in a directory of its own, such as /run/tso", dir)
+	}
+	return nil
 }
 
 func (l Listeners) offerLocal(conn net.Conn) {

@@ -1,0 +1,41 @@
+package store
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+// Each proposal of a server becomes an entry of the log. A server's key may have been stolen, so each address may
+// propose only so much. The limits are several times what a server needs that is the primary of every group. A server
+// repeats a proposal that is dropped.
+
+const (
+	// proposalCost is what any proposal takes of its server's time, and listCost what the longest list takes besides.
+	proposalCost = 500 * time.Microsecond
+	listCost     = 200 * time.Millisecond
+	// proposalCredit is how much of its time a server may use in advance.
+	proposalCredit = time.Second
+)
+
+// longestList returns how many groups a server may list in one message. Its view may be from before some merges.
+func (m *Member) longestList() int { return 2*len(m.catalog.Groups) + catalog.MaxCommandGroups }
+
+// chargeProposal counts a proposal against its server's limit, and reports whether the proposal may enter the log.
+func (m *Member) chargeProposal(p *catalog.Proposal) (allowed bool) {
+	length := len(p.Raise) + len(p.Claim)
+	if r := p.Register; r != nil {
+		length += (len(r.Zone) + len(r.Build.Name)) / 16 // About the bytes of one raise.
+	}
+	paid := max(m.contacts.proposalsPaid[p.Server], m.now)
+	if length > m.longestList() || paid.Sub(m.now) > proposalCredit {
+		return false
+	}
+	if m.contacts.proposalsPaid == nil {
+		m.contacts.proposalsPaid = map[ids.Address]clock.Instant{}
+	}
+	m.contacts.proposalsPaid[p.Server] = paid.Add(proposalCost + listCost*time.Duration(length)/time.Duration(m.longestList()))
+	return true
+}

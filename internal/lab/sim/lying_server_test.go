@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"encoding/json"
+	"math"
+	"math/rand/v2"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/api/page"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/report"
+	"github.com/ledgerline/tso/internal/lab/history"
+)
+
+// liar fills messages with values that are current in a world, and with extreme ones.
+type liar struct {
+	*World
+	random *rand.Rand
+	self   *Machine
+}
+
+func (l liar) fill(v reflect.Value) {
+	c, r := l.Catalog(), l.random
+	own := ids.Incarnation(3)
+	if s := c.Servers[l.self.Address]; s != nil && s.State != catalog.Revoked {
+		own = s.Incarnation
+	}
+	set := func(x any) { v.Set(reflect.ValueOf(x)) }
+	switch v.Interface().(type) {
+	case ids.Address:
+		set(pick(r, l.self.Address, l.self.Address, l.self.Address, pick(r, l.Others(l.Clients...)...).Address, "", "<script>x</script>:1", "\xff"))
+		return
+	case ids.Incarnation:
+		set(pick(r, own, own, own, ids.Incarnation(r.IntN(9)), pick(r, c.ServersWhere(nil)...).Incarnation))
+		return
+	case ids.ClusterID:
+		set(pick(r, c.Cluster, c.Cluster, c.Cluster, 0, 5))
+		return
+	case ids.Position:
+		set(pick(r, c.Changed, c.Changed, c.Applied, ids.Position{}, ids.Position{Term: c.Applied.Term, Revision: ids.Revision(r.IntN(60))},
+			ids.Position{Term: c.Applied.Term, Revision: math.MaxUint64}, ids.Position{Term: math.MaxUint64, Revision: math.MaxUint64}))
+		return
+	case catalog.Claim:
+		g := pick(r, c.GroupsWhere(nil)...)
+		set(catalog.Claim{Group: g.ID, Epoch: g.Epoch})
+		return
+	case time.Duration:
+		set(pick(r, 0, 1, -1, 30*ms, 250*ms, 250*ms, math.MaxInt64, math.MinInt64))
+		return
+	}
+	switch v.Kind() {
+	case reflect.Bool:
+		v.SetBool(r.IntN(4) == 0)
+	case reflect.String:
+		v.SetString(pick(r, "", "z", "`<script>x</script>`", "tenant 1"))
+	case reflect.Int, reflect.Int64:
+		v.SetInt(pick[int64](r, 0, 1, -1, math.MaxInt64, math.MinInt64))
+	case reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
+		v.SetUint(pick(r, 0, 1, 1, 2, 3, r.Uint64N(16), uint64(l.now/ms), math.MaxUint64))
+	case reflect.Pointer:
+		if r.IntN(2) == 0 {
+			v.Set(reflect.New(v.Type().Elem()))
+			l.fill(v.Elem())
+		}
+	case reflect.Slice:
+		if n := pick(r, 0, 1, 2, 3, 14); n > 0 {
+			v.Set(reflect.MakeSlice(v.Type(), n, n))
+			for i := range n {
+				l.fill(v.Index(i))
+			}
+		}
+	case reflect.Struct:
+		for _, field := range v.Fields() {
+			if field.CanSet() {
+				l.fill(field)
+			}
+		}
+	}
+}
+
+// FuzzLyingServer has the thief of a server's key send hundreds of well-formed messages to everyone. Nothing may panic, no
+// honest timestamp may go back, the status must stay readable, and service must return once the thief has stopped.
+func FuzzLyingServer(f *testing.F) {
+	for seed := range uint64(8) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		w := NewWorld(Setup{
+			Size: Size{Servers: 4, Groups: 3, Tenants: 6, Clients: 2},
+			Seed: seed, Members: 3, Zones: 3, Lease: time.Duration(seed%2) * 250 * ms, Latency: ms / 4, Sync: ms, CompactBytes: 1,
+		})
+		w.Form()
+		l := liar{w, rand.New(rand.NewPCG(seed, 7)), w.Primary(1)}
+		l.self.Kill()
+		for step := range 600 {
+			m := &msg.Message{Cluster: w.Catalog().Cluster}
+			l.fill(reflect.ValueOf(m).Elem().FieldByName(pick(l.random, "Renew", "Renew", "Renew", "Proposal", "Proposal", "Load", "Requests", "Replies", "Testimony", "ClockAnswer")))
+			if m.Renew != nil && l.random.IntN(4) > 0 {
+				m.Renew.Round, m.Renew.Completed, m.Renew.Ready = lease.Round(step+1), 0, true
+			}
+			for _, to := range w.Others(append(w.Clients[:2:2], l.self)...) {
+				if l.random.IntN(4) > 0 {
+					w.say(l.self, to, m)
+				}
+			}
+			if step%100 == 0 {
+				w.Submit(move(ids.GroupID(1+l.random.IntN(3)), ids.TenantID(1+l.random.IntN(6))), func(catalog.Outcome) {})
+			}
+			pick(l.random, w.Clients...).Call(ids.TenantID(1+l.random.IntN(6)), 1, time.Second)
+			w.Run(pick(l.random, ms, 5*ms, 40*ms))
+			if step%150 == 149 {
+				checkReports(t, pick(l.random, w.Members...))
+			}
+		}
+		var calls []*Call
+		for tenant := range ids.TenantID(6) {
+			calls = append(calls, w.Clients[0].Call(tenant+1, 1, recoveryLimit))
+		}
+		w.Await(recoveryLimit+ms, func() bool { return len(where(calls, func(c *Call) bool { return !c.Ended })) == 0 })
+		for _, call := range calls {
+			if call.Outcome != history.Issued && w.failure == nil {
+				t.Errorf("after the thief had stopped: %v", call.Call)
+			}
+		}
+		if err := w.Verdict(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func checkReports(t *testing.T, m *Machine) {
+	run := func(event func(clock.Instant)) { m.do(event) }
+	status := func() report.Status { return m.member().Status(run) }
+	activity := func(of report.Subject) report.Activity { return m.member().Activity(run, of) }
+	for _, value := range []any{status(), activity(report.Subject{}), activity(report.Subject{Tenant: 1})} {
+		if _, err := json.Marshal(value); err != nil {
+			t.Errorf("a report cannot be sent: %v", err)
+		}
+	}
+	for _, query := range []string{"", "tenant=1", "group=2", "server=server1:1", "find=%3Cscript%3Ex%3C/script%3E:1"} {
+		response := httptest.NewRecorder()
+		page.New(status, activity).ServeHTTP(response, httptest.NewRequest("GET", "/?"+query, nil))
+		if html := response.Body.String(); strings.Contains(html, "<script>x") || strings.Contains(html, "cannot be drawn") {
+			t.Errorf("the page for %q is broken: %.200s", query, html)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// say gives a process one message from a server, as the thief of that server's key can.
+func (w *World) say(from, to *Machine, message *msg.Message) {
+	to.do(func(now clock.Instant) { to.process.(core).Step(now, from.Address, message) })
+}
+
+// One forwarded request says that it stands for 4 billion. The thief then does nothing more.
+func TestAServerCannotUseUpATenantsLimitForGood(t *testing.T) {
+	for name, combined := range map[string]uint32{"control": 1, "4 billion": math.MaxUint32} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, func(s *Setup) { s.Clients = 0 })
+			s.do(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{2}, Rates: catalog.Rates{Requests: 1000}})
+			s.Run(time.Second)
+			primary := s.Primary(2)
+			thief := where(s.Servers, func(m *Machine) bool { return m != primary })[0]
+			s.say(thief, primary, &msg.Message{Requests: []wire.Request{{ID: 1, Tenant: 2, Count: 1, Combined: combined}}, KeysRevision: math.MaxUint64})
+			thief.Kill()
+			s.Run(10 * time.Minute)
+			call := s.NewClient().Call(2, 1, recoveryLimit)
+			s.Run(recoveryLimit)
+			s.expect(call.First != 0, "ten minutes later, the tenant is still not served")
+		})
+	}
+}
+
+// A server's key cannot "speak to the cluster as another server". Two members get new disks, one
+// after the other. Before each has caught up, the thief tells it that the victim's incarnation has stopped. The thief is then
+// gone for good. A minute later the victim is cut off, which is an ordinary fault.
+func TestAServerCannotGiveUpAnothersLease(t *testing.T) {
+	for name, lies := range map[string]bool{"control": false, "renewals in another's name": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newOrderScenario(t, withLease(3*time.Second), func(s *Setup) { s.Servers = 5 })
+			thief, victim := where(s.Servers, func(m *Machine) bool { return s.Catalog().Leads(m.Address) == 0 })[0], s.Primary(2)
+			lie := &msg.Message{Renew: &msg.Renew{Incarnation: s.Catalog().Servers[victim.Address].Incarnation, Stopped: true}}
+			for _, m := range s.followers() {
+				m.SwapDisk(nil)
+				m.Start()
+				for !m.member().Serving() {
+					if lies {
+						s.say(thief, m, lie)
+					}
+					s.Run(ms / 4)
+				}
+				s.Run(5 * time.Second)
+			}
+			thief.Kill()
+			s.Run(time.Minute)
+
+			near, far := s.Clients[0], s.Clients[1]
+			s.get(near, 2)
+			s.Cut([]*Machine{victim, near}, s.Others(victim, near))
+			for range 500 { // The scenario's judge checks the order.
+				near.Call(2, 1, time.Second)
+				far.Call(2, 1, time.Second)
+				s.Run(10 * ms)
+			}
+			s.HealNetwork()
+			s.served()
+		})
+	}
+}
+
+// The proposals change nothing, but each would be an entry that every member must save.
+func TestProposalsOfAServerCannotStopTheStore(t *testing.T) {
+	for name, try := range map[string]struct{ proposals, raises, entries int }{
+		"many":      {20_000, 1, 2500},
+		"long":      {200, catalog.MaxCommandGroups, 10},
+		"very long": {50, catalog.MaxGroups, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			thief, before := s.Servers[0], s.Catalog().Applied.Revision
+			proposal := &catalog.Proposal{Server: thief.Address, Incarnation: 1, Raise: make([]catalog.Raise, try.raises)}
+			for range try.proposals {
+				s.say(thief, s.Leader(), &msg.Message{Proposal: proposal})
+			}
+			s.Run(500 * ms)
+			entries := int(s.Catalog().Applied.Revision - before)
+			s.expect(entries <= try.entries+len(s.Servers), "%d proposals made %d entries", try.proposals, entries)
+			s.served()
+		})
+	}
+}

@@ -1,0 +1,118 @@
+package test
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/internal/net/stream"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+// The thief has a revoked member's key, and answers at that member's
+// address for three seconds, in which a server restarts. It says that the honest members are revoked.
+func TestRevokedMemberCannotMisleadAServerThatStarts(t *testing.T) {
+	for name, copied := range map[string]bool{"with revoked.crt": true, "without it": false} {
+		t.Run(name, func(t *testing.T) {
+			longTest(t)
+			if !copied && knownbug.Expect(t, `after the thief has left`) {
+				return
+			}
+			t.Parallel()
+			r := &rig{Cluster: startCluster(t, secure), t: t}
+			r.run("init --groups 3 --tenants 6")
+			member, server := without(r.Members(), r.leader())[0], r.Servers()[0]
+			honest, key := without(r.Members(), member), r.steal(certificatesOf(member))
+			member.Kill()
+			r.run("cert revoke %s", certificateIn(key.Dir()))
+			if !copied {
+				withholdRevokedFiles(r.Cluster)
+			}
+
+			var said ticket.Shared
+			for _, p := range honest {
+				id := assert.Must(load(certificatesOf(p), nil).Self()) // Any handshake shows a member's certificate.
+				said.Revoked = append(said.Revoked, ids.RevokedKey{Key: id.Key, Until: math.MaxInt64})
+			}
+			accepting := key.Accepting()
+			accepting.NextProtos = []string{linkProtocol}
+			impostor := tls.NewListener(assert.Must(net.Listen("tcp", member.Address)), accepting)
+			go func() {
+				for conn, err := impostor.Accept(); err == nil; conn, err = impostor.Accept() {
+					go func() {
+						defer conn.Close()
+						conn.SetDeadline(time.Now().Add(2 * time.Second))
+						fmt.Fprintf(conn, "%s%s\n", linkAccepted, assert.Must(json.Marshal(said)))
+						io.Copy(io.Discard, conn)
+					}()
+				}
+			}()
+			server.Kill()
+			for _, p := range honest { // So the thief is heard first. It could also just be the nearest.
+				p.Pause()
+			}
+			r.must(server.Start())
+			time.Sleep(500 * time.Millisecond)
+			for _, p := range honest {
+				p.Resume()
+			}
+			time.Sleep(2500 * time.Millisecond)
+			impostor.Close()
+			if err := server.WaitReady(deadline(t, promise)); err != nil {
+				t.Errorf("10 s after the thief has left: %v", err)
+			}
+		})
+	}
+}
+
+// A refused command leaves its ID free.
+func TestAReusedIDHidesNoCommandFromTheEvents(t *testing.T) {
+	r := start(t, shape{Config: secure, idle: true})
+	conn := assert.Must(stream.Connect(r.leader().Address, r.Credentials(), trust.Store))
+	defer conn.Close()
+	change := func(request *tsov1.ChangeRequest) error {
+		request.BasedOn = assert.Must(tsov1.NewAdminClient(conn).Position(deadline(t, patience), &tsov1.PositionRequest{})).Position
+		_, err := tsov1.NewAdminClient(conn).Change(deadline(t, patience), request)
+		return err
+	}
+	if change(&tsov1.ChangeRequest{Id: 7, Operation: &tsov1.ChangeRequest_PinGroups{PinGroups: &tsov1.PinGroups{Groups: []uint64{999}}}}) == nil {
+		t.Fatal("pinned a group that does not exist")
+	}
+	r.must(change(&tsov1.ChangeRequest{Id: 7, Operation: &tsov1.ChangeRequest_LimitTenants{LimitTenants: &tsov1.LimitTenants{Tenants: []uint64{5}, Requests: 1000}}}))
+	if events := r.run("events"); !strings.Contains(events, "limit tenants") {
+		t.Errorf("tenant 5 was limited, but the events say:\n%s", events)
+	}
+}
+
+// With every disk empty and every process restarted, only revoked.crt tells this from a cluster that revoked nothing.
+func TestRevocationOutlivesEveryDiskAndEveryProcess(t *testing.T) {
+	if knownbug.Expect(t, `the revoked operator ran tso init`) {
+		return
+	}
+	r := &rig{Cluster: startCluster(t, secure), t: t}
+	thief := r.steal(assert.Must(r.Certify(trust.Identity{Role: trust.Operator, Name: "thief"})))
+	r.run("cert revoke %s", certificateIn(thief.Dir()))
+	withholdRevokedFiles(r.Cluster)
+	for _, p := range r.Processes() {
+		p.Kill()
+	}
+	for _, p := range r.Members() {
+		r.must(os.RemoveAll(p.DataDir))
+	}
+	r.restart(r.Processes()...)
+	if _, err := r.Run(deadline(t, patience), words("init --groups 1 --tenants 1 --tls %s", thief.Dir())...); err == nil {
+		t.Error("the revoked operator ran tso init")
+	}
+}
