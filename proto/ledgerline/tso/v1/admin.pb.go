@@ -808,7 +808,7 @@ type CreateTenants struct {
 	Group uint64 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// The tenants' timestamps will exceed this value. A tenant that exists already is advanced to it.
 	Above uint64 `protobuf:"varint,3,opt,name=above,proto3" json:"above,omitempty"`
-	// As in AdvanceTenant. A new tenant needs it only while a store member is down.
+	// As in AdvanceTenant. A new tenant never needs it.
 	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -976,7 +976,7 @@ type AdvanceTenant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant uint64                 `protobuf:"varint,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	To     uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	// Needed for a jump of over a day, or while a store member is down.
+	// Needed for a jump of over a day.
 	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
