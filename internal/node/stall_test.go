@@ -126,7 +126,7 @@ func startCluster(t *testing.T) (members []*memberNode, servers []*serverNode) {
 	for _, address := range peers {
 		dir := t.TempDir()
 		run(address, func(ctx context.Context, network Network) error {
-			return RunMember(ctx, network, dir, store.Config{Peers: peers, Lease: lease.Max, Log: quiet}, func(n api.Oracle) { startedMember <- n.(*memberNode) })
+			return RunMember(ctx, network, dir, store.Config{Peers: peers, TrustClocks: true, Lease: lease.Max, Log: quiet}, func(n api.Oracle) { startedMember <- n.(*memberNode) })
 		})
 		members = append(members, <-startedMember)
 	}

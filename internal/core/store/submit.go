@@ -44,6 +44,9 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if err := m.refuseIfRemembered(op); err != nil {
 		return err
 	}
+	if err := m.oddStoreRefusal(); err != nil && m.forming() {
+		return err
+	}
 	if !m.Leading() || !m.serving() {
 		return m.NotLeader()
 	}

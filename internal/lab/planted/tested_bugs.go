@@ -88,7 +88,7 @@ var testedBugs = []bug{
 		" && !m.role.duties.submissions.mayBeSuperseded(op)", "").caughtBy(simulator, "TestLateChangeOfMembersTakesNoStep"),
 	plant("a command under a completed ID reaches code that trusts it", "core/catalog/accepted.go",
 		"earlier.Digest != op.digest()", "false").
-		and("core/catalog/operation.go", "outcome.Group = c.acceptedAs(op.ID).Made", "if op.Kind == Split { c.splitResult(op) }").
+		and("core/catalog/operation.go", "outcome.Group, outcome.Repeat = c.acceptedAs(op.ID).Made, true", "if op.Kind == Split { c.splitResult(op) }").
 		caughtBy("test", "TestIDThatReturnsWithAnotherCommandIsRefusedAndStopsNoMember"),
 	plant("the operator's client names no basis", "api/admin/client.go",
 		"attempt.Id, attempt.BasedOn = id, reached.Position", "attempt.Id, _ = id, reached").
@@ -111,8 +111,8 @@ var testedBugs = []bug{
 	plant("nothing waits for a removed member to save its removal", "core/store/members.go",
 		"\tif why := m.lacksMajority(next); why", "\tnext.Unsaved = next.Members\n\tif why := m.lacksMajority(next); why").
 		caughtBy(simulator, "TestOneOldDiskAndAMemberThatMissedItsRemovalStartNoSecondStore"),
-	plant("an offset is used before a removed member has saved its removal", "core/store/saved.go",
-		` && m.catalog.Membership.Leaving == ""`, "").
+	plant("an offset is used before a removed member has saved its removal", "core/store/enough.go",
+		" + min(len(membership.Unsaved), 1)", "").
 		caughtBy(simulator, "TestAdvanceWaitsForARemovedMemberToSaveItsRemoval"),
 	plant("a restart goes by the members on the command line", "core/store/peers.go",
 		"if heard.Supersedes(&m.latest) {", "if heard.Supersedes(&m.latest) && (m.start.proven || heard.Changes == 0 || heard.Joining == m.config.Self) {").

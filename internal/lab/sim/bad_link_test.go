@@ -50,7 +50,7 @@ func TestRestartThatGivesAGroupBackToALossyPrimaryLeavesTimeForAFailover(t *test
 			s := newScenario(t, withLease(3*time.Second), func(s *Setup) { s.Seed += seed })
 			lossy, era, began := []*Machine{s.Primary(1)}, s.Catalog().Era, s.now
 			each(s.Members, (*Machine).PowerOff)
-			each(s.Members[:2], (*Machine).Start)
+			each(s.Members[:s.majority()], (*Machine).Start)
 			s.disturb(lossy[0], Noise{Loss: 0.28, Late: 0.99, Delay: s.between(ms, 888*ms)})
 			if seed%2 == 1 {
 				lossy = append(lossy, s.standby(1))
@@ -125,7 +125,7 @@ func TestStallOfOneBusyServerBringsDownNoOther(t *testing.T) {
 	t.Parallel()
 	const callsPerClient, tenantsPerClient, packetsPerServer = 12, 10, 850
 	size := Size{Servers: 6, Groups: 120, Tenants: 2400, Clients: 300}
-	s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 3, Zones: 3, Latency: ms / 10, Sync: ms}), t}
+	s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 4, Zones: 3, Latency: ms / 10, Sync: ms}), t}
 	s.Form()
 	s.Run(20 * time.Second) // New groups are not moved at first.
 	offer := func(d time.Duration) {

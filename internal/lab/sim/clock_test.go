@@ -18,7 +18,7 @@ import (
 func TestMachineRevertedWithItsDiskAndItsClockSendsNoTimestampBack(t *testing.T) {
 	for _, members := range []int{3, 5} {
 		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
-			s := newScenario(t, func(s *Setup) { s.Members = members })
+			s := newScenario(t, trusting(members))
 			followers := s.followers()
 			down, reverted := followers[:s.majority()-1], followers[s.majority()-1]
 			snapshot, taken := reverted.Backup(), s.now
@@ -40,7 +40,7 @@ func TestMachineRevertedWithItsDiskAndItsClockSendsNoTimestampBack(t *testing.T)
 func TestRestartOfABareMajorityWithOneWrongClockKeepsToRealTime(t *testing.T) {
 	for _, wrongBy := range []time.Duration{day, -day} {
 		t.Run(wrongBy.String(), func(t *testing.T) {
-			s := newScenario(t)
+			s := newScenario(t, trusting(3))
 			s.Members[0].SetWall(wrongBy)
 			s.restartWith(s.Members[:2]...)
 			s.served()
@@ -56,7 +56,7 @@ func TestRestartOfABareMajorityWithOneWrongClockKeepsToRealTime(t *testing.T) {
 func TestSlowClocksPutRightAtARebootDragNothingAndKeepTheBackupsBound(t *testing.T) {
 	for name, slowOnes := range map[string]int{"one of two": 1, "both": 2} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t)
+			s := newScenario(t, trusting(3))
 			backup, _ := s.Catalog().Backup()
 			leader, followers := s.Leader(), s.followers()
 			followers[0].PowerOff()
@@ -77,7 +77,7 @@ func TestSlowClocksPutRightAtARebootDragNothingAndKeepTheBackupsBound(t *testing
 }
 
 func TestServerOnTheMachineOfAFastMemberDoesNotVouchForIt(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	neighbour := s.addMachine(string(s.Members[0].Address)+":2", startServer)
 	s.Servers = append(s.Servers, neighbour)
 	s.Members[0].SetWall(day)
@@ -89,7 +89,7 @@ func TestServerOnTheMachineOfAFastMemberDoesNotVouchForIt(t *testing.T) {
 // One virtual machine, which runs a member and a server, is reverted. Only one wall clock is wrong.
 // The other servers take 8 s longer to boot after the blackout.
 func TestServerOnTheRevertedMachineDoesNotVouchForItsSlowClock(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	followers := s.followers()
 	down, reverted := followers[0], followers[1]
 	others := slices.Clone(s.Servers)
@@ -116,7 +116,7 @@ func TestServerOnTheRevertedMachineDoesNotVouchForItsSlowClock(t *testing.T) {
 func TestServersThatShareAFastMembersClockDragNothingAlong(t *testing.T) {
 	for sharers := 1; sharers <= 2; sharers++ {
 		t.Run(fmt.Sprint(sharers, " of 5 servers"), func(t *testing.T) {
-			s := newScenario(t, func(s *Setup) { s.Servers = 5 })
+			s := newScenario(t, trusting(3), func(s *Setup) { s.Servers = 5 })
 			down, fast := s.followers()[0], s.followers()[1]
 			each(s.Servers[:sharers], func(m *Machine) { m.ShareWall(fast) })
 			fast.SetWall(day)
@@ -137,7 +137,7 @@ func TestServersThatShareARevertedMembersClockSendNothingBack(t *testing.T) {
 		alone   time.Duration
 	}{{1, 3 * time.Second}, {2, 3 * time.Second}, {2, time.Minute}} {
 		t.Run(fmt.Sprint(c.sharers, " of 4 servers, for ", c.alone), func(t *testing.T) {
-			s := newScenario(t)
+			s := newScenario(t, trusting(3))
 			down, reverted, sharers := s.followers()[0], s.followers()[1], s.Servers[4-c.sharers:]
 			each(sharers, func(m *Machine) { m.ShareWall(reverted) })
 			snapshot, taken := reverted.Backup(), s.now
@@ -162,7 +162,7 @@ func TestServersThatShareARevertedMembersClockSendNothingBack(t *testing.T) {
 
 // The sharers are most of the servers that the old disks list, but few of those that run.
 func TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock(t *testing.T) {
-	s := newScenario(t, func(s *Setup) { s.Servers = 3 })
+	s := newScenario(t, trusting(3), func(s *Setup) { s.Servers = 3 })
 	down, reverted := s.followers()[0], s.followers()[1]
 	each(s.Servers[1:], func(m *Machine) { m.ShareWall(reverted) })
 	snapshot := reverted.Backup()
@@ -185,7 +185,7 @@ func TestServersThatOldDisksDoNotListOutvoteThoseThatShareAFastClock(t *testing.
 
 // The sharers are most of the listed servers, but one unlisted server that answers ties the vote until the rest are up.
 func TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock(t *testing.T) {
-	s := newScenario(t, func(s *Setup) { s.Servers = 3 })
+	s := newScenario(t, trusting(3), func(s *Setup) { s.Servers = 3 })
 	down, reverted := s.followers()[0], s.followers()[1]
 	each(s.Servers[1:], func(m *Machine) { m.ShareWall(reverted) })
 	snapshot, taken := reverted.Backup(), s.now
@@ -212,7 +212,7 @@ func TestServersThatOldDisksDoNotListOutvoteThoseThatShareASlowClock(t *testing.
 func TestOneServerCannotMoveTheTimeUnderManyIncarnations(t *testing.T) {
 	for _, wrongBy := range []time.Duration{day, -day} {
 		t.Run(wrongBy.String(), func(t *testing.T) {
-			s := newScenario(t)
+			s := newScenario(t, trusting(3))
 			thief := s.Servers[3]
 			thief.ShareWall(s.Members[0])
 			s.Members[0].SetWall(wrongBy)
@@ -235,7 +235,7 @@ func TestOneServerCannotMoveTheTimeUnderManyIncarnations(t *testing.T) {
 func TestOneServerIsEnoughForServiceThoughTheMembersClocksAreSecondsApart(t *testing.T) {
 	for _, wrongBy := range []time.Duration{5 * time.Second, -5 * time.Second} {
 		t.Run(wrongBy.String(), func(t *testing.T) {
-			s := newScenario(t)
+			s := newScenario(t, trusting(3))
 			survivor := s.standby(2)
 			s.Members[0].SetWall(wrongBy)
 			each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
@@ -247,7 +247,7 @@ func TestOneServerIsEnoughForServiceThoughTheMembersClocksAreSecondsApart(t *tes
 
 // Both disks are a minute behind, and so is one clock. The only server that runs cannot say which.
 func TestRestartThatCannotTellTheTimeWaitsUntilTheSlowerClockIsSafe(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	down, reverted := s.followers()[0], s.followers()[1]
 	snapshot, taken := reverted.Backup(), s.now
 	down.PowerOff()
@@ -263,7 +263,7 @@ func TestRestartThatCannotTellTheTimeWaitsUntilTheSlowerClockIsSafe(t *testing.T
 
 // The members time their wait by monotonic clocks that run fast, which would cut a wait of ten minutes short by 23 s.
 func TestRestartWaitsOutALongDoubtThoughMonotonicClocksRunFast(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	down, reverted := s.followers()[0], s.followers()[1]
 	snapshot := reverted.Backup()
 	down.PowerOff()
@@ -282,7 +282,7 @@ func TestRestartWaitsOutALongDoubtThoughMonotonicClocksRunFast(t *testing.T) {
 func TestRestartBesideASurvivorWaitsOutItsDoubtOnlyOnce(t *testing.T) {
 	for _, wrongBy := range []time.Duration{20 * time.Second, -20 * time.Second} {
 		t.Run(wrongBy.String(), func(t *testing.T) {
-			s := newScenario(t)
+			s := newScenario(t, trusting(3))
 			starter, lost, server := s.followers()[0], s.followers()[1], s.standby(2)
 			each(append(where(s.Servers, func(m *Machine) bool { return m != server }), lost, starter), (*Machine).PowerOff)
 			s.Run(10 * time.Second) // The lost member's clock is forgotten.
@@ -299,7 +299,7 @@ func TestRestoreWaitsUntilTheTimeIsCertain(t *testing.T) {
 	t.Parallel()
 	s := scenario{NewWorld(Setup{
 		Size: Size{Servers: 3, Groups: 1, Tenants: 1},
-		Seed: *scenarioSeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, Restored: time.Second,
+		Seed: *scenarioSeed, Members: 3, TrustClocks: true, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, Restored: time.Second,
 	}), t}
 	s.until("the servers register", func() bool { return len(s.Catalog().Servers) == len(s.Servers) })
 	each(append([]*Machine{s.Members[2]}, s.Servers[1:]...), (*Machine).PowerOff)
@@ -313,7 +313,7 @@ func TestRestoreWaitsUntilTheTimeIsCertain(t *testing.T) {
 
 // Had the first restart followed the fast clock, the second, which knows nothing of it, would send timestamps back a day.
 func TestRestartFollowsNoFastClockThatALaterOneCouldForget(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	fast, reverted, absent := s.Members[0], s.Members[1], s.Members[2]
 	snapshot := reverted.Backup()
 	fast.SetWall(day)
@@ -330,7 +330,7 @@ func TestRestartFollowsNoFastClockThatALaterOneCouldForget(t *testing.T) {
 // The member that starts has never heard the third, and waits its doubt out. The other, which is to lead, still has the
 // third's clock and forgets it only after that wait. If it then began a wait of its own, service would take over 10 s.
 func TestMemberThatForgetsAThirdClockDuringARestartDoesNotWaitAnew(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	leader, starter, lost, survivor := s.Leader(), s.followers()[0], s.followers()[1], s.standby(2)
 	starter.SetWall(-3 * time.Second)
 	starter.PowerOff()
@@ -350,7 +350,7 @@ func (s scenario) expectRealTime() {
 // One member's clock is slow by just ClockSkew, so with the delay of a heartbeat the other sees a disagreement and it sees
 // none. The only server reaches the slow member alone, as one whose command line names no other does.
 func TestRestartGoesAheadThoughOnlyAMemberThatSeesNoDisagreementHearsAServer(t *testing.T) {
-	s := newScenario(t, func(s *Setup) { s.Latency = 20 * ms })
+	s := newScenario(t, trusting(3), func(s *Setup) { s.Latency = 20 * ms })
 	slow, other := s.Members[0], s.Members[1]
 	slow.SetWall(-time.Second)
 	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
@@ -361,7 +361,7 @@ func TestRestartGoesAheadThoughOnlyAMemberThatSeesNoDisagreementHearsAServer(t *
 
 // Late copies of a dead member's grants make the server believe that it hears a majority, so it asks the survivor for more.
 func TestSurvivorsGrantsDoNotMakeARestartWaitOutItsDoubtTwice(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	dead, restarted, server := s.followers()[0], s.followers()[1], s.Primary(2)
 	s.replayLate(dead)
 	each(where(s.Servers, func(m *Machine) bool { return m != server }), (*Machine).PowerOff)
@@ -374,7 +374,7 @@ func TestSurvivorsGrantsDoNotMakeARestartWaitOutItsDoubtTwice(t *testing.T) {
 
 // Seed 9154004988 at 389ce9f: a member that had just been added began the whole wait again.
 func TestBriefCutDoesNotMakeARestartWaitOutItsDoubtAfresh(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	server := s.standby(2)
 	s.Members[0].SetWall(-20 * time.Second)
 	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
@@ -386,7 +386,7 @@ func TestBriefCutDoesNotMakeARestartWaitOutItsDoubtAfresh(t *testing.T) {
 
 // The clocks agree when the members enter the restart, so only the leader's wait before it opens the era is left.
 func TestClockThatStepsBackDuringARestartSendsNothingBack(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	down, reverted := s.followers()[0], s.followers()[1]
 	snapshot := reverted.Backup()
 	down.PowerOff()
@@ -403,7 +403,7 @@ func TestClockThatStepsBackDuringARestartSendsNothingBack(t *testing.T) {
 
 // Eras are numbered by the clock. With a lower number, the later era's entries would lose to the lost era's in the next restart.
 func TestRestartByASlowClockBeginsAnEraAboveALostOne(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	first, reverted, absent := s.Members[0], s.Members[1], s.Members[2]
 	snapshot := reverted.Backup()
 	s.restartWith(first, reverted)
@@ -436,7 +436,7 @@ func TestLateGrantsDoNotSetTimestampsBehindRealTime(t *testing.T) {
 func TestRestartDoesNotGoByClockReadingsFromBeforeTheLostEntries(t *testing.T) {
 	for name, wrongEarly := range map[string]bool{"a member's": false, "the servers'": true} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t)
+			s := newScenario(t, trusting(3))
 			forgetful, absent, survivor := s.Leader(), s.followers()[0], s.followers()[1]
 			if wrongEarly {
 				survivor.SetWall(-day)
@@ -468,7 +468,7 @@ func TestRestartDoesNotGoByClockReadingsFromBeforeTheLostEntries(t *testing.T) {
 // Seed 71234500010883. The member ignored every server, and so waited for a day.
 func TestMemberWhoseDiskIsFromBeforeTheClusterFormedTakesTheServersTime(t *testing.T) {
 	t.Parallel()
-	s := scenario{NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Seed: *scenarioSeed, Members: 3, Latency: ms / 4, Sync: ms}), t}
+	s := scenario{NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Seed: *scenarioSeed, Members: 3, TrustClocks: true, Latency: ms / 4, Sync: ms}), t}
 	early, other := s.Members[0], s.Members[1]
 	s.until("it has saved an entry", func() bool { return ids.EraOf(early.drive.last.Term) != 0 })
 	backup := early.Backup()
@@ -488,7 +488,7 @@ func TestMemberWhoseDiskIsFromBeforeTheClusterFormedTakesTheServersTime(t *testi
 func TestRestartDoesNotGoByClockReadingsFromBeforeItsLeaderFroze(t *testing.T) {
 	for name, ofServers := range map[string]bool{"a member's": false, "the servers'": true} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t)
+			s := newScenario(t, trusting(3))
 			forgetful, absent, survivor := s.Leader(), s.followers()[0], s.followers()[1]
 			s.Run(4 * time.Second)
 			if ofServers {
@@ -533,7 +533,7 @@ func TestRestartDoesNotGoByClockReadingsFromBeforeItsLeaderFroze(t *testing.T) {
 func TestRestartDoesNotGoByAClockReadingThatArrivesAfterItsLeadersFreeze(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			s := newScenario(t, func(setup *Setup) { setup.Seed += seed })
+			s := newScenario(t, trusting(3), func(setup *Setup) { setup.Seed += seed })
 			forgetful, absent, survivor := s.Leader(), s.followers()[0], s.followers()[1]
 			s.Run(4 * time.Second)
 			backup := forgetful.Backup()

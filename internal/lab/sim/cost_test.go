@@ -50,7 +50,7 @@ type costs struct {
 }
 
 func newCosts(b *testing.B, size Size) *costs {
-	c := &costs{b: b, World: NewWorld(Setup{Size: size, Seed: 1, Members: 5, Zones: 3, Lease: lease.AdaptiveCap, Latency: ms / 4, Sync: ms})}
+	c := &costs{b: b, World: NewWorld(Setup{Size: size, Seed: 1, Members: 6, Zones: 3, Lease: lease.AdaptiveCap, Latency: ms / 4, Sync: ms})}
 	c.onWork = c.time
 	for _, m := range c.Servers[1:] {
 		m.launch = func(m *Machine) process { return tenantless{startServer(m).(*timestampServer)} }

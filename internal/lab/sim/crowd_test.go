@@ -15,7 +15,7 @@ import (
 func TestNobodyStarvesWhenABusyPrimaryIsCutOffFromItsClients(t *testing.T) {
 	t.Parallel()
 	size := Size{Servers: 3, Groups: 1, Tenants: 200, Clients: 800}
-	s := scenario{NewWorld(Setup{Size: size, Seed: 1, Members: 3, Zones: 3, Lease: 250 * ms, Latency: 4 * ms, Sync: ms}), t}
+	s := scenario{NewWorld(Setup{Size: size, Seed: 1, Members: 4, Zones: 3, Lease: 250 * ms, Latency: 4 * ms, Sync: ms}), t}
 	s.Form()
 	s.do(catalog.Operation{Kind: catalog.Pause})
 	ask := func(d time.Duration) {
@@ -44,7 +44,7 @@ func TestVeryBusyTenantsClientsStaySpreadWhenAServerStops(t *testing.T) {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
 			size := Size{Servers: 7, Groups: 7, Tenants: 7, Clients: 120}
-			setup := Setup{Size: size, Seed: 1, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms, Sync: ms, Busy: server.Busy{Rate: 1000, Clients: 50}}
+			setup := Setup{Size: size, Seed: 1, Members: 4, Zones: 3, Lease: 250 * ms, Latency: ms, Sync: ms, Busy: server.Busy{Rate: 1000, Clients: 50}}
 			s := scenario{NewWorld(setup), t}
 			s.Form()
 			s.do(catalog.Operation{Kind: catalog.Pause})

@@ -123,7 +123,7 @@ func TestFollowerThatKeepsFindingAStalledLeaderDoesNotPutOffARestart(t *testing.
 }
 
 func TestDetourAvoidsAMemberWhoseConnectionsAreStuck(t *testing.T) {
-	s := newScenario(t, func(s *Setup) { s.Members = 5 })
+	s := newScenario(t, trusting(5))
 	leader := s.Leader()
 	followers := s.followers()
 	s.disturb(followers[0], Noise{Loss: 1, Only: connections})
@@ -207,7 +207,7 @@ func TestRestartCountsItsWaitFromTheLastGrant(t *testing.T) {
 	s := newScenario(t, withLease(3*time.Second))
 	era := s.Catalog().Era
 	each(s.Members, (*Machine).PowerOff)
-	each(s.Members[:2], (*Machine).Start)
+	each(s.Members[:s.majority()], (*Machine).Start)
 	s.Run(4 * time.Second) // The lease runs out during the wait for the third member, not after it.
 	s.expect(s.Catalog().Era != era, "the store is still waiting")
 	s.served()
@@ -239,7 +239,7 @@ func TestPrimaryAndThenItsSuccessorGoDeaf(t *testing.T) {
 }
 
 func TestRestartUnderFastClocksBeforeInitLeavesRoomToCount(t *testing.T) {
-	w := NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Members: 3, Lease: 250 * ms, Latency: ms, Sync: ms})
+	w := NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Members: 4, Lease: 250 * ms, Latency: ms, Sync: ms})
 	w.Run(2 * time.Second)
 	for _, ahead := range []time.Duration{time.Hour, 0} {
 		each(w.Members, (*Machine).Kill)
@@ -258,7 +258,7 @@ func TestRestartUnderFastClocksBeforeInitLeavesRoomToCount(t *testing.T) {
 // Two histories in one era would give different entries the same positions, and
 // a server that had followed the first would take its view for one of the second.
 func TestEraOfALostHistoryIsNotUsedAgain(t *testing.T) {
-	s := newScenario(t, func(s *Setup) { s.Members = 5 })
+	s := newScenario(t, trusting(5))
 	each(s.Servers, (*Machine).PowerOff) // They would remember the lost entries.
 	var backups [][]byte
 	each(s.Members, func(m *Machine) { backups = append(backups, m.Backup()) })
@@ -410,7 +410,7 @@ func TestServerThatLearnsOfItsRevocationDoesNotMakeItsSuccessorWaitOutItsLease(t
 }
 
 func TestLeaderWhoseDiskHangsGivesWayThoughItsSuccessorCannotStand(t *testing.T) {
-	s := newScenario(t, func(s *Setup) { s.Members = 5 })
+	s := newScenario(t, trusting(5))
 	leader, successor := s.Leader(), s.follower()
 	leader.HangDisk()
 	s.begin(move(2, 1))

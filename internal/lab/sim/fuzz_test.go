@@ -58,7 +58,7 @@ func fuzzStep(f *testing.F, speaker func(*World) *Machine, censor func(*msg.Mess
 func smallWorld() *World {
 	w := NewWorld(Setup{
 		Size: Size{Servers: 3, Groups: 3, Tenants: 6, Clients: 1},
-		Seed: 1, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms,
+		Seed: 1, Members: 4, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms,
 	})
 	w.Form()
 	return w

@@ -17,7 +17,7 @@ const greedy, neighbour = 1, 2
 func newGreedScenario(t *testing.T, tenants int) scenario {
 	t.Parallel()
 	s := scenario{NewWorld(Setup{
-		Size: Size{Servers: 4, Groups: 1, Tenants: tenants, Clients: 3}, Seed: *scenarioSeed, Members: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms,
+		Size: Size{Servers: 4, Groups: 1, Tenants: tenants, Clients: 3}, Seed: *scenarioSeed, Members: 4, Lease: 250 * ms, Latency: ms / 4, Sync: ms,
 	}), t}
 	t.Cleanup(func() {
 		if err := s.Verdict(); err != nil {

@@ -80,7 +80,7 @@ func TestTenantThatWasCreatedAgainIsNotCalledUnknownThroughAForwarder(t *testing
 
 // One member saves the first of two announcements, and never hears of the second. So only the first may be used.
 func TestAdvanceIsNotUsedBecauseAnotherTenantsWasSaved(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, trusting(3))
 	followers := s.followers()
 	lost, swapped := followers[0], followers[1]
 	backup := swapped.Backup()

@@ -95,7 +95,7 @@ func FuzzLyingServer(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		w := NewWorld(Setup{
 			Size: Size{Servers: 4, Groups: 3, Tenants: 6, Clients: 2},
-			Seed: seed, Members: 3, Zones: 3, Lease: time.Duration(seed%2) * 250 * ms, Latency: ms / 4, Sync: ms, CompactBytes: 1,
+			Seed: seed, Members: 4, Zones: 3, Lease: time.Duration(seed%2) * 250 * ms, Latency: ms / 4, Sync: ms, CompactBytes: 1,
 		})
 		w.Form()
 		l := liar{w, rand.New(rand.NewPCG(seed, 7)), w.Primary(1)}

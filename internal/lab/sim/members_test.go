@@ -60,7 +60,7 @@ func (s scenario) askBothSides(d time.Duration) {
 func (s scenario) cutOff(side ...*Machine) (heal func()) { return s.Cut(side, s.Others(side...)) }
 
 func TestNobodyNoticesTheStoreGrowShrinkAndBeReplaced(t *testing.T) {
-	s := newScenario(t, withLease(lease.Min))
+	s := newScenario(t, trusting(3), withLease(lease.Min))
 	s.Run(time.Second)
 	first, epoch, calls := s.Members, s.group(1).Epoch, len(s.judge.calls)
 	fourth := s.NewMember()
@@ -85,7 +85,7 @@ func TestNobodyNoticesTheStoreGrowShrinkAndBeReplaced(t *testing.T) {
 }
 
 func TestThoseWhoMissedEveryChangeFindTheNewMembers(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	idle, cut, stopped := s.NewClient(), s.Servers[0], s.Servers[1]
 	for tenant := range ids.TenantID(3) {
 		s.get(idle, tenant+1)
@@ -119,7 +119,7 @@ func TestMemberWithAnEmptyDiskRejoinsMembersThatItsCommandLineDoesNotName(t *tes
 }
 
 func TestChangeWaitsRatherThanLeaveTheStoreWithoutAMajority(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	followers := s.followers()
 	followers[0].Kill()
 	s.Run(time.Second)
@@ -222,7 +222,7 @@ func TestOneOldDiskAndAMemberThatSavedTheChangesStartNoSecondStore(t *testing.T)
 }
 
 func TestAdvanceWaitsForARemovedMemberToSaveItsRemoval(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	removed := s.follower()
 	removed.HangDisk()
 	s.expect(!s.try(time.Second, removeMember(removed)), "the removal was confirmed, though the member has not saved it")
@@ -263,7 +263,7 @@ func TestMemberThatWasAddedAgainVotesFromTheDiskOfItsRemoval(t *testing.T) {
 
 // Seed 600019123 at e7674b8: the old majority committed entries after a removal, and a strict restart lost them.
 func TestNothingAfterARemovalIsCommittedByTheOldMajority(t *testing.T) {
-	s := newScenario(t, func(setup *Setup) { setup.Strict = true })
+	s := newScenario(t, func(setup *Setup) { setup.Members, setup.Strict = 3, true })
 	s.Run(2 * time.Second)
 	leaving, hung := s.followers()[0], s.followers()[1]
 	hung.HangDisk()

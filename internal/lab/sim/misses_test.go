@@ -16,7 +16,7 @@ import (
 
 // Seed 9419019328. The members went by the lost era's three, and Raft by the log's four, so the fourth never came to vote.
 func TestRestartThatCommitsAnAdditionOutranksAnEarlierOneThatLostIt(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	newcomer := s.halfAdd()
 	leader, forgetful, other := s.Leader(), s.followers()[0], s.followers()[1]
 	backup, era := forgetful.Backup(), s.Catalog().Era
@@ -42,7 +42,7 @@ func TestRestartThatCommitsAnAdditionOutranksAnEarlierOneThatLostIt(t *testing.T
 
 // Seed 51841017936939, at 2a01f48. The members went by the lost era's four, though the restart had committed an entry with three.
 func TestRestartThatHasLostAnAdditionOutranksAMemberThatRemembersIt(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	newcomer := s.halfAdd()
 	leader, forgetful, absent := s.Leader(), s.followers()[0], s.followers()[1]
 	backup, era := forgetful.Backup(), s.Catalog().Era

@@ -249,7 +249,7 @@ func TestDisksFromBeforeTheClusterFormedDoNotFormAnother(t *testing.T) {
 
 // The store may lose entries here, as nobody who is up has seen them. It must still not go back.
 func TestOldDiskCompletesAMajorityAndEveryoneWhoSawTheEntriesIsGone(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, trusting(3))
 	laggard, swapped := s.Members[0], s.Members[1]
 	laggard.PowerOff()
 	backup := swapped.Backup()

@@ -14,7 +14,7 @@ func TestCallsThatWaitedOutALongOutageAreAnsweredSoonAndDeposeNobody(t *testing.
 	t.Parallel()
 	const callsPerClient, outage = 100, 5 * time.Minute
 	size := Size{Servers: 6, Groups: 60, Tenants: 1200, Clients: 20}
-	s := scenario{NewWorld(Setup{Size: size, Seed: 1, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms, Sync: ms}), t}
+	s := scenario{NewWorld(Setup{Size: size, Seed: 1, Members: 4, Zones: 3, Lease: 250 * ms, Latency: ms, Sync: ms}), t}
 	s.Form()
 	s.do(catalog.Operation{Kind: catalog.Pause})
 	callAll := func(timeout time.Duration) (calls []*Call) {

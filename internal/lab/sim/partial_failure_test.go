@@ -51,7 +51,7 @@ func TestLossyLeaderMakesWayThoughEveryDiskIsSlow(t *testing.T) {
 }
 
 func TestLeaderWithASlowDiskDoesNotPutOffARestart(t *testing.T) {
-	s := newScenario(t, withLease(3*time.Second), func(s *Setup) { s.Members = 5 })
+	s := newScenario(t, withLease(3*time.Second), trusting(5))
 	leader, followers := s.Leader(), s.followers()
 	s.Cut([]*Machine{leader}, followers[1:])
 	s.begin(move(2, 1))

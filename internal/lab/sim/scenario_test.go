@@ -31,7 +31,7 @@ func newScenario(t *testing.T, changes ...func(*Setup)) scenario {
 	t.Parallel()
 	setup := Setup{
 		Size: Size{Servers: 4, Groups: 3, Tenants: 6, Clients: 3},
-		Seed: *scenarioSeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, CompactBytes: 1,
+		Seed: *scenarioSeed, Members: 4, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms, CompactBytes: 1,
 	}
 	for _, change := range changes {
 		change(&setup)
@@ -61,6 +61,11 @@ func newOrderScenario(t *testing.T, changes ...func(*Setup)) scenario {
 	s := newScenario(t, changes...)
 	each(where(s.Servers, func(m *Machine) bool { return m.timeBias == 0 }), func(m *Machine) { m.BiasTime(-time.Hour) })
 	return s
+}
+
+// trusting makes an odd store that restarts from a bare majority.
+func trusting(members int) func(*Setup) {
+	return func(s *Setup) { s.Members, s.TrustClocks = members, true }
 }
 
 func withLease(d time.Duration) func(*Setup) { return func(s *Setup) { s.Lease = d } }

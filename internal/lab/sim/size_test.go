@@ -11,7 +11,7 @@ import (
 // beforeInit returns a cluster whose first view will be about 2 MB.
 func beforeInit(t *testing.T) scenario {
 	t.Parallel()
-	s := scenario{NewWorld(Setup{Size: Size{Servers: 4, Groups: 10_000, Tenants: 200_000}, Seed: 1, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
+	s := scenario{NewWorld(Setup{Size: Size{Servers: 4, Groups: 10_000, Tenants: 200_000}, Seed: 1, Members: 4, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
 	s.until("every server has registered", func() bool { return len(s.Catalog().Servers) == len(s.Servers) })
 	s.Run(500 * ms)
 	return s
@@ -57,7 +57,7 @@ func TestAServerKeepsToAnUpstreamWhoseGrantsWaitBehindALargeDelta(t *testing.T) 
 }
 
 func TestAFleetDoesNotAllFollowTheMemberThatAnsweredFirst(t *testing.T) {
-	s := newScenario(t, func(setup *Setup) { setup.Servers, setup.Members, setup.Lease = 30, 3, 250*ms })
+	s := newScenario(t, func(setup *Setup) { setup.Servers, setup.Lease = 30, 250*ms }, trusting(3))
 	for _, m := range s.Servers {
 		m.Kill()
 	}

@@ -21,7 +21,7 @@ func TestFailoverDoesNotWaitOutAnElectionTimeoutWhenTheLeaderFailsToo(t *testing
 	} {
 		for lost := 1; lost <= 2; lost++ {
 			t.Run(fmt.Sprintf("%d members %s", lost, name), func(t *testing.T) {
-				s := newScenario(t, withLease(100*ms), func(setup *Setup) { setup.Members = 5 })
+				s := newScenario(t, withLease(100*ms), trusting(5))
 				s.Run(2 * time.Second)
 				primary, term, began := s.Primary(1), s.Catalog().Applied.Term, s.now
 				for _, m := range append(s.followers()[:lost-1], s.Leader(), primary) {
@@ -86,7 +86,7 @@ func TestRestartSendsServersFewBytesAGroupAndMembersNoLog(t *testing.T) {
 func TestGroupHasMillionsOfValuesStraightAfterARestart(t *testing.T) {
 	t.Parallel()
 	size := Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}
-	s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
+	s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 4, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
 	s.Form()
 	s.served()
 	s.restartStore()
@@ -103,7 +103,7 @@ func TestGroupHasMillionsOfValuesStraightAfterARestart(t *testing.T) {
 func TestQuietClientsOfALargeFleetSendLessInAnOutageOfTheStoreThanBefore(t *testing.T) {
 	t.Parallel()
 	size := Size{Servers: 60, Groups: 60, Tenants: 60, Clients: 4}
-	s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
+	s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 4, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
 	s.Form()
 	s.served()
 	sent := 0
@@ -137,7 +137,7 @@ func TestQuietClientsOfALargeFleetSendLessInAnOutageOfTheStoreThanBefore(t *test
 func newFleet(t *testing.T) scenario {
 	t.Parallel()
 	size := Size{Servers: 60, Groups: 60, Tenants: 60, Clients: 1}
-	s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 3, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
+	s := scenario{NewWorld(Setup{Size: size, Seed: *scenarioSeed, Members: 4, Zones: 3, Lease: 250 * ms, Latency: ms / 4, Sync: ms}), t}
 	s.Form()
 	s.served()
 	return s

@@ -46,7 +46,7 @@ func (s scenario) servedBut(suspended ids.TenantID) {
 }
 
 func TestAdvanceThatOneRestartFoundDoesNotSendTimestampsBackInTheNext(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, trusting(3))
 	leader, followers := s.Leader(), s.followers()
 	swapped := followers[0]
 	backup := swapped.Backup()
@@ -64,7 +64,7 @@ func TestAdvanceThatOneRestartFoundDoesNotSendTimestampsBackInTheNext(t *testing
 func TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack(t *testing.T) {
 	for _, members := range []int{3, 5} {
 		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
-			s := newOrderScenario(t, func(s *Setup) { s.Members = members })
+			s := newOrderScenario(t, trusting(members))
 			leader, followers := s.Leader(), s.followers()
 			lost, swapped := followers[0], followers[1:s.majority()]
 			var backups [][]byte
@@ -100,7 +100,7 @@ func TestRestartDuringAnAdvanceSuspendsThatTenantAloneUntilTheMemberIsBack(t *te
 		"with an empty disk": func(m *Machine) { m.SwapDisk(nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newOrderScenario(t, withLease(3*time.Second))
+			s := newOrderScenario(t, trusting(3), withLease(3*time.Second))
 			missing := s.interruptAdvance()
 			s.servedBut(2)
 			s.do(move(3, 2))
@@ -116,7 +116,7 @@ func TestRestartDuringAnAdvanceSuspendsThatTenantAloneUntilTheMemberIsBack(t *te
 }
 
 func TestForcedAdvanceEndsNoSuspensionButRemovingTheMemberDoes(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, trusting(3))
 	missing := s.interruptAdvance()
 	op := s.advance(2, 2*day)
 	op.Force = true
@@ -128,7 +128,7 @@ func TestForcedAdvanceEndsNoSuspensionButRemovingTheMemberDoes(t *testing.T) {
 }
 
 func TestAdvanceThatEveryMemberSavedDoesNotHoldUpALaterRestart(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, trusting(3))
 	leader, followers := s.Leader(), s.followers()
 	s.loseBetweenSteps(followers[0])()
 	s.Run(time.Second)
@@ -138,7 +138,7 @@ func TestAdvanceThatEveryMemberSavedDoesNotHoldUpALaterRestart(t *testing.T) {
 
 // A jump of over a day needs --force, which must not cost safety while every member is up.
 func TestForcedAdvanceWaitsForAMemberThatIsUp(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, trusting(3))
 	leader, followers := s.Leader(), s.followers()
 	slow, swapped := followers[0], followers[1]
 	backup := swapped.Backup()
@@ -154,7 +154,7 @@ func TestForcedAdvanceWaitsForAMemberThatIsUp(t *testing.T) {
 }
 
 func TestAdvanceOfATenantThatIsBeingDeletedDoesNotSendTimestampsBack(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, trusting(3))
 	leader, followers := s.Leader(), s.followers()
 	laggard, swapped := followers[0], followers[1]
 	backup := swapped.Backup()
@@ -170,7 +170,7 @@ func TestAdvanceOfATenantThatIsBeingDeletedDoesNotSendTimestampsBack(t *testing.
 }
 
 func TestRestartFromAStaleLogDoesNotOvershootOneFromALaterLog(t *testing.T) {
-	s := newOrderScenario(t, func(s *Setup) { s.Restored = time.Hour })
+	s := newOrderScenario(t, trusting(3), func(s *Setup) { s.Restored = time.Hour })
 	leader, followers := s.Leader(), s.followers()
 	laggard, swapped := followers[0], followers[1]
 	backup := swapped.Backup()
@@ -196,7 +196,7 @@ func (s scenario) restartInTurn(first, second, swapped *Machine, old []byte) {
 func TestForcedAdvanceWithEveryMemberUpSurvivesTwoRestarts(t *testing.T) {
 	for _, saves := range []struct{ swapped, absent bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		t.Run(fmt.Sprintf("swapped saves %t, absent saves %t", saves.swapped, saves.absent), func(t *testing.T) {
-			s := newOrderScenario(t)
+			s := newOrderScenario(t, trusting(3))
 			leader, followers := s.Leader(), s.followers()
 			swapped, absent := followers[0], followers[1] // The first restart goes ahead without the absent one.
 			backup := swapped.Backup()
@@ -240,7 +240,7 @@ func (s scenario) killWhileSavingAnnouncement(m *Machine, kept bool) {
 
 // Seed 9006005638 at c1d6ef6. The third member can join nobody until the era opens, so its own wait runs on meanwhile.
 func TestMemberThatCameLateToARestartDoesNotBeginItsWaitOnlyWhenThatFails(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	early, late, era := s.Members[:2], s.Members[2], s.Catalog().Era
 	each(s.Members, (*Machine).PowerOff)
 	heal := s.cutOff(late)
@@ -259,7 +259,7 @@ func TestFirstLeaderOfARestartTakesTheLogOfASecondThatLostEntries(t *testing.T) 
 	for _, lost := range []int{4, 100} {
 		for seed := range uint64(6) {
 			t.Run(fmt.Sprint(lost, " entries, seed ", seed), func(t *testing.T) {
-				s := newScenario(t, func(setup *Setup) { setup.Seed += seed })
+				s := newScenario(t, trusting(3), func(setup *Setup) { setup.Seed += seed })
 				first, forgetful, lagging := s.Leader(), s.followers()[0], s.followers()[1]
 				backup := forgetful.Backup()
 				lagging.PowerOff()

@@ -20,12 +20,11 @@ func (s scenario) confirmACreateAndAnAdvance() {
 	s.do(catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{99}})
 	s.do(s.advance(2, time.Hour))
 	s.served()
-	s.judge.excused = true // Only what clients get is judged.
 }
 
 // No link is cut, and no process of the real cluster stops. Two snapshots of former members are booted.
 func TestOldDisksOfAnEarlierMembershipTakeNoServerFromTheRunningStore(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	s.replace(s.Members[0])
 	s.Run(time.Second)
 	former := s.Members
@@ -49,7 +48,7 @@ func TestOldDisksOfAnEarlierMembershipTakeNoServerFromTheRunningStore(t *testing
 
 // The first three members' volumes fail to mount for a while. Their command lines do not name the fourth, which has lost its disk.
 func TestEmptyMemberWaitsThoughItsPeersHaveOtherCommandLines(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	first, fourth := s.Members, s.NewMember()
 	s.do(addMember(fourth))
 	s.Run(time.Second)
@@ -67,7 +66,7 @@ func TestEmptyMemberWaitsThoughItsPeersHaveOtherCommandLines(t *testing.T) {
 }
 
 func TestMemberWithMistypedPeersSaysWhyNoClusterForms(t *testing.T) {
-	s := scenario{NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Members: 3, Zones: 3, Latency: ms, Sync: ms}), t}
+	s := scenario{NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1, Clients: 1}, Members: 3, TrustClocks: true, Zones: 3, Latency: ms, Sync: ms}), t}
 	odd := s.Members[0]
 	odd.Kill()
 	odd.storeFlag = []ids.Address{odd.Address, s.Members[1].Address, "typo"}
@@ -79,7 +78,7 @@ func TestMemberWithMistypedPeersSaysWhyNoClusterForms(t *testing.T) {
 
 // The server's command line is right. But the first member to answer it has an old disk, which names former members.
 func TestNewServerJoinsNoOtherClusterAtAddressesThatAnOldDiskNames(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	kept, strays, server := s.Members[0], slices.Clone(s.Members[1:]), s.Servers[0]
 	snapshot := kept.Backup()
 	each(strays, s.replace)
@@ -98,7 +97,7 @@ func TestNewServerJoinsNoOtherClusterAtAddressesThatAnOldDiskNames(t *testing.T)
 
 // A dead member is replaced by the book, and is later repaired. One other disk goes back. Those two are cut off for 4 s.
 func TestOldDisksOfAnEarlierMembershipOverwriteNoCurrentLog(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	current, dead, reverted := s.Leader(), s.followers()[0], s.followers()[1]
 	snapshot := reverted.Backup()
 	dead.PowerOff()
@@ -125,7 +124,7 @@ func TestOldDisksOfAnEarlierMembershipOverwriteNoCurrentLog(t *testing.T) {
 // A deposed leader's log is the longer, but its last entries were never committed. It restarts with an old disk beside
 // it, and only the servers remember what the next leader committed.
 func TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	deposed, holder, reverted := s.Leader(), s.followers()[0], s.followers()[1]
 	snapshot, heal := reverted.Backup(), s.cutOff(deposed)
 	for range 100 {
@@ -144,15 +143,13 @@ func TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember(t *testing.T) {
 	each([]*Machine{deposed, reverted}, (*Machine).Start)
 	s.Run(10 * time.Second)
 	holder.Start()
-	s.judge.excused = true // Only what clients get is judged.
 	s.get(s.Clients[0], 99)
 }
 
 // Every disk is lost. The empty members form a cluster while the one server that remembers the old cluster is cut off.
 func TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	leftover := s.Servers[0]
-	s.judge.excused = true // Only what clients get is judged.
 	heal := s.cutOff(leftover)
 	each(s.Others(leftover), (*Machine).Kill)
 	s.Run(10 * ms)
@@ -170,7 +167,7 @@ func TestNewStoreThatHearsAWitnessOnlyAfterFormingTakesNoInit(t *testing.T) {
 
 // The real store has settled two changes that the old disks lack, and is in the middle of a third.
 func TestSecondStoreOverwritesNoLogWhileAChangeOfMembersIsUnfinished(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	dead, reverted := s.followers()[0], s.followers()[1]
 	snapshot := reverted.Backup()
 	dead.PowerOff()
@@ -193,7 +190,7 @@ func TestSecondStoreOverwritesNoLogWhileAChangeOfMembersIsUnfinished(t *testing.
 
 // The members that restart have never heard of the long lease that a server, cut off from them, still holds.
 func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	holder, down, reverted := s.Leader(), s.followers()[0], s.followers()[1]
 	snapshot, before := reverted.Backup(), s.setup.Lease
 	down.PowerOff()
@@ -212,7 +209,6 @@ func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
 	reverted.SwapDisk(snapshot)
 	spare.Kill()
 	each(side, (*Machine).Start)
-	s.judge.excused = true // Only what clients get is judged.
 	for end := s.now + 5*time.Second; s.now < end && s.failure == nil; s.Run(20 * ms) {
 		s.Clients[0].Call(2, 1, 100*ms)
 		s.Clients[1].Call(2, 1, 100*ms)
@@ -221,7 +217,7 @@ func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
 
 // All three members hear each other, and the one that holds the operation merely syncs slowly.
 func TestRestartLosesNothingThatAReachableMemberHolds(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	holder, laggard, reverted := s.Leader(), s.followers()[0], s.followers()[1]
 	snapshot := reverted.Backup()
 	laggard.PowerOff()
@@ -245,7 +241,7 @@ func TestRestartThatARemovedMemberLeadsEnds(t *testing.T) {
 	} {
 		for seed := range uint64(100) { // About one seed in twenty takes that course.
 			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
-				s := newScenario(t, withLease(adaptive), func(setup *Setup) { setup.Seed, setup.Latency = seed, ms })
+				s := newScenario(t, trusting(3), withLease(adaptive), func(setup *Setup) { setup.Seed, setup.Latency = seed, ms })
 				s.do(addMember(s.NewMember()))
 				s.Run(2 * time.Second)
 				leader, leaving := s.Leader(), s.followers()[0]
@@ -290,7 +286,7 @@ func (s scenario) secondStore() (members []*Machine, server *Machine, heal func(
 }
 
 func TestSecondStoresMemberAndServerReturnToTheRealOne(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	members, server, heal := s.secondStore()
 	heal()
 	s.until("the old disk has been replaced", func() bool { return members[1].drive.catalog().Owners[99] != 0 })
@@ -307,7 +303,7 @@ func TestSecondStoresMemberAndServerReturnToTheRealOne(t *testing.T) {
 
 // While the member followed the second store, it expected the real store's servers to catch up with that one's log.
 func TestMemberThatHasLeftASecondStoreTakesPartInFailovers(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	members, _, heal := s.secondStore()
 	returned := members[1]
 	heal()
@@ -321,7 +317,7 @@ func TestMemberThatHasLeftASecondStoreTakesPartInFailovers(t *testing.T) {
 // The servers remember the cluster, and every disk holds the entry that formed it. But no disk knows that entry to be committed.
 func TestClusterSurvivesABlackoutJustAfterItHasFormed(t *testing.T) {
 	t.Parallel()
-	w := NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1}, Seed: *scenarioSeed, Members: 3, Latency: ms / 4, Sync: 200 * ms})
+	w := NewWorld(Setup{Size: Size{Servers: 3, Groups: 1, Tenants: 1}, Seed: *scenarioSeed, Members: 3, TrustClocks: true, Latency: ms / 4, Sync: 200 * ms})
 	remembers := func(m *Machine) bool { return m.process.(*timestampServer).View().Cluster != 0 }
 	w.Await(recoveryLimit, func() bool { return w.Catalog().Cluster != 0 })
 	each(w.Members, (*Machine).HangDisk)
@@ -342,7 +338,7 @@ func TestClusterSurvivesABlackoutJustAfterItHasFormed(t *testing.T) {
 
 // The server can be heard, but hears nothing, so nobody can tell it that it has followed a second store.
 func TestDeafServerOfASecondStoreIsNoWitnessAgainstTheRealOne(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	members, server, heal := s.secondStore()
 	s.Disturb(s.Others(server), []*Machine{server}, Noise{Loss: 1})
 	heal()
@@ -357,7 +353,7 @@ func TestDeafServerOfASecondStoreIsNoWitnessAgainstTheRealOne(t *testing.T) {
 
 // The thief names members of its own, in a change that seems to have settled long after anything that the store has seen.
 func TestLyingServerStopsNoRunningStoreAndCanBeOverruledInARestart(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	thief, endOfTime := s.Servers[3], ids.Position{Term: math.MaxUint64}
 	lie := &msg.Message{Cluster: s.Catalog().Cluster, Testimony: &catalog.Membership{Members: []ids.Address{"x", "y"}, Changes: 1, Since: endOfTime, Updated: endOfTime}}
 	var keepLying func()
@@ -395,7 +391,7 @@ func (s scenario) replaceAllMembers() (former []*Machine) {
 // With every member present a restart waits only half a second, and the servers must be asked in that time. They renew
 // only with the later members, which are down.
 func TestAllDisksOfAnEarlierMembershipDoNotRestartBesideRunningServers(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	former := s.replaceAllMembers()
 	present := s.Members
 	each(present, (*Machine).PowerOff)
@@ -407,12 +403,11 @@ func TestAllDisksOfAnEarlierMembershipDoNotRestartBesideRunningServers(t *testin
 
 // A member passes on what it has heard, so two members can go on remembering a restart after its last copy is lost.
 func TestMembersThatHeardOfALostEntryAreNamedAndCanBeOverruled(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	holder, reverted := s.Members[0], s.Members[1:]
 	snapshots := [][]byte{reverted[0].Backup(), reverted[1].Backup()}
 	s.restartStore()
 	s.served()
-	s.judge.excused = true // Only what clients get is judged.
 	each(slices.Concat(s.Servers, reverted), (*Machine).Kill)
 	for i, snapshot := range snapshots {
 		reverted[i].SwapDisk(snapshot)
@@ -434,7 +429,7 @@ func TestMembersThatHeardOfALostEntryAreNamedAndCanBeOverruled(t *testing.T) {
 
 // An operator removes a member of a second store, so each store has a settled change that the other lacks.
 func TestRivalStoresBothStopUntilOneIsSwitchedOff(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	absent := s.Leader()
 	members, server, heal := s.secondStore()
 	remove := s.named(removeDead(absent))
@@ -462,7 +457,7 @@ func TestRivalStoresBothStopUntilOneIsSwitchedOff(t *testing.T) {
 
 // Only the servers can lead an old disk to the present members, and a thief testifies far more often than they do.
 func TestLyingServerDoesNotKeepAnOldDiskFromAskingTheRealMembers(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	old, thief := s.replaceAllMembers()[0], s.Servers[3]
 	lie := &msg.Message{Cluster: s.Catalog().Cluster, Testimony: &catalog.Membership{Members: []ids.Address{"x", "y"}}}
 	old.Start()
@@ -474,7 +469,7 @@ func TestLyingServerDoesNotKeepAnOldDiskFromAskingTheRealMembers(t *testing.T) {
 
 // As in TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut, but the member that holds those entries is present, and overruled.
 func TestLeaseThatOnlyAnOverruledMemberKnowsOfIsWaitedOut(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	holder, down, reverted := s.Leader(), s.followers()[0], s.followers()[1]
 	snapshot, before := reverted.Backup(), s.setup.Lease
 	down.PowerOff()
@@ -498,7 +493,6 @@ func TestLeaseThatOnlyAnOverruledMemberKnowsOfIsWaitedOut(t *testing.T) {
 		m.do(func(now clock.Instant) { m.member().Overrule(now, []ids.Address{holder.Address, spare.Address}) })
 	})
 	s.judge.lineage.overruled = []*Machine{holder, spare}
-	s.judge.excused = true // Only what clients get is judged.
 	for end := s.now + 5*time.Second; s.now < end && s.failure == nil; s.Run(20 * ms) {
 		s.Clients[0].Call(2, 1, 100*ms)
 		s.Clients[1].Call(2, 1, 100*ms)
@@ -509,7 +503,7 @@ func TestLeaseThatOnlyAnOverruledMemberKnowsOfIsWaitedOut(t *testing.T) {
 // One address is a member's in both stores, so a server of the real store may send its raises there. An answer names a
 // position in the second store's log, which the real store will never reach.
 func TestSecondStoresAnswerMakesNoServerAWitnessAgainstTheRealOne(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	members, server, heal := s.secondStore()
 	real := where(s.stores, func(m *Machine) bool { return !slices.Contains(members, m) })
 	server.Kill()
@@ -527,7 +521,7 @@ func TestSecondStoresAnswerMakesNoServerAWitnessAgainstTheRealOne(t *testing.T) 
 
 // Members keep a record of each incarnation that renews, and have room for only so many.
 func TestLyingServerCannotCrowdOutOthersWithMadeUpIncarnations(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	thief, honest := s.Servers[3], s.Servers[:3]
 	for i := range 2 * ids.MaxServers {
 		renew := &msg.Message{Renew: &msg.Renew{Incarnation: ids.Incarnation(i + 1)}}
@@ -543,7 +537,7 @@ func TestLyingServerCannotCrowdOutOthersWithMadeUpIncarnations(t *testing.T) {
 
 // The second store stays cut off from the real one, and keeps offering its view to the server that has left it.
 func TestServerThatHasLeftASecondStoreDoesNotGoBackWhileTheRealOneRestarts(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	second, server, heal := s.secondStore()
 	others := where(s.Members, func(m *Machine) bool { return !slices.Contains(second, m) })
 	each(others, (*Machine).Kill)
@@ -558,7 +552,7 @@ func TestServerThatHasLeftASecondStoreDoesNotGoBackWhileTheRealOneRestarts(t *te
 
 // The second store hears nobody but the servers, so only they can tell it of the real one.
 func TestServersThatHaveLeftASecondStoreAreNotWonBack(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	former := s.replaceAllMembers()
 	each(s.Clients, (*Machine).Kill)
 	each(s.Servers, (*Machine).Kill)
@@ -582,7 +576,7 @@ func TestServersThatHaveLeftASecondStoreAreNotWonBack(t *testing.T) {
 
 // Seed 9310033639 at 65cf50d. The empty members hear of the cluster during their first election, and the one disk lacks a create.
 func TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	first, fourth := s.Members, s.NewMember()
 	s.do(addMember(fourth))
 	s.Run(time.Second)
@@ -606,7 +600,7 @@ func TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk(t *testing.T) {
 func TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk(t *testing.T) {
 	for name, interrupt := range map[string]func(*Machine){"running": func(*Machine) {}, "after a power cut": (*Machine).PowerOff} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t)
+			s := newScenario(t, trusting(3))
 			first, fourth := s.Members, s.NewMember()
 			s.do(addMember(fourth))
 			s.Run(time.Second)
@@ -666,7 +660,7 @@ func (s scenario) createWithout(laggard *Machine) {
 func TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk(t *testing.T) {
 	for _, added := range []bool{false, true} {
 		t.Run(fmt.Sprint("a member is added: ", added), func(t *testing.T) {
-			s := newScenario(t)
+			s := newScenario(t, trusting(3))
 			attempts := s.failToForm()
 			reverted, laggard := s.Members[:2], s.Members[2]
 			if added {
@@ -689,7 +683,7 @@ func TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk(t *testing.T) 
 func TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick(t *testing.T) {
 	for seed := range uint64(8) { // About half of all timings fit.
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			s := newScenario(t, func(setup *Setup) { setup.Seed, setup.Latency, setup.Sync = setup.Seed+seed, ms/20, ms/20 })
+			s := newScenario(t, trusting(3), func(setup *Setup) { setup.Seed, setup.Latency, setup.Sync = setup.Seed+seed, ms/20, ms/20 })
 			voter, third, laggard := s.Members[0], s.Members[1], s.Members[2]
 			attempts := s.failToForm()
 			s.createWithout(laggard)
@@ -719,7 +713,7 @@ func TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick(t *test
 func TestStoreFormsThoughAPowerCutLosesTheNewClustersName(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			s := newScenario(t, func(setup *Setup) { setup.Seed += seed })
+			s := newScenario(t, trusting(3), func(setup *Setup) { setup.Seed += seed })
 			each(slices.Concat(s.Members, s.Servers, s.Clients), (*Machine).PowerOff)
 			s.Run(10 * ms)
 			each(s.Members, func(m *Machine) { m.SwapDisk(nil); m.SlowDisk(100 * ms); m.Start() })

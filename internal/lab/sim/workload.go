@@ -223,6 +223,6 @@ func (r *run) advance(tenant ids.TenantID) catalog.Operation {
 	ahead := pick(r.rand, 0, 2*time.Second, 5*time.Second, time.Hour, time.Hour+r.judge.advances[tenant].ahead)
 	return catalog.Operation{
 		Kind: catalog.Advance, Tenants: []ids.TenantID{tenant}, To: stamp.At(origin.Add(r.now + ahead)),
-		Force: !r.mix.losesEntries && r.chance(0.5),
+		Force: r.chance(0.5),
 	}
 }
