@@ -43,9 +43,9 @@ func TestAServerCannotAnswerWhatWasAskedOfTheStore(t *testing.T) {
 	}()
 	id := nextRequest().ID
 
-	handler{c}.ReceiveDatagram(trust.Server, []wire.Reply{{ID: id, Verdict: wire.UnknownTenant}})
-	handler{c}.ReceiveStreamed(ids.Address("127.0.0.1:1"), wire.Reply{ID: id, Verdict: wire.UnknownTenant})
-	handler{c}.ReceiveDatagram(trust.Store, []wire.Reply{{ID: id, Verdict: wire.Forbidden}})
+	handler{c}.ReceiveDatagram(trust.Server, nil, []wire.Reply{{ID: id, Verdict: wire.UnknownTenant}})
+	handler{c}.ReceiveStreamed(ids.Address("127.0.0.1:1"), nil, wire.Reply{ID: id, Verdict: wire.UnknownTenant})
+	handler{c}.ReceiveDatagram(trust.Store, nil, []wire.Reply{{ID: id, Verdict: wire.Forbidden}})
 
 	if err := <-ended; err != ErrForbidden {
 		t.Errorf("Next: %v; want the store's answer", err)
@@ -123,7 +123,7 @@ func TestRejectionsEndNoCallWhileRepliesComeBetweenThem(t *testing.T) {
 	for range 3 {
 		id := nextRequest().ID
 		handler{c}.Failed(member, trust.ErrRevoked)
-		handler{c}.ReceiveDatagram(trust.Store, []wire.Reply{{ID: id, Verdict: wire.Parked}})
+		handler{c}.ReceiveDatagram(trust.Store, nil, []wire.Reply{{ID: id, Verdict: wire.Parked}})
 	}
 	select {
 	case err := <-ended:

@@ -8,9 +8,13 @@ import (
 	"math"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
@@ -19,7 +23,32 @@ import (
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+	"github.com/ledgerline/tso/proto/pd/tsopb"
 )
+
+// A member forwards PD's requests under its own certificate, so no server sees whose they are.
+func TestMemberThatIsCutOffForwardsNothingForARevokedClient(t *testing.T) {
+	longTest(t)
+	config := secure
+	config.Network = true
+	r := start(t, shape{Config: config, idle: true})
+	thief := load(r.Certify(trust.Identity{Role: trust.Client, Name: "thief"}))
+	member := without(r.Members(), r.leader())[0].Address
+	defer r.Network().Cut([]string{member}, slices.DeleteFunc(r.Store(), func(a string) bool { return a == member }))()
+	host, port, _ := net.SplitHostPort(member)
+	r.revoke(certificateIn(thief.Dir()), map[string]func() bool{"a member's detour": func() bool {
+		conn := assert.Must(grpc.NewClient("passthrough:///"+host+":0"+port, grpc.WithTransportCredentials(credentials.NewTLS(&tls.Config{
+			InsecureSkipVerify: true, GetClientCertificate: thief.Dialing(member, trust.Store).GetClientCertificate,
+		}))))
+		defer conn.Close()
+		call, err := tsopb.NewTSOClient(conn).Tso(deadline(t, 2*time.Second))
+		if err == nil {
+			call.Send(&tsopb.TsoRequest{Header: &tsopb.RequestHeader{KeyspaceId: 1}, Count: 1}) // Recv says why, if it fails.
+			_, err = call.Recv()
+		}
+		return err == nil
+	}})
+}
 
 // The thief has a revoked member's key, and answers at that member's
 // address for three seconds, in which a server restarts. It says that the honest members are revoked.

@@ -1,11 +1,15 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"time"
 
+	"github.com/ledgerline/tso/internal/api/pd"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/net/transport"
 )
@@ -17,6 +21,13 @@ const (
 	// callerDelay is how long a process that has just started waits before it asks a caller which keys are revoked. The
 	// members that the process knows of have that long to answer first, since a caller may be a thief.
 	callerDelay = 2 * time.Second
+
+	// confirmInterval is how often a member has the leader confirm that its revoked keys are all that there are. A member
+	// that has had no confirmation for that long asks every confirmRetry.
+	confirmInterval, confirmRetry = 500 * time.Millisecond, 100 * time.Millisecond
+	// forwardLife is how long a process that is cut off from the store goes on forwarding. After that, it may have missed
+	// the revocation of the client that asks or of the server that answers.
+	forwardLife = 8 * time.Second
 )
 
 // refuseKeys makes the process refuse the keys that its catalog or view lists as revoked. It runs under the core's lock
@@ -28,13 +39,38 @@ func (s *shell) refuseKeys(list *catalog.KeyList) {
 	}
 }
 
+// confirmKeys keeps the member's keyring current, so that the member can answer clients' revocation checks. It runs under
+// the core's lock at every tick.
+func (n *memberNode) confirmKeys(now clock.Instant) {
+	if n.keyring.Current(confirmInterval) || !n.confirmAskedAt.TryReset(confirmRetry, now) {
+		return
+	}
+	n.member.ConfirmCatalog(now, func(current bool) {
+		if current {
+			n.refuseKeys(&n.member.Catalog().RevokedKeys)
+			n.keyring.NoteCurrent(now)
+		}
+	})
+}
+
+var errKeysUnconfirmed = errors.New("this member is cut off from the store, and may have missed a revocation")
+
+// whileCurrent limits a member's forwarding to forwardLife. A member forwards under its own certificate, so no server could
+// refuse a revoked client's request.
+func (n *memberNode) whileCurrent(forward pd.Forward) pd.Forward {
+	return func(ctx context.Context, tenant ids.TenantID, count uint32) (stamp.Timestamp, error) {
+		if !n.keyring.Current(forwardLife) {
+			return 0, errKeysUnconfirmed
+		}
+		return forward(ctx, tenant, count)
+	}
+}
+
 // followStore makes the keyring follow the store members that the core talks to. It runs under the core's lock at every
 // tick, since the members can change.
 func (s *shell) followStore(now clock.Instant, members func() []ids.Address) {
 	if s.keyring != nil && s.followedAt.TryReset(followInterval, now) {
-		for _, member := range members() {
-			s.endpoint.Send(string(member), nil)
-		}
+		s.endpoint.Follow(members())
 	}
 }
 

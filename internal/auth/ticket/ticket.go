@@ -93,4 +93,10 @@ type Issued struct {
 	ServersKey []byte `json:"servers_key"`
 	StoreKey   []byte `json:"store_key"`
 	LifeMillis int64  `json:"life_ms"` // A duration and not a time, so that the client need not trust its own wall clock.
+
+	// Current says that this answer also counts as a revocation check: see check.go.
+	Current bool `json:"current"`
+	// Revoked lists the revoked keys of processes and authorities. Revoking another retires the ticket's secret, so the list
+	// is whole for as long as the ticket passes checks.
+	Revoked []ids.KeyID `json:"revoked,omitempty"`
 }

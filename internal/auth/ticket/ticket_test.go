@@ -60,7 +60,7 @@ func (s *fixture) newClient() *Cache { return holding(s.issue()) }
 
 func holding(g Issued) *Cache {
 	w := NewCache(nil)
-	w.put(assert.Must(newClientTicket(g, time.Now())))
+	w.put(assert.Must(newHeld(g, time.Now())))
 	return w
 }
 
@@ -270,7 +270,7 @@ func TestTheDocumentedVectorsAreWhatIsSent(t *testing.T) {
 	secret := bytes.Repeat([]byte{0x5e}, keyBytes)
 	ticket := claims{secret: 0x51, serial: 0x0102030405060708, expires: time.UnixMilli(1_800_000_000_000), holder: 0xc1c2c3c4c5c6c7c8, tenants: trust.Tenants{{First: 40, Last: 49}}}.ticket()
 	key := deriveKey(secret, ticket)
-	client, server := holding(Issued{ticket, key, key, 60_000}), NewVerifier(NewKeyring(trust.Server, 0, new(trust.Revocations)))
+	client, server := holding(Issued{Ticket: ticket, ServersKey: key, StoreKey: key, LifeMillis: 60_000}), NewVerifier(NewKeyring(trust.Server, 0, new(trust.Revocations)))
 	defer func(kernel io.Reader) { rand.Reader = kernel }(rand.Reader)
 	rand.Reader = hex.NewDecoder(strings.NewReader("0000000c0000000000000001" + "000000050000000000000001")) // The two nonces.
 	session := &Session{serial: claimsOf(ticket).serial, key: newCipher(key), verifier: server}
@@ -301,6 +301,6 @@ func FuzzEnvelope(f *testing.F) {
 		if got, _, err := s.client.Open(bytes.Clone(data)); err == nil && !bytes.Equal(got, reply) {
 			t.Fatalf("forged the reply %x", got)
 		}
-		newClientTicket(Issued{data, make([]byte, keyBytes), make([]byte, keyBytes), int64(len(data)) - 30}, s.now)
+		newHeld(Issued{Ticket: data, ServersKey: make([]byte, keyBytes), StoreKey: make([]byte, keyBytes), LifeMillis: int64(len(data)) - 30}, s.now)
 	})
 }

@@ -20,10 +20,12 @@ import (
 // streamedReplies is a Handler that passes on the replies from streams.
 type streamedReplies chan wire.Reply
 
-func (streamedReplies) ReceiveDatagram(trust.Role, []wire.Reply)          {}
-func (s streamedReplies) ReceiveStreamed(_ ids.Address, reply wire.Reply) { s <- reply }
-func (streamedReplies) Unreachable(ids.Address, error)                    {}
-func (streamedReplies) Failed(ids.Address, error)                         {}
+func (streamedReplies) ReceiveDatagram(trust.Role, *ticket.Held, []wire.Reply) {}
+func (s streamedReplies) ReceiveStreamed(_ ids.Address, _ *trust.Identity, reply wire.Reply) {
+	s <- reply
+}
+func (streamedReplies) Unreachable(ids.Address, error) {}
+func (streamedReplies) Failed(ids.Address, error)      {}
 
 func newConn(t *testing.T) (*Conn, streamedReplies) {
 	replies := make(streamedReplies, 8)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -18,7 +19,9 @@ type onDatagram struct {
 	receive func(wire.RequestID)
 }
 
-func (o onDatagram) ReceiveDatagram(_ trust.Role, replies []wire.Reply) { o.receive(replies[0].ID) }
+func (o onDatagram) ReceiveDatagram(_ trust.Role, _ *ticket.Held, replies []wire.Reply) {
+	o.receive(replies[0].ID)
+}
 
 func sendReply(from *net.UDPConn, to net.Addr, id wire.RequestID) {
 	var reply wire.ReplyEncoder

@@ -37,8 +37,10 @@ func begin(t *testing.T) *scenario {
 	return s
 }
 
-func (s *scenario) ReceiveStreamed(_ ids.Address, reply wire.Reply) { s.replies <- reply }
-func (s *scenario) Unreachable(at ids.Address, _ error)             { s.broken <- at }
+func (s *scenario) ReceiveStreamed(_ ids.Address, _ *trust.Identity, reply wire.Reply) {
+	s.replies <- reply
+}
+func (s *scenario) Unreachable(at ids.Address, _ error) { s.broken <- at }
 
 func (s *scenario) start(listen string) {
 	address, stop := apitest.Serve(s.T, listen, api.Config{Oracle: s.oracle})
@@ -120,7 +122,7 @@ type resender struct {
 	closed atomic.Bool
 }
 
-func (r *resender) ReceiveStreamed(from ids.Address, _ wire.Reply) {
+func (r *resender) ReceiveStreamed(from ids.Address, _ *trust.Identity, _ wire.Reply) {
 	close(r.busy)
 	for range 10_000 {
 		r.pool.Send(from, trust.Server, wire.Request{})

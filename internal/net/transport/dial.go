@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/ids"
 )
 
 // dialerFrom returns a dialer that dials from the IP that datagrams leave from, if there is just one, so that a firewall sees one
@@ -49,6 +51,20 @@ func (e *Endpoint) dialPeer(ctx context.Context, peer string) (net.Conn, error) 
 	return conn, nil
 }
 
+// Follow keeps links open to the store's members, along which the keyring follows them. Only at these addresses may a
+// member answer with a certificate for another, as it does behind a load balancer.
+func (e *Endpoint) Follow(members []ids.Address) {
+	e.members.Store(new(slices.Clone(members)))
+	for _, member := range members {
+		e.Send(string(member), nil)
+	}
+}
+
+func (e *Endpoint) follows(peer string) bool {
+	members := e.members.Load()
+	return members != nil && slices.Contains(*members, ids.Address(peer))
+}
+
 // takeKey waits until the peer has the key for datagrams that a new link's handshake gives, and then uses that key. If
 // the peer is a store member, the keyring follows it for as long as the connection lasts.
 func (l *link) takeKey(conn *tls.Conn) error {
@@ -62,6 +78,10 @@ func (l *link) takeKey(conn *tls.Conn) error {
 	if err != nil {
 		return err
 	}
+	if identity.Name != l.peer && !l.follows(l.peer) { // A member's certificate is good for every port of its host, and a server may have one of those.
+		return fmt.Errorf("%w: %v answered at the address of another process", errImpostor, identity)
+	}
+	l.handshakes.noteProcess(remoteIP(conn))
 	if identity.Role == trust.Store { // Only a member's word counts, or a server's key could stop the issue of tickets.
 		wasRefused := l.keyring.SetShunned(refused)
 		if refused && !wasRefused {

@@ -1,0 +1,276 @@
+package clientconn
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// Under TLS, a call returns what a server has said only if a recent revocation check (see package ticket) shows that
+// the server was no thief. The check is for the ticket if the reply came in a datagram, and for the server's key if it
+// came on a stream.
+//
+// Only replies bring checks about. So a client that is idle or unserved sends none, and one that is served again after
+// an outage sends one. The client's core knows nothing of them: the call waits after the core has finished it.
+
+const (
+	// checkInterval is the age at which a check is repeated. The rest of ticket.CheckLife is for finding a member that
+	// answers, or for getting a new ticket.
+	checkInterval = 2 * time.Second
+
+	// The wait before the next member is asked in a datagram doubles between these limits.
+	firstCheckWait, longestCheckWait = 50 * time.Millisecond, 400 * time.Millisecond
+	// streamCheckWait is that wait on streams, where each member that is asked costs a handshake.
+	streamCheckWait = time.Second
+
+	// The members may have lost the ticket's secret if they answer no datagram for doubtAfter. If they still answer none
+	// after streamAfter, UDP may be blocked.
+	doubtAfter, streamAfter = time.Second, 2 * time.Second
+)
+
+// Source is how a server's reply was authenticated. The zero Source needs no check.
+type Source struct {
+	Ticket *ticket.Held    // For a datagram.
+	Server *trust.Identity // For a stream.
+}
+
+// checks holds the state of a client's revocation checks.
+type checks struct {
+	list atomic.Pointer[revokedList]
+
+	due                    dial.Signal
+	ticketUsed, streamUsed atomic.Int64                // When a Source of each kind last needed a check.
+	waiting                atomic.Int64                // Calls in Believes.
+	heard                  atomic.Int64                // When a member last answered a check in a datagram.
+	streamed               atomic.Pointer[ids.Address] // The member that last answered on a stream. Nil if one has since in a datagram.
+
+	mu   sync.Mutex    // Held to record a check.
+	news chan struct{} // Closed and replaced when a waiting call should look again.
+}
+
+// revokedList is the revoked keys of processes and authorities, as the latest check gave them.
+type revokedList struct {
+	keys    []ids.KeyID // Sorted.
+	checked clock.Instant
+}
+
+func (l *revokedList) has(key ids.KeyID) bool {
+	_, found := slices.BinarySearch(l.keys, key)
+	return found
+}
+
+// Believes reports whether what came from a source can be believed, and waits for a check if that takes one. If it returns
+// false, and neither has ctx ended nor the Conn been closed, the caller should ask again.
+func (c *Conn) Believes(ctx context.Context, from Source) bool {
+	if from == (Source{}) {
+		return true
+	}
+	believed, final := c.judge(from)
+	if final {
+		return believed
+	}
+	c.checks.waiting.Add(1)
+	defer c.checks.waiting.Add(-1)
+	for {
+		news := c.checks.next()
+		believed, final := c.judge(from)
+		if final {
+			return believed
+		}
+		select {
+		case <-news:
+		case <-ctx.Done():
+			return false
+		case <-c.life.Done():
+			return false
+		}
+	}
+}
+
+// judge says whether a source is to be believed, if the checks so far decide that. It asks for a check if one is due.
+func (c *Conn) judge(from Source) (believed, final bool) {
+	list, now := c.checks.list.Load(), clock.Now()
+	checked, used := list.checked, &c.checks.streamUsed
+	if t := from.Ticket; t != nil {
+		checked, used = t.Checked(), &c.checks.ticketUsed
+		if t != c.tickets.Latest() {
+			return checked.Within(ticket.CheckLife, now), true
+		}
+	} else if list.covers(from.Server) {
+		return false, true
+	}
+	if !checked.Within(checkInterval, now) {
+		used.Store(int64(now))
+		c.checks.due.Raise()
+	}
+	believed = checked.Within(ticket.CheckLife, now)
+	return believed, believed
+}
+
+// covers reports whether a server is revoked. A list is not held against members, or one false list would part the client
+// from every member that could correct it.
+func (l *revokedList) covers(who *trust.Identity) bool {
+	return who.Role == trust.Server && (l.has(who.Key) || slices.ContainsFunc(who.Issuers, l.has))
+}
+
+// checkDue reports whether a source that is in use has had no recent check.
+func (c *Conn) checkDue(now clock.Instant) bool {
+	inUse := func(used *atomic.Int64) bool { return clock.Instant(used.Load()).Within(checkInterval, now) }
+	return inUse(&c.checks.ticketUsed) && !c.tickets.Latest().Checked().Within(checkInterval, now) ||
+		inUse(&c.checks.streamUsed) && !c.checks.list.Load().checked.Within(checkInterval, now)
+}
+
+// keepChecking asks the members in turn whenever a check is due, until the Conn is closed. It stays with a member that answers.
+func (c *Conn) keepChecking() {
+	turn := rand.IntN(1 << 16)
+	for {
+		select {
+		case <-c.checks.due:
+		case <-c.life.Done():
+			return
+		}
+		began, wait, streamTurn := clock.Now(), firstCheckWait, rand.IntN(1<<16)
+		var dialled clock.Instant
+		for now := began; c.checkDue(now) && c.life.Err() == nil; now = clock.Now() {
+			members, streamed := *c.store.Load(), c.checks.streamed.Load()
+			silence := now.Sub(max(began, clock.Instant(c.checks.heard.Load())))
+			secret := c.checkByDatagram(members[turn%len(members)], now, silence)
+			stuck := silence >= streamAfter || now.Sub(began) >= streamAfter && c.checks.waiting.Load() > 0
+			if (c.tickets == nil || streamed != nil || stuck) && dialled.TryReset(streamCheckWait, now) {
+				if streamed == nil || now != began {
+					streamTurn++
+					streamed = &members[streamTurn%len(members)]
+				}
+				c.streams.SendCheck(*streamed, now, secret)
+			}
+			if c.awaitCheck(dial.Jitter(wait)) {
+				break
+			}
+			c.checks.announce() // The calls that still wait say so again.
+			turn, wait = turn+1, min(2*wait, longestCheckWait)
+		}
+	}
+}
+
+// checkByDatagram sends a check for the latest ticket, if there is one, and returns the ticket's secret.
+func (c *Conn) checkByDatagram(member ids.Address, now clock.Instant, silence time.Duration) (secret uint64) {
+	if c.tickets == nil || c.tickets.Latest() == nil {
+		return 0
+	}
+	t := c.tickets.Latest()
+	if t.Retired() && c.checks.waiting.Load() > 0 {
+		t.RenewNow() // Otherwise clients spread their renewals over some seconds.
+	}
+	if silence >= doubtAfter && c.checks.streamed.Load() == nil {
+		c.tickets.Doubt()
+		c.names.Doubt(string(member))
+	}
+	packet := c.tickets.Seal(nil, ticket.EncodeCheck(now), true)
+	if peer, resolved := c.names.Address(string(member)); resolved && packet != nil {
+		_ = c.socket.WriteTo(packet, peer) // A failure is the same as a loss on the way.
+	}
+	return t.Secret()
+}
+
+// awaitCheck waits until no check is due, and reports whether that happened within a limit.
+func (c *Conn) awaitCheck(limit time.Duration) bool {
+	timeout := time.After(limit)
+	for news := c.checks.next(); c.checkDue(clock.Now()); news = c.checks.next() {
+		select {
+		case <-news:
+		case <-timeout:
+			return false
+		case <-c.life.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// receiveCheckAnswer takes in a member's datagram, and reports whether it was the answer to a check.
+func (c *Conn) receiveCheckAnswer(t *ticket.Held, datagram []byte) bool {
+	asked, passed, isAnswer := ticket.ParseCheckAnswer(datagram)
+	if isAnswer {
+		c.checks.heard.Store(int64(clock.Now()))
+		c.checks.streamed.Store(nil)
+	}
+	if passed {
+		c.checks.record(asked, t, t.Revoked)
+	}
+	return isAnswer
+}
+
+// noteNewTicket counts the fetch of a ticket as a check, if it was one.
+func (c *Conn) noteNewTicket() {
+	t := c.tickets.Latest()
+	c.checks.record(t.Checked(), t, t.Revoked)
+	c.sendDelayed()
+}
+
+// checker gives a Conn what its streams receive. It is a type of its own to keep these methods out of Conn's.
+type checker struct{ *Conn }
+
+func (c checker) Refuses(who *trust.Identity) bool { return c.checks.list.Load().covers(who) }
+
+func (c checker) ReceiveStanding(from ids.Address, asked clock.Instant, secret uint64, standing ticket.Standing) {
+	if !standing.Current {
+		return
+	}
+	c.NoteStreamed(from)
+	var passed *ticket.Held
+	if c.tickets != nil {
+		switch t := c.tickets.Latest(); {
+		case t == nil || t.Secret() != secret:
+		case standing.Retired:
+			t.NoteRetired()
+		default:
+			passed = t
+		}
+	}
+	c.checks.record(asked, passed, standing.Revoked)
+}
+
+// NoteStreamed says that a member has answered on a stream. Checks then use that stream, and need no handshake of their own.
+func (c *Conn) NoteStreamed(member ids.Address) {
+	if !clock.Instant(c.checks.heard.Load()).Within(doubtAfter, clock.Now()) { // Datagrams are better, if they work.
+		c.checks.streamed.Store(&member)
+	}
+}
+
+// record takes in a check that was sent at some time: the ticket that has passed it, if any, and the revoked keys.
+func (k *checks) record(asked clock.Instant, passed *ticket.Held, revoked []ids.KeyID) {
+	k.mu.Lock()
+	if asked <= clock.Now() {
+		if passed != nil {
+			passed.NoteChecked(asked)
+		}
+		if asked > k.list.Load().checked {
+			k.list.Store(&revokedList{slices.Sorted(slices.Values(revoked)), asked})
+		}
+	}
+	k.mu.Unlock()
+	k.announce()
+}
+
+// next returns a channel that the next announce closes.
+func (k *checks) next() <-chan struct{} {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.news
+}
+
+func (k *checks) announce() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	close(k.news)
+	k.news = make(chan struct{})
+}
