@@ -74,4 +74,5 @@ Peers' links did, after 2 s, and now wait 5 s.
 
 - The newest-first order is not fair. While the overload lasts, a caller is served or not by luck.
 - A stock client that begins handshakes without limit can still use up its own CPU.
-- Anyone can claim to be a peer in a hello, and so crowd the peers' slot.
+- Anyone can claim to be a peer in a hello, and so crowd the peers' slot. **Superseded:** that
+  [has been fixed](bug-false-hello.md).

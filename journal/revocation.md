@@ -2,6 +2,8 @@
 
 Date: 2027-01-04
 
+**Superseded in part.** Clients now [check for revocations](bug-revoked-server.md).
+
 - **Problem.** To end one stolen key, an operator had to replace every certificate and restart every process.
 - **Choice.** The running cluster revokes a public key, by its hash. A client's ticket names its holder's key, so
   revoking one client disturbs no other.

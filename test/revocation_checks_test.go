@@ -3,6 +3,8 @@ package test
 import (
 	"bytes"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 	"github.com/ledgerline/tso/internal/net/transport"
 )
 
@@ -171,5 +174,35 @@ func TestStreamToAThiefEndsWhenItsCertificateExpires(t *testing.T) {
 	time.Sleep(time.Until(expires) + time.Second)
 	if got, err := client.Next(deadline(t, promise), 1); got <= s.last {
 		t.Errorf("after the thief's certificate expired, the client got %d, %v, after %d had been issued", got, err, s.last)
+	}
+}
+
+// The client reaches only the thief, who has a revoked member's key and that member's address.
+func TestRevokedMemberCannotAnswerAClient(t *testing.T) {
+	for name, copied := range map[string]bool{"with revoked.crt": true, "without it": false} {
+		t.Run(name, func(t *testing.T) {
+			if !copied && knownbug.Expect(t, `the client got 1 from a revoked member`) {
+				return
+			}
+			t.Parallel()
+			r := &rig{Cluster: startCluster(t, secure), t: t}
+			member, dir := without(r.Members(), r.leader())[0], assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "honest"}))
+			key := r.steal(certificatesOf(member))
+			member.Kill()
+			r.run("cert revoke %s", certificateIn(key.Dir()))
+			if !copied {
+				r.must(os.Remove(filepath.Join(dir, trust.RevokedFile)))
+			}
+			answerStreamsAt(t, key, member.Address, func(wire.Request) wire.Reply { return falseValue })
+			client := assert.Must(tso.Dial(t.Context(), []string{member.Address}, tso.WithCertificates(dir), tso.WithStreamsOnly()))
+			defer client.Close()
+			wait := time.Second
+			if !copied {
+				wait = promise
+			}
+			if got, err := client.Next(deadline(t, wait), 1); err == nil {
+				t.Errorf("the client got %d from a revoked member", got)
+			}
+		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
 )
@@ -154,7 +155,7 @@ func (o certOptions) run(cmd *cobra.Command) error {
 // tlsFlag adds the --tls flag. Parsing the flag loads the credentials.
 func tlsFlag(flags *pflag.FlagSet, credentials **trust.Credentials) {
 	flags.Func("tls", "`DIR` with ca.crt, tls.crt and tls.key, as tso cert makes it", func(dir string) (err error) {
-		*credentials, err = trust.Load(dir, slog.Default())
+		*credentials, err = ticket.LoadCredentials(dir, slog.Default())
 		return err
 	})
 }

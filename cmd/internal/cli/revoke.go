@@ -39,9 +39,9 @@ shows it, revokes one. So does a FILE, which is a tls.crt or an authority's cert
 is refused while an earlier key of the same name is unrevoked. To keep a holder running, give it a
 new certificate first, and revoke the old key by its ID.
 
-The key is also added to revoked.crt, in the directories of the members, servers and operators under
---dir. Copy that file to every member and server, so that each refuses the key from its next start,
-even if the store has lost its disks.`,
+The key is also added to revoked.crt, in the holders' directories under --dir. Copy that file to
+every member and server, so that each refuses the key from its next start, even if the store has
+lost its disks. If the key is a member's or an authority's, copy it to clients and operators too.`,
 		Example: `  tso cert revoke billing --tls certs/operator-alice
   tso cert revoke 5c1f0e7a93b2d846 --tls certs/operator-alice
   tso cert revoke certs/client-billing/tls.crt --tls certs/operator-alice`,

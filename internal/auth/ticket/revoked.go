@@ -1,6 +1,9 @@
 package ticket
 
 import (
+	"log/slog"
+	"time"
+
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/ids"
 )
@@ -22,4 +25,16 @@ func RevocationsKeptWith(credentials *trust.Credentials) (keys []ids.RevokedKey,
 		keys = append(keys, RevocationOf(c.Identity))
 	}
 	return keys, err
+}
+
+// LoadCredentials is trust.Load, except that the credentials refuse the keys in their trust.RevokedFile. A member's
+// disk may be empty or old, and the first member that anyone else hears may be a thief.
+func LoadCredentials(dir string, log *slog.Logger) (*trust.Credentials, error) {
+	credentials, err := trust.Load(dir, log)
+	if err != nil {
+		return nil, err
+	}
+	revoked, err := RevocationsKeptWith(credentials)
+	credentials.Revoked.Add(time.Now(), revoked)
+	return credentials, err
 }

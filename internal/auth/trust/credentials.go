@@ -37,7 +37,7 @@ var ErrRevoked = errors.New("the certificate has been revoked")
 // Credentials are a party's own certificate, and the certificate authorities that it trusts. Wherever a *Credentials
 // is expected, nil means a cluster without TLS.
 type Credentials struct {
-	Revoked Revocations // Empty except in the cluster's processes.
+	Revoked Revocations // A process keeps this up to date. Others have at most the keys in their RevokedFile.
 
 	current atomic.Pointer[contents]
 	callers callers

@@ -52,3 +52,22 @@ func TestRouteOfMoreServersThanAGroupHasIsIgnored(t *testing.T) {
 		t.Errorf("the client knows %d servers, and knew %d before", len(s.core.known), known)
 	}
 }
+
+// The thief stays at an address that the store has named, so the client goes on taking its routes.
+func TestThiefCannotFillAClientWithAddresses(t *testing.T) {
+	s := begin(t)
+	var invented ids.Revision
+	for range 3 * maxHearsay {
+		invented++
+		call := &Call{Tenant: ids.TenantID(1000 + invented), Count: 1}
+		s.core.Learn(s.at, call, route(10, "primary", "standby"))
+		s.start(call)
+		s.reply(s.sentTo("primary"), wire.Reply{Verdict: wire.Issued, First: thiefsValue, Route: route(10+invented, "primary", ids.Address(fmt.Sprint("nowhere", invented)))})
+	}
+	if len(s.core.known) > 2*maxHearsay {
+		t.Errorf("the client keeps %d addresses", len(s.core.known))
+	}
+	call := s.call(1)
+	s.live(10*time.Second, s.afterTheft)
+	s.expect(call, honestValue)
+}

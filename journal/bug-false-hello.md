@@ -1,0 +1,13 @@
+# Anyone could crowd the processes' slot for handshakes
+
+Date: 2027-01-05
+
+- **How it showed.** By reading. A process says in its TLS hello that it is one, to get a slot apart from clients, and
+  anyone can say so.
+- **Cause.** The slot is chosen before any certificate is seen. It was shared by address, so an attacker with many
+  addresses took most of it.
+- **Fix.** The slot is only for IPs at which a process has shown its certificate, on a link in either direction. Others
+  who say so share a third slot.
+- **Cost.** One more handshake may compute at once. The first handshake from a new IP can still be crowded, since
+  nothing tells it from a stranger's.
+- **Test.** `TestStrangersThatPoseAsProcessesDelayNoHandshakeOfAKnownOne`.

@@ -1,0 +1,12 @@
+# A server's proposals could stall the log
+
+Date: 2027-01-05
+
+- **How it showed.** In an independent check, proposals of 4 MB kept honest calls waiting for 5 s, and once left the
+  store without a leader, so that the key could not be revoked.
+- **Cause.** Every proposal became an entry of the log, however long it was and however often it came.
+- **Fix.** A member drops a proposal that lists far more groups than exist. Each address may propose 2,000 times a
+  second at each member, or five times with the longest list.
+- **Cost.** A server with over 200 groups that all run out of values at once has some of its early raises dropped. It
+  repeats them.
+- **Test.** `TestProposalsOfAServerCannotStopTheStore`, in the simulator.

@@ -1,0 +1,28 @@
+# A revoked server still answered clients
+
+Date: 2027-01-05
+
+- **How it showed.** In an independent check, a thief kept a server's address. 20 s after the revocation it gave
+  timestamp 1, by datagram and on a stream. On a stream it did so even after its certificate had expired.
+- **Cause.** Clients never learned what was revoked. A run in which a thief hides the store looks the same as one with
+  no revocation, so only a client that refuses without recent word from the store can be safe.
+- **Fix.** Under TLS a call returns a server's reply only if a member has passed it in a revocation check that was sent
+  in the last 7 s. A member passes checks only for 2.5 s after the leader has confirmed its catalog, so one that is cut
+  off cannot. A stream ends when its server's certificate is revoked or expires. A server that has been cut off from the
+  store for 8 s takes no forwarded value, since its callers would believe its own certificate.
+- **Why after the reply.** The call waits once the client's core has finished it, and only replies bring checks about.
+  So an outage brings no checks, the core sees no false losses, and a recovery costs one datagram for each client. A
+  client on streams checks on the stream that it has to a member. A list in the ticket alone would not reach a client
+  that talks only to the thief.
+- **Cost.** A client that hears no current member for 7 s returns nothing, even if its server is honest. A busy client
+  sends a member a datagram every 2 s: 4,000 a second for 8,000 clients. A client that was idle for 7 s waits one more
+  round trip, and 50 ms or more for each silent member that it tries (1 s on streams). A busy client on streams keeps
+  one to a member. After all members have restarted, a client needs its new ticket before it returns a value, and not
+  only afterwards. Each member asks the leader for a read index twice a second. The ticket, the stream's messages and
+  the encrypted datagrams have new fields.
+- **What stays.** Stock HTTP, gRPC and PD clients ask no member, so nothing that the oracle does can tell them. For a
+  member's key, see [the next bug](bug-revoked-member.md).
+- **Test.** `TestRevokedServerCannotAnswerAClientAtItsAddress`,
+  `TestThiefThatHidesTheStoreCannotAnswerAClientForOverTenSeconds`, `TestServerThatIsCutOffPassesOnNoValueOfAThief` and
+  `TestStreamToAThiefEndsWhenItsCertificateExpires`. `TestIdleClientsAreServedWithinTenSecondsThoughTheirChecksAreOld`
+  holds the fix to the 10 s.
