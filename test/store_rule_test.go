@@ -158,6 +158,88 @@ func TestRemovingADeadMemberAssumesNoDiskDestroyed(t *testing.T) {
 	r.hasVoters(3)
 }
 
+func TestOddStoreFormsOnlyOnceTheOperatorHasChosen(t *testing.T) {
+	t.Parallel()
+	for members, choice := range map[int]string{3: "TSO_TRUST_CLOCKS=true", 5: "TSO_STRICT=true"} {
+		t.Run(choice, func(t *testing.T) {
+			t.Parallel()
+			c, err := cluster.New(cluster.Config{Binary: binary, Env: environment, Dir: evidenceDir(t), Members: members})
+			r := &rig{Cluster: c, t: t}
+			r.must(err)
+			defer r.Close()
+			for _, p := range r.Processes() {
+				r.must(p.Start())
+			}
+			r.statusSays("--trust-clocks")
+			awaitLog(t, r.Members()[0], "--trust-clocks")
+			rejects(t, c, "init --groups 1 --tenants 1", "--trust-clocks")
+
+			killAll(r.Members())
+			for _, p := range r.Members() {
+				p.Env = append(p.Env, choice)
+			}
+			r.restart(r.Members()...)
+			r.run("init --groups 1 --tenants 1")
+			r.get(1)
+		})
+	}
+}
+
+// statusSays waits until `tso status` answers, and mentions something.
+func (r *rig) statusSays(mention string) {
+	r.t.Helper()
+	eventually(r.t, "the status says "+mention, func() bool {
+		said, _ := r.Run(deadline(r.t, patience), "status")
+		return strings.Contains(said, mention)
+	})
+}
+
+// A blackout comes while a member of four is being replaced, and one of the other three is lost in it.
+// The operator does what docs/recovery.md says.
+func TestOperatorCanEndTheWaitOfAnOddStore(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	for name, wayOut := range map[string]func(r *rig, lost *cluster.Process){
+		"by an empty disk at the address": func(r *rig, lost *cluster.Process) {
+			r.must(lost.Start())
+			r.run("get 1 --timeout %v", promise)
+		},
+		"by trusting the clocks for a while": func(r *rig, lost *cluster.Process) {
+			for _, p := range without(r.Members(), lost) {
+				p.Kill()
+				p.Args = append(p.Args, "--trust-clocks")
+				r.must(p.Start())
+			}
+			r.run("get 1 --timeout %v", promise)
+			r.must(r.RemoveMember(deadline(r.t, patience), lost))
+			r.must(r.AddMember(deadline(r.t, patience), r.newMember()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startBare(t, stores["four"])
+			replaced := r.Members()[0]
+			r.must(r.RemoveMember(deadline(t, patience), replaced))
+			replaced.Kill()
+			r.run("tenant advance 1 --to %d", r.get(1)+hour)
+			before, lost := r.get(1), r.Members()[0]
+			killAll(r.Processes())
+			r.must(os.RemoveAll(lost.DataDir))
+			for _, p := range without(r.Processes(), lost) {
+				r.must(p.Start())
+			}
+			r.statusSays("waits for [" + lost.Address + "]")
+			rejects(t, r.Cluster, "get 1 --timeout 5s", "")
+
+			wayOut(r, lost)
+			r.must(r.AddMember(deadline(t, patience), r.newMember()))
+			r.hasVoters(4)
+			if after := r.get(1); after <= before {
+				t.Errorf("tenant 1 got %d, and then %d", before, after)
+			}
+		})
+	}
+}
+
 func TestStatusSaysWhenTheStoreIsOddAndWhatThatCosts(t *testing.T) {
 	const odd = "odd number of members"
 	t.Parallel()

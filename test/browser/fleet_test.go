@@ -53,7 +53,7 @@ func TestAnOperatorFindsWhoIsBusyAndWhoDidWhat(t *testing.T) {
 	tab.await("every server has a tile", `document.querySelectorAll(".zone li").length === 60`)
 	tab.await("the busiest tenant leads its table", `document.querySelector("#busiest-tenants td")?.innerText === "42"`)
 	tab.await("its group leads the next", `document.querySelector("#busiest-groups td")?.innerText === "42"`)
-	tab.shows("#builds", "\t63")
+	tab.shows("#builds", "\t64")
 
 	run("tenant", "move", "2042", "--to", "8")
 	c.Run(t.Context(), "group", "merge", "7", "--into", "9999")

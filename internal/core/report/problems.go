@@ -66,6 +66,9 @@ func (r Status) problems() []string {
 	if r.Store.Leader == "" {
 		p = append(p, fmt.Sprintf("The store has no leader, so this is only what %s last knew. A majority of members must run and reach each other; if they do, their logs say what they wait for.", r.Store.Reporter))
 	}
+	if r.Store.Waiting != "" {
+		p = append(p, fmt.Sprintf("Store member %s says: %s.", r.Store.Reporter, r.Store.Waiting))
+	}
 	if r.Store.MemberChange != "" {
 		p = append(p, "The "+r.Store.MemberChange+".")
 	}

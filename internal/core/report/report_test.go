@@ -15,7 +15,7 @@ import (
 func troubled() report.Status {
 	now := time.UnixMilli(1799011228000).UTC()
 	return diagnosed(report.Status{
-		Store: report.Store{Cluster: "00000000000000c1", Reporter: "a:1", Leader: "a:1", Revision: 812, LeaseMS: 3000, Time: now, Members: []report.Member{
+		Store: report.Store{Cluster: "00000000000000c1", Reporter: "a:1", Leader: "a:1", Revision: 812, LeaseMS: 3000, Time: now, Enough: 3, Members: []report.Member{
 			{Address: "a:1", State: "leader"}, {Address: "b:1", State: "voter"}, {Address: "c:1", State: "unreachable"},
 		}},
 		Servers: []report.Server{{Address: "s:1", Zone: "east", Alive: true, Ready: true, SilenceMS: 40, LeaseMS: 3000}, {Address: "s:2", SilenceMS: 14300}},
@@ -41,6 +41,7 @@ func ExampleStatus_Text() {
 	// ! Down: server s:2. If it is running, the store does not hear it: check the network and DNS. If not, restart it with `tso serve`.
 	// ! Unreachable: store member c:1. Restart with the same command line; if it runs, check the network and DNS.
 	// ! No live standby: group 1. Start more servers.
+	// ! The store has an odd number of members, 3. A command is confirmed only while 3 are up; and after a blackout tenants wait until 3 are back. Make it 4 with `tso member add`.
 	//
 	// 9 tenants in 2 groups on 2 servers, 250 requests/s.
 	// Cluster 00000000000000c1, revision 812, lease 3s.

@@ -46,6 +46,8 @@ type Store struct {
 	// The reporter's settings for a restart of the store. At most one is true.
 	Strict      bool `json:"strict"`
 	TrustClocks bool `json:"trust_clocks"`
+	// Waiting says why the reporter is not serving, if it is not.
+	Waiting string `json:"waiting,omitempty"`
 	// MemberChange says what an operator's change of members is waiting for, if one is.
 	MemberChange string `json:"member_change,omitempty"`
 	// Witnesses maps each process that the store is waiting on to what that process remembers.
