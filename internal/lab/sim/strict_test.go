@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// A store of two adds a third, which is how a dead member is replaced. B dies when it has saved the addition, and
+// before it hears that it is committed. A and the newcomer confirm a create. Then A has an old disk, and A and B take
+// themselves for all the members.
+func TestStrictRestartWaitsForAMemberThatItsLogAdds(t *testing.T) {
+	withAndWithout(t, func(t *testing.T, fault bool) {
+		s := newStory(t, strict)
+		s.do(removeMember(s.c))
+		s.c.Retire()
+		s.Run(time.Second)
+		a, b, newcomer := s.Leader(), s.follower(), s.NewMember()
+		disk, add := a.Backup(), s.named(addMember(newcomer))
+		saved := func() bool { return len(b.drive.membership().Members) == 3 }
+		for end := s.now + recoveryLimit; !saved() && s.now < end; {
+			s.begin(add)
+			s.Await(100*ms, saved)
+		}
+		b.PowerOff()
+		s.Run(time.Minute)
+		created, before := s.confirmed(create(99)), s.get(s.Clients[0], 2)
+
+		s.blackout()
+		revertIf(fault, a, disk)
+		each([]*Machine{a, b}, func(m *Machine) { m.SetWall(-time.Minute) }) // The create is lost with right clocks too.
+		s.powerOn(a, b)
+		s.expectAbove(before, s.ask(s.Clients[0], 2))
+		newcomer.Start()
+		s.Run(10 * time.Second)
+		if call := s.ask(s.Clients[0], 99); created {
+			s.expectKnown(call)
+		}
+	})
+}
+
+// The leader A is slow to save a create, which B has saved already. B comes back with an old disk, and C restarts
+// too. All three hear each other, and if A's heartbeats named only what it has saved, B or C would be elected. A's save
+// then ends, it counts what B acknowledged in its last life, and it confirms the create.
+func TestRestartLosesNothingThatAReachableLeaderIsStillSaving(t *testing.T) {
+	for _, isStrict := range []bool{true, false} {
+		t.Run(fmt.Sprint("strict ", isStrict), func(t *testing.T) {
+			withAndWithout(t, func(t *testing.T, fault bool) {
+				s := newStory(t, trusting(3), func(s *Setup) { s.Strict = isStrict })
+				disk, era, created := s.b.Backup(), s.Catalog().Era, false
+				s.c.Kill()
+				s.a.HangDisk()
+				s.Submit(create(99), func(o catalog.Outcome) { created = o.Err == nil })
+				s.Run(5 * ms)
+				s.b.Kill()
+				revertIf(fault, s.b, disk)
+				ofLaterEra := func(m *msg.Message) bool { return ids.EraOf(raftOf(m).GetTerm()) > era } // These are 0.3 s late.
+				release := s.Disturb(s.Others(s.a), []*Machine{s.a}, Noise{Stall: true, Only: ofLaterEra})
+				each([]*Machine{s.b, s.c}, (*Machine).Start)
+				s.Await(recoveryLimit, func() bool { return s.b.member().Leading() || s.c.member().Leading() })
+				s.a.RepairDisk()
+				s.Run(5 * ms)
+				release()
+				s.until("the store has restarted", func() bool { return s.Catalog().Era != era })
+				s.Run(5 * time.Second)
+				if call := s.ask(s.Clients[0], 99); created {
+					s.expectKnown(call)
+				}
+			})
+		})
+	}
+}
+
+// C missed the last restart, and B's disk goes back to before it. All three members hear each other, but for a second
+// A's datagrams that name the membership are lost. A must not count as present while its log counts for nothing.
+func TestStrictRestartComparesTheLogOfAMemberThatDisagrees(t *testing.T) {
+	withAndWithout(t, func(t *testing.T, fault bool) {
+		s := newStory(t, strict)
+		disks := map[*Machine][]byte{s.a: s.a.Backup(), s.b: s.b.Backup(), s.c: s.c.Backup()}
+		s.blackout()
+		s.powerOn(s.Members...)
+		s.until("the restart has a leader", func() bool { return s.Leader() != nil })
+		a, b, c := s.Leader(), s.followers()[0], s.followers()[1]
+		c.PowerOff()
+		s.Run(5 * time.Second)
+		created := s.confirmed(create(99))
+
+		s.blackout()
+		b.SwapDisk(disks[b])
+		if fault {
+			s.After(time.Second, s.Disturb([]*Machine{a}, []*Machine{b, c}, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m != nil && m.Membership != nil }}))
+		}
+		each(s.Members, (*Machine).Start)
+		s.Run(5 * time.Second)
+		s.powerOn()
+		if call := s.ask(s.Clients[0], 99); created {
+			s.expectKnown(call)
+		}
+	})
+}
