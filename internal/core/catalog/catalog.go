@@ -40,6 +40,8 @@ type Ledger struct {
 	Transfers []*Transfer `cbor:"8,keyasint"` // Oldest first.
 	Merges    []Merged    `cbor:"9,keyasint"` // The latest maxMerges, so that a repeated merge is recognised.
 
+	Creations map[ids.TenantID]Creation `cbor:"26,keyasint,omitempty"` // See creations.go.
+
 	RestoredFrom BackupID `cbor:"25,keyasint,omitzero"` // Zero unless the cluster began with a Restore.
 
 	// Accepted holds operators' latest commands, oldest first. LastDropped is when the one before them was accepted.
@@ -108,6 +110,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.record(*cmd.Note)
 	case cmd.Saved != nil:
 		c.useSaved(cmd.Saved)
+		c.finishCreations()
 	case cmd.Membership != nil:
 		c.updateMembership(*cmd.Membership)
 	case cmd.Proposal != nil:

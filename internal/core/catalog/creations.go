@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// A Create above a distant target first announces an offset, and nothing cancels an announcement (see offsets.go). So
+// the command cannot be undone, and must finish even if its operator gives up. The catalog remembers the tenants that
+// it has yet to make, and makes each in the entry that puts its offset in use.
+
+// Creation says how to make a tenant that waits for its offset.
+type Creation struct {
+	_      struct{} `cbor:",toarray"`
+	Target ids.GroupID
+	Above  stamp.Timestamp
+}
+
+// deferCreations remembers those tenants in needs that op has yet to make.
+func (c *Catalog) deferCreations(op Operation, needs []need) {
+	for _, need := range needs {
+		if c.Owners[need.tenant] != 0 {
+			continue
+		}
+		if c.Creations == nil {
+			c.Creations = map[ids.TenantID]Creation{}
+		}
+		c.Creations[need.tenant] = Creation{Target: op.Target, Above: max(op.To, c.Creations[need.tenant].Above)}
+	}
+}
+
+// cancelCreations keeps tenants that an operator has deleted from being made by an earlier command.
+func (c *Catalog) cancelCreations(tenants []ids.TenantID) {
+	for _, tenant := range tenants {
+		delete(c.Creations, tenant)
+	}
+}
+
+// finishCreations makes the tenants whose offsets have come into use.
+func (c *Catalog) finishCreations() {
+	ready := map[Creation][]ids.TenantID{}
+	for tenant, creation := range c.Creations {
+		if c.announced[tenant] {
+			continue
+		}
+		delete(c.Creations, tenant)
+		if c.Owners[tenant] == 0 {
+			ready[creation] = append(ready[creation], tenant)
+		}
+	}
+	inOrder := func(a, b Creation) int { return cmp.Or(cmp.Compare(a.Above, b.Above), cmp.Compare(a.Target, b.Target)) }
+	for _, creation := range slices.SortedFunc(maps.Keys(ready), inOrder) {
+		op := Operation{Kind: Create, Tenants: sortedSet(ready[creation]), Target: creation.Target, To: creation.Above}
+		if !c.canCreate(op) {
+			op.Target = 0 // The group has meanwhile filled up, or is being merged away.
+		}
+		if op.Target != 0 || c.canCreate(op) {
+			c.create(op)
+		}
+	}
+}
+
+func (c *Catalog) canCreate(op Operation) bool {
+	_, err := c.planTransfers(op)
+	return err == nil && c.checkConflicts(op) == nil
+}
