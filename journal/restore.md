@@ -8,7 +8,7 @@ Date: 2027-01-04
   the time since. The backup is committed to an empty cluster as one operation.
 - **Deciding figure.** None; reasoned.
 - **Superseded in part.** A tenant that was advanced no longer puts the others ahead, since it has
-  [an offset of its own](offsets.md).
+  [an offset of its own](offsets.md). A restore now [waits out the clocks' slack](bug-second-restore.md).
 
 ---
 

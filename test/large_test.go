@@ -113,8 +113,8 @@ func (l *large) measureRecovery(groups int) {
 	l.must(err)
 	killAll(l.Processes())
 	next := startLarge(l.b, groups)
-	next.timeOutage("restore", func() error { return next.operator.Restore(next.ctx, file, 0) })
-	next.measure("a repeated restore", func() error { return next.operator.Restore(next.ctx, file, 0) })
+	next.timeOutage("restore", func() error { return next.operator.Restore(next.ctx, file, 0, false) })
+	next.measure("a repeated restore", func() error { return next.operator.Restore(next.ctx, file, 0, false) })
 	killAll(next.Processes())
 }
 

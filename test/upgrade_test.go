@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/version"
 	"github.com/ledgerline/tso/internal/core/report"
@@ -336,7 +337,11 @@ func TestOlderBuildRestoresABackupOnlyFromBeforeTheUpgradeWasFinalized(t *testin
 	r.lose()
 
 	next := &rig{Cluster: startCluster(t, cluster.Config{Binary: older}), t: t}
-	rejects(t, next.Cluster, fmt.Sprintf(restoreCommand, after, "none"), "this cluster is at version 1")
+	rejects(t, next.Cluster, fmt.Sprintf(restoreCommand, after, "none"), "use a newer tso")
+	err := admin.Client{Members: next.Store()}.Restore(deadline(t, patience), []byte(readFile(t, after)), 0, false)
+	if err == nil || !strings.Contains(err.Error(), "this cluster is at version 1") {
+		t.Errorf("a newer client's restore ended with %v; want it refused for the cluster's version", err)
+	}
 	next.run(restoreCommand, before, "none")
 	r.continuesOn(next.Cluster)
 }

@@ -2,15 +2,19 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso/internal/api/backup"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/store"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -33,11 +37,13 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	ctx := stream.Context()
 	var file []byte
 	var advancedTo stamp.Timestamp
+	var clocksAhead bool
 	for p, err := stream.Recv(); err != io.EOF; p, err = stream.Recv() {
 		if err != nil {
 			return err
 		}
 		file, advancedTo = append(file, p.Part...), max(advancedTo, stamp.Timestamp(p.AdvancedTo))
+		clocksAhead = clocksAhead || p.OldClocksAhead
 		if len(file) > backup.MaxBytes {
 			return status.Error(codes.InvalidArgument, "the file is larger than any backup")
 		}
@@ -50,9 +56,28 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 		b.RevokedKeys = append(b.RevokedKeys, s.credentials.Revoked.List()...)
 	}
 	event := eventFor(ctx, fmt.Sprintf("restore a backup of cluster %016x", b.Cluster))
-	if _, err := s.store.Submit(ctx, catalog.Operation{Kind: catalog.Restore, Backup: b, To: advancedTo, ID: commandID(0), Event: event}); err != nil {
+	op := catalog.Operation{Kind: catalog.Restore, Backup: b, To: advancedTo, Force: clocksAhead, ID: commandID(0), Event: event}
+	if err := s.submitRestore(ctx, op); err != nil {
 		return adminError(err)
 	}
 	s.log.Warn("restored from a backup", "by", identityOf(ctx), "of_cluster", b.Cluster, "taken", b.Time.Time(), "advanced_to", advancedTo)
 	return stream.SendAndClose(&tsov1.RestoreResponse{})
+}
+
+// restoreWait is enough for catalog.RestoreWait to pass, even if the monotonic clock runs 5% fast.
+const restoreWait = 15 * time.Second
+
+// submitRestore submits a restore, after a wait if the store asks for one.
+func (s *adminService) submitRestore(ctx context.Context, op catalog.Operation) error {
+	_, err := s.store.Submit(ctx, op)
+	if !errors.Is(err, store.ErrRestoreMustWait) {
+		return err
+	}
+	s.log.Info("a restore is waiting for the clock to pass the old cluster's timestamps", "for", restoreWait)
+	if !dial.Sleep(ctx, restoreWait) {
+		return ctx.Err()
+	}
+	op.Waited = stamp.Span(restoreWait - restoreWait/20)
+	_, err = s.store.Submit(ctx, op)
+	return err
 }

@@ -18,10 +18,11 @@ import (
 
 // restoration holds the flags of `tso restore`, in which the operator states what has happened since the backup.
 type restoration struct {
-	stopped    bool
-	advancedTo string
-	dryRun     bool
-	overrule   bool
+	stopped     bool
+	advancedTo  string
+	clocksAhead bool
+	dryRun      bool
+	overrule    bool
 }
 
 func init() {
@@ -32,6 +33,7 @@ func init() {
 		Long: `Restore takes the place of tso init. Start a new store on empty disks, and its
 servers, at any addresses; then restore a backup into it. Every tenant continues
 above anything that the old cluster can have issued, however long it served on.
+It takes at least 15 s, in which the clock passes those timestamps.
 
 Two things cannot be learned from a backup, so you must state them. Run it
 without them to see what the file holds, and what is assumed.`,
@@ -40,6 +42,7 @@ without them to see what the file holds, and what is assumed.`,
 	}
 	cmd.Flags().BoolVar(&r.stopped, "old-cluster-stopped", false, "you vouch that all of the old cluster has stopped, and will never start again")
 	cmd.Flags().StringVar(&r.advancedTo, "advanced-to", "", `the highest "tenant advance --to" or "tenant create --above" since the backup, or "none"`)
+	cmd.Flags().BoolVar(&r.clocksAhead, "old-clocks-ahead", false, "accept a backup from the future; --advanced-to must cover all that the old clocks showed")
 	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "check the file and look for the old cluster, but change nothing")
 	cmd.Flags().BoolVar(&r.overrule, "overrule", false, overruleUsage)
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
@@ -55,6 +58,9 @@ func (r restoration) run(ctx context.Context, client admin.Client, path string) 
 	b, err := backup.Decode(file)
 	if err != nil {
 		return result{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if b.Version.Check() != nil { // The file is encoded again below, without any field that this build does not know.
+		return result{}, fmt.Errorf("%s is of cluster version %d, which this build does not know; use a newer tso", path, b.Version)
 	}
 	advancedTo, err := r.stated(b)
 	if err != nil {
@@ -79,7 +85,7 @@ func (r restoration) run(ctx context.Context, client admin.Client, path string) 
 			return result{}, err
 		}
 	}
-	return result{fmt.Sprintf(restored, contents(b)), report}, client.Restore(ctx, backup.Encode(b), advancedTo)
+	return result{fmt.Sprintf(restored, contents(b)), report}, client.Restore(ctx, backup.Encode(b), advancedTo, r.clocksAhead)
 }
 
 // stated returns the value of --advanced-to. It fails unless the operator gave both that flag and
@@ -105,9 +111,10 @@ A restore is safe only if all of this is so, and it will not guess:
      Say so with --old-cluster-stopped.
   2. You know the furthest that any tenant was advanced, or created above, after %s.
      Give it with --advanced-to TIMESTAMP, which advances every tenant, or say --advanced-to none.
-     If this backup was restored before, that counts: give the first timestamp that was issued then.
+     If this backup was restored before, that restore's --advanced-to counts, as does any advance after it.
   3. The old store's clocks were never more than %d s ahead of the new store's.
-     If they were, give the highest timestamp that they can have shown as --advanced-to`
+     If they were, give the highest timestamp that they can have shown as --advanced-to,
+     and add --old-clocks-ahead`
 
 const restored = `restored %s
 next:

@@ -12,8 +12,16 @@ import (
 	"github.com/ledgerline/tso/internal/base/version"
 )
 
-// RestoreSlack is how far the new store's clocks may be behind the old one's.
-const RestoreSlack = 10 * stamp.Second
+const (
+	// RestoreSlack is how far the new store's clocks may be behind the old one's.
+	RestoreSlack = 10 * stamp.Second
+
+	// RestoreWait is how long a restore waits after the operator has vouched that the old cluster has stopped. A restore
+	// could start higher by as much instead. But the new cluster would then lie beyond the bound that the backup gives,
+	// and a second restore of that backup would go back. So the wait makes up for all that Floor and Horizon.restore add
+	// to the backup's limit, and for what one restart may have added to that limit.
+	RestoreWait = RestoreSlack + burst + 2*(ClockSkew+restartReserve)
+)
 
 // Backup is what a new cluster needs in order to replace an old one. A backup holds no group's ceiling, because by the
 // time of a restore any tenant may have moved to any group.
@@ -110,7 +118,16 @@ func (b *Backup) Tenants() (n int) {
 // Floor returns a value above every group value that the old cluster can have issued up to now, even if the old
 // cluster kept serving after the backup and restarted any number of times.
 func (b *Backup) Floor(now stamp.Timestamp) stamp.Timestamp {
-	return b.Limit + now.Past(b.Time) + ClockSkew + restartReserve + RestoreSlack
+	return b.Limit + (now + RestoreSlack).Past(b.Time) + ClockSkew + restartReserve
+}
+
+// stoppedAt returns a time by which the old cluster of a Restore had stopped.
+func (c *Catalog) stoppedAt(op Operation) stamp.Timestamp { return c.Time.Past(op.Waited) }
+
+// MustWait reports whether op is a Restore that has yet to wait for RestoreWait. A backup that names no members was
+// made up, and has no old cluster to wait for.
+func (c *Catalog) MustWait(op Operation) bool {
+	return op.Kind == Restore && c.Initial.Groups == 0 && op.Backup != nil && len(op.Backup.Peers) > 0 && op.Waited < RestoreWait
 }
 
 // raise returns a saved offset plus enough to cover any advance, up to advancedTo, that followed the backup. The
@@ -170,10 +187,12 @@ func (c *Catalog) checkRestore(op Operation) *Error {
 		return nil
 	case c.Initial.Groups != 0:
 		return refuse("restore into a new store, on empty disks, in place of `tso init`", "this cluster has groups already")
-	case b.Time > c.Time+RestoreSlack:
-		return refuse("set the clocks right, then retry", "the backup was taken at %s, which is after the store's time, %s",
+	case op.Force && op.To < b.Time:
+		return refuse("give the highest timestamp that the old clocks can have shown", "--advanced-to is before the backup's time, %d", b.Time)
+	case b.Time > c.stoppedAt(op)+RestoreSlack && !op.Force:
+		return refuse("set the clocks right, then retry; or if it is the old ones that were wrong, give --old-clocks-ahead", "the backup was taken at %s, which is after the store's time, %s",
 			b.Time.Time().UTC().Format(time.RFC3339), c.Time.Time().UTC().Format(time.RFC3339))
-	case op.To > b.Time && b.Floor(c.Time)+b.raise(b.LeastOffset, op.To) > stamp.Max:
+	case op.To > b.Time && b.Floor(c.stoppedAt(op))+b.raise(b.LeastOffset, op.To) > stamp.Max:
 		return refuse("check --advanced-to", "every tenant would start above the highest timestamp, %d", stamp.Max)
 	}
 	return cmp.Or(c.checkKeys(op), c.checkServers())
@@ -188,7 +207,7 @@ func (c *Catalog) restore(op Operation) {
 	b := op.Backup
 	c.Origin, c.Initial, c.BalancerPaused = originOf(op), b.Initial, b.BalancerPaused
 	c.RestoredFrom = b.id()
-	c.Watermark = max(c.Watermark, b.Floor(c.Time))
+	c.Watermark = max(c.Watermark, b.Floor(c.stoppedAt(op)))
 	c.Horizon.restore(c.Watermark, c.Time)
 	c.LeastOffset = b.raise(b.LeastOffset, op.To)
 	for tenant, offset := range b.Offsets {

@@ -146,7 +146,7 @@ func TestARestoreRefusesToTakeEveryTenantBeyondTheHighestTimestamp(t *testing.T)
 	}
 }
 
-// docs/recovery.md: to restore a file a second time, "give a timestamp that the successor issued as --advanced-to".
+// Even a second restore that has not waited is safe, if --advanced-to is a timestamp that the first successor issued.
 func TestSecondRestoreByTheBookClearsAnAdvancedTenant(t *testing.T) {
 	old := small(t) // Tenant 1 is an hour ahead.
 	b := old.backup()

@@ -40,7 +40,11 @@ func formed(t testing.TB, zones ...string) *fixture { return formedAt(t, version
 
 // formedAt is formed for a cluster whose processes all run a build that knows no version after v.
 func formedAt(t testing.TB, v version.Cluster, zones ...string) *fixture {
-	s := &fixture{Catalog: New(), t: t, now: dawn, term: 1, outcomes: map[RequestID][]Outcome{}, build: buildFor(v), kept: newKeptLog(t)}
+	return formedWhen(t, dawn, v, zones...)
+}
+
+func formedWhen(t testing.TB, now stamp.Timestamp, v version.Cluster, zones ...string) *fixture {
+	s := &fixture{Catalog: New(), t: t, now: now, term: 1, outcomes: map[RequestID][]Outcome{}, build: buildFor(v), kept: newKeptLog(t)}
 	s.commit(Command{Restart: &Restart{Cluster: 7, Version: v, Peers: []ids.Address{"m1", "m2", "m3"}}})
 	for i, zone := range zones {
 		s.register(ids.Address(fmt.Sprint("s", i+1)), zone)
@@ -53,8 +57,13 @@ func formedAt(t testing.TB, v version.Cluster, zones ...string) *fixture {
 func small(t testing.TB) *fixture { return smallAt(t, version.Newest) }
 
 func smallAt(t testing.TB, v version.Cluster) *fixture {
-	s := formedAt(t, v, "", "", "", "")
+	const age = 10 * stamp.Second // A new cluster starts ahead of the clock, which has caught up by now.
+	s := formedWhen(t, dawn-age, v, "", "", "", "")
 	s.do(Operation{Kind: Init, Initial: Initial{Groups: 4, Tenants: 12}})
+	s.wait(age)
+	for _, g := range s.GroupsWhere(nil) {
+		s.from(g.Primary, Proposal{Raise: []Raise{{Group: g.ID, Epoch: g.Epoch}}})
+	}
 	s.do(Operation{Kind: Advance, Tenants: []ids.TenantID{1}, To: dawn + hour})
 	s.countFlatOut(1)
 	return s

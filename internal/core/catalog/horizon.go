@@ -64,6 +64,13 @@ func (h *Horizon) restore(floor, now stamp.Timestamp) {
 	h.moveTo(now, 0)
 }
 
+// passLostCluster makes a new cluster start above any that had its tenants before, and that it knows nothing of. Empty
+// disks look like new ones, so like a restart it assumes the worst: that every group had reached the horizon.
+func (c *Catalog) passLostCluster() {
+	floor := c.Horizon.Limit + ClockSkew
+	c.Watermark, c.Horizon.AfterRestart = max(c.Watermark, floor), floor+restartReserve
+}
+
 // raiseCeiling raises a group's ceiling to want, as far as the horizon allows, and always to at least Lead beyond the
 // store's time.
 func (c *Catalog) raiseCeiling(g *Group, want stamp.Timestamp) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -50,6 +51,9 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	if !m.Leading() || !m.serving() {
 		return m.NotLeader()
 	}
+	if m.catalog.MustWait(op) {
+		return m.deferRestore(op)
+	}
 	if op.Kind == catalog.RemoveServer && m.keepsRenewing(op) {
 		op.Reason = fmt.Sprintf("server %s is running", op.Server)
 	}
@@ -59,6 +63,25 @@ func (m *Member) Submit(now clock.Instant, request catalog.RequestID, op catalog
 	}
 	m.submit(request, op)
 	return nil
+}
+
+// ErrRestoreMustWait tells the submitter of a Restore to let catalog.RestoreWait pass, and to submit it again with
+// Waited set.
+var ErrRestoreMustWait = errors.New("a restore must wait before it starts")
+
+// deferRestore returns ErrRestoreMustWait, unless the restore would be refused after the wait too.
+func (m *Member) deferRestore(op catalog.Operation) error {
+	if !m.caughtUp() {
+		return m.NotLeader()
+	}
+	// The catalog's time is that of its last entry, which in a store without groups may be old.
+	current := *m.catalog
+	latest, _ := m.latestTime()
+	current.Time = max(current.Time, latest)
+	if _, refusal := current.Plan(op, ""); refusal != nil {
+		return refusal
+	}
+	return ErrRestoreMustWait
 }
 
 // Note asks the leader to add an event to the catalog's history. The event is lost if there is no leader.

@@ -25,6 +25,7 @@ func newGreedScenario(t *testing.T, tenants int) scenario {
 		}
 	})
 	s.Form()
+	s.Run(maxLead) // A new cluster starts ahead of real time.
 	s.do(catalog.Operation{Kind: catalog.Pause})
 	s.get(s.Clients[1], neighbour)
 	return s

@@ -1806,9 +1806,12 @@ type RestoreRequest struct {
 	// The next part of the file, of 256 KiB at most.
 	Part []byte `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
 	// The furthest that any tenant was advanced after the backup, or zero if none was.
-	AdvancedTo    uint64 `protobuf:"varint,2,opt,name=advanced_to,json=advancedTo,proto3" json:"advanced_to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AdvancedTo uint64 `protobuf:"varint,2,opt,name=advanced_to,json=advancedTo,proto3" json:"advanced_to,omitempty"`
+	// The old store's clocks were ahead, and advanced_to is at or above all that they can have shown. The backup is then
+	// accepted even if its date is in the future.
+	OldClocksAhead bool `protobuf:"varint,3,opt,name=old_clocks_ahead,json=oldClocksAhead,proto3" json:"old_clocks_ahead,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -1853,6 +1856,13 @@ func (x *RestoreRequest) GetAdvancedTo() uint64 {
 		return x.AdvancedTo
 	}
 	return 0
+}
+
+func (x *RestoreRequest) GetOldClocksAhead() bool {
+	if x != nil {
+		return x.OldClocksAhead
+	}
+	return false
 }
 
 type RestoreResponse struct {
@@ -2261,11 +2271,12 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x04json\x18\x01 \x01(\tR\x04json\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"E\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"o\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\fR\x04part\x12\x1f\n" +
 	"\vadvanced_to\x18\x02 \x01(\x04R\n" +
-	"advancedTo\"\x11\n" +
+	"advancedTo\x12(\n" +
+	"\x10old_clocks_ahead\x18\x03 \x01(\bR\x0eoldClocksAhead\"\x11\n" +
 	"\x0fRestoreResponse\"x\n" +
 	"\x0fActivityRequest\x12\x1f\n" +
 	"\vleader_only\x18\x01 \x01(\bR\n" +
