@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/report"
@@ -27,6 +29,12 @@ import (
 // denialInterval is the least time between two records of denied calls. Anyone can make such a call, and each record
 // costs a line of the log and a write to every member's disk.
 const denialInterval = 10 * time.Second
+
+const (
+	// noteLimit is how long a command waits for its record to be saved. A backup must work even if the store's disks are full.
+	noteLimit = 2 * time.Second
+	notePause = 5 * time.Millisecond
+)
 
 // commandID returns the ID that a caller gave its command, or else a new one, since the ID ties a command to its event.
 func commandID(given uint64) uint64 { return cmp.Or(given, entropy.Uint64()|1) }
@@ -43,18 +51,40 @@ func eventFor(ctx context.Context, what string) *catalog.Event {
 
 // note records a command that has no log entry of its own, now that it has ended. A member that is not the leader
 // records nothing, because the operator's client also sends the command to the leader.
-func (s *adminService) note(ctx context.Context, what string, err error) {
+//
+// The result is the error to answer with. That is err, unless the command succeeded and this member stopped leading
+// before the record was committed. The operator's client then repeats the command at the next leader.
+func (s *adminService) note(ctx context.Context, what string, err error) error {
 	if _, notLeader := errors.AsType[*store.NotLeaderError](err); notLeader {
-		return
+		return err
 	}
 	e := eventFor(ctx, what)
-	e.Result = catalog.Done
+	e.ID, e.Result = commandID(0), catalog.Done
 	if ctx.Err() != nil {
 		e.Result, e.Reason = catalog.Started, "the operator stopped waiting"
 	} else if err != nil {
 		e.Result, e.Reason = catalog.Refused, status.Convert(err).Message()
 	}
 	s.store.Note(*e)
+	if err != nil {
+		return err
+	}
+	return s.awaitEvent(ctx, e.ID)
+}
+
+// awaitEvent waits until the history has the event of a command, for noteLimit at most.
+func (s *adminService) awaitEvent(ctx context.Context, id uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, noteLimit)
+	defer cancel()
+	for recorded := false; ; {
+		err := s.store.Read(func(c *catalog.Catalog) *catalog.Error {
+			recorded = slices.ContainsFunc(c.History.ByKind[catalog.CommandEvent], func(e *catalog.Event) bool { return e.ID == id })
+			return nil
+		})
+		if err != nil || recorded || !dial.Sleep(ctx, notePause) {
+			return err
+		}
+	}
 }
 
 // describe words a request much as an operator would type it: "move tenants 1,7 --to 2". It works from the request's

@@ -24,7 +24,7 @@ func (s *adminService) Backup(ctx context.Context, _ *tsov1.BackupRequest) (*tso
 		b, refusal = c.Backup()
 		return refusal
 	})
-	s.note(ctx, "backup", err)
+	err = s.note(ctx, "backup", err)
 	if err != nil {
 		return nil, adminError(err)
 	}
