@@ -125,6 +125,7 @@ func TestGreedyTenantLeavesItsNeighbourWithinASecondOfRealTime(t *testing.T) {
 				longTest(t)
 			}
 			r := start(t, shape{Config: c.config, idle: true})
+			time.Sleep(time.Until(tso.Timestamp(r.get(1)).Time())) // A new cluster starts ahead of real time.
 			wait, lead := r.watchNeighbour(greedFor / 4)
 			r.logHarm("steady", wait, lead)
 			primary := r.primary(1)

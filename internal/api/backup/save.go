@@ -65,7 +65,8 @@ func followLinks(path string) (string, error) {
 		case info.Mode()&fs.ModeSymlink == 0:
 			return "", fmt.Errorf("%s is not a regular file; give another name", path)
 		}
-		if path, err = os.Readlink(path); err != nil {
+		path, err = os.Readlink(path)
+		if err != nil {
 			return "", err
 		}
 		if !filepath.IsAbs(path) {
