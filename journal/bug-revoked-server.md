@@ -14,6 +14,9 @@ Date: 2027-01-05
   So an outage brings no checks, the core sees no false losses, and a recovery costs one datagram for each client. A
   client on streams checks on the stream that it has to a member. A list in the ticket alone would not reach a client
   that talks only to the thief.
+- **A thief that gives no value.** The first form of the fix checked only values. A thief could then say for good that a
+  tenant was over its limit. So other replies bring a check too, at most once a second, unless they say that the server
+  has no lease. `TestRevokedServerCannotPutAClientOffForGood` shows it.
 - **Cost.** A client that hears no current member for 7 s returns nothing, even if its server is honest. A busy client
   sends a member a datagram every 2 s: 4,000 a second for 8,000 clients. A client that was idle for 7 s waits one more
   round trip, and 50 ms or more for each silent member that it tries (1 s on streams). A busy client on streams keeps

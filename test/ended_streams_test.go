@@ -105,8 +105,8 @@ func failCallsUnread(conn net.Conn) {
 	})
 }
 
-// heapMiB returns the address space that a process's heap and stacks have taken, which never falls. Unlike resident
-// memory, it leaves out what the race detector takes.
+// heapMiB returns the address space that a process's heap and stacks have taken, which stays when they shrink. Unlike
+// resident memory, it leaves out what the race detector takes.
 func (r *rig) heapMiB(p *cluster.Process) int {
 	client := http.Client{Transport: cluster.HTTPTransport(r.Credentials(), trust.Process), Timeout: patience}
 	defer client.CloseIdleConnections()

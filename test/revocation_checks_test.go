@@ -64,6 +64,26 @@ func TestRevokedServerCannotAnswerAClientAtItsAddress(t *testing.T) {
 	}
 }
 
+// A tenant that is over its limit asks nobody else, and gets no value that would need a check.
+func TestRevokedServerCannotPutAClientOffForGood(t *testing.T) {
+	s := stealServer(t, cluster.Config{Lease: longLease})
+	clients := s.eachTransport()
+	s.server.Kill()
+	refuse := func(wire.Request) wire.Reply { return wire.Reply{Verdict: wire.Refused, Reason: wire.OverLimit} }
+	s.answerAt(s.server.Address, refuse)
+	answerStreamsAt(t, s.key, s.server.Address, refuse)
+	for _, client := range clients {
+		defer keepCalling(client)()
+	}
+	s.run("cert revoke %s", certificateIn(s.key.Dir()))
+	ctx := deadline(t, promise)
+	for name, client := range clients {
+		if got, err := client.Next(ctx, 1); got <= s.last {
+			t.Errorf("after the revocation, the client of %s got %d, %v", name, got, err)
+		}
+	}
+}
+
 // The clients hear only the thief, and a member that is cut off. The others may have revoked the key meanwhile.
 func TestThiefThatHidesTheStoreCannotAnswerAClientForOverTenSeconds(t *testing.T) {
 	s := stealServer(t, cluster.Config{Lease: longLease})

@@ -7,9 +7,11 @@ import (
 	"io"
 	"math"
 	"net"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,12 +80,15 @@ func TestRevokedMemberCannotMisleadAServerThatStarts(t *testing.T) {
 			accepting := key.Accepting()
 			accepting.NextProtos = []string{linkProtocol}
 			impostor := tls.NewListener(assert.Must(net.Listen("tcp", member.Address)), accepting)
+			var heard atomic.Bool
 			go func() {
 				for conn, err := impostor.Accept(); err == nil; conn, err = impostor.Accept() {
 					go func() {
 						defer conn.Close()
 						conn.SetDeadline(time.Now().Add(2 * time.Second))
-						fmt.Fprintf(conn, "%s%s\n", linkAccepted, assert.Must(json.Marshal(said)))
+						if _, err := fmt.Fprintf(conn, "%s%s\n", linkAccepted, assert.Must(json.Marshal(said))); err == nil {
+							heard.Store(true)
+						}
 						io.Copy(io.Discard, conn)
 					}()
 				}
@@ -93,6 +98,9 @@ func TestRevokedMemberCannotMisleadAServerThatStarts(t *testing.T) {
 				p.Pause()
 			}
 			r.must(server.Start())
+			eventually(t, "the server has heard the thief, or refused it", func() bool {
+				return heard.Load() || copied && tryHTTP(t, nil, server.Address, "GET /healthz") == http.StatusOK
+			})
 			time.Sleep(500 * time.Millisecond)
 			for _, p := range honest {
 				p.Resume()

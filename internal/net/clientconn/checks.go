@@ -19,8 +19,8 @@ import (
 // the server was no thief. The check is for the ticket if the reply came in a datagram, and for the server's key if it
 // came on a stream.
 //
-// Only replies bring checks about. So a client that is idle or unserved sends none, and one that is served again after
-// an outage sends one. The client's core knows nothing of them: the call waits after the core has finished it.
+// Only replies bring checks about. So a client that is idle or in an outage sends none, and one that is served again
+// sends one. The client's core knows nothing of them: the call waits after the core has finished it.
 
 const (
 	// checkInterval is the age at which a check is repeated. The rest of ticket.CheckLife is for finding a member that
@@ -35,6 +35,9 @@ const (
 	// The members may have lost the ticket's secret if they answer no datagram for doubtAfter. If they still answer none
 	// after streamAfter, UDP may be blocked.
 	doubtAfter, streamAfter = time.Second, 2 * time.Second
+
+	// putOffInterval is the least time between the checks of a client that servers answer without serving it.
+	putOffInterval = time.Second
 )
 
 // Source is how a server's reply was authenticated. The zero Source needs no check.
@@ -47,7 +50,7 @@ type Source struct {
 type checks struct {
 	list atomic.Pointer[revokedList]
 
-	due                    dial.Signal
+	due, putOff            dial.Signal                 // See judge and NotePutOff.
 	ticketUsed, streamUsed atomic.Int64                // When a Source of each kind last needed a check.
 	waiting                atomic.Int64                // Calls in Believes.
 	heard                  atomic.Int64                // When a member last answered a check in a datagram.
@@ -116,6 +119,21 @@ func (c *Conn) judge(from Source) (believed, final bool) {
 	return believed, believed
 }
 
+// NotePutOff says that a server's reply has ended no call. A thief could put a client off for good, and never give it a
+// value to check.
+func (c *Conn) NotePutOff(by Source) {
+	if by == (Source{}) {
+		return
+	}
+	checked := c.checks.list.Load().checked
+	if by.Ticket != nil {
+		checked = by.Ticket.Checked()
+	}
+	if !checked.Within(checkInterval+putOffInterval, clock.Now()) {
+		c.checks.putOff.Raise()
+	}
+}
+
 // covers reports whether a server is revoked. A list is not held against members, or one false list would part the client
 // from every member that could correct it.
 func (l *revokedList) covers(who *trust.Identity) bool {
@@ -129,36 +147,67 @@ func (c *Conn) checkDue(now clock.Instant) bool {
 		inUse(&c.checks.streamUsed) && !c.checks.list.Load().checked.Within(checkInterval, now)
 }
 
-// keepChecking asks the members in turn whenever a check is due, until the Conn is closed. It stays with a member that answers.
+// keepChecking sends the checks, until the Conn is closed. It stays with a member that answers.
 func (c *Conn) keepChecking() {
 	turn := rand.IntN(1 << 16)
+	var putOffAt clock.Instant
 	for {
 		select {
 		case <-c.checks.due:
+			turn = c.checkUntilAnswered(turn)
+		case <-c.checks.putOff:
+			now := clock.Now()
+			again := putOffAt.Within(checkInterval, now)
+			if putOffAt.TryReset(putOffInterval, now) {
+				turn = c.checkOnce(now, turn, again)
+			}
 		case <-c.life.Done():
 			return
 		}
-		began, wait, streamTurn := clock.Now(), firstCheckWait, rand.IntN(1<<16)
-		var dialled clock.Instant
-		for now := began; c.checkDue(now) && c.life.Err() == nil; now = clock.Now() {
-			members, streamed := *c.store.Load(), c.checks.streamed.Load()
-			silence := now.Sub(max(began, clock.Instant(c.checks.heard.Load())))
-			secret := c.checkByDatagram(members[turn%len(members)], now, silence)
-			stuck := silence >= streamAfter || now.Sub(began) >= streamAfter && c.checks.waiting.Load() > 0
-			if (c.tickets == nil || streamed != nil || stuck) && dialled.TryReset(streamCheckWait, now) {
-				if streamed == nil || now != began {
-					streamTurn++
-					streamed = &members[streamTurn%len(members)]
-				}
-				c.streams.SendCheck(*streamed, now, secret)
-			}
-			if c.awaitCheck(dial.Jitter(wait)) {
-				break
-			}
-			c.checks.announce() // The calls that still wait say so again.
-			turn, wait = turn+1, min(2*wait, longestCheckWait)
-		}
 	}
+}
+
+// checkOnce sends one check, to the next member if the last has not answered, and returns whose turn that was. No call waits
+// for the answer, and the cluster may be in trouble, so silence leads to nothing more.
+func (c *Conn) checkOnce(now clock.Instant, turn int, again bool) int {
+	if again {
+		turn++
+	}
+	members, streamed := *c.store.Load(), c.checks.streamed.Load()
+	member := members[turn%len(members)]
+	secret := c.checkByDatagram(member, now, 0)
+	if streamed != nil && !again {
+		member = *streamed
+	}
+	if c.tickets == nil || streamed != nil {
+		c.streams.SendCheck(member, now, secret)
+	}
+	return turn
+}
+
+// checkUntilAnswered asks the members in turn for as long as a check is due, and returns whose turn came last.
+func (c *Conn) checkUntilAnswered(turn int) int {
+	began, wait, streamTurn := clock.Now(), firstCheckWait, rand.IntN(1<<16)
+	var dialled clock.Instant
+	for now := began; c.checkDue(now) && c.life.Err() == nil; now = clock.Now() {
+		members, streamed := *c.store.Load(), c.checks.streamed.Load()
+		silence := now.Sub(max(began, clock.Instant(c.checks.heard.Load())))
+		secret := c.checkByDatagram(members[turn%len(members)], now, silence)
+		stuck := silence >= streamAfter || now.Sub(began) >= streamAfter && c.checks.waiting.Load() > 0
+		if (c.tickets == nil || streamed != nil || stuck) && dialled.TryReset(streamCheckWait, now) {
+			if streamed == nil || now != began {
+				streamTurn++
+				streamed = &members[streamTurn%len(members)]
+			}
+			c.streams.SendCheck(*streamed, now, secret)
+		}
+		if c.awaitCheck(dial.Jitter(wait)) {
+			break
+		}
+		c.checks.announce() // The calls that still wait say so again.
+		turn, wait = turn+1, min(2*wait, longestCheckWait)
+	}
+	return turn
 }
 
 // checkByDatagram sends a check for the latest ticket, if there is one, and returns the ticket's secret.
