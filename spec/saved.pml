@@ -11,7 +11,7 @@
 #include "judge.pml"
 
 mtype = {
-	every_member,     /* A Saved entry waits for every member, and not for a majority. --force drops this rule. */
+	every_member,     /* A Saved entry waits for enough members, which of three is all, and not for a majority. */
 	own_term,         /* Each member must also have saved an entry of the leader's own term. */
 	raise_waits,      /* When an announcement is raised, the wait begins again. */
 	only_raised,      /* An announcement is never lowered. */

@@ -255,12 +255,13 @@ func TestReplacingAMemberOfFourSendsNoTimestampBack(t *testing.T) {
 
 // Two disks go back, the second long after the first has caught up. A candidate freezes with B's vote, in an era that
 // fast clocks have numbered. B forgets the vote, and B, C and D restart and confirm a create. Then C forgets that, and a
-// late call for its vote elects the candidate. In the control C keeps its disk.
+// late call for its vote elects the candidate. In the control C keeps its disk. Without --trust-clocks, D follows the
+// candidate into its era, which ends the story early.
 func TestVotesFromBeforeTwoOldDisksElectNobody(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
 		for seed := range uint64(8) { // The late call must fall within one turn of an election.
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-				newStory(t, withMembers(4), func(s *Setup) { s.Seed += seed }).voteAcrossTwoOldDisks(fault)
+				newStory(t, func(s *Setup) { s.Seed, s.TrustClocks = s.Seed+seed, seed > 0 }).voteAcrossTwoOldDisks(fault)
 			})
 		}
 	})

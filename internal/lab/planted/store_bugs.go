@@ -1,0 +1,72 @@
+package main
+
+// storeBugs break the rules by which one old disk loses nothing: see enough.go in package store.
+var storeBugs = []bug{
+	plant("an odd store restarts from a bare majority", "core/store/member.go",
+		"config.TrustClocks && !config.Strict", "!config.Strict").
+		caughtBy(simulator, "TestOldDiskWithClocksSetBackSendsNoTimestampBack"),
+	plant("an odd store forms with no flag", "core/store/enough.go",
+		"even(m.config.Peers) ||", "true ||").
+		caughtBy(simulator, "TestOddNumberOfMembersFormsNoStoreWithoutAFlagAndSaysWhy"),
+	plant("an odd store waits for every member", "core/store/enough.go",
+		"present >= enough(len(members)) ||", "present == len(members) || even(members) && present >= enough(len(members)) ||").
+		caughtBy(simulator, "TestFourOfFiveMembersAreEnoughForARestart"),
+	plant("an odd store waits though a majority is proven", "core/store/enough.go",
+		"sound >= enough(len(members))-1", "sound > len(members)").
+		caughtBy(simulator, "TestProvenMajorityOfAnOddStoreFinishesARestartAlone"),
+	plant("an odd store that only the log tells of restarts from a bare majority", "core/store/enough.go",
+		"append(m.loggedMembers(), m.latest.Members)", "[][]ids.Address{m.latest.Members}").
+		caughtBy(simulator, "TestRestartWaitsForEnoughOfTheMembersThatItsLogLeaves"),
+	plant("an odd store counts a member that has not entered its restart", "core/store/enough.go",
+		"return ids.EraOf(p.heartbeat.Term) >= era", "return true").
+		and("core/store/restart.go", "\tm.followIntoEra()\n", "").
+		caughtBy(simulator, "TestRestartOfFiveCountsOnlyMembersThatHaveEnteredIt"),
+	plant("an odd store waits for ever for a member to enter its restart", "core/store/restart.go",
+		"\tm.followIntoEra()\n", "").
+		caughtBy(simulator, "TestRestartOfFiveCountsOnlyMembersThatHaveEnteredIt"),
+	plant("an odd store confirms a command on a bare majority", "core/store/saved.go",
+		"if held.at > safe {", "if held.at > safe && false {").
+		caughtBy(simulator, "TestOldDiskUndoesNoConfirmedCommand"),
+	plant("an odd store confirms a rebalance that finds nothing to do", "core/store/balance.go",
+		"m.conclude([]catalog.Outcome{{Request: request}})", "m.Outcomes = append(m.Outcomes, catalog.Outcome{Request: request})").
+		caughtBy(simulator, "TestRebalanceWithNothingToDoIsNotConfirmedOnTooFewDisks"),
+	plant("an odd store never confirms what a slow disk must save", "core/store/saved.go",
+		"ok && outcome.Repeat {", "ok && false {").
+		caughtBy(simulator, "TestCommandIsConfirmedThoughOneDiskIsSlow"),
+	plant("an odd store confirms nothing until a removal has settled", "core/store/saved.go",
+		"if spare < 0 {", "if spare < 0 || len(membership.Unsaved) > 0 {").
+		caughtBy(simulator, "TestRemovingOneOfTwoDeadMembersStopsNoConfirmation"),
+	plant("an odd store or an even one confirms nothing", "core/store/saved.go",
+		"if held.at > safe {", "if held.at > safe || true {").
+		caughtBy(simulator, "TestPromisesHoldUnderSeededFaults"),
+	plant("an odd store restarts while its old leader can still commit", "core/store/enough.go",
+		"return ids.EraOf(p.heartbeat.Term) >= era", "return true").
+		and("core/store/restart.go", "\tm.followIntoEra()\n", "").
+		caughtBy(simulator, "TestRestartLosesNothingThatAReachableLeaderIsStillSaving"),
+	plant("an odd store counts its eras once they are ahead of the clock", "core/store/restart.go",
+		"if era > ids.Era((latest+2*catalog.ClockSkew)/eraGrain) {", "if false {").
+		caughtBy(simulator, "TestTwoRestartsInOneEraLeaveNoMemberWithACatalogOfItsOwn"),
+	plant("an odd store believes a lost era with a higher number", "core/store/peers.go",
+		"heard.Since == m.latest.Since && m.beginsEra(", "false && m.beginsEra(").
+		caughtBy(simulator, "TestLostEraWithAHigherNumberStopsNoFailover"),
+	plant("an odd store's lost entries leave an incarnation alive", "core/server/groups.go",
+		"era != 0 && era != ids.EraOf(d.Position.Term)", "era != era").
+		caughtBy(simulator, "TestFenceFromBeforeARestartConfirmsNoLaterSeal").
+		caughtBy(simulator, "TestServerThatStoppedBeforeARestartServesAfterIt"),
+	plant("an even store waits for its clocks", "core/store/time.go",
+		"doubt == 0 || m.config.TrustClocks && enoughOf(&m.latest) > m.majority()", "true").
+		caughtBy(simulator, "TestEvenStoreRestartsUnderAnyClocks"),
+	plant("an even store restarts by its slowest clock", "core/store/time.go",
+		"len(walls) > 2 {", "false {").
+		caughtBy(simulator, "TestTwoOldDisksAndOneSlowClockSendNoTimestampBack"),
+	plant("an even store waits for a majority of disks that are not empty", "core/store/join.go",
+		"!even(m.latest.Members) ||", "true ||").
+		caughtBy(simulator, "TestEvenStoreRestartsWithAMajorityOfWhichOneDiskIsEmpty").
+		caughtBy(simulator, "TestStoreOfTwoSurvivesOneEmptyDisk"),
+	plant("an even store's member answers a call for votes from before it started", "core/store/health.go",
+		" && sent.Sent >= p.firstSent", "").
+		caughtBy(simulator, "TestVotesFromBeforeTwoOldDisksElectNobody"),
+	plant("an odd store's member stops for late heartbeats of an earlier cluster", "core/store/member.go",
+		"!m.reachable(p) && (m.Outsider()", "(m.Outsider()").
+		caughtBy(simulator, "TestLateHeartbeatsOfAnEarlierClusterStopNoMember"),
+}
