@@ -46,11 +46,15 @@ func (c *Client) rejectedByMost() bool {
 
 // timeoutError explains, as far as the client knows, why a call was still waiting when its context ended.
 func (c *Client) timeoutError(ctx context.Context, tenant TenantID, refused wire.Reason) error {
-	if refused != 0 {
-		return fmt.Errorf("tso: no timestamp for tenant %d, as %w: %w", tenant, refused, ctx.Err())
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	why := c.core.ClusterError()
+	if why == nil && refused != 0 {
+		why = refused
+	}
+	if why != nil {
+		return fmt.Errorf("tso: no timestamp for tenant %d, as %w: %w", tenant, why, ctx.Err())
+	}
 	var details string
 	for _, member := range c.core.Store() {
 		if why := c.failures[member]; why != nil {

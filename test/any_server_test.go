@@ -206,7 +206,7 @@ func generatePythonStubs(t *testing.T) (python, dir string) {
 }
 
 // startHAProxy runs the example's configuration in front of the servers, and returns its address.
-func (r *rig) startHAProxy(haproxy string) (address string) {
+func (r *rig) startHAProxy(haproxy string, env ...string) (address string) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	r.must(err)
 	defer listener.Close()
@@ -216,7 +216,7 @@ func (r *rig) startHAProxy(haproxy string) (address string) {
 
 	var log strings.Builder
 	cmd := exec.CommandContext(r.t.Context(), haproxy, "-db", "-f", "../examples/haproxy/haproxy.cfg")
-	cmd.Stderr, cmd.ExtraFiles, cmd.Env = &log, []*os.File{socket}, []string{"LISTEN=fd@3"}
+	cmd.Stderr, cmd.ExtraFiles, cmd.Env = &log, []*os.File{socket}, append(env, "LISTEN=fd@3")
 	for i, server := range r.Servers() {
 		cmd.Env = append(cmd.Env, fmt.Sprintf("SERVER%d=%s", i+1, server.Address))
 	}

@@ -10,5 +10,8 @@ import grpc
 from ledgerline.tso.v1 import oracle_pb2, oracle_pb2_grpc
 
 oracle = oracle_pb2_grpc.OracleStub(grpc.insecure_channel(sys.argv[1]))
+cluster = 0  # Of the first answer. A server's address may pass to another cluster, which must then refuse.
 for line in sys.stdin:
-    print(oracle.Reserve(oracle_pb2.ReserveRequest(tenant=int(line), count=1), timeout=10).first, flush=True)
+    answer = oracle.Reserve(oracle_pb2.ReserveRequest(tenant=int(line), count=1, cluster=cluster), timeout=10)
+    cluster = answer.cluster
+    print(answer.first, flush=True)

@@ -48,6 +48,9 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 			return status.Error(codes.InvalidArgument, "the file is larger than any backup")
 		}
 	}
+	if err := checkCluster(ctx, s.store); err != nil { // Only now, since the store may have formed while the file arrived.
+		return err
+	}
 	b, err := backup.Decode(file)
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())

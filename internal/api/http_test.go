@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	issued = wire.Reply{Verdict: wire.Issued, First: 471600000000000007}
+	issued = wire.Reply{Verdict: wire.Issued, First: 471600000000000007, Cluster: 0xc1}
 	seen   = ids.Position{Term: 3, Revision: 812}
 )
 
@@ -68,12 +68,14 @@ func TestHTTPAnswers(t *testing.T) {
 		code    int
 		says    string
 	}{
-		{always{reply: issued}, post, 200, `{"first":"471600000000000007","count":1}`},
+		{always{reply: issued}, post, 200, `{"first":"471600000000000007","count":1,"cluster":"00000000000000c1"}`},
 		{always{reply: issued}, post + "?count=65536", 200, `"count":65536`},
 		{always{reply: issued}, post + "?count=65537", 400, `{"error":`},
 		{always{reply: issued}, post + "?count=4294967297", 400, "count"},
 		{always{reply: issued}, post + "?count=", 400, "count"},
 		{always{reply: issued}, post + "?count=%zz", 400, "count"},
+		{always{reply: issued}, post + "?cluster=c1", 400, "cluster"},
+		{always{reply: wire.Reply{Verdict: wire.WrongCluster}}, post, 503, "another cluster"},
 		{always{reply: issued}, "POST /v1/tenants/acme/timestamps", 400, "tenant"},
 		{always{reply: issued}, "GET /v1/tenants/42/timestamps", 405, "POST"},
 		{always{reply: wire.Reply{Verdict: wire.UnknownTenant}}, post, 404, `{"error":"there is no tenant 42`},

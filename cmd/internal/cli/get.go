@@ -32,7 +32,7 @@ func init() {
 		if count == 0 || count > stamp.MaxCount {
 			return result{}, fmt.Errorf("--count is %d; it must be from 1 to %d", count, stamp.MaxCount)
 		}
-		client, err := agent.Dial(ctx, store.Members, store.Credentials)
+		client, err := agent.Dial(ctx, store.Members, store.Credentials, tso.WithCluster(uint64(store.Cluster)))
 		if err != nil {
 			return result{}, err
 		}

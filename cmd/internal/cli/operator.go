@@ -32,6 +32,7 @@ const (
 func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Client, args []string) (result, error)) *cobra.Command {
 	var store admin.Client
 	addresses := cmd.Flags().String("store", "", "the store's addresses, A,B,C,D (default: those of tso dev)")
+	clusterFlag(cmd, &store.Cluster)
 	tlsFlag(cmd.Flags(), &store.Credentials)
 	timeout := cmd.Flags().Duration("timeout", operatorTimeout, "how long to keep trying")
 	return printing(cmd, func(args []string) (result, error) {
@@ -43,6 +44,7 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Clien
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
+		store := store.Remembering()
 		go showProgress(ctx, cmd.ErrOrStderr(), store)
 		r, err := run(ctx, store, args)
 		return r, advise(err, *timeout)

@@ -20,6 +20,15 @@ func networkFlags(cmd *cobra.Command, network *node.Network) {
 	cmd.Flags().Uint32Var(&network.ClientMemoryMiB, "client-memory", transport.DefaultMemory>>20, "the most `MiB` that clients' HTTP and gRPC connections may hold; allow 1 for every 6 connections")
 }
 
+// clusterFlag adds the flag that names the cluster by its ID.
+func clusterFlag(cmd *cobra.Command, cluster *ids.ClusterID) {
+	usage := "use only the cluster with this `ID`, as tso status prints it (default: the one that has had the addresses in --store)"
+	cmd.Flags().Func("cluster", usage, func(text string) (err error) {
+		*cluster, err = ids.ParseCluster(text)
+		return err
+	})
+}
+
 // addressesFlag adds a flag that takes the addresses of other processes, with commas between.
 func addressesFlag(cmd *cobra.Command, addresses *[]ids.Address, name, usage string) {
 	cmd.Flags().Func(name, usage, func(list string) error {

@@ -22,6 +22,7 @@ On SIGTERM it hands its groups over before it exits.`,
 	}
 	networkFlags(cmd, &network)
 	addressesFlag(cmd, &config.Store, "store", "`ADDRESSES` of the store's members")
+	clusterFlag(cmd, &config.Cluster)
 	cmd.Flags().StringVar(&config.Zone, "zone", "", "failure zone; a group's servers are kept in different ones")
 	cmd.Flags().IntVar(&config.Busy.Rate, "forward-above", config.Busy.Rate,
 		"requests a second above which one tenant's clients are spread over other servers, which forward for them; 0 is never")

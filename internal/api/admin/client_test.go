@@ -81,6 +81,10 @@ func (m *member) Rebalance(context.Context, *ids.Position, bool) ([]catalog.Oper
 	return nil, nil
 }
 
+func (m *member) Identify(addresses []ids.Address) (ids.ClusterID, []ids.Address) {
+	return 1, addresses
+}
+
 func (m *member) Position() ids.Position { return ids.Position{Term: 2, Revision: 8} }
 
 func (m *member) Submit(ctx context.Context, op catalog.Operation) (catalog.Outcome, error) {

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -38,6 +37,7 @@ type answer[T any] struct {
 // hedgedCall makes a call at every member at once, and at any leader that a member names. It returns the first
 // success or permanent error, and retries every other failure until ctx ends.
 func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context, tsov1.AdminClient) (T, error)) (none T, _ error) {
+	c = c.Remembering()
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -52,7 +52,7 @@ func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context,
 		conn, err := stream.Connect(member, c.Credentials, trust.Store) // It only parses the address, and dials later.
 		failures[member] = status.Convert(err)
 		if err == nil {
-			asking.Go(func() { keepAsking(ctx, member, conn, call, answers) })
+			asking.Go(func() { keepAsking(ctx, namingConn{conn, member, c.target}, call, answers) })
 		}
 	}
 	for _, member := range c.Members {
@@ -98,14 +98,16 @@ func askEach[T any](ctx context.Context, c Client, members []string, call func(c
 	var asking sync.WaitGroup
 	values, errs := make([]T, len(members)), make([]error, len(members))
 	for i := range members {
-		asking.Go(func() { values[i], errs[i] = call(ctx, Client{members[i : i+1], c.Credentials}) })
+		one := c
+		one.Members = members[i : i+1]
+		asking.Go(func() { values[i], errs[i] = call(ctx, one) })
 	}
 	asking.Wait()
 	return values, errs
 }
 
 // keepAsking repeats a call at one member until ctx ends, and sends each result to answers.
-func keepAsking[T any](ctx context.Context, member string, conn *grpc.ClientConn, call func(context.Context, tsov1.AdminClient) (T, error), answers chan<- answer[T]) {
+func keepAsking[T any](ctx context.Context, conn namingConn, call func(context.Context, tsov1.AdminClient) (T, error), answers chan<- answer[T]) {
 	defer conn.Close()
 	for {
 		value, err := call(ctx, tsov1.NewAdminClient(conn))
@@ -113,7 +115,7 @@ func keepAsking[T any](ctx context.Context, member string, conn *grpc.ClientConn
 			return
 		}
 		select {
-		case answers <- answer[T]{member, value, err}:
+		case answers <- answer[T]{conn.member, value, err}:
 			dial.Sleep(ctx, retryPause)
 		case <-ctx.Done():
 		}

@@ -71,7 +71,7 @@ func TestAServerIsAskedToForwardWithConfirmation(t *testing.T) {
 
 func TestOnlyRefusalsThatCanPassAreWordedForARetry(t *testing.T) {
 	for verdict, retried := range map[wire.Verdict]bool{
-		wire.Refused: true, wire.UnknownTenant: false, wire.Malformed: false, wire.WrongCluster: false, wire.Forbidden: false,
+		wire.Refused: true, wire.UnknownTenant: false, wire.Malformed: false, wire.WrongCluster: true, wire.Forbidden: false,
 	} {
 		oracle, stream, _ := open(t, 7, 1)
 		go func() {

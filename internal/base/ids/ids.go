@@ -14,7 +14,7 @@ type (
 	TenantID uint64
 	// GroupID names a group, from 1. An ID is never reused.
 	GroupID uint64
-	// ClusterID is drawn at random when a cluster forms.
+	// ClusterID is drawn at random when a cluster forms, and is odd.
 	ClusterID uint64
 	// Address is the host and port that a process is known by.
 	Address string
@@ -83,4 +83,16 @@ func Parse(noun, word string) (uint64, error) {
 		return 0, fmt.Errorf("%q is no %s: an ID is a whole number, from 1", word, noun)
 	}
 	return id, nil
+}
+
+// Hex returns the ID as operators see it.
+func (id ClusterID) Hex() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// ParseCluster is the inverse of Hex.
+func ParseCluster(text string) (ClusterID, error) {
+	id, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || len(text) != 16 || id == 0 {
+		return 0, fmt.Errorf("%.40q is not a cluster's ID, which is 16 hexadecimal digits, as `tso status` prints it", text)
+	}
+	return ClusterID(id), nil
 }

@@ -56,6 +56,9 @@ type Ledger struct {
 	Forgotten      ids.Revision `cbor:"12,keyasint"` // When a revoked server's record was last dropped.
 	BalancerPaused bool         `cbor:"13,keyasint"`
 
+	// FormerMembers are the addresses of the latest maxFormerMembers to leave the store, oldest first. See package identity.
+	FormerMembers []ids.Address `cbor:"60,keyasint,omitempty"`
+
 	History History `cbor:"50,keyasint"` // See events.go.
 }
 

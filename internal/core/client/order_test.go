@@ -126,7 +126,7 @@ func TestRequestsInFlightNeverShareAnID(t *testing.T) {
 }
 
 func TestAnotherClusterAtOneOfTheStoresAddressesFailsNoCallWhileTheRealStoreAnswers(t *testing.T) {
-	s := newFixture(t, Config{Store: []ids.Address{"real", "taken"}})
+	s := newFixture(t, Config{Store: []ids.Address{"real", "taken"}, Cluster: 1})
 	call := s.call(1)
 	answer := func(realIsUp bool) func(ids.Address, wire.Request) {
 		return func(to ids.Address, r wire.Request) {
@@ -142,11 +142,15 @@ func TestAnotherClusterAtOneOfTheStoresAddressesFailsNoCallWhileTheRealStoreAnsw
 		t.Fatalf("the call has ended with %v", call.Err)
 	}
 	s.live(10*time.Second, answer(false))
-	if call.Err != nil {
-		t.Fatalf("the real store may only be down, and the call has ended with %v", call.Err)
+	if call.Err != nil || s.core.ClusterError() != nil {
+		t.Fatalf("the real store may only be down, and the call has ended with %v, or waits with %v", call.Err, s.core.ClusterError())
 	}
 	s.live(10*time.Second, func(_ ids.Address, r wire.Request) { s.reply(r, wire.Reply{Verdict: wire.WrongCluster}) })
-	if !errors.Is(call.Err, ErrWrongCluster) {
-		t.Errorf("the call has ended with %v; want %v", call.Err, ErrWrongCluster)
+	if call.Err != nil || !errors.Is(s.core.ClusterError(), ErrWrongCluster) {
+		t.Fatalf("the call has ended with %v, or waits with %v; want it to wait with %v", call.Err, s.core.ClusterError(), ErrWrongCluster)
+	}
+	s.live(10*time.Second, answer(true))
+	if s.core.ClusterError() != nil {
+		t.Errorf("the real store is back, and the call waits with %v", s.core.ClusterError())
 	}
 }

@@ -43,12 +43,10 @@ type lineage struct {
 
 // memory is what a process remembers of the real store.
 type memory struct {
-	started, woke  time.Duration // When the process started, and when it last resumed.
-	recent         []recall      // The last that is older than witnessTime, and all since.
-	candidacy      candidacy     // A member's latest.
-	elsewhere      bool          // The process now follows another store.
-	metOtherStore  time.Duration // When a client last had an answer from the store of another cluster.
-	otherStoreSent time.Duration // When that answer was sent.
+	started, woke time.Duration // When the process started, and when it last resumed.
+	recent        []recall      // The last that is older than witnessTime, and all since.
+	candidacy     candidacy     // A member's latest.
+	elsewhere     bool          // The process now follows another store.
 }
 
 // candidacy is the term in which a member has asked for votes, and where its log ended then.

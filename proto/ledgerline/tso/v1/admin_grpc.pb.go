@@ -36,6 +36,10 @@ const (
 //
 // A member that does not lead the store fails with UNAVAILABLE, and a NotLeader in
 // the status's details.
+//
+// A call should name its cluster in its metadata, since a former member's address may have passed to another: either
+// "tso-cluster", the ID as `tso status` prints it, or "tso-store", once for each of the addresses that the caller has.
+// A member of another cluster, or of one that has not had all those addresses, fails with UNAVAILABLE.
 type AdminClient interface {
 	// Status describes the cluster. It works before Init, and without a leader.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
@@ -159,6 +163,10 @@ func (c *adminClient) Overrule(ctx context.Context, in *OverruleRequest, opts ..
 //
 // A member that does not lead the store fails with UNAVAILABLE, and a NotLeader in
 // the status's details.
+//
+// A call should name its cluster in its metadata, since a former member's address may have passed to another: either
+// "tso-cluster", the ID as `tso status` prints it, or "tso-store", once for each of the addresses that the caller has.
+// A member of another cluster, or of one that has not had all those addresses, fails with UNAVAILABLE.
 type AdminServer interface {
 	// Status describes the cluster. It works before Init, and without a leader.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)

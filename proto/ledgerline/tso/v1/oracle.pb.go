@@ -250,7 +250,10 @@ type ReserveRequest struct {
 	// From 1.
 	Tenant uint64 `protobuf:"varint,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// From 1 to 65,536.
-	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The cluster that the client means, as an earlier response named it. Set it: a server's address may pass to another
+	// cluster, which then refuses with UNAVAILABLE. Zero accepts any, unless the metadata "tso-cluster" names one.
+	Cluster       uint64 `protobuf:"fixed64,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,11 +302,20 @@ func (x *ReserveRequest) GetCount() uint32 {
 	return 0
 }
 
+func (x *ReserveRequest) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
 // The values first to first+count-1 are the caller's.
 type ReserveResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Count uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The ID of the cluster that issued them.
+	Cluster       uint64 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +360,13 @@ func (x *ReserveResponse) GetFirst() uint64 {
 func (x *ReserveResponse) GetCount() uint32 {
 	if x != nil {
 		return x.Count
+	}
+	return 0
+}
+
+func (x *ReserveResponse) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
 	}
 	return 0
 }
@@ -873,13 +892,15 @@ var File_ledgerline_tso_v1_oracle_proto protoreflect.FileDescriptor
 
 const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\n" +
-	"\x1eledgerline/tso/v1/oracle.proto\x12\x11ledgerline.tso.v1\"K\n" +
+	"\x1eledgerline/tso/v1/oracle.proto\x12\x11ledgerline.tso.v1\"e\n" +
 	"\x0eReserveRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05countJ\x04\b\x03\x10\x04R\x05route\"=\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\x06R\aclusterJ\x04\b\x03\x10\x04R\x05route\"W\n" +
 	"\x0fReserveResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xd8\x03\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
+	"\acluster\x18\x03 \x01(\x06R\acluster\"\xd8\x03\n" +
 	"\x14ReserveStreamRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x0e\n" +

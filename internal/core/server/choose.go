@@ -1,0 +1,84 @@
+package server
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/identity"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
+)
+
+// Some of the addresses on a server's command line may have passed to another cluster. So a server that is given no
+// cluster's ID first asks which cluster the addresses stand for (see package identity). Until it knows, it sends no
+// renewals and believes nobody. Its first view makes the choice final.
+
+// choice is the server's progress in choosing its cluster.
+type choice struct {
+	cluster ids.ClusterID // Zero until one is chosen.
+	at      clock.Instant // When it was.
+
+	chooser *identity.Chooser // Nil once the choice is final.
+	asked   []ids.Address     // The configured addresses, and then members that have called this server.
+	firstID wire.RequestID    // A question's ID says who was asked, and about which address: a reply may come from an alias.
+}
+
+func newChoice(config Config) choice {
+	if config.Cluster != 0 {
+		return choice{cluster: config.Cluster}
+	}
+	chooser := identity.NewChooser(config.Store)
+	return choice{chooser: chooser, asked: slices.Clone(chooser.Addresses()), firstID: wire.RequestID(config.Rand.Uint64())}
+}
+
+// choosing reports whether the server has no cluster, or has chosen one that has since been silent and has sent no view.
+func (s *Server) choosing() bool {
+	heard := func(m *member) bool { return m.heard.Within(firstViewTimeout, s.now) }
+	return s.choice.chooser != nil && !s.choice.at.Within(firstViewTimeout, s.now) && !slices.ContainsFunc(s.store.members, heard)
+}
+
+// tickChoice asks every address which of them its cluster has had.
+func (s *Server) tickChoice() {
+	if !s.choosing() {
+		return
+	}
+	c := &s.choice
+	c.chooser.NoteAsked(s.now)
+	id := c.firstID
+	for _, to := range c.asked {
+		var questions []wire.Request
+		for _, address := range c.chooser.Addresses() {
+			questions = append(questions, wire.Request{ID: id, Cluster: identity.Name(address), Tenant: 1, Count: 1, Mode: wire.Locate})
+			id++
+		}
+		for batch := range slices.Chunk(questions, msg.MaxBatch) {
+			s.Outbox.Send(to, &msg.Message{Requests: batch})
+		}
+	}
+}
+
+// stepChoice takes in the answers to those questions. A member that calls this server is asked too, since every
+// configured address may be gone.
+func (s *Server) stepChoice(from ids.Address, message *msg.Message) {
+	if !s.choosing() {
+		return
+	}
+	c := &s.choice
+	addresses := c.chooser.Addresses()
+	if message.Membership != nil && !slices.Contains(c.asked, from) && len(c.asked) < len(addresses)+maxSeeds {
+		c.asked = append(c.asked, from)
+	}
+	for _, reply := range message.Replies {
+		if n, count := uint64(reply.ID-c.firstID), uint64(len(addresses)); n/count < uint64(len(c.asked)) {
+			c.chooser.Hear(c.asked[n/count], reply.Cluster, addresses[n%count], reply.Verdict != wire.WrongCluster)
+		}
+	}
+	cluster, _ := c.chooser.Choice()
+	if cluster == 0 || cluster == c.cluster {
+		return
+	}
+	c.cluster, c.at = cluster, s.now
+	s.store.setMembers(s.config.Store)
+	s.renew()
+}

@@ -1,0 +1,152 @@
+package test
+
+import (
+	order "encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"net"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/lacking"
+)
+
+// simplestClient is "the simplest correct client" of protocol.md. It keeps the rules that the page lists, and no others.
+type simplestClient struct{ cluster uint64 }
+
+func (c *simplestClient) get(t *testing.T, tenant uint64, servers []string) uint64 {
+	for try := range 20 {
+		datagram, id := make([]byte, 16+106), rand.Uint64()
+		datagram[0], datagram[1], datagram[2] = 0xf6, 2, 1
+		order.BigEndian.PutUint64(datagram[4:], c.cluster)
+		order.BigEndian.PutUint64(datagram[16:], id)
+		order.BigEndian.PutUint64(datagram[24:], tenant)
+		order.BigEndian.PutUint32(datagram[36:], 1)
+		datagram = order.BigEndian.AppendUint32(datagram, crc32.Checksum(datagram, crc32.MakeTable(crc32.Castagnoli)))
+		conn, err := net.Dial("udp", servers[try%len(servers)])
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		_ = conn.SetDeadline(time.Now().Add(time.Second))
+		_, _ = conn.Write(datagram)
+		if n, _ := conn.Read(datagram); n >= 32 && order.BigEndian.Uint64(datagram[12:]) == id && datagram[20] == 1 {
+			c.cluster = order.BigEndian.Uint64(datagram[4:])
+			return order.BigEndian.Uint64(datagram[24:])
+		}
+	}
+	t.Fatal("no server answers")
+	return 0
+}
+
+// Promise 2. A server is retired by the book, and its machine or IP then goes to a server of another cluster.
+func TestCallersThatKnewARetiredServerStayInTheirCluster(t *testing.T) {
+	needPython(t)
+	t.Parallel()
+	for name, taken := range map[string]bool{"control: the address stays unused": false, "another cluster takes the address": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ours, other := &rig{Cluster: startCluster(t, cluster.Config{Servers: 1}), t: t}, &rig{Cluster: startCluster(t, cluster.Config{}), t: t}
+			ours.run("init --groups 1 --tenants 1")
+			other.run("init --groups 1 --tenants 1")
+			ours.run("tenant advance 1 --to %d", ours.get(1)+hour)
+			retired := ours.primary(1)
+			servers := []string{retired.Address}
+
+			python := ours.startExample("python3", "../examples/python/tso_client.py", ours.StoreFlag())
+			defer python.Process.Kill()
+			golang, err := tso.Dial(deadline(t, patience), ours.Store())
+			ours.must(err)
+			defer golang.Close()
+			var simplest simplestClient
+			callers := map[string]func() uint64{
+				"examples/python":                func() uint64 { fmt.Fprintln(python.in, 1); return python.number() },
+				"protocol.md's simplest client":  func() uint64 { return simplest.get(t, 1, servers) },
+				"the Go client, for comparison,": func() uint64 { v, _ := golang.Next(deadline(t, promise), 1); return uint64(v) },
+			}
+			var before uint64
+			for _, ask := range callers {
+				before = max(before, ask())
+			}
+
+			successor, err := ours.AddServer(deadline(t, patience))
+			ours.must(err)
+			servers = append(servers, successor.Address)
+			_, err = retired.Terminate(deadline(t, patience))
+			ours.must(err)
+			ours.run("server remove %s", retired.Address)
+			if taken {
+				retired.Args[slices.Index(retired.Args, ours.StoreFlag())] = other.StoreFlag()
+				ours.must(retired.Start())
+				ours.must(retired.WaitReady(deadline(t, patience)))
+			}
+			for name, ask := range callers {
+				if after := ask(); after <= before {
+					t.Errorf("after %d, %s got %d, which is %v earlier", before, name, after, tso.Timestamp(before).Time().Sub(tso.Timestamp(after).Time()))
+				}
+			}
+		})
+	}
+}
+
+// Promise 4, for the example that api.md calls "a whole client". Two members of five are silent, and nothing else is wrong.
+func TestPythonClientIsServedInTimeBesideSilentMembers(t *testing.T) {
+	longTest(t)
+	needPython(t)
+	const program = `
+import concurrent.futures, sys, time
+sys.path.insert(0, "../examples/python")
+sys.dont_write_bytecode = True
+import tso_client
+def wait(_):
+    began = time.monotonic()
+    tso_client.Client(sys.argv[1].split(",")).reserve(1)
+    return time.monotonic() - began
+waits = list(concurrent.futures.ThreadPoolExecutor(400).map(wait, range(12000)))
+print(sum(w > 10 for w in waits), "of", len(waits), "calls took over 10 s; the longest took %.1f s" % max(waits))`
+	r := &rig{Cluster: startCluster(t, cluster.Config{Members: 5, TrustClocks: true, Lease: time.Second}), t: t}
+	r.run("init --groups 1 --tenants 1")
+	for _, p := range without(r.Members(), r.leader())[:2] {
+		p.Pause()
+	}
+	out, err := exec.CommandContext(deadline(t, 3*patience), "python3", "-c", program, r.StoreFlag()).CombinedOutput()
+	if t.Log(string(out)); err != nil || !strings.HasPrefix(string(out), "0 of") {
+		t.Fail()
+	}
+}
+
+// The seed is one with which a client that drew a member for each attempt would draw the silent one nine times.
+func TestLateThePythonExampleGetsRoundASilentMember(t *testing.T) {
+	needPython(t)
+	const script = `
+import itertools, random, sys, time
+sys.path.insert(0, "../examples/python")
+import tso_client
+members = sys.argv[1:]
+def unlucky(seed):
+    random.seed(seed)
+    return all(random.choice(members) == members[0] for _ in range(9))
+random.seed(next(filter(unlucky, itertools.count())))
+began = time.monotonic()
+tso_client.Client(members).reserve(1)
+print(f"served in {time.monotonic() - began:.1f} s")
+sys.exit(time.monotonic() - began > 10)`
+	r := start(t, shape{Config: cluster.Config{Lease: longLease}, groups: 1, idle: true})
+	r.Members()[0].Pause()
+	out, err := exec.Command("python3", append([]string{"-B", "-c", script}, r.Store()...)...).CombinedOutput()
+	if t.Logf("%s", out); err != nil {
+		t.Fail()
+	}
+}
+
+func needPython(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		lacking.Skip(t, "python3 is not installed, so examples/python goes untested")
+	}
+}

@@ -1,0 +1,282 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/internal/lab/lacking"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+// neighbours are two clusters without TLS. Tenant 1 is an hour ahead in ours, so that a timestamp from the other goes back.
+type neighbours struct {
+	*rig
+	other  *rig
+	before uint64
+}
+
+func startNeighbours(t *testing.T) neighbours {
+	n := neighbours{rig: &rig{Cluster: startCluster(t, cluster.Config{}), t: t}, other: &rig{Cluster: startCluster(t, cluster.Config{}), t: t}}
+	n.run("init --groups 1 --tenants 2")
+	n.other.run("init --groups 1 --tenants 2")
+	n.run("tenant advance 1 --to %d", n.get(1)+hour)
+	n.before = n.get(1)
+	return n
+}
+
+func (r *rig) clusterID() (hex string, id uint64) {
+	_, hex, _ = strings.Cut(r.run("status --json"), `"cluster":"`)
+	id, err := strconv.ParseUint(hex[:16], 16, 64)
+	r.must(err)
+	return hex[:16], id
+}
+
+// newCallers are the ways to start from a list of addresses, and perhaps an ID, and get a timestamp of tenant 1. Each
+// returns zero if it gets none in time.
+func (n neighbours) newCallers(addresses []string, id uint64) map[string]func(context.Context) uint64 {
+	list, flags, env := strings.Join(addresses, ","), []string{}, "TSO_CLUSTER="
+	if id != 0 {
+		flags, env = []string{fmt.Sprintf("--cluster=%016x", id)}, fmt.Sprintf("TSO_CLUSTER=%016x", id)
+	}
+	number := func(text string) (first uint64) { fmt.Sscan(text, &first); return first }
+	library := func(options ...tso.Option) func(context.Context) uint64 {
+		return func(ctx context.Context) uint64 {
+			client, err := tso.Dial(ctx, addresses, append(options, tso.WithCluster(id))...)
+			n.must(err)
+			defer client.Close()
+			ts, _ := client.Next(ctx, 1)
+			return uint64(ts)
+		}
+	}
+	callers := map[string]func(context.Context) uint64{
+		"a Go client": library(), "a Go client on streams": library(tso.WithStreamsOnly()),
+		"a command": func(ctx context.Context) uint64 { // It stands for a timestamp from the cluster that it reaches.
+			said, err := n.Run(ctx, slices.Concat(words("status --json --store %s", list), flags)...)
+			if err != nil {
+				return 0
+			}
+			if theirs, _ := n.other.clusterID(); strings.Contains(said, `"cluster":"`+theirs) {
+				return n.other.get(1)
+			}
+			return n.before + 1
+		},
+		"a server": func(ctx context.Context) uint64 {
+			p := n.Servers()[0]
+			p.Kill()
+			p.Args = slices.DeleteFunc(p.Args, func(arg string) bool { return strings.HasPrefix(arg, "--cluster=") })
+			p.Args[slices.Index(p.Args, "--store")+1] = list
+			p.Args = append(p.Args, flags...)
+			n.must(p.Start())
+			return post(ctx, "1", "", p.Address).First
+		},
+	}
+	if _, err := exec.LookPath("python3"); err == nil {
+		callers["examples/python"] = func(ctx context.Context) uint64 {
+			python := exec.CommandContext(ctx, "env", env, "python3", "-B", "../examples/python/tso_client.py", list)
+			python.Stdin = strings.NewReader("1\n")
+			out, _ := python.Output()
+			return number(string(out))
+		}
+	}
+	return callers
+}
+
+// allAreServed requires that every kind of new caller gets a timestamp from our cluster, in the promised time.
+func (n neighbours) allAreServed(what string, addresses []string, id uint64) {
+	n.t.Helper()
+	for name, ask := range n.newCallers(addresses, id) {
+		if got := ask(deadline(n.t, promise)); got <= n.before {
+			n.t.Errorf("given %s, %s got %d, after %d", what, name, got, n.before)
+		}
+	}
+}
+
+// noneGoesOver requires that no kind of new caller gets a timestamp from the other cluster, however long it waits for ours.
+func (n neighbours) noneGoesOver(what string, addresses []string, id uint64) {
+	n.t.Helper()
+	for name, ask := range n.newCallers(addresses, id) {
+		if got := ask(deadline(n.t, stall)); got != 0 && got <= n.before {
+			n.t.Errorf("given %s, %s went over to the other cluster: it got %d, after %d", what, name, got, n.before)
+		}
+	}
+}
+
+// aliases returns other names for some addresses than the ones that their processes advertise.
+func aliases(addresses ...string) (names []string) {
+	for _, address := range addresses {
+		names = append(names, strings.Replace(address, "127.0.0.1", "localhost", 1))
+	}
+	return names
+}
+
+// silent are addresses at which nothing listens.
+var silent = []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4", "127.0.0.1:5"}
+
+// The list was written for our cluster. All its addresses but one are former members', and most of those are now the other cluster's.
+func TestOldAddressesLeadToTheirOwnClusterWhileOneOfThemAnswersAndNeverToAnother(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	n := startNeighbours(t)
+	oldLine, first := n.Store(), n.Members()
+	for _, p := range first[1:] {
+		n.must(n.ReplaceMember(deadline(t, patience), p))
+	}
+	n.allAreServed("one address that still answers", oldLine, 0)
+
+	take := func(p *cluster.Process) {
+		p.Args = []string{"store", "--listen", p.Address, "--peers", n.other.StoreFlag() + "," + p.Address, "--data", t.TempDir()}
+		n.must(p.Start())
+		n.other.run("member add %s", p.Address)
+	}
+	take(first[1])
+	take(first[2])
+	n.allAreServed("one address of ours, and two that the other cluster has taken", oldLine, 0)
+
+	first[0].Pause()
+	defer first[0].Resume()
+	n.noneGoesOver("addresses at which only the other cluster answers", oldLine, 0)
+	file := filepath.Join(t.TempDir(), "tso.backup")
+	for _, command := range []string{"tenant delete 2", "backup " + file, "member overrule 127.0.0.1:1"} {
+		if said, err := n.Run(deadline(t, patience), words("%s --timeout 3s --store %s", command, strings.Join(oldLine, ","))...); err == nil {
+			t.Errorf("only the other cluster answers, and %q said: %s", command, said)
+		}
+	}
+	client, err := tso.Dial(t.Context(), oldLine)
+	n.must(err)
+	defer client.Close()
+	if _, err := client.Next(deadline(t, stall), 1); !errors.Is(err, tso.ErrWrongCluster) || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("the client said %v; want it to wait, and then to blame the other cluster", err)
+	}
+	first[0].Resume()
+	if got, err := client.Next(deadline(t, promise), 1); uint64(got) <= n.before {
+		t.Errorf("our member is back, and the client got %d, %v", got, err)
+	}
+}
+
+func TestListsWithMistakesOrAliasesLeadToTheirOwnCluster(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	n := startNeighbours(t)
+	ours, theirs := n.Store(), n.other.Store()
+	_, id := n.clusterID()
+	n.allAreServed("some of the members", ours[:2], 0)
+	n.allAreServed("a mistyped address", slices.Concat(ours[:3], silent[:1]), 0)
+	n.allAreServed("two of the other cluster's, among six", slices.Concat(ours[:4], theirs[:2]), 0)
+	n.allAreServed("aliases, of which one is the other cluster's", aliases(ours[0], ours[1], theirs[0]), 0)
+	n.allAreServed("aliases, of which one answers", aliases(slices.Concat(ours[:1], silent[:4])...), 0)
+	n.allAreServed("an ID, and mostly the other cluster's addresses", slices.Concat(ours[:1], theirs), id)
+}
+
+func TestTieOrAnotherClustersIDChoosesNoCluster(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	n := startNeighbours(t)
+	_, id := n.clusterID()
+	n.noneGoesOver("two addresses of each cluster", slices.Concat(n.Store()[:2], n.other.Store()[:2]), 0)
+	n.noneGoesOver("our ID, and only the other cluster's addresses", n.other.Store(), id)
+}
+
+func TestPlainCallsThatNameTheirClusterAreRefusedByAnother(t *testing.T) {
+	t.Parallel()
+	n := startNeighbours(t)
+	hex, id := n.clusterID()
+	redirect := postOnce(deadline(t, promise), timestampsURL(n.Store()[0], 1))
+	if location := redirect.header.Get("Location"); redirect.status == http.StatusTemporaryRedirect && !strings.Contains(location, "cluster="+hex) {
+		t.Errorf("a member of cluster %s redirected to %s", hex, location)
+	}
+	agent := n.other.startAgent()
+	for _, address := range []string{n.other.Servers()[0].Address, n.other.Store()[0], agent.Address} {
+		if a := postOnce(deadline(t, promise), timestampsURL(address, 1)+"?cluster="+hex); a.status != http.StatusServiceUnavailable {
+			t.Errorf("over HTTP, the other cluster's %s answered %+v", address, a)
+		}
+		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		n.must(err)
+		defer conn.Close()
+		got, err := tsov1.NewOracleClient(conn).Reserve(deadline(t, promise), &tsov1.ReserveRequest{Tenant: 1, Count: 1, Cluster: id})
+		if status.Code(err) != codes.Unavailable {
+			t.Errorf("over gRPC, the other cluster's %s answered %v, %v", address, got, err)
+		}
+	}
+	stray := n.other.startAgent("--cluster", hex)
+	if a := postOnce(deadline(t, promise), timestampsURL(stray.Address, 1)); a.status != http.StatusServiceUnavailable {
+		t.Errorf("an agent with our ID and the other cluster's addresses answered %+v", a)
+	}
+}
+
+// behindHAProxy gives the address of one of a balancer's servers to the other cluster, and then calls through the balancer.
+func behindHAProxy(t *testing.T, withID bool) {
+	haproxy, err := exec.LookPath("haproxy")
+	if err != nil {
+		lacking.Skip(t, "haproxy is not installed, so examples/haproxy goes untested")
+	}
+	n := startNeighbours(t)
+	var env []string
+	if hex, _ := n.clusterID(); withID {
+		env = append(env, "CLUSTER="+hex)
+	}
+	balancer, retired := n.startHAProxy(haproxy, env...), n.Servers()[0]
+	_, err = retired.Terminate(deadline(t, patience))
+	n.must(err)
+	retired.Args[slices.Index(retired.Args, n.StoreFlag())] = n.other.StoreFlag()
+	n.must(retired.Start())
+	n.must(retired.WaitReady(deadline(t, patience)))
+	for range 100 { // For long enough that HAProxy checks the address several times.
+		switch a := post(deadline(t, promise), "1", "", balancer); {
+		case a.First == 0:
+			t.Fatalf("a caller was not served: %+v", a)
+		case a.First <= n.before:
+			t.Fatalf("a caller went over to the other cluster: it got %d, after %d", a.First, n.before)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func TestHAProxyThatIsGivenTheIDUsesNoOtherClustersServer(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	behindHAProxy(t, true)
+}
+
+// In each case the caller hears just what it would if its settings were meant for the other cluster. Only an ID tells the two apart.
+func TestCallersWithNoIDStayOutOfAClusterThatLooksLikeTheirOwn(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	goClientStays := func(t *testing.T, list func(theirs []string) []string) {
+		n := startNeighbours(t)
+		if got := n.newCallers(list(n.other.Store()), 0)["a Go client"](deadline(t, promise)); got != 0 && got <= n.before {
+			t.Errorf("the client went over to the other cluster: it got %d, after %d", got, n.before)
+		}
+	}
+	for name, test := range map[string]func(*testing.T){
+		"balancer": func(t *testing.T) { behindHAProxy(t, false) },
+		"most addresses taken": func(t *testing.T) {
+			goClientStays(t, func(theirs []string) []string { return slices.Concat(theirs[:3], silent[:1]) })
+		},
+		"an alias taken": func(t *testing.T) {
+			goClientStays(t, func(theirs []string) []string { return aliases(slices.Concat(theirs[:1], silent[:3])...) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if !knownbug.Expect(t, `went over to the other cluster`) {
+				test(t)
+			}
+		})
+	}
+}
