@@ -15,10 +15,11 @@ import (
 // routineRounds follows the routine rounds until their grants are due. Early rounds are left out, because their number
 // depends on the load.
 type routineRounds struct {
-	latest   lease.Round
-	pending  []routineRound // Oldest first.
-	missed   uint           // One bit for each member whose grant had not come when the latest round fell due.
-	failedAt clock.Instant  // When a round last fell due without a majority, or began with none in hearing, by more than one lost grant.
+	latest       lease.Round
+	pending      []routineRound // Oldest first.
+	missed       uint           // One bit for each member whose grant had not come when the latest round fell due.
+	failedAt     clock.Instant  // When a round last fell due without a majority, or began with none in hearing, by more than one lost grant.
+	failedBefore clock.Instant  // The time before that.
 }
 
 type routineRound struct {
@@ -35,7 +36,7 @@ func (s *Server) renewRoutinely() {
 		r.missed, r.pending = ^r.pending[0].granted, r.pending[1:]
 		// While only a bare majority grants, one lost packet fails a round, and means nothing.
 		if granted := r.granters(len(s.store.counted)); granted < lease.Majority(len(s.store.counted)) && (granted == 0 || granted+1 < before) {
-			r.failedAt = s.now
+			r.noteFailure(s.now)
 		}
 	}
 	s.renew()
@@ -48,10 +49,18 @@ func (s *Server) renewRoutinely() {
 		// The round asks for no grants, so it can miss none. To report it would make one short break look like a bad link.
 		round.granted = math.MaxUint
 		if s.membersHeard()+1 < lease.Majority(len(s.store.counted)) {
-			r.failedAt = s.now
+			r.noteFailure(s.now)
 		}
 	}
 	r.pending = append(r.pending, round)
+}
+
+func (r *routineRounds) noteFailure(now clock.Instant) { r.failedBefore, r.failedAt = r.failedAt, now }
+
+// congested reports whether rounds keep failing. One failure is no sign of that: on a link that loses 2%, a bare
+// majority of three loses two grants of one round about every 20 s.
+func (r *routineRounds) congested(now clock.Instant) bool {
+	return r.failedAt.Within(remoteLimit, now) && r.failedBefore.Within(2*remoteLimit, now)
 }
 
 func (r *routineRounds) noteGrant(member int, round lease.Round) {

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // The leader's Raft heartbeats and probes pass, and its entries do not. The other members are a healthy majority.
@@ -29,7 +30,16 @@ func TestLeaderThatGetsNoEntryAcrossMakesWay(t *testing.T) {
 // A bare majority of the members, one standby and the client reach one another throughout, on links and disks that the guarantees call tested.
 // The group's other two servers are hidden from the client and that standby. The first dies, and the second loses TCP.
 func TestRestartAndTwoFailingPrimariesLeaveTimeForTheThirdServer(t *testing.T) {
-	for seed := range uint64(10) {
+	restartAndFailTwoPrimaries(t, 10)
+}
+
+func TestRestartAndTwoFailingPrimariesAlwaysLeaveTime(t *testing.T) {
+	knownbug.OnlyOnRequest(t)
+	restartAndFailTwoPrimaries(t, 5000)
+}
+
+func restartAndFailTwoPrimaries(t *testing.T, seeds uint64) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := newScenario(t, withLease(lease.Max), func(setup *Setup) { setup.Servers, setup.Seed = 3, setup.Seed+seed })
 			each(s.Clients, (*Machine).Kill)
