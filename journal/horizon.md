@@ -2,6 +2,8 @@
 
 Date: 2027-01-04
 
+- **Superseded in part.** One old disk now [loses no entry](bug-old-disk-lost-entries.md), except under
+  `--trust-clocks`.
 - **Problem.** A restart from old disks must begin above every timestamp that lost log entries allowed. That needs a
   bound on how fast ceilings can rise, and there was none.
 - **Choice.** A *horizon* limits every ceiling, and moves only as fast as the clock.

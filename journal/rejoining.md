@@ -2,6 +2,7 @@
 
 Date: 2027-01-04
 
+- **Superseded in part.** A restart now waits for [enough members](bug-old-disk-lost-entries.md).
 - **Problem.** Raft assumes that a disk never forgets, but a store member may return with an old disk that looks like a
   good one. Its vote could then lower a ceiling.
 - **Choice.** A starting member never trusts its disk: the others send it their log. If no leader can be had without it,

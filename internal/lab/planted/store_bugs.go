@@ -63,6 +63,9 @@ var storeBugs = []bug{
 		"!even(m.latest.Members) ||", "true ||").
 		caughtBy(simulator, "TestEvenStoreRestartsWithAMajorityOfWhichOneDiskIsEmpty").
 		caughtBy(simulator, "TestStoreOfTwoSurvivesOneEmptyDisk"),
+	plant("an even store of two restarts from one disk", "core/store/join.go",
+		"len(m.members) == 2 && !proven(partner)", "false").
+		caughtBy(simulator, "TestOneOldDiskOfAStoreOfTwoStartsNoSecondStoreWithAWipedFormerMember"),
 	plant("an even store's member answers a call for votes from before it started", "core/store/health.go",
 		" && sent.Sent >= p.firstSent", "").
 		caughtBy(simulator, "TestVotesFromBeforeTwoOldDisksElectNobody"),

@@ -161,6 +161,9 @@ func TestRestartOfFiveCountsOnlyMembersThatHaveEnteredIt(t *testing.T) {
 func TestEvenStoreRestartsWithAMajorityOfWhichOneDiskIsEmpty(t *testing.T) {
 	for _, members := range []int{2, 4, 6} {
 		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
+			if members == 2 && knownbug.Expect(t, notServed) { // The next test shows why.
+				return
+			}
 			s := newStory(t, withMembers(max(members, 4)))
 			for len(s.Members) > members {
 				s.do(removeMember(s.follower()))
@@ -173,6 +176,33 @@ func TestEvenStoreRestartsWithAMajorityOfWhichOneDiskIsEmpty(t *testing.T) {
 			s.expectServed(s.Clients[0], 99)
 		})
 	}
+}
+
+// The store had two members for a while. One of them has since been removed, and runs on with an empty disk. The other gets
+// its disk of that time. They are cut off with a server and a client.
+func TestOneOldDiskOfAStoreOfTwoStartsNoSecondStoreWithAWipedFormerMember(t *testing.T) {
+	s := newStory(t)
+	for len(s.Members) > 2 {
+		removed := s.follower()
+		s.do(removeMember(removed))
+		removed.Retire()
+	}
+	s.Run(time.Second)
+	reverted, wiped, server, stray := s.Members[0], s.Members[1], s.Servers[3], s.Clients[1]
+	disk := reverted.Backup()
+	s.do(addMember(s.NewMember()))
+	s.do(addMember(s.NewMember()))
+	s.do(removeMember(wiped))
+	s.Run(time.Second)
+
+	client, side := s.NewClient(), []*Machine{reverted, wiped, server, stray}
+	s.cutOff(side...)
+	each(side, (*Machine).Kill)
+	s.Run(time.Second)
+	reverted.SwapDisk(disk)
+	wiped.SwapDisk(nil)
+	each(side, (*Machine).Start)
+	s.expectStillAbove(stamp.Timestamp(s.ask(stray, 2).First), client)
 }
 
 // Every member is replaced. Then copies of three of the first disks start, cut off with a server and a client. They see

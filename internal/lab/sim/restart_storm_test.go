@@ -236,6 +236,8 @@ func (s *storeStorm) swapDisk(m *Machine) {
 	var file []byte
 	if s.oldDisks && len(s.copies[m]) > 0 && s.chance(0.9) {
 		file = pick(s.rand, s.copies[m]...)
+	} else if s.changes && (len(s.Members) < 4 || len(s.judge.membership.Unsaved) > 0) {
+		return // Two members cannot spare a disk in a blackout.
 	}
 	m.SwapDisk(file)
 	s.After(s.between(ms, time.Second), m.Start)
@@ -263,6 +265,9 @@ func (s *storeStorm) healAndJudge() {
 	s.HealNetwork()
 	each(s.machines, func(m *Machine) { m.SetWall(0); m.Resume(); m.Start() })
 	s.Run(25 * time.Second) // Late copies arrive for 15 s.
+	if len(s.Members) == 2 && slices.ContainsFunc(s.Members, func(m *Machine) bool { return ids.EraOf(m.drive.last.Term) == 0 }) {
+		return // See TestEvenStoreRestartsWithAMajorityOfWhichOneDiskIsEmpty.
+	}
 	for tenant := range ids.TenantID(2) {
 		call := s.NewClient().Call(tenant+1, 1, recoveryLimit)
 		if s.Await(2*recoveryLimit, func() bool { return call.Ended }); call.Outcome != history.Issued {

@@ -1,0 +1,33 @@
+# One old disk undid commands and sent timestamps back
+
+Date: 2027-01-05
+
+- **How it showed.** One of three members was down. After a blackout, that member and an old disk of another restarted
+  the store. Confirmed creates, deletes and revocations were undone, and one flipped bit in a last record did the same.
+  With clocks set back a tenant went back 50 s. With the disk of a member that had been removed while down, a second
+  store served.
+- **Cause.** Two majorities of three or five may share only one disk, and a restart took any majority.
+- **Fix.** Members are *enough* if they share two with every majority. A store may have four or six members, where a
+  majority is enough. Any other waits for enough before it restarts, unless it has `--trust-clocks`. An empty disk
+  counts, and so does a majority that has never stopped. Every store confirms a command only once enough members have
+  saved it. Three or five form only with a flag.
+- **Cost.** One more member. An odd store confirms nothing with a bare majority, and serves nobody after a blackout
+  until enough members are back.
+- **Test.** `TestOldDiskUndoesNoConfirmedCommand` and the rest of `old_disk_test.go`, for each kind of store;
+  `odd_store_test.go`; `TestRestartStorm`. The judge no longer excuses a loss to one old disk.
+
+## What no design can fix
+
+The members are A, B and C, and no process that remembers more is in reach.
+
+- **A bare majority cannot both restart and keep order under any clocks.** In one run A and B restart and issue *v*.
+  Then B's disk and the clocks go back, and B and C restart and issue *w*. A second run has the other order. Each pair
+  sees the same in both runs, so it issues the same value, and one run goes back. A reserve that was saved beforehand
+  does not help, since both pairs start from it. So the store waits, or it trusts its clocks. To trust them includes
+  the monotonic clocks that time a wait, and to wait while they disagree.
+- **An interrupted advance** is the same choice for one tenant, and no clock bounds an offset.
+- **A removed member and one old disk** see what they would have seen had the removal never come. So do the copies of
+  any majority of an earlier membership, of any size. To them it is a blackout, after which they must serve. `--strict`
+  only raises the number of copies that it takes.
+- **Two old disks of four** and a lagging third see a blackout that came before the lost command.
+- **One disk of two, beside an empty one,** may be an old disk beside a former member that was wiped.

@@ -1,0 +1,12 @@
+# A restart waited for as long as two clocks differed
+
+Date: 2027-01-05
+
+- **How it showed.** A bare majority restarted with one server, and one clock was a day wrong. It served nobody for a
+  day.
+- **Cause.** Only the clock bounded what a restart might have lost.
+- **Fix.** A restart with [enough members](bug-old-disk-lost-entries.md) loses nothing, and does not wait. It goes by
+  the middle clock: by the slowest, two old disks and one slow clock sent a tenant back 49 s.
+- **Cost.** Two old disks and two slow clocks of three send timestamps back. An odd store with `--trust-clocks` still
+  waits.
+- **Test.** `TestEvenStoreRestartsUnderAnyClocks`, `TestTwoOldDisksAndOneSlowClockSendNoTimestampBack`.
