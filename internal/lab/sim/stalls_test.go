@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
@@ -96,4 +97,54 @@ func TestJudgeCountsAnAdvanceOnceThoughTwoAttemptsAreConfirmed(t *testing.T) {
 	s.noteConfirmed(2, first)
 	s.expect(s.judge.advances[2].unconfirmed(), "the second advance counts as confirmed")
 	delete(s.judge.advances, 2) // Neither was submitted.
+}
+
+// Found on real processes. The members' machines are busy, and each stalls now and then for longer than an election's timeout.
+// It fails under about one value of -sim.seed in 60.
+func TestServiceReturnsThoughSyncsAreSlowAndMembersStallBriefly(t *testing.T) {
+	knownbug.OnlyOnRequest(t)
+	for failure, fail := range map[string]func(s scenario){
+		"the leader dies": func(s scenario) { s.Leader().Kill() },
+		"a blackout":      func(s scenario) { each(s.Members, (*Machine).Kill); each(s.Members, (*Machine).Start) },
+	} {
+		t.Run(failure, func(t *testing.T) {
+			s := newScenario(t, withLease(lease.Max), func(setup *Setup) { setup.Members = 6 })
+			asker := s.NewClient()
+			each(s.Members, func(m *Machine) { m.SlowDisk(400 * ms) })
+			s.Run(5 * time.Second)
+			s.until("the cluster has settled", func() bool { return s.Leader() != nil && s.Primary(2) != nil })
+			s.Primary(2).Kill()
+			fail(s)
+			each(where(s.Members, (*Machine).running), s.keepStalling)
+			began := s.now
+			s.get(asker, 2)
+			t.Logf("served after %v", s.now-began)
+		})
+	}
+}
+
+// keepStalling pauses a machine for up to 300 ms, about twice a second.
+func (s scenario) keepStalling(m *Machine) {
+	s.After(time.Duration(s.rand.Int64N(int64(700*ms))), func() {
+		m.Pause()
+		s.After(time.Duration(s.rand.Int64N(int64(300*ms))), func() {
+			m.Resume()
+			s.keepStalling(m)
+		})
+	})
+}
+
+func TestLeaderOnSlowDisksOutlastsAStallThatIsShorterThanASync(t *testing.T) {
+	s := newScenario(t, withLease(adaptive))
+	each(s.Members, func(m *Machine) { m.SlowDisk(400 * ms) })
+	s.Run(5 * time.Second)
+	s.until("the cluster has settled", func() bool { return s.Leader() != nil })
+	each(s.Servers, (*Machine).Kill) // A member campaigns only while its disk is idle.
+	s.Run(3 * time.Second)
+	leader, term := s.Leader(), s.Catalog().Applied.Term
+	leader.Pause()
+	s.Run(390 * ms)
+	leader.Resume()
+	s.Run(3 * time.Second)
+	s.expect(s.Leader() == leader && s.Catalog().Applied.Term == term, "the stall has cost an election")
 }
