@@ -9,7 +9,8 @@ Date: 2027-01-05
   On those disks one cost 1.6 s, and the next brief stall came before the new leader had committed the failover.
 - **Fix.** Both timeouts grow by the time of the member's last save, up to 1 s (`leaderTimeout` in `core/store/raft.go`).
 - **Cost.** A dead leader is replaced one sync later.
-- **Test.** `TestLeaderOnSlowDisksOutlastsAStallThatIsShorterThanASync`.
+- **Test.** `TestLeaderOnSlowDisksOutlastsABriefStallDuringAFailover`.
 - **What is left.** In the simulator, with every member stalling for up to 300 ms twice a second, misses fell from 4 of
-  120 runs to 1. That one is not traced: `TestServiceReturnsThoughSyncsAreSlowAndMembersStallBriefly`, with
-  `-knownbugs`. On real processes the load varied too much between runs to show a gain.
+  120 runs to 1. A stall of over 200 ms still costs an election, because it makes the leader's links count as unsteady
+  for a second. `TestServiceReturnsThoughSyncsAreSlowAndMembersStallBriefly` shows that, with `-knownbugs`. On real
+  processes the load varied too much between runs to show a gain.

@@ -134,17 +134,21 @@ func (s scenario) keepStalling(m *Machine) {
 	})
 }
 
-func TestLeaderOnSlowDisksOutlastsAStallThatIsShorterThanASync(t *testing.T) {
-	s := newScenario(t, withLease(adaptive))
-	each(s.Members, func(m *Machine) { m.SlowDisk(400 * ms) })
-	s.Run(5 * time.Second)
-	s.until("the cluster has settled", func() bool { return s.Leader() != nil })
-	each(s.Servers, (*Machine).Kill) // A member campaigns only while its disk is idle.
-	s.Run(3 * time.Second)
-	leader, term := s.Leader(), s.Catalog().Applied.Term
-	leader.Pause()
-	s.Run(390 * ms)
-	leader.Resume()
-	s.Run(3 * time.Second)
-	s.expect(s.Leader() == leader && s.Catalog().Applied.Term == term, "the stall has cost an election")
+// A member campaigns only while its disk is idle, so the stall is tried at several phases of the servers' raises.
+func TestLeaderOnSlowDisksOutlastsABriefStallDuringAFailover(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 100 * ms {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			s := newScenario(t, func(setup *Setup) { setup.Servers = 2 })
+			each(s.Members, func(m *Machine) { m.SlowDisk(400 * ms) })
+			s.Run(5*time.Second + phase)
+			leader, primary, term := s.Leader(), s.Primary(2), s.Catalog().Applied.Term
+			primary.Kill()
+			s.Run(s.setup.Lease - 100*ms)
+			leader.Pause()
+			s.Run(130 * ms)
+			leader.Resume()
+			s.failOver(2, primary)
+			s.expect(s.Catalog().Applied.Term == term, "the stall has cost an election")
+		})
+	}
 }
