@@ -7,7 +7,7 @@ Date: 2027-01-05
   up to 11.7 s, under 5 seeds of 10.
 - **Cause.** The third server claimed the group, but the primary could not see the seal, since deltas go by TCP. The store
   compared that primary with the other servers for 3.3 s before it suspected it.
-- **Fix.** The store suspects at once a primary whose view has been stuck for 1 s and lacks the seal of a claim
+- **Fix.** The store suspects at once a primary whose view has been stuck for 500 ms and lacks the seal of a claim
   (`holdsUpClaim` in `core/store/health.go`). Its clients have been waiting for a second by then.
 - **Cost.** Such a primary loses all its groups, and not only the one that was claimed.
 - **Test.** `TestRestartAndTwoFailingPrimariesLeaveTimeForTheThirdServer`.
