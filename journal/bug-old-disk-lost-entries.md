@@ -29,5 +29,6 @@ The members are A, B and C, and no process that remembers more is in reach.
 - **A removed member and one old disk** see what they would have seen had the removal never come. So do the copies of
   any majority of an earlier membership, of any size. To them it is a blackout, after which they must serve. `--strict`
   only raises the number of copies that it takes.
-- **Two old disks of four** and a lagging third see a blackout that came before the lost command.
+- **Two old disks of four** and a lagging third see a blackout that came before the lost command. To overrule a witness
+  is to tell them so.
 - **One disk of two, beside an empty one,** may be an old disk beside a former member that was wiped.

@@ -299,3 +299,54 @@ func TestRebalanceWithNothingToDoIsNotConfirmedOnTooFewDisks(t *testing.T) {
 
 // term returns the term that a drive has saved.
 func (d *drive) term() uint64 { return d.open().HardState.GetTerm() }
+
+// The advance is on three disks of four, and then on none that can be had. No clock bounds an offset. In the second story
+// the servers remember it, and an operator overrules them.
+func TestSeveralOldDisksUndoNoAdvance(t *testing.T) {
+	for name, overrules := range map[string]bool{"nobody remembers": false, "the witnesses are overruled": true} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Expect(t, `lost advance`) {
+				return
+			}
+			s := newStory(t)
+			disks := map[*Machine][]byte{}
+			each(s.bare, func(m *Machine) { disks[m] = m.Backup() })
+			s.confirmed(s.advance(2, time.Hour))
+			s.Run(time.Second)
+			each(s.Members, (*Machine).PowerOff)
+			if !overrules {
+				s.blackout()
+			}
+			each(s.bare, func(m *Machine) { m.SwapDisk(disks[m]) })
+			s.powerOn(s.bare...)
+			if overrules {
+				s.judge.lineage.overruled = s.Servers
+				each(s.bare, func(m *Machine) {
+					m.do(func(now clock.Instant) { m.member().Overrule(now, addressesOf(s.Servers)) })
+				})
+			}
+			s.ask(s.Clients[0], 2)
+		})
+	}
+}
+
+// One member's clock is a day fast, and the member dies. Before the others have forgotten that reading, a second clock jumps.
+func TestTwoFastClocksInTurnDragNoTimestamp(t *testing.T) {
+	for _, name := range []string{"four", "six", "three trusting"} {
+		t.Run(name, func(t *testing.T) {
+			if name == "three trusting" && knownbug.Expect(t, `ahead of real time`) {
+				return
+			}
+			s := stores[name](t)
+			s.b.SetWall(day)
+			s.Run(time.Second)
+			s.b.PowerOff()
+			s.c.SetWall(day)
+			s.Run(300 * ms)
+			s.do(catalog.Operation{Kind: catalog.Resume})
+			s.Run(5 * time.Second)
+			lead := s.Catalog().Horizon.Time.Time().Sub(origin) - s.now
+			s.expect(lead < maxLead, "the store is %v ahead of real time", lead)
+		})
+	}
+}
