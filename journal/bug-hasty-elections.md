@@ -7,10 +7,12 @@ Date: 2027-01-05
   took up to 11.4 s in the same way. On a quiet machine both take about 6 s.
 - **Cause.** Members gave up a silent leader after 200 ms, or 60 ms while a failover waited, whatever an election cost.
   On those disks one cost 1.6 s, and the next brief stall came before the new leader had committed the failover.
-- **Fix.** Both timeouts grow by the time of the member's last save, up to 1 s (`leaderTimeout` in `core/store/raft.go`).
-- **Cost.** A dead leader is replaced one sync later.
-- **Test.** `TestLeaderOnSlowDisksOutlastsABriefStallDuringAFailover`.
-- **What is left.** In the simulator, with every member stalling for up to 300 ms twice a second, misses fell from 4 of
-  120 runs to 1. A stall of over 200 ms still costs an election, because it makes the leader's links count as unsteady
-  for a second. `TestServiceReturnsThoughSyncsAreSlowAndMembersStallBriefly` shows that, with `-knownbugs`. On real
-  processes the load varied too much between runs to show a gain.
+  A stall of 200 ms also made the leader's links count as unsteady, which bars it from leading for a second.
+- **Fix.** All three timeouts grow by the time of the member's last save, up to 1 s (`patience` in
+  `core/store/health.go`).
+- **Cost.** A dead or half-broken leader is replaced one sync later.
+- **Tests.** `TestLeaderOnSlowDisksOutlastsABriefStallDuringAFailover`; and
+  `TestBriefStallsDeposeNoLeaderWhileDisksAreSlow`, whose story missed the 10 s in 22 of 60 runs before.
+- **What is left.** In the simulator, with every member stalling for up to 300 ms twice a second, 8 of 400 runs still
+  miss, against 4 of 120 before, which is no clear gain. They are not traced:
+  `TestServiceReturnsThoughSyncsAreSlowAndMembersStallBriefly`, with `-knownbugs`.

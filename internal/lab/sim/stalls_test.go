@@ -100,7 +100,7 @@ func TestJudgeCountsAnAdvanceOnceThoughTwoAttemptsAreConfirmed(t *testing.T) {
 }
 
 // Found on real processes. The members' machines are busy, and each stalls now and then for longer than an election's timeout.
-// It fails under about one value of -sim.seed in 60.
+// It fails under about one value of -sim.seed in 25.
 func TestServiceReturnsThoughSyncsAreSlowAndMembersStallBriefly(t *testing.T) {
 	knownbug.OnlyOnRequest(t)
 	for failure, fail := range map[string]func(s scenario){
@@ -149,6 +149,31 @@ func TestLeaderOnSlowDisksOutlastsABriefStallDuringAFailover(t *testing.T) {
 			leader.Resume()
 			s.failOver(2, primary)
 			s.expect(s.Catalog().Applied.Term == term, "the stall has cost an election")
+		})
+	}
+}
+
+// Every sync takes 400 ms, so an election takes over a second. The leader and a primary die. The machines are busy: each
+// leader stops for a fifth of a second now and then, which must not cost a new leader its place.
+func TestBriefStallsDeposeNoLeaderWhileDisksAreSlow(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, withMembers(6), func(setup *Setup) { setup.Seed += seed })
+			each(s.Members, func(m *Machine) { m.SlowDisk(400 * ms) })
+			s.Run(5 * time.Second)
+			s.until("the cluster has settled", func() bool { return s.Leader() != nil && s.Primary(2) != nil })
+			s.Leader().PowerOff()
+			s.Primary(2).PowerOff()
+			var stall func()
+			stall = func() {
+				if leader := s.Leader(); leader != nil {
+					leader.Pause()
+					s.After(190*ms, leader.Resume)
+				}
+				s.After(s.about(800*ms), stall)
+			}
+			stall()
+			s.get(s.Clients[0], 2)
 		})
 	}
 }
