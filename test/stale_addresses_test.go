@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -191,6 +192,30 @@ func TestTieOrAnotherClustersIDChoosesNoCluster(t *testing.T) {
 	_, id := n.clusterID()
 	n.noneGoesOver("two addresses of each cluster", slices.Concat(n.Store()[:2], n.other.Store()[:2]), 0)
 	n.noneGoesOver("our ID, and only the other cluster's addresses", n.other.Store(), id)
+}
+
+// A member of the other cluster gives a client a ticket, with which the client's datagrams are of no use in its own.
+func TestSharedAuthorityLeadsNobodyToAnotherCluster(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	r := &rig{Cluster: startCluster(t, cluster.Config{Secure: true}), t: t}
+	dir := t.TempDir()
+	r.must(os.CopyFS(filepath.Join(dir, "certs"), os.DirFS(filepath.Join(r.Dir(), "certs"))))
+	other, err := cluster.Start(deadline(t, patience), cluster.Config{Binary: binary, Dir: dir, Secure: true, Env: environment})
+	r.must(err)
+	defer other.Close()
+	r.must(other.Init(deadline(t, patience), 1, 1))
+	r.run("init --groups 1 --tenants 1")
+	r.run("tenant advance 1 --to %d", r.get(1)+hour)
+	before := r.get(1)
+
+	list := strings.Join(slices.Concat(r.Store()[:2], other.Store()[:1]), ",")
+	for range 12 {
+		said, err := r.Run(deadline(t, promise), "get", "1", "--store", list)
+		if got, _ := strconv.ParseUint(strings.TrimSpace(said), 10, 64); got <= before {
+			t.Errorf("after %d, a new client got %q, %v", before, said, err)
+		}
+	}
 }
 
 func TestPlainCallsThatNameTheirClusterAreRefusedByAnother(t *testing.T) {
