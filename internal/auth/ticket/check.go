@@ -36,23 +36,22 @@ func (r *Keyring) Current(within time.Duration) bool {
 
 // Standing is a member's answer to a check on a stream.
 type Standing struct {
-	Current bool        // If not, the other fields are empty.
+	Current bool        // If not, Revoked is empty.
 	Revoked []ids.KeyID // Of processes and authorities, sorted.
-	Retired bool        // The secret that the client named is retired, or unknown.
 }
 
-// Check answers a check on a stream, by a client whose ticket is from some secret.
-func (r *Keyring) Check(secret uint64) Standing {
+// Check answers a check on a stream.
+func (r *Keyring) Check() Standing {
 	if r == nil || !r.Current(CurrentFor) {
 		return Standing{}
 	}
-	s, _, found := r.find(secretID(secret))
-	return Standing{Current: true, Revoked: r.revokedProcesses(), Retired: !found || s.retired()}
+	return Standing{Current: true, Revoked: r.revokedProcesses(time.Now())} // Another member, which gave the ticket, may have dropped the expired ones.
 }
 
-func (r *Keyring) revokedProcesses() (keys []ids.KeyID) {
+// revokedProcesses returns the revoked keys of processes and authorities, without those whose entries had expired by some time.
+func (r *Keyring) revokedProcesses(by time.Time) (keys []ids.KeyID) {
 	for _, k := range r.revoked.List() {
-		if k.KnewSecrets {
+		if k.KnewSecrets && k.Until > by.UnixMilli() {
 			keys = append(keys, k.Key)
 		}
 	}

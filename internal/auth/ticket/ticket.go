@@ -96,7 +96,7 @@ type Issued struct {
 
 	// Current says that this answer also counts as a revocation check: see check.go.
 	Current bool `json:"current"`
-	// Revoked lists the revoked keys of processes and authorities. Revoking another retires the ticket's secret, so the list
-	// is whole for as long as the ticket passes checks.
+	// Revoked lists the revoked keys of processes and authorities. None of them knows the ticket's secret. Revoking
+	// another retires that secret, so the list is whole for as long as members pass the ticket.
 	Revoked []ids.KeyID `json:"revoked,omitempty"`
 }

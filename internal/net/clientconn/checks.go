@@ -16,8 +16,8 @@ import (
 )
 
 // Under TLS, a call returns what a server has said only if a recent revocation check (see package ticket) shows that
-// the server was no thief. The check is for the ticket if the reply came in a datagram, and for the server's key if it
-// came on a stream.
+// the server was no thief. Each check yields the list of revoked keys. A reply on a stream is good if its server's key is
+// not listed. A reply in a datagram is good if every listed key was revoked before its ticket was issued.
 //
 // Only replies bring checks about. So a client that is idle or in an outage sends none, and one that is served again
 // sends one. The client's core knows nothing of them: the call waits after the core has finished it.
@@ -32,9 +32,9 @@ const (
 	// streamCheckWait is that wait on streams, where each member that is asked costs a handshake.
 	streamCheckWait = time.Second
 
-	// The members may have lost the ticket's secret if they answer no datagram for doubtAfter. If they still answer none
-	// after streamAfter, UDP may be blocked.
-	doubtAfter, streamAfter = time.Second, 2 * time.Second
+	// The members may have lost an old ticket's secret if they answer no datagram for doubtAfter. If they still answer none
+	// after stuckAfter, even a new ticket is doubted, and UDP may be blocked. Both cost handshakes, and the cause may be overload.
+	doubtAfter, stuckAfter = time.Second, 3 * time.Second
 
 	// putOffInterval is the least time between the checks of a client that servers answer without serving it.
 	putOffInterval = time.Second
@@ -50,11 +50,11 @@ type Source struct {
 type checks struct {
 	list atomic.Pointer[revokedList]
 
-	due, putOff            dial.Signal                 // See judge and NotePutOff.
-	ticketUsed, streamUsed atomic.Int64                // When a Source of each kind last needed a check.
-	waiting                atomic.Int64                // Calls in Believes.
-	heard                  atomic.Int64                // When a member last answered a check in a datagram.
-	streamed               atomic.Pointer[ids.Address] // The member that last answered on a stream. Nil if one has since in a datagram.
+	due, putOff dial.Signal                 // See judge and NotePutOff.
+	needed      atomic.Int64                // When a reply last needed a check.
+	waiting     atomic.Int64                // Calls in Believes.
+	heard       atomic.Int64                // When a member last answered a check in a datagram.
+	streamed    atomic.Pointer[ids.Address] // The member that last answered on a stream. Nil if one has since in a datagram.
 
 	mu   sync.Mutex    // Held to record a check.
 	news chan struct{} // Closed and replaced when a waiting call should look again.
@@ -64,6 +64,7 @@ type checks struct {
 type revokedList struct {
 	keys    []ids.KeyID // Sorted.
 	checked clock.Instant
+	passed  atomic.Pointer[ticket.Held] // Spares every call a comparison of the lists.
 }
 
 func (l *revokedList) has(key ids.KeyID) bool {
@@ -102,21 +103,42 @@ func (c *Conn) Believes(ctx context.Context, from Source) bool {
 // judge says whether a source is to be believed, if the checks so far decide that. It asks for a check if one is due.
 func (c *Conn) judge(from Source) (believed, final bool) {
 	list, now := c.checks.list.Load(), clock.Now()
-	checked, used := list.checked, &c.checks.streamUsed
-	if t := from.Ticket; t != nil {
-		checked, used = t.Checked(), &c.checks.ticketUsed
+	if t := from.Ticket; t != nil && !list.passes(t) {
 		if t != c.tickets.Latest() {
-			return checked.Within(ticket.CheckLife, now), true
+			return false, true
 		}
-	} else if list.covers(from.Server) {
+		t.RenewNow() // To ask again before that would only bring another such reply.
+		c.tickets.FetchIfDue()
+		c.checks.need(now)
+		return false, false
+	}
+	if from.Server != nil && list.covers(from.Server) {
 		return false, true
 	}
-	if !checked.Within(checkInterval, now) {
-		used.Store(int64(now))
-		c.checks.due.Raise()
+	if !list.checked.Within(checkInterval, now) {
+		c.checks.need(now)
 	}
-	believed = checked.Within(ticket.CheckLife, now)
+	believed = list.checked.Within(ticket.CheckLife, now)
 	return believed, believed
+}
+
+func (k *checks) need(now clock.Instant) {
+	k.needed.Store(int64(now))
+	k.due.Raise()
+}
+
+// passes reports whether a ticket is from a secret that no listed key knows.
+func (l *revokedList) passes(t *ticket.Held) bool {
+	if len(l.keys) == 0 || l.passed.Load() == t {
+		return true
+	}
+	for _, key := range l.keys {
+		if _, found := slices.BinarySearch(t.Revoked, key); !found {
+			return false
+		}
+	}
+	l.passed.Store(t)
+	return true
 }
 
 // NotePutOff says that a server's reply has ended no call. A thief could put a client off for good, and never give it a
@@ -125,11 +147,7 @@ func (c *Conn) NotePutOff(by Source) {
 	if by == (Source{}) {
 		return
 	}
-	checked := c.checks.list.Load().checked
-	if by.Ticket != nil {
-		checked = by.Ticket.Checked()
-	}
-	if !checked.Within(checkInterval+putOffInterval, clock.Now()) {
+	if !c.checks.list.Load().checked.Within(checkInterval+putOffInterval, clock.Now()) {
 		c.checks.putOff.Raise()
 	}
 }
@@ -140,11 +158,14 @@ func (l *revokedList) covers(who *trust.Identity) bool {
 	return who.Role == trust.Server && (l.has(who.Key) || slices.ContainsFunc(who.Issuers, l.has))
 }
 
-// checkDue reports whether a source that is in use has had no recent check.
+// checkDue reports whether replies have lately needed a check, and still lack it.
 func (c *Conn) checkDue(now clock.Instant) bool {
-	inUse := func(used *atomic.Int64) bool { return clock.Instant(used.Load()).Within(checkInterval, now) }
-	return inUse(&c.checks.ticketUsed) && !c.tickets.Latest().Checked().Within(checkInterval, now) ||
-		inUse(&c.checks.streamUsed) && !c.checks.list.Load().checked.Within(checkInterval, now)
+	list := c.checks.list.Load()
+	lacking := !list.checked.Within(checkInterval, now)
+	if c.checks.waiting.Load() > 0 && c.tickets != nil && c.tickets.Latest() != nil {
+		lacking = lacking || !list.passes(c.tickets.Latest()) // The calls must go on asking for a ticket.
+	}
+	return lacking && clock.Instant(c.checks.needed.Load()).Within(checkInterval, now)
 }
 
 // keepChecking sends the checks, until the Conn is closed. It stays with a member that answers.
@@ -175,12 +196,12 @@ func (c *Conn) checkOnce(now clock.Instant, turn int, again bool) int {
 	}
 	members, streamed := *c.store.Load(), c.checks.streamed.Load()
 	member := members[turn%len(members)]
-	secret := c.checkByDatagram(member, now, 0)
+	c.checkByDatagram(member, now, 0)
 	if streamed != nil && !again {
 		member = *streamed
 	}
 	if c.tickets == nil || streamed != nil {
-		c.streams.SendCheck(member, now, secret)
+		c.streams.SendCheck(member, now)
 	}
 	return turn
 }
@@ -192,14 +213,16 @@ func (c *Conn) checkUntilAnswered(turn int) int {
 	for now := began; c.checkDue(now) && c.life.Err() == nil; now = clock.Now() {
 		members, streamed := *c.store.Load(), c.checks.streamed.Load()
 		silence := now.Sub(max(began, clock.Instant(c.checks.heard.Load())))
-		secret := c.checkByDatagram(members[turn%len(members)], now, silence)
-		stuck := silence >= streamAfter || now.Sub(began) >= streamAfter && c.checks.waiting.Load() > 0
-		if (c.tickets == nil || streamed != nil || stuck) && dialled.TryReset(streamCheckWait, now) {
+		c.checkByDatagram(members[turn%len(members)], now, silence)
+		stuck := silence >= stuckAfter || now.Sub(began) >= stuckAfter && c.checks.waiting.Load() > 0
+		useStream := c.tickets == nil || streamed != nil && now == began ||
+			(streamed != nil || stuck) && !c.tickets.Fetching() // A new stream would only slow the fetch, which is a check too.
+		if useStream && dialled.TryReset(streamCheckWait, now) {
 			if streamed == nil || now != began {
 				streamTurn++
 				streamed = &members[streamTurn%len(members)]
 			}
-			c.streams.SendCheck(*streamed, now, secret)
+			c.streams.SendCheck(*streamed, now)
 		}
 		if c.awaitCheck(dial.Jitter(wait)) {
 			break
@@ -210,24 +233,25 @@ func (c *Conn) checkUntilAnswered(turn int) int {
 	return turn
 }
 
-// checkByDatagram sends a check for the latest ticket, if there is one, and returns the ticket's secret.
-func (c *Conn) checkByDatagram(member ids.Address, now clock.Instant, silence time.Duration) (secret uint64) {
+// checkByDatagram sends a check under the latest ticket, if there is one. The members have answered none for some time.
+func (c *Conn) checkByDatagram(member ids.Address, now clock.Instant, silence time.Duration) {
 	if c.tickets == nil || c.tickets.Latest() == nil {
-		return 0
+		return
 	}
 	t := c.tickets.Latest()
 	if t.Retired() && c.checks.waiting.Load() > 0 {
 		t.RenewNow() // Otherwise clients spread their renewals over some seconds.
 	}
-	if silence >= doubtAfter && c.checks.streamed.Load() == nil {
+	if c.checks.streamed.Load() == nil && (silence >= stuckAfter || silence >= doubtAfter && t.Age() >= ticket.CheckLife) {
 		c.tickets.Doubt()
+	}
+	if silence >= doubtAfter {
 		c.names.Doubt(string(member))
 	}
 	packet := c.tickets.Seal(nil, ticket.EncodeCheck(now), true)
 	if peer, resolved := c.names.Address(string(member)); resolved && packet != nil {
 		_ = c.socket.WriteTo(packet, peer) // A failure is the same as a loss on the way.
 	}
-	return t.Secret()
 }
 
 // awaitCheck waits until no check is due, and reports whether that happened within a limit.
@@ -253,7 +277,7 @@ func (c *Conn) receiveCheckAnswer(t *ticket.Held, datagram []byte) bool {
 		c.checks.streamed.Store(nil)
 	}
 	if passed {
-		c.checks.record(asked, t, t.Revoked)
+		c.checks.record(asked, t.Revoked)
 	}
 	return isAnswer
 }
@@ -261,7 +285,7 @@ func (c *Conn) receiveCheckAnswer(t *ticket.Held, datagram []byte) bool {
 // noteNewTicket counts the fetch of a ticket as a check, if it was one.
 func (c *Conn) noteNewTicket() {
 	t := c.tickets.Latest()
-	c.checks.record(t.Checked(), t, t.Revoked)
+	c.checks.record(t.Checked, t.Revoked)
 	c.sendDelayed()
 }
 
@@ -270,22 +294,15 @@ type checker struct{ *Conn }
 
 func (c checker) Refuses(who *trust.Identity) bool { return c.checks.list.Load().covers(who) }
 
-func (c checker) ReceiveStanding(from ids.Address, asked clock.Instant, secret uint64, standing ticket.Standing) {
+func (c checker) ReceiveStanding(from ids.Address, asked clock.Instant, standing ticket.Standing) {
 	if !standing.Current {
 		return
 	}
 	c.NoteStreamed(from)
-	var passed *ticket.Held
-	if c.tickets != nil {
-		switch t := c.tickets.Latest(); {
-		case t == nil || t.Secret() != secret:
-		case standing.Retired:
-			t.NoteRetired()
-		default:
-			passed = t
-		}
+	c.checks.record(asked, standing.Revoked)
+	if c.tickets != nil && c.tickets.Latest() != nil && !c.checks.list.Load().passes(c.tickets.Latest()) {
+		c.tickets.Latest().NoteRetired()
 	}
-	c.checks.record(asked, passed, standing.Revoked)
 }
 
 // NoteStreamed says that a member has answered on a stream. Checks then use that stream, and need no handshake of their own.
@@ -295,16 +312,11 @@ func (c *Conn) NoteStreamed(member ids.Address) {
 	}
 }
 
-// record takes in a check that was sent at some time: the ticket that has passed it, if any, and the revoked keys.
-func (k *checks) record(asked clock.Instant, passed *ticket.Held, revoked []ids.KeyID) {
+// record takes in the revoked keys, as a check that was sent at some time has given them.
+func (k *checks) record(asked clock.Instant, revoked []ids.KeyID) {
 	k.mu.Lock()
-	if asked <= clock.Now() {
-		if passed != nil {
-			passed.NoteChecked(asked)
-		}
-		if asked > k.list.Load().checked {
-			k.list.Store(&revokedList{slices.Sorted(slices.Values(revoked)), asked})
-		}
+	if k.list.Load().checked < asked && asked <= clock.Now() {
+		k.list.Store(&revokedList{keys: slices.Sorted(slices.Values(revoked)), checked: asked})
 	}
 	k.mu.Unlock()
 	k.announce()

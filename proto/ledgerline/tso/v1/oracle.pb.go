@@ -397,7 +397,7 @@ type ReserveStreamRequest struct {
 	ClientTag uint32 `protobuf:"varint,13,opt,name=client_tag,json=clientTag,proto3" json:"client_tag,omitempty"`
 	ZoneTag   uint32 `protobuf:"varint,14,opt,name=zone_tag,json=zoneTag,proto3" json:"zone_tag,omitempty"`
 	// Asks a store member which processes are revoked. Only id counts beside it, and the response has only id and revocations.
-	RevocationCheck *RevocationCheck `protobuf:"bytes,30,opt,name=revocation_check,json=revocationCheck,proto3" json:"revocation_check,omitempty"`
+	RevocationCheck bool `protobuf:"varint,30,opt,name=revocation_check,json=revocationCheck,proto3" json:"revocation_check,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -502,77 +502,27 @@ func (x *ReserveStreamRequest) GetZoneTag() uint32 {
 	return 0
 }
 
-func (x *ReserveStreamRequest) GetRevocationCheck() *RevocationCheck {
+func (x *ReserveStreamRequest) GetRevocationCheck() bool {
 	if x != nil {
 		return x.RevocationCheck
 	}
-	return nil
+	return false
 }
 
-// RevocationCheck is how a client under TLS makes sure that its values do not come from a thief.
-type RevocationCheck struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first 8 bytes of the client's ticket for datagrams, if it has one.
-	Secret        uint64 `protobuf:"fixed64,1,opt,name=secret,proto3" json:"secret,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RevocationCheck) Reset() {
-	*x = RevocationCheck{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RevocationCheck) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RevocationCheck) ProtoMessage() {}
-
-func (x *RevocationCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RevocationCheck.ProtoReflect.Descriptor instead.
-func (*RevocationCheck) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *RevocationCheck) GetSecret() uint64 {
-	if x != nil {
-		return x.Secret
-	}
-	return 0
-}
-
-// Revocations answers a RevocationCheck.
+// Revocations lets a client under TLS make sure that its values do not come from a thief.
 type Revocations struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The member knows of every revocation that was confirmed over 2.5 s ago. If false, ask another.
 	Current bool `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"`
 	// The IDs of the revoked keys of processes and authorities.
-	Keys []uint64 `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
-	// As in the request.
-	Secret uint64 `protobuf:"fixed64,3,opt,name=secret,proto3" json:"secret,omitempty"`
-	// The holder of a revoked key may know that secret, so the client needs a new ticket.
-	SecretRetired bool `protobuf:"varint,4,opt,name=secret_retired,json=secretRetired,proto3" json:"secret_retired,omitempty"`
+	Keys          []uint64 `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +534,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[4]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +547,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{4}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Revocations) GetCurrent() bool {
@@ -612,20 +562,6 @@ func (x *Revocations) GetKeys() []uint64 {
 		return x.Keys
 	}
 	return nil
-}
-
-func (x *Revocations) GetSecret() uint64 {
-	if x != nil {
-		return x.Secret
-	}
-	return 0
-}
-
-func (x *Revocations) GetSecretRetired() bool {
-	if x != nil {
-		return x.SecretRetired
-	}
-	return false
 }
 
 type ReserveStreamResponse struct {
@@ -659,7 +595,7 @@ type ReserveStreamResponse struct {
 
 func (x *ReserveStreamResponse) Reset() {
 	*x = ReserveStreamResponse{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +607,7 @@ func (x *ReserveStreamResponse) String() string {
 func (*ReserveStreamResponse) ProtoMessage() {}
 
 func (x *ReserveStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +620,7 @@ func (x *ReserveStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveStreamResponse.ProtoReflect.Descriptor instead.
 func (*ReserveStreamResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{5}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReserveStreamResponse) GetId() uint64 {
@@ -786,7 +722,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +734,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +747,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{6}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Route) GetGroup() uint64 {
@@ -846,7 +782,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +794,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +807,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{7}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -900,7 +836,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x0fReserveResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\x06R\acluster\"\xd8\x03\n" +
+	"\acluster\x18\x03 \x01(\x06R\acluster\"\xb4\x03\n" +
 	"\x14ReserveStreamRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x0e\n" +
@@ -912,16 +848,12 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\vacknowledge\x18\f \x01(\bR\vacknowledge\x12\x1d\n" +
 	"\n" +
 	"client_tag\x18\r \x01(\rR\tclientTag\x12\x19\n" +
-	"\bzone_tag\x18\x0e \x01(\rR\azoneTag\x12M\n" +
-	"\x10revocation_check\x18\x1e \x01(\v2\".ledgerline.tso.v1.RevocationCheckR\x0frevocationCheckJ\x04\b\a\x10\vJ\x04\b\x10\x10\x11J\x04\b\x0f\x10\x10R\x06leasedR\apatientR\x05quietR\tthrottledR\n" +
-	"end_to_endR\bqueueing\")\n" +
-	"\x0fRevocationCheck\x12\x16\n" +
-	"\x06secret\x18\x01 \x01(\x06R\x06secret\"z\n" +
+	"\bzone_tag\x18\x0e \x01(\rR\azoneTag\x12)\n" +
+	"\x10revocation_check\x18\x1e \x01(\bR\x0frevocationCheckJ\x04\b\a\x10\vJ\x04\b\x10\x10\x11J\x04\b\x0f\x10\x10R\x06leasedR\apatientR\x05quietR\tthrottledR\n" +
+	"end_to_endR\bqueueing\";\n" +
 	"\vRevocations\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x16\n" +
-	"\x06secret\x18\x03 \x01(\x06R\x06secret\x12%\n" +
-	"\x0esecret_retired\x18\x04 \x01(\bR\rsecretRetired\"\x91\x04\n" +
+	"\x04keys\x18\x02 \x03(\x06R\x04keys\"\x91\x04\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +
@@ -992,7 +924,7 @@ func file_ledgerline_tso_v1_oracle_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerline_tso_v1_oracle_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledgerline_tso_v1_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ledgerline_tso_v1_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ledgerline_tso_v1_oracle_proto_goTypes = []any{
 	(Mode)(0),                     // 0: ledgerline.tso.v1.Mode
 	(Verdict)(0),                  // 1: ledgerline.tso.v1.Verdict
@@ -1000,30 +932,28 @@ var file_ledgerline_tso_v1_oracle_proto_goTypes = []any{
 	(*ReserveRequest)(nil),        // 3: ledgerline.tso.v1.ReserveRequest
 	(*ReserveResponse)(nil),       // 4: ledgerline.tso.v1.ReserveResponse
 	(*ReserveStreamRequest)(nil),  // 5: ledgerline.tso.v1.ReserveStreamRequest
-	(*RevocationCheck)(nil),       // 6: ledgerline.tso.v1.RevocationCheck
-	(*Revocations)(nil),           // 7: ledgerline.tso.v1.Revocations
-	(*ReserveStreamResponse)(nil), // 8: ledgerline.tso.v1.ReserveStreamResponse
-	(*Route)(nil),                 // 9: ledgerline.tso.v1.Route
-	(*Position)(nil),              // 10: ledgerline.tso.v1.Position
+	(*Revocations)(nil),           // 6: ledgerline.tso.v1.Revocations
+	(*ReserveStreamResponse)(nil), // 7: ledgerline.tso.v1.ReserveStreamResponse
+	(*Route)(nil),                 // 8: ledgerline.tso.v1.Route
+	(*Position)(nil),              // 9: ledgerline.tso.v1.Position
 }
 var file_ledgerline_tso_v1_oracle_proto_depIdxs = []int32{
-	10, // 0: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
-	0,  // 1: ledgerline.tso.v1.ReserveStreamRequest.mode:type_name -> ledgerline.tso.v1.Mode
-	6,  // 2: ledgerline.tso.v1.ReserveStreamRequest.revocation_check:type_name -> ledgerline.tso.v1.RevocationCheck
-	1,  // 3: ledgerline.tso.v1.ReserveStreamResponse.verdict:type_name -> ledgerline.tso.v1.Verdict
-	2,  // 4: ledgerline.tso.v1.ReserveStreamResponse.reason:type_name -> ledgerline.tso.v1.Reason
-	9,  // 5: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
-	7,  // 6: ledgerline.tso.v1.ReserveStreamResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
-	10, // 7: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
-	3,  // 8: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
-	5,  // 9: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
-	4,  // 10: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
-	8,  // 11: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9, // 0: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
+	0, // 1: ledgerline.tso.v1.ReserveStreamRequest.mode:type_name -> ledgerline.tso.v1.Mode
+	1, // 2: ledgerline.tso.v1.ReserveStreamResponse.verdict:type_name -> ledgerline.tso.v1.Verdict
+	2, // 3: ledgerline.tso.v1.ReserveStreamResponse.reason:type_name -> ledgerline.tso.v1.Reason
+	8, // 4: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
+	6, // 5: ledgerline.tso.v1.ReserveStreamResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
+	9, // 6: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
+	3, // 7: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
+	5, // 8: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
+	4, // 9: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
+	7, // 10: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
+	9, // [9:11] is the sub-list for method output_type
+	7, // [7:9] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_oracle_proto_init() }
@@ -1037,7 +967,7 @@ func file_ledgerline_tso_v1_oracle_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_oracle_proto_rawDesc), len(file_ledgerline_tso_v1_oracle_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
