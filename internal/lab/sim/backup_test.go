@@ -46,7 +46,7 @@ func TestBackupOfADiskHoldsEveryConfirmedOperationThatTheDiskHolds(t *testing.T)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t)
+			s := newScenario(t, trusting(3))
 			survivor := s.follower()
 			s.begin(c.op)
 			s.until("the survivor has saved the entry", func() bool {
@@ -62,7 +62,7 @@ func TestBackupOfADiskHoldsEveryConfirmedOperationThatTheDiskHolds(t *testing.T)
 
 // The member has not heard that the entry is committed, and the last thing that it saves is its vote for the next leader.
 func TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	leader, survivor := s.Leader(), s.follower()
 	each(where(s.Members, func(m *Machine) bool { return m != survivor }), func(m *Machine) { m.SlowDisk(20 * ms) })
 	s.begin(create(99))
@@ -79,7 +79,7 @@ func TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince(t *t
 
 // A leader that is cut off saves a delete which is never committed, while the others go on serving the tenant.
 func TestBackupOfADiskBoundsEveryTimestampThoughItsLastEntriesWereNeverCommitted(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	deposed := s.Leader()
 	s.Cut([]*Machine{deposed}, s.Others(deposed))
 	s.begin(catalog.Operation{Kind: catalog.Delete, Tenants: []ids.TenantID{1}})

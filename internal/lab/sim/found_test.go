@@ -50,7 +50,7 @@ func TestLateMessagesOfItsEarlierIncarnationDoNotKeepAMemberOut(t *testing.T) {
 }
 
 func TestLateGrantsOfADeadMemberDoNotPutOffARestart(t *testing.T) {
-	s := newScenario(t, withLease(3*time.Second))
+	s := newScenario(t, trusting(3), withLease(3*time.Second))
 	dead, restarted := s.Members[0], s.Members[1]
 	era := s.Catalog().Era
 	s.replayLate(dead)
@@ -63,7 +63,7 @@ func TestLateGrantsOfADeadMemberDoNotPutOffARestart(t *testing.T) {
 }
 
 func TestLeaderOutsideTheReachableMajorityIsCutOffFromPartOfIt(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	leader, follower := s.Leader(), s.follower()
 	s.Cut([]*Machine{leader}, append(slices.Concat(s.Servers, s.Clients), follower))
 	each(s.Servers, (*Machine).Kill) // Their new incarnations need a grant from the follower.
@@ -108,7 +108,7 @@ func TestLeaderThatLosesMostMessagesMakesWay(t *testing.T) {
 }
 
 func TestFollowerThatKeepsFindingAStalledLeaderDoesNotPutOffARestart(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	followers := s.followers()
 	followers[0].HangDisk()
 	for i := range 50 {
@@ -314,7 +314,7 @@ func TestUnprovenMemberWithTheBestLogStandsInAStrictRestart(t *testing.T) {
 }
 
 func TestLeaderWhoseDiskHangsDuringARestartGivesWayToAnUnprovenMember(t *testing.T) {
-	s := newScenario(t, withLease(3*time.Second))
+	s := newScenario(t, trusting(3), withLease(3*time.Second))
 	each(s.Members, (*Machine).PowerOff)
 	each(s.Members, (*Machine).Start)
 	s.until("one is elected", func() bool { return s.Leader() != nil })
@@ -333,7 +333,7 @@ func TestLeaderWhoseDiskHangsDuringARestartGivesWayToAnUnprovenMember(t *testing
 
 // Two whole leases and a stall must fit in the 10 s.
 func TestStallAndRestartUnderALongLeaseLeaveTimeForAFailover(t *testing.T) {
-	s := newScenario(t, withLease(3*time.Second))
+	s := newScenario(t, trusting(3), withLease(3*time.Second))
 	followers := s.followers()
 	primary, began, era := s.Primary(1), s.now, s.Catalog().Era
 	followers[0].HangDisk()
@@ -350,7 +350,7 @@ func TestStallAndRestartUnderALongLeaseLeaveTimeForAFailover(t *testing.T) {
 // Each direction between two members is a connection of its own. With nothing in the log to
 // acknowledge, a follower whose own has failed still seems to have a working leader.
 func TestServerRegistersThoughItsUpstreamCannotReachTheLeader(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	for _, m := range s.Servers {
 		m.Terminate()
 	}
@@ -365,7 +365,7 @@ func TestServerRegistersThoughItsUpstreamCannotReachTheLeader(t *testing.T) {
 }
 
 func TestMemberWithASlowDiskDoesNotRestartTheStoreASecondTime(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	slow, era := s.Members[0], s.Catalog().Era
 	each(s.Members, (*Machine).PowerOff)
 	each(s.Members, (*Machine).Start)

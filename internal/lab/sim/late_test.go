@@ -47,7 +47,7 @@ func TestLateDeleteDoesNotUndoACreateThatTheStoreHasForgotten(t *testing.T) {
 func TestLateChangeOfMembersTakesNoStep(t *testing.T) {
 	for name, settle := range map[string]time.Duration{"after the later command": time.Second, "while that is in the log": 0} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t)
+			s := newScenario(t, trusting(3))
 			s.Run(2 * time.Second) // Any earlier, no change of members may begin.
 			member, confirmed := s.follower(), false
 			deliver := s.Abandon(removeMember(member))

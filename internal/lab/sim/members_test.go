@@ -109,7 +109,7 @@ func TestThoseWhoMissedEveryChangeFindTheNewMembers(t *testing.T) {
 }
 
 func TestMemberWithAnEmptyDiskRejoinsMembersThatItsCommandLineDoesNotName(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	first := s.Members
 	s.replace(first[1])
 	s.replace(first[2])
@@ -129,7 +129,7 @@ func TestChangeWaitsRatherThanLeaveTheStoreWithoutAMajority(t *testing.T) {
 }
 
 func TestNewcomerThatServersCannotReachIsNotAdded(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	s.follower().Kill() // Every lease would need the newcomer's grant.
 	newcomer := s.NewMember()
 	heal := s.Cut([]*Machine{newcomer}, s.Servers[:1])
@@ -139,14 +139,14 @@ func TestNewcomerThatServersCannotReachIsNotAdded(t *testing.T) {
 }
 
 func TestNewcomersGrantMakesNoLease(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, trusting(3))
 	s.cutOff(s.halfAdd(), s.follower(), s.Primary(1), s.Clients[0])
 	s.askBothSides(2 * time.Second)
 }
 
 // The primary's view still shows the first three members. Two of those go on granting, while two of the latest three revoke it.
 func TestPrimaryThatMissedTwoChangesGetsNoLeaseFromTheOldMembers(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, trusting(3))
 	primary, removed, kept := s.Primary(1), s.followers()[0], s.followers()[1]
 	newcomer := s.halfAdd()
 	s.Cut([]*Machine{removed}, where(s.Others(removed), func(m *Machine) bool { return m != primary }))
@@ -160,7 +160,7 @@ func TestPrimaryThatMissedTwoChangesGetsNoLeaseFromTheOldMembers(t *testing.T) {
 
 // The primary's long lease comes from two members, and neither is among the two that revoke it two changes later.
 func TestSecondChangeWaitsForLeasesFromBeforeTheFirst(t *testing.T) {
-	s := newOrderScenario(t, withLease(lease.Max))
+	s := newOrderScenario(t, trusting(3), withLease(lease.Max))
 	primary, leader, removed := s.Primary(1), s.Leader(), s.follower()
 	newcomer := s.halfAdd()
 	s.Cut([]*Machine{primary}, []*Machine{leader, newcomer})
@@ -191,7 +191,7 @@ func (s scenario) restartBeside(missed, reverted *Machine, old []byte) {
 }
 
 func TestOneOldDiskAndAMemberThatMissedAChangeStartNoSecondStore(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, trusting(3))
 	missed, reverted := s.followers()[0], s.followers()[1]
 	old := reverted.Backup()
 	s.cutOff(missed)
@@ -201,7 +201,7 @@ func TestOneOldDiskAndAMemberThatMissedAChangeStartNoSecondStore(t *testing.T) {
 }
 
 func TestOneOldDiskAndAMemberThatMissedItsRemovalStartNoSecondStore(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, trusting(3))
 	missed, reverted := s.followers()[0], s.followers()[1]
 	old := reverted.Backup()
 	s.cutOff(missed)
@@ -211,7 +211,7 @@ func TestOneOldDiskAndAMemberThatMissedItsRemovalStartNoSecondStore(t *testing.T
 }
 
 func TestOneOldDiskAndAMemberThatSavedTheChangesStartNoSecondStore(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, trusting(3))
 	current, reverted := s.followers()[0], s.followers()[1]
 	old := reverted.Backup()
 	s.do(addMember(s.NewMember()))
@@ -233,7 +233,7 @@ func TestAdvanceWaitsForARemovedMemberToSaveItsRemoval(t *testing.T) {
 }
 
 func TestForgottenServerLeavesItsGroupsAndMayRegisterAgain(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	server := s.Primary(1)
 	forget := catalog.Operation{Kind: catalog.RemoveServer, Server: server.Address}
 	s.expect(!s.try(2*time.Second, forget), "a running server was forgotten")
@@ -247,7 +247,7 @@ func TestForgottenServerLeavesItsGroupsAndMayRegisterAgain(t *testing.T) {
 }
 
 func TestMemberThatWasAddedAgainVotesFromTheDiskOfItsRemoval(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	returning, dead := s.Members[0], s.Members[1]
 	s.do(removeMember(returning))
 	s.Run(time.Second)

@@ -152,7 +152,7 @@ func TestClientDialsThePrimaryThoughAStandbyWithoutALeaseRedirectsOtherCalls(t *
 // Seed 9510000333 at 2f40ccb. The survivor still knew the time, by clocks that had fallen silent, and so went on granting.
 // Once it had forgotten them, the restart waited out its doubt from the last of those grants.
 func TestSurvivorThatStillKnowsTheTimeDoesNotDelayARestartThatDoubtsIt(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	survivor, hidden, restarted, standby := s.Leader(), s.followers()[0], s.followers()[1], s.standby(2)
 	survivor.SetWall(12 * time.Second)
 	s.Run(2 * time.Second)
@@ -166,7 +166,7 @@ func TestSurvivorThatStillKnowsTheTimeDoesNotDelayARestartThatDoubtsIt(t *testin
 // Seed 63170003028149 at 32babac. Two of three members had heard of a removal, but their Raft still counted by four.
 // The removed member had the latest log, so it voted for neither, and it could not be elected itself.
 func TestMembersThatHearOfARemovalElectWithoutTheRemovedMember(t *testing.T) {
-	s := newScenario(t)
+	s := newScenario(t, trusting(3))
 	s.do(addMember(s.NewMember()))
 	s.Run(2 * time.Second)
 	leader, removed, others := s.Leader(), s.followers()[0], s.followers()[1:]

@@ -217,7 +217,7 @@ func TestMixedCountsThroughAForwarderShareNoValue(t *testing.T) {
 func TestOneWrongClockDragsNoTimestampAlong(t *testing.T) {
 	for name, ahead := range map[string]time.Duration{"a day ahead": day, "a day behind": -day} {
 		t.Run(name, func(t *testing.T) {
-			s := newOrderScenario(t)
+			s := newOrderScenario(t, trusting(3))
 			s.Members[0].SetWall(ahead)
 			s.Run(3 * time.Second)
 			s.Members[2].PowerOff() // Now the wrong clock is one of a bare majority.
@@ -231,7 +231,7 @@ func TestOneWrongClockDragsNoTimestampAlong(t *testing.T) {
 }
 
 func TestDisksFromBeforeTheClusterFormedDoNotFormAnother(t *testing.T) {
-	s := newOrderScenario(t)
+	s := newOrderScenario(t, trusting(3))
 	young := NewWorld(s.setup) // The same world again, up to its first entry.
 	young.Await(recoveryLimit, func() bool {
 		return len(where(young.Members, func(m *Machine) bool { return m.drive.last.Revision == 2 })) == len(young.Members)

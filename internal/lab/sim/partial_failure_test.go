@@ -88,7 +88,7 @@ func TestMemberWhoseDiskWasOnceSlowStandsAtOnce(t *testing.T) {
 }
 
 func TestStragglerDoesNotBringItsEraToAStoreThatHasRestarted(t *testing.T) {
-	s := newScenario(t, withLease(3*time.Second))
+	s := newScenario(t, trusting(3), withLease(3*time.Second))
 	straggler, era := s.Members[0], s.Catalog().Era
 	each(s.Members, reboot)
 	heal := s.disturb(straggler, Noise{Loss: 1, Only: connections})
