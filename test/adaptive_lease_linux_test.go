@@ -53,9 +53,8 @@ func TestPrimaryThatStopsAsItsLeaseGrowsOrShrinksAnswersNothingFromItsOldWindow(
 
 			if c.freezes {
 				r.machines[old].SetClockRate(0)
-			} else {
-				probes["a leased datagram"] = byDatagram(old, leased)
 			}
+			probes["a datagram"] = byDatagram(old, direct)
 			probes["HTTP"] = byHTTP(old)
 			old.Pause()
 			stalled := time.After(stall)

@@ -36,7 +36,7 @@ func (r *faultyRig) cutFromStore(servers ...*cluster.Process) (heal func()) {
 
 func (r *faultyRig) awaitSuccessor(standby *cluster.Process) (firstTimestamp uint64) {
 	r.t.Helper()
-	return r.askUntilServed("the successor", byDatagram(standby, confirmed))
+	return r.askUntilServed("the successor", byDatagram(standby, direct))
 }
 
 // askAll uses all the probes at once, and demands that none gets a timestamp below floor.
@@ -56,7 +56,19 @@ func (r *faultyRig) askAll(probes map[string]probe, floor uint64) (wait func()) 
 // expectNoOverlap demands that the old primary's lease is over by the moment that its successor first answers.
 func (r *faultyRig) expectNoOverlap(old, standby *cluster.Process) {
 	r.t.Helper()
-	r.askAll(map[string]probe{"a leased datagram": byDatagram(old, leased)}, r.awaitSuccessor(standby))()
+	r.awaitSuccessor(standby)
+	if r.believesInLease(old) {
+		r.t.Error("the successor has answered, and the old primary still holds its lease")
+	}
+}
+
+func (r *faultyRig) believesInLease(server *cluster.Process) bool {
+	r.t.Helper()
+	status := tryHTTP(r.t, nil, server.Address, "GET /readyz")
+	if status != http.StatusOK && status != http.StatusServiceUnavailable {
+		r.t.Fatalf("%v answered /readyz with %d", server, status)
+	}
+	return status == http.StatusOK
 }
 
 // warmUp demands that each probe works while nothing is wrong, or its silence later would prove nothing.
@@ -74,23 +86,23 @@ func TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow(t *testing.T) {
 	r, members := startOneGroup(t, 3, time.Second)
 	old, standby, successor := members[0], members[1], members[2]
 
-	// A client on the primary's own machine freezes with it, so only confirmation protects that client.
+	// A client on the primary's own machine freezes with it.
 	clients := r.warmUp(map[string]probe{
-		"the library":                                    r.byLibrary(newMachine(t)),
-		"the library on streams":                         r.byLibrary(newMachine(t), "-streams"),
-		"the library with confirmed requests":            r.byLibrary(r.machines[old]),
-		"the library with confirmed requests on streams": r.byLibrary(r.machines[old], "-streams"),
+		"the library":                             r.byLibrary(newMachine(t)),
+		"the library on streams":                  r.byLibrary(newMachine(t), "-streams"),
+		"the library on that machine":             r.byLibrary(r.machines[old]),
+		"the library on that machine, on streams": r.byLibrary(r.machines[old], "-streams"),
 	})
 	requests := r.warmUp(map[string]probe{
-		"a datagram":              byDatagram(old, confirmed),
-		"a gRPC stream":           r.byStream(old, confirmed),
+		"a datagram":              byDatagram(old, direct),
+		"a gRPC stream":           r.byStream(old, direct),
 		"a unary call":            r.byUnaryCall(old),
 		"HTTP":                    byHTTP(old),
 		"PD":                      r.byPD(old),
-		"a datagram to a standby": byDatagram(standby, r.viaStandby(leased, standby)),
-		"a stream to a standby":   r.byStream(standby, r.viaStandby(leased, standby)),
-		"a forwarded datagram":    byDatagram(standby, forwarded(leased)),
-		"a forwarded stream":      r.byStream(standby, forwarded(leased)),
+		"a datagram to a standby": byDatagram(standby, r.viaStandby(direct, standby)),
+		"a stream to a standby":   r.byStream(standby, r.viaStandby(direct, standby)),
+		"a forwarded datagram":    byDatagram(standby, forwarded(direct)),
+		"a forwarded stream":      r.byStream(standby, forwarded(direct)),
 		"a forwarded unary call":  r.byUnaryCall(standby),
 		"forwarded HTTP":          byHTTP(standby),
 		"forwarded PD":            r.byPD(standby),
@@ -107,7 +119,7 @@ func TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow(t *testing.T) {
 	old.Resume()
 	clientsServed, requestsAnswered := r.askAll(clients, floor), r.askAll(requests, floor)
 	time.Sleep(500 * time.Millisecond)
-	if byDatagram(old, leased)(deadline(t, promise)) == 0 {
+	if !r.believesInLease(old) {
 		t.Error("the primary does not believe in its lease, so this test proves nothing")
 	}
 	r.machines[old].SetClockRate(1)
@@ -121,7 +133,7 @@ func TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow(t *testing.T) {
 func TestPrimaryThatSleptThroughItsLeaseKnowsIt(t *testing.T) {
 	r, members := startOneGroup(t, 2, time.Second)
 	old, standby := members[0], members[1]
-	requests := r.warmUp(map[string]probe{"a leased datagram": byDatagram(old, leased), "a leased stream": r.byStream(old, leased)})
+	requests := r.warmUp(map[string]probe{"a datagram": byDatagram(old, direct), "a stream": r.byStream(old, direct)})
 
 	old.Pause()
 	wake := r.machines[old].Suspend()
@@ -131,6 +143,9 @@ func TestPrimaryThatSleptThroughItsLeaseKnowsIt(t *testing.T) {
 	wake()
 	old.Resume()
 
+	if r.believesInLease(old) {
+		t.Error("the primary still believes in its lease")
+	}
 	answered()
 }
 

@@ -50,7 +50,7 @@ func TestStalledPrimaryNeverAnswersFromItsOldWindow(t *testing.T) {
 	r.pushAhead(1)
 	queued := r.queueAt(old, tenants)
 	sent := bench.Now()
-	for _, tenant := range tenants { // Only the primary's own lease check stands between these and an answer.
+	for _, tenant := range tenants { // These reach the primary before it can hear from the store.
 		r.must(stream.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1, Mode: tsov1.Mode_MODE_DIRECT}))
 		r.must(forwarding.Send(&tsov1.ReserveStreamRequest{Id: tenant, Tenant: tenant, Count: 1}))
 	}

@@ -190,7 +190,7 @@ func TestLimitedTenantIsToldWhyInEveryProtocolAndStatusNamesIt(t *testing.T) {
 	why := wire.OverLimit.String()
 	for _, p := range r.Servers() { // All but the primary forward.
 		for protocol, refusal := range map[string]func() string{
-			"datagrams": func() string { return exchange(ctx, p, forwarded(confirmed)).Reason.String() },
+			"datagrams": func() string { return exchange(ctx, p, forwarded(direct)).Reason.String() },
 			"HTTP": func() string {
 				if a := postOnce(ctx, timestampsURL(p.Address, 1)); a.retryable() {
 					return a.Error

@@ -25,7 +25,7 @@ func TestStormOfFreezesSendsNoTimestampBack(t *testing.T) {
 	var asking sync.WaitGroup
 	upTo := func(d time.Duration) time.Duration { return rand.N(d) }
 	for i := range 24 {
-		options := [][]tso.Option{nil, nil, nil, nil, {tso.WithStreamsOnly()}, nil}[i%6]
+		options := [][]tso.Option{nil, nil, nil, nil, nil, {tso.WithStreamsOnly()}}[i%6]
 		client, err := tso.Dial(storm, r.Store(), options...)
 		r.must(err)
 		defer client.Close()

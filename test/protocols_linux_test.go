@@ -50,11 +50,8 @@ func (r *rig) askUntilServed(what string, through probe) uint64 {
 	return 0
 }
 
-var (
-	confirmed = wire.Request{ID: 1, Tenant: 1, Count: 1, Mode: wire.Direct}
-	// leased asks for no confirmation of the lease, so only the primary's own clock decides whether it answers.
-	leased = wire.Request{ID: 1, Tenant: 1, Count: 1, Mode: wire.Direct}
-)
+// direct is a request that only the primary answers.
+var direct = wire.Request{ID: 1, Tenant: 1, Count: 1, Mode: wire.Direct}
 
 // forwarded returns a request that any server answers, by asking the primary if it must.
 func forwarded(request wire.Request) wire.Request {

@@ -21,7 +21,7 @@ It starts a store, and registers lightweight holders with it. Each has a socket 
 renews as a server does, but has no groups and no view. Four phases follow:
 
   routine      only routine renewals
-  confirming   early rounds back to back, as if every server had confirmed requests
+  confirming   early rounds at the greatest pace, as if every server were busy
   init         routine renewals, while the members create and list the tenants
   echo         the routine traffic again, with tso echo in each member's place
 

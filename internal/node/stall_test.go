@@ -28,34 +28,28 @@ import (
 // cut off just as the stall ends. The members must wait out the grants that they made during the stall.
 //
 // The whole cluster runs in this process, because only the core's lock can stall a core and spare its grant path.
-func TestNoTimestampGoesBackWhenAPrimaryIsCutOffAsEveryMembersCoreEndsAStall(t *testing.T) {
+func TestLeaseIsWaitedOutWhenAPrimaryIsCutOffAsEveryMembersCoreEndsAStall(t *testing.T) {
 	members, servers := startCluster(t)
 	primary, successor := servers[0], servers[1]
 	waitUntil(t, "a primary serves", func() bool {
 		primary, successor = successor, primary
-		return askLeased(primary) != 0
+		return askDirectly(primary) != 0
 	})
 
 	for _, n := range members {
 		n.mu.Lock()
 	}
 	time.Sleep(lease.Max / 3)
-	confirmed := make(chan wire.Reply, 1) // A confirmed request renews the lease, so the cut leaves the primary all of it.
-	primary.Ask(wire.Request{ID: 1, Tenant: 1, Count: 1}, func(reply wire.Reply) { confirmed <- reply })
-	<-confirmed
-	primary.mu.Lock() // From here on the primary sends and receives nothing, and only this test asks it.
+	askDirectly(primary) // A request renews the lease, so the cut leaves the primary all of it.
+	primary.mu.Lock()    // From here on the primary sends and receives nothing.
 	defer primary.mu.Unlock()
 	for _, n := range members {
 		n.mu.Unlock()
 	}
 
-	var first stamp.Timestamp
-	waitUntil(t, "the successor serves", func() bool {
-		first = askLeased(successor)
-		return first != 0
-	})
-	if second := askLeasedLocked(primary); second != 0 && second <= first {
-		t.Errorf("the successor issued %d, and then the old primary issued %d, which is %v earlier", first, second, first.Time().Sub(second.Time()))
+	waitUntil(t, "the successor serves", func() bool { return askDirectly(successor) != 0 })
+	if primary.server.Ready(clock.Now()) == nil {
+		t.Error("the successor has served, and the old primary still holds its lease")
 	}
 }
 
@@ -93,23 +87,11 @@ func TestGrantPathReadsTheClockWhileTheCoreIsStalled(t *testing.T) {
 	}
 }
 
-// askLeased asks a server for tenant 1's next timestamp, and returns zero unless the server issues one at once.
-func askLeased(n *serverNode) stamp.Timestamp {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return askLeasedLocked(n)
-}
-
-func askLeasedLocked(n *serverNode) stamp.Timestamp {
-	n.server.Ask(clock.Now(), wire.Request{ID: 1, Tenant: 1, Count: 1}, func(wire.Reply) {})
-	var issued stamp.Timestamp
-	for _, answer := range n.outbox.Answers {
-		if answer.Reply.Verdict == wire.Issued && !answer.Reply.Forwarded && !answer.Reply.WasParked {
-			issued = answer.Reply.First
-		}
-	}
-	n.outbox.Answers = nil
-	return issued
+// askDirectly asks a server for tenant 1's next timestamp, and returns zero unless the server issues one itself.
+func askDirectly(n *serverNode) stamp.Timestamp {
+	replies := make(chan wire.Reply, 1)
+	n.Ask(wire.Request{ID: 1, Tenant: 1, Count: 1, Mode: wire.Direct}, func(reply wire.Reply) { replies <- reply })
+	return (<-replies).First
 }
 
 // startCluster runs three members and two servers, with one group and one tenant under the longest lease, until the test ends.

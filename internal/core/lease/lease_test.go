@@ -17,7 +17,7 @@ func at(d time.Duration) clock.Instant { return clock.Instant(time.Hour + d) }
 
 func grant(h *Holder, r Round, members ...int) {
 	for _, member := range members {
-		h.CountGrant(member, r, nonce)
+		h.CountGrant(at(time.Minute), member, r, nonce)
 	}
 }
 
@@ -43,7 +43,7 @@ func TestOnlyAMajorityInOneRoundIsALease(t *testing.T) {
 	if h.Holds(at(2)) || h.Confirmed(first) {
 		t.Fatal("repeats, separate rounds or rounds never sent added up to a lease")
 	}
-	if !h.CountGrant(4, first, nonce) || !h.Holds(at(2)) {
+	if !h.CountGrant(at(2), 4, first, nonce) || !h.Holds(at(2)) {
 		t.Fatal("three of five gave no lease")
 	}
 }
@@ -135,7 +135,6 @@ func TestMemberGrantsWhatIsAskedAndKeepsTheFurthestExpiry(t *testing.T) {
 	}
 }
 
-// The clock may have frozen between the two rounds, and a client that is confirmed by the second cannot tell.
 func TestLeaseIsThatOfTheLatestGrantedRoundThoughAnEarlierEndsLater(t *testing.T) {
 	h := NewHolder(3)
 	grant(h, h.Begin(at(0), nonce, AdaptiveCap), 0, 1)

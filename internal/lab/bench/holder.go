@@ -34,11 +34,13 @@ type holder struct {
 
 	mu       sync.Mutex
 	lease    *lease.Holder
+	pacer    lease.Pacer
 	windows  []lease.Window // One for each member.
 	cluster  ids.ClusterID
 	seen     ids.Position
 	proposed clock.Instant // When the holder last tried to register.
 	began    clock.Instant // When the latest round began.
+	waiting  bool          // For the pacer.
 	buffer   []byte
 	counts   holderCounts
 }
@@ -47,8 +49,9 @@ type holder struct {
 type holders struct {
 	members []netip.AddrPort
 	length  time.Duration
+	count   int
 
-	confirming atomic.Bool // Each holder begins an early round as soon as its last round is granted.
+	confirming atomic.Bool // Each holder begins an early round as soon as its last round is granted, and its pace allows.
 	echoing    atomic.Bool // Echoes have taken the members' places.
 }
 
@@ -115,7 +118,8 @@ func (h *holder) beginRound(now clock.Instant, early bool) {
 		Incarnation: h.incarnation, Length: h.length, Nonce: lease.Nonce(rand.Uint64()), Completed: h.lease.Completed(), View: h.seen, Ready: true,
 	}
 	renew.Round, h.began = h.lease.Begin(now, renew.Nonce, h.length), now
-	var buffer [128]byte
+	h.pacer.NoteBegun(now, h.count)
+	var buffer [256]byte
 	payload := (&msg.Message{Cluster: h.cluster, Renew: &renew}).AppendLease(buffer[:0])
 	for i, member := range h.members {
 		if !early || !h.windows[i].Full() {
@@ -157,7 +161,7 @@ func (h *holder) receive(member int, datagram []byte) {
 	h.windows[member].NoteGranted(grant.Round)
 	now := clock.Now()
 	gap := lease.Interval(h.length) + h.lease.Delay(now)
-	completed := h.lease.CountGrant(member, grant.Round, grant.Nonce)
+	completed := h.lease.CountGrant(now, member, grant.Round, grant.Nonce)
 	if !completed {
 		return
 	}
@@ -166,8 +170,23 @@ func (h *holder) receive(member int, datagram []byte) {
 		return
 	}
 	h.counts.roundTrips = append(h.counts.roundTrips, now.Sub(h.began))
-	if h.confirming.Load() {
+	h.renewEarly(now)
+}
+
+// renewEarly begins an early round when the pacer allows, if the last round has been granted by then.
+func (h *holder) renewEarly(now clock.Instant) {
+	switch wait := h.pacer.Due().Sub(now); {
+	case !h.confirming.Load() || !h.lease.Confirmed(h.lease.Next()-1):
+	case wait <= 0:
 		h.beginRound(now, true)
+	case !h.waiting:
+		h.waiting = true
+		time.AfterFunc(wait, func() {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			h.waiting = false
+			h.renewEarly(clock.Now())
+		})
 	}
 }
 

@@ -36,7 +36,7 @@ type leasing struct {
 }
 
 // RunLeases has lightweight holders keep leases with a real store: first with routine rounds only, and then with early
-// rounds back to back, as if every server had a steady stream of confirmed requests. Then the members are given
+// rounds at the greatest pace, as if every server had a steady stream of requests. Then the members are given
 // long steps to take. Last, echoes take their places and get the routine traffic.
 func RunLeases(ctx context.Context, config LeasesConfig) (_ Figures, err error) {
 	if err := errors.Join(
@@ -66,7 +66,7 @@ func RunLeases(ctx context.Context, config LeasesConfig) (_ Figures, err error) 
 
 func (l *leasing) register(ctx context.Context) error {
 	l.log.printf("registering %d holders with %d members", l.Holders, len(l.cluster.Members()))
-	l.shared.length = l.Cluster.Lease
+	l.shared.length, l.shared.count = l.Cluster.Lease, l.Holders
 	for _, member := range l.cluster.Store() {
 		l.shared.members = append(l.shared.members, netip.MustParseAddrPort(member))
 	}

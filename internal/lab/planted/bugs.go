@@ -36,26 +36,23 @@ var bugs = []bug{
 	plant("a tenant may take any share of its group's values", "core/allocator/share.go",
 		"if own > share {", "if false {"),
 
-	// Under the lease.
-	plant("no lease check", "core/server/ask.go",
-		"case !holder.Holds(s.now):", "case false:").
-		and("core/server/ask.go", "holder.Left(s.now)", "0"), // A client would refuse a reply that admits that the lease has ended.
-	plant("a lease is counted from the reply", "core/server/renew.go",
-		"grant.Nonce) {", "grant.Nonce) { h.Stretch(s.now)").
-		and("core/lease/holder.go", "// Length is", "func (h *Holder) Stretch(now clock.Instant) { h.sent = now }\n// Length is"),
+	// Confirmed by a majority, and under the lease.
+	plant("a lease is counted from the reply", "core/lease/holder.go",
+		"r, round.sent, round.length", "r, now, round.length").caughtBy("internal/core/lease", "TestStalledPrimaryWakesWithoutItsLease"),
 	plant("one member's grant is a lease", "core/lease/holder.go",
-		"majority: Majority(members)", "majority: 1"),
+		"majority: Majority(members)", "majority: 1").and("core/server/copies.go", "lease.Majority(len(accepted))", "1"),
 	plant("a server is revoked before its grants run out", "core/store/health.go",
-		"c.stopped || m.now >= m.releaseTime(s)", "true"),
+		"c.stopped || m.now >= m.releaseTime(s)", "true").caughtBy(simulator, waitedOut),
 	plant("a restarted member forgets that it may have made a grant", "core/lease/grantor.go",
 		"max(g.expiry[s.Incarnation], g.started.Add(GrantLength(s.Lease)))", "g.expiry[s.Incarnation]").
 		caughtBy("internal/core/lease", "TestRestartedMemberAssumesThatItHadJustGranted"),
 	plant("a member grants the shortest lease, whatever was asked", "core/lease/grantor.go",
-		"now.Add(GrantLength(length))", "now.Add(GrantLength(Min))"),
-	plant("a confirmed request waits for no round", "core/server/ask.go",
-		"case !p.Leased && !holder.Confirmed(p.round):", "case false:"),
-	plant("a client does not check the primary's clock", "core/client/anchor.go",
-		" && then.keptPace(g, c.now, reply)", ""),
+		"now.Add(GrantLength(length))", "now.Add(GrantLength(Min))").caughtBy(simulator, waitedOut),
+	unconfirmed("a request waits for no round", "true"),
+	plant("a request is confirmed by a round from before it arrived", "core/server/ask.go",
+		"round: holder.Next(),", "round: holder.Next() - 1,").
+		caughtBy("internal/core/server", "TestConfirmedRequestNeedsARoundThatBeganAfterIt").
+		caughtBy(simulator, "TestFreezeStormIssuesNothingThatTheGrantsDoNotCover"),
 	plant("a server goes on issuing after it says that it has stopped", "core/server/server.go",
 		"clear(s.current.primaries)", ""),
 
@@ -143,7 +140,7 @@ var bugs = []bug{
 
 	// Offsets.
 	plant("a primary adds no offset", "core/server/ask.go",
-		"First: first + offset,", "First: first + offset*0,"),
+		"first: first + offset,", "first: first + offset*0,"),
 	plant("an offset is used before enough members have saved it", "core/store/saved.go",
 		"ByEnough: m.safeRevision()", "ByEnough: m.catalog.Applied.Revision").
 		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
@@ -169,6 +166,12 @@ var bugs = []bug{
 		"m.revoke()", "if m.config.Lease > time.Second || !m.role.duties.busy.Within(time.Second, m.now) { m.revoke() }").
 		and("core/store/lead.go", "type duties struct {", "type duties struct { busy clock.Instant").
 		and("core/store/lead.go", "m.balance()", "m.balance(); if len(m.role.duties.submissions.proposed) > 0 { m.role.duties.busy = m.now }"),
+}
+
+// unconfirmed makes a primary answer the requests for which a condition holds at once, on the strength of its lease.
+func unconfirmed(name, condition string) bug {
+	return plant(name, "core/server/ask.go", "at: s.now}\n",
+		"at: s.now}\nif "+condition+" { return s.answerWithValues(p, g, wire.Reply{Verdict: wire.Issued, First: p.taken.first, Forwarder: s.countRequest(p, &primary.meter)}) }\n")
 }
 
 // spareValue makes the client cores for which a condition holds ask for one value too many, and give it to a call that

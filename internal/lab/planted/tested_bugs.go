@@ -2,16 +2,13 @@ package main
 
 // The tests that catch more than one bug.
 const (
-	everySync        = "TestAPowerCutAtAnySyncLeavesTheLastSaveOrTheNext"
-	killedMidSave    = "TestWhatOpenReturnsAfterAKillSurvivesAPowerCut"
-	failedSync       = "TestAFailedSyncFailsTheSaveWhichCanBeRepeated"
-	backupSyncs      = "TestAPowerCutLeavesTheOldBackupOrTheNew"
-	frozenPrimary    = "TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow"
-	anyInterleaving  = "TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade"
-	briefFreeze      = "TestBriefFreezeUnderAShortLeaseFoolsNoClientThatAnchoredUnderALongOne"
-	ownTolerance     = "TestReplyIsCheckedByItsOwnToleranceOnceTheLeaseHasShrunk"
-	throughForwarder = "TestFrozenPrimaryFoolsNoClientThroughAForwarder"
-	sleepingPrimary  = "TestPrimaryThatSleptThroughItsLeaseKnowsIt"
+	everySync       = "TestAPowerCutAtAnySyncLeavesTheLastSaveOrTheNext"
+	killedMidSave   = "TestWhatOpenReturnsAfterAKillSurvivesAPowerCut"
+	failedSync      = "TestAFailedSyncFailsTheSaveWhichCanBeRepeated"
+	backupSyncs     = "TestAPowerCutLeavesTheOldBackupOrTheNew"
+	anyInterleaving = "TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade"
+	waitedOut       = "TestPrimaryThatIsCutOffAsEveryMembersCoreEndsAStallIsWaitedOut"
+	sleepingPrimary = "TestPrimaryThatSleptThroughItsLeaseKnowsIt"
 )
 
 const simulator = "internal/lab/sim"
@@ -99,7 +96,8 @@ var testedBugs = []bug{
 		" || staleMembers {", " || staleMembers && false {").
 		caughtBy(simulator, "TestPrimaryThatMissedTwoChangesGetsNoLeaseFromTheOldMembers"),
 	plant("a newcomer's grant counts toward a lease", "core/server/renew.go",
-		"slices.Index(s.store.counted, from)", "slices.Index(s.store.members, m)").
+		"slices.Index(s.store.counted, m.address)", "slices.Index(s.store.members, m)").
+		and("core/server/ask.go", " || s.current.exclusive < p.taken.round", "").
 		and("core/server/renew.go", "return s.membersHeard() >= lease.Majority(len(s.store.voters()))", "return s.membersHeard() >= 1").
 		caughtBy(simulator, "TestNewcomersGrantMakesNoLease"),
 	plant("a change of members does not wait for the leases from before the last", "core/store/members.go",
@@ -149,7 +147,7 @@ var testedBugs = []bug{
 		caughtBy("internal/node", "TestGrantPathReadsTheClockWhileTheCoreIsStalled"),
 	plant("the grant path dates its grants by its core's last step", "core/store/grants.go",
 		"g.grantor.Grant(now, s,", "g.grantor.Grant(standing.at, s,").
-		caughtBy(simulator, "TestPrimaryThatIsCutOffAsEveryMembersCoreEndsAStallIsWaitedOut"),
+		caughtBy(simulator, waitedOut),
 	// Leases that change their length.
 	plant("a short grant replaces a long lease's", "core/lease/grantor.go",
 		"max(g.expiry[s.Incarnation], now.Add(GrantLength(length)))", "now.Add(GrantLength(length))").
@@ -165,33 +163,6 @@ var testedBugs = []bug{
 	plant("a server takes the lease that it last asked for as granted", "core/lease/holder.go",
 		"r, round.sent, round.length", "r, round.sent, h.open[len(h.open)-1].length").
 		caughtBy("internal/core/lease", "TestLongerLeaseCountsOnlyOnceItIsGranted"),
-	plant("a reply's tolerance is that of the longest lease", "core/server/ask.go",
-		"lease.Tolerance(holder.Length())", "lease.Tolerance(max(holder.Length(), lease.AdaptiveCap))").
-		caughtBy("internal/lab/sim", briefFreeze),
-	plant("a reply says that the whole lease is left", "core/server/ask.go",
-		"holder.Left(s.now)", "holder.Length()").caughtBy(simulator, "TestBriefFreezeAtTheEndOfALeaseFoolsNoClientWithASlowAnchor"),
-	plant("a client allows more lag than its anchor's round trip explains", "core/client/anchor.go",
-		"min(a.set.Sub(a.ours), reply.LeaseLeft)", "reply.LeaseLeft").
-		caughtBy(simulator, "TestServerRestoredWithinItsLeaseRepeatsNothingToALaterCall").
-		caughtBy(simulator, "TestFreezeOfAClientHidesNoLongerFreezeOfItsPrimaryFromALaterCall"),
-	plant("a client allows more lag than was left of the lease", "core/client/anchor.go",
-		"min(a.set.Sub(a.ours), reply.LeaseLeft)", "a.set.Sub(a.ours)").
-		caughtBy(simulator, "TestFreezeWhileAnAnchorIsOnItsWayFoolsNoClient"),
-	plant("a client allows the lag that its anchor's lease did", "core/client/anchor.go",
-		"\tthen.tolerance = reply.Tolerance\n", "").and("core/client/anchor.go", "\ta.tolerance = reply.Tolerance\n", "").
-		caughtBy("internal/core/client", ownTolerance).caughtBy("internal/lab/sim", briefFreeze),
-	plant("a client checks a reply against an anchor that was set after its request left", "core/client/anchor.go",
-		"then := e.anchor", "then := *a").caughtBy(simulator, "TestLeasedReplyIsNotCheckedAgainstALaterAnchor").
-		caughtBy("internal/core/client", "TestLeasedReplyIsCheckedAgainstTheAnchorThatItsRequestHad"),
-	plant("an anchor takes the client's clock at the reply, not at the request", "core/client/anchor.go",
-		"ours: g.sent,", "ours: c.now,").
-		caughtBy("internal/core/client", "TestSlowConfirmedReplyHidesNoFreeze").caughtBy(simulator, "TestFreezeWhileAnAnchorIsOnItsWayFoolsNoClient"),
-	plant("a client takes a leased reply however old it is", "core/client/anchor.go",
-		" && age <= maxAge", " && (age <= maxAge || true)").
-		caughtBy(simulator, "TestFreezeOfAClientHidesNoLaterFreezeOfItsPrimaryThatIsALeaseLonger").
-		caughtBy(simulator, "TestServerRestoredLongAfterItsLeaseRepeatsNothingToALeasedRequest"),
-	plant("a client trusts an anchor for as long as the anchor's lease allowed", "core/client/anchor.go",
-		" && then.usable(g.sent)", "").caughtBy("internal/core/client", ownTolerance),
 
 	// Routes.
 	plant("a client never verifies an address that only servers have named", "core/client/verify.go",
@@ -201,48 +172,40 @@ var testedBugs = []bug{
 		" || changed.Before(request.Seen)", "").caughtBy(simulator, "TestStaleMemberGivesNoRouteToAClientThatHasSeenMore"),
 
 	// Confirmation.
-	plant("datagrams are never confirmed", "node/datagrams.go",
-		"r.shell.core.Ask(now,", "r.requests[next].Leased = true; r.shell.core.Ask(now,").caughtBy("test", frozenPrimary),
-	plant("requests on connections are never confirmed", "node/admission.go",
-		"s.core.Ask(now, request, reply)", "request.Leased = true; s.core.Ask(now, request, reply)").caughtBy("test", frozenPrimary),
-	plant("an agent ignores --confirmed", "../cmd/internal/cli/agent.go",
-		"if confirmed {", "if false {").caughtBy("test", "TestConfirmedAgentAnswersNothingWhileTheStoreIsPaused"),
-	plant("WithConfirmedRequests is ignored", "../client.go",
-		"client.New(chosen.core)", "func() *client.Core { chosen.core.Confirmed = false; return client.New(chosen.core) }()").caughtBy("test", frozenPrimary),
-	plant("every request is forwarded leased", "core/server/forward.go",
-		"Leased: p.Leased && p.EndToEnd,", "Leased: true,").
-		caughtBy("test", frozenPrimary).caughtBy(simulator, "TestForwarderAndPrimaryThatFrozeTogetherAnswerNothing"),
-	plant("a request is confirmed by a round from before it arrived", "core/server/ask.go",
-		"p.round = s.current.holder.Next()\n", "p.round = s.current.holder.Next() - 1\n").caughtBy("test", frozenPrimary),
+	unconfirmed("a request in direct mode is not confirmed", "p.Mode == wire.Direct").
+		caughtBy(simulator, "TestPausedHostOfAClientAndItsPrimarySendsNothingBack").
+		caughtBy("test", "TestPausedHostOfAGoClientAndItsPrimarySendsNothingBack").
+		caughtBy("test", "TestAgentAnswersNothingWhileTheStoreIsPaused"),
+	unconfirmed("a request by HTTP, unary gRPC or PD is not confirmed", "p.Mode == wire.Forward && !p.Acknowledge").
+		caughtBy("test", "TestPrimaryWhoseClockFrozeAnswersNoProtocolFromItsOldWindow"),
+	unconfirmed("a forwarded request is not confirmed", "p.fromPeer").
+		caughtBy(simulator, "TestForwarderAndPrimaryThatFrozeTogetherAnswerNothing").
+		caughtBy(simulator, "TestFrozenPrimaryFoolsNoClientThroughAForwarder").
+		caughtBy(simulator, "TestStandbyThatFrozeWithItsPrimaryForwardsNothingFromIt"),
+	plant("a new incarnation confirms values that the old one took", "core/server/server.go",
+		"s.parked.dropValues()", "").caughtBy("internal/core/server", "TestNewIncarnationDropsTheValuesThatTheOldOneTook"),
+	plant("busy servers renew as fast as the store answers", "core/server/renew.go",
+		"return s.store.pacer.Due()", "return 0").caughtBy(simulator, "TestBusyFleetKeepsItsLeasesAndItsShareOfRenewals"),
+
+	// Copies of a server's memory.
+	plant("values are taken only after their round", "core/server/ask.go",
+		"First: p.taken.first,", "First: func() stamp.Timestamp { v, _ := primary.Issue(s.realTime(), p.Count); return v + offset }(),").
+		caughtBy(simulator, "TestServerRestoredWithGrantsOnTheirWayRepeatsNothing"),
+	plant("a member grants to two copies of a server", "core/store/grants.go",
+		"case !renew.Links.Follow(h.link):", "case false:").
+		caughtBy(simulator, "TestServerRestoredAfterOneRoundRepeatsNothing").caughtBy(simulator, "TestServerWhoseOriginalStillRunsRepeatsNothing"),
+	plant("a member that has restarted counts at once", "core/store/grants.go",
+		"if !h.fromNew {", "if false {").caughtBy(simulator, "TestFleetRestoredAfterTheMembersRestartedRepeatsNothing"),
+	plant("a round confirms values though it drew no link", "core/server/ask.go",
+		" || s.current.exclusive < p.taken.round", "").caughtBy("internal/core/server", "TestGrantOfAnEarlierLinkConfirmsNothing"),
+	plant("a server follows any number of changes of members unheard", "core/server/groups.go",
+		"case s.outrunByMembers():", "case false:").caughtBy("internal/core/server", "TestServerThatMissedAMembershipRegistersAnew"),
+	plant("a server that too few members remember waits for good", "core/server/server.go",
+		"s.reincarnateIfForgotten()", "").caughtBy(simulator, "TestTenantsAreServedThoughAMemberIsLostJustAsAnotherHasJoined"),
 
 	// Forwarding. These need the simulator's scenarios, because its seeds seldom draw the coincidence.
 	spareValue("a caller that joins late gets a spare value in a forwarder", "c.config.Forwarder").
 		caughtBy("internal/lab/sim", "TestRequestThatReachesAForwarderLateGetsNoValueIssuedBeforeIt"),
-	plant("a client trusts every forwarded reply", "core/client/anchor.go",
-		"reply.Forwarded && e.issuer == g.to:", "reply.Forwarded:").caughtBy(simulator, throughForwarder),
-	plant("a client takes a forwarded reply however old it is", "core/client/anchor.go",
-		"maxAge = max(maxAge, min(g.timeout+g.timeout, maxTimeout))", "maxAge = time.Hour").
-		caughtBy(simulator, "TestFreezeOfAClientHidesNoLongerFreezeOfThePrimaryBehindAForwarder"),
-	plant("a reply is checked by the anchor of another incarnation", "core/client/anchor.go",
-		"reply.Incarnation == then.incarnation && ", "").
-		caughtBy("internal/core/client", "TestForwardedReplyOfASuccessorIsNotTakenOnItsPredecessorsAnchor"),
-	plant("a forwarder passes on its own clock", "core/server/forward.go",
-		"Incarnation: primary.Incarnation, Clock: primary.Clock,", "Incarnation: s.current.incarnation, Clock: p.arrived,").caughtBy(simulator, throughForwarder),
-	plant("a forwarder passes on its own lease", "core/server/forward.go",
-		"LeaseLeft: primary.LeaseLeft,", "LeaseLeft: s.Lease(),").
-		caughtBy("internal/core/server", "TestForwardedRequestIsLeasedOnlyForAClientThatChecksEndToEnd"),
-	plant("a confirmed caller shares a forwarder's leased request", "core/client/client.go",
-		"call.OnlyPrimary, call.Leased}", "call.OnlyPrimary, false}").
-		and("core/client/tenant.go", "\tt.calls.push(call)\n", "\tt.calls.push(call)\nt.leased = call.Leased || t.leased && !idle\n").
-		caughtBy(simulator, "TestConfirmedCallerSharesNoLeasedRequestAtAForwarder"),
-	plant("WithConfirmedRequests does not reach beyond a forwarder", "core/client/destination.go",
-		"!c.config.Confirmed &&", "(!c.config.Confirmed || issuer != g.to) &&").caughtBy(simulator, "TestConfirmedCallerSharesNoLeasedRequestAtAForwarder"),
-	plant("a standby forwards a leased request as leased", "core/server/forward.go",
-		"p.Leased && p.EndToEnd", "p.Leased").caughtBy(simulator, "TestStandbyForwardsALeasedRequestConfirmed"),
-	plant("a forwarded reply sets an anchor for the forwarder", "core/client/anchor.go",
-		"reply.Forwarded && e.issuer == g.to:", "reply.Forwarded && e.issuer == g.to: g.to.anchor = anchor{incarnation: reply.Incarnation, ours: g.sent, theirs: reply.Clock, set: c.now, tolerance: reply.Tolerance}").
-		and("core/server/forward.go", "Incarnation: primary.Incarnation, Clock: primary.Clock,", "Incarnation: s.current.incarnation, Clock: p.arrived,").
-		caughtBy("internal/lab/sim", "TestPrimaryThatFrozeDoesNotWinTrustByForwarding"),
 
 	// Values.
 	plant("a deposed leader hands out a backup", "core/store/submit.go",
@@ -355,9 +318,6 @@ var testedBugs = []bug{
 	plant("a thief's routes stay with the tenants that are idle", "core/client/verify.go",
 		"range c.tenants {", "range c.waiting {").
 		caughtBy("internal/core/client", "TestRouteThatAThiefPlantedForAnIdleTenantIsGoneWithinTenSeconds"),
-	plant("a late reply widens the window that judges it", "core/client/anchor.go",
-		"max(8*a.tolerance, g.timeout)", "max(8*a.tolerance, g.timeout, g.to.delay.latest)").
-		caughtBy(simulator, "TestFreezeOfAClientHidesNoLaterFreezeOfItsPrimaryThatIsALeaseLonger"),
 	plant("one revoked key makes every key of its name look revoked", "auth/trust/register.go",
 		"return other.Key == c.Key ||", "return other.DirName() == c.DirName() ||").
 		caughtBy("test", "TestKeyThatARenewalReplacedStaysListedAndCanBeRevoked"),

@@ -28,9 +28,7 @@
 // Always: whatever is lost, repeated, reordered, delayed, cut, paused, killed or switched
 // off, whatever the wall clocks read, and though commands arrive late or repeat an ID (late.go). Seeded runs assume only the following.
 //
-//  1. Monotonic clocks run within 4% of each other. One may freeze during a pause if all
-//     run within 200 ppm, or if clients ask for confirmed replies. Unless they do, a client's
-//     clock and a server's never lose about the same time; see freeze.go.
+//  1. Monotonic clocks run within 4% of each other. Any of them may freeze during a pause.
 //  2. A disk counts as "forgotten" from when it is emptied, damaged or swapped for an older one
 //     until its member is proven again. At least one disk has not forgotten.
 //  3. A disk is "old" if it has forgotten but still reads as a log, which damage to its last

@@ -47,7 +47,7 @@ func TestForwarderAndPrimaryThatFrozeTogetherAnswerNothing(t *testing.T) {
 	s := newOrderScenario(t, withLease(3*time.Second))
 	frozen := []*Machine{s.Primary(1), s.standby(1)}
 	loyal := s.clientBehind(s.standby(1), 1)
-	s.get(loyal, 1) // A forwarder that kept anchors would have one now.
+	s.get(loyal, 1)
 	each(frozen, (*Machine).Freeze)
 	s.Cut(frozen, s.Others(frozen[0], frozen[1], loyal))
 	s.Run(4 * time.Second)
@@ -81,10 +81,8 @@ func newBusyScenario(t *testing.T, changes ...func(*Setup)) scenario {
 	return newOrderScenario(t, append(changes, busy)...)
 }
 
-// clientThrough returns a new client that asks for tenant 1 through a forwarder, and has an anchor for the primary.
-func (s scenario) clientThrough(forwarder *Machine, confirmed bool) *Machine {
-	defer func(usual bool) { s.setup.Confirmed = usual }(s.setup.Confirmed)
-	s.setup.Confirmed = confirmed
+// clientThrough returns a new client that asks for tenant 1 through a forwarder.
+func (s scenario) clientThrough(forwarder *Machine) *Machine {
 	for {
 		client, asked := s.NewClient(), false
 		s.get(client, 1)
@@ -123,15 +121,21 @@ func (s scenario) expectUnserved(clients ...*Machine) {
 	}
 }
 
-func TestVeryBusyTenantDoesNotWaitForTheStore(t *testing.T) {
+// A call waits for the round that is on its way, if there is one, and then for its own.
+func TestVeryBusyTenantWaitsOnlyForItsPrimarysRounds(t *testing.T) {
 	s := newBusyScenario(t)
-	client := s.clientThrough(s.standby(1), false)
-	s.disturbBoth(s.Servers, s.Members, Noise{Lag: 20 * ms})
-	for range 20 {
-		began := s.now
-		s.get(client, 1)
-		s.expect(s.now-began < 20*ms, "the call took %v, as if it were confirmed", s.now-began)
+	client := s.clientThrough(s.standby(1))
+	expectWaitsUnder := func(limit time.Duration) {
+		for range 20 {
+			began := s.now
+			s.get(client, 1)
+			s.expect(s.now-began < limit, "the call took %v; want under %v", s.now-began, limit)
+		}
 	}
+	s.disturbBoth(where(s.Servers, func(m *Machine) bool { return m != s.Primary(1) }), s.Members, Noise{Lag: 20 * ms})
+	expectWaitsUnder(20 * ms)
+	s.disturbBoth([]*Machine{s.Primary(1)}, s.Members, Noise{Lag: 20 * ms})
+	expectWaitsUnder(2*40*ms + 20*ms)
 }
 
 func TestFrozenPrimaryFoolsNoClientThroughAForwarder(t *testing.T) {
@@ -139,7 +143,7 @@ func TestFrozenPrimaryFoolsNoClientThroughAForwarder(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newBusyScenario(t)
 			servers := []*Machine{s.Primary(1), s.standby(1)}
-			loyal := s.clientThrough(servers[1], false)
+			loyal := s.clientThrough(servers[1])
 			s.Cut([]*Machine{loyal}, servers[:1])
 			s.replaceFrozen(servers[:frozen], servers[1], loyal)
 			s.expectUnserved(loyal)
@@ -148,16 +152,15 @@ func TestFrozenPrimaryFoolsNoClientThroughAForwarder(t *testing.T) {
 }
 
 // The client's clock stops too, so no check of clocks could save it.
-func TestConfirmedCallerSharesNoLeasedRequestAtAForwarder(t *testing.T) {
+func TestClientThatFrozeWithItsForwarderAndPrimaryIsNotFooled(t *testing.T) {
 	s := newBusyScenario(t)
 	primary, forwarder := s.Primary(1), s.standby(1)
-	leased, confirmed := s.clientThrough(forwarder, false), s.clientThrough(forwarder, true)
-	s.replaceFrozen([]*Machine{primary, forwarder, confirmed}, forwarder, leased)
-	s.expectUnserved(leased, confirmed)
+	awake, frozen := s.clientThrough(forwarder), s.clientThrough(forwarder)
+	s.replaceFrozen([]*Machine{primary, forwarder, frozen}, forwarder, awake)
+	s.expectUnserved(awake, frozen)
 }
 
-// The client has an anchor for the standby, so its request is leased. But that anchor says nothing about the primary.
-func TestStandbyForwardsALeasedRequestConfirmed(t *testing.T) {
+func TestStandbyThatFrozeWithItsPrimaryForwardsNothingFromIt(t *testing.T) {
 	s := newOrderScenario(t, func(s *Setup) { s.Servers = 3 })
 	primary, standby := s.Primary(1), s.standby(1)
 	loyal := s.clientBehind(standby, 1, 2, 3)
@@ -165,13 +168,13 @@ func TestStandbyForwardsALeasedRequestConfirmed(t *testing.T) {
 	s.expectUnserved(loyal)
 }
 
-// As in freeze_test.go, the request is sent early in the primary's freeze, and so only the age of the reply shows it.
+// As in freeze_test.go, the request is sent early in the primary's freeze, which lasts longer than the client's did.
 func TestFreezeOfAClientHidesNoLongerFreezeOfThePrimaryBehindAForwarder(t *testing.T) {
 	const lost = 500 * ms
 	s := newBusyScenario(t, withLease(adaptive))
 	s.untilLeasesAreShortest()
 	old, forwarder := s.Primary(1), s.standby(1)
-	fooled := s.clientThrough(forwarder, false)
+	fooled := s.clientThrough(forwarder)
 	fooled.Freeze()
 	s.Run(lost)
 	fooled.Resume()
@@ -193,7 +196,7 @@ func TestFreezeOfAClientHidesNoLongerFreezeOfThePrimaryBehindAForwarder(t *testi
 func TestClientOfAForwarderOutsideItsRoutesIsServedAtOnceByANewPrimary(t *testing.T) {
 	s := newOrderScenario(t, func(s *Setup) { s.Busy = server.Busy{Rate: 1, Clients: 1} })
 	outside := where(s.Servers, func(m *Machine) bool { return !slices.Contains(s.group(1).Members, m.Address) })
-	client := s.clientThrough(outside[0], false)
+	client := s.clientThrough(outside[0])
 	s.do(handover(s.group(1).ID, s.standby(1)))
 	s.Run(100 * ms)
 	began := s.now

@@ -31,25 +31,16 @@ func (s scenario) freezeClientAndThenPrimary(client, primary time.Duration) {
 	s.Run(2 * time.Second)
 }
 
-func TestFreezeOfAClientHidesNoLaterFreezeOfItsPrimaryThatIsALeaseLonger(t *testing.T) {
-	for _, longer := range []time.Duration{lease.Min + ms, 800 * ms} {
+func TestFreezeOfAClientHidesNoLaterFreezeOfItsPrimary(t *testing.T) {
+	for _, longer := range []time.Duration{0, lease.Min / 2, lease.Min + ms, 800 * ms} {
 		t.Run(fmt.Sprint(longer), func(t *testing.T) {
 			newOrderScenario(t, withLease(adaptive)).freezeClientAndThenPrimary(200*ms, 200*ms+longer)
 		})
 	}
 }
 
-func TestNoFreezesFoolAClientWhoseRequestsAreConfirmed(t *testing.T) {
-	for _, longer := range []time.Duration{0, lease.Min / 2, 800 * ms} {
-		t.Run(fmt.Sprint(longer), func(t *testing.T) {
-			confirmed := func(setup *Setup) { setup.Confirmed = true }
-			newOrderScenario(t, withLease(adaptive), confirmed).freezeClientAndThenPrimary(200*ms, 200*ms+longer)
-		})
-	}
-}
-
-// The primary freezes just after it sends the reply that sets an anchor, and that reply is on its way for as long.
-func TestFreezeWhileAnAnchorIsOnItsWayFoolsNoClient(t *testing.T) {
+// The primary freezes just after it sends a client's first reply, and that reply is on its way for as long.
+func TestFreezeWhileAReplyIsOnItsWayFoolsNoClient(t *testing.T) {
 	s := newOrderScenario(t)
 	old, fooled, witness := s.Primary(1), s.NewClient(), s.NewClient()
 	deliver := s.Disturb([]*Machine{old}, []*Machine{fooled}, Noise{Stall: true})
@@ -61,14 +52,14 @@ func TestFreezeWhileAnAnchorIsOnItsWayFoolsNoClient(t *testing.T) {
 	s.get(witness, 1)
 	old.Resume()
 	deliver()
-	s.until("the anchor is set", func() bool { return first.Ended })
+	s.until("the reply arrives", func() bool { return first.Ended })
 	fooled.Call(1, 1, recoveryLimit)
 	s.Run(100 * ms)
 	heal()
 	s.Run(2 * time.Second)
 }
 
-// By the client's clock, the call begins before the lease ends. But the primary's clock is further behind than the anchor explains.
+// By the client's clock, the call begins before the lease ends.
 func TestFreezeOfAClientHidesNoLongerFreezeOfItsPrimaryFromALaterCall(t *testing.T) {
 	s := newOrderScenario(t)
 	old, fooled, witness := s.Primary(1), s.NewClient(), s.NewClient()
@@ -86,8 +77,8 @@ func TestFreezeOfAClientHidesNoLongerFreezeOfItsPrimaryFromALaterCall(t *testing
 	s.Run(2 * time.Second)
 }
 
-// The anchor's round trip is longer than the lease, so only the time left of the lease limits how far the primary's clock may lag.
-func TestBriefFreezeAtTheEndOfALeaseFoolsNoClientWithASlowAnchor(t *testing.T) {
+// The client's first round trip is longer than the lease.
+func TestBriefFreezeAtTheEndOfALeaseFoolsNoClientWhoseFirstReplyWasSlow(t *testing.T) {
 	s := newOrderScenario(t)
 	old, fooled, witness := s.Primary(1), s.NewClient(), s.NewClient()
 	heal := s.Disturb(s.Servers, []*Machine{fooled}, Noise{Lag: 300 * ms})

@@ -7,7 +7,7 @@ import (
 )
 
 func TestLeasesOutlastAStallOfEveryMembersCore(t *testing.T) {
-	s := newScenario(t, func(setup *Setup) { setup.Lease, setup.Confirmed = 100*ms, true })
+	s := newScenario(t, withLease(100*ms))
 	s.Run(time.Second)
 	each(s.Members, (*Machine).Stall)
 	s.After(500*ms, func() { each(s.Members, (*Machine).Resume) })
@@ -33,6 +33,7 @@ func TestPrimaryThatIsCutOffAsEveryMembersCoreEndsAStallIsWaitedOut(t *testing.T
 				for end := s.now + 2*length; s.now < end; s.Run(ms) {
 					s.Clients[0].Call(1, 1, 100*ms)
 					s.Clients[1].Call(1, 1, 100*ms)
+					s.expectNoOverlap(1, primary)
 				}
 			})
 		}

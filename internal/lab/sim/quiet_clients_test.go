@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
@@ -19,6 +20,9 @@ type quietFleet struct {
 }
 
 const quietCallsPerClient, quietTenantsPerClient, quietPacketsPerServer = 12, 10, 850
+
+// quietRounds is what a call's confirmation adds at such a port: the round that is on its way, and then its own.
+const quietRounds = 10 * ms
 
 func newQuietFleet(t *testing.T) *quietFleet {
 	size := Size{Servers: 6, Groups: 120, Tenants: 2400, Clients: 300}
@@ -40,8 +44,9 @@ func withQuietFleets(t *testing.T, story func(*quietFleet)) {
 			t.Parallel()
 			f := newQuietFleet(t)
 			f.queue = queuedPackets * time.Second / quietPacketsPerServer
+			routineGrants := len(f.Members) * int(time.Second/lease.Interval(f.setup.Lease))
 			for _, m := range f.Servers {
-				m.Limit(Capacity{Messages: quietPacketsPerServer, Queue: f.queue, Arrivals: true})
+				m.Limit(Capacity{Messages: quietPacketsPerServer, Queue: f.queue, Arrivals: true, PaidGrants: routineGrants})
 			}
 			story(f)
 		})
@@ -66,7 +71,7 @@ func (f *quietFleet) recovers() {
 	for _, call := range f.calls {
 		f.expect(call.Outcome == history.Issued, "not served within the promise: %v", call.Call)
 	}
-	held := where(last, func(call *Call) bool { return call.Wait() >= f.queue })
+	held := where(last, func(call *Call) bool { return call.Wait() >= f.queue+quietRounds })
 	f.expect(len(held) < len(last)/4, "%d of %d calls still meet a full queue", len(held), len(last))
 	f.expect(f.Verdict() == nil, "%v", f.Verdict())
 }

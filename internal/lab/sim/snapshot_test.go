@@ -91,7 +91,7 @@ func TestFleetRestoredFromSnapshotsRepeatsNothingThatItIssuedSince(t *testing.T)
 }
 
 // The snapshot holds a request in its socket, and a lease that its restored clock still believes in.
-func TestServerRestoredLongAfterItsLeaseRepeatsNothingToALeasedRequest(t *testing.T) {
+func TestServerRestoredLongAfterItsLeaseRepeatsNothingToAnUnreadRequest(t *testing.T) {
 	s := newScenario(t, withLease(adaptive))
 	each(s.Clients, (*Machine).Kill)
 	old := s.Primary(2)
@@ -128,7 +128,7 @@ func TestServerRestoredLongAfterItsLeaseRepeatsNothingToALeasedRequest(t *testin
 	s.expect(!unread.Ended, "the client took a value from the restored server") // Whether that value is a repeat depends on the millisecond.
 }
 
-// The call begins after the restore, and its reply is within the reply window. But the client's anchor was quick, so it shows the loss.
+// The call begins after the restore, while the restored server's lease still holds.
 func TestServerRestoredWithinItsLeaseRepeatsNothingToALaterCall(t *testing.T) {
 	s := newScenario(t, withLease(lease.Max))
 	each(s.Clients, (*Machine).Kill)

@@ -1,0 +1,77 @@
+package server
+
+import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// A machine can be restored from a snapshot of its memory, even while its original runs, so two copies of an allocator
+// may exist. Two rules keep them from giving one value to two requests:
+//
+//  1. A request's values are taken before the round that confirms them begins (see issue). So a snapshot that holds the
+//     round also says whose the values are.
+//  2. The values leave only once that round is exclusive: a majority has accepted a link that was drawn for it, or later
+//     (see lease.Chain). Only one copy can have a round that began after the snapshot become exclusive.
+//
+// The second rule needs majorities that share a member who remembers. So a member that has restarted counts only once
+// the others have vouched for this copy, and the members may change only one at a time.
+
+// history is what one member has accepted of this incarnation's rounds.
+type history struct {
+	chain    lease.Chain
+	accepted lease.Round // The round of the last link that it accepted while it counted.
+
+	// A member that has started since the incarnation registered may have forgotten another copy's link. It counts once
+	// a round that began after its start is exclusive without it.
+	start      ids.Nonce
+	countsFrom lease.Round
+	startHeard clock.Instant
+}
+
+// noteLink takes in the link that a grant repeats, and returns whether a later round is now exclusive.
+func (s *Server) noteLink(m *member, grant *msg.Grant) (advanced bool) {
+	h, c := &m.history, &s.current
+	if grant.Start != 0 && grant.Start != h.start {
+		h.start, h.countsFrom, h.startHeard = grant.Start, c.holder.Next(), s.now
+	}
+	round := h.chain.NoteAccepted(grant.Link)
+	if grant.Start != 0 && c.exclusive < h.countsFrom {
+		return false
+	}
+	h.accepted = max(h.accepted, round)
+
+	accepted := make([]lease.Round, 0, catalog.MaxMembers)
+	for _, voter := range s.store.voters() {
+		accepted = append(accepted, voter.history.accepted)
+	}
+	slices.Sort(accepted)
+	before := c.exclusive
+	c.exclusive = max(before, accepted[len(accepted)-lease.Majority(len(accepted))])
+	return c.exclusive > before
+}
+
+// reincarnateIfForgotten starts afresh if a majority grants this incarnation's rounds, but only with a member that does not
+// count. No round can then become exclusive. The members that grant will all see the new incarnation register.
+func (s *Server) reincarnateIfForgotten() {
+	c := &s.current
+	stuck := func(m *member) bool {
+		h := &m.history
+		return c.exclusive < h.countsFrom && c.holder.Confirmed(h.countsFrom) && s.heardRecently(m) && !h.startHeard.Within(s.roundLimit(), s.now)
+	}
+	if c.holder != nil && c.holder.Granting(s.now) && slices.ContainsFunc(s.store.voters(), stuck) {
+		s.config.Log.Warn("too few of the store's members remember this server's renewals; registering anew", "groups_lost", len(c.primaries))
+		s.reincarnate()
+	}
+}
+
+// outrunByMembers reports whether the view's members are too far from the last that accepted an exclusive round. Their
+// majority might then share no member with another copy's.
+func (s *Server) outrunByMembers() bool {
+	c, changes := &s.current, s.view.Membership.Changes
+	return changes > c.changes+1 || changes > c.changes && c.exclusive < c.changedAt
+}
