@@ -2,6 +2,7 @@
 
 Date: 2027-01-04
 
+- **Superseded in part.** Leased requests and anchors [are gone](bug-leased-requests.md): every request is confirmed.
 - **Problem.** A dead server's tenants wait for its lease to run out, so the lease should be short. But on busy machines
   a short lease keeps lapsing.
 - **Choice.** Each server asks for four times the longest delay that it has met lately, from 30 to 250 ms.

@@ -2,6 +2,7 @@
 
 Date: 2027-01-05
 
+- **Superseded.** Leased requests and anchors [are gone](bug-leased-requests.md): the store confirms every request.
 - **Problem.** At the peak a quarter of all calls are for tenants so busy that other servers forward them. Each such
   call also waited for the store to confirm the primary's lease.
 - **Choice.** The client checks the primary's clock through the forwarder, so the request needs no word from the store.

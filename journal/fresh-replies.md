@@ -2,6 +2,7 @@
 
 Date: 2027-01-05
 
+- **Superseded.** Leased requests and anchors [are gone](bug-leased-requests.md): the store confirms every request.
 - **Problem.** A client accepted a reply for 2 s after its request. In that time, a server that had been frozen or
   restored could give it a stale timestamp.
 - **Choice.** The client throws a reply away if the server's clock reading in it is older than about a lease, or than

@@ -2,6 +2,7 @@
 
 Date: 2027-01-04
 
+- **Superseded in part.** See the later work on [servers](bug-restored-server.md) and [members](bug-restored-member.md).
 - **Problem.** A virtual machine that is restored from a snapshot of its memory repeats its counters. A restored client
   could then take a replayed reply, and return a duplicate.
 - **Choice.** Every number that must not repeat is drawn from the kernel when it is needed. The store also notices a

@@ -10,7 +10,7 @@
 #include "store.pml"
 
 mtype = {
-	confirm,    /* A confirmed request waits for a round, even under a lease. */
+	confirm,    /* A request waits for a round, even under a lease. */
 	round_after /* The round must have begun after the request arrived. */
 };
 

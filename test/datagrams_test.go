@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -51,7 +52,15 @@ func (r *rig) askEncrypted(tickets *ticket.Cache, p *cluster.Process, toStore bo
 
 	answers, buffer := map[uint64]wire.Reply{}, make([]byte, wire.MaxDatagramBytes)
 	// The datagram of immediate replies need not come first, since another goroutine sends a parked request's answer.
-	for received, immediate := 0, false; !immediate || len(answers) < len(tenants); {
+	// It holds a reply to every request, except those that wait only for this server's own round.
+	immediate := map[uint64]bool{}
+	complete := func() bool {
+		return !slices.ContainsFunc(tenants, func(tenant uint64) bool {
+			answer, answered := answers[tenant]
+			return !answered || answer.Forwarded && !immediate[tenant]
+		})
+	}
+	for received := 0; !complete(); {
 		n, err := conn.Read(buffer)
 		if err != nil {
 			return nil
@@ -59,10 +68,12 @@ func (r *rig) askEncrypted(tickets *ticket.Cache, p *cluster.Process, toStore bo
 		datagram, _, err := tickets.Open(buffer[:n])
 		r.must(err)
 		replies := assert.Must(wire.ParseReplies(nil, datagram))
-		if !replies[0].WasParked {
-			immediate = true
-			if len(replies) != len(tenants) {
-				r.t.Errorf("%v replied at once with %+v; want a reply to each of %d requests", p, replies, len(tenants))
+		if !replies[0].WasParked && replies[0].Verdict != wire.Issued {
+			if len(immediate) > 0 {
+				r.t.Errorf("%v sent a second datagram of immediate replies: %+v", p, replies)
+			}
+			for _, reply := range replies {
+				immediate[uint64(reply.ID)] = true
 			}
 		}
 		received += n

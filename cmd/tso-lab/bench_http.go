@@ -14,8 +14,8 @@ func benchHTTPCommand() *cobra.Command {
 	var config bench.HTTPConfig
 	cmd := &cobra.Command{
 		Use:   "http",
-		Short: "Time confirmed requests by HTTP, beside a bare HTTP round trip",
-		Long: `Time confirmed requests by HTTP, beside a bare HTTP round trip.
+		Short: "Time requests by HTTP, beside a bare HTTP round trip",
+		Long: `Time requests by HTTP, beside a bare HTTP round trip.
 
 It starts a cluster with one tenant for each server. Callers are dealt out to the
 servers, and each sends one request after another. Three kinds of request follow:

@@ -3,7 +3,7 @@
 // The PD client sees the store's members as PD (discovery.go), and the timestamp servers as PD's timestamp service
 // (timestamps.go). Any server answers for any keyspace, and assignment.go decides which one a client is told to use.
 // A member answers only a client that has just lost another member (detour.go).
-// A server confirms every request, because the PD client keeps no anchor. An agent plays both parts by itself.
+// An agent plays both parts by itself.
 // Start reading at Register.
 package pd
 
@@ -42,7 +42,7 @@ func tenantOf(keyspace uint32) ids.TenantID {
 // error. A redirect lists the live servers of the tenant's group, with the primary first if it is one of them.
 type Ask func(context.Context, wire.Request) (wire.Reply, error)
 
-// Forward gets timestamps from the tenant's primary by a confirmed request, and returns the first.
+// Forward gets timestamps from the tenant's primary, and returns the first.
 type Forward func(ctx context.Context, tenant ids.TenantID, count uint32) (stamp.Timestamp, error)
 
 // Membership is what a store member tells a client about the store.

@@ -20,6 +20,50 @@ import (
 //
 // The second rule needs majorities that share a member who remembers. So a member that has restarted counts only once
 // the others have vouched for this copy, and the members may change only one at a time.
+//
+// The store gives a tenant a new issuer when the old one says that it has seen a seal, or leaves. Another copy may have
+// done neither, so a server says so only once a round that it began afterwards is exclusive.
+
+// maxViews bounds the record of views while no round becomes exclusive.
+const maxViews = 8
+
+// roundsView is the first round to begin under a view.
+type roundsView struct {
+	round lease.Round
+	view  ids.Position
+}
+
+// noteView records the view under which a round begins.
+func (s *Server) noteView(round lease.Round) {
+	c, last := &s.current, s.current.fenced
+	if len(c.views) > 0 {
+		last = c.views[len(c.views)-1].view
+	}
+	if last != s.view.Changed {
+		c.views = append(c.views[:min(len(c.views), maxViews-1)], roundsView{round, s.view.Changed})
+	}
+}
+
+// followExclusive tells the store of the seals, or the departure, that a newly exclusive round has made safe to tell of.
+func (s *Server) followExclusive() {
+	c, before := &s.current, s.current.fenced
+	for len(c.views) > 0 && c.views[0].round <= c.exclusive {
+		c.fenced, c.views = c.views[0].view, c.views[1:]
+	}
+	if c.fenced != before && s.hasSealAfter(before) {
+		s.renew()
+	}
+	s.depart()
+}
+
+func (s *Server) hasSealAfter(position ids.Position) bool {
+	for id := range s.current.primaries {
+		if s.view.Groups[id].Seal.Revision > position.Revision {
+			return true
+		}
+	}
+	return false
+}
 
 // history is what one member has accepted of this incarnation's rounds.
 type history struct {

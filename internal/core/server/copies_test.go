@@ -94,3 +94,21 @@ func TestServerThatMissedAMembershipRegistersAnew(t *testing.T) {
 		}
 	}
 }
+
+// Another copy of the server's memory may not have seen the seal.
+func TestSealIsConfirmedOnlyOnceALaterRoundIsExclusive(t *testing.T) {
+	s := beginAtRest(t)
+	s.submit(catalog.Operation{Kind: catalog.Move, Tenants: []ids.TenantID{1}, Target: 2})
+	confirmed := func() bool {
+		s.noteRenewal()
+		return s.renewal.Fenced.Revision >= s.catalog.Groups[1].Seal.Revision
+	}
+	s.grant("a")
+	if confirmed() {
+		t.Fatal("it confirms the seal, though only one member has granted a round since")
+	}
+	s.grant("b")
+	if !confirmed() {
+		t.Error("it does not confirm the seal at once")
+	}
+}

@@ -198,6 +198,11 @@ var testedBugs = []bug{
 		"if !h.fromNew {", "if false {").caughtBy(simulator, "TestFleetRestoredAfterTheMembersRestartedRepeatsNothing"),
 	plant("a round confirms values though it drew no link", "core/server/ask.go",
 		" || s.current.exclusive < p.taken.round", "").caughtBy("internal/core/server", "TestGrantOfAnEarlierLinkConfirmsNothing"),
+	plant("a seal is confirmed while another copy can issue", "core/server/renew.go",
+		"renew.Fenced = s.current.fenced", "renew.Fenced = s.view.Changed").
+		caughtBy("internal/core/server", "TestSealIsConfirmedOnlyOnceALaterRoundIsExclusive"),
+	plant("a server leaves while another copy can issue", "core/server/server.go",
+		" || s.current.exclusive < s.current.stoppedAt", "").caughtBy("internal/core/server", "TestServerStopsIssuingBeforeItSaysThatItLeaves"),
 	plant("a server follows any number of changes of members unheard", "core/server/groups.go",
 		"case s.outrunByMembers():", "case false:").caughtBy("internal/core/server", "TestServerThatMissedAMembershipRegistersAnew"),
 	plant("a server that too few members remember waits for good", "core/server/server.go",

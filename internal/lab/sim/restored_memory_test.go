@@ -131,8 +131,9 @@ func TestFleetRestoredAfterTheMembersRestartedRepeatsNothing(t *testing.T) {
 		}
 		reconnect()
 		for _, m := range s.Servers {
-			m.backlog = nil
+			m.backlog, m.armed = nil, clock.Never // The timer may have fired into the backlog.
 			m.Resume()
+			m.arm(m.clock())
 			if restores {
 				m.process.(*restorable).restore(true)
 			}

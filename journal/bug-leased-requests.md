@@ -1,0 +1,33 @@
+# A paused host sent a Go client's timestamps back
+
+Date: 2027-01-05
+
+- **How it showed.** A host that ran a client and its primary was paused for 4 s, clocks included. The client's next
+  timestamp was 3 to 6 s below one that the successor had issued. Equal freezes at different times did the same, and so
+  did clocks that ran 15% wrong, a fast clock that then froze, and a server that was restored within its lease.
+- **Cause.** By default the primary answered from its lease, and the client could only compare that clock with its own.
+- **Fix.** Every request waits for a round of renewals that began after it arrived. Leased requests and anchors are
+  deleted. Nothing cheaper is safe: pause all who take part in a call, with their clocks. If a majority and one server
+  are left, they must serve the tenant, and the paused ones cannot tell that they have.
+- **Tests.** `wrong_clocks_test.go` and `wild_clocks_test.go` in the simulator, whose seeded runs now draw any freeze;
+  `TestPausedHostOfAGoClientAndItsPrimarySendsNothingBack` on real processes.
+
+## What it costs
+
+An independent check measured a prototype at 100,000 requests a second. The median wait rose from 0.6 to 1.3 ms, and a
+failover from 37 to 45 ms. A request's CPU rose from 35 to 86 µs in the servers, and from 8 to 40 µs in the store. An
+outage of the store stops callers at once, where a lease gave them 30 to 250 ms. A round that loses its majority holds
+its requests until the next routine one. In a flood the queue is now in the replies, so the shedder counts those too.
+
+The store's load is bounded. Each server keeps to its share of 40,000 renewals a second for each member, where a grant
+path can answer about 90,000. That adds up to 1.5 ms to a request among 60 busy servers, and 15 ms among 600.
+`TestBusyFleetKeepsItsLeasesAndItsShareOfRenewals` runs both fleets, and `tso-lab bench leases` real members.
+
+## Tests that had to change
+
+- Tests that a lease ends before its successor serves used to ask the old primary, which now never answers. They ask it
+  whether it is ready.
+- Two tests demanded that callers not wait for the store. They now bound the wait by the round trips to it.
+- The quiet fleet's ports take 850 packets a second for 600 requests, so a round for every few requests would fill them
+  with no overload at all. Only routine grants now use up their capacity; the others still queue, and can be dropped.
+  A call may take 10 ms more, for its round.

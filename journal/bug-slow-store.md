@@ -1,0 +1,12 @@
+# A slow path to the store stopped service for good
+
+Date: 2027-01-05
+
+- **How it showed.** Under the default lease, nobody was ever served once a round trip to the store took 260 ms. Under
+  `--lease 3s`, a client was never served if grants took over 1 s.
+- **Cause.** A round was forgotten once it was older than its lease, and a primary wanted a lease even for a request
+  that a round had confirmed. Servers gave up on such a request after 1 s, and clients after 2 s.
+- **Fix.** A round stays open for 3 s. While one round after another is granted, however late, a server serves and calls
+  itself ready (`Granting`). A request waits for up to two measured round trips, and a client that is told so waits too.
+- **Cost.** None measured. Such a server still logs that its lease has run out.
+- **Tests.** `slow_store_test.go` in the simulator.
