@@ -1,0 +1,13 @@
+# A client forgot the IPs that it knew while DNS was down
+
+Date: 2027-01-05
+
+- **How it showed.** With DNS down, a Go client under TLS stopped when its ticket expired. One whose UDP was blocked
+  could not turn to streams.
+- **Cause.** Only datagrams used the client's resolver. Tickets and streams looked the name up at every dial.
+- **Fix.** Both ask the resolver first. If DNS fails, or takes over 200 ms, they dial the IP that is known. `Dial` looks
+  up all the members at once.
+- **Cost.** A dial by name may make two lookups.
+- **Test.** `TestLateAClientOutlivesItsTicketWhileDNSIsDown`, `TestLateAClientTurnsToStreamsWhileDNSIsDown`.
+- **Not fixed.** If the first of two name servers is silent, a new client waits 5 s for a member's lookup and 5 s for a
+  server's: `TestLateANewClientIsServedThoughOneNameServerIsSilent`. Routes would have to carry IPs.
