@@ -1,6 +1,7 @@
 package faulty
 
 import (
+	"flag"
 	"fmt"
 	"net/netip"
 	"os"
@@ -56,6 +57,11 @@ func DeadNeighbours(t *testing.T, count int) (dead []string) {
 func runInNetworkNamespace(t *testing.T) {
 	t.Helper()
 	cmd := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	flag.Visit(func(f *flag.Flag) { // The test's own flags may decide whether it runs.
+		if !strings.HasPrefix(f.Name, "test.") {
+			cmd.Args = append(cmd.Args, fmt.Sprintf("-%s=%s", f.Name, f.Value))
+		}
+	})
 	cmd.Env = append(os.Environ(), bridgedVariable+"=1")
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET | syscall.CLONE_NEWNS,

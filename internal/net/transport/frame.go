@@ -16,6 +16,7 @@ import (
 //	kind (1) | version (1) | sender size (1) | payload size (4) | serial (8) | checksum (4) | sender | payload
 //
 // The checksum is a CRC32C of everything else. The serial rises from frame to frame: see nextSerial.
+// On a stream, the top bit of the payload size says that the payload is compressed: see compress.go.
 const (
 	kindPeer = 0xF5 // No HTTP request, TLS record or UTF-8 text begins with this byte.
 	version  = 9
@@ -26,6 +27,8 @@ const (
 	serialAt      = 7
 	checksumAt    = 15
 	headerBytes   = 19
+
+	flagCompressed = 1 << 31
 
 	MaxPayloadBytes = 192 << 20 // Room for the largest snapshot, and the entries after it.
 	MaxServerBytes  = 4 << 20   // Replaces that for a timestamp server. Room for a proposal that raises the ceiling of every possible group.
@@ -45,9 +48,14 @@ func nextSerial() uint64 { return uint64(started.UnixNano()) + uint64(time.Since
 
 // appendHead appends all of a frame except the payload, so that a link can send the payload without copying.
 func appendHead(to []byte, sender string, serial uint64, payload []byte) []byte {
+	return appendFlaggedHead(to, sender, serial, payload, 0)
+}
+
+// appendFlaggedHead is appendHead, with flags in the payload size.
+func appendFlaggedHead(to []byte, sender string, serial uint64, payload []byte, flags uint32) []byte {
 	start := len(to)
 	to = append(to, kindPeer, version, byte(len(sender)))
-	to = binary.BigEndian.AppendUint32(to, uint32(len(payload)))
+	to = binary.BigEndian.AppendUint32(to, uint32(len(payload))|flags)
 	to = binary.BigEndian.AppendUint64(to, serial)
 	to = append(to, 0, 0, 0, 0)
 	to = append(to, sender...)
@@ -72,11 +80,15 @@ func frameSize(data []byte) (int, error) {
 	case data[senderSizeAt] == 0:
 		return 0, fmt.Errorf("%w: it names no sender", errMalformed)
 	}
-	payloadBytes := binary.BigEndian.Uint32(data[payloadSizeAt:])
+	payloadBytes := binary.BigEndian.Uint32(data[payloadSizeAt:]) &^ flagCompressed
 	if payloadBytes > MaxPayloadBytes {
 		return 0, fmt.Errorf("%w: a payload of %d bytes is over the limit of %d", errMalformed, payloadBytes, MaxPayloadBytes)
 	}
 	return headerBytes + int(data[senderSizeAt]) + int(payloadBytes), nil
+}
+
+func isCompressed(frame []byte) bool {
+	return binary.BigEndian.Uint32(frame[payloadSizeAt:])&flagCompressed != 0
 }
 
 // decodeFrame checks and decodes exactly one frame. The results are slices of frame, not copies.

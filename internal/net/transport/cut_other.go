@@ -1,0 +1,6 @@
+//go:build !linux
+
+package transport
+
+// resetAfterCut needs Linux: see cut_linux.go.
+func (*Endpoint) resetAfterCut(*inboundConn) {}
