@@ -9,6 +9,8 @@ Date: 2027-01-04
   client is served in 6.0 s, where a review had seen 17 to 24 s.
 - **Superseded in part.** The rationing of renewals, which was most of such a call's time, [is gone](grants.md). A store
   member does now [forward for TiKV's client](detour.md), for a few seconds after that client has lost its own member.
+  It now forwards for [HTTP and gRPC callers](bug-redirects-to-hidden-servers.md) too, and tells a lookup after a
+  failure [by its beat](bug-pd-given-hidden-server.md).
 
 ---
 

@@ -7,6 +7,7 @@ Date: 2027-01-05
 - **Choice.** One late renewal no longer moves a client. A member holds the client's poll, so that the client notices
   the member's silence sooner. A client is offered every server in turn, and is sent away from a lossy member.
 - **Deciding figure.** A hidden zone costs 6.2 to 6.4 s. Of 62 hard mixtures one took over 10 s, where 4 of 26 did.
+- **Superseded in part.** A lookup after a failure [can be told from a routine one](bug-pd-given-hidden-server.md).
 
 ---
 

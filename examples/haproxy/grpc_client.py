@@ -9,7 +9,10 @@ import sys
 import grpc
 from ledgerline.tso.v1 import oracle_pb2, oracle_pb2_grpc
 
-oracle = oracle_pb2_grpc.OracleStub(grpc.insecure_channel(sys.argv[1]))
+# Without these, a channel can stay unusable for two minutes after a long partition has ended.
+OPTIONS = [("grpc.keepalive_time_ms", 10000), ("grpc.keepalive_timeout_ms", 3000), ("grpc.max_reconnect_backoff_ms", 1000)]
+
+oracle = oracle_pb2_grpc.OracleStub(grpc.insecure_channel(sys.argv[1], OPTIONS))
 cluster = 0  # Of the first answer. A server's address may pass to another cluster, which must then refuse.
 for line in sys.stdin:
     answer = oracle.Reserve(oracle_pb2.ReserveRequest(tenant=int(line), count=1, cluster=cluster), timeout=10)

@@ -58,11 +58,11 @@ var errKeysUnconfirmed = errors.New("this member is cut off from the store, and 
 // whileCurrent limits a member's forwarding to forwardLife. A member forwards under its own certificate, so no server could
 // refuse a revoked client's request.
 func (n *memberNode) whileCurrent(forward pd.Forward) pd.Forward {
-	return func(ctx context.Context, tenant ids.TenantID, count uint32) (stamp.Timestamp, error) {
+	return func(ctx context.Context, cluster ids.ClusterID, tenant ids.TenantID, count uint32) (stamp.Timestamp, error) {
 		if !n.keyring.Current(forwardLife) {
 			return 0, errKeysUnconfirmed
 		}
-		return forward(ctx, tenant, count)
+		return forward(ctx, cluster, tenant, count)
 	}
 }
 

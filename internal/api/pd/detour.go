@@ -2,13 +2,17 @@ package pd
 
 import (
 	"context"
+	"hash/maphash"
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
@@ -23,7 +27,8 @@ const (
 	pollJitter   = 250 * time.Millisecond // How early or late a poll may come.
 	pollHold     = 2 * time.Second        // This leaves 1 s of the client's timeout.
 	// detourLife is how long after it has turned a client is given the detour. It outlasts a lookup that the silent member
-	// holds up. The member also ends a stream that is this old, since the store must not carry a fleet's requests for long.
+	// holds up. The member also ends a stream that is this old, since a whole zone's clients may have turned to it.
+	// A client that has lost only its server has a longer detour (assignment.go), of which it is sure to get this much.
 	detourLife = 4 * time.Second
 )
 
@@ -64,4 +69,27 @@ func detourAddress(member ids.Address) ids.Address {
 func (c Config) onDetour(ctx context.Context) bool {
 	_, port, _ := net.SplitHostPort(strings.Join(metadata.ValueFromIncomingContext(ctx, ":authority"), ""))
 	return c.Forward != nil && strings.HasPrefix(port, "0")
+}
+
+// departures is when clients' streams to the detourAddress last ended. Such a client makes its next lookup on another
+// connection, so it is known only by its IP and its tenant. One that shares a slot with it may have to try servers in turn.
+type departures [1 << 12]atomic.Int64
+
+var departureSeed = maphash.MakeSeed()
+
+func (d *departures) slot(ctx context.Context, tenant ids.TenantID) *atomic.Int64 {
+	var ip string
+	if from, ok := peer.FromContext(ctx); ok {
+		ip, _, _ = net.SplitHostPort(from.Addr.String())
+	}
+	return &d[(maphash.String(departureSeed, ip)+uint64(tenant))%uint64(len(d))]
+}
+
+func (d *departures) note(ctx context.Context, tenant ids.TenantID) {
+	d.slot(ctx, tenant).Store(int64(clock.Now()))
+}
+
+// recent allows for a lookup that is held like a poll.
+func (d *departures) recent(ctx context.Context, tenant ids.TenantID) bool {
+	return clock.Instant(d.slot(ctx, tenant).Load()).Within(pollInterval, clock.Now())
 }

@@ -2,7 +2,7 @@
 //
 // The PD client sees the store's members as PD (discovery.go), and the timestamp servers as PD's timestamp service
 // (timestamps.go). Any server answers for any keyspace, and assignment.go decides which one a client is told to use.
-// A member answers only a client that has just lost another member (detour.go).
+// A member forwards for a client that has lost its server, or another member (detour.go).
 // An agent plays both parts by itself.
 // Start reading at Register.
 package pd
@@ -42,8 +42,8 @@ func tenantOf(keyspace uint32) ids.TenantID {
 // error. A redirect lists the live servers of the tenant's group, with the primary first if it is one of them.
 type Ask func(context.Context, wire.Request) (wire.Reply, error)
 
-// Forward gets timestamps from the tenant's primary, and returns the first.
-type Forward func(ctx context.Context, tenant ids.TenantID, count uint32) (stamp.Timestamp, error)
+// Forward gets timestamps from the tenant's primary in a given cluster, and returns the first.
+type Forward func(ctx context.Context, cluster ids.ClusterID, tenant ids.TenantID, count uint32) (stamp.Timestamp, error)
 
 // Membership is what a store member tells a client about the store.
 type Membership struct {
@@ -57,6 +57,8 @@ type Membership struct {
 type Member interface {
 	// Membership fails while the member is not ready.
 	Membership() (Membership, error)
+	// Hears reports whether the timestamp server has recently renewed its lease with this member.
+	Hears(server ids.Address) bool
 }
 
 // Config holds the parts of the process that the PD services call.
@@ -66,8 +68,10 @@ type Config struct {
 	Connection func(context.Context) *Connection
 	Member     Member  // Nil on a timestamp server.
 	Forward    Forward // Only on a store member.
-	Scheme     string  // "http" or "https".
-	Closing    <-chan struct{}
+	// Busy reports whether the member forwards so much that it should send clients away. It is set if Forward is.
+	Busy    func() bool
+	Scheme  string // "http" or "https".
+	Closing <-chan struct{}
 }
 
 // Connection is what this process remembers about one PD client's connection. The zero value is ready to use.

@@ -38,8 +38,8 @@ const (
 type OracleClient interface {
 	// Reserve returns consecutive timestamps for one tenant. It fails with:
 	//
-	//	FAILED_PRECONDITION  The process is a store member, which issues nothing. The message
-	//	                     names a server, and a Route in the status's details lists several.
+	//	FAILED_PRECONDITION  A store member sends the caller to a server. The message
+	//	                     names one, and a Route in the status's details lists several.
 	//	UNAVAILABLE          It is unsafe to answer now. Retry shortly; if this keeps
 	//	                     up, at another server.
 	//	PERMISSION_DENIED    The client's certificate is limited to other tenants.
@@ -98,8 +98,8 @@ type Oracle_ReserveStreamClient = grpc.BidiStreamingClient[ReserveStreamRequest,
 type OracleServer interface {
 	// Reserve returns consecutive timestamps for one tenant. It fails with:
 	//
-	//	FAILED_PRECONDITION  The process is a store member, which issues nothing. The message
-	//	                     names a server, and a Route in the status's details lists several.
+	//	FAILED_PRECONDITION  A store member sends the caller to a server. The message
+	//	                     names one, and a Route in the status's details lists several.
 	//	UNAVAILABLE          It is unsafe to answer now. Retry shortly; if this keeps
 	//	                     up, at another server.
 	//	PERMISSION_DENIED    The client's certificate is limited to other tenants.

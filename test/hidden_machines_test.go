@@ -1,0 +1,159 @@
+// test/late_test.go
+package test
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+// attempt asks one process once, for tenant 1. It returns whether it was served, or else where it was redirected, if anywhere.
+type attempt func(ctx context.Context, address string) (served bool, redirect string)
+
+func httpAttempt(*testing.T) attempt {
+	return func(ctx context.Context, address string) (bool, string) {
+		a := postOnce(ctx, timestampsURL(address, 1))
+		if to, err := url.Parse(a.header.Get("Location")); err == nil && a.status == http.StatusTemporaryRedirect {
+			return false, to.Host
+		}
+		return a.status == http.StatusOK, ""
+	}
+}
+
+// keptChannels keeps one channel for each address, with gRPC's default options.
+func keptChannels(t *testing.T) func(address string) tsov1.OracleClient {
+	channels := map[string]tsov1.OracleClient{}
+	return func(address string) tsov1.OracleClient {
+		if channels[address] == nil {
+			conn := assert.Must(grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(insecure.NewCredentials())))
+			t.Cleanup(func() { conn.Close() })
+			channels[address] = tsov1.NewOracleClient(conn)
+		}
+		return channels[address]
+	}
+}
+
+func streamAttempt(t *testing.T) attempt {
+	channel := keptChannels(t)
+	return func(ctx context.Context, address string) (bool, string) {
+		stream, err := channel(address).ReserveStream(ctx)
+		if err != nil || stream.Send(&tsov1.ReserveStreamRequest{Tenant: 1, Count: 1}) != nil {
+			return false, ""
+		}
+		reply, _ := stream.Recv()
+		if reply.GetVerdict() == tsov1.Verdict_VERDICT_REDIRECTED && len(reply.Route.GetMembers()) > 0 {
+			return false, reply.Route.Members[0]
+		}
+		return reply.GetVerdict() == tsov1.Verdict_VERDICT_ISSUED, ""
+	}
+}
+
+func grpcAttempt(t *testing.T) attempt {
+	channel := keptChannels(t)
+	return func(ctx context.Context, address string) (bool, string) {
+		_, err := channel(address).Reserve(ctx, &tsov1.ReserveRequest{Tenant: 1, Count: 1})
+		for _, detail := range status.Convert(err).Details() {
+			if route, ok := detail.(*tsov1.Route); ok {
+				return false, route.Members[0]
+			}
+		}
+		return err == nil, ""
+	}
+}
+
+// searcher does what docs/api.md says: it keeps a server while that answers, and otherwise asks the store's members in turn.
+type searcher struct {
+	try     attempt
+	timeout time.Duration
+	members []string
+	turn    int
+	kept    string
+}
+
+// call returns how long an answer took, or the limit.
+func (c *searcher) call(limit time.Duration) time.Duration {
+	began := time.Now()
+	for time.Since(began) < limit {
+		if c.kept == "" {
+			c.turn++
+			c.kept = c.members[c.turn%len(c.members)]
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), c.timeout)
+		served, redirect := c.try(ctx, c.kept)
+		cancel()
+		if served {
+			break
+		}
+		if c.kept = redirect; redirect == "" {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	return time.Since(began).Round(100 * time.Millisecond)
+}
+
+// Some members and servers are hidden from the callers. A majority of the store and a server of the group are within their reach.
+// Each caller last used a server that is now hidden, and they start at different members and moments.
+func TestLatePlainCallersGetRoundHiddenMachines(t *testing.T) {
+	longTest(t)
+	const callers, timeout = 100, 3 * time.Second
+	r := start(t, shape{Config: cluster.Config{Lease: longLease, Network: true}, groups: 1, idle: true})
+	hidden := r.status().Group(1).Members[:2]
+	defer r.Network().Cut([]string{cluster.Clients}, slices.Concat(hidden, r.Store()[:1]))()
+	var calling sync.WaitGroup
+	waits := map[string][]time.Duration{"HTTP": make([]time.Duration, callers), "gRPC": make([]time.Duration, callers), "streams": make([]time.Duration, callers)}
+	for i := range callers {
+		for name, protocol := range map[string]func(*testing.T) attempt{"HTTP": httpAttempt, "gRPC": grpcAttempt, "streams": streamAttempt} {
+			each := searcher{try: protocol(t), timeout: timeout, members: r.Store(), turn: i, kept: hidden[0]}
+			calling.Go(func() { waits[name][i] = each.call(patience) })
+		}
+		time.Sleep(timeout / callers)
+	}
+	calling.Wait()
+	for name, waits := range waits {
+		slices.Sort(waits)
+		inTime, _ := slices.BinarySearch(waits, promise+1)
+		if t.Logf("%s: %d of %d callers were late; the longest wait was %v", name, callers-inTime, callers, waits[callers-1]); inTime < callers {
+			t.Fail()
+		}
+	}
+}
+
+// A member and a server are parted from the rest, and callers reach both sides. A caller that is sent to that server, and
+// goes back to the member that sent it, would never get away.
+func TestAMemberOnTheSmallSideOfAPartitionSendsNoCallerToItsServer(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{Lease: time.Second, Network: true}, groups: 1, idle: true})
+	small := []string{r.Store()[0], r.primary(1).Address}
+	defer r.Network().Cut(small, r.Network().Others(append(small, cluster.Clients)...))()
+	time.Sleep(2 * time.Second) // The primary's lease ends.
+	if a := postOnce(deadline(t, patience), timestampsURL(small[0], 1)); a.status != http.StatusOK && !a.retryable() {
+		t.Errorf("the member answered %+v; want timestamps or a refusal", a)
+	}
+}
+
+// No live process hears from these callers in time, or can keep them from going on to a silent one.
+func TestCallerThatSpendsItsTimeoutsOnSilentMachinesIsServedInTime(t *testing.T) {
+	longTest(t)
+	if knownbug.Expect(t, `served only after`) {
+		return
+	}
+	r := start(t, shape{Config: cluster.Config{Lease: longLease, Network: true}, groups: 1, idle: true})
+	server, member := r.primary(1).Address, r.Store()[1]
+	defer r.Network().Cut([]string{cluster.Clients}, []string{server, member})()
+	caller := searcher{try: httpAttempt(t), timeout: 5200 * time.Millisecond, members: r.Store(), kept: server}
+	if took := caller.call(patience); took > promise {
+		t.Errorf("served only after %v", took)
+	}
+}
