@@ -1,7 +1,9 @@
 package server
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -13,6 +15,8 @@ import (
 // Some of the addresses on a server's command line may have passed to another cluster. So a server that is given no
 // cluster's ID first asks which cluster the addresses stand for (see package identity). Until it knows, it sends no
 // renewals and believes nobody. Its first view makes the choice final.
+
+var errUndecided = errors.New("no cluster that answers has had most of the addresses in --store; if the right one is running, correct them or give --cluster")
 
 // choice is the server's progress in choosing its cluster.
 type choice struct {
@@ -45,6 +49,9 @@ func (s *Server) tickChoice() {
 	}
 	c := &s.choice
 	c.chooser.NoteAsked(s.now)
+	if c.chooser.Undecided() && s.store.lastForeignLog.TryReset(10*time.Second, s.now) {
+		s.config.Log.Warn("joining no cluster yet", "why", errUndecided)
+	}
 	id := c.firstID
 	for _, to := range c.asked {
 		var questions []wire.Request
