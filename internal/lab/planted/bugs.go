@@ -54,7 +54,7 @@ var bugs = []bug{
 		caughtBy("internal/core/server", "TestConfirmedRequestNeedsARoundThatBeganAfterIt").
 		caughtBy(simulator, "TestFreezeStormIssuesNothingThatTheGrantsDoNotCover"),
 	plant("a server goes on issuing after it says that it has stopped", "core/server/server.go",
-		"clear(s.current.primaries)", ""),
+		"clear(s.current.primaries)", "").caughtBy("internal/core/server", "TestServerStopsIssuingBeforeItSaysThatItLeaves"),
 
 	// Fence, then carry.
 	plant("a primary ignores the seal", "core/server/ask.go",
@@ -101,7 +101,7 @@ var bugs = []bug{
 	plant("a server that resumes a group is not told its floor", "core/catalog/view.go",
 		"g.Floor, g.Ceiling = floor, ceiling", "g.Floor, g.Ceiling = 0*floor, ceiling"),
 	plant("a restart does not wait for the leases", "core/store/restart.go",
-		"surely(leaseless) >= doubt", "max(leaseless, doubt) >= 0"),
+		"surely(leaseless) >= doubt", "max(leaseless, doubt) >= 0").caughtBy(simulator, lengthenedLease),
 	plant("a restart does not make up for lost entries", "core/catalog/horizon.go",
 		"c.lift(g, max(g.Ceiling, floor))", "c.lift(g, g.Ceiling)"),
 	plant("the horizon of a restored cluster stands still while the store is down", "core/catalog/horizon.go",
@@ -133,7 +133,7 @@ var bugs = []bug{
 	plant("a restart passes over the best log if its disk is slow", "core/store/restart.go",
 		"m.credible(p) && m.connected(p) &&", "m.credible(p) && m.connected(p) && p.heartbeat.InRaft && m.healthy(p) &&"),
 	plant("a restart waits only for the leases that its log knows of", "core/store/restart.go",
-		"if !d.sawEveryLog {", "if false {"),
+		"if !d.sawEveryLog {", "if false {").caughtBy(simulator, lengthenedLease),
 	plant("a restart counts votes by members that it knows to be replaced", "core/store/restart.go",
 		"m.log.idle() && m.log.holds(m.latest.Since) &&", "false &&").
 		caughtBy(simulator, "TestRestartThatARemovedMemberLeadsEnds"),

@@ -7,6 +7,7 @@ const (
 	failedSync      = "TestAFailedSyncFailsTheSaveWhichCanBeRepeated"
 	backupSyncs     = "TestAPowerCutLeavesTheOldBackupOrTheNew"
 	anyInterleaving = "TestEveryGrantIsCountedInWhatTheMemberSaysOrIsNeverMade"
+	lengthenedLease = "TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut"
 	waitedOut       = "TestPrimaryThatIsCutOffAsEveryMembersCoreEndsAStallIsWaitedOut"
 	sleepingPrimary = "TestPrimaryThatSleptThroughItsLeaseKnowsIt"
 )

@@ -169,7 +169,10 @@ func TestSecondChangeWaitsForLeasesFromBeforeTheFirst(t *testing.T) {
 	s.cutOff(primary, s.Clients[0])
 	s.do(addMember(newcomer))
 	s.try(500*ms, removeMember(removed))
-	s.askBothSides(2 * lease.Max)
+	for range 2 * lease.Max / (20 * ms) {
+		s.expectNoOverlap(1, primary)
+		s.askBothSides(20 * ms)
+	}
 }
 
 func (s scenario) newMemberHiddenFrom(m *Machine) *Machine {

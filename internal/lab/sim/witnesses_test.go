@@ -203,6 +203,7 @@ func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
 
 	// One virtual machine goes back, command line and all, and the member that was down returns.
 	s.setup.Lease = before
+	old, era := s.Primary(2), s.Catalog().Era
 	side := []*Machine{down, reverted, spare, s.Clients[1]}
 	s.cutOff(side...)
 	s.Run(10 * ms)
@@ -212,6 +213,9 @@ func TestLeaseThatWasLengthenedInLostEntriesIsWaitedOut(t *testing.T) {
 	for end := s.now + 5*time.Second; s.now < end && s.failure == nil; s.Run(20 * ms) {
 		s.Clients[0].Call(2, 1, 100*ms)
 		s.Clients[1].Call(2, 1, 100*ms)
+		if s.Catalog().Era > era { // Until then the catalog may be the old disk's.
+			s.expectNoOverlap(2, old)
+		}
 	}
 }
 
