@@ -20,9 +20,15 @@ Date: 2027-01-05
 - **Cost.** A client that hears no current member for 7 s returns nothing, even if its server is honest. A busy client
   sends a member a datagram every 2 s: 4,000 a second for 8,000 clients. A client that was idle for 7 s waits one more
   round trip, and 50 ms or more for each silent member that it tries (1 s on streams). A busy client on streams keeps
-  one to a member. After all members have restarted, a client needs its new ticket before it returns a value, and not
-  only afterwards. Each member asks the leader for a read index twice a second. The ticket, the stream's messages and
+  one to a member. Each member asks the leader for a read index twice a second. The ticket, the stream's messages and
   the encrypted datagrams have new fields.
+- **After every member has restarted,** none knows the tickets' secret, so at first every call waited for a handshake.
+  In `experiments/strain` (`TLS=1`, `store`, 1,500 a second, four shared cores) calls were owed 8.7 and 11.8 s, against
+  4.1 and 6.4 s without checks. Now the member that made a secret can work its store's half out again, from its private
+  key and the revoked keys, and answers checks with that. Waiting calls are no longer woken at each try. Calls were then
+  owed 7.4 and 8.1 s, against 7.4 s. The machine was busy and the runs few, so a smaller cost would not have shown. If
+  that member stays away or has a new key, clients wait for their handshakes.
+  `TestRestartedMemberPassesItsOldTicketsOnlyIfNoProcessWasRevokedSince` shows the rule.
 - **What stays.** Stock HTTP, gRPC and PD clients ask no member, so nothing that the oracle does can tell them. For a
   member's key, see [the next bug](bug-revoked-member.md).
 - **Test.** `TestRevokedServerCannotAnswerAClientAtItsAddress`,

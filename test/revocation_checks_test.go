@@ -140,7 +140,7 @@ func TestServerThatIsCutOffPassesOnNoValueOfAThief(t *testing.T) {
 	}
 }
 
-// An idle client needs a member's answer as well as a server's. After the restart no member knows its ticket.
+// An idle client needs a member's answer as well as a server's. The restart makes the members lose their secrets.
 func TestIdleClientsAreServedWithinTenSecondsThoughTheirChecksAreOld(t *testing.T) {
 	longTest(t)
 	r := start(t, shape{Config: secure, idle: true})

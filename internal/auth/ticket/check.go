@@ -59,6 +59,45 @@ func (r *Keyring) revokedProcesses(by time.Time) (keys []ids.KeyID) {
 	return keys
 }
 
+// When all members restart together, they lose the secrets, while servers go on accepting the old tickets. If no check could
+// pass, every client's calls would wait for a handshake, just when CPU is shortest. So a member works out the Store part of
+// each secret that it creates, from a seed, the secret's ID and the revoked keys. It can do so again after a restart,
+// unless a process has been revoked since. It uses such a secret only to answer checks.
+
+// SetSeed gives a member's keyring the seed. Call it before the keyring is used.
+func (r *Keyring) SetSeed(seed []byte) {
+	r.seed = seed
+	r.mixSeed()
+}
+
+// mixSeed brings r.mixed up to date. The caller holds r.mu.
+func (r *Keyring) mixSeed() {
+	if r.seed == nil {
+		return
+	}
+	var list []byte
+	for _, key := range r.revokedProcesses(time.Time{}) {
+		list = be.AppendUint64(list, uint64(key))
+	}
+	r.mixed = deriveKey(r.seed, list)
+}
+
+// storePart returns the Store part of a secret that this member creates now, or nil without a seed. The caller holds r.mu.
+func (r *Keyring) storePart(id secretID) []byte {
+	if r.mixed == nil {
+		return nil
+	}
+	return deriveKey(r.mixed, be.AppendUint64(nil, uint64(id)))
+}
+
+// recall is like find, for a secret that this member may have created before it restarted. If it did not, nothing decrypts under the result.
+func (r *Keyring) recall(now time.Time, id secretID) (_ Secret, version uint64, found bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := Secret{ID: id, Expires: now.Add(MaxLife), Store: r.storePart(id)}
+	return s, r.version.Load(), s.Store != nil
+}
+
 // AnswerCheck returns the envelope that answers a datagram, in buffer. It returns nil unless the datagram is a check, and
 // this process a store member.
 func (s *Session) AnswerCheck(buffer func() []byte, datagram []byte) []byte {

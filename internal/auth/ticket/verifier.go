@@ -64,7 +64,15 @@ func (v *Verifier) Open(now time.Time, envelope []byte) (datagram []byte, from *
 	from = v.lookup(ticket)
 	known := from != nil
 	if !known {
-		from, err = v.derive(ticket)
+		secret, version, found := v.keyring.find(secretID(be.Uint64(ticket)))
+		if !found && len(envelope) == prefixBytes+len(ticket)+nonceBytes+checkBytes+tagBytes {
+			secret, version, found = v.keyring.recall(now, secretID(be.Uint64(ticket)))
+			known = true // So it is not cached, and serves no request.
+		}
+		if !found {
+			return nil, nil, errUnknownSecret
+		}
+		from, err = v.derive(ticket, secret, version)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -104,13 +112,9 @@ func (v *Verifier) insert(s *Session) {
 	}
 }
 
-func (v *Verifier) derive(ticket []byte) (*Session, error) {
+func (v *Verifier) derive(ticket []byte, secret Secret, version uint64) (*Session, error) {
 	c := claimsOf(ticket)
-	secret, version, found := v.keyring.find(c.secret)
-	switch {
-	case !found:
-		return nil, errUnknownSecret
-	case v.keyring.revoked.Has(c.holder): // Looked up after the version was read, so that no revocation falls between.
+	if v.keyring.revoked.Has(c.holder) { // Looked up after the version was read, so that no revocation falls between.
 		return nil, trust.ErrRevoked
 	}
 	s := &Session{

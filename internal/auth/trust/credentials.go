@@ -2,6 +2,7 @@ package trust
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -227,6 +228,21 @@ func (c *Credentials) Dialed(state tls.ConnectionState) (Identity, error) {
 		return Identity{}, fmt.Errorf("%v: %w", id, ErrRevoked)
 	}
 	return id, err
+}
+
+// Seed returns bytes that only the holder of the private key can work out, and that are the same after a restart. It returns
+// nil if the key cannot be read.
+func (c *Credentials) Seed() []byte {
+	own := c.current.Load().config.Certificates
+	if len(own) == 0 {
+		return nil
+	}
+	key, err := x509.MarshalPKCS8PrivateKey(own[0].PrivateKey)
+	if err != nil {
+		return nil
+	}
+	seed := sha256.Sum256(append([]byte("tso-seed"), key...))
+	return seed[:]
 }
 
 // Dir returns the directory that the credentials were loaded from, or "" if there is none.

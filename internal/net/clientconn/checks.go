@@ -28,7 +28,7 @@ const (
 	checkInterval = 2 * time.Second
 
 	// The wait before the next member is asked in a datagram doubles between these limits.
-	firstCheckWait, longestCheckWait = 50 * time.Millisecond, 400 * time.Millisecond
+	firstCheckWait, longestCheckWait = 50 * time.Millisecond, 200 * time.Millisecond
 	// streamCheckWait is that wait on streams, where each member that is asked costs a handshake.
 	streamCheckWait = time.Second
 
@@ -107,9 +107,8 @@ func (c *Conn) judge(from Source) (believed, final bool) {
 		if t != c.tickets.Latest() {
 			return false, true
 		}
-		t.RenewNow() // To ask again before that would only bring another such reply.
-		c.tickets.FetchIfDue()
-		c.checks.need(now)
+		t.NoteRetired()
+		c.checks.need(now) // The call waits for a new ticket. To ask again before that would only bring another such reply.
 		return false, false
 	}
 	if from.Server != nil && list.covers(from.Server) {
@@ -162,8 +161,8 @@ func (l *revokedList) covers(who *trust.Identity) bool {
 func (c *Conn) checkDue(now clock.Instant) bool {
 	list := c.checks.list.Load()
 	lacking := !list.checked.Within(checkInterval, now)
-	if c.checks.waiting.Load() > 0 && c.tickets != nil && c.tickets.Latest() != nil {
-		lacking = lacking || !list.passes(c.tickets.Latest()) // The calls must go on asking for a ticket.
+	if c.checks.waiting.Load() > 0 {
+		return lacking || c.tickets != nil && c.tickets.Latest() != nil && !list.passes(c.tickets.Latest())
 	}
 	return lacking && clock.Instant(c.checks.needed.Load()).Within(checkInterval, now)
 }
@@ -227,7 +226,6 @@ func (c *Conn) checkUntilAnswered(turn int) int {
 		if c.awaitCheck(dial.Jitter(wait)) {
 			break
 		}
-		c.checks.announce() // The calls that still wait say so again.
 		turn, wait = turn+1, min(2*wait, longestCheckWait)
 	}
 	return turn
