@@ -11,6 +11,9 @@ Date: 2027-01-05
   addresses on its list ([the rules](../docs/api.md#naming-the-cluster)). Until it knows the ID, a client names the
   cluster by a hash of its list, and a command by the list itself. A server asks before it renews. An ID may be
   configured.
+- **A fault in the first fix.** A client kept a member's first answer, though one with an empty disk had yet to learn of
+  former members. The simulator found such a client unserved for good. It now asks again:
+  `TestClientAsksAgainAMemberThatHadYetToLearnOfFormerMembers`.
 - **Not chosen.** A vote among the addresses that answer. It must accept a lone answer, or an old list would stop
   working, and so a stranger would win whenever the real members were down.
 - **Cost.** One more round trip when a server starts, and up to three when a client's list is not exactly the present

@@ -93,16 +93,24 @@ func (c *Chooser) answerOf(from ids.Address) *answer {
 
 func (c *Chooser) complete(a *answer) bool { return a != nil && len(a.had) == len(c.addresses) }
 
-// Unanswered returns the addresses of which the process at from has yet to say anything.
-func (c *Chooser) Unanswered(from ids.Address) []ids.Address {
-	a := c.answerOf(from)
-	if a == nil {
-		return c.addresses
+// Answered returns how many of the addresses the process at from has said anything of.
+func (c *Chooser) Answered(from ids.Address) int {
+	if a := c.answerOf(from); a != nil {
+		return len(a.had)
 	}
-	return slices.DeleteFunc(slices.Clone(c.addresses), func(address ids.Address) bool {
-		_, said := a.had[address]
-		return said
-	})
+	return 0
+}
+
+// ToAsk returns the addresses about which to ask the process at from. A "no" is asked again, since a member with an empty
+// or old disk has yet to learn of former members. Otherwise one question shows whether anybody, or anybody new, is there.
+func (c *Chooser) ToAsk(from ids.Address) []ids.Address {
+	if a := c.answerOf(from); a != nil {
+		open := slices.DeleteFunc(slices.Clone(c.addresses), func(address ids.Address) bool { return a.had[address] })
+		if len(open) > 0 {
+			return open
+		}
+	}
+	return c.addresses[:1]
 }
 
 // NoteAsked records that every address has just been asked. Waiting counts from the first answer.
