@@ -19,9 +19,11 @@ Date: 2027-01-05
 ## Two related limits
 
 **Two processes at one member's address** are two copies of a member with different disks. In a store of three, each can
-make a majority with one of the others, by the argument above.
+make a majority with one of the others, by the argument above. Four or six members outvote one such pair:
+`TestTwoProcessesAtOneMembersAddressSendNothingBack`.
 
 **A restored client** repeats whatever its program did after the snapshot. A call that was under way may find the same
 reply in its socket, and one that had just returned has its value in the caller's memory, where no library can reach it.
 `TestCallUnderWayAtASnapshotGetsNoRepeat` is expected to fail. Without a VM generation ID, a restored machine draws the
-same random numbers too, and so nothing in it can differ from its original.
+same random numbers too, and so nothing in it can differ from its original:
+`TestClientRestoredWithoutNewRandomNumbersTakesNoRecordedReply`.

@@ -20,3 +20,18 @@ func TestCallUnderWayAtASnapshotGetsNoRepeat(t *testing.T) {
 		t.Errorf("both copies got %d", calls[0].First)
 	}
 }
+
+// The kernel has not been told of the restore, so it gives the restored client the same random numbers again.
+func TestClientRestoredWithoutNewRandomNumbersTakesNoRecordedReply(t *testing.T) {
+	if knownbug.Expect(t, `took the recorded reply`) {
+		return
+	}
+	original, restored := begin(t), begin(t)
+	original.call(1)
+	recorded := original.sentTo("primary")
+	call := restored.call(1)
+	restored.issue(recorded, 200)
+	if call.First != 0 {
+		t.Error("the restored client took the recorded reply")
+	}
+}

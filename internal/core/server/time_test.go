@@ -10,15 +10,25 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-// grantAt has members answer the latest round, with the store's time so far after that of the fixture's catalog.
+// later is a time far above the fixture's floors.
+const later = 2000 * stamp.Second
+
+// beginLater returns a server that no ceiling keeps from following the time.
+func beginLater(t *testing.T) *fixture {
+	s := beginAtRest(t)
+	s.current.primaries[1].Lift(0, 2*later)
+	return s
+}
+
+// grantAt has members answer the latest round, with a time that is so far after later.
 func (s *fixture) grantAt(after time.Duration, from ...ids.Address) {
-	s.grantWith(func(g *msg.Grant) { g.Time = 1000*stamp.Second + stamp.Span(after) }, from...)
+	s.grantWith(func(g *msg.Grant) { g.Time = later + stamp.Span(after) }, from...)
 }
 
 // expectTime demands that the one answer holds a timestamp within a second of the time that grantAt gives.
 func (s *fixture) expectTime(after time.Duration) {
 	s.Helper()
-	if lag := (1000*stamp.Second + stamp.Span(after)).Time().Sub(s.expect(wire.Issued).First.Time()); lag >= time.Second {
+	if lag := (later + stamp.Span(after)).Time().Sub(s.expect(wire.Issued).First.Time()); lag >= time.Second {
 		s.Errorf("the timestamp is %v behind", lag)
 	}
 }
@@ -33,7 +43,7 @@ func (s *fixture) askAt(after time.Duration) {
 
 func TestMemberWhoseClockHasJustFrozenSetsNoTimestampBehind(t *testing.T) {
 	for _, frozen := range members {
-		s := beginAtRest(t)
+		s := beginLater(t)
 		round := func() {
 			for _, member := range members {
 				s.grantAt(map[bool]time.Duration{false: 2 * time.Second}[member == frozen], member)
@@ -48,7 +58,7 @@ func TestMemberWhoseClockHasJustFrozenSetsNoTimestampBehind(t *testing.T) {
 }
 
 func TestServerWhoseClockHasJustFrozenIssuesNoTimestampBehind(t *testing.T) {
-	s := beginAtRest(t)
+	s := beginLater(t)
 	s.askAt(0)
 	s.expectTime(0)
 	s.askAt(2 * time.Second) // By its own clock, no time has passed.
@@ -56,8 +66,8 @@ func TestServerWhoseClockHasJustFrozenIssuesNoTimestampBehind(t *testing.T) {
 }
 
 func TestGrantOfARoundThatWasNeverBegunDoesNotFixTheTime(t *testing.T) {
-	s := beginAtRest(t)
-	s.grantWith(func(g *msg.Grant) { g.Round, g.Time = 1<<60, 1000*stamp.Second }, members...)
+	s := beginLater(t)
+	s.grantWith(func(g *msg.Grant) { g.Round, g.Time = 1<<60, later }, members...)
 	s.pass(s.interval())
 	s.grantAt(2*time.Second, members...)
 	s.askAt(2 * time.Second)

@@ -185,12 +185,15 @@ var testedBugs = []bug{
 		caughtBy(simulator, "TestStandbyThatFrozeWithItsPrimaryForwardsNothingFromIt"),
 	plant("a new incarnation confirms values that the old one took", "core/server/server.go",
 		"s.parked.dropValues()", "").caughtBy("internal/core/server", "TestNewIncarnationDropsTheValuesThatTheOldOneTook"),
+	plant("values that were taken by a frozen clock are not taken again", "core/server/ask.go",
+		" && !s.outdated(&p.taken)", "").caughtBy("internal/core/server", "TestServerWhoseClockHasJustFrozenIssuesNoTimestampBehind"),
 	plant("busy servers renew as fast as the store answers", "core/server/renew.go",
 		"return s.store.pacer.Due()", "return 0").caughtBy(simulator, "TestBusyFleetKeepsItsLeasesAndItsShareOfRenewals"),
 
 	// Copies of a server's memory.
 	plant("values are taken only after their round", "core/server/ask.go",
 		"First: p.taken.first,", "First: func() stamp.Timestamp { v, _ := primary.Issue(s.realTime(), p.Count); return v + offset }(),").
+		and("core/server/ask.go", "primary.Take(s.now, s.realTime(), p.Tenant, p.Count)", "stamp.Timestamp(1), error(nil)").
 		caughtBy(simulator, "TestServerRestoredWithGrantsOnTheirWayRepeatsNothing"),
 	plant("a member grants to two copies of a server", "core/store/grants.go",
 		"case !renew.Links.Follow(h.link):", "case false:").

@@ -261,6 +261,41 @@ func TestRestoredMemberSendsNothingBack(t *testing.T) {
 	}
 }
 
+// A member's machine is cut off and taken for dead, and a new one is started at its address. The primary reaches only the old one.
+func TestTwoProcessesAtOneMembersAddressSendNothingBack(t *testing.T) {
+	t.Parallel()
+	for _, members := range []int{3, 4, 6} {
+		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
+			if members == 3 && knownbug.Expect(t, `backward timestamp`) {
+				return
+			}
+			s := newScenario(t, func(setup *Setup) { setup.Members, setup.Strict = members, members == 3 })
+			member, unaware := s.followers()[0], s.followers()[1:1+members-lease.Majority(members)]
+			old, client := s.Primary(2), s.NewClient()
+			s.get(client, 2)
+			s.until("its disk is idle", func() bool { return member.drive.saving == nil })
+			first, disk := member.process, *member.drive
+			s.Cut([]*Machine{old}, []*Machine{member})
+			member.SwapDisk(nil)
+			member.Start()
+			s.until("the new process has joined", func() bool { return member.member().Ready() == nil })
+
+			side := append([]*Machine{old, client}, unaware...)
+			s.cutOff(side...)
+			s.failOver(2, old)
+			s.get(s.Clients[0], 2)
+
+			s.Run(100 * ms)
+			s.until("its disk is idle", func() bool { return member.drive.saving == nil })
+			s.HealNetwork()
+			s.After(2*time.Second, s.cutOff(append(side, member)...))
+			member.process, *member.drive, member.armed = first, disk, clock.Never
+			member.arm(member.clock())
+			s.get(client, 2)
+		})
+	}
+}
+
 // The leader forgets entries that it has written. It then writes different ones in their place, which Raft takes for the same.
 func TestRestoredLeaderUndoesNothing(t *testing.T) {
 	t.Parallel()
