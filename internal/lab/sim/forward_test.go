@@ -124,6 +124,7 @@ func (s scenario) expectUnserved(clients ...*Machine) {
 // A call waits for the round that is on its way, if there is one, and then for its own.
 func TestVeryBusyTenantWaitsOnlyForItsPrimarysRounds(t *testing.T) {
 	s := newBusyScenario(t)
+	each(s.Clients, (*Machine).Kill) // Their large calls would use up the tenant's share of values.
 	client := s.clientThrough(s.standby(1))
 	expectWaitsUnder := func(limit time.Duration) {
 		for range 20 {
