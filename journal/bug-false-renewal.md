@@ -8,4 +8,5 @@ Date: 2027-01-05
   had stopped. When the catalog showed whose incarnation that was, the member corrected the address and kept the rest.
 - **Fix.** The member forgets all that the wrong address said, and never merges renewals from two addresses.
 - **Cost.** None.
-- **Test.** `TestAServerCannotGiveUpAnothersLease`, in the simulator.
+- **Test.** `TestWhatAThiefSaidOfAnIncarnationIsForgottenOnceItsServerIsKnown`. The simulator's
+  `TestAServerCannotGiveUpAnothersLease` showed it first, and no longer does now that every request is confirmed.

@@ -1,0 +1,23 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+)
+
+// A member that is catching up does not know whose incarnation it is, when a thief says that it has stopped.
+func TestWhatAThiefSaidOfAnIncarnationIsForgottenOnceItsServerIsKnown(t *testing.T) {
+	const incarnation = renewerIncarnation + 1000
+	g := newGranting(t)
+	g.Grants.Answer(g.at, "thief:1", g.catalog.Cluster, &msg.Renew{Incarnation: incarnation, Stopped: true})
+	g.takeRenewals()
+	if !g.contacts.byIncarnation[incarnation].stopped {
+		t.Fatal("the member did not take the renewal in")
+	}
+	g.expectRenewals(&catalog.Server{Address: "victim:1", Incarnation: incarnation, State: catalog.Live})
+	if c := g.contacts.byIncarnation[incarnation]; c.address != "victim:1" || c.stopped {
+		t.Errorf("the member believes that the incarnation is at %s, and that it has stopped: %t", c.address, c.stopped)
+	}
+}
