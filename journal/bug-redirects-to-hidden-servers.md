@@ -21,5 +21,6 @@ Date: 2027-01-05
   `TestCallerThatSpendsItsTimeoutsOnSilentMachinesIsServedInTime`. An independent check also saw 12 s after a blackout,
   with T = 3 s and f = 2. The caller's old stream to each live member seems to have failed once, and it went round to
   the silent ones again. A restarted machine can only reset an old connection, so the guide says to ask it again first.
+  `TestCallerWithStreamsFromBeforeABlackoutIsServedInTime` acts that out.
 
 This supersedes the choice of [a redirect's server](any-server.md), which now applies only when a member redirects.

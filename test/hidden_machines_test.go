@@ -157,3 +157,41 @@ func TestCallerThatSpendsItsTimeoutsOnSilentMachinesIsServedInTime(t *testing.T)
 		t.Errorf("served only after %v", took)
 	}
 }
+
+// After a blackout two members stay down. The caller's old stream to each of the others fails once, as it must, and the
+// caller goes round to the silent ones again.
+func TestCallerWithStreamsFromBeforeABlackoutIsServedInTime(t *testing.T) {
+	longTest(t)
+	if knownbug.Expect(t, `served only after`) {
+		return
+	}
+	r := start(t, shape{Config: cluster.Config{Lease: time.Second, Network: true, Members: 6}, groups: 1, idle: true})
+	old := map[string]tsov1.Oracle_ReserveStreamClient{}
+	ask := func(stream tsov1.Oracle_ReserveStreamClient) bool {
+		_ = stream.Send(&tsov1.ReserveStreamRequest{Tenant: 1, Count: 1}) // Recv fails too.
+		reply, _ := stream.Recv()
+		return reply.GetVerdict() == tsov1.Verdict_VERDICT_ISSUED
+	}
+	for _, member := range r.Members()[2:] {
+		old[member.Address] = r.openStream(member)
+		ask(old[member.Address])
+	}
+	killAll(r.Members())
+	for _, member := range r.Members()[2:] {
+		r.must(member.Start())
+	}
+	defer r.Network().Cut([]string{cluster.Clients}, r.Store()[:2])()
+	r.get(1)
+
+	afresh := streamAttempt(t)
+	caller := searcher{timeout: 3 * time.Second, members: r.Store(), turn: -1, try: func(ctx context.Context, address string) (bool, string) {
+		if stream := old[address]; stream != nil {
+			delete(old, address)
+			return ask(stream), ""
+		}
+		return afresh(ctx, address)
+	}}
+	if took := caller.call(patience); took > promise {
+		t.Errorf("served only after %v", took)
+	}
+}
