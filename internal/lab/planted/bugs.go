@@ -95,7 +95,7 @@ var bugs = []bug{
 		"!m.blank() && disks >= m.majority()", "max(disks, m.count(m.reachable)) >= m.majority()").
 		and("core/store/join.go", "&& m.blank()", "&& false"), // The member would leave Raft again at once.
 	plant("a strict restart does not wait for every member", "core/store/member.go",
-		"\tm := &Member{", "\tconfig.Strict = false\n\tm := &Member{"),
+		"\tm := &Member{", "\tconfig.TrustClocks, config.Strict = config.TrustClocks || config.Strict, false\n\tm := &Member{"),
 	plant("a follower keeps committed entries that a restart has lost", "core/store/raft.go",
 		"(m.role.wantsLog || m.assumesCommitted(message))", "false"),
 	plant("a server that resumes a group is not told its floor", "core/catalog/view.go",
