@@ -105,7 +105,8 @@ var bugs = []bug{
 	plant("a restart does not make up for lost entries", "core/catalog/horizon.go",
 		"c.lift(g, max(g.Ceiling, floor))", "c.lift(g, g.Ceiling)"),
 	plant("the horizon of a restored cluster stands still while the store is down", "core/catalog/horizon.go",
-		"h.RestoredLimit+now.Past(h.RestoredAt)/2", "h.RestoredLimit"),
+		"h.RestoredLimit+now.Past(h.RestoredAt)/2", "h.RestoredLimit").
+		caughtBy(simulator, "TestTwoRestartsOfARestoredClusterDoNotChooseOneFloor"),
 
 	// Changes of the store's members; tested_bugs.go has more.
 	plant("Raft goes on counting the members that it began with", "core/store/peers.go",
@@ -145,7 +146,8 @@ var bugs = []bug{
 		"ByEnough: m.safeRevision()", "ByEnough: m.catalog.Applied.Revision").
 		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
 	plant("a restart leaves an announced offset out", "core/catalog/horizon.go",
-		"c.suspendAnnounced()", ""),
+		"c.suspendAnnounced()", "").
+		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),
 	plant("a restart uses an announced offset", "core/catalog/offsets.go",
 		"record.Suspended = true", "record = Offset{InUse: record.Announced}").
 		caughtBy(simulator, "TestMemberLostBetweenAnAdvancesStepsDoesNotSendTimestampsBack"),

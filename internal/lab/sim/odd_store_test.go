@@ -350,3 +350,18 @@ func TestTwoFastClocksInTurnDragNoTimestamp(t *testing.T) {
 		})
 	}
 }
+
+// A restored cluster is an hour ahead of the clock. Two restarts begin from the same log, and the second knows nothing of the first.
+func TestTwoRestartsOfARestoredClusterDoNotChooseOneFloor(t *testing.T) {
+	s := newStory(t, trusting(3), func(s *Setup) { s.Restored = time.Hour })
+	s.blackout()
+	disk := s.b.Backup()
+	s.powerOn(s.a, s.b)
+	s.Run(20 * time.Second)
+	before := s.get(s.Clients[0], 2)
+	s.blackout()
+	s.b.SwapDisk(disk)
+	s.powerOn(s.b, s.c)
+	s.expectServed(s.Clients[0], 3)
+	s.expectAbove(before, s.ask(s.Clients[0], 2))
+}
