@@ -21,7 +21,9 @@ its requests until the next routine one. In a flood the queue is now in the repl
 
 The store's load is bounded. Each server keeps to its share of 40,000 renewals a second for each member, where a grant
 path can answer about 90,000. That adds up to 1.5 ms to a request among 60 busy servers, and 15 ms among 600.
-`TestBusyFleetKeepsItsLeasesAndItsShareOfRenewals` runs both fleets, and `tso-lab bench leases` real members.
+`TestBusyFleetKeepsItsLeasesAndItsShareOfRenewals` runs both fleets. So did `tso-lab bench leases`, on four real
+members for 3 s, without TLS and under the shortest leases: 39,600 and 39,900 renewals a second, a third of a core for
+each member, and no lapse.
 
 ## Tests that had to change
 
