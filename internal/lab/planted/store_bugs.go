@@ -53,6 +53,9 @@ var storeBugs = []bug{
 		"era != 0 && era != ids.EraOf(d.Position.Term)", "era != era").
 		caughtBy(simulator, "TestFenceFromBeforeARestartConfirmsNoLaterSeal").
 		caughtBy(simulator, "TestServerThatStoppedBeforeARestartServesAfterIt"),
+	plant("an even store confirms a command only when every member has saved it", "core/store/saved.go",
+		"if held.at > safe {", "if held.at > safe || !m.all(m.voter) {").
+		caughtBy(simulator, "TestPromisesHoldUnderSeededFaults"),
 	plant("an even store waits for its clocks", "core/store/time.go",
 		"doubt == 0 || m.config.TrustClocks && enoughOf(&m.latest) > m.majority()", "true").
 		caughtBy(simulator, "TestEvenStoreRestartsUnderAnyClocks"),

@@ -207,12 +207,14 @@ func (w *World) judgeElection(winner *Machine) {
 	}
 }
 
-// mayStartSecondStore reports whether one of some members has an old disk, and another has forgotten too. For an odd
-// number that trust their clocks, the other may also be one that was falsely declared destroyed.
+// mayStartSecondStore reports whether one of some members has an old disk, and another has forgotten too and holds
+// a log. For an odd number that trust their clocks, the other may also be one that was falsely declared destroyed.
 func (w *World) mayStartSecondStore(members []ids.Address) bool {
 	trusting := w.setup.TrustClocks && !w.setup.Strict && len(members)%2 != 0
 	old := where(w.storesAt(members), func(m *Machine) bool { return m.drive.old })
-	either := where(w.storesAt(members), func(m *Machine) bool { return m.drive.forgot || trusting && w.judge.lineage.declared[m.Address] })
+	either := where(w.storesAt(members), func(m *Machine) bool {
+		return m.drive.forgot && ids.EraOf(m.drive.last.Term) != 0 || trusting && w.judge.lineage.declared[m.Address]
+	})
 	return len(old) >= 1 && len(either) >= 2
 }
 
