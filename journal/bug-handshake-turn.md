@@ -6,7 +6,7 @@ Date: 2027-01-05
   blackout the last was served in 75 s. Without TLS that took 1 s.
 - **Cause.** `dial.AwaitTurn` lets one dial for each thread begin in each pass through the scheduler's run queue
   ([one-handshake.md](one-handshake.md), rule 2). Where other work fills that queue, it is a few dials a second.
-- **Fix.** A dial goes ahead without a turn after a random time of 1 to 3 s.
+- **Fix.** A dial goes ahead without a turn after a random time of 1 to 3 s. The same case then took 3.7 s.
 - **Cost.** A process whose handshakes alone need more than 3 s of CPU now has many under way at once, so some may time
   out and be made again. The crowd of 8,000 clients was not measured again.
 - **Test.** `TestDialGoesAheadThoughItsTurnNeverComes`, in `internal/base/dial`.
