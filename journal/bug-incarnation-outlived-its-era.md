@@ -8,3 +8,5 @@ Date: 2027-01-05
 - **Fix.** It takes one whenever its view enters another era.
 - **Cost.** None.
 - **Test.** `TestFenceFromBeforeARestartConfirmsNoLaterSeal`, `TestServerThatStoppedBeforeARestartServesAfterIt`.
+- **A second guard.** A server now reports a seal only after a round of its own, which one that has not seen itself
+  registered cannot begin. So the test of the fence passes even without this fix, and only the other test needs it.

@@ -51,7 +51,6 @@ var storeBugs = []bug{
 		caughtBy(simulator, "TestLostEraWithAHigherNumberStopsNoFailover"),
 	plant("an odd store's lost entries leave an incarnation alive", "core/server/groups.go",
 		"era != 0 && era != ids.EraOf(d.Position.Term)", "era != era").
-		caughtBy(simulator, "TestFenceFromBeforeARestartConfirmsNoLaterSeal").
 		caughtBy(simulator, "TestServerThatStoppedBeforeARestartServesAfterIt"),
 	plant("an even store confirms a command only when every member has saved it", "core/store/saved.go",
 		"if held.at > safe {", "if held.at > safe || !m.all(m.voter) {").
