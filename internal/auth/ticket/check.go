@@ -64,14 +64,16 @@ func (r *Keyring) revokedProcesses(by time.Time) (keys []ids.KeyID) {
 // each secret that it creates, from a seed, the secret's ID and the revoked keys. It can do so again after a restart,
 // unless a process has been revoked since. It uses such a secret only to answer checks.
 
-// SetSeed gives a member's keyring the seed. Call it before the keyring is used.
-func (r *Keyring) SetSeed(seed []byte) {
+// SetSeed tells a member's keyring where to get the seed. Call it before the keyring is used. The keyring asks again for each
+// secret, since a key that has been replaced may be stolen, and must then yield no later secret. A nil seed means a random secret.
+func (r *Keyring) SetSeed(seed func() []byte) {
 	r.seed = seed
 	r.mixSeed()
 }
 
 // mixSeed brings r.mixed up to date. The caller holds r.mu.
 func (r *Keyring) mixSeed() {
+	r.mixed = nil
 	if r.seed == nil {
 		return
 	}
@@ -79,7 +81,9 @@ func (r *Keyring) mixSeed() {
 	for _, key := range r.revokedProcesses(time.Time{}) {
 		list = be.AppendUint64(list, uint64(key))
 	}
-	r.mixed = deriveKey(r.seed, list)
+	if seed := r.seed(); seed != nil {
+		r.mixed = deriveKey(seed, list)
+	}
 }
 
 // storePart returns the Store part of a secret that this member creates now, or nil without a seed. The caller holds r.mu.

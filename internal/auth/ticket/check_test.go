@@ -14,7 +14,7 @@ func TestRestartedMemberPassesItsOldTicketsOnlyIfNoProcessWasRevokedSince(t *tes
 	now := time.Now()
 	member := func(seed string, revoked ...ids.KeyID) *Keyring {
 		r := NewKeyring(trust.Store, DefaultLife, new(trust.Revocations))
-		r.SetSeed([]byte(seed))
+		r.SetSeed(func() []byte { return []byte(seed) })
 		for _, key := range revoked {
 			r.Revoke(now, []ids.RevokedKey{{Key: key, Until: now.Add(time.Hour).UnixMilli(), KnewSecrets: true}})
 		}

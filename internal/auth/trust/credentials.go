@@ -230,11 +230,11 @@ func (c *Credentials) Dialed(state tls.ConnectionState) (Identity, error) {
 	return id, err
 }
 
-// Seed returns bytes that only the holder of the private key can work out, and that are the same after a restart. It returns
-// nil if the key cannot be read.
+// Seed returns bytes that only the holder of the present private key can work out, and that are the same after a restart. It
+// returns nil if the key cannot be read, or is revoked.
 func (c *Credentials) Seed() []byte {
 	own := c.current.Load().config.Certificates
-	if len(own) == 0 {
+	if len(own) == 0 || own[0].Leaf == nil || c.Revoked.Has(KeyOf(own[0].Leaf)) {
 		return nil
 	}
 	key, err := x509.MarshalPKCS8PrivateKey(own[0].PrivateKey)
