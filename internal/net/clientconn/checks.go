@@ -36,6 +36,10 @@ const (
 	// after stuckAfter, even a new ticket is doubted, and UDP may be blocked. Both cost handshakes, and the cause may be overload.
 	doubtAfter, stuckAfter = time.Second, 3 * time.Second
 
+	// askAgainAfter is how long a reply waits for a check. The members may have been replaced, and only a server's replies
+	// make the core look for the new ones.
+	askAgainAfter = 2 * time.Second
+
 	// putOffInterval is the least time between the checks of a client that servers answer without serving it.
 	putOffInterval = time.Second
 )
@@ -72,8 +76,8 @@ func (l *revokedList) has(key ids.KeyID) bool {
 	return found
 }
 
-// Believes reports whether what came from a source can be believed, and waits for a check if that takes one. If it returns
-// false, and neither has ctx ended nor the Conn been closed, the caller should ask again.
+// Believes reports whether what came from a source can be believed, and waits a while for a check if that takes one. If it
+// returns false, and neither has ctx ended nor the Conn been closed, the caller should ask again.
 func (c *Conn) Believes(ctx context.Context, from Source) bool {
 	if from == (Source{}) {
 		return true
@@ -84,7 +88,7 @@ func (c *Conn) Believes(ctx context.Context, from Source) bool {
 	}
 	c.checks.waiting.Add(1)
 	defer c.checks.waiting.Add(-1)
-	for {
+	for timeout := time.After(askAgainAfter); ; {
 		news := c.checks.next()
 		believed, final := c.judge(from)
 		if final {
@@ -92,6 +96,9 @@ func (c *Conn) Believes(ctx context.Context, from Source) bool {
 		}
 		select {
 		case <-news:
+		case <-timeout:
+			c.checks.need(clock.Now()) // The checks go on while the caller asks again.
+			return false
 		case <-ctx.Done():
 			return false
 		case <-c.life.Done():
