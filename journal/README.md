@@ -1,27 +1,31 @@
 # The journal
 
 The journal records why the oracle is built as it is: one entry for each decision, with what was tried and what failed.
+It also has one entry for each [bug](#bugs) that the last checks before the release found.
 
-Each entry opens with its date, the problem, the choice and the figure that decided it. Entries keep the figures and the
-words of their day, and say when they have been superseded. [docs/architecture.md](../docs/architecture.md) describes
-the oracle as it is now, and defines its terms.
+A decision's entry opens with its date, the problem, the choice and the figure that decided it. Entries keep the figures
+and the words of their day, and say when they have been superseded. Most are of builds with three or five store members,
+whose primaries answered from their leases. [docs/architecture.md](../docs/architecture.md) describes the oracle as it
+is now, and defines its terms.
 
-## Twelve decisions that matter most
+## Fourteen decisions that matter most
 
-1. [The lease adapts](adaptive-lease.md) from 30 to 250 ms, so on quiet machines a dead server costs about 45 ms.
-2. [Renewals have a path of their own](grants.md) in the store, so the store's other work does not delay a lease.
-3. [A server is judged against the others](judging.md), so trouble that all servers share condemns none.
-4. [A starting store member never trusts its disk](rejoining.md), because an old disk looks like a good one.
-5. [Ceilings may not outrun the clock](horizon.md), so a restart can begin above all that lost entries allowed.
-6. [The store waits while any process remembers more](witnesses.md), so old or empty disks cannot take over.
-7. [Tenants move without a coordinator](transfers.md), so a crash leaves nothing to resume.
-8. [A request is a UDP datagram](datagrams.md), at a third of the CPU of a gRPC stream.
-9. [A client keeps one queue for each server](request-path.md), so load makes datagrams fuller, not more frequent.
-10. [All retries come from one budget](retry-budget.md), so an outage draws a trickle and not a flood.
-11. [Any server answers for any tenant](any-server.md), so HTTP and gRPC clients need no routing.
-12. [A simulator runs the real logic](simulator.md) under faults from one seed, so every failure can be replayed.
+1. [The store confirms every request](bug-leased-requests.md), because a paused clock can hide the end of a lease.
+2. [The store has four or six members](four-members.md), so that one old disk loses nothing.
+3. [The lease adapts](adaptive-lease.md) from 30 to 250 ms, so on quiet machines a dead server costs about 45 ms.
+4. [Renewals have a path of their own](grants.md) in the store, so the store's other work does not delay a lease.
+5. [A server is judged against the others](judging.md), so trouble that all servers share condemns none.
+6. [A starting store member never trusts its disk](rejoining.md), because an old disk looks like a good one.
+7. [Ceilings may not outrun the clock](horizon.md), so a restart can begin above all that lost entries allowed.
+8. [The store waits while any process remembers more](witnesses.md), so old or empty disks cannot take over.
+9. [Tenants move without a coordinator](transfers.md), so a crash leaves nothing to resume.
+10. [A request is a UDP datagram](datagrams.md), at a third of the CPU of a gRPC stream.
+11. [A client keeps one queue for each server](request-path.md), so load makes datagrams fuller, not more frequent.
+12. [All retries come from one budget](retry-budget.md), so an outage draws a trickle and not a flood.
+13. [Any server answers for any tenant](any-server.md), so HTTP and gRPC clients need no routing.
+14. [A simulator runs the real logic](simulator.md) under faults from one seed, so every failure can be replayed.
 
-## All entries, by topic
+## All decisions, by topic
 
 A dagger (†) marks an entry that is superseded in part. Its opening says which part, and what replaced it.
 
@@ -30,7 +34,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Who decides that a server is dead](leases.md) †
 - [From a lease of 3 s to one of 250 ms](failover.md) †
 - [A lease that adapts](adaptive-lease.md) †
-- [What a lease costs](lease-cost.md)
+- [What a lease costs](lease-cost.md) †
 - [A path of their own for renewals](grants.md) †
 - [Half-broken members, and successors that fail](half-broken.md) †
 - [Judging a server by its service](judging.md) †
@@ -42,6 +46,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [A limit on how fast ceilings rise](horizon.md) †
 - [Whom a starting member believes](witnesses.md)
 - [Changing the members](members.md) †
+- [Four or six members](four-members.md)
 - [Whose clock to believe](store-time.md) †
 - [Servers that share a member's clock](shared-clocks.md) †
 - [A restart must not go by an old reading of a clock](stale-clocks.md)
@@ -56,9 +61,9 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [What transfers cost](transfer-figures.md) †
 - [The balancer](placement.md) †
 - [Fewer rules in the balancer](smaller.md) †
-- [An advance belongs to its tenant](offsets.md)
+- [An advance belongs to its tenant](offsets.md) †
 - [Commands in order, and of bounded size](commands.md) †
-- [Commands that arrive late](late-commands.md)
+- [Commands that arrive late](late-commands.md) †
 
 ### A request
 
@@ -66,9 +71,9 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The CPU that Go's monitor thread cost](sysmon.md)
 - [One queue for each server](request-path.md) †
 - [One retry budget, and one search](retry-budget.md) †
-- [A slow path is not a queue](slow-paths.md)
-- [One round trip for each hop of a forwarded call](end-to-end.md) †
-- [A reply must be fresh](fresh-replies.md) †
+- [A slow path is not a queue](slow-paths.md) †
+- [One round trip for each hop of a forwarded call](end-to-end.md) (**superseded**)
+- [A reply must be fresh](fresh-replies.md) (**superseded**)
 - [Machines that are restored from a snapshot](snapshots.md) †
 
 ### Other clients
@@ -78,7 +83,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Any server answers for any tenant](any-server.md) †
 - [An agent for other languages](agent.md) †
 - [A detour for TiKV's client](detour.md) †
-- [Slack for TiKV's client](pd-slack.md)
+- [Slack for TiKV's client](pd-slack.md) †
 - [Real transactions, and moving a tenant out](banks.md)
 
 ### Security
@@ -86,7 +91,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Certificates and tickets](security.md) †
 - [Three attacks](attacks.md) †
 - [Sharing connections, handshakes and memory](sharing.md) †
-- [Revoking a key while the cluster runs](revocation.md)
+- [Revoking a key while the cluster runs](revocation.md) †
 - [Revocations that outlive the store's disks](register.md)
 - [A client believes the store above any server](verified-routes.md)
 - [Telling a client why it is refused](rejections.md)
@@ -98,7 +103,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Serving where only TCP passes](fallback.md) †
 - [Dead machines that block a socket](dead-neighbours.md)
 - [One dialer, and few DNS lookups](dialing.md) †
-- [One handshake for each client](one-handshake.md)
+- [One handshake for each client](one-handshake.md) †
 
 ### Overload
 
@@ -120,7 +125,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [The first runs at the peak](peak.md) (**superseded**)
 - [Ten times the size](scale.md) †
 - [What limits a backlog at the peak](backlog.md) †
-- [The peak, with leased forwarding](peak-again.md)
+- [The peak, with leased forwarding](peak-again.md) †
 - [Watching a cluster without slowing it](observing.md) †
 - [Who is busy, and who did what](activity.md) †
 - [One status type, and a role that only reads it](one-status.md) †
@@ -153,6 +158,110 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Tests in five minutes](quick-tests.md)
 - [Two tests that failed on busy machines](busy-machines.md)
 
+## Bugs
+
+Each entry says how the bug showed, its cause, the fix and its cost, and the test. Each list is roughly worst first. A
+bug is fixed unless it is marked. **Open** means that all or part of it is not fixed yet, and **limit** that what is
+left of it no design can fix. Both kinds are among the README's [known issues](../README.md#known-issues).
+
+### Wrong answers and lost data
+
+- [A paused host sent a Go client's timestamps back](bug-leased-requests.md)
+- [One stale address chose the cluster](bug-stale-address.md) (**limit**)
+- [Another cluster's disk led servers and commands to that cluster](bug-foreign-disk.md)
+- [Plain callers followed a retired server's address to another cluster](bug-retired-server.md)
+- [One old disk undid commands and sent timestamps back](bug-old-disk-lost-entries.md) (**limit**)
+- [A forced advance was lost with one old disk](bug-forced-advance-lost.md)
+- [Removing a member declared its disk destroyed](bug-removal-assumed-a-disk-destroyed.md)
+- [A restart counted members whose logs it had not compared](bug-restart-compared-too-little.md)
+- [A late call for votes added up two forgotten votes](bug-vote-from-an-earlier-life.md)
+- [Two restarts took one era, and a member kept another catalog](bug-two-restarts-in-one-era.md)
+- [A server's incarnation outlived a restart that lost entries](bug-incarnation-outlived-its-era.md)
+- [The first rule for confirming commands hung, and once lied](bug-confirmation-never-came.md)
+- [A server that was restored from a snapshot of its memory repeated values](bug-restored-server.md)
+- [A store member that is restored from a snapshot of its memory](bug-restored-member.md) (**open**)
+- [A backup replaced a better one](bug-backup-replaced.md)
+- [A second `tso init` sent timestamps back](bug-second-init.md) (**limit**)
+- [A second restore of one file went back](bug-second-restore.md)
+- [A restore that is told something false goes back](bug-restore-assumptions.md) (**limit**)
+- [A delete in a store without groups gave a false bound, or undid `init` or `restore`](bug-delete-before-restore.md)
+- [A late change without `based_on` undid a confirmed one](bug-unbased-command.md)
+- [An interrupted `create --above` neither finished nor was undone](bug-interrupted-create.md)
+- [A drain did not stay done](bug-drain-forgotten.md)
+- [A record whose sync had failed could be read by the next process](bug-failed-sync-left-its-record.md)
+- [The Kubernetes guide did not rule out two processes under one name](bug-forced-deletion-of-a-pod.md)
+- [An outage could give a permanent error](bug-wrong-cluster-in-an-outage.md)
+- [TiKV's client was told that an unknown keyspace had been deleted](bug-keyspace-tombstone.md)
+- [One member's grant could set timestamps behind real time](bug-time-from-one-grant.md)
+- [Timestamps lagged after the servers regained the store](bug-lag-after-a-cut.md)
+- [A backup or a rebalance could be missing from `tso events`](bug-lost-notes.md) (**limit**)
+- [`tso status` named primaries while every server was dead](bug-dead-primaries-in-status.md)
+
+### Security
+
+- [A revoked server still answered clients](bug-revoked-server.md) (**limit**)
+- [A revoked member misled a starting process or a client](bug-revoked-member.md) (**open**)
+- [A server could answer as the store](bug-server-as-store.md)
+- [A thief kept a client from verifying its route](bug-unverified-route.md)
+- [A server could give up another's lease](bug-false-renewal.md)
+- [A member's revoked key yielded the store's later secrets](bug-member-seed.md)
+- [A revocation is lost with every copy of the list](bug-lost-revocation.md) (**limit**)
+- [A member that was cut off forwarded for a revoked client](bug-cut-off-detour.md)
+- [Any local user could pose as the agent](bug-agent-socket.md)
+- [A client's key took memory without bound](bug-client-memory.md)
+- [A server's messages could exhaust a member](bug-server-memory.md)
+- [One malformed frame hid a client's calls from the limit on memory](bug-refused-frames.md)
+- [A server's proposals could stall the log](bug-proposal-flood.md)
+- [A server's routes could hang or fill a client](bug-long-route.md)
+- [One forwarded request could shut a limited tenant out](bug-combined-requests.md)
+- [Anyone could crowd the processes' slot for handshakes](bug-false-hello.md)
+- [A reused ID hid a command from the events](bug-hidden-command.md)
+- [The threat model understated what a server's key can do](bug-threat-model.md)
+
+### Late or stuck
+
+- [An overload outlasts its cause](bug-lasting-overload.md) (**open**)
+- [A slow path to the store stopped service for good](bug-slow-store.md)
+- [A leader that gets no entry across was never replaced](bug-stalled-leader.md)
+- [A lost era with a higher number stopped every failover](bug-lost-era-stopped-failovers.md)
+- [A restart waited for as long as two clocks differed](bug-restart-waited-for-clocks.md) (**limit**)
+- [One empty disk stopped an even store](bug-empty-disk-stopped-an-even-store.md) (**limit**)
+- [An odd store waited though a majority had never stopped](bug-needless-wait-of-an-odd-store.md)
+- [A call waited for good for a revocation check by members that had gone](bug-check-for-gone-members.md)
+- [TiKV's client never worked if it started in an outage](bug-pd-starts-in-outage.md)
+- [gRPC callers stayed unserved after a partition had ended](bug-healed-cut.md) (**limit**)
+- [Members sent callers to servers that could not answer them](bug-redirects-to-hidden-servers.md) (**limit**)
+- [TiKV's client was given its hidden server again](bug-pd-given-hidden-server.md) (**open**)
+- [In a busy process, a handshake's turn never came](bug-handshake-turn.md)
+- [A client with a good ticket stopped retrying while it waited for another](bug-retries-wait-for-ticket.md)
+- [A flood outlasted itself on a server that was short of CPU](bug-starved-shedder.md)
+- [A burst of large calls waited behind a hidden primary](bug-backlog-at-standby.md)
+- [Large deltas caused one failover after another on a lossy path](bug-large-deltas.md)
+- [On slow disks, hasty elections kept a failover from ending](bug-hasty-elections.md) (**open**)
+- [A restart and two failing primaries took over 10 s](bug-claim-behind-a-stuck-view.md)
+- [A standby claimed a group too late after a restart and two failing primaries](bug-late-claims.md) (**open**)
+- [A quiet server's repeated requests excused its bad link](bug-quiet-lossy-server.md)
+- [The store's last resort was often a server that the client could not reach](bug-last-resort-in-the-route.md)
+- [A late grant led a server back toward a second store](bug-late-grant-of-a-second-store.md)
+- [A client forgot the IPs that it knew while DNS was down](bug-dns-outage.md) (**open**)
+- [Short queues stay full after an overload](bug-short-queues.md) (**open**)
+- [Dial could panic on a late reply to an earlier client](bug-dial-race.md)
+- [Late heartbeats of an earlier cluster stopped a member](bug-late-foreign-heartbeat.md)
+- [A member whose log could not be read exited at every start](bug-unreadable-log.md)
+- [The records of dead servers stalled a failover, or kept new servers out](bug-dead-server-records.md)
+- [The balancer handed groups to and fro for ever](bug-endless-rebalance.md)
+- [A backup that was taken under fast clocks could not be restored](bug-future-backup.md)
+- [A member that could not save said that it was ready](bug-ready-with-a-full-disk.md)
+- [A Kubernetes rollout did not wait, and could stop a majority](bug-rollout-stopped-a-majority.md)
+- [The liveness probe would kill a member that a crowd was dialling](bug-probe-behind-a-crowd.md)
+- [Under systemd a process could not list its IPs](bug-units-forbid-netlink.md)
+- [The HAProxy example left the 401st node unanswered](bug-haproxy-connections.md)
+- [The Python example kept drawing silent members](bug-python-silent-members.md)
+
+### Tests
+
+- [Tests that invented a failure, or hid one](bug-tests-that-hid-or-invented-failures.md)
+
 ## Words that have changed
 
 Older entries use words that the code and the documents have since replaced with the field's own.
@@ -161,6 +270,7 @@ Older entries use words that the code and the documents have since replaced with
 |---|---|
 | promise (of a lease) | grant; a promise is now only a guarantee |
 | promise 5; promise 4 | service within 10 s, and "unknown tenant" is true; the two have changed places |
+| confirmed request, as against a leased one | request; all are confirmed now |
 | Hello | heartbeat |
 | heir | successor |
 | depose (a server) | revoke, or fail over |

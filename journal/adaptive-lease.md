@@ -2,7 +2,6 @@
 
 Date: 2027-01-04
 
-- **Superseded in part.** Leased requests and anchors [are gone](bug-leased-requests.md): every request is confirmed.
 - **Problem.** A dead server's tenants wait for its lease to run out, so the lease should be short. But on busy machines
   a short lease keeps lapsing.
 - **Choice.** Each server asks for four times the longest delay that it has met lately, from 30 to 250 ms.
@@ -10,6 +9,7 @@ Date: 2027-01-04
   the lease lapsed 5 times or fewer, and a fixed one of 40 ms about 800 times.
 - **Superseded in part.** [lease-cost.md](lease-cost.md) changed the pace of renewals, the least lease of a large fleet,
   and the lease of an idle server. A congested server [no longer asks for the longest lease](end-to-end.md#what-went).
+- **Superseded in part.** Leased requests and anchors [are gone](bug-leased-requests.md): every request is confirmed.
 
 ---
 

@@ -2,7 +2,6 @@
 
 Date: 2027-01-05
 
-- **Superseded.** Leased requests and anchors [are gone](bug-leased-requests.md): the store confirms every request.
 - **Problem.** At the peak a quarter of all calls are for tenants so busy that other servers forward them. Each such
   call also waited for the store to confirm the primary's lease.
 - **Choice.** The client checks the primary's clock through the forwarder, so the request needs no word from the store.
@@ -10,6 +9,7 @@ Date: 2027-01-05
   16.0 ms, where other tenants' is 8.4.
 - **Superseded in part.** A primary's clock may no longer lag by all the time left of its lease,
   [which was too much](audit.md#after-leased-forwarding). A client [no longer tries](slow-paths.md) a successor's anchor.
+- **Superseded.** Leased requests and anchors [are gone](bug-leased-requests.md): the store confirms every request.
 
 ---
 

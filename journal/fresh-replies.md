@@ -2,7 +2,6 @@
 
 Date: 2027-01-05
 
-- **Superseded.** Leased requests and anchors [are gone](bug-leased-requests.md): the store confirms every request.
 - **Problem.** A client accepted a reply for 2 s after its request. In that time, a server that had been frozen or
   restored could give it a stale timestamp.
 - **Choice.** The client throws a reply away if the server's clock reading in it is older than about a lease, or than
@@ -11,6 +10,7 @@ Date: 2027-01-05
   second, and 8 to 9% in saturated clients.
 - **Superseded in part.** The bound now allows [a timeout for each hop](end-to-end.md#the-requests-path), since
   forwarded replies are checked too.
+- **Superseded.** Leased requests and anchors [are gone](bug-leased-requests.md): the store confirms every request.
 
 ---
 
@@ -39,5 +39,5 @@ A bound that ignores the timeout would also refuse every leased reply to a clien
 The machine was too busy to show a difference in waits.
 
 **What remains.** Losses that are equal to within the bound still cancel, and no check in a client can see that. Confirmed requests use no clock, and are safe from it.
-A confirmed reply has no anchor to date it by, so a restored server can still repeat a value to one (reasoned). [guarantees.md](../docs/guarantees.md#assumptions) gives the bounds.
+A confirmed reply has no anchor to date it by, so a restored server can still repeat a value to one (reasoned). The guarantees of the day gave the bounds.
 The simulator now freezes clients too, and keeps out of only that coincidence (`internal/lab/sim/freeze.go`).

@@ -7,7 +7,8 @@ Date: 2027-01-04
 - **Choice.** Renewals go to a second small state machine, the *grant path*, with its own lock, socket and goroutine.
 - **Deciding figure.** The options were reasoned. An HTTP request, which waits for a renewal, fell from about 6.3 to
   0.6 ms at the median.
-- **Superseded in part.** A very busy tenant's forwarded calls [no longer wait for a renewal](end-to-end.md).
+- **Superseded in part.** A very busy tenant's forwarded calls [stopped waiting for a renewal](end-to-end.md), until
+  [every request was confirmed](bug-leased-requests.md).
 
 ---
 

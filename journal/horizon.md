@@ -2,8 +2,6 @@
 
 Date: 2027-01-04
 
-- **Superseded in part.** One old disk now [loses no entry](bug-old-disk-lost-entries.md), except under
-  `--trust-clocks`.
 - **Problem.** A restart from old disks must begin above every timestamp that lost log entries allowed. That needs a
   bound on how fast ceilings can rise, and there was none.
 - **Choice.** A *horizon* limits every ceiling, and moves only as fast as the clock.
@@ -11,6 +9,8 @@ Date: 2027-01-04
   only reasoned.
 - **Superseded in part.** The horizon stands, but its leap and its steps back were replaced by
   [an offset for each tenant](offsets.md). New rules now come in by [a rolling upgrade](upgrades.md).
+- **Superseded in part.** One old disk now [loses no entry](bug-old-disk-lost-entries.md), except under
+  `--trust-clocks`.
 
 ---
 

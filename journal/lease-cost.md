@@ -8,6 +8,8 @@ Date: 2027-01-05
   A server that nobody has asked for 10 s holds the longest lease.
 - **Deciding figure.** That halves the packets. Under simulated loss of 15%, it replaces 2 healthy servers of 20 in a
   minute, where a plain three renewals replaced 23.
+- **Superseded in part.** A busy server sends many more renewals, now that
+  [every request is confirmed](bug-leased-requests.md).
 
 ---
 

@@ -9,7 +9,8 @@ Date: 2027-01-04
 - **Deciding figure.** In the two models, each of 7 and 9 rules gives a wrong answer when it is dropped. Through ten
   changes on real processes, no call waited over 22 ms.
 - **Superseded in part.** The rules for which membership a restart believes
-  [were replaced](witnesses.md#which-membership-is-in-force).
+  [were replaced](witnesses.md#which-membership-is-in-force). A store now has [four or six members](four-members.md),
+  and a removal [assumes no disk destroyed](bug-removal-assumed-a-disk-destroyed.md).
 
 ---
 

@@ -2,13 +2,13 @@
 
 Date: 2027-01-04
 
-- **Superseded in part.** An offset now waits for [enough members](bug-old-disk-lost-entries.md), and `--force`
-  [skips none](bug-forced-advance-lost.md).
 - **Problem.** An operator can advance a tenant's timestamps. That lifted its whole group, and a restart could then drag
   every other tenant along.
 - **Choice.** Each tenant has an *offset*, which is added to its group's value. It is used only once every store member
   has saved it.
 - **Deciding figure.** None; reasoned. In the review that showed the problem, one advance took every tenant past 2^63.
+- **Superseded in part.** An offset now waits for [enough members](bug-old-disk-lost-entries.md), and `--force`
+  [skips none](bug-forced-advance-lost.md).
 
 ---
 

@@ -2,7 +2,7 @@
 
 Date: 2027-01-05
 
-Rules 2 and 3 are narrowed by [bug-handshake-turn.md](bug-handshake-turn.md) and
+**Superseded in part.** Rules 2 and 3 are narrowed by [bug-handshake-turn.md](bug-handshake-turn.md) and
 [bug-retries-wait-for-ticket.md](bug-retries-wait-for-ticket.md).
 
 - **Problem.** Clients that were short of CPU took their own slowness for silence, and began more handshakes. When UDP

@@ -7,6 +7,8 @@ Date: 2027-01-05
 - **Choice.** Keep them. Mend the two bugs that real machines showed, and look next at the client's own delays.
 - **Deciding figure.** At the peak, p99 fell from 185–262 ms to 101–120, and the busiest tenants' from 240–371 to
   120–143. But the typical longest wait is still 0.4 to 0.6 s, with a fault or without, against an aim of 0.15.
+- **Superseded in part.** These figures are of leased requests. Now
+  [every request is confirmed](bug-leased-requests.md), and the peak has not been run since.
 
 ---
 

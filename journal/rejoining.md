@@ -2,7 +2,6 @@
 
 Date: 2027-01-04
 
-- **Superseded in part.** A restart now waits for [enough members](bug-old-disk-lost-entries.md).
 - **Problem.** Raft assumes that a disk never forgets, but a store member may return with an old disk that looks like a
   good one. Its vote could then lower a ceiling.
 - **Choice.** A starting member never trusts its disk: the others send it their log. If no leader can be had without it,
@@ -11,6 +10,7 @@ Date: 2027-01-04
 - **Superseded in part.** A follower now [keeps a log that matches](store-failures.md#members-logs). Every restart lifts
   all groups [by the clock alone](offsets.md#the-horizon-needs-no-steps). [Witnesses](witnesses.md) limit who may form
   or restart a store.
+- **Superseded in part.** A restart now waits for [enough members](bug-old-disk-lost-entries.md).
 
 ---
 

@@ -8,6 +8,8 @@ Date: 2027-01-05
   standby at the first timeout. It accepts no older reply than it did.
 - **Deciding figure.** On simulated paths like the peak's, the longest wait fell from 433 to about 200 ms with no fault,
   and from 494 to about 245 when a server stops. That misses the aim of 150, and has not been run on real machines.
+- **Superseded in part.** What it says of anchors and of a reply's age ended when
+  [every request was confirmed](bug-leased-requests.md).
 
 ---
 

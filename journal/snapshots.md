@@ -2,7 +2,6 @@
 
 Date: 2027-01-04
 
-- **Superseded in part.** See the later work on [servers](bug-restored-server.md) and [members](bug-restored-member.md).
 - **Problem.** A virtual machine that is restored from a snapshot of its memory repeats its counters. A restored client
   could then take a replayed reply, and return a duplicate.
 - **Choice.** Every number that must not repeat is drawn from the kernel when it is needed. The store also notices a
@@ -10,6 +9,7 @@ Date: 2027-01-04
 - **Deciding figure.** None; a snapshot can defeat each other option. A draw costs 46 ns, or 350 ns on older kernels.
 - **Superseded in part.** "Only equal losses still hide each other" was wrong until
   [replies had to be fresh](fresh-replies.md).
+- **Superseded in part.** See the later work on [servers](bug-restored-server.md) and [members](bug-restored-member.md).
 
 ---
 

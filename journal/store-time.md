@@ -2,13 +2,13 @@
 
 Date: 2027-01-04
 
-- **Superseded in part.** Only an odd store with `--trust-clocks` still
-  [waits for its clocks](bug-restart-waited-for-clocks.md).
 - **Problem.** With one of three store members down, the other two cannot tell whose clock is wrong. A restart that
   believed the slow one sent timestamps back ten minutes.
 - **Choice.** The servers' clocks break the tie. No tenant is served without a server, so waiting for one costs nothing.
 - **Deciding figure.** None; reasoned.
 - **Superseded in part.** One server no longer decides. [Most must agree](shared-clocks.md), or else a restart waits.
+- **Superseded in part.** Only an odd store with `--trust-clocks` still
+  [waits for its clocks](bug-restart-waited-for-clocks.md).
 
 ---
 
