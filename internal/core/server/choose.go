@@ -77,8 +77,12 @@ func (s *Server) stepChoice(from ids.Address, message *msg.Message) {
 		c.asked = append(c.asked, from)
 	}
 	for _, reply := range message.Replies {
+		had := reply.Verdict == wire.Redirected
+		if !had && reply.Verdict != wire.WrongCluster {
+			continue // A process may refuse a question without looking at it.
+		}
 		if n, count := uint64(reply.ID-c.firstID), uint64(len(addresses)); n/count < uint64(len(c.asked)) {
-			c.chooser.Hear(c.asked[n/count], reply.Cluster, addresses[n%count], reply.Verdict != wire.WrongCluster)
+			c.chooser.Hear(c.asked[n/count], reply.Cluster, addresses[n%count], had)
 		}
 	}
 	cluster, _ := c.chooser.Choice()
