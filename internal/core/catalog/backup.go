@@ -32,6 +32,8 @@ type Backup struct {
 	Term     uint64        `cbor:"13,keyasint,omitempty"` // Of the entry at Revision.
 	// RestoredFrom is the backup from which Cluster was itself restored, if it was.
 	RestoredFrom BackupID `cbor:"14,keyasint,omitzero"`
+	// FormerMembers are those of Ledger. Some clients' settings may still name them.
+	FormerMembers []ids.Address `cbor:"15,keyasint,omitempty"`
 	// Version is the old cluster's. A cluster at an earlier version would skip the fields that it does not know.
 	Version version.Cluster `cbor:"40,keyasint,omitempty"`
 
@@ -92,7 +94,7 @@ func (c *Catalog) Backup() (*Backup, *Error) {
 	}
 	b := &Backup{
 		Cluster: c.Cluster, Peers: c.Membership.Members, Revision: c.Applied.Revision, Version: c.Version,
-		Term: c.Applied.Term, RestoredFrom: c.RestoredFrom,
+		Term: c.Applied.Term, RestoredFrom: c.RestoredFrom, FormerMembers: c.FormerMembers,
 		Time: c.Time, Limit: c.Horizon.Limit, LeastOffset: c.LeastOffset,
 		LastGroup: c.LastGroup, Initial: c.Initial, BalancerPaused: c.BalancerPaused, RevokedKeys: c.RevokedKeys.Keys,
 		Limits: maps.Clone(c.Limits), Offsets: map[ids.TenantID]stamp.Timestamp{},
@@ -188,7 +190,7 @@ func (c *Catalog) checkRestore(op Operation) *Error {
 	case c.Initial.Groups != 0:
 		return refuse("restore into a new store, on empty disks, in place of `tso init`", "this cluster has groups already")
 	case op.Force && op.To < b.Time:
-		return refuse("give the highest timestamp that the old clocks can have shown", "--advanced-to is before the backup's time, %d", b.Time)
+		return refuse("give the timestamp that the old clocks would show now", "--advanced-to is before the backup's time, %d", b.Time)
 	case b.Time > c.stoppedAt(op)+RestoreSlack && !op.Force:
 		return refuse("set the clocks right, then retry; or if it is the old ones that were wrong, give --old-clocks-ahead", "the backup was taken at %s, which is after the store's time, %s",
 			b.Time.Time().UTC().Format(time.RFC3339), c.Time.Time().UTC().Format(time.RFC3339))
@@ -207,7 +209,7 @@ func (c *Catalog) restore(op Operation) {
 	b := op.Backup
 	c.Origin, c.Initial, c.BalancerPaused = originOf(op), b.Initial, b.BalancerPaused
 	c.RestoredFrom = b.id()
-	c.addFormerMembers(b.Peers) // So that settings which were written for the old cluster lead to this one.
+	c.addFormerMembers(slices.Concat(b.FormerMembers, b.Peers)) // So that settings which were written for the old cluster lead to this one.
 	c.Watermark = max(c.Watermark, b.Floor(c.stoppedAt(op)))
 	c.Horizon.restore(c.Watermark, c.Time)
 	c.LeastOffset = b.raise(b.LeastOffset, op.To)

@@ -17,3 +17,14 @@ func TestRestoredClusterHasHadTheLostClustersAddresses(t *testing.T) {
 		t.Errorf("the restored cluster has had %v; want %v", s.AddressesHad(), want)
 	}
 }
+
+// The list is older than the backup: all its addresses but one were replaced, and the new cluster is on the same machines.
+func TestRestoredClusterHasHadTheLostClustersFormerAddresses(t *testing.T) {
+	old := small(t)
+	old.addFormerMembers([]ids.Address{"replaced1", "replaced2"})
+	b, s := old.backup(), old.successor()
+	s.do(Operation{Kind: Restore, Backup: b})
+	if !slices.Equal(s.AddressesHad(), old.AddressesHad()) {
+		t.Errorf("the restored cluster has had %v; want %v", s.AddressesHad(), old.AddressesHad())
+	}
+}
