@@ -42,7 +42,7 @@ without them to see what the file holds, and what is assumed.`,
 	}
 	cmd.Flags().BoolVar(&r.stopped, "old-cluster-stopped", false, "you vouch that all of the old cluster has stopped, and will never start again")
 	cmd.Flags().StringVar(&r.advancedTo, "advanced-to", "", `the highest "tenant advance --to" or "tenant create --above" since the backup, or "none"`)
-	cmd.Flags().BoolVar(&r.clocksAhead, "old-clocks-ahead", false, "accept a backup from the future; --advanced-to must cover all that the old clocks showed")
+	cmd.Flags().BoolVar(&r.clocksAhead, "old-clocks-ahead", false, "accept a backup from the future; --advanced-to must cover what the old clocks would show now")
 	cmd.Flags().BoolVar(&r.dryRun, "dry-run", false, "check the file and look for the old cluster, but change nothing")
 	cmd.Flags().BoolVar(&r.overrule, "overrule", false, overruleUsage)
 	root.AddCommand(operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
@@ -113,8 +113,8 @@ A restore is safe only if all of this is so, and it will not guess:
      Give it with --advanced-to TIMESTAMP, which advances every tenant, or say --advanced-to none.
      If this backup was restored before, that restore's --advanced-to counts, as does any advance after it.
   3. The old store's clocks were never more than %d s ahead of the new store's.
-     If they were, give the highest timestamp that they can have shown as --advanced-to,
-     and add --old-clocks-ahead`
+     If they were, give as --advanced-to the timestamp that they would show now,
+     had they never been stopped or set right, and add --old-clocks-ahead`
 
 const restored = `restored %s
 next:

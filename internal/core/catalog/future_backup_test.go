@@ -1,0 +1,38 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+)
+
+// restoreTwiceFromTheFuture restores a backup that was taken under clocks a day ahead, loses that cluster too, and
+// restores the file again. The second --advanced-to comes from the first, and from the time between the two commands.
+func restoreTwiceFromTheFuture(t *testing.T, lifetime stamp.Timestamp, advancedTo func(first, since stamp.Timestamp) stamp.Timestamp) {
+	old := small(t)
+	first := old.successor()
+	old.wait(24 * hour)
+	b, began := old.backup(), first.now
+	first.restoreAsAMember(Operation{Backup: b, To: old.now, Force: true})
+	first.wait(lifetime)
+	first.runFlatOut()
+	second := first.successor()
+	second.restoreAsAMember(Operation{Backup: b, To: advancedTo(old.now, second.now-began), Force: true})
+	second.startsAbove(first)
+}
+
+// docs/recovery.md: give what the old clocks would show now.
+func TestBackupFromTheFutureCanBeRestoredTwiceByTheBook(t *testing.T) {
+	for _, lifetime := range []stamp.Timestamp{0, stamp.Second, hour, 24 * hour, 100 * hour} {
+		restoreTwiceFromTheFuture(t, lifetime, func(first, since stamp.Timestamp) stamp.Timestamp { return first + since })
+	}
+}
+
+// Until the clock reaches the backup's date, nothing but the operator's word tells how long ago the backup was taken.
+func TestSecondRestoreOfABackupFromTheFutureNeedsNoWordOfTheFirst(t *testing.T) {
+	if knownbug.Expect(t, `goes back by`) {
+		return
+	}
+	restoreTwiceFromTheFuture(t, hour, func(first, _ stamp.Timestamp) stamp.Timestamp { return first })
+}
