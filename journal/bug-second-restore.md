@@ -10,7 +10,6 @@ Date: 2027-01-05
   Every descendant of a backup then stays under that backup's bound. No larger jump could do that: two restores that see
   the same file and the same clock start at the same value. A backup that names no members is one that the lab made up;
   it does not wait, and starts higher as before.
-- **Cost.** A restore takes 15 s longer, and waits anew if the leader changes. In return timestamps start about 2 s
-  ahead, and not 16 s.
+- **Cost.** A restore takes 15 s longer. In return timestamps start about 2 s ahead, and not 16 s.
 - **Test.** `TestSecondRestoreOfOneFileNeedsNoWordOfTheFirst`, `TestFirstFileOfAChainOfRestoresCanBeRestoredAgain`,
   `TestRestoreOfAFileAfterItsSuccessorsSendsNoTimestampBack`.

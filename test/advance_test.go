@@ -24,6 +24,7 @@ func (r *rig) nearRealTime(tenants ...uint64) {
 }
 
 func TestAdvanceMovesNoOtherTenantThroughAMergeARestartAndARestore(t *testing.T) {
+	longTest(t)
 	r := start(t, shape{})
 	neighbour := r.status().Group(1).Tenants[1]
 	r.run("tenant advance 1 --to %d --force", r.get(1)+century)
@@ -72,6 +73,7 @@ func TestTenantCreatedAboveAValueStartsAboveIt(t *testing.T) {
 
 // The operator does what docs/recovery.md says: advance, back up, and later restore with "--advanced-to none".
 func TestBackupFromADeposedLeaderCannotLackAConfirmedAdvance(t *testing.T) {
+	longTest(t)
 	r := start(t, shape{idle: true, Config: cluster.Config{Network: true}})
 	file := filepath.Join(t.TempDir(), "tso.backup")
 	deposed := r.leader()

@@ -104,6 +104,7 @@ func TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore(t *testing.T) {
 }
 
 func TestRestoreBringsBackNoKeyThatWasRevokedAfterTheBackup(t *testing.T) {
+	longTest(t)
 	t.Parallel()
 	for _, keeper := range []string{"the operator", "the members"} {
 		t.Run("revoked.crt is only with "+keeper, func(t *testing.T) {

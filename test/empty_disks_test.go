@@ -129,6 +129,7 @@ func emptyTheFirstDisks(t *testing.T, config cluster.Config) {
 
 // Every disk is lost, and two servers of the old cluster are still running.
 func TestNewStoreNamesLeftoverServersAndRestoresBesideThemOnlyWhenOverruled(t *testing.T) {
+	longTest(t)
 	r := start(t, shape{})
 	file := filepath.Join(t.TempDir(), "tso.backup")
 	r.pushAhead(1)

@@ -132,6 +132,7 @@ func TestRestoredClusterContinuesAboveOneThatServedOnAfterTheBackup(t *testing.T
 }
 
 func TestClusterIsRebuiltInPlaceFromTheOneDiskThatIsLeft(t *testing.T) {
+	longTest(t)
 	r := start(t, shape{})
 	file := filepath.Join(t.TempDir(), "tso.backup")
 	r.pushAhead(1)
@@ -173,6 +174,7 @@ func TestBackupOfAStoppedMembersDiskIsTheSameWheneverItIsTaken(t *testing.T) {
 
 // A backup of this many tenants is larger than one gRPC message may be.
 func TestLargeCatalogIsRestoredWhole(t *testing.T) {
+	longTest(t)
 	plain := filepath.Join(t.TempDir(), "tso") // Under the race detector, one step at this size outlasts an election timeout.
 	if err := buildBinary(plain, false); err != nil {
 		t.Fatal(err)

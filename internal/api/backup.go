@@ -38,12 +38,14 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	var file []byte
 	var advancedTo stamp.Timestamp
 	var clocksAhead bool
+	var waited time.Duration
 	for p, err := stream.Recv(); err != io.EOF; p, err = stream.Recv() {
 		if err != nil {
 			return err
 		}
 		file, advancedTo = append(file, p.Part...), max(advancedTo, stamp.Timestamp(p.AdvancedTo))
 		clocksAhead = clocksAhead || p.OldClocksAhead
+		waited = max(waited, time.Duration(min(p.WaitedMs, uint64(restoreWait.Milliseconds())))*time.Millisecond)
 		if len(file) > backup.MaxBytes {
 			return status.Error(codes.InvalidArgument, "the file is larger than any backup")
 		}
@@ -60,7 +62,7 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 	}
 	event := eventFor(ctx, fmt.Sprintf("restore a backup of cluster %016x", b.Cluster))
 	op := catalog.Operation{Kind: catalog.Restore, Backup: b, To: advancedTo, Force: clocksAhead, ID: commandID(0), Event: event}
-	if err := s.submitRestore(ctx, op); err != nil {
+	if err := s.submitRestore(ctx, op, restoreWait-waited); err != nil {
 		return adminError(err)
 	}
 	s.log.Warn("restored from a backup", "by", identityOf(ctx), "of_cluster", b.Cluster, "taken", b.Time.Time(), "advanced_to", advancedTo)
@@ -70,14 +72,14 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 // restoreWait is enough for catalog.RestoreWait to pass, even if the monotonic clock runs 5% fast.
 const restoreWait = 15 * time.Second
 
-// submitRestore submits a restore, after a wait if the store asks for one.
-func (s *adminService) submitRestore(ctx context.Context, op catalog.Operation) error {
+// submitRestore submits a restore, after the rest of restoreWait if the store asks for a wait.
+func (s *adminService) submitRestore(ctx context.Context, op catalog.Operation, rest time.Duration) error {
 	_, err := s.store.Submit(ctx, op)
 	if !errors.Is(err, store.ErrRestoreMustWait) {
 		return err
 	}
-	s.log.Info("a restore is waiting for the clock to pass the old cluster's timestamps", "for", restoreWait)
-	if !dial.Sleep(ctx, restoreWait) {
+	s.log.Info("a restore is waiting for the clock to pass the old cluster's timestamps", "for", rest)
+	if !dial.Sleep(ctx, rest) {
 		return ctx.Err()
 	}
 	op.Waited = stamp.Span(restoreWait - restoreWait/20)

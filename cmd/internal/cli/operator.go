@@ -45,7 +45,7 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, store admin.Clien
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
 		store := store.Remembering()
-		go showProgress(ctx, cmd.ErrOrStderr(), store)
+		go showProgress(ctx, cmd.ErrOrStderr(), store, cmd.Name() == "restore")
 		r, err := run(ctx, store, args)
 		return r, advise(err, *timeout)
 	})

@@ -16,9 +16,13 @@ const progressInterval = 2 * time.Second
 
 // showProgress periodically prints what a command is waiting for, until ctx ends. A command that finishes within
 // progressInterval prints nothing.
-func showProgress(ctx context.Context, out io.Writer, store admin.Client) {
+func showProgress(ctx context.Context, out io.Writer, store admin.Client, restoring bool) {
 	for began := time.Now(); dial.Sleep(ctx, progressInterval); {
-		if news := describeDelay(ctx, store); ctx.Err() == nil {
+		news := describeDelay(ctx, store)
+		if restoring && news == report.NoGroups { // That advises `tso init`, which would send advanced tenants back.
+			news = "A restore takes 15 s, in which the clock passes the old cluster's timestamps."
+		}
+		if ctx.Err() == nil {
 			fmt.Fprintf(out, "waiting for %v. %s\n", time.Since(began).Round(time.Second), news)
 		}
 	}

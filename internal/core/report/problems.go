@@ -9,6 +9,9 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 )
 
+// NoGroups is the problem of a cluster that awaits an init or a restore.
+const NoGroups = "There are no groups yet. Make them with `tso init` or, if this cluster replaces a lost one, with `tso restore`."
+
 // The alerts in deploy/monitoring use the same thresholds.
 const (
 	// StuckAfter is the age at which a transfer counts as stuck: thousands of times a transfer's usual duration.
@@ -110,7 +113,7 @@ func (r Status) problems() []string {
 		p = append(p, "No server has registered. Start some with `tso serve`.")
 	}
 	if r.Store.Leader != "" && len(r.Groups) == 0 && len(r.Store.Witnesses) == 0 {
-		p = append(p, "There are no groups yet. Make them with `tso init` or, if this cluster replaces a lost one, with `tso restore`.")
+		p = append(p, NoGroups)
 	}
 	if r.Store.Odd() {
 		p = append(p, r.Store.costOfBeingOdd())

@@ -1807,11 +1807,14 @@ type RestoreRequest struct {
 	Part []byte `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
 	// The furthest that any tenant was advanced after the backup, or zero if none was.
 	AdvancedTo uint64 `protobuf:"varint,2,opt,name=advanced_to,json=advancedTo,proto3" json:"advanced_to,omitempty"`
-	// The old store's clocks were ahead, and advanced_to is at or above all that they can have shown. The backup is then
-	// accepted even if its date is in the future.
+	// The old store's clocks were ahead, and advanced_to is at or above what they would show now, had they never been
+	// stopped or set right. The backup is then accepted even if its date is in the future.
 	OldClocksAhead bool `protobuf:"varint,3,opt,name=old_clocks_ahead,json=oldClocksAhead,proto3" json:"old_clocks_ahead,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How long ago the caller first asked this cluster for this restore, with the old one already stopped. It counts toward
+	// the wait of 15 s, which would otherwise begin afresh at each new leader.
+	WaitedMs      uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -1863,6 +1866,13 @@ func (x *RestoreRequest) GetOldClocksAhead() bool {
 		return x.OldClocksAhead
 	}
 	return false
+}
+
+func (x *RestoreRequest) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
 }
 
 type RestoreResponse struct {
@@ -2271,12 +2281,13 @@ const file_ledgerline_tso_v1_admin_proto_rawDesc = "" +
 	"\x04json\x18\x01 \x01(\tR\x04json\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\fR\x04file\"o\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\"\x8c\x01\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\fR\x04part\x12\x1f\n" +
 	"\vadvanced_to\x18\x02 \x01(\x04R\n" +
 	"advancedTo\x12(\n" +
-	"\x10old_clocks_ahead\x18\x03 \x01(\bR\x0eoldClocksAhead\"\x11\n" +
+	"\x10old_clocks_ahead\x18\x03 \x01(\bR\x0eoldClocksAhead\x12\x1b\n" +
+	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\"\x11\n" +
 	"\x0fRestoreResponse\"x\n" +
 	"\x0fActivityRequest\x12\x1f\n" +
 	"\vleader_only\x18\x01 \x01(\bR\n" +
