@@ -12,3 +12,6 @@ Date: 2027-01-05
 - **Cost.** None.
 - **Test.** `TestCommandIsConfirmedThoughOneDiskIsSlow`, `TestRemovingOneOfTwoDeadMembersStopsNoConfirmation`,
   `TestRebalanceWithNothingToDoIsNotConfirmedOnTooFewDisks`, and a planted bug.
+- **Attacked.** An independent check found no false confirmation. But the simulator still took an unconfirmed command
+  for done in any store, so one that confirmed only with every member passed the seeded runs. Now only an odd store with
+  a fault may leave a command unconfirmed, and a planted bug shows it.

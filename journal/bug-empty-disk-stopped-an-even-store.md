@@ -12,3 +12,7 @@ Date: 2027-01-05
 - **Cost.** If one of that half is old as well, the store goes on where it used to wait, as it does with two old disks.
 - **Test.** `TestStoreOfTwoSurvivesOneEmptyDisk`, `TestEvenStoreRestartsWithAMajorityOfWhichOneDiskIsEmpty`,
   `TestEvenStoreSurvivesTheLossOfHalfItsDisks`, `TestOneOldDiskOfAStoreOfTwoStartsNoSecondStoreWithAWipedFormerMember`.
+- **Attacked.** An independent check emptied disks in storms, and a majority of four or six always served. With four
+  members, the copy lets a wiped former member complete a second store, beside an old disk and one that was falsely
+  named with `--destroyed`. That [cannot be told from a blackout](bug-old-disk-lost-entries.md#what-no-design-can-fix):
+  `TestOldDiskAndTwoFormerMembersStartNoSecondStore`.

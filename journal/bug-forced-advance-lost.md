@@ -9,3 +9,4 @@ Date: 2027-01-05
 - **Cost.** An odd store with a bare majority refuses an advance, and a suspension there ends only when a member returns
   or is removed. The log lost two fields.
 - **Test.** `TestOldDiskUndoesNoForcedAdvance`, `TestForcedAdvanceEndsNoSuspensionButRemovingTheMemberDoes`.
+- **Attacked.** An independent check's storms advanced a tenant throughout, and lost no advance.

@@ -8,3 +8,4 @@ Date: 2027-01-05
 - **Fix.** Such a message is ignored while the member at that address answers.
 - **Cost.** None.
 - **Test.** `TestLateHeartbeatsOfAnEarlierClusterStopNoMember`.
+- **Attacked.** An independent check took the fix out, and the test failed.

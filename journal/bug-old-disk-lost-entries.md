@@ -17,6 +17,10 @@ Date: 2027-01-05
   log was too few in none of the 1,233 that kept their members, and in 102 of the 601 that changed them at random.
 - **Test.** `TestOldDiskUndoesNoConfirmedCommand` and the rest of `old_disk_test.go`, for each kind of store;
   `odd_store_test.go`; `TestRestartStorm`. The judge no longer excuses a loss to one old disk.
+- **Attacked.** An independent check ran 1,500 storms, and about 1,000 more without a flag that added wild clocks,
+  flipped bits and a demand for service from the fewest members. None lost a command or sent a timestamp back. It found
+  [one needless wait](bug-needless-wait-of-an-odd-store.md) and the last case below. The judge had counted a wiped disk
+  that was switched off as a second old one, and no longer does.
 
 ## What no design can fix
 

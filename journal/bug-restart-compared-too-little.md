@@ -13,3 +13,5 @@ Date: 2027-01-05
 - **Cost.** A restart in the middle of a change may wait for one more member.
 - **Test.** The three in `strict_test.go`, `TestRestartOfFiveCountsOnlyMembersThatHaveEnteredIt`,
   `TestRestartWaitsForEnoughOfTheMembersThatItsLogLeaves`.
+- **Attacked.** An independent check read these rules against `spec/enough.pml`, and struck restarts and changes of
+  members with storms. It found no lost entry.

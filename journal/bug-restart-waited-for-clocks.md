@@ -10,6 +10,8 @@ Date: 2027-01-05
 - **Cost.** Two old disks and two slow clocks of three send timestamps back. An odd store with `--trust-clocks` still
   waits.
 - **Test.** `TestEvenStoreRestartsUnderAnyClocks`, `TestTwoOldDisksAndOneSlowClockSendNoTimestampBack`.
+- **Attacked.** In an independent check's storms, with any clocks up to a day wrong, no majority of an even store missed
+  the 10 s.
 
 Two fast clocks of three are most of them, so the store follows them. It does so too if the first was put right or
 switched off a moment ago, since news of that takes time. A shorter memory of a reading would only narrow that window.

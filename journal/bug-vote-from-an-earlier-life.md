@@ -8,3 +8,5 @@ Date: 2027-01-05
 - **Fix.** A member drops Raft messages that were sent before the first heartbeat that it had from the sender.
 - **Cost.** None.
 - **Test.** `TestVotesFromBeforeTwoOldDisksElectNobody`.
+- **Attacked.** An independent check found that the test had come to pass without the fix, because the late call came
+  too early. It now tries several delays.

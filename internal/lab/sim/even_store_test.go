@@ -259,15 +259,15 @@ func TestReplacingAMemberOfFourSendsNoTimestampBack(t *testing.T) {
 // candidate into its era, which ends the story early.
 func TestVotesFromBeforeTwoOldDisksElectNobody(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
-		for seed := range uint64(8) { // The late call must fall within one turn of an election.
+		for seed := range uint64(8) { // The late call must come after the candidate is heard again, and before its next turn.
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-				newStory(t, func(s *Setup) { s.Seed, s.TrustClocks = s.Seed+seed, seed > 0 }).voteAcrossTwoOldDisks(fault)
+				newStory(t, func(s *Setup) { s.Seed, s.TrustClocks = s.Seed+seed, seed > 0 }).voteAcrossTwoOldDisks(fault, 80*ms+time.Duration(seed/2)*40*ms)
 			})
 		}
 	})
 }
 
-func (s story) voteAcrossTwoOldDisks(fault bool) {
+func (s story) voteAcrossTwoOldDisks(fault bool, callAfter time.Duration) {
 	a, b, c, d := s.Members[0], s.Members[1], s.Members[2], s.Members[3]
 	diskOfB, diskOfC := b.Backup(), c.Backup()
 	only := func(from, to []*Machine, match func(*msg.Message) bool) func() {
@@ -311,7 +311,7 @@ func (s story) voteAcrossTwoOldDisks(fault bool) {
 	s.Run(3 * time.Second)
 	heals[3]()
 	a.Resume()
-	s.unjudged(80*ms, nil)
+	s.unjudged(callAfter, nil)
 	release()
 	s.unjudged(100*ms, nil)
 	heal()
