@@ -12,3 +12,5 @@ Date: 2027-01-05
   the largest headers that the connection has had.
 - **Test.** `TestOneTenantsClientCannotTakeMoreThanTheClientMemory`. It measures Go's heap, which the race detector does
   not inflate.
+- **Attacked.** An independent check got round the count with [one malformed frame](bug-refused-frames.md). With that
+  fixed, a limit of 128 MiB kept an honest connection with 700 busy streams and 300 callers that often cancel.

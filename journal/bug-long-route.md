@@ -12,3 +12,4 @@ Date: 2027-01-05
   given.
 - **Test.** `TestRepliesOfAServerCannotHangAnotherServer`, `TestRepliesOnAStreamCannotHangAGoClient`,
   `TestRouteOfMoreServersThanAGroupHasIsIgnored` and `TestThiefCannotFillAClientWithAddresses`.
+- **Attacked.** An independent check read the fix, and found no way round it.

@@ -7,7 +7,7 @@ Date: 2027-01-05
   answered a client as the store, with any timestamp, even one that had the key in `revoked.crt`.
 - **Cause.** [The revocation checks](bug-revoked-server.md) made a member derive that part from its private key, the
   revoked keys and the secret's ID. The last two are no secret, and the member read the key only as it started.
-- **Fix.** The member derives each secret from the key that it has at that moment. If that key is revoked, the secret is
-  random.
+- **Fix.** The member derives each secret from the key that it has at that moment. If that key or its authority is
+  revoked, or its certificate has expired, the secret is random.
 - **Cost.** None.
-- **Test.** `TestRevokedKeyOfAMemberYieldsNoLaterSecret`.
+- **Test.** `TestRevokedKeyOfAMemberYieldsNoLaterSecret` and `TestKeyOfARevokedAuthorityGivesNoSeed`.

@@ -10,3 +10,5 @@ Date: 2027-01-05
 - **Cost.** A server with over 200 groups that all run out of values at once has some of its early raises dropped. It
   repeats them.
 - **Test.** `TestProposalsOfAServerCannotStopTheStore`, in the simulator.
+- **Attacked.** In an independent check, one server took over all of 2,000 busy groups, and then the leader died. The
+  longest wait was 3.4 s, so the limit did not shut an honest server out.

@@ -19,3 +19,5 @@ Date: 2027-01-05
   false view and false members too.
 - **Test.** `TestRevokedMemberCannotMisleadAServerThatStarts` and `TestRevokedMemberCannotAnswerAClient`, whose cases
   without the file are expected to fail, and `TestAMembersKeyIsOfNoUseAtAServersAddressOnTheSameHost`.
+- **Attacked.** An independent check noted that a Go client made with `WithTLS` reads no `revoked.crt`. docs/security.md
+  now says so.

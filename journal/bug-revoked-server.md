@@ -35,3 +35,8 @@ Date: 2027-01-05
   `TestThiefThatHidesTheStoreCannotAnswerAClientForOverTenSeconds`, `TestServerThatIsCutOffPassesOnNoValueOfAThief` and
   `TestStreamToAThiefEndsWhenItsCertificateExpires`. `TestIdleClientsAreServedWithinTenSecondsThoughTheirChecksAreOld`
   holds the fix to the 10 s.
+- **Attacked.** An independent check found no way for a revoked server's key to pass a check. It found that [a member's
+  old key yielded later secrets](bug-member-seed.md), and that [a call could wait for members that had
+  gone](bug-check-for-gone-members.md). It ran busy, idle and impatient clients, by datagram and on streams, against six
+  members. The faults were UDP blocked to members, two members silent or cut off, a revocation during those, 20% loss,
+  and a restart of a bare majority. The longest wait was 5.5 s.

@@ -10,3 +10,4 @@ Date: 2027-01-05
   address and role.
 - **Cost.** None.
 - **Test.** `TestStolenServerCannotAnswerAsTheStoreOnAStream`.
+- **Attacked.** An independent check read the fix, and found no way round it.

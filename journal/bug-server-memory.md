@@ -11,3 +11,5 @@ Date: 2027-01-05
 - **Cost.** A server's message is scanned twice, except a renewal.
 - **Test.** `TestMessagesOfAServerCannotExhaustAMembersMemory` and
   `TestOneServersKeyGetsFewLinksAndOneMessageHandledAtATime`.
+- **Attacked.** An independent check read the limits on links, compressed messages and decoding, and found no way round
+  them.

@@ -11,3 +11,4 @@ Date: 2027-01-05
 - **Cost.** One more datagram for each such try.
 - **Test.** `TestThiefThatKeepsNamingNewMembersCannotStopTheVerification` and
   `TestStolenServerCannotKeepAClientFromVerifyingItsRoute`.
+- **Attacked.** An independent check read the fix, and found no way round it.

@@ -140,8 +140,9 @@ func (c *Credentials) config() *tls.Config {
 }
 
 // Self verifies a process's own certificate as others will, and returns the identity in it.
-func (c *Credentials) Self() (Identity, error) {
-	config := c.config()
+func (c *Credentials) Self() (Identity, error) { return identityIn(c.config()) }
+
+func identityIn(config *tls.Config) (Identity, error) {
 	chain, err := x509.ParseCertificates(slices.Concat(config.Certificates[0].Certificate...))
 	if err != nil {
 		return Identity{}, err
@@ -231,13 +232,17 @@ func (c *Credentials) Dialed(state tls.ConnectionState) (Identity, error) {
 }
 
 // Seed returns bytes that only the holder of the present private key can work out, and that are the same after a restart. It
-// returns nil if the key cannot be read, or is revoked.
+// returns nil if the key cannot be read, or its certificate has expired or is revoked, if only by its authority.
 func (c *Credentials) Seed() []byte {
-	own := c.current.Load().config.Certificates
-	if len(own) == 0 || own[0].Leaf == nil || c.Revoked.Has(KeyOf(own[0].Leaf)) {
+	config := c.current.Load().config // A reload may wait for the disk.
+	if len(config.Certificates) == 0 {
 		return nil
 	}
-	key, err := x509.MarshalPKCS8PrivateKey(own[0].PrivateKey)
+	self, err := identityIn(config)
+	if err != nil || c.Revoked.Covers(self) {
+		return nil
+	}
+	key, err := x509.MarshalPKCS8PrivateKey(config.Certificates[0].PrivateKey)
 	if err != nil {
 		return nil
 	}
