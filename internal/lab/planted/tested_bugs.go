@@ -54,7 +54,7 @@ var testedBugs = []bug{
 	plant("members that have begun to form restart a cluster from one disk", "core/store/join.go",
 		"&& m.blank()", "&& false").caughtBy(simulator, "TestEmptyMembersThatHaveBegunToFormDoNotRestartFromOneDisk"),
 	plant("an attempt to form a cluster counts as a disk of an earlier one", "core/store/restart.go",
-		"m.catalog.Cluster != m.cluster && !earliest", "false && !earliest").caughtBy(simulator, "TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk"),
+		"m.catalog.Cluster != m.cluster && !m.precedesForming(last)", "false && !m.precedesForming(last)").caughtBy(simulator, "TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk"),
 	plant("an attempt to form a cluster counts as a disk once the cluster has restarted", "core/store/restart.go",
 		"m.latest.Changes == 0 && last.Before(m.latest.Since)", "last.Before(m.latest.Updated)").
 		caughtBy(simulator, "TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk"),
