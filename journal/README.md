@@ -170,6 +170,7 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 - [One stale address chose the cluster](bug-stale-address.md) (**limit**)
 - [Another cluster's disk led servers and commands to that cluster](bug-foreign-disk.md)
 - [Plain callers followed a retired server's address to another cluster](bug-retired-server.md)
+- [A refusal made a new server choose another cluster](bug-refusal-chose-a-cluster.md)
 - [One old disk undid commands and sent timestamps back](bug-old-disk-lost-entries.md) (**limit**)
 - [A forced advance was lost with one old disk](bug-forced-advance-lost.md)
 - [Removing a member declared its disk destroyed](bug-removal-assumed-a-disk-destroyed.md)
@@ -183,6 +184,7 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 - [A backup replaced a better one](bug-backup-replaced.md)
 - [A second `tso init` sent timestamps back](bug-second-init.md) (**limit**)
 - [A second restore of one file went back](bug-second-restore.md)
+- [A backup from the future, restored twice, repeated timestamps](bug-future-backup-restored-twice.md) (**limit**)
 - [A restore that is told something false goes back](bug-restore-assumptions.md) (**limit**)
 - [A delete in a store without groups gave a false bound, or undid `init` or `restore`](bug-delete-before-restore.md)
 - [A late change without `based_on` undid a confirmed one](bug-unbased-command.md)
@@ -251,6 +253,9 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 - [The records of dead servers stalled a failover, or kept new servers out](bug-dead-server-records.md)
 - [The balancer handed groups to and fro for ever](bug-endless-rebalance.md)
 - [A backup that was taken under fast clocks could not be restored](bug-future-backup.md)
+- [A restore never finished while the leader kept changing](bug-restore-waits-afresh.md)
+- [An old list of addresses stopped working after a restore](bug-old-list-after-a-restore.md)
+- [An agent told its cluster only when tenant 1 was served](bug-agent-waits-for-tenant-1.md)
 - [A member that could not save said that it was ready](bug-ready-with-a-full-disk.md)
 - [A Kubernetes rollout did not wait, and could stop a majority](bug-rollout-stopped-a-majority.md)
 - [The liveness probe would kill a member that a crowd was dialling](bug-probe-behind-a-crowd.md)

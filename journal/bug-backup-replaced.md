@@ -13,3 +13,5 @@ Date: 2027-01-05
   holds between the processes of one machine; on a network file system it may not hold between machines.
 - **Test.** `TestSlowBackupDoesNotReplaceALaterOne`, `TestBackupOfAnOldDiskDoesNotReplaceALaterOne`,
   `TestBackupThroughALinkReachesTheFile`, `TestSaveReplacesOnlyWhatTheNewBackupSupersedes`.
+- **Attacked.** An independent check read the rule against restores, links and lost entries, and found no hole. The
+  tests fail without the fix.

@@ -11,3 +11,4 @@ Date: 2027-01-05
   them.
 - **Cost.** A command that is under way while `init` is repeated is sent once more.
 - **Test.** `TestStoreThatAwaitsARestoreGivesNoBoundThatIsTooLow`, `TestLateDeleteUndoesNoInitOrRestore`.
+- **Attacked.** An independent check read the fix, and found no hole. The test of a late delete fails without it.

@@ -10,3 +10,5 @@ Date: 2027-01-05
   is not dropped after an hour. It goes only if all 8,192 records are taken and no other can.
 - **Cost.** A drained server stays drained when its process restarts, and stays in `tso status` until it is removed.
 - **Test.** `TestDrainStaysDone`, `TestDrainOutlastsADayAwayAndAFullTableOfServers`.
+- **Attacked.** An independent check restarted a whole cluster with only a drained server, which served within 2 s, and
+  undrained a dead one. The test fails without the fix.

@@ -10,3 +10,5 @@ Date: 2027-01-05
   lists it. Callers also [check the cluster for themselves](bug-stale-address.md) now.
 - **Cost.** A disk cannot be moved to a member at a new address whose `--peers` are all new too.
 - **Test.** `TestAnotherClustersDiskLeadsNobodyToThatCluster`.
+- **Attacked.** An independent check read the rule against old disks and restores, and found no hole. The test fails
+  without the fix.

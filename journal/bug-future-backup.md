@@ -12,3 +12,5 @@ Date: 2027-01-05
 - **Cost.** One flag, and one field of `RestoreRequest`.
 - **Test.** `TestBackupThatWasTakenUnderFastClocksCanBeRestoredByTheBook`,
   `TestBackupFromTheFutureIsRestoredOnlyOnTheOperatorsWord`.
+- **Attacked.** An independent check found that [a second restore of such a file](bug-future-backup-restored-twice.md)
+  repeated timestamps.

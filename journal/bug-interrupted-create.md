@@ -12,3 +12,5 @@ Date: 2027-01-05
 - **Cost.** The catalog gains a table. The command takes one more fence, since its repeat finds the tenant there. If
   other commands have filled the whole cluster between the two entries, the tenant is still not made.
 - **Test.** `TestInterruptedCreateAboveFinishesOrIsUndone`, `TestInterruptedCreateAboveUndoesNoLaterDelete`.
+- **Attacked.** An independent check read the fix against later creates and deletes, and found no hole. The test fails
+  without it.

@@ -10,6 +10,9 @@ Date: 2027-01-05
 - **Cost.** A new cluster's timestamps start 6 s ahead, until the clock catches up. In its first second each group has
   eight million values.
 - **Test.** `TestSecondInitSendsNoTimestampBack`, `TestInitStartsAboveAnyClusterWhoseTenantsWereNeverAdvanced`.
+- **Attacked.** An independent check went through the bound, and saw the test fail without the fix. As after a restart,
+  a group has little room in its first second: beside nineteen greedy tenants, a neighbour then waited 0.4 s in the
+  simulator.
 
 ## What no design can fix
 

@@ -13,3 +13,6 @@ Date: 2027-01-05
 - **Cost.** A restore takes 15 s longer. In return timestamps start about 2 s ahead, and not 16 s.
 - **Test.** `TestSecondRestoreOfOneFileNeedsNoWordOfTheFirst`, `TestFirstFileOfAChainOfRestoresCanBeRestoredAgain`,
   `TestRestoreOfAFileAfterItsSuccessorsSendsNoTimestampBack`.
+- **Attacked.** An independent check saw the tests fail without the wait. It found that [the wait began afresh at each
+  leader](bug-restore-waits-afresh.md), and that it does not cover [a backup from the
+  future](bug-future-backup-restored-twice.md).

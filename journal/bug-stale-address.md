@@ -21,6 +21,12 @@ Date: 2027-01-05
   which half or more were never members' is refused without an ID. The catalog's snapshot has a new field.
 - **Tests.** `TestAddressThatAnotherClusterHasTakenLeadsNobodyToThatCluster`,
   `TestNewClientJoinsNoOtherClusterAtOneOfItsAddresses`, and those in `test/stale_addresses_test.go`.
+- **Attacked.** An independent check started every kind of caller from one address, one alias, a TCP balancer, and lists
+  of aliases with a bare majority up; the slowest that was served took 2.3 s. It found three holes, all mended: [a
+  refusal taken for a yes](bug-refusal-chose-a-cluster.md), [an old list after a
+  restore](bug-old-list-after-a-restore.md) and [the agent's answer](bug-agent-waits-for-tenant-1.md). One cost stays: a
+  server does not join if half or more of its list is a proxy that passes only TCP, since it asks its questions by UDP.
+  Before, one real address was enough, or the store's calls to a server that it knew.
 
 ## What remains without an ID
 

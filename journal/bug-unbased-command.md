@@ -9,3 +9,5 @@ Date: 2027-01-05
   late request looks the same as a fresh one.
 - **Cost.** A script needs one more call, `Admin/Position`, before each change.
 - **Test.** `TestLateCommandWithoutABasisUndoesNoLaterOne`.
+- **Attacked.** An independent check found no other way to send a change without a position. The test fails without the
+  fix.

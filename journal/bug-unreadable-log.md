@@ -9,3 +9,5 @@ Date: 2027-01-05
 - **Cost.** An EIO that would have passed now empties the member. The file is kept as `raft.log.damaged`, and can be
   renamed back while the member is stopped.
 - **Test.** `TestStoreMemberReturnsThoughItsLogCannotBeRead`.
+- **Attacked.** An independent check saw the test fail without the fix. The log is read only once, so an error that
+  passes sets it aside too.
