@@ -11,3 +11,6 @@ Date: 2027-01-05
   (`holdsUpClaim` in `core/store/health.go`). Its clients have been waiting for a second by then.
 - **Cost.** Such a primary loses all its groups, and not only the one that was claimed.
 - **Test.** `TestRestartAndTwoFailingPrimariesLeaveTimeForTheThirdServer`.
+- **Attacked.** An independent check parted two of three servers from the others, each with a client that reached only
+  that server, and delayed every server's deltas. At 300 ms no server was revoked. At 600 to 900 ms the rule revoked
+  about 20 a minute, and no call waited 6 s. Without the rule none was revoked, and calls waited up to 11.7 s.

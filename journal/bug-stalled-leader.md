@@ -11,3 +11,5 @@ Date: 2027-01-05
   `core/store/health.go`), so the others elect one of their own.
 - **Cost.** A stall of 1.5 s that is not the leader's fault can cause a needless election.
 - **Test.** `TestLeaderThatGetsNoEntryAcrossMakesWay`.
+- **Attacked.** An independent check found that the fix could cause [endless elections](bug-endless-elections.md), which
+  is mended. In 150 runs with syncs of up to 700 ms and round trips of up to 300 ms, it changed no wait.
