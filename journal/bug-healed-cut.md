@@ -14,3 +14,6 @@ Date: 2027-01-05
 - **What no design can fix.** If the cluster lost power during the cut, no process remembers the client, so none can
   send it a reset: `TestLateClientsAreServedSoonAfterALongBlackout`. The client's own keepalives mend that, so the guide
   and the example now set them: `TestClientsWithKeepalivesAreServedSoonAfterALongBlackout`.
+- **Attacked.** By reading only. An independent check found no leak: a kept socket stays in its pool, which evicts the
+  oldest first. A sound connection can be reset if three probes in a row are lost, which costs its client a new
+  connection.

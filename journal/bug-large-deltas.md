@@ -13,3 +13,6 @@ Date: 2027-01-05
   The store still allows a fixed time for each byte, and does not measure the path.
 - **Test.** `TestALinkSendsALargeRegularMessageInFewBytes`. `TestLateABlackoutOverLossyLinksAtFullSize` repeats the
   case, and runs only with `-lossy`.
+- **Attacked.** By reading only. An independent check found no way round the limits on memory: a message expands to 4 MB
+  at most, only on a process's link, and is then charged like any other. Its sender does now need far less bandwidth to
+  keep the receiver busy.

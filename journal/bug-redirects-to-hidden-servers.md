@@ -22,5 +22,10 @@ Date: 2027-01-05
   with T = 3 s and f = 2. The caller's old stream to each live member seems to have failed once, and it went round to
   the silent ones again. A restarted machine can only reset an old connection, so the guide says to ask it again first.
   `TestCallerWithStreamsFromBeforeABlackoutIsServedInTime` acts that out.
+- **Attacked.** An independent check found that a member that [cannot reach its own
+  address](bug-member-without-its-own-address.md) served nobody, which is mended. Under TLS, members refused a viewer
+  and a caller without a certificate, and each answered rightly at once after each of 15 creates and deletes. Reading
+  found no way to an old value, or round a tenant's scope or limit. A gap in the tests: `cluster.Network` takes a
+  member's own client for an outside one, so cutting the member off does not cut that client off.
 
 This supersedes the choice of [a redirect's server](any-server.md), which now applies only when a member redirects.

@@ -1,0 +1,23 @@
+package test
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/lab/cluster"
+)
+
+// Behind some NATs and load balancers, a machine cannot reach the address at which others reach it.
+func TestMemberThatCannotReachItsOwnAddressAnswersItsCallers(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{Lease: longLease, Network: true}, groups: 1, idle: true})
+	member := r.Members()[0]
+	defer r.Network().Cut([]string{cluster.Clients}, []string{member.Address})() // The member's own client counts as one of them.
+	behindProxy := member.Args[slices.Index(member.Args, "--listen")+1]
+	for began := time.Now(); postOnce(deadline(t, time.Second), timestampsURL(behindProxy, 1)).status != http.StatusOK; {
+		if time.Since(began) > promise {
+			t.Fatal("the member has served no caller")
+		}
+	}
+}
