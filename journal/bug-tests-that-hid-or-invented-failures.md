@@ -10,3 +10,7 @@ None of these is a bug of the oracle. Each made CI say something untrue.
 | `TestCrowdOfServersThatLoseTheirLeases…` failed under 21 of 400 seeds | It cut off a server that still lacked the last delta, and a server with a stuck view is rightly replaced | It waits for the views first. Its faults and limits are the same |
 | The search for planted bugs passed though a seed broke a promise with nothing planted | It only printed a warning | It fails |
 | CI passed on a machine that lacked a tool, or network namespaces | Those tests skipped | They fail in CI: see `internal/lab/lacking` |
+
+- **Attacked.** An independent check found that the mark of a known bug hid a crash or a wrong answer that the same test
+  also reported. It no longer does: `TestExpectedDelayHidesNoCrashAndNoWrongAnswer`. And with four members,
+  `TestNothingIsAcknowledgedWhileMostDisksHang` needed two early acknowledgements to fail. It needs one again.

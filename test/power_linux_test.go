@@ -36,16 +36,17 @@ func TestNothingIsAcknowledgedWhileMostDisksHang(t *testing.T) {
 	}
 }
 
+// The disks that work are one short of a majority, so that a single early acknowledgement shows.
 func createWhileMostDisksHang(t *testing.T) {
 	r := startFaulty(t, shape{})
-	followers := without(r.Members(), r.leader())
+	followers := without(r.Members(), r.leader())[majorityOf(r.Members())-2:]
 
 	r.outage(func() {
 		for _, p := range followers {
 			r.machines[p].HangDisk(true)
 		}
 		if _, err := r.Run(deadline(t, 2*time.Second), "tenant", "create", "1000"); err == nil {
-			t.Error("a tenant was created though only one disk could hold it")
+			t.Error("a tenant was created though too few disks could hold it")
 		}
 		r.cutPower(r.Processes()...)
 		for _, p := range followers {

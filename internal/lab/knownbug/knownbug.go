@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -77,15 +78,21 @@ func childArguments(t *testing.T) []string {
 	return arguments
 }
 
-// crash matches what a panic, a timeout or the race detector prints.
-var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+// crash matches what a panic, a timeout or the race detector prints, and a test's report that a core or a process has crashed.
+var crash = regexp.MustCompile(`(?m)(\bpanic: |\bfatal error: |WARNING: DATA RACE| crashed:).*`)
 
-// judge returns nil if the child failed as the known bug makes it fail.
+// wrongAnswer matches how the judges report one.
+var wrongAnswer = regexp.MustCompile(`\b(duplicate timestamp|backward timestamp|false unknown|ghost tenant|lost advance|undone operation): .*`)
+
+// judge returns nil if the child failed as the known bug makes it fail. A test can report several failures, and the expected
+// one excuses no crash. Nor does it excuse a wrong answer, unless it is one too.
 func judge(out string, passed bool, failure *regexp.Regexp) error {
-	switch crashed := crash.FindString(out); {
+	unexpected := func(line string) bool { return !failure.MatchString(line) }
+	wrong := wrongAnswer.FindAllString(out, -1)
+	switch {
 	case passed:
 		return errors.New("the test of a known bug passed; if the bug is fixed, take out the mark and the README's known issue")
-	case !failure.MatchString(out), crashed != "" && !failure.MatchString(crashed):
+	case unexpected(out), slices.ContainsFunc(crash.FindAllString(out, -1), unexpected), wrong != nil && !slices.ContainsFunc(wrong, failure.MatchString):
 		return fmt.Errorf("the test of a known bug failed for another reason than %q", failure)
 	}
 	return nil

@@ -30,3 +30,16 @@ func TestOnlyTheExpectedFailureIsAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestExpectedDelayHidesNoCrashAndNoWrongAnswer(t *testing.T) {
+	for _, also := range []string{
+		"    rig_test.go:102: store-1 crashed:\n        goroutine 7 [running]:",
+		"    scenario_test.go:45: panic: nil map",
+		"    clients_test.go:181: backward timestamp: tenant 1 received 9, asked 1s later, and received 8",
+		"    scenario_test.go:45: false unknown: the tenant has existed since 1s",
+	} {
+		if judge("    x_test.go:1: not served\n"+also, false, regexp.MustCompile(`not served`)) == nil {
+			t.Errorf("the mark hid %q", also)
+		}
+	}
+}
