@@ -10,3 +10,6 @@ Date: 2027-01-05
   itself ready (`Granting`). A request waits for up to two measured round trips, and a client that is told so waits too.
 - **Cost.** None measured. Such a server still logs that its lease has run out.
 - **Tests.** `slow_store_test.go` in the simulator.
+- **Attacked.** An independent check found that under TLS such a server would stop forwarding after 8 s, because only a
+  lease showed that its list of revoked keys was current. Grants that are less than a second late now show that too
+  (`TestViewIsCurrentOnAPathSlowerThanTheLeaseUnlessItsNewsIsOld`). On a still slower path it serves only its own groups.
