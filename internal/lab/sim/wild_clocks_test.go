@@ -42,9 +42,14 @@ func (r *run) disturbClocks() {
 // With such clocks nobody can be timed, so only wrong answers, lost commands and panics count. No disk is old, since a
 // store that has lost entries has only clocks to bound them by.
 func TestNoMonotonicClockFoolsAConfirmedRequest(t *testing.T) {
+	expectNoWrongAnswer(t, *wildFirst, *wildRuns, (*run).disturbClocks)
+}
+
+// expectNoWrongAnswer makes seeded runs with one more kind of fault, and times nobody.
+func expectNoWrongAnswer(t *testing.T, first, runs uint64, disturb func(*run)) {
 	t.Parallel()
 	wrong := []string{"duplicate", "backward", "false unknown", "ghost", "lost advance", "panic", "undone", "lost entry", "replicas differ"}
-	for seed := *wildFirst; seed < *wildFirst+*wildRuns; seed++ {
+	for seed := first; seed < first+runs; seed++ {
 		if drawPlot(seed) != nil {
 			continue
 		}
@@ -57,7 +62,7 @@ func TestNoMonotonicClockFoolsAConfirmedRequest(t *testing.T) {
 			r := &run{World: NewWorld(setup), backups: map[*Machine][]diskCopy{}, shortestLease: setup.leaseCap()}
 			r.mix = r.drawMix()
 			r.mix.outage, r.mix.oldDisks = 0, false
-			r.disturbClocks()
+			disturb(r)
 			r.guard(r.play)
 			err := r.Verdict()
 			if err != nil && slices.ContainsFunc(wrong, func(kind string) bool { return strings.HasPrefix(err.Error(), kind) }) {
