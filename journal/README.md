@@ -225,12 +225,19 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 - [An overload outlasts its cause](bug-lasting-overload.md) (**open**)
 - [A slow path to the store stopped service for good](bug-slow-store.md)
 - [A leader that gets no entry across was never replaced](bug-stalled-leader.md)
+- [A slow snapshot deposed one leader after another](bug-endless-elections.md)
+- [A member that had missed the forming of the cluster kept a wiped one from restarting the
+  store](bug-missed-forming.md)
 - [A lost era with a higher number stopped every failover](bug-lost-era-stopped-failovers.md)
 - [A restart waited for as long as two clocks differed](bug-restart-waited-for-clocks.md) (**limit**)
 - [One empty disk stopped an even store](bug-empty-disk-stopped-an-even-store.md) (**limit**)
 - [An odd store waited though a majority had never stopped](bug-needless-wait-of-an-odd-store.md)
 - [A call waited for good for a revocation check by members that had gone](bug-check-for-gone-members.md)
 - [TiKV's client never worked if it started in an outage](bug-pd-starts-in-outage.md)
+- [A member that could not reach its own address served no HTTP or gRPC caller](bug-member-without-its-own-address.md)
+- [An old list of addresses stopped working after a restore](bug-old-list-after-a-restore.md)
+- [A restore never finished while the leader kept changing](bug-restore-waits-afresh.md)
+- [An agent told its cluster only when tenant 1 was served](bug-agent-waits-for-tenant-1.md)
 - [gRPC callers stayed unserved after a partition had ended](bug-healed-cut.md) (**limit**)
 - [Members sent callers to servers that could not answer them](bug-redirects-to-hidden-servers.md) (**limit**)
 - [TiKV's client was given its hidden server again](bug-pd-given-hidden-server.md) (**open**)
@@ -245,6 +252,7 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 - [A quiet server's repeated requests excused its bad link](bug-quiet-lossy-server.md)
 - [The store's last resort was often a server that the client could not reach](bug-last-resort-in-the-route.md)
 - [A late grant led a server back toward a second store](bug-late-grant-of-a-second-store.md)
+- [Adding a removed member again cost every server its groups](bug-returning-member.md)
 - [A client forgot the IPs that it knew while DNS was down](bug-dns-outage.md) (**open**)
 - [Short queues stay full after an overload](bug-short-queues.md) (**open**)
 - [Dial could panic on a late reply to an earlier client](bug-dial-race.md)
@@ -253,9 +261,6 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 - [The records of dead servers stalled a failover, or kept new servers out](bug-dead-server-records.md)
 - [The balancer handed groups to and fro for ever](bug-endless-rebalance.md)
 - [A backup that was taken under fast clocks could not be restored](bug-future-backup.md)
-- [A restore never finished while the leader kept changing](bug-restore-waits-afresh.md)
-- [An old list of addresses stopped working after a restore](bug-old-list-after-a-restore.md)
-- [An agent told its cluster only when tenant 1 was served](bug-agent-waits-for-tenant-1.md)
 - [A member that could not save said that it was ready](bug-ready-with-a-full-disk.md)
 - [A Kubernetes rollout did not wait, and could stop a majority](bug-rollout-stopped-a-majority.md)
 - [The liveness probe would kill a member that a crowd was dialling](bug-probe-behind-a-crowd.md)

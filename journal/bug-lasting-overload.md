@@ -6,8 +6,8 @@ Date: 2027-01-05
   for as long as the load lasts. Calls are owed service for 46 to 61 s, and hundreds of healthy servers are revoked:
   `SERVER_CPUS=5,6 taskset -c 0-4 experiments/strain/run.sh ./tso store 14000`.
 - **Cause.** Six loops, listed below, each turn delay into more work.
-- **State.** Not fixed. The branch `wip-overload` weakens the first five. In 7 of 12 runs calls were then owed 5 to 9 s.
-  It was held back because it makes two of the simulator's tests less reliable.
+- **State.** Not fixed. A draft, called *the branch* below, weakens the first five. In 7 of 12 runs calls were then owed
+  5 to 9 s. It was held back because it makes two of the simulator's tests less reliable.
 - **Tests,** all marked as known bugs: `TestPrimariesThatAnswerWithoutALeaseCostFewCopies`,
   `TestBacklogOfAnOutageDoesNotStarveAPopularTenant`, and the three `TestHalfBusyFleet...`. Only the script shows the
   sixth loop.
