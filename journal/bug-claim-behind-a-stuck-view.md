@@ -5,8 +5,8 @@ Date: 2027-01-05
 - **How it showed.** In the simulator, under `--lease 3s`: the store restarts, the group's first primary dies, and the
   second loses TCP while it is hidden from the client. The third server was reachable throughout, and served only after
   up to 11.7 s, under 5 seeds of 10.
-- **Cause.** The third server claimed the group, but the primary could not see the seal, since deltas go by TCP. The store
-  compared that primary with the other servers for 3.3 s before it suspected it.
+- **Cause.** The third server claimed the group, but the primary could not see the seal, since deltas go by TCP. The
+  store compared that primary with the other servers for 3.3 s before it suspected it.
 - **Fix.** The store suspects at once a primary whose view has been stuck for 500 ms and lacks the seal of a claim
   (`holdsUpClaim` in `core/store/health.go`). Its clients have been waiting for a second by then.
 - **Cost.** Such a primary loses all its groups, and not only the one that was claimed.

@@ -4,8 +4,8 @@ Date: 2027-01-05
 
 - **How it showed.** In the simulator, two members of six returned from a long absence just as a third member and a
   primary died. If a snapshot took 2 s to arrive, the primary had no successor a minute later.
-- **Cause.** The [rule that replaces a stalled leader](bug-stalled-leader.md) counted on members that could save no entry
-  until they had a snapshot. So each leader was deposed after 1.5 s, and its snapshot was dropped when it came.
+- **Cause.** The [rule that replaces a stalled leader](bug-stalled-leader.md) counted on members that could save no
+  entry until they had a snapshot. So each leader was deposed after 1.5 s, and its snapshot was dropped when it came.
 - **Fix.** The rule counts only members whose last applied entry is still in the leader's log (`leadsInVain` in
   `core/store/health.go`).
 - **Cost.** A leader whose heartbeats pass and whose snapshots never do keeps its place, if every majority without it
