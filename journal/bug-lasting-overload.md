@@ -7,7 +7,8 @@ Date: 2027-01-05
   `SERVER_CPUS=5,6 taskset -c 0-4 experiments/strain/run.sh ./tso store 14000`.
 - **Cause.** Six loops, listed below, each turn delay into more work.
 - **State.** Not fixed. A draft, called *the branch* below, weakens the first five. In 7 of 12 runs calls were then owed
-  5 to 9 s. It was held back because it makes two of the simulator's tests less reliable.
+  5 to 9 s. It was held back because it makes two of the simulator's tests less reliable. It is kept as
+  [a patch](bug-lasting-overload.patch) against commit 0b1a443.
 - **Tests,** all marked as known bugs: `TestPrimariesThatAnswerWithoutALeaseCostFewCopies`,
   `TestBacklogOfAnOutageDoesNotStarveAPopularTenant`, and the three `TestHalfBusyFleet...`. Only the script shows the
   sixth loop.
