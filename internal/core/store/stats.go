@@ -43,7 +43,9 @@ func (m *Member) handleLoad(load *msg.Load) {
 	latest := loadReport{arrived: m.now, Load: *load}
 	latest.Tenants = slices.Clone(load.Tenants[:min(len(load.Tenants), msg.MaxReported)]) // A slice would keep all of them in memory.
 	m.stats.recent.Add(describeLoad(msg.Usage{Waits: load.Total.Waits}))
-	m.getOrCreateContact(s.Address, s.Incarnation).load = latest
+	c := m.getOrCreateContact(s.Address, s.Incarnation)
+	c.load = latest
+	c.noteRate(m.now, load.Total.Rate)
 	m.stats.reports.add(latest)
 }
 

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+// overloadedServer has lost half its grants for some time. It served a high rate until its latest report.
+func overloadedServer(m *Member, lasted time.Duration) *contact {
+	c := &contact{serverHealth: serverHealth{bad: 0.5, worseSince: m.now.Add(-lasted), lastBad: m.now}}
+	c.noteRate(m.now.Add(-time.Second), 3*harmlessRate)
+	c.load.arrived, c.load.Total.Rate = m.now, harmlessRate/2
+	c.noteRate(m.now, c.load.Total.Rate)
+	return c
+}
+
+func TestServerWhoseRateHasCollapsedUnderLoadIsSparedForATime(t *testing.T) {
+	m := &Member{now: clock.Instant(time.Hour)}
+	c, fleet := overloadedServer(m, 2*sharedPatience), m.surveyFleet()
+	fleet.best, fleet.secondWorst = 0, c.bad
+	if m.failing(c, &catalog.Server{}, fleet) {
+		t.Error("an overloaded server was suspected, as if its load were light")
+	}
+	m.now = m.now.Add(reliefTime)
+	if !m.failing(c, &catalog.Server{}, fleet) {
+		t.Error("a lossy server was kept for a load that it no longer has")
+	}
+}
+
+func TestClaimsAgainstAnOverloadedPrimaryWaitOnlyForATime(t *testing.T) {
+	m, s := &Member{now: clock.Instant(time.Hour)}, &catalog.Server{}
+	for lasted, want := range map[time.Duration]bool{time.Second: true, reliefTime + time.Second: false} {
+		m.contacts.byIncarnation = map[ids.Incarnation]*contact{s.Incarnation: overloadedServer(m, lasted)}
+		if got := m.newlyOverloaded(s); got != want {
+			t.Errorf("after %v of overload, claims are held back: %v", lasted, got)
+		}
+	}
+}
