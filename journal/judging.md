@@ -7,7 +7,7 @@ Date: 2027-01-04
   is not replaced if load may be the cause.
 - **Deciding figure.** In the simulator, with one lossy server, its group reached a healthy one within 7.4 s of a
   restart, where it had taken up to 23 s. With 15% loss everywhere, 6 runs of 200 replaced a server, against 58.
-- **Superseded in part.** A server's load is now [its highest of the last 3 s](bug-overload-looks-light.md).
+- **Superseded in part.** A server's load is now [remembered for a few seconds](bug-overload-looks-light.md).
   The balancer [no longer hurries](busy-recovery.md#load-returns-gradually) for a returning
   server. After a restart, a vacant group [waits 300 ms](dead-ends.md#the-sums).
 

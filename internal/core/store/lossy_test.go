@@ -13,7 +13,6 @@ func TestRepeatedRequestsOfAQuietServerDoNotExcuseItsBadLink(t *testing.T) {
 	m := &Member{now: clock.Instant(time.Hour)}
 	c := &contact{serverHealth: serverHealth{bad: 0.5, worseSince: m.now.Add(-2 * sharedPatience), lastBad: m.now}}
 	c.load.arrived, c.load.Total.Rate = m.now, 2*placement.QuietRate
-	c.noteRate(m.now, c.load.Total.Rate)
 	fleet := m.surveyFleet()
 	fleet.best, fleet.secondWorst = 0, c.bad
 	if !m.failing(c, &catalog.Server{}, fleet) {

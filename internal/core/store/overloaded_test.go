@@ -12,6 +12,7 @@ import (
 // overloadedServer has lost half its grants for some time. It served a high rate until its latest report.
 func overloadedServer(m *Member, lasted time.Duration) *contact {
 	c := &contact{serverHealth: serverHealth{bad: 0.5, worseSince: m.now.Add(-lasted), lastBad: m.now}}
+	c.noteRate(m.now.Add(-2*time.Second), 3*harmlessRate)
 	c.noteRate(m.now.Add(-time.Second), 3*harmlessRate)
 	c.load.arrived, c.load.Total.Rate = m.now, harmlessRate/2
 	c.noteRate(m.now, c.load.Total.Rate)
