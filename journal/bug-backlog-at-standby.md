@@ -10,3 +10,4 @@ Date: 2027-01-05
   burst takes 1.3 s, and one of 300 calls takes 3 s.
 - **Cost.** If the primary answers too, up to eight times as many values are thrown away.
 - **Test.** `TestBurstOfLargeCallsIsServedRoundAHiddenPrimary`, in the simulator.
+- **Attacked.** An independent check took the fix out, and the test failed.

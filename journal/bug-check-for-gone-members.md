@@ -9,3 +9,4 @@ Date: 2027-01-05
 - **Fix.** A call that has waited 2 s for a check drops its value, and asks again.
 - **Cost.** While no member answers checks, each waiting call uses up a value every 2 s.
 - **Test.** `TestCallThatAwaitsACheckFindsNewMembersThoughAnAnswerIsLost`.
+- **Attacked.** An independent check took the fix out, and the test failed.

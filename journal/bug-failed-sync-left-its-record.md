@@ -10,3 +10,5 @@ Date: 2027-01-05
   then at worst one old or empty disk, which the store survives.
 - **Cost.** None.
 - **Test.** `TestRecordWhoseSyncFailedIsNotFoundByTheNextProcess`.
+- **Attacked.** An independent check took the fix out, and the test failed. By reading, the cut removes no saved record,
+  even when a replacement fails after its rename.

@@ -10,3 +10,4 @@ Date: 2027-01-05
 - **Cost.** A process whose handshakes alone need more than 3 s of CPU now has many under way at once, so some may time
   out and be made again. The crowd of 8,000 clients was not measured again.
 - **Test.** `TestDialGoesAheadThoughItsTurnNeverComes`, in `internal/base/dial`.
+- **Attacked.** An independent check took the fix out, and the test failed.

@@ -11,3 +11,5 @@ Date: 2027-01-05
   revoked, or its certificate has expired, the secret is random.
 - **Cost.** None.
 - **Test.** `TestRevokedKeyOfAMemberYieldsNoLaterSecret` and `TestKeyOfARevokedAuthorityGivesNoSeed`.
+- **Attacked.** An independent check took out the fresh read of the key, and the check of its authority, and each test
+  failed. By reading, it found no other way from a revoked key to a later secret.

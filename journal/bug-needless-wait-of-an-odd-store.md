@@ -10,3 +10,7 @@ Date: 2027-01-05
 - **Fix.** Its heartbeats say that it was proven, and a restart counts it as it counts a proven member.
 - **Cost.** One more field in the heartbeats of such a member.
 - **Test.** `TestOddStoreDoesNotWaitThoughOneOfAMajorityThatNeverStoppedHasLeftRaft`.
+- **Attacked.** An independent check took the fix out, and the test failed. By reading, one old disk cannot come to
+  count as proven, and a stale member has acknowledged nothing since the change settled. A process that was replaced at
+  its own address, and runs on, does count, as it already did if the members had not changed: see [two processes at one
+  address](bug-restored-member.md).

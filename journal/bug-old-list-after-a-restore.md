@@ -10,3 +10,4 @@ Date: 2027-01-05
   says to give the servers the new members' addresses.
 - **Cost.** A new field in a backup.
 - **Test.** `TestRestoredClusterHasHadTheLostClustersFormerAddresses`.
+- **Attacked.** An independent check took the fix out, and the test failed.

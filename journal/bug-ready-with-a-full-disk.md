@@ -9,3 +9,5 @@ Date: 2027-01-05
 - **Cost.** A disk that is that slow holds up upgrades and drains until it is mended. The member goes on serving its
   callers.
 - **Test.** `TestMemberMayBeStoppedWhileTheOthersAreReady`.
+- **Attacked.** An independent check took the fix out, and the test failed. The Kubernetes services publish members that
+  are not ready, so slow disks hide no member from its callers.

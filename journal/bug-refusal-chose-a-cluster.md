@@ -10,3 +10,4 @@ Date: 2027-01-05
 - **Fix.** Only a redirect means that, as in the Go client. Other verdicts count as silence.
 - **Cost.** None.
 - **Test.** `TestRefusalDoesNotSayThatAClusterHasHadAnAddress`.
+- **Attacked.** An independent check took the fix out, and the test failed.

@@ -11,3 +11,5 @@ Date: 2027-01-05
   The attacks now take under 10 MiB.
 - **Cost.** A peer that breaks the protocol stays charged for that stream until it resets the stream or hangs up.
 - **Test.** `TestMalformedFramesHideNoCallFromTheClientMemory`.
+- **Attacked.** An independent check made such a reset refund its call again, and the test failed. It read how gRPC
+  treats each kind of frame, and found no other reset that can come before a stream's call.

@@ -10,3 +10,6 @@ Date: 2027-01-05
   lines of progress say why the restore waits.
 - **Cost.** A field of `RestoreRequest`. The operator's monotonic clock, like a member's, must not run 5% fast.
 - **Test.** `TestRestoreFinishesThoughTheLeaderKeepsChanging`, `TestRestoreSaysWhyItWaitsAndDoesNotAdviseAnInit`.
+- **Attacked.** An independent check took the fix out, and the test failed. By reading, the wait is cut short only if
+  the same cluster serves, and then loses the restore while the command still runs. The restart in between waits at
+  least 3 s, which is as far as that cluster can have run ahead. No test shows this case.

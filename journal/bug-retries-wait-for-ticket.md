@@ -10,3 +10,4 @@ Date: 2027-01-05
 - **Cost.** After a revocation, clients whose tickets are no longer served spend CPU on retries while they fetch new
   ones. The retry budget limits that. The crowd of 8,000 clients was not measured again.
 - **Test.** `TestClientWithATicketDoesNotWaitForTheNext`, in `internal/auth/ticket`.
+- **Attacked.** An independent check took the fix out, and the test failed.

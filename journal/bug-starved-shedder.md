@@ -9,3 +9,4 @@ Date: 2027-01-05
 - **Fix.** While a queue stands, a long read counts as all the intervals that it lasted.
 - **Cost.** A reader that stalls just when a queue has begun to stand now sheds at once, where it had 20 ms of grace.
 - **Test.** `TestStarvedReaderGetsThroughAFloodsBacklogInTime`, in `internal/core/shed`.
+- **Attacked.** An independent check took the fix out, and the test failed.
