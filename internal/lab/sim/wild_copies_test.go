@@ -50,7 +50,7 @@ func (r *run) takeTurns(m *Machine, p *timestampServer, restore func(), taken cl
 		r.tracef("the other copy of %v runs", m)
 		r.takeTurns(m, p, snapshotMemory(p.Server), m.clock(), turns-1)
 		restore()
-		if r.chance(0.5) {
+		if m.clock() < taken || r.chance(0.5) { // No copy sees its own clock go back.
 			m.base, m.since = taken, r.now
 		}
 		m.armed = clock.Never
