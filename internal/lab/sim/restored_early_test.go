@@ -1,0 +1,25 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+// The original confirms changes of its view before it can register, so no grant shows the members that it has gone back.
+func TestServerRestoredBeforeItRegisteredCatchesUp(t *testing.T) {
+	s := newScenario(t)
+	m := s.Primary(2)
+	m.Kill()
+	heal := s.Disturb([]*Machine{m}, s.Members, Noise{Loss: 1, Only: proposals})
+	m.Start()
+	s.Run(time.Second)
+	restore := snapshotMemory(m.process.(*timestampServer).Server)
+	s.do(move(s.group(3).ID, 2))
+	s.Run(time.Second)
+	restore()
+	heal()
+	s.until("it serves", func() bool { return m.process.(*timestampServer).Ready(m.clock()) == nil })
+	s.expect(s.Catalog().Servers[m.Address].State == catalog.Live, "it is not live")
+}
