@@ -17,9 +17,6 @@ type Capacity struct {
 	// Arrivals makes Messages a limit on arriving packets alone, as on a switch's port. Every packet then costs the
 	// same, whatever it holds, and a grant costs as much as a request.
 	Arrivals bool
-	// PaidGrants, unless zero, is how many grants a second cost anything under Arrivals. The others still wait in the queue, and
-	// are dropped when it is full. A real server's round confirms dozens of requests, and a simulated one's only a few.
-	PaidGrants int
 }
 
 // entriesPerMessage is how many further requests or replies in a message cost as much as another message.
@@ -28,8 +25,7 @@ const entriesPerMessage = 10
 // throttle is the queue that enforces a machine's Capacity.
 type throttle struct {
 	Capacity
-	idleAt    time.Duration // When the queue will be empty.
-	paidUntil time.Duration // Until when grants have used up PaidGrants.
+	idleAt time.Duration // When the queue will be empty.
 }
 
 // Limit sets a machine's capacity.
@@ -48,11 +44,6 @@ func (t *throttle) enqueue(now time.Duration, message *msg.Message, entries int)
 	t.idleAt = max(t.idleAt, now)
 	cost := time.Second / time.Duration(t.Messages)
 	switch {
-	case t.Arrivals && t.PaidGrants != 0 && message != nil && message.Grant != nil:
-		if t.paidUntil <= now {
-			t.idleAt += cost
-			t.paidUntil = max(t.paidUntil, now-time.Second) + time.Second/time.Duration(t.PaidGrants)
-		}
 	case t.Arrivals:
 		t.idleAt += cost
 	case message == nil || message.Renew == nil && message.Grant == nil:

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
@@ -54,9 +53,8 @@ func withQuietFleets(t *testing.T, story func(*quietFleet)) {
 
 func (f *quietFleet) limitPorts(queuedPackets time.Duration) {
 	f.queue = queuedPackets * time.Second / quietPacketsPerServer
-	routineGrants := len(f.Members) * int(time.Second/lease.Interval(f.setup.Lease))
 	for _, m := range f.Servers {
-		m.Limit(Capacity{Messages: quietPacketsPerServer, Queue: f.queue, Arrivals: true, PaidGrants: routineGrants})
+		m.Limit(Capacity{Messages: quietPacketsPerServer, Queue: f.queue, Arrivals: true})
 	}
 }
 
