@@ -14,3 +14,8 @@ Date: 2027-01-05
   to the store. A member is ready 0.4 s later. If another member is lost in that time and leaves a bare majority, the
   servers wait 1 s and register anew, which is a failover of all their groups.
 - **Tests.** `restored_memory_test.go` in the simulator, and `copies_test.go` in `core/server`.
+- **Attacked.** An independent check made a copy and its original take turns on one machine, amid all the seeded faults
+  (`TestNoCopyOfAServerGivesAWrongAnswerInASeededRun`). Over 3,000 runs gave no wrong answer. It found two other bugs:
+  [a restored server that never served](bug-restored-server-never-served.md), and
+  [a member that returns](bug-returning-member.md). One needless failover remains, in about one seeded run of 200: a
+  server registers anew if a member refuses its chain, probably after it restarted and took a very late renewal first.

@@ -4,7 +4,7 @@ Date: 2027-01-05
 
 - **How it showed.** A member was removed and then added again, or a newcomer's addition was called off and begun again,
   while its process kept running. Every server took itself for a copy of its own memory, and registered anew.
-- **Cause.** A server forgot its [chain of links](bug-restored-server.md) for an address that left the store. The process
-  there still had its last link, and refused the renewals that lacked it.
+- **Cause.** A server forgot its [chain of links](bug-restored-server.md) for an address that left the store. The
+  process there still had its last link, and refused the renewals that lacked it.
 - **Fix.** A server keeps the chains of its last 16 former members. It costs nothing measurable.
 - **Test.** `TestNobodyNoticesARemovedMemberBeingAddedAgain`, in the simulator.

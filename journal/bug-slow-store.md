@@ -12,4 +12,5 @@ Date: 2027-01-05
 - **Tests.** `slow_store_test.go` in the simulator.
 - **Attacked.** An independent check found that under TLS such a server would stop forwarding after 8 s, because only a
   lease showed that its list of revoked keys was current. Grants that are less than a second late now show that too
-  (`TestViewIsCurrentOnAPathSlowerThanTheLeaseUnlessItsNewsIsOld`). On a still slower path it serves only its own groups.
+  (`TestViewIsCurrentOnAPathSlowerThanTheLeaseUnlessItsNewsIsOld`). On a still slower path it serves only its own
+  groups.
