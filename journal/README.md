@@ -233,6 +233,8 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 - [One empty disk stopped an even store](bug-empty-disk-stopped-an-even-store.md) (**limit**)
 - [An odd store waited though a majority had never stopped](bug-needless-wait-of-an-odd-store.md)
 - [A call waited for good for a revocation check by members that had gone](bug-check-for-gone-members.md)
+- [A client that knew only dead members refused every value](bug-check-with-a-partial-list.md)
+- [A server behind a TCP proxy did not join](bug-server-behind-a-proxy.md)
 - [TiKV's client never worked if it started in an outage](bug-pd-starts-in-outage.md)
 - [A member that could not reach its own address served no HTTP or gRPC caller](bug-member-without-its-own-address.md)
 - [An old list of addresses stopped working after a restore](bug-old-list-after-a-restore.md)

@@ -24,9 +24,8 @@ Date: 2027-01-05
 - **Attacked.** An independent check started every kind of caller from one address, one alias, a TCP balancer, and lists
   of aliases with a bare majority up; the slowest that was served took 2.3 s. It found three holes, all mended: [a
   refusal taken for a yes](bug-refusal-chose-a-cluster.md), [an old list after a
-  restore](bug-old-list-after-a-restore.md) and [the agent's answer](bug-agent-waits-for-tenant-1.md). One cost stays: a
-  server does not join if half or more of its list is a proxy that passes only TCP, since it asks its questions by UDP.
-  Before, one real address was enough, or the store's calls to a server that it knew.
+  restore](bug-old-list-after-a-restore.md) and [the agent's answer](bug-agent-waits-for-tenant-1.md). The fix also kept
+  [a server behind a TCP proxy](bug-server-behind-a-proxy.md) from joining, which is mended too.
 
 ## What remains without an ID
 

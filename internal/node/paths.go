@@ -7,7 +7,9 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/fallback"
+	"github.com/ledgerline/tso/internal/core/identity"
 	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/net/transport"
 )
 
@@ -30,7 +32,15 @@ func (s *shell) postAll(now clock.Instant, messages []msg.Addressed) {
 		} else {
 			s.postInParts(now, batch, m.To, m.Message)
 		}
+		if asksForCluster(m.Message) { // The address may be a proxy that passes only TCP, and its silence would count against the cluster.
+			s.endpoint.Send(string(m.To), m.Message.Encode())
+		}
 	}
+}
+
+// asksForCluster reports whether a message holds a starting server's questions about its configured addresses.
+func asksForCluster(m *msg.Message) bool {
+	return len(m.Requests) > 0 && m.Requests[0].Mode == wire.Locate && identity.IsName(m.Requests[0].Cluster)
 }
 
 // postInParts posts a message. A list of replies whose routes make it too large is posted in halves.
