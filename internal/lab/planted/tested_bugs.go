@@ -243,7 +243,7 @@ var testedBugs = []bug{
 	plant("a revocation is confirmed before the disks show it committed", "api/revoke.go",
 		"for range 2 {", "for range 1 {").caughtBy("test", "TestRevocationIsOnAMajorityOfDisksWhenTheCommandReturns"),
 	plant("a server that missed a revocation still forwards", "core/server/forward.go",
-		"if keysRevision < s.view.RevokedKeys.Revision {", "if false {").caughtBy("test", "TestServerThatIsCutOffFromTheStoreForwardsNothingForARevokedClient"),
+		"if keysRevision < s.view.RevokedKeys.Revision {", "if false {").caughtBy("internal/core/server", "TestPrimaryRefusesAForwarderThatHasMissedARevocation"),
 	plant("a member ignores the revocations that are kept with its certificate", "auth/ticket/revoked.go",
 		"credentials.Revoked.Add(time.Now(), revoked)", "_, _ = time.Now, revoked").caughtBy("test", "TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore"),
 	plant("a server may renew or stop another's incarnation", "core/store/grants.go",
