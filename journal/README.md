@@ -224,6 +224,7 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 
 - [An overload outlasts its cause](bug-lasting-overload.md) (**open**)
 - [A slow path to the store stopped service for good](bug-slow-store.md)
+- [Late grants let a cut-off server forward for over 10 s](bug-forwarding-on-late-grants.md)
 - [A leader that gets no entry across was never replaced](bug-stalled-leader.md)
 - [A slow snapshot deposed one leader after another](bug-endless-elections.md)
 - [A member that had missed the forming of the cluster kept a wiped one from restarting the

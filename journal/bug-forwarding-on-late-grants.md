@@ -1,0 +1,11 @@
+# Late grants let a cut-off server forward for over 10 s
+
+Date: 2027-01-05
+
+- **How it showed.** In a test of the server's core, with a lease of 3 s and grants that took 2.7 s to arrive, the view
+  counted as current until 2.9 s after the last renewal that the store answered. Under TLS a server forwards for 8 s
+  from then. So it could forward for a key that had been revoked 10.9 s before.
+- **Cause.** The 8 s counted from the last moment at which the view seemed current, however old the grants' news was.
+- **Fix.** They count from the start of the latest granted round.
+- **Cost.** A cut-off server stops forwarding sooner, by its round trip to the store and about 0.2 s.
+- **Test.** `TestLateGrantsDoNotMakeAViewSeemNewer`. It covers the core; no test of real processes has so slow a path.
