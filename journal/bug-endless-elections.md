@@ -11,3 +11,5 @@ Date: 2027-01-05
 - **Cost.** A leader whose heartbeats pass and whose snapshots never do keeps its place, if every majority without it
   needs a snapshot.
 - **Test.** `TestLeaderKeepsItsPlaceWhileASlowSnapshotIsOnItsWay`.
+- **Attacked.** An independent check read the rule, and found nothing: a leader whose own disk is slow still yields by a
+  separate rule. The test fails without the fix.

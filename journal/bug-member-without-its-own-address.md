@@ -9,3 +9,5 @@ Date: 2027-01-05
   (`node/agent/forwarder.go`).
 - **Cost.** Such a member still refuses its callers of the first 5 s, once in each run.
 - **Test.** `TestMemberThatCannotReachItsOwnAddressAnswersItsCallers`.
+- **Attacked.** By reading only. The new client is bound to the same cluster, so no wrong answer was found. Calls that
+  are still waiting on the old client fail when it is closed.

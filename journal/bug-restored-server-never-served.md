@@ -11,3 +11,6 @@ Date: 2027-01-05
   an earlier round with the latest that it has seen, and a server that has begun no such round registers anew.
 - **Cost.** A grant grows by one field.
 - **Tests.** `restored_early_test.go` in the simulator.
+- **Attacked.** An independent check read the code, and found no way to confirm two copies: the new answer grants
+  nothing, and a member's record of a server's view decides no grant and passes no fence. Both tests fail without the
+  fixes.

@@ -8,3 +8,6 @@ Date: 2027-01-05
   process there still had its last link, and refused the renewals that lacked it.
 - **Fix.** A server keeps the chains of its last 16 former members. It costs nothing measurable.
 - **Test.** `TestNobodyNoticesARemovedMemberBeingAddedAgain`, in the simulator.
+- **Attacked.** An independent check read the code for a way to confirm two copies of a server, and found none. A
+  removed member takes a new nonce, as if it had restarted, and its kept rounds are older than the one that must be
+  exclusive before the members change again. The test fails without the fix.

@@ -9,3 +9,4 @@ Date: 2027-01-05
 - **Fix.** The questions go by TCP too, as a Go client's do. The rules of the choice are the same.
 - **Cost.** A starting server connects to every address on its list, and gets most answers twice.
 - **Test.** `TestRestartedServerJoinsThroughAProxyThatPassesOnlyTCP`.
+- **Attacked.** By reading only. An answer that comes twice counts once, and nothing else was found.
