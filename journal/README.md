@@ -253,6 +253,10 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 - [A restart and two failing primaries took over 10 s](bug-claim-behind-a-stuck-view.md)
 - [A standby claimed a group too late after a restart and two failing primaries](bug-late-claims.md) (**open**)
 - [A quiet server's repeated requests excused its bad link](bug-quiet-lossy-server.md)
+- [An overloaded server was replaced as if its load were light](bug-overload-looks-light.md)
+- [One member's broken link held back a standby's claim for a whole lease](bug-claim-held-by-one-member.md)
+- [A server that had stalled for 18 ms inherited no group](bug-slow-recovery-from-a-stall.md)
+- [Scenarios that still fail under some seeds](scenarios-that-fail-by-chance.md) (**open**)
 - [The store's last resort was often a server that the client could not reach](bug-last-resort-in-the-route.md)
 - [A late grant led a server back toward a second store](bug-late-grant-of-a-second-store.md)
 - [Adding a removed member again cost every server its groups](bug-returning-member.md)
