@@ -224,7 +224,6 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 
 - [An overload outlasts its cause](bug-lasting-overload.md) (**open**)
 - [A slow path to the store stopped service for good](bug-slow-store.md)
-- [Late grants let a cut-off server forward for over 10 s](bug-forwarding-on-late-grants.md)
 - [A leader that gets no entry across was never replaced](bug-stalled-leader.md)
 - [A slow snapshot deposed one leader after another](bug-endless-elections.md)
 - [A member that had missed the forming of the cluster kept a wiped one from restarting the
@@ -236,6 +235,7 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 - [A call waited for good for a revocation check by members that had gone](bug-check-for-gone-members.md)
 - [A client that knew only dead members refused every value](bug-check-with-a-partial-list.md)
 - [A server behind a TCP proxy did not join](bug-server-behind-a-proxy.md)
+- [A restored server could stay out of service](bug-restored-server-never-served.md)
 - [TiKV's client never worked if it started in an outage](bug-pd-starts-in-outage.md)
 - [A member that could not reach its own address served no HTTP or gRPC caller](bug-member-without-its-own-address.md)
 - [An old list of addresses stopped working after a restore](bug-old-list-after-a-restore.md)
@@ -252,11 +252,10 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 - [On slow disks, hasty elections kept a failover from ending](bug-hasty-elections.md) (**open**)
 - [A restart and two failing primaries took over 10 s](bug-claim-behind-a-stuck-view.md)
 - [A standby claimed a group too late after a restart and two failing primaries](bug-late-claims.md) (**open**)
-- [A quiet server's repeated requests excused its bad link](bug-quiet-lossy-server.md)
-- [An overloaded server was replaced as if its load were light](bug-overload-looks-light.md)
 - [One member's broken link held back a standby's claim for a whole lease](bug-claim-held-by-one-member.md)
-- [A server that had stalled for 18 ms inherited no group](bug-slow-recovery-from-a-stall.md)
-- [Scenarios that still fail under some seeds](scenarios-that-fail-by-chance.md) (**open**)
+- [An overloaded server was replaced as if its load were light](bug-overload-looks-light.md)
+- [A server that had stalled for 18 ms inherited no group, two leases later](bug-slow-recovery-from-a-stall.md)
+- [A quiet server's repeated requests excused its bad link](bug-quiet-lossy-server.md)
 - [The store's last resort was often a server that the client could not reach](bug-last-resort-in-the-route.md)
 - [A late grant led a server back toward a second store](bug-late-grant-of-a-second-store.md)
 - [Adding a removed member again cost every server its groups](bug-returning-member.md)

@@ -10,7 +10,7 @@ Date: 2027-01-05
   5 to 9 s. It was held back because it makes two of the simulator's tests less reliable. It is kept as
   [a patch](bug-lasting-overload.patch) against commit 0b1a443.
 - **Tests,** all marked as known bugs: `TestPrimariesThatAnswerWithoutALeaseCostFewCopies`,
-  `TestBacklogOfAnOutageDoesNotStarveAPopularTenant`, and the three `TestHalfBusyFleet...`. Only the script shows the
+  `TestBacklogOfAnOutageDoesNotStarveAPopularTenant`, and the three `HalfBusyFleet` scenarios. Only the script shows the
   sixth loop.
 
 ---
