@@ -162,7 +162,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 
 Each entry says how the bug showed, its cause, the fix and its cost, and the test. Each list is roughly worst first. A
 bug is fixed unless it is marked. **Open** means that all or part of it is not fixed yet, and **limit** that what is
-left of it no design can fix. Both kinds are among the README's [known issues](../README.md#known-issues).
+left of it no design can fix. Both kinds, tests aside, are among the README's [known issues](../README.md#known-issues).
 
 ### Wrong answers and lost data
 
@@ -209,6 +209,7 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 - [A member's revoked key yielded the store's later secrets](bug-member-seed.md)
 - [A revocation is lost with every copy of the list](bug-lost-revocation.md) (**limit**)
 - [A member that was cut off forwarded for a revoked client](bug-cut-off-detour.md)
+- [Late grants let a cut-off server forward for over 10 s](bug-forwarding-on-late-grants.md)
 - [Any local user could pose as the agent](bug-agent-socket.md)
 - [A client's key took memory without bound](bug-client-memory.md)
 - [A server's messages could exhaust a member](bug-server-memory.md)
@@ -277,6 +278,7 @@ left of it no design can fix. Both kinds are among the README's [known issues](.
 ### Tests
 
 - [Tests that invented a failure, or hid one](bug-tests-that-hid-or-invented-failures.md)
+- [Scenarios that still fail under some seeds](scenarios-that-fail-by-chance.md) (**open**)
 
 ## Words that have changed
 
