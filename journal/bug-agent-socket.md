@@ -9,3 +9,4 @@ Date: 2027-01-05
   than root owns. The guides and the sidecar's manifest use a directory of their own.
 - **Cost.** A socket directly in `/tmp` or in an `emptyDir` is refused.
 - **Test.** `TestSocketIsRefusedWhereAnotherUserCouldReplaceIt`.
+- **Still open.** Anyone can take the port of an agent that is down: `TestNobodyCanPoseAsAnAgentThatIsDown`.

@@ -11,3 +11,4 @@ Date: 2027-01-05
 - **Cost.** Service returns one log entry later after such a cut, and half a second later at worst. If the store takes
   longer than that to save, timestamps still lag.
 - **Test.** `TestTimestampsAreNearRealTimeAsSoonAsServersRegainTheStore`.
+- **Still open.** `TestTimestampsAreNearRealTimeAfterACutThoughSavesAreSlow` shows the case that is named under Cost.

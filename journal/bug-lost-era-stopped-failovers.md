@@ -9,3 +9,4 @@ Date: 2027-01-05
   it joins.
 - **Cost.** None. A server that ran in the lost era must still be restarted.
 - **Test.** `TestLostEraWithAHigherNumberStopsNoFailover`.
+- **Still open.** `TestServerThatRanInALostEraServesInTheNext` shows the case that is named under Cost.

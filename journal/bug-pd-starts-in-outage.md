@@ -11,3 +11,4 @@ Date: 2027-01-05
 - **Cost.** Such a client stays with the member for up to a minute. A store that fails between two calls of the
   constructor, and stays down for 100 s, still breaks the client; no process is there to answer.
 - **Test.** `TestLateAClientThatStartsInAnOutageIsServedAfterIt`, which lowers the client's tries to three.
+- **Still open.** `TestClientOutlivesAnOutageInTheMiddleOfItsConstructor` shows the case that is named under Cost.

@@ -11,3 +11,5 @@ Date: 2027-01-05
 - **Cost.** None. Under `--trust-clocks` such a pair can still collide: about one in a hundred after a lead of minutes,
   and one in tens of thousands after a day's. No other store can have such a pair from one old disk.
 - **Test.** `TestTwoRestartsInOneEraLeaveNoMemberWithACatalogOfItsOwn`, `TestErasFollowTheClockOnceItHasCaughtUp`.
+- **Still open.** `TestTwoRestartsAfterAShortLeadLeaveNoMemberWithACatalogOfItsOwn` shows the case that is named under
+  Cost.

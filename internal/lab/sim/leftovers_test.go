@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+)
+
+// These scenarios show the cases that the fixes of other bugs have left open.
+
+// A server waits half a second for new ceilings, and then issues below the old ones. In the control a save is quicker than that.
+func TestTimestampsAreNearRealTimeAfterACutThoughSavesAreSlow(t *testing.T) {
+	withAndWithout(t, func(t *testing.T, fault bool) {
+		if fault && knownbug.Expect(t, `behind real time`) {
+			return
+		}
+		s := newScenario(t)
+		each(s.Servers, func(m *Machine) { m.BiasTime(0) })
+		s.Run(maxLead)
+		heal := s.Cut(s.Servers, s.Members)
+		s.Run(13 * time.Second)
+		each(s.Members, func(m *Machine) { m.SlowDisk(map[bool]time.Duration{true: 700 * ms, false: 50 * ms}[fault]) })
+		heal()
+		before := len(s.judge.calls)
+		s.served()
+		s.Run(time.Second)
+		for _, call := range s.judge.calls[before:] {
+			lag := call.Received - stamp.Timestamp(call.First).Time().Sub(origin)
+			s.expect(call.Outcome != history.Issued || lag < 2*time.Second, "a timestamp is %v behind real time: %v", lag, call)
+		}
+	})
+}
+
+// The store restarts from A and B under fast clocks, and then from C and an old disk of B under right ones. The only
+// server that is left has run since the first restart. In the control it is restarted.
+func TestServerThatRanInALostEraServesInTheNext(t *testing.T) {
+	withAndWithout(t, func(t *testing.T, fault bool) {
+		if fault && knownbug.Expect(t, `not served`) {
+			return
+		}
+		s := newStory(t, trusting(3))
+		s.blackout()
+		disk := s.b.Backup()
+		each(s.machines, func(m *Machine) { m.SetWall(time.Minute) })
+		s.powerOn(s.a, s.b)
+		s.Run(5 * time.Second)
+		survivor := s.Primary(2)
+		heal := s.cutOff(survivor)
+		each(append(where(s.Servers, func(m *Machine) bool { return m != survivor || !fault }), s.a, s.b), (*Machine).PowerOff)
+		s.Run(time.Second)
+		each(s.machines, func(m *Machine) { m.SetWall(0) })
+		s.b.SwapDisk(disk)
+		each([]*Machine{s.b, s.c}, (*Machine).Start)
+		s.unjudged(10*time.Second, nil) // The judge would take the lost era for the real one.
+		s.a.Start()
+		s.unjudged(10*time.Second, nil)
+		heal()
+		survivor.Start()
+
+		call := s.Clients[0].Call(2, 1, 2*time.Minute)
+		s.unjudged(3*time.Minute, func() bool { return call.Ended })
+		s.expect(call.Outcome == history.Issued && call.Wait() <= recoveryLimit, "not served in time: %v", call.Call)
+	})
+}
+
+// Two members of six return from a long absence just as a third dies. The leader's snapshots are lost, though any other
+// member's would arrive. In the control the leader dies too, which leaves a bare majority.
+func TestLeaderWhoseSnapshotsNeverArriveIsReplaced(t *testing.T) {
+	withAndWithout(t, func(t *testing.T, fault bool) {
+		if fault && knownbug.Expect(t, `not served`) {
+			return
+		}
+		s := newScenario(t, withMembers(6))
+		each(s.Clients, (*Machine).Kill)
+		leader, followers := s.Leader(), s.followers()
+		heal := s.Disturb(s.Members, followers[:2], Noise{Loss: 1})
+		for compacted := s.Catalog().Applied.Revision + 500; s.Catalog().Applied.Revision < compacted; {
+			s.Run(time.Second)
+		}
+		s.Disturb([]*Machine{leader}, s.Members, Noise{Loss: 1, Only: snapshots})
+		followers[2].Kill()
+		s.Primary(2).Kill()
+		if !fault {
+			leader.Kill()
+		}
+		heal()
+		s.get(s.NewClient(), 2)
+	})
+}
+
+// A lease of 3 s should let a primary stall for 2 s. In the control the last failure is long past.
+func TestLongLeaseOutlastsAStallSoonAfterAFailover(t *testing.T) {
+	withAndWithout(t, func(t *testing.T, fault bool) {
+		if fault && knownbug.Expect(t, `was replaced after a stall`) {
+			return
+		}
+		s := newScenario(t, withLease(3*time.Second))
+		dead := s.Primary(2)
+		dead.Kill()
+		s.failOver(2, dead)
+		s.Run(map[bool]time.Duration{true: 4 * time.Second, false: 20 * time.Second}[fault])
+		successor := s.Primary(2)
+		successor.Pause()
+		s.Run(1800 * ms)
+		successor.Resume()
+		s.expect(s.Primary(2) == successor, "%v was replaced after a stall of 1.8 s", successor)
+	})
+}
+
+// This is TestTwoRestartsInOneEraLeaveNoMemberWithACatalogOfItsOwn with a lead of minutes, after which an era's random step is small.
+func TestTwoRestartsAfterAShortLeadLeaveNoMemberWithACatalogOfItsOwn(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // Few seeds show it.
+	for seed := range uint64(400) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newStory(t, trusting(3), func(s *Setup) { s.Seed += seed })
+			each(s.machines, func(m *Machine) { m.SetWall(2 * time.Minute) })
+			s.restartStore()
+			each(s.machines, func(m *Machine) { m.SetWall(0) })
+			s.Run(5 * time.Second)
+			s.blackout()
+			disk := s.b.Backup()
+			s.powerOn(s.a, s.b)
+			s.Run(5 * time.Second)
+
+			heal := s.cutOff(s.a)
+			each(s.Servers, (*Machine).Kill)
+			s.b.SwapDisk(disk)
+			s.Run(time.Second)
+			s.powerOn(s.b, s.c)
+			s.unjudged(recoveryLimit, s.c.member().Serving)
+			s.begin(create(99))
+			s.unjudged(5*time.Second, nil)
+			if s.a.member().Catalog().Era != s.c.member().Catalog().Era {
+				return
+			}
+			heal()
+			s.unjudged(5*time.Minute, nil)
+
+			outcomes := map[history.Outcome]int{}
+			for _, m := range s.Members {
+				client := s.addMachine(fmt.Sprint("client of ", m), startClient)
+				client.storeFlag = []ids.Address{m.Address}
+				client.Start()
+				call := client.Call(99, 1, recoveryLimit)
+				s.unjudged(2*recoveryLimit, func() bool { return call.Ended })
+				outcomes[call.Outcome]++
+			}
+			if outcomes[history.Issued] > 0 && outcomes[history.Unknown] > 0 {
+				t.Errorf("three clients, which each ask another member first, get %v for tenant 99", outcomes)
+			}
+		})
+	}
+}
