@@ -45,7 +45,7 @@ fi
 go test $race -vet=off -count=1 -timeout=45m $(go list ./... | grep -v -e /lab/sim$ -e /test$) "$@"
 
 # These tests assert real times, and share out all the cores among themselves, so no other package builds or runs beside them.
-# With fewer than twelve cores, they run one cluster at a time and take about 20 minutes. Each test has limits of its own.
+# With fewer than twelve cores, they run one cluster at a time. Each test has limits of its own.
 echo "== real processes"
 go test $race -vet=off -count=1 -timeout=45m ./test "$@"
 
