@@ -10,3 +10,4 @@ Date: 2027-01-05
 - **Fix.** A standby sends a repeated claim to each other member in turn as well. None of 300 seeds then failed.
 - **Cost.** One more message every 100 ms, while a claim is repeated.
 - **Test.** `TestMemberThatHasJustLostAPrimaryDoesNotHoldBackAClaim`.
+- **Attacked.** An independent check read the change and found no fault. The test fails without the fix.

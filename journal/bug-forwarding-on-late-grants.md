@@ -9,3 +9,4 @@ Date: 2027-01-05
 - **Fix.** They count from the start of the latest granted round.
 - **Cost.** A cut-off server stops forwarding sooner, by its round trip to the store and about 0.2 s.
 - **Test.** `TestLateGrantsDoNotMakeAViewSeemNewer`. It covers the core; no test of real processes has so slow a path.
+- **Attacked.** An independent check read the change and its callers, and found no fault. It ran nothing against it.

@@ -12,3 +12,7 @@ Date: 2027-01-05
 - **Cost.** None while at most one disk forgets. If the early disk is an old copy, two have forgotten, and the store now
   restarts as it would with any other old copy, guarded by its witnesses and clocks.
 - **Test.** `TestWipedMemberRestartsTheStoreWithOneThatMissedTheForming`.
+- **Attacked.** An independent check simulated 44 power cuts of four and six members, after which only some members
+  started. One disk was wiped beside a member that had missed the forming, or was put back to a copy from before it.
+  Some runs had an interrupted forming, or the addition of a member. None lost a confirmed create or started a second
+  store. Damaged disks and removals of members were not run. The test fails without the fix.

@@ -17,3 +17,6 @@ Date: 2027-01-05
   over 300 requests a second, and misses over 30% of its grants.
 - **Tests.** `TestServerWhoseRateHasCollapsedUnderLoadIsSparedForATime`,
   `TestClaimsAgainstAnOverloadedPrimaryWaitOnlyForATime`, and the scenario under `-sim.seed` 2.
+- **Attacked.** An independent check hid a primary that was asked 500 times a second from the other servers, and from
+  one client or both. Its grants were lost steadily, in bursts, or along with every server's. In 216 simulated runs,
+  under three leases, the longest wait was 3.9 s. The two tests fail if only the latest report counts.

@@ -10,3 +10,4 @@ Date: 2027-01-05
   (176), in which the share was still high at the failover.
 - **Cost.** A server whose link has recovered can inherit groups up to a lease sooner.
 - **Test.** `TestRecoveryCountsFromTheLastBadRenewal`.
+- **Attacked.** An independent check read the change and found no fault. The test fails without the fix.
