@@ -11,6 +11,7 @@ Date: 2027-01-05
   TiKV's client late under several faults at once.
   [A second check](#a-second-check-with-a-new-harness) covers agents, restores and revocation, at commit 6d102bf.
   It failed the 10 s, and so did [its repeat](#the-second-check-repeated) at commit 3de66b1.
+  [A third check](#a-third-check-before-and-after-the-fixes) is the latest, at commit bbf4a7d.
 
 ---
 
@@ -214,3 +215,112 @@ heartbeat lost. Those simulations shared the machine with the run's first minute
 
 That fault was then mended: [a reading must answer a later message](stale-clocks.md#the-argument-had-a-hole). The check from
 outside has not been repeated since. The guarantees now name a hidden zone among the limits of TiKV's client.
+
+## A third check, before and after the fixes
+
+Date: 2027-01-05
+
+Another independent check listed the promises as they stood at commit e69f4ed, without the documents' exceptions, and
+wrote a new harness. Service is owed whenever a caller, a majority of the store and one server of the group can reach
+one another. Each member, server and client machine is a process with its own network namespace. The load is about 2,700
+calls a second, by every protocol, while an operator gives commands.
+
+An *episode* is one script of faults, and a *run* is an episode on a fresh cluster. A run's *shape* is its number of
+members, with `+tls` for TLS and `+lease` for `--lease 3s`. Stores of three or five had `--trust-clocks`. A run is
+*starved* if the load put off a call by over 1 s. Its waits are then not judged, but its wrong answers count. If it
+showed nothing wrong, the harness makes it once more, with fewer neighbours. No other run was repeated.
+
+The whole check ran twice. **Both times its 32 cores were shared with builds and simulations.** For the first nine
+minutes of the second, the load average was up to 490. The check was then given priority.
+
+| | first | second |
+|---|---|---|
+| code | e69f4ed with drafts of some fixes, never committed | commit bbf4a7d |
+| time | 22 min 4 s | 25 min 11 s |
+| runs | 311 | 311 |
+| answers | 25,607,144 | 25,603,888 |
+| confirmed commands | 41,375 | 44,390 |
+| broken runs | 30 | 19 |
+| starved runs that were repeated | 18 | 37 |
+| runs that stayed invalid | 0 | 4, all among the broken |
+| promises not exercised | none | none |
+
+### Every broken run
+
+**Wrong answers and lost commands.** Both kinds are [known issues](../README.md#known-issues) that no design can fix. A
+star marks a starved run, which is invalid as well as broken.
+
+| episode | broken | first | second | cause |
+|---|---|---|---|---|
+| `old-membership` | no duplicate; no step back; confirmed commands stay done; an old disk catches up | 3+tls+lease, 4+tls+lease, 5+lease, 6+tls | 3+tls+lease\*, 4+tls+lease\*, 5+lease, 6+tls\* | A majority of disks from before a change of members start, cut off, and form a second store. |
+| the same | within 1 s of real time | 4+tls+lease, 5+lease | 5+lease | Probably the second store, which starts seconds ahead. |
+| `old-majority-clocks` | no step back; an old disk catches up | 3+tls+lease, 5+lease | 3+tls+lease\*, 5+lease | `--trust-clocks`, a bare majority with one old disk, and every clock a minute behind. |
+
+**Waits over 10 s.** A *plain caller* uses HTTP or gRPC without an agent.
+
+| episode | who waited | first | second | cause |
+|---|---|---|---|---|
+| `strict-restart` | all | 3+tls+lease, 5+lease, 6+lease: to 16.4 s | the same: to 15.0 s | A strict store waits for every member. |
+| `clock-doubt` | all | 3+tls+lease, 5+lease: to 14.1 s | the same: to 15.2 s | An odd store waits if the clocks of its bare majority disagree. |
+| `advance-interrupted` | one tenant's callers | 3: 16.3 s | 3: 16.3 s | An odd store suspends a tenant whose advance was under way. |
+| `bare-restart` | one tenant's callers | 3+tls+lease: 13.5 s | held | The same, by chance. It is not mended. |
+| `clock-one-wrong` | plain callers with a timeout of 3 s | 5+tls, 5+lease, 6+lease: to 12.7 s | the same: to 13.2 s | After a blackout they try two silent members twice, since their old streams broke. |
+| `old-majority-control` | the same | held | 6+lease: 10.9 s | They spend three timeouts on silent members. |
+| `advance-interrupted` | the same | held | 5+tls: 10.3 s | The same. |
+| `successors` | TiKV's client | 3, 3+tls+lease, 5+lease: to 12.9 s | held | It was given hidden servers. [Mended](bug-pd-given-hidden-server.md). |
+| `disk-slow` | all | 5+lease: 13.1 s | held | Hasty elections. [Mended in part](bug-hasty-elections.md). |
+| `brief-120` | all | held | **4+tls+lease: to 15.5 s** | **New, and not mended.** See below. |
+
+The misses in `clock-one-wrong` also count against "one wrong clock drags nothing along", though no timestamp was
+dragged. The miss in `brief-120` also counts against "the promises hold when a server with 120 primaries dies".
+
+**Timestamps over 1 s behind real time.** Order was kept.
+
+| episode | first | second | cause |
+|---|---|---|---|
+| `cut-store` | 3+tls+lease, 5+lease | held | Ceilings were raised late after a cut, for a lag of up to 12 s. [Mended](bug-lag-after-a-cut.md). |
+| `deaf-store`, `split-store` | 3, 5+tls | held | The same. |
+| `mute-store` | 3+tls+lease, 5+lease, 6+tls | held | The same. |
+| `off-servers` | 5+tls: 1.07 s | held | Probably a ceiling that a busy machine raised late. Not traced. |
+| `mixture-wild` | held | **6+lease: 1.07 s** | Probably the same: the store had just changed its leader three times in 4 s. Not traced. |
+
+Every other promise held in both. No process crashed or hung. With four or six members there was no wrong answer or lost
+command outside `old-membership`.
+
+**The slow failover.** In `brief-120` a server with 126 of 2,000 groups was switched off. Its failover should have begun
+after 3 s. It began after 8.2 s, and ended after 12.1 s. The load average was about 240, and the followers kept losing
+their leader, but the run was not starved by the harness's measure, so it counts. From 4 s after the fault, the balancer
+proposed 64 to 71 moves a round, and up to 181 transfers were waiting. A server's silence is excused while large changes
+are on their way to it, and while a member is stalled. So those moves probably delayed the suspicion, and then the
+revocation. That is reasoned from the logs and the code, and not traced. One thing to try is to hold the balancer back
+while a server is silent. Neither this miss nor the lag of `mixture-wild` has a test yet.
+
+**The starved runs.** Each was repeated once, and is in the tables above if it then broke a promise.
+
+- First: `crowd-no-udp` 3+tls+lease, 6+tls; `disk-full` 3; `disk-slow` 5+tls; `kill-servers` 5+lease; `kill-store`
+  3+tls+lease, 5+lease, 6+lease; `off-store` 3, 5+tls; `power-cuts` 3+tls+lease, 5+lease, 6+tls; `restart-store`
+  4+tls+lease; `restore-from-disk`, `strict-old-majority` and `successors` 5+tls; `strict-restart` 5+lease.
+- Second: `advance-interrupted` 3, 4+tls+lease; `clients-cut` 5+tls; `clock-doubt` 3+tls+lease; `clock-one-wrong` 3,
+  5+tls; `clock-stale` 5+lease; `clock-stale-frozen` 3+tls+lease, 5+tls, 6+tls; `freeze-both` 3+tls+lease, 4+tls+lease,
+  5+tls, 5+lease; `freeze-members` 3+tls+lease, 5+lease, 6+lease; `freeze-primary` 3+tls+lease, 5+lease, 6+tls;
+  `old-majority` 3+tls+lease, 4+tls+lease, 6+lease; `old-majority-clocks` 4, 6+lease; `old-majority-control` and
+  `old-majority-empty` 3+tls+lease, 5+lease; `old-majority-forced` 3, 4+tls+lease; `old-majority-revoked` 3+tls+lease;
+  `old-majority-witnessed` 3, 5+tls, 6+tls; `slow-primary` 3, 5+tls.
+
+Starved callers waited up to 31 s, so an overloaded machine does miss the 10 s.
+
+### Three added episodes
+
+These cover faults behind the fixes that no episode had. The judge was unchanged. Each also ran at e69f4ed, in shape
+3+tls, to show that it can fail.
+
+| episode | at e69f4ed | at bbf4a7d |
+|---|---|---|
+| Another cluster takes a removed member's address. Go clients, agents, servers and commands start with the old list. | duplicates, steps back, undone commands and false "unknown tenant" | held in 4 and 6+tls |
+| A drained server stalls and restarts, another is drained while stalled, and the store restarts. | a drained server was a primary again | held in 4 and 6+tls |
+| A primary is revoked, unheard by it and by a minority. It runs on through a blackout and an old disk. | it served again | held in 4+tls and 6+tls |
+
+In the first, plain callers and TiKV's client were given the true list, since
+[nothing protects them without an ID](bug-stale-address.md#what-remains-without-an-id). Its run in 6+tls was starved,
+and repeated once. Trials of the scripts in 4+tls showed no wrong answer. Those of the first were all invalid, one for a
+mistake in the script and two starved.
