@@ -224,6 +224,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 ### Late or stuck
 
 - [An overload outlasts its cause](bug-lasting-overload.md) (**open**)
+- [A failover is late while starved members move groups](bug-failover-amid-moves.md) (**open**)
 - [A slow path to the store stopped service for good](bug-slow-store.md)
 - [A leader that gets no entry across was never replaced](bug-stalled-leader.md)
 - [A slow snapshot deposed one leader after another](bug-endless-elections.md)
