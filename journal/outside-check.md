@@ -12,6 +12,7 @@ Date: 2027-01-05
   [A second check](#a-second-check-with-a-new-harness) covers agents, restores and revocation, at commit 6d102bf.
   It failed the 10 s, and so did [its repeat](#the-second-check-repeated) at commit 3de66b1.
   [A third check](#a-third-check-before-and-after-the-fixes) is the latest, at commit bbf4a7d.
+  [Part of it was repeated](#part-of-the-third-check-repeated) at commit acef810.
 
 ---
 
@@ -324,3 +325,43 @@ In the first, plain callers and TiKV's client were given the true list, since
 [nothing protects them without an ID](bug-stale-address.md#what-remains-without-an-id). Its run in 6+tls was starved,
 and repeated once. Trials of the scripts in 4+tls showed no wrong answer. Those of the first were all invalid, one for a
 mistake in the script and two starved.
+
+## Part of the third check, repeated
+
+Date: 2027-01-05
+
+More fixes followed, to servers' renewals and claims, the store's restart with an empty disk, forwarding and revocation.
+So an independent check ran part of the third check at commit acef810, with the same judge and seed. It had priority on
+32 cores that it shared with simulations. It found **no new bug**. No run was starved, invalid or repeated.
+
+| | four or six members | shapes 3 and 5+tls |
+|---|---|---|
+| episodes | those of the whole check | the twelve below |
+| runs | 75 | 22 |
+| answers | 6,108,240 | 1,813,516 |
+| confirmed commands | 11,334 | 4,407 |
+| broken runs | 4 | 2 |
+
+The twelve are `brief-120`, `brief-stall`, `brief-merge`, `old-majority`, `old-majority-empty`, `disk-replaced`,
+`members-replaced`, `hidden-zone`, `hidden-most`, `successors` and, under TLS only, `revoke` and `revoke-member`.
+
+| episode | shape | broken | cause |
+|---|---|---|---|
+| `old-membership` | 4+tls+lease, 6+tls | no duplicate; no step back; confirmed commands stay done; an old disk catches up | As before: a majority of old disks form a second store. |
+| the same | 4+tls+lease | within 1 s of real time: 5.3 s ahead | As before, probably the second store. |
+| `strict-restart` | 6+lease | the 10 s, for all callers: 14.1 s | As before: a strict store waits for every member. |
+| `clock-one-wrong` | 6+lease | the 10 s, for plain callers with a timeout of 3 s: 12.8 s; and so "one wrong clock drags nothing along" | As before: they try two silent members twice. |
+| `brief-stall` | 3, 5+tls | no crash and no hang; and so "the promises hold when a primary stalls for 4 s" | A mistake in starting the check. See below. |
+
+The first four rows are [known issues](../README.md#known-issues). The misses at bbf4a7d in `brief-120`,
+`old-majority-control` and `mixture-wild` did not recur, which does not show that they are mended.
+
+**The two runs of `brief-stall`.** In each, the paused server was ended by SIGHUP, and so was not ready at the end. The
+check had been started in the background, and the shell that started it exited in that very second. A paused `sleep`
+that was started in the same way was ended by SIGHUP too, while a running one was not. So the signal came from outside
+the oracle. Both runs kept order and the 10 s, also through their second stall, but they count as broken. The episode
+held in 6+lease.
+
+**Not covered.** The runs with four or six members exercised every promise. Those with three or five did not exercise
+disturbed clocks (two promises), a restore, `--strict`, blocked UDP or a rolling restart. Their other episodes and
+shapes were not run, and nor were the three added episodes.
