@@ -279,6 +279,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 ### Tests
 
 - [Tests that invented a failure, or hid one](bug-tests-that-hid-or-invented-failures.md)
+- [A test's free port was still in use](bug-probed-port-in-use.md)
 - [Scenarios that still fail under some seeds](scenarios-that-fail-by-chance.md) (**open**)
 
 ## Words that have changed

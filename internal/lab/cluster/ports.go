@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
+	"syscall"
 )
 
 // Free ports are drawn from below every system's ephemeral range, where no
@@ -54,10 +56,15 @@ func (p *ports) release() {
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
-// probe checks that an address is free for both TCP and UDP. It runs on the launcher's thread, because otherwise a
-// child process between fork and exec could keep the port open.
+// probe checks that an address is free for both TCP and UDP. No process may be forked meanwhile, because a child has
+// copies of all sockets until its exec, and would keep the port open. The launcher's thread keeps the cluster's own
+// processes from starting, and ForkLock keeps other commands.
 func probe(address string) error {
 	return onLauncher(func() error {
+		if runtime.GOOS == "linux" { // Elsewhere package net may take this lock itself.
+			syscall.ForkLock.RLock()
+			defer syscall.ForkLock.RUnlock()
+		}
 		tcp, err := net.Listen("tcp", address)
 		if err != nil {
 			return err

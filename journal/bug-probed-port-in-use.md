@@ -1,0 +1,10 @@
+# A test's free port was still in use
+
+Date: 2027-01-05
+
+- **How it showed.** One run of CI failed as a cluster of `test/pdclient` started: "address already in use".
+- **Cause.** The lab opens and closes a port to see that it is free, and a proxy then listens there. A child process has
+  copies of all sockets from its fork until its exec. The lab kept its own processes from starting during the probe, but
+  not the commands that other tests run at the same time.
+- **Fix.** On Linux the probe holds Go's lock against forks (`probe` in `internal/lab/cluster/ports.go`). It costs nothing.
+- **Test.** `TestProbedPortIsFreeThoughOtherGoroutinesStartCommands`, which failed at once with the same error before.
