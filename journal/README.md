@@ -241,6 +241,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 - [TiKV's client never worked if it started in an outage](bug-pd-starts-in-outage.md)
 - [A member that could not reach its own address served no HTTP or gRPC caller](bug-member-without-its-own-address.md)
 - [An old list of addresses stopped working after a restore](bug-old-list-after-a-restore.md)
+- [Repeats of `init` kept every other command out](bug-repeated-init.md)
 - [A restore never finished while the leader kept changing](bug-restore-waits-afresh.md)
 - [An agent told its cluster only when tenant 1 was served](bug-agent-waits-for-tenant-1.md)
 - [gRPC callers stayed unserved after a partition had ended](bug-healed-cut.md) (**limit**)

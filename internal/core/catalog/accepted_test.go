@@ -71,6 +71,21 @@ func TestCommandsOnDifferentThingsAndTheBalancerSupersedeNothing(t *testing.T) {
 	}
 }
 
+func TestOnlyTheFirstInitOrRestoreSupersedesOtherCommands(t *testing.T) {
+	old := small(t)
+	for _, first := range []Operation{{Kind: Init, Initial: old.Initial}, {Kind: Restore, Backup: old.backup()}} {
+		s := old.successor()
+		late := s.sent(remove(1))
+		s.do(s.sent(first))
+		s.supersedes(late)
+
+		slow := s.sent(move(2, 1))
+		s.do(s.sent(first))
+		s.do(slow)
+		s.supersedes(late)
+	}
+}
+
 func TestSupersededCommandSucceedsWithALaterBasis(t *testing.T) {
 	s := small(t)
 	slow := s.sent(move(2, 1))
