@@ -37,6 +37,5 @@ The members are A, B and C, and no process that remembers more is in reach.
   only raises the number of copies that it takes.
 - **Two old disks of four** and a lagging third see a blackout that came before the lost command. To overrule a witness
   is to tell them so.
-- **One disk of two, beside an empty one,** may be an old disk beside a former member that was wiped.
-- **Two disks of four, beside an empty one,** may be an old disk, one that was falsely named with `--destroyed`, and a
-  wiped former member. They see a blackout that has emptied one disk of a majority, after which they must serve.
+- **Half of the disks, beside an empty one,** may include an old one, so
+  [they wait](bug-empty-disk-completed-a-second-store.md).

@@ -15,6 +15,7 @@ mtype = {
 	enough_of_logged,  /* They must also be enough of a membership that the log holds, though not known to be committed. */
 	enough_of_known,   /* And still enough of the last membership that is known to be committed. */
 	proven_to_vouch,   /* Fewer will do if every majority has one of them, and that one is proven, so that its disk is not old. */
+	proven_half,       /* A further disk is empty. It copies the latest log of half an even store only if that half is proven. */
 	change_first,      /* A leader adds only an empty entry while a membership in its log is not known to be committed. */
 	right_clock,       /* A trusting store needs a right clock, whatever else it does. */
 	enough_to_confirm, /* A trusting store confirms a command only when enough disks have it. */
@@ -112,6 +113,10 @@ inline highest_term() {
 #define may_restart (wins && (settled -> sees(applied(m), enough_to_restart) : \
 	sees(applied(m), enough_of_known) && sees(log[disk[m]].members, enough_of_logged)))
 
+/* With its copy, the empty member completes a majority for m. */
+#define may_be_copied (settled && size(applied(m)) % 2 == 0 && has(set & applied(m), m) && \
+	2 * size(set & ~(kept(proven_half) -> old : 0) & applied(m)) >= size(applied(m)))
+
 /* True time is the number of entries that have been made, so a right clock is above every ceiling. */
 #define right_time (last + 1)
 #define any_clock (!trusting || !kept(right_clock))
@@ -177,7 +182,7 @@ inline judge_elections() {
 		fi;
 		set = restarters;
 		if
-		:: may_restart -> judge_leader((any_clock -> 0 : right_time))
+		:: may_restart || may_be_copied -> judge_leader((any_clock -> 0 : right_time))
 		:: else
 		fi
 	}

@@ -47,7 +47,10 @@ store's disks lack. The store does not restart while it hears one, and tso statu
 
 Overrule a witness only if it is lying, as a stolen server might, or if what it remembers is gone for
 good. Commands that only the witness remembers are then undone, and if one was an advance, that
-tenant's timestamps go back. Give --store every member; each disregards the witness for ten minutes.`,
+tenant's timestamps go back. Give --store every member; each disregards the witness for ten minutes.
+
+After a blackout, a member with an empty disk waits if only half of the disks are left. Overrule that
+member to restart from those, if the others are gone for good and none of those left is an old copy.`,
 		Example: `  tso member overrule 127.0.0.1:7101
   tso member overrule $(tso status --json | jq -r '.store.witnesses | keys[]')     # all of them`,
 	}, func(ctx context.Context, store admin.Client, args []string) (result, error) {

@@ -167,8 +167,8 @@ func (m *Member) bestLog() ids.Position {
 }
 
 // Overrule makes this member disregard some witnesses for overruleTime. If one of them is a member, this member also
-// forgets a membership that its best log lacks, and disregards it for as long. The members would otherwise go on
-// repeating that membership to each other.
+// forgets a membership that every log in reach lacks, and disregards it for as long. The members would otherwise go on
+// repeating that membership to each other. To overrule an empty member is to give up what its disk held: see partnerToCopy.
 func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) {
 	m.now = now
 	defer m.settle()
@@ -179,7 +179,8 @@ func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) {
 		delete(h.testimony, address)
 	}
 	namesMember := slices.ContainsFunc(addresses, func(a ids.Address) bool { return m.peerAt(a) != nil })
-	if namesMember && m.bestLog().Before(m.latest.Updated) && !m.start.installing {
+	holdsIt := func(p *peer) bool { return m.hasDisk(p) && !p.heartbeat.Last.Before(m.latest.Updated) }
+	if namesMember && m.bestLog().Before(m.latest.Updated) && m.count(holdsIt) == 0 && !m.start.installing {
 		h.disowned, h.overruled[m.self.address] = m.latest.Updated, now
 		m.cluster, m.latest = 0, catalog.Membership{Members: m.config.Peers}
 		m.learnMembership(m.catalog.Cluster, m.catalog.Membership)

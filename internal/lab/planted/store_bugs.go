@@ -62,11 +62,12 @@ var storeBugs = []bug{
 		"len(walls) > 2 {", "false {").
 		caughtBy(simulator, "TestTwoOldDisksAndOneSlowClockSendNoTimestampBack"),
 	plant("an even store waits for a majority of disks that are not empty", "core/store/join.go",
-		"!even(m.latest.Members) ||", "true ||").
-		caughtBy(simulator, "TestEvenStoreRestartsWithAMajorityOfWhichOneDiskIsEmpty").
+		"&& even(m.latest.Members) &&", "&& false &&").
+		caughtBy(simulator, "TestEvenStoreServesWithAMajorityOfWhichOneDiskIsEmpty").
 		caughtBy(simulator, "TestStoreOfTwoSurvivesOneEmptyDisk"),
-	plant("an even store of two restarts from one disk", "core/store/join.go",
-		"len(m.members) == 2 && !proven(partner)", "false").
+	plant("an even store restarts from half of its disks", "core/store/join.go",
+		"!m.covers(m.latest.Members, m.hasDisk) && !m.overruled(m.self.address)", "false").
+		caughtBy(simulator, "TestOldDiskAndTwoFormerMembersStartNoSecondStore").
 		caughtBy(simulator, "TestOneOldDiskOfAStoreOfTwoStartsNoSecondStoreWithAWipedFormerMember"),
 	plant("an even store's member answers a call for votes from before it started", "core/store/health.go",
 		" && sent.Sent >= p.firstSent", "").

@@ -21,6 +21,7 @@ func TestWipedMemberRestartsTheStoreWithOneThatMissedTheForming(t *testing.T) {
 	each(s.Members, (*Machine).PowerOff)
 	wiped.SwapDisk(nil)
 	each([]*Machine{early, wiped, intact}, (*Machine).Start)
+	s.overrule(wiped) // Half of the disks restart only if an operator vouches for them.
 	s.served()
 	s.expect(s.Verdict() == nil, "%v", s.Verdict())
 }

@@ -157,11 +157,12 @@ func TestRestartOfFiveCountsOnlyMembersThatHaveEnteredIt(t *testing.T) {
 	s.expectServed(s.Clients[0], 2)
 }
 
-// After a blackout nobody is proven. But half of the disks hold every committed entry, since the empty one is the one that has forgotten.
+// After a blackout nobody is proven, so one of the other disks may be old. TestOldDiskAndTwoFormerMembersStartNoSecondStore
+// shows why they must wait.
 func TestEvenStoreRestartsWithAMajorityOfWhichOneDiskIsEmpty(t *testing.T) {
 	for _, members := range []int{2, 4, 6} {
 		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
-			if members == 2 && knownbug.Expect(t, notServed) { // The next test shows why.
+			if knownbug.Expect(t, notServed) {
 				return
 			}
 			s := newStory(t, withMembers(max(members, 4)))
