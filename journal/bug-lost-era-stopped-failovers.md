@@ -7,6 +7,5 @@ Date: 2027-01-05
 - **Cause.** The membership of the lost era superseded the real one, so no leader believed that it had the latest.
 - **Fix.** A working store ignores the same members under a later era, and the member that brought them drops them when
   it joins.
-- **Cost.** None. A server that ran in the lost era must still be restarted.
+- **Cost.** None. A server that ran in the lost era needed [a fix of its own](bug-server-in-a-lost-era.md).
 - **Test.** `TestLostEraWithAHigherNumberStopsNoFailover`.
-- **Still open.** `TestServerThatRanInALostEraServesInTheNext` shows the case that is named under Cost.

@@ -6,10 +6,15 @@ Date: 2027-01-05
   old disk, a member called a tenant unknown that was being served, for good.
 - **Cause.** Once eras were ahead of the clock they were counted. Two restarts that knew nothing of each other took one
   term, and Raft took their logs for one.
-- **Fix.** Such an era gets a random step, of up to a second or a 256th of its lead. A fixed step of minutes kept eras
-  ahead of the clock for too long.
-- **Cost.** None. Under `--trust-clocks` such a pair can still collide: about one in a hundred after a lead of minutes,
-  and one in tens of thousands after a day's. No other store can have such a pair from one old disk.
-- **Test.** `TestTwoRestartsInOneEraLeaveNoMemberWithACatalogOfItsOwn`, `TestErasFollowTheClockOnceItHasCaughtUp`.
-- **Still open.** `TestTwoRestartsAfterAShortLeadLeaveNoMemberWithACatalogOfItsOwn` shows the case that is named under
-  Cost.
+- **First fix.** Such an era gets a random step, of up to a second or a 256th of its lead. About one pair in a hundred
+  still collided after a lead of minutes. So did two restarts at one reading of a clock that had been set back.
+- **Fix.** Only under `--trust-clocks` can two restarts share nothing but one old disk. There an era now names two
+  members: one proposes it, another seconds it, and each saves it before anybody hears of it. Nobody is elected in an
+  era that lacks its second. Two restarts in one era would need both to have forgotten it. See `core/store/eras.go` and
+  `spec/eras.pml`.
+- **Cost.** A restart under `--trust-clocks` takes up to two more syncs. The names take 7 bits of a term, so an era has
+  room for 131,000 elections, and the era's number in a snapshot has changed.
+- **What stays.** If both members' disks go back, even one after the other, only the random step keeps eras apart.
+- **Test.** `TestTwoRestartsAtOneReadingOfTheClockTakeDifferentEras`,
+  `TestTwoRestartsAfterAShortLeadLeaveNoMemberWithACatalogOfItsOwn`,
+  `TestTwoRestartsInOneEraLeaveNoMemberWithACatalogOfItsOwn`, `TestErasFollowTheClockOnceItHasCaughtUp`.

@@ -1,5 +1,5 @@
 /* The two promises, judged only from what one tenant's clients send and receive.
- * Only starts.pml has another assertion. */
+ * Only starts.pml and eras.pml have other assertions. */
 
 /* Each model lists its rules. With -DDROP=rule, the model breaks that one rule. */
 #ifndef DROP

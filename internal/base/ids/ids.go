@@ -31,9 +31,9 @@ type (
 	Era uint64
 )
 
-// eraShift allows 16 million elections in an era. One more election would begin a new era, which costs an unnecessary
+// eraShift allows 131,000 elections in an era. One more election would begin a new era, which costs an unnecessary
 // restart but is safe.
-const eraShift = 24
+const eraShift = 17
 
 // EraOf returns the era that a Raft term lies in.
 func EraOf(term uint64) Era { return Era(term >> eraShift) }

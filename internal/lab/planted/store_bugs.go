@@ -43,9 +43,12 @@ var storeBugs = []bug{
 		"return ids.EraOf(p.heartbeat.Term) >= era", "return true").
 		and("core/store/restart.go", "\tm.followIntoEra()\n", "").
 		caughtBy(simulator, "TestRestartLosesNothingThatAReachableLeaderIsStillSaving"),
-	plant("an odd store counts its eras once they are ahead of the clock", "core/store/restart.go",
-		"if era > ids.Era((latest+2*catalog.ClockSkew)/eraGrain) {", "if false {").
-		caughtBy(simulator, "TestTwoRestartsInOneEraLeaveNoMemberWithACatalogOfItsOwn"),
+	plant("an odd store's eras name no members", "core/store/eras.go",
+		"m.config.TrustClocks && m.cluster != 0", "false").
+		caughtBy(simulator, "TestTwoRestartsAtOneReadingOfTheClockTakeDifferentEras"),
+	plant("an odd store's server stays in a lost era", "core/server/renew.go",
+		"&& s.eraIsLost() {", "&& false {").
+		caughtBy(simulator, "TestServerThatRanInALostEraServesInTheNext"),
 	plant("an odd store believes a lost era with a higher number", "core/store/peers.go",
 		"heard.Since == m.latest.Since && m.beginsEra(", "false && m.beginsEra(").
 		caughtBy(simulator, "TestLostEraWithAHigherNumberStopsNoFailover"),

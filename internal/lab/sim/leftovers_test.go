@@ -40,9 +40,6 @@ func TestTimestampsAreNearRealTimeAfterACutThoughSavesAreSlow(t *testing.T) {
 // server that is left has run since the first restart. In the control it is restarted.
 func TestServerThatRanInALostEraServesInTheNext(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
-		if fault && knownbug.Expect(t, `not served`) {
-			return
-		}
 		s := newStory(t, trusting(3))
 		s.blackout()
 		disk := s.b.Backup()
@@ -114,7 +111,9 @@ func TestLongLeaseOutlastsAStallSoonAfterAFailover(t *testing.T) {
 
 // This is TestTwoRestartsInOneEraLeaveNoMemberWithACatalogOfItsOwn with a lead of minutes, after which an era's random step is small.
 func TestTwoRestartsAfterAShortLeadLeaveNoMemberWithACatalogOfItsOwn(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // Few seeds show it.
+	if testing.Short() {
+		t.Skip("few seeds would show the bug, so this runs many")
+	}
 	for seed := range uint64(400) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := newStory(t, trusting(3), func(s *Setup) { s.Seed += seed })
@@ -138,6 +137,7 @@ func TestTwoRestartsAfterAShortLeadLeaveNoMemberWithACatalogOfItsOwn(t *testing.
 			if s.a.member().Catalog().Era != s.c.member().Catalog().Era {
 				return
 			}
+			t.Errorf("both restarts took era %d", s.c.member().Catalog().Era)
 			heal()
 			s.unjudged(5*time.Minute, nil)
 
