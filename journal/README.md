@@ -196,7 +196,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 - [An outage could give a permanent error](bug-wrong-cluster-in-an-outage.md)
 - [TiKV's client was told that an unknown keyspace had been deleted](bug-keyspace-tombstone.md)
 - [One member's grant could set timestamps behind real time](bug-time-from-one-grant.md)
-- [Timestamps lagged after the servers regained the store](bug-lag-after-a-cut.md)
+- [Timestamps lagged when ceilings were raised late](bug-lag-after-a-cut.md) (**limit**)
 - [A backup or a rebalance could be missing from `tso events`](bug-lost-notes.md) (**limit**)
 - [`tso status` named primaries while every server was dead](bug-dead-primaries-in-status.md)
 

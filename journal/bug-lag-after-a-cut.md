@@ -1,14 +1,21 @@
-# Timestamps lagged after the servers regained the store
+# Timestamps lagged when ceilings were raised late
 
 Date: 2027-01-05
 
-- **How it showed.** The servers were cut off from a working store for 13 s. For up to half a second after the repair,
-  calls got timestamps 10 to 11 s behind real time. Their order was kept.
-- **Cause.** The lease returned at once, but the ceilings only at the next routine raise, and no value may pass its
-  ceiling.
-- **Fix.** When a lease returns after more than a second, and the store can commit, the server asks for new ceilings at
-  once. A group whose ceiling is behind real time waits for them, for half a second at most (`core/server/catch_up.go`).
-- **Cost.** Service returns one log entry later after such a cut, and half a second later at worst. If the store takes
-  longer than that to save, timestamps still lag.
-- **Test.** `TestTimestampsAreNearRealTimeAsSoonAsServersRegainTheStore`.
-- **Still open.** `TestTimestampsAreNearRealTimeAfterACutThoughSavesAreSlow` shows the case that is named under Cost.
+- **How it showed.** The servers were cut off from a working store for 13 s. Just after the repair, calls got timestamps
+  10 to 11 s behind real time. An independent check also saw a lag of 1.07 s with no cut, after the store had changed its
+  leader three times in 4 s. Order was kept.
+- **Cause.** No value may pass its ceiling, and a server went on issuing just below one that real time had passed. After
+  a cut the lease returned at once, but the ceilings only at the next routine raise.
+- **First fix.** A server whose lease returned waited for new ceilings, but for half a second at most. That left the lag
+  wherever a save took longer, and wherever no lease had lapsed.
+- **Fix.** Whatever the cause, a request whose values would lag by over half a second waits for a new ceiling, which the
+  server asks for at once (`core/server/catch_up.go`). The wait ends early if a fresh raise does not help, so the
+  store's answer now says how old the raise is.
+- **Cost.** If the store can save nothing, tenants pause once for 3 s, about 3 s after its last save. They used to be
+  served throughout.
+- **What no design can fix.** A store that saves nothing leaves a choice between late values and none. After 3 s the
+  server takes the first. A longer wait would cover slower disks, but leave too little of the 10 s for a failover.
+  `TestTimestampsStayNearRealTimeThoughNoDiskSaves` is expected to fail.
+- **Test.** `TestTimestampsAreNearRealTimeAsSoonAsServersRegainTheStore`,
+  `TestTimestampsAreNearRealTimeAfterACutThoughSavesAreSlow`, `TestTimestampsStayNearRealTimeWhileTheStoreIsSlowToSave`.

@@ -84,8 +84,10 @@ func (a *Allocator) Issue(realTime stamp.Timestamp, count uint32) (first stamp.T
 	return first, true
 }
 
-// Behind reports whether real time has passed the ceiling, so that values would trail it.
-func (a *Allocator) Behind(realTime stamp.Timestamp) bool { return a.ceiling < realTime }
+// Lag returns how far the ceiling would keep the next value behind real time.
+func (a *Allocator) Lag(realTime stamp.Timestamp) stamp.Timestamp {
+	return realTime.Past(a.next(realTime))
+}
 
 // Low reports whether half of the reserve is used, so that the group should not wait for the next routine raise.
 func (a *Allocator) Low() bool { return a.ceiling-a.last < a.reserve/2 }

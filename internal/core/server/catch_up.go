@@ -1,43 +1,72 @@
 package server
 
 import (
-	"maps"
 	"slices"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
 )
 
-// A server that was cut off from the store gets its lease back before it gets new ceilings. The old ones are as far
-// behind real time as the cut was long. So the server catches up: it asks for new ceilings at once, and a group whose
-// ceiling real time has passed makes its requests wait for them.
+// No value may pass its ceiling, so values fall behind real time when raises are late: the store is slow to save, or
+// changes its leader, or this server was cut off from it. The server then catches up. It asks for new ceilings at once, and
+// a group whose values would lag by more than maxLag makes its requests wait for them.
 
-// catchUpLimit is how long requests wait for new ceilings. Late timestamps are better than none, if the store cannot save.
-const catchUpLimit = raiseInterval / 2
+// catchUpLimit is how long requests wait for new ceilings. After that the store counts as unable to save, and late
+// timestamps are better than none. A longer wait would leave too little of the 10 s for a failover that may follow.
+const catchUpLimit = raiseTimeout
 
-// beginCatchUp is called when a lease returns after a long lapse.
+// catchUp lasts from when a request finds its group lagging, until no group lags.
+type catchUp struct {
+	since  clock.Instant // Zero while there is none.
+	futile bool          // The store has saved a raise that it took up since then, so waiting brings no later ceilings.
+}
+
+func (s *Server) lags(p *primary) bool { return p.Lag(s.realTime()) > stamp.Span(maxLag) }
+
+// beginCatchUp is called whenever a request finds its group lagging.
 func (s *Server) beginCatchUp() {
-	if s.current.catchUpSince == 0 && s.behind() && s.storeCanCommit() {
-		s.current.catchUpSince = s.now
+	if s.current.catchUp.since == 0 {
+		s.current.catchUp.since = s.now
 		s.raiseNow()
 	}
 }
 
-// continueCatchUp repeats the raise, until it is answered or the time is up.
+// catchingUp reports whether the requests of a lagging group must wait.
+func (s *Server) catchingUp() bool {
+	return !s.current.catchUp.futile && s.current.catchUp.since.Within(catchUpLimit, s.now)
+}
+
+// continueCatchUp repeats the raise, which may have been lost. Each repeat waits twice as long, to spare a slow store.
 func (s *Server) continueCatchUp() {
-	switch since := s.current.catchUpSince; {
+	switch since, last := s.current.catchUp.since, s.current.lastRaise; {
 	case since == 0:
-	case !s.behind() || !since.Within(catchUpLimit, s.now):
-		s.current.catchUpSince = 0
-		s.retryBlocked()
-	case !s.current.lastRaise.Within(proposalInterval, s.now):
+	case !s.anyGroupLags():
+		s.current.catchUp = catchUp{}
+	case s.catchingUp() && !last.Within(max(proposalInterval, last.Sub(since)), s.now):
 		s.raiseNow()
 	}
 }
 
-// behind reports whether real time has passed the ceiling of any group that this server leads.
-func (s *Server) behind() bool {
-	realTime := s.realTime()
-	return slices.ContainsFunc(slices.Collect(maps.Values(s.current.primaries)), func(p *primary) bool { return p.Behind(realTime) })
+// noteRaised is called when the store has saved a raise. A group that lags even after a fresh raise goes by a later time than
+// the store's.
+func (s *Server) noteRaised(raised *msg.Raised) {
+	stillLags := func(saved catalog.Raise) bool { p := s.current.primaries[saved.Group]; return p != nil && s.lags(p) }
+	switch c := &s.current.catchUp; {
+	case c.since == 0:
+	case !s.anyGroupLags():
+		*c = catchUp{}
+	case raised.Age <= min(s.now.Sub(c.since), raiseInterval) && slices.ContainsFunc(raised.Ceilings, stillLags):
+		c.futile = true
+	}
 }
 
-func (s *Server) storeCanCommit() bool {
-	return slices.ContainsFunc(s.store.members, func(m *member) bool { return m.canCommit && s.heardRecently(m) })
+func (s *Server) anyGroupLags() bool {
+	for _, p := range s.current.primaries {
+		if s.lags(p) {
+			return true
+		}
+	}
+	return false
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
@@ -197,8 +198,9 @@ func (m *Member) deltasAfter(view ids.Position) ([]encoded, bool) {
 
 // sendRaised tells a server which of its ceilings were saved. Only the server that asked is told: sending every raise
 // to every server would cost the square of the fleet's size.
-func (m *Member) sendRaised(incarnation ids.Incarnation, ceilings []catalog.Raise) {
+func (m *Member) sendRaised(incarnation ids.Incarnation, ceilings []catalog.Raise, proposed stamp.Timestamp) {
 	if c := m.contacts.byIncarnation[incarnation]; c != nil && c.follows {
-		m.send(c.address, &msg.Message{Raised: &msg.Raised{Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: ceilings}})
+		age := max(m.time().Time().Sub(proposed.Time()), 0)
+		m.send(c.address, &msg.Message{Raised: &msg.Raised{Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: ceilings, Age: age}})
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // Promise 11. The cuts differ in length, so that they end at any point between two routine raises.
@@ -30,4 +31,47 @@ func TestTimestampsAreNearRealTimeAsSoonAsServersRegainTheStore(t *testing.T) {
 			}
 		})
 	}
+}
+
+// No lease lapses here. The ceilings fall behind because the store saves nothing for a while, or takes long over each save.
+func TestTimestampsStayNearRealTimeWhileTheStoreIsSlowToSave(t *testing.T) {
+	faults := map[string]func(s scenario){
+		"its disks hang for 4.5 s": func(s scenario) {
+			each(s.Members, (*Machine).HangDisk)
+			s.Run(4500 * ms)
+		},
+		"each sync takes 1.4 s": func(s scenario) {
+			each(s.Members, func(m *Machine) { m.SlowDisk(1400 * ms) })
+			s.Run(30 * time.Second)
+		},
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			each(s.Servers, func(m *Machine) { m.BiasTime(0) })
+			s.Run(maxLead)
+			before := len(s.judge.calls)
+			fault(s)
+			each(s.Members, (*Machine).RepairDisk)
+			s.served()
+			for _, call := range s.judge.calls[before:] {
+				lag := call.Sent - stamp.Timestamp(call.First).Time().Sub(origin)
+				s.expect(call.Outcome == history.Issued && call.Wait() <= recoveryLimit, "not served in time: %v", call)
+				s.expect(lag < time.Second, "a timestamp is %v behind real time: %v", lag, call)
+			}
+		})
+	}
+}
+
+// No ceiling can rise, so the tenant gets either late values or none.
+func TestTimestampsStayNearRealTimeThoughNoDiskSaves(t *testing.T) {
+	if knownbug.Expect(t, `behind real time`) {
+		return
+	}
+	s := newStory(t)
+	s.Run(maxLead)
+	each(s.Members, (*Machine).HangDisk)
+	s.Run(recoveryLimit)
+	lag := s.now - s.get(s.Clients[0], 2).Time().Sub(origin)
+	s.expect(lag < time.Second, "a timestamp is %v behind real time", lag)
 }

@@ -13,12 +13,9 @@ import (
 
 // These scenarios show the cases that the fixes of other bugs have left open.
 
-// A server waits half a second for new ceilings, and then issues below the old ones. In the control a save is quicker than that.
+// A server must wait for new ceilings, though a save takes most of a second. In the control saves are quick.
 func TestTimestampsAreNearRealTimeAfterACutThoughSavesAreSlow(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
-		if fault && knownbug.Expect(t, `behind real time`) {
-			return
-		}
 		s := newScenario(t)
 		each(s.Servers, func(m *Machine) { m.BiasTime(0) })
 		s.Run(maxLead)
