@@ -233,6 +233,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
   store](bug-missed-forming.md)
 - [A lost era with a higher number stopped every failover](bug-lost-era-stopped-failovers.md)
 - [A server that ran in a lost era never served again](bug-server-in-a-lost-era.md)
+- [A new store waited for a member with a hung disk](bug-name-on-a-hung-disk.md)
 - [A restart waited for as long as two clocks differed](bug-restart-waited-for-clocks.md) (**limit**)
 - [One empty disk stopped an even store](bug-empty-disk-stopped-an-even-store.md) (**limit**)
 - [An odd store waited though a majority had never stopped](bug-needless-wait-of-an-odd-store.md)
