@@ -10,12 +10,13 @@ Date: 2027-01-05
 - **First fix.** A server whose lease returned waited for new ceilings, but for half a second at most. That left the lag
   wherever a save took longer, and wherever no lease had lapsed.
 - **Fix.** Whatever the cause, a request whose values would lag by over half a second waits for a new ceiling, which the
-  server asks for at once (`core/server/catch_up.go`). The wait ends early if a fresh raise does not help, so the
-  store's answer now says how old the raise is.
+  server asks for at once (`core/server/catch_up.go`). It does not wait if even fresh raises leave it behind, so the
+  store's answer now says how old the entry is, and which renewal the member had last seen.
 - **Cost.** If the store can save nothing, tenants pause once for 3 s, about 3 s after its last save. They used to be
   served throughout.
 - **What no design can fix.** A store that saves nothing leaves a choice between late values and none. After 3 s the
   server takes the first. A longer wait would cover slower disks, but leave too little of the 10 s for a failover.
   `TestTimestampsStayNearRealTimeThoughNoDiskSaves` is expected to fail.
 - **Test.** `TestTimestampsAreNearRealTimeAsSoonAsServersRegainTheStore`,
-  `TestTimestampsAreNearRealTimeAfterACutThoughSavesAreSlow`, `TestTimestampsStayNearRealTimeWhileTheStoreIsSlowToSave`.
+  `TestTimestampsAreNearRealTimeAfterACutThoughSavesAreSlow`, `TestTimestampsStayNearRealTimeWhileTheStoreIsSlowToSave`,
+  `TestLateAnswerToARaiseDoesNotEndTheWaitForAFreshOne`.

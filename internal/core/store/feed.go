@@ -201,6 +201,6 @@ func (m *Member) deltasAfter(view ids.Position) ([]encoded, bool) {
 func (m *Member) sendRaised(incarnation ids.Incarnation, ceilings []catalog.Raise, proposed stamp.Timestamp) {
 	if c := m.contacts.byIncarnation[incarnation]; c != nil && c.follows {
 		age := max(m.time().Time().Sub(proposed.Time()), 0)
-		m.send(c.address, &msg.Message{Raised: &msg.Raised{Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: ceilings, Age: age}})
+		m.send(c.address, &msg.Message{Raised: &msg.Raised{Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: ceilings, Age: age, Round: c.round}})
 	}
 }

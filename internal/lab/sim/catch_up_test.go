@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
@@ -30,6 +31,27 @@ func TestTimestampsAreNearRealTimeAsSoonAsServersRegainTheStore(t *testing.T) {
 				s.expect(call.Outcome != history.Issued || lag < time.Second, "a timestamp is %v behind real time: %v", lag, call)
 			}
 		})
+	}
+}
+
+// The answer to the last raise before the cut is held up with it, and arrives with a ceiling that is 10 s old.
+func TestLateAnswerToARaiseDoesNotEndTheWaitForAFreshOne(t *testing.T) {
+	s := newScenario(t)
+	each(s.Servers, func(m *Machine) { m.BiasTime(0) })
+	s.Run(maxLead)
+	deliver := s.Disturb(s.Members, s.Servers, Noise{Stall: true, Only: func(m *msg.Message) bool { return m != nil && m.Raised != nil }})
+	s.Run(time.Second)
+	heal := s.Cut(s.Servers, s.Members)
+	s.Run(13 * time.Second)
+	each(s.Members, func(m *Machine) { m.SlowDisk(700 * ms) })
+	heal()
+	before := len(s.judge.calls)
+	s.Run(400 * ms)
+	deliver()
+	s.served()
+	for _, call := range s.judge.calls[before:] {
+		lag := call.Received - stamp.Timestamp(call.First).Time().Sub(origin)
+		s.expect(call.Outcome != history.Issued || lag < 2*time.Second, "a timestamp is %v behind real time: %v", lag, call)
 	}
 }
 
