@@ -199,7 +199,12 @@ func (m *Member) deltasAfter(view ids.Position) ([]encoded, bool) {
 // sendRaised tells a server which of its ceilings were saved. Only the server that asked is told: sending every raise
 // to every server would cost the square of the fleet's size.
 func (m *Member) sendRaised(incarnation ids.Incarnation, ceilings []catalog.Raise, proposed stamp.Timestamp) {
-	if c := m.contacts.byIncarnation[incarnation]; c != nil && c.follows {
+	c := m.contacts.byIncarnation[incarnation]
+	if c == nil {
+		return
+	}
+	c.raised = m.now
+	if c.follows {
 		age := max(m.time().Time().Sub(proposed.Time()), 0)
 		m.send(c.address, &msg.Message{Raised: &msg.Raised{Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: ceilings, Age: age, Round: c.round}})
 	}
