@@ -9,3 +9,8 @@ Date: 2027-01-05
   of revoked servers that are in no group.
 - **Cost.** With a full table, a server may leave `tso status` sooner than an hour after it died.
 - **Test.** `TestFailoverIsQuickThoughManyServersAreLongGone`, `TestServersThatHaveBeenDownForOverAnHourKeepNoOtherOut`.
+- **Attacked.** An independent check found the stall by another road. A dead server that stays a standby, as in a pinned
+  group, is never dropped, so each revocation made the pass again. With 100,000 groups, 200 servers that left together
+  took 19 s on a busy machine, against 0.5 s without that record. Now only the first revocation of each second makes the
+  pass, and they take 0.5 s: `TestServersThatLeaveTogetherCauseOneSearchForOldRecords`. Sixty registrations at a full
+  table took 0.1 s.

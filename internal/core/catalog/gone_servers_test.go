@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
 )
 
 // churn has servers at new addresses register and leave, all within one moment.
@@ -47,6 +48,24 @@ func TestFailoverIsQuickThoughManyServersAreLongGone(t *testing.T) {
 		if took > 10*time.Second {
 			t.Error("that alone is over the 10 s")
 		}
+	}
+}
+
+// A search for records to drop passes over all groups. It must not be repeated for each of many servers that leave together.
+func TestServersThatLeaveTogetherCauseOneSearchForOldRecords(t *testing.T) {
+	s := small(t)
+	s.churn(1)
+	s.wait(forgetAfter)
+	s.from("s1", Proposal{Leave: true})
+	s.wait(stamp.Millisecond) // Only now is the first server long gone.
+	s.from("s2", Proposal{Leave: true})
+	if s.Servers["gone0"] == nil {
+		t.Fatal("two servers left in one second, and each caused a search")
+	}
+	s.wait(stamp.Second)
+	s.from("s3", Proposal{Leave: true})
+	if s.Servers["gone0"] != nil {
+		t.Error("a second later, the record is still kept")
 	}
 }
 
