@@ -11,3 +11,7 @@ Date: 2027-01-05
 - **Test.** `TestLateAClientOutlivesItsTicketWhileDNSIsDown`, `TestLateAClientTurnsToStreamsWhileDNSIsDown`.
 - **Not fixed.** If the first of two name servers is silent, a new client waits 5 s for a member's lookup and 5 s for a
   server's: `TestLateANewClientIsServedThoughOneNameServerIsSilent`. Routes would have to carry IPs.
+- **Attacked.** An independent check killed a primary while DNS was down. A client that had used only that server was
+  not served, since it had never looked up the standbys. A client now looks up every server of a route that the store
+  gives it, which costs up to two more lookups for a new route: `TestLateAClientOutlivesItsPrimaryWhileDNSIsDown`. A
+  server that joins a group during the outage is still out of reach, if the client has never had its IP.

@@ -76,6 +76,24 @@ func TestLateAClientTurnsToStreamsWhileDNSIsDown(t *testing.T) {
 	r.owes(r.client, "UDP was blocked too")
 }
 
+// The client has used only its tenant's primary, which dies while the name server is down.
+func TestLateAClientOutlivesItsPrimaryWhileDNSIsDown(t *testing.T) {
+	longTest(t)
+	r := start(t, false)
+	if r == nil {
+		return
+	}
+	client := assert.Must(tso.Dial(t.Context(), addresses(members)))
+	defer client.Close()
+	r.operate("group", "pin", "1")
+	r.operate("group", "handover", "1", "--to", address(servers[0]))
+	r.owes(client, "its start")
+	time.Sleep(time.Second)
+	r.cached.Store(&map[string]netip.Addr{})
+	r.pods[servers[0]].Kill()
+	r.owes(client, "its primary died, with DNS down")
+}
+
 // One of two name servers is silent, as when a zone is lost. Every lookup succeeds, and the whole cluster is up.
 func TestLateANewClientIsServedThoughOneNameServerIsSilent(t *testing.T) {
 	knownbug.OnlyOnRequest(t) // Two lookups take 10 s, so it is late by only a hair.
