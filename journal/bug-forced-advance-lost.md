@@ -10,3 +10,4 @@ Date: 2027-01-05
   or is removed. The log lost two fields.
 - **Test.** `TestOldDiskUndoesNoForcedAdvance`, `TestForcedAdvanceEndsNoSuspensionButRemovingTheMemberDoes`.
 - **Attacked.** An independent check's storms advanced a tenant throughout, and lost no advance.
+- **Seen to fail.** With `--force` skipping members again, the first test goes back 48 hours. That is a planted bug.

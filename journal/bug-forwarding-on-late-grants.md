@@ -10,3 +10,6 @@ Date: 2027-01-05
 - **Cost.** A cut-off server stops forwarding sooner, by its round trip to the store and about 0.2 s.
 - **Test.** `TestLateGrantsDoNotMakeAViewSeemNewer`. It covers the core; no test of real processes has so slow a path.
 - **Attacked.** An independent check read the change and its callers, and found no fault. It ran nothing against it.
+- **Tests of the other guard.** A primary also refuses a forwarder that has missed a revocation. The limit of 8 s hides
+  that rule from the tests of real processes, so each half has its own:
+  `TestPrimaryRefusesAForwarderThatHasMissedARevocation` and `TestForwarderSaysWhichRevocationsItKnows`.

@@ -10,5 +10,6 @@ Date: 2027-01-05
 - **Test.** `TestFenceFromBeforeARestartConfirmsNoLaterSeal`, `TestServerThatStoppedBeforeARestartServesAfterIt`.
 - **A second guard.** A server now reports a seal only after a round of its own, which one that has not seen itself
   registered cannot begin. So the test of the fence passes even without this fix, and only the other test needs it.
-- **Attacked.** An independent check took the fix out. Only the second test then fails, so it is the one that guards
-  this fix.
+- **Attacked.** An independent check took out the fix, the second guard, and both. The test of the fence fails only
+  without both, and no test of seals failed without the second guard. Each now has a test and a planted bug of its own:
+  `TestUnregisteredServerTakesANewIncarnationInEachEra` and `TestUnregisteredServerConfirmsNoSeal`.

@@ -11,6 +11,8 @@ Date: 2027-01-05
   are left, they must serve the tenant, and the paused ones cannot tell that they have.
 - **Tests.** `wrong_clocks_test.go` and `wild_clocks_test.go` in the simulator, whose seeded runs now draw any freeze;
   `TestPausedHostOfAGoClientAndItsPrimarySendsNothingBack` on real processes.
+- **Seen to fail.** With requests answered from the lease again, `TestServerRestoredWithinTheReplyWindowRepeatsNothing`
+  gets a duplicate, and `TestOldDisksWaitOutALeaseThatTheyNeverKnew` goes back 5 s. That is a planted bug.
 
 ## What it costs
 

@@ -8,3 +8,6 @@ Date: 2027-01-05
   not the commands that other tests run at the same time.
 - **Fix.** On Linux the probe holds Go's lock against forks (`probe` in `internal/lab/cluster/ports.go`). It costs nothing.
 - **Test.** `TestProbedPortIsFreeThoughOtherGoroutinesStartCommands`, which failed at once with the same error before.
+- **Attacked.** An independent check ran the test on a crowded machine. It passed five times of five, and without the
+  lock failed three times of three. A test that closes a listener of its own, and at once starts a process on that port,
+  could still meet such a child; that was not seen.

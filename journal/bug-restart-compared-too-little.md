@@ -15,3 +15,6 @@ Date: 2027-01-05
   `TestRestartWaitsForEnoughOfTheMembersThatItsLogLeaves`.
 - **Attacked.** An independent check read these rules against `spec/enough.pml`, and struck restarts and changes of
   members with storms. It found no lost entry.
+- **Seen to fail.** Each of the three loses an entry when its rule is taken out, and each rule is a planted bug. No test
+  needed the wait of `--strict` for *all* the members that a log adds, which takes two old disks to show.
+  `TestStrictRestartFromTwoOldDisksWaitsForAMemberThatItsLogAdds` does.

@@ -11,3 +11,4 @@ Date: 2027-01-05
 - **Cost.** After a restore, an old client's calls fail only at their deadlines.
 - **Tests.** `TestAnotherClusterAtOneOfTheStoresAddressesFailsNoCallWhileTheRealStoreAnswers`,
   `TestOnlyRefusalsThatCanPassAreWordedForARetry`.
+- **Attacked.** An independent check took out each half of the fix, and its test failed.

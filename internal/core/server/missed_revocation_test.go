@@ -26,3 +26,15 @@ func TestPrimaryRefusesAForwarderThatHasMissedARevocation(t *testing.T) {
 		}
 	}
 }
+
+func TestForwarderSaysWhichRevocationsItKnows(t *testing.T) {
+	s := begin(t)
+	s.view.RevokedKeys.Revision = 7
+	s.ask(s.overdue(2))
+	for _, m := range s.Outbox.Messages {
+		if m.Message.Requests != nil && m.Message.KeysRevision == 7 {
+			return
+		}
+	}
+	t.Errorf("none of %d messages forwards the request under revision 7", len(s.Outbox.Messages))
+}

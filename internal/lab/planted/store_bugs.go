@@ -54,7 +54,30 @@ var storeBugs = []bug{
 		caughtBy(simulator, "TestLostEraWithAHigherNumberStopsNoFailover"),
 	plant("an odd store's lost entries leave an incarnation alive", "core/server/groups.go",
 		"era != 0 && era != ids.EraOf(d.Position.Term)", "era != era").
-		caughtBy(simulator, "TestServerThatStoppedBeforeARestartServesAfterIt"),
+		caughtBy(simulator, "TestServerThatStoppedBeforeARestartServesAfterIt").
+		caughtBy("internal/core/server", "TestUnregisteredServerTakesANewIncarnationInEachEra"),
+	fencesUnregistered("a server confirms seals before it is registered").
+		caughtBy("internal/core/server", "TestUnregisteredServerConfirmsNoSeal"),
+	fencesUnregistered("an odd store takes a fence from before its restart").
+		and("core/server/groups.go", "era != 0 && era != ids.EraOf(d.Position.Term)", "era != era").
+		caughtBy(simulator, "TestFenceFromBeforeARestartConfirmsNoLaterSeal"),
+	plant("an odd store uses a forced advance that too few have saved", "core/catalog/offsets.go",
+		`case absent != "":`, `case absent != "" && !op.Force:`).
+		and("core/store/saved.go", "ByEnough: m.safeRevision()", "ByEnough: m.catalog.Applied.Revision").
+		caughtBy(simulator, "TestOldDiskUndoesNoForcedAdvance"),
+	plant("a strict store ignores the members that only its log adds", "core/store/enough.go",
+		"return m.membersAfterLatest(m.unapplied())", "return nil").
+		caughtBy(simulator, "TestStrictRestartWaitsForAMemberThatItsLogAdds"),
+	plant("a strict store waits only for enough of the members that its log adds", "core/store/restart.go",
+		" || m.lacksLoggedMember()", "").
+		caughtBy(simulator, "TestStrictRestartFromTwoOldDisksWaitsForAMemberThatItsLogAdds"),
+	plant("a strict store counts a member whose log it ignores", "core/store/restart.go",
+		" || !m.all(m.agrees)", "").
+		and("core/store/enough.go", "case !m.agrees(p):\n\t\treturn false", "case !m.agrees(p):\n\t\treturn true").
+		caughtBy(simulator, "TestStrictRestartComparesTheLogOfAMemberThatDisagrees"),
+	unconfirmed("a server answers from a lease that old disks or its own past have outlived", "true").
+		caughtBy(simulator, "TestOldDisksWaitOutALeaseThatTheyNeverKnew").
+		caughtBy(simulator, "TestServerRestoredWithinTheReplyWindowRepeatsNothing"),
 	plant("an even store confirms a command only when every member has saved it", "core/store/saved.go",
 		"if held.at > safe {", "if held.at > safe || !m.all(m.voter) {").
 		caughtBy(simulator, "TestPromisesHoldUnderSeededFaults"),
@@ -78,4 +101,9 @@ var storeBugs = []bug{
 	plant("an odd store's member stops for late heartbeats of an earlier cluster", "core/store/member.go",
 		"!m.reachable(p) && (m.Outsider()", "(m.Outsider()").
 		caughtBy(simulator, "TestLateHeartbeatsOfAnEarlierClusterStopNoMember"),
+}
+
+// fencesUnregistered makes a server confirm the seals in its view before it has a lease to begin a round under.
+func fencesUnregistered(name string) bug {
+	return plant(name, "core/server/renew.go", "Stopped: s.current.stopped,", "Stopped: s.current.stopped, Fenced: s.view.Changed,")
 }

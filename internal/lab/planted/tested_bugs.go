@@ -244,6 +244,8 @@ var testedBugs = []bug{
 		"for range 2 {", "for range 1 {").caughtBy("test", "TestRevocationIsOnAMajorityOfDisksWhenTheCommandReturns"),
 	plant("a server that missed a revocation still forwards", "core/server/forward.go",
 		"if keysRevision < s.view.RevokedKeys.Revision {", "if false {").caughtBy("internal/core/server", "TestPrimaryRefusesAForwarderThatHasMissedARevocation"),
+	plant("a server that missed a revocation says that it knows them all", "core/server/forward.go",
+		"KeysRevision: s.view.RevokedKeys.Revision}", "KeysRevision: 1 << 62}").caughtBy("internal/core/server", "TestForwarderSaysWhichRevocationsItKnows"),
 	plant("a member ignores the revocations that are kept with its certificate", "auth/ticket/revoked.go",
 		"credentials.Revoked.Add(time.Now(), revoked)", "_, _ = time.Now, revoked").caughtBy("test", "TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore"),
 	plant("a server may renew or stop another's incarnation", "core/store/grants.go",

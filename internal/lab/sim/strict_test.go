@@ -102,3 +102,29 @@ func TestStrictRestartComparesTheLogOfAMemberThatDisagrees(t *testing.T) {
 		}
 	})
 }
+
+// A store of three adds a fourth member, and B dies as above. Then A and C both have old disks. With B they are enough
+// of the four, so it is --strict alone that waits for the newcomer.
+func TestStrictRestartFromTwoOldDisksWaitsForAMemberThatItsLogAdds(t *testing.T) {
+	s := newStory(t, strict)
+	disks, newcomer := map[*Machine][]byte{s.a: s.a.Backup(), s.c: s.c.Backup()}, s.NewMember()
+	add := s.named(addMember(newcomer))
+	saved := func() bool { return len(s.b.drive.membership().Members) == 4 }
+	s.b.SlowDisk(ms) // So it does not also save that the addition is committed.
+	for end := s.now + recoveryLimit; !saved() && s.now < end; {
+		s.begin(add)
+		s.Await(100*ms, saved)
+	}
+	s.b.PowerOff()
+	s.Run(time.Minute)
+	before := s.get(s.Clients[0], 2)
+
+	s.blackout()
+	s.a.SwapDisk(disks[s.a])
+	s.c.SwapDisk(disks[s.c])
+	each(s.machines, func(m *Machine) { m.SetWall(-time.Minute) })
+	s.powerOn(s.a, s.b, s.c)
+	s.expectAbove(before, s.ask(s.Clients[0], 2))
+	newcomer.Start()
+	s.expect(s.get(s.Clients[0], 2) > before, "tenant 2 has gone back")
+}
