@@ -50,8 +50,14 @@ var storeBugs = []bug{
 		"&& s.eraIsLost() {", "&& false {").
 		caughtBy(simulator, "TestServerThatRanInALostEraServesInTheNext"),
 	plant("an odd store believes a lost era with a higher number", "core/store/peers.go",
-		"heard.Since == m.latest.Since && m.beginsEra(", "false && m.beginsEra(").
+		"return m.beginsEra(membership.Updated.Term) &&", "return false &&").
 		caughtBy(simulator, "TestLostEraWithAHigherNumberStopsNoFailover"),
+	plant("an odd store believes a lost era that changed its members", "core/store/peers.go",
+		"m.catalog.Membership.Includes(membership)", "m.catalog.Membership.Since == membership.Since").
+		caughtBy(simulator, "TestRemovalInALostEraStopsNoFailover"),
+	plant("an odd store keeps a lost era that it heard of while it did not work", "core/store/restart.go",
+		"\tm.forgetLostEra()\n", "").
+		caughtBy(simulator, "TestLostEraThatReturnsAtABadMomentStopsNoFailover"),
 	plant("an odd store's lost entries leave an incarnation alive", "core/server/groups.go",
 		"era != 0 && era != ids.EraOf(d.Position.Term)", "era != era").
 		caughtBy(simulator, "TestServerThatStoppedBeforeARestartServesAfterIt").
