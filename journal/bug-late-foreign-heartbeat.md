@@ -9,3 +9,7 @@ Date: 2027-01-05
 - **Cost.** None.
 - **Test.** `TestLateHeartbeatsOfAnEarlierClusterStopNoMember`.
 - **Attacked.** An independent check took the fix out, and the test failed.
+- **The judge.** It let any process that was not a member exit, whenever another cluster was about. Now a newcomer may
+  not exit either, and another cluster must really have answered at most of the process's addresses:
+  `TestRemovedMemberRunsOnThoughAnotherClusterHasOneOfItsAddresses`. What is left is the documented stop for wrong
+  `--peers`, which a removed member made in 2 of 1,500 seeded runs.

@@ -107,6 +107,9 @@ var storeBugs = []bug{
 	plant("an odd store's member stops for late heartbeats of an earlier cluster", "core/store/member.go",
 		"!m.reachable(p) && (m.Outsider()", "(m.Outsider()").
 		caughtBy(simulator, "TestLateHeartbeatsOfAnEarlierClusterStopNoMember"),
+	plant("a removed member stops for one process of another cluster", "core/store/heartbeat.go",
+		"len(foreign) >= lease.Majority(len(expected))", "len(foreign) >= lease.Majority(len(expected)) || m.Outsider() && len(foreign) > 0").
+		caughtBy(simulator, "TestRemovedMemberRunsOnThoughAnotherClusterHasOneOfItsAddresses"),
 }
 
 // fencesUnregistered makes a server confirm the seals in its view before it has a lease to begin a round under.

@@ -88,3 +88,18 @@ func (s scenario) overrule(witness *Machine) {
 		m.do(func(now clock.Instant) { m.member().Overrule(now, []ids.Address{witness.Address}) })
 	})
 }
+
+// Clients with old lists learn from a removed member where the store is. The judge fails the run if that member exits.
+func TestRemovedMemberRunsOnThoughAnotherClusterHasOneOfItsAddresses(t *testing.T) {
+	s := newScenario(t)
+	removed, taken := s.followers()[0], s.followers()[1]
+	for _, m := range []*Machine{taken, removed} {
+		s.do(addMember(s.NewMember()))
+		s.do(removeMember(m))
+	}
+	s.formStrayCluster([]*Machine{taken})
+	s.Run(3 * time.Second)
+	removed.Kill()
+	removed.Start()
+	s.Run(5 * time.Second)
+}

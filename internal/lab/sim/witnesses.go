@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -289,8 +290,16 @@ func (d *drive) holdsNoOtherLog() bool {
 }
 
 // mayStop reports whether a store process may exit with an error, as it must if it was started in the wrong cluster. It
-// may only for that reason, if the real store does not list it and another cluster is about.
+// may only for that reason, and only if the real store does not list it, even as a newcomer. Another cluster than its own must
+// really have answered at most of the addresses on its command line, or of the members that it knows.
 func (w *World) mayStop(m *Machine, err error) bool {
-	strays := slices.ContainsFunc(w.machines, func(m *Machine) bool { return m.stray })
-	return (strays || w.judge.lineage.newCluster) && !slices.Contains(w.Members, m) && strings.Contains(err.Error(), "not of the same cluster")
+	mostlyForeign := func(addresses []ids.Address) bool {
+		foreign := where(w.machines, func(other *Machine) bool {
+			return other != m && slices.Contains(addresses, other.Address) &&
+				slices.ContainsFunc(other.clusters, func(c ids.ClusterID) bool { return wire.Foreign(c, m.member().Cluster()) })
+		})
+		return len(foreign) >= lease.Majority(len(addresses))
+	}
+	return strings.Contains(err.Error(), "not of the same cluster") && !slices.Contains(w.Members, m) &&
+		!w.judge.membership.Follows(m.Address) && (mostlyForeign(m.storeFlag) || mostlyForeign(m.member().Members()))
 }
