@@ -225,7 +225,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 ### Late or stuck
 
 - [An overload outlasts its cause](bug-lasting-overload.md) (**open**)
-- [A failover is late while starved members move groups](bug-failover-amid-moves.md) (**open**)
+- [A failover was late while starved members moved groups](bug-failover-amid-moves.md)
 - [A slow path to the store stopped service for good](bug-slow-store.md)
 - [A leader that gets no entry across was never replaced](bug-stalled-leader.md)
 - [A slow snapshot deposed one leader after another](bug-endless-elections.md)
@@ -259,6 +259,8 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 - [A restart and two failing primaries took over 10 s](bug-claim-behind-a-stuck-view.md)
 - [A standby claimed a group too late after a restart and two failing primaries](bug-late-claims.md) (**open**)
 - [One member's broken link held back a standby's claim for a whole lease](bug-claim-held-by-one-member.md)
+- [Overloaded servers were revoked by the hundred, and one server got their groups](bug-revocation-storm.md)
+- [A server that was too slow for its share kept it, unless it failed twice](bug-slow-server-kept-its-share.md)
 - [An overloaded server was replaced as if its load were light](bug-overload-looks-light.md)
 - [A server that had stalled for 18 ms inherited no group, two leases later](bug-slow-recovery-from-a-stall.md)
 - [A quiet server's repeated requests excused its bad link](bug-quiet-lossy-server.md)

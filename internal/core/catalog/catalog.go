@@ -94,7 +94,7 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		return Result{}
 	}
 	c.Time = min(cmd.Time, maxTime)
-	c.change = change{Delta: Delta{Offsets: map[ids.TenantID]Offset{}, Limits: map[ids.TenantID]Rates{}}, degraded: cmd.Degraded}
+	c.change = change{Delta: Delta{Offsets: map[ids.TenantID]Offset{}, Limits: map[ids.TenantID]Rates{}}, degraded: cmd.Degraded, busy: cmd.Busy}
 	c.Horizon.moveTo(c.Time, min(cmd.Elapsed, maxTime.Past(c.Horizon.Limit)))
 	switch {
 	case cmd.Restart != nil:

@@ -13,6 +13,10 @@ import (
 // so any server could; but members are preferred, because clients look for a new primary among the members.
 type candidates []*Server
 
+// A server is full when it leads a quarter more than an even share of the groups, and at least leastFull. Among fewer
+// groups, their number says little about load.
+const leastFull = 16
+
 // membersOnly allows no server from outside the group.
 var membersOnly candidates
 
@@ -23,6 +27,7 @@ func (c *Catalog) anyServer() candidates {
 // promoteSuccessors gives each vacant group a primary, if a successor can be found.
 func (c *Catalog) promoteSuccessors(vacant []*Group, among candidates) {
 	c.change.inherited = map[ids.Address]int{}
+	c.change.fullAt = max(len(c.Groups)*5/(4*max(len(c.anyServer()), 1))+1, leastFull)
 	for _, g := range vacant {
 		if successor := c.successor(g, among); successor != nil {
 			c.promote(g, successor.Address)
@@ -59,9 +64,19 @@ func (c *Catalog) successor(g *Group, among candidates) *Server {
 	// first.
 	served := g.Primary != ""
 	degraded := func(s *Server) bool { return slices.Contains(c.change.degraded, s.Incarnation) }
+	unfit := func(s *Server) bool { return degraded(s) && !slices.Contains(c.change.busy, s.Incarnation) }
+	// The healthiest server must not get every group, or it fails under them and passes them all on to the next.
+	excess := func(s *Server) int {
+		if served {
+			return 0
+		}
+		return max(len(c.led[s.Address])+1-c.change.fullAt, 0)
+	}
 	return slices.MinFunc(found, func(a, b *Server) int {
 		return cmp.Or(
 			falseFirst(a.Draining && served, b.Draining && served),
+			falseFirst(unfit(a), unfit(b)),
+			cmp.Compare(excess(a), excess(b)),
 			falseFirst(degraded(a), degraded(b)),
 			cmp.Compare(failed(a), failed(b)),
 			falseFirst(a.Draining, b.Draining),                                        // The balancer finishes a drain later.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -27,6 +28,7 @@ type fixture struct {
 	drawn   uint64
 
 	unheard map[ids.Address]bool
+	limits  map[ids.Address]float64  // The rates above which servers have a queue.
 	rates   map[ids.TenantID]float64 // The true ones.
 	noise   float64                  // The deviation of a report, as a share, on top of chance.
 	rand    *rand.Rand
@@ -109,6 +111,7 @@ func (s *fixture) pass(seconds int) (ops int) {
 }
 
 func (s *fixture) report() {
+	reports := map[ids.Address]*msg.Load{}
 	for _, g := range s.GroupsWhere(nil) {
 		var rate, most float64
 		load, hottest := msg.Usage{Group: g.ID}, msg.Usage{Group: g.ID}
@@ -122,7 +125,15 @@ func (s *fixture) report() {
 			off := max(0, 1+s.rand.NormFloat64()*(s.noise+1/math.Sqrt(rate)))
 			load.Rate, hottest.Rate = uint32(math.Round(rate*off)), uint32(most*off)
 		}
-		s.planner.Report(s.Catalog, &msg.Load{Server: g.Primary, Groups: []msg.Usage{load}, Tenants: []msg.Usage{hottest}})
+		r := cmp.Or(reports[g.Primary], &msg.Load{Server: g.Primary})
+		r.Groups, r.Tenants, r.Total.Rate = append(r.Groups, load), append(r.Tenants, hottest), r.Total.Rate+load.Rate
+		reports[g.Primary] = r
+	}
+	for server, r := range reports {
+		if limit, ok := s.limits[server]; ok && float64(r.Total.Rate) > limit {
+			r.Queue = 100 * time.Millisecond
+		}
+		s.planner.Report(s.Catalog, r)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -49,6 +50,14 @@ func (p *Planner) Report(c *catalog.Catalog, report *msg.Load) {
 	if p.loads == nil {
 		p.loads = map[ids.GroupID]load{}
 	}
+	if p.capacities == nil {
+		p.capacities = map[ids.Address]capacity{}
+	}
+	if c.Servers[report.Server] != nil {
+		known := p.capacities[report.Server]
+		known.noteQueue(min(max(report.Queue, 0), lease.Max))
+		p.capacities[report.Server] = known
+	}
 	hottest := map[ids.GroupID]msg.Usage{} // A tenant that is not among its server's busiest is not worth a split.
 	for _, tenant := range slices.Backward(report.Tenants) {
 		hottest[tenant.Group] = tenant
@@ -83,7 +92,7 @@ func (r *round) weigh() {
 	var groups []*group
 	for _, s := range r.servers {
 		switch {
-		case s.eligible && (s.measured || r.Eager):
+		case s.eligible && (s.measured && !s.swamped || r.Eager):
 			r.weighed = append(r.weighed, s)
 		case (s.measured || s.Draining) && s.State == catalog.Live && len(s.leads) > 0:
 			// A server that is drained, has lately failed, or is in trouble, is given no groups. But it may need to give some away.

@@ -20,6 +20,7 @@ type server struct {
 	*catalog.Server
 	eligible bool // The server may be given work.
 	measured bool // The load of every group that the server leads is known.
+	swamped  bool // The server's rounds wait far longer than the others'; see capacity.go.
 
 	leads       []*group
 	memberships int
@@ -76,8 +77,8 @@ func (p *Planner) survey(in Input) *round {
 		}
 	}
 	p.capacities = make(map[ids.Address]capacity, len(r.servers))
+	r.learnCapacities()
 	for _, s := range r.servers {
-		s.capacity.noteFailures(s)
 		p.capacities[s.Address] = s.capacity
 	}
 	return r

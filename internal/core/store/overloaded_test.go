@@ -41,3 +41,14 @@ func TestClaimsAgainstAnOverloadedPrimaryWaitOnlyForATime(t *testing.T) {
 		}
 	}
 }
+
+// The server serves no more than a healthy one, so it is only beyond the allowance that its load counts as the cause.
+func TestPatientMemberLeavesABusyServerAloneForATime(t *testing.T) {
+	m := &Member{now: clock.Instant(time.Hour)}
+	for lasted, want := range map[time.Duration]bool{2 * sharedPatience: false, sharedMemory: true} {
+		fleet := fleetHealth{bearableRate: 3 * harmlessRate, patient: true}
+		if got := m.failing(overloadedServer(m, lasted), &catalog.Server{}, fleet); got != want {
+			t.Errorf("after %v of overload, the server is suspected: %v", lasted, got)
+		}
+	}
+}

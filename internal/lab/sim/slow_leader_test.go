@@ -8,13 +8,11 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/lease"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // Modelled on a run of real processes. The members are short of CPU, and groups keep being handed over between the live
 // servers.
 func TestFailoverIsInTimeThoughStarvedMembersKeepMovingGroups(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // About one seed in six misses the 10 s.
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { failOverAmidMoves(t, seed) })
 	}
@@ -45,4 +43,19 @@ func failOverAmidMoves(t *testing.T, seed uint64) {
 	began := s.now
 	s.get(asker, 2)
 	t.Logf("served after %v", s.now-began)
+}
+
+func TestBalancerWaitsForAFailover(t *testing.T) {
+	s := newScenario(t, withLease(lease.Max), withGroups(40))
+	s.Run(30 * time.Second) // New groups are not moved at first.
+	dead, idle := s.Primary(1), s.Primary(2)
+	s.do(catalog.Operation{Kind: catalog.Drain, Server: idle.Address})
+	s.do(catalog.Operation{Kind: catalog.Undrain, Server: idle.Address})
+	s.Run(30 * time.Second)
+	dead.PowerOff()
+	s.Run(time.Second)
+	s.do(catalog.Operation{Kind: catalog.Resume})
+	s.until("the failover has begun", func() bool { return s.Catalog().Servers[dead.Address].State != catalog.Live })
+	s.expect(s.Catalog().Leads(idle.Address) == 0, "the balancer has moved groups ahead of the failover")
+	s.until("the balancer has evened the load", func() bool { return s.Catalog().Leads(idle.Address) >= 10 })
 }

@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/base/stamp"
+)
+
+// afterStorm has twelve servers with twenty groups each. Every server has failed lately, and s1 longest ago.
+func afterStorm(t *testing.T) (s *fixture, servers []ids.Address) {
+	s = formed(t, zoned(4, 4, 4)...)
+	s.do(Operation{Kind: Init, Initial: Initial{Groups: 240, Tenants: 240}})
+	for _, server := range s.ServersWhere(nil) {
+		servers = append(servers, server.Address)
+		s.recordFlap(server, 1)
+		s.wait(stamp.Second)
+	}
+	return s, servers
+}
+
+func (s *fixture) failOverWith(cmd Command, dead ...ids.Address) {
+	s.suspect(dead...)
+	cmd.Revoked = s.revocation(dead)
+	s.commit(cmd)
+}
+
+func TestHealthiestServerDoesNotInheritEveryGroup(t *testing.T) {
+	for name, busy := range map[string]bool{"the others have failed since": false, "the others are overloaded": true} {
+		t.Run(name, func(t *testing.T) {
+			s, servers := afterStorm(t)
+			var cmd Command
+			if busy {
+				cmd.Degraded = s.revocation(servers[1:]).Incarnations
+				cmd.Busy = slices.Clone(cmd.Degraded)
+			}
+			s.failOverWith(cmd, servers[9:]...)
+			for _, server := range servers {
+				if led := s.Leads(server); led > 34 {
+					t.Errorf("%s leads %d groups, and its share is 27", server, led)
+				}
+			}
+		})
+	}
+}
+
+// The others may be dead, or on bad links. A group that went to one would wait out another failover, and perhaps many.
+func TestFullServerIsABetterSuccessorThanOneThatServesNothing(t *testing.T) {
+	s, servers := afterStorm(t)
+	s.failOverWith(Command{Degraded: s.revocation(servers[1:]).Incarnations}, servers[9:]...)
+	if led := s.Leads(servers[0]); led != 80 {
+		t.Errorf("the only healthy server leads %d groups; want its own 20 and all 60 others", led)
+	}
+}

@@ -1,0 +1,49 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// evenlyBusy has nine servers, each with twenty groups and 2,000 requests a second.
+func evenlyBusy(t *testing.T) *fixture {
+	s := begin(t, 9, 3, 180, 3600)
+	for tenant := range s.Owners {
+		s.rates[tenant] = 5
+	}
+	s.pass(30)
+	return s
+}
+
+func TestServerWithAStandingQueueIsGivenLessThoughItNeverFails(t *testing.T) {
+	s := evenlyBusy(t)
+	s.limits = map[ids.Address]float64{"s1": 1300}
+	s.pass(10)
+	s.wantPrimaries("s1", 8, 12)
+	s.limits = nil
+	s.pass(180)
+	s.wantPrimaries("s1", 17, 23)
+}
+
+func TestQueueThatIsBriefOrThatAZoneSharesMovesNothing(t *testing.T) {
+	s := evenlyBusy(t)
+	s.limits = map[ids.Address]float64{"s1": 0}
+	s.wantStill(queueReports-1, "one server has only stalled")
+	s.limits = nil
+	s.wantStill(5, "the stall is over")
+	s.limits = map[ids.Address]float64{"s1": 0, "s4": 0, "s7": 0}
+	s.wantStill(30, "a zone's path to the store has become longer")
+}
+
+func TestOverloadedFleetUsesEveryServerInFull(t *testing.T) {
+	s := evenlyBusy(t)
+	s.limits = map[ids.Address]float64{"s1": 0}
+	s.pass(10)
+	s.limits = map[ids.Address]float64{}
+	for server := range s.Servers {
+		s.limits[server] = 2050
+	}
+	s.pass(10)
+	s.wantPrimaries("s1", 17, 23)
+}
