@@ -2,8 +2,8 @@
 # Checks formatting, runs vet and staticcheck, and runs the tests. It needs only Go.
 #
 #   ./test.sh                 every test but the long ones, which skip under `go test -short`
-#   ./test.sh --long          every test, under the race detector, and then TiKV's client, the
-#                             example bank and the status page in a browser. CI runs this
+#   ./test.sh --long          every test, under the race detector, and then TiKV's client, the outside
+#                             check's judge, the example bank and the status page in a browser. CI runs this
 #   ./test.sh -run Merge -v   other arguments go to `go test`
 set -eu
 cd "$(dirname "$0")"
@@ -55,6 +55,13 @@ go test -vet=off -count=1 -timeout=45m ./internal/lab/sim ./test/client ./intern
 echo "== TiKV's client"
 go vet -C test/pdclient -tags figures ./...
 go test -C test/pdclient $race -vet=off -count=1 ./... "$@"
+
+echo "== the outside check's judge; test/outside/run has the episodes"
+if [ "$(go env GOOS)" = linux ]; then
+	go vet -C test/outside ./...
+	go tool -C test/outside -modfile=../../tools/staticcheck/go.mod staticcheck ./...
+	go test -C test/outside -vet=off -count=1 ./... "$@"
+fi
 
 echo "== the example bank, on Badger"
 go vet -C examples/bank ./...

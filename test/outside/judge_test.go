@@ -1,0 +1,97 @@
+package main
+
+import (
+	"go/build"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// calmRecord is a run without a fault: four members, one server, and a call a second for each of two tenants.
+func calmRecord() *record {
+	r := &record{start: time.UnixMilli(1_800_000_000_000)}
+	r.states = []state{{stores: [][]string{{"m1", "m2", "m3", "m4"}}}}
+	groups := map[uint64]*group{}
+	for _, tenant := range []uint64{1, 2, 21, 22, 23, 24, 25, kept} {
+		groups[tenant] = &group{ID: tenant, Primary: "s1", Members: []string{"s1"}, Tenants: []uint64{tenant}}
+	}
+	created := create(kept, kept)
+	created.confirmed = true
+	r.commands = []command{created}
+	for at := time.Second; at < time.Minute; at += time.Second {
+		r.samples = append(r.samples, sample{sent: at, done: at, groups: groups})
+		for _, tenant := range []uint64{1, 2} {
+			r.calls = append(r.calls, call{
+				Machine: "c1", Kind: "go", Tenant: tenant, Count: 2, Due: at, Began: at, Asked: at, Done: at + time.Millisecond,
+				Outcome: issued, First: timestampAt(r.start.Add(at)),
+			})
+		}
+	}
+	return r
+}
+
+func TestCalmRecordBreaksNoPromise(t *testing.T) {
+	for promise, tally := range judgeRecord(calmRecord(), verdict{}).verdict {
+		if tally.Breaches > 0 {
+			t.Errorf("promise %s is broken by %s", promise, tally.Examples[0])
+		}
+	}
+}
+
+func TestJudgeFindsEveryPlantedBreach(t *testing.T) {
+	if missed := missedPlants(calmRecord()); len(missed) > 0 {
+		t.Errorf("the judge missed the breaches of promises %v", missed)
+	}
+}
+
+func TestServiceIsOwedWheneverAMajorityAndOneServerAreReachable(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		fault state
+		owed  bool
+	}{
+		{"one member of four is down", state{down: []string{"m1"}}, true},
+		{"two are down", state{down: []string{"m1", "m2"}}, false},
+		{"the only server is down", state{down: []string{"s1"}}, false},
+		{"the client is paused", state{down: []string{"c1"}}, false},
+		{"its agents, which the call does not use, are down", state{down: []string{"c1" + agentSuffix}}, true},
+		{"one member is hidden from it", state{cuts: []cut{{[]string{"c1"}, []string{"m1"}}}}, true},
+		{"the server cannot send to it", state{cuts: []cut{{[]string{"s1"}, []string{"c1"}}}}, false},
+	} {
+		r := calmRecord()
+		c.fault.at, c.fault.stores = 20*time.Second, r.states[0].stores
+		r.states = append(r.states, c.fault)
+		r.calls = append(r.calls, call{Machine: "c1", Kind: "go", Tenant: 1, Began: 21 * time.Second, Done: 32 * time.Second, Outcome: unanswered})
+		if late := judgeRecord(r, verdict{}).breaches(goWait) > 0; late != c.owed {
+			t.Errorf("%s, and a call waits 11 s: judged late = %v; want %v", c.name, late, c.owed)
+		}
+	}
+}
+
+// Go would let this module import the project's internal packages, since its path lies under the project's.
+func TestCheckUsesOnlyWhatAUserCan(t *testing.T) {
+	const project = "github.com/ledgerline/tso"
+	here, err := build.ImportDir(".", 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, imported := range slices.Concat(here.Imports, here.TestImports) {
+		if strings.HasPrefix(imported, project+"/") && !strings.HasPrefix(imported, project+"/proto/") {
+			t.Errorf("the check imports %s; a bug there could hide itself", imported)
+		}
+	}
+}
+
+func TestEveryJudgedPromiseIsOnTheList(t *testing.T) {
+	list, err := os.ReadFile("PROMISES.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, p := range promises {
+		if !strings.Contains(string(list), "\n| "+p.number+" |") {
+			t.Errorf("PROMISES.md has no row for promise %s, %q", p.number, p.text)
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Tenants with a part to play. At first tenant t is in group t, and the operator's own are in the yard.
+const (
+	busyTenant  = 1 // It gets a third of the calls.
+	pdTenants   = 6 // TiKV's clients ask for 1 to 6. The operator moves 5 and 6.
+	probed      = 3 // Probes ask for 1 to 3.
+	firstYard   = 7 // The groups between which the operator moves tenants.
+	yardGroups  = 6
+	scratch     = 100_001 // The first of the tenants to which the operator does everything.
+	scratchSize = 6
+	kept        = scratch + scratchSize // The first of those that are left to episodes.
+	keptSize    = 6
+)
+
+// loadConfig describes a client machine's load.
+type loadConfig struct {
+	Machine, Zone   string
+	Origin          time.Duration
+	Seed            uint64
+	Store           []string // For clients that learn of new members.
+	AllMembers      []string // For those that do not.
+	Servers, Agents []string
+	Certificates    string // Empty without TLS.
+	Tenants         int
+	GoClients       int
+	RecordTo        string
+}
+
+// A caller makes one call, and fills in its outcome.
+type caller func(ctx context.Context, c *call)
+
+// A source is the callers of one kind.
+type source struct {
+	kind    string
+	rate    float64 // Calls a second.
+	callers []caller
+	tenant  func(caller int) uint64 // Nil for the usual skew.
+}
+
+type load struct {
+	loadConfig
+	random *rand.Rand // The generator's alone.
+
+	mu  sync.Mutex
+	out *json.Encoder
+}
+
+// runLoad makes calls in an open loop: each begins when it is due, whatever became of earlier ones.
+// SIGTERM ends it once the calls under way have had their 10 s, and SIGINT at once.
+func runLoad(config loadConfig) {
+	file := bufio.NewWriterSize(must(os.Create(config.RecordTo)), 1<<16)
+	l := &load{loadConfig: config, random: rand.New(rand.NewPCG(config.Seed, 0)), out: json.NewEncoder(file)}
+	ctx, cancel := signal.NotifyContext(context.Background(), syscall.SIGINT)
+	generating, _ := signal.NotifyContext(ctx, syscall.SIGTERM)
+	sources, total := l.sources(ctx), 0.0
+	for _, s := range sources {
+		total += s.rate
+	}
+	fmt.Println("ready")
+
+	var calls sync.WaitGroup
+	for due := l.now(); generating.Err() == nil; {
+		due += time.Duration(l.random.ExpFloat64() / total * float64(time.Second))
+		time.Sleep(due - l.now())
+		c, ask := l.draw(sources, total)
+		c.Due = due
+		calls.Go(func() {
+			c.Began = l.now()
+			c.Asked = c.Began
+			ask(ctx, c)
+			c.Done = l.now()
+			l.write(c)
+		})
+		if l.now()-due > starved { // The machine was paused or starved, as that call shows the judge.
+			due = l.now() - 100*time.Millisecond // It wakes to a burst of calls, as a database would.
+		}
+	}
+	time.AfterFunc(promisedWait+time.Second, cancel)
+	calls.Wait()
+	l.mu.Lock()
+	check(file.Flush())
+}
+
+func (l *load) now() time.Duration { return now() - l.Origin }
+
+func (l *load) write(c *call) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	check(l.out.Encode(c))
+}
+
+func (l *load) draw(sources []source, total float64) (*call, caller) {
+	s := sources[0]
+	for i, left := 0, l.random.Float64()*total; i < len(sources) && left >= 0; i++ {
+		s, left = sources[i], left-sources[i].rate
+	}
+	who := l.random.IntN(len(s.callers))
+	c := &call{Machine: l.Machine, Kind: s.kind, Count: 1}
+	switch share := l.random.Float64(); {
+	case s.tenant != nil:
+		c.Tenant = s.tenant(who)
+		return c, s.callers[who]
+	case share < 0.33:
+		c.Tenant = busyTenant
+	case share < 0.5:
+		c.Tenant = scratch + l.random.Uint64N(scratchSize+keptSize)
+	default: // Tenant t gets about 1/t of these.
+		c.Tenant = uint64(2 * math.Pow(float64(l.Tenants)/2, l.random.Float64()))
+	}
+	if l.random.IntN(10) == 0 {
+		c.Count += l.random.Uint64N(100)
+	}
+	return c, s.callers[who]
+}

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// missedPlants shows that the judge can fail. It plants breaches, each by the least margin, in a copy of a record,
+// and returns the promises for which the judge then finds no more than without them.
+func missedPlants(original *record) (missed []string) {
+	r := *original
+	r.calls = those(r.calls, func(c call) bool { return c.Outcome != fellBack })
+	r.commands, r.samples, r.states = slices.Clone(r.commands), slices.Clone(r.samples), slices.Clone(r.states)
+	r.timeWaived, r.lagWaived, r.clocksFroze, r.restoreBegan = false, false, true, 0
+
+	// The plants come an hour after the run, in a cluster that has for some time been as it was when the load began.
+	at := r.states[len(r.states)-1].at + time.Hour
+	healthy := r.states[slices.IndexFunc(r.states, func(s state) bool { return !slices.Contains(s.down, "c1") })]
+	healthy.at = at
+	r.states = append(r.states, healthy)
+	status := r.samples[0]
+	for second := range time.Duration(30) {
+		status.sent, status.done = at+second*time.Second, at+second*time.Second
+		r.samples = append(r.samples, status)
+	}
+	at += 16 * time.Second
+	real := timestampAt(r.start.Add(at))
+	for _, order := range []command{advance(24, real), {tenant: 25, bound: real - 1}, {revokes: "c1", address: "none"}} {
+		order.sent, order.done, order.confirmed = at-promisedWait-2, at-promisedWait-1, true
+		r.commands = append(r.commands, order)
+	}
+	before := judgeRecord(&r, verdict{})
+
+	twin := r.calls[slices.IndexFunc(r.calls, func(c call) bool { return c.Outcome == issued && c.Count > 1 })]
+	twin.First, twin.Count = twin.last(), 1
+	r.calls = append(r.calls, twin)
+	add := func(kind string, tenant uint64, o outcome, value uint64, wait time.Duration) {
+		r.calls = append(r.calls, call{Machine: "c1", Kind: kind, Tenant: tenant, Count: 1, Began: at, Asked: at, Done: at + wait, Outcome: o, First: value})
+		at += 2
+	}
+	add("pd", 21, issued, real, 1)
+	add("pd", 21, issued, real-1, 1)
+	add("go", 22, illegal, 0, 1)
+	add("go", 22, unknown, 0, 1)
+	add("go", 23, issued, real+7502<<18, 1)
+	add("go", 24, issued, real, 1)
+	add("go", 25, issued, real, 1)
+	for _, kind := range []string{"go", "agent-pd", "http-1s", "grpc-3s", "pd"} {
+		add(kind, 22, unanswered, 0, promisedWait+1)
+	}
+	status.groups = maps.Clone(status.groups)
+	delete(status.groups, kept)
+	r.samples = append(r.samples, status)
+	after := judgeRecord(&r, verdict{})
+
+	return those([]string{
+		noDuplicate, inOrder, noGuess, goWait, agentWait, shortWait, longWait, pdWait, staysDone,
+		unknownIsTrue, advanced, deleteBound, anyClocks, notFarAhead, nearRealTime, revocation,
+	}, func(promise string) bool { return after.breaches(promise) <= before.breaches(promise) })
+}

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"strings"
+	"time"
+)
+
+// The numbers are those of PROMISES.md.
+const (
+	noDuplicate    = "1"
+	inOrder        = "2"
+	noGuess        = "3"
+	goWait         = "4a"
+	agentWait      = "4b"
+	shortWait      = "4c"
+	longWait       = "4d"
+	pdWait         = "4e"
+	manyPrimaries  = "5"
+	stalledPrimary = "6"
+	mergeFailover  = "7"
+	threeServers   = "8"
+	staysDone      = "9"
+	catchesUp      = "10"
+	noCrash        = "11"
+	unknownIsTrue  = "12"
+	advanced       = "13"
+	deleteBound    = "14"
+	anyClocks      = "15"
+	oneWrongClock  = "16"
+	notFarAhead    = "17"
+	nearRealTime   = "18"
+	restores       = "19"
+	membersChange  = "20"
+	strictIsSafe   = "21"
+	revocation     = "22"
+	withoutUDP     = "23"
+	rollingRestart = "24"
+	forwarded      = "25"
+)
+
+var promises = []struct{ number, text string }{
+	{noDuplicate, "No duplicate"},
+	{inOrder, "No step back"},
+	{noGuess, "Only timestamps, redirects and retryable refusals"},
+	{goWait, "Served within 10 s: the Go client"},
+	{agentWait, "Served within 10 s: through an agent"},
+	{shortWait, "Served within 10 s: HTTP and gRPC, timeout 1 s"},
+	{longWait, "Served within 10 s: HTTP and gRPC, timeout 3 s"},
+	{pdWait, "Served within 10 s: TiKV's client"},
+	{manyPrimaries, "A server with 120 primaries dies"},
+	{stalledPrimary, "A primary stalls for 4 s"},
+	{mergeFailover, "A merge into a group that is failing over"},
+	{threeServers, "Each group has a primary and two standbys"},
+	{staysDone, "What was confirmed stays done"},
+	{catchesUp, "An old, empty or damaged disk catches up first"},
+	{noCrash, "No crash and no hang"},
+	{unknownIsTrue, `"Unknown tenant" is true`},
+	{advanced, "Timestamps exceed a confirmed advance"},
+	{deleteBound, "No timestamp exceeds a delete's bound"},
+	{anyClocks, "No step back, though clocks freeze or run slow"},
+	{oneWrongClock, "One wrong wall clock drags nothing along"},
+	{notFarAhead, "Never over 7.5 s ahead"},
+	{nearRealTime, "Within 1 s of real time, 15 s after a jump"},
+	{restores, "A restore keeps the backup's commands, and the order"},
+	{membersChange, "The promises hold through changes of members"},
+	{strictIsSafe, "--strict is safe from old disks"},
+	{revocation, "A revoked key is refused within 10 s, for good"},
+	{withoutUDP, "UDP may be blocked anywhere"},
+	{rollingRestart, "A rolling restart is clean"},
+	{forwarded, "A very busy tenant is forwarded"},
+}
+
+const (
+	promisedWait = 10 * time.Second
+	starved      = time.Second // A run is invalid if its load began a call this late.
+)
+
+// waitPromise returns the promise by which a kind of caller's waits are judged. A probe does not try to be served.
+func waitPromise(kind string) string {
+	switch {
+	case strings.HasPrefix(kind, "go"):
+		return goWait
+	case strings.HasPrefix(kind, "agent"):
+		return agentWait
+	case strings.HasSuffix(kind, "-1s"):
+		return shortWait
+	case strings.HasSuffix(kind, "-3s"):
+		return longWait
+	case kind == "pd":
+		return pdWait
+	}
+	return ""
+}
+
+// A verdict has a tally for each promise that was put to the test.
+type verdict map[string]*tally
+
+type tally struct {
+	Checks, Breaches int
+	Examples         []string `json:",omitempty"`
+}
+
+func (v verdict) count(promise string, held bool, describe func() string) {
+	if v[promise] == nil {
+		v[promise] = &tally{}
+	}
+	t := v[promise]
+	t.Checks++
+	if !held {
+		t.Breaches++
+		if len(t.Examples) < 5 {
+			t.Examples = append(t.Examples, describe())
+		}
+	}
+}
+
+func (v verdict) breaches(promise string) int {
+	if v[promise] == nil {
+		return 0
+	}
+	return v[promise].Breaches
+}

@@ -1,0 +1,583 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// These are the scripts of the episodes that episodes.go lists.
+
+func serverDies(c *cluster) {
+	c.push(busyTenant)
+	c.powerOff(c.primary())
+	hold()
+}
+
+// The second stall is the harder: the primary wakes cut from the store, and one client machine reaches nothing else.
+func primaryStalls(c *cluster) {
+	p := c.primary()
+	c.pause(p)
+	sleep(4)
+	c.resume(p)
+	sleep(3)
+	c.awaitFullLease()
+	p = c.primary()
+	c.pause(p)
+	c.strand(p, c.clients[0])
+	sleep(4)
+	c.resume(p)
+	sleep(1)
+	c.heal()
+	sleep(8)
+}
+
+// strand cuts a server from the cluster, and leaves a client machine nothing but that server.
+func (c *cluster) strand(server, client *machine) {
+	c.cut([]*machine{server, client}, except(c.nodes(), server))
+}
+
+func mergeInFailover(c *cluster) {
+	for round, target := range []uint64{3, 13, 14} { // Tenant 2 goes along each time.
+		victim := c.group(target)[:1]
+		groups := c.latest().groups
+		c.push(2)
+		end := faults[round].begin(c, victim)
+		c.try(merge(2, groups[2].ID, groups[target].ID).with("--timeout 10s"))
+		if round == 2 {
+			hold()
+		}
+		sleep(2)
+		end()
+		sleep(2)
+	}
+}
+
+func freezePrimary(c *cluster) {
+	for range 2 {
+		p := c.primary()
+		thaw := c.freeze(p)
+		c.strand(p, c.clients[0])
+		sleep(5)
+		thaw()
+		sleep(3)
+		c.heal()
+		sleep(3)
+		c.awaitFullLease()
+	}
+}
+
+// One hypervisor pauses both. Their network returns at once the first time, and a second later the second time.
+func freezeBoth(c *cluster) {
+	for _, networkLags := range []bool{false, true} {
+		pair := []*machine{c.primary(), c.clients[0]}
+		thaw := c.freeze(pair...)
+		reconnect := c.isolate(pair...)
+		sleep(5)
+		if !networkLags {
+			reconnect()
+		}
+		thaw()
+		sleep(1)
+		c.heal()
+		sleep(3)
+		c.awaitFullLease()
+	}
+}
+
+func freezeMembers(c *cluster) {
+	c.lagWaived = true
+	thaw := c.freeze(c.store()[0])
+	c.powerOff(c.primary())
+	sleep(6)
+	thaw()
+	sleep(5)
+	c.timeWaived = true
+	thaw = c.freeze(c.members...)
+	sleep(6)
+	thaw()
+	hold()
+}
+
+func slowClocks(clientToo bool) func(*cluster) {
+	return func(c *cluster) {
+		c.clocksFroze = true
+		slow := []*machine{c.primary()}
+		if clientToo {
+			slow = append(slow, c.clients[0])
+		}
+		c.setRate(0.1, slow...)
+		c.strand(slow[0], c.clients[0])
+		hold()
+		c.setRate(1, slow...)
+	}
+}
+
+// oldMajority confirms commands while a minority is down. After a blackout, that minority and an old copy of one other
+// disk make the majority, in an even store with one more member. A store may refuse the commands, carry them out without
+// confirming them, or wait for the rest; it may not forget what it confirmed.
+type oldMajority struct{ present, empty, serversStay, forced, clocksBack, revoke bool }
+
+func (o oldMajority) run(c *cluster) {
+	lagging, reverted, further := c.oldDiskParty(c.store())
+	disk := c.copyDisk(reverted)
+	c.powerOff(lagging...)
+	sleep(2)
+	orders := []command{create(kept+keptSize-1, firstYard), remove(kept + 1), move(kept+2, 20), limit(kept+3, 1)}
+	switch {
+	case o.forced:
+		orders = []command{c.leap(kept + 4).with("--force")}
+	case o.revoke:
+		c.revoke(c.clients[2])
+		orders = nil
+	case o.clocksBack:
+		orders = nil
+		sleep(8) // Longer than the margin by which a restart skips ahead.
+	}
+	for _, order := range orders {
+		c.try(order)
+	}
+	sleep(2)
+	c.powerOff(except(c.members, lagging...)...)
+	if !o.serversStay {
+		c.powerOff(c.servers...)
+	}
+	if o.empty {
+		disk = nil
+	}
+	if !o.present {
+		c.putDisk(reverted, disk)
+	}
+	if o.clocksBack {
+		c.timeWaived = true
+		c.setWall(-time.Minute, c.nodes()...)
+	}
+	c.boot(slices.Concat(lagging, []*machine{reverted}, further, c.servers)...)
+	hold()
+}
+
+func oldMembership(c *cluster) {
+	before, old := c.members, c.members[:c.majority()]
+	disks := each(old, c.copyDisk)
+	for i, m := range old {
+		c.replaceMember(m, c.spares[i], func() {})
+	}
+	server := c.servers[0]
+	c.kill(server)
+	c.isolate(append(slices.Clone(old), server, c.clients[0])...)
+	for i, m := range old {
+		c.putDisk(m, disks[i])
+	}
+	c.bootWith(before, append(slices.Clone(old), server)...)
+	hold()
+	c.kill(old...)
+}
+
+func advanceInterrupted(c *cluster) {
+	store := c.store()
+	lost := store[len(store)-c.minority():]
+	c.slowDisks(time.Hour, lost[0])
+	go c.try(c.leap(kept))
+	sleep(0.3)
+	c.powerOff(lost...)
+	c.restart(store[0])
+	hold()
+	sleep(3)
+}
+
+func oneClockWrong(c *cluster) {
+	wrong := []*machine{c.store()[0], c.primary()}
+	c.setWall(time.Hour, wrong...)
+	sleep(3)
+	c.restart(c.primary())
+	sleep(3)
+	c.blackout(c.nodes()...)
+	sleep(8)
+	c.setWall(-time.Hour, wrong...)
+	sleep(3)
+	c.blackout(append(wrong[:1:1], append(except(c.members, wrong...)[:c.majority()-1], c.servers...)...)...)
+	hold()
+}
+
+// blackout switches off every member and server, and starts some of them.
+func (c *cluster) blackout(returning ...*machine) {
+	c.powerOff(those(c.nodes(), func(m *machine) bool { return !m.stopped })...)
+	sleep(0.5)
+	c.boot(those(returning, func(m *machine) bool { return !m.retired })...)
+}
+
+// The stale members last read the others' clocks before the jump. With their own, those readings would outvote the truth.
+func staleClocks(c *cluster) {
+	c.timeWaived = true
+	stale, reverted, further := c.oldDiskParty(c.store())
+	disk := c.copyDisk(reverted)
+	sleep(1.5) // So that the stale members have the later log, and lead the restart.
+	reconnect := c.isolate(stale...)
+	c.setWall(time.Minute, except(c.nodes(), stale...)...)
+	sleep(0.3 + 0.4*c.random.Float64()) // Timestamps follow the clocks.
+	c.powerOff(except(c.nodes(), stale...)...)
+	c.putDisk(reverted, disk)
+	c.setWall(-24*time.Hour, stale[0])
+	c.setWall(time.Minute, stale[1:]...)
+	c.boot(slices.Concat([]*machine{reverted}, further, c.servers)...)
+	reconnect()
+	hold()
+	c.setWall(time.Minute, c.nodes()...)
+}
+
+// The stale members sleep while the store goes on. They wake, with only their old readings of the others' clocks, into
+// a restart that an old disk began while the absent members could still be heard.
+func frozenReadings(c *cluster) {
+	c.lagWaived = true
+	store := c.store()
+	stale, reverted, further := c.oldDiskParty(store)
+	absent := except(except(store, reverted), slices.Concat(stale, further)...)
+	disk := c.copyDisk(reverted)
+	sleep(1.5)
+	reconnect := c.isolate(stale...)
+	thaw := c.freeze(stale...)
+	sleep(16)
+	c.powerOff(append([]*machine{reverted}, c.servers...)...)
+	c.putDisk(reverted, disk)
+	c.slowDisks(time.Hour, absent...)
+	c.boot(reverted)
+	sleep(2.4)
+	c.powerOff(absent...)
+	sleep(1.6)
+	hearServers := c.cut(stale, c.servers)
+	reconnect()
+	thaw()
+	c.boot(c.servers...)
+	sleep(4)
+	hearServers()
+	hold()
+}
+
+func allClocksBack(c *cluster) {
+	c.timeWaived = true
+	c.push(busyTenant)
+	c.powerOff(c.nodes()...)
+	c.setWall(-time.Hour, c.nodes()...)
+	c.boot(c.nodes()...)
+	hold()
+}
+
+func clockDoubt(c *cluster) {
+	server := c.primary()
+	c.setWall(time.Minute, c.members[0])
+	c.blackout(append(slices.Clone(c.members[:c.majority()]), server)...)
+	hold()
+	c.setWall(0, c.members[0])
+}
+
+func hiddenZones(c *cluster) {
+	for _, m := range c.members[:2] {
+		end := c.cut(c.clients, c.zone(m))
+		hold()
+		end()
+		sleep(2)
+	}
+}
+
+func hiddenMost(c *cluster) {
+	c.cut(c.clients, slices.Concat(c.members[:c.minority()], c.group(busyTenant)[:2]))
+	hold()
+	sleep(6)
+}
+
+func silentMembers(c *cluster) {
+	c.powerOff(append(c.store()[:c.minority()], c.primary())...)
+	hold()
+}
+
+// mixture begins a fault every second or two, for 40 s. Each lasts up to 14 s.
+func mixture(spareSome bool, more func(*cluster) []fault) func(*cluster) {
+	return func(c *cluster) {
+		pick := func(among []*machine) *machine { return among[c.random.IntN(len(among))] }
+		targets := c.nodes()
+		if spareSome {
+			spared := pick(c.servers).zone
+			targets = those(c.servers, func(m *machine) bool { return m.zone != spared })
+			for _, i := range c.random.Perm(len(c.members))[:c.minority()] {
+				targets = append(targets, c.members[i], c.members[i])
+			}
+		}
+		kinds := append(slices.Clone(faults),
+			fault{"hide", func(c *cluster, v []*machine) func() { return c.cut(v, c.clients) }},
+			fault{"hide", func(c *cluster, v []*machine) func() { return c.cut(v, c.clients) }},
+			fault{"one link", func(c *cluster, v []*machine) func() { return c.cut(v, []*machine{pick(except(c.all, v...))}) }},
+			fault{"no UDP", func(c *cluster, v []*machine) func() { return c.blockUDP(v, c.all) }},
+		)
+		if more != nil {
+			kinds = append(kinds, more(c)...)
+		}
+		type ongoing struct {
+			victim *machine
+			until  float64
+			end    func()
+		}
+		var active []ongoing
+		for at := 0.0; at < 40; {
+			free := except(targets, each(active, func(o ongoing) *machine { return o.victim })...)
+			if len(free) > 0 {
+				victim := pick(free)
+				end := kinds[c.random.IntN(len(kinds))].begin(c, []*machine{victim})
+				active = append(active, ongoing{victim, at + 1 + 13*c.random.Float64(), end})
+			}
+			step := 0.2 + 2.6*c.random.Float64()
+			sleep(step)
+			at += step
+			slices.SortFunc(active, func(a, b ongoing) int { return cmp.Compare(a.until, b.until) })
+			for ; len(active) > 0 && active[0].until < at; active = active[1:] {
+				active[0].end()
+			}
+		}
+	}
+}
+
+// machineFaults keeps wrong clocks and replaced disks to the first member, whichever machine was drawn.
+func machineFaults(c *cluster) []fault {
+	c.lagWaived = true
+	first := c.members[0]
+	old := c.copyDisk(first)
+	freeze := fault{"freeze", func(c *cluster, v []*machine) func() {
+		thaw := c.freeze(v...)
+		return func() { thaw(); c.setWall(0, v...) }
+	}}
+	return []fault{freeze, freeze,
+		{"slow disk", func(c *cluster, v []*machine) func() {
+			c.slowDisks(200*time.Millisecond, v...)
+			return func() { c.mendDisks(v...) }
+		}},
+		{"wrong clock", func(c *cluster, _ []*machine) func() {
+			c.setWall(time.Duration(c.random.IntN(120)-60)*time.Second, first)
+			return func() { c.setWall(0, first) }
+		}},
+		{"other disk", func(c *cluster, _ []*machine) func() {
+			if !first.stopped && !first.paused {
+				c.kill(first)
+				c.putDisk(first, []image{nil, old, c.damaged(first)}[c.random.IntN(3)])
+				c.boot(first)
+			}
+			return func() {}
+		}},
+	}
+}
+
+// One standby stays reachable, but has failed lately, so the store prefers others. Those can reach only the store, and
+// each stalls as soon as it is made the primary.
+func successorsFail(c *cluster) {
+	survivor := c.group(busyTenant)[2]
+	c.restart(survivor)
+	sleep(2)
+	c.awaitFullLease()
+	others := except(c.servers, survivor)
+	c.cut(others, slices.Concat(c.clients, c.servers))
+	var stalled []*machine
+	until(16*time.Second, func() bool {
+		if p := c.primary(); p != survivor && !p.paused {
+			c.pause(p)
+			stalled = append(stalled, p)
+			if len(stalled) > 3 {
+				c.resume(stalled[len(stalled)-4])
+			}
+		}
+		return false
+	})
+}
+
+func staggeredStalls(c *cluster) {
+	group := c.group(busyTenant)
+	order := append(group[:2:2], except(c.servers, group...)...)
+	step := map[bool]float64{false: 0.05, true: 0.8}[c.Lease] // About as long as a failover.
+	for i, began := 0, now(); now()-began < 18*time.Second; i++ {
+		c.pause(order[i%len(order)])
+		c.resume(order[(i+2)%len(order)])
+		sleep(step)
+	}
+}
+
+func crowdRestarts(c *cluster) {
+	c.restart(c.members...)
+	hold()
+	c.killAgents()
+	c.blackout(c.nodes()...)
+	c.startAgents()
+	hold()
+}
+
+func noUDP(onlyClients bool) func(*cluster) {
+	return func(c *cluster) {
+		c.blockUDP(map[bool][]*machine{true: c.clients, false: c.all}[onlyClients], c.all)
+		sleep(4 * c.random.Float64())
+		serverDies(c)
+	}
+}
+
+func jitteryFailover(c *cluster) {
+	c.jitter(map[bool]time.Duration{false: 10 * time.Millisecond, true: 50 * time.Millisecond}[c.Lease])
+	c.lose(2)
+	sleep(5)
+	c.powerOff(c.store()[0], c.primary())
+	hold()
+}
+
+func revokeKeys(c *cluster) {
+	require(c.revoke(c.clients[2]) && c.revoke(c.primary()), "a key was not revoked")
+	hold()
+	c.blackout(c.nodes()...)
+	hold()
+}
+
+func revokeMember(c *cluster) {
+	c.revoke(c.store()[0]) // The leader may be cut off before it can confirm that.
+	serverDies(c)
+}
+
+func bareRestart(c *cluster) {
+	store := c.store()
+	c.powerOff(store[:c.minority()]...)
+	sleep(2)
+	c.restart(store[len(store)-1])
+	hold()
+}
+
+func disksReplaced(c *cluster) {
+	old := each(c.members, c.copyDisk)
+	for _, kind := range []string{"empty", "old", "damaged"} {
+		m := c.store()[0]
+		c.kill(m, c.primary())
+		c.putDisk(m, map[string]image{"old": old[slices.Index(c.members, m)], "damaged": c.damaged(m)}[kind])
+		c.boot(c.nodes()...)
+		c.expect(catchesUp, len(c.await(30*time.Second, m)) == 0, "%s did not catch up from its %s disk", m.name, kind)
+		sleep(1)
+		others := except(c.store(), m)[:c.minority()] // Now the store depends on that member.
+		c.powerOff(others...)
+		sleep(4)
+		c.boot(others...)
+		c.await(30*time.Second, others...)
+	}
+}
+
+func disksSlow(c *cluster) {
+	c.slowDisks(400*time.Millisecond, c.members...)
+	sleep(3)
+	c.powerOff(c.store()[0], c.primary())
+	hold()
+	c.blackout(c.nodes()...)
+	hold()
+}
+
+func disksHang(c *cluster) {
+	c.lagWaived = true
+	c.slowDisks(time.Hour, c.store()[:c.minority()]...)
+	serverDies(c)
+	c.slowDisks(time.Hour, c.members...)
+	sleep(6)
+	c.powerOff(c.members...)
+}
+
+func disksFill(c *cluster) {
+	c.lagWaived = true
+	c.fillDisks(c.store()[:c.minority()]...)
+	sleep(3)
+	serverDies(c)
+	c.fillDisks(c.members...)
+	sleep(6)
+	c.restart(c.members[0], c.primary())
+	sleep(4)
+}
+
+func powerCuts(c *cluster) {
+	c.slowDisks(30*time.Millisecond, c.members...) // So that a cut often falls within a sync.
+	for range 4 {
+		c.blackout(c.nodes()...)
+		sleep(3 + 5*c.random.Float64())
+	}
+}
+
+func (c *cluster) replaceMember(old, spare *machine, during func()) {
+	add := func() { c.boot(spare); c.changeMembers(spare, "", during) }
+	drop := func() { c.changeMembers(old, "", during); c.kill(old) }
+	if len(c.members) == mostMembers { // There is no room for the successor yet.
+		drop()
+		add()
+	} else {
+		add()
+		drop()
+	}
+	sleep(3) // As operations.md asks, for TiKV's client.
+}
+
+func membersReplaced(c *cluster) {
+	for i, spare := range c.spares {
+		old := c.members[0]
+		c.replaceMember(old, spare, func() {
+			sleep(0.2 * c.random.Float64())
+			c.restart([]*machine{c.primary(), except(c.members, old)[0]}[:1+i%2]...)
+		})
+	}
+	serverDies(c)
+}
+
+func deadMemberReplaced(c *cluster) {
+	dead := c.store()[0]
+	c.powerOff(dead)
+	sleep(1)
+	c.changeMembers(dead, "--destroyed "+dead.address, func() {})
+	c.boot(c.spares[0])
+	c.changeMembers(c.spares[0], "", func() {})
+	sleep(3)
+	c.powerOff(c.members[0], c.primary())
+	hold()
+}
+
+func rollingRestarts(c *cluster) {
+	for _, m := range c.nodes() {
+		c.terminate(m)
+		c.boot(m)
+		c.expect(rollingRestart, len(c.await(30*time.Second, m)) == 0, "%s was not ready after its restart", m.name)
+		sleep(1)
+	}
+}
+
+// restore follows recovery.md. No command comes after the backup, so the new cluster must show them all.
+func restore(fromDisk bool) func(*cluster) {
+	return func(c *cluster) {
+		sleep(4)
+		c.stopOperator()
+		c.insist(c.leap(kept))
+		const file = "/run/tso.backup"
+		if !fromDisk {
+			c.insist(words("backup %s", file))
+		}
+		c.restart(c.primary())
+		sleep(5)
+		survivor := c.store()[0]
+		c.kill(c.members...)
+		for _, m := range except(c.members, survivor) {
+			c.putDisk(m, nil)
+		}
+		if fromDisk { // First the store must refuse to go on with what is left.
+			c.boot(c.members...)
+			sleep(8)
+			c.kill(c.members...)
+			c.insist(words("backup %s --from-data %s", file, survivor.data()))
+		}
+		c.kill(c.servers...)
+		c.restoreBegan = c.now()
+		c.note("the cluster is replaced for", c.clients, func(m *machine) { m.barred = true })
+		c.putDisk(survivor, nil)
+		c.boot(c.nodes()...)
+		require(len(c.await(30*time.Second, c.nodes()...)) == 0, "the new cluster did not form")
+		c.insist(words("restore %s --old-cluster-stopped --advanced-to none", file))
+		sleep(3)
+		c.stopLoad(syscall.SIGINT)
+		c.startLoad()
+		c.look()
+		c.startOperator()
+		sleep(4)
+		serverDies(c)
+	}
+}
