@@ -11,8 +11,9 @@ Date: 2027-01-05
   TiKV's client late under several faults at once.
   [A second check](#a-second-check-with-a-new-harness) covers agents, restores and revocation, at commit 6d102bf.
   It failed the 10 s, and so did [its repeat](#the-second-check-repeated) at commit 3de66b1.
-  [A third check](#a-third-check-before-and-after-the-fixes) is the latest, at commit bbf4a7d.
-  [Part of it was repeated](#part-of-the-third-check-repeated) at commit acef810.
+  [A third check](#a-third-check-before-and-after-the-fixes) ran at commit bbf4a7d, and now lives in
+  [test/outside](../test/outside). [Part of it was repeated](#part-of-the-third-check-repeated) at commit acef810, and
+  [all of it](#the-third-check-repeated) at commit c967ba4.
 
 ---
 
@@ -365,3 +366,32 @@ held in 6+lease.
 **Not covered.** The runs with four or six members exercised every promise. Those with three or five did not exercise
 disturbed clocks (two promises), a restore, `--strict`, blocked UDP or a rolling restart. Their other episodes and
 shapes were not run, and nor were the three added episodes.
+
+## The third check, repeated
+
+Date: 2027-01-05
+
+An independent check ran all of the third check once at commit c967ba4, with the same judge and seed. It took 19 minutes,
+with priority on 32 cores that it shared with builds and single tests. Its 311 runs had 25,434,975 answers and 42,366
+confirmed commands. **Sixteen runs broke a promise, all by known issues.** No run stayed invalid, and every promise was
+exercised. The numbers are those of [the list](../test/outside/PROMISES.md).
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership` | 3+tls+lease, 4+tls+lease, 5+lease, 6+tls | 1, 2, 9, 10 | A majority of disks from before a change of members start, cut off. In the even shapes they served as a second store after 3.5 s. |
+| the same | 4+tls+lease | 18: 5.9 s ahead | The second store restarts 6 s ahead. The breaches that were kept are its first answers. |
+| `old-majority-clocks` | 3+tls+lease, 5+lease | 2, 10 | `--trust-clocks`, a bare majority with one old disk, and every clock a minute behind. |
+| `strict-restart` | 3+tls+lease, 5+lease, 6+lease | 4a to 4e: to 15.5 s | A strict store waits for every member. Service returned 2 s after the last ones started. |
+| `clock-doubt` | 3+tls+lease, 5+lease | 4a to 4e: to 14.9 s | An odd store waits if the clocks of its bare majority disagree. |
+| `advance-interrupted` | 3 | 4a to 4d: to 16.3 s | An odd store suspends a tenant whose advance was under way. |
+| `bare-restart` | 3 | 4a, 4c, 4d: to 13.3 s | The same, by chance. See below. |
+| `clock-one-wrong` | 5+tls, 5+lease, 6+lease | 4d, and so 16: to 12.6 s | A stream's caller spends 3 s at each of two silent members. Its streams to the live ones broke in the blackout, so it passes those by, and comes round to the silent ones again. |
+
+**A failed advance can still suspend its tenant.** In `bare-restart` the advance was given 0.15 s after a member was
+switched off, and failed 0.4 s later. Its announcement stayed in the catalog, so a restart 1.6 s after that suspended the
+tenant. The risk therefore lasts for as long as the member is down. Withdrawing an announcement that cannot finish might
+shorten it; that was not tried.
+
+Three runs were starved, and held when the harness made them once more: `brief-stall` 5+tls, `kill-store` 6+lease and
+`mixture-wild` 5+tls. The earlier misses in `brief-120`, `old-majority-control` and `mixture-wild` did not recur. In seven
+runs that held, callers with a timeout of 3 s waited 9.0 to 9.7 s.
