@@ -181,7 +181,8 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 - [A server's incarnation outlived a restart that lost entries](bug-incarnation-outlived-its-era.md)
 - [The first rule for confirming commands hung, and once lied](bug-confirmation-never-came.md)
 - [A server that was restored from a snapshot of its memory repeated values](bug-restored-server.md)
-- [A store member that is restored from a snapshot of its memory](bug-restored-member.md) (**open**)
+- [A store member that is restored from a snapshot of its memory](bug-restored-member.md) (**open** for
+  three or five members)
 - [A backup replaced a better one](bug-backup-replaced.md)
 - [A second `tso init` sent timestamps back](bug-second-init.md) (**limit**)
 - [A second restore of one file went back](bug-second-restore.md)

@@ -99,6 +99,21 @@ func (s *Server) noteLink(m *member, grant *msg.Grant) (advanced bool) {
 	return c.exclusive > before
 }
 
+// forkInterval is how seldom one member may cost a server its groups, while the others still give it a lease.
+const forkInterval = 20 * lease.Max
+
+// handleFork starts afresh, because a member has accepted a link that this server lacks. Either may be the copy, and a new
+// incarnation mends both cases. But two copies of the member that both run would say so again at once, to every server.
+func (s *Server) handleFork(m *member) {
+	if h := s.current.holder; h != nil && h.Granting(s.now) && m.forked.Within(forkInterval, s.now) {
+		return
+	}
+	m.forked = s.now
+	s.config.Log.Warn("another copy of this server's memory has renewed its lease, or a member was restored from a snapshot; registering anew",
+		"member", m.address, "groups_lost", len(s.current.primaries))
+	s.reincarnate()
+}
+
 // reincarnateIfForgotten starts afresh if a majority grants this incarnation's rounds, but only with a member that does not
 // count. No round can then become exclusive. The members that grant will all see the new incarnation register.
 func (s *Server) reincarnateIfForgotten() {

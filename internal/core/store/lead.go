@@ -17,6 +17,7 @@ type duties struct {
 	absentees   int           // See catalog.Absentees.
 	stamped     clock.Instant // When this leader last proposed a command.
 	submissions submissions
+	unreserved  unreserved // See copies.go.
 	held        []heldOutcome
 	unconfirmed map[uint64]ids.Revision // By ID, where each command was completed whose operator has been told to repeat it.
 	planner     placement.Planner       // Every member feeds its planner the servers' load, but only the leader plans.

@@ -1,5 +1,5 @@
 // Planted is mutation testing by hand: it shows that the project's checks can fail. The bugs
-// are listed in bugs.go, tested_bugs.go and store_bugs.go.
+// are listed in the files whose names end in bugs.go.
 //
 // Planted builds the product with one bug at a time. A bug may name the tests that must catch
 // it; for any other, planted searches the simulator's seeds until a promise breaks. Either way,
@@ -58,7 +58,7 @@ func main() {
 	}
 }
 
-func allBugs() []bug { return slices.Concat(bugs, testedBugs, storeBugs) }
+func allBugs() []bug { return slices.Concat(bugs, testedBugs, storeBugs, copyBugs) }
 
 func plantAll() error {
 	chosen := slices.DeleteFunc(allBugs(), func(b bug) bool {

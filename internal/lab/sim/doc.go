@@ -41,6 +41,8 @@
 //     and if it may be old and the store has a flag, a disk that the operator declares destroyed really is.
 //  6. Two forgotten disks of an earlier membership may start a second store while no process in reach knows better (plots.go). A call
 //     is not judged if such a store, or a server that follows it, answered its client during the call, directly or by a forwarder.
+//  7. Some runs of four or six members restore them from snapshots of their memory (snapshots.go). No other member has then
+//     forgotten anything, until a new process has been proven on the restored machine. The members do not change.
 //
 // # When service is owed
 //

@@ -56,11 +56,26 @@ func (d *drive) open() raftlog.Image {
 }
 
 func (d *drive) save(writes []raftlog.Write, saved func(clock.Instant)) {
-	w, sum := d.machine.world, raftlog.Sum(writes...)
+	sum := raftlog.Sum(writes...)
 	s := &save{record: raftlog.Encode(sum), replaces: sum.Snapshot != nil, entries: sum.Entries, saved: saved, last: d.last}
 	if s.replaces || len(sum.Entries) > 0 {
 		s.last = lastOf(raftlog.Image(sum))
 	}
+	d.begin(s)
+}
+
+// clone returns a save that has yet to begin, with the same bytes, or nil for nil.
+func (s *save) clone() *save {
+	if s == nil {
+		return nil
+	}
+	c := *s
+	c.record, c.waiting = slices.Clone(s.record), false
+	return &c
+}
+
+func (d *drive) begin(s *save) {
+	w := d.machine.world
 	d.saving = s
 	w.After(w.about(w.setup.Sync+d.slow), func() {
 		s.waiting = true

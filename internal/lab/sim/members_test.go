@@ -59,6 +59,12 @@ func (s scenario) askBothSides(d time.Duration) {
 
 func (s scenario) cutOff(side ...*Machine) (heal func()) { return s.Cut(side, s.Others(side...)) }
 
+// cutOffButForReservations is like cutOff, but a leader can still write entries, as if the cut came just after their places were reserved.
+func (s scenario) cutOffButForReservations(side ...*Machine) (heal func()) {
+	rest := func(m *msg.Message) bool { return m == nil || m.Reserve == nil && m.Reserved == nil }
+	return s.disturbBoth(side, s.Others(side...), Noise{Loss: 1, Only: rest})
+}
+
 func TestNobodyNoticesTheStoreGrowShrinkAndBeReplaced(t *testing.T) {
 	s := newScenario(t, trusting(3), withLease(lease.Min))
 	s.Run(time.Second)

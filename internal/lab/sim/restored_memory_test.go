@@ -2,12 +2,8 @@ package sim
 
 import (
 	"fmt"
-	"reflect"
-	"slices"
-	"strings"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -213,25 +209,6 @@ func TestServerWhoseOriginalStillRunsRepeatsNothing(t *testing.T) {
 	})
 }
 
-// snapshotMember takes a snapshot of a member's machine, disk included, and returns a function that restores it.
-func (s scenario) snapshotMember(m *Machine) (restore func()) {
-	s.until("its disk is idle", func() bool { return m.drive.saving == nil })
-	restoreMemory, disk, taken := snapshotMemory(m.member().Member), *m.drive, m.clock()
-	return func() {
-		s.until("its disk is idle", func() bool { return m.drive.saving == nil })
-		for _, other := range s.Members { // The judge must not go on reading the memory that is restored.
-			if s.judge.latest == m.member().Catalog() && other != m && other.member().Catalog().Applied == s.judge.latest.Applied {
-				s.judge.latest = other.member().Catalog()
-			}
-		}
-		restoreMemory()
-		disk.file, disk.logged, disk.loggedAt = slices.Clip(disk.file), nil, ids.Position{}
-		*m.drive, m.memory = disk, memory{started: s.now}
-		m.base, m.since, m.armed = taken, s.now, clock.Never
-		m.arm(taken)
-	}
-}
-
 // A member helps to revoke a primary, forgets that, and joins those that never heard of it. Two majorities of three may
 // share only that member. Those of four or six share another.
 func TestRestoredMemberSendsNothingBack(t *testing.T) {
@@ -245,7 +222,7 @@ func TestRestoredMemberSendsNothingBack(t *testing.T) {
 			member, unaware := s.followers()[0], s.followers()[1:1+members-lease.Majority(members)]
 			old, client := s.Primary(2), s.NewClient()
 			s.get(client, 2)
-			restore := s.snapshotMember(member)
+			snapshot := member.Snapshot()
 
 			side := append([]*Machine{old, client}, unaware...)
 			reconnect := s.cutOff(side...)
@@ -253,7 +230,7 @@ func TestRestoredMemberSendsNothingBack(t *testing.T) {
 			s.get(s.Clients[0], 2)
 
 			s.Run(100 * ms)
-			restore()
+			snapshot.Restore(true)
 			reconnect()
 			s.After(2*time.Second, s.cutOff(append(side, member)...))
 			s.get(client, 2)
@@ -296,25 +273,22 @@ func TestTwoProcessesAtOneMembersAddressSendNothingBack(t *testing.T) {
 	}
 }
 
-// The leader forgets entries that it has written. It then writes different ones in their place, which Raft takes for the same.
+// The leader forgets entries that it has written. It then proposes different ones in their place, which Raft would take for the same.
 func TestRestoredLeaderUndoesNothing(t *testing.T) {
 	t.Parallel()
 	for name, downtime := range map[string]time.Duration{"after an election": time.Second, "at once": 0} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Expect(t, `replicas differ`) {
-				return
-			}
 			s := newScenario(t)
 			create := func(tenant ids.TenantID) catalog.Operation {
 				return catalog.Operation{Kind: catalog.Create, Tenants: []ids.TenantID{tenant}}
 			}
 			leader := s.Leader()
-			restore := s.snapshotMember(leader)
+			snapshot := leader.Snapshot()
 			s.do(create(100))
 			s.Run(10 * ms)
 			reconnect := s.cutOff(leader)
 			s.Run(downtime)
-			restore()
+			snapshot.Restore(true)
 			leader.do(func(now clock.Instant) {
 				op := s.named(create(101))
 				op.Basis = new(leader.member().Catalog().Applied)
@@ -327,80 +301,5 @@ func TestRestoredLeaderUndoesNothing(t *testing.T) {
 			s.served()
 			s.get(s.NewClient(), 100)
 		})
-	}
-}
-
-// snapshotMemory records all that can be reached from a core, and returns a function that writes it back in place.
-// It leaves out what belongs to the simulator or the kernel, such as the generator.
-func snapshotMemory(core any) (restore func()) {
-	type object struct {
-		at     unsafe.Pointer
-		kind   reflect.Type
-		length int
-	}
-	var undo []func()
-	seen := map[object]bool{}
-	isNew := func(v reflect.Value, length int) bool {
-		o := object{v.UnsafePointer(), v.Type(), length}
-		was := seen[o]
-		seen[o] = true
-		return !v.IsNil() && !was
-	}
-	copyOf := func(v reflect.Value) reflect.Value {
-		c := reflect.New(v.Type()).Elem()
-		c.Set(v)
-		return c
-	}
-	var visit func(v reflect.Value) // v is addressable.
-	visit = func(v reflect.Value) {
-		v = reflect.NewAt(v.Type(), v.Addr().UnsafePointer()).Elem()
-		switch v.Kind() {
-		case reflect.Pointer:
-			path := v.Type().Elem().PkgPath()
-			outside := slices.ContainsFunc([]string{"/lab/sim", "math/rand", "log", "google.golang.org"}, func(p string) bool {
-				return strings.HasSuffix(path, p) && strings.HasPrefix(p, "/") || strings.HasPrefix(path, p)
-			})
-			if !outside && isNew(v, 0) {
-				target, saved := v.Elem(), copyOf(v.Elem())
-				undo = append(undo, func() { target.Set(saved) })
-				visit(target)
-			}
-		case reflect.Interface:
-			if !v.IsNil() {
-				visit(copyOf(v.Elem()))
-			}
-		case reflect.Struct:
-			for i := range v.NumField() {
-				visit(v.Field(i))
-			}
-		case reflect.Array:
-			for i := range v.Len() {
-				visit(v.Index(i))
-			}
-		case reflect.Slice:
-			if isNew(v, v.Len()) {
-				target, saved := copyOf(v), reflect.AppendSlice(reflect.Zero(v.Type()), v)
-				undo = append(undo, func() { reflect.Copy(target, saved) })
-				for i := range v.Len() {
-					visit(v.Index(i))
-				}
-			}
-		case reflect.Map:
-			if isNew(v, 0) {
-				target := copyOf(v)
-				undo = append(undo, target.Clear)
-				for key, value := range v.Seq2() {
-					key, value := copyOf(key), copyOf(value)
-					undo = append(undo, func() { target.SetMapIndex(key, value) })
-					visit(value)
-				}
-			}
-		}
-	}
-	visit(copyOf(reflect.ValueOf(core)))
-	return func() {
-		for _, step := range undo {
-			step()
-		}
 	}
 }

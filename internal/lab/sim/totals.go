@@ -8,7 +8,7 @@ import (
 // Totals sums the results of many runs.
 type Totals struct {
 	Runs, Failures, Owed, Excused, SecondStores, Suspended, OddWaits int
-	Events, Faults, Issued                                           int
+	Events, Faults, Restores, Issued                                 int
 	MemberChanges                                                    uint64
 	Simulated                                                        time.Duration
 
@@ -31,6 +31,7 @@ func (t *Totals) Add(r Result) {
 	count(&t.OddWaits, r.OddWait)
 	t.Events += r.Events
 	t.Faults += r.Faults
+	t.Restores += r.Restores
 	t.Issued += r.Issued
 	t.MemberChanges += r.MemberChanges
 	t.Simulated += r.Simulated
@@ -40,10 +41,10 @@ func (t *Totals) Add(r Result) {
 }
 
 func (t Totals) String() string {
-	text := fmt.Sprintf("%d runs, %d failed; %v simulated, %d events, %d faults, %d changes of members, %d calls served; "+
+	text := fmt.Sprintf("%d runs, %d failed; %v simulated, %d events, %d faults, %d changes of members, %d restored members, %d calls served; "+
 		"service was owed at the end of %d, %d restarted the store from an old disk, %d started a second store, "+
 		"%d suspended a tenant during its advance, and %d needed more than a majority to restart an odd store",
-		t.Runs, t.Failures, t.Simulated.Round(time.Second), t.Events, t.Faults, t.MemberChanges, t.Issued, t.Owed, t.Excused, t.SecondStores, t.Suspended, t.OddWaits)
+		t.Runs, t.Failures, t.Simulated.Round(time.Second), t.Events, t.Faults, t.MemberChanges, t.Restores, t.Issued, t.Owed, t.Excused, t.SecondStores, t.Suspended, t.OddWaits)
 	if r := t.longest; r.Longest.Length != 0 {
 		text += fmt.Sprintf("; the longest wait was %v, in seed %d", r.Longest, r.Seed)
 	}

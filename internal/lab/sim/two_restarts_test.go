@@ -50,9 +50,11 @@ func TestAdvanceThatOneRestartFoundDoesNotSendTimestampsBackInTheNext(t *testing
 	leader, followers := s.Leader(), s.followers()
 	swapped := followers[0]
 	backup := swapped.Backup()
-	each(followers, (*Machine).PowerOff)
+	heal := s.cutOffButForReservations(followers...)
 	s.begin(s.advance(2, day)) // Only the leader saves it.
 	s.Run(10 * ms)
+	each(followers, (*Machine).PowerOff)
+	heal()
 	s.restartWith(leader, swapped)
 	s.servedBut(2)
 

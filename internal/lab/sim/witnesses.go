@@ -160,6 +160,7 @@ func (m *Machine) noteCandidacy(message *msg.Message) {
 	passedOn := message.Detour != nil && message.Detour.From != m.Address
 	if sent := raftOf(message); sent.GetType() == pb.MsgVote && !passedOn {
 		m.memory.candidacy = candidacy{sent.GetTerm(), ids.Position{Term: sent.GetLogTerm(), Revision: ids.Revision(sent.GetIndex())}}
+		m.world.onMoment(campaigning, m)
 	}
 }
 
@@ -187,6 +188,9 @@ func (w *World) judgeElection(winner *Machine) {
 	term, log, c := winner.memory.candidacy.term, winner.memory.candidacy.log, winner.drive.catalog()
 	begins := ids.EraOf(log.Term) < ids.EraOf(term) // This is the election of a restart, or of forming.
 	other := l.cluster != 0 && c.Cluster != l.cluster || l.lacksSettledChange(&c.View, ids.Position{Term: term})
+	if base, won := l.bases[term]; won && base != log && winner.member().restored {
+		w.failf("two leaders: %v has won term %d with a log that ends at %v, and before with one that ends at %v", winner, term, log, base)
+	}
 	if !other || c.Cluster == l.cluster {
 		l.noteElection(term, log, other)
 	}

@@ -126,7 +126,7 @@ func TestOldDisksOfAnEarlierMembershipOverwriteNoCurrentLog(t *testing.T) {
 func TestLongLogOfADeposedLeaderUndoesNothingThatServersRemember(t *testing.T) {
 	s := newScenario(t, trusting(3))
 	deposed, holder, reverted := s.Leader(), s.followers()[0], s.followers()[1]
-	snapshot, heal := reverted.Backup(), s.cutOff(deposed)
+	snapshot, heal := reverted.Backup(), s.cutOffButForReservations(deposed)
 	for range 100 {
 		deposed.do(func(now clock.Instant) { deposed.member().Note(now, catalog.Event{Kind: catalog.CommandEvent}) })
 	}
@@ -249,7 +249,7 @@ func TestRestartThatARemovedMemberLeadsEnds(t *testing.T) {
 				s.do(addMember(s.NewMember()))
 				s.Run(2 * time.Second)
 				leader, leaving := s.Leader(), s.followers()[0]
-				heal := s.cutOff(s.followers()[1:]...)
+				heal := s.cutOffButForReservations(s.followers()[1:]...)
 				s.begin(removeMember(leaving))
 				s.Run(50 * ms)
 				s.expect(leaving.drive.membership().Leaving == leaving.Address, "the removal is not in the log, so this test proves nothing")

@@ -1,0 +1,31 @@
+package main
+
+// copyBugs break the rules by which a member that is restored from a snapshot does no harm: see copies.go in package store.
+var copyBugs = []bug{
+	plant("a restored leader appends without a reservation", "core/store/copies.go",
+		"if reservations < lease.Majority(len(voters)) {", "if false && reservations < lease.Majority(len(voters)) {").
+		and("core/store/copies.go", "\tm.askToReserve(u.places[max(len(u.places)-reserveOverlap, 0):])\n", "\tm.appendReserved()\n").
+		caughtBy(simulator, "TestRestoredLeaderUndoesNothing").caughtBy(simulator, "TestRestoredLeaderAndABareMajorityKeepAConfirmedCommand"),
+	plant("a restored leader gets a place that its original has", "core/store/copies.go",
+		"if !appended.Before(held.Entry) ||", "if true || !appended.Before(held.Entry) ||").
+		caughtBy(simulator, "TestLeaderWhoseOriginalStillRunsUndoesNothing"),
+	plant("a restored leader counts its original's reservations", "core/store/copies.go",
+		"\thash.Write(data)\n", "").
+		caughtBy(simulator, "TestRestoredLeaderCountsNoAnswerToItsOriginal"),
+	plant("a restored leader is believed about what is committed", "core/store/requests.go",
+		"known && !m.catalog.Applied.Before(saved) {", "known && (true || !m.catalog.Applied.Before(saved)) {").
+		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleCatalog"),
+	plant("a restored candidate gets a second vote", "core/store/copies.go",
+		"case kind == pb.MsgVote && term", "case false && term").
+		caughtBy(simulator, "TestRestoredCandidateWinsNoTermWithAnotherLog"),
+	plant("a restored candidate counts its original's votes", "core/store/copies.go",
+		"&& subject != m.log.last:", "&& false:").
+		caughtBy(simulator, "TestRestoredCandidateWinsNoTermWithAnotherLog"),
+	plant("a restored follower commits whatever it holds", "core/store/copies.go",
+		"&& !m.log.holds(subject):", "&& subject.Revision > m.log.last.Revision:").
+		and("core/store/copies.go", "m.log.last.Term != term || ", "").
+		caughtBy(simulator, "TestRestoredFollowerAppliesNoEntryThatWasReplaced"),
+	plant("a restored member is ignored until its clock has caught up", "core/store/health.go",
+		"overtaken := m.reachable(p) && ", "overtaken := ").
+		caughtBy(simulator, "TestRestoredMemberIsHeardThoughItsClockHasGoneBack"),
+}
