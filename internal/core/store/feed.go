@@ -25,6 +25,9 @@ const (
 	// maxTransit caps the transit time, and so the extra wait for a server that will never catch up.
 	maxTransit = 5 * time.Second
 
+	// raiseLife is how long after a raise was asked for its ceilings can still be of use: catalog.Lead, and the lag that is promised.
+	raiseLife = 4 * time.Second
+
 	// A delta larger than maxBatchedBytes always goes in a message by itself, and so is never copied.
 	maxBatchedBytes = 8 << 10
 )
@@ -197,14 +200,15 @@ func (m *Member) deltasAfter(view ids.Position) ([]encoded, bool) {
 }
 
 // sendRaised tells a server which of its ceilings were saved. Only the server that asked is told: sending every raise
-// to every server would cost the square of the fleet's size.
+// to every server would cost the square of the fleet's size. A member that has lately passed on a raise answers too: a server
+// keeps changing its upstream while the store is slow, and each might apply the entry while another is the upstream.
 func (m *Member) sendRaised(incarnation ids.Incarnation, ceilings []catalog.Raise, proposed stamp.Timestamp) {
 	c := m.contacts.byIncarnation[incarnation]
 	if c == nil {
 		return
 	}
 	c.raised = m.now
-	if c.follows {
+	if c.follows || c.raiseAsked.Within(raiseLife, m.now) {
 		age := max(m.time().Time().Sub(proposed.Time()), 0)
 		m.send(c.address, &msg.Message{Raised: &msg.Raised{Incarnation: incarnation, Position: m.catalog.Applied, Ceilings: ceilings, Age: age, Round: c.round}})
 	}

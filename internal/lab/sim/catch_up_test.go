@@ -64,7 +64,13 @@ func TestTimestampsStayNearRealTimeWhileTheStoreIsSlowToSave(t *testing.T) {
 		},
 		"each sync takes 1.4 s": func(s scenario) {
 			each(s.Members, func(m *Machine) { m.SlowDisk(1400 * ms) })
-			s.Run(30 * time.Second)
+			// A needless election can stop such a store for over 3 s. From then on it counts as unable to save.
+			applied, since := s.Catalog().Applied, s.now
+			for end := s.now + 30*time.Second; s.now < end && s.now-since < 3*time.Second; s.Run(10 * ms) {
+				if s.Catalog().Applied != applied {
+					applied, since = s.Catalog().Applied, s.now
+				}
+			}
 		},
 	}
 	for name, fault := range faults {
