@@ -173,6 +173,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 - [A refusal made a new server choose another cluster](bug-refusal-chose-a-cluster.md)
 - [One old disk undid commands and sent timestamps back](bug-old-disk-lost-entries.md) (**limit**)
 - [An empty disk completed a second store](bug-empty-disk-completed-a-second-store.md) (**limit**)
+- [A restored machine drew the same random numbers again](bug-restored-random-numbers.md) (**limit**)
 - [A forced advance was lost with one old disk](bug-forced-advance-lost.md)
 - [Removing a member declared its disk destroyed](bug-removal-assumed-a-disk-destroyed.md)
 - [A restart counted members whose logs it had not compared](bug-restart-compared-too-little.md)

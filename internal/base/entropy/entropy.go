@@ -5,6 +5,9 @@
 // numbers a second time. The kernel's generator is the exception, because the kernel reseeds it
 // when the hypervisor announces the restore. So each number comes from the kernel at the moment it
 // is needed. Do not draw ahead into a buffer: a snapshot would copy that too.
+//
+// Not every hypervisor announces a restore. So each number is mixed with one from the processor, if
+// that has a generator, whose state is in no snapshot.
 package entropy
 
 import (
@@ -13,11 +16,11 @@ import (
 	"math/rand/v2"
 )
 
-// Uint64 returns 64 bits from the kernel. It does not allocate.
+// Uint64 returns 64 bits from the kernel and the processor. It does not allocate.
 func Uint64() uint64 {
 	var b [8]byte
 	kernel.Read(b[:])
-	return binary.BigEndian.Uint64(b[:])
+	return binary.BigEndian.Uint64(b[:]) ^ fromProcessor()
 }
 
 // NewRand returns a generator for a core. The generator keeps no state, and asks the kernel for each number.
