@@ -197,6 +197,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 - [The Kubernetes guide did not rule out two processes under one name](bug-forced-deletion-of-a-pod.md)
 - [An outage could give a permanent error](bug-wrong-cluster-in-an-outage.md)
 - [TiKV's client was told that an unknown keyspace had been deleted](bug-keyspace-tombstone.md)
+- [Two clocks that were fast in turn dragged timestamps ahead](bug-fast-clocks-in-turn.md)
 - [One member's grant could set timestamps behind real time](bug-time-from-one-grant.md)
 - [Timestamps lagged when ceilings were raised late](bug-lag-after-a-cut.md) (**limit**)
 - [A backup or a rebalance could be missing from `tso events`](bug-lost-notes.md) (**limit**)

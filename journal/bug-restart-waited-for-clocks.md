@@ -13,6 +13,5 @@ Date: 2027-01-05
 - **Attacked.** In an independent check's storms, with any clocks up to a day wrong, no majority of an even store missed
   the 10 s.
 
-Two fast clocks of three are most of them, so the store follows them. It does so too if the first was put right or
-switched off a moment ago, since news of that takes time. A shorter memory of a reading would only narrow that window.
-`TestTwoFastClocksInTurnDragNoTimestamp` shows it, and that four or six members outvote the two.
+Two fast clocks of three are most of them, so the store follows them, though
+[not if they are fast in turn](bug-fast-clocks-in-turn.md).

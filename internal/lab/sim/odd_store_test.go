@@ -335,9 +335,6 @@ func TestSeveralOldDisksUndoNoAdvance(t *testing.T) {
 func TestTwoFastClocksInTurnDragNoTimestamp(t *testing.T) {
 	for _, name := range []string{"four", "six", "three trusting"} {
 		t.Run(name, func(t *testing.T) {
-			if name == "three trusting" && knownbug.Expect(t, `ahead of real time`) {
-				return
-			}
 			s := stores[name](t)
 			s.b.SetWall(day)
 			s.Run(time.Second)
