@@ -289,6 +289,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 
 - [Tests that invented a failure, or hid one](bug-tests-that-hid-or-invented-failures.md)
 - [A test's free port was still in use](bug-probed-port-in-use.md)
+- [The lab's cuts missed a member's forwarder, and never halved the store](bug-cuts-missed-the-forwarder.md)
 - [Scenarios that still fail under some seeds](scenarios-that-fail-by-chance.md) (**open**)
 
 ## Words that have changed

@@ -21,6 +21,8 @@ Date: 2027-01-05
   flipped bits and a demand for service from the fewest members. None lost a command or sent a timestamp back. It found
   [one needless wait](bug-needless-wait-of-an-odd-store.md) and the last case below. The judge had counted a wiped disk
   that was switched off as a second old one, and no longer does.
+- **Seen to fail.** On real processes, `TestOperatorCanEndTheWaitOfAnOddStore` fails if an odd store restarts from a
+  bare majority, and `TestOddStoreFormsOnlyOnceTheOperatorHasChosen` if one forms with no flag.
 
 ## What no design can fix
 

@@ -21,10 +21,21 @@ func TestChaosWithOtherStores(t *testing.T) {
 	withStores(t, playChaos, "six", "three trusting clocks", "five strict")
 }
 
-func playChaos(t *testing.T, store cluster.Config) {
+// Neither half of an even store is a majority, so nothing is owed during these faults. Order is, and so is a recovery.
+func TestChaosWithTheStoreInHalves(t *testing.T) {
+	longTest(t)
+	withStores(t, func(t *testing.T, store cluster.Config) {
+		playChaosOf(t, store, []string{"halve-store", "halve-cluster"})
+	}, "four", "six")
+}
+
+func playChaos(t *testing.T, store cluster.Config) { playChaosOf(t, store, nil) }
+
+func playChaosOf(t *testing.T, store cluster.Config, only []string) {
 	longTest(t)
 	t.Parallel()
 	config := chaos.DefaultConfig()
+	config.Only = only
 	config.Members, config.Strict, config.TrustClocks, config.Secure = store.Members, store.Strict, store.TrustClocks, store.Secure
 	config.Binary, config.Env, config.Dir, config.Seed = binary, environment, evidenceDir(t), 1
 	config.Duration, config.Lease, config.Servers, config.Rate = 35*time.Second, 500*time.Millisecond, 4, 200

@@ -143,6 +143,23 @@ func TestAMemberOnTheSmallSideOfAPartitionSendsNoCallerToItsServer(t *testing.T)
 	}
 }
 
+// A cut holds for the client through which a member forwards, as it does for the member's other connections.
+func TestMemberForwardsRoundTheServersThatItIsCutOffFrom(t *testing.T) {
+	longTest(t)
+	r := start(t, shape{Config: cluster.Config{Lease: longLease, Network: true}, groups: 1, idle: true})
+	member, group := without(r.Members(), r.leader())[0].Address, r.status().Group(1).Members
+	defer r.Network().Cut([]string{member}, group[:2])()
+	heal := r.Network().Cut([]string{member}, r.Network().Others(slices.Concat(r.Store(), []string{cluster.Clients})...))
+	if a := postOnce(deadline(t, patience), timestampsURL(member, 1)); !a.retryable() {
+		t.Errorf("the member reaches no server, and answered %+v; want a refusal", a)
+	}
+	heal()
+	caller := searcher{try: httpAttempt(t), timeout: time.Second, members: []string{member}}
+	if took := caller.call(patience); took > promise {
+		t.Errorf("served only after %v", took)
+	}
+}
+
 // No live process hears from these callers in time, or can keep them from going on to a silent one.
 func TestCallerThatSpendsItsTimeoutsOnSilentMachinesIsServedInTime(t *testing.T) {
 	longTest(t)

@@ -13,7 +13,8 @@ import (
 func TestMemberThatCannotReachItsOwnAddressAnswersItsCallers(t *testing.T) {
 	r := start(t, shape{Config: cluster.Config{Lease: longLease, Network: true}, groups: 1, idle: true})
 	member := r.Members()[0]
-	defer r.Network().Cut([]string{cluster.Clients}, []string{member.Address})() // The member's own client counts as one of them.
+	defer r.Network().Cut([]string{cluster.Clients}, []string{member.Address})()
+	defer r.Network().CutFromItself(member.Address)()
 	behindProxy := member.Args[slices.Index(member.Args, "--listen")+1]
 	for began := time.Now(); postOnce(deadline(t, time.Second), timestampsURL(behindProxy, 1)).status != http.StatusOK; {
 		if time.Since(began) > promise {

@@ -57,6 +57,15 @@ var kinds = []kind{
 		side := append(s.leader(), s.primary()...)
 		return s.cut(side, without(s.processes(), side))
 	}},
+	// Of an even store, neither half is a majority. In the first kind the servers still reach one, and so keep their leases.
+	{"halve-store", "cut", true, func(s *stage) *Fault {
+		half := s.half(s.members)
+		return s.cut(half, without(s.members, half))
+	}},
+	{"halve-cluster", "cut", true, func(s *stage) *Fault {
+		side := append(s.half(s.members), s.half(s.servers)...)
+		return s.cut(side, without(s.processes(), side))
+	}},
 	{"clients-reach-one-member", "cut", false, func(s *stage) *Fault { return s.cut(s.allButOneMember(), clientsOnly) }},
 	{"all-but-one-member", "cut", false, func(s *stage) *Fault { return s.cut(s.allButOneMember(), s.everyone()) }},
 

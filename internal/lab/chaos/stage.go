@@ -50,6 +50,8 @@ func (s *stage) spare() int { return (len(s.members) - 1) / 2 }
 
 func (s *stage) some(n int, among []string) []string { return shuffled(s.random, among)[:n:n] }
 
+func (s *stage) half(of []string) []string { return s.some(len(of)/2, of) }
+
 // group returns the members of some tenant's group, the primary first.
 func (s *stage) group() []string {
 	return slices.Clone(s.status.GroupOf(uint64(1 + s.random.IntN(s.Tenants))).Members)

@@ -114,6 +114,18 @@ func (n *Network) Impair(from, to []string, condition Condition) (heal func()) {
 			}
 		}
 	}
+	return n.inflict(fault)
+}
+
+// CutFromItself keeps a process from reaching the address that it advertises, as some NATs do.
+func (n *Network) CutFromItself(party string) (heal func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.inflict(&impairment{[]path{{n.host(party), n.host(party)}}, Condition{Loss: 1}})
+}
+
+// inflict puts a fault in force. The caller holds n.mu.
+func (n *Network) inflict(fault *impairment) (heal func()) {
 	n.impairments = append(n.impairments, fault)
 	n.publish()
 	return func() {

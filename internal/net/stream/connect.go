@@ -22,11 +22,11 @@ const (
 // Connect returns a gRPC connection to one process, which under TLS must have one of some roles.
 // It dials at its first call.
 func Connect(address string, own *trust.Credentials, roles trust.Role) (*grpc.ClientConn, error) {
-	return connect(address, own, roles, nil, func() {})
+	return connect(address, own, roles, dial.Dialer{}, func() {})
 }
 
 // connect is Connect, with a function to call whenever TCP has connected.
-func connect(address string, own *trust.Credentials, roles trust.Role, locate dial.Locate, connected func()) (*grpc.ClientConn, error) {
+func connect(address string, own *trust.Credentials, roles trust.Role, dialer dial.Dialer, connected func()) (*grpc.ClientConn, error) {
 	security := insecure.NewCredentials()
 	if own != nil {
 		security = credentials.NewTLS(own.Dialing(address, roles))
@@ -34,7 +34,7 @@ func connect(address string, own *trust.Credentials, roles trust.Role, locate di
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(security),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			conn, _, err := dial.Dialer{Locate: locate}.Dial(ctx, address, address) // Two attempts at most, because in an outage every client dials.
+			conn, _, err := dialer.Dial(ctx, address, address) // Two attempts at most, because in an outage every client dials.
 			if err == nil {
 				connected()
 			}

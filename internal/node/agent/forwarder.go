@@ -3,12 +3,14 @@ package agent
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/api"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -20,6 +22,7 @@ type Forwarder struct {
 	Member      ids.Address
 	Members     func() []ids.Address // Optional. The whole store, in case the member cannot reach its own address.
 	Credentials *trust.Credentials   // Nil without TLS.
+	Source      net.Addr             // Optional. Where the member's other connections come from, so that a firewall sees one IP.
 
 	mu      sync.Mutex
 	client  *tso.Client   // Nil until it is needed.
@@ -79,7 +82,7 @@ func (f *Forwarder) getOrDial(ctx context.Context, cluster ids.ClusterID) (clien
 	if store == nil {
 		store = []string{string(f.Member)}
 	}
-	f.client, err = Dial(ctx, store, f.Credentials, tso.WithStreamsOnly(), tso.WithCluster(uint64(cluster)))
+	f.client, err = Dial(dial.WithSource(ctx, f.Source), store, f.Credentials, tso.WithStreamsOnly(), tso.WithCluster(uint64(cluster)))
 	return f.client, err
 }
 
