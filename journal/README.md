@@ -234,6 +234,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 - [A slow snapshot deposed one leader after another](bug-endless-elections.md)
 - [A member that had missed the forming of the cluster kept a wiped one from restarting the
   store](bug-missed-forming.md)
+- [A store never restarted if only a wiped member knew of the last restart](bug-only-the-wiped-member-knew.md)
 - [A lost era with a higher number stopped every failover](bug-lost-era-stopped-failovers.md)
 - [A server that ran in a lost era never served again](bug-server-in-a-lost-era.md)
 - [A new store waited for a member with a hung disk](bug-name-on-a-hung-disk.md)

@@ -251,7 +251,7 @@ end:	do
 		:: faults < FAULTS + (forming == 7 && m == 3) -> fail()
 		:: choose(n, 0, ADDRESSES - 1);
 			if
-			:: formed(n) -> tell()
+			:: formed(n) || named(n) && formed(m) -> tell()
 			:: join()
 			:: m == 0 -> follow()
 			fi
