@@ -265,6 +265,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 - [One member's broken link held back a standby's claim for a whole lease](bug-claim-held-by-one-member.md)
 - [Overloaded servers were revoked by the hundred, and one server got their groups](bug-revocation-storm.md)
 - [A server that was too slow for its share kept it, unless it failed twice](bug-slow-server-kept-its-share.md)
+- [A standby that nobody heard took groups from a working primary](bug-claim-by-a-mute-standby.md)
 - [An overloaded server was replaced as if its load were light](bug-overload-looks-light.md)
 - [A server that had stalled for 18 ms inherited no group, two leases later](bug-slow-recovery-from-a-stall.md)
 - [A quiet server's repeated requests excused its bad link](bug-quiet-lossy-server.md)

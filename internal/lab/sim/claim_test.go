@@ -18,3 +18,18 @@ func TestMemberThatHasJustLostAPrimaryDoesNotHoldBackAClaim(t *testing.T) {
 	s.expect(s.Primary(1) == standby, "nobody has claimed its group")
 	s.served()
 }
+
+// A standby hears clients and servers, but only the store hears the standby. So the primary seems silent to it, whenever
+// a client that has trouble of its own turns to the standby. As primary, the standby would serve nobody.
+func TestStandbyThatNoClientHearsClaimsNoGroup(t *testing.T) {
+	s := newScenario(t, func(s *Setup) { s.Servers, s.Groups = 2, 1 })
+	primary, mute := s.Primary(1), s.standby(1)
+	troubled := s.NewClient()
+	s.Disturb([]*Machine{mute}, slices.Concat(s.Clients, s.Servers), Noise{Loss: 1})
+	heal := s.Cut([]*Machine{troubled}, []*Machine{primary})
+	epoch, call := s.group(1).Epoch, troubled.Call(1, 1, noTimeout)
+	s.Run(5 * time.Second)
+	s.expect(s.group(1).Epoch == epoch, "the group was taken from a primary that served every other client")
+	heal()
+	s.until("the troubled client is served", func() bool { return call.Ended })
+}

@@ -391,6 +391,9 @@ type ReserveStreamRequest struct {
 	// Asks for an interim response, VERDICT_PARKED, at once if the answer has to wait. The server then
 	// gives up sooner, because it expects the client to repeat the request by itself.
 	Acknowledge bool `protobuf:"varint,12,opt,name=acknowledge,proto3" json:"acknowledge,omitempty"`
+	// Says that the client has had no response from this process in the last few seconds. A standby
+	// takes over no group for such a request, since its answers might not get through either.
+	Unheard bool `protobuf:"varint,17,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// Optional 16-bit tags, by which the primary of a very busy tenant picks a forwarder for this client.
 	// The first is random, and fixed for the client's life. The second is 1 plus the CRC-32C of the
 	// name of the client's zone, modulo 65,535; or zero for no zone.
@@ -484,6 +487,13 @@ func (x *ReserveStreamRequest) GetMode() Mode {
 func (x *ReserveStreamRequest) GetAcknowledge() bool {
 	if x != nil {
 		return x.Acknowledge
+	}
+	return false
+}
+
+func (x *ReserveStreamRequest) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
 	}
 	return false
 }
@@ -836,7 +846,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x0fReserveResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\x06R\acluster\"\xb4\x03\n" +
+	"\acluster\x18\x03 \x01(\x06R\acluster\"\xce\x03\n" +
 	"\x14ReserveStreamRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x0e\n" +
@@ -845,7 +855,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x05group\x18\x05 \x01(\x04R\x05group\x12/\n" +
 	"\x04seen\x18\x06 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12+\n" +
 	"\x04mode\x18\v \x01(\x0e2\x17.ledgerline.tso.v1.ModeR\x04mode\x12 \n" +
-	"\vacknowledge\x18\f \x01(\bR\vacknowledge\x12\x1d\n" +
+	"\vacknowledge\x18\f \x01(\bR\vacknowledge\x12\x18\n" +
+	"\aunheard\x18\x11 \x01(\bR\aunheard\x12\x1d\n" +
 	"\n" +
 	"client_tag\x18\r \x01(\rR\tclientTag\x12\x19\n" +
 	"\bzone_tag\x18\x0e \x01(\rR\azoneTag\x12)\n" +
