@@ -232,6 +232,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 - [A slow path to the store stopped service for good](bug-slow-store.md)
 - [A leader that gets no entry across was never replaced](bug-stalled-leader.md)
 - [A slow snapshot deposed one leader after another](bug-endless-elections.md)
+- [Nothing was committed while the leader's snapshots were lost](bug-lost-snapshots.md)
 - [A member that had missed the forming of the cluster kept a wiped one from restarting the
   store](bug-missed-forming.md)
 - [A store never restarted if only a wiped member knew of the last restart](bug-only-the-wiped-member-knew.md)

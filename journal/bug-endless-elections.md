@@ -13,4 +13,4 @@ Date: 2027-01-05
 - **Test.** `TestLeaderKeepsItsPlaceWhileASlowSnapshotIsOnItsWay`.
 - **Attacked.** An independent check read the rule, and found nothing: a leader whose own disk is slow still yields by a
   separate rule. The test fails without the fix.
-- **Still open.** `TestLeaderWhoseSnapshotsNeverArriveIsReplaced` shows the case that is named under Cost.
+- **Since then.** Such a leader [no longer stops the store](bug-lost-snapshots.md).

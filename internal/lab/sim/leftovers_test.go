@@ -66,9 +66,6 @@ func TestServerThatRanInALostEraServesInTheNext(t *testing.T) {
 // member's would arrive. In the control the leader dies too, which leaves a bare majority.
 func TestLeaderWhoseSnapshotsNeverArriveIsReplaced(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
-		if fault && knownbug.Expect(t, `not served`) {
-			return
-		}
 		s := newScenario(t, withMembers(6))
 		each(s.Clients, (*Machine).Kill)
 		leader, followers := s.Leader(), s.followers()

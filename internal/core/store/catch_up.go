@@ -1,0 +1,57 @@
+package store
+
+import (
+	"cmp"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+)
+
+// A member that is far behind needs a snapshot, and Raft has only the leader send one. If the leader's snapshots are lost
+// and every majority needs one, nothing is committed. To replace that leader would be wrong if they are only slow, since
+// each new leader would begin again. So the member asks the other followers for a snapshot too, and takes the first that
+// comes. A snapshot holds only committed entries, which the leader has as well, so it does not matter who sent it.
+
+// tickCatchUp asks the other followers in turn for their logs, while this member is behind and the leader commits nothing.
+func (m *Member) tickCatchUp() {
+	leader := m.role.leader
+	ahead := func(p *peer) bool { return m.log.last.Revision < p.heartbeat.Committed.Revision }
+	if leader == nil || leader == m.self || !ahead(leader) {
+		m.role.behindSince = 0
+		return
+	}
+	m.role.behindSince = cmp.Or(m.role.behindSince, m.now)
+	if leader.heartbeat.CanCommit || m.role.behindSince.Within(snapshotTimeout, m.now) {
+		return
+	}
+	var donors []*peer
+	for _, p := range m.members {
+		if p != m.self && p != leader && m.connected(p) && ahead(p) && m.vouchesFor(p, p.heartbeat.Committed) {
+			donors = append(donors, p)
+		}
+	}
+	if len(donors) > 0 {
+		m.join(donors[m.start.joins%len(donors)], 0)
+	}
+}
+
+// vouchesFor reports whether p's heartbeat shows that this member's leader holds a committed entry. The entry must have been
+// applied by p in the leader's term, since a later leader may have committed entries that this one lacks. And it must be
+// of the leader's era, since a restart may have lost committed entries of an earlier one.
+func (m *Member) vouchesFor(p *peer, entry ids.Position) bool {
+	term := m.log.hard.GetTerm()
+	return p.heartbeat.Term == term && !p.heartbeat.Committed.Before(entry) && ids.EraOf(entry.Term) == ids.EraOf(term)
+}
+
+// takeSnapshot gives Raft the snapshot in another member's log, as if the leader had sent it. Raft then tells the leader.
+func (m *Member) takeSnapshot(from *peer, image raftlog.Image) {
+	leader, applied := m.role.leader, positionOf(image.Snapshot.GetMetadata())
+	if leader == nil || leader == m.self || !m.vouchesFor(from, applied) {
+		return
+	}
+	if m.log.idle() && m.log.last.Revision < applied.Revision && !m.role.wantsLog {
+		_ = m.node.Step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &leader.id, To: &m.self.id, Term: m.log.hard.Term, Snapshot: image.Snapshot})
+	}
+}
