@@ -8,7 +8,7 @@ Date: 2027-01-05
 - **Fix.** `init` assumes what a restart does, that every group had reached the [horizon](horizon.md), and starts above
   it. Waiting 6 s would have done as well, but would hold up every new cluster.
 - **Cost.** A new cluster's timestamps start 6 s ahead, until the clock catches up. In its first second each group has
-  eight million values.
+  31 million values.
 - **Test.** `TestSecondInitSendsNoTimestampBack`, `TestInitStartsAboveAnyClusterWhoseTenantsWereNeverAdvanced`.
 - **Attacked.** An independent check went through the bound, and saw the test fail without the fix. As after a restart,
   a group has little room in its first second: beside nineteen greedy tenants, a neighbour then waited 0.4 s in the

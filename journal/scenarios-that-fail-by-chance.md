@@ -9,12 +9,8 @@ failed under other values at de68d3d. Each misses a limit that is far tighter th
 |---|---|---|---|
 | `TestOverloadOfManyQuietClientsEndsWithItsCause` | 1 of 24 | 118 | Queues stay full; see [the open bug](bug-lasting-overload.md). Its ports have been changed since |
 | `TestStallOfOneBusyServerBringsDownNoOther` | 1 of 100 | 43 | [A second server is revoked](bug-overload-looks-light.md) |
-| `TestShortStallsAndSlowDisksCauseNoFailover` | 2 of 200 | 43 | A call waits up to 400 ms, in the first seconds after `init` |
 | `TestServerWithASlowAndLossyLinkIsReplaced...` | 1 of 124 | 119 | With 20% loss, the failover begins after 1.4 s, and has not ended at 1.5 s |
-| `TestMemberWithASlowDiskDoesNotRestartTheStoreASecondTime` | 2 of 300 | 108 | A call from just after the restart waits up to 370 ms |
 | `TestServersThatAreAllLossyButOneAreReplacedInTime` | 1 of 300 | 34 | A group is on a lossy server after 5 s |
 | `TestServerThatWasDelayedTwoLeasesAgo...` | 1 of 300 | 176 | [The server inherits no group](bug-slow-recovery-from-a-stall.md) |
 
-The two long waits probably have one cause, which we did not prove. After `init` or a restart a group has little room
-below its ceiling, so a tenant with large calls exceeds its share, and its client pauses for about 200 ms. To try: park
-such a request until the next raise, in place of throttling it.
+Two more had one cause, which is [mended](bug-short-of-room.md).

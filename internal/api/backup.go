@@ -72,6 +72,9 @@ func (s *adminService) Restore(stream tsov1.Admin_RestoreServer) error {
 // restoreWait is enough for catalog.RestoreWait to pass, even if the monotonic clock runs 5% fast.
 const restoreWait = 15 * time.Second
 
+// This does not compile if restoreWait is too short, since a timestamp cannot be negative.
+const _ = stamp.Timestamp((restoreWait-restoreWait/20)/time.Millisecond)*stamp.Millisecond - catalog.RestoreWait
+
 // submitRestore submits a restore, after the rest of restoreWait if the store asks for a wait.
 func (s *adminService) submitRestore(ctx context.Context, op catalog.Operation, rest time.Duration) error {
 	_, err := s.store.Submit(ctx, op)

@@ -15,14 +15,14 @@ import (
 )
 
 const (
-	// reservePeriods is how many raises a group should be able to miss at its present rate.
+	// reservePeriods is how many routine raises a group should be able to miss at its present rate.
 	reservePeriods = 16
 	maxReserve     = catalog.Lead / 2
 )
 
 // The reasons for which Take issues nothing.
 var (
-	ErrCeiling   = errors.New("the values would pass the ceiling")
+	ErrCeiling   = errors.New("the values must wait for a higher ceiling")
 	ErrOverShare = errors.New("the tenant has taken its share of the group's values")
 )
 
@@ -32,9 +32,9 @@ type Allocator struct {
 	ceiling stamp.Timestamp // Rises only once the store has saved it.
 
 	// reserve is the room below the ceiling that values enter only one by one, never by jumping to real time. The
-	// group can therefore keep serving while the store cannot save a higher ceiling.
+	// group can therefore keep serving while the store cannot save a higher ceiling. It grows as soon as the rate does.
 	reserve stamp.Timestamp
-	issued  stamp.Timestamp // How many values were issued since the last call of PlanRaise.
+	issued  stamp.Timestamp // How many values were issued since the last call of EndPeriod.
 
 	shares shares
 }
@@ -55,13 +55,14 @@ func (a *Allocator) Lift(floor, ceiling stamp.Timestamp) {
 // Take is Issue for one tenant of the group, which gets no more than its share.
 func (a *Allocator) Take(now clock.Instant, realTime stamp.Timestamp, tenant ids.TenantID, count uint32) (stamp.Timestamp, error) {
 	room := a.ceiling - (a.next(realTime) - 1)
-	if stamp.Timestamp(count) <= room && !a.shares.take(now, tenant, stamp.Timestamp(count), room) {
-		return 0, ErrOverShare
-	}
-	first, ok := a.Issue(realTime, count)
-	if !ok {
+	if stamp.Timestamp(count) > room {
 		return 0, ErrCeiling
 	}
+	if err := a.shares.take(now, tenant, stamp.Timestamp(count), room); err != nil {
+		return 0, err
+	}
+	first, ok := a.Issue(realTime, count)
+	assert.That(ok, "the values had room, and were refused")
 	return first, nil
 }
 
@@ -81,6 +82,7 @@ func (a *Allocator) Issue(realTime stamp.Timestamp, count uint32) (first stamp.T
 	}
 	a.last = last
 	a.issued += stamp.Timestamp(count)
+	a.reserve = max(a.reserve, a.neededReserve())
 	return first, true
 }
 
@@ -92,11 +94,17 @@ func (a *Allocator) Lag(realTime stamp.Timestamp) stamp.Timestamp {
 // Low reports whether half of the reserve is used, so that the group should not wait for the next routine raise.
 func (a *Allocator) Low() bool { return a.ceiling-a.last < a.reserve/2 }
 
-// PlanRaise resizes the reserve to the group's recent rate, and returns the ceiling to ask the store for. The store
-// adds the lead over real time by its own clocks.
-func (a *Allocator) PlanRaise() stamp.Timestamp {
-	a.reserve = min(max(a.issued*reservePeriods, a.reserve/2, catalog.MinReserve), maxReserve)
+// WantedCeiling returns the ceiling to ask the store for. The store adds the lead over real time by its own clocks.
+func (a *Allocator) WantedCeiling() stamp.Timestamp { return a.last + a.reserve }
+
+// EndPeriod lets the reserve shrink toward what the group has needed since the last call. It comes with each routine
+// raise. Early raises can follow each other within milliseconds, and would make a busy group look idle.
+func (a *Allocator) EndPeriod() {
+	a.reserve = max(a.reserve/2, a.neededReserve())
 	a.issued = 0
 	a.shares.forgetIdle()
-	return a.last + a.reserve
+}
+
+func (a *Allocator) neededReserve() stamp.Timestamp {
+	return min(max(a.issued*reservePeriods, catalog.MinReserve), maxReserve)
 }

@@ -48,7 +48,7 @@ func TestGroupServesOnWhileTheStoreCannotSave(t *testing.T) {
 func TestWantedCeilingIsNotUsedUntilItIsSaved(t *testing.T) {
 	a := New(now, now+1)
 	a.Issue(now, 1)
-	want := a.PlanRaise()
+	want := a.WantedCeiling()
 	if first, ok := a.Issue(now, 1); ok {
 		t.Fatalf("issued %d, above the saved ceiling", first)
 	}
@@ -63,14 +63,28 @@ func TestReserveGrowsWithTheRateAndShrinksAgain(t *testing.T) {
 	for range 100 {
 		a.Issue(now, stamp.MaxCount)
 	}
-	if room := a.PlanRaise() - a.last; room != reservePeriods*100*stamp.MaxCount {
+	if room := a.WantedCeiling() - a.last; room != reservePeriods*100*stamp.MaxCount {
 		t.Fatalf("a busy group wants room for %d", room)
 	}
 	for range 10 {
-		a.PlanRaise()
+		a.EndPeriod()
 	}
-	if room := a.PlanRaise() - a.last; room != catalog.MinReserve {
+	if room := a.WantedCeiling() - a.last; room != catalog.MinReserve {
 		t.Fatalf("an idle group wants room for %d", room)
+	}
+}
+
+// A group that is ahead of real time has only its reserve for room, and a slow store takes a while to give it more.
+func TestGroupAsksForRoomAsSoonAsItIsBusyAndEarlyRaisesDoNotShrinkIt(t *testing.T) {
+	a := New(now+hour, now+hour+catalog.MinReserve)
+	for range 4 {
+		a.Issue(now, stamp.MaxCount)
+	}
+	if !a.Low() {
+		t.Error("the group would wait for the routine raise, with room for only seven times what it has just issued")
+	}
+	if first, again := a.WantedCeiling(), a.WantedCeiling(); again < first {
+		t.Errorf("it asks for %d, and at once for only %d", first, again)
 	}
 }
 
@@ -89,7 +103,7 @@ func TestValuesRiseBetweenFloorAndCeilingWhateverHappens(t *testing.T) {
 			past, ceiling = max(past, floor), max(ceiling, saved)
 			a.Lift(floor, saved)
 		case 1:
-			a.PlanRaise()
+			a.EndPeriod()
 		default:
 			first, ok := a.Issue(near(ceiling), count)
 			last := first + stamp.Timestamp(count) - 1

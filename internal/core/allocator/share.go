@@ -51,15 +51,18 @@ type shares struct {
 }
 
 // take counts some values against a tenant's share, given the room below the ceiling. If the values would exceed the
-// share, take counts nothing and returns false.
-func (s *shares) take(now clock.Instant, tenant ids.TenantID, count, room stamp.Timestamp) bool {
+// share, take counts nothing and returns an error. That is ErrCeiling if a higher ceiling is all that the tenant needs.
+func (s *shares) take(now clock.Instant, tenant ids.TenantID, count, room stamp.Timestamp) error {
 	period := max(uint64(now)/uint64(halfLife), s.group.period)
 	taken := s.group.asOf(period)
-	share := min((budget-taken)/budgetParts, min(room, budget)*roomMultiple)
-	if (taken+count)*contended > share {
+	share, shareOfRoom := (budget-taken)/budgetParts, min(room, budget)*roomMultiple
+	if (taken+count)*contended > min(share, shareOfRoom) {
 		own := s.byTenant[tenant].asOf(period) + count
-		if own > share {
-			return false
+		switch {
+		case own > share:
+			return ErrOverShare
+		case own > shareOfRoom:
+			return ErrCeiling
 		}
 		if s.byTenant == nil {
 			s.byTenant = map[ids.TenantID]usage{}
@@ -67,7 +70,7 @@ func (s *shares) take(now clock.Instant, tenant ids.TenantID, count, room stamp.
 		s.byTenant[tenant] = usage{own, period}
 	}
 	s.group = usage{taken + count, period}
-	return true
+	return nil
 }
 
 // forgetIdle drops the tenants whose usage has decayed to nothing.

@@ -71,11 +71,25 @@ func TestGreedyTenantLeavesRoomBelowACeilingThatCannotRise(t *testing.T) {
 	}
 }
 
+// The server throttles a tenant that is over its share, and its clients then pause. It parks one that waits for a ceiling.
+func TestTenantThatLacksOnlyRoomIsNotCalledGreedy(t *testing.T) {
+	a := New(now, now+8*stamp.Millisecond)
+	takeAll(a, 0, 1)
+	if _, err := a.Take(0, now, 1, 1); err != ErrCeiling {
+		t.Errorf("with little room, Take says: %v", err)
+	}
+	a.Lift(0, now+hour)
+	takeAll(a, 0, 1)
+	if _, err := a.Take(0, now, 1, 1); err != ErrOverShare {
+		t.Errorf("with plenty of room, Take says: %v", err)
+	}
+}
+
 func TestIdleTenantsAreForgotten(t *testing.T) {
 	a := New(now, now+hour)
 	takeAll(a, 0, 1)
 	a.Take(clock.Instant(time.Minute), now, 2, 1)
-	a.PlanRaise()
+	a.EndPeriod()
 	if len(a.shares.byTenant) != 0 {
 		t.Errorf("the allocator still counts %v", a.shares.byTenant)
 	}

@@ -17,7 +17,7 @@ const (
 	// restartReserve is the room that a group has in the second after a restart, until the horizon has caught up with
 	// its floor. The calls that waited out the restart all draw on it at once. A later restart that knows nothing of
 	// this one makes up for the room by the time between the two; spec/horizon.pml checks that for up to half a second.
-	restartReserve = 4 * MinReserve
+	restartReserve = 15 * MinReserve
 	// lastReserve is the room that a group is given even at the horizon. So few values cannot outrun the clock.
 	lastReserve = 1024
 

@@ -21,7 +21,7 @@ func (b bug) and(file, old, new string) bug {
 var bugs = []bug{
 	// Between floor and ceiling.
 	plant("a ceiling is used before it is saved", "core/server/groups.go",
-		"Ceiling: p.PlanRaise()}", "Ceiling: p.PlanRaise()}; p.Lift(0, max(wanted[i].Ceiling, s.realTime()+catalog.Lead))"),
+		"Ceiling: p.wanted}", "Ceiling: p.wanted}; p.Lift(0, max(wanted[i].Ceiling, s.realTime()+catalog.Lead))"),
 	plant("a successor starts from the old floor, not the old ceiling", "core/catalog/successors.go",
 		"c.lift(g, g.Ceiling)", "c.lift(g, g.Floor)"),
 	plant("a primary ignores a floor that rises under it", "core/server/groups.go",
@@ -34,7 +34,7 @@ var bugs = []bug{
 		"medianBounds(walls, max(servers, 2))", "medianBounds(walls, 1)").
 		and("core/store/time.go", "return clamp(m.serverClocks.least), clamp(m.serverClocks.most)", "return clamp(m.serverClocks.least), clamp(m.serverClocks.least)"),
 	plant("a tenant may take any share of its group's values", "core/allocator/share.go",
-		"if own > share {", "if false {"),
+		"if (taken+count)*contended > min(share, shareOfRoom) {", "if false {"),
 
 	// Confirmed by a majority, and under the lease.
 	plant("a lease is counted from the reply", "core/lease/holder.go",
