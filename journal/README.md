@@ -246,6 +246,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 - [A client that knew only dead members refused every value](bug-check-with-a-partial-list.md)
 - [A server behind a TCP proxy did not join](bug-server-behind-a-proxy.md)
 - [A restored server could stay out of service](bug-restored-server-never-served.md)
+- [Late grants of a member's earlier start kept a primary from ever serving](bug-late-grants-of-an-earlier-start.md)
 - [TiKV's client never worked if it started in an outage](bug-pd-starts-in-outage.md)
 - [A member that could not reach its own address served no HTTP or gRPC caller](bug-member-without-its-own-address.md)
 - [An old list of addresses stopped working after a restore](bug-old-list-after-a-restore.md)

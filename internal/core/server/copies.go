@@ -81,6 +81,9 @@ type history struct {
 func (s *Server) noteLink(m *member, grant *msg.Grant) (advanced bool) {
 	h, c := &m.history, &s.current
 	if grant.Start != 0 && grant.Start != h.start {
+		if grant.Round < h.countsFrom {
+			return false // It may be a late grant from an earlier start. A later start will grant a later round too.
+		}
 		h.start, h.countsFrom, h.startHeard = grant.Start, c.holder.Next(), s.now
 	}
 	round := h.chain.NoteAccepted(grant.Link)
