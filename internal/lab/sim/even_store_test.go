@@ -255,8 +255,8 @@ func TestReplacingAMemberOfFourSendsNoTimestampBack(t *testing.T) {
 
 // Two disks go back, the second long after the first has caught up. A candidate freezes with B's vote, in an era that
 // fast clocks have numbered. B forgets the vote, and B, C and D restart and confirm a create. Then C forgets that, and a
-// late call for its vote elects the candidate. In the control C keeps its disk. Without --trust-clocks, D follows the
-// candidate into its era, which ends the story early.
+// late call for its vote elects the candidate. In the control C keeps its disk. D follows the candidate into its era,
+// which ends the story early. So two rules guard against it, and the planted bug takes out both.
 func TestVotesFromBeforeTwoOldDisksElectNobody(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
 		for seed := range uint64(8) { // The late call must come after the candidate is heard again, and before its next turn.
