@@ -8,3 +8,6 @@ Date: 2027-01-05
 - **Fix.** It counts as no more requests than it asks for values.
 - **Cost.** None.
 - **Test.** `TestAServerCannotUseUpATenantsLimitForGood`, in the simulator.
+- **Attacked.** An independent check asked for 65,536 values in that one request. Against a limit of ten requests a
+  second, the tenant was then shut out for two hours, though the key was revoked. Now a revocation ends every debt:
+  `TestRevocationEndsTheDebtThatAThiefRanUp`. So a tenant that was really in debt is served early, once.

@@ -58,11 +58,17 @@ func (s *Server) chargeLimit(p *pending, rates catalog.Rates) {
 }
 
 // resetAllowances leaves the tenants whose limits an operator has just set with neither debt nor credit. A whole view does
-// not say which those are, so the server begins afresh.
+// not say which those are, so the server begins afresh. A revocation ends every debt, since a thief can run up hours of it
+// with one request.
 func (s *Server) resetAllowances(d *catalog.Delta) {
 	if d.Whole {
 		clear(s.allowances)
 		return
+	}
+	if d.RevokedKeys != nil {
+		for tenant, a := range s.allowances {
+			s.allowances[tenant] = allowance{requests: min(a.requests, s.now), values: min(a.values, s.now)}
+		}
 	}
 	for tenant, rates := range d.Limits {
 		s.allowances[tenant] = allowance{values: s.now}

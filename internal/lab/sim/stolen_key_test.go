@@ -36,6 +36,22 @@ func TestAServerCannotUseUpATenantsLimitForGood(t *testing.T) {
 	}
 }
 
+// A request that overflows a limit is served all the same, and its tenant is then in debt. This one's debt is of two hours.
+func TestRevocationEndsTheDebtThatAThiefRanUp(t *testing.T) {
+	s := newScenario(t, func(s *Setup) { s.Clients = 0 })
+	s.do(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{2}, Rates: catalog.Rates{Requests: 10}})
+	s.Run(time.Second)
+	primary := s.Primary(2)
+	thief := where(s.Servers, func(m *Machine) bool { return m != primary })[0]
+	s.say(thief, primary, &msg.Message{Requests: []wire.Request{{ID: 1, Tenant: 2, Count: 1 << 16, Combined: 1 << 16}}, KeysRevision: math.MaxUint64})
+	s.Run(time.Second)
+	thief.Kill()
+	s.do(catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 7, Until: math.MaxInt64, KnewSecrets: true}}})
+	call := s.NewClient().Call(2, 1, recoveryLimit)
+	s.Run(recoveryLimit)
+	s.expect(call.First != 0, "10 s after the revocation, the tenant is still not served")
+}
+
 // A server's key cannot "speak to the cluster as another server". Two members get new disks, one
 // after the other. Before each has caught up, the thief tells it that the victim's incarnation has stopped. The thief is then
 // gone for good. A minute later the victim is cut off, which is an ordinary fault.
