@@ -8,3 +8,6 @@ Date: 2027-01-05
 - **Fix.** A retry must also have the same words and the same operator's key, and its event must not be done.
 - **Cost.** None.
 - **Test.** `TestAReusedIDHidesNoCommandFromTheEvents`.
+- **Attacked.** The words name only ten tenants. An independent check changed the eleventh, and the events named the
+  tenant of the refused attempt. A retry must now have the same tenants and groups too, as far as an event keeps them:
+  `TestAReusedIDHidesNoTenantFromTheEvents`.
