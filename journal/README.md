@@ -214,7 +214,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 - [A revocation is lost with every copy of the list](bug-lost-revocation.md) (**limit**)
 - [A member that was cut off forwarded for a revoked client](bug-cut-off-detour.md)
 - [Late grants let a cut-off server forward for over 10 s](bug-forwarding-on-late-grants.md)
-- [Any local user could pose as the agent](bug-agent-socket.md)
+- [Any local user could pose as the agent](bug-agent-socket.md) (**limit**)
 - [A client's key took memory without bound](bug-client-memory.md)
 - [A server's messages could exhaust a member](bug-server-memory.md)
 - [One malformed frame hid a client's calls from the limit on memory](bug-refused-frames.md)

@@ -12,7 +12,7 @@ import (
 func TestDeploymentsSetOnlyVariablesThatExist(t *testing.T) {
 	for command, files := range map[string][]string{
 		"store": {"systemd/tso-store.service", "systemd/store.env", "kubernetes/store.yaml"},
-		"agent": {"kubernetes/sidecar.yaml"},
+		"agent": {"systemd/tso-agent.service", "systemd/agent.env", "kubernetes/sidecar.yaml"},
 		"serve": {"systemd/tso-serve.service", "systemd/serve.env", "kubernetes/server.yaml"},
 	} {
 		help, err := exec.Command(binary, command, "--help").Output()

@@ -66,8 +66,10 @@ func makePrivateDir(dir string) error {
 	if err != nil {
 		return err
 	}
-	owner := int(info.Sys().(*syscall.Stat_t).Uid)
-	if info.Mode()&0o002 != 0 || owner != 0 && owner != os.Geteuid() {
+	stat := info.Sys().(*syscall.Stat_t)
+	owner := int(stat.Uid)
+	socketsGroup := int(stat.Gid) == os.Getegid() || info.Mode()&fs.ModeSetgid != 0 // Only that group is trusted.
+	if info.Mode()&0o002 != 0 || info.Mode()&0o020 != 0 && !socketsGroup || owner != 0 && owner != os.Geteuid() {
 		return fmt.Errorf("other users can write to %s, and so could pose as this process; put the socket in a directory of its own, such as /run/tso", dir)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/lab/lacking"
 )
 
 func TestSocketIsRefusedWhereAnotherUserCouldReplaceIt(t *testing.T) {
@@ -22,4 +23,21 @@ func TestSocketIsRefusedWhereAnotherUserCouldReplaceIt(t *testing.T) {
 		t.Fatalf("listening in a new directory: %v", err)
 	}
 	listener.Close()
+}
+
+func TestSocketIsRefusedWhereAnotherGroupCouldReplaceIt(t *testing.T) {
+	dir := assert.Must(os.MkdirTemp("", "tso"))
+	defer os.RemoveAll(dir)
+	assert.NoError(os.Chmod(dir, 0o775))
+	listener, err := ListenLocally("unix:" + filepath.Join(dir, "s"))
+	if err != nil {
+		t.Fatalf("listening in a directory of the process's own group: %v", err)
+	}
+	listener.Close()
+	if os.Chown(dir, -1, os.Getegid()+1) != nil {
+		lacking.Skip(t, "only root can give a directory to another group")
+	}
+	if _, err := ListenLocally("unix:" + filepath.Join(dir, "s")); err == nil || !strings.Contains(err.Error(), "other users") {
+		t.Errorf("listening in a directory that another group can write to: %v", err)
+	}
 }
