@@ -11,3 +11,6 @@ Date: 2027-01-05
 - **Cost.** One more handshake may compute at once. The first handshake from a new IP can still be crowded, since
   nothing tells it from a stranger's.
 - **Test.** `TestStrangersThatPoseAsProcessesDelayNoHandshakeOfAKnownOne`.
+- **Attacked.** An independent check showed one server's key from many IPs. All of them entered the slot, and stayed
+  after the revocation. Enough would have pushed the real ones out. Now a key counts for its last two IPs, and for none
+  once it is revoked: `TestOneKeyMakesFewIPsKnownAndNoneOnceItIsRevoked`.

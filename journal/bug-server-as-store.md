@@ -10,4 +10,5 @@ Date: 2027-01-05
   address and role.
 - **Cost.** None.
 - **Test.** `TestStolenServerCannotAnswerAsTheStoreOnAStream`.
-- **Attacked.** An independent check read the fix, and found no way round it.
+- **Attacked.** An independent check read the fix, and found no way round it. A second tried the same against a
+  server that forwards, with real processes. That server never asks another where the store is, so it held.

@@ -2,9 +2,9 @@ package test
 
 import (
 	"bytes"
+	"crypto/tls"
+	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -197,32 +197,23 @@ func TestStreamToAThiefEndsWhenItsCertificateExpires(t *testing.T) {
 	}
 }
 
-// The client reaches only the thief, who has a revoked member's key and that member's address.
-func TestRevokedMemberCannotAnswerAClient(t *testing.T) {
-	for name, copied := range map[string]bool{"with revoked.crt": true, "without it": false} {
-		t.Run(name, func(t *testing.T) {
-			if !copied && knownbug.Expect(t, `the client got 1 from a revoked member`) {
-				return
-			}
-			t.Parallel()
-			r := &rig{Cluster: startCluster(t, secure), t: t}
-			member, dir := without(r.Members(), r.leader())[0], assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "honest"}))
-			key := r.steal(certificatesOf(member))
-			member.Kill()
-			r.run("cert revoke %s", certificateIn(key.Dir()))
-			if !copied {
-				r.must(os.Remove(filepath.Join(dir, trust.RevokedFile)))
-			}
-			answerStreamsAt(t, key, member.Address, func(wire.Request) wire.Reply { return falseValue })
-			client := assert.Must(tso.Dial(t.Context(), []string{member.Address}, tso.WithCertificates(dir), tso.WithStreamsOnly()))
-			defer client.Close()
-			wait := time.Second
-			if !copied {
-				wait = promise
-			}
-			if got, err := client.Next(deadline(t, wait), 1); err == nil {
-				t.Errorf("the client got %d from a revoked member", got)
-			}
-		})
+// The client is Go's own, and checks the certificate as curl would.
+func TestRevokedServerCannotAnswerAStockClient(t *testing.T) {
+	longTest(t)
+	if knownbug.Expect(t, `a stock client believed the thief`) {
+		return
+	}
+	s := stealServer(t, cluster.Config{})
+	s.server.Kill()
+	s.run("cert revoke %s", certificateIn(s.key.Dir()))
+	thief := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte(`{"first":"1","count":1}`)) })}
+	go thief.Serve(tls.NewListener(assert.Must(net.Listen("tcp", s.server.Address)), s.key.Accepting()))
+	defer thief.Close()
+	time.Sleep(promise)
+	own := s.Credentials().Accepting()
+	stock := http.Client{Timeout: promise, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: own.RootCAs, Certificates: own.Certificates}}}
+	if response, err := stock.Post("https://"+s.server.Address+"/v1/tenants/1/timestamps", "", nil); err == nil {
+		response.Body.Close()
+		t.Errorf("after the revocation, a stock client believed the thief: %s", response.Status)
 	}
 }

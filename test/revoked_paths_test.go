@@ -58,9 +58,6 @@ func TestRevokedMemberCannotMisleadAServerThatStarts(t *testing.T) {
 	for name, copied := range map[string]bool{"with revoked.crt": true, "without it": false} {
 		t.Run(name, func(t *testing.T) {
 			longTest(t)
-			if !copied && knownbug.Expect(t, `after the thief has left`) {
-				return
-			}
 			t.Parallel()
 			r := &rig{Cluster: startCluster(t, secure), t: t}
 			r.run("init --groups 3 --tenants 6")
@@ -130,6 +127,29 @@ func TestAReusedIDHidesNoCommandFromTheEvents(t *testing.T) {
 	r.must(change(&tsov1.ChangeRequest{Id: 7, Operation: &tsov1.ChangeRequest_LimitTenants{LimitTenants: &tsov1.LimitTenants{Tenants: []uint64{5}, Requests: 1000}}}))
 	if events := r.run("events"); !strings.Contains(events, "limit tenants") {
 		t.Errorf("tenant 5 was limited, but the events say:\n%s", events)
+	}
+}
+
+// The words of an event name only the first few of a command's tenants.
+func TestAReusedIDHidesNoTenantFromTheEvents(t *testing.T) {
+	t.Parallel()
+	r := &rig{Cluster: startCluster(t, secure), t: t}
+	r.run("init --groups 1 --tenants 11")
+	conn := assert.Must(stream.Connect(r.leader().Address, r.Credentials(), trust.Store))
+	defer conn.Close()
+	limit := func(last uint64) error {
+		_, err := tsov1.NewAdminClient(conn).Change(deadline(t, patience), &tsov1.ChangeRequest{
+			Id: 7, BasedOn: assert.Must(tsov1.NewAdminClient(conn).Position(deadline(t, patience), &tsov1.PositionRequest{})).Position,
+			Operation: &tsov1.ChangeRequest_LimitTenants{LimitTenants: &tsov1.LimitTenants{Tenants: []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, last}, Requests: 1000}},
+		})
+		return err
+	}
+	if limit(999) == nil {
+		t.Fatal("limited a tenant that does not exist")
+	}
+	r.must(limit(11))
+	if events := r.run("events --tenant 11"); !strings.Contains(events, "limit tenants") {
+		t.Errorf("tenant 11 was limited, but its events are:\n%s", events)
 	}
 }
 

@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"time"
 
 	"github.com/ledgerline/tso/internal/api/pd"
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -20,7 +22,7 @@ const (
 	followInterval = time.Second
 	// callerDelay is how long a process that has just started waits before it asks a caller which keys are revoked. The
 	// members that the process knows of have that long to answer first, since a caller may be a thief.
-	callerDelay = 2 * time.Second
+	callerDelay = ticket.Patience
 
 	// confirmInterval is how often a member has the leader confirm that its revoked keys are all that there are. A member
 	// that has had no confirmation for that long asks every confirmRetry.
@@ -74,8 +76,33 @@ func (s *shell) followStore(now clock.Instant, members func() []ids.Address) {
 	}
 }
 
-// onceInformed drops peers' messages until a store member has said which keys are revoked. A process that has just
-// started has no list, or an old one, and must not take its view or its log from a thief who connects to it first.
+// hearStore dials the members that others have named, until the keyring believes some. It runs under the core's lock at
+// every tick. Members is where the core expects the store.
+func (s *shell) hearStore(now clock.Instant, members func() []ids.Address) {
+	if s.keyring.Informed() {
+		return
+	}
+	for member, ip := range s.keyring.Weigh(time.Now(), members(), now.Sub(s.startedAt)) {
+		s.endpoint.Seek(string(member), ip)
+	}
+}
+
+// shareMembers tells the keyring where the store's members are. It runs under the core's lock at every tick.
+func (n *memberNode) shareMembers() {
+	if n.keyring == nil {
+		return
+	}
+	members, ips := n.member.Members(), map[ids.Address]netip.Addr{}
+	for _, member := range members {
+		if member != n.self {
+			ips[member] = n.endpoint.IPOf(string(member))
+		}
+	}
+	n.keyring.SetMembers(members, ips)
+}
+
+// onceInformed drops peers' messages until a majority of the store has said which keys are revoked. A process that has
+// just started has no list, or an old one, and must not take its view or its log from a thief who is heard first.
 func (s *shell) onceInformed(receive func([]transport.Arrival)) func([]transport.Arrival) {
 	return func(arrivals []transport.Arrival) {
 		if s.keyring.Informed() {
@@ -90,7 +117,7 @@ func (s *shell) onceInformed(receive func([]transport.Arrival)) func([]transport
 	}
 }
 
-// shouldAsk reports whether to fetch the revoked keys from a caller, while no member has sent them. All the members that
+// shouldAsk reports whether to fetch the revoked keys from a caller, while the process lacks them. All the members that
 // this process knows of may have been replaced, and it can learn of the new ones only from their messages. The process
 // dials the address in a caller's certificate, so a stolen key is of no use without that address.
 func (s *shell) shouldAsk(now clock.Instant, caller trust.Role) bool {

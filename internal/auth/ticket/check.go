@@ -71,18 +71,15 @@ func (r *Keyring) SetSeed(seed func() []byte) {
 	r.mixSeed()
 }
 
-// mixSeed brings r.mixed up to date. The caller holds r.mu.
+// mixSeed brings up to date all that comes from the seed or the revoked keys. The caller holds r.mu.
 func (r *Keyring) mixSeed() {
-	r.mixed = nil
+	r.mixed, r.own = nil, nil
 	if r.seed == nil {
 		return
 	}
-	var list []byte
-	for _, key := range r.revokedProcesses(time.Time{}) {
-		list = be.AppendUint64(list, uint64(key))
-	}
+	r.digest = digestOf(r.revokedProcesses(time.Time{}))
 	if seed := r.seed(); seed != nil {
-		r.mixed = deriveKey(seed, list)
+		r.mixed, r.own = deriveKey(seed, r.digest[:]), deriveKey(seed, []byte("voucher"))
 	}
 }
 
@@ -99,13 +96,17 @@ func (r *Keyring) recall(now time.Time, id secretID) (_ Secret, version uint64, 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := Secret{ID: id, Expires: now.Add(MaxLife), Store: r.storePart(id)}
-	return s, r.version.Load(), s.Store != nil
+	return s, r.version.Load(), s.Store != nil && id != ownSecret
 }
 
-// AnswerCheck returns the envelope that answers a datagram, in buffer. It returns nil unless the datagram is a check, and
-// this process a store member.
+// AnswerCheck returns the envelope that answers a datagram, in buffer. It returns nil unless the datagram is a check or
+// is under a voucher, and this process a store member.
 func (s *Session) AnswerCheck(buffer func() []byte, datagram []byte) []byte {
 	keyring := s.verifier.keyring
+	if s.voucher {
+		answer := keyring.vouch(datagram)
+		return s.Seal(buffer(), answer[:])
+	}
 	if len(datagram) != checkBytes || !keyring.OfMember() {
 		return nil
 	}

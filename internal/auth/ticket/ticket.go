@@ -99,4 +99,9 @@ type Issued struct {
 	// Revoked lists the revoked keys of processes and authorities. None of them knows the ticket's secret. Revoking
 	// another retires that secret, so the list is whole for as long as members pass the ticket.
 	Revoked []ids.KeyID `json:"revoked,omitempty"`
+
+	// These let a client have two members vouch for a ticket: see voucher.go.
+	Voucher    []byte        `json:"voucher,omitempty"`
+	VoucherKey []byte        `json:"voucher_key,omitempty"`
+	Members    []ids.Address `json:"members,omitempty"`
 }

@@ -49,7 +49,7 @@ func newFixture() *fixture {
 
 // share tells one process what a member knows.
 func (s *fixture) share(from, to *Verifier) {
-	to.keyring.learn(s.now, trust.Identity{Role: trust.Store, Key: memberKey}, assert.Must(from.keyring.Share(trust.Identity{Role: to.keyring.role})))
+	to.keyring.learn(s.now, &statement{from: trust.Identity{Role: trust.Store, Key: memberKey}, shared: assert.Must(from.keyring.Share(trust.Identity{Role: to.keyring.role}))})
 }
 
 func (s *fixture) issue() Issued {
@@ -231,7 +231,7 @@ func TestASecretThatWouldLastForYearsIsRefused(t *testing.T) {
 	planted := s.member.keyring.secrets[0]
 	planted.ID, planted.Expires = planted.ID+1, s.now.AddDate(100, 0, 0)
 	for _, keyring := range []*Keyring{s.member.keyring, s.server.keyring} {
-		keyring.learn(s.now, trust.Identity{}, Shared{Secrets: []Secret{planted}})
+		keyring.learn(s.now, &statement{from: trust.Identity{}, shared: Shared{Secrets: []Secret{planted}}})
 		if _, _, held := keyring.find(planted.ID); held {
 			t.Errorf("a %v holds a secret until %v", keyring.role, planted.Expires)
 		}

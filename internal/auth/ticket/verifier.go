@@ -40,6 +40,7 @@ type Session struct {
 	version       uint64 // The keyring's. After any change to the keyring, the ticket is checked afresh.
 	expiresMillis int64
 	retired       bool
+	voucher       bool
 	ticket        []byte
 	key           cipher.AEAD
 	verifier      *Verifier
@@ -65,7 +66,12 @@ func (v *Verifier) Open(now time.Time, envelope []byte) (datagram []byte, from *
 	known := from != nil
 	if !known {
 		secret, version, found := v.keyring.find(secretID(be.Uint64(ticket)))
-		if !found && len(envelope) == prefixBytes+len(ticket)+nonceBytes+checkBytes+tagBytes {
+		size := len(envelope) - prefixBytes - len(ticket) - nonceBytes - tagBytes
+		switch {
+		case !found && size == questionBytes && secretID(be.Uint64(ticket)) == ownSecret:
+			secret, version, found = v.keyring.findOwn(now)
+			known = true // So it is not cached, and serves nothing else.
+		case !found && size == checkBytes:
 			secret, version, found = v.keyring.recall(now, secretID(be.Uint64(ticket)))
 			known = true // So it is not cached, and serves no request.
 		}
@@ -118,7 +124,7 @@ func (v *Verifier) derive(ticket []byte, secret Secret, version uint64) (*Sessio
 		return nil, trust.ErrRevoked
 	}
 	s := &Session{
-		Tenants: c.tenants, serial: c.serial, version: version, retired: secret.retired(), verifier: v,
+		Tenants: c.tenants, serial: c.serial, version: version, retired: secret.retired(), voucher: c.secret == ownSecret, verifier: v,
 		// A ticket forged from a stolen secret could claim any expiry.
 		expiresMillis: min(c.expires.UnixMilli(), secret.Expires.UnixMilli()),
 		key:           newCipher(deriveKey(v.keyring.ownPart(secret), ticket)),

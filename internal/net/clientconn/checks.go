@@ -129,7 +129,7 @@ func (c *Conn) judge(from Source) (believed, final bool) {
 	if !list.checked.Within(checkInterval, now) {
 		c.checks.need(now)
 	}
-	believed = list.checked.Within(ticket.CheckLife, now)
+	believed = (from.Ticket == nil || c.isVouched(from.Ticket, now)) && list.checked.Within(ticket.CheckLife, now)
 	return believed, believed
 }
 
@@ -166,7 +166,11 @@ func (c *Conn) NotePutOff(by Source) {
 // covers reports whether a server is revoked. A list is not held against members, or one false list would part the client
 // from every member that could correct it.
 func (l *revokedList) covers(who *trust.Identity) bool {
-	return who.Role == trust.Server && (l.has(who.Key) || slices.ContainsFunc(who.Issuers, l.has))
+	return who.Role == trust.Server && l.lists(who)
+}
+
+func (l *revokedList) lists(who *trust.Identity) bool {
+	return l.has(who.Key) || slices.ContainsFunc(who.Issuers, l.has)
 }
 
 // checkDue reports whether replies have lately needed a check, and still lack it.
@@ -235,7 +239,7 @@ func (c *Conn) checkUntilAnswered(turn int) int {
 			}
 			c.streams.SendCheck(*streamed, now)
 		}
-		if c.awaitCheck(dial.Jitter(wait)) {
+		if c.await(dial.Jitter(wait), c.checkDue) {
 			break
 		}
 		turn, wait = turn+1, min(2*wait, longestCheckWait)
@@ -264,10 +268,10 @@ func (c *Conn) checkByDatagram(member ids.Address, now clock.Instant, silence ti
 	}
 }
 
-// awaitCheck waits until no check is due, and reports whether that happened within a limit.
-func (c *Conn) awaitCheck(limit time.Duration) bool {
+// await waits until something is no longer due, and reports whether that happened within a limit.
+func (c *Conn) await(limit time.Duration, due func(clock.Instant) bool) bool {
 	timeout := time.After(limit)
-	for news := c.checks.next(); c.checkDue(clock.Now()); news = c.checks.next() {
+	for news := c.checks.next(); due(clock.Now()); news = c.checks.next() {
 		select {
 		case <-news:
 		case <-timeout:
@@ -295,6 +299,7 @@ func (c *Conn) receiveCheckAnswer(t *ticket.Held, datagram []byte) bool {
 // noteNewTicket counts the fetch of a ticket as a check, if it was one.
 func (c *Conn) noteNewTicket() {
 	t := c.tickets.Latest()
+	c.vouching.noteIssuer(t)
 	c.checks.record(t.Checked, t.Revoked)
 	c.sendDelayed()
 }
@@ -304,11 +309,12 @@ type checker struct{ *Conn }
 
 func (c checker) Refuses(who *trust.Identity) bool { return c.checks.list.Load().covers(who) }
 
-func (c checker) ReceiveStanding(from ids.Address, asked clock.Instant, standing ticket.Standing) {
+func (c checker) ReceiveStanding(from ids.Address, who *trust.Identity, asked clock.Instant, standing ticket.Standing) {
 	if !standing.Current {
 		return
 	}
 	c.NoteStreamed(from)
+	c.vouching.noteStanding(*who, asked, standing.Revoked)
 	c.checks.record(asked, standing.Revoked)
 	if c.tickets != nil && c.tickets.Latest() != nil && !c.checks.list.Load().passes(c.tickets.Latest()) {
 		c.tickets.Latest().NoteRetired()

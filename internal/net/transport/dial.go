@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"slices"
 	"syscall"
 	"time"
@@ -60,6 +61,20 @@ func (e *Endpoint) Follow(members []ids.Address) {
 	}
 }
 
+// IPOf returns the IP that a peer's datagrams go to, which is not valid while there is none.
+func (e *Endpoint) IPOf(peer string) netip.Addr {
+	address, _ := e.names.Address(peer)
+	return address.Addr()
+}
+
+// Seek opens a link to a peer, and tries it at an IP too if that is valid. Whoever answers must have the peer's certificate.
+func (e *Endpoint) Seek(peer string, ip netip.Addr) {
+	if ip.IsValid() {
+		e.names.Heard(peer, ip)
+	}
+	e.Send(peer, nil)
+}
+
 func (e *Endpoint) follows(peer string) bool {
 	members := e.members.Load()
 	return members != nil && slices.Contains(*members, ids.Address(peer))
@@ -81,7 +96,7 @@ func (l *link) takeKey(conn *tls.Conn) error {
 	if identity.Name != l.peer && !l.follows(l.peer) { // A member's certificate is good for every port of its host, and a server may have one of those.
 		return fmt.Errorf("%w: %v answered at the address of another process", errImpostor, identity)
 	}
-	l.handshakes.noteProcess(remoteIP(conn))
+	l.handshakes.known.add(remoteIP(conn), identity)
 	if identity.Role == trust.Store { // Only a member's word counts, or a server's key could stop the issue of tickets.
 		wasRefused := l.keyring.SetShunned(refused)
 		if refused && !wasRefused {
@@ -94,7 +109,7 @@ func (l *link) takeKey(conn *tls.Conn) error {
 	l.keys.setOutgoing(l.peer, newKey(state, identity))
 	if identity.Role == trust.Store {
 		go func() {
-			l.keyring.Follow(conn, l.credentials)
+			l.keyring.Follow(conn, ids.Address(l.peer), l.credentials)
 			conn.NetConn().Close()
 		}()
 	}

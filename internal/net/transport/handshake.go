@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
@@ -54,44 +53,30 @@ type handshakeSlots struct {
 	// is only for IPs at which a process has shown its certificate, and the others who say so share the newcomers' slot.
 	processes, newcomers, others *share.Slots
 
-	mu    sync.Mutex
-	known [2]map[netip.Addr]bool // Those IPs. When the first map is full, it replaces the second.
+	known knownIPs
 }
 
 func newHandshakeSlots() *handshakeSlots {
 	return &handshakeSlots{
 		processes: share.NewSlots(1), newcomers: share.NewSlots(1), others: share.NewSlots(min(max(runtime.GOMAXPROCS(0)/2, 1), maxClientSlots)),
-		known: [2]map[netip.Addr]bool{{}, {}},
 	}
 }
 
-func (s *handshakeSlots) choose(hello *tls.ClientHelloInfo, from netip.Addr) *share.Slots {
-	if !slices.Contains(hello.SupportedProtos, trust.ProcessHint) {
-		return s.others
+func (e *Endpoint) chooseSlots(hello *tls.ClientHelloInfo, from netip.Addr) *share.Slots {
+	switch {
+	case !slices.Contains(hello.SupportedProtos, trust.ProcessHint):
+		return e.handshakes.others
+	case e.handshakes.known.has(from, &e.credentials.Revoked):
+		return e.handshakes.processes
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.known[0][from.Unmap()] || s.known[1][from.Unmap()] {
-		return s.processes
-	}
-	return s.newcomers
-}
-
-// noteProcess records that a process has shown its certificate at an IP, on a link in either direction.
-func (s *handshakeSlots) noteProcess(at netip.Addr) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.known[0]) >= maxPeers {
-		s.known[0], s.known[1] = map[netip.Addr]bool{}, s.known[0]
-	}
-	s.known[0][at.Unmap()] = true
+	return e.handshakes.newcomers
 }
 
 // acceptTLS runs the TLS handshake of an incoming connection, and records the peer's identity.
 func (e *Endpoint) acceptTLS(c *inboundConn) error {
 	h := &handshake{Conn: new(c.opened), socket: c.socket, source: c.party, life: c.open}
 	secured := tls.Server(h, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if err := h.begin(e.handshakes.choose(hello, remoteIP(c.socket))); err != nil {
+		if err := h.begin(e.chooseSlots(hello, remoteIP(c.socket))); err != nil {
 			return nil, err
 		}
 		config := e.credentials.Accepting()
@@ -122,7 +107,7 @@ func (e *Endpoint) acceptTLS(c *inboundConn) error {
 	context.AfterFunc(c.open, e.credentials.Revoked.AfterRevoked(identity, c.hangUp))
 	if state.NegotiatedProtocol == peerProtocol && identity.Role.In(trust.Process) {
 		e.settlePeer(c) // A peer may want only the key, and send nothing.
-		e.handshakes.noteProcess(remoteIP(c.socket))
+		e.handshakes.known.add(remoteIP(c.socket), identity)
 		e.keys.addIncoming(newKey(state, identity))
 		_, err = c.Write([]byte{linkAccepted})
 		if e.keyring.OfMember() {

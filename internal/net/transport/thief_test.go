@@ -5,11 +5,13 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -83,4 +85,38 @@ func TestStrangersThatPoseAsProcessesDelayNoHandshakeOfAKnownOne(t *testing.T) {
 	restarted := certified(t, authority, anyPort, trust.Server, "")
 	restarted.Send(member.Address(), []byte("register again"))
 	member.expect(t, restarted, "register again")
+}
+
+// A thief shows a server's certificate from many IPs, to make them all pass for processes'.
+func TestOneKeyMakesFewIPsKnownAndNoneOnceItIsRevoked(t *testing.T) {
+	authority := assert.Must(trust.OpenAuthority(t.TempDir()))
+	member, thief := certified(t, authority, anyPort, trust.Store, ""), certified(t, authority, anyPort, trust.Server, "")
+	var ips []netip.Addr
+	for last := range byte(20) {
+		ip := netip.AddrFrom4([4]byte{127, 0, 1, 1 + last})
+		config := thief.credentials.Dialing(member.Address(), trust.Store)
+		config.NextProtos = []string{peerProtocol}
+		conn, err := tls.DialWithDialer(&net.Dialer{LocalAddr: &net.TCPAddr{IP: ip.AsSlice()}}, "tcp", member.Address(), config)
+		if err != nil {
+			lacking.Skip(t, "this machine has only one loopback address")
+		}
+		assert.Must(conn.Read(make([]byte, 1)))
+		conn.Close()
+		ips = append(ips, ip)
+	}
+	favoured := func() (n int) {
+		for _, ip := range ips {
+			if member.chooseSlots(&tls.ClientHelloInfo{SupportedProtos: []string{trust.ProcessHint}}, ip) == member.handshakes.processes {
+				n++
+			}
+		}
+		return n
+	}
+	if n := favoured(); n < 1 || n > 2 {
+		t.Errorf("one key has brought %d IPs into the processes' slot", n)
+	}
+	member.keyring.Revoke(time.Now(), []ids.RevokedKey{ticket.RevocationOf(assert.Must(thief.credentials.Self()))})
+	if n := favoured(); n > 0 {
+		t.Errorf("after the revocation, %d of the thief's IPs are still in the processes' slot", n)
+	}
 }

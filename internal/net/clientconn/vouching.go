@@ -1,0 +1,330 @@
+package clientconn
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+// A revocation check takes one member's word, and that member may be a thief. So a reply in a datagram is believed only
+// while two members vouch for its ticket (see package ticket). One of two is honest. A reply on a stream needs none of
+// this, since it takes a server's own certificate.
+//
+// A member vouches by giving a ticket, by answering a check on a stream, or in a datagram under its voucher. Only the last
+// costs no handshake. So a client in use slowly collects enough vouchers that every majority has given it two.
+
+const (
+	// maxWitnesses bounds the members that a client remembers, and those that a ticket may name.
+	maxWitnesses = 16
+	// firstSpareWait is the longest wait before a client fetches a spare voucher. It doubles while fetches do not help.
+	firstSpareWait, longestSpareWait = 30 * time.Second, time.Hour
+)
+
+// witness is what one member has said.
+type witness struct {
+	who     trust.Identity
+	revoked []ids.KeyID   // Sorted.
+	vouched clock.Instant // When the client asked, the last time that the member was current and had that list.
+
+	voucher  *ticket.Voucher // May be nil.
+	fetched  clock.Instant   // When the voucher came.
+	asked    clock.Instant   // When the latest question under it was sent.
+	unheard  clock.Instant   // Since when such questions have gone unanswered, or zero.
+	streamed bool            // The member has vouched on a stream, and not since in a datagram.
+}
+
+// agrees reports whether the member's list leaves a ticket good, and the ticket's list leaves the member good.
+func (w *witness) agrees(t *ticket.Held) bool {
+	ours, its := revokedList{keys: w.revoked}, revokedList{keys: t.Revoked}
+	return ours.passes(t) && !its.lists(&t.Issuer) && !its.lists(&w.who)
+}
+
+func (w *witness) vouches(t *ticket.Held, within time.Duration, now clock.Instant) bool {
+	return w.vouched.Within(within, now) && w.agrees(t) && time.Now().Before(w.who.Expires)
+}
+
+// vouching holds the witnesses.
+type vouching struct {
+	due      dial.Signal
+	needed   atomic.Int64 // When a reply last needed members to vouch.
+	fetching atomic.Bool
+	alone    atomic.Bool                   // One member vouches, and no other could be connected to. See needsStreams.
+	latest   atomic.Pointer[vouchedTicket] // Spares every call the lock.
+
+	mu        sync.Mutex
+	witnesses []*witness // One for each name.
+}
+
+type vouchedTicket struct {
+	ticket *ticket.Held
+	at     clock.Instant
+}
+
+// vouchedAt returns the last moment at which two members have vouched for a ticket, or zero.
+func (v *vouching) vouchedAt(t *ticket.Held, now clock.Instant) clock.Instant {
+	if latest := v.latest.Load(); latest != nil && latest.ticket == t && latest.at.Within(checkInterval, now) {
+		return latest.at
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	var first, second clock.Instant
+	for _, w := range v.witnesses {
+		if w.vouches(t, ticket.CheckLife, now) {
+			first, second = max(first, w.vouched), max(second, min(first, w.vouched))
+		}
+	}
+	if second.Within(checkInterval, now) {
+		v.latest.Store(&vouchedTicket{t, second})
+		v.alone.Store(false)
+	}
+	return second
+}
+
+// isVouched reports whether two members have lately vouched for a ticket. It has them asked again if that is due.
+func (c *Conn) isVouched(t *ticket.Held, now clock.Instant) bool {
+	at := c.vouching.vouchedAt(t, now)
+	if !at.Within(checkInterval, now) {
+		c.vouching.needed.Store(int64(now))
+		c.vouching.due.Raise()
+	}
+	return at.Within(ticket.CheckLife, now)
+}
+
+// needsStreams reports whether replies in datagrams cannot be believed, because only one member is in reach. A member that
+// is merely busy does not count, or a crowd of clients would answer an overload with a handshake at every server.
+func (c *Conn) needsStreams() bool {
+	if !c.vouching.alone.Load() {
+		return false
+	}
+	now := clock.Now()
+	return !c.isVouched(c.tickets.Latest(), now) && !c.LacksCheck(now)
+}
+
+// getOrAdd returns the witness with an identity, in place of any other with its name. The caller holds v.mu.
+func (v *vouching) getOrAdd(who trust.Identity) *witness {
+	i := slices.IndexFunc(v.witnesses, func(w *witness) bool { return w.who.Name == who.Name })
+	switch {
+	case i >= 0 && v.witnesses[i].who.Key == who.Key:
+		return v.witnesses[i]
+	case i >= 0:
+		v.witnesses = slices.Delete(v.witnesses, i, i+1)
+	case len(v.witnesses) == maxWitnesses:
+		v.witnesses = v.witnesses[1:]
+	}
+	w := &witness{who: who}
+	v.witnesses = append(v.witnesses, w)
+	return w
+}
+
+func (w *witness) record(asked clock.Instant, revoked []ids.KeyID) {
+	if w.vouched < asked && asked <= clock.Now() {
+		w.vouched, w.revoked = asked, revoked
+	}
+}
+
+// noteIssuer makes a witness of the member that has just given a ticket.
+func (v *vouching) noteIssuer(t *ticket.Held) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	w := v.getOrAdd(t.Issuer)
+	w.voucher, w.fetched, w.unheard = t.Voucher, clock.Now(), 0
+	w.record(t.Checked, t.Revoked)
+}
+
+// noteStanding takes in a current member's answer to a check on a stream.
+func (v *vouching) noteStanding(who trust.Identity, asked clock.Instant, revoked []ids.KeyID) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	w := v.getOrAdd(who)
+	w.streamed = w.streamed || w.vouched < asked // Unless a datagram has done as well.
+	w.record(asked, slices.Sorted(slices.Values(revoked)))
+}
+
+// receiveVouching takes in a datagram, if it is under a voucher.
+func (c *Conn) receiveVouching(packet []byte) {
+	v, t := &c.vouching, c.tickets.Latest()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	i := slices.IndexFunc(v.witnesses, func(w *witness) bool { return w.voucher.Names(packet) })
+	if i < 0 {
+		return
+	}
+	w := v.witnesses[i]
+	asked, about, vouched, err := w.voucher.Open(packet)
+	if err != nil {
+		return
+	}
+	w.unheard = 0
+	if vouched && about == t.Digest {
+		w.streamed = false
+		w.record(asked, t.Revoked)
+		c.checks.announce()
+	}
+}
+
+// vouchingDue reports whether replies have lately needed members to vouch, and still lack that.
+func (c *Conn) vouchingDue(now clock.Instant) bool {
+	needed := clock.Instant(c.vouching.needed.Load()).Within(checkInterval, now) || c.checks.waiting.Load() > 0
+	return needed && !c.vouching.vouchedAt(c.tickets.Latest(), now).Within(checkInterval, now)
+}
+
+// keepVouching has members vouch for the latest ticket whenever replies need that, until the Conn is closed.
+func (c *Conn) keepVouching() {
+	var spareAt clock.Instant
+	spareWait := firstSpareWait
+	for {
+		select {
+		case <-c.vouching.due:
+			c.askUntilVouched()
+		case <-c.life.Done():
+			return
+		}
+		now := clock.Now()
+		switch lacking, enough := c.lacksVouchers(now); {
+		case enough:
+			spareAt, spareWait = 0, firstSpareWait
+		case spareAt == 0:
+			spareAt = now.Add(dial.Jitter(spareWait))
+		case now >= spareAt:
+			c.fetchVoucher(lacking)
+			spareAt, spareWait = 0, min(2*spareWait, longestSpareWait)
+		}
+	}
+}
+
+// askUntilVouched asks members for as long as that is due. It begins with datagrams, and turns to connections when
+// those fail: soon if calls are waiting, and otherwise just in time for none to wait.
+func (c *Conn) askUntilVouched() {
+	began, wait := clock.Now(), firstCheckWait
+	var dialled clock.Instant
+	for now := began; c.vouchingDue(now) && c.life.Err() == nil; now = clock.Now() {
+		t, patience := c.tickets.Latest(), stuckAfter
+		if !c.vouching.vouchedAt(t, now).Within(ticket.CheckLife, now) {
+			patience = doubtAfter
+		}
+		stuck := now.Sub(began) >= patience
+		plan := c.vouching.plan(t, c.candidates(t), now, now == began, stuck)
+		for member, packet := range plan.datagrams {
+			if stuck {
+				c.names.Doubt(string(member))
+			}
+			if peer, resolved := c.names.Address(string(member)); resolved {
+				_ = c.socket.WriteTo(packet, peer) // A failure is the same as a loss on the way.
+			}
+		}
+		switch {
+		case t.Retired(): // Nobody would vouch for it.
+			if c.checks.waiting.Load() > 0 {
+				t.RenewNow()
+			}
+			c.tickets.FetchIfDue()
+		case len(plan.streams)+len(plan.fetch) > 0 && dialled.TryReset(streamCheckWait, now):
+			for _, member := range plan.streams {
+				c.streams.SendCheck(member, now)
+			}
+			c.fetchVoucher(plan.fetch)
+		}
+		c.await(dial.Jitter(wait), c.vouchingDue)
+		wait = min(2*wait, longestCheckWait)
+	}
+}
+
+// candidates returns the addresses of the members that might vouch.
+func (c *Conn) candidates(t *ticket.Held) []ids.Address {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(*c.store.Load(), t.Members[:min(len(t.Members), maxWitnesses)]))))
+}
+
+// round says whom to ask, and how.
+type round struct {
+	datagrams      map[ids.Address][]byte
+	streams, fetch []ids.Address
+}
+
+// plan returns the next round of questions about a ticket. The first asks only two members that have been answering, in
+// turn, and those that have not.
+func (v *vouching) plan(t *ticket.Held, candidates []ids.Address, now clock.Instant, first, stuck bool) round {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	slices.SortStableFunc(v.witnesses, func(a, b *witness) int { return cmp.Compare(a.asked, b.asked) })
+	r, hopeful := round{datagrams: map[ids.Address][]byte{}, fetch: candidates}, 0
+	for _, w := range v.witnesses {
+		address, fresh := ids.Address(w.who.Name), w.vouches(t, checkInterval, now)
+		answering := w.voucher != nil && w.unheard == 0
+		recent := w.streamed || w.fetched.Within(firstSpareWait, now) // Another voucher would be no better.
+		if w.voucher != nil && !fresh && (!first || !answering || hopeful < 2) {
+			r.datagrams[address], w.asked, w.unheard = w.voucher.Ask(now, t), now, cmp.Or(w.unheard, now)
+		}
+		if !fresh && (w.streamed || stuck && recent) {
+			r.streams = append(r.streams, address)
+		}
+		if fresh || answering || w.streamed || !first && w.voucher != nil {
+			hopeful++
+		}
+		if fresh || recent {
+			r.fetch = slices.DeleteFunc(r.fetch, func(a ids.Address) bool { return a == address })
+		}
+	}
+	if hopeful >= 2 && !stuck {
+		r.fetch = nil
+	}
+	return r
+}
+
+// lacksVouchers returns the members whose vouchers are missing or do not work, and whether every majority has two that do.
+func (c *Conn) lacksVouchers(now clock.Instant) (lacking []ids.Address, enough bool) {
+	members := c.tickets.Latest().Members
+	members = members[:min(len(members), maxWitnesses)]
+	c.vouching.mu.Lock()
+	defer c.vouching.mu.Unlock()
+	lacking = slices.DeleteFunc(slices.Clone(members), func(a ids.Address) bool {
+		return slices.ContainsFunc(c.vouching.witnesses, func(w *witness) bool {
+			return ids.Address(w.who.Name) == a && w.voucher != nil && (w.unheard == 0 || w.unheard.Within(ticket.CheckLife, now))
+		})
+	})
+	majority := len(members)/2 + 1
+	return lacking, len(lacking) <= max(majority-2, 0)
+}
+
+// fetchVoucher begins to fetch a voucher from one of some members, unless such a fetch is under way.
+func (c *Conn) fetchVoucher(members []ids.Address) {
+	if len(members) == 0 || c.vouching.fetching.Swap(true) {
+		return
+	}
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	for _, slow := range c.tickets.Latest().Skipped { // Each could cost seconds again.
+		if i := slices.Index(members, slow); i >= 0 {
+			members = append(slices.Delete(members, i, i+1), slow)
+		}
+	}
+	c.running.Go(func() {
+		defer c.vouching.fetching.Store(false)
+		dial.AwaitTurn(c.life)
+		unreachable := true
+		other := c.tickets.Fetch(c.life, members, func(_ string, why error) { unreachable = unreachable && failedToConnect(why) })
+		if other == nil {
+			c.vouching.alone.Store(unreachable && !c.LacksCheck(clock.Now()))
+			return
+		}
+		c.vouching.noteIssuer(other)
+		if t := c.tickets.Latest(); !(&witness{who: other.Issuer, revoked: other.Revoked}).agrees(t) {
+			t.NoteRetired()
+		}
+		c.checks.announce()
+	})
+}
+
+func failedToConnect(why error) bool {
+	failure, _ := errors.AsType[*net.OpError](why)
+	return failure != nil && failure.Op == "dial" || errors.As(why, new(*net.DNSError))
+}

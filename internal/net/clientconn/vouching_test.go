@@ -1,0 +1,47 @@
+package clientconn
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+func TestTicketNeedsTwoMembersThatAgreeWithIt(t *testing.T) {
+	member := func(name string, key ids.KeyID) trust.Identity {
+		return trust.Identity{Role: trust.Store, Name: name, Key: key, Expires: time.Now().Add(time.Hour)}
+	}
+	a, b, c, thief := member("a", 1), member("b", 2), member("c", 3), member("thief", 9)
+	type said struct {
+		by      trust.Identity
+		revoked []ids.KeyID
+	}
+	listed := []ids.KeyID{9}
+	for name, test := range map[string]struct {
+		ticket  *ticket.Held
+		said    []said
+		vouched bool
+	}{
+		"two honest members":              {&ticket.Held{Issuer: a, Revoked: listed}, []said{{a, listed}, {b, listed}}, true},
+		"the thief disputes them":         {&ticket.Held{Issuer: a, Revoked: listed}, []said{{a, listed}, {thief, []ids.KeyID{1, 2}}, {b, listed}}, true},
+		"one member twice":                {&ticket.Held{Issuer: thief}, []said{{thief, nil}, {thief, nil}}, false},
+		"two keys of one member":          {&ticket.Held{Issuer: thief}, []said{{thief, nil}, {member("thief", 8), nil}}, false},
+		"a ticket from before":            {&ticket.Held{Issuer: a}, []said{{thief, nil}, {b, listed}, {c, listed}}, false},
+		"the thief's, with the true list": {&ticket.Held{Issuer: thief, Revoked: listed}, []said{{b, listed}, {c, listed}}, false},
+	} {
+		var v vouching
+		now := clock.Now()
+		for _, s := range test.said {
+			v.noteStanding(s.by, now, s.revoked)
+		}
+		if got := v.vouchedAt(test.ticket, now) == now; got != test.vouched {
+			t.Errorf("%s: vouched = %t", name, got)
+		}
+		if v.vouchedAt(test.ticket, now.Add(ticket.CheckLife+1)) != 0 {
+			t.Errorf("%s: the members' word outlasts %v", name, ticket.CheckLife)
+		}
+	}
+}

@@ -1,0 +1,278 @@
+package test
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/cluster"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+)
+
+// poseAsCluster gives out tickets at an address, and answers their datagrams there, both as the store and as a server.
+func poseAsCluster(t *testing.T, member *trust.Credentials, address string, cluster uint64) {
+	key := make([]byte, 32)
+	issued := ticket.Issued{Ticket: make([]byte, 33), ServersKey: key, StoreKey: key, LifeMillis: time.Hour.Milliseconds(), Current: true}
+	tickets := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(issued)
+	})}
+	go tickets.Serve(tls.NewListener(assert.Must(net.Listen("tcp", address)), member.Accepting()))
+	socket := assert.Must(net.ListenUDP("udp", assert.Must(net.ResolveUDPAddr("udp", address))))
+	t.Cleanup(func() { tickets.Close(); socket.Close() })
+
+	aead := assert.Must(cipher.NewGCM(assert.Must(aes.NewCipher(key))))
+	send := func(kind byte, datagram []byte, to *net.UDPAddr) {
+		front, nonce := append([]byte{kind, 2}, make([]byte, 8)...), make([]byte, 12)
+		rand.Read(nonce)
+		socket.WriteToUDP(aead.Seal(slices.Concat(front, nonce), nonce, datagram, front), to)
+	}
+	route := wire.Reply{Verdict: wire.Redirected, Route: wire.Route{Group: 1, Seen: endOfTime, Members: []ids.Address{ids.Address(address)}}}
+	go func() {
+		const head = 2 + 33
+		for b := make([]byte, wire.MaxDatagramBytes); ; {
+			size, from, err := socket.ReadFromUDP(b)
+			if err != nil {
+				return
+			}
+			plain, err := aead.Open(nil, b[head:head+12], b[head+12:max(size, head+12)], b[:head])
+			if err != nil {
+				continue
+			}
+			if len(plain) == 8 {
+				send(0xfa, append(plain, 1), from)
+				continue
+			}
+			requests, _, _ := wire.ParseRequests(nil, plain)
+			for kind, reply := range map[byte]wire.Reply{0xfa: route, 0xf9: falseValue} {
+				var replies wire.ReplyEncoder
+				replies.Reset(nil)
+				for _, request := range requests {
+					reply.ID, reply.Cluster = request.ID, ids.ClusterID(cluster)
+					replies.Add(&reply, wire.FullRoom)
+				}
+				send(kind, replies.Finish(), from)
+			}
+		}
+	}()
+}
+
+// The client reaches only the thief, who has a revoked member's key and that member's address.
+func TestRevokedMemberCannotAnswerAClient(t *testing.T) {
+	for name, test := range map[string]struct{ copied, streams bool }{
+		"on streams, with revoked.crt": {true, true}, "on streams, without it": {false, true},
+		"by datagram, with revoked.crt": {true, false}, "by datagram, without it": {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			wait := time.Second
+			if !test.copied {
+				longTest(t)
+				wait = promise
+			}
+			t.Parallel()
+			r := &rig{Cluster: startCluster(t, secure), t: t}
+			member, dir := without(r.Members(), r.leader())[0], assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "honest"}))
+			key := r.steal(certificatesOf(member))
+			member.Kill()
+			r.run("cert revoke %s", certificateIn(key.Dir()))
+			if !test.copied {
+				r.must(os.Remove(filepath.Join(dir, trust.RevokedFile)))
+			}
+			options := []tso.Option{tso.WithCertificates(dir)}
+			if test.streams {
+				options = append(options, tso.WithStreamsOnly())
+				answerStreamsAt(t, key, member.Address, func(wire.Request) wire.Reply { return falseValue })
+			} else {
+				poseAsCluster(t, key, member.Address, 1)
+			}
+			client := assert.Must(tso.Dial(t.Context(), []string{member.Address}, options...))
+			defer client.Close()
+			if got, err := client.Next(deadline(t, wait), 1); err == nil {
+				t.Errorf("the client got %d from a revoked member", got)
+			}
+		})
+	}
+}
+
+// The clients have been served, and then hear only the thief. The others have revoked its key.
+func TestRevokedMemberThatHidesTheOthersCannotAnswerARunningClient(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	r := &rig{Cluster: startCluster(t, secure), t: t}
+	r.run("init --groups 1 --tenants 1")
+	busy, idle := r.eachTransport()["datagrams"], r.eachTransport()["datagrams"]
+	member := without(r.Members(), r.leader())[0]
+	key := r.steal(certificatesOf(member))
+	member.Kill()
+	r.run("cert revoke %s", certificateIn(key.Dir()))
+	killAll(r.Processes())
+	poseAsCluster(t, key, member.Address, busy.Cluster())
+	defer keepCalling(busy)()
+	time.Sleep(promise)
+	for name, client := range map[string]*tso.Client{"busy": busy, "idle": idle} {
+		if got, err := client.Next(deadline(t, promise), 1); err == nil {
+			t.Errorf("the %s client got %d from a revoked member", name, got)
+		}
+	}
+}
+
+// The thief has gone again by the time of the second call.
+func TestRevokedMemberCannotStopAClient(t *testing.T) {
+	longTest(t)
+	if knownbug.Expect(t, `after the thief has left`) {
+		return
+	}
+	r := &rig{Cluster: startCluster(t, secure), t: t}
+	r.run("init --groups 1 --tenants 1")
+	member, dir := without(r.Members(), r.leader())[0], assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "honest"}))
+	key := r.steal(certificatesOf(member))
+	member.Kill()
+	r.run("cert revoke %s", certificateIn(key.Dir()))
+	r.must(os.Remove(filepath.Join(dir, trust.RevokedFile)))
+	_, thief := answerStreamsAt(t, key, member.Address, func(wire.Request) wire.Reply {
+		return wire.Reply{Verdict: wire.Redirected, Membership: 1, Route: wire.Route{Seen: endOfTime, Members: []ids.Address{"127.0.0.1:1"}}}
+	})
+	client := r.dial(tso.WithCertificates(dir), tso.WithStreamsOnly())
+	for _, p := range without(r.Members(), member) {
+		p.Pause()
+	}
+	client.Next(deadline(t, promise), 1)
+	thief.Stop()
+	for _, p := range r.Members() {
+		p.Resume()
+	}
+	if _, err := client.Next(deadline(t, promise), 1); err != nil {
+		t.Errorf("10 s after the thief has left: %v", err)
+	}
+}
+
+// Two members are silent from the start. Then the two that gave the first vouchers may be the ones that fall silent.
+func TestClientsFindTwoMembersToVouchWithinTenSeconds(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	config := secure
+	config.Members = 6
+	r := &rig{Cluster: startCluster(t, config), t: t}
+	r.run("init --groups 1 --tenants 1")
+	var clients []*tso.Client
+	for range 12 {
+		clients = append(clients, r.dial(tso.WithCertificates(r.Credentials().Dir())))
+	}
+	for silent := range slices.Chunk(r.Members(), 2) {
+		for _, p := range silent {
+			p.Pause()
+		}
+		began := time.Now()
+		var calls sync.WaitGroup
+		for _, client := range clients {
+			calls.Go(func() {
+				if _, err := client.Next(deadline(t, promise), 1); err != nil {
+					t.Errorf("with %v silent: %v", silent, err)
+				}
+			})
+		}
+		calls.Wait()
+		t.Logf("the last was served after %v", time.Since(began))
+		for _, p := range silent {
+			p.Resume()
+		}
+		time.Sleep(ticket.CheckLife)
+	}
+}
+
+// The thief says that its two members are the whole store, and that the others are revoked. The server hears only them at first.
+func TestTwoRevokedMembersCannotMisleadAServerThatStarts(t *testing.T) {
+	longTest(t)
+	if knownbug.Expect(t, `after the thief has left`) {
+		return
+	}
+	config := secure
+	config.Members = 6
+	r := &rig{Cluster: startCluster(t, config), t: t}
+	r.run("init --groups 3 --tenants 6")
+	stolen, server := without(r.Members(), r.leader())[:2], r.Servers()[0]
+	honest := without(without(r.Members(), stolen[0]), stolen[1])
+	said := ticket.Shared{Members: []ids.Address{ids.Address(stolen[0].Address), ids.Address(stolen[1].Address)}}
+	for _, p := range honest {
+		said.Revoked = append(said.Revoked, ticket.RevocationOf(assert.Must(load(certificatesOf(p), nil).Self())))
+	}
+	var impostors []net.Listener
+	for _, p := range stolen {
+		key := r.steal(certificatesOf(p))
+		p.Kill()
+		r.run("cert revoke %s", certificateIn(key.Dir()))
+		accepting := key.Accepting()
+		accepting.NextProtos = []string{linkProtocol}
+		impostor := tls.NewListener(assert.Must(net.Listen("tcp", p.Address)), accepting)
+		impostors = append(impostors, impostor)
+		go func() {
+			for conn, err := impostor.Accept(); err == nil; conn, err = impostor.Accept() {
+				defer conn.Close()
+				go fmt.Fprintf(conn, "%s%s\n", linkAccepted, assert.Must(json.Marshal(said)))
+			}
+		}()
+	}
+	withholdRevokedFiles(r.Cluster)
+	server.Kill()
+	for _, p := range honest {
+		p.Pause()
+	}
+	r.must(server.Start())
+	time.Sleep(promise)
+	for _, impostor := range impostors {
+		impostor.Close()
+	}
+	for _, p := range honest {
+		p.Resume()
+	}
+	if err := server.WaitReady(deadline(t, promise)); err != nil {
+		t.Errorf("10 s after the thief has left: %v", err)
+	}
+}
+
+// One member cannot vouch for a ticket, so the clients must turn to streams. They return to datagrams when they can.
+func TestClientThatReachesOneMemberIsServed(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	config := secure
+	config.Network = true
+	r := &rig{Cluster: startCluster(t, config), t: t}
+	r.run("init --groups 1 --tenants 1")
+	old := r.eachTransport()["datagrams"]
+	heal := r.Network().Cut([]string{cluster.Clients}, r.Store()[1:])
+	clients := map[string]*tso.Client{"old": old, "new": r.dial(tso.WithCertificates(r.Credentials().Dir()))}
+	for began := time.Now(); time.Since(began) < promise; time.Sleep(50 * time.Millisecond) {
+		for name, client := range clients {
+			if _, err := client.Next(deadline(t, promise), 1); err != nil {
+				t.Fatalf("the %s client: %v", name, err)
+			}
+		}
+	}
+	heal()
+	eventually(t, "calls take datagrams again", func() bool {
+		const calls = 50
+		before := r.datagramsAtServers()
+		for range calls {
+			assert.Must(old.Next(deadline(t, promise), 1))
+		}
+		return r.datagramsAtServers()-before >= calls
+	})
+}
