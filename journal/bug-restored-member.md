@@ -17,7 +17,7 @@ outvote a restored voter. But six things rested on one member's memory alone.
 | a leader that is asked what is committed | It confirmed a stale catalog, for a backup or to call a tenant unknown. | A read waits until the catalog holds all that a majority has saved. |
 | a follower | The leader's heartbeat committed entries that it lacked, or older ones in their place. | Heartbeats and appends name the last entry that it acknowledged. If it lacks that, it joins again. |
 | any, if its clock went back | The others took its heartbeats for late ones, for as long as the snapshot was old. | An unreachable member's heartbeat needs only a recent echo. |
-| any, with an old link of each server | It took every server for a [copy](bug-restored-server.md). Two that both ran made the fleet register anew without end. | A server that has a lease does so only once a minute for one member. |
+| any, with an old link of each server | It took every server for a [copy](bug-restored-server.md). Two that both ran made the fleet register anew without end. | While the other members are enough, a server does so only once a minute for one member. |
 
 The rules are in `internal/core/store/copies.go`, and `spec/leaders.pml` models the first three.
 

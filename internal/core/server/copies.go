@@ -102,13 +102,20 @@ func (s *Server) noteLink(m *member, grant *msg.Grant) (advanced bool) {
 	return c.exclusive > before
 }
 
-// forkInterval is how seldom one member may cost a server its groups, while the others still give it a lease.
+// forkInterval is how seldom one member may cost a server its groups, while the store works without that member. Until
+// then the member grants the server nothing, and cannot judge it.
 const forkInterval = 20 * lease.Max
 
 // handleFork starts afresh, because a member has accepted a link that this server lacks. Either may be the copy, and a new
 // incarnation mends both cases. But two copies of the member that both run would say so again at once, to every server.
 func (s *Server) handleFork(m *member) {
-	if h := s.current.holder; h != nil && h.Granting(s.now) && m.forked.Within(forkInterval, s.now) {
+	voters, working := s.store.voters(), 0
+	for _, other := range voters {
+		if other != m && other.canCommit && s.heardRecently(other) {
+			working++
+		}
+	}
+	if working >= lease.Majority(len(voters)) && m.forked.Within(forkInterval, s.now) {
 		return
 	}
 	m.forked = s.now

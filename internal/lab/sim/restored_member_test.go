@@ -157,6 +157,21 @@ func TestMemberWhoseOriginalStillRunsKeepsNobodyWaiting(t *testing.T) {
 	}
 }
 
+// After its second restore, the member refuses every server's links, and so can find none of them silent. The servers
+// bear with that only until the store needs the member.
+func TestMemberThatWasRestoredTwiceTakesPartInAFailover(t *testing.T) {
+	s := newScenario(t)
+	member, deaf := s.followers()[0], s.followers()[1]
+	for range 2 {
+		snapshot := member.Snapshot()
+		s.Run(300 * ms)
+		snapshot.Restore(false)
+		s.Run(3 * time.Second)
+	}
+	s.Disturb(s.Members, []*Machine{deaf}, Noise{Loss: 1})
+	s.recovers()
+}
+
 // The copy still leads, and the others still follow it. It has forgotten the entry, or only that it was committed.
 func TestRestoredLeaderConfirmsNoStaleCatalog(t *testing.T) {
 	t.Parallel()

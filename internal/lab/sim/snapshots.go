@@ -27,9 +27,10 @@ type Snapshot struct {
 }
 
 // canSnapshot reports whether a machine runs a store member whose memory snapshotMemory can record. It cannot while the
-// member saves another's log, since the new catalog is then held only by a closure.
+// member saves another's log, since the new catalog is then held only by a closure. Nor does it record the events that wait
+// for a paused process, one of which may be the end of a save.
 func (m *Machine) canSnapshot() bool {
-	return m.member() != nil && !reflect.ValueOf(m.member().Member).Elem().FieldByName("start").FieldByName("installing").Bool()
+	return m.member() != nil && len(m.backlog) == 0 && !reflect.ValueOf(m.member().Member).Elem().FieldByName("start").FieldByName("installing").Bool()
 }
 
 // Snapshot takes a snapshot of a store member, once canSnapshot allows it. A save may be under way.
