@@ -47,6 +47,8 @@ servers, and each sends one request after another. Three kinds of request follow
 	flags.IntVar(&config.Callers, "callers", 1, "callers, each with a connection of its own")
 	flags.DurationVar(&config.Pause, "pause", 0, "mean time between a caller's requests")
 	flags.DurationVar(&config.Duration, "duration", 5*time.Second, "how long each kind of request lasts")
+	// --json gives a program the figures; there is nothing to measure. It is off because people read text more easily.
+	// Turn it on in scripts. No journal entry covers it.
 	flags.BoolVar(&options.AsJSON, "json", false, "print the figures as one JSON object")
 	return cmd
 }

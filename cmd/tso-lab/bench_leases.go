@@ -50,6 +50,8 @@ A lapse is a holder that found its lease run out. A member's CPU is its whole pr
 	flags.DurationVar(&config.Cluster.Lease, "lease", 250*time.Millisecond, "length of each lease")
 	flags.IntSliceVar(&config.Cluster.MemberCPUs, "member-cpus", nil, "pin the members to these CPUs, in equal shares")
 	flags.DurationVar(&config.Duration, "duration", 5*time.Second, "how long each kind of traffic lasts")
+	// --json gives a program the figures; there is nothing to measure. It is off because people read text more easily.
+	// Turn it on in scripts. No journal entry covers it.
 	flags.BoolVar(&options.AsJSON, "json", false, "print the figures as one JSON object")
 	return cmd
 }

@@ -48,6 +48,8 @@ It exits 1 on a duplicate or backward timestamp.`,
 	for _, name := range []string{"members", "strict", "trust-clocks", "servers", "zones", "groups", "lease", "secure", "server-cpus", "server-procs"} {
 		flags.AddFlag(cluster.Lookup(name))
 	}
+	// --json gives a program the figures; there is nothing to measure. It is off because people read text more easily.
+	// Turn it on in scripts. No journal entry covers it.
 	flags.BoolVar(&options.AsJSON, "json", false, "print the figures as one JSON object")
 	return cmd
 }

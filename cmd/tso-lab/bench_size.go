@@ -43,6 +43,8 @@ a lease. A member's steps delay log entries, but no grant.`,
 	}
 	flags.IntVar(&options.Tenants, "tenants", 40_000, "tenants")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "how long it is left idle")
+	// --json gives a program the figures; there is nothing to measure. It is off because people read text more easily.
+	// Turn it on in scripts. No journal entry covers it.
 	flags.BoolVar(&options.AsJSON, "json", false, "print the figures as one JSON object")
 	return cmd
 }

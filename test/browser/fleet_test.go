@@ -18,6 +18,8 @@ import (
 )
 
 var (
+	// -pictures has no gain to measure, and is off because a test should leave no files. Turn it on after a change to
+	// the page, to renew the documents' pictures. No journal entry covers it.
 	pictures = flag.String("pictures", "", "a directory for a picture of each view; docs/images/status-page.png is one")
 	linger   = flag.Duration("linger", 0, "how long to let the charts fill before each picture")
 )

@@ -9,6 +9,9 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
+// --overrule lets init or restore go ahead while a running process remembers an earlier cluster, which would otherwise
+// hold it up for good; there is nothing to measure. It is off because that cluster may have issued higher timestamps.
+// Turn it on only when that cluster is gone and you cannot stop the process. See journal/witnesses.md.
 const overruleUsage = "go ahead though running processes remember an earlier cluster"
 
 func init() {

@@ -70,6 +70,8 @@ type result struct {
 
 // printing makes cmd a command that prints what run returns, as text or, with --json, as JSON.
 func printing(cmd *cobra.Command, run func(args []string) (result, error)) *cobra.Command {
+	// --json gives a program every field; there is nothing to measure. It is off because people read text more easily.
+	// Turn it on in scripts. See journal/one-status.md.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		r, err := run(args)
@@ -107,6 +109,8 @@ type draft struct {
 // returns the sentence to print once the change is complete.
 func change(cmd *cobra.Command, describe func(req *draft, args []string) (string, error)) *cobra.Command {
 	req := new(draft)
+	// A dry run shows what a change would do, or why it would be refused; there is nothing to measure. It is off
+	// because it changes nothing. Turn it on before a change that cannot be undone. No journal entry covers it.
 	cmd.Flags().BoolVar(&req.DryRun, "dry-run", false, "check the change and print its plan, but change nothing")
 	return operate(cmd, func(ctx context.Context, store admin.Client, args []string) (result, error) {
 		req.before = func() (report.Status, error) { return store.Status(ctx) }

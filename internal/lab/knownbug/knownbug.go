@@ -20,6 +20,8 @@ import (
 // childVariable is set in the process that runs a marked test's body.
 const childVariable = "KNOWN_BUG_CHILD"
 
+// -knownbugs shows each open bug's failure in full; there is nothing to measure. It is off because the tests would then
+// fail. Turn it on to work on such a bug. journal/README.md lists their entries.
 var requested = flag.Bool("knownbugs", false, "run the tests of known bugs as ordinary tests, so that they fail")
 
 // Expect marks a test as expected to fail, with output that matches a regular expression. Call it first:
