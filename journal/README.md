@@ -258,7 +258,7 @@ left of it no design can fix. Both kinds, tests aside, are among the README's [k
 - [TiKV's client was given its hidden server again](bug-pd-given-hidden-server.md) (**open**)
 - [In a busy process, a handshake's turn never came](bug-handshake-turn.md)
 - [A client with a good ticket stopped retrying while it waited for another](bug-retries-wait-for-ticket.md)
-- [A flood outlasted itself on a server that was short of CPU](bug-starved-shedder.md)
+- [A flood outlasted itself on a server that was short of CPU](bug-starved-shedder.md) (**open**)
 - [A burst of large calls waited behind a hidden primary](bug-backlog-at-standby.md)
 - [A group that was ahead of real time ran short of room, and its tenants were throttled](bug-short-of-room.md)
 - [Large deltas caused one failover after another on a lossy path](bug-large-deltas.md)

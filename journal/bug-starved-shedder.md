@@ -9,4 +9,9 @@ Date: 2027-01-05
 - **Fix.** While a queue stands, a long read counts as all the intervals that it lasted.
 - **Cost.** A reader that stalls just when a queue has begun to stand now sheds at once, where it had 20 ms of grace.
 - **Test.** `TestStarvedReaderGetsThroughAFloodsBacklogInTime`, in `internal/core/shed`.
-- **Attacked.** An independent check took the fix out, and the test failed.
+- **Attacked.** An independent check took the fix out, and the test failed. It then spread the same backlog over more
+  tenants and senders. With one of either, it took about 5 s. With 50 of each it took 14 s, and with 2,000 tenants and
+  500 senders 55 s.
+- **Still open.** Each tenant keeps a least share in every read, however long the read lasts, so an even flood is never
+  shed: `TestStarvedReaderGetsThroughAnEvenFloodsBacklogInTime`. That is the shedder alone; it was not shown on real
+  processes. The next thing to try is to serve only `leastServed` of the requests once a queue has stood for seconds.
