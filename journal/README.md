@@ -160,9 +160,11 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 
 ## Bugs
 
-Each entry says how the bug showed, its cause, the fix and its cost, and the test. Each list is roughly worst first. A
-bug is fixed unless it is marked. **Open** means that all or part of it is not fixed yet, and **limit** that what is
-left of it no design can fix. Both kinds, tests aside, are among the README's [known issues](../README.md#known-issues).
+Each entry says who found the bug, how it showed, its cause, the fix and its cost, and the test. *The review* is the
+independent search for bugs in commit e69f4ed, which also gathered those that the documents admitted. Each list is
+roughly worst first. A bug is fixed unless it is marked. **Open** means that all or part of it is not fixed yet, and
+**limit** that what is left of it no design can fix. Both kinds, tests aside, are among the README's
+[known issues](../README.md#known-issues).
 
 ### Wrong answers and lost data
 

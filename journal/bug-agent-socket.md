@@ -1,6 +1,6 @@
 # Any local user could pose as the agent
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by an independent check of another fix.
 
 - **How it showed.** The guides put the agent's socket in `/tmp`. In an independent check, another user made a socket
   there while the agent was down, and answered its callers.

@@ -1,6 +1,6 @@
 # A burst of large calls waited behind a hidden primary
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** Seed 77310038000983. A client that could not reach its primary, with round trips of 40 ms, took
   17 s over 100 calls of 65,536 values each.

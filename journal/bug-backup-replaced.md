@@ -1,6 +1,6 @@
 # A backup replaced a better one
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A scheduled backup was slow, and ended after the one that followed an advance; a restore then went
   back 59m40s. `tso backup --from-data` of a member that had been down destroyed a later file, and a tenant with it. A

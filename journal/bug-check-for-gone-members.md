@@ -1,6 +1,6 @@
 # A call waited for good for a revocation check by members that had gone
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by an independent check of another fix.
 
 - **How it showed.** In an independent check under TLS, every member that a client knew was replaced while it was idle.
   Its next call got a value from a server, and one answer about the new members was lost. The call never returned.

@@ -1,6 +1,6 @@
 # A client that knew only dead members refused every value
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by an independent check of another fix.
 
 - **How it showed.** Under TLS, a Go client was given one member's address, and that member died. After 7 s the client
   returned nothing, though the other members and the servers were well.

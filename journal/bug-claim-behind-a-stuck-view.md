@@ -1,6 +1,6 @@
 # A restart and two failing primaries took over 10 s
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In the simulator, under `--lease 3s`: the store restarts, the group's first primary dies, and the
   second loses TCP while it is hidden from the client. The third server was reachable throughout, and served only after

@@ -1,6 +1,6 @@
 # A standby that nobody heard took groups from a working primary
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by a sweep of the simulator's seeds.
 
 - **How it showed.** `tso-lab sim --seed 954002523` at c967ba44. Service had returned after a restart, and was lost
   again 8 s after the last fault. The judge demands that it return to stay. The call that failed had waited 3.4 s.

@@ -1,6 +1,6 @@
 # One member's broken link held back a standby's claim for a whole lease
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by a sweep of the simulator's seeds.
 
 - **How it showed.** `TestMemberThatHasNeverHeardAPrimaryDoesNotHoldBackAClaim` failed under 6 of 70 values of
   `-sim.seed`. In the one that was traced, the claim was sent ten times a second and had no effect.

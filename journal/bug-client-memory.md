@@ -1,6 +1,6 @@
 # A client's key took memory without bound
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In an independent check, six connections of one tenant's client took 1.6 GiB of a member with
   `--client-memory 32`.

@@ -1,6 +1,6 @@
 # One forwarded request could shut a limited tenant out
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In an independent check on the simulator, a tenant with a limit was unserved ten minutes after a
   thief's one request.

@@ -1,6 +1,6 @@
 # The first rule for confirming commands hung, and once lied
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** An independent check of the first version of [that rule](bug-old-disk-lost-entries.md) found four
   faults. With one slow disk of three, no command was ever confirmed. Nor was one after the removal of one of two dead

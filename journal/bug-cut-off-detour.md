@@ -1,6 +1,6 @@
 # A member that was cut off forwarded for a revoked client
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In an independent check, a revoked client still got timestamps by the PD protocol, through a member
   that was cut off from the others.

@@ -1,6 +1,6 @@
 # The lab's cuts missed a member's forwarder, and never halved the store
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the work on other fixes; by whom was not recorded.
 
 - **How it showed.** In tests of real processes, a member that was cut off from every server still fetched timestamps
   for its HTTP callers. And no fault of `tso-lab chaos` was sure to leave two halves of an even store.

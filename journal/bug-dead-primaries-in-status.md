@@ -1,6 +1,6 @@
 # `tso status` named primaries while every server was dead
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** With every server dead, the groups still had their primaries in `tso status`.
 - **Cause.** No server is revoked until another could take over, and the status copied the catalog.

@@ -1,6 +1,6 @@
 # The records of dead servers stalled a failover, or kept new servers out
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** With 100,000 groups and 1,200 servers that had been gone for an hour, one failover's entry took 20
   s to apply. With 8,192 records of dead servers, no new address could register a day later.

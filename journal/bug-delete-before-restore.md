@@ -1,6 +1,6 @@
 # A delete in a store without groups gave a false bound, or undid `init` or `restore`
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A store that awaited a restore confirmed `tso tenant delete`, with a bound 3,594 s below one of the
   tenant's timestamps, and the restore brought the tenant back. A delete that arrived late removed a tenant that `init`

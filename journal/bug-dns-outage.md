@@ -1,6 +1,6 @@
 # A client forgot the IPs that it knew while DNS was down
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** With DNS down, a Go client under TLS stopped when its ticket expired. One whose UDP was blocked
   could not turn to streams.

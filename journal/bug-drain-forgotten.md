@@ -1,6 +1,6 @@
 # A drain did not stay done
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A drained server stalled for one lease, or the store restarted, and the server was then given
   groups again. A drain of a server that was stalled at the time was confirmed, and did nothing.

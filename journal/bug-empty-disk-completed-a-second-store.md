@@ -1,6 +1,6 @@
 # An empty disk completed a second store
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the work on other fixes; by whom was not recorded.
 
 - **How it showed.** With no flag, three processes started a second store, and timestamps went back: a member with an
   old disk, one whose disk had been falsely named with `--destroyed`, and a former member with an empty disk. With no

@@ -1,6 +1,6 @@
 # A slow snapshot deposed one leader after another
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the work on other fixes; by whom was not recorded.
 
 - **How it showed.** In the simulator, two members of six returned from a long absence just as a third member and a
   primary died. If a snapshot took 2 s to arrive, the primary had no successor a minute later.

@@ -1,6 +1,6 @@
 # A record whose sync had failed could be read by the next process
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** By reading. A member that was restarted after a failed sync would build on a record that never
   reaches the disk. A later power cut would then cost its whole log.

@@ -1,6 +1,6 @@
 # A failover was late while starved members moved groups
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the outside check.
 
 - **How it showed.** In [the outside check](outside-check.md), on a machine with seven times the work that it had cores
   for, a server with 120 primaries died. Its failover began after 8.2 s, where 3 s is due, and calls waited up to 15.5 s.

@@ -1,6 +1,6 @@
 # Anyone could crowd the processes' slot for handshakes
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** By reading. A process says in its TLS hello that it is one, to get a slot apart from clients, and
   anyone can say so.

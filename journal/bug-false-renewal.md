@@ -1,6 +1,6 @@
 # A server could give up another's lease
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In an independent check on the simulator, honest servers gave a backward timestamp a minute after a
   thief had gone. It took new disks in two members, one after the other, and then a partition.

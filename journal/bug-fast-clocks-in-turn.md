@@ -1,6 +1,6 @@
 # Two clocks that were fast in turn dragged timestamps ahead
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** One clock of three was a day fast, and its member was switched off. A moment later a second clock
   jumped. Timestamps went a day ahead for good, though two fast clocks had never run together.

@@ -1,6 +1,6 @@
 # A forced advance was lost with one old disk
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A tenant was advanced by two days while a member was down. After a blackout with one old disk it
   went back 48 hours.

@@ -1,6 +1,6 @@
 # The Kubernetes guide did not rule out two processes under one name
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** By reading. To replace a disk, the guide said to delete the pod. On a node that is only cut off,
   that hangs until it is forced, and then two processes have one member's address.

@@ -1,6 +1,6 @@
 # Another cluster's disk led servers and commands to that cluster
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** After a blackout, one member started before the rest, on a copy of another cluster's disk. A server
   then joined that cluster and went an hour back, and `tso tenant delete` deleted that cluster's tenant.

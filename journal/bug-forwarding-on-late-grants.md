@@ -1,6 +1,6 @@
 # Late grants let a cut-off server forward for over 10 s
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the work on other fixes; by whom was not recorded.
 
 - **How it showed.** In a test of the server's core, with a lease of 3 s and grants that took 2.7 s to arrive, the view
   counted as current until 2.9 s after the last renewal that the store answered. Under TLS a server forwards for 8 s

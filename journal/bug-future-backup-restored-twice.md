@@ -1,6 +1,6 @@
 # A backup from the future, restored twice, repeated timestamps
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by an independent check of another fix.
 
 - **How it showed.** A backup was taken under clocks a day ahead, and [restored](bug-future-backup.md) by the book. That
   cluster was lost too, and the file was restored with the same flags, as the guide said. Both began at the same value.

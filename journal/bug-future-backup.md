@@ -1,6 +1,6 @@
 # A backup that was taken under fast clocks could not be restored
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** `tso restore` advised giving the fast clocks' highest reading as `--advanced-to`, and then refused
   the file as being from the future, for as long as the clocks had been ahead.

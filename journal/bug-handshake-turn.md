@@ -1,6 +1,6 @@
 # In a busy process, a handshake's turn never came
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** Under TLS, 300 clients shared a process with goroutines that kept every thread busy. After a
   blackout the last was served in 75 s. Without TLS that took 1 s.

@@ -1,6 +1,6 @@
 # On slow disks, hasty elections kept a failover from ending
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the outside check.
 
 - **How it showed.** The outside check, on a busy machine, with syncs of 400 ms. After a leader and a primary were
   switched off, the store changed its leader five more times, and every caller waited 13.1 s. Restarts from a blackout

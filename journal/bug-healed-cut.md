@@ -1,6 +1,6 @@
 # gRPC callers stayed unserved after a partition had ended
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** After a cut of 34 s, gRPC callers and TiKV's client waited 21 s more. After one of 225 s they
   waited 115 s.

@@ -1,6 +1,6 @@
 # A reused ID hid a command from the events
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In an independent check, `tso events` showed a refused command as done, and nothing of the command
   that had been carried out.

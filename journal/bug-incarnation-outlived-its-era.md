@@ -1,6 +1,6 @@
 # A server's incarnation outlived a restart that lost entries
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A fence from before a restart confirmed a later seal with the same revision, and two groups served
   one tenant. In another run, a server that had stopped for good registered again, and kept every group.

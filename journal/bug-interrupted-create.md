@@ -1,6 +1,6 @@
 # An interrupted `create --above` neither finished nor was undone
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** The operator gave up after the command's first entry. The tenant's offset came into use for good,
   and the tenant was never made, so a later plain `create` started at the abandoned target.

@@ -1,6 +1,6 @@
 # TiKV's client was told that an unknown keyspace had been deleted
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** For a second after the client reconnected, `LoadKeyspace` gave a `TOMBSTONE` for an unknown name,
   instead of an error.

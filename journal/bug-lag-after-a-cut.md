@@ -1,6 +1,6 @@
 # Timestamps lagged when ceilings were raised late
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the outside check.
 
 - **How it showed.** The servers were cut off from a working store for 13 s. Just after the repair, calls got timestamps
   10 to 11 s behind real time. An independent check also saw a lag of 1.07 s with no cut, after the store had changed its

@@ -1,6 +1,6 @@
 # Large deltas caused one failover after another on a lossy path
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** With 2,000 groups and 40,000 tenants, round trips of 150 ms and 2% loss, 8 of 25 blackouts took
   over 10 s, and up to 17.7 s. The simulator has no congestion control, so only real TCP showed it.

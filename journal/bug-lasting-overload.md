@@ -1,6 +1,6 @@
 # An overload outlasts its cause (open)
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it shows.** After the store or a zone has been away for 20 s, a fleet that was 50 to 80% busy stays overloaded
   for as long as the load lasts. Calls are owed service for 46 to 61 s, and hundreds of healthy servers are revoked:

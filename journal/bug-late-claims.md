@@ -1,6 +1,6 @@
 # A standby claimed a group too late after a restart and two failing primaries
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** Under the longest lease, on lossy links, a bare majority of four members restarted the store. The
   group's first primary died, and its second lost TCP, both hidden from the client and the last standby. In 47 of 1,500

@@ -1,6 +1,6 @@
 # Late heartbeats of an earlier cluster stopped a member
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A new cluster formed at the addresses of a wiped one. Two heartbeats of the old one arrived seconds
   late, and a sound member exited.

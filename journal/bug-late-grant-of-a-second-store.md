@@ -1,6 +1,6 @@
 # A late grant led a server back toward a second store
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** `TestServersThatHaveLeftASecondStoreAreNotWonBack` failed under 9 of 400 values of `-sim.seed`: a
   server took up to 3 s longer to register with the real store.

@@ -1,6 +1,6 @@
 # Late grants of a member's earlier start kept a primary from ever serving
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by a sweep of the simulator's seeds.
 
 - **How it showed.** `tso-lab sim --seed 179917978309545` at c967ba44 gave no service. A primary kept its lease and said
   that it was ready, but answered nobody and confirmed no seal.

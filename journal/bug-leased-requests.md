@@ -1,6 +1,6 @@
 # A paused host sent a Go client's timestamps back
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A host that ran a client and its primary was paused for 4 s, clocks included. The client's next
   timestamp was 3 to 6 s below one that the successor had issued. Equal freezes at different times did the same, and so

@@ -1,6 +1,6 @@
 # A server's routes could hang or fill a client
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In an independent check, two replies hung another server, and a Go client, for good. Reading the
   code then showed that a thief could also make a client keep any number of addresses.

@@ -1,6 +1,6 @@
 # A lost era with a higher number stopped every failover
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** Three members restarted under fast clocks, and then again from an old disk under right ones. When
   the third returned, all were ready, and a dead primary was never replaced.

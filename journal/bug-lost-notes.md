@@ -1,6 +1,6 @@
 # A backup or a rebalance could be missing from `tso events`
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** By reading: the command succeeded, its leader died, and the history had no record of it.
 - **Cause.** These commands have no log entry of their own. The leader proposed a note of them, and answered without

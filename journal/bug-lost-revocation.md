@@ -1,6 +1,6 @@
 # A revocation is lost with every copy of the list
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** With every disk emptied and every process restarted, a revoked operator ran `tso init`.
 - **Cause.** Without `revoked.crt`, each process then has exactly the state that it would have if nothing had been

@@ -1,6 +1,6 @@
 # Nothing was committed while the leader's snapshots were lost
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the work on other fixes; by whom was not recorded.
 
 - **How it showed.** In the simulator, two members of six returned from a long absence just as a third member and a
   primary died. The leader's heartbeats reached the two, and its snapshots did not. The primary never got a successor.

@@ -1,6 +1,6 @@
 # A member's revoked key yielded the store's later secrets
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by an independent check of another fix.
 
 - **How it showed.** An independent check replaced a member's files and revoked its old key, with no restart. From that
   key, it then worked out the store's part of a secret that the member made after the revocation. A thief could so have

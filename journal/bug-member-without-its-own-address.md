@@ -1,6 +1,6 @@
 # A member that could not reach its own address served no HTTP or gRPC caller
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the work on other fixes; by whom was not recorded.
 
 - **How it showed.** Behind some NATs and load balancers, a machine cannot reach the address at which others reach it.
   Such a member kept every call for 5 s and then refused it, where it had earlier redirected.

@@ -1,6 +1,6 @@
 # A new store waited for a member with a hung disk
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** It was first only reasoned, and then shown in the simulator. The leader had applied the entry that
   forms the cluster when its disk hung, and the others lost power. They then neither formed a cluster nor restarted this

@@ -1,6 +1,6 @@
 # An odd store waited though a majority had never stopped
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by an independent check of another fix.
 
 - **How it showed.** An independent check healed only a bare majority after each burst of faults. In two of some 450
   runs a store of five then waited for a fourth member, though none of the three had stopped. One of them had been cut

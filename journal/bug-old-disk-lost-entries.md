@@ -1,6 +1,6 @@
 # One old disk undid commands and sent timestamps back
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** One of three members was down. After a blackout, that member and an old disk of another restarted
   the store. Confirmed creates, deletes and revocations were undone, and one flipped bit in a last record did the same.

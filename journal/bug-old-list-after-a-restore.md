@@ -1,6 +1,6 @@
 # An old list of addresses stopped working after a restore
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by an independent check of another fix.
 
 - **How it showed.** A list with one present member and three former ones is allowed. After a restore on the same
   machines, the new cluster had had only one of the four, so [callers with that list](bug-stale-address.md) would wait

@@ -1,6 +1,6 @@
 # A store never restarted if only a wiped member knew of the last restart
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by a sweep of the simulator's seeds.
 
 - **How it showed.** `tso-lab sim --seed 952002491` at c967ba44 gave no service. A strict store of three waited for good
   with every member up. Seed 179918037410508 had the same cause.

@@ -1,6 +1,6 @@
 # An overloaded server was replaced as if its load were light
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** `TestStallOfOneBusyServerBringsDownNoOther` failed under 6 of 100 values of `-sim.seed`, of which
   CI runs one. While one of six busy servers was stalled, another was revoked (4 seeds), or lost its groups to claims

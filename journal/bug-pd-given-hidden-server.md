@@ -1,6 +1,6 @@
 # TiKV's client was given its hidden server again
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** With a server hidden, and the client's member silent 5.5 s later, the client waited 12 s. A caller
   that made one call every 12 s was never served. While successors failed in turn, the client was given one hidden

@@ -1,6 +1,6 @@
 # TiKV's client never worked if it started in an outage
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A client that was made 100 s before its tenant could be served said "tso client is nil" for good:
   with the servers down, behind an agent whose cluster was down, or before `tso init`.

@@ -1,6 +1,6 @@
 # The liveness probe would kill a member that a crowd was dialling
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** With 5,000 handshakes a second on two cores, 18 and 24 of 30 probes failed. Kubernetes would have
   killed a healthy member, and sent its crowd to the others.

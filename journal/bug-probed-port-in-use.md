@@ -1,6 +1,6 @@
 # A test's free port was still in use
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by CI.
 
 - **How it showed.** One run of CI failed as a cluster of `test/pdclient` started: "address already in use".
 - **Cause.** The lab opens and closes a port to see that it is free, and a proxy then listens there. A child process has

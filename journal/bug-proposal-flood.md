@@ -1,6 +1,6 @@
 # A server's proposals could stall the log
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In an independent check, proposals of 4 MB kept honest calls waiting for 5 s, and once left the
   store without a leader, so that the key could not be revoked.

@@ -1,6 +1,6 @@
 # A quiet server's repeated requests excused its bad link
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** `TestServersThatAreAllLossyButOneAreReplacedInTime` failed under 9 of 400 values of `-sim.seed`, and
   under 14 of 100 once every request was confirmed and stores had four members.

@@ -1,6 +1,6 @@
 # A member that could not save said that it was ready
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** One member's disk was full, and all answered `/readyz`. A node with another member and a primary
   was then drained, as the disruption budget allowed, and a tenant was not served for 20 s.

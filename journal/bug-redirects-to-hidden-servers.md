@@ -1,6 +1,6 @@
 # Members sent callers to servers that could not answer them
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** HTTP and gRPC callers waited up to 45 s while two servers were hidden from them. A member on the
   small side of a partition sent them to the server beside it for as long as the partition lasted.

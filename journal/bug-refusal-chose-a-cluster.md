@@ -1,6 +1,6 @@
 # A refusal made a new server choose another cluster
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by an independent check of another fix.
 
 - **How it showed.** One address on a new server's list had passed to a server of another cluster, which shared the
   authority and had once revoked a key. The new server chose that cluster at once, and was certain of it. It would join

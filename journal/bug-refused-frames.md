@@ -1,6 +1,6 @@
 # One malformed frame hid a client's calls from the limit on memory
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by an independent check of another fix.
 
 - **How it showed.** In an independent check, two connections of one tenant's client took 516 MiB of a server with
   `--client-memory 32`.

@@ -1,6 +1,6 @@
 # Removing a member declared its disk destroyed
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In the simulator, a member was removed while it was down, and started later. With one old disk of
   another member it ran a second store, and timestamps went back by 5 s.

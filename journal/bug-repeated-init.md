@@ -1,6 +1,6 @@
 # Repeats of `init` kept every other command out
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by a sweep of the simulator's seeds.
 
 - **How it showed.** In 4 of 102,000 fresh seeds at c967ba4, such as 179917978310317, a healthy store accepted no command
   for 10 s. Each was refused with "the command could undo a later init".

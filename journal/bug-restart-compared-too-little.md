@@ -1,6 +1,6 @@
 # A restart counted members whose logs it had not compared
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** With one old disk, even a strict store lost a confirmed create, in three ways. A member that only
   the log had added was missing. Or the old leader was still saving the entry, and then committed it with an

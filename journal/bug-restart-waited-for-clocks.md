@@ -1,6 +1,6 @@
 # A restart waited for as long as two clocks differed
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A bare majority restarted with one server, and one clock was a day wrong. It served nobody for a
   day.

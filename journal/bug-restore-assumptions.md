@@ -1,6 +1,6 @@
 # A restore that is told something false goes back
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A tenant goes back if it was advanced after the backup and `--advanced-to` does not say so; if the
   old clocks were over 10 s ahead; or if the old cluster only seemed to have stopped.

@@ -1,6 +1,6 @@
 # A restore never finished while the leader kept changing
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the work on other fixes; by whom was not recorded.
 
 - **How it showed.** `TestLargeCatalogIsRestoredWhole` timed out on a busy machine. With a new leader every 5 s, no
   restore finished. Meanwhile the command's lines of progress advised `tso init`.

@@ -1,6 +1,6 @@
 # A store member that is restored from a snapshot of its memory (open for three or five members)
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 A restored member has forgotten votes, grants and entries, and still counts itself proven. A store of four or six is now
 safe from any one such member. That costs each log entry one more round trip between the members.

@@ -1,6 +1,6 @@
 # A restored machine drew the same random numbers again
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** By reasoning, and then in a test of the client's core. If the hypervisor does not announce a
   restore, the kernel's generator repeats itself. A client then takes a recorded reply, and two copies of a server draw

@@ -1,6 +1,6 @@
 # A restored server could stay out of service
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by a sweep of the simulator's seeds.
 
 - **How it showed.** In seeded runs that copy servers' memories, a tenant went unserved for 10 s, or for good, after its
   only reachable server was restored from a snapshot. The original had completed no round since the snapshot.

@@ -1,6 +1,6 @@
 # A server that was restored from a snapshot of its memory repeated values
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A tenant got one timestamp twice, even with confirmed requests, when its primary was restored: with
   grants on their way, after one round, after the members had restarted, or beside its original.

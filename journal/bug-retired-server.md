@@ -1,6 +1,6 @@
 # Plain callers followed a retired server's address to another cluster
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A server was retired, and another cluster's server got its address. The Python example, and a
   client that kept every rule of the datagram protocol, went an hour back.

@@ -1,6 +1,6 @@
 # A client with a good ticket stopped retrying while it waited for another
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** Under TLS, 300 clients shared a process with goroutines that kept every thread busy. After a
   restart of the store the last was served in 32 s. Without TLS that took 1 s.

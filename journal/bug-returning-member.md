@@ -1,6 +1,6 @@
 # Adding a removed member again cost every server its groups
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the work on other fixes; by whom was not recorded.
 
 - **How it showed.** A member was removed and then added again, or a newcomer's addition was called off and begun again,
   while its process kept running. Every server took itself for a copy of its own memory, and registered anew.

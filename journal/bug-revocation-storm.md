@@ -1,6 +1,6 @@
 # Overloaded servers were revoked by the hundred, and one server got their groups
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** This is the fourth loop of [an overload that outlasts its cause](bug-lasting-overload.md). After an
   outage, some 500 live servers were revoked in a minute, and one server came to lead every group.

@@ -1,6 +1,6 @@
 # A revoked member misled a starting process or a client
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In an independent check, a thief at a revoked member's address answered a starting server first,
   and said that the honest members were revoked. The server never served again. A member's key also worked from a

@@ -1,6 +1,6 @@
 # A revoked server still answered clients
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In an independent check, a thief kept a server's address. 20 s after the revocation it gave
   timestamp 1, by datagram and on a stream. On a stream it did so even after its certificate had expired.

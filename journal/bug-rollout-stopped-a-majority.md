@@ -1,6 +1,6 @@
 # A Kubernetes rollout did not wait, and could stop a majority
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** An independent check ran the StatefulSet controller of Kubernetes 1.30 on the manifests. It
   replaced members 2 s apart, where deploy/README.md said 35 s, and a new client then waited 27 s for DNS. With one

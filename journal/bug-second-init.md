@@ -1,6 +1,6 @@
 # A second `tso init` sent timestamps back
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A restart of the store had put the groups 6 s ahead. Every disk was then lost, every server
   stopped, and `tso init` was run again, as a deployment's script would. A tenant went back 5 s.

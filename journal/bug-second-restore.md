@@ -1,6 +1,6 @@
 # A second restore of one file went back
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** Two restores of one file 8 s apart, with clocks 10 s apart, went back 2 s. With right clocks, so
   did a restore of a file after a backup of its successor had been restored.

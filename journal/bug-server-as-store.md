@@ -1,6 +1,6 @@
 # A server could answer as the store
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In an independent check, a thief with a server's key replaced a client's list of members for good,
   and gave it timestamp 1 after the revocation.

@@ -1,6 +1,6 @@
 # A server behind a TCP proxy did not join
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by an independent check of another fix.
 
 - **How it showed.** A restarted server never joined if half or more of its `--store` addresses were proxies that pass
   only TCP. It had done so before servers began to [choose their cluster](bug-stale-address.md).

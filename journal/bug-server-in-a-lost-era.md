@@ -1,6 +1,6 @@
 # A server that ran in a lost era never served again
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the work on other fixes; by whom was not recorded.
 
 - **How it showed.** Three members with `--trust-clocks` restarted under fast clocks, and then again from an old disk
   under right ones. A server that had run from one restart to the other never registered.

@@ -1,6 +1,6 @@
 # A server's messages could exhaust a member
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In an independent check, four messages of 4 MB took 3 GiB of a member's memory.
 - **Cause.** A message was decoded before its sender's role was checked, and one byte can decode to a record of

@@ -1,6 +1,6 @@
 # A group that was ahead of real time ran short of room, and its tenants were throttled
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by a sweep of the simulator's seeds.
 
 - **How it showed.** Two scenarios failed under about one value of `-sim.seed` in a hundred. Calls waited up to 400 ms
   after `init` or a restart, with no fault but a stall of 100 ms.

@@ -1,6 +1,6 @@
 # Short queues stay full after an overload (open)
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it shows.** In the simulator, ports that queue 8 packets and are 80% busy still overflow 10 s after an overload
   has ended. A third to two thirds of the calls are slow, and all are served in time. Queues of 42 packets stay

@@ -1,6 +1,6 @@
 # A server that had stalled for 18 ms inherited no group, two leases later
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by a sweep of the simulator's seeds.
 
 - **How it showed.** `TestServerThatWasDelayedTwoLeasesAgoInheritsItsShareOfADeadServersGroups` failed under 6 of 300
   values of `-sim.seed`.

@@ -1,6 +1,6 @@
 # A server that was too slow for its share kept it, unless it failed twice
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the work on other fixes; by whom was not recorded.
 
 - **How it showed.** Once clients repeated their requests less, `TestSlowServerIsGivenLess` failed under 4 seeds of 12.
   The slow server limped on with a standing queue, and was never revoked.

@@ -1,6 +1,6 @@
 # A slow path to the store stopped service for good
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** Under the default lease, nobody was ever served once a round trip to the store took 260 ms. Under
   `--lease 3s`, a client was never served if grants took over 1 s.

@@ -1,6 +1,6 @@
 # One stale address chose the cluster
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A member was replaced, and another cluster later put a member at its address. With no fault at all,
   a third of new Go clients, and some restarted servers, got timestamps an hour back. Most deletes also deleted the

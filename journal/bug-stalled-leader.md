@@ -1,6 +1,6 @@
 # A leader that gets no entry across was never replaced
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In the simulator, the leader's heartbeats and probes reached the other members, and its log entries
   did not. A dead primary then got no successor for as long as the fault lasted. This was also the cause of the untraced

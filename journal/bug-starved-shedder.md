@@ -1,6 +1,6 @@
 # A flood outlasted itself on a server that was short of CPU
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A flood of 3 s kept other callers waiting for 15 to 22 s, in
   `TestFloodOfForwardedRequestsCostsNoServerItsLease` under the race detector, beside twelve busy loops on three cores.

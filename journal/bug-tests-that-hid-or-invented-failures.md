@@ -1,6 +1,6 @@
 # Tests that invented a failure, or hid one
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 None of these is a bug of the oracle. Each made CI say something untrue.
 

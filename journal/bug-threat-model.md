@@ -1,6 +1,6 @@
 # The threat model understated what a server's key can do
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** It said that a server can change only its own groups. In an independent check, a server took pinned
   groups from healthy primaries.

@@ -1,6 +1,6 @@
 # One member's grant could set timestamps behind real time
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** Timestamps lagged by over 1 s for a moment after a member's clock had frozen. And one false grant,
   for a round far in the future, kept a server from ever taking the time again.

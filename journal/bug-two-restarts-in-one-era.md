@@ -1,6 +1,6 @@
 # Two restarts took one era, and a member kept another catalog
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** The store had once restarted while its clocks were a day fast. After two more restarts, one with an
   old disk, a member called a tenant unknown that was being served, for good.

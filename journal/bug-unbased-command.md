@@ -1,6 +1,6 @@
 # A late change without `based_on` undid a confirmed one
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A program called `Admin/Change` without `based_on`. Its delete timed out, arrived late, and removed
   a tenant that had been created afterwards.

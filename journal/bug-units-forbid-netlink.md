@@ -1,6 +1,6 @@
 # Under systemd a process could not list its IPs
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** By reading. A process that advertises a secondary IP would reply from the primary one, and a
   stateful firewall would drop the replies.

@@ -1,6 +1,6 @@
 # A member whose log could not be read exited at every start
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** The member said "cannot open data directory" and "input/output error", and exited. A bad sector
   gives that error (EIO), and so does a flipped bit under ZFS or Btrfs.

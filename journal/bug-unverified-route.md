@@ -1,6 +1,6 @@
 # A thief kept a client from verifying its route
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** In an independent check, a thief held a server's address for a second. 30 s after the revocation, a
   client still got timestamp 1.

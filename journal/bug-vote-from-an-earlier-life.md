@@ -1,6 +1,6 @@
 # A late call for votes added up two forgotten votes
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the review of e69f4ed.
 
 - **How it showed.** A store of four lost a confirmed create, though only one disk was old at a time. A candidate froze
   with one vote, and woke after two disks had gone back in turn.

@@ -1,6 +1,6 @@
 # An outage could give a permanent error
 
-Date: 2027-01-05
+Date: 2027-01-05. Found by the work on other fixes; by whom was not recorded.
 
 - **How it showed.** If another cluster answered at every address that a Go client knew, its calls failed at once with
   `ErrWrongCluster`, though its own cluster might only be down. The simulator's judge excused that. gRPC and TiKV's
