@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -190,4 +191,30 @@ func TestLargeCatalogIsRestoredWhole(t *testing.T) {
 	next := &rig{Cluster: startCluster(t, cluster.Config{Binary: plain}), t: t}
 	next.run(restoreCommand, file, "none")
 	next.get(tenants)
+}
+
+// The first restore has to assume that the advance came just after its backup, and so goes further than the second would.
+func TestSecondRestoreFromAnotherBackupContinuesAboveTheFirst(t *testing.T) {
+	longTest(t)
+	r := start(t, shape{})
+	first, second := &rig{Cluster: startCluster(t, cluster.Config{Servers: 2}), t: t}, &rig{Cluster: startCluster(t, cluster.Config{Servers: 2}), t: t}
+	early, late := filepath.Join(t.TempDir(), "early.backup"), filepath.Join(t.TempDir(), "late.backup")
+	r.run("backup %s", early)
+	r.run("tenant advance 1 --to %d", r.get(1)+hour)
+	r.run("backup %s", late)
+	highest := r.get(2) + 2*hour
+	r.run("tenant advance 2 --to %d", highest)
+	r.lose()
+
+	printed := first.run(restoreCommand, late, highest)
+	r.continuesOn(first.Cluster)
+	killAll(first.Processes())
+
+	advancedTo := fmt.Sprint(highest)
+	if advice := regexp.MustCompile(`give --advanced-to (\d+)`).FindStringSubmatch(printed); advice != nil {
+		advancedTo = advice[1]
+	}
+	second.run(restoreCommand, early, advancedTo)
+	r.tenants = []uint64{1, 2, 3}
+	r.continuesOn(second.Cluster)
 }

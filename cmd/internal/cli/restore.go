@@ -83,17 +83,25 @@ func (r restoration) run(ctx context.Context, client admin.Client, path string) 
 		return result{}, err
 	}
 	b.RevokedKeys = append(b.RevokedKeys, revoked...) // Some may have been revoked after the backup was taken.
-	report := contentsJSON(b)
+	report, advance := contentsJSON(b), ""
+	if advancedTo > b.Time {
+		status, err := client.Status(ctx)
+		if err != nil {
+			return result{}, err
+		}
+		after := b.AdvancedToAfter(advancedTo, stamp.At(status.Store.Time))
+		report["advanced_to"], advance = strconv.FormatUint(uint64(after), 10), fmt.Sprintf(advancedByRestore, after)
+	}
 	if r.dryRun {
 		report["dry_run"] = true
-		return result{"dry run: nothing has changed\nwould have restored " + contents(b), report}, nil
+		return result{"dry run: nothing has changed\nwould have restored " + contents(b) + advance, report}, nil
 	}
 	if r.overrule {
 		if err := client.OverruleAll(ctx); err != nil {
 			return result{}, err
 		}
 	}
-	return result{fmt.Sprintf(restored, contents(b)), report}, client.Restore(ctx, backup.Encode(b), advancedTo, r.clocksAhead)
+	return result{fmt.Sprintf(restored, contents(b)+advance), report}, client.Restore(ctx, backup.Encode(b), advancedTo, r.clocksAhead)
 }
 
 // stated returns the value of --advanced-to. It fails unless the operator gave both that flag and
@@ -119,10 +127,14 @@ A restore is safe only if all of this is so, and it will not guess:
      Say so with --old-cluster-stopped.
   2. You know the furthest that any tenant was advanced, or created above, after %s.
      Give it with --advanced-to TIMESTAMP, which advances every tenant, or say --advanced-to none.
-     If this backup was restored before, that restore's --advanced-to counts, as does any advance after it.
+     An earlier restore that had --advanced-to is an advance too, even if it failed. If it was of another file,
+     give the value that it printed; with --dry-run it prints one again. Any advance after it counts as well.
   3. The old store's clocks were never more than %d s ahead of the new store's.
      If they were, give as --advanced-to the timestamp that they would show now,
      had they never been stopped or set right, and add --old-clocks-ahead`
+
+const advancedByRestore = `
+this restore advances every tenant: if you ever restore another backup of the old cluster, give --advanced-to %d`
 
 const restored = `restored %s
 next:

@@ -139,6 +139,17 @@ func (b *Backup) raise(offset, advancedTo stamp.Timestamp) stamp.Timestamp {
 	return offset + min(offsetFor(advancedTo, b.Time), stamp.Max+1-offset)
 }
 
+// AdvancedToAfter returns the advance that a restore of b amounts to, if it is given advancedTo once the old cluster has
+// stopped by now. That lies beyond advancedTo by the backup's age and more, which no other backup can tell. So a later
+// restore of another backup of the old cluster must be given the result.
+func (b *Backup) AdvancedToAfter(advancedTo, now stamp.Timestamp) stamp.Timestamp {
+	furthest := b.LeastOffset
+	for _, offset := range b.Offsets {
+		furthest = max(furthest, offset)
+	}
+	return max(now+RestoreSlack, b.Time) + b.raise(furthest, advancedTo)
+}
+
 // valid reports whether a catalog could have produced b. A checksum proves only that the file is as it was written.
 func (b *Backup) valid() bool {
 	switch {
