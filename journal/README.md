@@ -189,6 +189,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A backup replaced a better one](bug-backup-replaced.md)
 - [A second `tso init` sent timestamps back](bug-second-init.md) (**limit**)
 - [A second restore of one file went back](bug-second-restore.md)
+- [A second restore, from another backup, went back](bug-second-restore-from-another-file.md)
 - [A backup from the future, restored twice, repeated timestamps](bug-future-backup-restored-twice.md) (**limit**)
 - [A restore that is told something false goes back](bug-restore-assumptions.md) (**limit**)
 - [A delete in a store without groups gave a false bound, or undid `init` or `restore`](bug-delete-before-restore.md)
@@ -229,6 +230,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Late or stuck
 
+- [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md)
 - [An overload outlasts its cause](bug-lasting-overload.md) (**open**)
 - [A failover was late while starved members moved groups](bug-failover-amid-moves.md)
 - [A slow path to the store stopped service for good](bug-slow-store.md)

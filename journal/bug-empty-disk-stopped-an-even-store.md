@@ -1,6 +1,7 @@
 # One empty disk stopped an even store
 
-Date: 2027-01-05. Since [a later fix](bug-empty-disk-completed-a-second-store.md), the half must be proven.
+Date: 2027-01-05. Found by the review of e69f4ed.
+Since [a later fix](bug-empty-disk-completed-a-second-store.md), the half must be proven.
 
 - **How it showed.** A store of two waited for ever after one disk was emptied. So did a store of four with another
   member down.

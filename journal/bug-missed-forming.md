@@ -1,6 +1,7 @@
 # A member that had missed the forming of the cluster kept a wiped one from restarting the store
 
-Date: 2027-01-05. Since [a later fix](bug-empty-disk-completed-a-second-store.md), an operator must vouch for such a half.
+Date: 2027-01-05. Found by a sweep of the simulator's seeds.
+Since [a later fix](bug-empty-disk-completed-a-second-store.md), an operator must vouch for such a half.
 
 - **How it showed.** `tso-lab sim --seed 483690467743342` at 63b5795 gave no service. Three of four members were up: one
   with the whole log, one with an empty disk, and one whose log ended before the entry that formed the cluster. They

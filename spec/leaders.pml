@@ -14,7 +14,9 @@ mtype = {
 	same_log,    /* A vote counts only for a candidate with the log that it was given for. */
 	join_first,  /* A member that has restarted reserves nothing until its log holds its nonce. */
 	filled,      /* A place that a member's log fills counts as reserved. */
-	ask_majority /* A read waits until it has all that a majority has saved, and does not take the leader's word. */
+	ask_majority, /* A read waits until it has all that a majority has saved, and does not take the leader's word. */
+	own_log,     /* It may pass over saved entries, but only those that its own log holds, */
+	no_concern   /* and that do not concern it. */
 };
 
 #define PLACES 3
@@ -56,6 +58,15 @@ hidden byte i;
 #define placed(k, j) (kept(digest) -> has(m[j].answers[c[k].appended], c[k].log[c[k].appended]) : m[j].answers[c[k].appended] != 0)
 #define saved(k, j) (m[j].length > c[k].committed && m[j].log[m[j].length - 1] != OLD)
 #define nothingNewer(k, j) (present(j) && m[j].length <= c[k].committed)
+
+/* Whether a read about the entry e may pass over all that a member has saved. */
+#define passes(k, j, e, n) (n < c[k].committed || n >= m[j].length || \
+	(n < c[k].appended && sameTerm(m[j].log[n], c[k].log[n]) || !kept(own_log)) && (c[k].log[n] != e || !kept(no_concern)))
+#define nothingAbout(k, j, e) (present(j) && passes(k, j, e, 0) && passes(k, j, e, 1) && passes(k, j, e, 2))
+#define lacks(k, e, n) (has(received, n + 1) && issuer[n] == e && c[k].committed <= n)
+#define readAbout(k, e) d_step { \
+	c[k].committed > 0 && two(nothingAbout(k, 0, e), nothingAbout(k, 1, e), nothingAbout(k, 2, e)) -> \
+	assert(!lacks(k, e, 1) && !lacks(k, e, 2)) }
 
 #define fills(j) (kept(filled) && m[j].length > m[j].held)
 #define follows(k, j) (fills(j) -> m[j].length <= c[k].appended : \
@@ -111,6 +122,9 @@ inline copy(k) {
 		c[k].committed > 0 && (two(nothingNewer(k, 0), nothingNewer(k, 1), nothingNewer(k, 2)) || !kept(ask_majority)) ->
 		assert(c[k].committed >= highest)
 	}
+	:: readAbout(k, 1)
+	:: readAbout(k, 2)
+	:: readAbout(k, SHARED)
 	:: d_step {
 		joining && c[k].committed > c[k].nonceAfter && c[k].log[c[k].committed - 1] < EMPTY -> joining = false;
 		for (i : 0 .. PLACES - 1) { m[0].log[i] = (i < c[k].committed -> c[k].log[i] : 0) }

@@ -24,7 +24,12 @@ func (s *adminService) Backup(ctx context.Context, _ *tsov1.BackupRequest) (*tso
 		b, refusal = c.Backup()
 		return refusal
 	})
-	err = s.note(ctx, "backup", err)
+	if _, unconfirmed := errors.AsType[*store.NotLeaderError](err); unconfirmed {
+		b, err = s.store.BackupOfLog()
+		_ = s.note(ctx, "backup", err) // The event may be stuck behind a command, and the backup matters more.
+	} else {
+		err = s.note(ctx, "backup", err)
+	}
 	if err != nil {
 		return nil, adminError(err)
 	}

@@ -47,7 +47,7 @@ func (n *memberNode) confirmKeys(now clock.Instant) {
 	if n.keyring.Current(confirmInterval) || !n.confirmAskedAt.TryReset(confirmRetry, now) {
 		return
 	}
-	n.member.ConfirmCatalog(now, func(current bool) {
+	n.member.ConfirmRevokedKeys(now, func(current bool) {
 		if current {
 			n.refuseKeys(&n.member.Catalog().RevokedKeys)
 			n.keyring.NoteCurrent(now)

@@ -75,6 +75,8 @@ func (m *member) ConfirmLead() error {
 	return nil
 }
 
+func (m *member) BackupOfLog() (*catalog.Backup, error) { return nil, m.ConfirmLead() }
+
 func (m *member) Read(func(*catalog.Catalog) *catalog.Error) error { return m.ConfirmLead() }
 
 func (m *member) Rebalance(context.Context, *ids.Position, bool) ([]catalog.Operation, error) {

@@ -23,6 +23,12 @@ func keysRevokedBy(op Operation) []ids.RevokedKey {
 	return op.Keys
 }
 
+// MayRevokeKeys reports whether a command names any key to revoke.
+func (cmd *Command) MayRevokeKeys() bool {
+	revokes := func(op Operation) bool { return len(keysRevokedBy(op)) > 0 }
+	return cmd.Submit != nil && slices.ContainsFunc(cmd.Submit.Operations, revokes)
+}
+
 // withKeys returns the list as it would be with more keys, and without the entries that have expired.
 func (c *Catalog) withKeys(more []ids.RevokedKey) (keys []ids.RevokedKey) {
 	all, now := slices.Concat(c.RevokedKeys.Keys, more), c.Time.Time().UnixMilli()

@@ -23,7 +23,7 @@ import (
 //     entries, so of two copies that differ, only one can go on. The other's entry never reaches any log.
 //   - A new leader's first entry is empty, and its place follows from the leader's log. So a member votes only once in a
 //     term, even for the same candidate, and the vote counts only for a candidate with the log that it was given for.
-//   - Nobody takes a leader's word for what is committed: see reads in requests.go.
+//   - Nobody takes a leader's word for what is committed: see reads.go.
 //   - A member that finds that it has forgotten something starts afresh, and joins again.
 //
 // Reservations are not saved. A member that starts again has joined before it reserves anything, so its log holds its

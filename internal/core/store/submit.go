@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/raftlog"
 )
 
 const (
@@ -115,15 +116,35 @@ func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error
 
 // ConfirmLead finds out whether this member still leads. A deposed leader believes for a while that it leads, though
 // its catalog lacks what the new leader has committed. ConfirmLead calls done during this event or a later one. If
-// done's error is nil, the catalog then holds all that was committed before ConfirmLead was called.
+// done's error is nil, the catalog then holds all that was committed before ConfirmLead was called, apart from
+// routine entries.
 func (m *Member) ConfirmLead(now clock.Instant, done func(error)) {
+	m.confirmLead(now, wholeCatalog, done)
+}
+
+// ConfirmLog is ConfirmLead for a store that cannot commit a command which some members have saved. It passes done this
+// member's saved log, which holds all that was committed before the call, and may hold more.
+func (m *Member) ConfirmLog(now clock.Instant, done func(raftlog.Image, error)) {
+	m.confirmLead(now, onlyVoters, func(err error) {
+		if err == nil && !m.log.holds(m.catalog.Applied) {
+			err = m.NotLeader()
+		}
+		if err != nil {
+			done(raftlog.Image{}, err)
+			return
+		}
+		done(m.image(), nil)
+	})
+}
+
+func (m *Member) confirmLead(now clock.Instant, about concern, done func(error)) {
 	m.now = now
 	defer m.settle()
 	if !m.caughtUp() || len(m.reads.waiting) >= maxReads {
 		done(m.NotLeader())
 		return
 	}
-	m.read(func(current bool) {
+	m.read(about, func(current bool) {
 		if current {
 			done(nil)
 		} else {

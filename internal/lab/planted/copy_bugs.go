@@ -12,9 +12,18 @@ var copyBugs = []bug{
 	plant("a restored leader counts its original's reservations", "core/store/copies.go",
 		"\thash.Write(data)\n", "").
 		caughtBy(simulator, "TestRestoredLeaderCountsNoAnswerToItsOriginal"),
-	plant("a restored leader is believed about what is committed", "core/store/requests.go",
-		"known && !m.catalog.Applied.Before(saved) {", "known && (true || !m.catalog.Applied.Before(saved)) {").
+	plant("a restored leader is believed about what is committed", "core/store/reads.go",
+		"known && (!m.catalog.Applied.Before(saved) ||", "known && (true ||").
 		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleCatalog"),
+	plant("a read passes over a command", "core/store/reads.go",
+		"c == wholeCatalog && !cmd.Routine()", "false").
+		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleCatalog"),
+	plant("a read passes over a revocation", "core/store/reads.go",
+		"return cmd.MayRevokeKeys()", "return false").
+		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleListOfRevokedKeys"),
+	plant("a read waits for every entry to be committed", "core/store/reads.go",
+		"m.isCurrent(r, m.scanFor(r.concern))", "false").
+		caughtBy(simulator, "TestReadsEndThoughEntriesAreNotCommitted"),
 	plant("a restored candidate gets a second vote", "core/store/copies.go",
 		"case kind == pb.MsgVote && term", "case false && term").
 		caughtBy(simulator, "TestRestoredCandidateWinsNoTermWithAnotherLog"),

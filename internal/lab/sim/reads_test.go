@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+	"github.com/ledgerline/tso/internal/core/store"
+)
+
+// reads tells which reads a member completes within a second.
+func (s scenario) reads(m *Machine) (whole, keys bool, backup *catalog.Backup) {
+	m.do(func(now clock.Instant) {
+		m.member().ConfirmLead(now, func(err error) { whole = err == nil })
+		m.member().ConfirmRevokedKeys(now, func(current bool) { keys = current })
+		m.member().ConfirmLog(now, func(image raftlog.Image, err error) {
+			if err == nil {
+				backup, _ = store.BackupOf(image)
+			}
+		})
+	})
+	s.Run(time.Second)
+	return whole, keys, backup
+}
+
+// The leader and one follower save every raise, and no third member does.
+func TestReadsEndThoughEntriesAreNotCommitted(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*Machine){"two disks hang": (*Machine).HangDisk, "one hangs and one member is dead": (*Machine).Kill} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			leader := s.Leader()
+			followers := slices.DeleteFunc(slices.Clone(s.Members), func(m *Machine) bool { return m == leader })
+			followers[0].HangDisk()
+			lose(followers[1])
+			s.until("a raise is stuck", func() bool { return leader.member().Catalog().Applied.Before(followers[2].drive.last) })
+			whole, keys, _ := s.reads(leader)
+			s.expect(whole && keys, "behind a raise, the catalog was confirmed: %v; the revoked keys: %v", whole, keys)
+
+			s.submitAt(leader, creation(100))
+			s.until("a command is stuck", func() bool { return followers[2].drive.view().GroupOf(100) != nil })
+			_, keys, backup := s.reads(leader)
+			s.expect(keys && backup != nil, "behind a command, the revoked keys were confirmed: %v; a backup: %v", keys, backup != nil)
+			_, keys, _ = s.reads(followers[2])
+			s.expect(keys, "a follower did not confirm its revoked keys")
+		})
+	}
+}
+
+// The copy has saved the revocation, and has forgotten that it was committed.
+func TestRestoredLeaderConfirmsNoStaleListOfRevokedKeys(t *testing.T) {
+	s := newScenario(t)
+	leader, confirmed := s.Leader(), false
+	loseAcknowledgements := func() func() {
+		return s.Disturb(s.Members, []*Machine{leader}, Noise{Loss: 1, Only: raftMessages(pb.MsgAppResp)})
+	}
+	heal := loseAcknowledgements()
+	revoke := catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 1, Until: 1 << 50}}}
+	s.Submit(revoke, func(o catalog.Outcome) { confirmed = o.Err == nil })
+	s.until("the leader has saved the entry", func() bool { return len(leader.drive.view().RevokedKeys.Keys) > 0 })
+	snapshot := leader.Snapshot()
+	heal()
+	s.until("the command is confirmed", func() bool { return confirmed })
+
+	heal = loseAcknowledgements()
+	s.Run(ms)
+	snapshot.Restore(false)
+	leader.do(func(now clock.Instant) {
+		leader.member().ConfirmRevokedKeys(now, func(current bool) {
+			if current && len(leader.member().Catalog().RevokedKeys.Keys) == 0 {
+				s.failf("stale catalog: it lacks a revocation that was confirmed")
+			}
+		})
+	})
+	s.Run(time.Second)
+	heal()
+	s.recovers()
+}
