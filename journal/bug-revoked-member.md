@@ -36,13 +36,11 @@ Date: 2027-01-05. Found by the review of e69f4ed.
 - **What stays, and cannot be fixed.** Two members' keys, or the authority's, can pose as a whole store. Whoever hears
   nothing else cannot tell that from a store whose members were replaced. Having operators sign each change of members
   would raise the number of keys to a majority, and no design can raise it further.
-- **What stays, and is not fixed yet.** A client believes one member about routes, members and unknown tenants, so the
-  thief can stop it. An operator's command believes one member too. Each would need a second member's word first.
+- **Fixed later.** The thief could still [stop a client, or lie to an operator](bug-revoked-member-stops-client.md).
 - **Test.** For processes, `TestRevokedMemberCannotMisleadAServerThatStarts`,
   `TestStartingProcessBelievesOnlyAMajority` and `TestAMembersKeyIsOfNoUseAtAServersAddressOnTheSameHost`. For clients,
   `TestRevokedMemberCannotAnswerAClient`, `TestRevokedMemberThatHidesTheOthersCannotAnswerARunningClient`,
   `TestClientsFindTwoMembersToVouchWithinTenSeconds` and `TestClientThatReachesOneMemberIsServed`. `spec/revoked.pml`
-  models both rules. `TestRevokedMemberCannotStopAClient` and `TestTwoRevokedMembersCannotMisleadAServerThatStarts` are
-  expected to fail.
+  models both rules. `TestTwoRevokedMembersCannotMisleadAServerThatStarts` is expected to fail.
 - **Attacked.** An independent check noted that a Go client made with `WithTLS` reads no `revoked.crt`. docs/security.md
   now says so. A second found that the argument that no fix exists needed a store of one member, and made the rest.

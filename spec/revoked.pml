@@ -11,7 +11,8 @@ mtype = {
 	two_words,  /* It is so by the word of two of the group. */
 	two_vouch,  /* Two members vouch for a client's ticket. */
 	current,    /* A member vouches only if the leader has confirmed its list. */
-	same_list   /* And only if the ticket's list is its own. */
+	same_list,  /* And only if the ticket's list is its own. */
+	other_name  /* An error or a change counts only if another member, which is current, does not list its sender. */
 };
 
 #define THIEF 0
@@ -55,6 +56,12 @@ init {
 		agreeing = has(heard, THIEF) + (kept(current) -> 0 : count(heard & ~knows & ~1)) + (kept(same_list) -> 0 : count(heard & knows));
 		if
 		:: agreeing >= (kept(two_vouch) -> 2 : 1) -> receive(1, 1)
+		:: else
+		fi
+	:: /* A client or a command, to which the thief has said that a tenant is unknown, or that an advance is made. */
+		agreeing = (kept(other_name) -> 0 : has(heard, THIEF)) + (kept(current) -> 0 : count(heard & ~knows & ~1));
+		if
+		:: agreeing > 0 -> receive(1, 1)
 		:: else
 		fi
 	fi;

@@ -1,24 +1,32 @@
 package test
 
 import (
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
 	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/api/admin"
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
@@ -26,6 +34,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
 // poseAsCluster gives out tickets at an address, and answers their datagrams there, both as the store and as a server.
@@ -134,19 +143,24 @@ func TestRevokedMemberThatHidesTheOthersCannotAnswerARunningClient(t *testing.T)
 	}
 }
 
-// The thief has gone again by the time of the second call.
-func TestRevokedMemberCannotStopAClient(t *testing.T) {
-	longTest(t)
-	if knownbug.Expect(t, `after the thief has left`) {
-		return
-	}
-	r := &rig{Cluster: startCluster(t, secure), t: t}
+// stealMember revokes a follower's key. It returns the key, the member's address, and the certificates of a client that
+// has not heard of the revocation.
+func stealMember(t *testing.T) (r *rig, member *cluster.Process, key *trust.Credentials, dir string) {
+	r = &rig{Cluster: startCluster(t, secure), t: t}
 	r.run("init --groups 1 --tenants 1")
-	member, dir := without(r.Members(), r.leader())[0], assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "honest"}))
-	key := r.steal(certificatesOf(member))
+	member, dir = without(r.Members(), r.leader())[0], assert.Must(r.Certify(trust.Identity{Role: trust.Client, Name: "honest"}))
+	key = r.steal(certificatesOf(member))
 	member.Kill()
 	r.run("cert revoke %s", certificateIn(key.Dir()))
 	r.must(os.Remove(filepath.Join(dir, trust.RevokedFile)))
+	return r, member, key, dir
+}
+
+// The thief has gone again by the time of the second call.
+func TestRevokedMemberCannotStopAClient(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	r, member, key, dir := stealMember(t)
 	_, thief := answerStreamsAt(t, key, member.Address, func(wire.Request) wire.Reply {
 		return wire.Reply{Verdict: wire.Redirected, Membership: 1, Route: wire.Route{Seen: endOfTime, Members: []ids.Address{"127.0.0.1:1"}}}
 	})
@@ -161,6 +175,124 @@ func TestRevokedMemberCannotStopAClient(t *testing.T) {
 	}
 	if _, err := client.Next(deadline(t, promise), 1); err != nil {
 		t.Errorf("10 s after the thief has left: %v", err)
+	}
+}
+
+// At first the client hears only the thief. The thief is still there when the other members return.
+func TestRevokedMemberThatStaysCannotStopAClient(t *testing.T) {
+	longTest(t)
+	var changes atomic.Uint64
+	for name, lie := range map[string]func(self string) wire.Reply{
+		"the tenant is unknown":   func(string) wire.Reply { return wire.Reply{Verdict: wire.UnknownTenant} },
+		"the tenant is forbidden": func(string) wire.Reply { return wire.Reply{Verdict: wire.Forbidden} },
+		"it is the only member": func(self string) wire.Reply {
+			route := wire.Route{Seen: ids.Position{Term: changes.Add(1)}, Members: []ids.Address{ids.Address(self)}}
+			return wire.Reply{Verdict: wire.Redirected, Membership: 1, Route: route}
+		},
+		"its own ticket and cluster": nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, member, key, dir := stealMember(t)
+			options := []tso.Option{tso.WithCertificates(dir)}
+			if lie == nil {
+				poseAsCluster(t, key, member.Address, 1)
+			} else {
+				options = append(options, tso.WithStreamsOnly())
+				answerStreamsAt(t, key, member.Address, func(wire.Request) wire.Reply { return lie(member.Address) })
+			}
+			honest := without(r.Members(), member)
+			for _, p := range honest {
+				p.Pause()
+			}
+			client := r.dial(options...)
+			if got, err := client.Next(deadline(t, promise), 1); !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("the client got %d, %v from a revoked member", got, err)
+			}
+			for _, p := range honest {
+				p.Resume()
+			}
+			began := time.Now()
+			if _, err := client.Next(deadline(t, promise), 1); err != nil {
+				t.Errorf("10 s after the other members returned: %v", err)
+			}
+			t.Logf("served after %v", time.Since(began))
+		})
+	}
+}
+
+// yesMan says that every command has succeeded.
+type yesMan struct{ tsov1.UnimplementedAdminServer }
+
+func (yesMan) Position(context.Context, *tsov1.PositionRequest) (*tsov1.PositionResponse, error) {
+	return &tsov1.PositionResponse{}, nil
+}
+
+func (yesMan) Change(context.Context, *tsov1.ChangeRequest) (*tsov1.ChangeResponse, error) {
+	return &tsov1.ChangeResponse{}, nil
+}
+
+func (yesMan) Revoked(context.Context, *tsov1.RevokedRequest) (*tsov1.RevokedResponse, error) {
+	return &tsov1.RevokedResponse{Revocations: &tsov1.Revocations{Current: true}}, nil
+}
+
+func (yesMan) Backup(context.Context, *tsov1.BackupRequest) (*tsov1.BackupResponse, error) {
+	return &tsov1.BackupResponse{}, nil
+}
+
+// lieToOperator puts a yesMan at a revoked member's address. It returns an operator who has not heard of the revocation, and a
+// function that pauses the other members.
+func lieToOperator(t *testing.T) (operator admin.Client, hideOthers func()) {
+	r, member, key, _ := stealMember(t)
+	dir := assert.Must(r.Certify(trust.Identity{Role: trust.Operator, Name: "uninformed"}))
+	r.must(os.Remove(filepath.Join(dir, trust.RevokedFile)))
+	thief := grpc.NewServer(grpc.Creds(credentials.NewTLS(&tls.Config{Certificates: key.Accepting().Certificates})))
+	tsov1.RegisterAdminServer(thief, yesMan{})
+	go thief.Serve(assert.Must(net.Listen("tcp", member.Address)))
+	t.Cleanup(thief.Stop)
+	return admin.Client{Members: r.Store(), Credentials: assert.Must(trust.Load(dir, slog.New(slog.DiscardHandler)))}, func() {
+		for _, p := range without(r.Members(), member) {
+			p.Pause()
+		}
+	}
+}
+
+func TestRevokedMemberCannotLieToAnOperator(t *testing.T) {
+	t.Parallel()
+	operator, hideOthers := lieToOperator(t)
+	if file, err := operator.Backup(deadline(t, patience)); len(file) == 0 {
+		t.Errorf("the backup is empty: %v", err)
+	}
+	hideOthers()
+	if _, err := operator.Change(deadline(t, 3*time.Second), &tsov1.ChangeRequest{}); err == nil {
+		t.Error("a change succeeded, though only the thief has answered")
+	}
+}
+
+func TestBackupIsTrueThoughOnlyARevokedMemberAnswers(t *testing.T) {
+	if knownbug.Expect(t, `the thief's backup`) {
+		return
+	}
+	operator, hideOthers := lieToOperator(t)
+	hideOthers()
+	if _, err := operator.Backup(deadline(t, 3*time.Second)); err == nil {
+		t.Error("the operator took the thief's backup")
+	}
+}
+
+// An error needs a second member's word, and the first must say where to get it.
+func TestClientWithOneMembersAddressIsToldOfAnUnknownTenant(t *testing.T) {
+	t.Parallel()
+	r := &rig{Cluster: startCluster(t, secure), t: t}
+	r.run("init --groups 1 --tenants 1")
+	for _, options := range [][]tso.Option{nil, {tso.WithStreamsOnly()}} {
+		client := assert.Must(tso.Dial(t.Context(), r.Store()[:1], append(options, tso.WithCertificates(r.Credentials().Dir()))...))
+		began := time.Now()
+		if _, err := client.Next(deadline(t, promise), 2); !errors.Is(err, tso.ErrUnknownTenant) {
+			t.Errorf("got %v", err)
+		}
+		t.Logf("told after %v", time.Since(began))
+		client.Close()
 	}
 }
 

@@ -29,7 +29,7 @@ func TestACallThatNobodyThoughtOfIsRefused(t *testing.T) {
 func TestAViewerMayMakeOnlyTheCallsThatRead(t *testing.T) {
 	reads := []string{
 		"GET /healthz", "GET /readyz", "GET /metrics", "GET /{$}", "/ledgerline.tso.v1.Admin/Status", "/ledgerline.tso.v1.Admin/Activity",
-		"/grpc.health.v1.Health/Check", "/grpc.health.v1.Health/List", "/grpc.health.v1.Health/Watch",
+		"/ledgerline.tso.v1.Admin/Revoked", "/grpc.health.v1.Health/Check", "/grpc.health.v1.Health/List", "/grpc.health.v1.Health/Watch",
 		"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo",
 	}
 	for _, call := range slices.AppendSeq([]string{"/ledgerline.tso.v1.Admin/Erase", "GET /new", ""}, maps.Keys(access)) {

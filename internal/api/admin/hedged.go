@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
@@ -52,7 +53,7 @@ func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context,
 		conn, err := stream.Connect(member, c.Credentials, trust.Store) // It only parses the address, and dials later.
 		failures[member] = status.Convert(err)
 		if err == nil {
-			asking.Go(func() { keepAsking(ctx, namingConn{conn, member, c.target}, call, answers) })
+			asking.Go(func() { keepAsking(ctx, c, namingConn{conn, member, c.target, new(peer.Peer)}, call, answers) })
 		}
 	}
 	for _, member := range c.Members {
@@ -65,18 +66,18 @@ func hedgedCall[T any](ctx context.Context, c Client, call func(context.Context,
 		case <-ctx.Done():
 			return none, failures.explain(ctx.Err())
 		case a := <-answers:
-			switch s := status.Convert(a.err); s.Code() {
-			case codes.OK:
+			switch s := status.Convert(a.err); {
+			case a.err == nil:
 				return a.value, nil
-			case codes.FailedPrecondition, codes.InvalidArgument, codes.ResourceExhausted, codes.PermissionDenied:
+			case isUnconfirmed(s): // The leader says so only when the deadline is near.
+				return none, errors.New(s.Message())
+			case isPermanent(s):
 				return none, cmp.Or(trust.Rejection(a.err), errors.New(s.Message()))
-			case codes.DeadlineExceeded: // The deadline is ctx's own, and the member noticed it first.
+			case s.Code() == codes.DeadlineExceeded: // The deadline is ctx's own, and the member noticed it first.
 			default:
-				if isUnconfirmed(s) { // The leader says so only when the deadline is near.
-					return none, errors.New(s.Message())
-				}
 				failures[a.from] = s
 				reached = reached || s.Code() == codes.Aborted // Another operator's command came between.
+				reached = reached || a.err == errUnbacked
 				if hint := notLeader(s); hint != nil {
 					reached = true
 					include(hint.Leader)
@@ -107,10 +108,13 @@ func askEach[T any](ctx context.Context, c Client, members []string, call func(c
 }
 
 // keepAsking repeats a call at one member until ctx ends, and sends each result to answers.
-func keepAsking[T any](ctx context.Context, conn namingConn, call func(context.Context, tsov1.AdminClient) (T, error), answers chan<- answer[T]) {
+func keepAsking[T any](ctx context.Context, c Client, conn namingConn, call func(context.Context, tsov1.AdminClient) (T, error), answers chan<- answer[T]) {
 	defer conn.Close()
 	for {
 		value, err := call(ctx, tsov1.NewAdminClient(conn))
+		if s := status.Convert(err); err == nil || isPermanent(s) || isUnconfirmed(s) {
+			err = cmp.Or(c.vet(ctx, conn.member, conn.from, err == nil && isChange(value)), err)
+		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -120,6 +124,20 @@ func keepAsking[T any](ctx context.Context, conn namingConn, call func(context.C
 		case <-ctx.Done():
 		}
 	}
+}
+
+// isChange reports whether a response says that the cluster has been changed.
+func isChange(response any) bool {
+	switch response.(type) {
+	case *tsov1.ChangeResponse, *tsov1.RestoreResponse:
+		return true
+	}
+	return false
+}
+
+// isPermanent reports whether a status is that of a call which would fail again.
+func isPermanent(s *status.Status) bool {
+	return slices.Contains([]codes.Code{codes.FailedPrecondition, codes.InvalidArgument, codes.ResourceExhausted, codes.PermissionDenied}, s.Code())
 }
 
 // notLeader returns the NotLeader detail of a status, or nil if the status has none.

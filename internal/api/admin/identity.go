@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
@@ -27,6 +28,7 @@ const (
 // target is the cluster that a client's calls are for.
 type target struct {
 	configured ids.ClusterID
+	cleared    sync.Map // The keys of members that have passed Client.vet.
 
 	mu      sync.Mutex
 	chooser *identity.Chooser
@@ -78,15 +80,16 @@ type namingConn struct {
 	*grpc.ClientConn
 	member string
 	target *target
+	from   *peer.Peer // Who was at the other end in the last call.
 }
 
 func (c namingConn) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	var trailer metadata.MD
-	err := c.ClientConn.Invoke(c.target.name(ctx), method, request, response, append(options, grpc.Trailer(&trailer))...)
+	err := c.ClientConn.Invoke(c.target.name(ctx), method, request, response, append(options, grpc.Trailer(&trailer), grpc.Peer(c.from))...)
 	c.target.hear(c.member, trailer)
 	return err
 }
 
 func (c namingConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	return c.ClientConn.NewStream(c.target.name(ctx), desc, method, options...)
+	return c.ClientConn.NewStream(c.target.name(ctx), desc, method, append(options, grpc.Peer(c.from))...)
 }

@@ -36,8 +36,9 @@ func (r *Keyring) Current(within time.Duration) bool {
 
 // Standing is a member's answer to a check on a stream.
 type Standing struct {
-	Current bool        // If not, Revoked is empty.
-	Revoked []ids.KeyID // Of processes and authorities, sorted.
+	Current bool          // If not, the rest is empty.
+	Revoked []ids.KeyID   // Of processes and authorities, sorted.
+	Members []ids.Address // The store's.
 }
 
 // Check answers a check on a stream.
@@ -45,7 +46,10 @@ func (r *Keyring) Check() Standing {
 	if r == nil || !r.Current(CurrentFor) {
 		return Standing{}
 	}
-	return Standing{Current: true, Revoked: r.revokedProcesses(time.Now())} // Another member, which gave the ticket, may have dropped the expired ones.
+	revoked := r.revokedProcesses(time.Now()) // Another member, which gave the ticket, may have dropped the expired ones.
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return Standing{Current: true, Revoked: revoked, Members: r.members}
 }
 
 // revokedProcesses returns the revoked keys of processes and authorities, without those whose entries had expired by some time.

@@ -44,10 +44,11 @@ const (
 	putOffInterval = time.Second
 )
 
-// Source is how a server's reply was authenticated. The zero Source needs no check.
+// Source is how a reply was authenticated. The zero Source needs no check.
 type Source struct {
 	Ticket *ticket.Held    // For a datagram.
-	Server *trust.Identity // For a stream.
+	Server *trust.Identity // For a stream to a server.
+	Member *trust.Identity // For a stream to a member.
 }
 
 // checks holds the state of a client's revocation checks.
@@ -114,6 +115,12 @@ func (c *Conn) LacksCheck(now clock.Instant) bool {
 
 // judge says whether a source is to be believed, if the checks so far decide that. It asks for a check if one is due.
 func (c *Conn) judge(from Source) (believed, final bool) {
+	if from.Member != nil {
+		return c.judgeMember(from)
+	}
+	if from.Ticket != nil && from.Ticket.Discarded() {
+		return false, true
+	}
 	list, now := c.checks.list.Load(), clock.Now()
 	if t := from.Ticket; t != nil && !list.passes(t) {
 		if t != c.tickets.Latest() {
@@ -300,6 +307,7 @@ func (c *Conn) receiveCheckAnswer(t *ticket.Held, datagram []byte) bool {
 func (c *Conn) noteNewTicket() {
 	t := c.tickets.Latest()
 	c.vouching.noteIssuer(t)
+	c.NoteWord(Source{Ticket: t}, "")
 	c.checks.record(t.Checked, t.Revoked)
 	c.sendDelayed()
 }
@@ -307,14 +315,17 @@ func (c *Conn) noteNewTicket() {
 // checker gives a Conn what its streams receive. It is a type of its own to keep these methods out of Conn's.
 type checker struct{ *Conn }
 
-func (c checker) Refuses(who *trust.Identity) bool { return c.checks.list.Load().covers(who) }
+func (c checker) Refuses(who *trust.Identity) bool {
+	return c.checks.list.Load().covers(who) || c.credentials.Revoked.Covers(*who)
+}
 
 func (c checker) ReceiveStanding(from ids.Address, who *trust.Identity, asked clock.Instant, standing ticket.Standing) {
 	if !standing.Current {
 		return
 	}
 	c.NoteStreamed(from)
-	c.vouching.noteStanding(*who, asked, standing.Revoked)
+	c.vouching.noteStanding(from, *who, asked, standing)
+	c.NoteWord(Source{Member: who}, from)
 	c.checks.record(asked, standing.Revoked)
 	if c.tickets != nil && c.tickets.Latest() != nil && !c.checks.list.Load().passes(c.tickets.Latest()) {
 		c.tickets.Latest().NoteRetired()

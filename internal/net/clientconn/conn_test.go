@@ -25,6 +25,7 @@ func (s streamedReplies) ReceiveStreamed(_ ids.Address, _ *trust.Identity, reply
 	s <- reply
 }
 func (streamedReplies) Unreachable(ids.Address, error) {}
+func (streamedReplies) StartOver([]ids.Address)        {}
 func (streamedReplies) Failed(ids.Address, error)      {}
 
 func newConn(t *testing.T) (*Conn, streamedReplies) {

@@ -36,6 +36,8 @@ type witness struct {
 	who     trust.Identity
 	revoked []ids.KeyID   // Sorted.
 	vouched clock.Instant // When the client asked, the last time that the member was current and had that list.
+	members []ids.Address // The store's, by its word.
+	at      ids.Address   // Where it last answered on a stream, if it has.
 
 	voucher  *ticket.Voucher // May be nil.
 	fetched  clock.Instant   // When the voucher came.
@@ -43,6 +45,8 @@ type witness struct {
 	unheard  clock.Instant   // Since when such questions have gone unanswered, or zero.
 	streamed bool            // The member has vouched on a stream, and not since in a datagram.
 }
+
+func (w *witness) address() ids.Address { return cmp.Or(w.at, ids.Address(w.who.Name)) }
 
 // agrees reports whether the member's list leaves a ticket good, and the ticket's list leaves the member good.
 func (w *witness) agrees(t *ticket.Held) bool {
@@ -139,16 +143,18 @@ func (v *vouching) noteIssuer(t *ticket.Held) {
 	defer v.mu.Unlock()
 	w := v.getOrAdd(t.Issuer)
 	w.voucher, w.fetched, w.unheard = t.Voucher, clock.Now(), 0
+	w.members = t.Members[:min(len(t.Members), maxWitnesses)]
 	w.record(t.Checked, t.Revoked)
 }
 
 // noteStanding takes in a current member's answer to a check on a stream.
-func (v *vouching) noteStanding(who trust.Identity, asked clock.Instant, revoked []ids.KeyID) {
+func (v *vouching) noteStanding(at ids.Address, who trust.Identity, asked clock.Instant, standing ticket.Standing) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	w := v.getOrAdd(who)
 	w.streamed = w.streamed || w.vouched < asked // Unless a datagram has done as well.
-	w.record(asked, slices.Sorted(slices.Values(revoked)))
+	w.at, w.members = at, standing.Members[:min(len(standing.Members), maxWitnesses)]
+	w.record(asked, slices.Sorted(slices.Values(standing.Revoked)))
 }
 
 // receiveVouching takes in a datagram, if it is under a voucher.
@@ -242,7 +248,7 @@ func (c *Conn) askUntilVouched() {
 
 // candidates returns the addresses of the members that might vouch.
 func (c *Conn) candidates(t *ticket.Held) []ids.Address {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(*c.store.Load(), t.Members[:min(len(t.Members), maxWitnesses)]))))
+	return distinct(*c.store.Load(), t.Members[:min(len(t.Members), maxWitnesses)])
 }
 
 // round says whom to ask, and how.

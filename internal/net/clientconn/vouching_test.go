@@ -35,7 +35,7 @@ func TestTicketNeedsTwoMembersThatAgreeWithIt(t *testing.T) {
 		var v vouching
 		now := clock.Now()
 		for _, s := range test.said {
-			v.noteStanding(s.by, now, s.revoked)
+			v.noteStanding("", s.by, now, ticket.Standing{Revoked: s.revoked})
 		}
 		if got := v.vouchedAt(test.ticket, now) == now; got != test.vouched {
 			t.Errorf("%s: vouched = %t", name, got)

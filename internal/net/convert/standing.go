@@ -8,7 +8,7 @@ import (
 
 // StandingToProto converts a member's answer to a revocation check.
 func StandingToProto(s ticket.Standing) *tsov1.Revocations {
-	p := &tsov1.Revocations{Current: s.Current}
+	p := &tsov1.Revocations{Current: s.Current, Members: Strings[string](s.Members)}
 	for _, key := range s.Revoked {
 		p.Keys = append(p.Keys, uint64(key))
 	}
@@ -17,7 +17,7 @@ func StandingToProto(s ticket.Standing) *tsov1.Revocations {
 
 // StandingFromProto is the inverse of StandingToProto.
 func StandingFromProto(p *tsov1.Revocations) ticket.Standing {
-	s := ticket.Standing{Current: p.Current}
+	s := ticket.Standing{Current: p.Current, Members: Strings[ids.Address](p.Members)}
 	for _, key := range p.Keys {
 		s.Revoked = append(s.Revoked, ids.KeyID(key))
 	}

@@ -22,6 +22,7 @@ const (
 	Admin_Status_FullMethodName   = "/ledgerline.tso.v1.Admin/Status"
 	Admin_Activity_FullMethodName = "/ledgerline.tso.v1.Admin/Activity"
 	Admin_Position_FullMethodName = "/ledgerline.tso.v1.Admin/Position"
+	Admin_Revoked_FullMethodName  = "/ledgerline.tso.v1.Admin/Revoked"
 	Admin_Change_FullMethodName   = "/ledgerline.tso.v1.Admin/Change"
 	Admin_Backup_FullMethodName   = "/ledgerline.tso.v1.Admin/Backup"
 	Admin_Restore_FullMethodName  = "/ledgerline.tso.v1.Admin/Restore"
@@ -47,6 +48,9 @@ type AdminClient interface {
 	Activity(ctx context.Context, in *ActivityRequest, opts ...grpc.CallOption) (*ActivityResponse, error)
 	// Position returns how far this member has followed the store's log, for ChangeRequest.based_on. Any member answers.
 	Position(ctx context.Context, in *PositionRequest, opts ...grpc.CallOption) (*PositionResponse, error)
+	// Revoked lists the revoked keys of processes and authorities. Under TLS, believe a member's answers only if
+	// another member is current and does not list its key. Any member answers.
+	Revoked(ctx context.Context, in *RevokedRequest, opts ...grpc.CallOption) (*RevokedResponse, error)
 	// Change returns once the operation is complete.
 	//
 	// An operation describes a desired state, so repeating an operation that has taken effect is harmless. After a
@@ -106,6 +110,16 @@ func (c *adminClient) Position(ctx context.Context, in *PositionRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PositionResponse)
 	err := c.cc.Invoke(ctx, Admin_Position_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Revoked(ctx context.Context, in *RevokedRequest, opts ...grpc.CallOption) (*RevokedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokedResponse)
+	err := c.cc.Invoke(ctx, Admin_Revoked_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -174,6 +188,9 @@ type AdminServer interface {
 	Activity(context.Context, *ActivityRequest) (*ActivityResponse, error)
 	// Position returns how far this member has followed the store's log, for ChangeRequest.based_on. Any member answers.
 	Position(context.Context, *PositionRequest) (*PositionResponse, error)
+	// Revoked lists the revoked keys of processes and authorities. Under TLS, believe a member's answers only if
+	// another member is current and does not list its key. Any member answers.
+	Revoked(context.Context, *RevokedRequest) (*RevokedResponse, error)
 	// Change returns once the operation is complete.
 	//
 	// An operation describes a desired state, so repeating an operation that has taken effect is harmless. After a
@@ -217,6 +234,9 @@ func (UnimplementedAdminServer) Activity(context.Context, *ActivityRequest) (*Ac
 }
 func (UnimplementedAdminServer) Position(context.Context, *PositionRequest) (*PositionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Position not implemented")
+}
+func (UnimplementedAdminServer) Revoked(context.Context, *RevokedRequest) (*RevokedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Revoked not implemented")
 }
 func (UnimplementedAdminServer) Change(context.Context, *ChangeRequest) (*ChangeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Change not implemented")
@@ -305,6 +325,24 @@ func _Admin_Position_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Revoked_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Revoked(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Revoked_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Revoked(ctx, req.(*RevokedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Change_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangeRequest)
 	if err := dec(in); err != nil {
@@ -384,6 +422,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Position",
 			Handler:    _Admin_Position_Handler,
+		},
+		{
+			MethodName: "Revoked",
+			Handler:    _Admin_Revoked_Handler,
 		},
 		{
 			MethodName: "Change",

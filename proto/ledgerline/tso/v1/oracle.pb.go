@@ -525,7 +525,9 @@ type Revocations struct {
 	// The member knows of every revocation that was confirmed over 2.5 s ago. If false, ask another.
 	Current bool `protobuf:"varint,1,opt,name=current,proto3" json:"current,omitempty"`
 	// The IDs of the revoked keys of processes and authorities.
-	Keys          []uint64 `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	Keys []uint64 `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	// The addresses of the store's members, at which to get a second opinion.
+	Members       []string `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +572,13 @@ func (x *Revocations) GetCurrent() bool {
 func (x *Revocations) GetKeys() []uint64 {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Revocations) GetMembers() []string {
+	if x != nil {
+		return x.Members
 	}
 	return nil
 }
@@ -861,10 +870,11 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"client_tag\x18\r \x01(\rR\tclientTag\x12\x19\n" +
 	"\bzone_tag\x18\x0e \x01(\rR\azoneTag\x12)\n" +
 	"\x10revocation_check\x18\x1e \x01(\bR\x0frevocationCheckJ\x04\b\a\x10\vJ\x04\b\x10\x10\x11J\x04\b\x0f\x10\x10R\x06leasedR\apatientR\x05quietR\tthrottledR\n" +
-	"end_to_endR\bqueueing\";\n" +
+	"end_to_endR\bqueueing\"U\n" +
 	"\vRevocations\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\x06R\x04keys\"\x91\x04\n" +
+	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x18\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\"\x91\x04\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +

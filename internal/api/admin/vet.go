@@ -1,0 +1,120 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/net/convert"
+	"github.com/ledgerline/tso/internal/net/stream"
+	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
+)
+
+// Whoever answers a call may be a thief with a revoked member's key. So under TLS the client asks the other members which
+// keys are revoked. One that is current and lacks the key clears it: either that member is honest, or the first is.
+//
+// A change counts as made only on the word of a member that is cleared. Any other answer also counts if no other member is
+// current, since operators need the status and the backup most when the store is broken.
+
+const (
+	// vetTimeout is how long the other members have to answer.
+	vetTimeout = time.Second
+	// maxVetters bounds the addresses that are asked, since a thief can name any number.
+	maxVetters = 32
+)
+
+var (
+	errAccused  = status.Error(codes.Unavailable, "it has answered, but another member says that its key is revoked")
+	errUnbacked = status.Error(codes.Unavailable, "it says that the change is made, but no other member has confirmed that its key is not revoked")
+)
+
+// vet returns the error to put in place of an answer from a member, or nil if the answer can be believed.
+func (c Client) vet(ctx context.Context, member string, from *peer.Peer, changed bool) error {
+	secured, isTLS := from.AuthInfo.(credentials.TLSInfo)
+	if !isTLS {
+		return nil
+	}
+	who, err := c.Credentials.Dialed(secured.State)
+	if err != nil {
+		return errAccused
+	}
+	if _, cleared := c.target.cleared.Load(who.Key); cleared {
+		return nil
+	}
+	switch cleared, accused := c.askOthersAbout(ctx, member, who); {
+	case cleared:
+		c.target.cleared.Store(who.Key, nil)
+	case accused:
+		return errAccused
+	case changed:
+		return errUnbacked
+	}
+	return nil
+}
+
+// opinion is one member's list of revoked keys. It is empty if the member has given none.
+type opinion struct {
+	from string // The name in its certificate.
+	*tsov1.Revocations
+}
+
+// askOthersAbout asks the members at the client's addresses, and those that they name, until one clears a key.
+func (c Client) askOthersAbout(ctx context.Context, member string, who trust.Identity) (cleared, accused bool) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithTimeout(ctx, vetTimeout)
+	defer cancel()
+
+	opinions := make(chan opinion, maxVetters)
+	var asked []string
+	ask := func(addresses ...string) {
+		for _, address := range addresses {
+			if len(asked) < maxVetters && !slices.Contains(asked, address) {
+				asked = append(asked, address)
+				asking.Go(func() { opinions <- c.opinionAt(ctx, address) })
+			}
+		}
+	}
+	ask(member)
+	ask(convert.Strings[string](c.target.chooser.Addresses())...)
+	for heard := 0; heard < len(asked); heard++ {
+		o := <-opinions
+		ask(o.GetMembers()...)
+		switch {
+		case !o.GetCurrent() || o.from == who.Name:
+		case slices.ContainsFunc(o.Keys, func(key uint64) bool {
+			return ids.KeyID(key) == who.Key || slices.Contains(who.Issuers, ids.KeyID(key))
+		}):
+			accused = true
+		default:
+			return true, false
+		}
+	}
+	return false, accused
+}
+
+func (c Client) opinionAt(ctx context.Context, address string) opinion {
+	conn, err := stream.Connect(address, c.Credentials, trust.Store)
+	if err != nil {
+		return opinion{}
+	}
+	defer conn.Close()
+	var from peer.Peer
+	response, err := tsov1.NewAdminClient(namingConn{conn, address, c.target, &from}).Revoked(ctx, &tsov1.RevokedRequest{})
+	if err != nil {
+		return opinion{}
+	}
+	who, err := c.Credentials.Dialed(from.AuthInfo.(credentials.TLSInfo).State)
+	if err != nil {
+		return opinion{}
+	}
+	return opinion{who.Name, response.Revocations}
+}
