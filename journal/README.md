@@ -280,7 +280,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The store's last resort was often a server that the client could not reach](bug-last-resort-in-the-route.md)
 - [A late grant led a server back toward a second store](bug-late-grant-of-a-second-store.md)
 - [Adding a removed member again cost every server its groups](bug-returning-member.md)
-- [A client forgot the IPs that it knew while DNS was down](bug-dns-outage.md) (**open**)
+- [A client forgot the IPs that it knew while DNS was down](bug-dns-outage.md)
+- [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
 - [Short queues stay full after an overload](bug-short-queues.md) (**open**)
 - [Dial could panic on a late reply to an earlier client](bug-dial-race.md)
 - [Late heartbeats of an earlier cluster stopped a member](bug-late-foreign-heartbeat.md)

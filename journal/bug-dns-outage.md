@@ -9,8 +9,7 @@ Date: 2027-01-05. Found by the review of e69f4ed.
   up all the members at once.
 - **Cost.** A dial by name may make two lookups.
 - **Test.** `TestLateAClientOutlivesItsTicketWhileDNSIsDown`, `TestLateAClientTurnsToStreamsWhileDNSIsDown`.
-- **Not fixed.** If the first of two name servers is silent, a new client waits 5 s for a member's lookup and 5 s for a
-  server's: `TestLateANewClientIsServedThoughOneNameServerIsSilent`. Routes would have to carry IPs.
+- **Fixed later.** A new client was [slow if its first name server was silent](bug-silent-name-server.md).
 - **Attacked.** An independent check killed a primary while DNS was down. A client that had used only that server was
   not served, since it had never looked up the standbys. A client now looks up every server of a route that the store
   gives it, which costs up to two more lookups for a new route: `TestLateAClientOutlivesItsPrimaryWhileDNSIsDown`. A

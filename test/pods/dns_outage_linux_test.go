@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/lab/faulty"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // owes fails the test unless a client is served within the promise, counted from now.
@@ -96,7 +95,7 @@ func TestLateAClientOutlivesItsPrimaryWhileDNSIsDown(t *testing.T) {
 
 // One of two name servers is silent, as when a zone is lost. Every lookup succeeds, and the whole cluster is up.
 func TestLateANewClientIsServedThoughOneNameServerIsSilent(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // Two lookups take 10 s, so it is late by only a hair.
+	longTest(t)
 	r := start(t, true)
 	if r == nil {
 		return
