@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -19,7 +20,7 @@ import (
 func TestCallThatAwaitsACheckFindsNewMembersThoughAnAnswerIsLost(t *testing.T) {
 	s := stealServer(t, cluster.Config{Lease: longLease})
 	gone := without(s.Members(), s.leader())[0]
-	client := assert.Must(tso.Dial(t.Context(), []string{gone.Address}, tso.WithCertificates(s.Credentials().Dir()), tso.WithCluster(s.client.Cluster())))
+	client := assert.Must(tso.Dial(dial.Dormant(t.Context()), []string{gone.Address}, tso.WithCertificates(s.Credentials().Dir()), tso.WithCluster(s.client.Cluster())))
 	defer client.Close()
 	last := assert.Must(client.Next(deadline(t, promise), 1))
 	s.must(s.ReplaceMember(deadline(t, patience), gone))

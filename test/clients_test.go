@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
@@ -62,7 +63,7 @@ func startClients(t *testing.T, of *cluster.Cluster, s shape) *clients {
 	if credentials := of.Credentials(); credentials != nil {
 		options = append(options, tso.WithCertificates(credentials.Dir()))
 	}
-	library, err := tso.Dial(deadline(t, patience), of.Store(), options...)
+	library, err := tso.Dial(dial.Dormant(deadline(t, patience)), of.Store(), options...)
 	if err != nil {
 		t.Fatal(err)
 	}

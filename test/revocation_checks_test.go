@@ -24,7 +24,7 @@ import (
 // eachTransport returns two clients that have been served, one by datagrams and one on streams.
 func (r *rig) eachTransport() map[string]*tso.Client {
 	certificates := tso.WithCertificates(r.Credentials().Dir())
-	clients := map[string]*tso.Client{"datagrams": r.dial(certificates), "streams": r.dial(certificates, tso.WithStreamsOnly())}
+	clients := map[string]*tso.Client{"datagrams": r.dialDormant(certificates), "streams": r.dialDormant(certificates, tso.WithStreamsOnly())}
 	for _, client := range clients {
 		assert.Must(client.Next(deadline(r.t, promise), 1))
 	}

@@ -304,7 +304,7 @@ func TestRevokingAServerEndsForgedTicketsWhileHonestClientsCarryOn(t *testing.T)
 		ways[fmt.Sprint("a ticket forged from secret ", secret.ID)] = r.byTicket(forge(secret))
 	}
 	// The rig's clients are told to renew while their tickets are still served, and this one only afterwards.
-	idle := r.dial(tso.WithCertificates(r.Credentials().Dir()))
+	idle := r.dialDormant(tso.WithCertificates(r.Credentials().Dir()))
 	assert.Must(idle.Next(deadline(t, promise), 1))
 	assert.Must(r.Certify(trust.Identity{Role: trust.Server, Name: server.Address}))
 	time.Sleep(filesReloaded)

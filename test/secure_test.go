@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -22,6 +23,7 @@ import (
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/dial"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/net/stream"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
@@ -35,7 +37,16 @@ func load(dir string, err error) *trust.Credentials {
 }
 
 func (r *rig) dial(options ...tso.Option) *tso.Client {
-	client, err := tso.Dial(deadline(r.t, patience), r.Store(), options...)
+	return r.dialIn(deadline(r.t, patience), options)
+}
+
+// dialDormant returns a client that learns nothing between its calls.
+func (r *rig) dialDormant(options ...tso.Option) *tso.Client {
+	return r.dialIn(dial.Dormant(deadline(r.t, patience)), options)
+}
+
+func (r *rig) dialIn(ctx context.Context, options []tso.Option) *tso.Client {
+	client, err := tso.Dial(ctx, r.Store(), options...)
 	r.must(err)
 	r.t.Cleanup(func() { client.Close() })
 	return client

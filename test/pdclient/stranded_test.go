@@ -41,7 +41,7 @@ func TestClientOutlivesAnOutageInTheMiddleOfItsConstructor(t *testing.T) {
 	}
 }
 
-// The client looks for members every 3 s. Holding back its calls stands for a replacement that is quicker than that.
+// The client looks for members every 3 s. Holding back its calls stands for a partition that outlasts the replacement.
 func TestClientOutlivesEveryMemberThatItKnew(t *testing.T) {
 	knownbug.OnlyOnRequest(t) // It is slow.
 	r := startIdle(t, cluster.Config{})
