@@ -282,6 +282,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Adding a removed member again cost every server its groups](bug-returning-member.md)
 - [A client forgot the IPs that it knew while DNS was down](bug-dns-outage.md)
 - [An idle client was stranded when every process was replaced](bug-stranded-client.md) (**limit**)
+- [A failed advance suspended its tenant at a later restart](bug-pending-advance.md) (**limit**)
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
 - [Short queues stay full after an overload](bug-short-queues.md) (**open**)
 - [Dial could panic on a late reply to an earlier client](bug-dial-race.md)

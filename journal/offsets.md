@@ -29,7 +29,7 @@ We chose 3. A request costs one more lookup, in a map that is usually empty.
 
 A restart makes up for lost ceilings by the clock, but nothing bounds a lost offset. So an offset is announced, and used only once
 every member has saved the announcement. [The argument](horizon.md#restarts-that-know-nothing-of-each-other) that a restart between the steps
-must wait still holds; now only that tenant waits. An announcement is never called off, which removed the retraction and its rules.
+must wait still holds; now only that tenant waits. An announcement is never called off, which removed the retraction and its rules. Its own leader [now may](bug-pending-advance.md).
 
 We first planned to put the offset in use through a seal and a fence. Safety needs neither: the tenant's one issuer simply starts to add
 more. Only the *confirmation* needs them. So the catalog keeps no waiting command. It answers "busy", the leader's shell repeats the command,

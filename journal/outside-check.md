@@ -389,8 +389,8 @@ exercised. The numbers are those of [the list](../test/outside/PROMISES.md).
 
 **A failed advance can still suspend its tenant.** In `bare-restart` the advance was given 0.15 s after a member was
 switched off, and failed 0.4 s later. Its announcement stayed in the catalog, so a restart 1.6 s after that suspended the
-tenant. The risk therefore lasts for as long as the member is down. Withdrawing an announcement that cannot finish might
-shorten it; that was not tried.
+tenant. The risk therefore lasts for as long as the member is down. Such an announcement is
+[now withdrawn](bug-pending-advance.md).
 
 Three runs were starved, and held when the harness made them once more: `brief-stall` 5+tls, `kill-store` 6+lease and
 `mixture-wild` 5+tls. The earlier misses in `brief-120`, `old-majority-control` and `mixture-wild` did not recur. In seven

@@ -5,7 +5,7 @@
  * Three members elect leaders, lose entries that were not committed, and restart from old disks.
  * From horizon.pml the model takes that a group's value rises across any restart. */
 
-#define ENTRIES 7 /* Each election, restart, announcement and Saved entry takes one. */
+#define ENTRIES 7 /* Each election, restart, announcement, withdrawal and Saved entry takes one. */
 #define OFFSETS 2
 
 #include "judge.pml"
@@ -15,7 +15,9 @@ mtype = {
 	own_term,         /* Each member must also have saved an entry of the leader's own term. */
 	raise_waits,      /* When an announcement is raised, the wait begins again. */
 	only_raised,      /* An announcement is never lowered. */
-	never_called_off, /* An announcement is never cancelled. */
+	own_withdrawn,    /* Only the leader that made an announcement withdraws it. */
+	waits_anew,       /* Having saved a withdrawn announcement does not count for the next. */
+	first_counts,     /* A leader that raises an earlier announcement has not made it. */
 	best_log,         /* A restart elects the best log among those that take part. */
 	one_old_disk,     /* A disk goes back in time only if every other old disk has taken a leader's log since. */
 	not_left_out,     /* A restart that finds only the announcement does not serve the tenant without it. */
@@ -34,6 +36,8 @@ typedef Log {
 Log log[ENTRIES + 1];
 byte last; /* The leader's log. */
 byte first, inherited; /* The first log of the leader's term, and the log with which it was elected. */
+bool own; /* The waiting announcement was made in the leader's term. */
+byte withdrawn; /* The log that ends in this leader's last withdrawal, or zero. */
 byte committed;
 byte era;  /* The first log of the latest restart. */
 
@@ -60,7 +64,7 @@ inline append(parent) {
 inline elect(winner) {
 	inherited = disk[winner]; disk[winner] = disk[0];
 	old = (old == winner -> NONE : (old == 0 -> winner : old));
-	append(inherited); first = last
+	append(inherited); first = last; own = false; withdrawn = 0
 }
 
 inline suspend() {
@@ -92,15 +96,19 @@ inline restart() {
 #define waiting (log[last].announced > log[last].in_use)
 #define needed  (kept(raise_waits) -> (log[last].announced) : log[last].in_use + 1)
 #define follows(member) (member != old && (disk[member] >= first || !kept(own_term) && disk[member] == inherited))
-#define saved(member)   (follows(member) && log[disk[member]].announced >= needed)
+#define saved(member)   (follows(member) && disk[member] >= withdrawn && log[disk[member]].announced >= needed)
 
 inline entry() {
 	if
-	:: log[last].announced < OFFSETS -> append(last); choose(log[last].announced, log[last - 1].announced + 1, OFFSETS)
+	:: log[last].announced < OFFSETS ->
+		own = own || !waiting || !kept(first_counts);
+		append(last); choose(log[last].announced, log[last - 1].announced + 1, OFFSETS)
 	:: log[last].announced > log[last].in_use + 1 && !kept(only_raised) -> append(last); log[last].announced--
-	:: waiting && !kept(never_called_off) -> append(last); log[last].announced = log[last].in_use; log[last].suspended = false
+	:: waiting && (own || !kept(own_withdrawn)) ->
+		append(last); log[last].announced = log[last].in_use; log[last].suspended = false;
+		own = false; withdrawn = last * kept(waits_anew)
 	:: waiting && saved(1) + saved(2) >= 1 + kept(every_member) ->
-		append(last); log[last].in_use = log[last].announced; log[last].suspended = false
+		append(last); log[last].in_use = log[last].announced; log[last].suspended = false; own = false
 	:: choose(m, 0, 2); choose(n, 0, 2); election()
 	:: choose(m, 0, 2); choose(n, 1, 2); n = (m + n) % MEMBERS; restart()
 	fi

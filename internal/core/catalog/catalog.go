@@ -113,6 +113,9 @@ func (c *Catalog) Apply(at ids.Position, cmd *Command) Result {
 		c.record(*cmd.Note)
 	case cmd.Saved != nil:
 		c.useSaved(cmd.Saved)
+		if cmd.Saved.Withdraw {
+			c.withdraw()
+		}
 		c.finishCreations()
 	case cmd.Membership != nil:
 		c.updateMembership(*cmd.Membership)

@@ -66,6 +66,25 @@ func TestNothingCallsAnAnnouncementOff(t *testing.T) {
 	}
 }
 
+func TestOnlyTheLeaderThatAnnouncedAnOffsetWithdrawsIt(t *testing.T) {
+	s := small(t)
+	s.ask(advance(1, dawn+2*hour))
+	s.newEra()
+	s.ask(advance(1, dawn+3*hour))
+	s.ask(advance(2, dawn+hour))
+	above := create(0, 50)
+	above.To = dawn + hour
+	s.ask(above)
+	s.commit(Command{Saved: &Saved{Withdraw: true}})
+	if s.Offsets[1].Announced == 0 || s.CanWithdraw() {
+		t.Errorf("an earlier term's announcement, since raised, is now %s", show(s.Offsets[1]))
+	}
+	s.allSave()
+	if s.Offsets[2] != (Offset{Withdrawn: true}) || s.Owners[50] != 0 {
+		t.Errorf("after the withdrawal, tenant 2 has %s, and tenant 50 is in group %d", show(s.Offsets[2]), s.Owners[50])
+	}
+}
+
 func TestAdvanceThatTooFewMembersCanSaveIsRefusedUnlessAFloorWillDo(t *testing.T) {
 	s := small(t)
 	for _, op := range []Operation{advance(2, dawn+hour), forced(advance(2, dawn+hour))} {

@@ -72,13 +72,14 @@ func (m *Member) releaseOutcomes() {
 	})
 }
 
-// reportSaved tells the catalog how far the log is safe, if an announced offset is waiting for that.
+// reportSaved tells the catalog how far the log is safe, if an announced offset is waiting for that, or that it waits in vain.
 // catalog/offsets.go says why an offset waits.
 func (m *Member) reportSaved() {
 	if !m.catalog.HasAnnouncements() {
 		return
 	}
-	if saved := (catalog.Saved{ByEnough: m.safeRevision()}); m.catalog.Awaits(saved) {
+	saved := catalog.Saved{ByEnough: m.safeRevision(), Withdraw: m.absentMember() != "" && m.caughtUp() && m.catalog.CanWithdraw()}
+	if saved.Withdraw || m.catalog.Awaits(saved) {
 		m.proposeOnce(&m.role.duties.saved, &catalog.Command{Saved: &saved})
 	}
 }

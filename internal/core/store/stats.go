@@ -107,7 +107,7 @@ func (m *Member) logOffsets(d *catalog.Delta) {
 		switch record := d.Offsets[tenant]; {
 		case record.Suspended:
 			suspended++
-		case record.Announced == 0:
+		case record.Announced == 0 && !record.Withdrawn:
 			advanced++
 			if record.InUse > d.Offsets[furthest].InUse {
 				furthest = tenant

@@ -117,6 +117,17 @@ func TestRestartDuringAnAdvanceSuspendsThatTenantAloneUntilTheMemberIsBack(t *te
 	}
 }
 
+func TestAdvanceThatFailedForADeadMemberDoesNotHoldUpALaterRestart(t *testing.T) {
+	s := newOrderScenario(t, trusting(3))
+	leader, followers := s.Leader(), s.followers()
+	followers[0].PowerOff()
+	s.begin(s.advance(2, day))
+	s.until("the advance is announced", func() bool { return s.Catalog().HasAnnouncements() })
+	s.Run(time.Second)
+	s.restartWith(leader, followers[1])
+	s.served()
+}
+
 func TestForcedAdvanceEndsNoSuspensionButRemovingTheMemberDoes(t *testing.T) {
 	s := newOrderScenario(t, trusting(3))
 	missing := s.interruptAdvance()
