@@ -41,6 +41,7 @@ type witness struct {
 
 	voucher  *ticket.Voucher // May be nil.
 	fetched  clock.Instant   // When the voucher came.
+	refetch  clock.Instant   // When to look for a renewed certificate. See planRefetch.
 	asked    clock.Instant   // When the latest question under it was sent.
 	unheard  clock.Instant   // Since when such questions have gone unanswered, or zero.
 	streamed bool            // The member has vouched on a stream, and not since in a datagram.
@@ -120,6 +121,7 @@ func (v *vouching) getOrAdd(who trust.Identity) *witness {
 	i := slices.IndexFunc(v.witnesses, func(w *witness) bool { return w.who.Name == who.Name })
 	switch {
 	case i >= 0 && v.witnesses[i].who.Key == who.Key:
+		v.witnesses[i].who = who // Its certificate may have been renewed.
 		return v.witnesses[i]
 	case i >= 0:
 		v.witnesses = slices.Delete(v.witnesses, i, i+1)
@@ -143,8 +145,28 @@ func (v *vouching) noteIssuer(t *ticket.Held) {
 	defer v.mu.Unlock()
 	w := v.getOrAdd(t.Issuer)
 	w.voucher, w.fetched, w.unheard = t.Voucher, clock.Now(), 0
+	w.planRefetch(w.fetched)
 	w.members = t.Members[:min(len(t.Members), maxWitnesses)]
 	w.record(t.Checked, t.Revoked)
+}
+
+// planRefetch sets when to fetch the member's voucher again: from 3/8 to 3/4 of the way to its certificate's expiry. Only a
+// handshake shows a renewal, and at the expiry every client's calls would wait for one at once.
+func (w *witness) planRefetch(now clock.Instant) {
+	w.refetch = now.Add(dial.Jitter(time.Until(w.who.Expires) / 4 * 3))
+}
+
+// takeRefetch returns a member that is in use and due to be fetched from again, if any, and plans the time after that.
+func (v *vouching) takeRefetch(now clock.Instant) []ids.Address {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, w := range v.witnesses {
+		if w.voucher != nil && now >= w.refetch && w.vouched.Within(ticket.CheckLife, now) {
+			w.planRefetch(now)
+			return []ids.Address{w.address()}
+		}
+	}
+	return nil
 }
 
 // noteStanding takes in a current member's answer to a check on a stream.
@@ -197,6 +219,9 @@ func (c *Conn) keepVouching() {
 			return
 		}
 		now := clock.Now()
+		if !c.vouching.fetching.Load() {
+			c.fetchVoucher(c.vouching.takeRefetch(now))
+		}
 		switch lacking, enough := c.lacksVouchers(now); {
 		case enough:
 			spareAt, spareWait = 0, firstSpareWait
@@ -262,6 +287,7 @@ type round struct {
 func (v *vouching) plan(t *ticket.Held, candidates []ids.Address, now clock.Instant, first, stuck bool) round {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.witnesses = slices.DeleteFunc(v.witnesses, func(w *witness) bool { return time.Now().After(w.who.Expires) })
 	slices.SortStableFunc(v.witnesses, func(a, b *witness) int { return cmp.Compare(a.asked, b.asked) })
 	r, hopeful := round{datagrams: map[ids.Address][]byte{}, fetch: candidates}, 0
 	for _, w := range v.witnesses {

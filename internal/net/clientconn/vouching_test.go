@@ -45,3 +45,30 @@ func TestTicketNeedsTwoMembersThatAgreeWithIt(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersVouchOnceTheirCertificatesAreRenewedForTheSameKeys(t *testing.T) {
+	var v vouching
+	var held *ticket.Held
+	for _, left := range []time.Duration{-time.Second, time.Hour} {
+		for key, name := range []string{"a", "b"} {
+			who := trust.Identity{Role: trust.Store, Name: name, Key: ids.KeyID(key), Expires: time.Now().Add(left)}
+			held = &ticket.Held{Issuer: who, Checked: clock.Now()}
+			v.noteIssuer(held)
+		}
+		if vouched := v.vouchedAt(held, clock.Now()) != 0; vouched != (left > 0) {
+			t.Errorf("with %v left of their certificates, vouched = %t", left, vouched)
+		}
+	}
+}
+
+func TestClientLooksForARenewedCertificateBeforeTheOldOneExpires(t *testing.T) {
+	var v vouching
+	now, who := clock.Now(), trust.Identity{Role: trust.Store, Name: "a", Expires: time.Now().Add(time.Hour)}
+	v.noteIssuer(&ticket.Held{Issuer: who, Voucher: new(ticket.Voucher)})
+	for after, due := range map[time.Duration]bool{20 * time.Minute: false, 46 * time.Minute: true} {
+		v.witnesses[0].vouched = now.Add(after)
+		if got := v.takeRefetch(now.Add(after)); (got != nil) != due {
+			t.Errorf("after %v of an hour, the client fetches from %v", after, got)
+		}
+	}
+}
