@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/core/msg"
 )
 
 const (
@@ -23,6 +24,9 @@ const (
 	// delay that a whole zone shares lowers no capacity.
 	harmlessQueue = lease.Min / 3
 	queueRatio    = 4
+	// Callers that wait ask less, so a server with a queue reports less than its groups want. It counts as heavier by
+	// hiddenLoad of the level. That is below the tolerance, so a delay that only looks like a queue moves nothing by itself.
+	hiddenLoad = 2 * evenGap
 	// The fleet is overloaded when most servers' queues are so long that their leases are at the cap.
 	overloadQueue = lease.AdaptiveCap / 4
 )
@@ -35,12 +39,14 @@ type capacity struct {
 	flaps   uint8   // The catalog's count of the server's failures, as last seen.
 
 	queues  [queueReports]time.Duration // From its latest reports: see msg.Load.Queue.
+	rates   [queueReports]uint32        // From the same reports.
 	reports int                         // How many have come since the rate was last lowered.
 }
 
-func (c *capacity) noteQueue(queue time.Duration) {
+func (c *capacity) noteReport(report *msg.Load) {
 	copy(c.queues[1:], c.queues[:])
-	c.queues[0] = queue
+	copy(c.rates[1:], c.rates[:])
+	c.queues[0], c.rates[0] = min(max(report.Queue, 0), lease.Max), report.Total.Rate
 	c.reports++
 }
 
@@ -59,6 +65,7 @@ func (r *round) learnCapacities() {
 	slices.Sort(queues)
 	compared := len(queues) > 1
 	for _, s := range r.servers {
+		s.queued = len(s.leads) > 0 && s.capacity.queue() > harmlessQueue+queueRatio*queues[0]
 		s.swamped = compared && len(s.leads) > 0 && s.capacity.queue() > harmlessQueue+queueRatio*queues[len(queues)-1-max(len(queues)/4, 1)]
 		s.capacity.learn(s)
 		if compared && queues[(len(queues)-1)/2] > overloadQueue {
@@ -73,7 +80,8 @@ func (c *capacity) learn(s *server) {
 	c.rate = min(c.rate*capacityRecovery, math.MaxUint32)
 	overloaded := s.swamped && c.reports >= queueReports || s.Flaps > max(c.flaps, 1)
 	if overloaded && c.carried > QuietRate {
-		c.rate, c.reports = capacityBackoff*c.carried, 0
+		served := float64(slices.Min(c.rates[:])) // The groups' averages lag a rise in load.
+		c.rate, c.reports = capacityBackoff*max(c.carried, served), 0
 	}
 	c.flaps = s.Flaps
 	if len(s.leads) > 0 {

@@ -47,3 +47,30 @@ func TestOverloadedFleetUsesEveryServerInFull(t *testing.T) {
 	s.pass(10)
 	s.wantPrimaries("s1", 17, 23)
 }
+
+// Four servers of nine are too many to stand out by their queues, and their load is within the usual tolerance.
+func TestServersWithQueuesGiveWayToServersWithNone(t *testing.T) {
+	s := evenlyBusy(t)
+	s.limits = map[ids.Address]float64{"s1": 2150, "s2": 2150, "s3": 2150, "s4": 2150}
+	for tenant, group := range s.Owners {
+		if _, limited := s.limits[s.Groups[group].Primary]; limited {
+			s.rates[tenant] = 5.65
+		}
+	}
+	s.pass(30)
+	for server := range s.limits {
+		s.wantPrimaries(server, 15, 19)
+	}
+}
+
+// The groups' averages lag a rise in load by many seconds. A capacity that is set too low overloads the other servers.
+func TestServerThatIsSwampedByARiseInLoadKeepsWhatItCanCarry(t *testing.T) {
+	s := begin(t, 9, 3, 180, 3600)
+	s.pass(30)
+	s.limits = map[ids.Address]float64{"s1": 1800}
+	for tenant := range s.Owners {
+		s.rates[tenant] = 5
+	}
+	s.pass(30)
+	s.wantPrimaries("s1", 14, 18)
+}

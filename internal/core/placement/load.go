@@ -8,7 +8,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/core/lease"
 	"github.com/ledgerline/tso/internal/core/msg"
 )
 
@@ -55,7 +54,7 @@ func (p *Planner) Report(c *catalog.Catalog, report *msg.Load) {
 	}
 	if c.Servers[report.Server] != nil {
 		known := p.capacities[report.Server]
-		known.noteQueue(min(max(report.Queue, 0), lease.Max))
+		known.noteReport(report)
 		p.capacities[report.Server] = known
 	}
 	hottest := map[ids.GroupID]msg.Usage{} // A tenant that is not among its server's busiest is not worth a split.
@@ -109,6 +108,9 @@ func (r *round) weigh() {
 	r.level = level + QuietRate
 	for _, s := range r.donors {
 		s.handicap = s.capacity.handicap(level)
+		if s.queued {
+			s.handicap = max(s.handicap, hiddenLoad*level)
+		}
 		r.level += s.handicap / float64(len(r.donors))
 		if s.Draining { // A failover gives such a server a group if no other member can take it.
 			s.handicap = math.Inf(1)

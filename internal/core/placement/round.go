@@ -20,7 +20,8 @@ type server struct {
 	*catalog.Server
 	eligible bool // The server may be given work.
 	measured bool // The load of every group that the server leads is known.
-	swamped  bool // The server's rounds wait far longer than the others'; see capacity.go.
+	queued   bool // The server's rounds wait far longer than some other's; see capacity.go.
+	swamped  bool // They wait far longer than most others'.
 
 	leads       []*group
 	memberships int
