@@ -274,6 +274,11 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [One member's broken link held back a standby's claim for a whole lease](bug-claim-held-by-one-member.md)
 - [Overloaded servers were revoked by the hundred, and one server got their groups](bug-revocation-storm.md)
 - [A server that was too slow for its share kept it, unless it failed twice](bug-slow-server-kept-its-share.md)
+- [Servers stayed overloaded beside servers with room](bug-queues-outlast-a-lost-zone.md)
+- [A lossy server was now and then replaced late, or given groups again](bug-lossy-server-kept.md)
+- [A few lost packets let a standby claim from a busy primary](bug-claims-against-a-busy-server.md)
+- [Members' brief stalls added up, and put off a failover](bug-stalls-added-up.md)
+- [A long lease does not ride out every stall](bug-long-lease-is-cut.md) (**limit**)
 - [A standby that nobody heard took groups from a working primary](bug-claim-by-a-mute-standby.md)
 - [An overloaded server was replaced as if its load were light](bug-overload-looks-light.md)
 - [A server that had stalled for 18 ms inherited no group, two leases later](bug-slow-recovery-from-a-stall.md)

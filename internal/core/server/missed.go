@@ -18,6 +18,7 @@ type routineRounds struct {
 	latest       lease.Round
 	pending      []routineRound // Oldest first.
 	missed       uint           // One bit for each member whose grant had not come when the latest round fell due.
+	reported     uint           // The members that are told of a miss, until the next routine round.
 	failedAt     clock.Instant  // When a round last fell due without a majority, or began with none in hearing, by more than one lost grant.
 	failedBefore clock.Instant  // The time before that.
 }
@@ -31,9 +32,11 @@ type routineRound struct {
 // renewRoutinely begins a routine round, which reports on the latest of the earlier ones that is due.
 func (s *Server) renewRoutinely() {
 	h, r := s.current.holder, &s.current.rounds
+	r.reported = 0 // While the lease grows, none may fall due, and one miss must not be reported twice.
 	for len(r.pending) > 0 && s.now >= r.pending[0].due {
 		before := r.granters(len(s.store.counted))
 		r.missed, r.pending = ^r.pending[0].granted, r.pending[1:]
+		r.reported = s.missesToReport(r.missed)
 		// While only a bare majority grants, one lost packet fails a round, and means nothing.
 		if granted := r.granters(len(s.store.counted)); granted < lease.Majority(len(s.store.counted)) && (granted == 0 || granted+1 < before) {
 			r.noteFailure(s.now)
@@ -55,6 +58,25 @@ func (s *Server) renewRoutinely() {
 	r.pending = append(r.pending, round)
 }
 
+// missesToReport returns the members that are told of a miss. If a round lost the grants of two members that are in
+// hearing, and so its majority, that is all of them. No one link explains such a loss, and members that each went by
+// their own link alone would seldom suspect a lossy server at the same moment.
+func (s *Server) missesToReport(missed uint) uint {
+	granted, lost := 0, 0
+	for i, m := range s.store.voters() {
+		switch {
+		case missed&(1<<i) == 0:
+			granted++
+		case s.heardRecently(m):
+			lost++
+		}
+	}
+	if lost >= 2 && granted < lease.Majority(len(s.store.voters())) {
+		return math.MaxUint
+	}
+	return missed
+}
+
 func (r *routineRounds) noteFailure(now clock.Instant) { r.failedBefore, r.failedAt = r.failedAt, now }
 
 // congested reports whether rounds keep failing. One failure is no sign of that: on a link that loses 2%, a bare
@@ -71,7 +93,7 @@ func (r *routineRounds) noteGrant(member int, round lease.Round) {
 	}
 }
 
-func (r *routineRounds) missedBy(member int) bool { return r.missed&(1<<member) != 0 }
+func (r *routineRounds) missedBy(member int) bool { return r.reported&(1<<member) != 0 }
 
 // granters counts the members whose grants had come when the latest round fell due.
 func (r *routineRounds) granters(members int) int {

@@ -52,3 +52,20 @@ func TestPatientMemberLeavesABusyServerAloneForATime(t *testing.T) {
 		}
 	}
 }
+
+func TestClaimsAgainstABusyAndLossyPrimaryMustGoOnForASecond(t *testing.T) {
+	m, s := &Member{now: clock.Instant(time.Hour)}, &catalog.Server{}
+	c := overloadedServer(m, time.Minute)
+	m.contacts.byIncarnation = map[ids.Incarnation]*contact{s.Incarnation: c}
+	if !m.noteClaim(s) {
+		t.Error("the first claim was believed")
+	}
+	m.now = m.now.Add(confirmClaim)
+	if m.noteClaim(s) {
+		t.Error("claims that have gone on are still held back")
+	}
+	c.bad, c.lastClaimed = 0, 0
+	if m.noteClaim(s) {
+		t.Error("a claim was held back though the primary loses no grants")
+	}
+}

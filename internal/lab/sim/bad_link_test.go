@@ -42,6 +42,22 @@ func TestServerWithASlowAndLossyLinkIsReplacedAndGivenNothingUntilItMends(t *tes
 	}
 }
 
+// The mildest link of that scenario is the hardest to tell from a good one, and it takes many seeds to show a rare delay.
+func TestServerThatLosesAFifthOfItsPacketsIsReplacedPromptlyUnderManySeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("few seeds would show the bug, so this runs many")
+	}
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, func(s *Setup) { s.Seed = seed })
+			s.Run(time.Second)
+			bad := s.Primary(1)
+			s.disturb(bad, Noise{Loss: 0.2, Lag: 20 * ms})
+			s.expect(s.Await(1500*ms, func() bool { return s.Primary(1) != bad }), "it still leads the group")
+		})
+	}
+}
+
 // A seed once missed the 10 s in this way. Under this lease a restart takes over 3 s, and a failover can take as long.
 // A lossy primary serves only by luck, so the group must reach a healthy one in time, and not by way of another lossy one.
 func TestRestartThatGivesAGroupBackToALossyPrimaryLeavesTimeForAFailover(t *testing.T) {

@@ -150,3 +150,21 @@ func TestTwoRestartsAfterAShortLeadLeaveNoMemberWithACatalogOfItsOwn(t *testing.
 		})
 	}
 }
+
+// This is why no lease can ride out every stall that is shorter than itself. The primary wakes only for long enough to renew.
+func TestPrimaryThatKeepsStallingWithinItsLongLeaseIsReplacedInTime(t *testing.T) {
+	s := newScenario(t, withLease(3*time.Second))
+	s.Run(2 * recoveryLimit)
+	primary := s.Primary(2)
+	var stall func()
+	stall = func() {
+		primary.Pause()
+		s.After(2400*ms, func() {
+			primary.Resume()
+			s.After(s.setup.Latency/2, stall)
+		})
+	}
+	stall()
+	s.get(s.NewClient(), 2)
+	s.expect(s.Primary(2) != primary, "the primary has served, so the scenario has missed its point")
+}

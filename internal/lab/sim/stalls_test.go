@@ -177,3 +177,21 @@ func TestBriefStallsDeposeNoLeaderWhileDisksAreSlow(t *testing.T) {
 		})
 	}
 }
+
+// A member does not count its own stalls as a server's silence. Under a long lease they once added up to seconds.
+func TestMembersThatKeepStallingFindADeadPrimaryInAboutALease(t *testing.T) {
+	s := newScenario(t, withLease(lease.Max), func(setup *Setup) { setup.Members = 6 })
+	s.Run(2 * recoveryLimit)
+	each(where(s.Members, func(m *Machine) bool { return m != s.Leader() }), func(m *Machine) {
+		var stall func()
+		stall = func() {
+			m.Pause()
+			s.After(100*ms, m.Resume)
+			s.After(200*ms, stall)
+		}
+		stall()
+	})
+	dead := s.Primary(2)
+	dead.Kill()
+	s.expect(s.Await(lease.GrantLength(lease.Max)+time.Second, func() bool { return s.Primary(2) != dead }), "the failover is late")
+}
