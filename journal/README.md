@@ -145,6 +145,7 @@ A dagger (†) marks an entry that is superseded in part. Its opening says which
 - [Bugs in the code that does I/O](shell-bugs.md) †
 - [Ten bugs written without seeing the tests](blind-bugs.md)
 - [Checking the checker](checker.md)
+- [Loosened tests, and what the judges excuse](excuses.md)
 - [Independent checks, build by build](audit.md) †
 - [The promises, checked from outside](outside-check.md) †
 
@@ -285,6 +286,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A quiet server's repeated requests excused its bad link](bug-quiet-lossy-server.md)
 - [The store's last resort was often a server that the client could not reach](bug-last-resort-in-the-route.md)
 - [A late grant led a server back toward a second store](bug-late-grant-of-a-second-store.md)
+- [Servers stayed with a second store for a second after a cut had healed](bug-slow-return-from-a-second-store.md)
 - [Adding a removed member again cost every server its groups](bug-returning-member.md)
 - [A client forgot the IPs that it knew while DNS was down](bug-dns-outage.md)
 - [An idle client was stranded when every process was replaced](bug-stranded-client.md) (**limit**)

@@ -2,6 +2,7 @@ package test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,8 +12,27 @@ import (
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
-// The lease is long because the test counts primaries and log entries, which any other failover would change.
+// Under the default lease a stall of the machine may cause a failover of its own, but some server still has 120.
 func TestServerWith120PrimariesDies(t *testing.T) {
+	const primaries = 120
+	r := start(t, shape{ahead: true, Config: cluster.Config{Servers: 4}, groups: 4 * primaries, tenants: 4 * primaries})
+	ofBusyServer := func(s cluster.Status) int {
+		return slices.IndexFunc(s.Groups, func(g cluster.Group) bool { return s.Server(g.Primary).Primaries >= primaries })
+	}
+	status := r.await("a server has its share", func(s cluster.Status) bool { return ofBusyServer(s) >= 0 })
+	group := status.Groups[ofBusyServer(status)]
+	r.pushAhead(group.ID)
+	before := r.status()
+
+	r.Process(group.Primary).Kill()
+	r.servesAll()
+	if entries := r.status().Store.Revision - before.Store.Revision; entries >= primaries {
+		t.Errorf("the death cost %d log entries; it must not cost one a group", entries)
+	}
+}
+
+// The lease is long because the test counts each server's primaries, which any other failover would change.
+func TestDeadServers120PrimariesAreSpreadOverTheSurvivors(t *testing.T) {
 	const primaries = 120
 	r := start(t, shape{ahead: true, Config: cluster.Config{Servers: 4, Lease: longLease}, groups: 4 * primaries, tenants: 4 * primaries})
 	victim := r.primary(1)

@@ -67,7 +67,8 @@ func TestLeaseGrowsDuringAnOutageAndShrinksSoonAfterIt(t *testing.T) {
 
 func TestLargeFleetDoesNotFloodTheStore(t *testing.T) {
 	for _, servers := range []int{60, 200, 624} {
-		interval := Interval(settled().Length(at(time.Minute), 0, servers))
+		h := settled()
+		interval := Interval(h.Length(at(h.now), 0, servers)) // The shortest lease that such a fleet takes.
 		if rate := time.Duration(servers) * time.Second / interval; rate > 30_200 {
 			t.Errorf("%d servers send each member %d renewals a second", servers, rate)
 		}

@@ -74,11 +74,13 @@ func (m *Member) hear(from ids.Address, t testimony) {
 }
 
 // tickHearsay forgets old testimony, and asks for fresh. A server that knows later members does not renew here, so it
-// must be asked. Members that are serving ask less often, in sweepContacts.
+// must be asked. The leader asks as often as a member that may restart the store, since a silent server may be answering
+// clients for a second store until it is told of this one. The other members ask less often, in sweepContacts.
 func (m *Member) tickHearsay() {
 	h := &m.hearsay
 	maps.DeleteFunc(h.testimony, func(_ ids.Address, t testimony) bool { return !t.heard.Within(witnessTime, m.now) })
-	if !m.serving() && !m.Outsider() && len(m.committingPeers()) == 0 && h.asked.TryReset(joinInterval, m.now) {
+	mayRestart := !m.serving() && !m.Outsider() && len(m.committingPeers()) == 0
+	if (mayRestart || m.Leading()) && h.asked.TryReset(joinInterval, m.now) {
 		m.tellSilentServers()
 	}
 }

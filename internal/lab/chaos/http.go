@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// httpTimeout is for one request. A server may keep a request for longer, through a failover; the client then asks again.
-	httpTimeout = 500 * time.Millisecond
+	// httpTimeout is for one request, and is what docs/api.md advises. A server may keep a request for longer, through a
+	// failover; the client then asks again.
+	httpTimeout = time.Second
 	httpPause   = 100 * time.Millisecond
 )
 

@@ -59,7 +59,7 @@ func expectNoWrongAnswer(t *testing.T, first, runs uint64, disturb func(*run)) {
 			if *tracing {
 				setup.Trace = os.Stdout
 			}
-			r := &run{World: NewWorld(setup), backups: map[*Machine][]diskCopy{}, shortestLease: setup.leaseCap()}
+			r := &run{World: NewWorld(setup), backups: map[*Machine][]diskCopy{}}
 			r.mix = r.drawMix()
 			r.mix.outage, r.mix.oldDisks = 0, false
 			disturb(r)

@@ -257,7 +257,7 @@ func (w *World) inTouch(member, m *Machine, c *catalog.Catalog, since time.Durat
 	known := c.Servers[m.Address] != nil || c.Membership.Has(m.Address) || slices.Contains(talksTo, member.Address)
 	cut := slices.ContainsFunc(w.network.history, func(t *linkFault) bool {
 		between := t.from.has(member) && t.to.has(m) || t.from.has(m) && t.to.has(member)
-		return between && t.healed > since && t.exceeds(tolerableDelay)
+		return between && t.healed > since && t.intolerable()
 	})
 	return known && !cut && member.memory.woke <= since
 }

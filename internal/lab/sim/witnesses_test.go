@@ -555,7 +555,14 @@ func TestServerThatHasLeftASecondStoreDoesNotGoBackWhileTheRealOneRestarts(t *te
 }
 
 // The second store hears nobody but the servers, so only they can tell it of the real one.
+// The cut ends at several moments, since the real store writes to its silent servers by a timer.
 func TestServersThatHaveLeftASecondStoreAreNotWonBack(t *testing.T) {
+	for _, longer := range []time.Duration{0, 250 * ms, 500 * ms, 750 * ms} {
+		t.Run(longer.String(), func(t *testing.T) { leaveSecondStore(t, longer) })
+	}
+}
+
+func leaveSecondStore(t *testing.T, cutLastsLonger time.Duration) {
 	s := newScenario(t, trusting(3))
 	former := s.replaceAllMembers()
 	each(s.Clients, (*Machine).Kill)
@@ -567,13 +574,9 @@ func TestServersThatHaveLeftASecondStoreAreNotWonBack(t *testing.T) {
 	for _, m := range s.Servers {
 		s.until("the second store grants a lease", func() bool { return m.process.(*timestampServer).Ready(m.clock()) == nil })
 	}
+	s.Run(cutLastsLonger)
 	revision := s.Catalog().Applied.Revision
 	heal()
-	// The servers can do nothing until the real store next writes to its silent servers, which it does once a second.
-	toldOfRealStore := func(m *Machine) bool {
-		return slices.Contains(m.process.(*timestampServer).Store(), s.Members[0].Address)
-	}
-	s.expect(s.Await(time.Second, func() bool { return slices.ContainsFunc(s.Servers, toldOfRealStore) }), "no server has heard of the real store")
 	s.allRegister(revision)
 	s.get(s.NewClient(), 1)
 }
