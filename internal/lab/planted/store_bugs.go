@@ -46,6 +46,9 @@ var storeBugs = []bug{
 	plant("an odd store's eras name no members", "core/store/eras.go",
 		"m.config.TrustClocks && m.cluster != 0", "false").
 		caughtBy(simulator, "TestTwoRestartsAtOneReadingOfTheClockTakeDifferentEras"),
+	plant("an even store counts its eras once they are ahead of the clock", "core/store/eras.go",
+		"lead > uint64(2*catalog.ClockSkew/eraGrain) {", "false {").
+		caughtBy(simulator, "TestTwoRestartsFromTwoOldDisksTakeDifferentErasThoughClocksWereAhead"),
 	plant("an odd store's server stays in a lost era", "core/server/renew.go",
 		"&& s.eraIsLost() {", "&& false {").
 		caughtBy(simulator, "TestServerThatRanInALostEraServesInTheNext"),
@@ -103,8 +106,6 @@ var storeBugs = []bug{
 		caughtBy(simulator, "TestOneOldDiskOfAStoreOfTwoStartsNoSecondStoreWithAWipedFormerMember"),
 	plant("an even store's member answers a call for votes from before it started", "core/store/health.go",
 		" && sent.Sent >= p.firstSent", "").
-		and("core/store/eras.go", "m.config.TrustClocks && m.cluster != 0", "false"). // To follow into an era also guards against it.
-		and("core/store/eras.go", "if m.node == nil {", "if m.node == nil || m.config.TrustClocks {").
 		caughtBy(simulator, "TestVotesFromBeforeTwoOldDisksElectNobody"),
 	plant("an odd store's member stops for late heartbeats of an earlier cluster", "core/store/member.go",
 		"!m.reachable(p) && (m.Outsider()", "(m.Outsider()").

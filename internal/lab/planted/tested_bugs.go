@@ -60,7 +60,6 @@ var testedBugs = []bug{
 		caughtBy(simulator, "TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk"),
 	plant("a member that forms too late leaves Raft only at its next tick", "core/store/raft.go",
 		"&& m.formsTooLate()", "&& m.formsTooLate() && m.ticked == m.now").
-		and("core/store/eras.go", "m.config.TrustClocks && m.cluster != 0", "false"). // The era would lack its second.
 		caughtBy(simulator, "TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick"),
 	plant("a restart trusts a fast monotonic clock to time its doubt", "core/store/time.go",
 		"return d - d/20", "return d").caughtBy(simulator, "TestRestartWaitsOutALongDoubtThoughMonotonicClocksRunFast"),

@@ -81,9 +81,12 @@ func TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince(t *t
 func TestBackupOfADiskBoundsEveryTimestampThoughItsLastEntriesWereNeverCommitted(t *testing.T) {
 	s := newScenario(t, trusting(3))
 	deposed := s.Leader()
-	s.Cut([]*Machine{deposed}, s.Others(deposed))
+	s.cutOffButForReservations(deposed)
 	s.begin(catalog.Operation{Kind: catalog.Delete, Tenants: []ids.TenantID{1}})
+	s.Run(10 * ms)
+	s.cutOff(deposed)
 	s.Run(time.Minute)
+	s.expect(deposed.drive.catalog().GroupOf(1).Seal.Revision != 0 && s.group(1) != nil, "the delete is not on that disk alone, so this test proves nothing")
 	last, b := s.get(s.Clients[0], 2), backupOfDisk(deposed)
 	s.expect(b.Floor(stamp.At(origin.Add(s.now)))-catalog.RestoreSlack > last, "a restore would start too low")
 }

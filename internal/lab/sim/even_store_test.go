@@ -255,8 +255,8 @@ func TestReplacingAMemberOfFourSendsNoTimestampBack(t *testing.T) {
 
 // Two disks go back, the second long after the first has caught up. A candidate freezes with B's vote, in an era that
 // fast clocks have numbered. B forgets the vote, and B, C and D restart and confirm a create. Then C forgets that, and a
-// late call for its vote elects the candidate. In the control C keeps its disk. D follows the candidate into its era,
-// which ends the story early. So two rules guard against it, and the planted bug takes out both.
+// late call for its vote elects the candidate. In the control C keeps its disk. A member that remembered the
+// candidate's era would end the story early. So D is cut off at first, and C forgets that era together with B.
 func TestVotesFromBeforeTwoOldDisksElectNobody(t *testing.T) {
 	withAndWithout(t, func(t *testing.T, fault bool) {
 		for seed := range uint64(8) { // The late call must come after the candidate is heard again, and before its next turn.
@@ -284,6 +284,7 @@ func (s story) voteAcrossTwoOldDisks(fault bool, callAfter time.Duration) {
 	heals := []func(){only([]*Machine{b}, []*Machine{c, d}, anyRaft), only([]*Machine{a}, []*Machine{d}, anyRaft),
 		only([]*Machine{b, c, d}, s.Members, func(m *msg.Message) bool { return raftOf(m).GetType() == pb.MsgPreVote })}
 	release := s.Disturb([]*Machine{a}, []*Machine{c}, Noise{Stall: true, Only: isVote})
+	healD := s.cutOff(d)
 	each([]*Machine{a, b}, (*Machine).Start)
 	s.until("A asks for votes", func() bool { return ids.EraOf(a.memory.candidacy.term) > s.Catalog().Era })
 	s.Run(10 * ms)
@@ -292,11 +293,12 @@ func (s story) voteAcrossTwoOldDisks(fault bool, callAfter time.Duration) {
 
 	each(s.machines, func(m *Machine) { m.SetWall(0) })
 	b.SwapDisk(diskOfB)
-	for _, heal := range heals[:3] {
+	c.SwapDisk(diskOfC)
+	s.Run(2 * time.Second)
+	for _, heal := range append(heals[:3:3], healD) {
 		heal()
 	}
-	s.Run(2 * time.Second)
-	s.powerOn(b)
+	s.powerOn(b, c)
 	s.Run(10 * time.Second)
 	s.expect(s.confirmed(create(99)) && b.member().Ready() == nil, "B has not caught up")
 	s.Run(time.Minute)

@@ -300,9 +300,10 @@ func TestServerThatStaysBehindIsSuspectedAsSoonAsItsTimeIsUp(t *testing.T) {
 func TestUnprovenMemberWithTheBestLogStandsInAStrictRestart(t *testing.T) {
 	s := newScenario(t, func(s *Setup) { s.Strict = true })
 	best, era := s.Leader(), s.Catalog().Era
-	s.Cut(s.Members, s.Members)
+	s.cutOffButForReservations(best)
 	s.begin(move(2, 1))
 	s.Run(10 * ms)
+	s.expectMoveOnlyOn(best)
 	best.Kill()
 	s.HealNetwork()
 	heal := s.Disturb(s.Members, s.Members, Noise{Loss: 1, Only: func(m *msg.Message) bool { return m.Raft != nil }})

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/ids"
+
 	"github.com/ledgerline/tso/internal/lab/history"
 )
 
@@ -54,6 +56,35 @@ func TestTwoRestartsAtOneReadingOfTheClockTakeDifferentEras(t *testing.T) {
 			each(s.machines, func(m *Machine) { m.SetWall(began - s.now) })
 			restart(s.c)
 			s.expect(s.c.member().Catalog().Era != first, "both restarts took era %d", first)
+		})
+	}
+}
+
+// The clocks were once a day fast, so they no longer number eras. Two restarts of an even store share only two disks that
+// go back. Such a store's eras name no members, so only a random step tells them apart.
+func TestTwoRestartsFromTwoOldDisksTakeDifferentErasThoughClocksWereAhead(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newStory(t, func(s *Setup) { s.Seed += seed })
+			each(s.machines, func(m *Machine) { m.SetWall(day) })
+			s.restartStore()
+			each(s.machines, func(m *Machine) { m.SetWall(0) })
+			s.Run(time.Second)
+			s.blackout()
+			b, c := s.Members[1], s.Members[2]
+			diskOfB, diskOfC := b.Backup(), c.Backup()
+			restart := func(partner *Machine) ids.Era {
+				each([]*Machine{b, c, partner}, (*Machine).Start)
+				s.unjudged(recoveryLimit, partner.member().Serving)
+				s.expect(partner.member().Serving(), "the store has not restarted")
+				return partner.member().Catalog().Era
+			}
+			first := restart(s.Members[0])
+			each(s.Members, (*Machine).PowerOff)
+			b.SwapDisk(diskOfB)
+			c.SwapDisk(diskOfC)
+			s.unjudged(time.Second, nil)
+			s.expect(restart(s.Members[3]) != first, "both restarts took era %d", first)
 		})
 	}
 }

@@ -61,8 +61,20 @@ func (s scenario) cutOff(side ...*Machine) (heal func()) { return s.Cut(side, s.
 
 // cutOffButForReservations is like cutOff, but a leader can still write entries, as if the cut came just after their places were reserved.
 func (s scenario) cutOffButForReservations(side ...*Machine) (heal func()) {
-	rest := func(m *msg.Message) bool { return m == nil || m.Reserve == nil && m.Reserved == nil }
-	return s.disturbBoth(side, s.Others(side...), Noise{Loss: 1, Only: rest})
+	return s.disturbBoth(side, s.Others(side...), Noise{Loss: 1, Only: allButReservations})
+}
+
+func allButReservations(m *msg.Message) bool {
+	return m == nil || m.Reserve == nil && m.Reserved == nil
+}
+
+// expectMoveOnlyOn checks a story's premise: that a move has begun on the disks of some members, and of no other.
+func (s scenario) expectMoveOnlyOn(holders ...*Machine) {
+	s.t.Helper()
+	for _, m := range s.Members {
+		holds := len(m.drive.catalog().Transfers) > 0
+		s.expect(holds == slices.Contains(holders, m), "whether %v has the move is %v, so this test proves nothing", m, holds)
+	}
 }
 
 func TestNobodyNoticesTheStoreGrowShrinkAndBeReplaced(t *testing.T) {

@@ -53,9 +53,10 @@ func TestLossyLeaderMakesWayThoughEveryDiskIsSlow(t *testing.T) {
 func TestLeaderWithASlowDiskDoesNotPutOffARestart(t *testing.T) {
 	s := newScenario(t, withLease(3*time.Second), trusting(5))
 	leader, followers := s.Leader(), s.followers()
-	s.Cut([]*Machine{leader}, followers[1:])
+	s.disturbBoth([]*Machine{leader}, followers[1:], Noise{Loss: 1, Only: allButReservations})
 	s.begin(move(2, 1))
-	s.Run(10 * ms) // Only one follower has the entry, so only that one can be elected without a restart.
+	s.Run(10 * ms)
+	s.expectMoveOnlyOn(leader, followers[0]) // So only that follower can be elected without a restart.
 	leader.PowerOff()
 	followers[0].SlowDisk(2 * time.Second)
 	reboot(followers[1])

@@ -243,10 +243,16 @@ func TestRestartThatARemovedMemberLeadsEnds(t *testing.T) {
 		"the leader stays dead":        (*Machine).Kill,
 		"the leader has an empty disk": func(leader *Machine) { leader.SwapDisk(nil); leader.Start() },
 	} {
-		for seed := range uint64(100) { // About one seed in twenty takes that course.
+		for seed := range uint64(200) { // Without --trust-clocks, about one seed in ten takes that course.
 			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
-				s := newScenario(t, trusting(3), withLease(adaptive), func(setup *Setup) { setup.Seed, setup.Latency = seed, ms })
-				s.do(addMember(s.NewMember()))
+				store := withMembers(4)
+				if seed < 100 {
+					store = trusting(3)
+				}
+				s := newScenario(t, store, withLease(adaptive), func(setup *Setup) { setup.Seed, setup.Latency = seed, ms })
+				if len(s.Members) == 3 {
+					s.do(addMember(s.NewMember()))
+				}
 				s.Run(2 * time.Second)
 				leader, leaving := s.Leader(), s.followers()[0]
 				heal := s.cutOffButForReservations(s.followers()[1:]...)
@@ -628,7 +634,7 @@ func TestMembersThatHaveAlmostFormedDoNotRestartFromOneDisk(t *testing.T) {
 	}
 }
 
-// failToForm starts the three members with empty disks, as if their volumes had failed to mount, and cuts their power
+// failToForm starts the members with empty disks, as if their volumes had failed to mount, and cuts their power
 // when each has saved the first entry of a new cluster. It restarts the store from the real disks, and returns the others.
 func (s scenario) failToForm() (attempts [][]byte) {
 	all, real := slices.Concat(s.Members, s.Servers, s.Clients), [][]byte{}
@@ -685,13 +691,19 @@ func TestAttemptToFormFromBeforeTheLastRestartCountsAsAnEmptyDisk(t *testing.T) 
 	}
 }
 
-// A member hears of the cluster while it saves the term of another attempt to form one. A call for votes arrives just
-// after that save, and the election and the copying of the log can fit in before the member's next tick.
+// Members hear of the cluster while they save the term of another attempt to form one. A call for votes arrives just
+// after that save, and the election and the copying of the log can fit in before their next tick. Under --trust-clocks
+// the era would also lack a second, so there this is one guard of two.
 func TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick(t *testing.T) {
-	for seed := range uint64(8) { // About half of all timings fit.
+	for seed := range uint64(24) { // Only some timings fit.
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			s := newScenario(t, trusting(3), func(setup *Setup) { setup.Seed, setup.Latency, setup.Sync = setup.Seed+seed, ms/20, ms/20 })
-			voter, third, laggard := s.Members[0], s.Members[1], s.Members[2]
+			store := withMembers(4)
+			if seed < 8 {
+				store = trusting(3)
+			}
+			s := newScenario(t, store, func(setup *Setup) { setup.Seed, setup.Latency, setup.Sync = setup.Seed+seed, ms/20, ms/20 })
+			last := len(s.Members) - 1
+			voters, third, laggard := s.Members[:last-1], s.Members[last-1], s.Members[last]
 			attempts := s.failToForm()
 			s.createWithout(laggard)
 			real := laggard.Backup()
@@ -700,14 +712,16 @@ func TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick(t *test
 				m.HangDisk()
 				m.Start()
 			}
-			s.until("it is saving a new term", func() bool { return voter.drive.saving != nil })
+			for _, voter := range voters {
+				s.until("it is saving a new term", func() bool { return voter.drive.saving != nil })
+			}
 			third.PowerOff()
 			laggard.SwapDisk(real)
 			laggard.RepairDisk()
 			laggard.Start()
-			release := s.Disturb([]*Machine{laggard}, []*Machine{voter}, Noise{Stall: true, Only: func(m *msg.Message) bool { return raftOf(m) != nil }})
+			release := s.Disturb([]*Machine{laggard}, voters, Noise{Stall: true, Only: func(m *msg.Message) bool { return raftOf(m) != nil }})
 			s.Run(4 * time.Second)
-			voter.RepairDisk()
+			each(voters, (*Machine).RepairDisk)
 			release()
 			s.Run(recoveryLimit)
 			s.expect(!laggard.member().Serving(), "the store has restarted from one disk, which lacks a create")
