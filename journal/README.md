@@ -267,6 +267,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client with a good ticket stopped retrying while it waited for another](bug-retries-wait-for-ticket.md)
 - [A flood outlasted itself on a server that was short of CPU](bug-starved-shedder.md) (**open**)
 - [A burst of large calls waited behind a hidden primary](bug-backlog-at-standby.md)
+- [Uneven grants kept a primary that could not raise its ceilings](bug-uneven-grants-hid-a-useless-primary.md)
 - [A group that was ahead of real time ran short of room, and its tenants were throttled](bug-short-of-room.md)
 - [Large deltas caused one failover after another on a lossy path](bug-large-deltas.md)
 - [On slow disks, hasty elections kept a failover from ending](bug-hasty-elections.md) (**open**)

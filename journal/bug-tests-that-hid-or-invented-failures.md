@@ -9,6 +9,8 @@ None of these is a bug of the oracle. Each made CI say something untrue.
 | Seed 77310016001786 reported a "needless suspension" | Two attempts at one advance were both confirmed, and the judge took the second for another advance's confirmation | The judge counts a command once: `TestJudgeCountsAnAdvanceOnceThoughTwoAttemptsAreConfirmed` |
 | `TestCrowdOfServersThatLoseTheirLeases…` failed under 21 of 400 seeds | It cut off a server that still lacked the last delta, and a server with a stuck view is rightly replaced | It waits for the views first. Its faults and limits are the same |
 | The search for planted bugs passed though a seed broke a promise with nothing planted | It only printed a warning | It fails |
+| Three stories passed though the entry that they are about was never written (an independent tester found this) | A leader that is cut off cannot reserve a place in the log | Reservations get through, and each story checks its premise |
+| Four planted bugs had been widened, removed, or were no longer caught (the same tester) | Their stories were of a store that trusts its clocks, where the eras' names are a second guard | The stories also run in an even store, and each bug is one edit again |
 | CI passed on a machine that lacked a tool, or network namespaces | Those tests skipped | They fail in CI: see `internal/lab/lacking` |
 
 - **Attacked.** An independent check found that the mark of a known bug hid a crash or a wrong answer that the same test

@@ -6,7 +6,8 @@ Date: 2027-01-06
   judge lets a run off. Either can hide a broken promise.
 - **Choice.** Each strict form was put back and run. Where it failed and a promise was at stake, the oracle was mended.
   What stays is argued below.
-- **Deciding figure.** One strict form showed [a bug](bug-slow-return-from-a-second-store.md). The others passed.
+- **Deciding figure.** One strict test showed [a bug](bug-slow-return-from-a-second-store.md), and the stricter judge
+  [another](bug-uneven-grants-hid-a-useless-primary.md).
 
 ## Tests
 
