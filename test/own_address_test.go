@@ -3,6 +3,7 @@ package test
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,4 +22,14 @@ func TestMemberThatCannotReachItsOwnAddressAnswersItsCallers(t *testing.T) {
 			t.Fatal("the member has served no caller")
 		}
 	}
+}
+
+func TestProcessThatListensOnAHostNameNeedsNoAdvertise(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{Lease: longLease}, groups: 1, idle: true})
+	server := r.Servers()[0]
+	server.Kill()
+	name := strings.Replace(server.Address, "127.0.0.1", "localhost", 1)
+	server.Args[slices.Index(server.Args, "--listen")+1] = name
+	r.must(server.Start())
+	r.must(server.WaitReady(deadline(t, promise)))
 }
