@@ -39,10 +39,11 @@ func (w Witness) String() string { return fmt.Sprintf("%s remembers %s", w.Addre
 
 // hearsay is what this member has been told, and does not act on. Heartbeats and renewals carry the rest of the evidence.
 type hearsay struct {
-	testimony map[ids.Address]testimony
-	overruled map[ids.Address]clock.Instant // When an operator overruled each address.
-	disowned  ids.Position                  // Updated, of the membership that an operator has made this member forget.
-	asked     clock.Instant                 // When this member last asked the servers that its catalog names.
+	testimony  map[ids.Address]testimony
+	overruled  map[ids.Address]clock.Instant // When an operator overruled each address.
+	disowned   ids.Position                  // Updated, of the membership that an operator has made this member forget.
+	disownedAt clock.Instant
+	asked      clock.Instant // When this member last asked the servers that its catalog names.
 }
 
 // testimony is the cluster that a process remembers and, if it has said so, that cluster's membership.
@@ -183,10 +184,20 @@ func (m *Member) Overrule(now clock.Instant, addresses []ids.Address) {
 	namesMember := slices.ContainsFunc(addresses, func(a ids.Address) bool { return m.peerAt(a) != nil })
 	holdsIt := func(p *peer) bool { return m.hasDisk(p) && !p.heartbeat.Last.Before(m.latest.Updated) }
 	if namesMember && m.bestLog().Before(m.latest.Updated) && m.count(holdsIt) == 0 && !m.start.installing {
-		h.disowned, h.overruled[m.self.address] = m.latest.Updated, now
+		h.disowned, h.disownedAt = m.latest.Updated, now
 		m.cluster, m.latest = 0, catalog.Membership{Members: m.config.Peers}
 		m.learnMembership(m.catalog.Cluster, m.catalog.Membership)
 	}
+}
+
+// disowns reports whether this member disregards a membership that it is told of. It takes the membership back from a
+// member whose log holds it, since that log may only have been out of reach when the operator spoke.
+func (m *Member) disowns(from ids.Address, heard *catalog.Membership) bool {
+	if heard.Updated != m.hearsay.disowned || !m.hearsay.disownedAt.Within(overruleTime, m.now) {
+		return false
+	}
+	p := m.peerAt(from)
+	return p == nil || !m.reachable(p) || m.overruled(from) || p.heartbeat.Last.Before(heard.Updated)
 }
 
 func (m *Member) overruled(address ids.Address) bool {

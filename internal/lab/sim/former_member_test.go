@@ -103,3 +103,30 @@ func TestRemovedMemberRunsOnThoughAnotherClusterHasOneOfItsAddresses(t *testing.
 	removed.Start()
 	s.Run(5 * time.Second)
 }
+
+// The command comes while the empty member cannot reach the disks that hold the membership which it has heard of.
+func TestOverrulingAnEmptyMemberDuringACutRestartsTheStoreOnceTheCutEnds(t *testing.T) {
+	t.Parallel()
+	for name, vouched := range map[string]bool{"it is named": true, "only the absent member is named": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, withMembers(4))
+			wiped, absent := s.Members[0], s.Members[3]
+			s.do(create(99))
+			s.blackout()
+			wiped.SwapDisk(nil)
+			s.powerOn(s.Members[:3]...)
+			s.Run(3 * time.Second)
+			reconnect := s.cutOff(wiped)
+			s.Run(5 * time.Second)
+			s.overrule(map[bool]*Machine{true: wiped, false: absent}[vouched])
+			reconnect()
+			if !vouched {
+				s.Run(recoveryLimit)
+				why := fmt.Sprint(wiped.member().Ready())
+				s.expect(strings.Contains(why, fmt.Sprint("tso member overrule ", wiped.Address)), "the empty member says: %s", why)
+				s.overrule(wiped)
+			}
+			s.expectServed(s.Clients[0], 99)
+		})
+	}
+}
