@@ -151,7 +151,7 @@ func TestHTTPClientThatFollowsOnlyLocationGetsRoundAHiddenPrimary(t *testing.T) 
 	stop()
 }
 
-// Every call must succeed, although no client repeats one.
+// Every call must succeed, although the plain clients repeat none.
 func TestGeneratedClientBehindHAProxyNeedsNoLogic(t *testing.T) {
 	longTest(t)
 	haproxy, err := exec.LookPath("haproxy")
@@ -163,7 +163,7 @@ func TestGeneratedClientBehindHAProxyNeedsNoLogic(t *testing.T) {
 	balancer := r.startHAProxy(haproxy)
 	var clients []plainCall
 	for range 4 {
-		clients = append(clients, plainHTTP(balancer), r.startGeneratedClient(python, stubs, balancer))
+		clients = append(clients, plainHTTP(balancer), r.plainGRPC(&cluster.Process{Address: balancer}), r.startGeneratedClient(python, stubs, balancer))
 	}
 	stop := r.keepCalling(clients...)
 	settle := func() {
@@ -186,6 +186,43 @@ func TestGeneratedClientBehindHAProxyNeedsNoLogic(t *testing.T) {
 	settle()
 	stop()
 	stalled.Resume()
+}
+
+func TestStreamThroughHAProxyIsAnsweredAndOutlastsAPause(t *testing.T) {
+	longTest(t)
+	haproxy, err := exec.LookPath("haproxy")
+	if err != nil {
+		lacking.Skip(t, "haproxy is not installed, so examples/haproxy goes untested")
+	}
+	r := start(t, shape{Config: cluster.Config{Lease: longLease}, idle: true})
+	stream := r.openStream(&cluster.Process{Address: r.startHAProxy(haproxy)})
+	for _, pause := range []time.Duration{0, 6 * time.Second} { // HAProxy gives a single call 5 s.
+		time.Sleep(pause)
+		r.must(stream.Send(&tsov1.ReserveStreamRequest{Tenant: 1, Count: 1}))
+		reply, err := stream.Recv()
+		r.must(err)
+		if reply.Verdict != tsov1.Verdict_VERDICT_ISSUED {
+			t.Errorf("after %v, the stream answered %v", pause, reply)
+		}
+	}
+}
+
+// HAProxy still reaches the server, and takes its refusal of a gRPC call for an answer.
+func TestGeneratedClientBehindHAProxyOutlivesAServerThatIsCutOff(t *testing.T) {
+	longTest(t)
+	haproxy, err := exec.LookPath("haproxy")
+	if err != nil {
+		lacking.Skip(t, "haproxy is not installed, so examples/haproxy goes untested")
+	}
+	python, stubs := generatePythonStubs(t)
+	r := start(t, shape{Config: cluster.Config{Network: true}, idle: true})
+	call := r.startGeneratedClient(python, stubs, r.startHAProxy(haproxy))
+	r.callOnce(0, call, 1)
+	primary := r.primary(1).Address
+	defer r.Network().Cut([]string{primary}, r.Network().Others(primary, cluster.Clients))()
+	for range 2 * len(r.Servers()) {
+		r.callOnce(0, call, 1)
+	}
 }
 
 // generatePythonStubs returns a Python that has gRPC, and a directory with stubs made from oracle.proto.
