@@ -234,6 +234,12 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 ### Late or stuck
 
 - [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md)
+- [A process that listened on a host name never joined](bug-listen-on-a-name.md)
+- [Overruling an empty member could lock it out for ten minutes](bug-overruled-member-locked-out.md)
+- [A tenant over its limit starved its neighbours at an agent](bug-limited-tenant-filled-a-stream.md)
+- [The HAProxy example never answered a stream](bug-haproxy-streams.md)
+- [The HAProxy example's gRPC client exited at a retryable refusal](bug-haproxy-refusals.md)
+- [Replacing the authority stranded TiKV's client](bug-tikv-keeps-its-authority.md) (**limit**)
 - [An overload outlasts its cause](bug-lasting-overload.md) (**open**)
 - [A failover was late while starved members moved groups](bug-failover-amid-moves.md)
 - [A slow path to the store stopped service for good](bug-slow-store.md)

@@ -198,3 +198,31 @@ func TestAgentIsServedAgainOnceItsRevokedCertificateIsReplaced(t *testing.T) {
 		t.Errorf("with a new certificate, a request got %+v", a)
 	}
 }
+
+// A database node has one stream for all its tenants, and a stream has room for only so many unanswered requests.
+func TestTenantOverItsLimitDoesNotFillAnAgentsStream(t *testing.T) {
+	const limited, neighbour, backlog = 1, 2, 5000
+	r := start(t, shape{Config: cluster.Config{Lease: longLease}, idle: true})
+	stream := r.openStream(r.addAgent())
+	r.run("tenant limit %d --values 1", limited)
+	defer r.run("tenant limit %d --values 0", limited)
+	go func() {
+		for id := range uint64(backlog) {
+			stream.Send(&tsov1.ReserveStreamRequest{Id: id, Tenant: limited, Count: 1000})
+		}
+		stream.Send(&tsov1.ReserveStreamRequest{Id: backlog, Tenant: neighbour, Count: 1})
+	}()
+	for began := time.Now(); ; {
+		reply, err := stream.Recv()
+		r.must(err)
+		if time.Since(began) > promise {
+			t.Fatal("the neighbour has not been served")
+		}
+		if reply.Id == backlog {
+			if reply.Verdict != tsov1.Verdict_VERDICT_ISSUED {
+				t.Errorf("the neighbour got %v", reply)
+			}
+			return
+		}
+	}
+}
