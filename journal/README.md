@@ -241,6 +241,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The HAProxy example's gRPC client exited at a retryable refusal](bug-haproxy-refusals.md)
 - [Replacing the authority stranded TiKV's client](bug-tikv-keeps-its-authority.md) (**limit**)
 - [An overload outlasts its cause](bug-lasting-overload.md) (**open**)
+- [An overload outlasted its cause](bug-lasting-overload.md)
 - [A failover was late while starved members moved groups](bug-failover-amid-moves.md)
 - [A slow path to the store stopped service for good](bug-slow-store.md)
 - [A leader that gets no entry across was never replaced](bug-stalled-leader.md)
@@ -271,7 +272,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [TiKV's client was given its hidden server again](bug-pd-given-hidden-server.md) (**open**)
 - [In a busy process, a handshake's turn never came](bug-handshake-turn.md)
 - [A client with a good ticket stopped retrying while it waited for another](bug-retries-wait-for-ticket.md)
-- [A flood outlasted itself on a server that was short of CPU](bug-starved-shedder.md) (**open**)
+- [A flood outlasted itself on a server that was short of CPU](bug-starved-shedder.md)
 - [A burst of large calls waited behind a hidden primary](bug-backlog-at-standby.md)
 - [Uneven grants kept a primary that could not raise its ceilings](bug-uneven-grants-hid-a-useless-primary.md)
 - [A group that was ahead of real time ran short of room, and its tenants were throttled](bug-short-of-room.md)
@@ -299,7 +300,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An idle client was stranded when every process was replaced](bug-stranded-client.md) (**limit**)
 - [A failed advance suspended its tenant at a later restart](bug-pending-advance.md) (**limit**)
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
-- [Short queues stay full after an overload](bug-short-queues.md) (**open**)
+- [Short queues stayed full after an overload](bug-short-queues.md)
 - [Dial could panic on a late reply to an earlier client](bug-dial-race.md)
 - [Late heartbeats of an earlier cluster stopped a member](bug-late-foreign-heartbeat.md)
 - [A member whose log could not be read exited at every start](bug-unreadable-log.md)

@@ -32,8 +32,7 @@ each member, and no lapse.
 - Tests that a lease ends before its successor serves used to ask the old primary, which now never answers. They ask it
   whether it is ready.
 - Two tests demanded that callers not wait for the store. They now bound the wait by the round trips to it.
-- A call of the quiet fleet may take 10 ms more, for its round. Three of its four stories no longer demand that the
-  queues drain, which is [an open bug](bug-short-queues.md).
+- The quiet fleet's queues no longer drained, which was [another bug](bug-short-queues.md).
 
 **Attacked.** An independent check found no wrong answer by reading how values that are taken early meet seals, offsets,
 revocations and forwarding. It went through the replaced tests, and made the quiet fleet's ports pay for every grant

@@ -12,6 +12,7 @@ Date: 2027-01-05. Found by the review of e69f4ed.
 - **Attacked.** An independent check took the fix out, and the test failed. It then spread the same backlog over more
   tenants and senders. With one of either, it took about 5 s. With 50 of each it took 14 s, and with 2,000 tenants and
   500 senders 55 s.
-- **Still open.** Each tenant keeps a least share in every read, however long the read lasts, so an even flood is never
-  shed: `TestStarvedReaderGetsThroughAnEvenFloodsBacklogInTime`. That is the shedder alone; it was not shown on real
-  processes. The next thing to try is to serve only `leastServed` of the requests once a queue has stood for seconds.
+- **The second fix.** Each tenant kept a least share in every read, however long the read lasted, so an even flood was
+  never shed. Once a queue has stood for 2 s, the share may now fall below one request, until one in 15 is served or the
+  queue is empty. That also drops some requests that would have been in time. The test is
+  `TestStarvedReaderGetsThroughAnEvenFloodsBacklogInTime`.

@@ -11,6 +11,7 @@ Date: 2027-01-05
 - **Superseded in part.** The budget now
   [refills after an outage](lease-cost.md#a-failover-just-after-a-restart-of-the-store), and a standby that serves for a
   hidden primary [needs no token](dead-ends.md#the-second-hunt). [Slow paths](slow-paths.md) no longer count as queues.
+  Replies now [earn far less](bug-lasting-overload.md), and copies cost more.
 
 ---
 

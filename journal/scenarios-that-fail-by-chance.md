@@ -7,7 +7,6 @@ failed under other values at de68d3d. Each misses a limit that is far tighter th
 
 | scenario | fails | seed | what happens |
 |---|---|---|---|
-| `TestOverloadOfManyQuietClientsEndsWithItsCause` | 1 of 24 | 118 | Queues stay full; see [the open bug](bug-lasting-overload.md). Its ports have been changed since |
 | `TestServersThatAreAllLossyButOneAreReplacedInTime` | 1 of 300 | 34 | A group is on a lossy server after 5 s |
 | `TestServerThatWasDelayedTwoLeasesAgo...` | 1 of 300 | 176 | [The server inherits no group](bug-slow-recovery-from-a-stall.md) |
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // expectAllServedWithin plays a network until no call waits.
@@ -25,9 +24,6 @@ func (s *fixture) expectAllServedWithin(limit time.Duration, network func(ids.Ad
 
 // After an outage some servers serve again, but the backlog keeps the others from renewing their leases.
 func TestPrimariesThatAnswerWithoutALeaseCostFewCopies(t *testing.T) {
-	if knownbug.Expect(t, `sent \d+ copies`) {
-		return
-	}
 	s, copies := afterOutage(t), 0
 	for range 50 {
 		s.call(100) // At the one server that serves.

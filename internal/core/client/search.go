@@ -15,14 +15,16 @@ type search struct {
 	began   clock.Instant
 	steps   int // Those that were free to dial, in this search and earlier ones, which may each have been brief.
 	timer   timer
+	helpers ration // Of the requests to forward, while servers answer datagrams.
 
 	relay   *destination
 	relayed clock.Instant // When the relay was last needed.
 }
 
 // stranded reports whether a tenant needs the search. A member that answers and has a lease is given time, since it forwards by itself.
+// So is a primary that is merely slow.
 func (c *Core) stranded(t *tenant) bool {
-	if t.calls.empty() || t.since == 0 || c.config.Forwarder {
+	if t.calls.empty() || t.since == 0 || c.config.Forwarder || (!c.doubtsPrimary(t) || c.blamesOverload(t)) && c.streams.lastDatagram.Within(maxTimeout, c.now) {
 		return false
 	}
 	waited, relay := c.waited(t), c.relay()
@@ -73,6 +75,10 @@ func (c *Core) stepSearch() {
 // nextHelper returns the server off a tenant's route to ask next, if there is one. The route's former members come
 // first, then servers that have answered lately, and then any other. Each rests after its turn.
 func (c *Core) nextHelper(t *tenant) (helper *destination) {
+	udpWorks := c.streams.lastDatagram.Within(maxTimeout, c.now)
+	if udpWorks && !c.search.helpers.allows(c.now) {
+		return nil
+	}
 	best := -1
 	for i, offset := 0, c.config.Rand.IntN(len(c.known)+1); i < len(c.known); i++ {
 		d, rank := c.known[(offset+i)%len(c.known)], 0
@@ -91,13 +97,16 @@ func (c *Core) nextHelper(t *tenant) (helper *destination) {
 	if helper != nil {
 		helper.searched = c.now
 	}
+	if helper != nil && udpWorks {
+		c.search.helpers.take(c.now)
+	}
 	return helper
 }
 
 // probe sends a request for a tenant's oldest calls in a datagram of its own.
 func (c *Core) probe(t *tenant, to *destination, address ids.Address) *Send {
 	g := c.newDatagram(to, address)
-	g.searches, g.copies = true, true
+	g.searches, g.paid = true, true // If it is needed, the way that it has found gets a token.
 	c.addCalls(g, t, t.calls.next(0))
 	return c.launch(g)
 }

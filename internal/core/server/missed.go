@@ -42,6 +42,11 @@ func (s *Server) renewRoutinely() {
 			r.noteFailure(s.now)
 		}
 	}
+	for i, m := range s.store.voters() {
+		if r.missedBy(i) && s.heardRecently(m) {
+			s.store.pacer.NoteLost(s.now)
+		}
+	}
 	s.renew()
 	if h == nil {
 		return

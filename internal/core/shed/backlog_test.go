@@ -6,14 +6,10 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // After an outage the queue stands for seconds, and every client waits for one popular tenant among its others.
 func TestBacklogOfAnOutageDoesNotStarveAPopularTenant(t *testing.T) {
-	if knownbug.Expect(t, `must ask for the popular tenant again`) {
-		return
-	}
 	const clients, clientsPerRead, others, popular = 900, 30, 10, ids.TenantID(1)
 	var s Shedder
 	now, refused := clock.Instant(time.Second), 0

@@ -6,14 +6,10 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // This is TestStarvedReaderGetsThroughAFloodsBacklogInTime with a flood in which no tenant and no sender stands out.
 func TestStarvedReaderGetsThroughAnEvenFloodsBacklogInTime(t *testing.T) {
-	if knownbug.Expect(t, `a request behind the backlog waited`) {
-		return
-	}
 	const tenants, senders, requestsPerDatagram, datagramsPerRead, reads, slowAnswer = 2000, 500, 11, 64, 40, 2 * time.Millisecond
 	var s Shedder
 	start := clock.Instant(time.Second)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/msg"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // halfBusy is a cluster with the shipped settings, in which every server has twice the capacity that its share of the load needs.
@@ -103,19 +102,16 @@ func (f *halfBusy) stall(sets ...[]*Machine) {
 
 // The servers that take over are revoked in turn, and their groups must not pile up on ever fewer successors.
 func TestHalfBusyFleetRecoversFromABriefStallOfOneZone(t *testing.T) {
-	knownbug.OnlyOnRequest(t)
 	f := newHalfBusy(t)
 	f.stall(f.zone(0))
 }
 
 func TestHalfBusyFleetRecoversFromABriefStallOfEachZone(t *testing.T) {
-	knownbug.OnlyOnRequest(t)
 	f := newHalfBusy(t)
 	f.stall(f.zone(0), f.zone(1), f.zone(2))
 }
 
 func TestHalfBusyFleetRecoversFromABriefStallOfOneServer(t *testing.T) {
-	knownbug.OnlyOnRequest(t)
 	f := newHalfBusy(t)
 	f.stall(f.Servers[:1])
 }

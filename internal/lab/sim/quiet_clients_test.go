@@ -7,23 +7,18 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // quietFleet is a cluster whose many clients each ask each server twice a second, so that calls have little to share.
 // Each server's port is over 80% busy.
 type quietFleet struct {
 	scenario
-	tenants     []ids.TenantID // Each client's in turn.
-	queue       time.Duration  // The wait in a port's queue when it is full.
-	calls       []*Call
-	mayStayFull bool // See TestShortQueuesDrainAfterAnOverloadOfManyQuietClients.
+	tenants []ids.TenantID // Each client's in turn.
+	queue   time.Duration  // The wait in a port's queue when it is full.
+	calls   []*Call
 }
 
 const quietCallsPerClient, quietTenantsPerClient, quietPacketsPerServer = 12, 10, 850
-
-// quietRounds is what a call's confirmation adds at such a port: the round that is on its way, and then its own.
-const quietRounds = 10 * ms
 
 func newQuietFleet(t *testing.T) *quietFleet {
 	size := Size{Servers: 6, Groups: 120, Tenants: 2400, Clients: 300}
@@ -44,17 +39,12 @@ func withQuietFleets(t *testing.T, story func(*quietFleet)) {
 		t.Run(fmt.Sprintf("a queue of %d packets", queuedPackets), func(t *testing.T) {
 			t.Parallel()
 			f := newQuietFleet(t)
-			f.limitPorts(queuedPackets)
-			f.mayStayFull = queuedPackets == 8
+			f.queue = queuedPackets * time.Second / quietPacketsPerServer
+			for _, m := range f.Servers {
+				m.Limit(Capacity{Messages: quietPacketsPerServer, Queue: f.queue, Arrivals: true})
+			}
 			story(f)
 		})
-	}
-}
-
-func (f *quietFleet) limitPorts(queuedPackets time.Duration) {
-	f.queue = queuedPackets * time.Second / quietPacketsPerServer
-	for _, m := range f.Servers {
-		m.Limit(Capacity{Messages: quietPacketsPerServer, Queue: f.queue, Arrivals: true})
 	}
 }
 
@@ -68,6 +58,16 @@ func (f *quietFleet) offer(d time.Duration, multiple int) []*Call {
 	return f.calls[began:]
 }
 
+// waitOf returns the part of a call's wait that is compared with a full queue's. That is all of it, unless the queue is too short
+// for any design to confirm calls within it. A call needs two grants that arrive after it, and the port has room for 125 such
+// pairs a second. So even with no queue at all, a quarter of the calls would take about 9.5 ms, as long as a full queue of 8 packets.
+func (f *quietFleet) waitOf(call *Call) time.Duration {
+	if f.queue < 10*ms {
+		return call.Wait() - call.held
+	}
+	return call.Wait()
+}
+
 // recovers demands that the queues drain under the usual load, and that every call so far be served.
 func (f *quietFleet) recovers() {
 	f.offer(recoveryLimit, 1)
@@ -76,50 +76,30 @@ func (f *quietFleet) recovers() {
 	for _, call := range f.calls {
 		f.expect(call.Outcome == history.Issued, "not served within the promise: %v", call.Call)
 	}
-	held := where(last, func(call *Call) bool { return call.Wait() >= f.queue+quietRounds })
-	f.expect(f.mayStayFull || len(held) < len(last)/4, "%d of %d calls still meet a full queue", len(held), len(last))
+	held := where(last, func(call *Call) bool { return f.waitOf(call) >= f.queue })
+	f.t.Logf("%d of %d calls meet a full queue", len(held), len(last))
+	f.expect(len(held) < len(last)/4, "%d of %d calls still meet a full queue", len(held), len(last))
 	f.expect(f.Verdict() == nil, "%v", f.Verdict())
 }
 
 // A doubled load once left the ports full for good: retries and copies crowded out the grants, servers without
 // leases answered nobody, and that brought more retries.
 func TestOverloadOfManyQuietClientsEndsWithItsCause(t *testing.T) {
-	withQuietFleets(t, (*quietFleet).doubleLoad)
-}
-
-func (f *quietFleet) doubleLoad() {
-	f.offer(10*time.Second, 2)
-	f.recovers()
+	withQuietFleets(t, func(f *quietFleet) {
+		f.offer(10*time.Second, 2)
+		f.recovers()
+	})
 }
 
 // The survivors lose grants, and so look far worse than the servers that return. They must be relieved, and not revoked in turn.
 func TestOverloadOfManyQuietClientsEndsWhenALostZoneReturns(t *testing.T) {
 	withQuietFleets(t, func(f *quietFleet) {
-		f.mayStayFull = true
-		f.loseZone()
+		zone := where(f.Servers, func(m *Machine) bool { return m.index%f.setup.Zones == 0 })
+		each(zone, (*Machine).PowerOff)
+		f.offer(15*time.Second, 1)
+		each(zone, (*Machine).Start)
+		f.recovers()
 	})
-}
-
-func (f *quietFleet) loseZone() {
-	zone := where(f.Servers, func(m *Machine) bool { return m.index%f.setup.Zones == 0 })
-	each(zone, (*Machine).PowerOff)
-	f.offer(15*time.Second, 1)
-	each(zone, (*Machine).Start)
-	f.recovers()
-}
-
-// Under most seeds, ports of 8 packets are still full 10 s after either overload, though every call is served in time.
-// Under about one in ten, so are ports of 42 after the lost zone.
-func TestShortQueuesDrainAfterAnOverloadOfManyQuietClients(t *testing.T) {
-	knownbug.OnlyOnRequest(t)
-	for name, story := range map[string]func(*quietFleet){"doubled load": (*quietFleet).doubleLoad, "lost zone": (*quietFleet).loseZone} {
-		t.Run(name, func(t *testing.T) {
-			withQuietFleets(t, func(f *quietFleet) {
-				f.mayStayFull = false
-				story(f)
-			})
-		})
-	}
 }
 
 // Jitter once passed for congestion, and each rare loss then cost its call many round trips.

@@ -282,7 +282,8 @@ func (c *Conn) await(limit time.Duration, due func(clock.Instant) bool) bool {
 		select {
 		case <-news:
 		case <-timeout:
-			return false
+			c.Drain() // In a busy process the answer may only be waiting for the socket's reader.
+			return !due(clock.Now())
 		case <-c.life.Done():
 			return false
 		}

@@ -210,14 +210,15 @@ func (c *Conn) vouchingDue(now clock.Instant) bool {
 // keepVouching has members vouch for the latest ticket whenever replies need that, until the Conn is closed.
 func (c *Conn) keepVouching() {
 	var spareAt clock.Instant
-	spareWait := firstSpareWait
+	spareWait, postponed := firstSpareWait, false
 	for {
 		select {
 		case <-c.vouching.due:
-			c.askUntilVouched()
 		case <-c.life.Done():
 			return
 		}
+		lapsed := c.vouching.vouchedAt(c.tickets.Latest(), clock.Now()) == 0
+		c.askUntilVouched()
 		now := clock.Now()
 		if !c.vouching.fetching.Load() {
 			c.fetchVoucher(c.vouching.takeRefetch(now))
@@ -227,9 +228,11 @@ func (c *Conn) keepVouching() {
 			spareAt, spareWait = 0, firstSpareWait
 		case spareAt == 0:
 			spareAt = now.Add(dial.Jitter(spareWait))
+		case lapsed && !postponed: // After an outage every client's fetch would be due at once.
+			spareAt, postponed = max(spareAt, now.Add(dial.Jitter(firstSpareWait))), true
 		case now >= spareAt:
 			c.fetchVoucher(lacking)
-			spareAt, spareWait = 0, min(2*spareWait, longestSpareWait)
+			spareAt, spareWait, postponed = 0, min(2*spareWait, longestSpareWait), false
 		}
 	}
 }

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+)
+
+// A copy is a request to a server that stands in for a late tenant's primary. That server can only pass the copy on to the
+// primary, at several times the cost of asking there. In an outage or an overload nearly every tenant is late, and their
+// copies would keep the servers overloaded for as long as the load lasted.
+//
+// So copies are sent freely only to a server that is serving, and only round a primary that is bypassed: one that has fallen
+// silent, or that a copy has just had to go round. Any other copy is a trial, which costs a whole token of the budget. Tokens
+// must reach every server in a few seconds, which for a quiet client is far too many copies. So trials are also rationed,
+// except as probes of servers that are not serving.
+
+// ration allows maxTokens events at once, and then one in each gap (the generic cell rate algorithm).
+type ration struct {
+	gap  time.Duration
+	full clock.Instant // When all that has been taken will have come back.
+}
+
+func (r *ration) allows(now clock.Instant) bool { return r.full.Sub(now) <= (maxTokens-1)*r.gap }
+
+func (r *ration) take(now clock.Instant) { r.full = max(r.full, now).Add(r.gap) }
+
+func (r *ration) giveBack() { r.full = r.full.Add(-r.gap) }
+
+// bypass lets the tenants of a primary send copies freely.
+func (c *Core) bypass(primary *destination) {
+	if primary.bypassed == 0 {
+		for _, t := range c.search.tenants { // Only these may have stopped their timers.
+			if t.primary() == primary {
+				c.wake(t)
+			}
+		}
+	}
+	primary.bypassed = c.now
+}
+
+// bypassIfSilent bypasses a primary that has missed several datagrams, for longer than most failovers take.
+func (c *Core) bypassIfSilent(primary *destination) {
+	if c.missed(primary, silentTries) && c.silentFor(primary.address) >= maxBackoff && !c.overloaded() {
+		c.bypass(primary)
+	}
+}
+
+// noteNeededCopy takes in that a copy has served a tenant, or named another primary for it. That alone says nothing against
+// a primary that answers: the copy may only have had a token sooner than the tenant's own retry.
+func (c *Core) noteNeededCopy(primary *destination, replaced bool) {
+	if c.missed(primary, primaryTries) || replaced && primary.suspect() {
+		c.bypass(primary)
+		c.trials.giveBack()
+	}
+}
+
+// missed reports whether a server has left so many datagrams unanswered, and no queue explains that.
+func (c *Core) missed(d *destination, tries int) bool {
+	return c.streams.silent[d.address].tries >= tries && c.overdue(d.address, 0)
+}
+
+// bypassesPrimary reports whether a tenant's primary is bypassed. In an overload, that needs fresh proof.
+func (c *Core) bypassesPrimary(t *tenant) bool {
+	primary := t.primary()
+	return primary == nil || primary.bypassed != 0 && (!c.overloaded() || primary.bypassed.Within(maxTimeout, c.now))
+}
+
+// copiesFreely reports whether a late tenant's copies to a server may share datagrams, as its requests to its primary do.
+func (c *Core) copiesFreely(t *tenant, d *destination) bool {
+	return c.bypassesPrimary(t) && (!d.suspect() || d.issued.Within(maxTimeout, c.now))
+}
+
+// needsProbe reports whether only a copy can find out if a server has recovered, since there is nothing else to ask it.
+func (d *destination) needsProbe() bool { return d.suspect() && d.newCalls.len()+d.repeats.len() == 0 }
+
+// doubtsPrimary reports whether a tenant's primary may be worse than slow. A primary that is cut off from the store goes
+// on saying that it has no lease, and never hears of its successor.
+func (c *Core) doubtsPrimary(t *tenant) bool {
+	if c.bypassesPrimary(t) {
+		return true
+	}
+	primary := t.primary()
+	return primary.leaseless || c.overdue(primary.address, maxTimeout) || !max(t.since, primary.returned).Within(pathLife, c.now)
+}
+
+// blamesOverload reports whether an overload explains a tenant's wait, and its primary has shown no sign of anything worse.
+func (c *Core) blamesOverload(t *tenant) bool {
+	if !c.overloaded() || c.bypassesPrimary(t) {
+		return false
+	}
+	primary := t.primary()
+	return !c.missed(primary, silentTries) && !(primary.leaseless && primary.answered.Within(maxTimeout, c.now))
+}
+
+// deservesTrial reports whether a trial copy is worth a token. When none is saved, a primary that is merely slow does not get one.
+func (c *Core) deservesTrial(t *tenant, d *destination) bool {
+	switch {
+	case !d.needsProbe() && !c.trials.allows(c.now) || c.blamesOverload(t):
+		return false
+	case c.budget.tokens > 0 || d.paid || c.bypassesPrimary(t):
+		return true
+	}
+	return c.missed(t.primary(), silentTries) || c.doubtsPrimary(t) && (t.searching || c.waited(t) >= maxTimeout)
+}
+
+// offerCopy puts a late tenant in a queue of a server that can stand in for its primary.
+func (c *Core) offerCopy(t *tenant, d *destination) {
+	switch {
+	case t.onlyPrimary:
+	case c.copiesFreely(t, d):
+		c.enqueue(d, t)
+	case c.deservesTrial(t, d):
+		d.trials.push(t)
+		c.markSendable(d)
+	}
+}
+
+// addTrial gives the first of a destination's trials its turn, if there is one. It takes and returns the room that each reply must have.
+func (c *Core) addTrial(g *datagram, room int) int {
+	d := g.to
+	if !c.trim(d, &d.trials) {
+		return room
+	}
+	if !d.needsProbe() && !c.copiesFreely(d.trials.front(), d) {
+		c.trials.take(c.now)
+	}
+	return c.addTurn(g, &d.trials, room)
+}
+
+// needsCopy reports whether a tenant still has a reason to ask a server that is not its first choice.
+func (c *Core) needsCopy(t *tenant, d *destination) bool {
+	if !c.needsOthers(t) {
+		return false
+	}
+	// If the primary has stayed silent, though it was asked after this server returned, then this server may be the only way.
+	onlyWay := len(t.members) == 0 || t.members[0].lost > d.returned.Add(maxBackoff) && t.members[0].acknowledged < d.returned
+	return (onlyWay || !c.catchingUp(d, t)) && (d == c.relay() || slices.Contains(t.members, d))
+}
