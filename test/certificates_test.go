@@ -158,3 +158,11 @@ func TestEmptyMemberRejoinsMembersThatItsCommandLineDoesNotNameUnderTLS(t *testi
 		t.Errorf("%v\n%s", err, first[0].LogTail(2))
 	}
 }
+
+// The operator may give the holder a new key before repeating the command, and the name would revoke that one too.
+func TestFailedRevocationByNameSaysWhichKeysToRepeatItWith(t *testing.T) {
+	r := &rig{Cluster: startCluster(t, secure), t: t}
+	key := assert.Must(r.issueOperator("bob").Self()).Key.String()
+	killAll(r.Members()[:2])
+	rejects(t, r.Cluster, "cert revoke bob --timeout 2s", "once with each of these key IDs: "+key)
+}

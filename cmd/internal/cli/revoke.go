@@ -67,7 +67,7 @@ func (r revocation) run(ctx context.Context, store admin.Client, what string, ad
 	// The newest goes first. It is the one in use, so if the store refuses any, it does so before anything has changed.
 	for _, c := range slices.Backward(chosen) {
 		if err := r.revoke(ctx, store, c); err != nil {
-			return result{}, fmt.Errorf("the key %v of %v: %w", c.Key, c.Identity, err)
+			return result{}, fmt.Errorf("the key %v of %v: %w%s", c.Key, c.Identity, err, howToRepeat(what, chosen))
 		}
 		lines, keys = append(lines, fmt.Sprintf("revoked the key %v of %v", c.Key, c.Identity)), append(keys, c.Key.String())
 	}
@@ -81,6 +81,18 @@ func (r revocation) run(ctx context.Context, store admin.Client, what string, ad
 		fmt.Fprintf(advice, "Copy %s to each member's and server's --tls directory, so that the revocation outlives restarts and lost disks.\n", filepath.Join(string(r.register), trust.RevokedFile))
 	}
 	return result{strings.Join(lines, "\n"), map[string]any{"done": true, "keys": keys}}, nil
+}
+
+// howToRepeat warns against repeating a name, since that would also revoke any key that is issued in between.
+func howToRepeat(what string, chosen []trust.Certificate) string {
+	if what != chosen[0].Name && what != chosen[0].DirName() {
+		return ""
+	}
+	var keys []string
+	for _, c := range chosen {
+		keys = append(keys, c.Key.String())
+	}
+	return "\nthe name would revoke a new key too, so to repeat the command, run it once with each of these key IDs: " + strings.Join(keys, " ")
 }
 
 // revoke records a revocation only once the store has confirmed it, since the store refuses one that would lock the operator out.
