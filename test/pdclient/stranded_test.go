@@ -2,6 +2,8 @@ package pdclient
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -38,6 +40,67 @@ func TestClientOutlivesAnOutageInTheMiddleOfItsConstructor(t *testing.T) {
 	if err == nil {
 		r.restart(r.Processes()...)
 		r.owes(client, "every process was up again")
+	}
+}
+
+// killOwnMember is an option under which the member that a constructor has chosen dies before it has named a server.
+func (r *rig) killOwnMember() opt.ClientOption {
+	var once sync.Once
+	return opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(
+		func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			err := invoke(ctx, method, request, reply, conn, options...)
+			if method == "/pdpb.PD/GetClusterInfo" {
+				once.Do(func() {
+					own := func(p *cluster.Process) bool { return strings.HasSuffix(conn.Target(), p.Address) }
+					r.Members()[slices.IndexFunc(r.Members(), own)].Kill()
+				})
+			}
+			return err
+		}))
+}
+
+// The constructor asks only the member that it chose first.
+func TestClientOutlivesItsMemberInTheMiddleOfItsConstructor(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // It is slow.
+	r := startIdle(t, cluster.Config{})
+	client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, r.Store(), pd.SecurityOption{}, opt.WithMaxErrorRetry(3), r.killOwnMember())
+	if err == nil {
+		r.owes(client, "its constructor returned")
+	}
+}
+
+// docs/api.md: allow the constructor three tries, and make another client until one gives a timestamp.
+func TestClientThatIsMadeByTheBookIsServedThoughItsMemberDiesMeanwhile(t *testing.T) {
+	r := startIdle(t, cluster.Config{Lease: 3 * time.Second})
+	kill := r.killOwnMember()
+	for began := time.Now(); ; {
+		ctx, cancel := context.WithCancel(t.Context())
+		client, err := pd.NewClientWithKeyspace(ctx, 1, r.Store(), pd.SecurityOption{}, opt.WithMaxErrorRetry(3), kill)
+		if err == nil {
+			_, _, err = client.GetTS(ctx)
+		}
+		cancel()
+		if time.Since(began) > promise {
+			t.Fatalf("no client was served within %v: %v", promise, err)
+		}
+		if err == nil {
+			return
+		}
+	}
+}
+
+// The removed member is the only one that the clients know, so each must take the leader that it names.
+func TestRemovedMemberSendsNoNewClientToADeadMember(t *testing.T) {
+	r := startIdle(t, cluster.Config{Members: 6, Lease: 3 * time.Second})
+	removed, dead := r.Members()[0], r.Members()[1]
+	r.run("member remove %s", removed.Address)
+	dead.Kill()
+	time.Sleep(2 * time.Second)
+	for range 30 {
+		client, err := pd.NewClientWithKeyspace(r.within(time.Hour), 1, []string{removed.Address}, pd.SecurityOption{}, opt.WithMaxErrorRetry(3))
+		r.must(err)
+		r.must(r.ask(r.within(promise), client, 0, 1))
+		client.Close()
 	}
 }
 

@@ -156,7 +156,7 @@ func (m *Member) confirmLead(now clock.Instant, about concern, done func(error))
 // NotLeader is the error that sends an operator to the leader.
 func (m *Member) NotLeader() error {
 	if m.Outsider() {
-		return &NotLeaderError{Leader: m.latest.Members[m.config.Rand.IntN(len(m.latest.Members))], Outsider: true}
+		return &NotLeaderError{Leader: m.Referral(m.now), Outsider: true}
 	}
 	if m.role.leader == nil || m.Leading() {
 		return &NotLeaderError{}
