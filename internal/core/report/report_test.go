@@ -133,3 +133,10 @@ func TestJSONHasNoNullsAndKeepsEveryDigit(t *testing.T) {
 		}
 	}
 }
+
+func TestTableKeepsTheBracketsOfIPv6Standbys(t *testing.T) {
+	group := report.Group{ID: 1, Primary: "[::1]:1", Members: []ids.Address{"[::1]:1", "[::1]:2", "[::1]:3"}}
+	if table := report.Table("groups", []report.Group{group}); !strings.Contains(table, "[::1]:2 [::1]:3") {
+		t.Errorf("the table is:\n%s", table)
+	}
+}

@@ -88,7 +88,8 @@ func (s Server) row() (header, cells string) {
 }
 
 func (g Group) row() (header, cells string) {
-	id, standbys := fmt.Sprint(g.ID), cmp.Or(strings.Trim(fmt.Sprint(g.Standbys()), "[]"), "-")
+	list := fmt.Sprint(g.Standbys())
+	id, standbys := fmt.Sprint(g.ID), cmp.Or(list[1:len(list)-1], "-") // Without the list's own brackets.
 	if g.Pinned {
 		id += " (pinned)"
 	}
