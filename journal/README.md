@@ -245,6 +245,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Replacing the authority stranded TiKV's client](bug-tikv-keeps-its-authority.md) (**limit**)
 - [An overload outlasts its cause](bug-lasting-overload.md) (**open**)
 - [An overload outlasted its cause](bug-lasting-overload.md)
+- [A group never reached its one healthy server while other primaries failed in turn](bug-primaries-fail-in-turn.md)
+- [A group stayed without a primary for as long as other servers kept starting](bug-vacant-while-the-fleet-starts.md)
 - [A failover was late while starved members moved groups](bug-failover-amid-moves.md)
 - [A slow path to the store stopped service for good](bug-slow-store.md)
 - [A leader that gets no entry across was never replaced](bug-stalled-leader.md)
@@ -282,7 +284,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Large deltas caused one failover after another on a lossy path](bug-large-deltas.md)
 - [On slow disks, hasty elections kept a failover from ending](bug-hasty-elections.md) (**open**)
 - [A restart and two failing primaries took over 10 s](bug-claim-behind-a-stuck-view.md)
-- [A standby claimed a group too late after a restart and two failing primaries](bug-late-claims.md) (**open**)
+- [A standby claimed a group too late after a restart and two failing primaries](bug-late-claims.md)
 - [One member's broken link held back a standby's claim for a whole lease](bug-claim-held-by-one-member.md)
 - [Overloaded servers were revoked by the hundred, and one server got their groups](bug-revocation-storm.md)
 - [A server that was too slow for its share kept it, unless it failed twice](bug-slow-server-kept-its-share.md)

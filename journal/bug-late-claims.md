@@ -11,7 +11,13 @@ Date: 2027-01-05. Found by the review of e69f4ed.
   to see the seal.
 - **Fix.** Congestion takes two failed rounds within 2 s. A standby forgets a silence only after a lapse as long as a
   claim's whole wait, 700 ms. A claimed primary gets 500 ms to see the seal. With only the last of these, 5 of 600 seeds
-  missed; with all three, 1 of 1,500. So the miss is rarer, and not impossible.
-- **Cost.** A primary that neither its clients nor a standby can reach is replaced a little more readily.
-- **Test.** `TestRestartAndTwoFailingPrimariesLeaveTimeForTheThirdServer`. What remains is shown by
-  `TestRestartAndTwoFailingPrimariesAlwaysLeaveTime`, which runs only with `-knownbugs`.
+  missed; with all three, 1 of 1,500.
+- **The rest.** The standby had claimed the group from the first primary too. The store dropped that claim, because the
+  primary was falling silent, and then chose the hidden server. Soon after a restart or a failure, under a fixed lease
+  of 1 s or more, it now lets claims through from the moment that it suspects the primary. With that and
+  [urgent claims](bug-primaries-fail-in-turn.md), the longest wait in 5,000 seeds is 9.0 s.
+- **Cost.** A primary that neither its clients nor a standby can reach is replaced a little more readily. One that fails
+  in those 10 s, and is claimed from, is given no groups for 10 s after it returns.
+- **Tests.** `TestRestartAndTwoFailingPrimariesLeaveTimeForTheThirdServer` and
+  `TestPrimaryThatDiesSoonAfterARestartLeavesItsGroupToTheStandbyThatClaimsIt`.
+  `TestRestartAndTwoFailingPrimariesAlwaysLeaveTime` runs the 5,000 seeds, with `-sim.thorough`.

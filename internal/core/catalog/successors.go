@@ -54,6 +54,7 @@ func (c *Catalog) successor(g *Group, among candidates) *Server {
 	}
 	// The server that failed most recently is tried last, so a group goes to a healthy member before it returns to a
 	// failing one. Times are compared in whole seconds, so that servers which failed together still share the groups.
+	// A healthy member that is full, or that the leader does not hear, is passed over, and may have to make an urgent Claim.
 	failed := func(s *Server) stamp.Timestamp {
 		if s.recentFlaps(c.Time) == 0 {
 			return 0

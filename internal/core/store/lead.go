@@ -14,6 +14,7 @@ import (
 // the catalog.
 type duties struct {
 	vacantSince clock.Instant // When absentees last fell, or rose from zero.
+	vacantFirst clock.Instant // When absentees last rose from zero.
 	absentees   int           // See catalog.Absentees.
 	stamped     clock.Instant // When this leader last proposed a command.
 	submissions submissions
@@ -131,7 +132,11 @@ func (m *Member) agreed(state catalog.ServerState, listed func(*peer) []ids.Inca
 
 // After a restart of the store, servers register one by one, and each takes back its own groups. The groups that are left
 // go to any live server once none has been taken back for adoptWait, which is time for a lost proposal to be repeated.
-const adoptWait = 300 * time.Millisecond
+// A large fleet may take a long time to start, so no group waits for longer than adoptLimit.
+const (
+	adoptWait  = 300 * time.Millisecond
+	adoptLimit = 2 * time.Second
+)
 
 // adoptVacant proposes giving the vacant groups, which have no primary and no live standby, to any live servers.
 func (m *Member) adoptVacant() {
@@ -139,8 +144,11 @@ func (m *Member) adoptVacant() {
 	if d.absentees == 0 || absentees < d.absentees {
 		d.vacantSince = m.now
 	}
+	if d.absentees == 0 {
+		d.vacantFirst = m.now
+	}
 	d.absentees = absentees
-	if m.now.Sub(d.vacantSince) >= adoptWait {
+	if m.now.Sub(d.vacantSince) >= adoptWait || m.now.Sub(d.vacantFirst) >= adoptLimit {
 		m.proposeOnce(&d.adopt, &catalog.Command{Adopt: &struct{}{}})
 	}
 }

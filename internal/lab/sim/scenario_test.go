@@ -17,6 +17,7 @@ var (
 	// -sim.trace shows how a scenario came to fail; its cost was not measured. It is off because it prints every call.
 	// Turn it on for one scenario. See journal/simulator.md.
 	tracing      = flag.Bool("sim.trace", false, "print all that happens in each scenario")
+	thorough     = flag.Bool("sim.thorough", false, "also run the scenarios that take thousands of seeds")
 	scenarioSeed = flag.Uint64("sim.seed", 1, "the seed of each scenario, which should hold under any")
 )
 

@@ -31,15 +31,22 @@ func TestLeaderThatGetsNoEntryAcrossMakesWay(t *testing.T) {
 // A bare majority of the members, one standby and the client reach one another throughout, on links and disks that the guarantees call tested.
 // The group's other two servers are hidden from the client and that standby. The first dies, and the second loses TCP.
 func TestRestartAndTwoFailingPrimariesLeaveTimeForTheThirdServer(t *testing.T) {
-	restartAndFailTwoPrimaries(t, 10)
+	restartAndFailTwoPrimaries(t, 10, 900*ms)
+}
+
+// The first primary dies before the standby can claim from it, so the group does go to the second.
+func TestRestartAndAPrimaryThatDiesAtOnceLeaveTimeForAnotherToFail(t *testing.T) {
+	restartAndFailTwoPrimaries(t, 10, 0)
 }
 
 func TestRestartAndTwoFailingPrimariesAlwaysLeaveTime(t *testing.T) {
-	knownbug.OnlyOnRequest(t)
-	restartAndFailTwoPrimaries(t, 5000)
+	if !*thorough {
+		t.Skip("takes minutes; -sim.thorough runs it")
+	}
+	restartAndFailTwoPrimaries(t, 5000, 900*ms)
 }
 
-func restartAndFailTwoPrimaries(t *testing.T, seeds uint64) {
+func restartAndFailTwoPrimaries(t *testing.T, seeds uint64, firstLasts time.Duration) {
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := newScenario(t, withLease(lease.Max), func(setup *Setup) { setup.Servers, setup.Seed = 3, setup.Seed+seed })
@@ -55,7 +62,7 @@ func restartAndFailTwoPrimaries(t *testing.T, seeds uint64) {
 				}
 				struck = append(struck, m)
 				if len(struck) == 1 {
-					s.After(900*ms, m.Kill)
+					s.After(firstLasts, m.Kill)
 				} else {
 					s.After(900*ms, func() { s.disturb(m, Noise{Loss: 1, Only: connections}) })
 				}
