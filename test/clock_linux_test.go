@@ -231,23 +231,28 @@ func TestNoTimestampGoesBackWhenEveryMachineRebootsAnHourBehind(t *testing.T) {
 	r.servesAll()
 }
 
-// The leader's clock is frozen so that it still believes that it leads, however late the command arrives.
+// The leader saves a command while the others' disks hang. It is cut off and steps down, and they lose the command with
+// their power. A leader that was cut off first would save nothing, since it could reserve no place in the log.
 func TestCommandThatADeposedLeaderTookIsConfirmedOnlyOnceDone(t *testing.T) {
-	const newcomer = 1000
+	const newcomer, asSaved = 0x7654321, "\x1a\x07\x65\x43\x21" // In CBOR.
 	r := startFaulty(t, shape{Config: cluster.Config{Lease: longLease, Network: true}, idle: true})
 	old := r.leader()
-	r.machines[old].SetClockRate(0)
-	rejoin := r.Network().Cut([]string{old.Address}, r.Network().Others(old.Address, cluster.Clients))
-	r.await("another member leads", func(s cluster.Status) bool { return s.Store.Leader != "" && s.Store.Leader != old.Address })
-
-	reconnect := r.Network().Cut([]string{cluster.Clients}, r.Network().Others(old.Address))
-	log := readFile(t, logOf(old))
+	others := without(r.Members(), old)
+	for _, p := range others {
+		r.machines[p].HangDisk(true)
+	}
 	created := r.begin("tenant create %d", newcomer)
-	eventually(t, "the old leader has saved the command", func() bool { return readFile(t, logOf(old)) != log })
-	r.machines[old].SetClockRate(1)
+	eventually(t, "the old leader has saved the command", func() bool { return strings.Contains(readFile(t, logOf(old)), asSaved) })
+	rejoin := r.Network().Cut([]string{old.Address}, r.Network().Others(old.Address, cluster.Clients))
+	r.cutPower(others...)
 	eventually(t, "the old leader steps down", func() bool { return tryHTTP(t, nil, old.Address, "GET /readyz") != http.StatusOK })
+
+	for _, p := range others {
+		r.machines[p].HangDisk(false)
+	}
+	r.powerOn(others...)
+	r.must(others[0].WaitReady(deadline(t, patience)))
 	rejoin()
-	reconnect()
 
 	created()
 	r.serves(newcomer)

@@ -118,6 +118,7 @@ var testedBugs = []bug{
 		and("core/store/witnesses.go", "return slices.CompactFunc(found,", "return slices.CompactFunc(found[:0],").
 		and("core/store/peers.go", "membership, state := c.Membership, new(pb.ConfState)", "membership, state := c.Membership, new(pb.ConfState); if !m.start.proven && c.Boots[m.config.Self] != m.start.nonce { membership = m.latest }").
 		and("core/store/restart.go", "members := &m.catalog.Membership", "members := &m.latest").
+		and("core/store/copies.go", "return m.catalog.Membership.Members", "return m.latest.Members").
 		caughtBy(simulator, "TestOneOldDiskAndAMemberThatSavedTheChangesStartNoSecondStore"),
 	plant("a client never learns the new members", "core/client/locate.go",
 		"useless := reply.Verdict", "useless := true || reply.Verdict").

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -26,13 +27,17 @@ func TestLostEraThatReturnsAtABadMomentStopsNoFailover(t *testing.T) {
 
 // In the lost era the operator removes C, which is down. That change cannot settle, since C does not save it.
 func TestRemovalInALostEraStopsNoFailover(t *testing.T) {
-	s := newStory(t, trusting(3))
-	removeC := func() {
-		s.begin(removeMember(s.c))
-		s.until("it is removed", func() bool { return len(s.a.member().Members()) == 2 })
-		s.Run(time.Second)
+	for seed := range uint64(12) { // It matters only under some timings.
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newStory(t, trusting(3), func(s *Setup) { s.Seed += seed })
+			removeC := func() {
+				s.begin(removeMember(s.c))
+				s.until("it is removed", func() bool { return len(s.a.member().Members()) == 2 })
+				s.Run(time.Second)
+			}
+			s.bringBackALostEra(removeC, func(s story) { s.unjudged(10*time.Second, nil) })
+		})
 	}
-	s.bringBackALostEra(removeC, func(s story) { s.unjudged(10*time.Second, nil) })
 }
 
 func (s story) bringBackALostEra(inLostEra func(), beforeItReturns func(story)) {

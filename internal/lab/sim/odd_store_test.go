@@ -56,19 +56,27 @@ func TestFourOfFiveMembersAreEnoughForARestart(t *testing.T) {
 	s.expect(s.confirmed(create(99)), "no command is confirmed")
 }
 
-// The disk of one of two proven members hangs, so the third begins a restart. It dies, and the disk recovers.
+// The disk of one of two proven members hangs, so the third begins a restart. It dies, and the disk recovers: at
+// once, or when the third's last heartbeat no longer counts, with no election begun meanwhile.
 func TestProvenMajorityOfAnOddStoreFinishesARestartAlone(t *testing.T) {
-	s := newOddStory(t, 3)
-	era := s.Catalog().Era
-	s.c.Kill()
-	s.b.HangDisk()
-	s.Run(time.Second)
-	s.c.Start()
-	s.until("A has entered the restart", func() bool { return !s.a.member().Serving() })
-	s.c.PowerOff()
-	s.b.RepairDisk()
-	s.expect(s.Catalog().Era == era, "the era has opened, so the scenario has missed its point")
-	s.expectServed(s.Clients[0], 2)
+	for _, later := range []time.Duration{0, time.Second} {
+		t.Run(later.String(), func(t *testing.T) {
+			s := newOddStory(t, 3)
+			era := s.Catalog().Era
+			s.c.Kill()
+			s.b.HangDisk()
+			s.Run(time.Second)
+			s.c.Start()
+			s.until("A has entered the restart", func() bool { return !s.a.member().Serving() })
+			s.c.PowerOff()
+			heal := s.Disturb(s.Members, s.Members, Noise{Loss: 1, Only: raftMessages(pb.MsgPreVote)})
+			s.Run(later)
+			heal()
+			s.b.RepairDisk()
+			s.expect(s.Catalog().Era == era, "the era has opened, so the scenario has missed its point")
+			s.expectServed(s.Clients[0], 2)
+		})
+	}
 }
 
 func TestOperatorEndsTheWaitOfAnOddStoreForAMemberThatIsGone(t *testing.T) {

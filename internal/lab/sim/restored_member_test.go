@@ -115,19 +115,24 @@ func TestRestoredLeaderCountsNoAnswerToItsOriginal(t *testing.T) {
 
 // The two take turns, each is given commands, and each reaches other members.
 func TestLeaderWhoseOriginalStillRunsUndoesNothing(t *testing.T) {
-	withFourAndSix(t, func(s scenario) {
-		leader, followers := s.Leader(), s.followers()
-		other := leader.Snapshot()
-		for turn := range ids.TenantID(200) {
-			heal := s.disturbBoth([]*Machine{leader}, shuffled(s.rand, followers)[:s.rand.IntN(len(followers))], Noise{Loss: 1, Only: consensus})
-			s.begin(creation(300 + turn))
-			s.Run(s.between(ms/2, 50*ms))
-			heal()
-			running := leader.Snapshot()
-			other.Restore(false)
-			other = running
+	forEvenStores(t, func(t *testing.T, members int) {
+		for seed := range uint64(3) { // Not every timing brings the two copies to one place.
+			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+				s := newScenario(t, withMembers(members), func(s *Setup) { s.Seed += seed })
+				leader, followers := s.Leader(), s.followers()
+				other := leader.Snapshot()
+				for turn := range ids.TenantID(200) {
+					heal := s.disturbBoth([]*Machine{leader}, shuffled(s.rand, followers)[:s.rand.IntN(len(followers))], Noise{Loss: 1, Only: consensus})
+					s.begin(creation(300 + turn))
+					s.Run(s.between(ms/2, 50*ms))
+					heal()
+					running := leader.Snapshot()
+					other.Restore(false)
+					other = running
+				}
+				s.recovers()
+			})
 		}
-		s.recovers()
 	})
 }
 
