@@ -304,6 +304,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A client forgot the IPs that it knew while DNS was down](bug-dns-outage.md)
 - [An idle client was stranded when every process was replaced](bug-stranded-client.md) (**limit**)
 - [A failed advance suspended its tenant at a later restart](bug-pending-advance.md) (**limit**)
+- [Nothing failed over if the store's members were far apart](bug-far-members.md) (**open**)
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
 - [Short queues stayed full after an overload](bug-short-queues.md)
 - [Dial could panic on a late reply to an earlier client](bug-dial-race.md)

@@ -4,8 +4,6 @@ import (
 	"flag"
 	"testing"
 	"time"
-
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // -lossy tests real TCP under loss, which the simulator only imitates; there is no gain to measure. It is off because
@@ -15,7 +13,9 @@ var lossy = flag.Bool("lossy", false, "run the tests of lossy links, which take 
 
 // The store's members are far from one another, and no packet is lost. The longest lease rules the servers' leases out.
 func TestLateTheStoreWorksOverSlowPaths(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It takes minutes.
+	if testing.Short() {
+		t.Skip("takes over a minute")
+	}
 	r := start(t, shape{memberFlags: []string{"--lease", "3s"}})
 	if r == nil {
 		return

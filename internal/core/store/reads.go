@@ -163,7 +163,7 @@ func (m *Member) isCurrent(r *read, passed ids.Position) bool {
 func (m *Member) finishReads() {
 	m.reads.waiting = slices.DeleteFunc(m.reads.waiting, func(r *read) bool {
 		switch {
-		case !m.serving() || !r.arrived.Within(readTimeout, m.now):
+		case !m.serving() || !r.arrived.Within(readTimeout+2*m.distance(), m.now):
 			r.done(false)
 		case m.isCurrent(r, m.catalog.Applied):
 			r.done(true)

@@ -91,7 +91,7 @@ var storeBugs = []bug{
 		"if held.at > safe {", "if held.at > safe || !m.all(m.voter) {").
 		caughtBy(simulator, "TestPromisesHoldUnderSeededFaults"),
 	plant("an even store waits for its clocks", "core/store/time.go",
-		"doubt == 0 || m.config.TrustClocks && enoughOf(&m.latest) > m.majority()", "true").
+		"doubt == m.wallLag() || m.config.TrustClocks && enoughOf(&m.latest) > m.majority()", "true").
 		caughtBy(simulator, "TestEvenStoreRestartsUnderAnyClocks"),
 	plant("an even store restarts by its slowest clock", "core/store/time.go",
 		"len(walls) > 2 {", "false {").

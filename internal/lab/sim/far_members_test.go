@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/core/lease"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+)
+
+// failOverFarApart puts the members far from one another, with nothing lost. Then a primary dies, and perhaps some members.
+func failOverFarApart(t *testing.T, members int, roundTrip time.Duration, harm func(scenario)) {
+	s := newScenario(t, withMembers(members), withLease(lease.Max))
+	s.Disturb(s.Members, s.Members, Noise{Lag: roundTrip / 2})
+	s.Run(15 * time.Second)
+	s.expect(s.Leader() != nil, "the store has no leader")
+	s.Primary(2).PowerOff()
+	harm(s)
+	began := s.now
+	s.get(s.Clients[0], 2)
+	t.Logf("served after %v", s.now-began)
+}
+
+func TestFailoverIsInTimeThoughTheMembersAreFarApart(t *testing.T) {
+	for _, members := range []int{4, 6} {
+		for _, roundTrip := range []time.Duration{400 * ms, 550 * ms, time.Second} {
+			t.Run(fmt.Sprintf("%d members, %v", members, roundTrip), func(t *testing.T) {
+				failOverFarApart(t, members, roundTrip, func(scenario) {})
+			})
+		}
+	}
+}
+
+func TestMembersThatAreFarApartElectALeaderInTime(t *testing.T) {
+	for _, members := range []int{4, 6} {
+		for _, roundTrip := range []time.Duration{400 * ms, 550 * ms} {
+			t.Run(fmt.Sprintf("%d members, %v", members, roundTrip), func(t *testing.T) {
+				failOverFarApart(t, members, roundTrip, func(s scenario) { s.Leader().PowerOff() })
+			})
+		}
+	}
+}
+
+func TestMembersThatAreFarApartRestartInTime(t *testing.T) {
+	for name, option := range map[string]func(*Setup){"four": withMembers(4), "three that trust their clocks": trusting(3)} {
+		t.Run(name, func(t *testing.T) {
+			s := newOrderScenario(t, option, withLease(lease.Max))
+			s.Disturb(s.Members, s.Members, Noise{Lag: 275 * ms})
+			s.Run(15 * time.Second)
+			each(s.Members, (*Machine).PowerOff)
+			each(s.Members, (*Machine).Start)
+			s.get(s.Clients[0], 2)
+		})
+	}
+}
+
+func TestFailoverIsInTimeThoughTheMembersAreOverASecondApart(t *testing.T) {
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
+	failOverFarApart(t, 4, 1300*ms, func(s scenario) { s.Leader().PowerOff() })
+}
