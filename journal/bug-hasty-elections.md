@@ -13,6 +13,9 @@ Date: 2027-01-05. Found by the outside check.
 - **Cost.** A dead or half-broken leader is replaced one sync later.
 - **Tests.** `TestLeaderOnSlowDisksOutlastsABriefStallDuringAFailover`; and
   `TestBriefStallsDeposeNoLeaderWhileDisksAreSlow`, whose story missed the 10 s in 22 of 60 runs before.
-- **What is left.** In the simulator, with every member stalling for up to 300 ms twice a second, 8 of 400 runs still
-  miss, against 4 of 120 before, which is no clear gain. They are not traced:
-  `TestServiceReturnsThoughSyncsAreSlowAndMembersStallBriefly`, with `-knownbugs`.
+- **What is left.** In the simulator, with every member stalling for up to 300 ms twice a second, 8 of 400 runs missed
+  at first. After later fixes, among them [one for the stalls](bug-stalls-added-up.md), a leader's death missed in none
+  of 3,500 runs, and a blackout in one: `TestServiceReturnsThoughSyncsAreSlowAndMembersStallBriefly`, with `-knownbugs`.
+  In four slow runs that we traced, elections failed or a new leader was given up, at over a second each. Members that
+  wake together campaign at once and split the vote, and one that has just woken refuses a candidate that it has not
+  heard lately. Letting the later of two candidates give way changed little in 200 runs, and was dropped.

@@ -107,7 +107,7 @@ func TestJudgeCountsAnAdvanceOnceThoughTwoAttemptsAreConfirmed(t *testing.T) {
 }
 
 // Found on real processes. The members' machines are busy, and each stalls now and then for longer than an election's timeout.
-// It fails under about one value of -sim.seed in 25.
+// It fails under about one value of -sim.seed in 3,500.
 func TestServiceReturnsThoughSyncsAreSlowAndMembersStallBriefly(t *testing.T) {
 	knownbug.OnlyOnRequest(t)
 	for failure, fail := range map[string]func(s scenario){
