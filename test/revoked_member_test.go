@@ -408,3 +408,32 @@ func TestClientThatReachesOneMemberIsServed(t *testing.T) {
 		return r.datagramsAtServers()-before >= calls
 	})
 }
+
+// The paused member's kernel still accepts connections, so the clients cannot tell it from one that is busy.
+func TestClientThatReachesOneMemberIsServedWhileAnotherIsPaused(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	config := secure
+	config.Network, config.Members = true, 4
+	r := &rig{Cluster: startCluster(t, config), t: t}
+	r.run("init --groups 1 --tenants 1")
+	old, followers := r.eachTransport()["datagrams"], without(r.Members(), r.leader())
+	r.Network().Cut([]string{cluster.Clients}, []string{followers[0].Address, followers[1].Address})
+	followers[2].Pause()
+	var calls sync.WaitGroup
+	for name, client := range map[string]*tso.Client{"old": old, "new": r.dial(tso.WithCertificates(r.Credentials().Dir()))} {
+		calls.Go(func() {
+			var longest time.Duration
+			for began := time.Now(); time.Since(began) < 2*promise; time.Sleep(50 * time.Millisecond) {
+				asked := time.Now()
+				if _, err := client.Next(deadline(t, promise), 1); err != nil {
+					t.Errorf("the %s client: %v", name, err)
+					return
+				}
+				longest = max(longest, time.Since(asked))
+			}
+			t.Logf("the %s client's longest call took %v", name, longest)
+		})
+	}
+	calls.Wait()
+}

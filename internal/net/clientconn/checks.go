@@ -89,11 +89,15 @@ func (c *Conn) Believes(ctx context.Context, from Source) bool {
 	}
 	c.checks.waiting.Add(1)
 	defer c.checks.waiting.Add(-1)
+	wasAlone := c.vouching.alone.Load()
 	for timeout := time.After(askAgainAfter); ; {
 		news := c.checks.next()
 		believed, final := c.judge(from)
 		if final {
 			return believed
+		}
+		if from.Ticket != nil && !wasAlone && c.needsStreams() {
+			return false
 		}
 		select {
 		case <-news:

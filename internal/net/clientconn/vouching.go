@@ -64,7 +64,9 @@ type vouching struct {
 	due      dial.Signal
 	needed   atomic.Int64 // When a reply last needed members to vouch.
 	fetching atomic.Bool
-	alone    atomic.Bool                   // One member vouches, and no other could be connected to. See needsStreams.
+	queued   atomic.Int64                  // How long the latest fetch waited for this process to have CPU to spare.
+	alone    atomic.Bool                   // One member answers checks, and no second one vouches. See needsStreams.
+	lonely   atomic.Int64                  // Since when a second member has been sought while a first answers, or zero.
 	latest   atomic.Pointer[vouchedTicket] // Spares every call the lock.
 
 	mu        sync.Mutex
@@ -91,6 +93,7 @@ func (v *vouching) vouchedAt(t *ticket.Held, now clock.Instant) clock.Instant {
 	}
 	if second.Within(checkInterval, now) {
 		v.latest.Store(&vouchedTicket{t, second})
+		v.lonely.Store(0)
 		v.alone.Store(false)
 	}
 	return second
@@ -106,14 +109,34 @@ func (c *Conn) isVouched(t *ticket.Held, now clock.Instant) bool {
 	return at.Within(ticket.CheckLife, now)
 }
 
-// needsStreams reports whether replies in datagrams cannot be believed, because only one member is in reach. A member that
-// is merely busy does not count, or a crowd of clients would answer an overload with a handshake at every server.
+// needsStreams reports whether replies in datagrams cannot be believed, because only one member vouches.
 func (c *Conn) needsStreams() bool {
 	if !c.vouching.alone.Load() {
 		return false
 	}
 	now := clock.Now()
 	return !c.isVouched(c.tickets.Latest(), now) && !c.LacksCheck(now)
+}
+
+// noteUnvouched gives up on a second member if a first has gone on answering checks for stuckAfter. The others may be paused
+// or not current, which looks no different from busy. Any sooner, and a crowd of clients would answer a short overload with a
+// handshake at every server.
+func (c *Conn) noteUnvouched(now clock.Instant) {
+	v := &c.vouching
+	switch since := clock.Instant(v.lonely.Load()); {
+	case c.LacksCheck(now): // Streams would not help.
+		v.lonely.Store(0)
+	case since == 0:
+		v.lonely.Store(int64(now))
+	case now.Sub(since) >= stuckAfter+time.Duration(v.queued.Load()) && c.checks.list.Load().checked > since:
+		c.turnToStreams()
+	}
+}
+
+func (c *Conn) turnToStreams() {
+	if !c.vouching.alone.Swap(true) {
+		c.checks.announce()
+	}
 }
 
 // getOrAdd returns the witness with an identity, in place of any other with its name. The caller holds v.mu.
@@ -247,6 +270,7 @@ func (c *Conn) askUntilVouched() {
 		if !c.vouching.vouchedAt(t, now).Within(ticket.CheckLife, now) {
 			patience = doubtAfter
 		}
+		c.noteUnvouched(now)
 		stuck := now.Sub(began) >= patience
 		plan := c.vouching.plan(t, c.candidates(t), now, now == began, stuck)
 		for member, packet := range plan.datagrams {
@@ -344,11 +368,15 @@ func (c *Conn) fetchVoucher(members []ids.Address) {
 	}
 	c.running.Go(func() {
 		defer c.vouching.fetching.Store(false)
+		began := clock.Now()
 		dial.AwaitTurn(c.life)
+		c.vouching.queued.Store(int64(clock.Now().Sub(began)))
 		unreachable := true
 		other := c.tickets.Fetch(c.life, members, func(_ string, why error) { unreachable = unreachable && failedToConnect(why) })
 		if other == nil {
-			c.vouching.alone.Store(unreachable && !c.LacksCheck(clock.Now()))
+			if unreachable && !c.LacksCheck(clock.Now()) { // No member is merely busy, so there is nothing to wait for.
+				c.turnToStreams()
+			}
 			return
 		}
 		c.vouching.noteIssuer(other)
