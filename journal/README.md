@@ -291,6 +291,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server that was too slow for its share kept it, unless it failed twice](bug-slow-server-kept-its-share.md)
 - [Servers stayed overloaded beside servers with room](bug-queues-outlast-a-lost-zone.md)
 - [A lossy server was now and then replaced late, or given groups again](bug-lossy-server-kept.md)
+- [Heavy loss stopped the store, because TCP was slow to repeat](bug-heavy-loss.md) (**open** before Linux 6.15)
 - [The only server in reach was revoked again and again for its poor link](bug-poor-server-never-claims.md)
   (**open** at round trips of 800 ms)
 - [A few lost packets let a standby claim from a busy primary](bug-claims-against-a-busy-server.md)

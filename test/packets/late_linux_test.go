@@ -4,6 +4,8 @@ import (
 	"flag"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // -lossy tests real TCP under loss, which the simulator only imitates; there is no gain to measure. It is off because
@@ -59,4 +61,36 @@ func restartsOverLossyLinks(t *testing.T, s shape) {
 func TestLateABlackoutOverLossyLinksWithFewTenants(t *testing.T) { restartsOverLossyLinks(t, shape{}) } // The control.
 func TestLateABlackoutOverLossyLinksAtFullSize(t *testing.T) {
 	restartsOverLossyLinks(t, shape{groups: 2000, tenants: 40000})
+}
+
+// loseHeavily drops 30% of all packets on a short path, and kills a primary meanwhile.
+func (r *rig) loseHeavily() {
+	primary := r.primary()
+	r.set(weather{loss: 0.3})
+	for range 3 {
+		r.owesThroughout(r.client, 10*time.Second, "heavy loss")
+	}
+	r.kill(primary)
+	r.owesThroughout(r.client, 10*time.Second, "the primary died in heavy loss")
+}
+
+func TestLateServiceGoesOnThroughHeavyLoss(t *testing.T) {
+	if !*lossy {
+		t.Skip("loses packets at random; -lossy runs it")
+	}
+	if r := start(t, shape{}); r != nil {
+		r.loseHeavily()
+	}
+}
+
+// A route's least timeout overrides a socket's, so this one acts out a kernel before Linux 6.15.
+func TestLateServiceGoesOnThroughHeavyLossOnAnOlderKernel(t *testing.T) {
+	knownbug.OnlyOnRequest(t) // It takes minutes, and loses packets at random.
+	if r := start(t, shape{}); r != nil {
+		r.run("ip", "route", "change", "10.1.0.0/24", "dev", "tun0", "src", "10.0.0.1", "congctl", "cubic", "rto_min", "200ms")
+		r.kill(r.all()...) // Only new connections follow the route.
+		r.start(r.all()...)
+		r.awaitReady(r.all()...)
+		r.loseHeavily()
+	}
 }

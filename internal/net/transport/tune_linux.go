@@ -1,12 +1,26 @@
 package transport
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// leastRetransmit is the least time that TCP allows for an acknowledgement, beyond the measured round trip. The kernel's
+	// own is 200 ms, which is as long as the store's members bear a leader's silence. A commit takes several messages in
+	// a row, each of which holds up all those behind it.
+	leastRetransmit = 20 * time.Millisecond
+	// tcpRTOMinUS is TCP_RTO_MIN_US, since Linux 6.15.
+	tcpRTOMinUS = 45
+)
 
 // tuneLink sets a link's socket options. It ignores errors: a kernel without these options recovers more slowly, but
 // still works.
 func tuneLink(fd int) {
 	// Otherwise TCP would double its retransmission timeout after every loss, and stay silent long after a partition had healed.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stallTimeout.Milliseconds()))
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMinUS, int(leastRetransmit.Microseconds()))
 	// Binding the source IP must not use up a port for every link.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 }
