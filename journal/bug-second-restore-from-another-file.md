@@ -14,3 +14,6 @@ Date: 2027-01-06. Found by an independent tester.
 - **Cost.** One more call of `tso restore`, for the store's time. The restore still
   [believes its operator](bug-restore-assumptions.md).
 - **Test.** `TestSecondRestoreFromAnotherBackupContinuesAboveTheFirst`.
+- **Attacked.** An independent tester found the value too low after `--old-clocks-ahead`: a busy tenant went back 0.9 s.
+  It now allows for all that the new horizon can gain before the clock reaches the old clocks' reading:
+  `TestAnotherBackupFromTheFutureIsRestoredAboveTheFirstWithTheValueThatWasPrinted`.

@@ -147,7 +147,11 @@ func (b *Backup) AdvancedToAfter(advancedTo, now stamp.Timestamp) stamp.Timestam
 	for _, offset := range b.Offsets {
 		furthest = max(furthest, offset)
 	}
-	return max(now+RestoreSlack, b.Time) + b.raise(furthest, advancedTo)
+	values := now + RestoreSlack
+	if b.Time > values { // The new horizon then rises at half speed, until the clock reaches the old clocks' last reading.
+		values = b.Time + advancedTo.Past(now)/2
+	}
+	return values + b.raise(furthest, advancedTo)
 }
 
 // valid reports whether a catalog could have produced b. A checksum proves only that the file is as it was written.

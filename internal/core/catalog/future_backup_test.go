@@ -36,3 +36,22 @@ func TestSecondRestoreOfABackupFromTheFutureNeedsNoWordOfTheFirst(t *testing.T) 
 	}
 	restoreTwiceFromTheFuture(t, hour, func(first, _ stamp.Timestamp) stamp.Timestamp { return first })
 }
+
+// The first successor's horizon moves on while the clock has yet to reach either backup's date.
+func TestAnotherBackupFromTheFutureIsRestoredAboveTheFirstWithTheValueThatWasPrinted(t *testing.T) {
+	for _, lifetime := range []stamp.Timestamp{0, stamp.Second, hour, 24 * hour, 100 * hour} {
+		old := small(t)
+		first := old.successor()
+		old.wait(24 * hour)
+		early := old.backup()
+		old.wait(stamp.Second)
+		late := old.backup()
+		printed := late.AdvancedToAfter(old.now+stamp.Second, first.now)
+		first.restoreAsAMember(Operation{Backup: late, To: old.now + stamp.Second, Force: true})
+		first.wait(lifetime)
+		first.runFlatOut()
+		second := first.successor()
+		second.restoreAsAMember(Operation{Backup: early, To: printed, Force: true})
+		second.startsAbove(first)
+	}
+}
