@@ -234,7 +234,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Late or stuck
 
-- [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md)
+- [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md) (**open**)
 - [A removed member sent TiKV's clients to a dead member](bug-referral-to-a-dead-member.md)
 - [One member's death broke a TiKV client that was starting](bug-tikv-constructor-and-one-member.md) (**limit**)
 - [Repeating a revocation, as its error advised, revoked the new key](bug-repeated-revocation-by-name.md)

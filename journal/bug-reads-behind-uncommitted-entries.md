@@ -12,7 +12,14 @@ Date: 2027-01-06. Found by an independent tester.
   is stuck behind a command is taken from the leader's log, as `--from-data` would take it. `spec/leaders.pml` has the
   two new rules.
 - **Cost.** A member decodes a slow entry once more for each kind of read. Such a backup may hold a command that timed
-  out. While a command is stuck, a dry run and the answer "unknown tenant" still wait for it. So do the checks of
-  revocations behind a stuck revocation, since nobody can tell whether a leader's original has committed it.
+  out. While a command is stuck, a dry run and the answer "unknown tenant" still wait for it.
 - **Test.** `TestReadsEndThoughEntriesAreNotCommitted`, `TestRestoredLeaderConfirmsNoStaleListOfRevokedKeys`, and three
   planted bugs. In the tester's runs on real processes, backups now succeed and no call waits over 3.2 s.
+- **Attacked.** An independent tester restored a leader's memory 28 times, and got no stale answer. But clients still
+  stopped in two cases, both mended. With every disk full there is no leader, and a read needlessly asked for one; a
+  member that has had none for 3 s now also gives a backup: `TestReadsEndThoughNoDiskSaves`. And a follower with a slow
+  disk lacked the entries to pass over, so each member now says when its own log last changed the keys:
+  `TestMembersWithSlowDisksConfirmTheirRevokedKeys`.
+- **Still open.** A revocation or a change of members that half of the disks have saved, and the others cannot, stops
+  these reads. A restored leader cannot tell whether its original committed it. The reads could count both memberships,
+  which was not tried. `TestRevokedKeysAreConfirmedThoughAChangeOfMembersIsStuck` is expected to fail.

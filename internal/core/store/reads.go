@@ -18,6 +18,8 @@ const (
 	readTimeout = 500 * time.Millisecond
 	// commitPatience is how long a read waits for saved entries to be committed, before it looks at what they are.
 	commitPatience = 2 * heartbeatInterval
+	// maxScannedBytes is the size of the largest entry that is decoded for a read. A larger one is taken to concern it.
+	maxScannedBytes = 1 << 20
 )
 
 // reads are questions that a stale catalog could answer wrongly, such as whether a tenant exists. Each read waits until
@@ -26,10 +28,12 @@ const (
 // ReadIndex would ask only the leader, which may have forgotten: see copies.go.
 //
 // While disks are slow or full, some members have always saved entries that are not committed. So a read passes over
-// those that this member has saved too, if they are of no concern to it.
+// those that this member has saved too, if they are of no concern to it. A member with a slow disk may not have them
+// yet, and clients stop unless it knows the revoked keys. So each member also says when its own log last changed those.
 type reads struct {
 	waiting []*read       // In the order of their arrival.
 	asked   clock.Instant // When the other members were last asked what they have saved.
+	led     clock.Instant // When this member last knew of a leader.
 	scans   [onlyVoters + 1]scan
 }
 
@@ -38,7 +42,7 @@ type read struct {
 	done    func(current bool)
 	arrived clock.Instant
 	token   uint64
-	saved   map[ids.Address]ids.Position // Where each member's saved log ended, at some time since the read arrived.
+	replies map[ids.Address]msg.ReadReply // What each member had saved, at some time since the read arrived.
 }
 
 // concern is the part of the catalog that a read is about.
@@ -71,7 +75,7 @@ type scan struct {
 // revocation that was committed before this call.
 func (m *Member) ConfirmRevokedKeys(now clock.Instant, done func(current bool)) {
 	m.now = now
-	if !m.serving() || m.role.leader == nil {
+	if !m.serving() {
 		done(false)
 		return
 	}
@@ -82,8 +86,8 @@ func (m *Member) ConfirmRevokedKeys(now clock.Instant, done func(current bool)) 
 // read calls done once the catalog is current, or once it has waited too long for that.
 func (m *Member) read(about concern, done func(current bool)) {
 	token := m.config.Rand.Uint64() | 1 // Random, so that no answer to an earlier read can match.
-	saved := map[ids.Address]ids.Position{m.self.address: m.log.lastSaved()}
-	m.reads.waiting = append(m.reads.waiting, &read{concern: about, done: done, arrived: m.now, token: token, saved: saved})
+	replies := map[ids.Address]msg.ReadReply{m.self.address: m.readReply(token)}
+	m.reads.waiting = append(m.reads.waiting, &read{concern: about, done: done, arrived: m.now, token: token, replies: replies})
 	m.askWhatIsSaved()
 }
 
@@ -92,7 +96,7 @@ func (m *Member) askWhatIsSaved() {
 	m.reads.asked = m.now
 	latest := m.reads.waiting[len(m.reads.waiting)-1]
 	for _, address := range m.voters() {
-		if _, answered := latest.saved[address]; !answered {
+		if _, answered := latest.replies[address]; !answered {
 			m.sendPeer(m.peerAt(address), &msg.Message{Read: latest.token})
 		}
 	}
@@ -101,10 +105,21 @@ func (m *Member) askWhatIsSaved() {
 // tickReads ends the reads that have waited too long, and repeats the question for the others. Otherwise one lost
 // message would refuse a client, which may try two dead members before the next live one.
 func (m *Member) tickReads() {
+	if m.role.leader != nil {
+		m.reads.led = m.now
+	}
 	m.finishReads()
 	if len(m.reads.waiting) > 0 && !m.reads.asked.Within(heartbeatInterval, m.now) {
 		m.askWhatIsSaved()
 	}
+}
+
+func (m *Member) readReply(token uint64) msg.ReadReply {
+	reply := msg.ReadReply{Token: token, Saved: m.log.lastSaved()}
+	if !m.scanFor(revokedKeys).Before(reply.Saved) {
+		reply.KeysAt = max(m.catalog.RevokedKeys.Revision, m.catalog.Membership.Updated.Revision)
+	}
+	return reply
 }
 
 func (m *Member) handleReadReply(p *peer, reply *msg.ReadReply) {
@@ -116,8 +131,8 @@ func (m *Member) handleReadReply(p *peer, reply *msg.ReadReply) {
 		m.startAfresh("another member has saved an entry that this leader did not write")
 	}
 	for _, r := range m.reads.waiting[:answered+1] {
-		if _, known := r.saved[p.address]; !known {
-			r.saved[p.address] = reply.Saved
+		if _, known := r.replies[p.address]; !known {
+			r.replies[p.address] = *reply
 		}
 	}
 	m.finishReads()
@@ -135,7 +150,7 @@ func (m *Member) scanFor(c concern) ids.Position {
 	for last := m.log.lastSaved(); s.passed.Revision < last.Revision; {
 		next := uint64(s.passed.Revision) + 1
 		e := assert.Must(m.log.storage.Entries(next, next+1, math.MaxUint64))[0]
-		if positionOf(e) == s.found {
+		if positionOf(e) == s.found || len(e.Data) > maxScannedBytes {
 			break
 		}
 		if command, err := commandOf(e); err != nil || c.affectedBy(command) {
@@ -152,8 +167,9 @@ func (m *Member) scanFor(c concern) ids.Position {
 func (m *Member) isCurrent(r *read, passed ids.Position) bool {
 	voters, matched := m.voters(), 0
 	for _, address := range voters {
-		saved, known := r.saved[address]
-		if known && (!m.catalog.Applied.Before(saved) || saved.Revision <= passed.Revision && m.log.holds(saved)) {
+		reply, known := r.replies[address]
+		saved, sameKeys := reply.Saved, r.concern == revokedKeys && reply.KeysAt != 0 && reply.KeysAt <= m.catalog.Applied.Revision
+		if known && (!m.catalog.Applied.Before(saved) || sameKeys || saved.Revision <= passed.Revision && m.log.holds(saved)) {
 			matched++
 		}
 	}

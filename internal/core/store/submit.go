@@ -119,36 +119,38 @@ func (m *Member) Plan(op catalog.Operation) ([]*catalog.Transfer, *catalog.Error
 // done's error is nil, the catalog then holds all that was committed before ConfirmLead was called, apart from
 // routine entries.
 func (m *Member) ConfirmLead(now clock.Instant, done func(error)) {
-	m.confirmLead(now, wholeCatalog, done)
-}
-
-// ConfirmLog is ConfirmLead for a store that cannot commit a command which some members have saved. It passes done this
-// member's saved log, which holds all that was committed before the call, and may hold more.
-func (m *Member) ConfirmLog(now clock.Instant, done func(raftlog.Image, error)) {
-	m.confirmLead(now, onlyVoters, func(err error) {
-		if err == nil && !m.log.holds(m.catalog.Applied) {
-			err = m.NotLeader()
-		}
-		if err != nil {
-			done(raftlog.Image{}, err)
-			return
-		}
-		done(m.image(), nil)
-	})
-}
-
-func (m *Member) confirmLead(now clock.Instant, about concern, done func(error)) {
 	m.now = now
 	defer m.settle()
 	if !m.caughtUp() || len(m.reads.waiting) >= maxReads {
 		done(m.NotLeader())
 		return
 	}
-	m.read(about, func(current bool) {
+	m.read(wholeCatalog, func(current bool) {
 		if current {
 			done(nil)
 		} else {
 			done(m.NotLeader())
+		}
+	})
+}
+
+// electionsFailed is how long a member must have had no leader before it gives a backup itself.
+const electionsFailed = 3 * time.Second
+
+// ConfirmLog is ConfirmLead for a store that cannot save a command, or even a vote. It passes done this member's saved
+// log, which holds all that was committed before the call, and may hold more.
+func (m *Member) ConfirmLog(now clock.Instant, done func(raftlog.Image, error)) {
+	m.now = now
+	defer m.settle()
+	if !m.serving() || !m.Leading() && m.reads.led.Within(electionsFailed, now) || len(m.reads.waiting) >= maxReads {
+		done(raftlog.Image{}, m.NotLeader())
+		return
+	}
+	m.read(onlyVoters, func(current bool) {
+		if current && m.log.holds(m.catalog.Applied) {
+			done(m.image(), nil)
+		} else {
+			done(raftlog.Image{}, m.NotLeader())
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // reads tells which reads a member completes within a second.
@@ -81,4 +82,51 @@ func TestRestoredLeaderConfirmsNoStaleListOfRevokedKeys(t *testing.T) {
 	s.Run(time.Second)
 	heal()
 	s.recovers()
+}
+
+// No vote can be saved, so there is no leader.
+func TestReadsEndThoughNoDiskSaves(t *testing.T) {
+	s := newScenario(t)
+	each(s.Members, (*Machine).HangDisk)
+	s.Run(20 * time.Second)
+	backups := 0
+	for _, m := range s.Members {
+		_, keys, backup := s.reads(m)
+		s.expect(keys, "%v did not confirm its revoked keys", m)
+		if backup != nil {
+			backups++
+		}
+	}
+	s.expect(backups > 0, "no member gave a backup")
+}
+
+// A client needs two members' word. Each follower's log is always behind the leader's, which is needed for a majority.
+func TestMembersWithSlowDisksConfirmTheirRevokedKeys(t *testing.T) {
+	s := newScenario(t)
+	leader := s.Leader()
+	followers := slices.DeleteFunc(slices.Clone(s.Members), func(m *Machine) bool { return m == leader })
+	followers[0].Kill()
+	each(followers[1:], func(m *Machine) { m.SlowDisk(1500 * ms) })
+	s.Run(3 * time.Second)
+	for range 10 {
+		_, keys, _ := s.reads(followers[1])
+		s.expect(keys, "a slow follower did not confirm its revoked keys")
+	}
+}
+
+// For all that the members can tell, the leader's original has committed the change, and others have revoked a key since.
+func TestRevokedKeysAreConfirmedThoughAChangeOfMembersIsStuck(t *testing.T) {
+	if knownbug.Expect(t, `did not confirm its revoked keys`) {
+		return
+	}
+	s := newScenario(t)
+	leader := s.Leader()
+	followers := slices.DeleteFunc(slices.Clone(s.Members), func(m *Machine) bool { return m == leader })
+	each(followers[:2], (*Machine).HangDisk)
+	s.Run(5 * time.Second)
+	s.submitAt(leader, removeMember(followers[0]))
+	s.until("the change is stuck", func() bool { return !leader.drive.view().Membership.Has(followers[0].Address) })
+	s.Run(time.Second)
+	_, keys, _ := s.reads(leader)
+	s.expect(keys, "the leader did not confirm its revoked keys")
 }
