@@ -44,10 +44,10 @@ func (c *Client) rejectedByMost() bool {
 	return others < len(c.core.Store())-others
 }
 
-func (c *Client) throttled(tenant TenantID) wire.Reason {
+func (c *Client) heldBack(tenant TenantID) wire.Reason {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.core.Throttled(ids.TenantID(tenant))
+	return c.core.HeldBack(ids.TenantID(tenant))
 }
 
 // timeoutError explains, as far as the client knows, why a call was still waiting when its context ended.

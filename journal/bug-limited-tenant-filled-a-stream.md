@@ -10,3 +10,5 @@ Date: 2027-01-06. Found by an independent tester.
   does.
 - **Cost.** Such a tenant sees retryable refusals sooner. Each call of the Go client looks up one value in its context.
 - **Test.** `TestTenantOverItsLimitDoesNotFillAnAgentsStream`.
+- **Attacked.** An independent tester did the same with a suspended tenant, and its neighbour waited 16 s. The rule now
+  covers a tenant that has long been stalled: `TestTenantThatHasLongBeenSuspendedIsHeldBack`.

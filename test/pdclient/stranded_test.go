@@ -69,13 +69,13 @@ func TestClientOutlivesItsMemberInTheMiddleOfItsConstructor(t *testing.T) {
 	}
 }
 
-// docs/api.md: allow the constructor three tries, and make another client until one gives a timestamp.
+// docs/api.md: allow the constructor two tries, and make another client until one gives a timestamp.
 func TestClientThatIsMadeByTheBookIsServedThoughItsMemberDiesMeanwhile(t *testing.T) {
 	r := startIdle(t, cluster.Config{Lease: 3 * time.Second})
 	kill := r.killOwnMember()
 	for began := time.Now(); ; {
 		ctx, cancel := context.WithCancel(t.Context())
-		client, err := pd.NewClientWithKeyspace(ctx, 1, r.Store(), pd.SecurityOption{}, opt.WithMaxErrorRetry(3), kill)
+		client, err := pd.NewClientWithKeyspace(ctx, 1, r.Store(), pd.SecurityOption{}, opt.WithMaxErrorRetry(2), kill)
 		if err == nil {
 			_, _, err = client.GetTS(ctx)
 		}
