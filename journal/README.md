@@ -228,6 +228,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server's proposals could stall the log](bug-proposal-flood.md)
 - [A server's routes could hang or fill a client](bug-long-route.md)
 - [One forwarded request could shut a limited tenant out](bug-combined-requests.md)
+- [A thief's last request put its tenant in debt after the revocation](bug-debt-after-revocation.md)
 - [Anyone could crowd the processes' slot for handshakes](bug-false-hello.md)
 - [A reused ID hid a command from the events](bug-hidden-command.md)
 - [The threat model understated what a server's key can do](bug-threat-model.md)

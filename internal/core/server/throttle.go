@@ -20,6 +20,18 @@ const (
 	limitCredit = 10 * time.Minute
 )
 
+// pardons are the times after a revocation at which every debt is ended, since a thief can run up hours of it with one request.
+// A request that was let in earlier may still be in a queue, or parked at a forwarder for remoteLimit. And a member that is
+// cut off from the store forwards for 8 s more. The last pardon leaves the tenant time to be served within 10 s.
+var pardons = []time.Duration{0, 2 * remoteLimit, 9 * time.Second}
+
+// revocation is the latest change of the revoked keys.
+type revocation struct {
+	revision ids.Revision
+	heard    clock.Instant
+	pardons  []time.Duration // Those that are still to come.
+}
+
 // allowance enforces one tenant's limit. It keeps a leaky bucket for requests and one for values, each as the instant
 // up to which the tenant has used what the limit allows (the generic cell rate algorithm).
 //
@@ -58,23 +70,34 @@ func (s *Server) chargeLimit(p *pending, rates catalog.Rates) {
 }
 
 // resetAllowances leaves the tenants whose limits an operator has just set with neither debt nor credit. A whole view does
-// not say which those are, so the server begins afresh. A revocation ends every debt, since a thief can run up hours of it
-// with one request.
+// not say which those are, so the server begins afresh.
 func (s *Server) resetAllowances(d *catalog.Delta) {
+	if d.RevokedKeys != nil && d.RevokedKeys.Revision != s.revocation.revision {
+		s.revocation = revocation{revision: d.RevokedKeys.Revision, heard: s.now, pardons: pardons}
+		s.pardonIfDue()
+	}
 	if d.Whole {
 		clear(s.allowances)
 		return
-	}
-	if d.RevokedKeys != nil {
-		for tenant, a := range s.allowances {
-			s.allowances[tenant] = allowance{requests: min(a.requests, s.now), values: min(a.values, s.now)}
-		}
 	}
 	for tenant, rates := range d.Limits {
 		s.allowances[tenant] = allowance{values: s.now}
 		if rates == (catalog.Rates{}) {
 			delete(s.allowances, tenant)
 		}
+	}
+}
+
+// pardonIfDue ends every debt at each of the pardons. It leaves the buckets full, so it gives no tenant a new burst.
+func (s *Server) pardonIfDue() {
+	r := &s.revocation
+	if len(r.pardons) == 0 || s.now.Sub(r.heard) < r.pardons[0] {
+		return
+	}
+	r.pardons = r.pardons[1:]
+	full := s.now.Add(limitBurst)
+	for tenant, a := range s.allowances {
+		s.allowances[tenant] = allowance{requests: min(a.requests, full), values: min(a.values, full)}
 	}
 }
 

@@ -52,6 +52,37 @@ func TestRevocationEndsTheDebtThatAThiefRanUp(t *testing.T) {
 	s.expect(call.First != 0, "10 s after the revocation, the tenant is still not served")
 }
 
+// The thief's request had been let in before the revocation: it was queued, or with a forwarder that had yet to hear.
+func TestRevocationEndsTheDebtOfARequestThatWasUnderWay(t *testing.T) {
+	for late, servedBy := range map[time.Duration]time.Duration{0: 3 * time.Second, 8 * time.Second: recoveryLimit} {
+		t.Run(late.String(), func(t *testing.T) {
+			s := newScenario(t, func(s *Setup) { s.Clients = 0 })
+			s.do(catalog.Operation{Kind: catalog.Limit, Tenants: []ids.TenantID{2}, Rates: catalog.Rates{Values: 100}})
+			s.Run(time.Second)
+			primary, honest := s.Primary(2), s.NewClient()
+			forwarder := where(s.Servers, func(m *Machine) bool { return m != primary })[0]
+			takeMuch := func() {
+				s.say(forwarder, primary, &msg.Message{Requests: []wire.Request{{ID: 1, Tenant: 2, Count: 1 << 16}}, KeysRevision: math.MaxUint64})
+			}
+			served := func() bool {
+				call := honest.Call(2, 1, 200*time.Millisecond)
+				s.Run(200 * time.Millisecond)
+				return call.First != 0
+			}
+			s.do(catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 7, Until: math.MaxInt64}}})
+			s.Run(late + 100*time.Millisecond)
+			takeMuch()
+			s.Run(servedBy - late - 300*time.Millisecond)
+			s.expect(served(), "%v after the revocation, the tenant is still not served", servedBy)
+
+			s.Run(recoveryLimit)
+			takeMuch()
+			s.Run(recoveryLimit)
+			s.expect(!served(), "a debt from long after the revocation was ended too")
+		})
+	}
+}
+
 // A server's key cannot "speak to the cluster as another server". Two members get new disks, one
 // after the other. Before each has caught up, the thief tells it that the victim's incarnation has stopped. The thief is then
 // gone for good. A minute later the victim is cut off, which is an ordinary fault.
