@@ -231,6 +231,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A thief's last request put its tenant in debt after the revocation](bug-debt-after-revocation.md)
 - [Anyone could crowd the processes' slot for handshakes](bug-false-hello.md)
 - [A reused ID hid a command from the events](bug-hidden-command.md)
+- [A reused ID backdated a command in the events](bug-backdated-command.md)
 - [The threat model understated what a server's key can do](bug-threat-model.md)
 
 ### Late or stuck

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -127,6 +128,30 @@ func TestAReusedIDHidesNoCommandFromTheEvents(t *testing.T) {
 	r.must(change(&tsov1.ChangeRequest{Id: 7, Operation: &tsov1.ChangeRequest_LimitTenants{LimitTenants: &tsov1.LimitTenants{Tenants: []uint64{5}, Requests: 1000}}}))
 	if events := r.run("events"); !strings.Contains(events, "limit tenants") {
 		t.Errorf("tenant 5 was limited, but the events say:\n%s", events)
+	}
+}
+
+// The first attempt is refused, and the second is carried out after other commands.
+func TestAReusedIDBackdatesNoCommandInTheEvents(t *testing.T) {
+	t.Parallel()
+	r := &rig{Cluster: startCluster(t, secure), t: t}
+	r.run("init --groups 1 --tenants 1")
+	conn := assert.Must(stream.Connect(r.leader().Address, r.Credentials(), trust.Store))
+	defer conn.Close()
+	limit := func() error {
+		_, err := tsov1.NewAdminClient(conn).Change(deadline(t, patience), &tsov1.ChangeRequest{
+			Id: 7, BasedOn: assert.Must(tsov1.NewAdminClient(conn).Position(deadline(t, patience), &tsov1.PositionRequest{})).Position,
+			Operation: &tsov1.ChangeRequest_LimitTenants{LimitTenants: &tsov1.LimitTenants{Tenants: []uint64{2}, Requests: 1000}},
+		})
+		return err
+	}
+	if limit() == nil {
+		t.Fatal("limited a tenant that does not exist")
+	}
+	r.run("tenant create 2")
+	r.must(limit())
+	if events := r.run("events --tenant 2"); !regexp.MustCompile(`(?s)limit tenant.*refused.*create.*limit tenant`).MatchString(events) {
+		t.Errorf("want the refusal, the creation and the limit, in that order:\n%s", events)
 	}
 }
 
