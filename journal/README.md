@@ -222,6 +222,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A member that was cut off forwarded for a revoked client](bug-cut-off-detour.md)
 - [Late grants let a cut-off server forward for over 10 s](bug-forwarding-on-late-grants.md)
 - [Any local user could pose as the agent](bug-agent-socket.md) (**limit**)
+- [Another user could still replace the agent's socket](bug-agent-socket-paths.md)
 - [A client's key took memory without bound](bug-client-memory.md)
 - [A server's messages could exhaust a member](bug-server-memory.md)
 - [One malformed frame hid a client's calls from the limit on memory](bug-refused-frames.md)

@@ -84,3 +84,12 @@ func TestSystemdUnitsLetAProcessListItsIPs(t *testing.T) {
 		}
 	}
 }
+
+// Anyone can write to an emptyDir, and so could rename the agent's directory and put a socket of their own there.
+func TestOnlyTheAgentCanWriteToTheSidecarsVolume(t *testing.T) {
+	_, others, _ := strings.Cut(readFile(t, "../deploy/kubernetes/sidecar.yaml"), "\n  containers:")
+	mounts := regexp.MustCompile(`\{name: tso-socket,.*\}`).FindAllString(others, -1)
+	if len(mounts) == 0 || strings.Count(strings.Join(mounts, ""), "readOnly: true") != len(mounts) {
+		t.Errorf("the database mounts the socket's volume as %q; want it read-only", mounts)
+	}
+}

@@ -40,7 +40,8 @@ spec:
     - name: database
       image: your-database
       volumeMounts:
-        - {name: tso-socket, mountPath: /run/tso}
+        # Read-only in every container but the agent's, or it could replace the agent's directory. A socket still works.
+        - {name: tso-socket, mountPath: /run/tso, readOnly: true}
   volumes:
     - name: tso-socket
       emptyDir: {}

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ledgerline/tso/internal/auth/trust"
 )
 
@@ -59,6 +61,9 @@ func bindUnix(path string) (net.Listener, error) {
 // makePrivateDir makes a socket's directory if it is missing. It refuses one in which any user could put a socket of their own
 // while this process is down, and so answer its callers.
 func makePrivateDir(dir string) error {
+	if err := checkLinks(dir, maxLinks); err != nil {
+		return err
+	}
 	if err := os.Mkdir(dir, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
@@ -66,11 +71,54 @@ func makePrivateDir(dir string) error {
 	if err != nil {
 		return err
 	}
-	stat := info.Sys().(*syscall.Stat_t)
-	owner := int(stat.Uid)
-	socketsGroup := int(stat.Gid) == os.Getegid() || info.Mode()&fs.ModeSetgid != 0 // Only that group is trusted.
-	if info.Mode()&0o002 != 0 || info.Mode()&0o020 != 0 && !socketsGroup || owner != 0 && owner != os.Geteuid() {
+	// With an ACL, the group's bits are the most that any user or group named in it may do.
+	onlyOwnGroup := int(info.Sys().(*syscall.Stat_t).Gid) == os.Getegid() && !hasACL(dir)
+	if info.Mode()&0o002 != 0 || info.Mode()&0o020 != 0 && !onlyOwnGroup || !hasTrustedOwner(info) {
 		return fmt.Errorf("other users can write to %s, and so could pose as this process; put the socket in a directory of its own, such as /run/tso", dir)
+	}
+	return nil
+}
+
+func hasTrustedOwner(info fs.FileInfo) bool {
+	owner := int(info.Sys().(*syscall.Stat_t).Uid)
+	return owner == 0 || owner == os.Geteuid()
+}
+
+func hasACL(path string) bool {
+	size, err := unix.Getxattr(path, "system.posix_acl_access", nil)
+	return err == nil && size > 0
+}
+
+// maxLinks is the most symbolic links that Linux follows in one path.
+const maxLinks = 40
+
+// checkLinks refuses a path that leads through another user's symbolic link. Its owner can replace it, even in /tmp.
+func checkLinks(path string, linksLeft int) error {
+	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+		info, err := os.Lstat(path)
+		if err != nil || info.Mode().Type() != fs.ModeSymlink {
+			continue // If the path is of no use, Mkdir says why.
+		}
+		if !hasTrustedOwner(info) {
+			return fmt.Errorf("%s is a symbolic link of another user, who could pose as this process; name the socket by its real path", path)
+		}
+		if linksLeft == 0 {
+			return fmt.Errorf("%s: %w", path, syscall.ELOOP)
+		}
+		target, err := os.Readlink(path)
+		if err != nil {
+			return err
+		}
+		if !filepath.IsAbs(target) {
+			parent, err := filepath.EvalSymlinks(filepath.Dir(path))
+			if err != nil {
+				return err
+			}
+			target = filepath.Join(parent, target)
+		}
+		if err := checkLinks(filepath.Clean(target), linksLeft-1); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -40,4 +40,29 @@ func TestSocketIsRefusedWhereAnotherGroupCouldReplaceIt(t *testing.T) {
 	if _, err := ListenLocally("unix:" + filepath.Join(dir, "s")); err == nil || !strings.Contains(err.Error(), "other users") {
 		t.Errorf("listening in a directory that another group can write to: %v", err)
 	}
+	assert.NoError(os.Chmod(dir, 0o775|fs.ModeSetgid))
+	if _, err := ListenLocally("unix:" + filepath.Join(dir, "t")); err == nil || !strings.Contains(err.Error(), "other users") {
+		t.Errorf("listening there once it gives the socket its group: %v", err)
+	}
+}
+
+func TestSocketIsRefusedBehindAnotherUsersSymbolicLink(t *testing.T) {
+	dir := assert.Must(os.MkdirTemp("", "tso"))
+	defer os.RemoveAll(dir)
+	assert.NoError(os.MkdirAll(filepath.Join(dir, "real", "below"), 0o750))
+	assert.NoError(os.Symlink("real", filepath.Join(dir, "link")))
+	assert.NoError(os.Symlink(filepath.Join(dir, "link"), filepath.Join(dir, "own")))
+	listener, err := ListenLocally("unix:" + filepath.Join(dir, "own", "s"))
+	if err != nil {
+		t.Fatalf("listening behind the user's own links: %v", err)
+	}
+	listener.Close()
+	if os.Lchown(filepath.Join(dir, "link"), os.Geteuid()+1, -1) != nil {
+		lacking.Skip(t, "only root can give a link to another user")
+	}
+	for _, path := range []string{"link/s", "link/below/s", "own/s"} {
+		if _, err := ListenLocally("unix:" + filepath.Join(dir, path)); err == nil || !strings.Contains(err.Error(), "another user") {
+			t.Errorf("listening at %s: %v", path, err)
+		}
+	}
 }
