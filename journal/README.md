@@ -212,7 +212,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A revoked server still answered clients](bug-revoked-server.md) (**limit**)
 - [A revoked member misled a starting process or a client](bug-revoked-member.md) (**limit**)
 - [A revoked member's key could stop a client, or lie to an operator](bug-revoked-member-stops-client.md) (**limit**)
-- [A client that only one member vouched for was never served](bug-lone-voucher.md)
+- [A client that only one member vouched for was never served](bug-lone-voucher.md) (**limit**)
 - [Renewing the members' certificates for the same keys stopped every client](bug-same-key-renewal.md)
 - [A server could answer as the store](bug-server-as-store.md)
 - [A thief kept a client from verifying its route](bug-unverified-route.md)

@@ -12,4 +12,8 @@ Date: 2027-01-06. Found by an independent tester.
   again at once. What a client believes is unchanged: a value on a stream needs a server's certificate and a check.
 - **Cost.** If members are so busy that a second handshake takes over 3 s, a starting client also pays a handshake at
   each server that it asks. It returns to datagrams once two members vouch.
-- **Test.** `TestClientThatReachesOneMemberIsServedWhileAnotherIsPaused`.
+- **What stays, as before.** On streams, a revoked member can clear a revoked server, and the thief of both keys can
+  then give any value. The client sees what it would with one honest member and one honest server in reach, and those
+  must serve it. Only `revoked.crt` tells the two apart.
+- **Test.** `TestClientThatReachesOneMemberIsServedWhileAnotherIsPaused`. `TestRevokedMemberCannotClearARevokedServer`
+  is expected to fail.

@@ -34,6 +34,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
+	"github.com/ledgerline/tso/internal/net/convert"
 	tsov1 "github.com/ledgerline/tso/proto/ledgerline/tso/v1"
 )
 
@@ -277,6 +278,53 @@ func TestBackupIsTrueThoughOnlyARevokedMemberAnswers(t *testing.T) {
 	hideOthers()
 	if _, err := operator.Backup(deadline(t, 3*time.Second)); err == nil {
 		t.Error("the operator took the thief's backup")
+	}
+}
+
+// lastMember passes every revocation check, and sends every call to one server.
+type lastMember struct {
+	tsov1.UnimplementedOracleServer
+	server string
+}
+
+func (m lastMember) ReserveStream(stream tsov1.Oracle_ReserveStreamServer) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		route := wire.Route{Group: 1, Seen: endOfTime, Members: []ids.Address{ids.Address(m.server)}}
+		response := convert.ReplyToProto(wire.Reply{Verdict: wire.Redirected, Cluster: 1, Route: route})
+		if request.RevocationCheck {
+			response = &tsov1.ReserveStreamResponse{Revocations: &tsov1.Revocations{Current: true}}
+		}
+		response.Id = request.Id
+		stream.Send(response)
+	}
+}
+
+// The client hears only the thief, who looks like the one member that a partition has left it.
+func TestRevokedMemberCannotClearARevokedServer(t *testing.T) {
+	longTest(t)
+	if knownbug.Expect(t, `from a revoked server`) {
+		return
+	}
+	r, member, key, dir := stealMember(t)
+	server := r.Servers()[0]
+	serversKey := r.steal(certificatesOf(server))
+	server.Kill()
+	r.run("cert revoke %s", certificateIn(serversKey.Dir()))
+	r.must(os.RemoveAll(filepath.Join(dir, trust.RevokedFile)))
+	answerStreamsAt(t, serversKey, server.Address, func(wire.Request) wire.Reply { return falseValue })
+	thief := grpc.NewServer(grpc.Creds(credentials.NewTLS(&tls.Config{Certificates: key.Accepting().Certificates})))
+	tsov1.RegisterOracleServer(thief, lastMember{server: server.Address})
+	go thief.Serve(assert.Must(net.Listen("tcp", member.Address)))
+	defer thief.Stop()
+	time.Sleep(promise)
+	client := assert.Must(tso.Dial(t.Context(), []string{member.Address}, tso.WithCertificates(dir), tso.WithStreamsOnly()))
+	defer client.Close()
+	if got, err := client.Next(deadline(t, promise), 1); err == nil {
+		t.Errorf("the client got %d from a revoked server", got)
 	}
 }
 
