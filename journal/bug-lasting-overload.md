@@ -24,7 +24,7 @@ A *copy* is a late tenant's request to a standby, which forwards it to the prima
 
 | | the loop | what ends it |
 |---|---|---|
-| 1 | After an outage every tenant is late, and sent copies. A token bought 11 of them, and they also rode with new calls. | A copy costs a whole token, unless its primary has fallen silent or been replaced. Without saved tokens, a primary that is merely slow brings none. |
+| 1 | After an outage every tenant is late, and sent copies. A token bought 11 of them, and they also rode with new calls. | A datagram carries one copy at most, unless its primary has fallen silent or been replaced. Without saved tokens, a brief wait brings none. |
 | 2 | When its rounds were late, a server said *parked* to every request. When they were later than the longest adaptive lease it said *no lease*, which sent its clients to the standbys. | It says *parked* only when rounds take over 500 ms. Under the longest adaptive lease, it says *no lease* only after a second without a round. |
 | 3 | Each prompt reply earned two retries, and any number of retries left for free ahead of a new call. | Eight served requests earn one retry. New calls have a queue of their own. Timeouts allow more for the round. |
 | 4 | Overloaded servers were revoked as silent, and the healthiest got all their groups. | [An allowance of revocations](bug-revocation-storm.md). |

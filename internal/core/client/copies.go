@@ -12,7 +12,7 @@ import (
 // copies would keep the servers overloaded for as long as the load lasted.
 //
 // So copies are sent freely only to a server that is serving, and only round a primary that is bypassed: one that has fallen
-// silent, or that a copy has just had to go round. Any other copy is a trial, which costs a whole token of the budget. Tokens
+// silent, or that a copy has just had to go round. Any other copy is a trial, and a datagram carries one at most. Tokens
 // must reach every server in a few seconds, which for a quiet client is far too many copies. So trials are also rationed,
 // except as probes of servers that are not serving.
 
@@ -40,9 +40,14 @@ func (c *Core) bypass(primary *destination) {
 	primary.bypassed = c.now
 }
 
-// bypassIfSilent bypasses a primary that has missed several datagrams, for longer than most failovers take.
+// bypassIfSilent bypasses a primary that has missed several datagrams, for longer than most failovers take. When many
+// servers fail together, tokens are too few to send each several, so one is enough after a longer time.
 func (c *Core) bypassIfSilent(primary *destination) {
-	if c.missed(primary, silentTries) && c.silentFor(primary.address) >= maxBackoff && !c.overloaded() {
+	patience := slowestStep
+	if c.missed(primary, silentTries) {
+		patience = maxBackoff
+	}
+	if c.overdue(primary.address, patience) && !c.overloaded() {
 		c.bypass(primary)
 	}
 }
@@ -94,7 +99,7 @@ func (c *Core) blamesOverload(t *tenant) bool {
 	return !c.missed(primary, silentTries) && !(primary.leaseless && primary.answered.Within(maxTimeout, c.now))
 }
 
-// deservesTrial reports whether a trial copy is worth a token. When none is saved, a primary that is merely slow does not get one.
+// deservesTrial reports whether a trial copy is worth a token. When none is saved, a brief wait does not get one.
 func (c *Core) deservesTrial(t *tenant, d *destination) bool {
 	switch {
 	case !d.needsProbe() && !c.trials.allows(c.now) || c.blamesOverload(t):
@@ -102,7 +107,7 @@ func (c *Core) deservesTrial(t *tenant, d *destination) bool {
 	case c.budget.tokens > 0 || d.paid || c.bypassesPrimary(t):
 		return true
 	}
-	return c.missed(t.primary(), silentTries) || c.doubtsPrimary(t) && (t.searching || c.waited(t) >= maxTimeout)
+	return c.missed(t.primary(), silentTries) || c.waited(t) >= slowestStep
 }
 
 // offerCopy puts a late tenant in a queue of a server that can stand in for its primary.
