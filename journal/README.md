@@ -316,6 +316,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A failed advance suspended its tenant at a later restart](bug-pending-advance.md) (**limit**)
 - [Nothing failed over if the store's members were far apart](bug-far-members.md) (**open**)
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
+- [A standby took a longer path to the store for an overload](bug-longer-path-taken-for-overload.md)
 - [Short queues stayed full after an overload](bug-short-queues.md)
 - [Dial could panic on a late reply to an earlier client](bug-dial-race.md)
 - [Late heartbeats of an earlier cluster stopped a member](bug-late-foreign-heartbeat.md)

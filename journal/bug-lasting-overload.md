@@ -8,7 +8,7 @@ Date: 2027-01-05. Found by the review of e69f4ed.
   The review found it.
 - **Cause.** Eleven loops, listed below, each turned delay into more work.
 - **Fix.** A client now wastes at most one datagram for every eight requests that are served, plus a trickle. Copies and
-  dials have bounds of their own, and an overloaded server sends one reply for each request and forwards few copies.
+  dials have bounds of their own, and an overloaded server sends one reply for each request.
   [docs/client.md](../docs/client.md#the-most-that-a-client-adds) has the bounds.
 - **Cost.** Timeouts allow for more rounds, so a failover is a little slower. A client whose budget is spent leaves a
   hidden primary later. A flood gets more when its neighbours are many. A server uses up to 32 MB more memory.
@@ -31,7 +31,7 @@ A *copy* is a late tenant's request to a standby, which forwards it to the prima
 | 5 | Every client waits for the same popular tenants. The shedder refused those, 5,000 to 8,000 times a second, and they came back. | Each tenant that asks makes room for half a request over a share. |
 | 6 | Under TLS the search dialled servers that were merely slow, and the handshakes made them slower. A member's silence in the outage also cast doubt on the new ticket. | A late datagram ends a silence. Once silent processes answer datagrams again, a client dials once in 5 s at most. One member's answer ends every member's silence. |
 | 7 | Early rounds took all the room that requests left. | [They pause behind a queue](bug-short-queues.md). |
-| 8 | Tokens must reach every server in 3 s. Spent on copies, they came to half as many as a quiet client's calls. When a partition healed, copies also filled the first datagram to every server. | Copies have a ration of their own, and flow freely only to a standby that serves. A client that finds several servers slow takes silence for a queue. A server in trouble forwards 50 a second. |
+| 8 | Tokens must reach every server in 3 s. Spent on copies, they came to half as many as a quiet client's calls. When a partition healed, copies also filled the first datagram to every server. | Copies have a ration of their own, and flow freely only to a standby that serves. A client that finds several servers slow takes silence for a queue. A server without a lease forwards 50 a second. |
 | 9 | A socket's queue could be longer than clients wait for a reply, so that all its answers were wasted. | [A queue that has stood for 2 s is dropped](bug-starved-shedder.md). |
 | 10 | A server collected its small heap about once a second, and with no CPU to spare each collection was a stall. | 32 MB of garbage may gather first. |
 | 11 | Under TLS, a busy client took its own delay for the members'. It dialled all six for one ticket, and shook hands with each. Its spare vouchers also fell due together. | One handshake at a time. Replies that have arrived are read before a silence is judged. A spare voucher waits after an outage. |

@@ -42,7 +42,8 @@ func (s *fixture) copiesForwarded(eachMillisecond func(int)) uint64 {
 	return s.Forwarded() - before
 }
 
-func TestOverloadedStandbyForwardsOnlyATrickleOfCopies(t *testing.T) {
+// Late rounds were once taken for an overload, and most copies were then refused.
+func TestStandbyWhosePathToTheStoreGrowsLongerForwardsEveryCopy(t *testing.T) {
 	s := begin(t)
 	s.run(time.Second, nil)
 	if n := s.copiesForwarded(func(int) { s.grant(members...) }); n != 1000 {
@@ -58,7 +59,7 @@ func TestOverloadedStandbyForwardsOnlyATrickleOfCopies(t *testing.T) {
 		}
 	}
 	s.copiesForwarded(late)
-	if n := s.copiesForwarded(late); n == 0 || n > 50 {
+	if n := s.copiesForwarded(late); n != 1000 {
 		t.Errorf("with late rounds, forwarded %d copies of 1000", n)
 	}
 }
