@@ -244,6 +244,7 @@ func TestKeepThisRelease(t *testing.T) {
 func zipSource(t *testing.T) []byte {
 	const each = `{{if .Module}}{{if .Module.Main}}{{$dir := .Dir}}` +
 		`{{range .GoFiles}}{{$dir}}/{{.}}{{"\n"}}{{end}}{{range .IgnoredGoFiles}}{{$dir}}/{{.}}{{"\n"}}{{end}}` +
+		`{{range .SFiles}}{{$dir}}/{{.}}{{"\n"}}{{end}}{{range .IgnoredOtherFiles}}{{$dir}}/{{.}}{{"\n"}}{{end}}` +
 		`{{range .EmbedFiles}}{{$dir}}/{{.}}{{"\n"}}{{end}}{{end}}{{end}}`
 	listed := assert.Must(exec.Command("go", "list", "-deps", "-f", each, "../cmd/tso", "./asker").Output())
 	root := assert.Must(filepath.Abs(".."))

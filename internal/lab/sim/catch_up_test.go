@@ -62,32 +62,42 @@ func TestTimestampsStayNearRealTimeWhileTheStoreIsSlowToSave(t *testing.T) {
 			each(s.Members, (*Machine).HangDisk)
 			s.Run(4500 * ms)
 		},
-		"each sync takes 1.4 s": func(s scenario) {
-			each(s.Members, func(m *Machine) { m.SlowDisk(1400 * ms) })
-			// A needless election can stop such a store for over 3 s. From then on it counts as unable to save.
-			applied, since := s.Catalog().Applied, s.now
-			for end := s.now + 30*time.Second; s.now < end && s.now-since < 3*time.Second; s.Run(10 * ms) {
-				if s.Catalog().Applied != applied {
-					applied, since = s.Catalog().Applied, s.now
-				}
-			}
-		},
+		"each sync takes 1.4 s": slowSyncs,
 	}
 	for name, fault := range faults {
-		t.Run(name, func(t *testing.T) {
-			s := newScenario(t)
-			each(s.Servers, func(m *Machine) { m.BiasTime(0) })
-			s.Run(maxLead)
-			before := len(s.judge.calls)
-			fault(s)
-			each(s.Members, (*Machine).RepairDisk)
-			s.served()
-			for _, call := range s.judge.calls[before:] {
-				lag := call.Sent - stamp.Timestamp(call.First).Time().Sub(origin)
-				s.expect(call.Outcome == history.Issued && call.Wait() <= recoveryLimit, "not served in time: %v", call)
-				s.expect(lag < time.Second, "a timestamp is %v behind real time: %v", lag, call)
-			}
+		t.Run(name, func(t *testing.T) { newScenario(t).staysNearRealTime(fault) })
+	}
+}
+
+// A server keeps changing its upstream while the store is slow. Under about one seed in seven, it used to miss every answer.
+func TestRaiseIsAnsweredThoughItsServerHasTurnedToAnotherMember(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a long test")
+	}
+	t.Parallel()
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
+			newScenario(t, func(setup *Setup) { setup.Seed = seed + 1 }).staysNearRealTime(slowSyncs)
 		})
+	}
+}
+
+func slowSyncs(s scenario) {
+	each(s.Members, func(m *Machine) { m.SlowDisk(1400 * ms) })
+	s.Run(30 * time.Second)
+}
+
+func (s scenario) staysNearRealTime(fault func(s scenario)) {
+	each(s.Servers, func(m *Machine) { m.BiasTime(0) })
+	s.Run(maxLead)
+	before := len(s.judge.calls)
+	fault(s)
+	each(s.Members, (*Machine).RepairDisk)
+	s.served()
+	for _, call := range s.judge.calls[before:] {
+		lag := call.Sent - stamp.Timestamp(call.First).Time().Sub(origin)
+		s.expect(call.Outcome == history.Issued && call.Wait() <= recoveryLimit, "not served in time: %v", call)
+		s.expect(lag < time.Second, "a timestamp is %v behind real time: %v", lag, call)
 	}
 }
 
