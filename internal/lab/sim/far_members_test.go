@@ -61,3 +61,38 @@ func TestFailoverIsInTimeThoughTheMembersAreOverASecondApart(t *testing.T) {
 	}
 	failOverFarApart(t, 4, 1300*ms, func(s scenario) { s.Leader().PowerOff() })
 }
+
+// Three members are close together, and the fourth is far away. One of the three goes on sending heartbeats, but is of no use.
+func TestFarMemberStandsInForANearOneThatIsOfNoUse(t *testing.T) {
+	for name, harm := range map[string]func(s scenario, near *Machine){
+		"its disk is empty after a blackout": func(s scenario, near *Machine) {
+			each(s.Members, (*Machine).PowerOff)
+			near.SwapDisk(nil)
+			each(s.Members, (*Machine).Start)
+		},
+		"its disk hangs": func(s scenario, near *Machine) {
+			near.HangDisk()
+			s.Primary(2).PowerOff()
+		},
+		"it reaches no server": func(s scenario, near *Machine) {
+			s.Cut([]*Machine{near}, s.Servers)
+			s.Run(5 * time.Second)
+			s.Primary(2).PowerOff()
+		},
+	} {
+		for near := range 3 {
+			t.Run(fmt.Sprintf("member %d, %s", near+1, name), func(t *testing.T) {
+				if knownbug.Expect(t, `not served`) {
+					return
+				}
+				s := newScenario(t, withMembers(4), withLease(adaptive))
+				s.disturbBoth(s.Members[:3], s.Members[3:], Noise{Lag: 300 * ms})
+				s.Run(15 * time.Second)
+				harm(s, s.Members[near])
+				began := s.now
+				s.get(s.Clients[0], 2)
+				t.Logf("served after %v", s.now-began)
+			})
+		}
+	}
+}
