@@ -14,6 +14,7 @@ Date: 2027-01-05. Found by the outside check.
   store's answer now says how old the entry is, and which renewal the member had last seen.
 - **Lost answers.** Only a server's upstream answered its raises. While saves were slow the server kept changing its
   upstream, and could miss every answer for 5 s. The member that passed a raise on now answers it too.
+  `TestRaiseIsAnsweredThoughItsServerHasTurnedToAnotherMember` fails without that.
 - **Cost.** If the store can save nothing, tenants pause once for 3 s, about 3 s after its last save. They used to be
   served throughout.
 - **What no design can fix.** A store that saves nothing leaves a choice between late values and none. After 3 s the
