@@ -23,6 +23,8 @@ Date: 2027-01-06
 - **What no design can fix.** A party that hears only the thief sees what it would if the store were down but for one
   honest member. It is not served, and a status or a backup that it takes then may be false; to refuse those would blind
   the operators in every outage. A client whose only address is the thief's never hears anybody else.
+- **A bug in this fix,** which an independent tester found. The other members had 1 s to answer, so no change succeeded
+  for an operator over 250 ms away. For a change they now have 10 s: `TestOperatorWhoIsFarFromTheStoreCanMakeAChange`.
 - **Test.** `TestRevokedMemberCannotStopAClient`, `TestRevokedMemberThatStaysCannotStopAClient` and
   `TestRevokedMemberCannotLieToAnOperator` each failed before. The clients are now served 0.4 to 1.1 s after the honest
   members return. `TestClientWithOneMembersAddressIsToldOfAnUnknownTenant` guards the cost. `spec/revoked.pml` models

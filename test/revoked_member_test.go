@@ -328,6 +328,18 @@ func TestRevokedMemberCannotClearARevokedServer(t *testing.T) {
 	}
 }
 
+// Asking a second member takes four round trips.
+func TestOperatorWhoIsFarFromTheStoreCanMakeAChange(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	config := secure
+	config.Network = true
+	r := &rig{Cluster: startCluster(t, config), t: t}
+	r.run("init --groups 1 --tenants 1")
+	defer r.Network().Impair([]string{cluster.Clients}, r.Store(), cluster.Condition{Delay: 600 * time.Millisecond})()
+	r.run("tenant create 2")
+}
+
 // An error needs a second member's word, and the first must say where to get it.
 func TestClientWithOneMembersAddressIsToldOfAnUnknownTenant(t *testing.T) {
 	t.Parallel()

@@ -25,8 +25,8 @@ import (
 // current, since operators need the status and the backup most when the store is broken.
 
 const (
-	// vetTimeout is how long the other members have to answer.
-	vetTimeout = time.Second
+	// vetTimeout is how long the other members have to answer. A change cannot do without them, and they may be far away.
+	vetTimeout, changeVetTimeout = time.Second, 10 * time.Second
 	// maxVetters bounds the addresses that are asked, since a thief can name any number.
 	maxVetters = 32
 )
@@ -49,7 +49,11 @@ func (c Client) vet(ctx context.Context, member string, from *peer.Peer, changed
 	if _, cleared := c.target.cleared.Load(who.Key); cleared {
 		return nil
 	}
-	switch cleared, accused := c.askOthersAbout(ctx, member, who); {
+	timeout := vetTimeout
+	if changed {
+		timeout = changeVetTimeout
+	}
+	switch cleared, accused := c.askOthersAbout(ctx, member, who, timeout); {
 	case cleared:
 		c.target.cleared.Store(who.Key, nil)
 	case accused:
@@ -67,10 +71,10 @@ type opinion struct {
 }
 
 // askOthersAbout asks the members at the client's addresses, and those that they name, until one clears a key.
-func (c Client) askOthersAbout(ctx context.Context, member string, who trust.Identity) (cleared, accused bool) {
+func (c Client) askOthersAbout(ctx context.Context, member string, who trust.Identity, timeout time.Duration) (cleared, accused bool) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	ctx, cancel := context.WithTimeout(ctx, vetTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
 	opinions := make(chan opinion, maxVetters)
