@@ -12,3 +12,5 @@ Date: 2027-01-06
 - **Cost.** A slow lookup makes up to two more, at other name servers. Those go by `resolv.conf` and the hosts file, and
   not by any other source in `nsswitch.conf`.
 - **Test.** `TestLateANewClientIsServedThoughOneNameServerIsSilent`, which failed before.
+- **Attacked.** An independent tester found that operators' commands still used the system's resolver alone, and failed.
+  They now look names up in the same way: `TestCommandsWorkThoughOneNameServerIsSilent`.

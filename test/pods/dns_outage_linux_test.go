@@ -107,3 +107,14 @@ func TestLateANewClientIsServedThoughOneNameServerIsSilent(t *testing.T) {
 		client.Close()
 	}
 }
+
+func TestCommandsWorkThoughOneNameServerIsSilent(t *testing.T) {
+	longTest(t)
+	r := start(t, true)
+	if r == nil {
+		return
+	}
+	r.silenceFirstNameServer()
+	r.operate("status")
+	r.operate("tenant", "create", "1000")
+}

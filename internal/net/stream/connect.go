@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/dial"
+	"github.com/ledgerline/tso/internal/net/resolve"
 )
 
 const (
@@ -22,7 +23,8 @@ const (
 // Connect returns a gRPC connection to one process, which under TLS must have one of some roles.
 // It dials at its first call.
 func Connect(address string, own *trust.Credentials, roles trust.Role) (*grpc.ClientConn, error) {
-	return connect(address, own, roles, dial.Dialer{}, func() {})
+	names := resolve.New(context.Background(), net.IPv6unspecified, func(string, error) {}) // It gets round a silent name server.
+	return connect(address, own, roles, dial.Dialer{Locate: names.Locate}, func() {})
 }
 
 // connect is Connect, with a function to call whenever TCP has connected.
