@@ -7,10 +7,10 @@ Date: 2027-01-06
   plant a ticket or a cluster's ID, call a tenant unknown, and tell an operator that a command had succeeded.
 - **Cause.** A client and a command believed any one member about everything but values.
 - **Fix, for a client.** It still acts at once on one member's routes, since it may reach no other. But it then *audits*
-  that member: a second member's list of revoked keys must clear it (`net/clientconn/audit.go`). If two members list
-  it, one of them is honest. The client then refuses the keys that both list, and replaces its whole core, so that
-  nobody has to work out what the thief has planted. It keeps its cluster's ID if it has ever returned a value. A call
-  ends with "unknown tenant" or "forbidden" only on the word of a member that is cleared.
+  that member: a second member's list of revoked keys must clear it (`net/clientconn/audit.go`). If two members list it,
+  one of them is honest. The client then refuses the keys that both list, and replaces its whole core, so that nobody
+  has to work out what the thief has planted. It keeps its cluster's ID if it has ever returned a value. A call ends
+  with "unknown tenant" or "forbidden" only on the word of a member that is cleared.
 - **Fix, for a command.** It asks the other members for their lists before it takes an answer (`api/admin/vet.go`).
 - **Not chosen.** To wait for a second member before every route would leave unserved a client that reaches only one.
 - **Cost, for a client under TLS.** One that uses only streams makes a second handshake with the store 2 s after it

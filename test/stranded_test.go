@@ -1,6 +1,8 @@
 package test
 
 import (
+	"errors"
+	"path/filepath"
 	"testing"
 
 	"github.com/ledgerline/tso"
@@ -49,6 +51,26 @@ func TestIdleClientOutlivesEveryMemberAndServerThatItKnew(t *testing.T) {
 				t.Errorf("a new client is served, and the old one is stranded: %v", err)
 			}
 		})
+	}
+}
+
+func TestIdleClientFollowsTheMembersThoughItsLastCallWasForbidden(t *testing.T) {
+	longTest(t)
+	t.Parallel()
+	r := &rig{Cluster: startCluster(t, secure), t: t}
+	r.run("init --groups 1 --tenants 2")
+	r.run("cert --client limited=1 --dir %s", r.certDir())
+	dir := filepath.Join(r.certDir(), "client-limited")
+	old := r.dial(tso.WithCertificates(dir))
+	_, err := old.Next(deadline(t, patience), 1)
+	r.must(err)
+	if _, err := old.Next(deadline(t, patience), 2); !errors.Is(err, tso.ErrForbidden) {
+		t.Fatalf("got %v", err)
+	}
+	r.replaceEverything()
+	r.get(1)
+	if _, err := old.Next(deadline(t, promise), 1); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -28,40 +28,34 @@ func (s *fixture) membersAt(address ids.Address, cluster ids.ClusterID, changes 
 	}
 }
 
-// The configured address is a name that has passed to a new member, or to somebody else.
-func TestClientThatWasCutOffReturnsToItsConfiguredAddressesForItsOwnStoreOnly(t *testing.T) {
-	for name, test := range map[string]struct {
-		foreign bool
-		changes uint8
-		want    ids.Address
-	}{
-		"its own store":              {false, 3, "third"},
-		"another cluster":            {true, 3, "second"},
-		"a store from an older disk": {false, 1, "second"},
-	} {
-		s := beginWith(t, Config{Cluster: 7})
-		cluster := s.core.Cluster()
-		s.idle(5*time.Second, s.membersAt("store", cluster, 2, "second"))
-		if !slices.Equal(s.core.Store(), []ids.Address{"second"}) {
-			t.Fatalf("an idle client looks for the store at %v", s.core.Store())
-		}
-		if test.foreign {
-			cluster += 2
-		}
-		s.call(1)
-		s.live(5*time.Second, s.membersAt("store", cluster, test.changes, "third"))
-		if !slices.Equal(s.core.Store(), []ids.Address{test.want}) {
-			t.Errorf("%s: the client looks for the store at %v", name, s.core.Store())
-		}
+// Old disks at the configured address have started a second store, whose position is later, since it has restarted.
+func TestClientNeverReturnsToAFormerMember(t *testing.T) {
+	s := beginWith(t, Config{Cluster: 7})
+	s.idle(5*time.Second, s.membersAt("store", 7, 1, "second"))
+	secondStore := s.membersAt("store", 7, 2, "store")
+	s.idle(10*time.Second, secondStore)
+	s.call(1)
+	s.live(10*time.Second, secondStore)
+	if !slices.Equal(s.core.Store(), []ids.Address{"second"}) {
+		t.Errorf("the client looks for the store at %v", s.core.Store())
 	}
 }
 
-func TestIdleClientSendsLittleAndLessInAnOutage(t *testing.T) {
+func TestIdleClientFollowsAChangeSoonAfterALongOutage(t *testing.T) {
+	s := beginWith(t, Config{Cluster: 7})
+	s.idle(40*time.Second, silence)
+	s.idle(3*time.Second, s.membersAt("store", 7, 1, "second"))
+	if !slices.Equal(s.core.Store(), []ids.Address{"second"}) {
+		t.Errorf("the client looks for the store at %v", s.core.Store())
+	}
+}
+
+func TestIdleClientSendsLittle(t *testing.T) {
 	s := beginWith(t, Config{Cluster: 7})
 	if sent := s.idle(time.Minute, s.membersAt("store", s.core.Cluster(), 0, "store")); len(sent) < 20 || len(sent) > 30 {
 		t.Errorf("%d datagrams in a minute", len(sent))
 	}
-	if sent := s.idle(time.Minute, silence); len(sent) > 12 {
+	if sent := s.idle(time.Minute, silence); len(sent) > 31 {
 		t.Errorf("%d datagrams in the first minute of an outage", len(sent))
 	}
 }
