@@ -48,3 +48,19 @@ The rest of the profile is flat, and mostly the product's own cores and Raft. Al
 | four times the ballast for the collector; huge pages | within the noise of 5% |
 | `GOEXPERIMENT=sizespecializedmalloc` | about 8%, which is worth having for a long hunt |
 | three workers in one process, against one | 2.6 to 3.1 times the seeds a second |
+
+## A bug that the seeds stopped catching
+
+Added on 2027-01-06. "A follower keeps committed entries that a restart has lost" took 5,400 runs to catch. It needs a
+restart that loses entries, while a member that has applied them keeps running out of reach. When that member returns,
+it must also hear the leader before it has fetched the later log by itself.
+
+The catch was a panic in Raft, at a heartbeat that committed beyond the follower's log. The rules for
+[restored members](bug-restored-member.md) take the commit index out of such a heartbeat. The bug still does harm,
+because the follower acknowledges its own commit index:
+
+- A leader with a shorter log takes itself for a copy and leaves. So does the next, and the store restarts.
+- A leader with a longer log never brings the follower up to date, and takes it to hold entries that it lacks.
+
+Neither panics, and the search counts no outage for a bug that it last caught by a panic. So a scenario now catches
+the bug: `TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost`. A plot would have changed other seeds' plots.

@@ -97,7 +97,8 @@ var bugs = []bug{
 	plant("a strict restart does not wait for every member", "core/store/member.go",
 		"\tm := &Member{", "\tconfig.TrustClocks, config.Strict = config.TrustClocks || config.Strict, false\n\tm := &Member{"),
 	plant("a follower keeps committed entries that a restart has lost", "core/store/raft.go",
-		"(m.role.wantsLog || m.assumesCommitted(message))", "false"),
+		"(m.role.wantsLog || m.assumesCommitted(message))", "false").
+		caughtBy(simulator, "TestRunningMemberGivesUpCommittedEntriesThatARestartHasLost"),
 	plant("a server that resumes a group is not told its floor", "core/catalog/view.go",
 		"g.Floor, g.Ceiling = floor, ceiling", "g.Floor, g.Ceiling = 0*floor, ceiling"),
 	plant("a restart does not wait for the leases", "core/store/restart.go",
