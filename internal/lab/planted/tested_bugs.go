@@ -325,6 +325,9 @@ var testedBugs = []bug{
 		"image.HardState = &pb.HardState{Commit: new(uint64(lastOf(image).Revision))}",
 		"if last := lastOf(image); last.Term == image.HardState.GetTerm() { image.HardState = &pb.HardState{Commit: new(uint64(last.Revision))} }").
 		caughtBy(simulator, "TestBackupOfADiskHoldsAConfirmedOperationThoughAnElectionHasBegunSince"),
+	plant("a backup of a disk takes its limit from entries that were never committed", "core/store/backup.go",
+		"max(b.Limit, committed.Horizon.Limit+b.Time.Past(committed.Time))", "max(b.Limit, 0*committed.Time)").
+		caughtBy(simulator, "TestBackupOfADiskBoundsTheHorizonThoughAnUncommittedEntryHasAFastClock"),
 	plant("a lost request is taken to stand in another server's queue", "core/client/tenant.go",
 		"t.askedOf == first && ", "").caughtBy(simulator, "TestEveryCallOfATenantThatAlwaysHasSomeWaitingIsServedUnderLoss"),
 	plant("a thief's routes stay with the tenants that are idle", "core/client/verify.go",

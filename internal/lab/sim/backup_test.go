@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/codec"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/base/stamp"
 	"github.com/ledgerline/tso/internal/core/catalog"
@@ -89,4 +92,27 @@ func TestBackupOfADiskBoundsEveryTimestampThoughItsLastEntriesWereNeverCommitted
 	s.expect(deposed.drive.catalog().GroupOf(1).Seal.Revision != 0 && s.group(1) != nil, "the delete is not on that disk alone, so this test proves nothing")
 	last, b := s.get(s.Clients[0], 2), backupOfDisk(deposed)
 	s.expect(b.Floor(stamp.At(origin.Add(s.now)))-catalog.RestoreSlack > last, "a restore would start too low")
+}
+
+// The clocks were once an hour fast, so the horizon is that far ahead, and rises at half speed. A disk's last entry has
+// such a time again, and is never committed. By that entry alone, the horizon would stand still for an hour.
+func TestBackupOfADiskBoundsTheHorizonThoughAnUncommittedEntryHasAFastClock(t *testing.T) {
+	s := newStory(t)
+	for i, wall := range []time.Duration{time.Hour, 0} {
+		each(s.machines, func(m *Machine) { m.SetWall(wall) })
+		s.Run(5 * time.Second)
+		s.do(create(ids.TenantID(90 + i)))
+	}
+	image := imageOfDisk(s.Leader())
+	last, fast := lastOf(image), &catalog.Command{Time: stamp.At(origin.Add(s.now + time.Hour))}
+	image.HardState.Commit = new(uint64(last.Revision))
+	entry := &pb.Entry{Term: &last.Term, Index: new(uint64(last.Revision) + 1), Data: codec.Encode(fast)}
+	image.Entries = append(image.Entries, entry)
+	b := assert.Must(store.BackupOf(image))
+	s.expect(b.Time == fast.Time, "the backup lacks the last entry, so this test proves nothing")
+
+	s.Run(time.Minute)
+	s.do(create(99))
+	floor, horizon := b.Floor(stamp.At(origin.Add(s.now))), s.Catalog().Horizon.Limit
+	s.expect(floor > horizon, "a restore would start %v below the horizon", horizon.Time().Sub(floor.Time()))
 }
