@@ -18,6 +18,31 @@ Date: 2027-01-05. Found by the review of e69f4ed.
 
 ---
 
+## Measured
+
+The longest wait while service was owed, in seconds, with 24 servers on 2 cores and the rest on 5. Four runs went side
+by side on a VM of 32 cores. The runs of c967ba4 ended their load at second 45 and not 60; a third series of them was
+cut off unfinished. The fix was measured before [acknowledgements came back](bug-window-shut-by-slow-rounds.md).
+
+| | c967ba4 | with the fix | under TLS: c967ba4 | with the fix |
+|---|---|---|---|---|
+| `store 14000` | 35.7, 37.9 | 2.7, 2.5, 2.4 | | 3.3, 3.3, 2.9 |
+| `store 20000` | | 2.9, 3.0, 2.8 | 43.5, 45.2 | 3.7, 3.2, 3.8 |
+| `zone 14000` | | 1.9, 1.8, 1.8 | 46.8, 41.3 | 3.7, 3.4, 2.9 |
+| `zone 20000` | 40.6, 38.8 | 1.9, 2.6, 1.8 | | 4.0, 4.1, 3.9 |
+
+One more run of each, with those acknowledgements, took 2.4 to 4.2 s, and 3.7 to 6.5 s under TLS. Up to 8 sound servers
+were still deposed, where it was 345 to 540.
+
+**Where it was still late,** in single runs of nearly final drafts. When the host withheld a sixth of the CPU, the runs
+at 20,000 under TLS took 12.1 and 12.6 s. With 60 servers on 6 cores, 8,000 clients on 10, and 30,000 calls a second,
+`store` took 7.8 and 10.0 s and `zone` 8.5 s; under TLS they took 40 and 20 s. The host withheld CPU in those too. Where
+it was measured, the clients' own processes were seconds behind, and under TLS they opened some 50,000 connections.
+
+**A failover.** With 120 primaries killed under 100,000 requests a second, the longest wait in the median of three
+trials rose from 52 and 49 ms to 58 and 56 ms. In a third pair, on a disturbed host, it was 116 and 96 ms. A server's
+memory rose from 33 to 65 MB. The median wait and the CPU for a request did not change.
+
 ## The loops
 
 A *copy* is a late tenant's request to a standby, which forwards it to the primary.
@@ -25,7 +50,7 @@ A *copy* is a late tenant's request to a standby, which forwards it to the prima
 | | the loop | what ends it |
 |---|---|---|
 | 1 | After an outage every tenant is late, and sent copies. A token bought 11 of them, and they also rode with new calls. | A datagram carries one copy at most, unless its primary has fallen silent or been replaced. Without saved tokens, a brief wait brings none. |
-| 2 | When its rounds were late, a server said *parked* to every request. When they were later than the longest adaptive lease it said *no lease*, which sent its clients to the standbys. | It says *parked* only when rounds take over 500 ms. Under the longest adaptive lease, it says *no lease* only after a second without a round. |
+| 2 | When its rounds were late, a server said *parked* to every request. When they were later than the longest adaptive lease it said *no lease*, which sent its clients to the standbys. | It says *parked* to a lone call only when rounds take over 500 ms. Under the longest adaptive lease, it says *no lease* only after a second without a round. |
 | 3 | Each prompt reply earned two retries, and any number of retries left for free ahead of a new call. | Eight served requests earn one retry. New calls have a queue of their own. Timeouts allow more for the round. |
 | 4 | Overloaded servers were revoked as silent, and the healthiest got all their groups. | [An allowance of revocations](bug-revocation-storm.md). |
 | 5 | Every client waits for the same popular tenants. The shedder refused those, 5,000 to 8,000 times a second, and they came back. | Each tenant that asks makes room for half a request over a share. |

@@ -13,7 +13,9 @@ Date: 2027-01-05. Found by the review of e69f4ed.
   rounds no longer counts as a slow path, on which the first timeout brings a copy.
 - **Cost.** Up to 16 ms more for a call, where a server's path to the store is that congested or uneven.
 - **Tests.** `TestOverloadOfManyQuietClientsEndsWithItsCause` and `…EndsWhenALostZoneReturns`. All four of their stories
-  again demand that under a quarter of the calls take as long as a full queue, with nothing added to that limit.
+  again demand that under a quarter of the calls take as long as a full queue; see below for what counts.
+- **Still open.** An independent check found that with 8 packets half of the calls take a full queue's wait and 10 ms
+  more, where 89% did. The pause is part of that. `TestShortQueuesDrainAfterAnOverloadOfManyQuietClients` shows it.
 
 With 42 packets the test is as it was before requests were confirmed. With 8, a call's wait for its round is left out,
 since no design could pass otherwise. A port carries 850 packets a second, of which 600 are requests. A round needs two

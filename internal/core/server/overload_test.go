@@ -80,3 +80,17 @@ func TestStandbyWithoutALeaseForwardsOnlyATrickleOfCopiesUnlessTheyAreServed(t *
 		t.Errorf("cut off from the store alone, forwarded %d copies of 1000", n)
 	}
 }
+
+// A client's window stays shut until it hears from the server, so it got only eight datagrams through in each round.
+func TestClientWithABacklogIsAcknowledgedWhileRoundsAreSlow(t *testing.T) {
+	s := beginWithLease(t, 0)
+	for range 5 {
+		s.pass(time.Millisecond)
+		s.at = s.at.Add(200 * time.Millisecond)
+		s.grant(members...)
+	}
+	s.takeAnswers()
+	s.ask(wire.Request{Tenant: 1, Mode: wire.Direct, Acknowledge: true, Client: 7})
+	s.ask(wire.Request{Tenant: 3, Mode: wire.Direct, Acknowledge: true, Client: 7})
+	s.expect(wire.Parked)
+}

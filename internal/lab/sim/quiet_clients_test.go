@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // quietFleet is a cluster whose many clients each ask each server twice a second, so that calls have little to share.
@@ -16,6 +17,7 @@ type quietFleet struct {
 	tenants []ids.TenantID // Each client's in turn.
 	queue   time.Duration  // The wait in a port's queue when it is full.
 	calls   []*Call
+	rounds  time.Duration // If set, a call's whole wait counts, less this allowance for its confirmation.
 }
 
 const quietCallsPerClient, quietTenantsPerClient, quietPacketsPerServer = 12, 10, 850
@@ -62,10 +64,10 @@ func (f *quietFleet) offer(d time.Duration, multiple int) []*Call {
 // for any design to confirm calls within it. A call needs two grants that arrive after it, and the port has room for 125 such
 // pairs a second. So even with no queue at all, a quarter of the calls would take about 9.5 ms, as long as a full queue of 8 packets.
 func (f *quietFleet) waitOf(call *Call) time.Duration {
-	if f.queue < 10*ms {
+	if f.queue < 10*ms && f.rounds == 0 {
 		return call.Wait() - call.held
 	}
-	return call.Wait()
+	return call.Wait() - f.rounds
 }
 
 // recovers demands that the queues drain under the usual load, and that every call so far be served.
@@ -85,21 +87,38 @@ func (f *quietFleet) recovers() {
 // A doubled load once left the ports full for good: retries and copies crowded out the grants, servers without
 // leases answered nobody, and that brought more retries.
 func TestOverloadOfManyQuietClientsEndsWithItsCause(t *testing.T) {
-	withQuietFleets(t, func(f *quietFleet) {
-		f.offer(10*time.Second, 2)
-		f.recovers()
-	})
+	withQuietFleets(t, (*quietFleet).doubleLoad)
+}
+
+func (f *quietFleet) doubleLoad() {
+	f.offer(10*time.Second, 2)
+	f.recovers()
 }
 
 // The survivors lose grants, and so look far worse than the servers that return. They must be relieved, and not revoked in turn.
 func TestOverloadOfManyQuietClientsEndsWhenALostZoneReturns(t *testing.T) {
-	withQuietFleets(t, func(f *quietFleet) {
-		zone := where(f.Servers, func(m *Machine) bool { return m.index%f.setup.Zones == 0 })
-		each(zone, (*Machine).PowerOff)
-		f.offer(15*time.Second, 1)
-		each(zone, (*Machine).Start)
-		f.recovers()
-	})
+	withQuietFleets(t, (*quietFleet).loseZone)
+}
+
+func (f *quietFleet) loseZone() {
+	zone := where(f.Servers, func(m *Machine) bool { return m.index%f.setup.Zones == 0 })
+	each(zone, (*Machine).PowerOff)
+	f.offer(15*time.Second, 1)
+	each(zone, (*Machine).Start)
+	f.recovers()
+}
+
+// Ports of 8 packets drain only because rounds pause. With that pause, half of the calls take a full queue's wait and 10 ms more.
+func TestShortQueuesDrainAfterAnOverloadOfManyQuietClients(t *testing.T) {
+	knownbug.OnlyOnRequest(t)
+	for name, story := range map[string]func(*quietFleet){"doubled load": (*quietFleet).doubleLoad, "lost zone": (*quietFleet).loseZone} {
+		t.Run(name, func(t *testing.T) {
+			withQuietFleets(t, func(f *quietFleet) {
+				f.rounds = 10 * ms // The round that is on its way, and then the call's own.
+				story(f)
+			})
+		})
+	}
 }
 
 // Jitter once passed for congestion, and each rare loss then cost its call many round trips.

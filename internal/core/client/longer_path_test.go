@@ -1,0 +1,54 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+)
+
+// A busy client loses two of three servers, and its round trip to the third grows by 100 ms.
+func TestBusyClientIsServedThroughAStandbyWhosePathGrowsLonger(t *testing.T) {
+	if knownbug.Expect(t, `calls have waited for over 10 s`) {
+		return
+	}
+	const tenants, callsPerMillisecond = 2000, 2
+	f := newOverloadedFleet(t, 3)
+	for i := range tenants {
+		f.know(ids.TenantID(10_000+i), server(i%3), server((i+1)%3), server((i+2)%3))
+	}
+	f.answer = func(r wire.Request) { f.issue(r, 200) }
+	offer := func(d, roundTrip time.Duration, hidden bool) (calls []*Call) {
+		f.delay = func() time.Duration { return roundTrip }
+		for range d / ms {
+			for range callsPerMillisecond {
+				calls = append(calls, f.call(ids.TenantID(10_000+f.rand.IntN(tenants))))
+			}
+			f.pass(ms)
+			for _, send := range f.take() {
+				if !hidden || send.To == server(0) {
+					f.carry(send)
+				}
+			}
+			for _, do := range f.due[f.at] {
+				do()
+			}
+			delete(f.due, f.at)
+		}
+		return calls
+	}
+	offer(time.Second, ms, false)
+	early := offer(5*time.Second, 100*ms, true)
+	offer(10*time.Second, 100*ms, true)
+	late := 0
+	for _, call := range early {
+		if call.tenant != nil {
+			late++
+		}
+	}
+	if late > 0 {
+		t.Errorf("%d of %d calls have waited for over 10 s", late, len(early))
+	}
+}
