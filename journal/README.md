@@ -315,7 +315,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An idle client was stranded when every process was replaced](bug-stranded-client.md) (**limit**)
 - [A failed advance suspended its tenant at a later restart](bug-pending-advance.md) (**limit**)
 - [Nothing failed over if the store's members were far apart](bug-far-members.md) (**open**)
-- [A far member did not stand in for a near one that was of no use](bug-useless-near-member.md) (**open**)
+- [A far member did not stand in for a near one that was of no use](bug-useless-near-member.md)
 - [Clients on many islands starve, because claims are not fair](bug-unfair-claims.md) (**open**)
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
 - [A standby took a longer path to the store for an overload](bug-longer-path-taken-for-overload.md)

@@ -9,7 +9,7 @@ Date: 2027-01-06
 - **Fix.** Each member measures its round trips by those echoes. Its *distance* is the time by which the round trip to a
   majority exceeds 100 ms, and it lengthens those timeouts by that (`core/store/distance.go`). A member with a majority
   nearby has no distance, and still treats a far one as unreachable. The estimate falls at once and rises slowly, so a
-  stall does not pass for a long path.
+  stall does not pass for a long path. A near member [must be of use](bug-useless-near-member.md) to count.
 - **Safety** does not rest on the estimate. A restart's reading of the clocks did rest on the 500 ms. So each reading
   now comes with the measured bound on its age. A restart waits out any excess, as it does a disagreement of clocks, and
   a restore adds it. A first attempt added the excess to every reading. That could put the store's time ahead if a path

@@ -82,9 +82,6 @@ func TestFarMemberStandsInForANearOneThatIsOfNoUse(t *testing.T) {
 	} {
 		for near := range 3 {
 			t.Run(fmt.Sprintf("member %d, %s", near+1, name), func(t *testing.T) {
-				if knownbug.Expect(t, `not served`) {
-					return
-				}
 				s := newScenario(t, withMembers(4), withLease(adaptive))
 				s.disturbBoth(s.Members[:3], s.Members[3:], Noise{Lag: 300 * ms})
 				s.Run(15 * time.Second)
@@ -93,6 +90,33 @@ func TestFarMemberStandsInForANearOneThatIsOfNoUse(t *testing.T) {
 				s.get(s.Clients[0], 2)
 				t.Logf("served after %v", s.now-began)
 			})
+		}
+	}
+}
+
+// A near member that is only a little behind the others must not make them wait for a far one.
+func TestOneVeryFarMemberDoesNotHoldUpANearMajority(t *testing.T) {
+	for name, harm := range map[string]func(scenario){
+		"a blackout": func(s scenario) {
+			each(s.Members, (*Machine).PowerOff)
+			each(s.Members, (*Machine).Start)
+		},
+		"a near member restarts":  func(s scenario) { s.Members[0].PowerOff(); s.Members[0].Start() },
+		"only the primary is hit": func(scenario) {},
+	} {
+		for _, members := range []int{4, 6} {
+			for _, roundTrip := range []time.Duration{time.Second, 2800 * ms} {
+				t.Run(fmt.Sprintf("%d members, %v, %s", members, roundTrip, name), func(t *testing.T) {
+					s := newScenario(t, withMembers(members), withLease(lease.Max))
+					s.disturbBoth(s.Members[:members-1], s.Members[members-1:], Noise{Lag: roundTrip / 2})
+					s.Run(15 * time.Second)
+					s.Primary(2).PowerOff()
+					harm(s)
+					began := s.now
+					s.get(s.Clients[0], 2)
+					t.Logf("served after %v", s.now-began)
+				})
+			}
 		}
 	}
 }
