@@ -169,6 +169,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Wrong answers and lost data
 
+- [A running client follows a server to a second store](bug-client-follows-a-second-store.md) (**open**)
 - [A paused host sent a Go client's timestamps back](bug-leased-requests.md)
 - [One stale address chose the cluster](bug-stale-address.md) (**limit**)
 - [Another cluster's disk led servers and commands to that cluster](bug-foreign-disk.md)
@@ -237,6 +238,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Late or stuck
 
+- [Servers that are a second from the store forward nothing](bug-servers-a-second-away.md) (**open**)
+- [Restarting a member while disks are full stops all service](bug-restart-on-full-disks.md) (**open**)
 - [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md) (**open**)
 - [A removed member sent TiKV's clients to a dead member](bug-referral-to-a-dead-member.md)
 - [One member's death broke a TiKV client that was starting](bug-tikv-constructor-and-one-member.md) (**limit**)
