@@ -8,5 +8,6 @@ Date: 2027-01-06. Found by an independent tester. **Open.**
   (`noteTransport` in `core/client/streams.go`). So the callers share the trickle.
 - **Why it is open.** The client sees heavy loss with no delay, which is also what it sees behind an overloaded switch
   port with a short queue. There, a crowd of clients that turn to streams and forwarding would keep the overload going.
-  A fix must tell the two apart, perhaps by trying one stream alone and comparing. None has been tried.
+  A fix must tell the two apart, perhaps by trying one stream alone and comparing. Merely keeping streams for longer
+  [mends this, but lets an overload last](bug-very-lossy-client.md#what-was-tried).
 - **Test.** `TestBusyClientIsServedThoughItsDatagramsArePoliced`, in `internal/core/client`, is expected to fail.
