@@ -1,6 +1,6 @@
 # A busy client starves when its path to a standby grows longer (open)
 
-Date: 2027-01-06
+Date: 2027-01-06. Found by an independent tester.
 
 - **How it shows.** A client with 1,500 calls a second over 2,000 tenants loses two of three servers, and its round trip
   to the third grows by 100 ms. Calls wait for the whole fault, 34 s. An independent tester found it. Before the fix for

@@ -1,6 +1,6 @@
 # A standby took a longer path to the store for an overload
 
-Date: 2027-01-06
+Date: 2027-01-06. Found by an independent tester.
 
 - **How it showed.** A near member died, so that every majority included one that was 120 ms away. Clients that could
   reach only one idle server then waited for up to 19 s. An independent tester found it, in the first fix for

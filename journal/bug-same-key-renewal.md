@@ -1,6 +1,6 @@
 # Renewing the members' certificates for the same keys stopped every client
 
-Date: 2027-01-06
+Date: 2027-01-06. Found by an independent tester.
 
 - **How it showed.** An independent tester had an outside authority renew the members' certificates in time, for the
   same keys. When the old ones expired, every running Go client and agent stopped for good. With new keys they all

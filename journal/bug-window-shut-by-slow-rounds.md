@@ -1,6 +1,6 @@
 # A busy client's window stayed shut while rounds were slow
 
-Date: 2027-01-06
+Date: 2027-01-06. Found by an independent tester.
 
 - **How it showed.** With the store 250 ms from the servers, two of three servers died. A client with 2,000 calls a
   second then kept a backlog of 21 s. An independent tester found it, in the first fix for
