@@ -250,8 +250,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The HAProxy example never answered a stream](bug-haproxy-streams.md)
 - [The HAProxy example's gRPC client exited at a retryable refusal](bug-haproxy-refusals.md)
 - [Replacing the authority stranded TiKV's client](bug-tikv-keeps-its-authority.md) (**limit**)
-- [An overload outlasts its cause](bug-lasting-overload.md) (**open**)
-- [An overload outlasted its cause](bug-lasting-overload.md)
+- [An overload outlasted its cause](bug-lasting-overload.md) (**open** for a crowd under TLS)
 - [A group never reached its one healthy server while other primaries failed in turn](bug-primaries-fail-in-turn.md)
 - [A group stayed without a primary for as long as other servers kept starting](bug-vacant-while-the-fleet-starts.md)
 - [A failover was late while starved members moved groups](bug-failover-amid-moves.md)

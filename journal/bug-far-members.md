@@ -1,6 +1,6 @@
 # Nothing failed over if the store's members were far apart
 
-Date: 2027-01-06
+Date: 2027-01-06. Found by the review of e69f4ed.
 
 - **How it showed.** The review found it. With round trips of 550 ms between the members, and no loss, the store had no
   leader, and a dead primary got no successor.

@@ -1,6 +1,6 @@
 # A failed advance suspended its tenant at a later restart
 
-Date: 2027-01-06
+Date: 2027-01-06. Found by the outside check.
 
 - **How it showed.** [The outside check](outside-check.md) found it, in `bare-restart` with three members. An advance
   came 0.15 s after a member had died, and failed. The store restarted 1.6 s later, and the tenant waited 13.3 s.

@@ -1,6 +1,6 @@
 # A revoked member's key could stop a client, or lie to an operator
 
-Date: 2027-01-06
+Date: 2027-01-06. Found by the author of another fix.
 
 - **How it showed.** The author of [the fix for revoked members](bug-revoked-member.md) found it, and left a test. A
   thief at a revoked member's address named false members, and the client never found the store again. It could also

@@ -1,6 +1,6 @@
 # A new client took over 10 s if its first name server was silent
 
-Date: 2027-01-06
+Date: 2027-01-06. Found by the review of e69f4ed.
 
 - **How it showed.** The review found it. With the first of two name servers silent, as when a zone is lost, a new Go
   client was served after 10.1 to 10.3 s.

@@ -1,6 +1,6 @@
 # An idle client was stranded when every process was replaced
 
-Date: 2027-01-06
+Date: 2027-01-06. Found by the review of e69f4ed.
 
 - **How it showed.** It was a known issue, which the review confirmed. A Go client was idle while every member and
   server moved to a new address, and was never served again.

@@ -13,7 +13,7 @@ Date: 2027-01-05
   It failed the 10 s, and so did [its repeat](#the-second-check-repeated) at commit 3de66b1.
   [A third check](#a-third-check-before-and-after-the-fixes) ran at commit bbf4a7d, and now lives in
   [test/outside](../test/outside). [Part of it was repeated](#part-of-the-third-check-repeated) at commit acef810, and
-  [all of it](#the-third-check-repeated) at commit c967ba4.
+  [all of it](#the-third-check-repeated) at commit c967ba4, and [twice more](#the-third-check-around-the-testers-finds).
 
 ---
 
@@ -395,3 +395,21 @@ tenant. The risk therefore lasts for as long as the member is down. Such an anno
 Three runs were starved, and held when the harness made them once more: `brief-stall` 5+tls, `kill-store` 6+lease and
 `mixture-wild` 5+tls. The earlier misses in `brief-120`, `old-majority-control` and `mixture-wild` did not recur. In seven
 runs that held, callers with a timeout of 3 s waited 9.0 to 9.7 s.
+
+## The third check, around the testers' finds
+
+Date: 2027-01-06
+
+An independent check ran all of the third check at commit 10c29a1, with the same judge and seed, in 18 minutes. Its 311
+runs had 25,300,591 answers and 43,611 confirmed commands. **Sixteen runs broke a promise, two of them by a new bug.** No
+run stayed invalid, and every promise was exercised. Four were starved, and held when the harness made them once more.
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `successors` | 6+tls, 5+lease | 4a, 4b: 10.8 s | New: groups passed over a healthy standby that counted as full. Since mended. |
+| `old-membership` | 3+tls+lease, 4+tls+lease, 5+lease, 6+tls | 1, 2, 9, 10; and 18 in all but the first | As above. |
+| `old-majority-clocks` | 3+tls+lease, 5+lease | 2, 10: back by 6.2 s | As above. |
+| `strict-restart` | 3+tls+lease, 5+lease, 6+lease | 4a to 4e: to 15.4 s | As above. |
+| `clock-doubt` | 3+tls+lease, 5+lease | 4a to 4e: to 14.6 s | As above. |
+| `advance-interrupted` | 3 | 4a to 4d: to 16.3 s | As above. |
+| `clock-one-wrong` | 5+tls, 5+lease | 4d, and so 16: 12.6 s | As above. |
