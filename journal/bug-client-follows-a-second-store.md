@@ -1,4 +1,4 @@
-# A running client follows a server to a second store (open)
+# A running client followed a server to a second store
 
 Date: 2027-01-06. Found by an independent tester.
 
@@ -6,7 +6,20 @@ Date: 2027-01-06. Found by an independent tester.
   agent had used. After the real store had been silent for 6 s, the agent served timestamps from an hour back, and went
   on after the silence.
 - **Cause.** A client whose store is silent asks the servers that it knows, and orders what they say by position. A
-  second store has restarted, so its position is the later one.
-- **Left to try.** Members tell two stores apart by their histories of settled changes. A client could remember the last
-  settled change that it has heard of, and take nothing from a process that lacks it.
-- **Test.** `TestRunningClientDoesNotFollowAServerToASecondStore` is expected to fail.
+  second store has restarted, so its position is the later one. Nothing in a request or a reply told the two apart.
+- **Fix.** A member's list of members names the last settled change, as a *milestone*. The client keeps the highest, and
+  sends it with every request. A process whose history lacks it (`Membership.Passed`) gives no values, routes or members
+  of its own. A forwarder sends the client's milestone, or its own if that is later.
+- **Why it strands nobody of the real store.** No restart loses a settled change. A server that lags still forwards, and
+  calls with different milestones share no request. No milestone is taken from a server, which may be a thief. The tag
+  in replies only prompts a question, so its wrap does no harm. The tag alone would not have done: it shows unsettled
+  changes too, and two stores may have had equally many.
+- **Cost.** A new field in requests, which a datagram carries in what was padding. While a change is unsettled, a busy
+  client asks a member every 2 s. A client that has followed a second store through a settled change of that store's own
+  never returns to the real one, and must be restarted, as that store's servers must.
+- **Limits.** A client is safe only once it has heard that the change has settled, which takes a few seconds. It forgets
+  its milestone when it starts over after a member's key was revoked, since the thief may have planted it. As among
+  members, a second store passes if it has had over twelve changes more than the milestone counts.
+- **Test.** `TestRunningClientDoesNotFollowAServerToASecondStore`, which failed before;
+  `TestServerThatMissedAChangeOfMembersStillForwardsForAClientThatKnowsIt`, `TestBusyClientLearnsThatAChangeHasSettled`,
+  `TestClientTakesNoMilestoneFromAServer` and `TestOnlyAHistoryWithASettledChangeHasPassedItsMilestone`.

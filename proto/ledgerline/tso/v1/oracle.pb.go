@@ -31,7 +31,7 @@ const (
 	Mode_MODE_STANDBY Mode = 1
 	// Redirect to the primary.
 	Mode_MODE_DIRECT Mode = 2
-	// Issue nothing, but redirect with a route that lists some of the store's members, and names no group.
+	// Issue nothing, but redirect with a route that lists some of the store's members. Its group is a milestone.
 	Mode_MODE_LOCATE Mode = 3
 )
 
@@ -386,6 +386,9 @@ type ReserveStreamRequest struct {
 	// then waits to catch up, instead of sending the client back where it came from.
 	Group uint64    `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
 	Seen  *Position `protobuf:"bytes,6,opt,name=seen,proto3" json:"seen,omitempty"`
+	// Optional: the highest milestone that a store member has named in answer to MODE_LOCATE. A process
+	// whose history lacks that change of members gives no values, routes or members of its own.
+	Milestone uint64 `protobuf:"fixed64,18,opt,name=milestone,proto3" json:"milestone,omitempty"`
 	// What the server should do if it is not the tenant's primary.
 	Mode Mode `protobuf:"varint,11,opt,name=mode,proto3,enum=ledgerline.tso.v1.Mode" json:"mode,omitempty"`
 	// Asks for an interim response, VERDICT_PARKED, at once if the answer has to wait. The server then
@@ -475,6 +478,13 @@ func (x *ReserveStreamRequest) GetSeen() *Position {
 		return x.Seen
 	}
 	return nil
+}
+
+func (x *ReserveStreamRequest) GetMilestone() uint64 {
+	if x != nil {
+		return x.Milestone
+	}
+	return 0
 }
 
 func (x *ReserveStreamRequest) GetMode() Mode {
@@ -855,14 +865,15 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x0fReserveResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\x06R\acluster\"\xce\x03\n" +
+	"\acluster\x18\x03 \x01(\x06R\acluster\"\xec\x03\n" +
 	"\x14ReserveStreamRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\x04R\x05group\x12/\n" +
-	"\x04seen\x18\x06 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12+\n" +
+	"\x04seen\x18\x06 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12\x1c\n" +
+	"\tmilestone\x18\x12 \x01(\x06R\tmilestone\x12+\n" +
 	"\x04mode\x18\v \x01(\x0e2\x17.ledgerline.tso.v1.ModeR\x04mode\x12 \n" +
 	"\vacknowledge\x18\f \x01(\bR\vacknowledge\x12\x18\n" +
 	"\aunheard\x18\x11 \x01(\bR\aunheard\x12\x1d\n" +
