@@ -169,7 +169,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Wrong answers and lost data
 
-- [A running client followed a server to a second store](bug-client-follows-a-second-store.md)
+- [A running client followed a server to a second store](bug-client-follows-a-second-store.md) (**open** in part)
 - [A paused host sent a Go client's timestamps back](bug-leased-requests.md)
 - [One stale address chose the cluster](bug-stale-address.md) (**limit**)
 - [Another cluster's disk led servers and commands to that cluster](bug-foreign-disk.md)

@@ -23,3 +23,7 @@ Date: 2027-01-06. Found by an independent tester.
 - **Test.** `TestRunningClientDoesNotFollowAServerToASecondStore`, which failed before;
   `TestServerThatMissedAChangeOfMembersStillForwardsForAClientThatKnowsIt`, `TestBusyClientLearnsThatAChangeHasSettled`,
   `TestClientTakesNoMilestoneFromAServer` and `TestOnlyAHistoryWithASettledChangeHasPassedItsMilestone`.
+- **Attacked, and still open.** An independent tester paused an agent while the members were replaced. It woke to a real
+  server and the second store's members, learned no milestone, and went over at the next cut. Left to try: take a
+  server's list if it counts more changes than the client's milestone, and let those members confirm it.
+  `TestClientThatMissedTheChangesDoesNotLeaveTheRealStoresServersForASecondStore` is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/tso/internal/lab/history"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // The client has followed every change of members. One of the servers that it knows then serves a second store.
@@ -39,6 +40,39 @@ func TestRunningClientDoesNotFollowAServerToASecondStore(t *testing.T) {
 	s.HealNetwork()
 	s.Run(recoveryLimit)
 	s.expectServed(client, 2)
+	s.expectAbove(before, s.ask(client, 2))
+}
+
+// The client sleeps through the changes. Its old members' addresses then have a second store, and a real server serves it.
+func TestClientThatMissedTheChangesDoesNotLeaveTheRealStoresServersForASecondStore(t *testing.T) {
+	if knownbug.Expect(t, wentBack) {
+		return
+	}
+	s := newStory(t)
+	first, server, client := s.Members, s.standby(2), s.Clients[0]
+	var disks [][]byte
+	each(first, func(m *Machine) { disks = append(disks, m.Backup()) })
+	s.get(client, 2)
+	client.Pause()
+	each(first, func(m *Machine) { s.replace(m) })
+	s.do(s.advance(2, time.Hour))
+	side := append([]*Machine{server}, first[:3]...)
+	rest := where(slices.Concat(s.Members, s.Servers), func(m *Machine) bool { return !slices.Contains(side, m) })
+	s.Cut(side, rest)
+	s.Cut(side, s.Clients[1:])
+	s.Cut([]*Machine{client}, s.Members)
+	each(side, (*Machine).Kill)
+	for i, m := range first[:3] {
+		m.SwapDisk(disks[i])
+		m.retired = false
+	}
+	server.storeFlag = addressesOf(first)
+	each(side, (*Machine).Start)
+	s.Run(recoveryLimit)
+	client.Resume()
+	before := s.get(client, 2)
+	s.Cut([]*Machine{client}, rest)
+	s.Run(recoveryLimit)
 	s.expectAbove(before, s.ask(client, 2))
 }
 
