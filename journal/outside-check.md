@@ -413,3 +413,10 @@ run stayed invalid, and every promise was exercised. Four were starved, and held
 | `clock-doubt` | 3+tls+lease, 5+lease | 4a to 4e: to 14.6 s | As above. |
 | `advance-interrupted` | 3 | 4a to 4d: to 16.3 s | As above. |
 | `clock-one-wrong` | 5+tls, 5+lease | 4d, and so 16: 12.6 s | As above. |
+
+Another independent check ran all of it again after the last fix, at commit acc9a99, in 18 minutes, with priority on a
+machine that was also running CI. Its 311 runs had 25,288,931 answers and 42,428 confirmed commands. **Fifteen runs broke
+a promise, all by known issues.** They are the table's rows without `successors`, which now holds, and with
+`clock-one-wrong` also in 6+lease, at 12.8 s. In `old-membership`, promise 18 broke only in 5+lease, and the run of
+4+tls+lease stayed invalid for lack of CPU. Every promise was exercised. `mixture-wild` 5+tls and `strict-restart`
+3+tls+lease were starved, and were made once more; the first then held.
