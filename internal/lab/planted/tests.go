@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
 
 // test is a test function, and its package's directory in the module.
@@ -61,8 +62,9 @@ func expect(ending string, tests []test, env ...string) (output string, err erro
 	for _, t := range tests {
 		names, packages = append(names, t.name), append(packages, path.Join(module, t.dir))
 	}
+	timeout := max(3*time.Minute, time.Duration(len(tests))*15*time.Second) // With no bug planted, all the tests share one run.
 	args := []string{
-		"test", "-json", "-count=1", "-vet=off", "-timeout=3m",
+		"test", "-json", "-count=1", "-vet=off", fmt.Sprint("-timeout=", timeout),
 		fmt.Sprint("-parallel=", coresPerTest), "-run=^(" + strings.Join(names, "|") + ")$",
 	}
 	cmd := exec.Command("go", slices.Concat(args, packages)...)
