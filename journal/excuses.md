@@ -46,8 +46,8 @@ These excuses are gone:
   confirmed requests since [the slow store](bug-slow-store.md) was mended. Now 25 ms must be borne under any lease, and
   the runs with sluggish links have that much.
 - **Any tenant that a command had named could be called unknown** at a moment when the judge had skipped entries. Now
-  only one can that an operator has asked to delete. After a restart that may have lost entries, any named tenant still
-  can, for the rest of the run; that is wider than it need be.
+  only one can that an operator has asked to delete. So can any named tenant if those entries
+  include a restart that may have lost its creation, but no longer for the rest of that run.
 - Earlier fixes had removed others. One old disk excuses no lost command, and a restart excuses no loss of what was
   written after it. Clocks freeze freely. `ErrWrongCluster` fails a run. Advances are forced, and memory is restored.
 
