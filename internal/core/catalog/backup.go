@@ -139,6 +139,17 @@ func (b *Backup) raise(offset, advancedTo stamp.Timestamp) stamp.Timestamp {
 	return offset + min(offsetFor(advancedTo, b.Time), stamp.Max+1-offset)
 }
 
+// excessLead is how much further b's limit lies beyond its time than it can under right clocks. Clocks that were once
+// ahead leave such a lead. The old cluster works it off, so each backup has its own, but a restore keeps it.
+func (b *Backup) excessLead() stamp.Timestamp {
+	return b.Limit.Past(b.Time + Lead + burst + ClockSkew + restartReserve)
+}
+
+// Advances reports whether a restore of b may take tenants beyond where a restore of another backup would start them.
+func (b *Backup) Advances(advancedTo stamp.Timestamp) bool {
+	return advancedTo >= b.Time || b.excessLead() > 0
+}
+
 // AdvancedToAfter returns the advance that a restore of b amounts to, if it is given advancedTo once the old cluster has
 // stopped by now. That lies beyond advancedTo by the backup's age and more, which no other backup can tell. So a later
 // restore of another backup of the old cluster must be given the result.
@@ -147,11 +158,12 @@ func (b *Backup) AdvancedToAfter(advancedTo, now stamp.Timestamp) stamp.Timestam
 	for _, offset := range b.Offsets {
 		furthest = max(furthest, offset)
 	}
-	values := now + RestoreSlack
-	if b.Time > values { // The new horizon then rises at half speed, until the clock reaches the old clocks' last reading.
-		values = b.Time + advancedTo.Past(now)/2
+	// The other backup may be dated as late as advancedTo, and its restore counts no time until the clock gets there.
+	values := max(now+RestoreSlack, min(advancedTo, maxTime))
+	if b.Time > now+RestoreSlack { // Meanwhile the new horizon rises from this backup's date, at half speed.
+		values = max(values, b.Time+advancedTo.Past(now)/2)
 	}
-	return values + b.raise(furthest, advancedTo)
+	return values + b.excessLead() + b.raise(furthest, advancedTo)
 }
 
 // valid reports whether a catalog could have produced b. A checksum proves only that the file is as it was written.
