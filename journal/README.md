@@ -319,6 +319,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An idle client was stranded when every process was replaced](bug-stranded-client.md) (**limit**)
 - [A failed advance suspended its tenant at a later restart](bug-pending-advance.md) (**limit**)
 - [Nothing failed over if the store's members were far apart](bug-far-members.md) (**open**)
+- [Two failovers under a long lease were slower than they had to be](bug-slow-long-lease.md)
+- [A server was revoked for an overload that all servers shared](bug-all-servers-at-their-limit.md)
 - [A far member did not stand in for a near one that was of no use](bug-useless-near-member.md)
 - [Clients on many islands starve, because claims are not fair](bug-unfair-claims.md) (**open**)
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)

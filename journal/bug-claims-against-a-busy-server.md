@@ -10,6 +10,5 @@ Date: 2027-01-06. Found by a sweep of seeds.
   go on for a second (`noteClaim` in `core/store/health.go`).
 - **Cost.** If such a primary is hidden indeed, its tenants wait a second longer.
 - **Tests.** `TestClaimsAgainstABusyAndLossyPrimaryMustGoOnForASecond`, and the scenario.
-- **What is left.** The scenario still fails under one seed in 150, for [an older reason](bug-overload-looks-light.md):
-  a busy server does worse than the others for 2 s, and is revoked. That costs one failover. Sparing every busy server
-  for 10 s would leave a busy zone on a bad link for as long, so we did not.
+- **What was left.** The scenario still failed under one seed in 150, for
+  [another reason](bug-all-servers-at-their-limit.md).

@@ -7,8 +7,8 @@ failed under other values at de68d3d. Each misses a limit that is far tighter th
 
 | scenario | fails | seed | what happens |
 |---|---|---|---|
-| `TestStallOfOneBusyServerBringsDownNoOther` | 1 of 150 | 98 | [A second server is revoked](bug-claims-against-a-busy-server.md); measured later than the rest |
 | `TestServersThatAreAllLossyButOneAreReplacedInTime` | 1 of 300 | 34 | A group is on a lossy server after 5 s |
 | `TestServerThatWasDelayedTwoLeasesAgo...` | 1 of 300 | 176 | [The server inherits no group](bug-slow-recovery-from-a-stall.md) |
 
-Two more had one cause, which is [mended](bug-short-of-room.md).
+Two more had one cause, which is [mended](bug-short-of-room.md). So is
+[that of `TestStallOfOneBusyServerBringsDownNoOther`](bug-all-servers-at-their-limit.md).

@@ -32,6 +32,19 @@ func TestServerWhoseRateHasCollapsedUnderLoadIsSparedForATime(t *testing.T) {
 	}
 }
 
+// The server serves no more than the best one, but that one loses grants too.
+func TestBusyServerIsLeftToTheBalancerForATimeWhileAllServersLoseGrants(t *testing.T) {
+	m := &Member{now: clock.Instant(time.Hour)}
+	for lasted, want := range map[time.Duration]bool{2 * sharedPatience: false, 3 * sharedPatience: true} {
+		c := overloadedServer(m, lasted)
+		c.bad = 0.9
+		fleet := fleetHealth{best: 1.5 * degradedMargin, secondWorst: c.bad, bearableRate: 3 * harmlessRate}
+		if got := m.failing(c, &catalog.Server{}, fleet); got != want {
+			t.Errorf("after %v of overload, the server is suspected: %v", lasted, got)
+		}
+	}
+}
+
 func TestClaimsAgainstAnOverloadedPrimaryWaitOnlyForATime(t *testing.T) {
 	m, s := &Member{now: clock.Instant(time.Hour)}, &catalog.Server{}
 	for lasted, want := range map[time.Duration]bool{time.Second: true, reliefTime + time.Second: false} {

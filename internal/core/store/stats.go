@@ -129,7 +129,7 @@ func (m *Member) explainFailure(c *contact, lease time.Duration) (why string, la
 	}
 	// A majority has found the server silent for at least this long, whatever this member heard. This member may have
 	// been paused, and have read old renewals late.
-	return "it is silent", max(min(c.heard, m.now.Add(-suspectAfterSilence(lease))), 1)
+	return "it is silent", max(min(c.heard, m.now.Add(-m.silenceBorne(lease))), 1)
 }
 
 // failures says, for the catalog's history, why each of some servers is being revoked and how long that has taken.

@@ -32,6 +32,18 @@ func TestFailoverIsInTimeThoughTheMembersAreFarApart(t *testing.T) {
 	}
 }
 
+// The release of a server takes the members two and a half round trips. All else must be done while its lease runs out.
+func TestMembersThatAreFarApartRevokeAServerWhileItsLongLeaseRunsOut(t *testing.T) {
+	const roundTrip = 550 * ms
+	s := newScenario(t, withMembers(4), withLease(lease.Max))
+	s.Disturb(s.Members, s.Members, Noise{Lag: roundTrip / 2})
+	s.Run(15 * time.Second)
+	dead := s.Primary(2)
+	dead.PowerOff()
+	replaced := s.Await(lease.GrantLength(lease.Max)+7*roundTrip/2, func() bool { return s.Primary(2) != dead })
+	s.expect(replaced, "the failover is slow")
+}
+
 func TestMembersThatAreFarApartElectALeaderInTime(t *testing.T) {
 	for _, members := range []int{4, 6} {
 		for _, roundTrip := range []time.Duration{400 * ms, 550 * ms} {
