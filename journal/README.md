@@ -326,7 +326,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
 - [A standby took a longer path to the store for an overload](bug-longer-path-taken-for-overload.md)
 - [A busy client's window stayed shut while rounds were slow](bug-window-shut-by-slow-rounds.md)
-- [A busy client starves when its path to a standby grows longer](bug-client-on-a-longer-path.md) (**open**)
+- [A busy client starved when its path to a standby grew longer](bug-client-on-a-longer-path.md) (**open** in part)
 - [Short queues stayed full after an overload](bug-short-queues.md) (**open**)
 - [Dial could panic on a late reply to an earlier client](bug-dial-race.md)
 - [Late heartbeats of an earlier cluster stopped a member](bug-late-foreign-heartbeat.md)

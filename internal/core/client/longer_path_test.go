@@ -11,10 +11,19 @@ import (
 
 // A busy client loses two of three servers, and its round trip to the third grows by 100 ms.
 func TestBusyClientIsServedThroughAStandbyWhosePathGrowsLonger(t *testing.T) {
+	serveThroughALongerPath(t, 2000, 100*ms)
+}
+
+// Eight datagrams in each round trip are too few for so many tenants.
+func TestClientWithThousandsOfBusyTenantsIsServedThroughOneFarServer(t *testing.T) {
 	if knownbug.Expect(t, `calls have waited for over 10 s`) {
 		return
 	}
-	const tenants, callsPerMillisecond = 2000, 2
+	serveThroughALongerPath(t, 10_000, 600*ms)
+}
+
+func serveThroughALongerPath(t *testing.T, tenants int, longer time.Duration) {
+	const callsPerMillisecond = 2
 	f := newOverloadedFleet(t, 3)
 	for i := range tenants {
 		f.know(ids.TenantID(10_000+i), server(i%3), server((i+1)%3), server((i+2)%3))
@@ -40,8 +49,8 @@ func TestBusyClientIsServedThroughAStandbyWhosePathGrowsLonger(t *testing.T) {
 		return calls
 	}
 	offer(time.Second, ms, false)
-	early := offer(5*time.Second, 100*ms, true)
-	offer(10*time.Second, 100*ms, true)
+	early := offer(5*time.Second, longer, true)
+	offer(10*time.Second, longer, true)
 	late := 0
 	for _, call := range early {
 		if call.tenant != nil {
