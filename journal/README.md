@@ -305,8 +305,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Members' brief stalls added up, and put off a failover](bug-stalls-added-up.md)
 - [A long lease does not ride out every stall](bug-long-lease-is-cut.md) (**limit**)
 - [A path that dropped large datagrams stalled a busy client](bug-large-datagrams.md)
-- [A Go client on a very lossy link misses the 10 s](bug-very-lossy-client.md) (**open**)
-- [A busy client stays on UDP that is limited to a trickle](bug-policed-datagrams.md) (**open**)
+- [A Go client on a very lossy link missed the 10 s](bug-very-lossy-client.md) (**open** in part)
+- [A busy client starved on UDP that was limited to a trickle](bug-policed-datagrams.md)
 - [A standby that nobody heard took groups from a working primary](bug-claim-by-a-mute-standby.md)
 - [An overloaded server was replaced as if its load were light](bug-overload-looks-light.md)
 - [A server that had stalled for 18 ms inherited no group, two leases later](bug-slow-recovery-from-a-stall.md)

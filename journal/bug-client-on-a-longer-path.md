@@ -21,7 +21,7 @@ The longest wait in that test's story, when the fault lasts for 30 s:
 | the round trip grows to | 50 ms | 100 ms | 190 ms | 300 ms | 600 ms |
 |---|---|---|---|---|---|
 | 500 tenants | 2.4 s | 2.5 s | 2.5 s | 2.7 s | 4.2 s |
-| 2,000 tenants | 1.9 s | 2.4 s | 3.7 s | 6.9 s | 14 s |
+| 2,000 tenants | 1.9 s | 2.4 s | 3.7 s | 6.9 s | 15 s |
 | 5,000 tenants | 2.0 s | 2.9 s | 8.1 s | 17 s | 21 s |
 
 **Still open.** The three that are over 10 s meet an older limit: eight datagrams, or about 100 tenants, in each round

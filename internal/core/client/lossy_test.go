@@ -5,15 +5,10 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // The servers are idle and streams are perfect, but datagrams are lost at random. Luck matters, so each case has many runs.
 func TestBusyClientIsServedThoughMostOfItsDatagramsAreLost(t *testing.T) {
-	if knownbug.Expect(t, `a call waited`) {
-		return
-	}
 	for _, loss := range []float64{0.75, 0.9} { // The first is the loss of half in each direction.
 		var waits []time.Duration
 		for seed := range uint64(8) {

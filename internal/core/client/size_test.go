@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // keepBusy has 400 callers ask for 2,000 tenants without a pause, and returns the longest wait. Streams are perfect, and
@@ -84,9 +83,6 @@ func TestDatagramsGrowAgainWhenLargeOnesPass(t *testing.T) {
 }
 
 func TestBusyClientIsServedThoughItsDatagramsArePoliced(t *testing.T) {
-	if knownbug.Expect(t, `a call waited`) {
-		return
-	}
 	s, policer := begin(t), ration{gap: time.Second / 20}
 	longest := s.keepBusy(12, 30*time.Second, func(Send) bool {
 		passes := policer.allows(s.at)
