@@ -36,3 +36,27 @@ func TestClientAsksAgainAMemberThatHadYetToLearnOfFormerMembers(t *testing.T) {
 		t.Errorf("the member has had every address, and the client's cluster is %d", s.core.Cluster())
 	}
 }
+
+// A datagram names one cluster for all its replies, and a forbidden request is refused before its cluster is looked at.
+func TestForbiddenCallDoesNotChooseTheCluster(t *testing.T) {
+	s := newFixture(t, Config{Store: []ids.Address{"stale"}})
+	s.call(1)
+	s.reply(s.sentTo("stale"), wire.Reply{Cluster: 2, Verdict: wire.Forbidden})
+	if s.core.Cluster() != 0 {
+		t.Errorf("the client has gone over to cluster %d", s.core.Cluster())
+	}
+}
+
+func TestClientGoesPastADeadMemberThatItsListNamesTwice(t *testing.T) {
+	s := newFixture(t, Config{Store: []ids.Address{"dead", "dead", "live"}})
+	s.core.store.address = "dead"
+	call := s.call(1)
+	s.live(5*time.Second, func(to ids.Address, r wire.Request) {
+		if to == "live" && r.Mode != wire.Locate {
+			s.reply(r, wire.Reply{Cluster: 1, Verdict: wire.UnknownTenant})
+		}
+	})
+	if call.Err != ErrUnknownTenant {
+		t.Errorf("the live member's answer has not come: %v", call.Err)
+	}
+}
