@@ -175,6 +175,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Another cluster's disk led servers and commands to that cluster](bug-foreign-disk.md)
 - [Plain callers followed a retired server's address to another cluster](bug-retired-server.md)
 - [A refusal made a new server choose another cluster](bug-refusal-chose-a-cluster.md)
+- [A forbidden call chose a starting client's cluster](bug-forbidden-call-chose-the-cluster.md)
 - [One old disk undid commands and sent timestamps back](bug-old-disk-lost-entries.md) (**limit**)
 - [An empty disk completed a second store](bug-empty-disk-completed-a-second-store.md) (**limit**)
 - [A restored machine drew the same random numbers again](bug-restored-random-numbers.md) (**limit**)
@@ -204,6 +205,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An outage could give a permanent error](bug-wrong-cluster-in-an-outage.md)
 - [TiKV's client was told that an unknown keyspace had been deleted](bug-keyspace-tombstone.md)
 - [Two clocks that were fast in turn dragged timestamps ahead](bug-fast-clocks-in-turn.md)
+- [The leader's monotonic clock moved the horizon](bug-monotonic-clock-moved-the-horizon.md)
+- [One slow wall clock held back a bare majority](bug-slow-clock-held-back-a-bare-majority.md) (**limit**)
 - [One member's grant could set timestamps behind real time](bug-time-from-one-grant.md)
 - [Timestamps lagged when ceilings were raised late](bug-lag-after-a-cut.md) (**limit**)
 - [A backup or a rebalance could be missing from `tso events`](bug-lost-notes.md) (**limit**)
@@ -324,6 +327,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A far member did not stand in for a near one that was of no use](bug-useless-near-member.md)
 - [Clients on many islands starve, because claims are not fair](bug-unfair-claims.md) (**open**)
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
+- [A client stayed at a dead member that its list named twice](bug-member-named-twice.md)
+- [The balancer stopped after the clocks were set back](bug-balancer-waited-for-clocks.md)
 - [A standby took a longer path to the store for an overload](bug-longer-path-taken-for-overload.md)
 - [A busy client's window stayed shut while rounds were slow](bug-window-shut-by-slow-rounds.md)
 - [A busy client starved when its path to a standby grew longer](bug-client-on-a-longer-path.md) (**open** in part)

@@ -35,5 +35,9 @@ func (ts Timestamp) Time() time.Time { return time.UnixMilli(int64(ts >> Counter
 // Counter returns ts's place within its millisecond.
 func (ts Timestamp) Counter() uint32 { return uint32(ts % Millisecond) }
 
+// Apart returns the distance between two times. Used as an age, it does not make anything wait for clocks that have
+// been set back to catch up.
+func (ts Timestamp) Apart(other Timestamp) Timestamp { return max(ts, other) - min(ts, other) }
+
 // Past returns ts minus earlier, or zero if earlier is the greater.
 func (ts Timestamp) Past(earlier Timestamp) Timestamp { return ts - min(ts, earlier) }

@@ -108,7 +108,7 @@ func (c *Catalog) sealQueued() (moved bool) {
 		case t.Sealed != 0:
 		case sources[t.Source] || targets[t.Source] || sources[t.Target]:
 			reserve(t) // Later transfers on the same groups must not overtake this one.
-		case c.Groups[t.Target] != nil && !c.destinationReady(t) && c.Time.Past(t.Queued) <= transferTimeout:
+		case c.Groups[t.Target] != nil && !c.destinationReady(t) && c.Time.Apart(t.Queued) <= transferTimeout:
 			// The target has no live primary for now, so other transfers go first.
 		default:
 			c.change.work += c.workOf(t)

@@ -51,7 +51,7 @@ func (g *group) lacks(member ids.Address) bool { return !slices.Contains(g.Membe
 // whyReplace tells an operator why a standby should leave a group whose members so far are kept, or returns "".
 func (r *round) whyReplace(s *server, g *group, kept []ids.Address) string {
 	switch {
-	case s == nil, s.State == catalog.Revoked && (r.Eager || r.Now.Past(s.Since) >= goneAfter):
+	case s == nil, s.State == catalog.Revoked && (r.Eager || r.Now.Apart(s.Since) >= goneAfter):
 		return "a standby is down"
 	case s.Draining:
 		return "a standby is drained"

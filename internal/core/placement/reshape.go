@@ -57,7 +57,7 @@ func (r *round) mergeSmall() {
 		if surplus <= 0 || !r.withinBudget(catalog.Merge) {
 			return
 		}
-		if g.taken || g.weight == 0 || !g.measured() || g.rate > heavy*r.level || r.Now.Past(g.Touched) < stamp.Span(r.MergeAfter) {
+		if g.taken || g.weight == 0 || !g.measured() || g.rate > heavy*r.level || r.Now.Apart(g.Touched) < stamp.Span(r.MergeAfter) {
 			continue
 		}
 		switch size := len(r.Catalog.Tenants(g.ID)); {

@@ -16,7 +16,7 @@ type duties struct {
 	vacantSince clock.Instant // When absentees last fell, or rose from zero.
 	vacantFirst clock.Instant // When absentees last rose from zero.
 	absentees   int           // See catalog.Absentees.
-	stamped     clock.Instant // When this leader last proposed a command.
+	stamped     wallReading   // The time up to which this leader's commands have counted Command.Elapsed.
 	submissions submissions
 	unreserved  unreserved // See copies.go.
 	held        []heldOutcome

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/stamp"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+)
+
+// leaveBareMajority switches off every follower that the store can spare.
+func (s scenario) leaveBareMajority() { each(s.followers()[s.majority()-1:], (*Machine).PowerOff) }
+
+// expectUsualHorizon checks what a restart or a restore would start from.
+func (s scenario) expectUsualHorizon() {
+	s.t.Helper()
+	b, _ := s.Catalog().Backup()
+	lead := b.Floor(stamp.At(origin.Add(s.now))).Time().Sub(origin.Add(s.now))
+	s.expect(lead < maxLead+catalog.RestoreSlack.Time().Sub(time.UnixMilli(0)), "a restore would start %v ahead", lead)
+}
+
+func TestLeadersMonotonicClockDoesNotMoveTheHorizon(t *testing.T) {
+	for name, fault := range map[string]func(*Machine){
+		"it jumps":     func(m *Machine) { m.changeClock(1, 10*time.Minute) },
+		"it runs fast": func(m *Machine) { m.changeClock(4, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.leaveBareMajority()
+			s.Run(5 * time.Second)
+			sick := s.Leader()
+			fault(sick)
+			s.Run(30 * time.Second)
+			sick.changeClock(1, 0)
+			s.served()
+			s.expectUsualHorizon()
+			s.restartStore()
+			s.expectRealTime()
+		})
+	}
+}
+
+// One server is left, and may not decide which member's clock is right.
+func (s scenario) goOnWithOneWrongClock(wrongBy time.Duration) {
+	survivor := s.Primary(2)
+	s.leaveBareMajority()
+	each(where(s.Servers, func(m *Machine) bool { return m != survivor }), (*Machine).PowerOff)
+	s.Run(5 * time.Second)
+	s.Leader().SetWall(wrongBy)
+	s.Run(30 * time.Second)
+	s.expectRealTime()
+	s.expectUsualHorizon()
+}
+
+func TestBareMajorityOfAnEvenStoreOutvotesOneWrongClock(t *testing.T) {
+	forWrongClocks(t, scenario.goOnWithOneWrongClock)
+}
+
+// Two members cannot tell a slow clock from a fast one, and following a fast one would drag timestamps along for good.
+func TestTwoMembersOfThreeKeepRealTimeThoughOneClockIsSlow(t *testing.T) {
+	if knownbug.Expect(t, `tenant 2 is -\S+ from real time`) {
+		return
+	}
+	newScenario(t, trusting(3)).goOnWithOneWrongClock(-day)
+}
+
+func TestDeadStandbyIsReplacedAfterTheClocksAreSetBack(t *testing.T) {
+	s := newScenario(t)
+	s.do(catalog.Operation{Kind: catalog.Resume})
+	each(s.machines, func(m *Machine) { m.SetWall(-time.Hour) })
+	s.Run(5 * time.Second)
+	dead := s.standby(2)
+	dead.PowerOff()
+	s.Run(35 * time.Second)
+	s.expect(!slices.Contains(s.group(2).Members, dead.Address), "the group still has %v", dead)
+}

@@ -1,0 +1,13 @@
+# The leader's monotonic clock moved the horizon
+
+Date: 2027-01-06. Found by an independent tester.
+
+- **How it showed.** Every wall clock was right, and the leader's monotonic clock jumped 10 minutes. After a restart of
+  the store, timestamps were 4m45s ahead. A restore of an earlier backup then sent them back by 4m18s.
+- **Cause.** The *horizon* is the limit on all ceilings, and a backup relies on its moving no faster than the clock. So
+  that it still moves after the wall clocks have been set back, each entry adds half of the time that has elapsed. The
+  leader's monotonic clock alone measured that.
+- **Fix.** Time has elapsed only as far as both that clock and the store's time say so. A stretch of the store's time
+  counts once, unless that time falls back by more than a wrong monotonic clock could make it.
+- **Cost.** After the wall clocks are set back by under 2.5 s, the horizon stands still for as long. It lies 5 s ahead.
+- **Test.** `TestLeadersMonotonicClockDoesNotMoveTheHorizon`.
