@@ -252,6 +252,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A process that listened on a host name never joined](bug-listen-on-a-name.md)
 - [Overruling an empty member could lock it out for ten minutes](bug-overruled-member-locked-out.md)
 - [A tenant over its limit starved its neighbours at an agent](bug-limited-tenant-filled-a-stream.md)
+- [A forwarder dropped values that a limited tenant had paid for](bug-forwarder-dropped-charged-values.md)
+- [Abandoned attempts took a limited tenant's whole allowance](bug-abandoned-attempts-took-a-limit.md)
 - [The HAProxy example never answered a stream](bug-haproxy-streams.md)
 - [The HAProxy example's gRPC client exited at a retryable refusal](bug-haproxy-refusals.md)
 - [Replacing the authority stranded TiKV's client](bug-tikv-keeps-its-authority.md) (**limit**)

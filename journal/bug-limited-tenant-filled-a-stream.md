@@ -12,3 +12,5 @@ Date: 2027-01-06. Found by an independent tester.
 - **Test.** `TestTenantOverItsLimitDoesNotFillAnAgentsStream`.
 - **Attacked.** An independent tester did the same with a suspended tenant, and its neighbour waited 16 s. The rule now
   covers a tenant that has long been stalled: `TestTenantThatHasLongBeenSuspendedIsHeldBack`.
+  Another found that a store member, which keeps its callers' requests in the same way, lacked the rule. It now has it:
+  `TestTenantOverItsLimitDoesNotFillAMembersStream`.

@@ -201,9 +201,40 @@ func TestAgentIsServedAgainOnceItsRevokedCertificateIsReplaced(t *testing.T) {
 
 // A database node has one stream for all its tenants, and a stream has room for only so many unanswered requests.
 func TestTenantOverItsLimitDoesNotFillAnAgentsStream(t *testing.T) {
-	const limited, neighbour, backlog = 1, 2, 5000
 	r := start(t, shape{Config: cluster.Config{Lease: longLease}, idle: true})
-	stream := r.openStream(r.addAgent())
+	r.expectNeighbourBehindALimitedTenant(t, r.addAgent())
+}
+
+func TestTenantOverItsLimitDoesNotFillAMembersStream(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{Lease: longLease}, idle: true})
+	r.expectNeighbourBehindALimitedTenant(t, r.Members()[0])
+}
+
+// Each call leaves a debt of 3 s, and its caller gives each attempt 1 s.
+func TestAbandonedAttemptsDoNotTakeALimitedTenantsValues(t *testing.T) {
+	r := start(t, shape{Config: cluster.Config{Lease: longLease}, idle: true})
+	for i, p := range []*cluster.Process{r.addAgent(), r.Members()[0]} {
+		r.run("tenant limit %d --values 10000", i+1)
+		url, caller := fmt.Sprintf("http://%s/v1/tenants/%d/timestamps?count=40000", p.Address, i+1), http.Client{Timeout: time.Second}
+		for served, since := 0, time.Now(); served < 3; {
+			if response, err := caller.Post(url, "", nil); err == nil {
+				response.Body.Close()
+				if response.StatusCode == http.StatusOK {
+					served, since = served+1, time.Now()
+				}
+			}
+			if time.Since(since) > promise {
+				t.Fatalf("%s has served %d calls, and then none", p.Address, served)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		r.run("tenant limit %d --values 0", i+1)
+	}
+}
+
+func (r *rig) expectNeighbourBehindALimitedTenant(t *testing.T, p *cluster.Process) {
+	const limited, neighbour, backlog = 1, 2, 5000
+	stream := r.openStream(p)
 	r.run("tenant limit %d --values 1", limited)
 	defer r.run("tenant limit %d --values 0", limited)
 	go func() {

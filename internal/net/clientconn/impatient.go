@@ -2,6 +2,10 @@ package clientconn
 
 import "context"
 
+// Crowd is how many requests may wait in an agent or a member before further ones are made Impatient. Those of a throttled
+// or stalled tenant would otherwise fill the 1,024 places of a stream or a connection, which other tenants need too.
+const Crowd = 512
+
 type impatientKey struct{}
 
 // Impatient returns a context under which a call of the Go client fails at once, if earlier calls of its tenant are
@@ -12,3 +16,18 @@ func Impatient(ctx context.Context) context.Context {
 
 // IsImpatient reports whether a context comes from Impatient.
 func IsImpatient(ctx context.Context) bool { return ctx.Value(impatientKey{}) != nil }
+
+type callerKey struct{}
+
+// OnBehalfOf returns a context for a call of the Go client that outlasts its caller's, so that the search for a server
+// goes on between a caller's short attempts. The call still ends with the caller if its tenant is being throttled. It
+// would otherwise take the values that the caller's next attempt waits for.
+func OnBehalfOf(caller context.Context) context.Context {
+	return context.WithValue(context.Background(), callerKey{}, caller.Done())
+}
+
+// CallerLeft returns a channel that is closed when the caller of OnBehalfOf has left, or nil for another context.
+func CallerLeft(ctx context.Context) <-chan struct{} {
+	left, _ := ctx.Value(callerKey{}).(<-chan struct{})
+	return left
+}
