@@ -1,4 +1,6 @@
-package clientconn
+// Package patience lets an agent or a store member tell the Go client, through a context, how long a call that it makes
+// for somebody else is worth keeping.
+package patience
 
 import "context"
 
