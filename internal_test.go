@@ -14,7 +14,9 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -138,5 +140,32 @@ func TestRejectionsEndNoCallWhileRepliesComeBetweenThem(t *testing.T) {
 	handler{c}.Failed(member, trust.ErrRevoked)
 	if err := <-ended; !errors.Is(err, ErrRejected) {
 		t.Errorf("Next: %v; want %v", err, ErrRejected)
+	}
+}
+
+// One socket plays both the store and the server.
+func TestRequestsCarryTheMilestoneOfEarlierValuesThoughTheClientStartsOver(t *testing.T) {
+	c, nextRequest := dialSilentStore(t, WithCluster(7))
+	milestone := ids.MilestoneOf(3, ids.Position{Revision: 50})
+	c.mu.Lock()
+	store := c.core.Store()
+	c.core.Learn(clock.Now(), &client.Call{Tenant: 1}, wire.Route{Group: 1, Seen: ids.Position{Revision: 60}, Members: store})
+	c.mu.Unlock()
+	ended := make(chan error)
+	go func() {
+		_, err := c.Next(t.Context(), 1)
+		ended <- err
+	}()
+	handler{c}.ReceiveDatagram(trust.Server, nil, []wire.Reply{{ID: nextRequest().ID, Verdict: wire.Issued, First: 1, Milestone: milestone}})
+	assert.NoError(<-ended)
+
+	handler{c}.StartOver(store)
+	go c.Next(t.Context(), 2)
+	request := nextRequest()
+	for request.Tenant != 2 {
+		request = nextRequest()
+	}
+	if request.Milestone != milestone {
+		t.Errorf("the request has the milestone %x; want %x", request.Milestone, milestone)
 	}
 }

@@ -169,7 +169,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Wrong answers and lost data
 
-- [A running client followed a server to a second store](bug-client-follows-a-second-store.md) (**open** in part)
+- [A running client followed a server to a second store](bug-client-follows-a-second-store.md)
+- [A client that missed a change of members went over to a second store](bug-client-missed-a-change.md) (**open** in part)
 - [A paused host sent a Go client's timestamps back](bug-leased-requests.md)
 - [One stale address chose the cluster](bug-stale-address.md) (**limit**)
 - [Another cluster's disk led servers and commands to that cluster](bug-foreign-disk.md)

@@ -11,19 +11,14 @@ Date: 2027-01-06. Found by an independent tester.
   sends it with every request. A process whose history lacks it (`Membership.Passed`) gives no values, routes or members
   of its own. A forwarder sends the client's milestone, or its own if that is later.
 - **Why it strands nobody of the real store.** No restart loses a settled change. A server that lags still forwards, and
-  calls with different milestones share no request. No milestone is taken from a server, which may be a thief. The tag
+  calls with different milestones share no request. No milestone is taken from a server's list. The tag
   in replies only prompts a question, so its wrap does no harm. The tag alone would not have done: it shows unsettled
   changes too, and two stores may have had equally many.
 - **Cost.** A new field in requests, which a datagram carries in what was padding. While a change is unsettled, a busy
   client asks a member every 2 s. A client that has followed a second store through a settled change of that store's own
   never returns to the real one, and must be restarted, as that store's servers must.
-- **Limits.** A client is safe only once it has heard that the change has settled, which takes a few seconds. It forgets
-  its milestone when it starts over after a member's key was revoked, since the thief may have planted it. As among
-  members, a second store passes if it has had over twelve changes more than the milestone counts.
 - **Test.** `TestRunningClientDoesNotFollowAServerToASecondStore`, which failed before;
   `TestServerThatMissedAChangeOfMembersStillForwardsForAClientThatKnowsIt`, `TestBusyClientLearnsThatAChangeHasSettled`,
   `TestClientTakesNoMilestoneFromAServer` and `TestOnlyAHistoryWithASettledChangeHasPassedItsMilestone`.
-- **Attacked, and still open.** An independent tester paused an agent while the members were replaced. It woke to a real
-  server and the second store's members, learned no milestone, and went over at the next cut. Left to try: take a
-  server's list if it counts more changes than the client's milestone, and let those members confirm it.
-  `TestClientThatMissedTheChangesDoesNotLeaveTheRealStoresServersForASecondStore` is expected to fail.
+- **Attacked.** An independent tester found that [a client which heard no real member](bug-client-missed-a-change.md)
+  still went over. That entry also has the limits of both fixes.

@@ -19,6 +19,14 @@ func MilestoneOf(number uint64, at Position) Milestone {
 // Number returns how often the members had changed, once this change was made.
 func (m Milestone) Number() uint64 { return uint64(m >> 32) }
 
+// OrLater returns another milestone if it counts more changes than m, and otherwise m.
+func (m Milestone) OrLater(other Milestone) Milestone {
+	if other.Number() > m.Number() {
+		return other
+	}
+	return m
+}
+
 // MembershipTag is what replies tell clients after so many changes of members.
 func MembershipTag(changes uint64) uint8 {
 	if changes == 0 {

@@ -186,6 +186,24 @@ func TestAReplyWithoutRoomKeepsItsValuesAndSaysHowMuchRoomItNeeds(t *testing.T) 
 	}
 }
 
+func TestAMilestoneIsTheLastToBeLeftOutOfAReply(t *testing.T) {
+	reply := withForwarder(issued, "10.0.0.3:7101")
+	reply.Milestone = ids.MilestoneOf(3, seen)
+	for room := LeastRoom; room <= UsualRoom; room++ {
+		encoded, want := encodeReplies(nil, room, reply, parked), reply
+		if room < 110 {
+			want.Forwarder, want.RoomNeeded = "", 112
+		}
+		if room < 96 {
+			want.Milestone, want.MilestoneLeftOut = 0, true
+		}
+		got, err := ParseReplies(nil, encoded)
+		if err != nil || !reflect.DeepEqual(got, []Reply{want, parked}) || EnvelopeBytes+len(encoded) > room {
+			t.Fatalf("with a room of %d, got %+v in %d bytes, %v; want %+v", room, got, len(encoded), err, want)
+		}
+	}
+}
+
 func TestAsManyRequestsAsFitMakeADatagramThatFits(t *testing.T) {
 	for room := LeastRoom; room <= FullRoom; room++ {
 		count := RequestsThatFit(MaxDatagramBytes, room)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/lab/history"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
@@ -45,9 +47,6 @@ func TestRunningClientDoesNotFollowAServerToASecondStore(t *testing.T) {
 
 // The client sleeps through the changes. Its old members' addresses then have a second store, and a real server serves it.
 func TestClientThatMissedTheChangesDoesNotLeaveTheRealStoresServersForASecondStore(t *testing.T) {
-	if knownbug.Expect(t, wentBack) {
-		return
-	}
 	s := newStory(t)
 	first, server, client := s.Members, s.standby(2), s.Clients[0]
 	var disks [][]byte
@@ -89,5 +88,116 @@ func TestServerThatMissedAChangeOfMembersStillForwardsForAClientThatKnowsIt(t *t
 		s.Run(300 * ms)
 	}
 	s.Cut([]*Machine{client}, where(s.Servers, func(m *Machine) bool { return m != standby }))
+	s.expectServed(client, 2)
+}
+
+// rollBack switches the whole cluster off, and starts its first members from copies of their disks, with the same servers.
+func (s story) rollBack(first []*Machine, disks [][]byte) {
+	each(s.Members, (*Machine).Retire)
+	each(s.Servers, (*Machine).Kill)
+	for i, m := range first {
+		m.SwapDisk(disks[i])
+		m.retired = false
+	}
+	s.Members = first
+	each(s.Servers, func(m *Machine) { m.storeFlag = addressesOf(first) })
+	each(slices.Concat(first, s.Servers), (*Machine).Start)
+	s.Run(recoveryLimit)
+}
+
+// addToSecondStore adds a member. The simulator's own operator would base the command on the real store's catalog.
+func (s story) addToSecondStore() {
+	s.t.Helper()
+	newcomer, members := s.NewMember(), s.Members
+	op := s.named(addMember(newcomer))
+	for range recoveryLimit / repeatInterval {
+		for _, m := range members {
+			m.do(func(now clock.Instant) {
+				s.requests++
+				op.Basis = new(m.member().Catalog().Applied)
+				if m.member().Submit(now, s.requests, op) == nil {
+					m.member().submitted[s.requests] = func(catalog.Outcome) {}
+				}
+			})
+		}
+		s.Run(repeatInterval)
+	}
+	membership := members[0].member().Catalog().Membership
+	s.expect(membership.Has(newcomer.Address) && len(membership.Unsaved) == 0, "the second store has %+v", membership)
+	s.Members = s.storesAt(membership.Members)
+}
+
+func disksOf(members []*Machine) (disks [][]byte) {
+	each(members, func(m *Machine) { disks = append(disks, m.Backup()) })
+	return disks
+}
+
+// The client takes one value after the change. It comes through a standby that has missed the change, as the client has.
+func TestOneForwardedValueKeepsAClientOutOfASecondStore(t *testing.T) {
+	s := newStory(t)
+	first, disks, standby, client := s.Members, disksOf(s.Members), s.standby(2), s.Clients[0]
+	s.get(client, 2)
+	s.do(s.advance(2, time.Hour))
+	s.Run(time.Second)
+	newcomer := s.NewMember()
+	s.Cut([]*Machine{standby, client}, append(slices.Clone(s.Members), newcomer))
+	s.Cut([]*Machine{client}, where(s.Servers, func(m *Machine) bool { return m != standby }))
+	s.do(addMember(newcomer))
+	s.Run(time.Second)
+	before := s.get(client, 2)
+	client.Pause()
+	s.HealNetwork()
+	s.rollBack(first, disks)
+	client.Resume()
+	s.expectAbove(before, s.ask(client, 2))
+}
+
+// The client is served while the last member has yet to save the change. A restart of the real store could still undo
+// that change, and would then have to serve the client. So it knows nothing that tells the real store from a second one.
+func TestClientThatWasServedOnlyBeforeAChangeSettledStaysOutOfASecondStore(t *testing.T) {
+	if knownbug.Expect(t, wentBack) {
+		return
+	}
+	s := newStory(t, trusting(3))
+	first, disks, client := s.Members, disksOf(s.Members), s.Clients[0]
+	s.get(client, 2)
+	s.do(s.advance(2, time.Hour))
+	s.c.Kill()
+	s.do(addMember(s.NewMember()))
+	s.Run(time.Second)
+	before := s.get(client, 2)
+	if m := &s.Catalog().Membership; m.Changes != 1 || m.Milestone() != 0 {
+		t.Fatalf("the change is not under way: %+v", m)
+	}
+	client.Pause()
+	s.c.Start()
+	s.Run(recoveryLimit)
+	if s.Catalog().Membership.Milestone() == 0 {
+		t.Fatal("the change has not settled")
+	}
+	s.rollBack(first, disks)
+	client.Resume()
+	s.expectAbove(before, s.ask(client, 2))
+}
+
+// An operator changes the members of a second store, which then serves the client. Each store lacks a change of the
+// other's, so the real one looks to this client as the second one does to a client of the real one.
+func TestClientReturnsFromASecondStoreWhoseMembersHaveChanged(t *testing.T) {
+	if knownbug.Expect(t, notServed) {
+		return
+	}
+	s := newStory(t)
+	first, disks, client := s.Members, disksOf(s.Members), s.Clients[0]
+	s.get(client, 2)
+	client.Pause()
+	s.replace(s.c)
+	s.Run(time.Second)
+	real, realDisks := s.Members, disksOf(s.Members)
+	s.rollBack(first, disks)
+	s.addToSecondStore()
+	client.Resume()
+	s.get(client, 2)
+	s.rollBack(real, realDisks)
+	s.get(s.Clients[1], 2)
 	s.expectServed(client, 2)
 }

@@ -70,6 +70,7 @@ type revokedList struct {
 	keys    []ids.KeyID // Sorted.
 	checked clock.Instant
 	passed  atomic.Pointer[ticket.Held] // Spares every call a comparison of the lists.
+	growth  growth                      // See milestone.go.
 }
 
 func (l *revokedList) has(key ids.KeyID) bool {
@@ -347,8 +348,10 @@ func (c *Conn) NoteStreamed(member ids.Address) {
 // record takes in the revoked keys, as a check that was sent at some time has given them.
 func (k *checks) record(asked clock.Instant, revoked []ids.KeyID) {
 	k.mu.Lock()
-	if k.list.Load().checked < asked && asked <= clock.Now() {
-		k.list.Store(&revokedList{keys: slices.Sorted(slices.Values(revoked)), checked: asked})
+	if last, now := k.list.Load(), clock.Now(); last.checked < asked && asked <= now {
+		next := &revokedList{keys: slices.Sorted(slices.Values(revoked)), checked: asked}
+		next.growth = last.growthTo(next, now)
+		k.list.Store(next)
 	}
 	k.mu.Unlock()
 	k.announce()

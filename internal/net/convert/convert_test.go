@@ -49,7 +49,7 @@ func TestEveryFieldSurvivesTheRoundTrip(t *testing.T) {
 		t.Error(err)
 	}
 	full := filled[wire.Reply]()
-	full.RoomNeeded = 0 // Only a datagram can lack room.
+	full.RoomNeeded, full.MilestoneLeftOut = 0, false // Only a datagram can lack room.
 	for _, reply := range []wire.Reply{full, {Verdict: wire.Issued, Forwarded: true}, {Verdict: wire.Parked, WasParked: true}} {
 		if got := ReplyFromProto(ReplyToProto(reply)); !reflect.DeepEqual(got, reply) {
 			t.Errorf("%+v came back as %+v", reply, got)

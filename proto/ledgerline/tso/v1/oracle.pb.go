@@ -386,8 +386,8 @@ type ReserveStreamRequest struct {
 	// then waits to catch up, instead of sending the client back where it came from.
 	Group uint64    `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
 	Seen  *Position `protobuf:"bytes,6,opt,name=seen,proto3" json:"seen,omitempty"`
-	// Optional: the highest milestone that a store member has named in answer to MODE_LOCATE. A process
-	// whose history lacks that change of members gives no values, routes or members of its own.
+	// Optional: the highest milestone that has come with values, or from a store member in answer to MODE_LOCATE.
+	// A process whose history lacks that change of members gives no values, routes or members of its own.
 	Milestone uint64 `protobuf:"fixed64,18,opt,name=milestone,proto3" json:"milestone,omitempty"`
 	// What the server should do if it is not the tenant's primary.
 	Mode Mode `protobuf:"varint,11,opt,name=mode,proto3,enum=ledgerline.tso.v1.Mode" json:"mode,omitempty"`
@@ -616,6 +616,8 @@ type ReserveStreamResponse struct {
 	Forwarder string `protobuf:"bytes,13,opt,name=forwarder,proto3" json:"forwarder,omitempty"`
 	// Zero until the store's members first change, and different after each change. MODE_LOCATE finds the new members.
 	Membership uint32 `protobuf:"varint,20,opt,name=membership,proto3" json:"membership,omitempty"`
+	// With values: the last settled change of members that their primary knows of, if it is later than the request's.
+	Milestone uint64 `protobuf:"fixed64,22,opt,name=milestone,proto3" json:"milestone,omitempty"`
 	// The answer to a revocation_check.
 	Revocations   *Revocations `protobuf:"bytes,30,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -725,6 +727,13 @@ func (x *ReserveStreamResponse) GetForwarder() string {
 func (x *ReserveStreamResponse) GetMembership() uint32 {
 	if x != nil {
 		return x.Membership
+	}
+	return 0
+}
+
+func (x *ReserveStreamResponse) GetMilestone() uint64 {
+	if x != nil {
+		return x.Milestone
 	}
 	return 0
 }
@@ -885,7 +894,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\vRevocations\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\tR\amembers\"\x91\x04\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\"\xaf\x04\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +
@@ -900,7 +909,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\tforwarder\x18\r \x01(\tR\tforwarder\x12\x1e\n" +
 	"\n" +
 	"membership\x18\x14 \x01(\rR\n" +
-	"membership\x12@\n" +
+	"membership\x12\x1c\n" +
+	"\tmilestone\x18\x16 \x01(\x06R\tmilestone\x12@\n" +
 	"\vrevocations\x18\x1e \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocationsJ\x04\b\b\x10\fJ\x04\b\x0e\x10\x0fR\vincarnationR\bclock_nsR\ftolerance_nsR\tparked_nsR\rlease_left_ns\"h\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12/\n" +

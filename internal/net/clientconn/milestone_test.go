@@ -1,0 +1,45 @@
+package clientconn
+
+import (
+	"testing"
+
+	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+)
+
+func TestMilestoneIsGivenUpOnlyIfMembersThatRefuseItListANewKey(t *testing.T) {
+	server, member := Source{Server: &trust.Identity{Role: trust.Server, Key: 1}}, Source{Member: &trust.Identity{Role: trust.Store, Key: 2}}
+	type keys = []ids.KeyID
+	for name, test := range map[string]struct {
+		served, between, refused keys // What checks list before the values, before the first refusal, and after it.
+		forwarded, giveUp        bool
+	}{
+		"nothing is revoked":                      {},
+		"the server is revoked":                   {refused: keys{1}, giveUp: true},
+		"old disks know of an old revocation":     {served: keys{8, 9}, between: keys{8, 9}, refused: keys{8}},
+		"the real store revokes, and is then cut": {between: keys{9}},
+		"a forwarder may not have heard yet":      {served: keys{9}, between: keys{9}, refused: keys{9}, forwarded: true, giveUp: true},
+	} {
+		c := new(Conn)
+		c.checks.news = make(chan struct{})
+		c.checks.list.Store(new(revokedList))
+		check := func(revoked keys) {
+			for began := clock.Now(); clock.Now() == began; { // The events must be in order, however coarse the clock is.
+			}
+			c.checks.record(clock.Now(), revoked)
+		}
+		check(test.served)
+		if !c.TrustMilestone(server, test.forwarded) {
+			t.Errorf("%s: the server is not believed", name)
+		}
+		check(test.between)
+		if c.NoteMilestoneRefused(member) {
+			t.Errorf("%s: given up at the first refusal", name)
+		}
+		check(test.refused)
+		if got := c.NoteMilestoneRefused(member); got != test.giveUp {
+			t.Errorf("%s: giveUp = %t", name, got)
+		}
+	}
+}
