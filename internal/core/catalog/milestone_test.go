@@ -1,33 +1,35 @@
 package catalog
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
-// afterChanges returns a membership whose changes were made in term 1 up to some number, and in term 2 after it.
-func afterChanges(changes, inFirstTerm int, settled bool) *Membership {
-	m := &Membership{Changes: uint64(changes)}
+// afterChanges returns the view of a server that has followed some changes of members. They were made in term 1 up to some
+// number, and in term 2 after it.
+func afterChanges(changes, inFirstTerm int, settled bool) *View {
+	c, view := New(), NewView()
 	for n := 1; n <= changes; n++ {
-		if n > 1 {
-			m.Earlier = append(m.Earlier[max(len(m.Earlier)+1-maxEarlier, 0):], m.Since)
-		}
-		m.Since = ids.Position{Term: 1, Revision: ids.Revision(n)}
+		c.Applied = ids.Position{Term: 1, Revision: ids.Revision(n)}
 		if n > inFirstTerm {
-			m.Since.Term = 2
+			c.Applied.Term = 2
 		}
+		c.updateMembership(Membership{Members: []ids.Address{"a", ids.Address(fmt.Sprint("b", n))}, Updated: c.Membership.Updated})
+		view.Follow(c.finishChange().Delta)
 	}
 	if !settled {
-		m.Unsaved = []ids.Address{"a"}
+		view.Membership.Unsaved = []ids.Address{"a"}
 	}
-	return m
+	return &view
 }
 
 func TestOnlyAHistoryWithASettledChangeHasPassedItsMilestone(t *testing.T) {
 	for _, c := range []struct {
 		name         string
-		known, asked *Membership
+		known, asked *View
 		want         bool
 	}{
 		{"no change", afterChanges(0, 0, true), afterChanges(0, 0, true), true},
@@ -42,8 +44,28 @@ func TestOnlyAHistoryWithASettledChangeHasPassedItsMilestone(t *testing.T) {
 		{"as many other changes", afterChanges(3, 3, true), afterChanges(3, 2, true), false},
 		{"more other changes", afterChanges(3, 3, true), afterChanges(14, 2, true), false},
 	} {
-		if got := c.asked.Passed(c.known.Milestone()); got != c.want || c.asked.Includes(c.known) != c.want {
-			t.Errorf("%s: Passed is %v and Includes is %v; want %v", c.name, got, c.asked.Includes(c.known), c.want)
+		passed, includes := c.asked.Passed(c.known.Membership.Milestone()), c.asked.Membership.Includes(&c.known.Membership)
+		if passed != c.want || includes != c.want {
+			t.Errorf("%s: Passed is %v and Includes is %v; want %v", c.name, passed, includes, c.want)
 		}
+	}
+}
+
+func TestNoNumberOfChangesHidesThatAHistoryLacksAMilestone(t *testing.T) {
+	milestone := afterChanges(3, 3, true).Membership.Milestone()
+	for changes := 3; changes < 50; changes++ {
+		if !afterChanges(changes, 3, true).Passed(milestone) || afterChanges(changes, 2, true).Passed(milestone) {
+			t.Errorf("after %d changes, a view is wrong about the third", changes)
+		}
+	}
+}
+
+// Members and servers take up a membership that supersedes their own. It must fit a datagram, and so lists twelve changes.
+func TestSecondStoreWithManyChangesOfItsOwnDoesNotSupersedeTheRealOne(t *testing.T) {
+	if knownbug.Expect(t, `the second store supersedes`) {
+		return
+	}
+	if afterChanges(15, 2, true).Membership.Supersedes(&afterChanges(3, 3, true).Membership) {
+		t.Error("the second store supersedes the real one")
 	}
 }

@@ -201,3 +201,24 @@ func TestClientReturnsFromASecondStoreWhoseMembersHaveChanged(t *testing.T) {
 	s.get(s.Clients[1], 2)
 	s.expectServed(client, 2)
 }
+
+// The members restart after the changes, so that what they know of the oldest is from their disks.
+func TestClientThatSleptThroughMoreChangesThanAMembershipListsIsServed(t *testing.T) {
+	s := newStory(t)
+	client, spare := s.Clients[0], s.NewMember()
+	s.do(addMember(spare))
+	s.Run(time.Second)
+	s.get(client, 2)
+	client.Pause()
+	for range 7 {
+		s.replace(spare)
+		spare = s.stores[len(s.stores)-1]
+	}
+	each(slices.Concat(s.Members, s.Servers), (*Machine).Kill)
+	each(slices.Concat(s.Members, s.Servers), (*Machine).Start)
+	s.Run(recoveryLimit)
+	client.Resume()
+	s.expectServed(client, 2)
+	s.Run(5 * time.Second)
+	s.expect(client.process.(*clientShell).Knows(s.ask(client, 2).core.Origin), "no member has named the last milestone")
+}
