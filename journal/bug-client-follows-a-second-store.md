@@ -11,9 +11,9 @@ Date: 2027-01-06. Found by an independent tester.
   sends it with every request. A process whose history lacks it (`Membership.Passed`) gives no values, routes or members
   of its own. A forwarder sends the client's milestone, or its own if that is later.
 - **Why it strands nobody of the real store.** No restart loses a settled change. A server that lags still forwards, and
-  calls with different milestones share no request. No milestone is taken from a server's list. The tag
-  in replies only prompts a question, so its wrap does no harm. The tag alone would not have done: it shows unsettled
-  changes too, and two stores may have had equally many.
+  calls with different milestones share no request. No milestone is taken from a server's list. The tag in replies only
+  prompts a question, so its wrap does no harm. The tag alone would not have done: it shows unsettled changes too, and
+  two stores may have had equally many.
 - **Cost.** A new field in requests, which a datagram carries in what was padding. While a change is unsettled, a busy
   client asks a member every 2 s. A client that has followed a second store through a settled change of that store's own
   never returns to the real one, and must be restarted, as that store's servers must.

@@ -1,13 +1,14 @@
-# A client that missed a change of members went over to a second store
+# A client that missed a change went over to a second store
 
 Date: 2027-01-06. Found by an independent tester.
 
 - **How it showed.** An agent was paused while the members were replaced. It woke to a real server, and to a second
   store at its old members' addresses. The real server served it. At the next cut it went over, and gave timestamps from
   an hour back.
-- **Cause.** A *milestone* names the last settled change of members, and [keeps a client out of a store that lacks
-  it](bug-client-follows-a-second-store.md). Only members could give one, and this client heard no real member. For the
-  same reason it would not have helped to let the members on a server's list confirm that list.
+- **Cause.** A *milestone* names the last settled change of members, and
+  [keeps a client out of a store that lacks it](bug-client-follows-a-second-store.md). Only members could give one, and
+  this client heard no real member. For the same reason it would not have helped to let the members on a server's list
+  confirm that list.
 - **Fix.** Values bring their primary's milestone, also through a forwarder, and the client keeps it before the caller
   has them (`core/client/milestone.go`). It drops values that answer a request with an earlier milestone, unless they
   have the present one. A client that starts over after a member's key was revoked keeps this milestone, since no member
@@ -32,14 +33,14 @@ Date: 2027-01-06. Found by an independent tester.
 Each of these has a test that is expected to fail.
 
 - **Open: a key that is revoked in the second store.** Its members then refuse the milestone and list a new key, just as
-  the real ones do after a theft. A revoked member's key can say the same. The client must be one to which no real member
-  has named the milestone. Left to try: members sign each milestone, so that no server can make one up and none need be
-  given up. Replies would have to carry a certificate. `TestClientStaysOutOfASecondStoreInWhichAKeyIsRevoked`.
+  the real ones do after a theft. A revoked member's key can say the same. The client must be one to which no real
+  member has named the milestone. Left to try: members sign each milestone, so that no server can make one up and none
+  need be given up. Replies would have to carry a certificate. `TestClientStaysOutOfASecondStoreInWhichAKeyIsRevoked`.
 - **No design can fix: a client that was last served before the change settled,** or before its primary heard so. A
   restart may undo an unsettled change, with `--trust-clocks` or when an operator ends its wait, and the store must then
   serve the client. Take one run in which that happens, and one in which the change settles while the client sleeps and
-  the same disks start a second store. The client hears the same in both. Only a store that served nobody during a change
-  would avoid it, and a change can wait for a dead member for ever.
+  the same disks start a second store. The client hears the same in both. Only a store that served nobody during a
+  change would avoid it, and a change can wait for a dead member for ever.
   `TestClientThatWasServedOnlyBeforeAChangeSettledStaysOutOfASecondStore`.
 - **No design can fix: the way back from a second store whose members have changed.** Each store then lacks a settled
   change of the other's, and nothing but the operator's choice makes one of them real. Any rule that let a client leave

@@ -7,8 +7,8 @@ Date: 2027-01-06. Found by the author of another fix.
   milestone counts would serve that client.
 - **Cause.** A membership must fit a datagram, so it lists only the last change and twelve before it. A process took an
   older milestone on trust, since the client may have slept through that many changes of the real store.
-- **Fix.** The catalog and every server's view keep the milestones that the membership no longer lists (`View.Unlisted`).
-  Nothing is taken on trust.
+- **Fix.** The catalog and every server's view keep the milestones that the membership no longer lists
+  (`View.Unlisted`). Nothing is taken on trust.
 - **Cost.** From the fourteenth change on, 9 bytes for each change, for good: in snapshots, in whole views, and in every
   delta that has a membership. A member that lags behind a change refuses such an old milestone until it has caught up.
 - **Test.** `TestNoNumberOfChangesHidesThatAHistoryLacksAMilestone`.

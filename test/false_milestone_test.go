@@ -17,6 +17,10 @@ import (
 // serveFromAnotherHistory gives each client one value, with a milestone that the cluster lacks. It does so in the server's
 // place, which it then leaves.
 func (s *theft) serveFromAnotherHistory(value tso.Timestamp, clients ...map[string]*tso.Client) {
+	for _, other := range without(s.Servers(), s.server) { // No standby may answer first.
+		other.Pause()
+		defer other.Resume()
+	}
 	s.server.Kill()
 	answer := func(wire.Request) wire.Reply {
 		return wire.Reply{Verdict: wire.Issued, First: stamp.Timestamp(value), Milestone: ids.MilestoneOf(5, endOfTime)}
@@ -27,8 +31,7 @@ func (s *theft) serveFromAnotherHistory(value tso.Timestamp, clients ...map[stri
 	for _, some := range clients {
 		for name, client := range some {
 			if got, err := client.Next(deadline(s.t, promise), 1); got != value {
-				s.t.Logf("too slow for the client of %s, which got %d, %v", name, got, err)
-				delete(some, name)
+				s.t.Fatalf("the client of %s got %d, %v, and not the stand-in's value", name, got, err)
 			}
 		}
 	}

@@ -53,7 +53,8 @@ func (c *Core) ReliesOnServers() bool { return c.history.milestone() != c.histor
 // ForgetServed drops the milestone that came with values, because a thief may have made it up.
 func (c *Core) ForgetServed() { c.history.served = 0 }
 
-// KeepServed gives a new core the milestone that has come with the values of the core that it replaces. No member can have planted that.
+// KeepServed gives a new core the milestone that has come with the values of the core that it replaces. No member
+// can have planted that.
 func (c *Core) KeepServed(old *Core) { c.history.served = old.history.served }
 
 // namedAfter returns the highest milestone that a member has named, once the client has taken in a member's list.

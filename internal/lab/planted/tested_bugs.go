@@ -123,6 +123,9 @@ var testedBugs = []bug{
 	plant("a client never learns the new members", "core/client/locate.go",
 		"useless := reply.Verdict", "useless := true || reply.Verdict").
 		caughtBy(simulator, "TestThoseWhoMissedEveryChangeFindTheNewMembers"),
+	plant("a client returns values without keeping their milestone", "../client.go",
+		"(w.known || c.accept(w))", "true").
+		caughtBy(".", "TestRequestsCarryTheMilestoneOfEarlierValuesThoughTheClientStartsOver"),
 
 	// The lock between a member's core and its grant path.
 	plant("the grant path lets go of its lock between checking and recording", "core/store/grants.go",
