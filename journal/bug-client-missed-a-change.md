@@ -27,6 +27,9 @@ Date: 2027-01-06. Found by an independent tester.
   `TestOneForwardedValueKeepsAClientOutOfASecondStore`, `TestOneValueKeepsAClientUnderTLSOutOfASecondStore`,
   `TestRequestsCarryTheMilestoneOfEarlierValuesThoughTheClientStartsOver` and
   `TestStolenServerCannotPlantAMilestoneForGood`. `spec/milestone.pml` models the rules.
+- **Milestones hid a planted bug,** in which a member grants a lease to a primary that has missed changes of members.
+  The test's client kept away from that primary by itself.
+  `TestPrimaryThatMissedTwoChangesServesNoClientThatMissedThemToo` catches it.
 
 ## What is left
 

@@ -95,7 +95,7 @@ var testedBugs = []bug{
 	// Changes of the store's members. A seed rarely lines up two changes with the right cut.
 	plant("a member grants a round from an earlier membership", "core/store/grants.go",
 		" || staleMembers {", " || staleMembers && false {").
-		caughtBy(simulator, "TestPrimaryThatMissedTwoChangesGetsNoLeaseFromTheOldMembers"),
+		caughtBy(simulator, "TestPrimaryThatMissedTwoChangesServesNoClientThatMissedThemToo"),
 	plant("a newcomer's grant counts toward a lease", "core/server/renew.go",
 		"slices.Index(s.store.counted, m.address)", "slices.Index(s.store.members, m)").
 		and("core/server/ask.go", " || s.current.exclusive < p.taken.round", "").

@@ -165,6 +165,22 @@ func TestNewcomersGrantMakesNoLease(t *testing.T) {
 // The primary's view still shows the first three members. Two of those go on granting, while two of the latest three revoke it.
 func TestPrimaryThatMissedTwoChangesGetsNoLeaseFromTheOldMembers(t *testing.T) {
 	s := newOrderScenario(t, trusting(3))
+	s.missTwoChanges()
+	s.askBothSides(2 * time.Second)
+}
+
+// A member or another server would give the client a milestone, and that alone would keep it from the old primary.
+func TestPrimaryThatMissedTwoChangesServesNoClientThatMissedThemToo(t *testing.T) {
+	s := newOrderScenario(t, trusting(3))
+	s.get(s.Clients[0], 1)
+	s.Cut(s.Clients[:1], s.Members)
+	s.Clients[0].Pause()
+	s.missTwoChanges()
+	s.Clients[0].Resume()
+	s.askBothSides(recoveryLimit)
+}
+
+func (s scenario) missTwoChanges() {
 	primary, removed, kept := s.Primary(1), s.followers()[0], s.followers()[1]
 	newcomer := s.halfAdd()
 	s.Cut([]*Machine{removed}, where(s.Others(removed), func(m *Machine) bool { return m != primary }))
@@ -173,7 +189,6 @@ func TestPrimaryThatMissedTwoChangesGetsNoLeaseFromTheOldMembers(t *testing.T) {
 	s.do(addMember(newcomer))
 	s.do(removeDead(removed))
 	s.cutOff(primary, removed, kept, s.Clients[0])
-	s.askBothSides(2 * time.Second)
 }
 
 // The primary's long lease comes from two members, and neither is among the two that revoke it two changes later.
