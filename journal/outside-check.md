@@ -420,3 +420,17 @@ a promise, all by known issues.** They are the table's rows without `successors`
 `clock-one-wrong` also in 6+lease, at 12.8 s. In `old-membership`, promise 18 broke only in 5+lease, and the run of
 4+tls+lease stayed invalid for lack of CPU. Every promise was exercised. `mixture-wild` 5+tls and `strict-restart`
 3+tls+lease were starved, and were made once more; the first then held.
+
+An independent check ran all of it once more at commit b091486, with `-seed 3`, in 22 minutes. Its 312 runs had
+25,537,583 answers and 39,577 confirmed commands, and every promise was exercised. **Seventeen runs broke a promise, all by
+known issues.** Three of those stayed invalid for lack of CPU. Another 21 were starved, and were made once more.
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership` | 4, 3+tls+lease, 5+lease, 6+lease | 1, 2, 9, 10; in 5+lease also 18, and 4d: 12.1 s | As above; and a caller's own timeouts. |
+| `old-majority-clocks` | 3+tls+lease, 5+lease | 2, 10 | As above. |
+| `strict-restart` | 3+tls+lease, 5+lease, 6+tls | 4a to 4e: to 16.3 s | As above. |
+| `clock-doubt` | 3+tls+lease, 5+lease | 4a to 4e: to 15.1 s | As above. |
+| `advance-interrupted` | 3; 5+tls | 4a to 4d: to 16.6 s; 4d: 10.8 s | As above; a caller's own timeouts. |
+| `bare-restart` | 5+tls | 4a to 4d: 13.6 s | An advance began 50 ms before the leader was switched off, so the odd store suspended its tenant. |
+| `clock-one-wrong` | 5+tls, 5+lease, 6+tls | 4d, and so 16: to 12.8 s | As above. |

@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/stamp"
@@ -165,4 +167,27 @@ func TestFailedRevocationByNameSaysWhichKeysToRepeatItWith(t *testing.T) {
 	key := assert.Must(r.issueOperator("bob").Self()).Key.String()
 	killAll(r.Members()[:2])
 	rejects(t, r.Cluster, "cert revoke bob --timeout 2s", "once with each of these key IDs: "+key)
+}
+
+func TestRunningClientIsServedForATenantThatItsRenewedCertificateAdds(t *testing.T) {
+	r := start(t, shape{Config: secure, idle: true})
+	billing := trust.Identity{Role: trust.Client, Name: "billing", Tenants: trust.Tenants{{First: 1, Last: 1}}}
+	files := tso.WithCertificates(assert.Must(r.Certify(billing)))
+	clients := []*tso.Client{r.dial(files), r.dial(files, tso.WithStreamsOnly())}
+	expect := func(tenant tso.TenantID, want error) {
+		t.Helper()
+		for i, client := range clients {
+			if _, err := client.Next(deadline(t, promise), tenant); !errors.Is(err, want) {
+				t.Errorf("client %d, tenant %d: %v; want %v", i, tenant, err, want)
+			}
+		}
+	}
+	expect(1, nil)
+	expect(2, tso.ErrForbidden)
+
+	billing.Tenants[0].Last = 2
+	assert.Must(r.Certify(billing))
+	time.Sleep(time.Second) // The files are read again once a second.
+	expect(2, nil)
+	expect(3, tso.ErrForbidden)
 }

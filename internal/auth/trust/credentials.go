@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerline/tso/internal/base/ids"
 )
 
 // The files of a directory of credentials. A Kubernetes TLS secret uses the same names.
@@ -54,6 +56,8 @@ type Credentials struct {
 type contents struct {
 	config                    *tls.Config
 	expires, authorityExpires time.Time
+	tenants                   Tenants
+	tenantsChanged            bool // An earlier certificate was for other tenants.
 }
 
 // FromConfig returns credentials with a configuration's certificate and RootCAs. They are never reloaded.
@@ -82,7 +86,8 @@ func read(dir string) (*contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := identify(own.Leaf); err != nil {
+	self, err := identify(own.Leaf)
+	if err != nil {
 		return nil, err
 	}
 	authorities, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
@@ -103,7 +108,7 @@ func read(dir string) (*contents, error) {
 	// then be told that it has no certificate, which is misleading, so always send it.
 	show := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &own, nil }
 	config := &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}, GetClientCertificate: show}
-	return &contents{config, own.Leaf.NotAfter, slices.MinFunc(expiries, time.Time.Compare)}, nil
+	return &contents{config: config, expires: own.Leaf.NotAfter, authorityExpires: slices.MinFunc(expiries, time.Time.Compare), tenants: self.Tenants}, nil
 }
 
 // reload reads the files again if reloadInterval has passed, and returns the current contents. If the files cannot
@@ -126,10 +131,18 @@ func (c *Credentials) readAgain(done func()) {
 	defer done()
 	defer c.reading.Unlock()
 	if files, err := read(c.dir); err == nil {
+		old := c.current.Load()
+		files.tenantsChanged = old.tenantsChanged || !slices.Equal(old.tenants, files.tenants)
 		c.current.Store(files)
 	} else {
 		c.log.Warn("cannot reload the certificates; keeping the old ones", "dir", c.dir, "reason", err)
 	}
+}
+
+// NowCovers reports whether the certificate covers a tenant, and has replaced one that may not have.
+func (c *Credentials) NowCovers(tenant ids.TenantID) bool {
+	files := c.reload()
+	return files.tenantsChanged && files.tenants.Allow(tenant)
 }
 
 // config returns a configuration for one handshake.

@@ -70,6 +70,27 @@ func (l *callList) next(from place) span {
 	return span{from, rest[tooMany-1].to}
 }
 
+// closeGaps gives the calls new places, if cancelled ones have left gaps between them. A request asks for the gaps too.
+// No earlier request is for the new places.
+func (l *callList) closeGaps() {
+	var wanted place
+	for _, s := range l.slots {
+		if s.call != nil {
+			wanted += s.to - s.from
+		}
+	}
+	if l.empty() || wanted == l.end-l.oldest() {
+		return
+	}
+	slots := l.slots
+	l.slots, l.live = nil, 0
+	for _, s := range slots {
+		if s.call != nil {
+			l.push(s.call)
+		}
+	}
+}
+
 func (l *callList) remove(call *Call) {
 	l.slots[l.search(call.start)].call, call.tenant = nil, nil
 	l.live--

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 func (s *fixture) limit(tenant ids.TenantID, rates catalog.Rates) {
@@ -135,5 +136,19 @@ func BenchmarkAskBesideLimits(b *testing.B) {
 				ask()
 			}
 		})
+	}
+}
+
+// Servers keep nothing on disk, so one that has just started cannot tell a tenant that has used its limit from one whose
+// calls have waited out an outage.
+func TestLimitHoldsAtAServerThatHasNoRecordOfTheTenant(t *testing.T) {
+	if knownbug.Expect(t, `seconds' worth at once`) {
+		return
+	}
+	s := begin(t)
+	s.limit(1, catalog.Rates{Values: 10})
+	clear(s.allowances)
+	if served := s.servedOf(100, 1, 10); served > 2 {
+		t.Errorf("the tenant took %d seconds' worth at once", served)
 	}
 }

@@ -18,3 +18,21 @@ func TestForwarderKeepsValuesThatArriveAfterItsRepeatWasThrottled(t *testing.T) 
 	s.issue(first, 100)
 	s.expect(call, 100)
 }
+
+func TestThrottledTenantDoesNotAskForTheValuesOfCancelledCalls(t *testing.T) {
+	s := begin(t)
+	first := s.call(1)
+	s.refuse(s.sentTo("primary"), wire.OverLimit)
+	cancelled := s.start(&Call{Tenant: 1, Count: 1000})
+	second, third := s.call(1), s.call(1)
+	s.cancel(cancelled)
+	s.pass(200 * ms)
+	request := s.sentTo("primary")
+	if request.Count != 3 {
+		t.Fatalf("it asks for %d values", request.Count)
+	}
+	s.issue(request, 100)
+	s.expect(first, 100)
+	s.expect(second, 101)
+	s.expect(third, 102)
+}

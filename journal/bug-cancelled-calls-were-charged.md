@@ -1,0 +1,11 @@
+# A limited tenant paid for its cancelled calls
+
+Date: 2027-01-06. Found by an independent tester.
+
+- **How it showed.** While a tenant paid off a debt of 3 s, one caller waited, and another cancelled and repeated a call
+  for 1,000 values every 100 ms. The first waited 14 s, though the tenant took half of its limit.
+- **Cause.** A request asks for all the values from the oldest waiting call to the newest, those of cancelled calls in
+  between included. The primary charged them, which made a new debt.
+- **Fix.** When a throttled tenant may ask again, its calls are numbered afresh, without the gaps.
+- **Cost.** One pass over that tenant's waiting calls every 200 ms. A late answer to an earlier request is then not used.
+- **Test.** `TestThrottledTenantDoesNotAskForTheValuesOfCancelledCalls`.
