@@ -332,7 +332,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Two failovers under a long lease were slower than they had to be](bug-slow-long-lease.md)
 - [A server was revoked for an overload that all servers shared](bug-all-servers-at-their-limit.md)
 - [A far member did not stand in for a near one that was of no use](bug-useless-near-member.md)
-- [Clients on many islands starve, because claims are not fair](bug-unfair-claims.md) (**open**)
+- [Clients on many islands starved, because claims were not fair](bug-unfair-claims.md) (**open** for very many or far ones)
+- [A very far server took its long path for congestion, and claimed too late](bug-far-server-taken-for-congested.md)
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
 - [A client stayed at a dead member that its list named twice](bug-member-named-twice.md)
 - [The balancer stopped after the clocks were set back](bug-balancer-waited-for-clocks.md)

@@ -16,9 +16,8 @@ Date: 2027-01-06. Found by an independent tester.
 - **Cost.** Claimed groups stay on the poor link for up to 10 s after a cut has ended. While the cut lasts, their
   tenants wait anew after each 10 s of service, for a registration and a claim. The longest waits in the simulator, over
   six seeds: 4.7 s at 75 ms each way, 6.4 s at 150 ms, 8.0 s at 250 ms, and 6.0 s at 30% loss.
-- **Open.** At 400 ms each way those steps take 8.7 s to a little over 10 s, of which 3.4 s is the wait of a server
-  that may be congested. `TestVeryFarServerRegistersAndClaimsAgainInTime` shows it. That wait was left as it is, since
-  it keeps the servers of an overloaded fleet from claiming each other's groups.
+- **Later.** At 400 ms each way those steps took a little over 10 s, which has
+  [a fix of its own](bug-far-server-taken-for-congested.md).
 - **Tests,** in `internal/lab/sim`: `TestOnlyServerInReachServesThoughItsLinkToTheStoreIsTheWorst`,
   `TestFarServerThatLeadsNothingIsNotRevokedAgain`, `TestServerClaimsThoughEveryRoundTakesLongerThanAClaim` and
   `TestServerWithABadLinkKeepsTheGroupsThatItClaimedOnlyForAWhile`.

@@ -73,24 +73,26 @@ func (c *Core) stepSearch() {
 }
 
 // nextHelper returns the server off a tenant's route to ask next, if there is one. The route's former members come
-// first, then servers that have answered lately, and then any other. Each rests after its turn.
+// first, then servers that have answered lately, and then any other. Each rests after its turn. A former member
+// that has just been asked in vain has no precedence, or a route that keeps changing would take up all the turns.
 func (c *Core) nextHelper(t *tenant) (helper *destination) {
 	udpWorks := c.streams.lastDatagram.Within(maxTimeout, c.now)
 	if udpWorks && !c.search.helpers.allows(c.now) {
 		return nil
 	}
-	best := -1
+	// If the store answers, this is no outage, and one server may be in reach. Asking all in order finds it sooner than chance does.
+	best, inOrder := -1, !c.store.failing(c.now)
 	for i, offset := 0, c.config.Rand.IntN(len(c.known)+1); i < len(c.known); i++ {
 		d, rank := c.known[(offset+i)%len(c.known)], 0
 		switch {
 		case d.named == byNobody || slices.Contains(t.members, d) || d.searched.Within(probeRound, c.now):
 			continue
-		case slices.Contains(t.former, d):
+		case slices.Contains(t.former, d) && !(d.failures > 0 && d.sent.Within(probeRound, c.now)):
 			rank = len(c.known)
 		case d.answered.Within(pathLife, c.now) && !d.leaseless:
 			rank = 1
 		}
-		if rank > best {
+		if rank > best || rank == best && inOrder && max(d.searched, d.sent) < max(helper.searched, helper.sent) {
 			helper, best = d, rank
 		}
 	}
@@ -132,6 +134,20 @@ func (c *Core) noteRelay(g *datagram, t *tenant, streamed bool) {
 		} else if t.searching {
 			c.timers.set(&t.timer, c.now)
 		}
+	}
+}
+
+// noteOnlyServerInReach takes in that a server with a lease has answered for a tenant. If all the tenant's own are failing, it may be cut off from
+// them too, and can then claim their groups only while it is asked. So it becomes the relay before it has served, unless there is a better one.
+func (c *Core) noteOnlyServerInReach(d *destination, t *tenant) {
+	if !t.searching || !t.routeFailing(c.now) || d.named == byNobody || c.streams.keeps(d.address) {
+		return
+	}
+	if c.streams.revived.Within(probeRound, c.now) {
+		return // An outage is ending, and this server may only be the first to answer.
+	}
+	if relay := c.relay(); relay == nil || relay == d || relay.failing(c.now) {
+		c.search.relay, c.search.relayed = d, c.now
 	}
 }
 

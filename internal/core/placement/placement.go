@@ -57,6 +57,8 @@ type Input struct {
 	// ReadyFor says for how long, without a break, the leader has heard that a server is ready. Zero means that the
 	// server is not ready.
 	ReadyFor func(*catalog.Server) time.Duration
+	// Claimed holds the groups that servers have lately claimed. Their clients may reach no other server, and have yet to be served.
+	Claimed map[ids.GroupID]bool
 }
 
 // Planner remembers the loads, which the catalog does not. The zero value has measured nothing. A new leader starts with

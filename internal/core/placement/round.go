@@ -94,7 +94,7 @@ func (r *round) eligible(s *catalog.Server) bool {
 
 // movable reports whether a group may be changed merely to improve the balance.
 func (r *round) movable(g *group) bool {
-	return !g.taken && (r.Eager || r.Now.Apart(g.Touched) >= cooldown)
+	return !g.taken && (r.Eager || r.Now.Apart(g.Touched) >= cooldown && !r.Claimed[g.ID])
 }
 
 // withinBudget reports whether the round may start one more operation of a kind.

@@ -3,6 +3,7 @@ package server
 import (
 	"math"
 	"math/bits"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/lease"
@@ -103,4 +104,28 @@ func (r *routineRounds) missedBy(member int) bool { return r.reported&(1<<member
 // granters counts the members whose grants had come when the latest round fell due.
 func (r *routineRounds) granters(members int) int {
 	return bits.OnesCount(^r.missed & (1<<members - 1))
+}
+
+// storePath tells a long path to the store from a congested one. Both make rounds late. But a queue grows and shrinks, and
+// drops what it cannot hold, while a long path takes the same time for every round.
+type storePath struct {
+	since             clock.Instant // Since when no round has been lost, and none has strayed from the others.
+	granted           clock.Instant // When the latest was granted.
+	quickest, slowest time.Duration // Of those rounds.
+}
+
+// steadySpread is the share of a round trip by which the rounds on a steady path may differ: one part in four.
+const steadySpread = 4
+
+// noteGranted takes in a round that has got its majority, and whether the one before it has not.
+func (p *storePath) noteGranted(now clock.Instant, roundTrip time.Duration, skipped bool) {
+	p.granted, p.quickest, p.slowest = now, min(p.quickest, roundTrip), max(p.slowest, roundTrip)
+	if skipped || p.slowest-p.quickest > p.quickest/steadySpread {
+		p.since, p.quickest, p.slowest = now, roundTrip, roundTrip
+	}
+}
+
+// steady reports whether rounds are being granted, and have all taken about the same time for as long as a congested server would wait.
+func (p *storePath) steady(now clock.Instant) bool {
+	return p.granted.Within(lease.AdaptiveCap, now) && p.granted.Sub(p.since) >= congestedClaimWait
 }

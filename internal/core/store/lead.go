@@ -26,6 +26,8 @@ type duties struct {
 	members     memberChange
 	sawEveryLog bool // See seesEveryLog.
 
+	claimLines map[ids.GroupID]*claimLine // See claims.go.
+
 	// The latest RemoveServer's ID, and when it first came.
 	removing      uint64
 	removingSince clock.Instant

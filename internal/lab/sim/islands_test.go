@@ -10,11 +10,10 @@ import (
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
-// Eight servers reach the store but not one another. Each has a client that reaches only it and the store, and all the
-// clients keep asking for the same three tenants. So each group must visit every island within 10 s.
-func TestClientsOnManyIslandsAreAllServedInTime(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // Which claim wins depends on the seed.
-	s := newOrderScenario(t, withLease(adaptive), func(s *Setup) { s.Servers = 8 })
+// serveIslands cuts every server off from the others. Each has a client that reaches only it and the store, and all the
+// clients keep asking for the same tenants, one in each group. So each group must visit every island within 10 s.
+func (s scenario) serveIslands() {
+	s.t.Helper()
 	each(s.Clients, (*Machine).Kill)
 	var islands [][]*Machine
 	for _, server := range s.Servers {
@@ -25,14 +24,49 @@ func TestClientsOnManyIslandsAreAllServedInTime(t *testing.T) {
 	for i, island := range islands {
 		s.Cut(island, slices.Concat(islands[:i]...))
 	}
-	calls := make([]*Call, 3*len(islands))
+	groups := s.setup.Groups
+	calls := make([]*Call, groups*len(islands))
+	var longest time.Duration
 	for range 3000 {
 		for i, call := range calls {
+			if call != nil && call.Ended {
+				s.expect(call.Outcome == history.Issued, "not served: %v", call)
+				longest = max(longest, call.Wait())
+			}
 			if call == nil || call.Ended {
-				s.expect(call == nil || call.Outcome == history.Issued, "not served: %v", call)
-				calls[i] = islands[i/3][0].Call(ids.TenantID(1+i%3), 1, recoveryLimit)
+				calls[i] = islands[i/groups][0].Call(ids.TenantID(1+i%groups), 1, recoveryLimit)
 			}
 		}
 		s.Run(10 * time.Millisecond)
 	}
+	s.t.Logf("the longest wait was %v", longest)
+}
+
+func TestClientsOnManyIslandsAreAllServedInTime(t *testing.T) {
+	newOrderScenario(t, withLease(adaptive), func(s *Setup) { s.Servers = 8 }).serveIslands()
+}
+
+// Most of these servers are in none of the groups, so their clients must first find them.
+func TestClientsFindTheirIslandsAmongManyServers(t *testing.T) {
+	newOrderScenario(t, withLease(adaptive), func(s *Setup) { s.Servers, s.Groups, s.Tenants = 12, 12, 12 }).serveIslands()
+}
+
+// The others' claims always arrive sooner. And once it has a group, they would take it back before its first round had ended.
+func TestIslandThatIsFarFromTheStoreGetsItsTurn(t *testing.T) {
+	s := newScenario(t, withLease(adaptive), func(s *Setup) { s.Servers = 8 })
+	s.disturbBoth(s.Servers[:1], s.Members, Noise{Lag: 150 * ms})
+	each(s.Servers, func(m *Machine) { m.BiasTime(0) }) // Or one would wait for a higher ceiling at every turn.
+	s.Run(5 * time.Second)
+	s.serveIslands()
+}
+
+// Each turn takes four round trips to the store, so eight turns take over 10 s.
+func TestClientsOnManyFarIslandsAreAllServedInTime(t *testing.T) {
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
+	s := newScenario(t, withLease(adaptive), func(s *Setup) { s.Servers = 8 })
+	s.disturbBoth(s.Servers, s.Members, Noise{Lag: 200 * ms})
+	s.Run(5 * time.Second)
+	s.serveIslands()
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/lab/history"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // servedThroughout has a client ask for every tenant twice a second, and holds each call to the 10 s.
@@ -53,7 +52,6 @@ func TestServerClaimsThoughEveryRoundTakesLongerThanAClaim(t *testing.T) {
 }
 
 func TestVeryFarServerRegistersAndClaimsAgainInTime(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // About one of the store's tries in ten is late.
 	hideAllButAPoorServer(t, Noise{Lag: 400 * ms}, 10*time.Minute)
 }
 

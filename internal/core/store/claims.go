@@ -1,0 +1,137 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+)
+
+// A partition can leave several servers that each have clients waiting for one group, and cannot forward to one another. The
+// group must then visit them all. The catalog takes the first claim of an epoch, which would always be from the servers
+// that are nearest to the store. So the leader keeps a line of claimants for each group, and lets a claim into the log only
+// when it is that claimant's turn.
+//
+// The lines are only in the leader's memory. Claims are repeated, so a new leader soon has lines of its own.
+
+const (
+	// claimGap is the silence after which a claimant holds up nobody. It allows for a few lost claims.
+	claimGap = 400 * time.Millisecond
+	// turnLimit is the longest that others wait for a slow claimant to take one step: to hear of the group's present epoch, or
+	// to serve once it has the group.
+	turnLimit = 2 * behindLimit
+	// maxClaimants bounds a line. A server that finds it full waits for a place.
+	maxClaimants = 64
+)
+
+// claimLine is the servers that have lately claimed one group.
+type claimLine struct {
+	epoch   ids.Epoch
+	waiting []claimant    // In the order of their first claims.
+	won     clock.Instant // When a claimant was found to be that epoch's primary. Zero if none is.
+}
+
+type claimant struct {
+	address ids.Address
+	claimed clock.Instant // When its latest claim came.
+	epoch   ids.Epoch     // The latest that it has named.
+	keptUp  clock.Instant // When it last named the group's present epoch, or a later one than before.
+}
+
+// claimsInTurn puts a server in line for the groups that it claims, and returns the claims that need not wait.
+func (m *Member) claimsInTurn(p *catalog.Proposal) (inTurn []catalog.Claim) {
+	s, d := m.catalog.Incarnation(p.Server, p.Incarnation), &m.role.duties
+	if s == nil || s.State != catalog.Live {
+		return nil
+	}
+	if d.claimLines == nil {
+		d.claimLines = map[ids.GroupID]*claimLine{}
+	}
+	for _, claim := range p.Claim {
+		g := m.catalog.Groups[claim.Group]
+		if g == nil || g.Primary == p.Server || claim.Epoch > g.Epoch {
+			continue
+		}
+		line := d.claimLines[g.ID]
+		if line == nil {
+			line = &claimLine{epoch: g.Epoch}
+			d.claimLines[g.ID] = line
+		}
+		line.follow(m.now, g)
+		ahead := line.join(m.now, p.Server, claim.Epoch)
+		if !slices.ContainsFunc(ahead, m.stillClaims) && !m.winnerHasYetToServe(line, g) {
+			inTurn = append(inTurn, claim)
+		}
+	}
+	return inTurn
+}
+
+// follow takes a group's new primary out of the line.
+func (l *claimLine) follow(now clock.Instant, g *catalog.Group) {
+	if l.epoch == g.Epoch {
+		return
+	}
+	l.epoch, l.won = g.Epoch, 0
+	if at := l.placeOf(g.Primary); at >= 0 {
+		if l.waiting[at].claimed.Within(turnLimit, now) {
+			l.won = now
+		}
+		l.waiting = slices.Delete(l.waiting, at, at+1)
+	}
+}
+
+func (l *claimLine) placeOf(address ids.Address) int {
+	return slices.IndexFunc(l.waiting, func(c claimant) bool { return c.address == address })
+}
+
+// join records a claim for an epoch, and returns the claimants that stand before its server.
+func (l *claimLine) join(now clock.Instant, address ids.Address, epoch ids.Epoch) (ahead []claimant) {
+	at := l.placeOf(address)
+	if at < 0 {
+		at = len(l.waiting)
+		if at == maxClaimants {
+			return l.waiting
+		}
+		l.waiting = append(l.waiting, claimant{address: address})
+	}
+	c := &l.waiting[at]
+	c.claimed = now
+	if epoch == l.epoch || epoch > c.epoch {
+		c.epoch, c.keptUp = epoch, now
+	}
+	return l.waiting[:at]
+}
+
+// stillClaims reports whether a claimant is worth waiting for. One whose view is stuck names an old epoch for ever, in vain.
+func (m *Member) stillClaims(c claimant) bool {
+	return c.claimed.Within(claimGap+m.distance(), m.now) && c.keptUp.Within(turnLimit, m.now)
+}
+
+// winnerHasYetToServe reports whether a claimant has just got a group, and has not completed a round of renewals since. Until
+// then it can answer nobody, so the next claim would waste its turn.
+func (m *Member) winnerHasYetToServe(line *claimLine, g *catalog.Group) bool {
+	if !line.won.Within(turnLimit, m.now) || !m.Hears(m.now, g.Primary) {
+		return false
+	}
+	return m.contacts.byIncarnation[m.catalog.Servers[g.Primary].Incarnation].confirmed < g.Promoted
+}
+
+// claimedGroups returns the groups that have been claimed in about the last claimMemory.
+func (m *Member) claimedGroups() map[ids.GroupID]bool {
+	claimed := map[ids.GroupID]bool{}
+	for id := range m.role.duties.claimLines {
+		claimed[id] = true
+	}
+	return claimed
+}
+
+// sweepClaimLines forgets the claimants that have stopped. Until then one keeps its place, since its client may only have paused.
+func (m *Member) sweepClaimLines() {
+	maps.DeleteFunc(m.role.duties.claimLines, func(_ ids.GroupID, line *claimLine) bool {
+		line.waiting = slices.DeleteFunc(line.waiting, func(c claimant) bool { return !c.claimed.Within(claimMemory, m.now) })
+		return len(line.waiting) == 0
+	})
+}
