@@ -12,7 +12,7 @@ Date: 2027-01-05. Found by the review of e69f4ed.
 - **Tests.** `slow_store_test.go` in the simulator.
 - **Attacked.** An independent check found that under TLS such a server would stop forwarding after 8 s, because only a
   lease showed that its list of revoked keys was current. Grants that are less than a second late now show that too
-  (`TestViewIsCurrentOnAPathSlowerThanTheLeaseUnlessItsNewsIsOld`). On a still slower path it serves only its own
-  groups.
+  (`TestViewIsCurrentOnAPathSlowerThanTheLeaseButOnlyAsOfItsLastRound`). Still slower paths
+  [came later](bug-servers-a-second-away.md).
 - **Attacked again.** For leases of 30 ms to 3 s and round trips of up to 2.7 s, that change let no view count as
   current for over 1.1 s after its round began. A long lease alone [could](bug-forwarding-on-late-grants.md).

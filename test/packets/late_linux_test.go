@@ -36,6 +36,26 @@ func TestLateTheStoreWorksOverSlowPaths(t *testing.T) {
 	}
 }
 
+// Ceilings are raised over TCP. A server that cannot connect is served from its last ceiling, and falls behind for good.
+func TestTimestampsStayNearRealTimeThoughServersAreOverASecondFromTheStore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes half a minute")
+	}
+	r := start(t, shape{})
+	if r == nil {
+		return
+	}
+	r.set(weather{storeDelay: 600 * time.Millisecond})
+	r.owesThroughout(r.client, 20*time.Second, "the round trips to the store grew to 1.2 s")
+	asked := time.Now()
+	ts, err := r.client.Next(r.within(promise), 1)
+	if lag := asked.Sub(ts.Time()); err != nil || lag > promise/2 {
+		t.Errorf("the timestamp is %v behind: %v", lag, err)
+	} else {
+		t.Logf("the timestamp is %v behind", lag)
+	}
+}
+
 // restartsOverLossyLinks restarts every process but one member, ten times over. Every link loses 2%,
 // at a round trip of 150 ms. The store must send a snapshot to a member, and a whole view to each server.
 func restartsOverLossyLinks(t *testing.T, s shape) {

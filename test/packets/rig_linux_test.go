@@ -39,10 +39,13 @@ type host byte
 func (h host) address() string { return fmt.Sprintf("10.1.0.%d:7001", h) }
 func (h host) listen() string  { return fmt.Sprintf("10.0.0.%d:7001", h) }
 
-// weather is what the network does. The delay is the same for all packets, so none overtakes another.
+// weather is what the network does. No packet overtakes another on its path.
 type weather struct {
 	delay time.Duration
-	loss  float64
+	// storeDelay is added between the servers and the store's members.
+	storeDelay time.Duration
+
+	loss float64
 }
 
 type shape struct {
@@ -117,15 +120,21 @@ func (r *rig) relay() {
 		data []byte
 		due  time.Time
 	}
-	line := make(chan held, 1<<16)
-	go func() {
-		for h := range line {
-			time.Sleep(time.Until(h.due))
-			tun.Write(h.data)
-		}
-	}()
+	line, storeLine := make(chan held, 1<<16), make(chan held, 1<<16)
+	for _, line := range []chan held{line, storeLine} {
+		go func() {
+			for h := range line {
+				time.Sleep(time.Until(h.due))
+				tun.Write(h.data)
+			}
+		}()
+	}
+	serverToMember := func(a, b byte) bool {
+		return slices.Contains(r.servers, host(a)) && slices.Contains(r.members, host(b))
+	}
 	go func() {
 		defer close(line)
+		defer close(storeLine)
 		for buffer := make([]byte, 2000); ; {
 			n, err := tun.Read(buffer)
 			if err != nil {
@@ -139,7 +148,11 @@ func (r *rig) relay() {
 				continue
 			}
 			buffer[13], buffer[17] = buffer[17], buffer[13]
-			line <- held{slices.Clone(buffer[:n]), time.Now().Add(w.delay)}
+			if w.storeDelay > 0 && (serverToMember(from, to) || serverToMember(to, from)) {
+				storeLine <- held{slices.Clone(buffer[:n]), time.Now().Add(w.delay + w.storeDelay)}
+			} else {
+				line <- held{slices.Clone(buffer[:n]), time.Now().Add(w.delay)}
+			}
 		}
 	}()
 }

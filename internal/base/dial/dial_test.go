@@ -35,6 +35,21 @@ func TestALostSYNDelaysNoLaterAttempt(t *testing.T) {
 	conn.Close()
 }
 
+// Every attempt takes longer than the Timeout to connect.
+func TestAPatientAttemptConnectsOnALongPath(t *testing.T) {
+	far := listen(t).Addr().String()
+	dialer := Dialer{Patience: time.Minute, Dialer: net.Dialer{Timeout: HedgeDelay / 4}}
+	dialer.ControlContext = func(ctx context.Context, _, _ string, _ syscall.RawConn) error {
+		Sleep(ctx, 3*HedgeDelay)
+		return ctx.Err()
+	}
+	conn, _, err := dialer.Dial(t.Context(), far, far, far)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
+}
+
 func TestARefusalDecidesForItsAddressAlone(t *testing.T) {
 	first, second := listen(t), listen(t)
 	a, b := first.Addr().String(), second.Addr().String()

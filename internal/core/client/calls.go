@@ -91,6 +91,15 @@ func (l *callList) closeGaps() {
 	}
 }
 
+// markConfirming sets Confirming in the calls of a span.
+func (l *callList) markConfirming(s span, confirming bool) {
+	for _, slot := range l.within(s) {
+		if slot.call != nil {
+			slot.call.Confirming = confirming
+		}
+	}
+}
+
 func (l *callList) remove(call *Call) {
 	l.slots[l.search(call.start)].call, call.tenant = nil, nil
 	l.live--

@@ -9,8 +9,8 @@ import (
 )
 
 // Under TLS a server forwards only while its view is current, since it might otherwise have missed a key's revocation.
-func TestViewIsCurrentOnAPathSlowerThanTheLeaseUnlessItsNewsIsOld(t *testing.T) {
-	for roundTrip, want := range map[time.Duration]bool{400 * time.Millisecond: true, 800 * time.Millisecond: true, 2 * time.Second: false} {
+func TestViewIsCurrentOnAPathSlowerThanTheLeaseButOnlyAsOfItsLastRound(t *testing.T) {
+	for _, roundTrip := range []time.Duration{400 * time.Millisecond, 800 * time.Millisecond, 2 * time.Second} {
 		s := beginWithLease(t, lease.AdaptiveCap)
 		for range 2 * roundTrip / time.Millisecond {
 			s.pass(time.Millisecond)
@@ -28,8 +28,8 @@ func TestViewIsCurrentOnAPathSlowerThanTheLeaseUnlessItsNewsIsOld(t *testing.T) 
 		if s.Ready(s.at) != nil || s.current.holder.Holds(s.at) {
 			t.Fatalf("at a round trip of %v, the server does not serve without a lease", roundTrip)
 		}
-		if got := s.ViewIsCurrent(s.at); got != want {
-			t.Errorf("at a round trip of %v, the view is current: %t; want %t", roundTrip, got, want)
+		if current, age := s.ViewIsCurrent(s.at), s.at.Sub(s.ViewAsOf()); !current || age < roundTrip {
+			t.Errorf("at a round trip of %v, the view is current: %t, as of %v ago", roundTrip, current, age)
 		}
 	}
 }

@@ -23,20 +23,6 @@ func TestStartingAMemberWhileNoDiskSavesStopsNoService(t *testing.T) {
 	s.expectServed(s.Clients[0], 2)
 }
 
-func TestServersOverASecondFromTheStoreForwardForOneAnother(t *testing.T) {
-	if knownbug.Expect(t, `was not served within 10 s`) {
-		return
-	}
-	s := newStory(t, withLease(adaptive))
-	s.disturbBoth(s.Servers, s.Members, Noise{Lag: 600 * ms})
-	s.Run(20 * time.Second)
-	standby := s.standby(2)
-	s.Cut(s.Clients, where(s.Servers, func(m *Machine) bool { return m != standby }))
-	for range 5 {
-		s.expectServed(s.Clients[0], 2)
-	}
-}
-
 // The near majority restarts the store alone, and the far member never joins. So the loss of a near one takes another restart.
 func TestFarMemberJoinsAfterABlackout(t *testing.T) {
 	if knownbug.Expect(t, `not proven yet`) {

@@ -41,3 +41,31 @@ func TestTenantIsServedThoughTheStoreIsFurtherAwayThanTheLease(t *testing.T) {
 		})
 	}
 }
+
+func TestServersOverASecondFromTheStoreForwardForOneAnother(t *testing.T) {
+	s := newStory(t, withLease(adaptive))
+	s.disturbBoth(s.Servers, s.Members, Noise{Lag: 600 * ms})
+	s.Run(20 * time.Second)
+	standby := s.standby(2)
+	s.Cut(s.Clients, where(s.Servers, func(m *Machine) bool { return m != standby }))
+	for range 5 {
+		s.expectServed(s.Clients[0], 2)
+	}
+}
+
+// The longest round trip here outlasts a client's usual wait for a reply too.
+func TestRequestsAreForwardedAtAnyRoundTripThatALeaseAllows(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{time.Second, 1800 * ms, 2600 * ms} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			s := newStory(t, withLease(adaptive))
+			s.disturbBoth(s.Servers, s.Members, Noise{Lag: roundTrip / 2})
+			s.Run(20 * time.Second)
+			standby := s.standby(2)
+			s.Cut(s.Clients, where(s.Servers, func(m *Machine) bool { return m != standby }))
+			for range 5 {
+				s.get(s.Clients[0], 2)
+			}
+		})
+	}
+}

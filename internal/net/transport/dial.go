@@ -34,7 +34,7 @@ func dialerFrom(local *net.UDPAddr) net.Dialer {
 // dialPeer connects to a peer at whichever of its addresses answers first, as the right process if there are credentials.
 // While TCP gets no answer it begins a new attempt at every dial.HedgeDelay, and it has the peer's name looked up again.
 func (e *Endpoint) dialPeer(ctx context.Context, peer string) (net.Conn, error) {
-	dialer := dial.Dialer{Dialer: e.dialer}
+	dialer := dial.Dialer{Dialer: e.dialer, Patience: farTimeout, Connected: limitStalls}
 	if e.credentials != nil {
 		dialer.TLS = func(string) *tls.Config {
 			config := e.credentials.Dialing(peer, trust.Process)
@@ -42,8 +42,14 @@ func (e *Endpoint) dialPeer(ctx context.Context, peer string) (net.Conn, error) 
 			return config
 		}
 	}
-	defer time.AfterFunc(dial.HedgeDelay, func() { e.names.Doubt(peer) }).Stop()
-	conn, address, err := dialer.Dial(ctx, slices.Repeat(e.names.Candidates(peer), int(stallTimeout/dial.HedgeDelay))...)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		for dial.Sleep(ctx, dial.HedgeDelay) {
+			e.names.Doubt(peer)
+		}
+	}()
+	conn, address, err := dialer.Dial(ctx, slices.Repeat(e.names.Candidates(peer), int(farTimeout/dial.HedgeDelay))...)
 	if err != nil {
 		e.names.Doubt(peer)
 		return nil, err

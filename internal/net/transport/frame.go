@@ -111,7 +111,7 @@ func decodeFrame(frame []byte) (sender, payload []byte, err error) {
 //
 // The frame is read in pieces, so memory grows with the bytes that have arrived, not with the size that the header
 // claims. The pieces are joined only after the last has arrived. Copying a snapshot midway could keep the stream
-// unread for so long that the sender's kernel gave the connection up (see tuneLink), at the same place in every try.
+// unread for so long that the sender's kernel gave the connection up (see limitStalls), at the same place in every try.
 func readFrame(stream *bufio.Reader) ([]byte, error) {
 	header, err := stream.Peek(headerBytes)
 	if len(header) == 0 {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,9 +19,26 @@ const (
 // tuneLink sets a link's socket options. It ignores errors: a kernel without these options recovers more slowly, but
 // still works.
 func tuneLink(fd int) {
-	// Otherwise TCP would double its retransmission timeout after every loss, and stay silent long after a partition had healed.
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stallTimeout.Milliseconds()))
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMinUS, int(leastRetransmit.Microseconds()))
 	// Binding the source IP must not use up a port for every link.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+}
+
+// stallRoundTrips is how many round trips a stall may last on a long path. That is time to repeat a lost segment.
+const stallRoundTrips = 3
+
+// limitStalls has the kernel end a new connection if its data ever stays unacknowledged for long. Otherwise TCP would double its
+// retransmission timeout after every loss, and stay silent long after a partition had healed.
+func limitStalls(conn *net.TCPConn) {
+	socket, err := conn.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = socket.Control(func(fd uintptr) {
+		limit := stallTimeout
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			limit = max(limit, stallRoundTrips*min(time.Duration(min(info.Min_rtt, info.Rtt))*time.Microsecond, farTimeout))
+		}
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
+	})
 }

@@ -2,5 +2,9 @@
 
 package transport
 
+import "net"
+
 // tuneLink leaves TCP as it is. Other systems are for development, where a slow recovery from a partition will do.
 func tuneLink(int) {}
+
+func limitStalls(*net.TCPConn) {}
