@@ -333,6 +333,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A server was revoked for an overload that all servers shared](bug-all-servers-at-their-limit.md)
 - [A far member did not stand in for a near one that was of no use](bug-useless-near-member.md)
 - [Clients on many islands starved, because claims were not fair](bug-unfair-claims.md) (**open** for very many or far ones)
+- [A caller with short deadlines was never served by a slow primary](bug-impatient-caller.md)
 - [A very far server took its long path for congestion, and claimed too late](bug-far-server-taken-for-congested.md)
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
 - [A client stayed at a dead member that its list named twice](bug-member-named-twice.md)

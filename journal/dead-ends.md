@@ -61,7 +61,8 @@ fails without its rule.
 - **9156013805.** A relay that had just been dialled counted as returning from an outage, and so was spared retries for
   2 s (`TestLostRequestIsRepeatedToARelay…`). The call was of the second round, and had waited 3.4 s.
 - **9153017651** was the judge's error about a reply in flight, which had been mended since.
-- **9151001175 is not mended.** The primary lost 13% of its messages and delayed the rest by up to 70 ms each way, which
+- **9151001175 was [mended later](bug-impatient-caller.md).**
+  The primary lost 13% of its messages and delayed the rest by up to 70 ms each way, which
   is just too little to be replaced. It answered confirmed requests in about 0.4 s, and the caller gave up every call
   after 106 ms. No server knows a caller's deadline, so any threshold leaves such a band. The judge does not excuse it.
 

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+)
+
+// A primary on a slow path answers every request, so nobody replaces it. But a caller whose deadline is shorter than those
+// answers is never served. Only its client can know that. So the client tells a standby, which claims the group if it could
+// answer much sooner: see claim.go in package server.
+
+// impatience follows a tenant's callers that give up sooner than the tenant is answered.
+type impatience struct {
+	gaveUp        clock.Instant // When a caller last did.
+	since, latest clock.Instant // The first and the latest of an unbroken run of slow answers, while callers kept giving up.
+}
+
+// noteAnswer takes in how long a request took to get values. One that beat firstTimeout leaves a standby nothing to gain.
+func (i *impatience) noteAnswer(now clock.Instant, took time.Duration) {
+	switch {
+	case took <= firstTimeout || !i.gaveUp.Within(replyLife, now):
+		i.since, i.latest = 0, 0
+	case i.latest.Within(replyLife, now):
+		i.latest = now
+	default:
+		i.since, i.latest = now, now
+	}
+}
+
+// impatient reports whether a tenant's answers have been too slow for its callers for some time, and no overload explains that.
+func (c *Core) impatient(t *tenant) bool {
+	i := &t.impatience
+	return i.latest.Within(replyLife, c.now) && i.latest.Sub(i.since) >= replyLife && !c.config.Forwarder && !c.overloaded()
+}
+
+// tellStandbyIfImpatient sends a trial copy for a tenant that has calls. Its timeouts follow the primary's pace, and would bring none.
+func (c *Core) tellStandbyIfImpatient(t *tenant) {
+	if !c.impatient(t) || len(t.members) < 2 || t.pausedUntil != 0 || !c.trials.allows(c.now) {
+		return
+	}
+	c.trials.take(c.now)
+	t.standby++
+	standby := t.nextStandby()
+	g := c.newDatagram(standby, standby.address)
+	c.addCalls(g, t, t.calls.next(0))
+	c.launch(g)
+}
