@@ -59,3 +59,21 @@ func TestIdleClientSendsLittle(t *testing.T) {
 		t.Errorf("%d datagrams in the first minute of an outage", len(sent))
 	}
 }
+
+// A removed member refuses calls with a new tag, and then refuses to say what has changed. The two refusals once moved the client
+// on twice, which among an even number of addresses never led to half of them.
+func TestClientAsksEveryMemberThoughRemovedOnesRefuse(t *testing.T) {
+	for _, members := range [][]ids.Address{{"a", "b"}, {"a", "b", "c", "d"}} {
+		s := newFixture(t, Config{Store: members})
+		s.call(1)
+		asked := map[ids.Address]bool{}
+		s.live(time.Second, func(_ ids.Address, r wire.Request) { s.refuse(r, wire.NoStore) })
+		s.live(5*time.Second, func(to ids.Address, r wire.Request) {
+			asked[to] = true
+			s.reply(r, wire.Reply{Verdict: wire.Refused, Reason: wire.NoStore, Membership: 4})
+		})
+		if len(asked) < len(members) {
+			t.Errorf("of %v, the client asked only %v", members, asked)
+		}
+	}
+}
