@@ -1,9 +1,11 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
@@ -41,5 +43,28 @@ func TestClientDialsNoOtherProcessWhileAStreamIsExpected(t *testing.T) {
 	}
 	if len(streamed(s.record(time.Second, silence))) == 0 {
 		t.Error("the stream never opened, and the client dialled no other")
+	}
+}
+
+// The story of seed 40472078860566. One member keeps restarting, which says nothing about the way to the servers.
+func TestClientDialsItsServersThoughAMemberKeepsReturning(t *testing.T) {
+	s := newFixture(t, Config{Store: []ids.Address{"steady", "flapping"}})
+	s.know(1, "primary", "standby1", "standby2")
+	s.call(1)
+	var dialled []ids.Address
+	for i := range 40 {
+		dialled = append(dialled, streamed(s.record(500*ms, func(to ids.Address, r wire.Request) {
+			if to == "steady" || to == "flapping" && i%5 == 4 {
+				s.refuse(r, wire.NoPrimary)
+			}
+		}))...)
+		if i == 19 { // The last of the servers may only now have come within reach.
+			dialled = nil
+		}
+	}
+	for _, server := range []ids.Address{"primary", "standby1", "standby2"} {
+		if !slices.Contains(dialled, server) {
+			t.Errorf("in 10 s the client did not dial %s, but only %v", server, dialled)
+		}
 	}
 }
