@@ -246,6 +246,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 - [A far member does not join after a blackout](bug-far-member-never-joins.md) (**open**)
 - [Servers that were a second from the store forwarded nothing](bug-servers-a-second-away.md)
+- [A far member did not join after a blackout](bug-far-member-never-joins.md)
+- [Servers that are a second from the store forward nothing](bug-servers-a-second-away.md) (**open**)
 - [Restarting a member while disks are full stops all service](bug-restart-on-full-disks.md) (**open**)
 - [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md) (**open**)
 - [A removed member sent TiKV's clients to a dead member](bug-referral-to-a-dead-member.md)

@@ -132,3 +132,34 @@ func TestOneVeryFarMemberDoesNotHoldUpANearMajority(t *testing.T) {
 		}
 	}
 }
+
+// The near majority restarts the store alone. Unless the far member then joins, the loss of a near one takes another restart.
+func TestFarMemberJoinsAfterABlackout(t *testing.T) {
+	s := newScenario(t, withMembers(4), withLease(adaptive))
+	s.disturbBoth(s.Members[:3], s.Members[3:], Noise{Lag: 400 * ms})
+	s.Run(15 * time.Second)
+	each(s.Members, (*Machine).PowerOff)
+	each(s.Members, (*Machine).Start)
+	s.Run(25 * time.Second)
+	err := s.Members[3].member().Ready()
+	s.expect(err == nil, "the far member says: %v", err)
+}
+
+// If only the near members start again, the far one is proven, and follows them into a restart that ends without it.
+func TestFarMemberStandsInForANearOneAfterARestart(t *testing.T) {
+	t.Parallel()
+	for _, stopped := range []int{2, 3, 4} {
+		t.Run(fmt.Sprintf("%d members stop", stopped), func(t *testing.T) {
+			s := newScenario(t, withMembers(4), withLease(adaptive))
+			s.disturbBoth(s.Members[:3], s.Members[3:], Noise{Lag: 400 * ms})
+			s.Run(15 * time.Second)
+			each(s.Members[:stopped], (*Machine).PowerOff)
+			each(s.Members[:stopped], (*Machine).Start)
+			s.Run(25 * time.Second)
+			s.expect(s.Members[3].member().Serving(), "the far member says: %v", s.Members[3].member().Ready())
+			s.Members[0].Kill()
+			s.Primary(2).Kill()
+			s.get(s.Clients[0], 2)
+		})
+	}
+}

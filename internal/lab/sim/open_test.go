@@ -22,18 +22,3 @@ func TestStartingAMemberWhileNoDiskSavesStopsNoService(t *testing.T) {
 	s.Run(recoveryLimit)
 	s.expectServed(s.Clients[0], 2)
 }
-
-// The near majority restarts the store alone, and the far member never joins. So the loss of a near one takes another restart.
-func TestFarMemberJoinsAfterABlackout(t *testing.T) {
-	if knownbug.Expect(t, `not proven yet`) {
-		return
-	}
-	s := newScenario(t, withMembers(4), withLease(adaptive))
-	s.disturbBoth(s.Members[:3], s.Members[3:], Noise{Lag: 400 * ms})
-	s.Run(15 * time.Second)
-	each(s.Members, (*Machine).PowerOff)
-	each(s.Members, (*Machine).Start)
-	s.Run(25 * time.Second)
-	err := s.Members[3].member().Ready()
-	s.expect(err == nil, "the far member says: %v", err)
-}
