@@ -248,7 +248,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Servers that were a second from the store forwarded nothing](bug-servers-a-second-away.md)
 - [A far member did not join after a blackout](bug-far-member-never-joins.md)
 - [Servers that are a second from the store forward nothing](bug-servers-a-second-away.md) (**open**)
-- [Restarting a member while disks are full stops all service](bug-restart-on-full-disks.md) (**open**)
+- [Restarting a member while disks were full stopped all service](bug-restart-on-full-disks.md) (**open** for two)
 - [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md) (**open**)
 - [A removed member sent TiKV's clients to a dead member](bug-referral-to-a-dead-member.md)
 - [One member's death broke a TiKV client that was starting](bug-tikv-constructor-and-one-member.md) (**limit**)

@@ -40,6 +40,10 @@ type log struct {
 	savingSince    clock.Instant
 	saveTime       time.Duration // How long the last batch took to save.
 
+	// See room.go.
+	testing bool          // The next batch, or the one being saved, writes the whole log anew.
+	tested  clock.Instant // When such a batch was last saved.
+
 	savedMembership ids.Position // Since, of the membership that the disk knows to be committed.
 
 	grownBytes, snapshotBytes int // The size of the entries since the last snapshot, and of that snapshot.
@@ -110,6 +114,9 @@ func (m *Member) TakeWrites() (writes []raftlog.Write) {
 	}
 	if l.grownBytes > max(cmp.Or(m.config.CompactBytes, defaultCompactBytes), compactRatio*l.snapshotBytes) {
 		writes = m.compact()
+	}
+	if l.testing && writes == nil {
+		writes = []raftlog.Write{raftlog.Write(m.image())}
 	}
 	l.saving, l.queued, l.savingSince = l.queued, nil, m.now
 	for _, s := range l.saving {

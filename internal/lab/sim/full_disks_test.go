@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+)
+
+// The member cannot join, and no disk could save a restart. Left dead, it would have done no harm.
+func TestStartingAMemberWhileNoDiskSavesStopsNoService(t *testing.T) {
+	s := newStory(t)
+	member := s.follower()
+	each(s.Members, (*Machine).HangDisk)
+	member.Kill()
+	s.Run(time.Second)
+	member.Start()
+	member.HangDisk()
+	s.Run(recoveryLimit)
+	s.expectServed(s.Clients[0], 2)
+}
+
+// Once one of the disks is mended, a majority can save, but only with the member that has started. So the restart must come then.
+func TestRestartWaitsUntilAMajorityOfDisksCanSaveIt(t *testing.T) {
+	t.Parallel()
+	// Each case counts from the leader. The last of the members is the one that is started again.
+	for name, full := range map[string][]int{
+		"the leader and a follower": {0, 1}, "two followers": {1, 2}, "the leader and itself": {0, 3}, "a follower and itself": {1, 3},
+		"half of six": {0, 1, 5},
+	} {
+		for _, lease := range []time.Duration{adaptive, 3 * time.Second} {
+			t.Run(fmt.Sprintf("%s, lease %v", name, lease), func(t *testing.T) {
+				s := newStory(t, withMembers(2*len(full)), withLease(lease))
+				s.Run(11 * time.Second) // A long lease is cut short until then.
+				members := append([]*Machine{s.Leader()}, s.followers()...)
+				for _, i := range full {
+					members[i].HangDisk()
+				}
+				s.Run(5 * time.Second)
+				started := members[len(members)-1]
+				started.Kill()
+				started.Start()
+				s.Run(25 * time.Second)
+				s.get(s.Clients[0], 2)
+				_, keys, _ := s.reads(members[2])
+				s.expect(keys, "the revoked keys were not confirmed")
+
+				members[full[0]].RepairDisk()
+				s.Primary(2).Kill()
+				s.get(s.Clients[0], 2)
+			})
+		}
+	}
+}
+
+// With the leader's disk full and a member dead, the other two have nothing to save, and so nothing shows that a disk has filled.
+func TestStartingAMemberStopsNoServiceThoughADiskFilledWhileIdle(t *testing.T) {
+	s := newStory(t)
+	leader, followers := s.Leader(), s.followers()
+	followers[0].Kill()
+	leader.HangDisk()
+	s.Run(recoveryLimit)
+	followers[1].HangDisk()
+	followers[0].Start()
+	s.Run(recoveryLimit)
+	s.get(s.Clients[0], 2)
+}
+
+// While the pause lasts, no proven majority is in sight.
+func TestPauseOfAMemberBeginsNoRestartThatCannotBeSaved(t *testing.T) {
+	s := newStory(t)
+	followers := s.followers()
+	each(followers[:2], (*Machine).HangDisk)
+	followers[2].Kill()
+	followers[2].Start()
+	for _, m := range s.Members {
+		s.Run(5 * time.Second)
+		m.Pause()
+		s.Run(3 * time.Second)
+		m.Resume()
+	}
+	s.get(s.Clients[0], 2)
+}
+
+// A member grants nothing until its start is committed, so only two are left to grant.
+func TestStartingTwoMembersInTurnWhileDisksAreFullStopsNoService(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	for _, m := range []*Machine{s.b, s.c} {
+		each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+		m.Kill()
+		m.Start()
+		s.Run(recoveryLimit)
+	}
+	s.expectServed(s.Clients[0], 2)
+}
