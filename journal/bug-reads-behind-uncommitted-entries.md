@@ -20,6 +20,5 @@ Date: 2027-01-06. Found by an independent tester.
   member that has had none for 3 s now also gives a backup: `TestReadsEndThoughNoDiskSaves`. And a follower with a slow
   disk lacked the entries to pass over, so each member now says when its own log last changed the keys:
   `TestMembersWithSlowDisksConfirmTheirRevokedKeys`.
-- **Still open.** A revocation or a change of members that half of the disks have saved, and the others cannot, stops
-  these reads. A restored leader cannot tell whether its original committed it. The reads could count both memberships,
-  which was not tried. `TestRevokedKeysAreConfirmedThoughAChangeOfMembersIsStuck` is expected to fail.
+- **Later.** A revocation, a change of members or an entry of over 1 MB still stopped these reads:
+  see [the next fix](bug-reads-behind-a-stuck-command.md).

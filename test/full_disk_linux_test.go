@@ -9,6 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ledgerline/tso"
+	"github.com/ledgerline/tso/internal/auth/ticket"
+	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/lab/bench"
 	"github.com/ledgerline/tso/internal/lab/cluster"
 	"github.com/ledgerline/tso/internal/lab/history"
@@ -74,6 +77,26 @@ func TestNothingIsAcknowledgedOrLostWhileEveryDiskIsFull(t *testing.T) {
 			r.must(p.Start())
 		}
 	})
+}
+
+// No member can tell whether the revocation is committed, and clients need to hear which keys are revoked.
+func TestStuckRevocationStopsOnlyTheThief(t *testing.T) {
+	longTest(t)
+	r := start(t, shape{Config: secure})
+	thief := load(r.Certify(trust.Identity{Role: trust.Client, Name: "thief"}))
+	getsIn := r.byClient(tso.WithCertificates(thief.Dir()))
+	eventually(t, "the thief gets in", getsIn)
+
+	defer r.fillDisks(without(r.Members(), r.leader())[:2]...)()
+	if _, err := r.Run(deadline(t, promise), "cert", "revoke", certificateIn(thief.Dir())); err == nil {
+		t.Fatal("the revocation was confirmed though only half of the disks could hold it")
+	}
+	eventually(t, "the thief is refused", func() bool { return !getsIn() })
+	time.Sleep(ticket.CurrentFor + ticket.CheckLife) // No answer to an earlier check counts after that.
+	r.servesAll()
+	if getsIn() {
+		t.Error("the thief still gets in")
+	}
 }
 
 // Between a fence and its carry lie a few milliseconds, too few for a load to hit.

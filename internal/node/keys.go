@@ -47,11 +47,15 @@ func (n *memberNode) confirmKeys(now clock.Instant) {
 	if n.keyring.Current(confirmInterval) || !n.confirmAskedAt.TryReset(confirmRetry, now) {
 		return
 	}
-	n.member.ConfirmRevokedKeys(now, func(current bool) {
-		if current {
-			n.refuseKeys(&n.member.Catalog().RevokedKeys)
-			n.keyring.NoteCurrent(now)
+	n.member.ConfirmRevokedKeys(now, func(pending []ids.RevokedKey, current bool) {
+		if !current {
+			return
 		}
+		n.refuseKeys(&n.member.Catalog().RevokedKeys)
+		if len(pending) > 0 {
+			n.keyring.Revoke(time.Now(), pending)
+		}
+		n.keyring.NoteCurrent(now)
 	})
 }
 

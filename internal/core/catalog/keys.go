@@ -23,10 +23,20 @@ func keysRevokedBy(op Operation) []ids.RevokedKey {
 	return op.Keys
 }
 
-// MayRevokeKeys reports whether a command names any key to revoke.
-func (cmd *Command) MayRevokeKeys() bool {
-	revokes := func(op Operation) bool { return len(keysRevokedBy(op)) > 0 }
-	return cmd.Submit != nil && slices.ContainsFunc(cmd.Submit.Operations, revokes)
+// RestoresRevokedKeys reports whether a command restores a backup that lists revoked keys.
+func (cmd *Command) RestoresRevokedKeys() bool {
+	restores := func(op Operation) bool { return op.Kind == Restore && len(keysRevokedBy(op)) > 0 }
+	return cmd.Submit != nil && slices.ContainsFunc(cmd.Submit.Operations, restores)
+}
+
+// KeysToRevoke returns the keys that a command's operations name.
+func (cmd *Command) KeysToRevoke() (keys []ids.RevokedKey) {
+	if cmd.Submit != nil {
+		for _, op := range cmd.Submit.Operations {
+			keys = append(keys, op.Keys...)
+		}
+	}
+	return keys
 }
 
 // withKeys returns the list as it would be with more keys, and without the entries that have expired.

@@ -18,7 +18,8 @@ const (
 	readTimeout = 500 * time.Millisecond
 	// commitPatience is how long a read waits for saved entries to be committed, before it looks at what they are.
 	commitPatience = 2 * heartbeatInterval
-	// maxScannedBytes is the size of the largest entry that is decoded for a read. A larger one is taken to concern it.
+	// maxScannedBytes is the size of the largest entry that is decoded for a read while there are no groups. Only then can an
+	// entry hold a whole backup, and no tenant waits for the read.
 	maxScannedBytes = 1 << 20
 )
 
@@ -30,16 +31,19 @@ const (
 // While disks are slow or full, some members have always saved entries that are not committed. So a read passes over
 // those that this member has saved too, if they are of no concern to it. A member with a slow disk may not have them
 // yet, and clients stop unless it knows the revoked keys. So each member also says when its own log last changed those.
+//
+// A revocation or a change of members can be stuck too, and no member can tell whether a copy of the leader has committed it.
+// So a read that passes over such an entry gives an answer that is right either way: see doubtful. spec/reads.pml models this.
 type reads struct {
 	waiting []*read       // In the order of their arrival.
 	asked   clock.Instant // When the other members were last asked what they have saved.
 	led     clock.Instant // When this member last knew of a leader.
-	scans   [onlyVoters + 1]scan
+	scans   [onlyEra + 1]scan
 }
 
 type read struct {
 	concern concern
-	done    func(current bool)
+	done    func(pending []ids.RevokedKey, current bool)
 	arrived clock.Instant
 	token   uint64
 	replies map[ids.Address]msg.ReadReply // What each member had saved, at some time since the read arrived.
@@ -51,43 +55,55 @@ type concern int
 const (
 	wholeCatalog concern = iota // All but the ceilings, and the events that change nothing.
 	revokedKeys
-	onlyVoters // Which members there are. Every read depends on that, since it counts a majority of them.
+	onlyEra // Whether the store has restarted. Every read depends on that.
 )
 
-// affectedBy reports whether a command can change the answer to a read.
+// affectedBy reports whether a read must wait for a command.
 func (c concern) affectedBy(cmd *catalog.Command) bool {
 	switch {
-	case cmd.Restart != nil || cmd.Membership != nil:
+	case cmd.Restart != nil:
 		return true
 	case c == revokedKeys:
-		return cmd.MayRevokeKeys()
+		return cmd.RestoresRevokedKeys()
 	}
 	return c == wholeCatalog && !cmd.Routine()
 }
 
 // scan is how far the saved log has been searched for an entry of some concern, so that none is decoded twice.
 type scan struct {
-	passed ids.Position // No unapplied entry up to here is of concern.
-	found  ids.Position // The last entry that was.
+	passed   ids.Position // No unapplied entry up to here is of concern.
+	found    ids.Position // The last entry that was.
+	doubtful []doubtful   // Of the unapplied entries up to passed, in order.
 }
 
-// ConfirmRevokedKeys calls done, during this event or a later one. It passes true if the catalog then holds every
-// revocation that was committed before this call.
-func (m *Member) ConfirmRevokedKeys(now clock.Instant, done func(current bool)) {
+// doubtful is a saved entry that a read may pass over only by allowing for its having been committed.
+type doubtful struct {
+	revision ids.Revision
+	keys     []ids.RevokedKey // That it revokes. The read counts them as revoked, as an operator has asked.
+	members  []ids.Address    // If it changes the members. They may have committed more, so the read asks them too.
+}
+
+// ConfirmRevokedKeys calls done, during this event or a later one. If current is true, then every key whose
+// revocation was committed before this call is in the catalog or in pending. The caller must refuse both.
+func (m *Member) ConfirmRevokedKeys(now clock.Instant, done func(pending []ids.RevokedKey, current bool)) {
 	m.now = now
 	if !m.serving() {
-		done(false)
+		done(nil, false)
 		return
 	}
-	m.read(revokedKeys, done)
+	m.beginRead(&read{concern: revokedKeys, done: done})
 	m.settle()
 }
 
 // read calls done once the catalog is current, or once it has waited too long for that.
 func (m *Member) read(about concern, done func(current bool)) {
-	token := m.config.Rand.Uint64() | 1 // Random, so that no answer to an earlier read can match.
-	replies := map[ids.Address]msg.ReadReply{m.self.address: m.readReply(token)}
-	m.reads.waiting = append(m.reads.waiting, &read{concern: about, done: done, arrived: m.now, token: token, replies: replies})
+	m.beginRead(&read{concern: about, done: func(_ []ids.RevokedKey, current bool) { done(current) }})
+}
+
+func (m *Member) beginRead(r *read) {
+	r.arrived, r.token = m.now, m.config.Rand.Uint64()|1 // Random, so that no answer to an earlier read can match.
+	r.replies = map[ids.Address]msg.ReadReply{m.self.address: m.readReply(r.token)}
+	m.reads.waiting = append(m.reads.waiting, r)
 	m.askWhatIsSaved()
 }
 
@@ -95,7 +111,7 @@ func (m *Member) read(about concern, done func(current bool)) {
 func (m *Member) askWhatIsSaved() {
 	m.reads.asked = m.now
 	latest := m.reads.waiting[len(m.reads.waiting)-1]
-	for _, address := range m.voters() {
+	for _, address := range m.catalog.Membership.Followers() { // A doubtful entry may make a newcomer a member.
 		if _, answered := latest.replies[address]; !answered {
 			m.sendPeer(m.peerAt(address), &msg.Message{Read: latest.token})
 		}
@@ -116,7 +132,7 @@ func (m *Member) tickReads() {
 
 func (m *Member) readReply(token uint64) msg.ReadReply {
 	reply := msg.ReadReply{Token: token, Saved: m.log.lastSaved()}
-	if !m.scanFor(revokedKeys).Before(reply.Saved) {
+	if s := m.scanFor(revokedKeys); !s.passed.Before(reply.Saved) && len(s.doubtful) == 0 {
 		reply.KeysAt = max(m.catalog.RevokedKeys.Revision, m.catalog.Membership.Updated.Revision)
 	}
 	return reply
@@ -138,55 +154,89 @@ func (m *Member) handleReadReply(p *peer, reply *msg.ReadReply) {
 	m.finishReads()
 }
 
-// scanFor searches the unapplied entries, and returns the last up to which none is of some concern.
-func (m *Member) scanFor(c concern) ids.Position {
+// scanFor searches the unapplied entries, up to the first that is of some concern.
+func (m *Member) scanFor(c concern) scan {
 	s, applied := &m.reads.scans[c], m.catalog.Applied
 	if !m.log.holds(applied) || c == wholeCatalog && len(m.catalog.Transfers) > 0 { // Any entry can end a transfer.
-		return applied
+		return scan{passed: applied}
 	}
 	if s.passed.Revision < applied.Revision || !m.log.holds(s.passed) {
-		s.passed = applied
+		s.passed, s.doubtful = applied, nil
 	}
+	s.doubtful = slices.DeleteFunc(s.doubtful, func(d doubtful) bool { return d.revision <= applied.Revision })
 	for last := m.log.lastSaved(); s.passed.Revision < last.Revision; {
 		next := uint64(s.passed.Revision) + 1
 		e := assert.Must(m.log.storage.Entries(next, next+1, math.MaxUint64))[0]
-		if positionOf(e) == s.found || len(e.Data) > maxScannedBytes {
+		if positionOf(e) == s.found || len(e.Data) > maxScannedBytes && len(m.catalog.Groups) == 0 {
 			break
 		}
-		if command, err := commandOf(e); err != nil || c.affectedBy(command) {
+		command, err := commandOf(e)
+		if err != nil || c.affectedBy(command) {
 			s.found = positionOf(e)
 			break
 		}
-		s.passed = positionOf(e)
+		s.pass(positionOf(e), command)
 	}
-	return s.passed
+	return *s
+}
+
+func (s *scan) pass(entry ids.Position, command *catalog.Command) {
+	s.passed = entry
+	if command.Membership != nil {
+		s.doubtful = append(s.doubtful, doubtful{revision: entry.Revision, members: command.Membership.Members})
+	} else if keys := command.KeysToRevoke(); len(keys) > 0 {
+		s.doubtful = append(s.doubtful, doubtful{revision: entry.Revision, keys: keys})
+	}
 }
 
 // isCurrent reports whether a majority had saved nothing that the catalog lacks, after a read arrived, apart from the
-// entries of this member's log up to passed.
-func (m *Member) isCurrent(r *read, passed ids.Position) bool {
-	voters, matched := m.voters(), 0
-	for _, address := range voters {
-		reply, known := r.replies[address]
-		saved, sameKeys := reply.Saved, r.concern == revokedKeys && reply.KeysAt != 0 && reply.KeysAt <= m.catalog.Applied.Revision
-		if known && (!m.catalog.Applied.Before(saved) || sameKeys || saved.Revision <= passed.Revision && m.log.holds(saved)) {
-			matched++
+// entries of this member's log up to passed. So must enough members of each membership that those entries lead to. A majority
+// of those would not do, since they may be odd, and one of them may have been restored from a snapshot of its memory.
+func (m *Member) isCurrent(r *read, passed ids.Revision, passedOver []doubtful) bool {
+	matches := func(members []ids.Address) (n int) {
+		for _, address := range members {
+			reply, known := r.replies[address]
+			saved, sameKeys := reply.Saved, r.concern == revokedKeys && reply.KeysAt != 0 && reply.KeysAt <= m.catalog.Applied.Revision
+			if known && (!m.catalog.Applied.Before(saved) || sameKeys || saved.Revision <= passed && m.log.holds(saved)) {
+				n++
+			}
 		}
+		return n
 	}
-	return matched >= lease.Majority(len(voters))
+	voters := m.voters()
+	return matches(voters) >= lease.Majority(len(voters)) && !slices.ContainsFunc(passedOver, func(d doubtful) bool {
+		return d.members != nil && !slices.Equal(d.members, voters) && matches(d.members) < enough(len(d.members))
+	})
+}
+
+// passOver reports whether a read is current once it passes over the saved entries that do not concern it. It passes over
+// as few doubtful entries as it can, and returns the keys that those revoke.
+func (m *Member) passOver(r *read) (pending []ids.RevokedKey, current bool) {
+	s := m.scanFor(r.concern)
+	for i, d := range s.doubtful {
+		if m.isCurrent(r, d.revision-1, s.doubtful[:i]) {
+			return pending, true
+		}
+		pending = append(pending, d.keys...)
+	}
+	return pending, m.isCurrent(r, s.passed.Revision, s.doubtful)
 }
 
 func (m *Member) finishReads() {
 	m.reads.waiting = slices.DeleteFunc(m.reads.waiting, func(r *read) bool {
 		switch {
 		case !m.serving() || !r.arrived.Within(readTimeout+2*m.distance(), m.now):
-			r.done(false)
-		case m.isCurrent(r, m.catalog.Applied):
-			r.done(true)
-		case !r.arrived.Within(commitPatience, m.now) && m.isCurrent(r, m.scanFor(r.concern)):
-			r.done(true)
-		default:
+			r.done(nil, false)
+		case m.isCurrent(r, m.catalog.Applied.Revision, nil):
+			r.done(nil, true)
+		case r.arrived.Within(commitPatience, m.now):
 			return false
+		default:
+			pending, current := m.passOver(r)
+			if !current {
+				return false
+			}
+			r.done(pending, true)
 		}
 		return true
 	})

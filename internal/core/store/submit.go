@@ -146,7 +146,7 @@ func (m *Member) ConfirmLog(now clock.Instant, done func(raftlog.Image, error)) 
 		done(raftlog.Image{}, m.NotLeader())
 		return
 	}
-	m.read(onlyVoters, func(current bool) {
+	m.read(onlyEra, func(current bool) {
 		if current && m.log.holds(m.catalog.Applied) {
 			done(m.image(), nil)
 		} else {

@@ -19,10 +19,16 @@ var copyBugs = []bug{
 		"c == wholeCatalog && !cmd.Routine()", "false").
 		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleCatalog"),
 	plant("a read passes over a revocation", "core/store/reads.go",
-		"return cmd.MayRevokeKeys()", "return false").
+		"pending = append(pending, d.keys...)", "").
 		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleListOfRevokedKeys"),
+	plant("a read that passes over a change of members asks only a majority of the new", "core/store/reads.go",
+		"< enough(len(d.members))", "< lease.Majority(len(d.members))").
+		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleKeysBehindAChangeOfMembers"),
+	plant("a member's shell ignores a revocation that its read passed over", "node/keys.go",
+		"len(pending) > 0", "false").
+		caughtBy("test", "TestStuckRevocationStopsOnlyTheThief"),
 	plant("a read waits for every entry to be committed", "core/store/reads.go",
-		"m.isCurrent(r, m.scanFor(r.concern))", "false").
+		"pending, current := m.passOver(r)", "pending, current := []ids.RevokedKey(nil), false").
 		caughtBy(simulator, "TestReadsEndThoughEntriesAreNotCommitted"),
 	plant("a restored candidate gets a second vote", "core/store/copies.go",
 		"case kind == pb.MsgVote && term", "case false && term").

@@ -19,7 +19,7 @@ import (
 func (s scenario) reads(m *Machine) (whole, keys bool, backup *catalog.Backup) {
 	m.do(func(now clock.Instant) {
 		m.member().ConfirmLead(now, func(err error) { whole = err == nil })
-		m.member().ConfirmRevokedKeys(now, func(current bool) { keys = current })
+		m.member().ConfirmRevokedKeys(now, func(_ []ids.RevokedKey, current bool) { keys = current })
 		m.member().ConfirmLog(now, func(image raftlog.Image, err error) {
 			if err == nil {
 				backup, _ = store.BackupOf(image)
@@ -73,8 +73,8 @@ func TestRestoredLeaderConfirmsNoStaleListOfRevokedKeys(t *testing.T) {
 	s.Run(ms)
 	snapshot.Restore(false)
 	leader.do(func(now clock.Instant) {
-		leader.member().ConfirmRevokedKeys(now, func(current bool) {
-			if current && len(leader.member().Catalog().RevokedKeys.Keys) == 0 {
+		leader.member().ConfirmRevokedKeys(now, func(pending []ids.RevokedKey, current bool) {
+			if current && len(leader.member().Catalog().RevokedKeys.Keys)+len(pending) == 0 {
 				s.failf("stale catalog: it lacks a revocation that was confirmed")
 			}
 		})
@@ -116,9 +116,6 @@ func TestMembersWithSlowDisksConfirmTheirRevokedKeys(t *testing.T) {
 
 // For all that the members can tell, the leader's original has committed the change, and others have revoked a key since.
 func TestRevokedKeysAreConfirmedThoughAChangeOfMembersIsStuck(t *testing.T) {
-	if knownbug.Expect(t, `did not confirm its revoked keys`) {
-		return
-	}
 	s := newScenario(t)
 	leader := s.Leader()
 	followers := slices.DeleteFunc(slices.Clone(s.Members), func(m *Machine) bool { return m == leader })
@@ -129,4 +126,120 @@ func TestRevokedKeysAreConfirmedThoughAChangeOfMembersIsStuck(t *testing.T) {
 	s.Run(time.Second)
 	_, keys, _ := s.reads(leader)
 	s.expect(keys, "the leader did not confirm its revoked keys")
+}
+
+// Clients need two members' word, so both members with good disks must give it.
+func TestReadsEndThoughHalfOfTheDisksHoldAStuckCommand(t *testing.T) {
+	t.Parallel()
+	key := ids.RevokedKey{Key: 1, Until: 1 << 50}
+	for name, command := range map[string]func(s scenario, hung *Machine) catalog.Operation{
+		"a revocation": func(scenario, *Machine) catalog.Operation {
+			return catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{key}}
+		},
+		"a removal":   func(_ scenario, hung *Machine) catalog.Operation { return removeMember(hung) },
+		"an addition": func(s scenario, _ *Machine) catalog.Operation { return addMember(s.NewMember()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			hung, good := s.followers()[:2], []*Machine{s.a, s.followers()[2]}
+			op := command(s.scenario, hung[0])
+			s.Run(time.Second)
+			each(hung, (*Machine).HangDisk)
+			s.submitAt(s.a, op)
+			s.Run(5 * time.Second)
+			s.expect(s.a.drive.view().Changed != s.a.member().Catalog().Changed, "the command is not stuck")
+			for _, m := range good {
+				pending, current := s.revokedKeys(m)
+				s.expect(current && slices.Equal(pending, op.Keys), "%v confirmed its revoked keys: %v; with %v", m, current, pending)
+			}
+			_, _, backup := s.reads(s.a)
+			s.expect(backup != nil, "the leader gave no backup")
+		})
+	}
+}
+
+// Three members are a majority of the four, but not enough of the five without the newcomer.
+func TestReadBehindAStuckAdditionAsksTheNewcomer(t *testing.T) {
+	s := newStory(t)
+	newcomer := s.NewMember()
+	s.Run(time.Second)
+	s.submitAt(s.a, addMember(newcomer))
+	s.Run(5 * time.Second)
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.submitAt(s.a, addMember(newcomer))
+	s.until("the change is stuck", func() bool { return s.a.drive.view().Membership.Has(newcomer.Address) })
+	s.b.Kill()
+	s.Run(time.Second)
+	_, current := s.revokedKeys(s.a)
+	s.expect(current, "the leader did not confirm its revoked keys")
+}
+
+// revokedKeys returns what a member says of the revoked keys within a second.
+func (s scenario) revokedKeys(m *Machine) (keys []ids.RevokedKey, current bool) {
+	m.do(func(now clock.Instant) {
+		m.member().ConfirmRevokedKeys(now, func(pending []ids.RevokedKey, ok bool) {
+			keys, current = slices.Concat(m.member().Catalog().RevokedKeys.Keys, pending), ok
+		})
+	})
+	s.Run(time.Second)
+	return keys, current
+}
+
+// The catalog will refuse the command, since it names too many tenants, but only once it is committed.
+func TestRevokedKeysAreConfirmedThoughALargeEntryIsStuck(t *testing.T) {
+	s := newStory(t)
+	each(s.followers()[:2], (*Machine).HangDisk)
+	op, before := catalog.Operation{Kind: catalog.Create}, len(s.a.drive.file)
+	for i := range ids.TenantID(125_000) {
+		op.Tenants = append(op.Tenants, 1<<32+i)
+	}
+	s.submitAt(s.a, op)
+	s.until("the entry is stuck", func() bool { return len(s.a.drive.file) > before+1<<20 })
+	s.Run(time.Second)
+	_, keys, backup := s.reads(s.a)
+	s.expect(keys && backup != nil, "the revoked keys were confirmed: %v; a backup: %v", keys, backup != nil)
+}
+
+// The leader's original commits a removal. With one other member, which is a majority of the three that are left, it then revokes
+// a key. The copy hears the two members that lack the revocation: a majority of the four, and of the three.
+func TestRestoredLeaderConfirmsNoStaleKeysBehindAChangeOfMembers(t *testing.T) {
+	s := newStory(t)
+	followers := s.followers()
+	removed, partner, behind := followers[0], followers[1], followers[2]
+	loseAcknowledgements := func() func() {
+		return s.Disturb(s.Members, []*Machine{s.a}, Noise{Loss: 1, Only: raftMessages(pb.MsgAppResp)})
+	}
+	heal := loseAcknowledgements()
+	s.submitAt(s.a, removeMember(removed))
+	s.until("all have saved the change", func() bool {
+		return !slices.ContainsFunc(s.Members, func(m *Machine) bool { return m.drive.view().Membership.Changes == 0 })
+	})
+	snapshot := s.a.Snapshot()
+	each([]*Machine{removed, behind}, (*Machine).HangDisk)
+	heal()
+	s.submitAt(s.a, catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 1, Until: 1 << 50}}})
+	s.until("the revocation is committed", func() bool { return len(partner.member().Catalog().RevokedKeys.Keys) > 0 })
+
+	partner.PowerOff()
+	loseAcknowledgements()
+	s.Run(ms)
+	snapshot.Restore(false)
+	keys, current := s.revokedKeys(s.a)
+	s.expect(!current || len(keys) > 0, "stale catalog: it lacks a revocation that was committed")
+}
+
+// To the leader, this is the story above.
+func TestRevokedKeysAreConfirmedThoughARemovalIsStuckAndAnotherMemberIsDead(t *testing.T) {
+	if knownbug.Expect(t, `did not confirm its revoked keys`) {
+		return
+	}
+	s := newStory(t)
+	followers := s.followers()
+	each(followers[:2], (*Machine).HangDisk)
+	s.Run(5 * time.Second)
+	s.submitAt(s.a, removeMember(followers[0]))
+	s.until("the change is stuck", func() bool { return !s.a.drive.view().Membership.Has(followers[0].Address) })
+	followers[1].Kill()
+	_, current := s.revokedKeys(s.a)
+	s.expect(current, "the leader did not confirm its revoked keys")
 }
