@@ -33,8 +33,8 @@ Each figure is one run.
 
 | the fault | callers | before | with the fix | under TLS |
 |---|---|---|---|---|
-| 90% of the datagrams are lost | 400 | 30 s | 3.3 s | 3.3 s |
-| 20 datagrams pass in a second | 400 | 25 s | 3.1 s | 3.1 s |
+| 90% of the datagrams are lost | 400 | 30 s | 3.5 s | 3.5 s |
+| 20 datagrams pass in a second | 400 | 25 s | 3.2 s | 3.2 s |
 | half of all packets are lost each way | 50 | 8.3 s | 5.2 s | |
 | | 400 | 15.6 s | 6.3 s, 6.9 s | 6.7 s |
 | | 2,000 | | 9.6 s | |
@@ -44,6 +44,10 @@ soon fell silent.
 
 In the client's core, with sound TCP, 3, 12 and 60 servers and 20 runs of each, the longest wait was 3.9 s at losses of
 30 to 90%, 5.0 s at 95%, and 9.5 s at 99%.
+
+The `ManyQuietClients` stories pass under `-sim.seed` 1 to 8. Where it was counted, a story had 14 rescues at most.
+An earlier draft failed 2 of those 32 stories, one of them with no rescue at all. Its timer ran after every loss, and it
+ordered a datagram's requests differently. The failures were not traced, and may be chance.
 
 ## What was tried before
 
