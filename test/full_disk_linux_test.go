@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ledgerline/tso"
 	"github.com/ledgerline/tso/internal/auth/ticket"
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/lab/bench"
@@ -84,18 +83,23 @@ func TestStuckRevocationStopsOnlyTheThief(t *testing.T) {
 	longTest(t)
 	r := start(t, shape{Config: secure})
 	thief := load(r.Certify(trust.Identity{Role: trust.Client, Name: "thief"}))
-	getsIn := r.byClient(tso.WithCertificates(thief.Dir()))
-	eventually(t, "the thief gets in", getsIn)
+	refuses := func(p *cluster.Process) bool {
+		return tryHTTP(t, thief, p.Address, takeTimestamp) == http.StatusForbidden
+	}
+	if refuses(r.primary(1)) {
+		t.Fatal("the thief is refused before the revocation")
+	}
 
 	defer r.fillDisks(without(r.Members(), r.leader())[:2]...)()
 	if _, err := r.Run(deadline(t, promise), "cert", "revoke", certificateIn(thief.Dir())); err == nil {
 		t.Fatal("the revocation was confirmed though only half of the disks could hold it")
 	}
-	eventually(t, "the thief is refused", func() bool { return !getsIn() })
 	time.Sleep(ticket.CurrentFor + ticket.CheckLife) // No answer to an earlier check counts after that.
 	r.servesAll()
-	if getsIn() {
-		t.Error("the thief still gets in")
+	for _, p := range r.Servers() {
+		if !refuses(p) {
+			t.Errorf("%v does not refuse the thief", p)
+		}
 	}
 }
 
