@@ -266,7 +266,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [The HAProxy example never answered a stream](bug-haproxy-streams.md)
 - [The HAProxy example's gRPC client exited at a retryable refusal](bug-haproxy-refusals.md)
 - [Replacing the authority stranded TiKV's client](bug-tikv-keeps-its-authority.md) (**limit**)
-- [An overload outlasted its cause](bug-lasting-overload.md) (**open** for a crowd under TLS)
+- [An overload outlasted its cause](bug-lasting-overload.md)
+- [A crowd of clients under TLS spent its CPU on needless dials](bug-crowd-under-tls.md) (**open** where CPU is very short)
 - [A group never reached its one healthy server while other primaries failed in turn](bug-primaries-fail-in-turn.md)
 - [A group stayed without a primary for as long as other servers kept starting](bug-vacant-while-the-fleet-starts.md)
 - [A failover was late while starved members moved groups](bug-failover-amid-moves.md)

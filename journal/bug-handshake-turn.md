@@ -8,6 +8,6 @@ Date: 2027-01-05. Found by the review of e69f4ed.
   ([one-handshake.md](one-handshake.md), rule 2). Where other work fills that queue, it is a few dials a second.
 - **Fix.** A dial goes ahead without a turn after a random time of 1 to 3 s. The same case then took 3.7 s.
 - **Cost.** A process whose handshakes alone need more than 3 s of CPU now has many under way at once, so some may time
-  out and be made again. The crowd of 8,000 clients was not measured again.
+  out and be made again. That [made a crowd collapse](bug-crowd-under-tls.md), and now has a limit.
 - **Test.** `TestDialGoesAheadThoughItsTurnNeverComes`, in `internal/base/dial`.
 - **Attacked.** An independent check took the fix out, and the test failed.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"time"
 )
 
@@ -40,26 +39,6 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 		return true
 	case <-ctx.Done():
 		return false
-	}
-}
-
-// A dial goes ahead without a turn after a random time between these two. Other work may keep a process busy for ever,
-// and each turn then lasts as long as the run queue. The times differ so that a crowd's handshakes still do not begin together.
-const minTurnWait, maxTurnWait = time.Second, 3 * time.Second
-
-// turns has a place for each of the scheduler's threads. All the clients in a process share it.
-var turns = make(chan struct{}, runtime.GOMAXPROCS(0))
-
-// AwaitTurn returns when the process has CPU to spare for a handshake, or after maxTurnWait, or when ctx ends. Handshakes that all begin at once
-// share the CPU, and so all end late, after their timeouts. A turn holds nothing while a handshake waits for the network.
-func AwaitTurn(ctx context.Context) {
-	select {
-	case turns <- struct{}{}:
-		time.Sleep(time.Millisecond) // The scheduler now polls the network,
-		runtime.Gosched()            // and the handshakes that it woke run first.
-		<-turns
-	case <-time.After(minTurnWait + rand.N(maxTurnWait-minTurnWait)):
-	case <-ctx.Done():
 	}
 }
 

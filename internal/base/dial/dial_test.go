@@ -74,7 +74,7 @@ func TestACrowdsHandshakesDoNotAllBeginBeforeAnyEnds(t *testing.T) {
 	var handshakes sync.WaitGroup
 	for range crowd {
 		handshakes.Go(func() {
-			AwaitTurn(t.Context())
+			defer AwaitTurn(t.Context())()
 			if underWay := int(begun.Add(1) - ended.Load()); underWay == crowd/2 {
 				t.Errorf("%d of %d handshakes were under way at once", underWay, crowd)
 			}

@@ -152,7 +152,7 @@ func (c *Conn) auditUntilSettled() {
 			patience += auditAfter
 		}
 		urgent := disputed || clock.Instant(a.urgent.Load()).Within(askAgainAfter, now)
-		if (urgent || now.Sub(began) >= patience) && !dialled.Within(streamCheckWait, now) {
+		if (urgent || now.Sub(began) >= patience && !c.vouching.inLine.Load()) && !dialled.Within(streamCheckWait, now) {
 			speakers, others := c.auditors(now, turn, disputed)
 			if len(others) > 0 {
 				dialled, turn = now, turn+1

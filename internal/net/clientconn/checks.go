@@ -241,7 +241,7 @@ func (c *Conn) checkUntilAnswered(turn int) int {
 		members, streamed := *c.store.Load(), c.checks.streamed.Load()
 		silence := now.Sub(max(began, clock.Instant(c.checks.heard.Load())))
 		c.checkByDatagram(members[turn%len(members)], now, silence)
-		stuck := silence >= stuckAfter || now.Sub(began) >= stuckAfter && c.checks.waiting.Load() > 0
+		stuck := silence >= stuckAfter || now.Sub(began) >= stuckAfter && c.checks.waiting.Load() > 0 && c.checks.list.Load().checked < began
 		useStream := c.tickets == nil || streamed != nil && now == began ||
 			(streamed != nil || stuck) && !c.tickets.Fetching() // A new stream would only slow the fetch, which is a check too.
 		if useStream && dialled.TryReset(streamCheckWait, now) {
@@ -269,7 +269,7 @@ func (c *Conn) checkByDatagram(member ids.Address, now clock.Instant, silence ti
 		t.RenewNow() // Otherwise clients spread their renewals over some seconds.
 	}
 	if c.checks.streamed.Load() == nil && (silence >= stuckAfter || silence >= doubtAfter && t.Age() >= ticket.CheckLife) {
-		c.tickets.Doubt()
+		c.doubtTicket(now)
 	}
 	if silence >= doubtAfter {
 		c.names.Doubt(string(member))

@@ -64,6 +64,7 @@ type vouching struct {
 	due      dial.Signal
 	needed   atomic.Int64 // When a reply last needed members to vouch.
 	fetching atomic.Bool
+	inLine   atomic.Bool                   // The fetch waits for its turn. No member has failed meanwhile, and any other dial would wait too.
 	queued   atomic.Int64                  // How long the latest fetch waited for this process to have CPU to spare.
 	alone    atomic.Bool                   // One member answers checks, and no second one vouches. See needsStreams.
 	lonely   atomic.Int64                  // Since when a second member has been sought while a first answers, or zero.
@@ -128,6 +129,7 @@ func (c *Conn) noteUnvouched(now clock.Instant) {
 		v.lonely.Store(0)
 	case since == 0:
 		v.lonely.Store(int64(now))
+	case v.inLine.Load():
 	case now.Sub(since) >= stuckAfter+time.Duration(v.queued.Load()) && c.checks.list.Load().checked > since:
 		c.turnToStreams()
 	}
@@ -203,25 +205,42 @@ func (v *vouching) noteStanding(at ids.Address, who trust.Identity, asked clock.
 }
 
 // receiveVouching takes in a datagram, if it is under a voucher.
+//
+// Two members that vouch have said more than one that passes a check, so they count as a check. After a restart of the store
+// that may be the only kind that an old ticket can pass.
 func (c *Conn) receiveVouching(packet []byte) {
-	v, t := &c.vouching, c.tickets.Latest()
+	t := c.tickets.Latest()
+	if !c.vouching.takeAnswer(packet, t) {
+		return
+	}
+	now := clock.Now()
+	at := c.vouching.vouchedAt(t, now)
+	if at > c.checks.list.Load().checked {
+		c.checks.heard.Store(int64(now))
+	}
+	c.checks.record(at, t.Revoked)
+}
+
+// takeAnswer takes in a member's answer under its voucher, and reports whether the member has vouched for a ticket.
+func (v *vouching) takeAnswer(packet []byte, t *ticket.Held) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	i := slices.IndexFunc(v.witnesses, func(w *witness) bool { return w.voucher.Names(packet) })
 	if i < 0 {
-		return
+		return false
 	}
 	w := v.witnesses[i]
 	asked, about, vouched, err := w.voucher.Open(packet)
 	if err != nil {
-		return
+		return false
 	}
 	w.unheard = 0
-	if vouched && about == t.Digest {
-		w.streamed = false
-		w.record(asked, t.Revoked)
-		c.checks.announce()
+	if !vouched || about != t.Digest {
+		return false
 	}
+	w.streamed = false
+	w.record(asked, t.Revoked)
+	return true
 }
 
 // vouchingDue reports whether replies have lately needed members to vouch, and still lack that.
@@ -261,17 +280,23 @@ func (c *Conn) keepVouching() {
 }
 
 // askUntilVouched asks members for as long as that is due. It begins with datagrams, and turns to connections when
-// those fail: soon if calls are waiting, and otherwise just in time for none to wait.
+// those fail: soon if calls are waiting, and otherwise just in time for none to wait. Answers that come late have not
+// failed. A handshake would be later still, and would add to the load that delays them.
 func (c *Conn) askUntilVouched() {
 	began, wait := clock.Now(), firstCheckWait
+	advanced, latest := began, c.vouching.vouchedAt(c.tickets.Latest(), began)
 	var dialled clock.Instant
 	for now := began; c.vouchingDue(now) && c.life.Err() == nil; now = clock.Now() {
 		t, patience := c.tickets.Latest(), stuckAfter
-		if !c.vouching.vouchedAt(t, now).Within(ticket.CheckLife, now) {
+		switch at := c.vouching.vouchedAt(t, now); {
+		case !at.Within(ticket.CheckLife, now):
 			patience = doubtAfter
+		case at > latest:
+			advanced, latest = now, at
+			c.vouching.lonely.Store(0)
 		}
 		c.noteUnvouched(now)
-		stuck := now.Sub(began) >= patience
+		stuck := now.Sub(advanced) >= patience
 		plan := c.vouching.plan(t, c.candidates(t), now, now == began, stuck)
 		for member, packet := range plan.datagrams {
 			if stuck {
@@ -287,7 +312,7 @@ func (c *Conn) askUntilVouched() {
 				t.RenewNow()
 			}
 			c.tickets.FetchIfDue()
-		case len(plan.streams)+len(plan.fetch) > 0 && dialled.TryReset(streamCheckWait, now):
+		case len(plan.streams)+len(plan.fetch) > 0 && !c.vouching.inLine.Load() && dialled.TryReset(streamCheckWait, now):
 			for _, member := range plan.streams {
 				c.streams.SendCheck(member, now)
 			}
@@ -366,12 +391,16 @@ func (c *Conn) fetchVoucher(members []ids.Address) {
 			members = append(slices.Delete(members, i, i+1), slow)
 		}
 	}
+	c.vouching.inLine.Store(true)
 	c.running.Go(func() {
 		defer c.vouching.fetching.Store(false)
 		began := clock.Now()
-		dial.AwaitTurn(c.life)
-		c.vouching.queued.Store(int64(clock.Now().Sub(began)))
-		unreachable := true
+		done := dial.AwaitTurn(c.life)
+		defer done()
+		queued := clock.Now().Sub(began)
+		c.vouching.queued.Store(int64(queued))
+		c.vouching.inLine.Store(false)
+		unreachable := queued < dial.HedgeDelay // In a busy process, connects that the kernel has long made time out.
 		other := c.tickets.Fetch(c.life, members, func(_ string, why error) { unreachable = unreachable && failedToConnect(why) })
 		if other == nil {
 			if unreachable && !c.LacksCheck(clock.Now()) { // No member is merely busy, so there is nothing to wait for.

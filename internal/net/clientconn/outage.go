@@ -1,0 +1,57 @@
+package clientconn
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/dial"
+)
+
+// When the store is down, every client finds it silent at once, and when it returns it has lost the tickets' secret. But the
+// servers still accept the old tickets, and vouchers still work, so nearly all those clients can be served with no handshake.
+// Their dials would only take the CPU that the backlog needs.
+//
+// So while servers answer under its ticket, a client spares the store. It tries for a new ticket once in doubtInterval, for
+// it may need a route that no server has. It opens a stream to a member only if a new ticket has not helped.
+
+const (
+	// doubtInterval is the longest time between those tries. It leaves half of the promised 10 s.
+	doubtInterval = 5 * time.Second
+	// A process that is short of CPU adds so many times the last try's wait for it. Its handshakes would time out.
+	turnWaits = 10
+)
+
+// outage is what a client knows of a silent store.
+type outage struct {
+	accepted  atomic.Int64 // When a server last answered under a ticket, if only to refuse.
+	nextDoubt atomic.Int64
+}
+
+// sparesStore reports whether servers answer under the ticket. If they have restarted too, a new one is needed at once.
+func (c *Conn) sparesStore(now clock.Instant) bool {
+	silence := min(askAgainAfter+turnWaits*c.tickets.TurnWait(), doubtInterval)
+	return clock.Instant(c.outage.accepted.Load()).Within(silence, now)
+}
+
+// doubtTicket asks for a new ticket if that is due, because the members answer no datagram under the present one.
+func (c *Conn) doubtTicket(now clock.Instant) {
+	if c.sparesStore(now) && now < clock.Instant(c.outage.nextDoubt.Load()).Add(turnWaits*c.tickets.TurnWait()) {
+		return
+	}
+	if c.tickets.Doubt() {
+		c.outage.nextDoubt.Store(int64(now.Add(dial.Jitter(doubtInterval))))
+	}
+}
+
+// awaitsTicket reports whether a new stream to a member would be wasted. It needs the same handshake as a ticket, so it
+// would fail where a fetch has failed, and slow down one that is under way.
+func (c *Conn) awaitsTicket() bool {
+	switch {
+	case c.lacksTicket():
+		return true
+	case c.tickets == nil || c.checks.streamed.Load() != nil || !c.sparesStore(clock.Now()):
+		return false
+	}
+	return c.tickets.Fetching() || c.tickets.Failing() || c.tickets.Latest().Age() < doubtAfter
+}
