@@ -29,17 +29,19 @@ Date: 2027-01-06. Found by `experiments/strain`.
 
   | the longest wait, and the connections accepted | before | after | without TLS |
   |---|---|---|---|
-  | 2,000 clients, 6,000 calls a second, 12 servers | 14.7 s, 15,247 | 4.2 s, 2,786 | 2.8 s, 455 |
+  | 2,000 clients, 6,000 calls a second, 12 servers | 14.7 s, 15,247 | 5.0 s, 4,101; 7.6 s, 7,311 | 2.8 s, 455 |
   | 3,000 clients, 10,000 calls a second, 24 servers | 46.3 s, 22,872 | 15.7 s, 9,777 | 6.8 s, 6,258 |
 
-  In the second row the servers were over 90% busy before the fault, and a nearly final draft took 10.2 s. New clients
-  that started together made exactly two handshakes each. On four cores that the whole cluster shared,
-  3,000 were served in 7.7 s, and 6,000 in 13.8 s.
+  Drafts took 4.2 s in the first row, and 10.2 s in the second, where the servers were over 90% busy before the fault.
+  The first row's other figures are from before the [rescues](bug-very-lossy-client.md) were added. New clients that
+  started together made exactly two handshakes each. On four cores that the whole cluster shared, 3,000 were served in
+  7.7 s, and 6,000 in 13.8 s.
 - **Cost.** A client that needs a route from a restarted store, while servers only refuse it, waits up to 5 s for its
   ticket, where it was 1 s. If its process is short of CPU, that can be over 10 s. Where UDP is blocked to the members
   alone, the search's stream to one opens a second later.
 - **What is left.** Two handshakes for each client are needed, and can take over 10 s. A process that is seconds behind
-  still dials a second member while the first one's answer waits to be read.
+  still dials a second member while the first one's answer waits to be read. And some clients open streams to
+  servers during the outage, about one in forty each second; we did not find out why.
   `TestCrowdUnderTLSIsServedSoonAfterAnOutageOfTheStore` needs 16 idle cores, and has not been run, before or since.
 - **Tests.** In `./test`, `TestClientsSeldomDialAStoreThatIsDown` and
   `TestClientWithVouchersNeedsNoHandshakeAfterARestartOfTheStore`. In `./internal/base/dial`,
