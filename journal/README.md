@@ -207,6 +207,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [An outage could give a permanent error](bug-wrong-cluster-in-an-outage.md)
 - [TiKV's client was told that an unknown keyspace had been deleted](bug-keyspace-tombstone.md)
 - [Two clocks that were fast in turn dragged timestamps ahead](bug-fast-clocks-in-turn.md)
+- [Two fast clocks of six dragged a restart ahead](bug-two-fast-clocks-of-six.md)
 - [The leader's monotonic clock moved the horizon](bug-monotonic-clock-moved-the-horizon.md)
 - [One slow wall clock held back a bare majority](bug-slow-clock-held-back-a-bare-majority.md) (**limit**)
 - [One member's grant could set timestamps behind real time](bug-time-from-one-grant.md)
@@ -344,7 +345,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A very far server took its long path for congestion, and claimed too late](bug-far-server-taken-for-congested.md)
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
 - [A client stayed at a dead member that its list named twice](bug-member-named-twice.md)
+- [A member of a second store rejected the real leader's log without end](bug-unopened-second-store.md)
 - [The balancer stopped after the clocks were set back](bug-balancer-waited-for-clocks.md)
+- [A drain just after a restart of the store did nothing](bug-drain-of-vacant-groups.md)
 - [A standby took a longer path to the store for an overload](bug-longer-path-taken-for-overload.md)
 - [A busy client's window stayed shut while rounds were slow](bug-window-shut-by-slow-rounds.md)
 - [A busy client starved when its path to a standby grew longer](bug-client-on-a-longer-path.md) (**open** in part)

@@ -11,3 +11,5 @@ Date: 2027-01-06. Found by an independent tester.
 - **Cost.** Each call of the Go client that waits looks up one more value in its context. A request on a stream has no
   deadline of its own, so it is kept until the stream ends; its caller does get that answer.
 - **Test.** `TestAbandonedAttemptsDoNotTakeALimitedTenantsValues`.
+- **Attacked.** An independent tester starved the tenant again on longer paths. The client forgot the throttling while
+  each retry was under way, which was when the caller left. It now remembers: `TestTenantStaysHeldBackWhileItAsksAgain`.

@@ -7,5 +7,8 @@ Date: 2027-01-06. Found by an independent tester.
 - **Cause.** A request asks for all the values from the oldest waiting call to the newest, those of cancelled calls in
   between included. The primary charged them, which made a new debt.
 - **Fix.** When a throttled tenant may ask again, its calls are numbered afresh, without the gaps.
-- **Cost.** One pass over that tenant's waiting calls every 200 ms. A late answer to an earlier request is then not used.
+- **Cost.** One pass over that tenant's waiting calls every 200 ms.
 - **Test.** `TestThrottledTenantDoesNotAskForTheValuesOfCancelledCalls`.
+- **Attacked.** An independent tester, with the store 300 ms away, saw the new numbers make the client drop values that
+  were still on their way, again and again. The calls now keep their numbers while a request for them is unanswered:
+  `TestThrottledTenantTakesValuesThatWereOnTheirWayThoughCallsWereCancelled`.

@@ -11,3 +11,8 @@ Date: 2027-01-06. Found by an independent tester.
   counts once, unless that time falls back by more than a wrong monotonic clock could make it.
 - **Cost.** After the wall clocks are set back by under 2.5 s, the horizon stands still for as long. It lies 5 s ahead.
 - **Test.** `TestLeadersMonotonicClockDoesNotMoveTheHorizon`.
+  The same tester stepped that clock *back* by 80 ms, which wrapped a number and moved the horizon by 1.1 years:
+  `TestLeadersMonotonicClockSteppingBackDoesNotMoveTheHorizon`.
+- **Attacked.** Another independent tester made both clocks one machine's: two members of three go by the slower wall
+  clock, which was the leader's, and then jumped with its monotonic one. A restore went back by 4m15s. Now the latest that
+  the time can be must have moved too: `TestSlowLeaderWhoseClocksCatchUpDoesNotMoveTheHorizon`.

@@ -81,3 +81,12 @@ func TestDrainOutlastsADayAwayAndAFullTableOfServers(t *testing.T) {
 		t.Errorf("the server returned as %s", show(server))
 	}
 }
+
+// A server takes back the groups that it led last, unless others have taken them first.
+func TestDrainIsNotDoneWhileTheServersGroupsAreVacant(t *testing.T) {
+	s := small(t)
+	s.newEra()
+	if request := s.ask(Operation{Kind: Drain, Server: "s1"}); !s.isBusy(request) {
+		t.Errorf("the drain ended with %s", show(s.outcomes[request]))
+	}
+}

@@ -70,18 +70,19 @@ func (l *callList) next(from place) span {
 	return span{from, rest[tooMany-1].to}
 }
 
-// closeGaps gives the calls new places, if cancelled ones have left gaps between them. A request asks for the gaps too.
-// No earlier request is for the new places.
-func (l *callList) closeGaps() {
+// hasGaps reports whether cancelled calls have left places empty. A request asks for those too.
+func (l *callList) hasGaps() bool {
 	var wanted place
 	for _, s := range l.slots {
 		if s.call != nil {
 			wanted += s.to - s.from
 		}
 	}
-	if l.empty() || wanted == l.end-l.oldest() {
-		return
-	}
+	return !l.empty() && wanted < l.end-l.oldest()
+}
+
+// closeGaps gives the calls new places, which no earlier request is for.
+func (l *callList) closeGaps() {
 	slots := l.slots
 	l.slots, l.live = nil, 0
 	for _, s := range slots {

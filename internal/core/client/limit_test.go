@@ -36,3 +36,36 @@ func TestThrottledTenantDoesNotAskForTheValuesOfCancelledCalls(t *testing.T) {
 	s.expect(second, 101)
 	s.expect(third, 102)
 }
+
+// An agent asks this when a caller leaves, which may be while the answer to a retry is on its way.
+func TestTenantStaysHeldBackWhileItAsksAgain(t *testing.T) {
+	s := begin(t)
+	s.call(1)
+	s.refuse(s.sentTo("primary"), wire.OverLimit)
+	s.pass(200 * ms)
+	retry := s.sentTo("primary")
+	if reason := s.core.HeldBack(1); reason != wire.OverLimit {
+		t.Errorf("during the retry, the reason is %v", reason)
+	}
+	s.call(1)
+	s.issue(retry, 100)
+	if reason := s.core.HeldBack(1); reason != 0 {
+		t.Errorf("after an answer, the reason is %v", reason)
+	}
+}
+
+// The first request has been charged, and waits for a slow round. The second is over the limit.
+func TestThrottledTenantTakesValuesThatWereOnTheirWayThoughCallsWereCancelled(t *testing.T) {
+	s := begin(t)
+	patient := s.call(1)
+	admitted := s.sentTo("primary")
+	s.park(admitted, wire.Confirming)
+	cancelled := s.call(1)
+	s.call(1)
+	s.pass(20 * ms)
+	s.refuse(s.sentTo("primary"), wire.OverLimit)
+	s.cancel(cancelled)
+	s.pass(300 * ms)
+	s.issue(admitted, 100)
+	s.expect(patient, 100)
+}

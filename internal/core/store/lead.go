@@ -13,10 +13,10 @@ import (
 // duties is the work that a leader has in progress. A new leader starts with none, because all lasting progress is in
 // the catalog.
 type duties struct {
-	vacantSince clock.Instant // When absentees last fell, or rose from zero.
-	vacantFirst clock.Instant // When absentees last rose from zero.
-	absentees   int           // See catalog.Absentees.
-	stamped     wallReading   // The time up to which this leader's commands have counted Command.Elapsed.
+	vacantSince clock.Instant                    // When absentees last fell, or rose from zero.
+	vacantFirst clock.Instant                    // When absentees last rose from zero.
+	absentees   int                              // See catalog.Absentees.
+	stamped     struct{ time, most wallReading } // The time up to which this leader's commands have counted Command.Elapsed.
 	submissions submissions
 	unreserved  unreserved // See copies.go.
 	held        []heldOutcome

@@ -42,12 +42,16 @@ func TestLeadersMonotonicClockDoesNotMoveTheHorizon(t *testing.T) {
 	}
 }
 
-// One server is left, and may not decide which member's clock is right.
-func (s scenario) goOnWithOneWrongClock(wrongBy time.Duration) {
+// One server may not decide which member's clock is right.
+func (s scenario) leaveBareMajorityAndOneServer() {
 	survivor := s.Primary(2)
 	s.leaveBareMajority()
 	each(where(s.Servers, func(m *Machine) bool { return m != survivor }), (*Machine).PowerOff)
 	s.Run(5 * time.Second)
+}
+
+func (s scenario) goOnWithOneWrongClock(wrongBy time.Duration) {
+	s.leaveBareMajorityAndOneServer()
 	s.Leader().SetWall(wrongBy)
 	s.Run(30 * time.Second)
 	s.expectRealTime()
@@ -75,4 +79,36 @@ func TestDeadStandbyIsReplacedAfterTheClocksAreSetBack(t *testing.T) {
 	dead.PowerOff()
 	s.Run(35 * time.Second)
 	s.expect(!slices.Contains(s.group(2).Members, dead.Address), "the group still has %v", dead)
+}
+
+func TestLeadersMonotonicClockSteppingBackDoesNotMoveTheHorizon(t *testing.T) {
+	s := newScenario(t)
+	for range 12 {
+		s.Leader().changeClock(1, -400*ms)
+		s.Run(3 * time.Second)
+	}
+	s.expectUsualHorizon()
+}
+
+// Two members of three go by the slower clock, which is here the leader's own. So both of its clocks agree on the jump.
+func TestSlowLeaderWhoseClocksCatchUpDoesNotMoveTheHorizon(t *testing.T) {
+	const behind = 10 * time.Minute
+	s := newScenario(t, trusting(3))
+	s.leaveBareMajorityAndOneServer()
+	sick := s.Leader()
+	sick.SetWall(-behind)
+	s.Run(5 * time.Second)
+	sick.SetWall(0)
+	sick.changeClock(1, behind)
+	s.Run(10 * time.Second)
+	s.expectUsualHorizon()
+}
+
+func TestTwoFastClocksOfSixDoNotDragARestartFromABareMajority(t *testing.T) {
+	s := newScenario(t, withMembers(6))
+	survivor := s.Primary(2)
+	each(slices.Concat(s.Members, s.Servers), (*Machine).PowerOff)
+	each(s.Members[:2], func(m *Machine) { m.SetWall(time.Hour) })
+	each(append(slices.Clone(s.Members[:4]), survivor), (*Machine).Start)
+	s.expectRealTime()
 }
