@@ -341,6 +341,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Clients on many islands starved, because claims were not fair](bug-unfair-claims.md) (**open** for very many or far ones)
 - [A caller with short deadlines was never served by a slow primary](bug-impatient-caller.md)
 - [A client asked only every other member](bug-client-skipped-members.md)
+- [A member that had followed a second store refused the same append for ever](bug-endless-appends.md)
 - [A member that kept restarting stopped a client's dials](bug-returning-member-stopped-dials.md)
 - [A very far server took its long path for congestion, and claimed too late](bug-far-server-taken-for-congested.md)
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)

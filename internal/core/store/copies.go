@@ -196,7 +196,7 @@ func (m *Member) stepUnlessCopied(message *pb.Message, subject ids.Position) {
 	case kind == pb.MsgAppResp && m.leadsWithout(ids.Position{Term: term, Revision: named.Revision}):
 		m.startAfresh("another member has acknowledged an entry that this leader did not write")
 		return
-	case (kind == pb.MsgHeartbeat || kind == pb.MsgApp) && subject.Revision > m.catalog.Applied.Revision && !m.log.holds(subject):
+	case (kind == pb.MsgHeartbeat || kind == pb.MsgApp) && m.lacksAcknowledged(subject):
 		m.startAfresh("this member lacks an entry that it has acknowledged")
 		return
 	case kind == pb.MsgHeartbeat && (m.log.last.Term != term || message.GetCommit() > uint64(m.log.last.Revision)):
@@ -209,6 +209,13 @@ func (m *Member) stepUnlessCopied(message *pb.Message, subject ids.Position) {
 	if status := m.node.BasicStatus(); status.GetTerm() == term && status.GetVote() == message.GetFrom() {
 		m.start.ballot = ballot{term, named}
 	}
+}
+
+// lacksAcknowledged reports whether this member's log lacks an entry that a leader counts as acknowledged. Raft acknowledges its commit
+// index without comparing entries, so the last applied entry is checked too: it may be a second store's, in a term of the same number.
+func (m *Member) lacksAcknowledged(entry ids.Position) bool {
+	applied := m.catalog.Applied
+	return entry.Revision >= applied.Revision && entry != applied && !m.log.holds(entry)
 }
 
 // leadsWithout reports whether this member leads the term of an entry that it has not written.

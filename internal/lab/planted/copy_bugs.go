@@ -37,7 +37,7 @@ var copyBugs = []bug{
 		"&& subject != m.log.last:", "&& false:").
 		caughtBy(simulator, "TestRestoredCandidateWinsNoTermWithAnotherLog"),
 	plant("a restored follower commits whatever it holds", "core/store/copies.go",
-		"&& !m.log.holds(subject):", "&& subject.Revision > m.log.last.Revision:").
+		"&& !m.log.holds(entry)", "&& entry.Revision > m.log.last.Revision").
 		and("core/store/copies.go", "m.log.last.Term != term || ", "").
 		caughtBy(simulator, "TestRestoredFollowerAppliesNoEntryThatWasReplaced"),
 	plant("a restored member is ignored until its clock has caught up", "core/store/health.go",
