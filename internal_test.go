@@ -15,9 +15,11 @@ import (
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/entropy"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // dialSilentStore returns a client of a store that never answers, and a function that waits for the client's next request.
@@ -167,5 +169,48 @@ func TestRequestsCarryTheMilestoneOfEarlierValuesThoughTheClientStartsOver(t *te
 	}
 	if request.Milestone != milestone {
 		t.Errorf("the request has the milestone %x; want %x", request.Milestone, milestone)
+	}
+}
+
+// The client learns a milestone while its request is under way, and the reply lacks it. There is no TLS.
+func TestCallAsksAgainIfItsValuesAreFromBeforeTheClientsMilestone(t *testing.T) {
+	c, nextRequest := dialSilentStore(t, WithCluster(7))
+	milestone := ids.MilestoneOf(3, ids.Position{Revision: 50})
+	c.mu.Lock()
+	c.core.Learn(clock.Now(), &client.Call{Tenant: 1}, wire.Route{Group: 1, Seen: ids.Position{Revision: 60}, Members: c.core.Store()})
+	c.mu.Unlock()
+	got := make(chan Timestamp, 1)
+	go func() {
+		value, _ := c.Next(t.Context(), 1)
+		got <- value
+	}()
+	early := nextRequest()
+	c.mu.Lock()
+	c.core.NoteServed(client.Origin{Milestone: milestone})
+	c.mu.Unlock()
+	handler{c}.ReceiveDatagram(trust.Server, nil, []wire.Reply{{ID: early.ID, Verdict: wire.Issued, First: 1}})
+	select {
+	case value := <-got:
+		t.Errorf("the caller got %d", value)
+	case <-time.After(200 * time.Millisecond):
+	}
+}
+
+func TestClientThatStartsOverKeepsAMilestoneThatOnlyAMemberHasNamed(t *testing.T) {
+	if knownbug.Expect(t, `has forgotten`) {
+		return
+	}
+	milestone, store := ids.MilestoneOf(1, ids.Position{Revision: 50}), []ids.Address{"member"}
+	config := client.Config{Store: store, Cluster: 7, Rand: entropy.NewRand()}
+	old, next := client.New(config), client.New(config)
+	old.Poll(clock.Now(), 1)
+	list := wire.Route{Group: ids.GroupID(milestone), Seen: ids.Position{Revision: 60}, Members: store}
+	old.Receive(clock.Now(), &wire.Reply{ID: old.Sends[0].Requests[0].ID, Cluster: 7, Membership: 1, Verdict: wire.Redirected, Route: list}, false)
+	next.KeepServed(old)
+	if old.Accepts(client.Origin{}) {
+		t.Fatal("the member has named no milestone")
+	}
+	if next.Accepts(client.Origin{}) {
+		t.Error("the client has forgotten the milestone")
 	}
 }

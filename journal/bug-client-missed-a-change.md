@@ -30,6 +30,9 @@ Date: 2027-01-06. Found by an independent tester.
 - **Milestones hid a planted bug,** in which a member grants a lease to a primary that has missed changes of members.
   The test's client kept away from that primary by itself.
   `TestPrimaryThatMissedTwoChangesServesNoClientThatMissedThemToo` catches it.
+- **A bug in this fix,** which an independent tester found. Without TLS, a client that dropped values then looked at
+  its list of revoked keys, which it lacks, and panicked. So a change of members could crash a busy client.
+  `TestCallAsksAgainIfItsValuesAreFromBeforeTheClientsMilestone` shows it.
 
 ## What is left
 
@@ -39,6 +42,13 @@ Each of these has a test that is expected to fail.
   the real ones do after a theft. A revoked member's key can say the same. The client must be one to which no real
   member has named the milestone. Left to try: members sign each milestone, so that no server can make one up and none
   need be given up. Replies would have to carry a certificate. `TestClientStaysOutOfASecondStoreInWhichAKeyIsRevoked`.
+- **Open: an old key counts as new for forwarded values,** since the 14 s run from when the client first hears of it. An
+  independent tester so sent an agent back an hour. Left to try: count from the revocation itself.
+  `TestOldRevocationDoesNotUndoAForwardedMilestone`.
+- **Open: a client that starts over forgets a milestone that only a member has named.** Any revocation retires its
+  ticket, and so makes it start over if a member's word awaits its audit. An independent tester so sent an idle agent
+  back an hour. Left to try: do not start over for a ticket whose issuer nobody lists.
+  `TestClientThatStartsOverKeepsAMilestoneThatOnlyAMemberHasNamed`.
 - **No design can fix: a client that was last served before the change settled,** or before its primary heard so. A
   restart may undo an unsettled change, with `--trust-clocks` or when an operator ends its wait, and the store must then
   serve the client. Take one run in which that happens, and one in which the change settles while the client sleeps and

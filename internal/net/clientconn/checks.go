@@ -115,7 +115,8 @@ func (c *Conn) Believes(ctx context.Context, from Source) bool {
 
 // LacksCheck reports whether no member has answered a check recently enough for any reply to be believed.
 func (c *Conn) LacksCheck(now clock.Instant) bool {
-	return !c.checks.list.Load().checked.Within(ticket.CheckLife, now)
+	list := c.checks.list.Load() // Nil without TLS, where no reply needs a check.
+	return list != nil && !list.checked.Within(ticket.CheckLife, now)
 }
 
 // judge says whether a source is to be believed, if the checks so far decide that. It asks for a check if one is due.

@@ -2,10 +2,12 @@ package clientconn
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 func TestMilestoneIsGivenUpOnlyIfMembersThatRefuseItListANewKey(t *testing.T) {
@@ -41,5 +43,23 @@ func TestMilestoneIsGivenUpOnlyIfMembersThatRefuseItListANewKey(t *testing.T) {
 		if got := c.NoteMilestoneRefused(member); got != test.giveUp {
 			t.Errorf("%s: giveUp = %t", name, got)
 		}
+	}
+}
+
+// The key was revoked long ago, so a second store lists it too. The client has only just heard of it.
+func TestOldRevocationDoesNotUndoAForwardedMilestone(t *testing.T) {
+	if knownbug.Expect(t, `gives the milestone up`) {
+		return
+	}
+	c, member := new(Conn), Source{Member: &trust.Identity{Role: trust.Store, Key: 2}}
+	c.checks.news = make(chan struct{})
+	c.checks.list.Store(new(revokedList))
+	c.checks.record(clock.Now(), []ids.KeyID{9})
+	c.TrustMilestone(Source{Server: &trust.Identity{Role: trust.Server, Key: 1}}, true)
+	c.NoteMilestoneRefused(member)
+	time.Sleep(time.Millisecond)
+	c.checks.record(clock.Now(), []ids.KeyID{9})
+	if c.NoteMilestoneRefused(member) {
+		t.Error("the client gives the milestone up")
 	}
 }
