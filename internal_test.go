@@ -19,7 +19,6 @@ import (
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/client"
 	"github.com/ledgerline/tso/internal/core/wire"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // dialSilentStore returns a client of a store that never answers, and a function that waits for the client's next request.
@@ -197,16 +196,13 @@ func TestCallAsksAgainIfItsValuesAreFromBeforeTheClientsMilestone(t *testing.T) 
 }
 
 func TestClientThatStartsOverKeepsAMilestoneThatOnlyAMemberHasNamed(t *testing.T) {
-	if knownbug.Expect(t, `has forgotten`) {
-		return
-	}
 	milestone, store := ids.MilestoneOf(1, ids.Position{Revision: 50}), []ids.Address{"member"}
 	config := client.Config{Store: store, Cluster: 7, Rand: entropy.NewRand()}
 	old, next := client.New(config), client.New(config)
 	old.Poll(clock.Now(), 1)
 	list := wire.Route{Group: ids.GroupID(milestone), Seen: ids.Position{Revision: 60}, Members: store}
 	old.Receive(clock.Now(), &wire.Reply{ID: old.Sends[0].Requests[0].ID, Cluster: 7, Membership: 1, Verdict: wire.Redirected, Route: list}, false)
-	next.KeepServed(old)
+	next.KeepMilestone(old)
 	if old.Accepts(client.Origin{}) {
 		t.Fatal("the member has named no milestone")
 	}

@@ -12,3 +12,6 @@ Date: 2027-01-06. Found by an independent tester.
 - **Attacked.** An independent tester, with the store 300 ms away, saw the new numbers make the client drop values that
   were still on their way, again and again. The calls now keep their numbers while a request for them is unanswered:
   `TestThrottledTenantTakesValuesThatWereOnTheirWayThoughCallsWereCancelled`.
+- **Still open.** The same tester let the cancelled calls pile up during a partition, and the first request after it asked
+  for them all. Left to try: end a request at a large gap.
+  `TestTenantDoesNotAskForTheValuesOfCallsThatWereCancelledDuringACut` is expected to fail.

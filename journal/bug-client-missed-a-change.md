@@ -11,8 +11,8 @@ Date: 2027-01-06. Found by an independent tester.
   confirm that list.
 - **Fix.** Values bring their primary's milestone, also through a forwarder, and the client keeps it before the caller
   has them (`core/client/milestone.go`). It drops values that answer a request with an earlier milestone, unless they
-  have the present one. A client that starts over after a member's key was revoked keeps this milestone, since no member
-  can have planted it. Before, it forgot every milestone.
+  have the present one. A client that starts over after a member's key was revoked keeps its milestone, as one that
+  it can give up. Before, it forgot every milestone.
 - **A thief** with a server's key could make a milestone up, which every honest process would then refuse. The members
   cannot overrule it, because a second store's would say the same of a true one. But only the real members know of the
   thief's revocation. So the client keeps a milestone only from values that pass their revocation check. It gives one up
@@ -33,6 +33,9 @@ Date: 2027-01-06. Found by an independent tester.
 - **A bug in this fix,** which an independent tester found. Without TLS, a client that dropped values then looked at
   its list of revoked keys, which it lacks, and panicked. So a change of members could crash a busy client.
   `TestCallAsksAgainIfItsValuesAreFromBeforeTheClientsMilestone` shows it.
+- **A hole in it,** which the same tester found. Any revocation retires a client's ticket, and so makes it start over if a
+  member's word awaits its audit. It then forgot a milestone that only a member had named, and an idle agent went back an
+  hour. `TestClientThatStartsOverKeepsAMilestoneThatOnlyAMemberHasNamed` shows it.
 
 ## What is left
 
@@ -43,12 +46,9 @@ Each of these has a test that is expected to fail.
   member has named the milestone. Left to try: members sign each milestone, so that no server can make one up and none
   need be given up. Replies would have to carry a certificate. `TestClientStaysOutOfASecondStoreInWhichAKeyIsRevoked`.
 - **Open: an old key counts as new for forwarded values,** since the 14 s run from when the client first hears of it. An
-  independent tester so sent an agent back an hour. Left to try: count from the revocation itself.
+  independent tester so sent an agent back an hour. Every listed key counts as new after the client
+  has started over, too. Left to try: count from the revocation itself.
   `TestOldRevocationDoesNotUndoAForwardedMilestone`.
-- **Open: a client that starts over forgets a milestone that only a member has named.** Any revocation retires its
-  ticket, and so makes it start over if a member's word awaits its audit. An independent tester so sent an idle agent
-  back an hour. Left to try: do not start over for a ticket whose issuer nobody lists.
-  `TestClientThatStartsOverKeepsAMilestoneThatOnlyAMemberHasNamed`.
 - **No design can fix: a client that was last served before the change settled,** or before its primary heard so. A
   restart may undo an unsettled change, with `--trust-clocks` or when an operator ends its wait, and the store must then
   serve the client. Take one run in which that happens, and one in which the change settles while the client sleeps and

@@ -9,3 +9,4 @@ Date: 2027-01-06. Found by an independent tester.
 - **Cost.** Those handshakes. The files are read once a second, so a call in the first second can still be forbidden.
   `WithTLS` takes a configuration as it is, and is not reloaded.
 - **Test.** `TestRunningClientIsServedForATenantThatItsRenewedCertificateAdds`.
+- **Attacked.** An independent tester saw a busy stream take up to 4.2 s, since a reply could put off its end. None can now.

@@ -2,9 +2,11 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // The primary has charged the first request, and waits for the store to confirm it. So the repeat is over the limit.
@@ -68,4 +70,21 @@ func TestThrottledTenantTakesValuesThatWereOnTheirWayThoughCallsWereCancelled(t 
 	s.pass(300 * ms)
 	s.issue(admitted, 100)
 	s.expect(patient, 100)
+}
+
+func TestTenantDoesNotAskForTheValuesOfCallsThatWereCancelledDuringACut(t *testing.T) {
+	if knownbug.Expect(t, `it asks for \d+ values`) {
+		return
+	}
+	s := begin(t)
+	s.call(1)
+	cancelled := s.start(&Call{Tenant: 1, Count: 1000})
+	s.call(1)
+	s.cancel(cancelled)
+	s.live(time.Second, silence)
+	s.live(time.Second, func(_ ids.Address, r wire.Request) {
+		if r.Count > 2 {
+			t.Fatalf("it asks for %d values", r.Count)
+		}
+	})
 }

@@ -53,9 +53,9 @@ func (c *Core) ReliesOnServers() bool { return c.history.milestone() != c.histor
 // ForgetServed drops the milestone that came with values, because a thief may have made it up.
 func (c *Core) ForgetServed() { c.history.served = 0 }
 
-// KeepServed gives a new core the milestone that has come with the values of the core that it replaces. No member
-// can have planted that.
-func (c *Core) KeepServed(old *Core) { c.history.served = old.history.served }
+// KeepMilestone gives a new core the milestone of the core that it replaces. A thief with a member's key may have named it,
+// so from now on it counts only as one that came with values, which the shell can take back.
+func (c *Core) KeepMilestone(old *Core) { c.history.served = old.history.milestone() }
 
 // namedAfter returns the highest milestone that a member has named, once the client has taken in a member's list.
 func (c *Core) namedAfter(reply *wire.Reply) ids.Milestone {

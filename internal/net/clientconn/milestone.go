@@ -25,6 +25,16 @@ type hearsay struct {
 	refused clock.Instant // When a member first refused it, since values last came with it.
 }
 
+// suspect says that some keys may be behind the milestone after all, because they may have spoken as members.
+func (h *hearsay) suspect(revoked []ids.RevokedKey) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.refused = 0
+	h.cleared = slices.DeleteFunc(slices.Clone(h.cleared), func(key ids.KeyID) bool {
+		return slices.ContainsFunc(revoked, func(r ids.RevokedKey) bool { return r.Key == key })
+	})
+}
+
 // growth is the last time that keys were added to the list of revoked keys.
 type growth struct {
 	at     clock.Instant
