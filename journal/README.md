@@ -346,7 +346,6 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A very far server took its long path for congestion, and claimed too late](bug-far-server-taken-for-congested.md)
 - [A new client took over 10 s if its first name server was silent](bug-silent-name-server.md)
 - [A client stayed at a dead member that its list named twice](bug-member-named-twice.md)
-- [A member of a second store rejected the real leader's log without end](bug-unopened-second-store.md)
 - [The balancer stopped after the clocks were set back](bug-balancer-waited-for-clocks.md)
 - [A drain just after a restart of the store did nothing](bug-drain-of-vacant-groups.md)
 - [A standby took a longer path to the store for an overload](bug-longer-path-taken-for-overload.md)

@@ -10,6 +10,9 @@ Date: 2027-01-06. Found by a sweep of the simulator's seeds.
   earlier. The member refused every append that followed it. It does check that it holds what the leader counts as
   acknowledged, but did so only beyond its last applied entry.
 - **Fix.** It checks that entry too, and joins again if it differs (`lacksAcknowledged` in `core/store/copies.go`).
+  It need not wait for that if it knows that it lacks a settled change of members. Such a member stayed in Raft during a
+  restart, which may need it. It now leaves once it has applied an entry of that restart: in the real store, the change
+  would have come first.
 - **Cost.** None known.
-- **Test.** `TestMemberWhoseLastAppliedEntryIsNotTheLeadersJoinsAgain`. It changes the leader's message, and does not
-  act out the two restarts. With only this fix, the seed passes at that commit.
+- **Test.** `TestMemberLeavesASecondStoreThatHasYetToOpenItsEra` acts out the two restarts.
+  `TestMemberWhoseLastAppliedEntryIsNotTheLeadersJoinsAgain` tries the first rule alone.
