@@ -14,8 +14,9 @@ Date: 2027-01-06. Found by an independent tester.
 - **Fix.** A server that answers while all of a tenant's own are failing becomes the client's relay at once
   (`core/client/search.go`). The search passes over a former server that has just been asked in vain, and takes the
   others in order. The store's leader keeps a line of claimants for each group, and proposes a claim only in its turn,
-  and once the last winner has completed a round (`core/store/claims.go`). A server forgets an outage when it is
-  promoted. No format or rule of the catalog changed, and no claim bears on the order of timestamps.
+  and once the last winner has completed a round (`core/store/claims.go`). A server forgets an outage when it
+  answers a request. (To forget it on promotion failed seed 1213, where a handover took the group away at once.)
+  No format or rule of the catalog changed, and no claim bears on the order of timestamps.
 - **Cost.** A claim can wait 0.4 s behind a claimant that has given up, 2 s behind one whose view is stuck, and 2 s for
   a winner that cannot serve. In the simulator the longest wait is now about 2.5 s on four islands and 5 s on eight.
 - **Open.** The turns add up. Each takes four round trips between a server and the store, so eight islands at 400 ms

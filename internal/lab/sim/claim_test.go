@@ -33,3 +33,20 @@ func TestStandbyThatNoClientHearsClaimsNoGroup(t *testing.T) {
 	heal()
 	s.until("the troubled client is served", func() bool { return call.Ended })
 }
+
+// The story of seed 1213. A queued handover takes the group from the only server in reach, before that has answered anybody.
+func TestServerThatIsPromotedInPassingKeepsItsUrgentClaim(t *testing.T) {
+	s := newScenario(t, func(s *Setup) { s.Servers, s.Groups = 3, 1 })
+	first, reached := s.Primary(1), s.standby(1)
+	hidden := where(s.Servers, func(m *Machine) bool { return m != reached })
+	last := where(hidden, func(m *Machine) bool { return m != first })[0]
+	heal := s.Disturb([]*Machine{reached}, s.Members, Noise{Loss: 1, Only: proposals})
+	s.Disturb(s.Members, []*Machine{reached}, Noise{Lag: 20 * ms}) // So that no round ends before the seal arrives.
+	s.Cut(hidden, slices.Concat(s.Clients, s.Servers))
+	s.Run(3 * time.Second)
+	s.begin(handover(s.group(1).ID, reached))
+	s.begin(handover(s.group(1).ID, last))
+	s.until("both handovers are done", func() bool { return s.Primary(1) == last })
+	heal()
+	s.expect(s.Await(650*ms, func() bool { return s.Primary(1) == reached }), "it has not claimed the group back")
+}
