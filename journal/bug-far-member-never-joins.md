@@ -17,3 +17,5 @@ Date: 2027-01-06. Found by an independent tester.
   clock into every restart, which would have to wait that out.
 - **Cost.** A member whose connections are broken as a restart ends is sent the whole log, and not just what it lacks.
 - **Test.** `TestFarMemberJoinsAfterABlackout` and `TestFarMemberStandsInForANearOneAfterARestart`.
+- **Attacked.** An independent tester put two members of six far away. They heard each other, so neither left. Now only
+  members that can commit count: `TestTwoFarMembersOfSixJoinAfterABlackout`.

@@ -72,3 +72,13 @@ A *copy* is a late tenant's request to a standby, which forwards it to the prima
 - Beginning to withhold copies only once some server serves again: 22 to 43 s.
 - Sending no refusal after *parked*, no forwarding by a server that is behind, and asking the store for a route only
   every 3 s. No gain stood out from the noise, which is large.
+
+After the fixes for lossy paths and for crowds under TLS, commit f1707e7 and b091486 ran the script in turn, three times
+each, at 20,000 a second on a shared host. The servers were 98 to 100% busy. The longest owed waits, in seconds:
+
+| | b091486 | f1707e7 |
+|---|---|---|
+| `store` | 4.6, 3.7, 3.3 | 3.6, 5.1, 2.7 |
+| `zone` | 2.5, 3.5, 2.9 | 4.0, 4.6, 2.2 |
+| `store`, TLS | 8.1, 5.0, 5.1 | 5.8, 5.9, 5.0 |
+| `zone`, TLS | 6.6, 4.7, 4.3 | 9.6, 9.2, 4.5 |

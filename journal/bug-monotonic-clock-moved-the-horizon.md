@@ -16,3 +16,5 @@ Date: 2027-01-06. Found by an independent tester.
 - **Attacked.** Another independent tester made both clocks one machine's: two members of three go by the slower wall
   clock, which was the leader's, and then jumped with its monotonic one. A restore went back by 4m15s. Now the latest that
   the time can be must have moved too: `TestSlowLeaderWhoseClocksCatchUpDoesNotMoveTheHorizon`.
+  A third let that jump overshoot, so that both bounds moved. No time is now counted across a gap of over 1.5 s between the
+  leader's ticks. The same test shows it.

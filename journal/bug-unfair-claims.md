@@ -26,3 +26,5 @@ Date: 2027-01-06. Found by an independent tester.
 - **Tests.** `TestClientsOnManyIslandsAreAllServedInTime`, `TestClientsFindTheirIslandsAmongManyServers` and
   `TestIslandThatIsFarFromTheStoreGetsItsTurn`, in the simulator; and
   `TestClaimantThatCannotTakeItsTurnHoldsUpTheNextOnlyForAWhile`.
+- **Attacked.** An independent tester put one island of three 800 ms from the store. Its caller waited up to 19 s, where it
+  had never been served before. Left to try: a turn that grows with the claimant's round trip.

@@ -43,6 +43,9 @@ var (
 // Encode returns w's record. A file is the record of a Write with a Snapshot, followed by those of later Writes.
 func Encode(w Write) []byte {
 	body := &pb.Message{Snapshot: w.Snapshot, Entries: w.Entries}
+	if w.Padding > 0 {
+		body.Context = make([]byte, w.Padding)
+	}
 	if state := w.HardState; state != nil {
 		body.Term, body.Vote, body.Commit = new(state.GetTerm()), new(state.GetVote()), new(state.GetCommit())
 	}

@@ -13,6 +13,8 @@ type Write struct {
 	Snapshot  *pb.Snapshot
 	Entries   []*pb.Entry
 	HardState *pb.HardState
+
+	Padding int // Bytes that mean nothing, to test that the disk has room.
 }
 
 // Image is what a disk holds: the Sum of its writes. Entries are consecutive, from the index after the snapshot's.
@@ -30,6 +32,7 @@ func Sum(writes ...Write) (sum Write) {
 // absorb extends w so that it has the effect of w followed by next.
 // Start from a zero Write: w must own its slice of entries.
 func (w *Write) absorb(next Write) {
+	w.Padding += next.Padding
 	if next.Snapshot != nil {
 		w.Snapshot, w.Entries = next.Snapshot, nil
 	}

@@ -41,7 +41,7 @@ type log struct {
 	saveTime       time.Duration // How long the last batch took to save.
 
 	// See room.go.
-	testing bool          // The next batch, or the one being saved, writes the whole log anew.
+	testing bool          // The next batch, or the one being saved, tests that the disk has room.
 	tested  clock.Instant // When such a batch was last saved.
 
 	savedMembership ids.Position // Since, of the membership that the disk knows to be committed.
@@ -114,9 +114,6 @@ func (m *Member) TakeWrites() (writes []raftlog.Write) {
 	}
 	if l.grownBytes > max(cmp.Or(m.config.CompactBytes, defaultCompactBytes), compactRatio*l.snapshotBytes) {
 		writes = m.compact()
-	}
-	if l.testing && writes == nil {
-		writes = []raftlog.Write{raftlog.Write(m.image())}
 	}
 	l.saving, l.queued, l.savingSince = l.queued, nil, m.now
 	for _, s := range l.saving {

@@ -10,12 +10,15 @@ import (
 // until a majority has saved it. So a member that has just started begins none while too few disks can save.
 //
 // An idle disk shows nothing, and a full one may still fit a few records into its file's last block. So before a restart would
-// stop a proven majority, each member tests its disk by writing its log anew. That is what compaction writes.
+// stop a proven majority, each member tests its disk with a record of several blocks.
 //
 // These rules only put a restart off, and no rule of safety asks for one to begin at any time.
 
 // roomTime is how long a test of a disk counts. It outlasts the wait for a restart, and the tests of slower disks.
 const roomTime = 5 * absentWait
+
+// roomBytes is the size of a test. A save that fails is repeated for ever, so a test must need little more than a restart does.
+const roomBytes = 16 << 10
 
 // tickRoom tests this member's disk, once a restart has been awaited for longer than an election takes.
 func (m *Member) tickRoom() {
@@ -28,7 +31,7 @@ func (m *Member) tickRoom() {
 	m.start.awaitedSince = cmp.Or(m.start.awaitedSince, m.now)
 	if l := &m.log; !l.testing && !m.start.awaitedSince.Within(listenTime, m.now) {
 		l.testing = true
-		l.enqueue(&raftlog.Write{HardState: l.hard}, func() { l.testing, l.tested = false, m.now })
+		l.enqueue(&raftlog.Write{HardState: l.hard, Padding: roomBytes}, func() { l.testing, l.tested = false, m.now })
 	}
 }
 

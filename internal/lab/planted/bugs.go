@@ -174,7 +174,7 @@ var bugs = []bug{
 // unconfirmed makes a primary answer the requests for which a condition holds at once, on the strength of its lease.
 func unconfirmed(name, condition string) bug {
 	return plant(name, "core/server/ask.go", "at: s.now}\n",
-		"at: s.now}\nif "+condition+" { return s.answerWithValues(p, g, wire.Reply{Verdict: wire.Issued, First: p.taken.first, Forwarder: s.countRequest(p, &primary.meter)}) }\n")
+		"at: s.now}\nif "+condition+" { return s.answerWithValues(p, g, s.view.Membership.Milestone(), wire.Reply{Verdict: wire.Issued, First: p.taken.first, Forwarder: s.countRequest(p, &primary.meter)}) }\n")
 }
 
 // spareValue makes the client cores for which a condition holds ask for one value too many, and give it to a call that

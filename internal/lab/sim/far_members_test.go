@@ -163,3 +163,17 @@ func TestFarMemberStandsInForANearOneAfterARestart(t *testing.T) {
 		})
 	}
 }
+
+// The two hear each other, though neither is heard by the members that ended the restart.
+func TestTwoFarMembersOfSixJoinAfterABlackout(t *testing.T) {
+	s := newScenario(t, withMembers(6), withLease(adaptive))
+	s.disturbBoth(s.Members[:4], s.Members[4:], Noise{Lag: 400 * ms})
+	s.Run(15 * time.Second)
+	each(s.Members, (*Machine).PowerOff)
+	each(s.Members, (*Machine).Start)
+	s.Run(25 * time.Second)
+	for _, far := range s.Members[4:] {
+		err := far.member().Ready()
+		s.expect(err == nil, "%v says: %v", far, err)
+	}
+}

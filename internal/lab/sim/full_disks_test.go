@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,4 +98,19 @@ func TestStartingTwoMembersInTurnWhileDisksAreFullStopsNoService(t *testing.T) {
 		s.Run(recoveryLimit)
 	}
 	s.expectServed(s.Clients[0], 2)
+}
+
+// A disk may have room for years of entries, and none for a second copy of the catalog. A save that fails is repeated for ever.
+func TestDiskIsTestedWithoutASecondCopyOfItsLog(t *testing.T) {
+	s := newStory(t, func(s *Setup) { s.CompactBytes = 1 << 30 })
+	leader, followers := s.Leader(), s.followers()
+	each([]*Machine{leader, followers[0]}, (*Machine).HangDisk)
+	followers[1].Kill()
+	s.Run(time.Second)
+	before := slices.Clone(followers[2].Backup())
+	followers[1].Start()
+	s.Run(5 * time.Second)
+	after := followers[2].Backup()
+	s.expect(bytes.HasPrefix(after, before), "the log was written anew")
+	s.expect(len(after) > len(before)+4096, "the test took %d bytes, which may fit into the file's last block", len(after)-len(before))
 }

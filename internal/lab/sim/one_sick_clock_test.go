@@ -93,15 +93,19 @@ func TestLeadersMonotonicClockSteppingBackDoesNotMoveTheHorizon(t *testing.T) {
 // Two members of three go by the slower clock, which is here the leader's own. So both of its clocks agree on the jump.
 func TestSlowLeaderWhoseClocksCatchUpDoesNotMoveTheHorizon(t *testing.T) {
 	const behind = 10 * time.Minute
-	s := newScenario(t, trusting(3))
-	s.leaveBareMajorityAndOneServer()
-	sick := s.Leader()
-	sick.SetWall(-behind)
-	s.Run(5 * time.Second)
-	sick.SetWall(0)
-	sick.changeClock(1, behind)
-	s.Run(10 * time.Second)
-	s.expectUsualHorizon()
+	for name, jump := range map[string]time.Duration{"exactly": behind, "and overshoot": 2 * behind} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, trusting(3))
+			s.leaveBareMajorityAndOneServer()
+			sick := s.Leader()
+			sick.SetWall(-behind)
+			s.Run(5 * time.Second)
+			sick.SetWall(jump - behind)
+			sick.changeClock(1, jump)
+			s.Run(10 * time.Second)
+			s.expectUsualHorizon()
+		})
+	}
 }
 
 func TestTwoFastClocksOfSixDoNotDragARestartFromABareMajority(t *testing.T) {
