@@ -169,6 +169,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Wrong answers and lost data
 
+- [A revoked client is served while no server reaches the store by TCP](bug-revocation-without-tcp.md) (**open**)
 - [A running client followed a server to a second store](bug-client-follows-a-second-store.md)
 - [A client that missed a change went over to a second store](bug-client-missed-a-change.md) (**open** in part)
 - [Many changes of members hid that a store was a second one](bug-many-changes-hid-a-second-store.md) (**open** in part)
@@ -245,10 +246,9 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Late or stuck
 
-- [A far member does not join after a blackout](bug-far-member-never-joins.md) (**open**)
+- [Servers that are all far from the store are revoked in turn](bug-far-servers-revoked-in-turn.md) (**open**)
 - [Servers that were a second from the store forwarded nothing](bug-servers-a-second-away.md)
 - [A far member did not join after a blackout](bug-far-member-never-joins.md)
-- [Servers that are a second from the store forward nothing](bug-servers-a-second-away.md) (**open**)
 - [Restarting a member while disks were full stopped all service](bug-restart-on-full-disks.md) (**open** for two)
 - [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md)
 - [A command that could not be saved stopped clients under TLS](bug-reads-behind-a-stuck-command.md) (**open** in part)

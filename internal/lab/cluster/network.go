@@ -35,6 +35,7 @@ type Condition struct {
 	Jitter time.Duration // Up to this much more. It reorders datagrams.
 
 	NoDatagrams bool // Every datagram is dropped, as by a firewall that lets only TCP pass.
+	NoStreams   bool // TCP delivers nothing, while datagrams pass.
 }
 
 func (c Condition) cut() bool      { return c.Loss >= 1 }
@@ -49,7 +50,10 @@ func (c Condition) drawLatency() time.Duration {
 
 // and is the effect of both conditions at once.
 func (c Condition) and(d Condition) Condition {
-	return Condition{1 - (1-c.Loss)*(1-d.Loss), c.Delay + d.Delay, c.Jitter + d.Jitter, c.NoDatagrams || d.NoDatagrams}
+	return Condition{
+		1 - (1-c.Loss)*(1-d.Loss), c.Delay + d.Delay, c.Jitter + d.Jitter,
+		c.NoDatagrams || d.NoDatagrams, c.NoStreams || d.NoStreams,
+	}
 }
 
 type path struct{ from, to host }

@@ -130,7 +130,7 @@ func (p *proxy) pump(way path, from, to *net.TCPConn) {
 // cross models TCP's retransmissions: it waits until a packet gets through a path. It returns false if the proxy
 // closes first.
 func (p *proxy) cross(way path) bool {
-	for p.network.condition(way).drawLoss() {
+	for p.network.condition(way).NoStreams || p.network.condition(way).drawLoss() {
 		if !p.sleep(retransmitPause) {
 			return false
 		}
