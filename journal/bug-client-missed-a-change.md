@@ -36,6 +36,8 @@ Date: 2027-01-06. Found by an independent tester.
 - **A hole in it,** which the same tester found. Any revocation retires a client's ticket, and so makes it start over if a
   member's word awaits its audit. It then forgot a milestone that only a member had named, and an idle agent went back an
   hour. `TestClientThatStartsOverKeepsAMilestoneThatOnlyAMemberHasNamed` shows it.
+  Another tester then stranded a client for good, by a thief that named a false milestone and was one of its own two
+  accusers. Now any key that either lists is suspected: `TestMilestoneIsGivenUpThoughOnlyOneAccuserListsTheThief`.
 
 ## What is left
 

@@ -26,13 +26,11 @@ type hearsay struct {
 }
 
 // suspect says that some keys may be behind the milestone after all, because they may have spoken as members.
-func (h *hearsay) suspect(revoked []ids.RevokedKey) {
+func (h *hearsay) suspect(keys []ids.KeyID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.refused = 0
-	h.cleared = slices.DeleteFunc(slices.Clone(h.cleared), func(key ids.KeyID) bool {
-		return slices.ContainsFunc(revoked, func(r ids.RevokedKey) bool { return r.Key == key })
-	})
+	h.cleared = slices.DeleteFunc(slices.Clone(h.cleared), func(key ids.KeyID) bool { return slices.Contains(keys, key) })
 }
 
 // growth is the last time that keys were added to the list of revoked keys.

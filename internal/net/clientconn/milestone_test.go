@@ -63,3 +63,24 @@ func TestOldRevocationDoesNotUndoAForwardedMilestone(t *testing.T) {
 		t.Error("the client gives the milestone up")
 	}
 }
+
+type startingOver struct{ Handler }
+
+func (startingOver) StartOver([]ids.Address) {}
+
+// A thief can be one of the two members whose lists make a client start over, and need not list its own key.
+func TestMilestoneIsGivenUpThoughOnlyOneAccuserListsTheThief(t *testing.T) {
+	c := &Conn{handler: startingOver{}, credentials: new(trust.Credentials)}
+	c.checks.news = make(chan struct{})
+	c.checks.list.Store(new(revokedList))
+	thief, member := []ids.KeyID{9}, Source{Member: &trust.Identity{Role: trust.Store, Key: 2}}
+	c.checks.record(clock.Now(), thief)
+	c.TrustMilestone(Source{Server: &trust.Identity{Role: trust.Server, Key: 1}}, false)
+	c.startOver(&witness{revoked: []ids.KeyID{7}}, &witness{revoked: thief}, nil)
+	c.NoteMilestoneRefused(member)
+	time.Sleep(time.Millisecond)
+	c.checks.record(clock.Now(), thief)
+	if !c.NoteMilestoneRefused(member) {
+		t.Error("the client keeps a milestone that the thief may have named")
+	}
+}
