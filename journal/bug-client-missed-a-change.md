@@ -41,7 +41,7 @@ Date: 2027-01-06. Found by an independent tester.
 
 ## What is left
 
-Each of these has a test that is expected to fail.
+All but one of these have a test that is expected to fail.
 
 - **Open: a key that is revoked in the second store.** Its members then refuse the milestone and list a new key, just as
   the real ones do after a theft. A revoked member's key can say the same. The client must be one to which no real
@@ -51,6 +51,8 @@ Each of these has a test that is expected to fail.
   independent tester so sent an agent back an hour. Every listed key counts as new after the client
   has started over, too. Left to try: count from the revocation itself.
   `TestOldRevocationDoesNotUndoAForwardedMilestone`.
+- **Read, and not shown:** a thief's higher milestone replaces the true one when a client starts over. Once the client has
+  given it up, it has none until its next value or list of members. It has no test.
 - **No design can fix: a client that was last served before the change settled,** or before its primary heard so. A
   restart may undo an unsettled change, with `--trust-clocks` or when an operator ends its wait, and the store must then
   serve the client. Take one run in which that happens, and one in which the change settles while the client sleeps and

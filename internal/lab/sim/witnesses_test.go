@@ -719,6 +719,13 @@ func TestFormingMemberThatHasHeardOfAClusterCastsNoVoteBeforeItsNextTick(t *test
 			laggard.SwapDisk(real)
 			laggard.RepairDisk()
 			laggard.Start()
+			// A slow save would put the restart off. No rule of safety may rest on that, so the voters do not admit to theirs.
+			s.Disturb(voters, []*Machine{laggard}, Noise{Only: func(m *msg.Message) bool {
+				if m != nil && m.Heartbeat != nil {
+					m.Heartbeat.DiskInDoubt = false
+				}
+				return false
+			}})
 			release := s.Disturb([]*Machine{laggard}, voters, Noise{Stall: true, Only: func(m *msg.Message) bool { return raftOf(m) != nil }})
 			s.Run(4 * time.Second)
 			each(voters, (*Machine).RepairDisk)
