@@ -19,3 +19,5 @@ Date: 2027-01-06. Found by an independent tester.
 - **Test.** `TestFarMemberJoinsAfterABlackout` and `TestFarMemberStandsInForANearOneAfterARestart`.
 - **Attacked.** An independent tester put two members of six far away. They heard each other, so neither left. Now only
   members that can commit count: `TestTwoFarMembersOfSixJoinAfterABlackout`.
+- **Still open.** Another tester put a member halfway. It can commit and hears the far one, which so stays in the restart.
+  Left to try: ask whether the leader hears it. `TestFarMemberJoinsAfterABlackoutThoughAnotherLiesHalfway` is expected to fail.

@@ -27,3 +27,6 @@ Date: 2027-01-06. Found by an independent tester.
   fail. A member could perhaps grant from a log that a majority has confirmed by a read. That changes the rule on which
   every lease rests, and was not tried. A disk that fills after its test, or during the restart, also stops service
   until it is mended, as it would after a blackout.
+  Another tester showed the price of the smaller test: a member that is far behind passes it, and then has no room for what
+  it must fetch. Left to try: such a member tests for that size.
+  `TestStartingAMemberWhoseDiskFillsInTheRestartStopsNoService` is expected to fail.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -176,4 +177,20 @@ func TestTwoFarMembersOfSixJoinAfterABlackout(t *testing.T) {
 		err := far.member().Ready()
 		s.expect(err == nil, "%v says: %v", far, err)
 	}
+}
+
+func TestFarMemberJoinsAfterABlackoutThoughAnotherLiesHalfway(t *testing.T) {
+	if knownbug.Expect(t, `the far member says: this member is not proven`) {
+		return
+	}
+	s := newScenario(t, withMembers(6), withLease(adaptive))
+	near, halfway, far := s.Members[:4], s.Members[4:5], s.Members[5:]
+	s.disturbBoth(slices.Concat(near, far), halfway, Noise{Lag: 200 * ms})
+	s.disturbBoth(near, far, Noise{Lag: 400 * ms})
+	s.Run(15 * time.Second)
+	each(s.Members, (*Machine).PowerOff)
+	each(s.Members, (*Machine).Start)
+	s.Run(25 * time.Second)
+	err := far[0].member().Ready()
+	s.expect(err == nil, "the far member says: %v", err)
 }

@@ -114,3 +114,23 @@ func TestDiskIsTestedWithoutASecondCopyOfItsLog(t *testing.T) {
 	s.expect(bytes.HasPrefix(after, before), "the log was written anew")
 	s.expect(len(after) > len(before)+4096, "the test took %d bytes, which may fit into the file's last block", len(after)-len(before))
 }
+
+// The member that starts has room for the test of its disk, but not for the entries that it has missed.
+func TestStartingAMemberWhoseDiskFillsInTheRestartStopsNoService(t *testing.T) {
+	if knownbug.Expect(t, `tenant 2 was not served within`) {
+		return
+	}
+	s := newStory(t, func(s *Setup) { s.CompactBytes = 1 << 30 })
+	full, started := s.followers()[0], s.followers()[1]
+	started.Kill()
+	s.Run(time.Second)
+	full.HangDisk()
+	s.Run(5 * time.Second)
+	size := len(started.Backup())
+	started.Start()
+	s.until("it has tested its disk", func() bool { return len(started.Backup()) > size+4096 })
+	s.Run(100 * ms)
+	started.HangDisk()
+	s.Run(recoveryLimit)
+	s.expectServed(s.Clients[0], 2)
+}
