@@ -434,3 +434,9 @@ known issues.** Three of those stayed invalid for lack of CPU. Another 21 were s
 | `advance-interrupted` | 3; 5+tls | 4a to 4d: to 16.6 s; 4d: 10.8 s | As above; a caller's own timeouts. |
 | `bare-restart` | 5+tls | 4a to 4d: 13.6 s | An advance began 50 ms before the leader was switched off, so the odd store suspended its tenant. |
 | `clock-one-wrong` | 5+tls, 5+lease, 6+tls | 4d, and so 16: to 12.8 s | As above. |
+
+Another ran all 312 again after the last fix, at commit 94ea9c3, with the same judge and seed, in three batches. They had
+25,069,059 answers and 46,325 confirmed commands. No run was starved or invalid, and every promise was exercised.
+**Fifteen runs broke a promise, all by known issues.** They are that table's, without `bare-restart` and without
+`advance-interrupted` in 5+tls, which may have held only by timing. In `old-membership`, promise 18 broke in 4 and
+3+tls+lease, and 4d held.
