@@ -440,3 +440,20 @@ Another ran all 312 again after the last fix, at commit 94ea9c3, with the same j
 **Fifteen runs broke a promise, all by known issues.** They are that table's, without `bare-restart` and without
 `advance-interrupted` in 5+tls, which may have held only by timing. In `old-membership`, promise 18 broke in 4 and
 3+tls+lease, and 4d held.
+
+An independent check ran all of it at commit 44bc41a, with the same judge and `-seed 4`, in 19 minutes. Its 311 runs had
+25,427,767 answers and 36,975 confirmed commands, and every promise was exercised. **Fourteen runs broke a promise, all by
+known causes.** Six were starved, and were made once more: five then held, and none stayed invalid.
+
+| episode | shapes | broken | cause |
+|---|---|---|---|
+| `old-membership` | 3, 4, 5+tls, 6+tls | 1, 2, 9, 10; in 3 also 18 | As above. |
+| `old-majority-clocks` | 3, 5+tls | 2, 10 | As above. |
+| `strict-restart` | 3, 4+tls+lease, 5+tls | 4a to 4e: to 16.2 s | As above. |
+| `clock-doubt` | 3, 5+tls | 4a to 4e: to 14.4 s | As above. |
+| `advance-interrupted` | 3+tls+lease | 4a to 4d: to 16.8 s | As above. |
+| `clock-one-wrong` | 5+tls, 5+lease | 4d, and so 16: 12.7 s | As above. |
+
+The README then named only a blackout as the cause of a strict or odd store's wait. `strict-restart` and
+`advance-interrupted` have none: one member is killed and started while a minority is down. In seven runs that held,
+callers with a timeout of 3 s waited 9.1 to 9.8 s.
