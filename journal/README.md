@@ -169,7 +169,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 ### Wrong answers and lost data
 
-- [A revoked client is served while no server reaches the store by TCP](bug-revocation-without-tcp.md) (**open**)
+- [A revoked client was served while no server reached the store by TCP](bug-revocation-without-tcp.md)
 - [A running client followed a server to a second store](bug-client-follows-a-second-store.md)
 - [A client that missed a change went over to a second store](bug-client-missed-a-change.md) (**open** in part)
 - [Many changes of members hid that a store was a second one](bug-many-changes-hid-a-second-store.md) (**open** in part)

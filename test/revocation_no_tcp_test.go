@@ -7,12 +7,11 @@ import (
 
 	"github.com/ledgerline/tso/internal/auth/trust"
 	"github.com/ledgerline/tso/internal/lab/cluster"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
-// Renewals and grants are datagrams, so the primary keeps its lease. The list of revoked keys travels only by TCP.
+// Renewals and grants are datagrams, so the primary keeps its lease. The list of revoked keys travels on links.
 func TestRevokedClientIsRefusedThoughNoServerReachesTheStoreByTCP(t *testing.T) {
-	knownbug.OnlyOnRequest(t) // It is slow.
+	longTest(t)
 	config := secure
 	config.Network = true
 	r := start(t, shape{Config: config, idle: true})

@@ -250,6 +250,8 @@ var testedBugs = []bug{
 		"if keysRevision < s.view.RevokedKeys.Revision {", "if false {").caughtBy("internal/core/server", "TestPrimaryRefusesAForwarderThatHasMissedARevocation"),
 	plant("a server that missed a revocation says that it knows them all", "core/server/forward.go",
 		"KeysRevision: s.view.RevokedKeys.Revision}", "KeysRevision: 1 << 62}").caughtBy("internal/core/server", "TestForwarderSaysWhichRevocationsItKnows"),
+	plant("a primary that cannot get the revoked keys goes on issuing", "core/server/ask.go",
+		"case s.missedRevocation(s.now):", "case false:").caughtBy("internal/core/server", "TestPrimaryThatCannotGetTheRevokedKeysStopsUntilTheyCome"),
 	plant("a member ignores the revocations that are kept with its certificate", "auth/ticket/revoked.go",
 		"credentials.Revoked.Add(time.Now(), revoked)", "_, _ = time.Now, revoked").caughtBy("test", "TestRevokedOperatorCannotUseTheClusterThatAwaitsARestore"),
 	plant("a server may renew or stop another's incarnation", "core/store/grants.go",
