@@ -1,10 +1,14 @@
 package node
 
 import (
+	"math"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ledgerline/tso/internal/auth/trust"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/wire"
@@ -36,5 +40,17 @@ func TestARoleSendsOnlyItsOwnMessages(t *testing.T) {
 				t.Errorf("%s from a %v: %v", name, role, err)
 			}
 		}
+	}
+}
+
+func TestLongestMembershipFitsAServersMessage(t *testing.T) {
+	address, last := ids.Address(strings.Repeat("a", ids.MaxNameBytes)), ids.Position{Term: math.MaxUint64, Revision: math.MaxUint64}
+	testimony := catalog.Membership{
+		Members: slices.Repeat([]ids.Address{address}, catalog.MaxMembers), Joining: address, Leaving: address,
+		Unsaved: slices.Repeat([]ids.Address{address}, catalog.MaxMembers+2),
+		Since:   last, Updated: last, Changes: ids.MaxChanges, Earlier: slices.Repeat([]ids.Position{last}, ids.MaxChanges-1),
+	}
+	if _, err := readMessage(trust.Server, (&msg.Message{Testimony: &testimony}).Encode()); err != nil {
+		t.Error(err)
 	}
 }

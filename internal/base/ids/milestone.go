@@ -6,6 +6,10 @@ import (
 	"math"
 )
 
+// MaxChanges is how often a store's members can change. No change is ever forgotten, since any may be the one that a second
+// store lacks, and the list of them must fit a server's message.
+const MaxChanges = 1500
+
 // Milestone names one change of the store's members, by its number and a checksum of its position. The milestones of one
 // history rise. Zero names none, and is in every history.
 type Milestone uint64

@@ -54,7 +54,7 @@ func (c *Catalog) finishChange() Result {
 	d := new(done.Delta)
 	d.Cluster, d.Version, d.Previous, d.Position, d.LeastOffset = c.Cluster, c.Version, c.Changed, c.Applied, c.LeastOffset
 	if c.Membership.Updated == c.Applied {
-		d.Membership, d.Unlisted = new(c.Membership), c.Unlisted
+		d.Membership = new(c.Membership)
 	}
 	for _, address := range sortedSet(done.servers) {
 		if s := c.Servers[address]; s != nil {
@@ -78,7 +78,7 @@ func (c *Catalog) finishChange() Result {
 func (c *Catalog) Whole() *Delta {
 	d := &Delta{
 		Whole: true, Cluster: c.Cluster, Version: c.Version, Position: c.Changed, Membership: new(c.Membership), RevokedKeys: new(c.RevokedKeys),
-		Offsets: maps.Clone(c.Offsets), LeastOffset: c.LeastOffset, Limits: maps.Clone(c.Limits), Unlisted: c.Unlisted,
+		Offsets: maps.Clone(c.Offsets), LeastOffset: c.LeastOffset, Limits: maps.Clone(c.Limits),
 	}
 	for _, s := range c.ServersWhere(nil) {
 		d.Servers = append(d.Servers, *s)

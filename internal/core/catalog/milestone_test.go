@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/ledgerline/tso/internal/base/ids"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // afterChanges returns the view of a server that has followed some changes of members. They were made in term 1 up to some
@@ -60,12 +59,24 @@ func TestNoNumberOfChangesHidesThatAHistoryLacksAMilestone(t *testing.T) {
 	}
 }
 
-// Members and servers take up a membership that supersedes their own. It must fit a datagram, and so lists twelve changes.
+// Members and servers take up a membership that supersedes their own.
 func TestSecondStoreWithManyChangesOfItsOwnDoesNotSupersedeTheRealOne(t *testing.T) {
-	if knownbug.Expect(t, `the second store supersedes`) {
-		return
-	}
 	if afterChanges(15, 2, true).Membership.Supersedes(&afterChanges(3, 3, true).Membership) {
 		t.Error("the second store supersedes the real one")
+	}
+}
+
+func TestMembersChangeNoMoreOftenThanAMembershipCanList(t *testing.T) {
+	c := New()
+	c.View = *afterChanges(ids.MaxChanges, 0, true)
+	c.updateMembership(Membership{Members: []ids.Address{"a", "c"}, Updated: c.Membership.Updated})
+	if m := &c.Membership; m.Changes != ids.MaxChanges || m.Verify() != nil || !m.Includes(&afterChanges(1, 0, true).Membership) {
+		t.Errorf("the membership has had %d changes, lists %d earlier ones, and is judged: %v", m.Changes, len(m.Earlier), m.Verify())
+	}
+	if c.checkMemberChange(Operation{Kind: AddMember, Server: "c"}) == nil {
+		t.Error("another change is accepted")
+	}
+	if err := c.checkMemberChange(Operation{Kind: AddMember, Server: "a"}); err != nil {
+		t.Errorf("a command that is repeated gets: %v", err)
 	}
 }

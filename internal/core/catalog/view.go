@@ -22,9 +22,6 @@ type View struct {
 	Owners  map[ids.TenantID]ids.GroupID
 
 	Membership Membership // The store's members.
-	// Unlisted names the changes of members that Membership no longer lists, from the first on. It is replaced, never changed
-	// in place. It has no limit, because a client may have slept through any number, and only an operator adds to it.
-	Unlisted []ids.Milestone
 
 	Offsets     map[ids.TenantID]Offset // The tenants that have been advanced; see offsets.go.
 	LeastOffset stamp.Timestamp         // A lower bound on every tenant's offset. Only a restore sets one.
@@ -86,13 +83,12 @@ type Delta struct {
 	Whole    bool            `cbor:"4,keyasint,omitempty"` // The delta replaces the view instead of following Previous.
 	Version  version.Cluster `cbor:"40,keyasint"`
 
-	Servers        []Server        `cbor:"6,keyasint,omitempty"`
-	Groups         []Group         `cbor:"7,keyasint,omitempty"`
-	Owners         []Owned         `cbor:"8,keyasint,omitempty"` // Applied in order, so a later element overrides an earlier one.
-	RemovedServers []ids.Address   `cbor:"9,keyasint,omitempty"`
-	RemovedGroups  []ids.GroupID   `cbor:"10,keyasint,omitempty"`
-	Membership     *Membership     `cbor:"11,keyasint,omitempty"` // Nil if it has not been updated.
-	Unlisted       []ids.Milestone `cbor:"17,keyasint,omitempty"` // The whole list comes with every Membership.
+	Servers        []Server      `cbor:"6,keyasint,omitempty"`
+	Groups         []Group       `cbor:"7,keyasint,omitempty"`
+	Owners         []Owned       `cbor:"8,keyasint,omitempty"` // Applied in order, so a later element overrides an earlier one.
+	RemovedServers []ids.Address `cbor:"9,keyasint,omitempty"`
+	RemovedGroups  []ids.GroupID `cbor:"10,keyasint,omitempty"`
+	Membership     *Membership   `cbor:"11,keyasint,omitempty"` // Nil if it has not been updated.
 
 	Offsets     map[ids.TenantID]Offset `cbor:"12,keyasint,omitempty"`
 	LeastOffset stamp.Timestamp         `cbor:"13,keyasint,omitempty"`
@@ -151,7 +147,7 @@ func (v *View) Follow(d *Delta) bool {
 	v.Cluster, v.Changed, v.LeastOffset = d.Cluster, d.Position, d.LeastOffset
 	v.Version = d.Version
 	if d.Membership != nil {
-		v.Membership, v.Unlisted = *d.Membership, d.Unlisted
+		v.Membership = *d.Membership
 	}
 	for _, s := range d.Servers {
 		v.Servers[s.Address] = &s
