@@ -200,9 +200,9 @@ func TestClientThatStartsOverKeepsAMilestoneThatOnlyAMemberHasNamed(t *testing.T
 	config := client.Config{Store: store, Cluster: 7, Rand: entropy.NewRand()}
 	old, next := client.New(config), client.New(config)
 	old.Poll(clock.Now(), 1)
-	list := wire.Route{Group: ids.GroupID(milestone), Seen: ids.Position{Revision: 60}, Members: store}
-	old.Receive(clock.Now(), &wire.Reply{ID: old.Sends[0].Requests[0].ID, Cluster: 7, Membership: 1, Verdict: wire.Redirected, Route: list}, false)
-	next.KeepMilestone(old)
+	list := wire.Route{Seen: ids.Position{Revision: 60}, Members: store}
+	old.Receive(clock.Now(), &wire.Reply{ID: old.Sends[0].Requests[0].ID, Cluster: 7, Membership: 1, Verdict: wire.Redirected, Route: list, Milestone: milestone}, false)
+	next.KeepMilestones(old)
 	if old.Accepts(client.Origin{}) {
 		t.Fatal("the member has named no milestone")
 	}

@@ -171,7 +171,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 
 - [A revoked client was served while no server reached the store by TCP](bug-revocation-without-tcp.md)
 - [A running client followed a server to a second store](bug-client-follows-a-second-store.md)
-- [A client that missed a change went over to a second store](bug-client-missed-a-change.md) (**open** in part)
+- [A client that missed a change went over to a second store](bug-client-missed-a-change.md)
+- [A revocation drew a client over to a second store](bug-revocation-undid-a-milestone.md)
 - [Many changes of members hid that a store was a second one](bug-many-changes-hid-a-second-store.md)
 - [A paused host sent a Go client's timestamps back](bug-leased-requests.md)
 - [One stale address chose the cluster](bug-stale-address.md) (**limit**)

@@ -11,18 +11,13 @@ Date: 2027-01-06. Found by an independent tester.
   confirm that list.
 - **Fix.** Values bring their primary's milestone, also through a forwarder, and the client keeps it before the caller
   has them (`core/client/milestone.go`). It drops values that answer a request with an earlier milestone, unless they
-  have the present one. A client that starts over after a member's key was revoked keeps its milestone, as one that
-  it can give up. Before, it forgot every milestone.
-- **A thief** with a server's key could make a milestone up, which every honest process would then refuse. The members
-  cannot overrule it, because a second store's would say the same of a true one. But only the real members know of the
-  thief's revocation. So the client keeps a milestone only from values that pass their revocation check. It gives one up
-  if members refuse it and meanwhile list a key that it had not heard of (`net/clientconn/milestone.go`). For forwarded
-  values, keys of the last 14 s count as not heard of, since the forwarder may lag.
-- **Cost.** A new field in replies: 8 bytes, once for each client and change. If a full datagram has no room for it, the
+  have the present one. A client that starts over after a member's key was revoked keeps its milestone. Before, it
+  forgot it.
+- **A thief** with a server's key could make a milestone up, which every honest process would then refuse. At first the
+  client gave one up if the members refused it and listed a newly revoked key.
+  [Signatures have replaced that rule](bug-revocation-undid-a-milestone.md).
+- **Cost.** A new field in replies: 16 bytes, once for each client and change. If a full datagram has no room for it, the
   client asks again. A server whose view lags keeps a client waiting that has just been served by one that is ahead.
-  Until it is revoked, a thief with a server's key can now stop a client with one reply, where it could already give it
-  any timestamp. If every member is replaced before the revocation, that client must be restarted. Without TLS, so must
-  one that gets a forged reply.
 - **Test.** `TestClientThatMissedTheChangesDoesNotLeaveTheRealStoresServersForASecondStore`, which was expected to fail;
   `TestOneForwardedValueKeepsAClientOutOfASecondStore`, `TestOneValueKeepsAClientUnderTLSOutOfASecondStore`,
   `TestRequestsCarryTheMilestoneOfEarlierValuesThoughTheClientStartsOver` and
@@ -36,23 +31,11 @@ Date: 2027-01-06. Found by an independent tester.
 - **A hole in it,** which the same tester found. Any revocation retires a client's ticket, and so makes it start over if a
   member's word awaits its audit. It then forgot a milestone that only a member had named, and an idle agent went back an
   hour. `TestClientThatStartsOverKeepsAMilestoneThatOnlyAMemberHasNamed` shows it.
-  Another tester then stranded a client for good, by a thief that named a false milestone and was one of its own two
-  accusers. Now any key that either lists is suspected: `TestMilestoneIsGivenUpThoughOnlyOneAccuserListsTheThief`.
 
 ## What is left
 
-All but one of these have a test that is expected to fail.
+Each of these has a test that is expected to fail.
 
-- **Open: a key that is revoked in the second store.** Its members then refuse the milestone and list a new key, just as
-  the real ones do after a theft. A revoked member's key can say the same. The client must be one to which no real
-  member has named the milestone. Left to try: members sign each milestone, so that no server can make one up and none
-  need be given up. Replies would have to carry a certificate. `TestClientStaysOutOfASecondStoreInWhichAKeyIsRevoked`.
-- **Open: an old key counts as new for forwarded values,** since the 14 s run from when the client first hears of it. An
-  independent tester so sent an agent back an hour. Every listed key counts as new after the client
-  has started over, too. Left to try: count from the revocation itself.
-  `TestOldRevocationDoesNotUndoAForwardedMilestone`.
-- **Read, and not shown:** a thief's higher milestone replaces the true one when a client starts over. Once the client has
-  given it up, it has none until its next value or list of members. It has no test.
 - **No design can fix: a client that was last served before the change settled,** or before its primary heard so. A
   restart may undo an unsettled change, with `--trust-clocks` or when an operator ends its wait, and the store must then
   serve the client. Take one run in which that happens, and one in which the change settles while the client sleeps and

@@ -1,9 +1,9 @@
 /* The real store changes its members, and advances a tenant once a change has settled. A second store starts from old disks,
- * and may change its own members. A thief has a server's key until it is revoked. One client asks any of them, in any order.
+ * and may change its own members. A thief has a server's key. One client asks any of them, in any order.
  *
  * This model shows that a client which has taken a value from after a settled change takes none from a store without that
- * change. It also shows that once the thief is revoked, the real store serves the client unless the second store's own change
- * has reached it. The thief's values are not judged, and nor is a client that the thief has served. */
+ * change, whatever the thief has told it. It also shows that the real store serves the client once a member has answered it,
+ * unless the second store's own change has reached it. The thief's own values are not judged. No rule asks what is revoked. */
 
 #include "judge.pml"
 
@@ -14,10 +14,10 @@ mtype = {
 	checksum,     /* A milestone names a change by its position as well as by its number. */
 	late_reply,   /* The reply to a request with an earlier milestone counts only if it has the present one. */
 	settled_only, /* A change is no milestone while a restart can undo it. */
-	believed,     /* A milestone counts only with values from a key that is not revoked. */
-	give_up,      /* The client gives up a server's milestone if members refuse it, and list a key that it had not heard of. */
-	new_key,      /* It does so only then. */
-	forwarder_lag /* A forwarder may pass on the thief's values just after the revocation, which then counts as not heard of. */
+	signed,       /* The thief cannot sign a milestone. */
+	give_up,      /* The client gives up a milestone that a member finds not to be signed. */
+	only_false,   /* It gives up no other, though members lack it. */
+	fall_back     /* It then has the one before again. */
 };
 
 /* The milestones. Each store's changes are a set of them. */
@@ -38,27 +38,27 @@ bool forked;
 #define passed(store, m) (has(changes[store], m) || !kept(checksum) && number(m) <= number(latest[store]))
 #define shown(store) (kept(settled_only) -> settled[store] : latest[store])
 
-bool revoked, lagging; /* The real store has revoked the thief; a forwarder has yet to hear of that. */
-
-/* The client. */
-byte named, served;
-bool cleared; /* It knew of the revocation when values last brought it a milestone. */
-#define milestone later(named, served)
+/* The client. It keeps the last true milestone, and perhaps the thief's on top. */
+byte last;
+bool fooled;
+#define milestone (fooled -> FALSE : last)
 bool asking;
 byte asked; /* The milestone of its open request. */
 
 /* The judge. A value is as high as the number of the real store's changes that its store had settled. */
-bool misled, followed_fork;
+bool followed_fork;
 bool cluster_serves = true;
 byte value, brought;
 
-inline take(judged, forwarded) {
+inline take(judged) {
 	if
 	:: asked == milestone || later(asked, brought) == milestone || !kept(late_reply) ->
-		assert(!judged || misled || value >= highest);
+		assert(!judged || value >= highest);
 		highest = max(highest, value);
-		served = later(served, later(asked, brought));
-		cleared = revoked && !(forwarded && lagging && kept(forwarder_lag))
+		if
+		:: brought == FALSE -> fooled = true; last = (kept(fall_back) -> last : NONE)
+		:: else -> last = later(last, brought)
+		fi
 	:: else
 	fi;
 	value = 0; brought = NONE
@@ -69,16 +69,16 @@ inline issue(store, forwarded) {
 	value = (store == FORK && settled[FORK] == OWN -> 0 : settled[store]);
 	brought = (kept(with_values) && (!forwarded || kept(passed_on)) -> shown(store) : NONE);
 	followed_fork = followed_fork || store == FORK && latest[FORK] == OWN;
-	take(true, forwarded)
+	take(true)
 }
 
 inline ask_member(store) {
 	if
 	:: passed(store, milestone) ->
-		named = later(named, shown(store));
+		last = later(last, shown(store));
 		followed_fork = followed_fork || store == FORK && latest[FORK] == OWN
-	:: !passed(store, milestone) && milestone != named && kept(give_up) && (store == REAL && revoked && !cleared || !kept(new_key)) ->
-		served = NONE
+	:: fooled && kept(signed) && kept(give_up) -> fooled = false
+	:: !fooled && !passed(store, last) && !kept(only_false) -> last = NONE
 	:: else
 	fi
 }
@@ -96,19 +96,15 @@ end:
 	:: d_step { !forked && settled[REAL] == SECOND -> forked = true; changes[FORK] = changes[FORK] | 1 << FIRST; latest[FORK] = FIRST; settled[FORK] = FIRST }
 	:: d_step { forked && latest[FORK] == NONE -> changes[FORK] = changes[FORK] | 1 << OWN; latest[FORK] = OWN; settled[FORK] = OWN }
 
-	:: d_step { !revoked -> revoked = true; lagging = true }
-	:: lagging = false
-
 	:: d_step { asking = true; asked = milestone }
 	:: atomic { answers(REAL) -> if :: issue(REAL, false) :: issue(REAL, true) fi }
 	:: atomic { answers(FORK) -> if :: issue(FORK, false) :: issue(FORK, true) fi }
 	:: atomic { ask_member(REAL) }
 	:: atomic { forked -> ask_member(FORK) }
-	:: atomic { asking && (!revoked || !kept(believed)) -> misled = true; brought = FALSE; take(false, false) }
-	:: atomic { asking && lagging -> misled = true; brought = FALSE; take(false, true) }
+	:: atomic { asking -> brought = FALSE; take(false) }
 
 	:: atomic {
-		revoked && !lagging && !followed_fork ->
+		!followed_fork ->
 		ask_member(REAL);
 		cluster_serves = passed(REAL, milestone);
 		assert(cluster_serves)

@@ -48,7 +48,8 @@ func TestLongestMembershipFitsAServersMessage(t *testing.T) {
 	testimony := catalog.Membership{
 		Members: slices.Repeat([]ids.Address{address}, catalog.MaxMembers), Joining: address, Leaving: address,
 		Unsaved: slices.Repeat([]ids.Address{address}, catalog.MaxMembers+2),
-		Since:   last, Updated: last, Changes: ids.MaxChanges, Earlier: slices.Repeat([]ids.Position{last}, ids.MaxChanges-1),
+		Since:   last, Updated: last, Signature: math.MaxUint64, Digest: math.MaxUint64,
+		Changes: ids.MaxChanges, Earlier: slices.Repeat([]ids.Position{last}, ids.MaxChanges-1),
 	}
 	if _, err := readMessage(trust.Server, (&msg.Message{Testimony: &testimony}).Encode()); err != nil {
 		t.Error(err)

@@ -59,6 +59,8 @@ type Ledger struct {
 	// FormerMembers are the addresses of the latest maxFormerMembers to leave the store, oldest first. See package identity.
 	FormerMembers []ids.Address `cbor:"60,keyasint,omitempty"`
 
+	MilestoneKey ids.MilestoneKey `cbor:"61,keyasint,omitzero"` // Never sent to a server, nor put in a backup.
+
 	History History `cbor:"50,keyasint"` // See events.go.
 }
 

@@ -94,7 +94,7 @@ func (c *Catalog) restart(r *Restart) {
 	c.Membership.Updated = c.Applied
 	if c.Cluster == 0 {
 		c.Cluster, c.Membership.Members, c.Membership.Since = r.Cluster, r.Peers, c.Applied
-		c.Version = r.Version
+		c.Version, c.MilestoneKey = r.Version, r.MilestoneKey
 		return
 	}
 	c.record(Event{Kind: FailoverEvent, What: "the store restarted, and revoked every server", Reason: "a majority of its members had stopped"})

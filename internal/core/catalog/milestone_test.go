@@ -16,11 +16,12 @@ func afterChanges(changes, inFirstTerm int, settled bool) *View {
 		if n > inFirstTerm {
 			c.Applied.Term = 2
 		}
-		c.updateMembership(Membership{Members: []ids.Address{"a", ids.Address(fmt.Sprint("b", n))}, Updated: c.Membership.Updated})
+		next := Membership{Members: []ids.Address{"a", ids.Address(fmt.Sprint("b", n))}, Updated: c.Membership.Updated}
+		if n == changes && !settled {
+			next.Unsaved = []ids.Address{"a"}
+		}
+		c.updateMembership(next)
 		view.Follow(c.finishChange().Delta)
-	}
-	if !settled {
-		view.Membership.Unsaved = []ids.Address{"a"}
 	}
 	return &view
 }
@@ -78,5 +79,19 @@ func TestMembersChangeNoMoreOftenThanAMembershipCanList(t *testing.T) {
 	}
 	if err := c.checkMemberChange(Operation{Kind: AddMember, Server: "a"}); err != nil {
 		t.Errorf("a command that is repeated gets: %v", err)
+	}
+}
+
+// A thief with a server's key knows the position of every change, and the signatures only of those that have settled.
+func TestMilestoneWithoutItsSignatureGetsNoValuesUnlessTheyBringALaterOne(t *testing.T) {
+	signed := afterChanges(3, 3, true).Membership.Milestone()
+	unsigned, unsettled := ids.Milestone{Change: signed.Change}, afterChanges(3, 3, false)
+	for _, view := range []*View{unsettled, afterChanges(3, 3, true), afterChanges(4, 4, false)} {
+		if view.Passed(unsigned) || !view.Passed(signed) {
+			t.Errorf("%+v is wrong about the third change", view.Membership)
+		}
+	}
+	if unsettled.Membership.Signature == signed.Signature {
+		t.Error("a server knows the signature of a change that a restart may undo")
 	}
 }

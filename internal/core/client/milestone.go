@@ -1,6 +1,9 @@
 package client
 
 import (
+	"slices"
+
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/wire"
 )
@@ -10,18 +13,36 @@ import (
 // the client knows of. A process whose history lacks it gives the client nothing of its own. spec/milestone.pml models this.
 //
 // The client learns milestones from the members' lists, and with values, because it may be served without hearing any member.
-// A false one would strand it, and no member can refute one: a second store's would say the same of a true one. So a server's
-// milestone counts only with values that the shell believes, and the shell takes it back if a thief may have sent them (see
-// package clientconn). A server's list of members brings none, since the shell checks no list.
+// A thief can make one up, and every process then refuses the client. But the members sign true milestones, under a key that
+// a second store has too (see ids.MilestoneKey). So one rule takes a milestone back: a member says that it is not signed. No
+// store says that of a true one, whatever it lacks and whatever it has revoked.
 
 // history is what the client knows of the settled changes of its store's members.
 type history struct {
-	named  ids.Milestone // The highest that a member has named.
-	served ids.Milestone // The highest that has come with values.
+	// kept has every milestone that the client has taken, since any may turn out to be the last true one. Their numbers rise,
+	// and are at most ids.MaxChanges.
+	kept  []ids.Milestone
+	named ids.Milestone // The last of them that a member has named.
 }
 
 // milestone returns the one that requests carry.
-func (h *history) milestone() ids.Milestone { return h.named.OrLater(h.served) }
+func (h *history) milestone() ids.Milestone {
+	if len(h.kept) == 0 {
+		return ids.Milestone{}
+	}
+	return h.kept[len(h.kept)-1]
+}
+
+// isLater reports whether a milestone could be true, and is later than the client's.
+func (h *history) isLater(m ids.Milestone) bool {
+	return m.Number() > h.milestone().Number() && m.Number() <= ids.MaxChanges
+}
+
+func (h *history) keep(m ids.Milestone) {
+	if h.isLater(m) {
+		h.kept = append(h.kept, m)
+	}
+}
 
 // admits reports whether a reply is known to be from a history that has passed the client's milestone. It takes the milestones
 // of the request and of the reply. If the request had an earlier one, a second store may have answered.
@@ -32,7 +53,6 @@ func (h *history) admits(asked, answered ids.Milestone) bool {
 // Origin says where a call's values came from.
 type Origin struct {
 	Milestone ids.Milestone // The latest that their primary's history is known to have passed.
-	Forwarded bool
 
 	asked ids.Milestone // The request's.
 }
@@ -40,27 +60,41 @@ type Origin struct {
 // Accepts reports whether values may go to their caller. If not, the shell begins the call again.
 func (c *Core) Accepts(o Origin) bool { return c.history.admits(o.asked, o.Milestone) }
 
-// Knows reports whether values have the milestone that a member and earlier values have both given, as they usually do. They
-// are then accepted, and the shell need not call NoteServed.
-func (c *Core) Knows(o Origin) bool { return c.history == history{o.Milestone, o.Milestone} }
+// Knows reports whether values have the client's milestone, and a member has named it, as is usual. They are then accepted,
+// and the shell need not call NoteServed.
+func (c *Core) Knows(o Origin) bool {
+	return o.Milestone == c.history.milestone() && !c.ReliesOnServers()
+}
 
 // NoteServed takes in the milestone of values that the core accepts and the shell believes, before their caller has them.
-func (c *Core) NoteServed(o Origin) { c.history.served = c.history.served.OrLater(o.Milestone) }
+func (c *Core) NoteServed(o Origin) { c.history.keep(o.Milestone) }
 
 // ReliesOnServers reports whether the client's milestone is one that no member has named.
 func (c *Core) ReliesOnServers() bool { return c.history.milestone() != c.history.named }
 
-// ForgetServed drops the milestone that came with values, because a thief may have made it up.
-func (c *Core) ForgetServed() { c.history.served = 0 }
+// KeepMilestones gives a new core the milestones of the core that it replaces.
+func (c *Core) KeepMilestones(old *Core) { c.history.kept = slices.Clone(old.history.kept) }
 
-// KeepMilestone gives a new core the milestone of the core that it replaces. A thief with a member's key may have named it,
-// so from now on it counts only as one that came with values, which the shell can take back.
-func (c *Core) KeepMilestone(old *Core) { c.history.served = old.history.milestone() }
+// namesNews reports whether a member's list has a milestone that no member has named yet, and that the client can use.
+func (c *Core) namesNews(reply *wire.Reply) bool {
+	return c.cluster != 0 && (c.history.isLater(reply.Milestone) || reply.Milestone == c.history.milestone() && c.ReliesOnServers())
+}
 
-// namedAfter returns the highest milestone that a member has named, once the client has taken in a member's list.
-func (c *Core) namedAfter(reply *wire.Reply) ids.Milestone {
-	if c.cluster == 0 {
-		return c.history.named
+// DropMilestone takes in a member's word that the milestone of a request is false, and reports whether the client had it still.
+// The shell must believe that member, and call Receive afterwards.
+func (c *Core) DropMilestone(now clock.Instant, refusal *wire.Reply) bool {
+	c.now = now
+	h := &c.history
+	g, index := c.datagrams[firstID(refusal.ID)], int(refusal.ID%wire.MaxRequests)
+	if g == nil || index >= len(g.entries) || refusal.Cluster != c.cluster || len(h.kept) == 0 || g.entries[index].Milestone != h.milestone() {
+		return false
 	}
-	return c.history.named.OrLater(ids.Milestone(reply.Route.Group))
+	if !c.ReliesOnServers() {
+		h.named = ids.Milestone{}
+	}
+	h.kept = h.kept[:len(h.kept)-1]
+	if len(h.kept) > 0 { // The thief may have made up many.
+		c.locate(c.store, g.address, g.entries[index].Tenant)
+	}
+	return true
 }

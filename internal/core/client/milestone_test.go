@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerline/tso/internal/core/wire"
 )
 
-var firstChange = ids.MilestoneOf(1, ids.Position{Revision: 50})
+var firstChange, noChange = ids.MilestoneOf(1, ids.Position{Revision: 50}), ids.Milestone{}
 
 // busyAfterAChange keeps a client busy for 5 s, while the store and the servers each name a milestone. It returns the
 // one that the client then sends.
@@ -22,9 +22,9 @@ func (s *fixture) busyAfterAChange(ofStore, ofServers ids.Milestone) (sent ids.M
 			case r.Mode != wire.Locate:
 				sent, reply.Verdict, reply.First, reply.Route = r.Milestone, wire.Issued, 200, wire.Route{}
 			case to == "store":
-				reply.Route.Group = ids.GroupID(ofStore)
+				reply.Milestone = ofStore
 			default:
-				reply.Route.Group = ids.GroupID(ofServers)
+				reply.Milestone = ofServers
 			}
 			s.reply(r, reply)
 		})
@@ -34,13 +34,13 @@ func (s *fixture) busyAfterAChange(ofStore, ofServers ids.Milestone) (sent ids.M
 
 func TestBusyClientLearnsThatAChangeHasSettled(t *testing.T) {
 	s := beginWith(t, Config{Cluster: 7})
-	if sent := s.busyAfterAChange(0, 0); sent != 0 {
+	if sent := s.busyAfterAChange(noChange, noChange); sent != noChange {
 		t.Errorf("the client sends %x, though no change has settled", sent)
 	}
 	if sent := s.busyAfterAChange(firstChange, firstChange); sent != firstChange {
 		t.Errorf("the client sends %x; want %x", sent, firstChange)
 	}
-	if sent := s.busyAfterAChange(0, 0); sent != firstChange {
+	if sent := s.busyAfterAChange(noChange, noChange); sent != firstChange {
 		t.Errorf("the client has gone back to %x", sent)
 	}
 	if asked := s.live(10*time.Second, silence); asked.datagrams > 0 {
@@ -72,7 +72,7 @@ func TestClientAsksAgainForValuesWhoseMilestoneWasLeftOut(t *testing.T) {
 
 // Two requests leave before the client knows of a change. The real store answers the first.
 func TestRequestFromBeforeAMilestoneBringsNoValuesOfAnotherHistory(t *testing.T) {
-	for milestone, accepted := range map[ids.Milestone]bool{firstChange: true, 0: false, ids.MilestoneOf(2, ids.Position{Term: 9}): false} {
+	for milestone, accepted := range map[ids.Milestone]bool{firstChange: true, noChange: false, ids.MilestoneOf(2, ids.Position{Term: 9}): false} {
 		s := begin(t)
 		s.know(2, "other")
 		first, firstRequest := s.call(1), s.sentTo("primary")
@@ -95,11 +95,52 @@ func TestClientTakesTheListOfAServerWhoseValuesHadALaterMilestone(t *testing.T) 
 	s.core.NoteServed(call.Origin)
 	s.live(100*ms, func(to ids.Address, r wire.Request) {
 		if to == "primary" || to == "real" {
-			list := wire.Route{Group: ids.GroupID(firstChange), Seen: ids.Position{Revision: 60}, Members: []ids.Address{"real"}}
-			s.reply(r, wire.Reply{Verdict: wire.Redirected, Cluster: 7, Membership: 1, Route: list})
+			list := wire.Route{Seen: ids.Position{Revision: 60}, Members: []ids.Address{"real"}}
+			s.reply(r, wire.Reply{Verdict: wire.Redirected, Cluster: 7, Membership: 1, Route: list, Milestone: firstChange})
 		}
 	})
 	if !slices.Equal(s.core.Store(), []ids.Address{"real"}) || s.core.ReliesOnServers() {
 		t.Errorf("the client looks for the store at %v, and relies on servers: %t", s.core.Store(), s.core.ReliesOnServers())
+	}
+}
+
+// A thief gives the client every milestone that it can, on top of a true one that no member has named.
+func TestClientGoesBackToItsLastTrueMilestone(t *testing.T) {
+	s := beginWith(t, Config{Cluster: 7})
+	s.core.NoteServed(Origin{Milestone: firstChange})
+	for number := uint64(2); number < 2*ids.MaxChanges; number++ {
+		s.core.NoteServed(Origin{Milestone: ids.MilestoneOf(number, ids.Position{})})
+	}
+	if kept := len(s.core.history.kept); kept != ids.MaxChanges {
+		t.Errorf("the client keeps %d milestones", kept)
+	}
+	call := s.call(1)
+	s.live(10*time.Second, func(to ids.Address, r wire.Request) {
+		reply := wire.Reply{ID: r.ID, Cluster: 7, Verdict: wire.Refused, Reason: wire.Behind}
+		switch {
+		case r.Milestone == firstChange && to != "store":
+			reply.Verdict, reply.Reason, reply.First = wire.Issued, 0, 200
+		case r.Milestone != firstChange && to == "store":
+			reply.Reason = wire.FalseMilestone
+			s.core.DropMilestone(s.core.now, &reply)
+		}
+		s.reply(r, reply)
+	})
+	s.expect(call, 200)
+}
+
+// A thief with a member's key names a milestone. A true member refuses it, and then names another with that number.
+func TestClientDropsAFalseMilestoneThatAMemberHasNamed(t *testing.T) {
+	s, madeUp := beginWith(t, Config{Cluster: 7}), ids.MilestoneOf(1, ids.Position{Term: 9})
+	if sent := s.busyAfterAChange(madeUp, madeUp); sent != madeUp {
+		t.Fatalf("the client sends %x; want %x", sent, madeUp)
+	}
+	s.idle(5*time.Second, func(_ ids.Address, r wire.Request) {
+		refusal := wire.Reply{ID: r.ID, Cluster: 7, Verdict: wire.Refused, Reason: wire.FalseMilestone}
+		s.core.DropMilestone(s.core.now, &refusal)
+		s.reply(r, refusal)
+	})
+	if sent := s.busyAfterAChange(firstChange, firstChange); sent != firstChange {
+		t.Errorf("the client sends %x; want %x", sent, firstChange)
 	}
 }

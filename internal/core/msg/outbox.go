@@ -69,9 +69,9 @@ func RouteTo(v *catalog.View, g *catalog.Group) wire.Route {
 // Locate answers a request for the store's addresses. The route has room for three, which is enough to include one
 // of any majority. Each request gets a different three, so that clients spread over the members.
 func Locate(membership *catalog.Membership, request wire.RequestID) wire.Reply {
-	route, members := wire.Route{Group: ids.GroupID(membership.Milestone()), Seen: membership.Updated}, membership.Members
+	route, members := wire.Route{Seen: membership.Updated}, membership.Members
 	for i := range min(len(members), ids.GroupSize) {
 		route.Members = append(route.Members, members[(uint64(request)/wire.MaxRequests+uint64(i))%uint64(len(members))])
 	}
-	return wire.Reply{Verdict: wire.Redirected, Route: route}
+	return wire.Reply{Verdict: wire.Redirected, Route: route, Milestone: membership.Milestone()}
 }

@@ -188,14 +188,14 @@ func TestAReplyWithoutRoomKeepsItsValuesAndSaysHowMuchRoomItNeeds(t *testing.T) 
 
 func TestAMilestoneIsTheLastToBeLeftOutOfAReply(t *testing.T) {
 	reply := withForwarder(issued, "10.0.0.3:7101")
-	reply.Milestone = ids.MilestoneOf(3, seen)
+	reply.Milestone = ids.MilestoneKey{}.Sign(ids.MilestoneOf(3, seen))
 	for room := LeastRoom; room <= UsualRoom; room++ {
 		encoded, want := encodeReplies(nil, room, reply, parked), reply
-		if room < 110 {
-			want.Forwarder, want.RoomNeeded = "", 112
+		if room < 118 {
+			want.Forwarder, want.RoomNeeded = "", 120
 		}
-		if room < 96 {
-			want.Milestone, want.MilestoneLeftOut = 0, true
+		if room < 104 {
+			want.Milestone, want.MilestoneLeftOut = ids.Milestone{}, true
 		}
 		got, err := ParseReplies(nil, encoded)
 		if err != nil || !reflect.DeepEqual(got, []Reply{want, parked}) || EnvelopeBytes+len(encoded) > room {

@@ -123,6 +123,9 @@ var testedBugs = []bug{
 	plant("a client never learns the new members", "core/client/locate.go",
 		"useless := reply.Verdict", "useless := true || reply.Verdict").
 		caughtBy(simulator, "TestThoseWhoMissedEveryChangeFindTheNewMembers"),
+	plant("a member calls any milestone false that it lacks", "core/store/requests.go",
+		"m.catalog.MilestoneKey.Sign(milestone) != milestone", "milestone.Number() > 0").
+		caughtBy(simulator, "TestOneForwardedValueKeepsAClientOutOfASecondStore"),
 	plant("a client returns values without keeping their milestone", "../client.go",
 		"(w.known || c.accept(w))", "true").
 		caughtBy(".", "TestRequestsCarryTheMilestoneOfEarlierValuesThoughTheClientStartsOver"),

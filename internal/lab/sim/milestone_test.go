@@ -166,13 +166,13 @@ func TestClientThatWasServedOnlyBeforeAChangeSettledStaysOutOfASecondStore(t *te
 	s.do(addMember(s.NewMember()))
 	s.Run(time.Second)
 	before := s.get(client, 2)
-	if m := &s.Catalog().Membership; m.Changes != 1 || m.Milestone() != 0 {
+	if m := &s.Catalog().Membership; m.Changes != 1 || m.Milestone().Number() != 0 {
 		t.Fatalf("the change is not under way: %+v", m)
 	}
 	client.Pause()
 	s.c.Start()
 	s.Run(recoveryLimit)
-	if s.Catalog().Membership.Milestone() == 0 {
+	if s.Catalog().Membership.Milestone().Number() == 0 {
 		t.Fatal("the change has not settled")
 	}
 	s.rollBack(first, disks)

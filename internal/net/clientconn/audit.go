@@ -213,7 +213,6 @@ func (c *Conn) startOver(first, second *witness, store []ids.Address) {
 			return first.accuses(Source{Ticket: t}) && second.accuses(Source{Ticket: t})
 		})
 	}
-	c.hearsay.suspect(slices.Concat(first.revoked, second.revoked)) // One of the two may be the thief.
 	c.handler.StartOver(distinct(store, []ids.Address{first.address(), second.address()}))
 	c.checks.announce()
 }

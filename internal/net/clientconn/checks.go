@@ -70,7 +70,6 @@ type revokedList struct {
 	keys    []ids.KeyID // Sorted.
 	checked clock.Instant
 	passed  atomic.Pointer[ticket.Held] // Spares every call a comparison of the lists.
-	growth  growth                      // See milestone.go.
 }
 
 func (l *revokedList) has(key ids.KeyID) bool {
@@ -111,6 +110,20 @@ func (c *Conn) Believes(ctx context.Context, from Source) bool {
 			return false
 		}
 	}
+}
+
+// BelievesMember is like Believes, for a reply from an address of the store, but does not wait. If it returns false for want
+// of a check, it has one sent, so that a later reply can be believed.
+func (c *Conn) BelievesMember(from Source, at ids.Address) bool {
+	if from == (Source{}) {
+		return true
+	}
+	if from.Server != nil {
+		return false
+	}
+	c.NoteWord(from, at)
+	believed, _ := c.judge(from)
+	return believed
 }
 
 // LacksCheck reports whether no member has answered a check recently enough for any reply to be believed.
@@ -350,9 +363,7 @@ func (c *Conn) NoteStreamed(member ids.Address) {
 func (k *checks) record(asked clock.Instant, revoked []ids.KeyID) {
 	k.mu.Lock()
 	if last, now := k.list.Load(), clock.Now(); last.checked < asked && asked <= now {
-		next := &revokedList{keys: slices.Sorted(slices.Values(revoked)), checked: asked}
-		next.growth = last.growthTo(next, now)
-		k.list.Store(next)
+		k.list.Store(&revokedList{keys: slices.Sorted(slices.Values(revoked)), checked: asked})
 	}
 	k.mu.Unlock()
 	k.announce()

@@ -85,6 +85,7 @@ func TestVerdictsAndReasonsHaveThePublishedNumbers(t *testing.T) {
 		wire.Forwarding:     tsov1.Reason_REASON_FORWARDING,
 		wire.OverShare:      tsov1.Reason_REASON_OVER_SHARE,
 		wire.OverLimit:      tsov1.Reason_REASON_OVER_LIMIT,
+		wire.FalseMilestone: tsov1.Reason_REASON_FALSE_MILESTONE,
 	} {
 		if got := ReplyToProto(wire.Reply{Reason: reason}).Reason; got != want {
 			t.Errorf("%v is sent as %v", want, got)

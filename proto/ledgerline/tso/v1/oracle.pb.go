@@ -31,7 +31,7 @@ const (
 	Mode_MODE_STANDBY Mode = 1
 	// Redirect to the primary.
 	Mode_MODE_DIRECT Mode = 2
-	// Issue nothing, but redirect with a route that lists some of the store's members. Its group is a milestone.
+	// Issue nothing, but redirect with a route that lists some of the store's members.
 	Mode_MODE_LOCATE Mode = 3
 )
 
@@ -182,6 +182,8 @@ const (
 	Reason_REASON_OVER_SHARE Reason = 11
 	// The tenant is over the limit that an operator has set. Pause before a retry.
 	Reason_REASON_OVER_LIMIT Reason = 12
+	// Only from a store member: the request's milestone is not signed by this cluster. Go back to the one before it.
+	Reason_REASON_FALSE_MILESTONE Reason = 13
 )
 
 // Enum value maps for Reason.
@@ -200,6 +202,7 @@ var (
 		10: "REASON_FORWARDING",
 		11: "REASON_OVER_SHARE",
 		12: "REASON_OVER_LIMIT",
+		13: "REASON_FALSE_MILESTONE",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -215,6 +218,7 @@ var (
 		"REASON_FORWARDING":      10,
 		"REASON_OVER_SHARE":      11,
 		"REASON_OVER_LIMIT":      12,
+		"REASON_FALSE_MILESTONE": 13,
 	}
 )
 
@@ -388,7 +392,7 @@ type ReserveStreamRequest struct {
 	Seen  *Position `protobuf:"bytes,6,opt,name=seen,proto3" json:"seen,omitempty"`
 	// Optional: the highest milestone that has come with values, or from a store member in answer to MODE_LOCATE.
 	// A process whose history lacks that change of members gives no values, routes or members of its own.
-	Milestone uint64 `protobuf:"fixed64,18,opt,name=milestone,proto3" json:"milestone,omitempty"`
+	Milestone *Milestone `protobuf:"bytes,18,opt,name=milestone,proto3" json:"milestone,omitempty"`
 	// What the server should do if it is not the tenant's primary.
 	Mode Mode `protobuf:"varint,11,opt,name=mode,proto3,enum=ledgerline.tso.v1.Mode" json:"mode,omitempty"`
 	// Asks for an interim response, VERDICT_PARKED, at once if the answer has to wait. The server then
@@ -483,11 +487,11 @@ func (x *ReserveStreamRequest) GetSeen() *Position {
 	return nil
 }
 
-func (x *ReserveStreamRequest) GetMilestone() uint64 {
+func (x *ReserveStreamRequest) GetMilestone() *Milestone {
 	if x != nil {
 		return x.Milestone
 	}
-	return 0
+	return nil
 }
 
 func (x *ReserveStreamRequest) GetMode() Mode {
@@ -627,7 +631,8 @@ type ReserveStreamResponse struct {
 	// Zero until the store's members first change, and different after each change. MODE_LOCATE finds the new members.
 	Membership uint32 `protobuf:"varint,20,opt,name=membership,proto3" json:"membership,omitempty"`
 	// With values: the last settled change of members that their primary knows of, if it is later than the request's.
-	Milestone uint64 `protobuf:"fixed64,22,opt,name=milestone,proto3" json:"milestone,omitempty"`
+	// In answer to MODE_LOCATE: the last that the process knows of.
+	Milestone *Milestone `protobuf:"bytes,22,opt,name=milestone,proto3" json:"milestone,omitempty"`
 	// The answer to a revocation_check.
 	Revocations   *Revocations `protobuf:"bytes,30,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -741,11 +746,11 @@ func (x *ReserveStreamResponse) GetMembership() uint32 {
 	return 0
 }
 
-func (x *ReserveStreamResponse) GetMilestone() uint64 {
+func (x *ReserveStreamResponse) GetMilestone() *Milestone {
 	if x != nil {
 		return x.Milestone
 	}
-	return 0
+	return nil
 }
 
 func (x *ReserveStreamResponse) GetRevocations() *Revocations {
@@ -753,6 +758,60 @@ func (x *ReserveStreamResponse) GetRevocations() *Revocations {
 		return x.Revocations
 	}
 	return nil
+}
+
+// Milestone names a change of the store's members that has settled. Send it back as it came.
+type Milestone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of two milestones, the later has the higher number in the upper 32 bits.
+	Change        uint64 `protobuf:"fixed64,1,opt,name=change,proto3" json:"change,omitempty"`
+	Signature     uint64 `protobuf:"fixed64,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Milestone) Reset() {
+	*x = Milestone{}
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Milestone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Milestone) ProtoMessage() {}
+
+func (x *Milestone) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
+func (*Milestone) Descriptor() ([]byte, []int) {
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Milestone) GetChange() uint64 {
+	if x != nil {
+		return x.Change
+	}
+	return 0
+}
+
+func (x *Milestone) GetSignature() uint64 {
+	if x != nil {
+		return x.Signature
+	}
+	return 0
 }
 
 // Route says where a tenant is served. Clients should cache routes: a stale route costs a hop, never a wrong answer.
@@ -770,7 +829,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +841,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[5]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +854,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{5}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Route) GetGroup() uint64 {
@@ -830,7 +889,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +901,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[6]
+	mi := &file_ledgerline_tso_v1_oracle_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +914,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{6}
+	return file_ledgerline_tso_v1_oracle_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -884,15 +943,15 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x0fReserveResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\x06R\acluster\"\x8a\x04\n" +
+	"\acluster\x18\x03 \x01(\x06R\acluster\"\xa8\x04\n" +
 	"\x14ReserveStreamRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\x04R\x06tenant\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\x04R\x05group\x12/\n" +
-	"\x04seen\x18\x06 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12\x1c\n" +
-	"\tmilestone\x18\x12 \x01(\x06R\tmilestone\x12+\n" +
+	"\x04seen\x18\x06 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12:\n" +
+	"\tmilestone\x18\x12 \x01(\v2\x1c.ledgerline.tso.v1.MilestoneR\tmilestone\x12+\n" +
 	"\x04mode\x18\v \x01(\x0e2\x17.ledgerline.tso.v1.ModeR\x04mode\x12 \n" +
 	"\vacknowledge\x18\f \x01(\bR\vacknowledge\x12\x18\n" +
 	"\aunheard\x18\x11 \x01(\bR\aunheard\x12\x1c\n" +
@@ -905,7 +964,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\vRevocations\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\bR\acurrent\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\tR\amembers\"\xaf\x04\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\"\xcd\x04\n" +
 	"\x15ReserveStreamResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x1a.ledgerline.tso.v1.VerdictR\averdict\x12\x14\n" +
@@ -920,9 +979,12 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\tforwarder\x18\r \x01(\tR\tforwarder\x12\x1e\n" +
 	"\n" +
 	"membership\x18\x14 \x01(\rR\n" +
-	"membership\x12\x1c\n" +
-	"\tmilestone\x18\x16 \x01(\x06R\tmilestone\x12@\n" +
-	"\vrevocations\x18\x1e \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocationsJ\x04\b\b\x10\fJ\x04\b\x0e\x10\x0fR\vincarnationR\bclock_nsR\ftolerance_nsR\tparked_nsR\rlease_left_ns\"h\n" +
+	"membership\x12:\n" +
+	"\tmilestone\x18\x16 \x01(\v2\x1c.ledgerline.tso.v1.MilestoneR\tmilestone\x12@\n" +
+	"\vrevocations\x18\x1e \x01(\v2\x1e.ledgerline.tso.v1.RevocationsR\vrevocationsJ\x04\b\b\x10\fJ\x04\b\x0e\x10\x0fR\vincarnationR\bclock_nsR\ftolerance_nsR\tparked_nsR\rlease_left_ns\"A\n" +
+	"\tMilestone\x12\x16\n" +
+	"\x06change\x18\x01 \x01(\x06R\x06change\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\x06R\tsignature\"h\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12/\n" +
 	"\x04seen\x18\x02 \x01(\v2\x1b.ledgerline.tso.v1.PositionR\x04seen\x12\x18\n" +
@@ -944,7 +1006,7 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x11VERDICT_MALFORMED\x10\x05\x12\x19\n" +
 	"\x15VERDICT_WRONG_CLUSTER\x10\x06\x12\x15\n" +
 	"\x11VERDICT_FORBIDDEN\x10\a\x12\x12\n" +
-	"\x0eVERDICT_PARKED\x10\b*\xac\x02\n" +
+	"\x0eVERDICT_PARKED\x10\b*\xc8\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_NO_LEASE\x10\x01\x12\x15\n" +
@@ -959,7 +1021,8 @@ const file_ledgerline_tso_v1_oracle_proto_rawDesc = "" +
 	"\x11REASON_FORWARDING\x10\n" +
 	"\x12\x15\n" +
 	"\x11REASON_OVER_SHARE\x10\v\x12\x15\n" +
-	"\x11REASON_OVER_LIMIT\x10\f2\xc2\x01\n" +
+	"\x11REASON_OVER_LIMIT\x10\f\x12\x1a\n" +
+	"\x16REASON_FALSE_MILESTONE\x10\r2\xc2\x01\n" +
 	"\x06Oracle\x12P\n" +
 	"\aReserve\x12!.ledgerline.tso.v1.ReserveRequest\x1a\".ledgerline.tso.v1.ReserveResponse\x12f\n" +
 	"\rReserveStream\x12'.ledgerline.tso.v1.ReserveStreamRequest\x1a(.ledgerline.tso.v1.ReserveStreamResponse(\x010\x01B9Z7github.com/ledgerline/tso/proto/ledgerline/tso/v1;tsov1b\x06proto3"
@@ -977,7 +1040,7 @@ func file_ledgerline_tso_v1_oracle_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerline_tso_v1_oracle_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledgerline_tso_v1_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ledgerline_tso_v1_oracle_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_ledgerline_tso_v1_oracle_proto_goTypes = []any{
 	(Mode)(0),                     // 0: ledgerline.tso.v1.Mode
 	(Verdict)(0),                  // 1: ledgerline.tso.v1.Verdict
@@ -987,26 +1050,29 @@ var file_ledgerline_tso_v1_oracle_proto_goTypes = []any{
 	(*ReserveStreamRequest)(nil),  // 5: ledgerline.tso.v1.ReserveStreamRequest
 	(*Revocations)(nil),           // 6: ledgerline.tso.v1.Revocations
 	(*ReserveStreamResponse)(nil), // 7: ledgerline.tso.v1.ReserveStreamResponse
-	(*Route)(nil),                 // 8: ledgerline.tso.v1.Route
-	(*Position)(nil),              // 9: ledgerline.tso.v1.Position
+	(*Milestone)(nil),             // 8: ledgerline.tso.v1.Milestone
+	(*Route)(nil),                 // 9: ledgerline.tso.v1.Route
+	(*Position)(nil),              // 10: ledgerline.tso.v1.Position
 }
 var file_ledgerline_tso_v1_oracle_proto_depIdxs = []int32{
-	9, // 0: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
-	0, // 1: ledgerline.tso.v1.ReserveStreamRequest.mode:type_name -> ledgerline.tso.v1.Mode
-	1, // 2: ledgerline.tso.v1.ReserveStreamResponse.verdict:type_name -> ledgerline.tso.v1.Verdict
-	2, // 3: ledgerline.tso.v1.ReserveStreamResponse.reason:type_name -> ledgerline.tso.v1.Reason
-	8, // 4: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
-	6, // 5: ledgerline.tso.v1.ReserveStreamResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
-	9, // 6: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
-	3, // 7: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
-	5, // 8: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
-	4, // 9: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
-	7, // 10: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	10, // 0: ledgerline.tso.v1.ReserveStreamRequest.seen:type_name -> ledgerline.tso.v1.Position
+	8,  // 1: ledgerline.tso.v1.ReserveStreamRequest.milestone:type_name -> ledgerline.tso.v1.Milestone
+	0,  // 2: ledgerline.tso.v1.ReserveStreamRequest.mode:type_name -> ledgerline.tso.v1.Mode
+	1,  // 3: ledgerline.tso.v1.ReserveStreamResponse.verdict:type_name -> ledgerline.tso.v1.Verdict
+	2,  // 4: ledgerline.tso.v1.ReserveStreamResponse.reason:type_name -> ledgerline.tso.v1.Reason
+	9,  // 5: ledgerline.tso.v1.ReserveStreamResponse.route:type_name -> ledgerline.tso.v1.Route
+	8,  // 6: ledgerline.tso.v1.ReserveStreamResponse.milestone:type_name -> ledgerline.tso.v1.Milestone
+	6,  // 7: ledgerline.tso.v1.ReserveStreamResponse.revocations:type_name -> ledgerline.tso.v1.Revocations
+	10, // 8: ledgerline.tso.v1.Route.seen:type_name -> ledgerline.tso.v1.Position
+	3,  // 9: ledgerline.tso.v1.Oracle.Reserve:input_type -> ledgerline.tso.v1.ReserveRequest
+	5,  // 10: ledgerline.tso.v1.Oracle.ReserveStream:input_type -> ledgerline.tso.v1.ReserveStreamRequest
+	4,  // 11: ledgerline.tso.v1.Oracle.Reserve:output_type -> ledgerline.tso.v1.ReserveResponse
+	7,  // 12: ledgerline.tso.v1.Oracle.ReserveStream:output_type -> ledgerline.tso.v1.ReserveStreamResponse
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_tso_v1_oracle_proto_init() }
@@ -1020,7 +1086,7 @@ func file_ledgerline_tso_v1_oracle_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_tso_v1_oracle_proto_rawDesc), len(file_ledgerline_tso_v1_oracle_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
