@@ -252,7 +252,8 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [A far member did not join after a blackout](bug-far-member-never-joins.md) (**open** in part)
 - [Restarting a member while disks were full stopped all service](bug-restart-on-full-disks.md) (**open** in part)
 - [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md)
-- [A command that could not be saved stopped clients under TLS](bug-reads-behind-a-stuck-command.md) (**open** in part)
+- [A command that could not be saved stopped clients under TLS](bug-reads-behind-a-stuck-command.md)
+- [So did a removal that could not be saved, if another member was dead](bug-stuck-removal-and-a-dead-member.md)
 - [A large entry stopped reads while disks were full](bug-reads-behind-a-large-entry.md)
 - [A removed member sent TiKV's clients to a dead member](bug-referral-to-a-dead-member.md)
 - [One member's death broke a TiKV client that was starting](bug-tikv-constructor-and-one-member.md) (**limit**)

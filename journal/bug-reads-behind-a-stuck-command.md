@@ -25,7 +25,5 @@ Date: 2027-01-06. Found by an independent tester.
   `TestRestoredLeaderConfirmsNoStaleKeysBehindAChangeOfMembers`, and on real processes
   `TestStuckRevocationStopsOnlyTheThief`. `TestRestoredLeaderConfirmsNoStaleListOfRevokedKeys` now looks for the key in
   all that the read returns, and not in the catalog alone.
-- **Still open.** Clients still stop if a removal from four members is stuck, and one of the other three is dead. The
-  reader cannot tell that from its own original having committed the removal, and then a revocation with the dead
-  member. So no read can end safely. The leader could propose no removal while disks are known to be full, which would
-  make this rarer. `TestRevokedKeysAreConfirmedThoughARemovalIsStuckAndAnotherMemberIsDead` is expected to fail.
+- **Left over.** Clients still stopped if a removal was stuck and another member was dead: see
+  [the next fix](bug-stuck-removal-and-a-dead-member.md).

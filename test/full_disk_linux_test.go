@@ -103,6 +103,22 @@ func TestStuckRevocationStopsOnlyTheThief(t *testing.T) {
 	}
 }
 
+func TestStuckRemovalStopsNoClientThoughAnotherMemberIsDead(t *testing.T) {
+	longTest(t)
+	r := start(t, shape{Config: secure})
+	full := without(r.Members(), r.leader())[:2]
+	defer r.fillDisks(full[0])()
+	_, err := full[1].FillDisk()
+	r.must(err)
+	time.Sleep(3 * time.Second) // The leader proposes the removal only if it takes the members that stay for healthy.
+	if _, err := r.Run(deadline(t, longLease), "member", "remove", string(full[0].Address)); err == nil {
+		t.Fatal("the removal was confirmed though only half of the disks could hold it")
+	}
+	full[1].Kill()
+	time.Sleep(ticket.CurrentFor + ticket.CheckLife) // No answer to an earlier check counts after that.
+	r.servesAll()
+}
+
 // Between a fence and its carry lie a few milliseconds, too few for a load to hit.
 // Full disks stretch them: leases go on, but the carry cannot commit.
 func TestNobodyServesATenantBetweenFenceAndCarry(t *testing.T) {

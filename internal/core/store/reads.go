@@ -131,7 +131,7 @@ func (m *Member) tickReads() {
 }
 
 func (m *Member) readReply(token uint64) msg.ReadReply {
-	reply := msg.ReadReply{Token: token, Saved: m.log.lastSaved()}
+	reply := msg.ReadReply{Token: token, Saved: m.log.lastSaved(), Applied: m.catalog.Applied.Revision}
 	if s := m.scanFor(revokedKeys); !s.passed.Before(reply.Saved) && len(s.doubtful) == 0 {
 		reply.KeysAt = max(m.catalog.RevokedKeys.Revision, m.catalog.Membership.Updated.Revision)
 	}
@@ -192,6 +192,7 @@ func (s *scan) pass(entry ids.Position, command *catalog.Command) {
 // isCurrent reports whether a majority had saved nothing that the catalog lacks, after a read arrived, apart from the
 // entries of this member's log up to passed. So must enough members of each membership that those entries lead to. A majority
 // of those would not do, since they may be odd, and one of them may have been restored from a snapshot of its memory.
+// A dormant removal is the exception.
 func (m *Member) isCurrent(r *read, passed ids.Revision, passedOver []doubtful) bool {
 	matches := func(members []ids.Address) (n int) {
 		for _, address := range members {
@@ -205,8 +206,34 @@ func (m *Member) isCurrent(r *read, passed ids.Revision, passedOver []doubtful) 
 	}
 	voters := m.voters()
 	return matches(voters) >= lease.Majority(len(voters)) && !slices.ContainsFunc(passedOver, func(d doubtful) bool {
-		return d.members != nil && !slices.Equal(d.members, voters) && matches(d.members) < enough(len(d.members))
+		return d.members != nil && !slices.Equal(d.members, voters) && matches(d.members) < enough(len(d.members)) && !m.isDormant(d, r)
 	})
+}
+
+// isDormant reports whether an entry removes a member, and a majority had not applied it after a read arrived. Even if it is
+// committed, the members that it leaves have then revoked no key (see mayRevokeKeys). Nor have they confirmed a command that
+// the read lacks: that takes enough of them, who share two members with any majority of the earlier ones.
+func (m *Member) isDormant(d doubtful, r *read) bool {
+	voters, unaware := m.voters(), 0
+	for _, address := range voters {
+		if reply, known := r.replies[address]; known && reply.Applied < d.revision {
+			unaware++
+		}
+	}
+	return len(d.members) < len(voters) && unaware >= lease.Majority(len(voters))
+}
+
+// mayRevokeKeys reports whether a majority of the members before the last removal have applied it, or been declared destroyed.
+// Until then a leader proposes no revocation of keys, since reads may pass it by. After an addition this asks for no more than
+// a commit does.
+func (m *Member) mayRevokeKeys() bool {
+	current, unaware := &m.catalog.Membership, 0
+	for _, address := range current.Unsaved {
+		if p := m.peerAt(address); p == nil || p.heartbeat.Membership.Applied != current.Since {
+			unaware++
+		}
+	}
+	return unaware <= len(current.Members)/2
 }
 
 // passOver reports whether a read is current once it passes over the saved entries that do not concern it. It passes over

@@ -24,6 +24,9 @@ var copyBugs = []bug{
 	plant("a read that passes over a change of members asks only a majority of the new", "core/store/reads.go",
 		"< enough(len(d.members))", "< lease.Majority(len(d.members))").
 		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleKeysBehindAChangeOfMembers"),
+	plant("a key is revoked behind a removal that few members have applied", "core/store/submit.go",
+		"|| m.mayRevokeKeys()", "|| true").
+		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleKeysBehindARemovalThatFewHaveApplied"),
 	plant("a member's shell ignores a revocation that its read passed over", "node/keys.go",
 		"len(pending) > 0", "false").
 		caughtBy("test", "TestStuckRevocationStopsOnlyTheThief"),

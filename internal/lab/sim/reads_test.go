@@ -10,9 +10,9 @@ import (
 	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 	"github.com/ledgerline/tso/internal/core/store"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // reads tells which reads a member completes within a second.
@@ -228,11 +228,8 @@ func TestRestoredLeaderConfirmsNoStaleKeysBehindAChangeOfMembers(t *testing.T) {
 	s.expect(!current || len(keys) > 0, "stale catalog: it lacks a revocation that was committed")
 }
 
-// To the leader, this is the story above.
+// Unlike in the story above, no member has applied the removal.
 func TestRevokedKeysAreConfirmedThoughARemovalIsStuckAndAnotherMemberIsDead(t *testing.T) {
-	if knownbug.Expect(t, `did not confirm its revoked keys`) {
-		return
-	}
 	s := newStory(t)
 	followers := s.followers()
 	each(followers[:2], (*Machine).HangDisk)
@@ -242,4 +239,61 @@ func TestRevokedKeysAreConfirmedThoughARemovalIsStuckAndAnotherMemberIsDead(t *t
 	followers[1].Kill()
 	_, current := s.revokedKeys(s.a)
 	s.expect(current, "the leader did not confirm its revoked keys")
+}
+
+// The leader's original commits a removal with two others, of which only one hears that. The copy hears the other, and the
+// removed member. To the copy this is the story above, so the original must not have revoked a key.
+func TestRestoredLeaderConfirmsNoStaleKeysBehindARemovalThatFewHaveApplied(t *testing.T) {
+	s := newStory(t)
+	followers := s.followers()
+	removed, partner, behind := followers[0], followers[1], followers[2]
+	loseAcknowledgements := func() func() {
+		return s.Disturb(s.Members, []*Machine{s.a}, Noise{Loss: 1, Only: raftMessages(pb.MsgAppResp)})
+	}
+	heal := loseAcknowledgements()
+	s.submitAt(s.a, removeMember(removed))
+	s.until("all have saved the change", func() bool {
+		return !slices.ContainsFunc(s.Members, func(m *Machine) bool { return m.drive.view().Membership.Changes == 0 })
+	})
+	snapshot := s.a.Snapshot()
+	index := uint64(s.a.drive.view().Membership.Since.Revision)
+	tellsOfCommit := func(m *msg.Message) bool { return raftOf(m) != nil && raftOf(m).GetCommit() >= index }
+	s.Disturb(s.Members, []*Machine{removed, behind}, Noise{Loss: 1, Only: tellsOfCommit})
+	heal()
+	s.submitAt(s.a, catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 1, Until: 1 << 50}}})
+	s.Run(150 * ms)
+	s.expect(partner.member().Catalog().Membership.Changes == 1, "the change was not committed")
+	revoked := len(partner.member().Catalog().RevokedKeys.Keys)
+
+	partner.PowerOff()
+	loseAcknowledgements()
+	s.Run(ms)
+	snapshot.Restore(false)
+	keys, current := s.revokedKeys(s.a)
+	s.expect(!current || len(keys) >= revoked, "stale catalog: it lacks a revocation that was committed")
+}
+
+// The removed member is dead, and another dies before it hears that the removal is committed.
+func TestRevocationThatWaitsForARemovalToSpreadHoldsUpNoOtherCommand(t *testing.T) {
+	s := newStory(t)
+	followers := s.followers()
+	removed, late := followers[0], followers[1]
+	removed.Kill()
+	s.Run(2 * time.Second)
+	s.submitAt(s.a, removeMember(removed))
+	s.until("the change is saved", func() bool { return late.drive.view().Membership.Changes == 1 })
+	late.Kill()
+	s.Run(time.Second)
+	revoke := catalog.Operation{Kind: catalog.RevokeKeys, Keys: []ids.RevokedKey{{Key: 1, Until: 1 << 50}}}
+	s.submitAt(s.a, revoke)
+	s.submitAt(s.a, creation(100))
+	s.Run(time.Second)
+	s.expect(s.a.member().Catalog().GroupOf(100) != nil, "the later command waited")
+	s.expect(len(s.a.member().Catalog().RevokedKeys.Keys) == 0, "the key was revoked")
+
+	remove := removeMember(removed)
+	remove.Members = []ids.Address{removed.Address}
+	s.submitAt(s.a, remove)
+	s.submitAt(s.a, revoke)
+	s.until("the key is revoked", func() bool { return len(s.a.member().Catalog().RevokedKeys.Keys) > 0 })
 }
