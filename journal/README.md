@@ -251,6 +251,7 @@ roughly worst first. A bug is fixed unless it is marked. **Open** means that all
 - [Servers that were a second from the store forwarded nothing](bug-servers-a-second-away.md)
 - [A far member did not join after a blackout](bug-far-member-never-joins.md) (**open** in part)
 - [Restarting a member while disks were full stopped all service](bug-restart-on-full-disks.md) (**open** in part)
+- [A member that started on a nearly full disk stopped all service](bug-disk-filled-in-a-restart.md)
 - [No read ended while disks were slow or full](bug-reads-behind-uncommitted-entries.md)
 - [A command that could not be saved stopped clients under TLS](bug-reads-behind-a-stuck-command.md)
 - [So did a removal that could not be saved, if another member was dead](bug-stuck-removal-and-a-dead-member.md)

@@ -22,11 +22,7 @@ Date: 2027-01-06. Found by an independent tester.
   `TestPauseOfAMemberBeginsNoRestartThatCannotBeSaved`.
 - **Attacked.** At first the test wrote the whole log anew. An independent tester left two disks room for entries, but not
   for that. The failed test then held up all their saves: `TestDiskIsTestedWithoutASecondCopyOfItsLog`.
-- **Still open.** The new process grants nothing until its start is committed, so it counts as dead. If a second member
-  of four is restarted, too few are left: `TestStartingTwoMembersInTurnWhileDisksAreFullStopsNoService` is expected to
-  fail. A member could perhaps grant from a log that a majority has confirmed by a read. That changes the rule on which
-  every lease rests, and was not tried. A disk that fills after its test, or during the restart, also stops service
-  until it is mended, as it would after a blackout.
-  Another tester showed the price of the smaller test: a member that is far behind passes it, and then has no room for what
-  it must fetch. Left to try: such a member tests for that size.
-  `TestStartingAMemberWhoseDiskFillsInTheRestartStopsNoService` is expected to fail.
+- **Left over.** A member that was far behind passed the test, and then had no room for what it had to fetch: see
+  [the next fix](bug-disk-filled-in-a-restart.md), which also stops the log from growing. The new process grants nothing
+  until its start is committed, so it counts as dead:
+  `TestStartingTwoMembersInTurnWhileDisksAreFullStopsNoService` is expected to fail.

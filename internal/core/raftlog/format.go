@@ -40,12 +40,10 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// Encode returns w's record. A file is the record of a Write with a Snapshot, followed by those of later Writes.
+// Encode returns w's record, and its padding. A file is the record of a Write with a Snapshot, followed by those of later
+// Writes. Only the last keeps its padding.
 func Encode(w Write) []byte {
 	body := &pb.Message{Snapshot: w.Snapshot, Entries: w.Entries}
-	if w.Padding > 0 {
-		body.Context = make([]byte, w.Padding)
-	}
 	if state := w.HardState; state != nil {
 		body.Term, body.Vote, body.Commit = new(state.GetTerm()), new(state.GetVote()), new(state.GetCommit())
 	}
@@ -54,7 +52,7 @@ func Encode(w Write) []byte {
 		panic(fmt.Sprintf("raftlog: cannot encode a write: %v", err))
 	}
 	WriteHeader(record, Version)
-	return record
+	return append(record, make([]byte, w.Padding)...)
 }
 
 // WriteHeader fills in the header of a record whose body is in place.
@@ -68,7 +66,7 @@ func WriteHeader(record []byte, version uint32) {
 }
 
 // Decode replays a file's records. It returns the image that they add up to, and the number of valid bytes. Any bytes
-// after those are a torn write, left by a crash. Any error wraps ErrDamaged or ErrVersion.
+// after those are padding, or a torn write that a crash left. Any error wraps ErrDamaged or ErrVersion.
 //
 // Damage to the last record alone cannot be told from a torn write, and yields the image from before that record.
 func Decode(file []byte) (image Image, valid int, err error) {

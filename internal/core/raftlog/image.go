@@ -14,7 +14,9 @@ type Write struct {
 	Entries   []*pb.Entry
 	HardState *pb.HardState
 
-	Padding int // Bytes that mean nothing, to test that the disk has room.
+	// Padding is a number of zeros to put after this write. They test that the disk has room, and keep that room for later
+	// writes, which overwrite them.
+	Padding int
 }
 
 // Image is what a disk holds: the Sum of its writes. Entries are consecutive, from the index after the snapshot's.

@@ -91,10 +91,11 @@ func (m *Member) followIntoEra() {
 	}
 }
 
-// announcedTerm is the term for this member's heartbeats. They keep back an era that names members until it is saved.
+// announcedTerm is the term for this member's heartbeats. They keep back an era until it is saved, if it names members or if
+// the others would stop granting for it (see room.go).
 func (m *Member) announcedTerm() uint64 {
 	term := m.log.hard.GetTerm()
-	if proposerOf(ids.EraOf(term)) == 0 {
+	if proposerOf(ids.EraOf(term)) == 0 && !(m.start.installing && m.start.room.hidesEra) {
 		return term
 	}
 	saved, _, err := m.log.storage.InitialState()

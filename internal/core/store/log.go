@@ -41,8 +41,9 @@ type log struct {
 	saveTime       time.Duration // How long the last batch took to save.
 
 	// See room.go.
-	testing bool          // The next batch, or the one being saved, tests that the disk has room.
-	tested  clock.Instant // When such a batch was last saved.
+	testing     bool          // The next batch, or the one being saved, tests that the disk has room.
+	tested      clock.Instant // When such a batch was last saved.
+	testedBytes int           // The room that it showed.
 
 	savedMembership ids.Position // Since, of the membership that the disk knows to be committed.
 
@@ -112,7 +113,7 @@ func (m *Member) TakeWrites() (writes []raftlog.Write) {
 	if len(l.saving) > 0 || len(l.queued) == 0 {
 		return nil
 	}
-	if l.grownBytes > max(cmp.Or(m.config.CompactBytes, defaultCompactBytes), compactRatio*l.snapshotBytes) {
+	if l.grownBytes > m.compactionBytes() {
 		writes = m.compact()
 	}
 	l.saving, l.queued, l.savingSince = l.queued, nil, m.now
@@ -122,6 +123,11 @@ func (m *Member) TakeWrites() (writes []raftlog.Write) {
 		}
 	}
 	return writes
+}
+
+// compactionBytes is how much the log may grow before it is compacted.
+func (m *Member) compactionBytes() int {
+	return max(cmp.Or(m.config.CompactBytes, defaultCompactBytes), compactRatio*m.log.snapshotBytes)
 }
 
 // Saved says that the last batch from TakeWrites is on the disk.
@@ -177,9 +183,14 @@ func (l *log) store(w raftlog.Write) {
 	}
 	assert.NoError(l.storage.Append(w.Entries))
 	assert.NoError(l.storage.SetHardState(w.HardState))
-	for _, e := range w.Entries {
-		l.grownBytes += len(e.Data) + entryOverheadBytes
+	l.grownBytes += sizeOf(w.Entries)
+}
+
+func sizeOf(entries []*pb.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += len(e.Data) + entryOverheadBytes
 	}
+	return bytes
 }
 
 // Replay returns the catalog as of an image's commit index.

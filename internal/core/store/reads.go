@@ -131,7 +131,7 @@ func (m *Member) tickReads() {
 }
 
 func (m *Member) readReply(token uint64) msg.ReadReply {
-	reply := msg.ReadReply{Token: token, Saved: m.log.lastSaved(), Applied: m.catalog.Applied.Revision}
+	reply := msg.ReadReply{Token: token, Saved: m.log.lastSaved(), Applied: m.catalog.Applied}
 	if s := m.scanFor(revokedKeys); !s.passed.Before(reply.Saved) && len(s.doubtful) == 0 {
 		reply.KeysAt = max(m.catalog.RevokedKeys.Revision, m.catalog.Membership.Updated.Revision)
 	}
@@ -216,7 +216,7 @@ func (m *Member) isCurrent(r *read, passed ids.Revision, passedOver []doubtful) 
 func (m *Member) isDormant(d doubtful, r *read) bool {
 	voters, unaware := m.voters(), 0
 	for _, address := range voters {
-		if reply, known := r.replies[address]; known && reply.Applied < d.revision {
+		if reply, known := r.replies[address]; known && reply.Applied.Revision < d.revision {
 			unaware++
 		}
 	}

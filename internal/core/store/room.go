@@ -2,7 +2,10 @@ package store
 
 import (
 	"cmp"
+	"math"
 
+	"github.com/ledgerline/tso/internal/base/assert"
+	"github.com/ledgerline/tso/internal/base/clock"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 )
 
@@ -10,29 +13,88 @@ import (
 // until a majority has saved it. So a member that has just started begins none while too few disks can save.
 //
 // An idle disk shows nothing, and a full one may still fit a few records into its file's last block. So before a restart would
-// stop a proven majority, each member tests its disk with a record of several blocks.
+// stop a proven majority, each member tests its disk: it pads its log with as many bytes as the restart will have it save. Its next
+// saves overwrite the padding, so the room stays its own. The member that begins the restart tells nobody until it has saved that.
 //
 // These rules only put a restart off, and no rule of safety asks for one to begin at any time.
 
 // roomTime is how long a test of a disk counts. It outlasts the wait for a restart, and the tests of slower disks.
 const roomTime = 5 * absentWait
 
-// roomBytes is the size of a test. A save that fails is repeated for ever, so a test must need little more than a restart does.
-const roomBytes = 16 << 10
+// What a restart has every member save: a few entries, and each server's registration and first ceilings. A save that fails is
+// repeated for ever, so a test must need little more than the restart does.
+const (
+	roomBytes       = 16 << 10
+	roomServerBytes = 512
+	roomGroupBytes  = 32
+)
+
+// maxCatchUpBytes bounds a test, whatever another member asks for.
+const maxCatchUpBytes = 256 << 20
+
+// room is this member's part in the tests of the disks.
+type room struct {
+	awaitedSince clock.Instant // Since when a restart has been awaited beside a proven majority.
+	catchUpBytes int           // For this member's heartbeats.
+	measured     clock.Instant // When that was last worked out.
+	hidesEra     bool          // This member has begun such a restart, so its heartbeats show only the term that it has saved.
+}
 
 // tickRoom tests this member's disk, once a restart has been awaited for longer than an election takes.
 func (m *Member) tickRoom() {
+	r := &m.start.room
 	if !m.provenMajorityHasNewcomer() {
-		m.start.awaitedSince = 0
+		r.awaitedSince, r.catchUpBytes, r.measured = 0, 0, 0
+		return
+	}
+	if m.start.proven && m.restartAwaited() && r.measured.TryReset(listenTime/2, m.now) {
+		r.catchUpBytes = m.catchUpBytes()
 	}
 	if !m.diskNeedsTest() {
 		return
 	}
-	m.start.awaitedSince = cmp.Or(m.start.awaitedSince, m.now)
-	if l := &m.log; !l.testing && !m.start.awaitedSince.Within(listenTime, m.now) {
+	r.awaitedSince = cmp.Or(r.awaitedSince, m.now)
+	if l := &m.log; !l.testing && !r.awaitedSince.Within(listenTime, m.now) {
+		size := m.roomNeeded() * 5 / 4 // The others' logs grow meanwhile.
 		l.testing = true
-		l.enqueue(&raftlog.Write{HardState: l.hard, Padding: roomBytes}, func() { l.testing, l.tested = false, m.now })
+		l.enqueue(&raftlog.Write{HardState: l.hard, Padding: size}, func() { l.testing, l.tested, l.testedBytes = false, m.now, size })
 	}
+}
+
+// catchUpBytes returns the most that any unproven member would have to save, to get this member's log. It may be sent the entries
+// that it lacks and then compact them, or be sent a snapshot.
+func (m *Member) catchUpBytes() (bytes int) {
+	last, from := m.log.lastSaved(), uint64(math.MaxUint64)
+	for _, p := range m.members {
+		if heartbeat := &p.heartbeat; m.reachable(p) && !heartbeat.Proven && (heartbeat.Last.Before(last) || heartbeat.Membership.Stale) {
+			from = min(from, uint64(heartbeat.Committed.Revision))
+		}
+	}
+	if from == math.MaxUint64 {
+		return 0
+	}
+	from = max(from+1, assert.Must(m.log.storage.FirstIndex()))
+	if from <= uint64(last.Revision) {
+		bytes = sizeOf(assert.Must(m.log.storage.Entries(from, uint64(last.Revision)+1, math.MaxUint64)))
+	}
+	return bytes + m.nextSnapshotBytes()
+}
+
+// nextSnapshotBytes errs high. The catalog's estimate leaves out its history, and the last snapshot what has been added since.
+func (m *Member) nextSnapshotBytes() int { return m.catalog.ApproximateBytes() + m.log.snapshotBytes }
+
+// roomNeeded returns how many bytes a restart would have this member save.
+func (m *Member) roomNeeded() int {
+	own, fetched := roomBytes+roomServerBytes*len(m.catalog.Servers)+roomGroupBytes*len(m.catalog.Groups), 0
+	for _, p := range m.members {
+		if !m.start.proven && m.voter(p) {
+			fetched = max(fetched, min(p.heartbeat.CatchUpBytes, maxCatchUpBytes))
+		}
+	}
+	if fetched == 0 && m.log.grownBytes+own > m.compactionBytes() {
+		return own + m.nextSnapshotBytes()
+	}
+	return own + fetched
 }
 
 func (m *Member) provenMajorityHasNewcomer() bool {
@@ -43,7 +105,10 @@ func (m *Member) provenMajorityHasNewcomer() bool {
 // diskNeedsTest reports whether an awaited restart would stop a proven majority, and this member has yet to show that it can save it.
 // A member that is saving another's log, or has none of its own, shows that by saving the other's.
 func (m *Member) diskNeedsTest() bool {
-	return m.provenMajorityHasNewcomer() && m.restartAwaited() && !m.log.tested.Within(roomTime, m.now) && !m.start.installing && !m.blank()
+	if !m.provenMajorityHasNewcomer() || !m.restartAwaited() || m.start.installing || m.blank() {
+		return false
+	}
+	return !m.log.tested.Within(roomTime, m.now) || m.log.testedBytes < m.roomNeeded()
 }
 
 // diskInDoubt reports whether a restart should not count on this member's disk.
@@ -60,5 +125,5 @@ func (m *Member) restartAwaitsDisks() bool {
 
 // restartIsPutOff reports whether the disks hold a restart back, and have had the time for their tests.
 func (m *Member) restartIsPutOff() bool {
-	return !m.start.awaitedSince.Within(absentWait, m.now) && m.restartAwaitsDisks()
+	return !m.start.room.awaitedSince.Within(absentWait, m.now) && m.restartAwaitsDisks()
 }

@@ -19,6 +19,7 @@ import (
 type drive struct {
 	machine *Machine
 	file    []byte // The synced bytes. They are only ever appended to or replaced, so backups can share the slice.
+	padding int    // How many of them, at the end, the next save overwrites.
 	saving  *save
 	last    ids.Position // Of the last entry in file. Before the cluster has formed, its era is zero.
 
@@ -27,6 +28,7 @@ type drive struct {
 
 	slow time.Duration // Added to each sync.
 	hung bool          // Saves never finish. This also models a full disk, whose saves are retried for ever.
+	size int           // If not zero, a save never finishes if the drive would have to hold more bytes than this.
 
 	formed bool // The drive has held the cluster's ID. Until then it counts as empty.
 	// forgot is true from when the drive loses something that was synced until its member is proven again.
@@ -38,6 +40,7 @@ type drive struct {
 // save is a write that has begun and is not yet synced.
 type save struct {
 	record   []byte
+	padding  int // How many of the record's last bytes are padding.
 	replaces bool
 	entries  []*pb.Entry
 	last     ids.Position // What drive.last becomes.
@@ -51,13 +54,13 @@ func (d *drive) open() raftlog.Image {
 	if err != nil && !d.forgot {
 		d.machine.world.failf("damaged disk: %v cannot read what it wrote: %v", d.machine, err)
 	}
-	d.file = slices.Clip(d.file[:valid])
+	d.file, d.padding = slices.Clip(d.file[:valid]), 0
 	return image
 }
 
 func (d *drive) save(writes []raftlog.Write, saved func(clock.Instant)) {
 	sum := raftlog.Sum(writes...)
-	s := &save{record: raftlog.Encode(sum), replaces: sum.Snapshot != nil, entries: sum.Entries, saved: saved, last: d.last}
+	s := &save{record: raftlog.Encode(sum), padding: sum.Padding, replaces: sum.Snapshot != nil, entries: sum.Entries, saved: saved, last: d.last}
 	if s.replaces || len(sum.Entries) > 0 {
 		s.last = lastOf(raftlog.Image(sum))
 	}
@@ -79,7 +82,7 @@ func (d *drive) begin(s *save) {
 	d.saving = s
 	w.After(w.about(w.setup.Sync+d.slow), func() {
 		s.waiting = true
-		if d.saving == s && !d.hung {
+		if d.saving == s && !d.hung && (d.size == 0 || len(d.file)-d.padding+len(s.record) <= d.size) {
 			d.finish()
 		}
 	})
@@ -114,10 +117,14 @@ func (d *drive) extendLogged(entries []*pb.Entry) {
 // whole, or not at all.
 func (d *drive) write(bytes int) {
 	switch s := d.saving; {
+	case !s.replaces && d.padding > 0:
+		end := len(d.file) - d.padding
+		d.file = slices.Concat(d.file[:end], s.record[:bytes], d.file[min(end+bytes, len(d.file)):])
+		d.padding = len(d.file) - end - min(bytes, len(s.record)-s.padding)
 	case !s.replaces:
-		d.file = append(d.file, s.record[:bytes]...)
+		d.file, d.padding = append(d.file, s.record[:bytes]...), s.padding
 	case bytes == len(s.record):
-		d.file = s.record
+		d.file, d.padding = s.record, s.padding
 	}
 	d.saving = nil
 }
@@ -144,6 +151,12 @@ func (m *Machine) HangDisk() {
 	m.drive.hung = true
 }
 
+// FillDisk leaves a store member's disk room for only some more bytes.
+func (m *Machine) FillDisk(room int) {
+	m.world.tracef("leave %d bytes on the disk of %v", room, m)
+	m.drive.size = len(m.drive.file) + room
+}
+
 // SlowDisk delays each of a store member's saves by about the given time.
 func (m *Machine) SlowDisk(by time.Duration) {
 	m.world.tracef("slow the disk of %v by %v", m, by)
@@ -153,7 +166,7 @@ func (m *Machine) SlowDisk(by time.Duration) {
 	m.drive.slow = by
 }
 
-// RepairDisk undoes HangDisk and SlowDisk.
+// RepairDisk undoes HangDisk, FillDisk and SlowDisk.
 func (m *Machine) RepairDisk() {
 	d := m.drive
 	if d.hung || d.slow != 0 {
@@ -162,7 +175,7 @@ func (m *Machine) RepairDisk() {
 	if !m.up() {
 		m.mended = m.world.now
 	}
-	d.hung, d.slow = false, 0
+	d.hung, d.slow, d.size = false, 0, 0
 	if d.saving != nil && d.saving.waiting {
 		d.finish()
 	}
@@ -176,7 +189,7 @@ func (m *Machine) SwapDisk(file []byte) {
 	m.Kill()
 	image, _, _ := raftlog.Decode(file)
 	m.world.tracef("swap the disk of %v for one that ends at %v", m, lastOf(image))
-	m.drive.file, m.drive.last, m.drive.forgot = file, lastOf(image), true
+	m.drive.file, m.drive.last, m.drive.forgot, m.drive.padding = file, lastOf(image), true, 0
 	m.drive.old = m.drive.old || image.Snapshot != nil
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
 	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
@@ -117,9 +119,6 @@ func TestDiskIsTestedWithoutASecondCopyOfItsLog(t *testing.T) {
 
 // The member that starts has room for the test of its disk, but not for the entries that it has missed.
 func TestStartingAMemberWhoseDiskFillsInTheRestartStopsNoService(t *testing.T) {
-	if knownbug.Expect(t, `tenant 2 was not served within`) {
-		return
-	}
 	s := newStory(t, func(s *Setup) { s.CompactBytes = 1 << 30 })
 	full, started := s.followers()[0], s.followers()[1]
 	started.Kill()
@@ -133,4 +132,48 @@ func TestStartingAMemberWhoseDiskFillsInTheRestartStopsNoService(t *testing.T) {
 	started.HangDisk()
 	s.Run(recoveryLimit)
 	s.expectServed(s.Clients[0], 2)
+}
+
+// However little room the member that starts has, the store either restarts and commits again, or serves on without a restart.
+func TestStartingAMemberThatIsFarBehindStopsNoServiceWhateverRoomItHas(t *testing.T) {
+	t.Parallel()
+	for name, compactBytes := range map[string]int{"entries": 1 << 30, "a snapshot": 32 << 10} {
+		for _, room := range []int{0, 17 << 10, 24 << 10, 48 << 10, 96 << 10, 144 << 10, 192 << 10, 256 << 10, 1 << 20} {
+			t.Run(fmt.Sprintf("it needs %s, and has %d bytes", name, room), func(t *testing.T) {
+				s := newStory(t, func(s *Setup) { s.CompactBytes = compactBytes })
+				full, started := s.followers()[0], s.followers()[1]
+				started.Kill()
+				started.FillDisk(room)
+				op := catalog.Operation{Kind: catalog.Create}
+				for i := range ids.TenantID(6000) {
+					op.Tenants = append(op.Tenants, 1<<32+i<<16)
+				}
+				s.do(op)
+				s.Run(time.Minute)
+				full.HangDisk()
+				s.Run(5 * time.Second)
+				started.Start()
+				s.Run(recoveryLimit)
+				s.expectServed(s.Clients[0], 2)
+				if room < 1<<20 {
+					started.RepairDisk()
+				}
+				s.recovers()
+			})
+		}
+	}
+}
+
+// A restart that is put off for long has the disks tested again and again.
+func TestRepeatedTestsDoNotFillADisk(t *testing.T) {
+	s := newStory(t)
+	leader, followers := s.Leader(), s.followers()
+	each([]*Machine{leader, followers[0]}, (*Machine).HangDisk)
+	followers[1].Kill()
+	followers[1].Start()
+	s.Run(recoveryLimit)
+	size := len(followers[1].Backup())
+	s.Run(time.Minute)
+	grown := len(followers[1].Backup()) - size
+	s.expect(grown < 4096, "the log grew by %d bytes", grown)
 }

@@ -156,3 +156,19 @@ func TestASaveAfterAFullDiskLeavesNoGapInTheLog(t *testing.T) {
 	must(t, d.Save(raftlog.Write{Entries: entries(8, 2)}))
 	restart(t, d, "catalog@5/1 6/1 7/2 8/2 term=2 vote=3 commit=6")
 }
+
+func TestPaddingKeepsRoomForLaterSaves(t *testing.T) {
+	const room = 1 << 20
+	large := entries(8, 2)
+	large[0].Data = bytes.Repeat([]byte{0xEE}, room/2)
+	d := open(t, plant(t, t.TempDir(), fileOf(earlierWrites...)), ending)
+	must(t, d.Save(raftlog.Write{HardState: state(2, 3, 6), Padding: room}))
+	padded, err := d.file.Stat()
+	must(t, err)
+	must(t, whileFull(t, padded.Size(), func() error { return d.Save(raftlog.Write{Entries: large}) }))
+	d = restart(t, d, "catalog@5/1 6/1 7/2 8/2 term=2 vote=3 commit=6")
+
+	must(t, d.Save(raftlog.Write{Snapshot: snapshot(20, 2), Padding: room}))
+	must(t, d.Save(raftlog.Write{Entries: entries(21, 2)}))
+	restart(t, d, "catalog@20/2 21/2 term=2 vote=3 commit=20")
+}
