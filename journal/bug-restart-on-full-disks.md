@@ -23,6 +23,5 @@ Date: 2027-01-06. Found by an independent tester.
 - **Attacked.** At first the test wrote the whole log anew. An independent tester left two disks room for entries, but not
   for that. The failed test then held up all their saves: `TestDiskIsTestedWithoutASecondCopyOfItsLog`.
 - **Left over.** A member that was far behind passed the test, and then had no room for what it had to fetch: see
-  [the next fix](bug-disk-filled-in-a-restart.md), which also stops the log from growing. The new process grants nothing
-  until its start is committed, so it counts as dead:
-  `TestStartingTwoMembersInTurnWhileDisksAreFullStopsNoService` is expected to fail.
+  [the next fix](bug-disk-filled-in-a-restart.md), which also stops the log from growing. And the new process granted nothing
+  until its start was committed, so it [counted as dead](bug-starts-on-full-disks.md).

@@ -119,6 +119,22 @@ func TestStuckRemovalStopsNoClientThoughAnotherMemberIsDead(t *testing.T) {
 	r.servesAll()
 }
 
+func TestMembersStartInTurnThoughHalfOfTheDisksAreFull(t *testing.T) {
+	longTest(t)
+	r := start(t, shape{Config: secure})
+	leader := r.leader()
+	followers := without(r.Members(), leader)
+	defer r.fillDisks(followers[:2]...)()
+	for _, p := range []*cluster.Process{followers[2], leader} {
+		p.Kill()
+		r.must(p.Start())
+		awaitLog(t, p, "granting leases meanwhile")
+		time.Sleep(3 * time.Second) // Every server must complete a round or two before this member counts.
+	}
+	time.Sleep(ticket.CurrentFor + ticket.CheckLife) // No answer to an earlier check counts after that.
+	r.servesAll()
+}
+
 // Between a fence and its carry lie a few milliseconds, too few for a load to hit.
 // Full disks stretch them: leases go on, but the carry cannot commit.
 func TestNobodyServesATenantBetweenFenceAndCarry(t *testing.T) {

@@ -126,13 +126,14 @@ func (s *Server) handleFork(m *member) {
 
 // reincarnateIfForgotten starts afresh if a majority grants this incarnation's rounds, but only with a member that does not
 // count. No round can then become exclusive. The members that grant will all see the new incarnation register.
+// While the store cannot commit, it could not register, so the server waits for the members that count.
 func (s *Server) reincarnateIfForgotten() {
 	c := &s.current
 	stuck := func(m *member) bool {
 		h := &m.history
 		return c.exclusive < h.countsFrom && c.holder.Confirmed(h.countsFrom) && s.heardRecently(m) && !h.startHeard.Within(s.roundLimit(), s.now)
 	}
-	if c.holder != nil && c.holder.Granting(s.now) && slices.ContainsFunc(s.store.voters(), stuck) {
+	if c.holder != nil && c.holder.Granting(s.now) && s.storeCanCommit() && slices.ContainsFunc(s.store.voters(), stuck) {
 		s.config.Log.Warn("too few of the store's members remember this server's renewals; registering anew", "groups_lost", len(c.primaries))
 		s.reincarnate()
 	}

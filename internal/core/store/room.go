@@ -9,11 +9,11 @@ import (
 	"github.com/ledgerline/tso/internal/core/raftlog"
 )
 
-// Grants need no disk, so a proven majority serves on while its disks are full. A restart stops those grants, and cannot end
+// Grants need no disk, so a majority serves on while its disks are full. A restart stops those grants, and cannot end
 // until a majority has saved it. So a member that has just started begins none while too few disks can save.
 //
 // An idle disk shows nothing, and a full one may still fit a few records into its file's last block. So before a restart would
-// stop a proven majority, each member tests its disk: it pads its log with as many bytes as the restart will have it save. Its next
+// stop a majority that grants, each member tests its disk: it pads its log with as many bytes as the restart will have it save. Its next
 // saves overwrite the padding, so the room stays its own. The member that begins the restart tells nobody until it has saved that.
 //
 // These rules only put a restart off, and no rule of safety asks for one to begin at any time.
@@ -34,7 +34,7 @@ const maxCatchUpBytes = 256 << 20
 
 // room is this member's part in the tests of the disks.
 type room struct {
-	awaitedSince clock.Instant // Since when a restart has been awaited beside a proven majority.
+	awaitedSince clock.Instant // Since when a restart has been awaited beside a majority that grants.
 	catchUpBytes int           // For this member's heartbeats.
 	measured     clock.Instant // When that was last worked out.
 	hidesEra     bool          // This member has begun such a restart, so its heartbeats show only the term that it has saved.
@@ -43,11 +43,11 @@ type room struct {
 // tickRoom tests this member's disk, once a restart has been awaited for longer than an election takes.
 func (m *Member) tickRoom() {
 	r := &m.start.room
-	if !m.provenMajorityHasNewcomer() {
+	if !m.grantingMajorityHasNewcomer() {
 		r.awaitedSince, r.catchUpBytes, r.measured = 0, 0, 0
 		return
 	}
-	if m.start.proven && m.restartAwaited() && r.measured.TryReset(listenTime/2, m.now) {
+	if m.restartAwaited() && r.measured.TryReset(listenTime/2, m.now) {
 		r.catchUpBytes = m.catchUpBytes()
 	}
 	if !m.diskNeedsTest() {
@@ -87,7 +87,7 @@ func (m *Member) nextSnapshotBytes() int { return m.catalog.ApproximateBytes() +
 func (m *Member) roomNeeded() int {
 	own, fetched := roomBytes+roomServerBytes*len(m.catalog.Servers)+roomGroupBytes*len(m.catalog.Groups), 0
 	for _, p := range m.members {
-		if !m.start.proven && m.voter(p) {
+		if !m.start.proven && p != m.self && m.reachable(p) {
 			fetched = max(fetched, min(p.heartbeat.CatchUpBytes, maxCatchUpBytes))
 		}
 	}
@@ -97,29 +97,34 @@ func (m *Member) roomNeeded() int {
 	return own + fetched
 }
 
-func (m *Member) provenMajorityHasNewcomer() bool {
-	voters := m.count(m.voter)
-	return voters >= m.majority() && m.count(m.reachable) > voters
+func (m *Member) grantingMajorityHasNewcomer() bool {
+	return m.count(m.grants) >= m.majority() && m.count(m.reachable) > m.count(m.voter)
 }
 
-// diskNeedsTest reports whether an awaited restart would stop a proven majority, and this member has yet to show that it can save it.
+// diskNeedsTest reports whether an awaited restart would stop a majority that grants, and this member has yet to show that it can save it.
 // A member that is saving another's log, or has none of its own, shows that by saving the other's.
 func (m *Member) diskNeedsTest() bool {
-	if !m.provenMajorityHasNewcomer() || !m.restartAwaited() || m.start.installing || m.blank() {
+	if !m.grantingMajorityHasNewcomer() || !m.restartAwaited() || m.start.installing || m.blank() {
 		return false
 	}
 	return !m.log.tested.Within(roomTime, m.now) || m.log.testedBytes < m.roomNeeded()
 }
 
 // diskInDoubt reports whether a restart should not count on this member's disk.
-func (m *Member) diskInDoubt() bool {
-	return m.diskNeedsTest() || len(m.log.saving) > 0 && !m.log.savingSince.Within(stallLimit, m.now)
+func (m *Member) diskInDoubt() bool { return m.diskNeedsTest() || m.saveIsStuck() }
+
+func (m *Member) saveIsStuck() bool {
+	return len(m.log.saving) > 0 && !m.log.savingSince.Within(stallLimit, m.now)
 }
 
 // restartAwaitsDisks reports whether a majority is in reach, but too few of its disks are beyond doubt. This member's own test
-// must end first in any case, since by then the others have seen the need for theirs.
+// must end first in any case, since by then the others have seen the need for theirs. One that has only just started has not.
 func (m *Member) restartAwaitsDisks() bool {
-	saves := func(p *peer) bool { return m.reachable(p) && !p.heartbeat.DiskInDoubt }
+	tests := m.grantingMajorityHasNewcomer()
+	saves := func(p *peer) bool {
+		justStarted := tests && p != m.self && p.heartbeat.SinceStart < listenTime
+		return m.reachable(p) && !p.heartbeat.DiskInDoubt && !justStarted
+	}
 	return m.diskNeedsTest() || m.count(m.reachable) >= m.majority() && m.count(saves) < m.majority()
 }
 

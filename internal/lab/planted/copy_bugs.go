@@ -27,6 +27,12 @@ var copyBugs = []bug{
 	plant("a key is revoked behind a removal that few members have applied", "core/store/submit.go",
 		"|| m.mayRevokeKeys()", "|| true").
 		caughtBy(simulator, "TestRestoredLeaderConfirmsNoStaleKeysBehindARemovalThatFewHaveApplied"),
+	plant("a provisional member grants from its own catalog", "core/store/provisional.go",
+		"if furthest.Applied.Before(r.Applied) {", "if false {").
+		caughtBy(simulator, "TestProvisionalMemberWithAnOldDiskGrantsToNoRevokedServer"),
+	plant("a provisional member believes the others against its own log", "core/store/provisional.go",
+		"!slices.Contains(revoked, s.Incarnation)", "len(revoked) >= 0").
+		caughtBy(simulator, "TestProvisionalMemberGrantsToNoServerThatItsOwnLogRevokes"),
 	plant("a member's shell ignores a revocation that its read passed over", "node/keys.go",
 		"len(pending) > 0", "false").
 		caughtBy("test", "TestStuckRevocationStopsOnlyTheThief"),

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/catalog"
-	"github.com/ledgerline/tso/internal/lab/knownbug"
 )
 
 // The member cannot join, and no disk could save a restart. Left dead, it would have done no harm.
@@ -87,11 +86,8 @@ func TestPauseOfAMemberBeginsNoRestartThatCannotBeSaved(t *testing.T) {
 	s.get(s.Clients[0], 2)
 }
 
-// A member grants nothing until its start is committed, so only two are left to grant.
+// Neither start can be committed, so only two members are proven.
 func TestStartingTwoMembersInTurnWhileDisksAreFullStopsNoService(t *testing.T) {
-	if knownbug.Expect(t, `was not served within 10 s`) {
-		return
-	}
 	s := newStory(t)
 	for _, m := range []*Machine{s.b, s.c} {
 		each([]*Machine{s.b, s.c}, (*Machine).HangDisk)

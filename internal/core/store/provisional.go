@@ -1,0 +1,174 @@
+package store
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/core/raftlog"
+)
+
+// While disks are full, a member that starts can neither join nor restart the store. If it then did nothing, the start of a
+// second member would leave too few to grant leases. So a member of an even store catches up in memory alone, and becomes
+// provisional: it grants leases and answers other members' reads, much as a proven member with a full disk does. It stays out of
+// Raft, releases no server, and answers no client.
+//
+// It must not grant to a server that it released before it started. Two rules see to that, since either source may have forgotten:
+//
+//   - It asks a majority of the other members what they have saved and applied, and grants only to the servers that are live
+//     after the last entry that any has applied. A provisional member answers with what it was told, since its disk may be old.
+//   - It grants to no server that its own log revokes, whether or not that entry is committed. The others may include one that
+//     was restored from a snapshot of its memory.
+//
+// A server counts these grants as it does those of any member that has started: only after a round that did without them.
+// spec/provisional.pml models the rules.
+
+// provisional is a starting member's progress toward that state.
+type provisional struct {
+	token   uint64                        // Of its read.
+	asked   clock.Instant                 // When it last sent that.
+	replies map[ids.Address]msg.ReadReply // From the other members.
+	learned msg.ReadReply                 // The furthest of a majority's replies and its own. Zero until there is a majority.
+
+	granting bool
+	// Of the catalog that it grants from.
+	changed, membersSince ids.Position
+}
+
+// isProvisional reports whether this member grants leases though it is not proven. Its heartbeats must not show it in a later era
+// while it does, since a restart counts on the grants of such a member having stopped.
+func (m *Member) isProvisional() bool {
+	p := &m.start.provisional
+	return p.granting && m.failure == nil && p.membersSince == m.latest.Since && ids.EraOf(m.announcedTerm()) <= ids.EraOf(p.learned.Saved.Term)
+}
+
+// grants reports whether p is reachable, and proven or provisional.
+func (m *Member) grants(p *peer) bool { return m.voter(p) || m.reachable(p) && p.heartbeat.Provisional }
+
+// mayBecomeProvisional reports whether only full disks keep this member from being proven.
+func (m *Member) mayBecomeProvisional() bool {
+	starting := !m.start.proven && m.node == nil && m.latest.Has(m.self.address) && even(m.latest.Members)
+	return starting && m.cluster != 0 && !m.blank() && !m.stale() && (m.start.installing && m.saveIsStuck() || m.restartIsPutOff())
+}
+
+func (m *Member) tickProvisional() {
+	p := &m.start.provisional
+	inLaterEra := func(q *peer) bool {
+		return m.voter(q) && ids.EraOf(q.heartbeat.Committed.Term) > ids.EraOf(p.learned.Saved.Term)
+	}
+	switch {
+	case p.learned.Token != 0 && (m.count(inLaterEra) > 0 || p.granting && !m.isProvisional()):
+		m.endProvisional()
+	case p.granting || !m.mayBecomeProvisional() || m.count(m.grants) < m.majority():
+	case !p.asked.TryReset(joinInterval, m.now):
+	case p.learned.Token == 0:
+		m.askWhatOthersKnow()
+	default:
+		m.fetchAppliedEntries()
+	}
+}
+
+func (m *Member) askWhatOthersKnow() {
+	p := &m.start.provisional
+	if p.token == 0 {
+		p.token, p.replies = m.config.Rand.Uint64()|1, map[ids.Address]msg.ReadReply{}
+	}
+	for _, q := range m.members {
+		if q != m.self {
+			m.sendPeer(q, &msg.Message{Read: p.token})
+		}
+	}
+}
+
+// learnFromReply takes in an answer to this member's read. The latest of a majority's logs holds every entry that was committed
+// when this member started. If a revocation of keys or a change of members may be stuck in that log, nothing is learned.
+func (m *Member) learnFromReply(from *peer, reply *msg.ReadReply) {
+	p := &m.start.provisional
+	if p.token == 0 || reply.Token != p.token || p.learned.Token != 0 {
+		return
+	}
+	p.replies[from.address] = *reply
+	furthest, answered := m.readReply(p.token), 0
+	for _, address := range m.latest.Members {
+		r, known := p.replies[address]
+		if !known || ids.EraOf(r.Saved.Term) != ids.EraOf(reply.Saved.Term) {
+			continue
+		}
+		answered++
+		if !r.Saved.Before(furthest.Saved) {
+			furthest.Saved, furthest.KeysAt = r.Saved, r.KeysAt
+		}
+		if furthest.Applied.Before(r.Applied) {
+			furthest.Applied = r.Applied
+		}
+	}
+	if answered >= m.majority() && furthest.KeysAt != 0 && ids.EraOf(m.announcedTerm()) <= ids.EraOf(reply.Saved.Term) {
+		p.learned, p.asked = furthest, 0
+	}
+}
+
+// fetchAppliedEntries looks for a log with the last entry that is known to have been applied: its own, or else the others' in turn.
+func (m *Member) fetchAppliedEntries() {
+	applied := m.start.provisional.learned.Applied
+	if m.log.holds(applied) {
+		m.becomeProvisional(m.image())
+		return
+	}
+	holders := slices.DeleteFunc(slices.Clone(m.members), func(p *peer) bool {
+		return !m.credible(p) || !m.connected(p) || p.heartbeat.Last.Before(applied)
+	})
+	if len(holders) > 0 {
+		m.join(holders[m.start.joins%len(holders)], 0)
+	}
+}
+
+// awaitsAppliedEntries reports whether this member needs only a log to become provisional.
+func (m *Member) awaitsAppliedEntries() bool {
+	return m.start.provisional.learned.Token != 0 && !m.start.provisional.granting && m.mayBecomeProvisional()
+}
+
+// becomeProvisional begins to grant from a log, if that holds the last entry that is known to have been applied.
+func (m *Member) becomeProvisional(image raftlog.Image) {
+	p := &m.start.provisional
+	applied := p.learned.Applied
+	if slices.ContainsFunc(image.Entries, func(e *pb.Entry) bool { return positionOf(e) == applied }) {
+		image.HardState = &pb.HardState{Commit: new(max(image.HardState.GetCommit(), uint64(applied.Revision)))}
+	}
+	c, err := Replay(image)
+	if err != nil || c.Applied.Before(applied) {
+		return
+	}
+	if c.Cluster != m.cluster || c.Era != ids.EraOf(p.learned.Saved.Term) || c.Restarting() || c.Membership.Since != m.latest.Since {
+		m.endProvisional() // What it has learned is out of date, so it asks again.
+		return
+	}
+	revoked := m.revokedInOwnLog()
+	p.granting, p.changed, p.membersSince = true, c.Changed, c.Membership.Since
+	m.config.Log.Warn("full disks keep this member from being proven; granting leases meanwhile", "revision", c.Applied.Revision)
+	m.Grants.replaceServers(m.standing(), c.ServersWhere(func(s *catalog.Server) bool {
+		return s.State == catalog.Live && !slices.Contains(revoked, s.Incarnation)
+	}))
+}
+
+// revokedInOwnLog returns the incarnations whose revocation begins in an entry that this member has saved, and not applied.
+func (m *Member) revokedInOwnLog() (revoked []ids.Incarnation) {
+	for _, e := range m.unapplied() {
+		if command, _ := commandOf(e); command.Revoking != nil {
+			revoked = append(revoked, command.Revoking.Incarnations...)
+		}
+	}
+	return revoked
+}
+
+// endProvisional gives the grant path this member's own catalog back.
+func (m *Member) endProvisional() {
+	granted := m.start.provisional.granting
+	m.start.provisional = provisional{}
+	if granted {
+		m.Grants.replaceServers(m.standing(), m.catalog.ServersWhere(nil))
+	}
+}

@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/core/catalog"
+	"github.com/ledgerline/tso/internal/core/msg"
+	"github.com/ledgerline/tso/internal/lab/knownbug"
+)
+
+// startInTurn starts each member again, and gives it the time to become provisional.
+func (s scenario) startInTurn(members ...*Machine) {
+	for _, m := range members {
+		m.Kill()
+		m.Start()
+		s.Run(5 * time.Second)
+	}
+}
+
+// grantsTo reports whether a member grants a renewal, or has granted one since it started.
+func (s scenario) grantsTo(m *Machine, server catalog.Server) (granted bool) {
+	renew := &msg.Renew{Incarnation: server.Incarnation, Round: 1 << 30, Completed: 1 << 30, View: s.Catalog().Changed, Length: server.Lease}
+	m.do(func(now clock.Instant) {
+		answer := m.member().Grants.Answer(now, server.Address, s.Catalog().Cluster, renew).Grant
+		granted = answer.Round != 0 || answer.Forked // Only a member that has granted a renewal has a link for this one to lack.
+	})
+	return granted
+}
+
+func TestMembersStartInTurnWhicheverDisksAreFull(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct { // Each case counts from the leader.
+		members       int
+		full, started []int
+	}{
+		{4, []int{1, 2}, []int{1, 2}}, {4, []int{0, 1}, []int{0, 1}}, {4, []int{0, 1}, []int{2, 3}}, {4, []int{1, 2}, []int{0, 3}},
+		{4, []int{1, 2}, []int{0, 1, 1, 3, 0}}, {4, []int{0, 1, 2, 3}, []int{3, 2, 1}}, {6, []int{1, 2, 3}, []int{1, 0, 2, 5, 3}},
+	} {
+		for _, lease := range []time.Duration{adaptive, 3 * time.Second} {
+			t.Run(fmt.Sprintf("%+v, lease %v", c, lease), func(t *testing.T) {
+				s := newStory(t, withMembers(c.members), withLease(lease))
+				s.Run(11 * time.Second) // A long lease is cut short until then.
+				members := append([]*Machine{s.Leader()}, s.followers()...)
+				for _, i := range c.full {
+					members[i].HangDisk()
+				}
+				s.Run(5 * time.Second)
+				for _, i := range c.started {
+					s.startInTurn(members[i])
+				}
+				s.Run(25 * time.Second)
+				s.served()
+				for i, m := range members {
+					_, current := s.revokedKeys(m)
+					s.expect(current || slices.Contains(c.started, i), "%v did not confirm its revoked keys", m)
+				}
+				each(members, (*Machine).RepairDisk)
+				s.recovers()
+			})
+		}
+	}
+}
+
+func TestBackupIsGivenThoughTwoMembersAreProvisional(t *testing.T) {
+	s := newStory(t)
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.startInTurn(s.b, s.c)
+	_, _, backup := s.reads(s.a)
+	s.expect(backup != nil, "no backup was given")
+}
+
+// The first member's start is committed, but it cannot save the log that it is sent. Its own lacks every live server.
+func TestMemberThatCannotSaveItsJoinGrantsToServersThatItsDiskLacks(t *testing.T) {
+	s := newStory(t)
+	s.b.HangDisk()
+	for _, server := range s.Servers {
+		server.Kill()
+		server.Start()
+		s.Run(3 * time.Second)
+	}
+	s.startInTurn(s.b)
+	s.c.HangDisk()
+	s.startInTurn(s.c)
+	s.served()
+}
+
+// The primary stalls for a moment, and its revocation is saved on the two good disks alone.
+func TestStuckRevocationOfAServerStopsNoProvisionalMembersGrants(t *testing.T) {
+	s := newStory(t)
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.stallUntilRevocationIsSaved(s.Primary(2), s.a)
+	s.startInTurn(s.b, s.c)
+	s.served()
+}
+
+func (s scenario) stallUntilRevocationIsSaved(server, member *Machine) {
+	server.Pause()
+	s.until("the revocation is saved", func() bool { return member.drive.view().Servers[server.Address].State == catalog.Revoking })
+	server.Resume()
+}
+
+// The disks of both members are from before they released the server, and a third member has never heard of that.
+func TestProvisionalMemberWithAnOldDiskGrantsToNoRevokedServer(t *testing.T) {
+	s := newStory(t)
+	behind, old := s.followers()[2], map[*Machine][]byte{s.b: s.b.Backup(), s.c: s.c.Backup()}
+	revoked, live := *s.Catalog().Servers[s.Servers[0].Address], *s.Catalog().Servers[s.Servers[1].Address]
+	behind.HangDisk()
+	s.Servers[0].PowerOff()
+	s.until("the server is revoked", func() bool { return s.Catalog().Servers[revoked.Address].State == catalog.Revoked })
+	for _, m := range []*Machine{s.b, s.c} {
+		m.SwapDisk(old[m])
+		m.HangDisk()
+		s.startInTurn(m)
+	}
+	for _, m := range []*Machine{s.b, s.c} {
+		s.expect(s.grantsTo(m, live), "%v is not provisional", m)
+		s.expect(!s.grantsTo(m, revoked), "%v granted to a server that is revoked", m)
+	}
+}
+
+// For all that the member knows, it has released the server, and the leader has been restored from a snapshot since.
+func TestProvisionalMemberGrantsToNoServerThatItsOwnLogRevokes(t *testing.T) {
+	s := newStory(t)
+	started := s.followers()[2]
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.stallUntilRevocationIsSaved(s.Servers[0], started)
+	s.startInTurn(started)
+	s.expect(s.grantsTo(started, *s.Catalog().Servers[s.Servers[1].Address]), "the member is not provisional")
+	s.expect(!s.grantsTo(started, *s.Catalog().Servers[s.Servers[0].Address]), "the member granted to a server that it may have released")
+}
+
+// The primary's rounds are granted only with the help of the member that has started, which does not count yet.
+func TestServerThatCannotRegisterAnewWaitsForTheMembersThatRememberIt(t *testing.T) {
+	s := newStory(t)
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.b.Kill()
+	s.Run(3 * time.Second)
+	heal := s.Cut([]*Machine{s.Primary(2)}, []*Machine{s.c})
+	s.b.Start()
+	s.Run(6 * time.Second)
+	heal()
+	s.Run(time.Second)
+	s.served()
+}
+
+// The two members that are left may not be enough to tell a server from a copy of it, and no server can register anew.
+func TestStartingTwoMembersAtOnceWhileDisksAreFullStopsNoService(t *testing.T) {
+	if knownbug.Expect(t, `was not served within 10 s`) {
+		return
+	}
+	s := newStory(t)
+	for _, step := range []func(*Machine){(*Machine).HangDisk, (*Machine).Kill, (*Machine).Start} {
+		each([]*Machine{s.b, s.c}, step)
+	}
+	s.Run(recoveryLimit)
+	s.expectServed(s.Clients[0], 2)
+}
+
+// Only a proven member tells a client where the servers are, or which keys are revoked.
+func TestStartingEveryMemberInTurnWhileDisksAreFullStopsNoNewClient(t *testing.T) {
+	if knownbug.Expect(t, `not served`) {
+		return
+	}
+	s := newStory(t)
+	each([]*Machine{s.b, s.c}, (*Machine).HangDisk)
+	s.startInTurn(s.Members...)
+	s.get(s.NewClient(), 2)
+}
