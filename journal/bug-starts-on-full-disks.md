@@ -9,8 +9,10 @@ Date: 2027-01-06. Found by an independent tester.
 - **Fix.** A member of an even store that only full disks keep from being proven becomes *provisional*, about 2 s after
   its start (`core/store/provisional.go`). It asks a majority of the other members how far they have saved and applied
   the log, and catches up in memory, from its own log or another's. It then grants leases and answers other members'
-  reads. It stays out of Raft, releases no server, answers no client, and is not ready. Three smaller changes go with it.
-  - Provisional members count toward the majority whose grants [a restart must not stop in vain](bug-restart-on-full-disks.md).
+  reads, and catches up again whenever a server renews that has registered since. It stays out of Raft, releases no
+  server, answers no client, and is not ready. Three smaller changes go with it.
+  - Provisional members count toward the majority whose grants
+    [a restart must not stop in vain](bug-restart-on-full-disks.md).
   - A member's disk is in doubt for its first 0.5 s. Until then it may not have seen the need for a test.
   - A server whose rounds need a member that has forgotten it registers anew only if the store can commit that.
 - **Why it is safe.** A successor is named only after a majority has applied `Revoking` and released the old primary. The
@@ -22,8 +24,8 @@ Date: 2027-01-06. Found by an independent tester.
   any of the three rules. A read gets the furthest log of that majority and of the member itself. A member does not
   become provisional if that log may hold a stuck change of members, or if its own disk has entered a later era. It
   stops before its heartbeats show it in one.
-- **Cost.** A new field in heartbeats. A member that is behind fetches one more copy of the log. Nothing changes while
-  the disks save.
+- **Cost.** A new field in heartbeats. A member that is behind fetches a copy of the log, at most every 2 s once it
+  is provisional. Nothing changes while the disks save.
 - **Test.** `TestStartingTwoMembersInTurnWhileDisksAreFullStopsNoService`, the tests in `provisional_test.go` in
   `internal/lab/sim`, and on real processes `TestMembersStartInTurnThoughHalfOfTheDisksAreFull`.
 - **What no design can fix.** Two members of four that start *at once* still stop service. Suppose that a primary and
@@ -38,3 +40,5 @@ Date: 2027-01-06. Found by an independent tester.
   `TestStartingEveryMemberInTurnWhileDisksAreFullStopsNoNewClient` is expected to fail. A member also still counts as
   dead if its disk is empty, if the store is odd, or if a revocation of keys or a change of members is stuck; and for one
   server, if that server's revocation is stuck in the member's own log.
+  A proven member whose disk is full grants to no server that registers later, as all do after a restart of the store.
+  Restarting that member mends this.

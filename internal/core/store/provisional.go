@@ -37,6 +37,7 @@ type provisional struct {
 	granting bool
 	// Of the catalog that it grants from.
 	changed, membersSince ids.Position
+	live                  map[ids.Incarnation]bool
 }
 
 // isProvisional reports whether this member grants leases though it is not proven. Its heartbeats must not show it in a later era
@@ -63,6 +64,10 @@ func (m *Member) tickProvisional() {
 	switch {
 	case p.learned.Token != 0 && (m.count(inLaterEra) > 0 || p.granting && !m.isProvisional()):
 		m.endProvisional()
+	case m.lacksRenewingServer():
+		if p.asked.TryReset(absentWait, m.now) {
+			m.askForLog(func(q *peer) bool { return m.voter(q) && p.changed.Before(q.heartbeat.Committed) })
+		}
 	case p.granting || !m.mayBecomeProvisional() || m.count(m.grants) < m.majority():
 	case !p.asked.TryReset(joinInterval, m.now):
 	case p.learned.Token == 0:
@@ -111,24 +116,37 @@ func (m *Member) learnFromReply(from *peer, reply *msg.ReadReply) {
 	}
 }
 
-// fetchAppliedEntries looks for a log with the last entry that is known to have been applied: its own, or else the others' in turn.
+// fetchAppliedEntries looks for a log with the last entry that is known to have been applied: its own, or else another's.
 func (m *Member) fetchAppliedEntries() {
 	applied := m.start.provisional.learned.Applied
 	if m.log.holds(applied) {
 		m.becomeProvisional(m.image())
 		return
 	}
-	holders := slices.DeleteFunc(slices.Clone(m.members), func(p *peer) bool {
-		return !m.credible(p) || !m.connected(p) || p.heartbeat.Last.Before(applied)
+	m.askForLog(func(p *peer) bool { return !p.heartbeat.Last.Before(applied) })
+}
+
+// lacksRenewingServer reports whether a server has registered since this member became provisional. The others may be committing
+// entries, while only its own disk is full. It then catches up again.
+func (m *Member) lacksRenewingServer() bool {
+	p := &m.start.provisional
+	return p.granting && slices.ContainsFunc(m.contacts.all, func(c *contact) bool {
+		return c.round != 0 && c.heard.Within(absentWait, m.now) && p.changed.Before(c.view) && !p.live[c.incarnation]
 	})
+}
+
+// askForLog asks one of the members that match, each in turn.
+func (m *Member) askForLog(match func(*peer) bool) {
+	holders := slices.DeleteFunc(slices.Clone(m.members), func(p *peer) bool { return !m.credible(p) || !m.connected(p) || !match(p) })
 	if len(holders) > 0 {
 		m.join(holders[m.start.joins%len(holders)], 0)
 	}
 }
 
-// awaitsAppliedEntries reports whether this member needs only a log to become provisional.
+// awaitsAppliedEntries reports whether this member needs only a log to become provisional, or to catch up again.
 func (m *Member) awaitsAppliedEntries() bool {
-	return m.start.provisional.learned.Token != 0 && !m.start.provisional.granting && m.mayBecomeProvisional()
+	p := &m.start.provisional
+	return p.learned.Token != 0 && !p.granting && m.mayBecomeProvisional() || m.lacksRenewingServer()
 }
 
 // becomeProvisional begins to grant from a log, if that holds the last entry that is known to have been applied.
@@ -139,19 +157,22 @@ func (m *Member) becomeProvisional(image raftlog.Image) {
 		image.HardState = &pb.HardState{Commit: new(max(image.HardState.GetCommit(), uint64(applied.Revision)))}
 	}
 	c, err := Replay(image)
-	if err != nil || c.Applied.Before(applied) {
+	if err != nil || c.Applied.Before(applied) || c.Changed.Before(p.changed) {
 		return
 	}
 	if c.Cluster != m.cluster || c.Era != ids.EraOf(p.learned.Saved.Term) || c.Restarting() || c.Membership.Since != m.latest.Since {
 		m.endProvisional() // What it has learned is out of date, so it asks again.
 		return
 	}
-	revoked := m.revokedInOwnLog()
-	p.granting, p.changed, p.membersSince = true, c.Changed, c.Membership.Since
-	m.config.Log.Warn("full disks keep this member from being proven; granting leases meanwhile", "revision", c.Applied.Revision)
-	m.Grants.replaceServers(m.standing(), c.ServersWhere(func(s *catalog.Server) bool {
-		return s.State == catalog.Live && !slices.Contains(revoked, s.Incarnation)
-	}))
+	if !p.granting {
+		m.config.Log.Warn("full disks keep this member from being proven; granting leases meanwhile", "revision", c.Applied.Revision)
+	}
+	p.granting, p.changed, p.membersSince, p.live = true, c.Changed, c.Membership.Since, map[ids.Incarnation]bool{}
+	live, revoked := c.ServersWhere(func(s *catalog.Server) bool { return s.State == catalog.Live }), m.revokedInOwnLog()
+	for _, s := range live {
+		p.live[s.Incarnation] = true
+	}
+	m.Grants.replaceServers(m.standing(), slices.DeleteFunc(live, func(s *catalog.Server) bool { return slices.Contains(revoked, s.Incarnation) }))
 }
 
 // revokedInOwnLog returns the incarnations whose revocation begins in an entry that this member has saved, and not applied.

@@ -31,7 +31,7 @@ var copyBugs = []bug{
 		"if furthest.Applied.Before(r.Applied) {", "if false {").
 		caughtBy(simulator, "TestProvisionalMemberWithAnOldDiskGrantsToNoRevokedServer"),
 	plant("a provisional member believes the others against its own log", "core/store/provisional.go",
-		"!slices.Contains(revoked, s.Incarnation)", "len(revoked) >= 0").
+		"slices.Contains(revoked, s.Incarnation)", "len(revoked) < 0").
 		caughtBy(simulator, "TestProvisionalMemberGrantsToNoServerThatItsOwnLogRevokes"),
 	plant("a member's shell ignores a revocation that its read passed over", "node/keys.go",
 		"len(pending) > 0", "false").

@@ -88,6 +88,21 @@ func TestMemberThatCannotSaveItsJoinGrantsToServersThatItsDiskLacks(t *testing.T
 	s.served()
 }
 
+// The other three can commit, so servers come and go while the first member is provisional.
+func TestProvisionalMemberGrantsToServersThatRegisterLater(t *testing.T) {
+	s := newStory(t)
+	s.b.HangDisk()
+	s.startInTurn(s.b)
+	for _, server := range s.Servers {
+		server.Kill()
+		server.Start()
+		s.Run(3 * time.Second)
+	}
+	s.c.HangDisk()
+	s.startInTurn(s.c)
+	s.served()
+}
+
 // The primary stalls for a moment, and its revocation is saved on the two good disks alone.
 func TestStuckRevocationOfAServerStopsNoProvisionalMembersGrants(t *testing.T) {
 	s := newStory(t)
