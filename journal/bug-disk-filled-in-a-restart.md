@@ -13,13 +13,15 @@ Date: 2027-01-06. Found by an independent tester.
     and a snapshot. The test covers that, each server's registration, and a compaction that is about to fall due.
   - The test's padding now follows the log's last record, and later saves overwrite it. So the room is kept for the
     restart, even from other programs, unless the file system copies on write. A repeated test takes no more.
+    A test counts for only one restart.
   - If the restart would stop a majority's grants, the member announces the new term only once it has saved it.
 - **Why it is safe.** No rule of the protocol changes. The first and the last only delay a restart, which the models let
   begin at any time or never. Zeros after the last record have always been cut off as a torn write.
 - **Cost.** A new field in heartbeats, and one more sync before such a restart. The estimate errs high: it is a quarter
   more than the missed entries and up to two snapshots. With less room than that the restart is put off, so tenants are
-  served, but nothing can fail over until a disk is mended. A disk that fails after the members have entered the
-  restart still stops service, as it would after a blackout.
+  served, but nothing can fail over until a disk is mended. If a second disk hangs between its test and the end of
+  the restart, service still stops, as it would after a blackout.
 - **Test.** `TestStartingAMemberWhoseDiskFillsInTheRestartStopsNoService`,
   `TestStartingAMemberThatIsFarBehindStopsNoServiceWhateverRoomItHas`, `TestRepeatedTestsDoNotFillADisk`,
-  `TestPaddingKeepsRoomForLaterSaves`.
+  `TestSecondRestartWaitsForANewTestOfTheDisks`, `TestPaddingKeepsRoomForLaterSaves`. Real processes were run on a
+  tmpfs with 20 KiB to 2 MiB free, and no call waited for over 4 s.

@@ -41,9 +41,8 @@ type log struct {
 	saveTime       time.Duration // How long the last batch took to save.
 
 	// See room.go.
-	testing     bool          // The next batch, or the one being saved, tests that the disk has room.
-	tested      clock.Instant // When such a batch was last saved.
-	testedBytes int           // The room that it showed.
+	testing bool     // The next batch, or the one being saved, tests that the disk has room.
+	tested  diskTest // The latest.
 
 	savedMembership ids.Position // Since, of the membership that the disk knows to be committed.
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/tso/internal/base/assert"
 	"github.com/ledgerline/tso/internal/base/clock"
+	"github.com/ledgerline/tso/internal/base/ids"
 	"github.com/ledgerline/tso/internal/core/raftlog"
 )
 
@@ -40,6 +41,13 @@ type room struct {
 	hidesEra     bool          // This member has begun such a restart, so its heartbeats show only the term that it has saved.
 }
 
+// diskTest is a test that has passed.
+type diskTest struct {
+	at    clock.Instant
+	bytes int
+	era   ids.Era // Of the member's catalog. The restart that opens another uses the room up.
+}
+
 // tickRoom tests this member's disk, once a restart has been awaited for longer than an election takes.
 func (m *Member) tickRoom() {
 	r := &m.start.room
@@ -57,7 +65,7 @@ func (m *Member) tickRoom() {
 	if l := &m.log; !l.testing && !r.awaitedSince.Within(listenTime, m.now) {
 		size := m.roomNeeded() * 5 / 4 // The others' logs grow meanwhile.
 		l.testing = true
-		l.enqueue(&raftlog.Write{HardState: l.hard, Padding: size}, func() { l.testing, l.tested, l.testedBytes = false, m.now, size })
+		l.enqueue(&raftlog.Write{HardState: l.hard, Padding: size}, func() { l.testing, l.tested = false, diskTest{m.now, size, m.catalog.Era} })
 	}
 }
 
@@ -107,7 +115,8 @@ func (m *Member) diskNeedsTest() bool {
 	if !m.grantingMajorityHasNewcomer() || !m.restartAwaited() || m.start.installing || m.blank() {
 		return false
 	}
-	return !m.log.tested.Within(roomTime, m.now) || m.log.testedBytes < m.roomNeeded()
+	test := m.log.tested
+	return !test.at.Within(roomTime, m.now) || test.bytes < m.roomNeeded() || test.era != m.catalog.Era
 }
 
 // diskInDoubt reports whether a restart should not count on this member's disk.

@@ -173,3 +173,18 @@ func TestRepeatedTestsDoNotFillADisk(t *testing.T) {
 	grown := len(followers[1].Backup()) - size
 	s.expect(grown < 4096, "the log grew by %d bytes", grown)
 }
+
+// The first restart has used up the room that the test before it had shown.
+func TestSecondRestartWaitsForANewTestOfTheDisks(t *testing.T) {
+	s := newStory(t)
+	followers := s.followers()
+	followers[0].HangDisk()
+	s.startInTurn(followers[0])
+	followers[1].Kill()
+	followers[1].Start()
+	s.until("the store has restarted", func() bool { return followers[1].member().Serving() })
+	s.Run(3 * time.Second)
+	followers[2].HangDisk()
+	s.startInTurn(followers[1])
+	s.get(s.Clients[0], 2)
+}
